@@ -1,0 +1,72 @@
+# Defines the library `name` from the files of the current source directory.
+#
+#   *.proto          compiled into the library
+#   *_test.cc        linked into the test program `<name>_test`
+#   *_testing.cc     test support, as the library `<name>_testing`
+#   *_benchmark.cc   one Google Benchmark program each
+#   *_fuzz.cc        one libFuzzer program each
+#   other *.cc       compiled into the library
+function(add_module name)
+  cmake_parse_arguments(ARG "" "" "DEPENDS;TEST_DEPENDS" ${ARGN})
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  foreach(kind test testing benchmark fuzz)
+    file(GLOB ${kind}_sources CONFIGURE_DEPENDS *_${kind}.cc)
+    list(FILTER sources EXCLUDE REGEX "_${kind}\\.cc$")
+  endforeach()
+
+  set(generated_directory ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${generated_directory})
+  file(GLOB protos CONFIGURE_DEPENDS *.proto)
+  foreach(proto ${protos})
+    get_filename_component(stem ${proto} NAME_WE)
+    set(output ${generated_directory}/${name}/${stem}.pb)
+    add_custom_command(
+      OUTPUT ${output}.cc ${output}.h
+      COMMAND protobuf::protoc --proto_path=${PROJECT_SOURCE_DIR}/src
+              --cpp_out=${generated_directory} ${proto}
+      DEPENDS ${proto})
+    list(APPEND sources ${output}.cc)
+  endforeach()
+
+  add_library(${name} STATIC ${sources})
+  target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(${name} SYSTEM PUBLIC ${generated_directory})
+  target_link_libraries(${name} PUBLIC ${ARG_DEPENDS})
+
+  if(MOESERVE_BUILD_FUZZERS)
+    target_compile_options(${name} PRIVATE -fsanitize=fuzzer-no-link)
+    foreach(source ${fuzz_sources})
+      get_filename_component(program ${source} NAME_WE)
+      add_executable(${program} ${source})
+      target_compile_options(${program} PRIVATE -fsanitize=fuzzer)
+      target_link_options(${program} PRIVATE -fsanitize=fuzzer)
+      target_link_libraries(${program} PRIVATE ${name})
+    endforeach()
+  elseif(fuzz_sources AND MOESERVE_BUILD_TESTS)
+    # Compiled without libFuzzer, so that every build and lint run covers them.
+    add_library(${name}_fuzz_objects OBJECT ${fuzz_sources})
+    target_link_libraries(${name}_fuzz_objects PRIVATE ${name})
+  endif()
+
+  if(NOT MOESERVE_BUILD_TESTS)
+    return()
+  endif()
+  set(test_libraries ${name} ${ARG_TEST_DEPENDS})
+  if(testing_sources)
+    add_library(${name}_testing STATIC ${testing_sources})
+    target_link_libraries(${name}_testing PUBLIC ${test_libraries} GTest::gmock)
+    list(APPEND test_libraries ${name}_testing)
+  endif()
+  if(test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_link_libraries(${name}_test PRIVATE ${test_libraries}
+                          GTest::gmock_main)
+    add_test(NAME ${name}_test COMMAND ${name}_test)
+  endif()
+  foreach(source ${benchmark_sources})
+    get_filename_component(program ${source} NAME_WE)
+    add_executable(${program} ${source})
+    target_link_libraries(${program} PRIVATE ${test_libraries}
+                          benchmark::benchmark_main)
+  endforeach()
+endfunction()

@@ -1,0 +1,28 @@
+#ifndef MOESERVE_BASE_CLOCK_H_
+#define MOESERVE_BASE_CLOCK_H_
+
+#include <chrono>
+
+namespace moeserve {
+
+// Monotonic time. Policy classes take `now` as a parameter and never read it.
+using Clock = std::chrono::steady_clock;
+using TimePoint = Clock::time_point;
+using Duration = Clock::duration;
+
+constexpr double ToSeconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+constexpr double ToMilliseconds(Duration duration) {
+  return ToSeconds(duration) * 1e3;
+}
+
+constexpr Duration FromSeconds(double seconds) {
+  return std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(seconds));
+}
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_BASE_CLOCK_H_

@@ -1,0 +1,74 @@
+#ifndef MOESERVE_BASE_TASK_POOL_H_
+#define MOESERVE_BASE_TASK_POOL_H_
+
+#include <atomic>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/clock.h"
+
+namespace moeserve {
+
+// Runs data-parallel jobs on a fixed set of threads. Jobs start in submission
+// order, and the tasks of a job start in index order. There is no barrier: a
+// thread that finds no unclaimed task in one job continues with the next.
+// Thread-safe.
+class TaskPool {
+ public:
+  struct Job {
+    int task_count = 0;  // At least 1.
+    std::function<void(int task_index)> run_task;
+    // Runs on the thread that finishes the last task. May be empty.
+    std::function<void()> on_complete;
+  };
+
+  TaskPool(int thread_count, const std::string& thread_name);
+  TaskPool(const TaskPool&) = delete;
+  TaskPool& operator=(const TaskPool&) = delete;
+  // Finishes all submitted jobs.
+  ~TaskPool();
+
+  void Submit(Job job);
+
+  // Like Submit(), but ahead of all queued jobs. For the later stage of a job.
+  void SubmitFirst(Job job);
+
+  // Runs the tasks and waits for them. Must not be called from a task.
+  void RunAndWait(int task_count, std::function<void(int)> run_task);
+
+  // Runs `job` on the calling thread, which is cheaper than waking a thread if
+  // the job is short.
+  static void RunInline(const Job& job);
+
+  int thread_count() const { return static_cast<int>(threads_.size()); }
+
+  // Returns the total time that all threads have spent in tasks.
+  Duration GetBusyTime() const { return Duration(busy_ticks_.load()); }
+
+ private:
+  struct QueuedJob;
+
+  void Enqueue(Job job, bool is_first);
+  void RunWorker();
+  std::shared_ptr<QueuedJob> WaitForJob();
+  void RunTasks(QueuedJob& job);
+
+  std::mutex mutex_;
+  std::deque<std::shared_ptr<QueuedJob>> jobs_;
+  int sleeping_thread_count_ = 0;
+  bool is_stopping_ = false;
+  // Incremented by every submission. Idle threads sleep on it as a futex.
+  alignas(64) std::atomic<uint32_t> submission_count_ = 0;
+  alignas(64) std::atomic<Duration::rep> busy_ticks_ = 0;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_BASE_TASK_POOL_H_

@@ -1,0 +1,58 @@
+#include "base/task_pool.h"
+
+#include <atomic>
+#include <future>
+#include <vector>
+
+#include "gmock/gmock.h"
+
+namespace moeserve {
+namespace {
+
+using ::testing::Each;
+using ::testing::ElementsAre;
+
+TEST(TaskPoolTest, RunsEveryTaskOnce) {
+  TaskPool pool(4, "test");
+  std::vector<int> run_counts(1000);
+
+  for (int round = 0; round < 50; ++round) {
+    pool.RunAndWait(1000, [&](int index) { ++run_counts[index]; });
+  }
+
+  EXPECT_THAT(run_counts, Each(50));
+}
+
+TEST(TaskPoolTest, SubmitFirstOvertakesQueuedJobs) {
+  std::vector<int> order;
+  std::promise<void> started;
+  std::promise<void> released;
+  {
+    TaskPool pool(1, "test");
+    pool.Submit({1, [&](int) {
+                   started.set_value();
+                   released.get_future().wait();
+                 }});
+    started.get_future().wait();
+    pool.Submit({1, [&](int) { order.push_back(2); }});
+    pool.SubmitFirst({1, [&](int) { order.push_back(1); }});
+    released.set_value();
+  }
+
+  EXPECT_THAT(order, ElementsAre(1, 2));
+}
+
+TEST(TaskPoolTest, CompletesAfterLastTask) {
+  std::atomic<int> finished_count = 0;
+  int count_at_completion = 0;
+  {
+    TaskPool pool(3, "test");
+    pool.Submit({100, [&](int) { ++finished_count; },
+                 [&] { count_at_completion = finished_count; }});
+  }
+
+  EXPECT_EQ(count_at_completion, 100);
+}
+
+}  // namespace
+}  // namespace moeserve

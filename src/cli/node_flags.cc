@@ -1,0 +1,109 @@
+#include "cli/node_flags.h"
+
+#include <spdlog/spdlog.h>
+
+#include <vector>
+
+#include "absl/strings/ascii.h"
+#include "base/file.h"
+
+namespace moeserve {
+namespace {
+
+constexpr size_t kMinSecretLength = 16;
+
+template <typename Value>
+Value GetFlagValue(const std::string& name, absl::StatusOr<Value> result) {
+  if (result.ok()) return *std::move(result);
+  throw CLI::ValidationError(name, std::string(result.status().message()));
+}
+
+CLI::Option* AddEndpointFlag(CLI::App& app, const std::string& name,
+                             Endpoint& endpoint, const std::string& help) {
+  return app
+      .add_option_function<std::string>(
+          name,
+          [name, &endpoint](const std::string& text) {
+            endpoint = GetFlagValue(name, Endpoint::Parse(text));
+          },
+          help)
+      ->type_name("HOST:PORT");
+}
+
+// Secrets come from files because command lines are visible to all users.
+CLI::Option* AddSecretFileFlag(CLI::App& app, const std::string& name,
+                               std::string& secret, const std::string& help) {
+  return app
+      .add_option_function<std::string>(
+          name,
+          [name, &secret](const std::string& path) {
+            secret = GetFlagValue(name, ReadFile(path));
+            absl::StripAsciiWhitespace(&secret);
+            if (secret.size() < kMinSecretLength) {
+              throw CLI::ValidationError(
+                  name,
+                  fmt::format("{} must hold at least {} characters; got {}",
+                              path, kMinSecretLength, secret.size()));
+            }
+          },
+          help)
+      ->type_name("FILE");
+}
+
+}  // namespace
+
+void AddNodeFlags(CLI::App& app, NodeOptions& options) {
+  app.set_config("--config", "", "TOML file whose keys are these flag names");
+  app.allow_config_extras(CLI::config_extras_mode::error);
+  app.add_option("--model-dir", options.model_directory, "Model directory")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  AddSecretFileFlag(app, "--cluster-secret-file", options.cluster_secret,
+                    "File with the secret that all nodes share")
+      ->required();
+  AddEndpointFlag(app, "--listen", options.listen, "Address to listen on")
+      ->default_str(options.listen.ToString());
+  app.add_option("--advertise-host", options.advertise_host,
+                 "Name by which other nodes reach this one (default: the host "
+                 "of --listen, or the host name for a wildcard address)");
+  app.add_option("--machine", options.machine,
+                 "Failure domain of this node (default: the host name)");
+  app.add_option_function<std::vector<std::string>>(
+         "--controllers",
+         [&options](const std::vector<std::string>& addresses) {
+           for (const std::string& address : addresses) {
+             options.controllers.push_back(
+                 GetFlagValue("--controllers", Endpoint::Parse(address)));
+           }
+         },
+         "Addresses of all controllers, separated by commas")
+      ->delimiter(',')
+      ->type_name("HOST:PORT");
+  CLI::Option* password_flag = AddSecretFileFlag(
+      app, "--metrics-password-file", options.metrics_password,
+      "File with the HTTP basic password of /metrics");
+  AddEndpointFlag(app, "--metrics-listen", options.metrics_listen,
+                  "Address that serves Prometheus /metrics (default: none)")
+      ->needs(password_flag);
+}
+
+CLI::Option* AddSecondsFlag(CLI::App& app, const std::string& name,
+                            Duration& duration, const std::string& help) {
+  return app
+      .add_option_function<double>(
+          name,
+          [&duration](double seconds) { duration = FromSeconds(seconds); },
+          help)
+      ->check(CLI::Range(1e-6, 1e9).description(""))
+      ->type_name("SECONDS")
+      ->default_str(fmt::format("{}", ToSeconds(duration)));
+}
+
+CLI::Option* AddByteSizeFlag(CLI::App& app, const std::string& name,
+                             size_t& byte_count, const std::string& help) {
+  return app.add_option(name, byte_count, help)
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
+      ->type_name("SIZE");
+}
+
+}  // namespace moeserve

@@ -1,0 +1,70 @@
+#ifndef MOESERVE_MODEL_DECODER_H_
+#define MOESERVE_MODEL_DECODER_H_
+
+#include <cstddef>
+#include <filesystem>
+#include <memory>
+#include <span>
+
+#include "absl/status/statusor.h"
+#include "model/config.h"
+#include "model/expert_row.h"
+
+namespace moeserve {
+
+// Positions per KV page. A page holds the keys and values of all layers.
+inline constexpr int kKvPagePositionCount = 64;
+
+// One token on its way through the layers.
+struct TokenRow {
+  float* residual;   // [hidden_size]
+  std::byte* query;  // GetQueryByteSize() bytes, 64-byte aligned.
+  // The page table of the sequence. Pages are 64-byte aligned and may hold
+  // arbitrary bytes at positions that were not written.
+  std::byte* const* kv_pages;
+  int position;
+};
+
+// Every part of the model except the experts. A result never depends on which
+// rows share a call. Thread-safe.
+class Decoder {
+ public:
+  // Loads and verifies the dense weights. Reads no expert.
+  static absl::StatusOr<std::unique_ptr<Decoder>> Load(
+      const std::filesystem::path& model_directory);
+  ~Decoder();
+
+  const ModelConfig& config() const;
+  size_t GetKvPageByteSize() const;  // A multiple of 64.
+  size_t GetQueryByteSize() const;   // A multiple of 64.
+
+  void EmbedToken(TokenId token, float* residual) const;
+
+  // Writes each row's query, and its key and value into the KV page.
+  void ProjectQkv(int layer, std::span<const TokenRow> rows) const;
+
+  // Adds attention to each residual and writes one ExpertInput record per row,
+  // contiguously, to `expert_inputs`. ProjectQkv() must have run at `layer`
+  // for all positions up to the row's. Adjacent rows with the same `kv_pages`
+  // pointer share the reads of the KV cache.
+  void AttendAndRoute(int layer, std::span<const TokenRow> rows,
+                      std::byte* expert_inputs) const;
+
+  // Completes a layer: adds the gated sum of the experts to `residual`.
+  void AddExpertResult(const ExpertInput& input, const ExpertResult& result,
+                       float* residual) const;
+
+  // Writes [rows.size(), vocabulary_size] logits.
+  void ComputeLogits(std::span<const TokenRow> rows, float* logits) const;
+
+ private:
+  struct Weights;
+
+  explicit Decoder(std::unique_ptr<const Weights> weights);
+
+  std::unique_ptr<const Weights> weights_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_MODEL_DECODER_H_

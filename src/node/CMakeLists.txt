@@ -1,0 +1,1 @@
+add_module(node DEPENDS rpc PkgConfig::prometheus)
