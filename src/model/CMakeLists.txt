@@ -1,0 +1,1 @@
+add_module(model DEPENDS base Boost::json PkgConfig::xxhash)

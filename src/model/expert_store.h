@@ -1,0 +1,55 @@
+#ifndef MOESERVE_MODEL_EXPERT_STORE_H_
+#define MOESERVE_MODEL_EXPERT_STORE_H_
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/file.h"
+#include "model/config.h"
+
+namespace moeserve {
+
+// Reads experts from a model directory. Keeps only an index of 16 bytes per
+// expert in memory, and nothing in the page cache. Thread-safe.
+class ExpertStore {
+ public:
+  // Verifies the index and the file size. Reads no expert.
+  static absl::StatusOr<std::unique_ptr<ExpertStore>> Open(
+      const std::filesystem::path& model_directory);
+
+  const ModelConfig& config() const { return config_; }
+
+  // A multiple of 4096.
+  size_t GetExpertByteSize() const;
+
+  // Fills `destination`, of GetExpertByteSize() bytes, with the weights in the
+  // layout of kernels/expert.h. Blocks on the disk. Returns DataLoss, naming
+  // the file, layer and expert, if the checksum does not match.
+  absl::Status ReadExpert(int layer, int expert,
+                          std::span<std::byte> destination) const;
+
+ private:
+  struct IndexEntry {
+    uint64_t offset = 0;
+    uint64_t checksum = 0;
+  };
+
+  ExpertStore(ModelConfig config, File file, std::vector<IndexEntry> index)
+      : config_(std::move(config)),
+        file_(std::move(file)),
+        index_(std::move(index)) {}
+
+  ModelConfig config_;
+  File file_;
+  std::vector<IndexEntry> index_;  // [layer_count, expert_count]
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_MODEL_EXPERT_STORE_H_
