@@ -1,0 +1,1 @@
+add_module(kernels DEPENDS base hwy::hwy)

@@ -1,0 +1,57 @@
+#ifndef MOESERVE_KERNELS_EXPERT_H_
+#define MOESERVE_KERNELS_EXPERT_H_
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "kernels/matrix.h"
+#include "kernels/quantized_vector.h"
+
+namespace moeserve {
+
+struct ExpertShape {
+  // The gate and up matrices are packed as one, with interleaved rows.
+  constexpr MatrixShape GetGateUpShape() const {
+    return {.row_count = 2 * intermediate_size, .column_count = hidden_size};
+  }
+  constexpr MatrixShape GetDownShape() const {
+    return {.row_count = hidden_size, .column_count = intermediate_size};
+  }
+  // Returns a multiple of 64.
+  constexpr size_t GetPackedByteSize() const {
+    return GetGateUpShape().GetPackedByteSize() +
+           GetDownShape().GetPackedByteSize();
+  }
+
+  int hidden_size = 0;
+  int intermediate_size = 0;
+};
+
+// `values` holds the row-major gate, up and down matrices, in that order:
+// 3 * hidden_size * intermediate_size elements. `scales` holds their row
+// scales: 2 * intermediate_size + hidden_size elements. `packed` is 64-byte
+// aligned.
+void PackExpert(ExpertShape shape, const int8_t* values, const float* scales,
+                std::byte* packed);
+void UnpackExpert(ExpertShape shape, const std::byte* packed, int8_t* values,
+                  float* scales);
+
+// Stores the SwiGLU expert's output for inputs[i] in outputs[i]. A result never
+// depends on the other inputs. `next_weights`, if not null, is the expert that
+// this thread runs next; it is only prefetched, so it may be unmapped.
+void RunExpert(ExpertShape shape, const std::byte* weights,
+               std::span<const QuantizedVector* const> inputs,
+               std::span<QuantizedVector* const> outputs,
+               const std::byte* next_weights = nullptr);
+
+// Quantizes the sum of gates[i] * outputs[i], added in the given order, which
+// is ascending expert order. `combined` may be one of `outputs`.
+void CombineExpertOutputs(int hidden_size,
+                          std::span<const QuantizedVector* const> outputs,
+                          std::span<const float> gates,
+                          QuantizedVector* combined);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_KERNELS_EXPERT_H_
