@@ -1,0 +1,1 @@
+add_module(cluster DEPENDS node)

@@ -1,0 +1,15 @@
+#ifndef MOESERVE_CLUSTER_HISTOGRAM_CONVERSION_H_
+#define MOESERVE_CLUSTER_HISTOGRAM_CONVERSION_H_
+
+#include <prometheus/histogram.h>
+
+#include "cluster/cluster.pb.h"
+
+namespace moeserve {
+
+// Returns the current buckets of `histogram`, for a heartbeat. Thread-safe.
+wire::Histogram ConvertHistogram(const prometheus::Histogram& histogram);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_CLUSTER_HISTOGRAM_CONVERSION_H_
