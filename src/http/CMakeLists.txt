@@ -1,0 +1,1 @@
+add_module(http DEPENDS rpc OpenSSL::SSL TEST_DEPENDS base_testing)

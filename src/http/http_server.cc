@@ -1,0 +1,99 @@
+#include "http/http_server.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status_macros.h"
+
+namespace moeserve {
+namespace {
+
+Duration GetTimeoutCheckInterval(const HttpLimits& limits) {
+  constexpr Duration kMaxInterval = std::chrono::seconds(1);
+  return std::min({kMaxInterval, limits.idle_timeout / 4,
+                   limits.request_timeout / 4, limits.send_timeout / 4});
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Listen(
+    boost::asio::io_context& event_loop, const Endpoint& endpoint,
+    const HttpLimits& limits, TlsContext tls_context, HttpHandlers handlers) {
+  std::unique_ptr<HttpServer> server(new HttpServer(
+      event_loop, limits, std::move(tls_context), std::move(handlers)));
+  ASSIGN_OR_RETURN(server->listener_,
+                   Listener::Listen(event_loop, endpoint,
+                                    std::bind_front(&HttpServer::Accept,
+                                                    server.get())));
+  return server;
+}
+
+HttpServer::HttpServer(boost::asio::io_context& event_loop,
+                       const HttpLimits& limits, TlsContext tls_context,
+                       HttpHandlers handlers)
+    : limits_(limits),
+      tls_context_(std::move(tls_context)),
+      handlers_(std::move(handlers)),
+      eviction_timer_(event_loop),
+      timeout_timer_(event_loop, GetTimeoutCheckInterval(limits), [this] {
+        const TimePoint now = Clock::now();
+        for (const auto& connection : ListConnections()) {
+          connection->CheckTimeout(now);
+        }
+      }) {}
+
+HttpServer::~HttpServer() {
+  for (const auto& connection : ListConnections()) {
+    connection->SetObserver(nullptr);
+    connection->Close(/*should_reset=*/false);
+  }
+}
+
+std::vector<std::shared_ptr<HttpConnection>> HttpServer::ListConnections()
+    const {
+  return {connections_.begin(), connections_.end()};
+}
+
+void HttpServer::Accept(boost::asio::ip::tcp::socket socket) {
+  if (connections_.size() >= limits_.max_connection_count) {
+    if (evictable_connections_.empty()) return;
+    evictable_connections_.front().Close(/*should_reset=*/false);
+  }
+  const auto connection =
+      std::make_shared<HttpConnection>(*this, std::move(socket));
+  connections_.insert(connection);
+  connection->Start();
+}
+
+void HttpServer::AddBufferedBytes(ptrdiff_t byte_count) {
+  buffered_byte_count_ += byte_count;
+  if (buffered_byte_count_ <= limits_.max_buffered_bytes ||
+      std::exchange(is_eviction_scheduled_, true)) {
+    return;
+  }
+  // Deferred, because the caller may be the connection to drop.
+  eviction_timer_.expires_after(Duration::zero());
+  eviction_timer_.async_wait([this](boost::system::error_code error) {
+    if (error) return;
+    DropLargestBuffers();
+    is_eviction_scheduled_ = false;
+  });
+}
+
+void HttpServer::DropLargestBuffers() {
+  auto connections = ListConnections();
+  std::ranges::sort(connections, std::greater(),
+                    &HttpConnection::buffered_byte_count);
+  // The margin amortizes the sort.
+  const size_t target_byte_count = limits_.max_buffered_bytes / 8 * 7;
+  for (const auto& connection : connections) {
+    if (buffered_byte_count_ <= target_byte_count) break;
+    if (connection->is_reading_request()) {
+      connection->Refuse(503, "the gateway's request buffers are full");
+    } else {
+      connection->Close(/*should_reset=*/true);
+    }
+  }
+}
+
+}  // namespace moeserve

@@ -1,0 +1,73 @@
+#ifndef MOESERVE_HTTP_HTTP_SERVER_H_
+#define MOESERVE_HTTP_HTTP_SERVER_H_
+
+#include <boost/asio/io_context.hpp>
+#include <boost/intrusive/list.hpp>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "absl/container/flat_hash_set.h"
+#include "http/http_connection.h"
+#include "rpc/listener.h"
+#include "rpc/periodic_timer.h"
+
+namespace moeserve {
+
+struct HttpHandlers {
+  std::function<void(HttpRequest, std::shared_ptr<HttpExchange>)> on_request;
+  // Formats the errors that the server detects itself, such as 413.
+  std::function<HttpResponse(int status, const std::string& message)>
+      make_error_response;
+};
+
+// An HTTP/1.1 server on one event loop. At the connection limit, a new
+// connection replaces the one that has gone longest without a request in
+// service. At the memory limit, the largest buffers are dropped.
+class HttpServer {
+ public:
+  // A null `tls_context` selects plaintext.
+  static absl::StatusOr<std::unique_ptr<HttpServer>> Listen(
+      boost::asio::io_context& event_loop, const Endpoint& endpoint,
+      const HttpLimits& limits, TlsContext tls_context, HttpHandlers handlers);
+
+  // Closes all connections without notifying observers.
+  ~HttpServer();
+
+  // Makes every further response close its connection.
+  void StartDrain() { is_draining_ = true; }
+
+  uint16_t GetPort() const { return listener_->GetPort(); }
+  size_t connection_count() const { return connections_.size(); }
+  size_t buffered_byte_count() const { return buffered_byte_count_; }
+
+ private:
+  friend class HttpConnection;
+
+  HttpServer(boost::asio::io_context& event_loop, const HttpLimits& limits,
+             TlsContext tls_context, HttpHandlers handlers);
+
+  void Accept(boost::asio::ip::tcp::socket socket);
+  void AddBufferedBytes(ptrdiff_t byte_count);
+  void DropLargestBuffers();
+  std::vector<std::shared_ptr<HttpConnection>> ListConnections() const;
+
+  const HttpLimits limits_;
+  const TlsContext tls_context_;
+  const HttpHandlers handlers_;
+  std::shared_ptr<Listener> listener_;
+  absl::flat_hash_set<std::shared_ptr<HttpConnection>> connections_;
+  // Oldest first.
+  boost::intrusive::list<HttpConnection,
+                         boost::intrusive::constant_time_size<false>>
+      evictable_connections_;
+  size_t buffered_byte_count_ = 0;
+  boost::asio::steady_timer eviction_timer_;
+  bool is_eviction_scheduled_ = false;
+  bool is_draining_ = false;
+  PeriodicTimer timeout_timer_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_HTTP_HTTP_SERVER_H_
