@@ -1,0 +1,122 @@
+#ifndef MOESERVE_KERNELS_LAYOUT_H_
+#define MOESERVE_KERNELS_LAYOUT_H_
+
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+
+#include "kernels/attention.h"
+#include "kernels/matrix.h"
+
+// The memory layouts of packed matrices, KV pages and queries. Internal to the
+// kernels.
+
+namespace moeserve {
+
+inline constexpr int kCacheLineSize = 64;
+
+// One dot-product instruction multiplies a group of this many unsigned bytes
+// with as many signed bytes in each 32-bit lane.
+inline constexpr int kGroupSize = 4;
+
+// Weights and keys are the unsigned operand, so they are stored plus this.
+inline constexpr int kUnsignedBias = 128;
+
+// Returns the offset of an element in a [column / 4][row][column % 4] array.
+constexpr size_t GetInterleavedOffset(int row_count, int row, int column) {
+  return (column / kGroupSize * row_count + row) * kGroupSize +
+         column % kGroupSize;
+}
+
+// A packed matrix is a sequence of panels. A panel holds the interleaved values
+// of this many rows and then their scales, so a product reads sequentially.
+inline constexpr int kPanelRowCount = 64;
+
+constexpr size_t GetPanelByteSize(int column_count) {
+  return MatrixShape{kPanelRowCount, column_count}.GetPackedByteSize();
+}
+
+constexpr size_t GetValueOffset(MatrixShape shape, int row, int column) {
+  return row / kPanelRowCount * GetPanelByteSize(shape.column_count) +
+         GetInterleavedOffset(kPanelRowCount, row % kPanelRowCount, column);
+}
+
+constexpr size_t GetScaleOffset(MatrixShape shape, int row) {
+  return row / kPanelRowCount * GetPanelByteSize(shape.column_count) +
+         kPanelRowCount * shape.column_count +
+         row % kPanelRowCount * sizeof(float);
+}
+
+// A panel of an expert's first matrix holds this many gate rows and then the
+// corresponding up rows.
+inline constexpr int kPanelGateCount = kPanelRowCount / 2;
+
+constexpr int GetGateRow(int index) {
+  return index / kPanelGateCount * kPanelRowCount + index % kPanelGateCount;
+}
+
+// One KV head of one layer in one page, in the order in which attention reads
+// it. Scales are the upper 16 bits of a float.
+class KvBlock {
+ public:
+  static constexpr size_t GetHalfByteSize(int head_size) {
+    return kKvPagePositionCount * (head_size + sizeof(uint16_t));
+  }
+
+  KvBlock(AttentionShape shape, std::byte* page, int layer, int kv_head)
+      : keys_(page + layer * shape.GetKvLayerByteSize() +
+              kv_head * 2 * GetHalfByteSize(shape.head_size)),
+        head_size_(shape.head_size) {}
+
+  // Interleaved, with a row per position.
+  uint8_t* keys() const { return reinterpret_cast<uint8_t*>(keys_); }
+  uint16_t* key_scales() const {
+    return reinterpret_cast<uint16_t*>(keys_ +
+                                       kKvPagePositionCount * head_size_);
+  }
+  uint16_t* value_scales() const { return key_scales() + kKvPagePositionCount; }
+  // Interleaved, with a column per position.
+  int8_t* values() const {
+    return reinterpret_cast<int8_t*>(value_scales() + kKvPagePositionCount);
+  }
+
+ private:
+  std::byte* keys_;
+  int head_size_;
+};
+
+inline float DecodeKvScale(uint16_t bits) {
+  return std::bit_cast<float>(uint32_t{bits} << 16);
+}
+
+// Rounds up, so that quantized values stay in [-127, 127].
+inline uint16_t EncodeKvScale(float scale) {
+  return (std::bit_cast<uint32_t>(scale) + 0xffff) >> 16;
+}
+
+// The quantized query heads of one row.
+class QueryView {
+ public:
+  QueryView(AttentionShape shape, std::byte* query)
+      : query_(query), shape_(shape) {}
+
+  int8_t* values(int head) const {
+    return reinterpret_cast<int8_t*>(query_) + head * shape_.head_size;
+  }
+  // Per head, the factor from a score to a base-2 exponent.
+  float* scales() const {
+    return reinterpret_cast<float*>(values(shape_.head_count));
+  }
+  // Per head, -kUnsignedBias times the sum of its values.
+  int32_t* bias_corrections() const {
+    return reinterpret_cast<int32_t*>(scales() + shape_.head_count);
+  }
+
+ private:
+  std::byte* query_;
+  AttentionShape shape_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_KERNELS_LAYOUT_H_

@@ -1,0 +1,107 @@
+// Converts matrices and experts between the row-major and the packed layout.
+
+#include <cstring>
+
+#include "kernels/expert.h"
+#include "kernels/layout.h"
+#include "kernels/matrix.h"
+
+namespace moeserve {
+namespace {
+
+// Adding kUnsignedBias to a byte and subtracting it both invert its top bit.
+void CopyGroupInvertingTopBits(const void* source, void* destination) {
+  uint32_t group = 0;
+  std::memcpy(&group, source, kGroupSize);
+  group ^= 0x01010101U * kUnsignedBias;
+  std::memcpy(destination, &group, kGroupSize);
+}
+
+// The byte offsets of a row's first value and of its scale.
+struct RowLocation {
+  size_t value_offset;
+  size_t scale_offset;
+  int column_count;
+};
+
+RowLocation LocateMatrixRow(MatrixShape shape, int row) {
+  return {.value_offset = GetValueOffset(shape, row, 0),
+          .scale_offset = GetScaleOffset(shape, row),
+          .column_count = shape.column_count};
+}
+
+// `row` counts through the gate, up and down matrices.
+RowLocation LocateExpertRow(ExpertShape shape, int row) {
+  const MatrixShape gate_up = shape.GetGateUpShape();
+  if (row < gate_up.row_count) {
+    return LocateMatrixRow(gate_up,
+                           GetGateRow(row % shape.intermediate_size) +
+                               row / shape.intermediate_size * kPanelGateCount);
+  }
+  RowLocation location =
+      LocateMatrixRow(shape.GetDownShape(), row - gate_up.row_count);
+  location.value_offset += gate_up.GetPackedByteSize();
+  location.scale_offset += gate_up.GetPackedByteSize();
+  return location;
+}
+
+// Returns the end of the row in `values`.
+const int8_t* PackRow(RowLocation location, const int8_t* values, float scale,
+                      std::byte* packed) {
+  for (int column = 0; column < location.column_count; column += kGroupSize) {
+    CopyGroupInvertingTopBits(values + column, packed + location.value_offset +
+                                                   column * kPanelRowCount);
+  }
+  std::memcpy(packed + location.scale_offset, &scale, sizeof(float));
+  return values + location.column_count;
+}
+
+// Returns the end of the row in `values`.
+int8_t* UnpackRow(RowLocation location, const std::byte* packed, int8_t* values,
+                  float* scale) {
+  for (int column = 0; column < location.column_count; column += kGroupSize) {
+    CopyGroupInvertingTopBits(
+        packed + location.value_offset + column * kPanelRowCount,
+        values + column);
+  }
+  std::memcpy(scale, packed + location.scale_offset, sizeof(float));
+  return values + location.column_count;
+}
+
+int CountExpertRows(ExpertShape shape) {
+  return shape.GetGateUpShape().row_count + shape.GetDownShape().row_count;
+}
+
+}  // namespace
+
+void PackMatrix(MatrixShape shape, const int8_t* values, const float* scales,
+                std::byte* packed) {
+  for (int row = 0; row < shape.row_count; ++row) {
+    values = PackRow(LocateMatrixRow(shape, row), values, scales[row], packed);
+  }
+}
+
+void UnpackMatrix(MatrixShape shape, const std::byte* packed, int8_t* values,
+                  float* scales) {
+  for (int row = 0; row < shape.row_count; ++row) {
+    values =
+        UnpackRow(LocateMatrixRow(shape, row), packed, values, &scales[row]);
+  }
+}
+
+void PackExpert(ExpertShape shape, const int8_t* values, const float* scales,
+                std::byte* packed) {
+  for (int row = 0; row < CountExpertRows(shape); ++row) {
+    values = PackRow(LocateExpertRow(shape, row), values, scales[row], packed);
+  }
+}
+
+void UnpackExpert(ExpertShape shape, const std::byte* packed, int8_t* values,
+                  float* scales) {
+  for (int row = 0; row < CountExpertRows(shape); ++row) {
+    values =
+        UnpackRow(LocateExpertRow(shape, row), packed, values, &scales[row]);
+  }
+}
+
+}  // namespace moeserve
