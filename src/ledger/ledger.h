@@ -1,0 +1,154 @@
+#ifndef MOESERVE_LEDGER_LEDGER_H_
+#define MOESERVE_LEDGER_LEDGER_H_
+
+#include <prometheus/registry.h>
+
+#include <boost/asio/io_context.hpp>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "base/clock.h"
+#include "ledger/request_record.h"
+#include "ledger/tenant.h"
+
+namespace moeserve {
+
+struct LedgerOptions {
+  // A libpq connection string or URI. It may list several hosts; the client
+  // selects the one that accepts writes.
+  std::string url;
+  // Every callback runs within about this time, even if PostgreSQL is frozen.
+  Duration timeout = std::chrono::seconds(5);
+  // The requests of an owner that is silent for this long become kFailed.
+  Duration lease_duration = std::chrono::seconds(12);
+  // Payloads and tokens are deleted this long after a request last ended.
+  Duration resume_window = std::chrono::minutes(15);
+  // Request rows and idempotency keys are deleted this long after creation.
+  Duration retention = std::chrono::hours(30 * 24);
+};
+
+// The right to record the progress of one request. Every ownership must end
+// with exactly one Settle(), also after an OwnerNotice.
+struct Ownership {
+  std::string request_id;
+  int epoch = 0;  // 1 at acceptance; each takeover or forced cancel raises it.
+};
+
+enum class OwnerNotice {
+  // Stop generating, and settle as kCancelled with the tokens that the client
+  // reads before the terminal event.
+  kCancelRequested,
+  // A takeover or a forced cancel raised the epoch. Further writes change
+  // nothing; end the stream with a retryable error.
+  kSuperseded,
+};
+
+// The result of Accept() and TakeOver().
+struct Claim {
+  std::optional<Ownership> ownership;  // Absent if nothing was changed.
+  // After Accept() with an ownership, this is left empty.
+  RequestRecord record;
+};
+
+struct Settlement {
+  RequestStatus status = RequestStatus::kCompleted;  // Not kRunning.
+  RequestError error;                                // For kFailed.
+};
+
+// A gateway's client of the ledger; docs/ledger.md describes the protocol.
+// Use it only on `event_loop`; a process with several loops creates one for
+// each. No method blocks or calls back before it returns. Callbacks run on the
+// loop, and never after destruction. Unavailable means that PostgreSQL did not
+// answer within the timeout, or that a queue is full.
+class Ledger {
+ public:
+  template <typename Value>
+  using Callback = std::function<void(absl::StatusOr<Value>)>;
+
+  struct Listener {
+    // Runs within about 200 ms of the event, at most once per kind and
+    // ownership, and only before its Settle().
+    std::function<void(const Ownership&, OwnerNotice)> on_owner_notice;
+    // Runs after tenants() changes. May be empty.
+    std::function<void()> on_tenants_changed;
+  };
+
+  // Blocks for one attempt to connect, migrate and load the tenants. Fails for
+  // a malformed URL or a newer schema. An unreachable server is not an error.
+  static absl::StatusOr<std::unique_ptr<Ledger>> Create(
+      boost::asio::io_context& event_loop, const LedgerOptions& options,
+      prometheus::Registry& metrics, Listener listener);
+
+  virtual ~Ledger() = default;
+
+  // Returns false while writes fail or stall; answer new requests with 503.
+  virtual bool IsAvailable() const = 0;
+
+  // Returns true while a write is queued or in flight. A drain waits for it.
+  virtual bool HasPendingWrites() const = 0;
+
+  // Null until the first load. At most about 300 ms old while the ledger is
+  // up, and kept during an outage.
+  virtual std::shared_ptr<const TenantDirectory> tenants() const = 0;
+
+  // Commits a running request. If the tenant has used its idempotency key, the
+  // claim has no ownership and holds the earlier request with its payload.
+  // After an error the request is not accepted: should the commit have
+  // happened, the ledger deletes it when PostgreSQL is back.
+  virtual void Accept(NewRequest request, Callback<Claim> callback) = 0;
+
+  // Makes a running or failed request run under a new epoch. The claim has no
+  // ownership if the request is completed, cancelled, being cancelled or past
+  // the resume window. Its record has tokens but no payload. Validate a resume
+  // with FindRequest() first, because this ends the previous owner's stream.
+  // NotFound covers other tenants' ids, here and below.
+  virtual void TakeOver(TenantId tenant_id, const std::string& request_id,
+                        Callback<Claim> callback) = 0;
+
+  // Records that `delivered_tokens`, from position 0, have reached the client.
+  // Only the new suffix is copied, and is sent within 100 ms, so call it every
+  // 800 ms or so. The recorded position never shrinks.
+  virtual void Checkpoint(const Ownership& ownership,
+                          std::span<const TokenId> delivered_tokens) = 0;
+
+  // Like Checkpoint(), but also ends the request and bills it. `callback`,
+  // which may be empty, gets the committed record without tokens. Its status is
+  // kCancelled instead of kFailed if a cancel was requested. Aborted means that
+  // the ownership was superseded. After Unavailable, the ledger keeps the
+  // settlement and commits it when PostgreSQL is back.
+  virtual void Settle(const Ownership& ownership,
+                      std::span<const TokenId> delivered_tokens,
+                      Settlement settlement,
+                      Callback<RequestRecord> callback) = 0;
+
+  // Cancels a running or failed request, whichever gateway owns it, and returns
+  // its record once it has ended. A live owner gets kCancelRequested and
+  // settles; one that is silent for 3 s is superseded. If a live owner has not
+  // settled by the timeout, the record is kRunning with is_cancel_requested.
+  virtual void Cancel(TenantId tenant_id, const std::string& request_id,
+                      Callback<RequestRecord> callback) = 0;
+
+  virtual void FindRequest(RequestQuery query,
+                           Callback<RequestRecord> callback) = 0;
+
+  // InvalidArgument for an unknown `after_id` or a `limit` out of range.
+  virtual void ListRequests(RequestListQuery query,
+                            Callback<RequestPage> callback) = 0;
+
+  // Includes every committed settlement. The bounds are exact to the second
+  // within the retention period; older ones are rounded down to 15 minutes.
+  virtual void GetUsage(TenantId tenant_id, Period period,
+                        Callback<Usage> callback) = 0;
+
+  // Creates or updates a tenant; tenants() has the change when `callback` runs.
+  // InvalidArgument as from ValidateTenantUpdate().
+  virtual void PutTenant(TenantUpdate update,
+                         Callback<PutTenantResult> callback) = 0;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_LEDGER_LEDGER_H_

@@ -1,0 +1,34 @@
+#include "ledger/request_record.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+
+#include "absl/strings/ascii.h"
+#include "base/crypto.h"
+
+namespace moeserve {
+
+std::string_view GetStatusName(RequestStatus status) {
+  constexpr std::array kNames = {"running", "completed", "cancelled", "failed"};
+  return kNames[static_cast<int>(status)];
+}
+
+std::string GenerateRequestId(std::string_view prefix) {
+  const auto time = std::chrono::duration_cast<std::chrono::milliseconds>(
+      std::chrono::system_clock::now().time_since_epoch());
+  return fmt::format("{}{:012x}{}", prefix, time.count(),
+                     GenerateRandomHex(10));
+}
+
+bool IsValidRequestId(std::string_view id) {
+  return !id.empty() && id.size() <= 64 &&
+         std::ranges::all_of(id, [](char character) {
+           return absl::ascii_isalnum(character) || character == '-' ||
+                  character == '_';
+         });
+}
+
+}  // namespace moeserve

@@ -1,0 +1,76 @@
+#include "ledger/tenant.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/escaping.h"
+#include "base/crypto.h"
+#include "base/status_macros.h"
+
+namespace moeserve {
+namespace {
+
+constexpr size_t kMaxNameLength = 64;
+constexpr double kMinWeight = 1e-3;
+constexpr double kMaxWeight = 1e6;
+
+absl::Status ValidateQuota(std::string_view field,
+                           std::optional<int64_t> quota) {
+  if (quota.value_or(0) >= kUnlimited) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("{} must be at least 0; got {}", field, *quota));
+}
+
+}  // namespace
+
+absl::Status ValidateTenantName(std::string_view name) {
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' ||
+           character == '_' || character == '.';
+  };
+  if (!name.empty() && name.size() <= kMaxNameLength &&
+      absl::ascii_isalnum(name[0]) && std::ranges::all_of(name, is_allowed)) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(fmt::format(
+      "name must be 1 to {} ASCII letters, digits, '-', '_' or '.', and start "
+      "with a letter or digit; got \"{}\"",
+      kMaxNameLength,
+      absl::CHexEscape(std::string(name.substr(0, 2 * kMaxNameLength)))));
+}
+
+absl::Status ValidateTenantUpdate(const TenantUpdate& update) {
+  RETURN_IF_ERROR(ValidateTenantName(update.name));
+  RETURN_IF_ERROR(ValidateQuota("max_streams", update.max_streams));
+  RETURN_IF_ERROR(
+      ValidateQuota("expert_calls_per_second", update.expert_calls_per_second));
+  const double weight = update.weight.value_or(1);
+  if (weight >= kMinWeight && weight <= kMaxWeight) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "weight must be in [{}, {}]; got {}", kMinWeight, kMaxWeight, weight));
+}
+
+std::string GenerateApiKey() { return "sk-" + GenerateRandomHex(24); }
+
+void TenantDirectory::AddTenant(Tenant tenant,
+                                const std::vector<std::string>& key_hashes) {
+  for (const std::string& key_hash : key_hashes) {
+    index_by_key_hash_[key_hash] = tenants_.size();
+  }
+  index_by_id_[tenant.id] = tenants_.size();
+  tenants_.push_back(std::move(tenant));
+}
+
+const Tenant* TenantDirectory::FindByApiKey(std::string_view api_key) const {
+  const auto entry = index_by_key_hash_.find(ComputeSha256(api_key));
+  return entry == index_by_key_hash_.end() ? nullptr : &tenants_[entry->second];
+}
+
+const Tenant* TenantDirectory::FindById(TenantId id) const {
+  const auto entry = index_by_id_.find(id);
+  return entry == index_by_id_.end() ? nullptr : &tenants_[entry->second];
+}
+
+}  // namespace moeserve

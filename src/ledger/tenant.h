@@ -1,0 +1,71 @@
+#ifndef MOESERVE_LEDGER_TENANT_H_
+#define MOESERVE_LEDGER_TENANT_H_
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/status/status.h"
+
+namespace moeserve {
+
+using TenantId = int64_t;
+
+// The value of a quota field that sets no limit. A quota of 0 admits nothing.
+inline constexpr int64_t kUnlimited = -1;
+
+// The defaults are those of a new tenant.
+struct Tenant {
+  TenantId id = 0;
+  std::string name;
+  int64_t max_streams = 256;
+  int64_t expert_calls_per_second = 2'000'000;
+  double weight = 1;
+  bool is_suspended = false;
+};
+
+// Absent fields keep their value, or get the default in a new tenant.
+struct TenantUpdate {
+  std::string name;
+  std::optional<int64_t> max_streams;
+  std::optional<int64_t> expert_calls_per_second;
+  std::optional<double> weight;
+  std::optional<bool> is_suspended;
+};
+
+struct PutTenantResult {
+  Tenant tenant;
+  std::optional<std::string> api_key;  // Present if the tenant was created.
+};
+
+// Both return InvalidArgument with the field and its value.
+absl::Status ValidateTenantName(std::string_view name);
+absl::Status ValidateTenantUpdate(const TenantUpdate& update);
+
+std::string GenerateApiKey();
+
+// A snapshot of all tenants and the hashes of their valid keys.
+class TenantDirectory {
+ public:
+  // `key_hashes` are SHA-256 digests.
+  void AddTenant(Tenant tenant, const std::vector<std::string>& key_hashes);
+
+  // Both return null if there is no match. Suspended tenants are returned.
+  const Tenant* FindByApiKey(std::string_view api_key) const;
+  const Tenant* FindById(TenantId id) const;
+
+  // In the order of AddTenant().
+  const std::vector<Tenant>& tenants() const { return tenants_; }
+
+ private:
+  std::vector<Tenant> tenants_;
+  absl::flat_hash_map<std::string, size_t> index_by_key_hash_;
+  absl::flat_hash_map<TenantId, size_t> index_by_id_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_LEDGER_TENANT_H_
