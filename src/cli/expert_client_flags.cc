@@ -1,0 +1,57 @@
+#include "cli/expert_client_flags.h"
+
+#include <string>
+
+#include "cli/node_flags.h"
+
+namespace moeserve {
+namespace {
+
+constexpr char kGroup[] = "Expert calls";
+
+void AddDisablingFlag(CLI::App& app, const std::string& name, bool& is_enabled,
+                      const std::string& help) {
+  app.add_flag_callback(
+         name, [&is_enabled] { is_enabled = false; }, help)
+      ->group("Reproducing failures");
+}
+
+}  // namespace
+
+void AddExpertClientFlags(CLI::App& app, ExpertClientOptions& options) {
+  AddSecondsFlag(app, "--expert-deadline", options.deadline,
+                 "Time after which a stream that no expert host serves ends "
+                 "with a retryable error")
+      ->group(kGroup);
+  AddSecondsFlag(app, "--suspect-timeout", options.suspect_timeout,
+                 "Silence after which a host's calls move to other hosts")
+      ->group(kGroup);
+  app.add_option("--hedge-budget", options.hedge_budget,
+                 "Largest fraction of calls that are hedged")
+      ->check(CLI::Range(0.0, 1.0))
+      ->group(kGroup);
+  app.add_option("--keep-warm-rate", options.keep_warm_rate,
+                 "Tokens per second through a layer above which every replica "
+                 "gets real calls")
+      ->check(CLI::Range(0.0, 1e9).description(""))
+      ->group(kGroup);
+  AddSecondsFlag(app, "--slow-load-threshold", options.slow_load_threshold,
+                 "Wait on a load after which all layers start loading")
+      ->group(kGroup);
+
+  AddDisablingFlag(app, "--no-hedging", options.enable_hedging,
+                   "Never duplicate a late call");
+  AddDisablingFlag(app, "--no-ejection", options.enable_ejection,
+                   "Keep calling hosts that are slow or that stall");
+  AddDisablingFlag(app, "--no-load-balancing", options.enable_load_balancing,
+                   "Choose replicas by the table's weights alone");
+  AddDisablingFlag(app, "--no-keep-warm", options.enable_keep_warm,
+                   "Let spare replicas go cold");
+  AddDisablingFlag(app, "--no-load-awareness", options.enable_load_awareness,
+                   "Treat a call that waits on a load as slow, and hedge it "
+                   "to hosts that must load too");
+  AddDisablingFlag(app, "--no-cold-prefetch", options.enable_cold_prefetch,
+                   "Load a cold model one layer after another");
+}
+
+}  // namespace moeserve

@@ -1,0 +1,15 @@
+#ifndef MOESERVE_CLI_EXPERT_CLIENT_FLAGS_H_
+#define MOESERVE_CLI_EXPERT_CLIENT_FLAGS_H_
+
+#include <CLI/CLI.hpp>
+
+#include "expert_client/expert_client_options.h"
+
+namespace moeserve {
+
+// Declares the flags of an orchestrator's calls to expert hosts.
+void AddExpertClientFlags(CLI::App& app, ExpertClientOptions& options);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_CLI_EXPERT_CLIENT_FLAGS_H_

@@ -1,0 +1,1 @@
+add_module(expert_rpc DEPENDS cluster)
