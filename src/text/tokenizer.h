@@ -1,9 +1,9 @@
 #ifndef MOESERVE_TEXT_TOKENIZER_H_
 #define MOESERVE_TEXT_TOKENIZER_H_
 
+#include <array>
 #include <cstddef>
 #include <filesystem>
-#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -11,15 +11,21 @@
 
 #include "absl/status/statusor.h"
 #include "model/config.h"
-
-namespace sentencepiece {
-class SentencePieceProcessor;
-}  // namespace sentencepiece
+#include "text/merge_table.h"
 
 namespace moeserve {
 
 // Name of the SentencePiece model within a model directory.
 inline constexpr std::string_view kTokenizerFileName = "tokenizer.model";
+
+// The number of byte fallback tokens.
+inline constexpr int kByteValueCount = 256;
+
+// Returns the name of a byte in a SentencePiece model, such as "<0x0A>".
+std::string FormatBytePiece(int value);
+
+// U+2581, which stands for a space in the pieces of a SentencePiece model.
+inline constexpr char kSpaceSymbol[] = "\xe2\x96\x81";
 
 // Ids that every tokenizer has. No text encodes to any of them.
 enum SpecialToken : TokenId {
@@ -42,6 +48,9 @@ enum class TokenKind {
 
 // Converts between UTF-8 text and token ids. Decode(Encode(text)) == text.
 // Token arguments must be in [0, vocabulary_size()). Thread-safe.
+//
+// Does not use libsentencepiece, whose exported copy of protobuf crashes a
+// process that also links libprotobuf. See journal/tokenizer.md.
 class Tokenizer {
  public:
   // Reads `model_directory` / kTokenizerFileName.
@@ -68,6 +77,8 @@ class Tokenizer {
 
   TokenKind GetKind(TokenId token) const { return pieces_[token].kind; }
 
+  TokenId GetByteToken(unsigned char byte) const { return byte_tokens_[byte]; }
+
   int vocabulary_size() const { return static_cast<int>(pieces_.size()); }
   // The largest GetBytes().size().
   size_t max_token_size() const { return max_token_size_; }
@@ -81,9 +92,9 @@ class Tokenizer {
 
   Tokenizer() = default;
 
-  std::shared_ptr<const sentencepiece::SentencePieceProcessor> processor_;
+  MergeTable merge_table_;
   std::vector<Piece> pieces_;
-  std::vector<TokenId> space_symbol_tokens_;  // The byte tokens of U+2581.
+  std::array<TokenId, kByteValueCount> byte_tokens_ = {};
   size_t max_token_size_ = 0;
 };
 

@@ -6,6 +6,8 @@
 
 namespace moeserve {
 
+constexpr bool IsContinuationByte(char byte) { return (byte & 0xc0) == 0x80; }
+
 // Turns a byte stream into valid UTF-8. Each maximal invalid subsequence
 // becomes U+FFFD, wherever the stream is split.
 class Utf8Decoder {

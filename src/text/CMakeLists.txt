@@ -1,0 +1,1 @@
+add_module(text DEPENDS base protobuf::libprotobuf)
