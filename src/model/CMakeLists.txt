@@ -1,1 +1,3 @@
-add_module(model DEPENDS base Boost::json PkgConfig::xxhash)
+add_module(model
+  DEPENDS base kernels text Boost::json PkgConfig::xxhash
+  TEST_DEPENDS base_testing)

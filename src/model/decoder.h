@@ -7,13 +7,13 @@
 #include <span>
 
 #include "absl/status/statusor.h"
+#include "kernels/attention.h"
 #include "model/config.h"
 #include "model/expert_row.h"
 
 namespace moeserve {
 
-// Positions per KV page. A page holds the keys and values of all layers.
-inline constexpr int kKvPagePositionCount = 64;
+struct DenseWeights;
 
 // One token on its way through the layers.
 struct TokenRow {
@@ -58,11 +58,9 @@ class Decoder {
   void ComputeLogits(std::span<const TokenRow> rows, float* logits) const;
 
  private:
-  struct Weights;
+  explicit Decoder(std::unique_ptr<const DenseWeights> weights);
 
-  explicit Decoder(std::unique_ptr<const Weights> weights);
-
-  std::unique_ptr<const Weights> weights_;
+  std::unique_ptr<const DenseWeights> weights_;
 };
 
 }  // namespace moeserve

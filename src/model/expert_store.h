@@ -2,7 +2,6 @@
 #define MOESERVE_MODEL_EXPERT_STORE_H_
 
 #include <cstddef>
-#include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <span>
@@ -12,6 +11,7 @@
 #include "absl/status/statusor.h"
 #include "base/file.h"
 #include "model/config.h"
+#include "model/safetensors.h"
 
 namespace moeserve {
 
@@ -35,19 +35,14 @@ class ExpertStore {
                           std::span<std::byte> destination) const;
 
  private:
-  struct IndexEntry {
-    uint64_t offset = 0;
-    uint64_t checksum = 0;
-  };
-
-  ExpertStore(ModelConfig config, File file, std::vector<IndexEntry> index)
+  ExpertStore(ModelConfig config, File file, std::vector<TensorLocation> index)
       : config_(std::move(config)),
         file_(std::move(file)),
         index_(std::move(index)) {}
 
   ModelConfig config_;
   File file_;
-  std::vector<IndexEntry> index_;  // [layer_count, expert_count]
+  std::vector<TensorLocation> index_;  // [layer_count, expert_count]
 };
 
 }  // namespace moeserve

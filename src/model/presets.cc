@@ -5,6 +5,8 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "text/tokenizer.h"
+#include "text/tokenizer_generator.h"
 
 namespace moeserve {
 namespace {
@@ -44,12 +46,12 @@ absl::StatusOr<ModelConfig> GetPresetConfig(const std::string& preset) {
                        .head_count = candidate.head_count,
                        .kv_head_count = candidate.kv_head_count,
                        .head_size = candidate.head_size,
-                       .vocabulary_size = 8192,
+                       .vocabulary_size = kGeneratedVocabularySize,
                        .context_length = 4096,
                        .rope_theta = 10000,
                        .norm_epsilon = 1e-5F,
-                       .bos_token = 1,
-                       .eos_token = 2};
+                       .bos_token = kBosToken,
+                       .eos_token = kEosToken};
   }
   return absl::InvalidArgumentError(
       absl::StrCat("preset must be one of ",

@@ -9,9 +9,6 @@
 
 namespace moeserve {
 
-// In a generated model, each run of this many consecutive token ids is a topic.
-inline constexpr int kTopicTokenCount = 256;
-
 std::vector<std::string> GetPresetNames();
 
 // Returns the dimensions of a preset, with a fingerprint of 0.

@@ -1,0 +1,222 @@
+#include "model/decoder.h"
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+#include "base/status_macros.h"
+#include "kernels/expert.h"
+#include "kernels/quantize.h"
+#include "kernels/router.h"
+#include "model/dense_weights.h"
+
+namespace moeserve {
+namespace {
+
+// Rows are processed in tiles, which bounds the scratch memory of a thread and
+// keeps intermediate results in its cache.
+constexpr size_t kTileRowCount = 96;
+
+template <typename Element>
+using TileArray = std::array<Element, kTileRowCount>;
+
+// The intermediate results of one tile. Allocates only when it grows.
+class Scratch {
+ public:
+  // Returns `row_count` vectors, whose values are 64-byte aligned.
+  std::span<QuantizedVector*> GetVectors(size_t row_count, int element_count) {
+    const size_t stride = 1 + element_count / sizeof(CacheLine);
+    CacheLine* lines = Reserve(vector_lines_, row_count * stride);
+    for (size_t i = 0; i < row_count; ++i) {
+      vectors_[i] =
+          reinterpret_cast<QuantizedVector*>(&lines[i * stride + 1]) - 1;
+    }
+    return std::span(vectors_).first(row_count);
+  }
+
+  std::span<float* const> GetFloatRows(size_t row_count, int element_count) {
+    const size_t stride = element_count * sizeof(float) / sizeof(CacheLine);
+    CacheLine* lines = Reserve(float_lines_, row_count * stride);
+    for (size_t i = 0; i < row_count; ++i) {
+      float_rows_[i] = reinterpret_cast<float*>(&lines[i * stride]);
+    }
+    return std::span(float_rows_).first(row_count);
+  }
+
+ private:
+  struct alignas(64) CacheLine {
+    std::array<std::byte, 64> bytes;
+  };
+
+  static CacheLine* Reserve(std::vector<CacheLine>& lines, size_t line_count) {
+    if (lines.size() < line_count) lines.resize(line_count);
+    return lines.data();
+  }
+
+  std::vector<CacheLine> vector_lines_;
+  std::vector<CacheLine> float_lines_;
+  TileArray<QuantizedVector*> vectors_;
+  TileArray<float*> float_rows_;
+};
+
+// Calls run_tile(tile, index of its first row) for each tile.
+template <typename Function>
+void ForEachTile(std::span<const TokenRow> rows, Function run_tile) {
+  for (size_t start = 0; start < rows.size(); start += kTileRowCount) {
+    run_tile(rows.subspan(start, std::min(kTileRowCount, rows.size() - start)),
+             start);
+  }
+}
+
+Scratch& GetThreadScratch() {
+  thread_local Scratch scratch;
+  return scratch;
+}
+
+AttentionShape GetAttentionShape(const ModelConfig& config) {
+  return {.head_count = config.head_count,
+          .kv_head_count = config.kv_head_count,
+          .head_size = config.head_size};
+}
+
+std::span<const AttentionRow> GetAttentionRows(
+    std::span<const TokenRow> tile, TileArray<AttentionRow>& storage) {
+  for (size_t i = 0; i < tile.size(); ++i) {
+    storage[i] = {tile[i].query, tile[i].kv_pages, tile[i].position};
+  }
+  return std::span(storage).first(tile.size());
+}
+
+// Normalizes the residuals of `tile` into `normalized`, and multiplies the
+// result with `matrix`.
+void NormalizeAndMultiply(const ModelConfig& config, const float* norm_weights,
+                          const PackedMatrix& matrix,
+                          std::span<const TokenRow> tile,
+                          std::span<QuantizedVector* const> normalized,
+                          std::span<float* const> outputs) {
+  for (size_t i = 0; i < tile.size(); ++i) {
+    NormalizeAndQuantize(std::span(tile[i].residual, config.hidden_size),
+                         norm_weights, config.norm_epsilon, normalized[i]);
+  }
+  MultiplyMatrix(matrix.shape, matrix.bytes, normalized, outputs);
+}
+
+void AddAttention(const DenseWeights& weights, int layer,
+                  std::span<const TokenRow> tile) {
+  const PackedMatrix& matrix = weights.layers[layer].attention_output;
+  const auto outputs =
+      GetThreadScratch().GetVectors(tile.size(), matrix.shape.column_count);
+  TileArray<AttentionRow> attention_rows;
+  ComputeAttention(GetAttentionShape(weights.config), layer,
+                   GetAttentionRows(tile, attention_rows), outputs);
+  TileArray<float*> residuals;
+  for (size_t i = 0; i < tile.size(); ++i) residuals[i] = tile[i].residual;
+  MultiplyMatrixAndAdd(matrix.shape, matrix.bytes, outputs,
+                       std::span(residuals).first(tile.size()));
+}
+
+void RouteTokens(const DenseWeights& weights, int layer,
+                 std::span<const TokenRow> tile, std::byte* expert_inputs) {
+  const ModelConfig& config = weights.config;
+  const LayerWeights& layer_weights = weights.layers[layer];
+  TileArray<ExpertInput*> inputs;
+  TileArray<QuantizedVector*> activations;
+  for (size_t i = 0; i < tile.size(); ++i) {
+    inputs[i] = reinterpret_cast<ExpertInput*>(
+        expert_inputs + i * ExpertInput::GetByteSize(config.hidden_size));
+    activations[i] = &inputs[i]->activation;
+  }
+  const auto logits = GetThreadScratch().GetFloatRows(
+      tile.size(), layer_weights.router.shape.row_count);
+  NormalizeAndMultiply(config, layer_weights.expert_norm, layer_weights.router,
+                       tile, std::span(activations).first(tile.size()), logits);
+  for (size_t i = 0; i < tile.size(); ++i) {
+    SelectExperts(std::span(logits[i], config.expert_count), inputs[i]->experts,
+                  inputs[i]->gates);
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Decoder>> Decoder::Load(
+    const std::filesystem::path& model_directory) {
+  ASSIGN_OR_RETURN(auto weights, DenseWeights::Load(model_directory));
+  return std::unique_ptr<Decoder>(new Decoder(std::move(weights)));
+}
+
+Decoder::Decoder(std::unique_ptr<const DenseWeights> weights)
+    : weights_(std::move(weights)) {}
+
+Decoder::~Decoder() = default;
+
+const ModelConfig& Decoder::config() const { return weights_->config; }
+
+size_t Decoder::GetKvPageByteSize() const {
+  return config().layer_count *
+         GetAttentionShape(config()).GetKvLayerByteSize();
+}
+
+size_t Decoder::GetQueryByteSize() const {
+  return GetAttentionShape(config()).GetQueryByteSize();
+}
+
+void Decoder::EmbedToken(TokenId token, float* residual) const {
+  const size_t hidden_size = config().hidden_size;
+  const int8_t* values = weights_->embedding_values + token * hidden_size;
+  const float scale = weights_->embedding_scales[token];
+  for (size_t i = 0; i < hidden_size; ++i) residual[i] = values[i] * scale;
+}
+
+void Decoder::ProjectQkv(int layer, std::span<const TokenRow> rows) const {
+  const LayerWeights& layer_weights = weights_->layers[layer];
+  const PackedMatrix& matrix = layer_weights.query_key_value;
+  Scratch& scratch = GetThreadScratch();
+  ForEachTile(rows, [&](std::span<const TokenRow> tile, size_t /*start*/) {
+    const auto projections =
+        scratch.GetFloatRows(tile.size(), matrix.shape.row_count);
+    NormalizeAndMultiply(config(), layer_weights.attention_norm, matrix, tile,
+                         scratch.GetVectors(tile.size(), config().hidden_size),
+                         projections);
+    TileArray<AttentionRow> attention_rows;
+    StoreQueryKeyValue(GetAttentionShape(config()), weights_->rope_table, layer,
+                       GetAttentionRows(tile, attention_rows), projections);
+  });
+}
+
+void Decoder::AttendAndRoute(int layer, std::span<const TokenRow> rows,
+                             std::byte* expert_inputs) const {
+  const size_t record_size = ExpertInput::GetByteSize(config().hidden_size);
+  ForEachTile(rows, [&](std::span<const TokenRow> tile, size_t start) {
+    AddAttention(*weights_, layer, tile);
+    RouteTokens(*weights_, layer, tile, expert_inputs + start * record_size);
+  });
+}
+
+void Decoder::AddExpertResult(const ExpertInput& input,
+                              const ExpertResult& result,
+                              float* residual) const {
+  const int hidden_size = config().hidden_size;
+  const QuantizedVector* combined = result.combined;
+  if (combined == nullptr) {
+    QuantizedVector* sum = GetThreadScratch().GetVectors(1, hidden_size)[0];
+    CombineExpertOutputs(hidden_size, result.outputs, input.gates, sum);
+    combined = sum;
+  }
+  AddQuantizedVector(*combined, std::span(residual, hidden_size));
+}
+
+void Decoder::ComputeLogits(std::span<const TokenRow> rows,
+                            float* logits) const {
+  ForEachTile(rows, [&](std::span<const TokenRow> tile, size_t start) {
+    TileArray<float*> outputs;
+    for (size_t i = 0; i < tile.size(); ++i) {
+      outputs[i] = logits + (start + i) * config().vocabulary_size;
+    }
+    NormalizeAndMultiply(
+        config(), weights_->final_norm, weights_->output_head, tile,
+        GetThreadScratch().GetVectors(tile.size(), config().hidden_size),
+        std::span(outputs).first(tile.size()));
+  });
+}
+
+}  // namespace moeserve

@@ -1,0 +1,54 @@
+#include "model/expert_store.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include "base/status_macros.h"
+#include "model/manifest.h"
+#include "model/tensor_specs.h"
+
+namespace moeserve {
+
+absl::StatusOr<std::unique_ptr<ExpertStore>> ExpertStore::Open(
+    const std::filesystem::path& model_directory) {
+  ASSIGN_OR_RETURN(const ModelManifest manifest, LoadManifest(model_directory));
+  ASSIGN_OR_RETURN(File file,
+                   File::Open(model_directory / kExpertsFileName, O_RDONLY));
+  // Without read-ahead, a read caches exactly the pages that it evicts.
+  posix_fadvise(file.descriptor(), 0, 0, POSIX_FADV_RANDOM);
+  ASSIGN_OR_RETURN(std::vector<TensorLocation> index,
+                   ReadTensorIndex(file, manifest.experts_header_checksum,
+                                   GetExpertTensorSpecs(manifest.config)));
+  // Also evicts what another program, such as cp, left in the page cache.
+  posix_fadvise(file.descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  return std::unique_ptr<ExpertStore>(
+      new ExpertStore(manifest.config, std::move(file), std::move(index)));
+}
+
+size_t ExpertStore::GetExpertByteSize() const {
+  return GetExpertTensorByteSize(config_);
+}
+
+absl::Status ExpertStore::ReadExpert(int layer, int expert,
+                                     std::span<std::byte> destination) const {
+  if (layer < 0 || layer >= config_.layer_count || expert < 0 ||
+      expert >= config_.expert_count) {
+    return absl::InvalidArgumentError(fmt::format(
+        "layer and expert must be in [0, {}) and [0, {}); got {} and {}",
+        config_.layer_count, config_.expert_count, layer, expert));
+  }
+  if (destination.size() != GetExpertByteSize()) {
+    return absl::InvalidArgumentError(
+        fmt::format("destination must have {} bytes; got {}",
+                    GetExpertByteSize(), destination.size()));
+  }
+  const TensorLocation location = index_[layer * config_.expert_count + expert];
+  absl::Status status =
+      ReadTensor(file_, fmt::format("layer {} expert {}", layer, expert),
+                 location, destination);
+  posix_fadvise(file_.descriptor(), location.offset, destination.size(),
+                POSIX_FADV_DONTNEED);
+  return status;
+}
+
+}  // namespace moeserve

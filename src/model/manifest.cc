@@ -1,0 +1,205 @@
+#include "model/manifest.h"
+
+#include <array>
+#include <bit>
+#include <vector>
+
+#include "base/file.h"
+#include "kernels/matrix.h"
+#include "model/json_field.h"
+
+namespace moeserve {
+namespace {
+
+namespace json = boost::json;
+
+struct IntegerField {
+  const char* key;  // As in Hugging Face's MixtralConfig.
+  int ModelConfig::*member;
+  int minimum;
+  int maximum;
+  int multiple = 1;
+};
+
+constexpr int kMaxVocabularySize = 1 << 18;
+
+constexpr std::array<IntegerField, 11> kIntegerFields = {{
+    {"num_hidden_layers", &ModelConfig::layer_count, 1, 255},
+    {"num_local_experts", &ModelConfig::expert_count, kExpertsPerToken,
+     kMaxExpertCount},
+    {"hidden_size", &ModelConfig::hidden_size, 1, 8192, kDimensionMultiple},
+    {"intermediate_size", &ModelConfig::intermediate_size, 1, kMaxColumnCount,
+     kDimensionMultiple},
+    {"num_attention_heads", &ModelConfig::head_count, 1, 64},
+    {"num_key_value_heads", &ModelConfig::kv_head_count, 1, 64},
+    {"head_dim", &ModelConfig::head_size, 32, 128},
+    {"vocab_size", &ModelConfig::vocabulary_size, 1, kMaxVocabularySize,
+     kDimensionMultiple},
+    {"max_position_embeddings", &ModelConfig::context_length, 2, 32768},
+    {"bos_token_id", &ModelConfig::bos_token, 0, kMaxVocabularySize},
+    {"eos_token_id", &ModelConfig::eos_token, 0, kMaxVocabularySize},
+}};
+
+struct FloatField {
+  const char* key;
+  float ModelConfig::*member;
+  float minimum;
+  float maximum;
+};
+
+constexpr std::array<FloatField, 2> kFloatFields = {{
+    {"rope_theta", &ModelConfig::rope_theta, 1, 1e9},
+    {"rms_norm_eps", &ModelConfig::norm_epsilon, 1e-12, 1},
+}};
+
+struct ChecksumField {
+  const char* key;
+  uint64_t ModelManifest::*member;
+};
+
+constexpr std::array<ChecksumField, 3> kChecksumFields = {{
+    {"tokenizer_checksum", &ModelManifest::tokenizer_checksum},
+    {"dense_header_checksum", &ModelManifest::dense_header_checksum},
+    {"experts_header_checksum", &ModelManifest::experts_header_checksum},
+}};
+
+// Covers the values that affect the output, so not the name, the origin or the
+// formatting of the file.
+uint64_t ComputeManifestChecksum(const ModelManifest& manifest) {
+  std::vector<uint64_t> values = {kModelFormatVersion};
+  for (const IntegerField& field : kIntegerFields) {
+    values.push_back(manifest.config.*field.member);
+  }
+  for (const FloatField& field : kFloatFields) {
+    values.push_back(std::bit_cast<uint32_t>(manifest.config.*field.member));
+  }
+  for (const ChecksumField& field : kChecksumFields) {
+    values.push_back(manifest.*field.member);
+  }
+  return ComputeChecksum(std::as_bytes(std::span(values)));
+}
+
+template <typename Number>
+absl::StatusOr<Number> GetFieldInRange(const json::object& object,
+                                       const char* key, Number minimum,
+                                       Number maximum) {
+  ASSIGN_OR_RETURN(const Number value, GetJsonField<Number>(object, key));
+  if (value >= minimum && value <= maximum) return value;
+  return absl::InvalidArgumentError(
+      minimum == maximum
+          ? fmt::format("{} must be {}; got {}", key, minimum, value)
+          : fmt::format("{} must be in [{}, {}]; got {}", key, minimum, maximum,
+                        value));
+}
+
+absl::Status RequireValue(const json::object& object, const char* key,
+                          int expected) {
+  return GetFieldInRange(object, key, expected, expected).status();
+}
+
+absl::Status RequireMultiple(const char* name, int value, int multiple) {
+  if (value % multiple == 0) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "{} must be a multiple of {}; got {}", name, multiple, value));
+}
+
+absl::Status ValidateRelations(const ModelConfig& config) {
+  if (!std::has_single_bit(static_cast<unsigned>(config.head_size))) {
+    return absl::InvalidArgumentError(fmt::format(
+        "head_dim must be 32, 64 or 128; got {}", config.head_size));
+  }
+  if (std::max(config.bos_token, config.eos_token) >= config.vocabulary_size) {
+    return absl::InvalidArgumentError(fmt::format(
+        "bos_token_id and eos_token_id must be less than {}; got {} and {}",
+        config.vocabulary_size, config.bos_token, config.eos_token));
+  }
+  RETURN_IF_ERROR(RequireMultiple("num_attention_heads", config.head_count,
+                                  config.kv_head_count));
+  return RequireMultiple("num_attention_heads * head_dim",
+                         config.head_count * config.head_size,
+                         kDimensionMultiple);
+}
+
+absl::StatusOr<ModelConfig> ParseDimensions(const json::object& root) {
+  RETURN_IF_ERROR(RequireValue(root, "num_experts_per_tok", kExpertsPerToken));
+  ModelConfig config;
+  for (const IntegerField& field : kIntegerFields) {
+    ASSIGN_OR_RETURN(
+        config.*field.member,
+        GetFieldInRange(root, field.key, field.minimum, field.maximum));
+    RETURN_IF_ERROR(
+        RequireMultiple(field.key, config.*field.member, field.multiple));
+  }
+  for (const FloatField& field : kFloatFields) {
+    ASSIGN_OR_RETURN(
+        config.*field.member,
+        GetFieldInRange(root, field.key, field.minimum, field.maximum));
+  }
+  RETURN_IF_ERROR(ValidateRelations(config));
+  return config;
+}
+
+}  // namespace
+
+std::string SerializeManifest(const ModelManifest& manifest) {
+  std::string text =
+      "{\n"
+      "  \"architectures\": [\"MixtralForCausalLM\"],\n"
+      "  \"model_type\": \"mixtral\",\n";
+  const auto append_field = [&text](const char* key, const auto& value) {
+    text += fmt::format("  \"{}\": {},\n", key, value);
+  };
+  append_field("num_experts_per_tok", kExpertsPerToken);
+  for (const IntegerField& field : kIntegerFields) {
+    append_field(field.key, manifest.config.*field.member);
+  }
+  for (const FloatField& field : kFloatFields) {
+    append_field(field.key, manifest.config.*field.member);
+  }
+  append_field(kFormatVersionKey, kModelFormatVersion);
+  append_field("name", json::serialize(json::string(manifest.config.name)));
+  append_field("origin", json::serialize(json::string(manifest.origin)));
+  for (const ChecksumField& field : kChecksumFields) {
+    append_field(field.key, '"' + FormatChecksum(manifest.*field.member) + '"');
+  }
+  return fmt::format("{}  \"checksum\": \"{}\"\n}}\n", text,
+                     FormatChecksum(ComputeManifestChecksum(manifest)));
+}
+
+absl::StatusOr<ModelManifest> ParseManifest(std::string_view text) {
+  ASSIGN_OR_RETURN(const json::object root, ParseJsonDocument(text));
+  RETURN_IF_ERROR(
+      RequireValue(root, kFormatVersionKey, kModelFormatVersion));
+  ModelManifest manifest;
+  ASSIGN_OR_RETURN(manifest.config, ParseDimensions(root));
+  ASSIGN_OR_RETURN(manifest.config.name,
+                   GetJsonField<std::string>(root, "name"));
+  ASSIGN_OR_RETURN(manifest.origin, GetJsonField<std::string>(root, "origin"));
+  for (const ChecksumField& field : kChecksumFields) {
+    ASSIGN_OR_RETURN(manifest.*field.member, GetChecksumField(root, field.key));
+  }
+  ASSIGN_OR_RETURN(const uint64_t checksum, GetChecksumField(root, "checksum"));
+  RETURN_IF_ERROR(CompareChecksums("the file", checksum,
+                                   ComputeManifestChecksum(manifest)));
+  const std::array<uint64_t, 2> identity = {checksum, kArithmeticVersion};
+  manifest.config.fingerprint =
+      ComputeChecksum(std::as_bytes(std::span(identity)));
+  return manifest;
+}
+
+absl::StatusOr<ModelManifest> LoadManifest(
+    const std::filesystem::path& model_directory) {
+  const std::filesystem::path path = model_directory / kConfigFileName;
+  const absl::StatusOr<std::string> text = ReadFile(path);
+  if (absl::IsNotFound(text.status())) {
+    return absl::NotFoundError(fmt::format(
+        "{} does not exist; create the model with `moeserve model generate`",
+        path.string()));
+  }
+  RETURN_IF_ERROR(text.status());
+  absl::StatusOr<ModelManifest> manifest = ParseManifest(*text);
+  if (!manifest.ok()) return AddPathToError(path, manifest.status());
+  return manifest;
+}
+
+}  // namespace moeserve

@@ -1,0 +1,1 @@
+add_module(reference DEPENDS model TEST_DEPENDS model_testing)

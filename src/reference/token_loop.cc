@@ -1,0 +1,69 @@
+#include "reference/token_loop.h"
+
+#include <fmt/format.h>
+
+#include <optional>
+
+#include "base/status_macros.h"
+#include "reference/sequence.h"
+#include "text/output_decoder.h"
+
+namespace moeserve {
+namespace {
+
+absl::Status ValidateRequest(const GenerationRequest& request,
+                             const Tokenizer* tokenizer) {
+  if (request.prompt.empty() || request.max_tokens < 1) {
+    return absl::InvalidArgumentError(fmt::format(
+        "the prompt length and max_tokens must be at least 1; got {} and {}",
+        request.prompt.size(), request.max_tokens));
+  }
+  if (tokenizer == nullptr && !request.stop_strings.empty()) {
+    return absl::InvalidArgumentError("stop_strings require a tokenizer");
+  }
+  return absl::OkStatus();
+}
+
+// The stop conditions of OutputDecoder that do not depend on the text.
+FinishReason GetFinishReason(const ModelConfig& config,
+                             const GenerationRequest& request,
+                             std::span<const SampledToken> tokens) {
+  if (tokens.back().token == config.eos_token && !request.ignore_eos) {
+    return FinishReason::kStop;
+  }
+  return tokens.size() == request.max_tokens ? FinishReason::kLength
+                                             : FinishReason::kNone;
+}
+
+}  // namespace
+
+absl::StatusOr<ReferenceOutput> RunReference(const ReferenceModel& model,
+                                             const GenerationRequest& request,
+                                             const Tokenizer* tokenizer) {
+  RETURN_IF_ERROR(ValidateRequest(request, tokenizer));
+  const std::span<const TokenId> prompt = request.prompt;
+  ASSIGN_OR_RETURN(Sequence sequence,
+                   Sequence::Create(model, prompt.size() + request.max_tokens));
+  for (size_t i = 0; i + 1 < prompt.size(); ++i) {
+    RETURN_IF_ERROR(sequence.Append(prompt.subspan(i, 1), /*output_count=*/0));
+  }
+  std::optional<OutputDecoder> text_decoder;
+  if (tokenizer != nullptr) text_decoder.emplace(*tokenizer, request);
+
+  ReferenceOutput output;
+  TokenId token = prompt.back();
+  while (output.finish_reason == FinishReason::kNone) {
+    RETURN_IF_ERROR(sequence.Append({&token, 1}, /*output_count=*/1));
+    output.tokens.push_back(SampleToken(
+        sequence.ComputeLogits(0, 1), request.sampling, output.tokens.size()));
+    token = output.tokens.back().token;
+    if (text_decoder) output.text += text_decoder->DecodeToken(token).text;
+    output.finish_reason =
+        text_decoder ? text_decoder->finish_reason()
+                     : GetFinishReason(model.config(), request, output.tokens);
+  }
+  output.expert_call_count = sequence.expert_call_count();
+  return output;
+}
+
+}  // namespace moeserve
