@@ -17,7 +17,7 @@ namespace {
 
 constexpr size_t kStagingSize = 16 << 10;
 
-uint32_t ComputeHeaderChecksum(const FrameHeader& header) {
+uint64_t ComputeHeaderChecksum(const FrameHeader& header) {
   return XXH3_64bits(&header, offsetof(FrameHeader, header_checksum));
 }
 

@@ -40,8 +40,7 @@ struct FrameHeader {
   MessageType type;
   uint32_t payload_size;
   // Covers the fields above, so a damaged size is detected before it is used.
-  uint32_t header_checksum;
-  uint32_t reserved;
+  uint64_t header_checksum;
   uint64_t payload_checksum;
 };
 
