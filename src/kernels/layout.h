@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 
 #include "kernels/attention.h"
 #include "kernels/matrix.h"
@@ -21,6 +22,14 @@ inline constexpr int kGroupSize = 4;
 
 // Weights and keys are the unsigned operand, so they are stored plus this.
 inline constexpr int kUnsignedBias = 128;
+
+// Adding kUnsignedBias to a byte and subtracting it both invert its top bit.
+inline void CopyGroupTogglingBias(const void* source, void* destination) {
+  uint32_t group = 0;
+  std::memcpy(&group, source, kGroupSize);
+  group ^= 0x01010101U * kUnsignedBias;
+  std::memcpy(destination, &group, kGroupSize);
+}
 
 // Returns the offset of an element in a [column / 4][row][column % 4] array.
 constexpr size_t GetInterleavedOffset(int row_count, int row, int column) {

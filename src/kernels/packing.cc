@@ -9,14 +9,6 @@
 namespace moeserve {
 namespace {
 
-// Adding kUnsignedBias to a byte and subtracting it both invert its top bit.
-void CopyGroupInvertingTopBits(const void* source, void* destination) {
-  uint32_t group = 0;
-  std::memcpy(&group, source, kGroupSize);
-  group ^= 0x01010101U * kUnsignedBias;
-  std::memcpy(destination, &group, kGroupSize);
-}
-
 // The byte offsets of a row's first value and of its scale.
 struct RowLocation {
   size_t value_offset;
@@ -49,8 +41,8 @@ RowLocation LocateExpertRow(ExpertShape shape, int row) {
 const int8_t* PackRow(RowLocation location, const int8_t* values, float scale,
                       std::byte* packed) {
   for (int column = 0; column < location.column_count; column += kGroupSize) {
-    CopyGroupInvertingTopBits(values + column, packed + location.value_offset +
-                                                   column * kPanelRowCount);
+    CopyGroupTogglingBias(values + column, packed + location.value_offset +
+                                               column * kPanelRowCount);
   }
   std::memcpy(packed + location.scale_offset, &scale, sizeof(float));
   return values + location.column_count;
@@ -60,7 +52,7 @@ const int8_t* PackRow(RowLocation location, const int8_t* values, float scale,
 int8_t* UnpackRow(RowLocation location, const std::byte* packed, int8_t* values,
                   float* scale) {
   for (int column = 0; column < location.column_count; column += kGroupSize) {
-    CopyGroupInvertingTopBits(
+    CopyGroupTogglingBias(
         packed + location.value_offset + column * kPanelRowCount,
         values + column);
   }

@@ -1,3 +1,5 @@
+#include "kernels/scalar_kernels_testing.h"
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -6,13 +8,10 @@
 #include <vector>
 
 #include "kernels/arithmetic.h"
-#include "kernels/attention.h"
-#include "kernels/expert.h"
 #include "kernels/layout.h"
 #include "kernels/portable_math.h"
-#include "kernels/quantize.h"
 
-namespace moeserve {
+namespace moeserve::scalar {
 namespace {
 
 using PartialSums = std::array<float, kPartialSumCount>;
@@ -187,51 +186,31 @@ void AddQuantizedVector(const QuantizedVector& input, std::span<float> sum) {
     sum[i] += input.values()[i] * input.scale;
 }
 
-void MultiplyMatrix(MatrixShape shape, const std::byte* packed,
-                    std::span<const QuantizedVector* const> inputs,
-                    std::span<float* const> outputs) {
-  for (size_t i = 0; i < inputs.size(); ++i) {
-    float* output = outputs[i];
-    for (const float x : Multiply(shape, packed, inputs[i]->values())) {
-      *output++ = x * inputs[i]->scale;
-    }
-  }
-}
-
 void MultiplyMatrixAndAdd(MatrixShape shape, const std::byte* packed,
-                          std::span<const QuantizedVector* const> inputs,
-                          std::span<float* const> outputs) {
-  for (size_t i = 0; i < inputs.size(); ++i) {
-    float* output = outputs[i];
-    for (const float x : Multiply(shape, packed, inputs[i]->values())) {
-      *output++ += x * inputs[i]->scale;
-    }
-  }
+                          const QuantizedVector& input, float* output) {
+  for (const float x : Multiply(shape, packed, input.values()))
+    *output++ += x * input.scale;
 }
 
 void RunExpert(ExpertShape shape, const std::byte* weights,
-               std::span<const QuantizedVector* const> inputs,
-               std::span<QuantizedVector* const> outputs, const std::byte*) {
-  const std::byte* down = weights + shape.GetGateUpShape().GetPackedByteSize();
-  for (size_t row = 0; row < inputs.size(); ++row) {
-    const float input_scale = inputs[row]->scale;
-    const std::vector<float> gate_up =
-        Multiply(shape.GetGateUpShape(), weights, inputs[row]->values());
-    std::vector<float> activations(shape.intermediate_size);
-    for (int i = 0; i < shape.intermediate_size; ++i) {
-      const float gate = gate_up[GetGateRow(i)];
-      const float up = gate_up[GetGateRow(i) + kPanelGateCount];
-      activations[i] = gate * up /
-                       (ComputeCoarseExp2(gate * (input_scale * -kLog2E)) +
-                        kCoarseExp2Factor);
-    }
-    std::vector<int8_t> values(activations.size());
-    const float scale = Quantize(activations, values.data()) *
-                        (input_scale * input_scale * kCoarseExp2Factor);
-    outputs[row]->scale =
-        scale * Quantize(Multiply(shape.GetDownShape(), down, values.data()),
-                         outputs[row]->values());
+               const QuantizedVector& input, QuantizedVector* output) {
+  const std::vector<float> gate_up =
+      Multiply(shape.GetGateUpShape(), weights, input.values());
+  std::vector<float> activations(shape.intermediate_size);
+  for (int i = 0; i < shape.intermediate_size; ++i) {
+    const float gate = gate_up[GetGateRow(i)];
+    const float up = gate_up[GetGateRow(i) + kPanelGateCount];
+    activations[i] =
+        gate * up /
+        (ComputeCoarseExp2(gate * (input.scale * -kLog2E)) + kCoarseExp2Factor);
   }
+  std::vector<int8_t> values(activations.size());
+  const float scale = Quantize(activations, values.data()) *
+                      (input.scale * input.scale * kCoarseExp2Factor);
+  const std::byte* down = weights + shape.GetGateUpShape().GetPackedByteSize();
+  output->scale =
+      scale * Quantize(Multiply(shape.GetDownShape(), down, values.data()),
+                       output->values());
 }
 
 void CombineExpertOutputs(int hidden_size,
@@ -249,54 +228,48 @@ void CombineExpertOutputs(int hidden_size,
 }
 
 void StoreQueryKeyValue(AttentionShape shape, const RopeTable& rope_table,
-                        int layer, std::span<const AttentionRow> rows,
-                        std::span<const float* const> projections) {
+                        int layer, const AttentionRow& row,
+                        const float* projections) {
   const int head_size = shape.head_size;
-  for (size_t index = 0; index < rows.size(); ++index) {
-    const AttentionRow& row = rows[index];
-    const float* rotations = rope_table.GetRow(row.position);
-    const float* head = projections[index];
-    const QueryView query(shape, row.query);
-    for (int h = 0; h < shape.head_count; ++h, head += head_size) {
-      query.scales()[h] =
-          Quantize(Rotate(head, rotations, head_size), query.values(h)) *
-          (kLog2E / std::sqrt(static_cast<float>(head_size)));
-      query.bias_corrections()[h] = 0;
-      for (int i = 0; i < head_size; ++i) {
-        query.bias_corrections()[h] -= kUnsignedBias * query.values(h)[i];
-      }
+  const float* rotations = rope_table.GetRow(row.position);
+  const float* head = projections;
+  const QueryView query(shape, row.query);
+  for (int h = 0; h < shape.head_count; ++h, head += head_size) {
+    query.scales()[h] =
+        Quantize(Rotate(head, rotations, head_size), query.values(h)) *
+        (kLog2E / std::sqrt(static_cast<float>(head_size)));
+    query.bias_corrections()[h] = 0;
+    for (int i = 0; i < head_size; ++i) {
+      query.bias_corrections()[h] -= kUnsignedBias * query.values(h)[i];
     }
-    const int slot = row.position % kKvPagePositionCount;
-    for (int h = 0; h < shape.kv_head_count; ++h, head += head_size) {
-      const KvBlock block(
-          shape, row.kv_pages[row.position / kKvPagePositionCount], layer, h);
-      std::vector<int8_t> key(head_size);
-      std::vector<int8_t> value(head_size);
-      block.key_scales()[slot] =
-          QuantizeKv(Rotate(head, rotations, head_size), key.data());
-      block.value_scales()[slot] = QuantizeKv(
-          {head + shape.kv_head_count * head_size, value.size()}, value.data());
-      for (int i = 0; i < head_size; ++i) {
-        block.keys()[GetInterleavedOffset(kKvPagePositionCount, slot, i)] =
-            key[i] + kUnsignedBias;
-        block.values()[GetInterleavedOffset(head_size, i, slot)] = value[i];
-      }
+  }
+  const int slot = row.position % kKvPagePositionCount;
+  for (int h = 0; h < shape.kv_head_count; ++h, head += head_size) {
+    const KvBlock block(
+        shape, row.kv_pages[row.position / kKvPagePositionCount], layer, h);
+    std::vector<int8_t> key(head_size);
+    std::vector<int8_t> value(head_size);
+    block.key_scales()[slot] =
+        QuantizeKv(Rotate(head, rotations, head_size), key.data());
+    block.value_scales()[slot] = QuantizeKv(
+        {head + shape.kv_head_count * head_size, value.size()}, value.data());
+    for (int i = 0; i < head_size; ++i) {
+      block.keys()[GetInterleavedOffset(kKvPagePositionCount, slot, i)] =
+          key[i] + kUnsignedBias;
+      block.values()[GetInterleavedOffset(head_size, i, slot)] = value[i];
     }
   }
 }
 
-void ComputeAttention(AttentionShape shape, int layer,
-                      std::span<const AttentionRow> rows,
-                      std::span<QuantizedVector* const> outputs) {
-  for (size_t index = 0; index < rows.size(); ++index) {
-    std::vector<float> heads(shape.head_count * shape.head_size);
-    for (int head = 0; head < shape.head_count; ++head) {
-      AttendHead(
-          shape, layer, rows[index], head,
-          std::span(heads).subspan(head * shape.head_size, shape.head_size));
-    }
-    outputs[index]->scale = Quantize(heads, outputs[index]->values());
+void ComputeAttention(AttentionShape shape, int layer, const AttentionRow& row,
+                      QuantizedVector* output) {
+  std::vector<float> heads(shape.head_count * shape.head_size);
+  for (int head = 0; head < shape.head_count; ++head) {
+    AttendHead(
+        shape, layer, row, head,
+        std::span(heads).subspan(head * shape.head_size, shape.head_size));
   }
+  output->scale = Quantize(heads, output->values());
 }
 
-}  // namespace moeserve
+}  // namespace moeserve::scalar

@@ -1,0 +1,30 @@
+#ifndef MOESERVE_KERNELS_INSTRUCTION_SET_H_
+#define MOESERVE_KERNELS_INSTRUCTION_SET_H_
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/status.h"
+
+namespace moeserve {
+
+// The kernels use the best instruction set of the CPU unless one is selected
+// here. Every instruction set returns the same bits.
+
+// Returns those of "avx512-vnni", "avx512", "avx2", "sse4" and "portable" that
+// this CPU supports, best first.
+const std::vector<std::string>& GetSupportedInstructionSets();
+
+// Returns the instruction set that the kernels use.
+std::string GetInstructionSet();
+
+// Applies to all threads. Fails unless `name` is supported.
+absl::Status SelectInstructionSet(std::string_view name);
+
+// Selects $MOESERVE_INSTRUCTION_SET, unless it is unset or empty.
+absl::Status SelectInstructionSetFromEnvironment();
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_KERNELS_INSTRUCTION_SET_H_

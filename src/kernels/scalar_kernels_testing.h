@@ -1,0 +1,35 @@
+#ifndef MOESERVE_KERNELS_SCALAR_KERNELS_TESTING_H_
+#define MOESERVE_KERNELS_SCALAR_KERNELS_TESTING_H_
+
+#include <cstddef>
+#include <span>
+
+#include "kernels/attention.h"
+#include "kernels/expert.h"
+#include "kernels/quantize.h"
+
+// A plain transcription of docs/model.md. Each kernel must return the same bits
+// as the function of the same name here.
+namespace moeserve::scalar {
+
+void QuantizeVector(std::span<const float> input, QuantizedVector* output);
+void NormalizeAndQuantize(std::span<const float> input, const float* weights,
+                          float epsilon, QuantizedVector* output);
+void AddQuantizedVector(const QuantizedVector& input, std::span<float> sum);
+void MultiplyMatrixAndAdd(MatrixShape shape, const std::byte* packed,
+                          const QuantizedVector& input, float* output);
+void RunExpert(ExpertShape shape, const std::byte* weights,
+               const QuantizedVector& input, QuantizedVector* output);
+void CombineExpertOutputs(int hidden_size,
+                          std::span<const QuantizedVector* const> outputs,
+                          std::span<const float> gates,
+                          QuantizedVector* combined);
+void StoreQueryKeyValue(AttentionShape shape, const RopeTable& rope_table,
+                        int layer, const AttentionRow& row,
+                        const float* projections);
+void ComputeAttention(AttentionShape shape, int layer, const AttentionRow& row,
+                      QuantizedVector* output);
+
+}  // namespace moeserve::scalar
+
+#endif  // MOESERVE_KERNELS_SCALAR_KERNELS_TESTING_H_
