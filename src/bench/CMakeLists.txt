@@ -1,0 +1,2 @@
+add_module(bench DEPENDS reference rpc text Boost::json
+           TEST_DEPENDS base_testing model_testing)

@@ -1,0 +1,123 @@
+#include "bench/billing_check.h"
+
+#include <fmt/format.h>
+
+#include <mutex>
+#include <thread>
+
+#include "base/status_macros.h"
+#include "base/task_pool.h"
+#include "bench/response_parser.h"
+#include "model/generation_request.h"
+
+namespace moeserve::bench {
+
+namespace {
+
+constexpr int kConnectionCount = 8;
+// A dead gateway's requests reach a terminal state within 30 s.
+constexpr std::chrono::seconds kSettlementTimeout(45);
+constexpr std::chrono::milliseconds kPollInterval(200);
+
+// Runs `fetch` for each index below `count`, and stops at the first error.
+absl::Status FetchInParallel(size_t count,
+                             const std::function<absl::Status(int)>& fetch) {
+  if (count == 0) return absl::OkStatus();
+  std::mutex mutex;
+  absl::Status status;
+  TaskPool(kConnectionCount, "fetch").RunAndWait(count, [&](int index) {
+    std::unique_lock lock(mutex);
+    if (!status.ok()) return;
+    lock.unlock();
+    const absl::Status fetch_status = fetch(index);
+    lock.lock();
+    status.Update(fetch_status);
+  });
+  return status;
+}
+
+absl::Status FetchRequestUsage(const Deployment& deployment, TimePoint deadline,
+                               RequestRecord& record) {
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    const auto state =
+        deployment.Fetch(http::verb::get, "/v1/requests/" + record.id,
+                         deployment.tenants[record.request.tenant].api_key);
+    if (absl::IsNotFound(state.status())) {
+      record.AddViolation("the request was accepted, but is not recorded");
+      return absl::OkStatus();
+    }
+    if (state.ok() && GetJsonString(*state, "/status") != "running") {
+      const json::value* usage = FindJson(*state, "/usage");
+      if (usage != nullptr) record.usage = ParseUsage(*usage);
+      return absl::OkStatus();
+    }
+    if (Clock::now() < deadline) continue;
+    if (state.ok()) record.AddViolation("the request is still running");
+    return state.status();
+  }
+}
+
+}  // namespace
+
+void CheckUsage(int layer_count, RequestRecord& record) {
+  if (record.id.empty()) return;
+  if (!record.usage) return record.AddViolation("the request has no usage");
+  const auto check_range = [&](const char* name, int64_t value, int64_t min,
+                               int64_t max) {
+    if (value >= min && value <= max) return;
+    record.AddViolation(
+        min == max
+            ? fmt::format("usage.{} must be {}; got {}", name, min, value)
+            : fmt::format("usage.{} must be in [{}, {}]; got {}", name, min,
+                          max, value));
+  };
+  const Usage& usage = *record.usage;
+  const int64_t prompt_length = std::ssize(record.request.prompt);
+  const int64_t read_count = std::ssize(record.tokens);
+  // A terminal event fixes the count. Without one, more tokens may have been
+  // in flight, and a dead gateway bills only its last checkpoint.
+  const bool has_terminal_event = record.outcome == Outcome::kCompleted ||
+                                  record.outcome == Outcome::kError;
+  const bool may_be_checkpoint = record.outcome == Outcome::kDisconnected ||
+                                 record.outcome == Outcome::kError;
+  check_range("completion_tokens", usage.completion_tokens,
+              may_be_checkpoint ? 0 : read_count,
+              has_terminal_event ? read_count : record.request.max_tokens);
+  if (usage.completion_tokens > 0) {
+    check_range("prompt_tokens", usage.prompt_tokens, prompt_length,
+                prompt_length);
+  }
+  check_range("cached_tokens", usage.cached_tokens, 0, prompt_length - 1);
+  const int64_t expected_calls = CountExpertCalls(
+      layer_count, prompt_length, usage.cached_tokens, usage.completion_tokens);
+  check_range("expert_calls", usage.expert_calls, expected_calls,
+              expected_calls);
+}
+
+absl::Status FetchMissingUsage(const Deployment& deployment,
+                               std::vector<RequestRecord>& records) {
+  std::vector<RequestRecord*> unsettled;
+  for (RequestRecord& record : records) {
+    if (!record.id.empty() && record.outcome != Outcome::kCompleted) {
+      unsettled.push_back(&record);
+    }
+  }
+  const TimePoint deadline = Clock::now() + kSettlementTimeout;
+  return FetchInParallel(unsettled.size(), [&](int index) {
+    return FetchRequestUsage(deployment, deadline, *unsettled[index]);
+  });
+}
+
+absl::StatusOr<std::vector<Usage>> FetchTenantUsage(
+    const Deployment& deployment, int tenant_count) {
+  std::vector<Usage> totals(tenant_count);
+  RETURN_IF_ERROR(FetchInParallel(tenant_count, [&](int tenant) {
+    const auto usage = deployment.Fetch(http::verb::get, "/v1/usage",
+                                        deployment.tenants[tenant].api_key);
+    if (usage.ok()) totals[tenant] = ParseUsage(*usage);
+    return usage.status();
+  }));
+  return totals;
+}
+
+}  // namespace moeserve::bench

@@ -1,0 +1,27 @@
+#ifndef MOESERVE_BENCH_BILLING_CHECK_H_
+#define MOESERVE_BENCH_BILLING_CHECK_H_
+
+#include <string>
+#include <vector>
+
+#include "bench/deployment.h"
+#include "bench/request_record.h"
+
+namespace moeserve::bench {
+
+// Records a violation if `record.usage` breaks the billing formula or disagrees
+// with what the client sent and read.
+void CheckUsage(int layer_count, RequestRecord& record);
+
+// Asks the servers for the usage of accepted requests that ended without one,
+// waiting for each to leave the `running` state.
+absl::Status FetchMissingUsage(const Deployment& deployment,
+                               std::vector<RequestRecord>& records);
+
+// Returns the /v1/usage totals of the tenants 0 to `tenant_count` - 1.
+absl::StatusOr<std::vector<Usage>> FetchTenantUsage(
+    const Deployment& deployment, int tenant_count);
+
+}  // namespace moeserve::bench
+
+#endif  // MOESERVE_BENCH_BILLING_CHECK_H_

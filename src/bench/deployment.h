@@ -1,0 +1,51 @@
+#ifndef MOESERVE_BENCH_DEPLOYMENT_H_
+#define MOESERVE_BENCH_DEPLOYMENT_H_
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "bench/http_client.h"
+
+namespace moeserve::bench {
+
+struct TenantCredentials {
+  std::string name;
+  std::string api_key;
+};
+
+struct ServerProcess {
+  std::string role;
+  pid_t pid = 0;
+  std::vector<std::string> command;
+};
+
+// The servers under test.
+struct Deployment {
+  // Reads the cluster.json of `moeserve up`.
+  static absl::StatusOr<Deployment> Load(const std::filesystem::path& path);
+
+  // Describes OpenAI-compatible servers that all tenants reach with one key.
+  static absl::StatusOr<Deployment> FromUrls(
+      const std::vector<std::string>& urls, const std::string& api_key,
+      int tenant_count);
+
+  // Sends a request to each server in turn until one answers it.
+  absl::StatusOr<json::value> Fetch(http::verb method, const std::string& path,
+                                    const std::string& api_key,
+                                    const std::string& body = "") const;
+
+  bool is_moeserve = true;  // False disables all checks and /admin/status.
+  std::vector<HttpServer> servers;
+  std::string model;
+  std::filesystem::path model_directory;
+  std::string admin_key;
+  std::vector<TenantCredentials> tenants;
+  std::vector<ServerProcess> processes;
+};
+
+}  // namespace moeserve::bench
+
+#endif  // MOESERVE_BENCH_DEPLOYMENT_H_

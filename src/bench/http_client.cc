@@ -1,0 +1,106 @@
+#include "bench/http_client.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/write.hpp>
+
+#include "absl/strings/strip.h"
+#include "base/status_macros.h"
+#include "rpc/endpoint.h"
+
+namespace moeserve::bench {
+
+namespace {
+
+using boost::asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr std::chrono::seconds kFetchTimeout(10);
+constexpr size_t kMaxBodySize = size_t{256} << 20;
+
+}  // namespace
+
+absl::StatusOr<HttpServer> HttpServer::Resolve(const std::string& url) {
+  absl::string_view authority =
+      absl::StripSuffix(absl::StripSuffix(url, "/"), "/v1");
+  const bool has_scheme = absl::ConsumePrefix(&authority, "http://");
+  const bool has_port = authority.find(':') != absl::string_view::npos &&
+                        !absl::EndsWith(authority, "]");
+  const auto endpoint =
+      Endpoint::Parse(absl::StrCat(authority, has_port ? "" : ":80"));
+  if (!has_scheme || !endpoint.ok()) {
+    return absl::InvalidArgumentError(
+        fmt::format("a URL must be http://HOST[:PORT]; got \"{}\"", url));
+  }
+  boost::asio::io_context event_loop;
+  error_code error;
+  HttpServer server{
+      .authority = endpoint->ToString(),
+      .endpoints =
+          tcp::resolver(event_loop)
+              .resolve(endpoint->host, std::to_string(endpoint->port), error)};
+  if (error) {
+    return absl::UnavailableError(
+        fmt::format("cannot resolve {}: {}", url, error.message()));
+  }
+  return server;
+}
+
+HttpRequest BuildHttpRequest(const HttpServer& server, http::verb method,
+                             const std::string& path,
+                             const std::string& api_key, std::string body) {
+  HttpRequest request(method, path, /*version=*/11, std::move(body));
+  request.set(http::field::host, server.authority);
+  request.keep_alive(false);
+  if (!api_key.empty()) {
+    request.set(http::field::authorization, "Bearer " + api_key);
+  }
+  if (!request.body().empty()) {
+    request.set(http::field::content_type, "application/json");
+  }
+  request.prepare_payload();
+  return request;
+}
+
+absl::StatusOr<json::value> FetchJson(const HttpServer& server,
+                                      const HttpRequest& request) {
+  boost::asio::io_context event_loop;
+  tcp::socket socket(event_loop);
+  boost::beast::flat_buffer buffer;
+  http::response_parser<http::string_body> parser;
+  parser.body_limit(kMaxBodySize);
+  error_code result = boost::asio::error::timed_out;
+  const auto on_read = [&](error_code error, size_t) { result = error; };
+  const auto on_write = [&](error_code error, size_t) {
+    if (error) return on_read(error, 0);
+    http::async_read(socket, buffer, parser, on_read);
+  };
+  boost::asio::async_connect(socket, server.endpoints,
+                             [&](error_code error, const tcp::endpoint&) {
+                               if (error) return on_read(error, 0);
+                               http::async_write(socket, request, on_write);
+                             });
+  event_loop.run_for(kFetchTimeout);
+
+  const std::string url =
+      "http://" + server.authority + std::string(request.target());
+  if (result) {
+    return absl::UnavailableError(fmt::format("{}: {}", url, result.message()));
+  }
+  const auto& response = parser.get();
+  if (http::to_status_class(response.result()) !=
+      http::status_class::successful) {
+    return absl::Status(response.result() == http::status::not_found
+                            ? absl::StatusCode::kNotFound
+                            : absl::StatusCode::kUnavailable,
+                        fmt::format("{} returned status {}: {:.200}", url,
+                                    response.result_int(), response.body()));
+  }
+  return ParseJson(response.body());
+}
+
+}  // namespace moeserve::bench

@@ -1,0 +1,37 @@
+#ifndef MOESERVE_BENCH_HTTP_CLIENT_H_
+#define MOESERVE_BENCH_HTTP_CLIENT_H_
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/beast/http/message.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "bench/json_fields.h"
+
+namespace moeserve::bench {
+
+namespace http = boost::beast::http;
+
+using HttpRequest = http::request<http::string_body>;
+
+struct HttpServer {
+  // Accepts "http://host[:port]", optionally followed by "/" or "/v1".
+  static absl::StatusOr<HttpServer> Resolve(const std::string& url);
+
+  std::string authority;  // host:port
+  boost::asio::ip::tcp::resolver::results_type endpoints;
+};
+
+// Returns a request for a connection of its own. `body` is JSON or empty.
+HttpRequest BuildHttpRequest(const HttpServer& server, http::verb method,
+                             const std::string& path,
+                             const std::string& api_key, std::string body = "");
+
+// Sends one request and waits up to 10 s for a 2xx response with a JSON body.
+absl::StatusOr<json::value> FetchJson(const HttpServer& server,
+                                      const HttpRequest& request);
+
+}  // namespace moeserve::bench
+
+#endif  // MOESERVE_BENCH_HTTP_CLIENT_H_

@@ -1,0 +1,40 @@
+#include "bench/json_fields.h"
+
+namespace moeserve::bench {
+
+absl::StatusOr<json::value> ParseJson(std::string_view text) {
+  json::error_code error;
+  json::value value = json::parse(text, error);
+  if (error) {
+    return absl::InvalidArgumentError("invalid JSON: " + error.message());
+  }
+  return value;
+}
+
+const json::value* FindJson(const json::value& root, std::string_view path) {
+  json::error_code error;
+  const json::value* value = root.find_pointer(path, error);
+  return value == nullptr || value->is_null() ? nullptr : value;
+}
+
+double GetJsonNumber(const json::value& root, std::string_view path) {
+  const json::value* value = FindJson(root, path);
+  return value != nullptr && value->is_number() ? value->to_number<double>()
+                                                : 0;
+}
+
+std::string_view GetJsonString(const json::value& root, std::string_view path) {
+  const json::value* value = FindJson(root, path);
+  if (value == nullptr || !value->is_string()) return "";
+  return value->get_string();
+}
+
+const json::array& GetJsonArray(const json::value& root,
+                                std::string_view path) {
+  static const json::array kEmptyArray;
+  const json::value* value = FindJson(root, path);
+  return value != nullptr && value->is_array() ? value->get_array()
+                                               : kEmptyArray;
+}
+
+}  // namespace moeserve::bench

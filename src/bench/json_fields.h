@@ -1,0 +1,65 @@
+#ifndef MOESERVE_BENCH_JSON_FIELDS_H_
+#define MOESERVE_BENCH_JSON_FIELDS_H_
+
+#include <boost/json.hpp>
+#include <exception>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "absl/strings/str_cat.h"
+
+namespace moeserve::bench {
+
+namespace json = boost::json;
+
+absl::StatusOr<json::value> ParseJson(std::string_view text);
+
+// Returns the value at the JSON Pointer `path`, or nullptr if it is absent or
+// null.
+const json::value* FindJson(const json::value& root, std::string_view path);
+
+// Returns the number at `path`, or 0 if there is none.
+double GetJsonNumber(const json::value& root, std::string_view path);
+
+// Returns the string at `path`, or "" if there is none.
+std::string_view GetJsonString(const json::value& root, std::string_view path);
+
+// Returns the array at `path`, or an empty one if there is none.
+const json::array& GetJsonArray(const json::value& root, std::string_view path);
+
+// Converts `value`. An error starts with `name`.
+template <typename Value>
+absl::StatusOr<Value> ConvertJson(const json::value& value,
+                                  const std::string& name) {
+  try {
+    return json::value_to<Value>(value);
+  } catch (const boost::system::system_error& error) {
+    return absl::InvalidArgumentError(
+        absl::StrCat(name, " is invalid (", error.code().message(), "); got ",
+                     json::serialize(value).substr(0, 80)));
+  }
+}
+
+// Converts the member `name` of the object `root` into `target`.
+template <typename Value>
+absl::Status ReadRequiredField(const json::value& root, const std::string& name,
+                               Value& target) {
+  const json::value* field = FindJson(root, "/" + name);
+  if (field == nullptr) return absl::InvalidArgumentError(name + " is missing");
+  absl::StatusOr<Value> converted = ConvertJson<Value>(*field, name);
+  if (converted.ok()) target = *std::move(converted);
+  return converted.status();
+}
+
+// Like ReadRequiredField(), but an absent or null member keeps `target`.
+template <typename Value>
+absl::Status ReadOptionalField(const json::value& root, const std::string& name,
+                               Value& target) {
+  if (FindJson(root, "/" + name) == nullptr) return absl::OkStatus();
+  return ReadRequiredField(root, name, target);
+}
+
+}  // namespace moeserve::bench
+
+#endif  // MOESERVE_BENCH_JSON_FIELDS_H_

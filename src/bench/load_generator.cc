@@ -1,0 +1,199 @@
+#include "bench/load_generator.h"
+
+#include <boost/asio/post.hpp>
+#include <deque>
+#include <list>
+#include <thread>
+
+#include "rpc/periodic_timer.h"
+
+namespace moeserve::bench {
+
+namespace {
+
+constexpr std::chrono::milliseconds kScanInterval(200);
+// Keeps a closed-loop client from spinning on a server that refuses it.
+constexpr double kFailureBackoffSeconds = 0.1;
+
+}  // namespace
+
+// One event loop and its share of the requests.
+class LoadGenerator::Worker {
+ public:
+  explicit Worker(LoadGenerator& owner) : owner_(owner) {}
+
+  void AddRequest(TraceRequest request) {
+    const auto position =
+        std::upper_bound(queue_.begin(), queue_.end(), request.arrival_s,
+                         [](double time_s, const TraceRequest& queued) {
+                           return time_s < queued.arrival_s;
+                         });
+    queue_.insert(position, std::move(request));
+  }
+
+  void Start() {
+    SendDueRequests();
+    thread_ = std::thread([this] { event_loop_.run(); });
+  }
+
+  bool IsIdle() const { return is_idle_; }
+
+  void Stop(std::vector<RequestRecord>& records) {
+    if (!thread_.joinable()) return;
+    boost::asio::post(event_loop_, [this] {
+      is_stopping_ = true;
+      while (!active_.empty()) {
+        const std::shared_ptr<RequestStream> stream = active_.front().stream;
+        stream->Stop();
+      }
+      event_loop_.stop();
+    });
+    thread_.join();
+    std::move(records_.begin(), records_.end(), std::back_inserter(records));
+  }
+
+ private:
+  struct ActiveRequest {
+    std::shared_ptr<RequestStream> stream;
+    int server_index = 0;
+    size_t counted_token_count = 0;
+    bool is_miss_counted = false;
+  };
+  using ActiveIterator = std::list<ActiveRequest>::iterator;
+
+  double GetElapsedSeconds() const {
+    return ToSeconds(Clock::now() - owner_.start_time_);
+  }
+
+  bool HasQueuedRequest() const {
+    return !queue_.empty() &&
+           (!owner_.is_arrival_stopped_ ||
+            queue_.front().arrival_s < owner_.options_.window.end_s);
+  }
+
+  bool IsMeasured(const RequestRecord& record) const {
+    return owner_.options_.window.Contains(record.request.arrival_s);
+  }
+
+  void SendDueRequests() {
+    while (HasQueuedRequest() &&
+           queue_.front().arrival_s <= GetElapsedSeconds()) {
+      TraceRequest request = std::move(queue_.front());
+      queue_.pop_front();
+      SendRequest(std::move(request));
+    }
+    if (!HasQueuedRequest()) return;
+    arrival_timer_.expires_at(owner_.start_time_ +
+                              FromSeconds(queue_.front().arrival_s));
+    arrival_timer_.async_wait([this](boost::system::error_code error) {
+      if (!error) SendDueRequests();
+    });
+  }
+
+  void SendRequest(TraceRequest request) {
+    RequestRecord& record = records_.emplace_back();
+    record.request = std::move(request);
+    const ActiveIterator entry = active_.emplace(active_.end());
+    entry->server_index = owner_.selector_.AcquireServer(record.request.tenant);
+    entry->stream = std::make_shared<RequestStream>(
+        event_loop_, owner_.deployment_, owner_.options_.client,
+        owner_.start_time_, record);
+    ++owner_.progress_.sent_count;
+    ++owner_.progress_.active_count;
+    owner_.progress_.active_measured_count += IsMeasured(record);
+    entry->stream->Start(entry->server_index,
+                         [this, entry] { HandleFinish(entry); });
+  }
+
+  void HandleFinish(ActiveIterator entry) {
+    const RequestRecord& record = entry->stream->record();
+    const Verdict verdict =
+        JudgeRequest(record, owner_.options_.mean_gap_limit_s);
+    UpdateProgress(
+        *entry, verdict != Verdict::kGood && verdict != Verdict::kUnfinished);
+    owner_.selector_.ReleaseServer(entry->server_index);
+    --owner_.progress_.active_count;
+    owner_.progress_.active_measured_count -= IsMeasured(record);
+    active_.erase(entry);
+    if (!owner_.generate_request_ || is_stopping_) return;
+
+    TraceRequest next = owner_.generate_request_(owner_.next_request_index_++);
+    next.arrival_s = GetElapsedSeconds();
+    if (record.outcome != Outcome::kCompleted) {
+      next.arrival_s += kFailureBackoffSeconds;
+    }
+    AddRequest(std::move(next));
+    SendDueRequests();
+  }
+
+  void UpdateProgress(ActiveRequest& entry, bool is_miss) {
+    const RequestRecord& record = entry.stream->record();
+    const size_t token_count = record.token_times_s.size();
+    owner_.progress_.token_count +=
+        token_count - std::exchange(entry.counted_token_count, token_count);
+    if (is_miss && !std::exchange(entry.is_miss_counted, true)) {
+      ++owner_.progress_.miss_count;
+      owner_.progress_.measured_miss_count += IsMeasured(record);
+    }
+  }
+
+  void ScanActiveRequests() {
+    const TimePoint now = Clock::now();
+    const double now_s = ToSeconds(now - owner_.start_time_);
+    for (ActiveRequest& entry : active_) {
+      entry.stream->CheckTimeout(now);
+      UpdateProgress(
+          entry, HasMissedDeadline(entry.stream->record(),
+                                   owner_.options_.mean_gap_limit_s, now_s));
+    }
+    is_idle_ = active_.empty() && !HasQueuedRequest();
+  }
+
+  LoadGenerator& owner_;
+  std::deque<RequestRecord> records_;  // Appending keeps references valid.
+  boost::asio::io_context event_loop_{/*concurrency_hint=*/1};
+  boost::asio::steady_timer arrival_timer_{event_loop_};
+  PeriodicTimer scan_timer_{event_loop_, kScanInterval,
+                            [this] { ScanActiveRequests(); }};
+  std::deque<TraceRequest> queue_;  // In order of arrival.
+  std::list<ActiveRequest> active_;
+  bool is_stopping_ = false;
+  std::atomic<bool> is_idle_ = false;
+  std::thread thread_;
+};
+
+LoadGenerator::LoadGenerator(const Deployment& deployment, Load load,
+                             const LoadOptions& options, TimePoint start_time)
+    : deployment_(deployment),
+      options_(options),
+      start_time_(start_time),
+      generate_request_(std::move(load.generate_request)),
+      selector_(static_cast<int>(deployment.servers.size()), options.routing) {
+  for (int i = 0; i < options.thread_count; ++i) {
+    workers_.push_back(std::make_unique<Worker>(*this));
+  }
+  for (int client = 0; client < load.concurrency; ++client) {
+    load.trace.push_back(generate_request_(next_request_index_++));
+    load.trace.back().arrival_s =
+        options.window.start_s / 2 * client / load.concurrency;
+  }
+  for (size_t i = 0; i < load.trace.size(); ++i) {
+    workers_[i % workers_.size()]->AddRequest(std::move(load.trace[i]));
+  }
+  for (const auto& worker : workers_) worker->Start();
+}
+
+LoadGenerator::~LoadGenerator() { Finish(); }
+
+bool LoadGenerator::IsIdle() const {
+  return std::all_of(workers_.begin(), workers_.end(),
+                     [](const auto& worker) { return worker->IsIdle(); });
+}
+
+std::vector<RequestRecord> LoadGenerator::Finish() {
+  std::vector<RequestRecord> records;
+  for (const auto& worker : workers_) worker->Stop(records);
+  return records;
+}
+
+}  // namespace moeserve::bench

@@ -1,0 +1,142 @@
+#include "bench/process_stats.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_join.h"
+#include "absl/strings/str_split.h"
+#include "base/file.h"
+
+namespace moeserve::bench {
+
+namespace {
+
+// Field numbers of /proc/PID/stat, as in proc(5).
+constexpr int kStateField = 3;
+constexpr int kUserTimeField = 14;
+constexpr int kChildSystemTimeField = 17;
+constexpr int kResidentPagesField = 24;
+
+std::string ReadProcFile(pid_t pid, const std::string& name) {
+  return ReadFile(fmt::format("/proc/{}/{}", pid, name)).value_or("");
+}
+
+std::vector<pid_t> ListThreads(pid_t pid) {
+  std::vector<pid_t> thread_ids;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(
+           fmt::format("/proc/{}/task", pid), error)) {
+    thread_ids.push_back(std::stoi(entry.path().filename()));
+  }
+  return thread_ids;
+}
+
+void Add(ProcessUsage& total, const ProcessUsage& usage) {
+  total.cpu_seconds += usage.cpu_seconds;
+  total.resident_bytes += usage.resident_bytes;
+}
+
+}  // namespace
+
+absl::StatusOr<CoreSet> ParseCoreList(const std::string& text) {
+  CoreSet cores;
+  for (const absl::string_view range : absl::StrSplit(text, ',')) {
+    const std::vector<std::string> bounds =
+        absl::StrSplit(range, absl::MaxSplits('-', 1));
+    int first = 0;
+    int last = 0;
+    if (!absl::SimpleAtoi(bounds.front(), &first) ||
+        !absl::SimpleAtoi(bounds.back(), &last) || first > last ||
+        last >= CPU_SETSIZE) {
+      return absl::InvalidArgumentError(
+          fmt::format("a core list must look like 0-3,8; got \"{}\"", text));
+    }
+    for (int core = first; core <= last; ++core) cores.insert(core);
+  }
+  return cores;
+}
+
+CoreSet GetAffinity(pid_t thread_id) {
+  cpu_set_t mask;
+  CoreSet cores;
+  if (sched_getaffinity(thread_id, sizeof mask, &mask) != 0) return cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &mask)) cores.insert(core);
+  }
+  return cores;
+}
+
+absl::Status SetAffinity(const CoreSet& cores) {
+  cpu_set_t mask;
+  CPU_ZERO(&mask);
+  for (const int core : cores) CPU_SET(core, &mask);
+  if (sched_setaffinity(0, sizeof mask, &mask) == 0) return absl::OkStatus();
+  return absl::ErrnoToStatus(
+      errno, "cannot run on cores " + absl::StrJoin(cores, ","));
+}
+
+std::vector<ServerProcess> SelectLocalProcesses(
+    const std::vector<ServerProcess>& processes) {
+  // The same pid on another machine would have another command line.
+  const bool is_local = std::any_of(
+      processes.begin(), processes.end(), [](const ServerProcess& process) {
+        const std::string separator(1, '\0');
+        return ReadProcFile(process.pid, "cmdline") ==
+               absl::StrJoin(process.command, separator) + separator;
+      });
+  return is_local ? processes : std::vector<ServerProcess>();
+}
+
+CoreSet GetServerCores(const Deployment& deployment) {
+  CoreSet cores;
+  for (const ServerProcess& process :
+       SelectLocalProcesses(deployment.processes)) {
+    for (const pid_t thread_id : ListThreads(process.pid)) {
+      cores.merge(GetAffinity(thread_id));
+    }
+  }
+  return cores;
+}
+
+std::map<std::string, ProcessUsage> ReadUsageByRole(
+    const std::vector<ServerProcess>& processes) {
+  std::map<std::string, ProcessUsage> usage_by_role;
+  for (const ServerProcess& process : processes) {
+    Add(usage_by_role[process.role],
+        ReadProcessUsage(process.pid, /*includes_descendants=*/true));
+  }
+  return usage_by_role;
+}
+
+ProcessUsage ReadProcessUsage(pid_t pid, bool includes_descendants) {
+  const std::string stat = ReadProcFile(pid, "stat");
+  // The command name, which precedes the state, may contain spaces.
+  const std::vector<std::string> fields =
+      absl::StrSplit(stat.substr(stat.rfind(')') + 1), ' ', absl::SkipEmpty());
+  if (fields.size() <= kResidentPagesField - kStateField) return {};
+  const auto get_field = [&](int number) {
+    return std::stod(fields[number - kStateField]);
+  };
+  ProcessUsage usage{.resident_bytes = get_field(kResidentPagesField) *
+                                       sysconf(_SC_PAGESIZE)};
+  const int last_field =
+      includes_descendants ? kChildSystemTimeField : kUserTimeField + 1;
+  for (int number = kUserTimeField; number <= last_field; ++number) {
+    usage.cpu_seconds += get_field(number) / sysconf(_SC_CLK_TCK);
+  }
+  if (!includes_descendants) return usage;
+  const std::string children =
+      ReadProcFile(pid, fmt::format("task/{}/children", pid));
+  for (const absl::string_view child :
+       absl::StrSplit(children, ' ', absl::SkipWhitespace())) {
+    Add(usage, ReadProcessUsage(std::stoi(std::string(child)), true));
+  }
+  return usage;
+}
+
+}  // namespace moeserve::bench

@@ -1,0 +1,41 @@
+#include "bench/request_body.h"
+
+#include <array>
+
+#include "text/chat_template.h"
+
+namespace moeserve::bench {
+
+std::string FormatRequestBody(const TraceRequest& request, RequestFormat format,
+                              const Deployment& deployment,
+                              const Tokenizer* tokenizer) {
+  json::object body = {{"model", deployment.model},
+                       {"max_tokens", request.max_tokens},
+                       {"temperature", request.temperature},
+                       {"ignore_eos", true},
+                       {"stream", format.is_streaming}};
+  if (format.is_streaming) body["stream_options"] = {{"include_usage", true}};
+  if (format.is_chat) {
+    body["messages"] = json::array{json::object{
+        {"role", "user"}, {"content", tokenizer->Decode(request.prompt)}}};
+  } else {
+    body["prompt"] = json::value_from(request.prompt);
+  }
+  if (deployment.is_moeserve) {
+    body["seed"] = request.seed;
+    body["return_token_ids"] = true;
+    body["logprobs"] = format.is_chat ? json::value(true) : json::value(0);
+  } else {
+    body["seed"] = request.seed % INT32_MAX;  // Others take 32-bit seeds.
+  }
+  return json::serialize(body);
+}
+
+std::vector<TokenId> GetChatPromptTokens(const std::vector<TokenId>& prompt,
+                                         const Tokenizer& tokenizer) {
+  const std::array messages = {
+      ChatMessage{.content = tokenizer.Decode(prompt)}};
+  return ApplyChatTemplate(tokenizer, messages);
+}
+
+}  // namespace moeserve::bench

@@ -1,0 +1,203 @@
+#include "bench/request_stream.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/connect.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/write.hpp>
+#include <limits>
+#include <utility>
+
+#include "base/crypto.h"
+#include "bench/request_body.h"
+
+namespace moeserve::bench {
+
+namespace {
+
+using boost::asio::ip::tcp;
+
+constexpr size_t kReadBufferSize = 4096;
+constexpr std::chrono::milliseconds kResumeBackoff(200);
+constexpr int kMaxFailedAttemptCount = 150;
+
+}  // namespace
+
+RequestStream::RequestStream(boost::asio::io_context& event_loop,
+                             const Deployment& deployment,
+                             const ClientOptions& options, TimePoint start_time,
+                             RequestRecord& record)
+    : deployment_(deployment),
+      options_(options),
+      start_time_(start_time),
+      record_(record),
+      response_parser_(record, deployment.is_moeserve),
+      socket_(event_loop),
+      timer_(event_loop) {
+  buffer_.reserve(kReadBufferSize);
+  if (options.is_resume_enabled) idempotency_key_ = GenerateRandomHex(16);
+}
+
+void RequestStream::Start(int server_index, std::function<void()> on_finish) {
+  server_index_ = server_index;
+  on_finish_ = std::move(on_finish);
+  record_.is_streaming = options_.format.is_streaming;
+  record_.send_time_s = ToSeconds(Clock::now() - start_time_);
+  Connect();
+}
+
+void RequestStream::CheckTimeout(TimePoint now) {
+  if (now - last_activity_time_ < options_.read_timeout) return;
+  ErrorCode ignored;
+  socket_.close(ignored);  // The pending operation fails.
+}
+
+void RequestStream::Stop() {
+  if (record_.outcome == Outcome::kPending) {
+    record_.outcome = Outcome::kUnfinished;
+  }
+  Finish();
+}
+
+HttpRequest RequestStream::BuildRequest() const {
+  const HttpServer& server = deployment_.servers[server_index_];
+  const std::string& key = deployment_.tenants[record_.request.tenant].api_key;
+  if (!record_.id.empty() && record_.is_streaming) {
+    std::string path = fmt::format("/v1/requests/{}/stream", record_.id);
+    if (!record_.tokens.empty()) {
+      path += fmt::format("?starting_after={}", record_.tokens.size() - 1);
+    }
+    return BuildHttpRequest(server, http::verb::get, path, key);
+  }
+  HttpRequest request = BuildHttpRequest(
+      server, http::verb::post,
+      options_.format.is_chat ? "/v1/chat/completions" : "/v1/completions", key,
+      FormatRequestBody(record_.request, options_.format, deployment_,
+                        options_.tokenizer));
+  if (options_.is_resume_enabled) {
+    request.set("Idempotency-Key", idempotency_key_);
+  }
+  return request;
+}
+
+void RequestStream::Connect() {
+  last_activity_time_ = Clock::now();
+  http_request_ = BuildRequest();
+  has_header_ = false;
+  buffer_.clear();
+  http_parser_.emplace();
+  http_parser_->eager(true);
+  http_parser_->body_limit(std::numeric_limits<uint64_t>::max());
+  boost::asio::async_connect(
+      socket_, deployment_.servers[server_index_].endpoints,
+      [self = shared_from_this()](ErrorCode error, const tcp::endpoint&) {
+        if (!error) self->socket_.set_option(tcp::no_delay(true), error);
+        if (error) return self->HandleBrokenConnection(error.message());
+        http::async_write(self->socket_, self->http_request_,
+                          [self](ErrorCode write_error, size_t) {
+                            self->HandleWrite(write_error);
+                          });
+      });
+}
+
+void RequestStream::HandleWrite(ErrorCode /*error*/) {
+  // A server may answer and close before it has read the body. If the
+  // connection is really broken, the read fails too.
+  http_request_ = {};
+  Read();
+}
+
+void RequestStream::Read() {
+  if (!on_finish_) return;
+  http::async_read_some(socket_, buffer_, *http_parser_,
+                        [self = shared_from_this()](ErrorCode error, size_t) {
+                          self->HandleRead(error);
+                        });
+}
+
+void RequestStream::HandleRead(ErrorCode error) {
+  if (!on_finish_) return;
+  if (error) return HandleBrokenConnection(error.message());
+  last_activity_time_ = Clock::now();
+  if (!http_parser_->is_header_done()) return Read();
+  if (!std::exchange(has_header_, true)) HandleHeader();
+
+  const double now_s = ToSeconds(last_activity_time_ - start_time_);
+  const size_t previous_token_count = record_.token_times_s.size();
+  std::string& body = http_parser_->get().body();
+  if (record_.http_status == 200 && record_.is_streaming) {
+    response_parser_.ConsumeEvents(body, now_s);
+    if (record_.outcome == Outcome::kPending &&
+        record_.request.cancel_after_tokens == 0) {
+      record_.outcome = Outcome::kCancelled;
+    }
+  } else if (http_parser_->is_done()) {
+    if (record_.resume_count > 0 && record_.http_status == 503) {
+      return HandleBrokenConnection("status 503 on resume");
+    }
+    response_parser_.ParseResponse(record_.http_status, body, now_s);
+  }
+  if (record_.outcome != Outcome::kPending) return Finish();
+  if (http_parser_->is_done()) {
+    return HandleBrokenConnection("the stream has no terminal event");
+  }
+
+  const size_t token_count =
+      record_.token_times_s.size() - previous_token_count;
+  if (token_count > 0) failed_attempt_count_ = 0;
+  if (record_.request.read_delay_ms == 0) return Read();
+  const Duration delay =
+      FromSeconds(record_.request.read_delay_ms * 1e-3 * token_count);
+  last_activity_time_ += delay;
+  RunAfter(delay, &RequestStream::Read);
+}
+
+void RequestStream::HandleHeader() {
+  const auto& response = http_parser_->get();
+  record_.http_status = static_cast<int>(response.result_int());
+  if (record_.http_status != 200 || !deployment_.is_moeserve) return;
+  const std::string id(response["x-request-id"]);
+  if (!record_.id.empty() && id != record_.id) {
+    record_.AddViolation(fmt::format("a resume has the request id \"{}\"", id));
+  }
+  record_.id = id;
+}
+
+void RequestStream::HandleBrokenConnection(const std::string& reason) {
+  if (!on_finish_) return;
+  if (!options_.is_resume_enabled ||
+      failed_attempt_count_ == kMaxFailedAttemptCount) {
+    record_.outcome = Outcome::kDisconnected;
+    record_.error = Clock::now() - last_activity_time_ >= options_.read_timeout
+                        ? "read timeout"
+                        : reason;
+    return Finish();
+  }
+  ErrorCode ignored;
+  socket_.close(ignored);
+  ++record_.resume_count;
+  server_index_ = (server_index_ + 1) % deployment_.servers.size();
+  // Every gateway is tried once before the first backoff.
+  const bool is_immediate =
+      ++failed_attempt_count_ < std::ssize(deployment_.servers);
+  RunAfter(is_immediate ? Duration::zero() : kResumeBackoff,
+           &RequestStream::Connect);
+}
+
+void RequestStream::RunAfter(Duration delay, void (RequestStream::*action)()) {
+  timer_.expires_after(delay);
+  timer_.async_wait([self = shared_from_this(), action](ErrorCode) {
+    if (self->on_finish_) (self.get()->*action)();
+  });
+}
+
+void RequestStream::Finish() {
+  if (!on_finish_) return;
+  record_.end_time_s = ToSeconds(Clock::now() - start_time_);
+  ErrorCode ignored;
+  socket_.close(ignored);
+  timer_.cancel();
+  std::exchange(on_finish_, nullptr)();
+}
+
+}  // namespace moeserve::bench

@@ -1,0 +1,66 @@
+#ifndef MOESERVE_BENCH_RUN_H_
+#define MOESERVE_BENCH_RUN_H_
+
+#include <string>
+#include <vector>
+
+#include "bench/load_generator.h"
+#include "bench/process_stats.h"
+#include "bench/run_result.h"
+#include "bench/server_stats.h"
+#include "bench/workload.h"
+
+namespace moeserve::bench {
+
+enum class RunMode {
+  // Arrivals continue until every measured request has ended, so that those see
+  // the full load. Then all requests finish, and all checks run.
+  kComplete,
+  // Like kComplete, but a run that misses the service levels stops as soon as
+  // that is certain, and is not verified.
+  kConfirmation,
+  // Like kConfirmation, but disconnects just after the window, and is never
+  // verified.
+  kProbe,
+};
+
+struct RunOptions {
+  // Identifies the run in its result. `start_time` is the earliest start if it
+  // is set; the window and the gap limit also apply.
+  RunSettings settings;
+  int shard_index = 0;
+  RunMode mode = RunMode::kComplete;
+  ClientOptions client;  // Without the tokenizer, which the run loads.
+  Routing routing = Routing::kRoundRobin;
+  CoreSet client_cores;     // Empty keeps the affinity of the calling thread.
+  double server_cores = 0;  // 0 reads the affinity of the server processes.
+  double verify_fraction = 1;
+  // Takes server snapshots at this interval, besides those at the window's
+  // ends, and keeps doing so until the window ends. 0 takes no others.
+  double snapshot_interval_s = 0;
+};
+
+struct RunOutput {
+  RunResult result;
+  std::vector<RequestRecord> records;
+  std::vector<ServerSnapshot> snapshots;  // From the window's start to its end.
+};
+
+// Sends `load`, checks the responses and summarizes them. Violations are part
+// of the result; an error means that the run could not be made or checked.
+absl::StatusOr<RunOutput> RunLoad(const Deployment& deployment, Load load,
+                                  const RunOptions& options);
+
+// Generates the open or closed loop that `options.settings` describes, and runs
+// it.
+absl::StatusOr<RunOutput> RunWorkload(const Deployment& deployment,
+                                      const WorkloadOptions& workload_options,
+                                      RunOptions options);
+
+// Returns this shard's part of the open-loop trace of RunWorkload().
+Trace GenerateRunTrace(const WorkloadOptions& workload_options,
+                       const RunOptions& options);
+
+}  // namespace moeserve::bench
+
+#endif  // MOESERVE_BENCH_RUN_H_

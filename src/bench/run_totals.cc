@@ -1,0 +1,116 @@
+#include "bench/run_totals.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace moeserve::bench {
+
+namespace {
+
+template <typename Element>
+Element& GetOrAppend(std::vector<Element>& elements, double position) {
+  const auto index = static_cast<size_t>(std::max(position, 0.0));
+  if (index >= elements.size()) elements.resize(index + 1);
+  return elements[index];
+}
+
+bool HasServerGaps(const RequestRecord& record) {
+  return record.is_streaming && record.request.read_delay_ms == 0;
+}
+
+void AddMeasuredRequest(const RequestRecord& record, Verdict verdict,
+                        RequestTotals& totals) {
+  const int64_t token_count = record.GetOutputTokenCount();
+  ++totals.request_count;
+  ++totals.verdict_counts[GetVerdictName(verdict)];
+  totals.output_token_count += token_count;
+  if (verdict == Verdict::kGood) totals.good_token_count += token_count;
+  if (record.usage) AddTotals(totals.usage, *record.usage);
+  if (verdict == Verdict::kThrottled || verdict == Verdict::kOverloaded) {
+    totals.refusal.Record(record.end_time_s - record.request.arrival_s);
+  }
+  const std::vector<double>& times = record.token_times_s;
+  if (times.empty()) return;
+  totals.first_token.Record(times.front() - record.request.arrival_s);
+  if (!HasServerGaps(record) || token_count < 2) return;
+  totals.mean_gap.Record((times.back() - times.front()) / (token_count - 1));
+  for (size_t i = 1; i < times.size(); ++i) {
+    totals.gap.Record(times[i] - times[i - 1]);
+  }
+}
+
+void AddToTimeSeries(const RequestRecord& record, Verdict verdict,
+                     Window window, RunTotals& totals) {
+  SecondTotals& arrival = GetOrAppend(totals.seconds, record.request.arrival_s);
+  ++arrival.arrival_count;
+  arrival.good_count += verdict == Verdict::kGood;
+  if (record.http_status == 200) {
+    for (int second = static_cast<int>(std::ceil(record.send_time_s));
+         second < record.end_time_s; ++second) {
+      ++GetOrAppend(totals.seconds, second).stream_count;
+    }
+  }
+  const auto add_tokens = [&](double time_s, int64_t count) {
+    GetOrAppend(totals.seconds, time_s).token_count += count;
+    if (window.Contains(time_s)) totals.window_token_count += count;
+  };
+  const std::vector<double>& times = record.token_times_s;
+  for (size_t i = 0; i < times.size(); ++i) {
+    add_tokens(times[i], 1);
+    if (i > 0 && HasServerGaps(record)) {
+      GetOrAppend(totals.seconds, times[i]).gap.Record(times[i] - times[i - 1]);
+    }
+  }
+  // Tokens that had no event of their own.
+  add_tokens(record.end_time_s,
+             record.GetOutputTokenCount() - std::ssize(times));
+}
+
+}  // namespace
+
+int64_t RequestTotals::GetCount(Verdict verdict) const {
+  const auto entry = verdict_counts.find(GetVerdictName(verdict));
+  return entry == verdict_counts.end() ? 0 : entry->second;
+}
+
+double RequestTotals::GetGoodFraction() const {
+  if (request_count == 0) return 0;
+  return static_cast<double>(GetCount(Verdict::kGood) +
+                             GetCount(Verdict::kUnfinished)) /
+         request_count;
+}
+
+RequestTotals RunTotals::SumTenants(size_t first_tenant,
+                                    size_t end_tenant) const {
+  RequestTotals sum;
+  for (size_t i = first_tenant; i < std::min(end_tenant, tenants.size()); ++i) {
+    AddTotals(sum, tenants[i].measured);
+  }
+  return sum;
+}
+
+RunTotals SummarizeRecords(const std::vector<RequestRecord>& records,
+                           Window window, double mean_gap_limit_s) {
+  RunTotals totals;
+  for (const RequestRecord& record : records) {
+    const Verdict verdict = JudgeRequest(record, mean_gap_limit_s);
+    TenantTotals& tenant = GetOrAppend(totals.tenants, record.request.tenant);
+    if (window.Contains(record.request.arrival_s)) {
+      AddMeasuredRequest(record, verdict, tenant.measured);
+    }
+    if (record.usage) AddTotals(tenant.billed, *record.usage);
+    tenant.unaccounted_count += record.id.empty() && (record.http_status == 0 ||
+                                                      record.resume_count > 0);
+    AddToTimeSeries(record, verdict, window, totals);
+    totals.send_lag.Record(record.send_time_s - record.request.arrival_s);
+    totals.received_token_count += record.GetOutputTokenCount();
+    totals.verified_request_count += record.is_verified;
+    totals.verified_token_count +=
+        record.is_verified ? record.tokens.size() : 0;
+    totals.resume_count += record.resume_count;
+    totals.violation_count += !record.violation.empty();
+  }
+  return totals;
+}
+
+}  // namespace moeserve::bench

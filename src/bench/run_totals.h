@@ -1,0 +1,117 @@
+#ifndef MOESERVE_BENCH_RUN_TOTALS_H_
+#define MOESERVE_BENCH_RUN_TOTALS_H_
+
+#include <boost/describe/class.hpp>
+#include <boost/describe/members.hpp>
+#include <boost/mp11/algorithm.hpp>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "bench/histogram.h"
+#include "bench/service_level.h"
+
+namespace moeserve::bench {
+
+// Every member of these structs is a count, so that AddTotals() merges the
+// shards of a run exactly.
+
+// Of a set of requests.
+struct RequestTotals {
+  friend bool operator==(const RequestTotals&, const RequestTotals&) = default;
+
+  int64_t GetCount(Verdict verdict) const;
+
+  // Unfinished requests, which only a search probe has, are not misses.
+  double GetGoodFraction() const;
+
+  int64_t request_count = 0;
+  std::map<std::string, int64_t> verdict_counts;
+  int64_t output_token_count = 0;
+  int64_t good_token_count = 0;
+  Usage usage;
+  Histogram first_token;  // From the scheduled arrival.
+  Histogram gap;
+  Histogram mean_gap;
+  Histogram refusal;  // Time to a 429 or 503.
+};
+BOOST_DESCRIBE_STRUCT(RequestTotals, (),
+                      (request_count, verdict_counts, output_token_count,
+                       good_token_count, usage, first_token, gap, mean_gap,
+                       refusal))
+
+// Of one second of the run, measured or not.
+struct SecondTotals {
+  friend bool operator==(const SecondTotals&, const SecondTotals&) = default;
+
+  int64_t arrival_count = 0;
+  int64_t good_count = 0;    // Of those arrivals.
+  int64_t stream_count = 0;  // Accepted and open at the start of the second.
+  int64_t token_count = 0;   // Received in the second.
+  Histogram gap;             // Gaps that ended in the second.
+};
+BOOST_DESCRIBE_STRUCT(SecondTotals, (),
+                      (arrival_count, good_count, stream_count, token_count,
+                       gap))
+
+struct TenantTotals {
+  friend bool operator==(const TenantTotals&, const TenantTotals&) = default;
+
+  RequestTotals measured;
+  Usage billed;  // Of all requests, measured or not.
+  // Requests whose connection broke before the server named them. They may be
+  // in the ledger, but are not in `billed`.
+  int64_t unaccounted_count = 0;
+};
+BOOST_DESCRIBE_STRUCT(TenantTotals, (), (measured, billed, unaccounted_count))
+
+struct RunTotals {
+  friend bool operator==(const RunTotals&, const RunTotals&) = default;
+
+  // Sums the tenants in [first_tenant, end_tenant).
+  RequestTotals SumTenants(size_t first_tenant = 0,
+                           size_t end_tenant = SIZE_MAX) const;
+
+  std::vector<TenantTotals> tenants;
+  std::vector<SecondTotals> seconds;
+  int64_t window_token_count = 0;  // Received in the window.
+  int64_t received_token_count = 0;
+  int64_t verified_token_count = 0;
+  int64_t verified_request_count = 0;
+  int64_t resume_count = 0;
+  int64_t violation_count = 0;
+  Histogram send_lag;  // From the scheduled arrival to the connection attempt.
+};
+BOOST_DESCRIBE_STRUCT(RunTotals, (),
+                      (tenants, seconds, window_token_count,
+                       received_token_count, verified_token_count,
+                       verified_request_count, resume_count, violation_count,
+                       send_lag))
+
+RunTotals SummarizeRecords(const std::vector<RequestRecord>& records,
+                           Window window, double mean_gap_limit_s);
+
+// Adds `addition` to `total`, element by element and member by member.
+template <typename Value>
+void AddTotals(Value& total, const Value& addition) {
+  if constexpr (std::is_integral_v<Value>) {
+    total += addition;
+  } else if constexpr (requires { typename Value::mapped_type; }) {
+    for (const auto& [key, value] : addition) AddTotals(total[key], value);
+  } else if constexpr (requires { total.resize(0); }) {
+    total.resize(std::max(total.size(), addition.size()));
+    for (size_t i = 0; i < addition.size(); ++i) {
+      AddTotals(total[i], addition[i]);
+    }
+  } else {
+    using Members =
+        boost::describe::describe_members<Value, boost::describe::mod_public>;
+    boost::mp11::mp_for_each<Members>([&](auto member) {
+      AddTotals(total.*member.pointer, addition.*member.pointer);
+    });
+  }
+}
+
+}  // namespace moeserve::bench
+
+#endif  // MOESERVE_BENCH_RUN_TOTALS_H_

@@ -1,0 +1,150 @@
+#include "bench/server_stats.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "bench/progress.h"
+
+namespace moeserve::bench {
+
+namespace {
+
+constexpr double kHotExpertFraction = 0.08;
+
+// Returns the growth of a counter on each node that has it.
+std::vector<double> GetGrowthByNode(const ServerSnapshot& first,
+                                    const ServerSnapshot& last,
+                                    std::string_view path) {
+  std::map<std::string_view, const json::value*> earlier_nodes;
+  for (const json::value& node : GetJsonArray(first.status, "/nodes")) {
+    earlier_nodes[GetJsonString(node, "/address")] = &node;
+  }
+  std::vector<double> growths;
+  for (const json::value& node : GetJsonArray(last.status, "/nodes")) {
+    if (FindJson(node, path) == nullptr) continue;
+    const json::value* earlier = earlier_nodes[GetJsonString(node, "/address")];
+    const double value = GetJsonNumber(node, path);
+    const bool is_same_process = earlier != nullptr &&
+                                 GetJsonNumber(*earlier, path) <= value &&
+                                 GetJsonNumber(*earlier, "/uptime_seconds") <=
+                                     GetJsonNumber(node, "/uptime_seconds");
+    growths.push_back(is_same_process ? value - GetJsonNumber(*earlier, path)
+                                      : value);
+  }
+  return growths;
+}
+
+double Sum(const std::vector<double>& values) {
+  return std::accumulate(values.begin(), values.end(), 0.0);
+}
+
+double GetMaxOverMean(const std::vector<double>& values) {
+  if (values.empty()) return 0;
+  return Divide(*std::max_element(values.begin(), values.end()) * values.size(),
+                Sum(values));
+}
+
+double GetHotExpertShare(const ServerSnapshot& first,
+                         const ServerSnapshot& last) {
+  std::vector<double> calls;
+  for (size_t layer = 0; layer < GetJsonArray(last.status, "/layers").size();
+       ++layer) {
+    for (int expert = 0; expert < GetJsonNumber(last.status, "/expert_count");
+         ++expert) {
+      const std::string path =
+          fmt::format("/layers/{}/expert_call_counts/{}", layer, expert);
+      calls.push_back(std::max(
+          GetJsonNumber(last.status, path) - GetJsonNumber(first.status, path),
+          0.0));
+    }
+  }
+  const double total = Sum(calls);
+  std::sort(calls.rbegin(), calls.rend());
+  calls.resize(std::lround(calls.size() * kHotExpertFraction));
+  return Divide(Sum(calls), total);
+}
+
+}  // namespace
+
+ServerSnapshot TakeServerSnapshot(const Deployment& deployment, double time_s) {
+  ServerSnapshot snapshot{.time_s = time_s,
+                          .usage_by_role = ReadUsageByRole(
+                              SelectLocalProcesses(deployment.processes))};
+  if (deployment.admin_key.empty()) return snapshot;
+  auto status =
+      deployment.Fetch(http::verb::get, "/admin/status", deployment.admin_key);
+  if (status.ok()) {
+    snapshot.status = *std::move(status);
+  } else {
+    PrintProgress("warning: {}", status.status().ToString());
+  }
+  return snapshot;
+}
+
+double GetCounterGrowth(const ServerSnapshot& first, const ServerSnapshot& last,
+                        std::string_view path) {
+  return first.status.is_null() ? 0 : Sum(GetGrowthByNode(first, last, path));
+}
+
+double SumNodeField(const ServerSnapshot& snapshot, std::string_view path) {
+  return Sum(GetGrowthByNode({}, snapshot, path));
+}
+
+json::object SummarizeServer(const ServerSnapshot& first,
+                             const ServerSnapshot& last) {
+  if (first.status.is_null() || last.status.is_null()) return {};
+  const auto get_host_growth = [&](const std::string& name) {
+    return GetCounterGrowth(first, last, "/expert_host/" + name + "_total");
+  };
+  const auto get_orchestrator_growth = [&](const std::string& name) {
+    return GetCounterGrowth(first, last, "/orchestrator/" + name + "_total");
+  };
+  const double token_count = get_orchestrator_growth("generated_tokens");
+  const double hedge_count = get_orchestrator_growth("hedges");
+  const double message_count = get_orchestrator_growth("call_messages");
+  json::object summary = {
+      {"batch_size_per_expert", Divide(get_host_growth("expert_calls"),
+                                       get_host_growth("expert_invocations"))},
+      {"bytes_per_token",
+       Divide(get_host_growth("received_bytes") + get_host_growth("sent_bytes"),
+              token_count)},
+      {"call_messages_per_token", Divide(message_count, token_count)},
+      {"prefilled_tokens_per_token",
+       Divide(get_orchestrator_growth("prefilled_tokens"), token_count)},
+      {"hot_8_percent_share", GetHotExpertShare(first, last)},
+      {"hedges", hedge_count},
+      {"hedge_fraction", Divide(hedge_count, message_count - hedge_count)},
+      {"retries", get_orchestrator_growth("retries")},
+      {"failovers", GetCounterGrowth(first, last, "/gateway/failovers_total")},
+      {"busiest_host_calls_over_mean",
+       GetMaxOverMean(
+           GetGrowthByNode(first, last, "/expert_host/expert_calls_total"))},
+      {"busiest_host_time_over_mean",
+       GetMaxOverMean(
+           GetGrowthByNode(first, last, "/expert_host/busy_seconds_total"))},
+      {"block_size", GetJsonNumber(last.status, "/block_size")},
+      {"block_loads", get_host_growth("block_loads")},
+      {"resident_bytes", GetJsonNumber(last.status, "/resident_bytes")},
+      {"model_expert_bytes", GetJsonNumber(last.status, "/model_expert_bytes")},
+      {"expert_gb_seconds", get_host_growth("resident_byte_seconds") / 1e9}};
+
+  json::object cpu_per_token;
+  json::object busy_cores;
+  json::object memory;
+  for (const auto& [role, usage] : last.usage_by_role) {
+    if (!first.usage_by_role.contains(role)) continue;
+    const double cpu_seconds =
+        usage.cpu_seconds - first.usage_by_role.at(role).cpu_seconds;
+    if (cpu_seconds < 0) continue;  // A process exited.
+    cpu_per_token[role] = Divide(cpu_seconds * 1e6, token_count);
+    busy_cores[role] = Divide(cpu_seconds, last.time_s - first.time_s);
+    memory[role] = usage.resident_bytes;
+  }
+  summary["cpu_us_per_token"] = cpu_per_token;
+  summary["busy_cores"] = busy_cores;
+  summary["process_resident_bytes"] = memory;
+  return summary;
+}
+
+}  // namespace moeserve::bench

@@ -1,0 +1,17 @@
+#ifndef MOESERVE_BENCH_TABLE_H_
+#define MOESERVE_BENCH_TABLE_H_
+
+#include <string>
+
+#include "bench/json_fields.h"
+
+namespace moeserve::bench {
+
+// Formats a report for a terminal: one line for each scalar or small object,
+// and columns for an array of objects. Shows the first tenants and no time
+// series.
+std::string FormatTable(const json::object& report);
+
+}  // namespace moeserve::bench
+
+#endif  // MOESERVE_BENCH_TABLE_H_

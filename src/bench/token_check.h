@@ -1,0 +1,22 @@
+#ifndef MOESERVE_BENCH_TOKEN_CHECK_H_
+#define MOESERVE_BENCH_TOKEN_CHECK_H_
+
+#include <vector>
+
+#include "bench/request_record.h"
+#include "reference/reference_model.h"
+
+namespace moeserve::bench {
+
+// Returns true if a request stalled, resumed or failed after it had a token.
+bool HasMetFault(const RequestRecord& record);
+
+// Compares tokens and logprobs bit for bit with the reference, on all cores of
+// the calling thread. Verifies `fraction` of the records, and all that met a
+// fault. Sets `is_verified`, and `violation` on a mismatch.
+absl::Status VerifyRecords(const ReferenceModel& model, double fraction,
+                           std::vector<RequestRecord>& records);
+
+}  // namespace moeserve::bench
+
+#endif  // MOESERVE_BENCH_TOKEN_CHECK_H_

@@ -1,0 +1,40 @@
+#ifndef MOESERVE_BENCH_TRACE_H_
+#define MOESERVE_BENCH_TRACE_H_
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "model/config.h"
+
+namespace moeserve::bench {
+
+// One line of a trace.
+struct TraceRequest {
+  friend bool operator==(const TraceRequest&, const TraceRequest&) = default;
+
+  double arrival_s = 0;
+  int tenant = 0;
+  std::vector<TokenId> prompt;
+  int max_tokens = 0;
+  double temperature = 1;
+  uint64_t seed = 0;
+  int cancel_after_tokens = -1;  // Disconnects after this many; -1 never does.
+  double read_delay_ms = 0;      // Pause after reading each token.
+};
+
+using Trace = std::vector<TraceRequest>;
+
+// Parses JSON Lines and sorts by arrival time. Errors name the line and field.
+absl::StatusOr<Trace> ParseTrace(std::string_view text);
+
+std::string FormatTrace(const Trace& trace);
+
+// Adds `addition`, delayed by `offset_s`, to `trace`, which stays sorted.
+void MergeTraces(Trace& trace, Trace addition, double offset_s);
+
+}  // namespace moeserve::bench
+
+#endif  // MOESERVE_BENCH_TRACE_H_

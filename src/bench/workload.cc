@@ -1,0 +1,148 @@
+#include "bench/workload.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <numeric>
+#include <utility>
+
+namespace moeserve::bench {
+
+namespace {
+
+constexpr std::array<double, 3> kTemperatures = {0, 0.7, 1};
+// The context that the chat template and retokenization may add to a prompt.
+constexpr int kChatContextReserve = 512;
+
+std::vector<double> ComputeZipfShares(int count, double exponent) {
+  std::vector<double> shares(count);
+  for (int rank = 0; rank < count; ++rank) {
+    shares[rank] = std::pow(rank + 1, -exponent);
+  }
+  const double total = std::accumulate(shares.begin(), shares.end(), 0.0);
+  for (double& share : shares) share /= total;
+  return shares;
+}
+
+int DrawLength(double mean, double sigma, int max, std::mt19937_64& random) {
+  const double deviation = std::normal_distribution<double>()(random);
+  const double length = mean * std::exp(sigma * (deviation - sigma / 2));
+  return static_cast<int>(std::clamp<double>(std::round(length), 1, max));
+}
+
+}  // namespace
+
+const std::map<std::string, WorkloadOptions>& GetNamedWorkloads() {
+  static const std::map<std::string, WorkloadOptions> kWorkloads = {
+      {"peak", {}},
+      {"no-prefix", {.shared_prefix_fraction = 0}},
+      {"short", {.prompt_mean = 32, .output_mean = 16}},
+      {"long-prompt",
+       {.prompt_mean = 4000,
+        .prompt_sigma = 0,
+        .output_mean = 64,
+        .output_sigma = 0}},
+      {"chat", {.format = {.is_chat = true}}},
+      {"non-streaming", {.format = {.is_streaming = false}}},
+  };
+  return kWorkloads;
+}
+
+Workload::Workload(const WorkloadOptions& options, uint64_t seed)
+    : options_(options),
+      seed_(seed),
+      tenant_shares_(ComputeZipfShares(options.tenant_count,
+                                       options.tenant_zipf_exponent)) {
+  std::vector<int> topics_by_rank(kTopicCount);
+  std::iota(topics_by_rank.begin(), topics_by_rank.end(), 0);
+  Random random = CreateRandom(Stream::kTopics, 0);
+  std::shuffle(topics_by_rank.begin(), topics_by_rank.end(), random);
+
+  // Giving each tenant the topic with the largest unassigned share makes the
+  // topics Zipf(1) by traffic on every seed. Independent draws would not.
+  std::vector<double> unassigned = ComputeZipfShares(options.topic_count, 1);
+  for (const double share : tenant_shares_) {
+    const auto largest = std::max_element(unassigned.begin(), unassigned.end());
+    *largest -= share;
+    tenant_topics_.push_back(topics_by_rank[largest - unassigned.begin()]);
+  }
+}
+
+Trace Workload::GenerateTrace(double rate, double duration_s, int trace_index,
+                              Shard shard) const {
+  const uint64_t first_index = static_cast<uint64_t>(trace_index) << 40;
+  const double shape = std::pow(options_.arrival_variation, -2);
+  std::vector<std::pair<double, int>> arrivals;
+  for (int tenant = 0; tenant < options_.tenant_count; ++tenant) {
+    Random random = CreateRandom(Stream::kArrivals, first_index + tenant);
+    const double scale = 1 / (rate * tenant_shares_[tenant] * shape);
+    // Time zero falls uniformly inside a length-biased interval, which for a
+    // gamma distribution has a shape larger by 1.
+    double time_s = std::gamma_distribution<double>(shape + 1, scale)(random);
+    time_s *= std::uniform_real_distribution<double>()(random);
+    std::gamma_distribution<double> interval(shape, scale);
+    for (; time_s < duration_s; time_s += interval(random)) {
+      arrivals.emplace_back(time_s, tenant);
+    }
+  }
+  std::sort(arrivals.begin(), arrivals.end());
+
+  Trace trace;
+  for (size_t i = shard.index; i < arrivals.size(); i += shard.count) {
+    trace.push_back(GenerateTenantRequest(arrivals[i].second, first_index + i));
+    trace.back().arrival_s = arrivals[i].first;
+  }
+  return trace;
+}
+
+TraceRequest Workload::GenerateRequest(uint64_t index) const {
+  Random random = CreateRandom(Stream::kTenant, index);
+  std::discrete_distribution<int> tenants(tenant_shares_.begin(),
+                                          tenant_shares_.end());
+  return GenerateTenantRequest(tenants(random), index);
+}
+
+TraceRequest Workload::GenerateTenantRequest(int tenant, uint64_t index) const {
+  Random random = CreateRandom(Stream::kRequest, index);
+  const int context_length =
+      options_.context_length -
+      (options_.format.is_chat ? kChatContextReserve : 0);
+  TraceRequest request{.tenant = tenant};
+  request.max_tokens = DrawLength(
+      options_.output_mean, options_.output_sigma,
+      std::min(options_.max_output_length, context_length - 1), random);
+  const int prompt_length =
+      DrawLength(options_.prompt_mean, options_.prompt_sigma,
+                 context_length - request.max_tokens, random);
+  request.temperature = kTemperatures[random() % kTemperatures.size()];
+  request.seed = random() >> 11;  // Exact as a JSON number.
+
+  const int prefix_length = static_cast<int>(
+      std::lround(prompt_length * options_.shared_prefix_fraction));
+  Random prefix_random = CreateRandom(Stream::kPrefix, tenant);
+  request.prompt.reserve(prompt_length);
+  AppendTokens(tenant, prefix_length, prefix_random, request.prompt);
+  AppendTokens(tenant, prompt_length - prefix_length, random, request.prompt);
+  return request;
+}
+
+Workload::Random Workload::CreateRandom(Stream stream, uint64_t index) const {
+  // std::seed_seq keeps the low 32 bits of each value.
+  std::seed_seq seeds{seed_, seed_ >> 32, static_cast<uint64_t>(stream), index,
+                      index >> 32};
+  return Random(seeds);
+}
+
+void Workload::AppendTokens(int tenant, int count, Random& random,
+                            std::vector<TokenId>& tokens) const {
+  std::bernoulli_distribution is_off_topic(options_.off_topic_fraction);
+  for (int i = 0; i < count; ++i) {
+    uint64_t topic = tenant_topics_[tenant];
+    if (is_off_topic(random)) {
+      topic = (topic + 1 + random() % (kTopicCount - 1)) % kTopicCount;
+    }
+    tokens.push_back(topic * kTokensPerTopic + random() % kTokensPerTopic);
+  }
+}
+
+}  // namespace moeserve::bench

@@ -1,0 +1,219 @@
+#include <fmt/format.h>
+
+#include <iostream>
+#include <memory>
+
+#include "base/crypto.h"
+#include "base/status_macros.h"
+#include "bench/command.h"
+#include "bench/table.h"
+#include "cli/command.h"
+#include "cli/node_flags.h"
+
+namespace moeserve::bench {
+namespace {
+
+struct BenchFlags {
+  CommandOptions command;
+  bool is_json = false;
+};
+
+CLI::Validator CheckRange(double min, double max) {
+  return CLI::Range(min, max).description("");
+}
+
+void AddTargetFlags(CLI::App& app, CommandOptions& options) {
+  app.option_defaults()->group("Servers");
+  CLI::Option* cluster = app.add_option("--cluster", options.cluster_file,
+                                        "cluster.json of `moeserve up`")
+                             ->check(CLI::ExistingFile);
+  CLI::Option* url =
+      app.add_option("--url", options.urls,
+                     "OpenAI-compatible servers, as http://HOST:PORT; their "
+                     "responses are not verified")
+          ->delimiter(',')
+          ->excludes(cluster);
+  app.add_option("--api-key", options.api_key, "Key for the servers of --url")
+      ->needs(url);
+  app.add_option("--model-dir", options.model_directory,
+                 "Model for verification and chat text (default: that of "
+                 "--cluster)")
+      ->check(CLI::ExistingDirectory);
+  const std::map<std::string, Routing> routings = {
+      {"round-robin", Routing::kRoundRobin},
+      {"least-loaded", Routing::kLeastLoaded},
+      {"tenant", Routing::kTenant}};
+  app.add_option_function<std::string>(
+         "--routing",
+         [&options, routings](const std::string& name) {
+           options.run.routing = routings.at(name);
+         },
+         "How requests are spread over the servers")
+      ->transform(CLI::IsMember(routings, CLI::ignore_case))
+      ->default_str("round-robin");
+  app.add_option("--server-cores", options.run.server_cores,
+                 "Provisioned cores (default: the affinity masks of the "
+                 "cluster's processes)")
+      ->check(CheckRange(0.01, 1e6))
+      ->default_str("");
+}
+
+// CLI11 applies flags in declaration order, so the overrides follow --workload.
+void AddWorkloadFlags(CLI::App& app, CommandOptions& options) {
+  app.option_defaults()->group("Workload");
+  WorkloadOptions& workload = options.workload;
+  options.run.settings.workload = "peak";
+  app.add_option_function<std::string>(
+         "--workload",
+         [&options](const std::string& name) {
+           options.workload = GetNamedWorkloads().at(name);
+           options.run.settings.workload = name;
+         },
+         "Named workload, which the next flags override")
+      ->transform(CLI::IsMember(GetNamedWorkloads(), CLI::ignore_case))
+      ->default_str("peak");
+  app.add_option("--tenants", workload.tenant_count, "Number of tenants")
+      ->check(CLI::Range(1, 1'000'000).description(""));
+  app.add_option("--prompt-mean", workload.prompt_mean, "Mean prompt tokens")
+      ->check(CheckRange(1, 1e6));
+  app.add_option("--prompt-sigma", workload.prompt_sigma,
+                 "Log-normal sigma of prompt lengths; 0 fixes them")
+      ->check(CheckRange(0, 4));
+  app.add_option("--output-mean", workload.output_mean, "Mean output tokens")
+      ->check(CheckRange(1, 1e6));
+  app.add_option("--output-sigma", workload.output_sigma,
+                 "Log-normal sigma of output lengths; 0 fixes them")
+      ->check(CheckRange(0, 4));
+  app.add_option("--shared-prefix-fraction", workload.shared_prefix_fraction,
+                 "Part of each prompt that is shared within the tenant")
+      ->check(CheckRange(0, 1));
+  app.add_option("--topics", workload.topic_count, "Number of topics in use")
+      ->check(CLI::Range(1, kTopicCount).description(""));
+  app.add_option("--off-topic-fraction", workload.off_topic_fraction,
+                 "Part of the prompt tokens that is off topic")
+      ->check(CheckRange(0, 1));
+  options.run.settings.seed = GenerateRandomUint64() >> 11;
+  app.add_option("--seed", options.run.settings.seed,
+                 "Seed of the workload (default: random)")
+      ->default_str("");
+}
+
+void AddLoadFlags(CLI::App& app, CommandOptions& options) {
+  app.option_defaults()->group("Load");
+  RunSettings& settings = options.run.settings;
+  CLI::Option* rate =
+      app.add_option("--rate", settings.rate,
+                     "Open-loop requests/s, or the first rate of --search")
+          ->check(CheckRange(1e-3, 1e6))
+          ->default_str("1");
+  CLI::Option* search = app.add_flag("--search", options.is_search,
+                                     "Find the highest rate that passes");
+  CLI::Option* concurrency =
+      app.add_option("--concurrency", settings.concurrency,
+                     "Closed loop with this many clients")
+          ->check(CLI::Range(1, 1'000'000).description(""))
+          ->default_str("")
+          ->excludes(rate, search);
+  app.add_option("--trace", options.trace_file, "JSON Lines trace to replay")
+      ->check(CLI::ExistingFile)
+      ->excludes(rate, search, concurrency);
+  app.add_option("--duration", options.duration_s,
+                 "Measured seconds (default: 60, or the whole trace)")
+      ->check(CheckRange(0.01, 1e6));
+  app.add_option("--warm-up,--warmup", options.warm_up_s,
+                 "Seconds of load before those (default: half of --duration, "
+                 "at most 30; 0 for a trace)")
+      ->check(CheckRange(0, 1e6));
+  app.add_option_function<std::string>(
+         "--cores",
+         [&options](const std::string& text) {
+           const auto cores = ParseCoreList(text);
+           if (!cores.ok()) {
+             throw CLI::ValidationError("--cores",
+                                        std::string(cores.status().message()));
+           }
+           options.run.client_cores = *cores;
+         },
+         "Cores of the load generator, such as 28-31; one thread runs on each")
+      ->type_name("LIST");
+  app.add_flag("--resume", options.run.client.is_resume_enabled,
+               "Continue a broken stream on the next gateway")
+      ->excludes("--url");
+  AddSecondsFlag(app, "--read-timeout", options.run.client.read_timeout,
+                 "Silence after which a connection counts as broken");
+}
+
+void AddShardFlags(CLI::App& app, CommandOptions& options) {
+  app.option_defaults()->group("Several machines");
+  CLI::Option* start_time =
+      app.add_option("--start-time", options.run.settings.start_time,
+                     "Unix time at which the load starts")
+          ->default_str("")
+          ->excludes("--search");
+  app.add_option_function<std::vector<int>>(
+         "--shard",
+         [&options](const std::vector<int>& shard) {
+           const int index = shard[0];
+           const int count = shard[1];
+           if (index < 0 || index >= count) {
+             throw CLI::ValidationError(
+                 "--shard",
+                 fmt::format("INDEX must be in [0, COUNT); got {}/{}", index,
+                             count));
+           }
+           options.run.shard_index = index;
+           options.run.settings.shard_count = count;
+         },
+         "Send every COUNT-th request, starting at INDEX")
+      ->delimiter('/')
+      ->expected(2)
+      ->type_name("INDEX/COUNT")
+      ->needs(start_time, "--seed")
+      ->excludes("--concurrency");
+  app.add_option("--write-result", options.result_output_file,
+                 "Write this shard's totals to a file for --merge");
+  app.add_option("--merge", options.merge_files,
+                 "Report the run whose shards wrote these files")
+      ->check(CLI::ExistingFile)
+      ->excludes("--cluster", "--url");
+}
+
+void AddReportFlags(CLI::App& app, BenchFlags& flags) {
+  app.option_defaults()->group("Report");
+  CommandOptions& options = flags.command;
+  app.add_option("--gap-limit-ms", options.run.settings.gap_limit_ms,
+                 "Largest good mean gap; use 120 between machines")
+      ->check(CheckRange(0.01, 1e4));
+  app.add_option("--verify-fraction", options.run.verify_fraction,
+                 "Part of the streams to compare with the reference, besides "
+                 "all that met a fault")
+      ->check(CheckRange(0, 1));
+  app.add_option("--write-trace", options.trace_output_file,
+                 "Write the workload as a trace, and send nothing")
+      ->excludes("--trace", "--search", "--concurrency");
+  app.add_flag("--json", flags.is_json, "Print the report as JSON");
+}
+
+absl::Status RunBench(const BenchFlags& flags) {
+  ASSIGN_OR_RETURN(const json::object report, RunCommand(flags.command));
+  std::cout << (flags.is_json ? json::serialize(report) + "\n"
+                              : FormatTable(report));
+  return CheckReport(report);
+}
+
+CommandAction ConfigureBench(CLI::App& app) {
+  const auto flags = std::make_shared<BenchFlags>();
+  AddTargetFlags(app, flags->command);
+  AddWorkloadFlags(app, flags->command);
+  AddLoadFlags(app, flags->command);
+  AddShardFlags(app, flags->command);
+  AddReportFlags(app, *flags);
+  return [flags] { return RunBench(*flags); };
+}
+
+const CommandRegistration kRegistration(
+    "bench",
+    {"Measure goodput under load, and verify every token", ConfigureBench});
+
+}  // namespace
+}  // namespace moeserve::bench
