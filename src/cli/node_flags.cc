@@ -18,6 +18,8 @@ Value GetFlagValue(const std::string& name, absl::StatusOr<Value> result) {
   throw CLI::ValidationError(name, std::string(result.status().message()));
 }
 
+}  // namespace
+
 CLI::Option* AddEndpointFlag(CLI::App& app, const std::string& name,
                              Endpoint& endpoint, const std::string& help) {
   return app
@@ -30,7 +32,6 @@ CLI::Option* AddEndpointFlag(CLI::App& app, const std::string& name,
       ->type_name("HOST:PORT");
 }
 
-// Secrets come from files because command lines are visible to all users.
 CLI::Option* AddSecretFileFlag(CLI::App& app, const std::string& name,
                                std::string& secret, const std::string& help) {
   return app
@@ -49,8 +50,6 @@ CLI::Option* AddSecretFileFlag(CLI::App& app, const std::string& name,
           help)
       ->type_name("FILE");
 }
-
-}  // namespace
 
 void AddNodeFlags(CLI::App& app, NodeOptions& options) {
   app.set_config("--config", "", "TOML file whose keys are these flag names");

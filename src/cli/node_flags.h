@@ -13,6 +13,15 @@ namespace moeserve {
 // the default of --listen.
 void AddNodeFlags(CLI::App& app, NodeOptions& options);
 
+// Declares a flag that takes HOST:PORT.
+CLI::Option* AddEndpointFlag(CLI::App& app, const std::string& name,
+                             Endpoint& endpoint, const std::string& help);
+
+// Declares a flag that names a file with a secret. Secrets come from files
+// because command lines are visible to all users.
+CLI::Option* AddSecretFileFlag(CLI::App& app, const std::string& name,
+                               std::string& secret, const std::string& help);
+
 // Declares a flag that takes a positive number of seconds.
 CLI::Option* AddSecondsFlag(CLI::App& app, const std::string& name,
                             Duration& duration, const std::string& help);
