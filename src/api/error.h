@@ -8,6 +8,9 @@
 
 namespace moeserve {
 
+// Messages quote at most this many bytes of a value that a client sent.
+inline constexpr size_t kMaxQuotedValueSize = 80;
+
 // An error as clients see it. OpenAI's `type` follows from `http_status`.
 struct ApiError {
   int http_status = 500;

@@ -14,6 +14,9 @@
 
 namespace moeserve {
 
+// Bytes; about 20 times the text that fills the context.
+inline constexpr size_t kMaxTokenizeTextSize = 256 << 10;
+
 // POST /tokenize.
 absl::StatusOr<std::string> HandleTokenize(std::string_view body,
                                            const ModelConfig& config,

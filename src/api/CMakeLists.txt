@@ -1,0 +1,2 @@
+add_module(api DEPENDS base text absl::cord Boost::json
+           TEST_DEPENDS text_testing)
