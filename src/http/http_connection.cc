@@ -190,10 +190,10 @@ std::string HttpConnection::FormatHead(const HttpResponse& response,
   if (server_.is_draining_) is_keep_alive_ = false;
   const std::string_view reason = boost::beast::http::obsolete_reason(
       static_cast<boost::beast::http::status>(response.status));
-  std::string head = fmt::format(
-      "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nConnection: {}\r\n",
-      response.status, reason, response.content_type,
-      is_keep_alive_ ? "keep-alive" : "close");
+  std::string head =
+      fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nConnection: {}\r\n",
+                  response.status, reason, response.content_type,
+                  is_keep_alive_ ? "keep-alive" : "close");
   auto output = std::back_inserter(head);
   for (const auto& [name, value] : response.headers) {
     fmt::format_to(output, "{}: {}\r\n", name, value);
@@ -252,16 +252,19 @@ void HttpConnection::WaitUntilWritable() {
   if (!IsWriteBlocked() || std::exchange(is_waiting_until_writable_, true)) {
     return;
   }
-  socket_.socket().async_wait(
-      tcp::socket::wait_write, [this, self = shared_from_this()](error_code) {
-        is_waiting_until_writable_ = false;
-        if (!IsConnected()) return;
-        socket_.Flush();
-        UpdateBufferedByteCount();
-        if (IsWriteBlocked()) return WaitUntilWritable();
-        if (state_ == State::kFlushing) return FinishResponse();
-        if (observer_ != nullptr) observer_->HandleWritable();
-      });
+  socket_.socket().async_wait(tcp::socket::wait_write,
+                              [this, self = shared_from_this()](error_code) {
+                                is_waiting_until_writable_ = false;
+                                if (!IsConnected()) return;
+                                socket_.Flush();
+                                UpdateBufferedByteCount();
+                                if (IsWriteBlocked())
+                                  return WaitUntilWritable();
+                                if (state_ == State::kFlushing)
+                                  return FinishResponse();
+                                if (observer_ != nullptr)
+                                  observer_->HandleWritable();
+                              });
 }
 
 void HttpConnection::WatchDelivery(uint64_t offset) {

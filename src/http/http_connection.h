@@ -17,11 +17,11 @@ class HttpServer;
 
 // One client connection of an HttpServer. It implements the exchange of its
 // current request; requests are served one at a time.
-class HttpConnection : public HttpExchange,
-                       public std::enable_shared_from_this<HttpConnection>,
-                       public boost::intrusive::list_base_hook<
-                           boost::intrusive::link_mode<
-                               boost::intrusive::auto_unlink>> {
+class HttpConnection
+    : public HttpExchange,
+      public std::enable_shared_from_this<HttpConnection>,
+      public boost::intrusive::list_base_hook<
+          boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
   HttpConnection(HttpServer& server, boost::asio::ip::tcp::socket socket);
 
@@ -37,6 +37,9 @@ class HttpConnection : public HttpExchange,
   void Close(bool should_reset);
 
   bool is_reading_request() const { return state_ == State::kReading; }
+  bool is_responding() const {
+    return state_ == State::kResponding || state_ == State::kFlushing;
+  }
   size_t buffered_byte_count() const { return buffered_byte_count_; }
 
   void SetObserver(Observer* observer) override { observer_ = observer; }

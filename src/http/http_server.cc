@@ -1,5 +1,7 @@
 #include "http/http_server.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -21,10 +23,10 @@ absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Listen(
     const HttpLimits& limits, TlsContext tls_context, HttpHandlers handlers) {
   std::unique_ptr<HttpServer> server(new HttpServer(
       event_loop, limits, std::move(tls_context), std::move(handlers)));
-  ASSIGN_OR_RETURN(server->listener_,
-                   Listener::Listen(event_loop, endpoint,
-                                    std::bind_front(&HttpServer::Accept,
-                                                    server.get())));
+  ASSIGN_OR_RETURN(
+      server->listener_,
+      Listener::Listen(event_loop, endpoint,
+                       std::bind_front(&HttpServer::Accept, server.get())));
   return server;
 }
 
@@ -36,11 +38,14 @@ HttpServer::HttpServer(boost::asio::io_context& event_loop,
       handlers_(std::move(handlers)),
       eviction_timer_(event_loop),
       timeout_timer_(event_loop, GetTimeoutCheckInterval(limits), [this] {
+        UpdateConnectionLimit();
         const TimePoint now = Clock::now();
         for (const auto& connection : ListConnections()) {
           connection->CheckTimeout(now);
         }
-      }) {}
+      }) {
+  UpdateConnectionLimit();
+}
 
 HttpServer::~HttpServer() {
   for (const auto& connection : ListConnections()) {
@@ -54,11 +59,30 @@ std::vector<std::shared_ptr<HttpConnection>> HttpServer::ListConnections()
   return {connections_.begin(), connections_.end()};
 }
 
-void HttpServer::Accept(boost::asio::ip::tcp::socket socket) {
-  if (connections_.size() >= limits_.max_connection_count) {
-    if (evictable_connections_.empty()) return;
+bool HttpServer::HasRequestInProgress() const {
+  return std::ranges::any_of(connections_, &HttpConnection::is_responding);
+}
+
+void HttpServer::UpdateConnectionLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const size_t reserve = std::clamp<size_t>(limit.rlim_cur / 8, 64, 1000);
+  connection_limit_ =
+      std::min(limits_.max_connection_count,
+               std::max<size_t>(limit.rlim_cur, reserve + 1) - reserve);
+  EvictConnections(connection_limit_);
+}
+
+bool HttpServer::EvictConnections(size_t connection_count) {
+  while (connections_.size() > connection_count) {
+    if (evictable_connections_.empty()) return false;
     evictable_connections_.front().Close(/*should_reset=*/false);
   }
+  return true;
+}
+
+void HttpServer::Accept(boost::asio::ip::tcp::socket socket) {
+  if (!EvictConnections(connection_limit_ - 1)) return;
   const auto connection =
       std::make_shared<HttpConnection>(*this, std::move(socket));
   connections_.insert(connection);

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "absl/container/flat_hash_set.h"
 #include "http/http_connection.h"
@@ -37,8 +38,14 @@ class HttpServer {
   // Makes every further response close its connection.
   void StartDrain() { is_draining_ = true; }
 
+  // True while a complete request lacks a complete response.
+  bool HasRequestInProgress() const;
+
   uint16_t GetPort() const { return listener_->GetPort(); }
   size_t connection_count() const { return connections_.size(); }
+  // HttpLimits::max_connection_count, lowered to leave some of the process's
+  // file descriptors to its other connections.
+  size_t connection_limit() const { return connection_limit_; }
   size_t buffered_byte_count() const { return buffered_byte_count_; }
 
  private:
@@ -48,6 +55,9 @@ class HttpServer {
              TlsContext tls_context, HttpHandlers handlers);
 
   void Accept(boost::asio::ip::tcp::socket socket);
+  void UpdateConnectionLimit();
+  // Returns false if more than `connection_count` connections remain.
+  bool EvictConnections(size_t connection_count);
   void AddBufferedBytes(ptrdiff_t byte_count);
   void DropLargestBuffers();
   std::vector<std::shared_ptr<HttpConnection>> ListConnections() const;
@@ -61,6 +71,7 @@ class HttpServer {
   boost::intrusive::list<HttpConnection,
                          boost::intrusive::constant_time_size<false>>
       evictable_connections_;
+  size_t connection_limit_ = 0;
   size_t buffered_byte_count_ = 0;
   boost::asio::steady_timer eviction_timer_;
   bool is_eviction_scheduled_ = false;

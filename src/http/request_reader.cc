@@ -82,10 +82,9 @@ RequestReader::Result RequestReader::TakeRequest() {
                     .supports_chunks = message.version() >= 11,
                     .is_keep_alive = message.keep_alive()};
   for (const auto& field : message) {
-    absl::AsciiStrToLower(
-        &complete.request.headers
-             .emplace_back(field.name_string(), field.value())
-             .first);
+    absl::AsciiStrToLower(&complete.request.headers
+                               .emplace_back(field.name_string(), field.value())
+                               .first);
   }
   parser_.reset();
   parsed_size_ = 0;

@@ -15,8 +15,9 @@ absl::Status MakeLoadError(const std::string& description,
   std::array<char, 256> reason{};
   ERR_error_string_n(ERR_get_error(), reason.data(), reason.size());
   ERR_clear_error();
-  return absl::InvalidArgumentError(absl::StrCat(
-      "cannot load the ", description, " ", path.string(), ": ", reason.data()));
+  return absl::InvalidArgumentError(
+      absl::StrCat("cannot load the ", description, " ", path.string(), ": ",
+                   reason.data()));
 }
 
 }  // namespace

@@ -32,6 +32,8 @@ enum class MessageType : uint16_t {
   kExpertCall = 48,
   kExpertReply = 49,
   kExpertControl = 50,
+  // Between gateways; see quota/quota.proto.
+  kQuotaReports = 64,
 };
 
 // Precedes every payload, in little-endian byte order.

@@ -1,0 +1,1 @@
+add_module(quota DEPENDS cluster)

@@ -1,0 +1,1 @@
+add_module(session_client DEPENDS cluster session_rpc)

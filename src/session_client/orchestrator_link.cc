@@ -1,0 +1,158 @@
+#include "session_client/orchestrator_link.h"
+
+#include <spdlog/spdlog.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+#include <utility>
+#include <vector>
+
+#include "base/status_macros.h"
+
+namespace moeserve {
+namespace {
+
+// Keeps a frame of full-context prompts below kMaxFramePayloadSize.
+constexpr int kMaxCommandsPerFrame = 128;
+// A peer sends a keepalive at least every 600 ms. New sessions avoid a silent
+// orchestrator before its connection times out.
+constexpr Duration kMaxSilence = std::chrono::milliseconds(1000);
+
+}  // namespace
+
+OrchestratorLink::OrchestratorLink(boost::asio::io_context& event_loop,
+                                   const Endpoint& endpoint,
+                                   const ConnectionOptions& options)
+    : event_loop_(event_loop),
+      address_(endpoint.ToString()),
+      address_hash_(XXH3_64bits(address_.data(), address_.size())),
+      client_(event_loop, endpoint, options,
+              {.on_frame =
+                   [this](Connection&, const Frame& frame) {
+                     return HandleFrame(frame);
+                   },
+               .on_close =
+                   [this](Connection&, const absl::Status& reason) {
+                     HandleClose(reason);
+                   }}) {}
+
+std::optional<OrchestratorCandidate> OrchestratorLink::GetCandidate(
+    TimePoint now) const {
+  const Connection* connection = client_.GetConnection();
+  if (connection == nullptr || !load_ || load_->is_draining() ||
+      now - connection->last_receive_time() > kMaxSilence) {
+    return std::nullopt;
+  }
+  return OrchestratorCandidate{
+      .address_hash = address_hash_,
+      .thread_count = std::max(1, load_->thread_count()),
+      .session_count =
+          foreign_session_count_ + static_cast<int>(sessions_.size()),
+      .prefill_delay_seconds = load_->prefill_delay_seconds()};
+}
+
+uint64_t OrchestratorLink::StartSession(wire::StartSession command,
+                                        SessionObserver& observer) {
+  const uint64_t session_id = next_session_id_++;
+  sessions_.emplace(session_id, &observer);
+  command.set_session_id(session_id);
+  *AddCommand().mutable_start() = std::move(command);
+  return session_id;
+}
+
+void OrchestratorLink::PublishPrefix(uint64_t session_id) {
+  AddCommand().mutable_publish()->set_session_id(session_id);
+}
+
+void OrchestratorLink::CloseSession(uint64_t session_id) {
+  sessions_.erase(session_id);
+  AddCommand().mutable_close()->set_session_id(session_id);
+}
+
+void OrchestratorLink::EvictSessions(size_t count) {
+  // A copy, because observers close and start sessions.
+  std::vector<uint64_t> session_ids;
+  for (const auto& [session_id, observer] : sessions_) {
+    if (session_ids.size() == count) break;
+    session_ids.push_back(session_id);
+  }
+  for (const uint64_t session_id : session_ids) {
+    if (SessionObserver* observer = FindSession(session_id)) {
+      CloseSession(session_id);
+      observer->HandleLoss();
+    }
+  }
+}
+
+wire::SessionCommand& OrchestratorLink::AddCommand() {
+  if (commands_.commands_size() == kMaxCommandsPerFrame) FlushCommands();
+  if (commands_.commands().empty()) {
+    boost::asio::post(event_loop_, [weak_self = weak_from_this()] {
+      if (const auto self = weak_self.lock()) self->FlushCommands();
+    });
+  }
+  return *commands_.add_commands();
+}
+
+void OrchestratorLink::FlushCommands() {
+  Connection* connection = client_.GetConnection();
+  if (connection != nullptr && !commands_.commands().empty()) {
+    connection->Send(MessageType::kSessionCommands, commands_);
+  }
+  commands_.Clear();
+}
+
+SessionObserver* OrchestratorLink::FindSession(uint64_t session_id) const {
+  const auto entry = sessions_.find(session_id);
+  return entry == sessions_.end() ? nullptr : entry->second;
+}
+
+SessionObserver* OrchestratorLink::RemoveSession(uint64_t session_id) {
+  SessionObserver* observer = FindSession(session_id);
+  sessions_.erase(session_id);
+  return observer;
+}
+
+absl::Status OrchestratorLink::HandleFrame(const Frame& frame) {
+  if (frame.type != MessageType::kSessionEvents) return absl::OkStatus();
+  RETURN_IF_ERROR(ParseMessage(frame, events_));
+  for (const wire::SessionAdmitted& event : events_.admitted()) {
+    if (SessionObserver* observer = FindSession(event.session_id())) {
+      observer->HandleAdmission(event.cached_token_count());
+    }
+  }
+  for (const wire::SessionRefused& event : events_.refused()) {
+    if (SessionObserver* observer = RemoveSession(event.session_id())) {
+      observer->HandleRefusal(event.reason());
+    }
+  }
+  for (const wire::GeneratedToken& event : events_.tokens()) {
+    if (SessionObserver* observer = FindSession(event.session_id())) {
+      RETURN_IF_ERROR(observer->HandleToken(event));
+    }
+  }
+  for (const wire::SessionFailed& event : events_.failed()) {
+    if (SessionObserver* observer = RemoveSession(event.session_id())) {
+      observer->HandleFailure(event.reason());
+    }
+  }
+  if (events_.has_load()) {
+    load_ = events_.load();
+    foreign_session_count_ = std::max(
+        0, load_->session_count() - static_cast<int>(sessions_.size()));
+  }
+  return absl::OkStatus();
+}
+
+void OrchestratorLink::HandleClose(const absl::Status& reason) {
+  if (!sessions_.empty()) {
+    spdlog::warn("lost orchestrator {} with {} sessions: {}", address_,
+                 sessions_.size(), reason.ToString());
+  }
+  load_.reset();
+  EvictSessions(sessions_.size());
+  commands_.Clear();
+}
+
+}  // namespace moeserve

@@ -1,0 +1,73 @@
+#include "session_client/orchestrator_pool.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/mapped_memory.h"
+
+namespace moeserve {
+namespace {
+
+constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(100);
+// Spreads the replays of a drain over 3 s.
+constexpr size_t kEvictionBatchCount = 30;
+
+}  // namespace
+
+OrchestratorPool::OrchestratorPool(boost::asio::io_context& event_loop,
+                                   ConnectionOptions options)
+    : event_loop_(event_loop),
+      options_(std::move(options)),
+      timer_(event_loop, kMaintenanceInterval, [this] { MaintainLinks(); }) {}
+
+void OrchestratorPool::SetMembers(const wire::ClusterTable& table) {
+  for (auto& [address, entry] : entries_) entry.is_member = false;
+  for (const wire::Member& member : table.members()) {
+    const absl::StatusOr<Endpoint> endpoint = Endpoint::Parse(member.address());
+    if (member.role() != wire::ROLE_ORCHESTRATOR || !endpoint.ok()) continue;
+    Entry& entry = entries_[member.address()];
+    entry.is_member = true;
+    if (entry.link) continue;
+    entry.link =
+        std::make_shared<OrchestratorLink>(event_loop_, *endpoint, options_);
+  }
+}
+
+OrchestratorLink* OrchestratorPool::SelectLink(
+    uint64_t affinity_key,
+    std::span<const std::string> excluded_addresses) const {
+  const TimePoint now = Clock::now();
+  std::vector<OrchestratorCandidate> candidates;
+  std::vector<OrchestratorLink*> links;
+  for (const auto& [address, entry] : entries_) {
+    const auto candidate = entry.link->GetCandidate(now);
+    if (candidate &&
+        std::ranges::count(excluded_addresses, entry.link->address()) == 0) {
+      candidates.push_back(*candidate);
+      links.push_back(entry.link.get());
+    }
+  }
+  if (links.empty()) return nullptr;
+  return links[SelectOrchestrator(candidates, affinity_key)];
+}
+
+void OrchestratorPool::MaintainLinks() {
+  std::erase_if(entries_, [](const auto& item) {
+    const Entry& entry = item.second;
+    return !entry.is_member && !entry.link->is_connected() &&
+           entry.link->session_count() == 0;
+  });
+  for (auto& [address, entry] : entries_) {
+    if (!entry.link->is_draining()) {
+      entry.eviction_batch_size = 0;
+    } else if (HasAvailableLink()) {
+      entry.eviction_batch_size = std::max(
+          entry.eviction_batch_size,
+          DivideRoundingUp(entry.link->session_count(), kEvictionBatchCount));
+      entry.link->EvictSessions(entry.eviction_batch_size);
+    }
+  }
+}
+
+}  // namespace moeserve

@@ -1,0 +1,53 @@
+#ifndef MOESERVE_SESSION_CLIENT_ORCHESTRATOR_POOL_H_
+#define MOESERVE_SESSION_CLIENT_ORCHESTRATOR_POOL_H_
+
+#include <boost/asio/io_context.hpp>
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "cluster/cluster.pb.h"
+#include "rpc/periodic_timer.h"
+#include "session_client/orchestrator_link.h"
+
+namespace moeserve {
+
+// A gateway's links to all orchestrators. It moves sessions off draining
+// orchestrators over a few seconds. Use it only on `event_loop`.
+class OrchestratorPool {
+ public:
+  OrchestratorPool(boost::asio::io_context& event_loop,
+                   ConnectionOptions options);
+
+  // An orchestrator that has left `table` keeps its link while it is connected.
+  void SetMembers(const wire::ClusterTable& table);
+
+  // Returns the link for a new session, or null if none but those of
+  // `excluded_addresses` can take one.
+  OrchestratorLink* SelectLink(
+      uint64_t affinity_key,
+      std::span<const std::string> excluded_addresses = {}) const;
+
+  bool HasAvailableLink() const { return SelectLink(0) != nullptr; }
+
+  boost::asio::io_context& event_loop() const { return event_loop_; }
+
+ private:
+  struct Entry {
+    std::shared_ptr<OrchestratorLink> link;
+    bool is_member = true;
+    size_t eviction_batch_size = 0;
+  };
+
+  void MaintainLinks();
+
+  boost::asio::io_context& event_loop_;
+  const ConnectionOptions options_;
+  std::map<std::string, Entry> entries_;  // By address.
+  PeriodicTimer timer_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_SESSION_CLIENT_ORCHESTRATOR_POOL_H_
