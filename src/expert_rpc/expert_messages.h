@@ -4,7 +4,7 @@
 // The messages between orchestrators and expert hosts. Each is a fixed-layout
 // little-endian record that is used in the buffer that received it.
 
-#include <bit>
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -95,9 +95,10 @@ struct ExpertReply {
 
 // A row that names all of its experts gets their gated sum. Any other row gets
 // the output of each expert that it names, in ascending order.
-constexpr int CountOutputVectors(ExpertMask row_experts) {
-  const int expert_count = std::popcount(row_experts);
-  return expert_count == kExpertsPerToken ? 1 : expert_count;
+constexpr int CountOutputVectors(const ExpertInput& input) {
+  const int absent_count =
+      std::ranges::count(input.experts, ExpertInput::kNoExpert);
+  return absent_count == 0 ? 1 : kExpertsPerToken - absent_count;
 }
 
 // Returns the row limit of a call, for which every reply fits in a frame.

@@ -13,8 +13,8 @@ void Require(bool condition) {
 
 void CheckCall(const ExpertCall& call, const ModelConfig& config) {
   Require(call.header.layer < config.layer_count);
-  const ExpertMask blocks = ExpandToBlocks(call.experts, call.header.block_size,
-                                           config.expert_count);
+  const ExpertMask blocks =
+      ExpandToBlocks(call.experts, call.header.block_size, config.expert_count);
   for (int index = 0; index < call.header.row_count; ++index) {
     const ExpertInput& input = call.GetInput(index);
     const auto* end = reinterpret_cast<const std::byte*>(

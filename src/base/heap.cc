@@ -1,0 +1,14 @@
+#include "base/heap.h"
+
+#include <malloc.h>
+
+namespace moeserve {
+
+void RetainFreedHeapMemory() {
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);  // The largest value that glibc accepts.
+  mallopt(M_TRIM_THRESHOLD, 256 << 20);
+}
+
+void ReleaseFreedHeapMemory() { malloc_trim(0); }
+
+}  // namespace moeserve

@@ -1,0 +1,16 @@
+#ifndef MOESERVE_BASE_HEAP_H_
+#define MOESERVE_BASE_HEAP_H_
+
+namespace moeserve {
+
+// Makes malloc keep freed memory for reuse. By default it returns large buffers
+// to the OS, so that each large message costs system calls and page faults.
+// Call it before starting threads.
+void RetainFreedHeapMemory();
+
+// Returns freed heap memory to the OS. Call it when the process becomes idle.
+void ReleaseFreedHeapMemory();
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_BASE_HEAP_H_

@@ -1,0 +1,74 @@
+#include <memory>
+
+#include "base/heap.h"
+#include "base/machine.h"
+#include "base/status_macros.h"
+#include "cli/command.h"
+#include "cli/node_flags.h"
+#include "expert_host/expert_host.h"
+
+namespace moeserve {
+namespace {
+
+struct Flags {
+  NodeOptions node;
+  ExpertHostOptions host{.thread_count = GetCoreCount()};
+};
+
+absl::Status RunExpertHost(const Flags& flags) {
+  RetainFreedHeapMemory();
+  ASSIGN_OR_RETURN(const auto store,
+                   ExpertStore::Open(flags.node.model_directory));
+  ASSIGN_OR_RETURN(
+      const auto runtime,
+      NodeRuntime::Create(flags.node, store->config().fingerprint));
+  ASSIGN_OR_RETURN(const auto host,
+                   ExpertHost::Start(*runtime, *store, flags.host));
+  runtime->Run([&] { host->StartDrain([&] { runtime->Stop(); }); });
+  return absl::OkStatus();
+}
+
+void AddFaultFlags(CLI::App& app, FaultInjectionOptions& faults) {
+  constexpr char kGroup[] = "Fault injection";
+  app.add_option("--fault-delay-fraction", faults.delay_fraction,
+                 "Fraction of call messages that are delayed")
+      ->check(CLI::Range(0.0, 1.0))
+      ->group(kGroup);
+  AddSecondsFlag(app, "--fault-delay", faults.delay,
+                 "Delay of each of those messages")
+      ->group(kGroup);
+  app.add_option("--fault-slowdown", faults.slowdown,
+                 "Factor by which every computation takes longer")
+      ->check(CLI::Range(1.0, 1000.0))
+      ->group(kGroup);
+  AddByteSizeFlag(app, "--fault-load-bandwidth", faults.load_bandwidth,
+                  "Bytes per second at which each block loads (0: no limit)")
+      ->group(kGroup);
+}
+
+CommandAction ConfigureExpertHost(CLI::App& app) {
+  const auto flags = std::make_shared<Flags>();
+  ExpertHostOptions& host = flags->host;
+  AddNodeFlags(app, flags->node);
+  app.add_option("--threads", host.thread_count, "Threads that run experts")
+      ->check(CLI::Range(1, 1024));
+  app.add_option("--load-threads", host.load_thread_count,
+                 "Threads that read and verify weights")
+      ->check(CLI::Range(1, 1024));
+  AddSecondsFlag(app, "--idle-timeout", host.idle_timeout,
+                 "Time without a call after which a block is released");
+  AddByteSizeFlag(app, "--memory-budget", host.memory_budget,
+                  "Limit on resident expert weights, at least one layer's "
+                  "(0: no limit)");
+  AddByteSizeFlag(app, "--queue-memory", host.queue_memory,
+                  "Limit on unanswered calls; callers retry those above it");
+  AddFaultFlags(app, host.faults);
+  return [flags] { return RunExpertHost(*flags); };
+}
+
+const CommandRegistration kRegistration(
+    "expert-host",
+    {"Run expert blocks on demand for orchestrators", ConfigureExpertHost});
+
+}  // namespace
+}  // namespace moeserve

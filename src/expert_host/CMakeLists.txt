@@ -1,0 +1,2 @@
+add_module(expert_host DEPENDS expert_rpc kernels model
+           TEST_DEPENDS cluster_testing model_testing)

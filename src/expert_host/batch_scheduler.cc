@@ -1,0 +1,157 @@
+#include "expert_host/batch_scheduler.h"
+
+#include <algorithm>
+#include <thread>
+#include <utility>
+
+namespace moeserve {
+namespace {
+
+// Bounds the scratch memory of a batch and the time that others wait for it.
+constexpr size_t kMaxMergedRowCount = 4096;
+// A shorter batch finishes on the event loop before threads could take it over
+// and hand it back.
+constexpr double kMaxInlineSeconds = 200e-6;
+// The second batch keeps threads busy while the first one finishes.
+constexpr size_t kMinRunningBatchCount = 2;
+
+}  // namespace
+
+BatchScheduler::BatchScheduler(boost::asio::io_context& event_loop,
+                               const ModelConfig& config,
+                               const WeightArena& arena,
+                               const ExpertHostOptions& options,
+                               HostMetrics& metrics,
+                               CompletionHandler on_complete)
+    : shape_{config.hidden_size, config.intermediate_size},
+      arena_(arena),
+      slowdown_(options.faults.slowdown),
+      metrics_(metrics),
+      on_complete_(std::move(on_complete)),
+      expert_call_counts_(config.layer_count),
+      busy_seconds_(metrics.busy_seconds),
+      poster_(event_loop),
+      pool_(options.thread_count, "expert") {}
+
+void BatchScheduler::AddRows(CallPart part) {
+  queue_.push_back(std::move(part));
+  if (std::exchange(is_start_posted_, true)) return;
+  // Deferred, so that calls that have already arrived can merge.
+  poster_.Post([this] {
+    is_start_posted_ = false;
+    StartBatches();
+  });
+}
+
+void BatchScheduler::StartBatches() {
+  while (!queue_.empty() &&
+         (running_batches_.size() < kMinRunningBatchCount ||
+          running_invocation_count_ < 2 * pool_.thread_count())) {
+    busy_seconds_.SetValue(1, Clock::now());
+    const auto batch = FormBatch();
+    LayerBatch& computation = *batch->computation;
+    if (queue_.empty() && running_batches_.size() == 1 && slowdown_ == 1 &&
+        computation.EstimateSeconds() <= kMaxInlineSeconds) {
+      computation.RunExperts(/*thread_count=*/1);
+      for (int index = 0; index < computation.GetCombineTaskCount(); ++index) {
+        computation.CombineOutputs(index);
+      }
+      return FinishBatch(batch);
+    }
+    SubmitBatch(batch);
+  }
+}
+
+BatchScheduler::BatchIterator BatchScheduler::FormBatch() {
+  const auto batch = running_batches_.emplace(running_batches_.end());
+  const int layer = queue_.front().GetLayer();
+  size_t row_count = 0;
+  for (CallPart& part : queue_) {
+    if (part.GetLayer() != layer) continue;
+    row_count += part.row_indices.size();
+    batch->parts.push_back(std::exchange(part, {}));
+    if (row_count >= kMaxMergedRowCount) break;
+  }
+  std::erase_if(queue_, [](const CallPart& part) { return !part.call; });
+
+  std::vector<BatchRow> rows;
+  rows.reserve(row_count);
+  for (const CallPart& part : batch->parts) {
+    batch->replies.push_back(AllocateReply(part, rows));
+  }
+  batch->computation.emplace(shape_, arena_, layer, std::move(rows),
+                             pool_.thread_count());
+  running_invocation_count_ += batch->computation->GetInvocationCount();
+  return batch;
+}
+
+ExpertReply BatchScheduler::AllocateReply(const CallPart& part,
+                                          std::vector<BatchRow>& rows) const {
+  const auto get_output_size = [this](const ExpertInput& input) {
+    return CountOutputVectors(input) *
+           QuantizedVector::GetByteSize(shape_.hidden_size);
+  };
+  size_t byte_count = 0;
+  for (const int row_index : part.row_indices) {
+    byte_count += get_output_size(part.call->GetInput(row_index));
+  }
+  ExpertReply reply =
+      AllocateExpertReply(part.call->header.call_id, RowOutcome::kComputed,
+                          part.row_indices, byte_count);
+  std::byte* output = reply.vectors.data();
+  for (const int row_index : part.row_indices) {
+    const ExpertInput& input = part.call->GetInput(row_index);
+    rows.push_back({&input, output});
+    output += get_output_size(input);
+  }
+  return reply;
+}
+
+void BatchScheduler::SubmitBatch(BatchIterator batch) {
+  LayerBatch& computation = *batch->computation;
+  const auto post_completion = [this, batch] {
+    poster_.Post([this, batch] { FinishBatch(batch); });
+  };
+  const auto combine = [this, &computation, post_completion] {
+    TaskPool::Job job{
+        computation.GetCombineTaskCount(),
+        [&computation](int index) { computation.CombineOutputs(index); },
+        post_completion};
+    if (job.task_count == 1) return TaskPool::RunInline(job);
+    pool_.SubmitFirst(std::move(job));
+  };
+  pool_.Submit(
+      {std::min(pool_.thread_count(), computation.GetInvocationCount()),
+       [this, &computation](int /*task_index*/) { RunExperts(computation); },
+       combine});
+}
+
+void BatchScheduler::RunExperts(LayerBatch& computation) const {
+  const TimePoint start_time = Clock::now();
+  computation.RunExperts(pool_.thread_count());
+  if (slowdown_ == 1) return;
+  std::this_thread::sleep_for((Clock::now() - start_time) * (slowdown_ - 1));
+}
+
+void BatchScheduler::FinishBatch(BatchIterator batch) {
+  // Detached first, so that the next batch starts before the replies are sent.
+  std::list<RunningBatch> finished;
+  finished.splice(finished.end(), running_batches_, batch);
+  const LayerBatch& computation = *batch->computation;
+  running_invocation_count_ -= computation.GetInvocationCount();
+  if (running_batches_.empty()) busy_seconds_.SetValue(0, Clock::now());
+  StartBatches();
+
+  ExpertCallCounts& counts = expert_call_counts_[batch->parts[0].GetLayer()];
+  for (int expert = 0; expert < kMaxExpertCount; ++expert) {
+    counts[expert] += computation.expert_call_counts()[expert];
+  }
+  metrics_.expert_calls.Increment(computation.GetExpertCallCount());
+  metrics_.expert_invocations.Increment(computation.GetInvocationCount());
+  metrics_.batch_rows.Observe(computation.GetRowCount());
+  for (size_t index = 0; index < batch->parts.size(); ++index) {
+    on_complete_(batch->parts[index], batch->replies[index]);
+  }
+}
+
+}  // namespace moeserve

@@ -1,0 +1,79 @@
+#ifndef MOESERVE_EXPERT_HOST_BATCH_SCHEDULER_H_
+#define MOESERVE_EXPERT_HOST_BATCH_SCHEDULER_H_
+
+#include <array>
+#include <boost/asio/io_context.hpp>
+#include <deque>
+#include <functional>
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "base/task_pool.h"
+#include "expert_host/expert_host_options.h"
+#include "expert_host/host_metrics.h"
+#include "expert_host/layer_batch.h"
+#include "expert_host/loop_poster.h"
+#include "expert_host/received_call.h"
+#include "expert_host/time_integral.h"
+
+namespace moeserve {
+
+// Computes rows whose experts are warm. It never waits for more rows, but while
+// the threads are busy, queued rows of one layer merge into one batch. Use it
+// only on the event loop.
+class BatchScheduler {
+ public:
+  using CompletionHandler = std::function<void(const CallPart&, ExpertReply&)>;
+  using ExpertCallCounts = std::array<uint64_t, kMaxExpertCount>;
+
+  // `on_complete` runs once for each part, never inside AddRows().
+  BatchScheduler(boost::asio::io_context& event_loop, const ModelConfig& config,
+                 const WeightArena& arena, const ExpertHostOptions& options,
+                 HostMetrics& metrics, CompletionHandler on_complete);
+
+  // The part's experts must stay warm until it is complete.
+  void AddRows(CallPart part);
+
+  // Returns the executed calls of each expert of `layer`.
+  const ExpertCallCounts& GetExpertCallCounts(int layer) const {
+    return expert_call_counts_[layer];
+  }
+
+  void UpdateMetrics() { busy_seconds_.UpdateCounter(Clock::now()); }
+
+ private:
+  struct RunningBatch {
+    std::vector<CallPart> parts;
+    std::vector<ExpertReply> replies;  // One for each part.
+    std::optional<LayerBatch> computation;
+  };
+  using BatchIterator = std::list<RunningBatch>::iterator;
+
+  void StartBatches();
+  // Removes the oldest part and the others of its layer from the queue.
+  BatchIterator FormBatch();
+  ExpertReply AllocateReply(const CallPart& part,
+                            std::vector<BatchRow>& rows) const;
+  void SubmitBatch(BatchIterator batch);
+  void RunExperts(LayerBatch& computation) const;
+  void FinishBatch(BatchIterator batch);
+
+  const ExpertShape shape_;
+  const WeightArena& arena_;
+  const double slowdown_;
+  HostMetrics& metrics_;
+  const CompletionHandler on_complete_;
+  std::deque<CallPart> queue_;
+  bool is_start_posted_ = false;
+  std::list<RunningBatch> running_batches_;
+  int running_invocation_count_ = 0;
+  std::vector<ExpertCallCounts> expert_call_counts_;  // By layer.
+  TimeIntegral busy_seconds_;
+  LoopPoster poster_;
+  TaskPool pool_;  // Last, so that its jobs finish first.
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_EXPERT_HOST_BATCH_SCHEDULER_H_

@@ -1,0 +1,72 @@
+#ifndef MOESERVE_EXPERT_HOST_EXPERT_HOST_H_
+#define MOESERVE_EXPERT_HOST_EXPERT_HOST_H_
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <random>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "cluster/cluster_agent.h"
+#include "expert_host/call_processor.h"
+#include "expert_host/expert_host_options.h"
+#include "model/expert_store.h"
+#include "node/node_runtime.h"
+#include "rpc/periodic_timer.h"
+#include "rpc/rpc_server.h"
+
+namespace moeserve {
+
+// The expert-host role: serves calls of orchestrators and reports to the
+// controllers. Use it only on the runtime's event loop.
+class ExpertHost {
+ public:
+  // `runtime` and `store` must outlive the host.
+  static absl::StatusOr<std::unique_ptr<ExpertHost>> Start(
+      NodeRuntime& runtime, const ExpertStore& store,
+      const ExpertHostOptions& options);
+
+  // Keeps serving until the controller has moved the host's blocks and calls
+  // have stopped, or until a timeout. Then calls `on_drained`.
+  void StartDrain(std::function<void()> on_drained);
+
+  void ApplyDirective(const wire::HostDirective& directive);
+  wire::ExpertHostReport MakeReport();
+
+  const std::string& address() const { return address_; }
+
+ private:
+  ExpertHost(NodeRuntime& runtime, const ExpertStore& store, WeightArena arena,
+             const ExpertHostOptions& options);
+
+  absl::Status Listen();
+  absl::Status HandleFrame(Connection& connection, Frame frame);
+  absl::Status HandleCall(Connection& connection, SharedBuffer payload);
+  absl::Status HandleControl(Connection& connection,
+                             const SharedBuffer& payload);
+  void PrewarmBlocks(int layer, ExpertMask experts, int block_size,
+                     Duration idle_time);
+  void ReleaseIdleMemory();
+  void WaitUntilCallsStop(std::function<void()> on_drained);
+
+  NodeRuntime& runtime_;
+  const ModelConfig& config_;
+  const ExpertHostOptions options_;
+  WeightArena arena_;
+  HostMetrics metrics_;
+  CallProcessor processor_;
+  std::mt19937_64 fault_random_{std::random_device()()};
+  TimePoint last_call_time_;
+  bool has_freed_heap_memory_ = true;
+  std::string address_;
+  LoopPoster poster_;
+  std::unique_ptr<RpcServer> server_;
+  std::optional<ClusterAgent> agent_;
+  PeriodicTimer idle_timer_;
+  std::optional<PeriodicTimer> drain_timer_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_EXPERT_HOST_EXPERT_HOST_H_

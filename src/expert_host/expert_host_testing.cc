@@ -1,0 +1,145 @@
+#include "expert_host/expert_host_testing.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/asio/post.hpp>
+#include <boost/asio/use_future.hpp>
+#include <utility>
+
+#include "base/status_testing.h"
+#include "model/manifest.h"
+#include "model/safetensors.h"
+#include "model/tensor_specs.h"
+
+namespace moeserve {
+
+std::unique_ptr<NodeRuntime> CreateTestRuntime(const ModelConfig& config) {
+  return NodeRuntime::Create({.cluster_secret = "expert-test-secret"},
+                             config.fingerprint)
+      .value();
+}
+
+const ExpertStore& GetTinyExpertStore() {
+  static const auto store = ExpertStore::Open(GetTinyModelDirectory()).value();
+  return *store;
+}
+
+bool RunLoopUntil(boost::asio::io_context& event_loop,
+                  const std::function<bool()>& condition) {
+  const auto work_guard = boost::asio::make_work_guard(event_loop);
+  const TimePoint deadline = Clock::now() + std::chrono::minutes(1);
+  event_loop.restart();
+  while (!condition()) {
+    if (Clock::now() > deadline) return false;
+    event_loop.run_one_for(std::chrono::milliseconds(5));
+  }
+  return true;
+}
+
+TestExpertHost::TestExpertHost(const ExpertHostOptions& options,
+                               const std::filesystem::path& model_directory)
+    : store_(ExpertStore::Open(model_directory).value()),
+      runtime_(CreateTestRuntime(store_->config())),
+      host_(ExpertHost::Start(*runtime_, *store_, options).value()),
+      thread_([this] { runtime_->event_loop().run(); }) {}
+
+TestExpertHost::~TestExpertHost() {
+  runtime_->Stop();
+  Resume();
+  thread_.join();
+}
+
+wire::ExpertHostReport TestExpertHost::GetReport() {
+  wire::ExpertHostReport report;
+  RunOnEventLoop([&] { report = host_->MakeReport(); });
+  return report;
+}
+
+void TestExpertHost::ApplyDirective(const wire::HostDirective& directive) {
+  RunOnEventLoop([&] { host_->ApplyDirective(directive); });
+}
+
+void TestExpertHost::Freeze() {
+  std::promise<void> frozen;
+  const std::future<void> is_frozen = frozen.get_future();
+  boost::asio::post(runtime_->event_loop(),
+                    [frozen = std::move(frozen),
+                     resumed = resume_promise_.get_future()]() mutable {
+                      frozen.set_value();
+                      resumed.wait();
+                    });
+  is_frozen.wait();
+}
+
+void TestExpertHost::RunOnEventLoop(const std::function<void()>& function) {
+  boost::asio::post(runtime_->event_loop(), boost::asio::use_future(function))
+      .wait();
+}
+
+SharedBuffer MakeRandomInputs(const ModelConfig& config, int row_count,
+                              ExpertMask experts, std::mt19937_64& random) {
+  std::vector<uint8_t> choices;
+  ForEachExpert(experts, [&](int expert) { choices.push_back(expert); });
+  const size_t input_size = ExpertInput::GetByteSize(config.hidden_size);
+  SharedBuffer inputs(row_count * input_size);
+  std::uniform_real_distribution<float> fraction(0.01, 1);
+  for (int index = 0; index < row_count; ++index) {
+    auto& input =
+        *reinterpret_cast<ExpertInput*>(inputs.data() + index * input_size);
+    std::sample(choices.begin(), choices.end(), input.experts.begin(),
+                kExpertsPerToken, random);
+    std::ranges::generate(input.gates, [&] { return fraction(random); });
+    input.activation.scale = fraction(random) / 50;
+    std::generate_n(input.activation.values(), config.hidden_size,
+                    [&] { return static_cast<int>(random() % 255) - 127; });
+  }
+  return inputs;
+}
+
+std::string ComputeExpectedOutput(const ExpertStore& store, int layer,
+                                  const ExpertInput& input) {
+  const ModelConfig& config = store.config();
+  const size_t vector_size = QuantizedVector::GetByteSize(config.hidden_size);
+  const MappedMemory weights =
+      MappedMemory::Reserve(store.GetExpertByteSize(),
+                            MappedMemory::PageSize::kSmall)
+          .value();
+  const SharedBuffer buffer(kExpertsPerToken * vector_size);
+  auto* const first = reinterpret_cast<QuantizedVector*>(buffer.data());
+  std::vector<const QuantizedVector*> outputs;
+  for (const uint8_t expert : input.experts) {
+    if (expert == ExpertInput::kNoExpert) continue;
+    EXPECT_OK(store.ReadExpert(layer, expert,
+                               {weights.data(), store.GetExpertByteSize()}));
+    auto* const output = reinterpret_cast<QuantizedVector*>(
+        buffer.data() + outputs.size() * vector_size);
+    RunExpert({config.hidden_size, config.intermediate_size}, weights.data(),
+              std::array{&input.activation}, {&output, 1});
+    outputs.push_back(output);
+  }
+  if (outputs.size() == kExpertsPerToken) {
+    CombineExpertOutputs(config.hidden_size, outputs, input.gates, first);
+  }
+  return {reinterpret_cast<const char*>(first),
+          CountOutputVectors(input) * vector_size};
+}
+
+void CopyModelWithCorruptExpert(const std::filesystem::path& destination,
+                                int layer, int expert) {
+  std::filesystem::copy(GetTinyModelDirectory(), destination);
+  const ModelManifest manifest = LoadManifest(destination).value();
+  const File file = File::Open(destination / kExpertsFileName, O_RDWR).value();
+  const size_t offset =
+      ReadTensorIndex(file, manifest.experts_header_checksum,
+                      GetExpertTensorSpecs(manifest.config))
+          .value()[layer * manifest.config.expert_count + expert]
+          .offset;
+  std::byte value{};
+  ASSERT_OK(file.ReadAt(offset, {&value, 1}));
+  value = ~value;
+  ASSERT_OK(file.WriteAt(offset, {&value, 1}));
+}
+
+}  // namespace moeserve

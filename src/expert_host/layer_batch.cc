@@ -1,0 +1,141 @@
+#include "expert_host/layer_batch.h"
+
+#include <algorithm>
+#include <numeric>
+#include <span>
+#include <utility>
+
+#include "base/mapped_memory.h"
+
+namespace moeserve {
+namespace {
+
+// Invocations hold a multiple of kRowTile rows, apart from an expert's last.
+constexpr int kRowTile = 24;
+constexpr int kMaxInvocationRowCount = 96;
+constexpr int kMinInvocationsPerThread = 3;
+constexpr int kCombineTaskElementCount = 64 << 10;
+
+// One core's rates, for EstimateSeconds().
+constexpr double kMultiplicationsPerSecond = 200e9;
+constexpr double kDramBytesPerSecond = 12e9;
+
+}  // namespace
+
+LayerBatch::LayerBatch(ExpertShape shape, const WeightArena& arena, int layer,
+                       std::vector<BatchRow> rows, int thread_count)
+    : shape_(shape), rows_(std::move(rows)) {
+  GroupRowsByExpert();
+  PlanInvocations(arena, layer, thread_count);
+}
+
+void LayerBatch::GroupRowsByExpert() {
+  for (const BatchRow& row : rows_) {
+    for (const uint8_t expert : row.input->experts) {
+      if (expert != ExpertInput::kNoExpert) ++expert_call_counts_[expert];
+    }
+  }
+  std::array<int, kMaxExpertCount> next_indices;
+  std::exclusive_scan(expert_call_counts_.begin(), expert_call_counts_.end(),
+                      next_indices.begin(), 0);
+  const int call_count = next_indices.back() + expert_call_counts_.back();
+  const size_t vector_size = QuantizedVector::GetByteSize(shape_.hidden_size);
+  inputs_.resize(call_count);
+  outputs_.resize(call_count);
+  summands_.resize(rows_.size());
+  // In expert order, so that threads do not write to the same cache lines.
+  scratch_ = SharedBuffer(call_count * vector_size);
+
+  for (size_t row_index = 0; row_index < rows_.size(); ++row_index) {
+    auto [input, next_output] = rows_[row_index];
+    const bool is_combined =
+        std::ranges::count(input->experts, ExpertInput::kNoExpert) == 0;
+    for (int slot = 0; slot < kExpertsPerToken; ++slot) {
+      if (input->experts[slot] == ExpertInput::kNoExpert) continue;
+      const int index = next_indices[input->experts[slot]]++;
+      inputs_[index] = &input->activation;
+      outputs_[index] = reinterpret_cast<QuantizedVector*>(
+          is_combined ? scratch_.data() + index * vector_size : next_output);
+      next_output += is_combined ? 0 : vector_size;
+      if (is_combined) summands_[row_index][slot] = outputs_[index];
+    }
+  }
+}
+
+void LayerBatch::PlanInvocations(const WeightArena& arena, int layer,
+                                 int thread_count) {
+  // One thread keeps an expert's weights in its cache for all rows.
+  const int max_row_count =
+      thread_count == 1
+          ? RoundUp(inputs_.size(), kRowTile)
+          : std::clamp<int>(RoundUp(inputs_.size() / thread_count /
+                                        kMinInvocationsPerThread,
+                                    kRowTile),
+                            kRowTile, kMaxInvocationRowCount);
+  int begin = 0;
+  for (int expert = 0; expert < kMaxExpertCount; ++expert) {
+    const int call_count = expert_call_counts_[expert];
+    if (call_count == 0) continue;
+    const int step =
+        RoundUp(DivideRoundingUp(call_count,
+                                 DivideRoundingUp(call_count, max_row_count)),
+                kRowTile);
+    for (int offset = 0; offset < call_count; offset += step) {
+      invocations_.push_back({arena.GetWeights(layer, expert).data(),
+                              begin + offset,
+                              std::min(step, call_count - offset)});
+    }
+    begin += call_count;
+  }
+  // With the shortest last, all threads finish at about the same time.
+  std::ranges::sort(invocations_, {}, [](const Invocation& invocation) {
+    return std::pair(-invocation.row_count, invocation.begin);
+  });
+}
+
+void LayerBatch::RunExperts(int thread_count) {
+  const int count = GetInvocationCount();
+  int index = next_invocation_index_++;
+  while (index < count) {
+    // Claiming the next invocation early lets this one prefetch its weights,
+    // but near the end it could leave another thread without work.
+    const bool claims_early =
+        next_invocation_index_.load(std::memory_order_relaxed) + thread_count <=
+        count;
+    const int early_index = claims_early ? next_invocation_index_++ : count;
+    const Invocation& invocation = invocations_[index];
+    const std::byte* next_weights =
+        early_index < count ? invocations_[early_index].weights : nullptr;
+    RunExpert(
+        shape_, invocation.weights,
+        std::span(inputs_).subspan(invocation.begin, invocation.row_count),
+        std::span(outputs_).subspan(invocation.begin, invocation.row_count),
+        next_weights == invocation.weights ? nullptr : next_weights);
+    index = claims_early ? early_index : next_invocation_index_++;
+  }
+}
+
+int LayerBatch::GetCombineTaskCount() const {
+  return DivideRoundingUp(rows_.size() * shape_.hidden_size,
+                          kCombineTaskElementCount);
+}
+
+void LayerBatch::CombineOutputs(int task_index) const {
+  const size_t task_count = GetCombineTaskCount();
+  const size_t end = rows_.size() * (task_index + 1) / task_count;
+  for (size_t index = rows_.size() * task_index / task_count; index < end;
+       ++index) {
+    if (summands_[index][0] == nullptr) continue;
+    CombineExpertOutputs(
+        shape_.hidden_size, summands_[index], rows_[index].input->gates,
+        reinterpret_cast<QuantizedVector*>(rows_[index].output));
+  }
+}
+
+double LayerBatch::EstimateSeconds() const {
+  return shape_.GetPackedByteSize() *
+         (invocations_.size() / kDramBytesPerSecond +
+          inputs_.size() / kMultiplicationsPerSecond);
+}
+
+}  // namespace moeserve

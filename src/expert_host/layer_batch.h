@@ -1,0 +1,74 @@
+#ifndef MOESERVE_EXPERT_HOST_LAYER_BATCH_H_
+#define MOESERVE_EXPERT_HOST_LAYER_BATCH_H_
+
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <vector>
+
+#include "base/buffer.h"
+#include "expert_host/weight_arena.h"
+#include "kernels/expert.h"
+#include "model/expert_row.h"
+
+namespace moeserve {
+
+struct BatchRow {
+  const ExpertInput* input;
+  std::byte* output;  // Receives CountOutputVectors() contiguous vectors.
+};
+
+// The computation of rows of one layer, in two parallel stages: the experts,
+// each on all of its rows, and then the gated sums.
+class LayerBatch {
+ public:
+  // Plans the work for `thread_count` threads. The rows' experts must stay warm
+  // until both stages have run.
+  LayerBatch(ExpertShape shape, const WeightArena& arena, int layer,
+             std::vector<BatchRow> rows, int thread_count);
+
+  // Claims and runs invocations until none is left. Up to `thread_count`
+  // threads call it; the stage is complete when all of them have returned.
+  void RunExperts(int thread_count);
+
+  // The second stage. Tasks may run in parallel.
+  int GetCombineTaskCount() const;
+  void CombineOutputs(int task_index) const;
+
+  int GetInvocationCount() const { return invocations_.size(); }
+  int GetExpertCallCount() const { return inputs_.size(); }
+  int GetRowCount() const { return rows_.size(); }
+  const std::array<int, kMaxExpertCount>& expert_call_counts() const {
+    return expert_call_counts_;
+  }
+
+  // Estimates the time of both stages on one thread, with weights in DRAM.
+  double EstimateSeconds() const;
+
+ private:
+  // One expert on a range of `inputs_` and `outputs_`.
+  struct Invocation {
+    const std::byte* weights;
+    int begin;
+    int row_count;
+  };
+
+  void GroupRowsByExpert();
+  void PlanInvocations(const WeightArena& arena, int layer, int thread_count);
+
+  const ExpertShape shape_;
+  const std::vector<BatchRow> rows_;
+  std::array<int, kMaxExpertCount> expert_call_counts_{};
+  // One entry for each expert call, sorted by expert.
+  std::vector<const QuantizedVector*> inputs_;
+  std::vector<QuantizedVector*> outputs_;
+  SharedBuffer scratch_;  // The outputs that are combined.
+  // For each row, the outputs to combine; null if it names fewer than all.
+  std::vector<std::array<const QuantizedVector*, kExpertsPerToken>> summands_;
+  std::vector<Invocation> invocations_;
+  alignas(64) std::atomic<int> next_invocation_index_ = 0;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_EXPERT_HOST_LAYER_BATCH_H_

@@ -1,0 +1,77 @@
+#include "expert_host/weight_arena.h"
+
+#include <linux/mman.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "base/status_macros.h"
+#include "cluster/cluster_table.h"
+
+namespace moeserve {
+
+absl::StatusOr<WeightArena> WeightArena::Create(const ModelConfig& config,
+                                                size_t expert_byte_size) {
+  ASSIGN_OR_RETURN(MappedMemory memory,
+                   MappedMemory::Reserve(expert_byte_size * config.layer_count *
+                                             config.expert_count,
+                                         MappedMemory::PageSize::kSmall));
+  return WeightArena(std::move(memory), config.expert_count, expert_byte_size);
+}
+
+WeightArena::WeightArena(MappedMemory memory, int expert_count,
+                         size_t expert_byte_size)
+    : memory_(std::move(memory)),
+      expert_count_(expert_count),
+      expert_byte_size_(expert_byte_size),
+      committed_byte_counts_(memory_.size() / kHugePageSize) {}
+
+void WeightArena::Commit(int layer, ExpertMask experts) {
+  SetCommitted(layer, experts, true);
+}
+
+void WeightArena::Release(int layer, ExpertMask experts) {
+  SetCommitted(layer, experts, false);
+}
+
+void WeightArena::CollapseHugePages(int layer, int expert) const {
+  const size_t begin = GetOffset(layer, expert);
+  // The kernel refuses a range marked MADV_NOHUGEPAGE, so a concurrent
+  // Release() needs no lock.
+  for (size_t offset = begin - begin % kHugePageSize;
+       offset < begin + expert_byte_size_; offset += kHugePageSize) {
+    madvise(memory_.data() + offset, kHugePageSize, MADV_COLLAPSE);
+  }
+}
+
+void WeightArena::SetCommitted(int layer, ExpertMask experts,
+                               bool is_committed) {
+  while (experts != 0) {
+    const int first = std::countr_zero(experts);
+    const int end = first + std::countr_one(experts >> first);
+    SetRangeCommitted(GetOffset(layer, first), GetOffset(layer, end),
+                      is_committed);
+    experts &= ~MakeLayerMask(end);
+  }
+}
+
+void WeightArena::SetRangeCommitted(size_t begin, size_t end,
+                                    bool is_committed) {
+  for (size_t offset = begin - begin % kHugePageSize; offset < end;
+       offset += kHugePageSize) {
+    const size_t overlap =
+        std::min(end, offset + kHugePageSize) - std::max(begin, offset);
+    size_t& byte_count = committed_byte_counts_[offset / kHugePageSize];
+    if (is_committed) byte_count += overlap;
+    if (byte_count == kHugePageSize) {
+      madvise(memory_.data() + offset, kHugePageSize,
+              is_committed ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+    }
+    if (!is_committed) byte_count -= overlap;
+  }
+  if (!is_committed) memory_.Release(begin, end - begin);
+}
+
+}  // namespace moeserve
