@@ -1,13 +1,24 @@
 #ifndef MOESERVE_EXPERT_CLIENT_CLUSTER_EXPERT_CLIENT_H_
 #define MOESERVE_EXPERT_CLIENT_CLUSTER_EXPERT_CLIENT_H_
 
+#include <cstdint>
+#include <map>
 #include <memory>
+#include <optional>
+#include <string>
+#include <vector>
 
 #include "cluster/cluster.pb.h"
+#include "expert_client/batch_progress.h"
+#include "expert_client/client_metrics.h"
 #include "expert_client/expert_client.h"
 #include "expert_client/expert_client_options.h"
+#include "expert_client/hedge_policy.h"
+#include "expert_client/host_connections.h"
+#include "expert_client/replica_router.h"
 #include "model/config.h"
 #include "node/node_runtime.h"
+#include "rpc/periodic_timer.h"
 
 namespace moeserve {
 
@@ -17,17 +28,98 @@ class ClusterExpertClient : public ExpertClient {
  public:
   ClusterExpertClient(NodeRuntime& runtime, const ModelConfig& config,
                       const ExpertClientOptions& options);
-  ~ClusterExpertClient() override;
 
   // `table` must pass ValidateTable(). Batches wait for the first table.
-  void UpdateTable(const wire::ClusterTable& table);
+  void UpdateTable(const wire::ClusterTable& table) {
+    hosts_.UpdateTable(table);
+  }
+
+  bool HasConnectedHost() const { return hosts_.HasConnectedHost(); }
 
   // Sets the counts of call messages, hedges, retries and late calls.
   void FillReport(wire::OrchestratorReport& report) const;
 
   void CallExperts(std::shared_ptr<ExpertBatch> batch,
                    Handlers handlers) override;
-  Duration GetNetworkRoundTripTime() const override;
+  Duration GetNetworkRoundTripTime() const override {
+    return network_round_trip_time_;
+  }
+
+ private:
+  // Each missing expert of a row is in `deferred_rows` or in exactly one call
+  // that owns its rows, so none is ever dropped.
+  struct PendingBatch {
+    int layer = 0;
+    BatchProgress progress;
+    Handlers handlers;
+    TimePoint deadline;
+    RowRequests deferred_rows;  // No host could take them.
+    TimePoint retry_time;
+    std::string last_error;
+  };
+
+  enum class CallKind { kFirst, kRetry, kHedge };
+
+  // A call message with unanswered rows. It can outlive its batch.
+  struct Call {
+    uint64_t batch_id = 0;
+    int layer = 0;
+    HostState* host = nullptr;
+    RowRequests requests;  // An answered row has no experts.
+    int unanswered_row_count = 0;
+    // False for a hedge, and once the rows have been sent to another host.
+    bool owns_rows = true;
+    bool is_waiting_for_load = false;
+    TimePoint send_time;
+    TimePoint hedge_time;
+    int late_count = 0;
+    std::vector<const HostState*> hedge_hosts;  // In order.
+  };
+
+  PendingBatch* FindBatch(uint64_t batch_id);
+
+  // Sending.
+  void SendRows(uint64_t batch_id, RowRequests requests,
+                const std::vector<CallTarget>& targets, CallKind kind);
+  void SendCall(uint64_t batch_id, const CallTarget& target,
+                RowRequests requests, CallKind kind);
+  void RetryRows(uint64_t batch_id, const RowRequests& requests, CallKind kind);
+  static void DeferRows(PendingBatch& batch, const RowRequests& requests,
+                        Duration delay);
+
+  // Replies and lost connections.
+  absl::Status HandleReply(HostState& host, const ExpertReply& reply);
+  void RecordLatency(const Call& call, const ExpertReplyHeader& header);
+  void CompleteRows(uint64_t batch_id, const RowRequests& requests,
+                    const ExpertReply& reply);
+  void HandleRefusal(uint64_t batch_id, const HostState& host,
+                     const RowRequests& requests, RowOutcome outcome);
+  void HandleDisconnect(HostState& host, const absl::Status& reason);
+
+  // Timeouts; see call_timeouts.cc.
+  void StartTimer();
+  void HandleTimer();
+  void CheckCall(Call& call, TimePoint now);
+  void MoveCall(Call& call, TimePoint now);
+  void HedgeCall(Call& call, TimePoint now);
+  void PrefetchAllLayers(TimePoint now);
+  void CheckBatches(TimePoint now);
+
+  boost::asio::io_context& event_loop_;
+  const ModelConfig config_;
+  const ExpertClientOptions options_;
+  ClientMetrics metrics_;
+  ReplicaRouter router_;
+  HedgePolicy hedge_policy_;
+  uint64_t next_id_ = 0;
+  // By id. An insertion keeps references and iterators valid.
+  std::map<uint64_t, PendingBatch> batches_;
+  std::map<uint64_t, Call> calls_;
+  Duration network_round_trip_time_{};
+  TimePoint last_timer_time_;
+  TimePoint next_prefetch_time_;
+  std::optional<PeriodicTimer> timer_;  // Runs while anything is pending.
+  HostConnections hosts_;
 };
 
 }  // namespace moeserve

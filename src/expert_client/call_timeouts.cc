@@ -1,0 +1,134 @@
+// The methods of ClusterExpertClient that run from its timer.
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "expert_client/cluster_expert_client.h"
+
+namespace moeserve {
+namespace {
+
+constexpr Duration kTimerInterval = std::chrono::milliseconds(1);
+// A longer interval means that this process was paused or its loop was busy,
+// which is no evidence against a host.
+constexpr Duration kMaxCountedInterval = std::chrono::milliseconds(10);
+constexpr int kMaxHedgeCount = 2;
+constexpr Duration kMinPrefetchInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+void ClusterExpertClient::StartTimer() {
+  if (timer_) return;
+  last_timer_time_ = Clock::now();
+  timer_.emplace(event_loop_, kTimerInterval, [this] { HandleTimer(); });
+}
+
+void ClusterExpertClient::HandleTimer() {
+  if (batches_.empty() && calls_.empty()) return timer_.reset();
+  const TimePoint now = Clock::now();
+  const Duration elapsed = now - std::exchange(last_timer_time_, now);
+  hosts_.CheckHosts(std::min(elapsed, kMaxCountedInterval), now);
+  for (auto& [call_id, call] : calls_) {
+    if (!call.owns_rows || FindBatch(call.batch_id) == nullptr) continue;
+    // After a pause, replies may be waiting in the socket.
+    if (elapsed > kMaxCountedInterval && call.hedge_time <= now &&
+        call.hedge_time > now - elapsed) {
+      continue;
+    }
+    CheckCall(call, now);
+  }
+  CheckBatches(now);
+}
+
+void ClusterExpertClient::CheckCall(Call& call, TimePoint now) {
+  if (call.host->liveness.IsSuspected()) return MoveCall(call, now);
+  if (call.is_waiting_for_load) {
+    if (now - call.send_time >= options_.slow_load_threshold) {
+      PrefetchAllLayers(now);
+    }
+  } else if (now >= call.hedge_time) {
+    HedgeCall(call, now);
+  }
+}
+
+// The call stays outstanding, because its host may still answer first.
+void ClusterExpertClient::MoveCall(Call& call, TimePoint now) {
+  FindBatch(call.batch_id)->last_error =
+      fmt::format("{} does not respond", call.host->address);
+  if (router_.RouteRetry(call.layer, GetRequestedExperts(call.requests), now)
+          .empty()) {
+    return;
+  }
+  call.owns_rows = false;
+  RetryRows(call.batch_id, call.requests, CallKind::kRetry);
+}
+
+void ClusterExpertClient::HedgeCall(Call& call, TimePoint now) {
+  RowRequests missing =
+      FindBatch(call.batch_id)->progress.SelectMissing(call.requests);
+  if (++call.late_count == 1) {
+    metrics_.late_calls.Increment();
+    HostConnections::ProbeHost(*call.host, /*has_late_call=*/true);
+  }
+  call.hedge_time =
+      call.late_count < kMaxHedgeCount
+          ? now + hedge_policy_.GetHedgeDelay(call.requests.size())
+          : TimePoint::max();
+
+  std::vector<const HostState*> tried_hosts = {call.host};
+  std::ranges::copy(call.hedge_hosts, std::back_inserter(tried_hosts));
+  std::vector<CallTarget> targets =
+      router_.RouteHedge(call.layer, tried_hosts, now);
+  // A hedge is one message, to the first replica that has most of the experts.
+  const ExpertMask experts = GetRequestedExperts(missing);
+  const auto target =
+      std::ranges::max_element(targets, {}, [&](const CallTarget& candidate) {
+        return std::popcount(candidate.experts & experts);
+      });
+  if (target == targets.end() || (target->experts & experts) == 0 ||
+      !hedge_policy_.AcquireHedge(missing.size())) {
+    return;
+  }
+  call.hedge_hosts.push_back(target->host);
+  SendRows(call.batch_id, std::move(missing), {*target}, CallKind::kHedge);
+}
+
+void ClusterExpertClient::PrefetchAllLayers(TimePoint now) {
+  if (!options_.enable_cold_prefetch || now < next_prefetch_time_) return;
+  next_prefetch_time_ = now + kMinPrefetchInterval;
+  for (int layer = 0; layer < config_.layer_count; ++layer) {
+    for (const CallTarget& target : router_.RoutePrefetch(layer, now)) {
+      HostConnections::SendControl(
+          *target.host,
+          {.kind = ExpertControl::Kind::kPrefetch,
+           .block_size = static_cast<uint8_t>(router_.block_size()),
+           .layer = static_cast<uint16_t>(layer),
+           .experts = target.experts});
+    }
+  }
+}
+
+void ClusterExpertClient::CheckBatches(TimePoint now) {
+  for (auto entry = batches_.begin(); entry != batches_.end();) {
+    auto& [batch_id, batch] = *entry;
+    if (now < batch.deadline) {
+      if (!batch.deferred_rows.empty() && now >= batch.retry_time) {
+        RetryRows(
+            batch_id, std::exchange(batch.deferred_rows, {}),
+            batch.last_error.empty() ? CallKind::kFirst : CallKind::kRetry);
+      }
+      ++entry;
+      continue;
+    }
+    metrics_.failed_batches.Increment();
+    batch.handlers.on_failure(absl::UnavailableError(
+        fmt::format("no expert host served layer {} within {} s{}{}",
+                    batch.layer, ToSeconds(options_.deadline),
+                    batch.last_error.empty() ? "" : ": ", batch.last_error)));
+    entry = batches_.erase(entry);
+  }
+}
+
+}  // namespace moeserve

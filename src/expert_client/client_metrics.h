@@ -1,0 +1,24 @@
+#ifndef MOESERVE_EXPERT_CLIENT_CLIENT_METRICS_H_
+#define MOESERVE_EXPERT_CLIENT_CLIENT_METRICS_H_
+
+#include "node/metrics.h"
+
+namespace moeserve {
+
+// The Prometheus series of an orchestrator's expert calls.
+struct ClientMetrics {
+  explicit ClientMetrics(prometheus::Registry& registry);
+
+  prometheus::Counter& call_messages;
+  prometheus::Counter& hedges;
+  prometheus::Counter& retries;
+  prometheus::Counter& late_calls;
+  prometheus::Counter& load_waits;
+  prometheus::Counter& ejections;
+  prometheus::Counter& failed_batches;
+  prometheus::Histogram& call_seconds;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_EXPERT_CLIENT_CLIENT_METRICS_H_

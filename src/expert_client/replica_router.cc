@@ -1,0 +1,251 @@
+#include "expert_client/replica_router.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "cluster/cluster_table.h"
+
+namespace moeserve {
+namespace {
+
+// The controller may have prewarmed a replica since an older reply.
+constexpr Duration kMaxResidencyAge = std::chrono::seconds(1);
+
+bool IsUsable(const HostState& host, TimePoint now) {
+  return host.IsResponsive() || now < host.connect_deadline;
+}
+
+}  // namespace
+
+ReplicaRouter::ReplicaRouter(const ModelConfig& config,
+                             const ExpertClientOptions& options, uint64_t seed)
+    : expert_count_(config.expert_count),
+      options_(options),
+      activity_(config.layer_count),
+      random_(seed) {}
+
+void ReplicaRouter::UpdateTable(const wire::ClusterTable& table,
+                                std::vector<HostState*> hosts) {
+  table_ = table;
+  hosts_ = std::move(hosts);
+}
+
+std::vector<CallTarget> ReplicaRouter::RouteBatch(int layer, ExpertMask experts,
+                                                  int row_count,
+                                                  TimePoint now) {
+  LayerActivity& activity = activity_[layer];
+  const TimePoint period_start_time = activity.period_start_time();
+  activity.RecordBatch(row_count, experts, now);
+  if (activity.period_start_time() != period_start_time) {
+    for (HostState* host : hosts_) {
+      if (host != nullptr) host->called_blocks[layer] = 0;
+    }
+  }
+  std::vector<CallTarget> targets = RouteRetry(layer, experts, now);
+  if (options_.enable_keep_warm &&
+      activity.GetRowRate() >= options_.keep_warm_rate) {
+    AddKeepWarmTargets(layer, targets, now);
+  }
+  for (const CallTarget& target : targets) {
+    target.host->called_blocks[layer] |=
+        ExpandToBlocks(target.experts, block_size(), expert_count_);
+  }
+  return targets;
+}
+
+std::vector<CallTarget> ReplicaRouter::RouteRetry(int layer, ExpertMask experts,
+                                                  TimePoint now) {
+  std::vector<CallTarget> targets;
+  const auto assign = [&](const std::vector<Candidate>& candidates) {
+    for (const Candidate& candidate : candidates) {
+      const ExpertMask assigned = candidate.experts & experts;
+      if (assigned == 0) continue;
+      experts &= ~assigned;
+      // No row waits on a load while its expert is warm on another host.
+      const ExpertMask cold =
+          assigned & ~candidate.host->residency[layer].warm_experts;
+      const bool has_warm_copy =
+          cold != 0 &&
+          (cold & GetWarmExpertsOnOtherHosts(layer, candidate.host)) != 0;
+      targets.push_back({candidate.host, assigned,
+                         has_warm_copy ? ColdPolicy::kLoadAndRefuse
+                                       : ColdPolicy::kLoadAndWait});
+    }
+  };
+  std::vector<Candidate> replicas = ListReplicas(layer, now);
+  SortByPreference(replicas, now);
+  assign(replicas);
+  if (experts != 0) assign(ListFallbacks(layer, now));
+  return targets;
+}
+
+std::vector<CallTarget> ReplicaRouter::RouteColdRows(int layer,
+                                                     ExpertMask experts,
+                                                     TimePoint now) {
+  std::vector<Candidate> candidates = ListReplicas(layer, now);
+  SortByPreference(candidates, now);
+  std::ranges::copy(ListFallbacks(layer, now), std::back_inserter(candidates));
+  std::vector<CallTarget> targets;
+  ExpertMask cold = experts;
+  for (const Candidate& candidate : candidates) {
+    const ExpertMask warm =
+        experts & candidate.host->residency[layer].warm_experts;
+    if (warm == 0) continue;
+    targets.push_back({candidate.host, warm, ColdPolicy::kRefuse});
+    cold &= ~warm;
+  }
+  for (const CallTarget& target : RouteRetry(layer, cold, now)) {
+    targets.push_back(
+        {target.host,
+         target.experts | target.host->residency[layer].warm_experts});
+  }
+  return targets;
+}
+
+std::vector<CallTarget> ReplicaRouter::RouteHedge(
+    int layer, std::span<const HostState* const> tried_hosts, TimePoint now) {
+  std::vector<Candidate> candidates = ListReplicas(layer, now);
+  SortByPreference(candidates, now);
+  if (!options_.enable_load_awareness) {
+    std::ranges::copy(ListFallbacks(layer, now),
+                      std::back_inserter(candidates));
+  }
+  std::ranges::stable_sort(candidates, {}, [&](const Candidate& candidate) {
+    const HostState* host = candidate.host;
+    return std::tuple(
+        std::ranges::count(tried_hosts, host), IsDegraded(*host, now),
+        std::ranges::count(tried_hosts, host->machine, &HostState::machine));
+  });
+  std::vector<CallTarget> targets;
+  for (const auto& [host, experts, weight] : candidates) {
+    if (host == tried_hosts.back() || !host->IsResponsive()) continue;
+    if (!options_.enable_load_awareness) {
+      targets.push_back({host, experts});
+      continue;
+    }
+    const LayerResidency& residency = host->residency[layer];
+    const ExpertMask warm = now - residency.reply_time < kMaxResidencyAge
+                                ? residency.warm_experts
+                                : kAllExperts;
+    targets.push_back({host, experts & warm, ColdPolicy::kRefuse});
+  }
+  return targets;
+}
+
+std::vector<CallTarget> ReplicaRouter::RoutePrefetch(int layer, TimePoint now) {
+  const ExpertMask likely =
+      activity_[layer].GetLikelyExperts() & MakeLayerMask(expert_count_);
+  std::vector<CallTarget> targets;
+  ExpertMask remaining = likely;
+  for (const auto& [host, experts, weight] : ListReplicas(layer, now)) {
+    if (weight == 0 || (experts & likely) == 0) continue;
+    targets.push_back({host, experts & likely});
+    remaining &= ~experts;
+  }
+  std::ranges::copy(RouteRetry(layer, remaining, now),
+                    std::back_inserter(targets));
+  return targets;
+}
+
+std::vector<ReplicaRouter::Candidate> ReplicaRouter::ListReplicas(
+    int layer, TimePoint now) const {
+  std::vector<Candidate> replicas;
+  if (layer >= table_.layers_size()) return replicas;
+  for (const wire::Replica& replica : table_.layers(layer).replicas()) {
+    HostState* host = hosts_[replica.member_index()];
+    if (!IsUsable(*host, now)) continue;
+    replicas.push_back(
+        {host,
+         replica.experts() & ~host->residency[layer].GetFailedExperts(now),
+         replica.weight()});
+  }
+  return replicas;
+}
+
+std::vector<ReplicaRouter::Candidate> ReplicaRouter::ListFallbacks(
+    int layer, TimePoint now) const {
+  std::vector<Candidate> fallbacks;
+  if (layer >= table_.layers_size()) return fallbacks;
+  std::vector<int> member_indices = GetFallbackHosts(table_, layer);
+  // A host with a replica of some blocks can serve the layer's others too.
+  for (const wire::Replica& replica : table_.layers(layer).replicas()) {
+    if (!IsSubset(MakeLayerMask(expert_count_), replica.experts())) {
+      member_indices.push_back(replica.member_index());
+    }
+  }
+  for (const int member_index : member_indices) {
+    HostState* host = hosts_[member_index];
+    if (!IsUsable(*host, now)) continue;
+    fallbacks.push_back(
+        {host, ~host->residency[layer].GetFailedExperts(now), 0});
+  }
+  return fallbacks;
+}
+
+bool ReplicaRouter::IsDegraded(const HostState& host, TimePoint now) const {
+  return options_.enable_ejection &&
+         (host.liveness.IsStalled() || host.score.IsEjected(now));
+}
+
+double ReplicaRouter::GetEffectiveWeight(const Candidate& replica) const {
+  if (!options_.enable_load_balancing) return replica.weight;
+  return replica.weight / replica.host->score.GetLatencyRatio().value_or(1) /
+         (1 + replica.host->outstanding_call_count);
+}
+
+// Sorting by exponential variates puts each replica of any subset first with a
+// probability proportional to its weight. Spares keep the table's order.
+void ReplicaRouter::SortByPreference(std::vector<Candidate>& replicas,
+                                     TimePoint now) {
+  if (replicas.size() < 2) return;
+  std::vector<std::pair<std::tuple<bool, bool, double>, Candidate>> ranked;
+  for (const Candidate& replica : replicas) {
+    const bool is_spare = replica.weight == 0;
+    const double key = is_spare ? ranked.size()
+                                : std::exponential_distribution(
+                                      GetEffectiveWeight(replica))(random_);
+    ranked.push_back(
+        {{IsDegraded(*replica.host, now), is_spare, key}, replica});
+  }
+  std::ranges::sort(ranked, {}, [](const auto& entry) { return entry.first; });
+  std::ranges::transform(ranked, replicas.begin(),
+                         [](const auto& entry) { return entry.second; });
+}
+
+ExpertMask ReplicaRouter::GetWarmExpertsOnOtherHosts(
+    int layer, const HostState* excluded) const {
+  ExpertMask warm = 0;
+  for (const HostState* host : hosts_) {
+    if (host == nullptr || host == excluded || !host->IsResponsive()) continue;
+    warm |= host->residency[layer].warm_experts;
+  }
+  return warm;
+}
+
+// Moves warm experts to the replicas that have had no call for their blocks in
+// this period. A replica that has gone cold reloads and refuses, so the rows
+// lose a round trip but never wait on the load.
+void ReplicaRouter::AddKeepWarmTargets(int layer,
+                                       std::vector<CallTarget>& targets,
+                                       TimePoint now) const {
+  const size_t owner_count = targets.size();
+  for (const auto& [host, experts, weight] : ListReplicas(layer, now)) {
+    if (!host->IsResponsive() || IsDegraded(*host, now)) continue;
+    ExpertMask moved = 0;
+    for (CallTarget& owner : std::span(targets).first(owner_count)) {
+      if (owner.host == host) continue;
+      const ExpertMask uncalled = owner.experts & experts &
+                                  owner.host->residency[layer].warm_experts &
+                                  ~host->called_blocks[layer];
+      owner.experts &= ~uncalled;
+      moved |= uncalled;
+    }
+    if (moved != 0)
+      targets.push_back({host, moved, ColdPolicy::kLoadAndRefuse});
+  }
+  std::erase_if(targets,
+                [](const CallTarget& target) { return target.experts == 0; });
+}
+
+}  // namespace moeserve

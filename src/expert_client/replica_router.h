@@ -1,0 +1,87 @@
+#ifndef MOESERVE_EXPERT_CLIENT_REPLICA_ROUTER_H_
+#define MOESERVE_EXPERT_CLIENT_REPLICA_ROUTER_H_
+
+#include <cstdint>
+#include <random>
+#include <span>
+#include <vector>
+
+#include "cluster/cluster.pb.h"
+#include "expert_client/expert_client_options.h"
+#include "expert_client/host_state.h"
+#include "expert_client/layer_activity.h"
+#include "expert_rpc/expert_messages.h"
+
+namespace moeserve {
+
+// A host, and the experts for which it may be called.
+struct CallTarget {
+  HostState* host = nullptr;
+  ExpertMask experts = 0;
+  ColdPolicy cold_policy = ColdPolicy::kLoadAndWait;
+};
+
+// Chooses the hosts for experts of a layer. Each Route method returns targets
+// in order of preference, and leaves out the experts that no host can serve
+// now. Performs no I/O. Not thread-safe.
+class ReplicaRouter {
+ public:
+  ReplicaRouter(const ModelConfig& config, const ExpertClientOptions& options,
+                uint64_t seed);
+
+  // `hosts` has an entry for each member: null, or the state of an expert host,
+  // which must live until the next call.
+  void UpdateTable(const wire::ClusterTable& table,
+                   std::vector<HostState*> hosts);
+  int block_size() const { return table_.block_size(); }
+
+  // Routes a new batch: like RouteRetry(), but it also keeps replicas warm.
+  std::vector<CallTarget> RouteBatch(int layer, ExpertMask experts,
+                                     int row_count, TimePoint now);
+
+  // Gives each expert to one host: a replica drawn by weight and load, else a
+  // spare, else an ejected or stalled replica, else a fallback host.
+  std::vector<CallTarget> RouteRetry(int layer, ExpertMask experts,
+                                     TimePoint now);
+
+  // Routes rows that a host refused as cold: to any host where they are warm,
+  // and otherwise to wait on the load.
+  std::vector<CallTarget> RouteColdRows(int layer, ExpertMask experts,
+                                        TimePoint now);
+
+  // Returns replicas to duplicate a call to. `tried_hosts` is not empty; its
+  // last host is never chosen, and its others and their machines come last.
+  std::vector<CallTarget> RouteHedge(
+      int layer, std::span<const HostState* const> tried_hosts, TimePoint now);
+
+  // Returns the likely experts of `layer` on the hosts that would get them.
+  std::vector<CallTarget> RoutePrefetch(int layer, TimePoint now);
+
+ private:
+  struct Candidate {
+    HostState* host;
+    ExpertMask experts;
+    float weight;
+  };
+
+  std::vector<Candidate> ListReplicas(int layer, TimePoint now) const;
+  std::vector<Candidate> ListFallbacks(int layer, TimePoint now) const;
+  bool IsDegraded(const HostState& host, TimePoint now) const;
+  double GetEffectiveWeight(const Candidate& replica) const;
+  void SortByPreference(std::vector<Candidate>& replicas, TimePoint now);
+  ExpertMask GetWarmExpertsOnOtherHosts(int layer,
+                                        const HostState* excluded) const;
+  void AddKeepWarmTargets(int layer, std::vector<CallTarget>& targets,
+                          TimePoint now) const;
+
+  const int expert_count_;
+  const ExpertClientOptions options_;
+  wire::ClusterTable table_;
+  std::vector<HostState*> hosts_;        // By member index.
+  std::vector<LayerActivity> activity_;  // By layer.
+  std::mt19937_64 random_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_EXPERT_CLIENT_REPLICA_ROUTER_H_
