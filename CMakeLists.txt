@@ -34,3 +34,5 @@ foreach(module_list ${module_lists})
   get_filename_component(module_directory ${module_list} DIRECTORY)
   add_subdirectory(${module_directory})
 endforeach()
+
+include(cmake/Packaging.cmake)

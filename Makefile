@@ -1,0 +1,106 @@
+# Every target installs its missing Debian packages, as root or through sudo.
+#
+#   make run       start a cluster, show a sample completion, serve until Ctrl-C
+#   make test      lint, test-unit, test-cluster, test-sanitizers and fuzz
+#   make build     build/moeserve
+#   make package   a .deb and a relocatable .tar.gz in build/dist/
+#   make lint      check formatting, clang-tidy, flake8, mypy and shellcheck
+#   make format    reformat the C++ sources
+#   make fuzz      run each fuzzer for FUZZ_SECONDS
+
+JOBS ?= $(shell tools/count_jobs.sh)
+JOBS := $(JOBS)
+# Each test worker runs a cluster of several processes.
+TEST_JOBS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
+FUZZ_SECONDS ?= 3
+DATA_DIRECTORY ?= data
+UP_FLAGS ?=
+PYTEST_FLAGS ?=
+
+PYTHON := /usr/bin/python3
+PYTEST := $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) $(PYTEST_FLAGS)
+CTEST := ctest --parallel $(JOBS) --output-on-failure --timeout 900
+NINJA := ninja -j $(JOBS)
+INSTALL := tools/install_packages.sh
+
+CXX_FILES = $(shell find src -name '*.cc' -o -name '*.h')
+TYPED_PYTHON_FILES = $(shell find tools examples -name '*.py')
+FUZZERS = $(basename $(notdir $(wildcard src/*/*_fuzz.cc)))
+
+# This build type has no -DNDEBUG, so assertions are checked.
+SANITIZER_FLAGS := -DCMAKE_BUILD_TYPE=Sanitizer \
+  -DCMAKE_CXX_FLAGS_SANITIZER='-O1 -g1'
+CMAKE_FLAGS_build/asan := $(SANITIZER_FLAGS) \
+  -DMOESERVE_SANITIZER=address,undefined
+CMAKE_FLAGS_build/tsan := $(SANITIZER_FLAGS) -DMOESERVE_SANITIZER=thread \
+  -DMOESERVE_BUILD_TESTS=OFF
+CMAKE_FLAGS_build/fuzz := $(CMAKE_FLAGS_build/asan) \
+  -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ \
+  -DMOESERVE_BUILD_FUZZERS=ON -DMOESERVE_BUILD_TESTS=OFF
+
+.NOTPARALLEL:
+.PHONY: build run package test test-unit test-cluster test-sanitizers fuzz \
+  lint format clean build-all
+
+build: build/build.ninja packages-build
+	$(NINJA) -C build moeserve
+
+run: packages-run build
+	exec build/moeserve up --data-dir $(DATA_DIRECTORY) --demo $(UP_FLAGS)
+
+package: packages-package build
+	rm -rf build/dist
+	cpack --config build/CPackConfig.cmake
+	rm -r build/dist/_CPack_Packages
+
+test: lint test-unit test-cluster test-sanitizers fuzz
+
+test-unit: packages-run build-all
+	$(CTEST) --test-dir build
+
+test-cluster: packages-run packages-test package tests/node/node_modules
+	$(PYTEST)
+
+# ThreadSanitizer cannot map its shadow memory under the address randomization
+# of recent kernels.
+test-sanitizers: packages-run packages-test build/asan/build.ninja \
+    build/tsan/build.ninja
+	$(NINJA) -C build/asan
+	$(CTEST) --test-dir build/asan
+	MOESERVE_BINARY=build/asan/moeserve $(PYTEST) -m sanitizer
+	$(NINJA) -C build/tsan moeserve
+	MOESERVE_BINARY=build/tsan/moeserve \
+	  setarch --addr-no-randomize $(PYTEST) -m sanitizer
+
+fuzz: packages-fuzz build/fuzz/build.ninja
+	$(NINJA) -C build/fuzz $(FUZZERS)
+	setarch --addr-no-randomize tools/run_fuzzers.sh build/fuzz $(FUZZ_SECONDS)
+
+# clang-tidy needs the headers that the build generates.
+lint: packages-lint packages-test build-all
+	@clang-format --dry-run --Werror $(CXX_FILES)
+	$(PYTHON) -m flake8
+	$(PYTHON) -m mypy $(TYPED_PYTHON_FILES)
+	shellcheck tools/*.sh .ci/run
+	@echo $(filter %.cc,$(CXX_FILES)) | \
+	  xargs --max-args 1 --max-procs $(JOBS) clang-tidy -p build --quiet \
+	  --extra-arg=-fno-caret-diagnostics
+
+format: packages-lint
+	@clang-format -i $(CXX_FILES)
+
+clean:
+	rm -rf build
+
+build-all: build/build.ninja packages-build
+	$(NINJA) -C build
+
+packages-%:
+	@$(INSTALL) $*
+
+%/build.ninja: | packages-build
+	cmake -S . -B $* -G Ninja $(CMAKE_FLAGS_$*)
+
+tests/node/node_modules: tests/node/package-lock.json
+	cd tests/node && npm ci --no-audit --no-fund
+	touch $@

@@ -1,0 +1,1 @@
+"""Test support that uses only moeserve's commands and HTTP API."""
