@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "cli/command.h"
+#include "kernels/instruction_set.h"
 
 namespace moeserve {
 namespace {
@@ -25,7 +26,8 @@ int RunCommand(const std::string& name, const Command& command, int argc,
   const CommandAction action = command.configure(app);
   CLI11_PARSE(app, argc, argv);
   InitializeLogging(name);
-  const absl::Status status = action();
+  absl::Status status = SelectInstructionSetFromEnvironment();
+  if (status.ok()) status = action();
   if (!status.ok()) std::cerr << "error: " << status.message() << "\n";
   return status.ok() ? 0 : 1;
 }

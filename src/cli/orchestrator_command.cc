@@ -1,0 +1,46 @@
+#include <memory>
+
+#include "base/machine.h"
+#include "cli/command.h"
+#include "cli/expert_client_flags.h"
+#include "cli/node_flags.h"
+#include "orchestrator/orchestrator.h"
+
+namespace moeserve {
+namespace {
+
+CommandAction ConfigureOrchestrator(CLI::App& app) {
+  auto options = std::make_shared<OrchestratorOptions>();
+  SchedulerOptions& scheduler = options->scheduler;
+  scheduler.thread_count = GetCoreCount();
+  options->kv_memory_bytes = GetPhysicalMemoryBytes() / 2;
+
+  AddNodeFlags(app, options->node);
+  app.add_option("--threads", scheduler.thread_count, "Compute threads")
+      ->check(CLI::Range(1, 1024));
+  AddByteSizeFlag(app, "--kv-memory", options->kv_memory_bytes,
+                  "Limit on the KV cache, cached prefixes included");
+  app.add_option("--prefix-cache-fraction", options->prefix_cache_fraction,
+                 "Part of --kv-memory that cached prefixes may keep; 0 "
+                 "disables the prefix cache")
+      ->check(CLI::Range(0.0, 1.0));
+  AddSecondsFlag(app, "--gap-limit", scheduler.gap_limit,
+                 "Mean gap between tokens that streams must stay within");
+  AddSecondsFlag(app, "--first-token-limit", scheduler.first_token_limit,
+                 "Refuse a request whose first token is predicted to take "
+                 "longer, plus 1 ms per prompt token beyond 1,000");
+  AddSecondsFlag(app, "--idle-timeout", scheduler.idle_timeout,
+                 "Release the prefix cache after this time without requests");
+  app.add_option("--cohorts", scheduler.cohort_count,
+                 "Cohorts in flight; 0 derives it from the round-trip time")
+      ->check(CLI::Range(0, 64));
+  AddExpertClientFlags(app, options->expert_client);
+  return [options] { return RunOrchestrator(*options); };
+}
+
+const CommandRegistration kRegistration(
+    "orchestrator", {"Run an orchestrator: attention, KV cache and gating",
+                     ConfigureOrchestrator});
+
+}  // namespace
+}  // namespace moeserve

@@ -1,0 +1,158 @@
+#include "orchestrator/gateway_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+#include <cmath>
+#include <utility>
+
+#include "base/status_macros.h"
+#include "session_rpc/conversion.h"
+#include "text/output_decoder.h"
+
+namespace moeserve {
+namespace {
+
+// Gateways validate requests; this only protects the orchestrator's memory.
+absl::Status ValidateRequest(const SequenceRequest& request,
+                             const ModelConfig& config) {
+  const GenerationRequest& generation = request.generation;
+  const SamplingOptions& sampling = generation.sampling;
+  const auto is_token = [&](TokenId token) {
+    return token >= 0 && token < config.vocabulary_size;
+  };
+  if (generation.prompt.empty() || generation.max_tokens < 1 ||
+      generation.prompt.size() + generation.max_tokens >
+          config.context_length) {
+    return absl::InvalidArgumentError(fmt::format(
+        "a prompt of {} tokens with max_tokens {} does not fit the context",
+        generation.prompt.size(), generation.max_tokens));
+  }
+  if (!std::ranges::all_of(generation.prompt, is_token) ||
+      !std::ranges::all_of(request.known_tokens, is_token)) {
+    return absl::InvalidArgumentError("a token id is outside the vocabulary");
+  }
+  if (!std::isfinite(sampling.temperature) || sampling.temperature < 0 ||
+      !(sampling.top_p >= 0 && sampling.top_p <= 1) || sampling.top_k < 0 ||
+      !is_token(sampling.top_logprob_count.value_or(0)) ||
+      !(request.tenant_weight > 0)) {
+    return absl::InvalidArgumentError(
+        "a sampling option or tenant_weight is out of range");
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+GatewayLink::GatewayLink(const Dependencies& dependencies,
+                         std::shared_ptr<Connection> connection)
+    : dependencies_(dependencies), connection_(std::move(connection)) {}
+
+GatewayLink::~GatewayLink() {
+  for (const auto& [session_id, sequence] : sessions_) {
+    dependencies_.scheduler.StopSequence(*sequence);
+  }
+}
+
+absl::Status GatewayLink::HandleFrame(const Frame& frame) {
+  if (frame.type != MessageType::kSessionCommands) return absl::OkStatus();
+  wire::SessionCommands message;
+  RETURN_IF_ERROR(ParseMessage(frame, message));
+  for (const wire::SessionCommand& command : message.commands()) {
+    if (command.has_start()) {
+      StartSession(command.start());
+    } else if (command.has_publish()) {
+      const auto session = sessions_.find(command.publish().session_id());
+      if (session == sessions_.end()) continue;
+      dependencies_.scheduler.PublishPrefix(*session->second);
+    } else if (command.has_close()) {
+      const auto session = sessions_.extract(command.close().session_id());
+      if (session) dependencies_.scheduler.StopSequence(*session.mapped());
+    }
+  }
+  return absl::OkStatus();
+}
+
+void GatewayLink::SendLoad(const wire::OrchestratorLoad& load) {
+  is_draining_ = load.is_draining();
+  *GetPendingEvents().mutable_load() = load;
+}
+
+void GatewayLink::StartSession(const wire::StartSession& start) {
+  absl::StatusOr<std::shared_ptr<Sequence>> sequence = StartSequence(start);
+  if (!sequence.ok()) {
+    wire::SessionRefused& refused = *GetPendingEvents().add_refused();
+    refused.set_session_id(start.session_id());
+    refused.set_reason(std::string(sequence.status().message()));
+    spdlog::log(
+        absl::IsInvalidArgument(sequence.status()) ? spdlog::level::err
+                                                   : spdlog::level::debug,
+        "refused request_id={}: {}", start.request_id(), refused.reason());
+    return;
+  }
+  wire::SessionAdmitted& admitted = *GetPendingEvents().add_admitted();
+  admitted.set_session_id(start.session_id());
+  admitted.set_cached_token_count((*sequence)->cached_token_count);
+  sessions_.emplace(start.session_id(), *std::move(sequence));
+}
+
+absl::StatusOr<std::shared_ptr<Sequence>> GatewayLink::StartSequence(
+    const wire::StartSession& start) {
+  const uint64_t session_id = start.session_id();
+  if (is_draining_) return absl::UnavailableError("orchestrator is draining");
+  if (sessions_.contains(session_id)) {
+    return absl::InvalidArgumentError(
+        fmt::format("session_id {} is in use", session_id));
+  }
+  SequenceRequest request{.tenant = start.tenant_id(),
+                          .tenant_weight = start.tenant_weight(),
+                          .generation = ConvertFromWire(start.request()),
+                          .known_tokens = {start.known_tokens().begin(),
+                                           start.known_tokens().end()},
+                          .is_recovery = start.is_recovery()};
+  RETURN_IF_ERROR(ValidateRequest(request, dependencies_.config));
+
+  auto output_decoder = std::make_shared<OutputDecoder>(dependencies_.tokenizer,
+                                                        request.generation);
+  for (const TokenId token : request.known_tokens) {
+    if (output_decoder->DecodeToken(token).finish_reason !=
+        FinishReason::kNone) {
+      return absl::InvalidArgumentError("known_tokens includes the last token");
+    }
+  }
+  request.on_token = [this, session_id, output_decoder](
+                         int position, const SampledToken& token) {
+    const FinishReason reason =
+        output_decoder->DecodeToken(token.token).finish_reason;
+    wire::GeneratedToken& message = *GetPendingEvents().add_tokens();
+    message.set_session_id(session_id);
+    message.set_position(position);
+    message.set_finish_reason(ConvertToWire(reason));
+    SetSampledToken(token, message);
+    return reason == FinishReason::kNone;
+  };
+  request.on_failure = [this, session_id, request_id = start.request_id()](
+                           const absl::Status& status) {
+    wire::SessionFailed& failed = *GetPendingEvents().add_failed();
+    failed.set_session_id(session_id);
+    failed.set_reason(std::string(status.message()));
+    spdlog::warn("failed request_id={}: {}", request_id, failed.reason());
+    sessions_.erase(session_id);
+  };
+  return dependencies_.scheduler.StartSequence(std::move(request));
+}
+
+wire::SessionEvents& GatewayLink::GetPendingEvents() {
+  if (std::exchange(is_send_scheduled_, true)) return pending_events_;
+  boost::asio::post(dependencies_.event_loop, [weak_self = weak_from_this()] {
+    const std::shared_ptr<GatewayLink> self = weak_self.lock();
+    if (!self) return;
+    self->connection_->Send(MessageType::kSessionEvents, self->pending_events_);
+    self->pending_events_.Clear();
+    self->is_send_scheduled_ = false;
+  });
+  return pending_events_;
+}
+
+}  // namespace moeserve

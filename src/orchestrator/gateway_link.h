@@ -1,0 +1,57 @@
+#ifndef MOESERVE_ORCHESTRATOR_GATEWAY_LINK_H_
+#define MOESERVE_ORCHESTRATOR_GATEWAY_LINK_H_
+
+#include <cstdint>
+#include <memory>
+
+#include "absl/container/flat_hash_map.h"
+#include "orchestrator/scheduler.h"
+#include "rpc/connection.h"
+#include "session_rpc/session.pb.h"
+#include "text/tokenizer.h"
+
+namespace moeserve {
+
+// The sessions of one gateway connection. Destroying it stops them. Use it only
+// on the event loop.
+class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
+ public:
+  // The references must outlive the link.
+  struct Dependencies {
+    boost::asio::io_context& event_loop;
+    const ModelConfig& config;
+    const Tokenizer& tokenizer;
+    Scheduler& scheduler;
+  };
+
+  GatewayLink(const Dependencies& dependencies,
+              std::shared_ptr<Connection> connection);
+  ~GatewayLink();
+
+  absl::Status HandleFrame(const Frame& frame);
+
+  // If `load` says that the orchestrator is draining, later sessions are
+  // refused.
+  void SendLoad(const wire::OrchestratorLoad& load);
+
+  int GetSessionCount() const { return static_cast<int>(sessions_.size()); }
+
+ private:
+  absl::StatusOr<std::shared_ptr<Sequence>> StartSequence(
+      const wire::StartSession& start);
+  void StartSession(const wire::StartSession& start);
+  // Returns the message that is sent after the current handler, so that all
+  // tokens of a cohort share one frame.
+  wire::SessionEvents& GetPendingEvents();
+
+  const Dependencies dependencies_;
+  const std::shared_ptr<Connection> connection_;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<Sequence>> sessions_;
+  wire::SessionEvents pending_events_;
+  bool is_send_scheduled_ = false;
+  bool is_draining_ = false;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_ORCHESTRATOR_GATEWAY_LINK_H_

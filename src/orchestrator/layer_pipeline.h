@@ -1,0 +1,88 @@
+#ifndef MOESERVE_ORCHESTRATOR_LAYER_PIPELINE_H_
+#define MOESERVE_ORCHESTRATOR_LAYER_PIPELINE_H_
+
+#include <boost/asio/io_context.hpp>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/task_pool.h"
+#include "expert_client/expert_client.h"
+#include "orchestrator/layer_step.h"
+#include "rpc/periodic_timer.h"
+
+namespace moeserve {
+
+// Moves cohorts of segments through the layers, alternating between a LayerStep
+// on the task pool and an expert call.
+//
+// Cohorts are independent. If part of a call is slow, the segments that have
+// their results go on as a cohort of their own, and cohorts that meet at a
+// layer merge. Use it only on the event loop.
+class LayerPipeline {
+ public:
+  struct Handlers {
+    // The segments have passed all layers, and hold their sampled tokens.
+    std::function<void(SegmentList)> on_pass_complete;
+    // Must stop the sequence.
+    std::function<void(Sequence&, const absl::Status&)> on_sequence_failure;
+    // GetActiveCohortCount() or in_flight_cost() may have fallen.
+    std::function<void()> on_capacity_available;
+  };
+
+  LayerPipeline(boost::asio::io_context& event_loop, const Decoder& decoder,
+                ExpertClient& expert_client, int thread_count,
+                Handlers handlers);
+
+  // Segments of one sequence must be launched in position order. Those of
+  // stopped sequences are dropped at the next layer.
+  void Launch(SegmentList segments);
+
+  // Excludes cohorts whose expert call has been pending for `stall_time`.
+  int GetActiveCohortCount(Duration stall_time) const;
+
+  double in_flight_cost() const { return in_flight_cost_; }
+  Duration GetBusyTime() const { return pool_.GetBusyTime() + inline_time_; }
+
+ private:
+  struct Cohort {
+    std::unique_ptr<LayerStep> step;
+    // Set once the step has run and its expert call is pending.
+    std::optional<TimePoint> call_time;
+    std::optional<TimePoint> first_result_time;
+    std::vector<bool> is_row_complete;
+    int complete_row_count = 0;
+  };
+
+  struct Layer {
+    SegmentList ready_segments;
+    bool is_computing = false;
+  };
+
+  void StartStep(int layer);
+  SegmentList TakeRunnableSegments(int layer);
+  void FinishStep(const std::shared_ptr<Cohort>& cohort);
+  void CallExperts(const std::shared_ptr<Cohort>& cohort);
+  void ForwardCompleteSegments(const std::shared_ptr<Cohort>& cohort);
+  void FailCohort(const std::shared_ptr<Cohort>& cohort,
+                  const absl::Status& status);
+  void DropIfStopped(std::unique_ptr<Segment>& segment);
+  void RecordSegmentExit(const Segment& segment);
+  void CheckStragglers();
+
+  boost::asio::io_context& event_loop_;
+  const Decoder& decoder_;
+  ExpertClient& expert_client_;
+  const Handlers handlers_;
+  std::vector<Layer> layers_;  // The last entry is the output head.
+  std::vector<std::shared_ptr<Cohort>> cohorts_;
+  int in_flight_segment_count_ = 0;
+  double in_flight_cost_ = 0;
+  Duration inline_time_{};
+  std::optional<PeriodicTimer> straggler_timer_;
+  TaskPool pool_;  // Last, so that its tasks end before the cohorts do.
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_ORCHESTRATOR_LAYER_PIPELINE_H_

@@ -1,0 +1,233 @@
+#include "orchestrator/orchestrator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "base/heap.h"
+#include "base/status_macros.h"
+#include "cluster/cluster_agent.h"
+#include "expert_client/cluster_expert_client.h"
+#include "kernels/instruction_set.h"
+#include "model/tokenizer_file.h"
+#include "node/metrics.h"
+#include "orchestrator/gateway_link.h"
+#include "rpc/rpc_server.h"
+
+namespace moeserve {
+namespace {
+
+constexpr auto kLoadReportInterval = std::chrono::milliseconds(100);
+// Sessions that remain after this time fail over as if the process had crashed.
+constexpr auto kDrainTimeout = std::chrono::seconds(20);
+
+// Without an expert host for this long, gateways are told to go elsewhere.
+constexpr auto kIsolationTimeout = std::chrono::milliseconds(500);
+
+// Connects the scheduler to gateways, expert hosts and controllers.
+class Orchestrator {
+ public:
+  Orchestrator(NodeRuntime& runtime, const OrchestratorOptions& options,
+               const Decoder& decoder, const Tokenizer& tokenizer,
+               std::unique_ptr<KvPagePool> page_pool)
+      : runtime_(runtime),
+        thread_count_(options.scheduler.thread_count),
+        kv_cache_(std::move(page_pool),
+                  options.prefix_cache_fraction * options.kv_memory_bytes),
+        expert_client_(runtime, decoder.config(), options.expert_client),
+        scheduler_(runtime.event_loop(), decoder, kv_cache_, expert_client_,
+                   options.scheduler),
+        link_dependencies_{runtime.event_loop(), decoder.config(), tokenizer,
+                           scheduler_},
+        load_timer_(runtime.event_loop(), kLoadReportInterval,
+                    [this] { ReportLoad(); }) {}
+
+  absl::Status Start() {
+    ConnectionHandlers handlers{
+        .on_open = [this](Connection& connection) { AddLink(connection); },
+        .on_frame =
+            [this](Connection& connection, const Frame& frame) {
+              return links_.at(&connection)->HandleFrame(frame);
+            },
+        .on_close =
+            [this](Connection& connection, const absl::Status& /*reason*/) {
+              links_.erase(&connection);
+            }};
+    ASSIGN_OR_RETURN(
+        server_,
+        RpcServer::Listen(runtime_.event_loop(), runtime_.options().listen,
+                          runtime_.connection_options(), std::move(handlers)));
+    const std::string address =
+        runtime_.GetAdvertisedAddress(server_->GetPort());
+    agent_.emplace(
+        runtime_,
+        ClusterAgent::Identity{wire::ROLE_ORCHESTRATOR, address, thread_count_},
+        ClusterAgent::Handlers{.fill_heartbeat =
+                                   [this](wire::Heartbeat& heartbeat) {
+                                     FillReport(
+                                         *heartbeat.mutable_orchestrator());
+                                   },
+                               .on_table =
+                                   [this](const auto& table) {
+                                     expert_client_.UpdateTable(*table);
+                                   }});
+    spdlog::info("listening on {} with {} threads using {}", address,
+                 thread_count_, GetInstructionSet());
+    return absl::OkStatus();
+  }
+
+  void StartDrain() {
+    drain_deadline_ = Clock::now() + kDrainTimeout;
+    agent_->StartDrain(kDrainTimeout, [] {});
+    ReportLoad();
+  }
+
+ private:
+  void AddLink(Connection& connection) {
+    auto link = std::make_shared<GatewayLink>(link_dependencies_,
+                                              connection.shared_from_this());
+    link->SendLoad(GetLoad());
+    links_.emplace(&connection, std::move(link));
+  }
+
+  wire::OrchestratorLoad GetLoad() const {
+    const SchedulerStatistics statistics = scheduler_.GetStatistics();
+    wire::OrchestratorLoad load;
+    load.set_thread_count(thread_count_);
+    load.set_session_count(statistics.running_sequence_count);
+    load.set_prefill_delay_seconds(ToSeconds(statistics.prefill_delay));
+    load.set_kv_memory_fraction(kv_cache_.GetReservedFraction());
+    load.set_is_draining(drain_deadline_.has_value() ||
+                         Clock::now() - last_connected_time_ >
+                             kIsolationTimeout);
+    return load;
+  }
+
+  void ReportLoad() {
+    if (expert_client_.HasConnectedHost()) last_connected_time_ = Clock::now();
+    const wire::OrchestratorLoad load = GetLoad();
+    const std::string serialized_load = load.SerializeAsString();
+    const bool has_changed =
+        std::exchange(last_load_, serialized_load) != serialized_load;
+    int session_count = 0;
+    for (const auto& [connection, link] : links_) {
+      if (has_changed) link->SendLoad(load);
+      session_count += link->GetSessionCount();
+    }
+    if (drain_deadline_ &&
+        (session_count == 0 || Clock::now() > *drain_deadline_)) {
+      runtime_.Stop();
+    }
+  }
+
+  void FillReport(wire::OrchestratorReport& report) {
+    const SchedulerStatistics statistics = scheduler_.GetStatistics();
+    const KvPagePool& pool = kv_cache_.pool();
+    const size_t budget_bytes = pool.page_capacity() * pool.page_size();
+    report.set_generated_tokens_total(statistics.generated_token_count);
+    report.set_prefilled_tokens_total(statistics.prefilled_token_count);
+    report.set_cached_tokens_total(statistics.cached_token_count);
+    report.set_admitted_sessions_total(statistics.admitted_request_count);
+    report.set_refused_sessions_total(statistics.refused_request_count);
+    report.set_busy_seconds_total(ToSeconds(statistics.busy_time) /
+                                  thread_count_);
+    report.set_session_count(statistics.running_sequence_count);
+    report.set_kv_bytes(kv_cache_.GetReservedFraction() * budget_bytes);
+    report.set_kv_budget_bytes(budget_bytes);
+    report.set_prefix_cache_bytes(kv_cache_.prefix_cache().GetPageCount() *
+                                  pool.page_size());
+    expert_client_.FillReport(report);
+    ExportMetrics(report, statistics);
+  }
+
+  void ExportMetrics(const wire::OrchestratorReport& report,
+                     const SchedulerStatistics& statistics) {
+    const auto set_counter = [this](const char* name, const char* help,
+                                    double value) {
+      prometheus::Counter& counter = AddCounter(
+          runtime_.metrics(), std::string("orchestrator_") + name, help);
+      counter.Increment(value - counter.Value());
+    };
+    const auto set_gauge = [this](const char* name, const char* help,
+                                  double value) {
+      AddGauge(runtime_.metrics(), std::string("orchestrator_") + name, help)
+          .Set(value);
+    };
+    set_counter("generated_tokens_total", "Tokens sampled.",
+                report.generated_tokens_total());
+    set_counter("prefilled_tokens_total", "Prompt and replay tokens computed.",
+                report.prefilled_tokens_total());
+    set_counter("cached_tokens_total", "Prompt tokens from the prefix cache.",
+                report.cached_tokens_total());
+    set_counter("admitted_sessions_total", "Sessions admitted.",
+                report.admitted_sessions_total());
+    set_counter("refused_sessions_total", "Sessions refused for overload.",
+                report.refused_sessions_total());
+    set_counter("cohorts_total", "Cohorts launched.", statistics.cohort_count);
+    set_counter("busy_seconds_total", "Compute time, averaged over threads.",
+                report.busy_seconds_total());
+    set_gauge("sessions", "Sessions that are generating.",
+              report.session_count());
+    set_gauge("kv_reserved_bytes", "KV memory reserved by sessions.",
+              report.kv_bytes());
+    set_gauge("kv_resident_bytes", "KV memory not yet returned to the OS.",
+              kv_cache_.pool().GetResidentBytes());
+    set_gauge("kv_budget_bytes", "Limit on KV memory.",
+              report.kv_budget_bytes());
+    set_gauge("prefix_cache_bytes", "KV memory held by the prefix cache.",
+              report.prefix_cache_bytes());
+    set_gauge("prefill_delay_seconds", "Predicted wait of a new prompt.",
+              ToSeconds(statistics.prefill_delay));
+    set_gauge("utilization_ratio", "Work in flight over measured capacity.",
+              statistics.utilization);
+  }
+
+  NodeRuntime& runtime_;
+  const int thread_count_;
+  KvCache kv_cache_;
+  ClusterExpertClient expert_client_;
+  Scheduler scheduler_;
+  const GatewayLink::Dependencies link_dependencies_;
+  absl::flat_hash_map<Connection*, std::shared_ptr<GatewayLink>> links_;
+  std::unique_ptr<RpcServer> server_;
+  std::optional<ClusterAgent> agent_;
+  PeriodicTimer load_timer_;
+  std::string last_load_;
+  TimePoint last_connected_time_;  // To any expert host.
+  std::optional<TimePoint> drain_deadline_;
+};
+
+}  // namespace
+
+absl::Status RunOrchestrator(const OrchestratorOptions& options) {
+  RetainFreedHeapMemory();
+  const std::filesystem::path& model_directory = options.node.model_directory;
+  ASSIGN_OR_RETURN(const auto decoder, Decoder::Load(model_directory));
+  RETURN_IF_ERROR(VerifyTokenizerFile(model_directory));
+  ASSIGN_OR_RETURN(const Tokenizer tokenizer, Tokenizer::Load(model_directory));
+  const ModelConfig& config = decoder->config();
+
+  ASSIGN_OR_RETURN(auto page_pool,
+                   KvPagePool::Create(decoder->GetKvPageByteSize(),
+                                      options.kv_memory_bytes));
+  const int context_page_count =
+      DivideRoundingUp(config.context_length, kKvPagePositionCount);
+  if (page_pool->page_capacity() <= context_page_count) {
+    return absl::InvalidArgumentError(fmt::format(
+        "--kv-memory must hold more than one context of {} bytes; got {}",
+        context_page_count * page_pool->page_size(), options.kv_memory_bytes));
+  }
+
+  ASSIGN_OR_RETURN(const auto runtime,
+                   NodeRuntime::Create(options.node, config.fingerprint));
+  Orchestrator orchestrator(*runtime, options, *decoder, tokenizer,
+                            std::move(page_pool));
+  RETURN_IF_ERROR(orchestrator.Start());
+  runtime->Run([&] { orchestrator.StartDrain(); });
+  return absl::OkStatus();
+}
+
+}  // namespace moeserve

@@ -1,0 +1,89 @@
+#ifndef MOESERVE_ORCHESTRATOR_SCHEDULER_H_
+#define MOESERVE_ORCHESTRATOR_SCHEDULER_H_
+
+#include <deque>
+#include <memory>
+
+#include "absl/status/statusor.h"
+#include "orchestrator/admission_policy.h"
+#include "orchestrator/cost_window.h"
+#include "orchestrator/kv_cache.h"
+#include "orchestrator/layer_pipeline.h"
+#include "orchestrator/prefill_queue.h"
+#include "orchestrator/scheduler_options.h"
+
+namespace moeserve {
+
+struct SchedulerStatistics {
+  int64_t generated_token_count = 0;
+  int64_t prefilled_token_count = 0;
+  int64_t cached_token_count = 0;
+  int64_t admitted_request_count = 0;
+  int64_t refused_request_count = 0;
+  int64_t cohort_count = 0;  // Launched so far.
+  int running_sequence_count = 0;
+  Duration busy_time{};
+  // The predicted wait of a new prompt before its prefill starts.
+  Duration prefill_delay{};
+  // The fraction of the measured capacity that is in use.
+  double utilization = 0;
+};
+
+// Continuous batching. Every cohort takes the decode tokens that are ready and
+// fills the rest of its share of the CostWindow with prefill, so that prefill
+// gets all the capacity that the gap limit leaves. Use it only on the event
+// loop.
+class Scheduler {
+ public:
+  Scheduler(boost::asio::io_context& event_loop, const Decoder& decoder,
+            KvCache& kv_cache, ExpertClient& expert_client,
+            const SchedulerOptions& options);
+
+  // Returns ResourceExhausted if the request would break a limit of `options`
+  // or the KV memory. `request` must be valid for the model. Its handlers never
+  // run inside this call.
+  absl::StatusOr<std::shared_ptr<Sequence>> StartSequence(
+      SequenceRequest request);
+
+  // Idempotent. The KV memory is freed with the last reference to `sequence`.
+  void StopSequence(Sequence& sequence);
+
+  // Adds the prompt of a sequence that has produced a token to the prefix
+  // cache.
+  void PublishPrefix(const Sequence& sequence);
+
+  SchedulerStatistics GetStatistics() const;
+
+ private:
+  absl::Status CheckAdmission(const SequenceRequest& request,
+                              int cached_token_count, TimePoint deadline,
+                              TimePoint now);
+  void LaunchCohorts();
+  SegmentList FormCohort(int cohort_count);
+  std::unique_ptr<Segment> TakeSegment(std::shared_ptr<Sequence> sequence);
+  void CompletePass(SegmentList segments);
+  void UpdateDecodeCost(Sequence& sequence);
+  void ReleaseUnusedMemory();
+  int GetCohortCount() const;
+  Duration GetTargetPassTime() const;
+  double GetPrefillRate() const;
+
+  const Decoder& decoder_;
+  KvCache& kv_cache_;
+  ExpertClient& expert_client_;
+  const SchedulerOptions options_;
+  const CostModel cost_model_;
+  CostWindow window_;
+  AdmissionPolicy admission_policy_;
+  PrefillQueue prefill_queue_;
+  std::deque<std::unique_ptr<Segment>> decode_queue_;
+  double decode_cost_ = 0;  // Of one token of every running sequence.
+  TimePoint last_activity_time_;
+  SchedulerStatistics statistics_;
+  PeriodicTimer memory_timer_;
+  LayerPipeline pipeline_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_ORCHESTRATOR_SCHEDULER_H_

@@ -1,0 +1,23 @@
+#ifndef MOESERVE_ORCHESTRATOR_SCHEDULER_OPTIONS_H_
+#define MOESERVE_ORCHESTRATOR_SCHEDULER_OPTIONS_H_
+
+#include "base/clock.h"
+
+namespace moeserve {
+
+struct SchedulerOptions {
+  int thread_count = 1;
+  // Cohorts in flight; 0 derives it from the threads and the round-trip time.
+  int cohort_count = 0;
+  // The limit on a stream's mean gap between tokens.
+  Duration gap_limit = std::chrono::milliseconds(50);
+  // The limit on the time to first token, plus 1 ms per prompt token past
+  // 1,000.
+  Duration first_token_limit = std::chrono::seconds(1);
+  // With no sequence for this long, the prefix cache is released.
+  Duration idle_timeout = std::chrono::seconds(60);
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_ORCHESTRATOR_SCHEDULER_OPTIONS_H_
