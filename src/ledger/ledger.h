@@ -22,6 +22,8 @@ struct LedgerOptions {
   std::string url;
   // Every callback runs within about this time, even if PostgreSQL is frozen.
   Duration timeout = std::chrono::seconds(5);
+  // The same for Settle(), which retries and so outlasts a short outage.
+  Duration settlement_timeout = std::chrono::seconds(10);
   // The requests of an owner that is silent for this long become kFailed.
   Duration lease_duration = std::chrono::seconds(12);
   // Payloads and tokens are deleted this long after a request last ended.

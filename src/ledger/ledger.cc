@@ -1,0 +1,267 @@
+#include "ledger/ledger.h"
+
+#include <vector>
+
+#include "base/crypto.h"
+#include "base/status_macros.h"
+#include "ledger/request_owner.h"
+#include "ledger/request_store.h"
+#include "ledger/schema.h"
+#include "ledger/tenant_watcher.h"
+#include "node/metrics.h"
+#include "postgres/batcher.h"
+#include "rpc/periodic_timer.h"
+
+namespace moeserve {
+namespace {
+
+constexpr Duration kTickInterval = std::chrono::milliseconds(100);
+constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
+
+template <typename Item>
+using RequestBatcher = postgres::Batcher<Item, std::optional<Claim>>;
+using ItemResult = absl::StatusOr<std::optional<Claim>>;
+
+int64_t GenerateId() { return static_cast<int64_t>(GenerateRandomUint64()); }
+
+absl::StatusOr<Claim> GetClaim(ItemResult result) {
+  if (!result.ok()) return result.status();
+  if (!result->has_value()) return absl::NotFoundError("no such request");
+  return **std::move(result);
+}
+
+absl::StatusOr<RequestRecord> GetRecord(ItemResult result) {
+  ASSIGN_OR_RETURN(Claim claim, GetClaim(std::move(result)));
+  return std::move(claim.record);
+}
+
+class PostgresLedger : public Ledger {
+ public:
+  // `tenants` is empty unless the lease `lease_id` was just renewed.
+  PostgresLedger(boost::asio::io_context& event_loop,
+                 const LedgerOptions& options, prometheus::Registry& metrics,
+                 Listener listener, LeaseId lease_id,
+                 const TenantWatcher::Snapshot& tenants)
+      : options_(options),
+        available_gauge_(AddGauge(metrics, "ledger_available",
+                                  "1 if the ledger accepts writes")),
+        queue_gauge_(AddGauge(metrics, "ledger_queued_writes",
+                              "Checkpoints and settlements not yet sent")),
+        claim_histogram_(AddHistogram(
+            metrics, "ledger_claim_duration_seconds",
+            "Time to commit an accept or a takeover",
+            {0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 5})),
+        tenant_watcher_(event_loop, options, tenants,
+                        std::move(listener.on_tenants_changed)),
+        owner_(event_loop, options, lease_id,
+               std::move(listener.on_owner_notice)),
+        claim_worker_(event_loop,
+                      GetWorkerOptions(options.url, "claims", options.timeout)),
+        query_worker_(event_loop, GetWorkerOptions(options.url, "queries",
+                                                   options.timeout)),
+        maintenance_worker_(
+            event_loop,
+            GetWorkerOptions(options.url, "maintenance", 2 * options.timeout)),
+        accepts_(claim_worker_, std::bind_front(AcceptRequests, lease_id)),
+        takeovers_(claim_worker_, std::bind_front(TakeOverRequests, lease_id)),
+        releases_(claim_worker_, ReleaseClaims),
+        cancels_(query_worker_, CancelRequests),
+        lookups_(query_worker_, FindRequests),
+        timer_(event_loop, kTickInterval, [this] { Tick(); }) {
+    if (tenants.tenants != nullptr) owner_.RecordRenewal(Clock::now());
+  }
+
+  bool IsAvailable() const override {
+    return unreleased_claim_count_ == 0 && owner_.IsHealthy(Clock::now());
+  }
+
+  bool HasPendingWrites() const override {
+    return owner_.HasPendingWrites() || unreleased_claim_count_ > 0 ||
+           !accepts_.IsIdle() || !takeovers_.IsIdle();
+  }
+
+  std::shared_ptr<const TenantDirectory> tenants() const override {
+    return tenant_watcher_.tenants();
+  }
+
+  void Accept(NewRequest request, Callback<Claim> callback) override {
+    RequestReference reference{request.tenant_id, request.id, GenerateId()};
+    AddClaim(accepts_, AcceptItem{std::move(request), reference.claim_id},
+             reference, std::move(callback));
+  }
+
+  void TakeOver(TenantId tenant_id, const std::string& request_id,
+                Callback<Claim> callback) override {
+    const RequestReference reference{tenant_id, request_id, GenerateId()};
+    AddClaim(takeovers_, reference, reference, std::move(callback));
+  }
+
+  void Checkpoint(const Ownership& ownership,
+                  std::span<const TokenId> delivered_tokens) override {
+    owner_.Checkpoint(ownership, delivered_tokens);
+  }
+
+  void Settle(const Ownership& ownership,
+              std::span<const TokenId> delivered_tokens, Settlement settlement,
+              Callback<RequestRecord> callback) override {
+    owner_.Settle(ownership, delivered_tokens, std::move(settlement),
+                  std::move(callback));
+  }
+
+  void Cancel(TenantId tenant_id, const std::string& request_id,
+              Callback<RequestRecord> callback) override {
+    RepeatCancel({tenant_id, request_id}, Clock::now() + options_.timeout,
+                 callback);
+  }
+
+  void FindRequest(RequestQuery query,
+                   Callback<RequestRecord> callback) override {
+    lookups_.Add(std::move(query),
+                 [callback = std::move(callback)](ItemResult result) {
+                   callback(GetRecord(std::move(result)));
+                 });
+  }
+
+  void ListRequests(RequestListQuery query,
+                    Callback<RequestPage> callback) override {
+    query_worker_.Submit<RequestPage>(
+        [query](auto& connection) {
+          return ReadRequestPage(connection, query);
+        },
+        std::move(callback));
+  }
+
+  void GetUsage(TenantId tenant_id, Period period,
+                Callback<Usage> callback) override {
+    query_worker_.Submit<Usage>(
+        [tenant_id, period](auto& connection) {
+          return ReadUsage(connection, tenant_id, period);
+        },
+        std::move(callback));
+  }
+
+  void PutTenant(TenantUpdate update,
+                 Callback<PutTenantResult> callback) override {
+    tenant_watcher_.PutTenant(std::move(update), std::move(callback));
+  }
+
+ private:
+  template <typename Item>
+  void AddClaim(RequestBatcher<Item>& batcher, Item item,
+                const RequestReference& reference, Callback<Claim> callback) {
+    if (!IsAvailable()) {
+      claim_worker_.Post(
+          std::bind_front(std::move(callback),
+                          absl::UnavailableError("the ledger is unavailable")));
+      return;
+    }
+    owner_.BeginClaim(reference.id);
+    batcher.Add(
+        std::move(item), [this, reference, start_time = Clock::now(),
+                          callback = std::move(callback)](ItemResult result) {
+          claim_histogram_.Observe(ToSeconds(Clock::now() - start_time));
+          if (!result.ok()) {
+            ++unreleased_claim_count_;
+            Release(reference);
+          }
+          absl::StatusOr<Claim> claim = GetClaim(std::move(result));
+          owner_.EndClaim(reference.id, claim.ok() ? &*claim : nullptr);
+          callback(std::move(claim));
+        });
+  }
+
+  // Runs on the worker of the claim, and so after the claim's statement has
+  // committed or can no longer commit.
+  void Release(const RequestReference& reference) {
+    releases_.Add(reference, [this, reference](const ItemResult& result) {
+      if (result.ok()) {
+        --unreleased_claim_count_;
+      } else {
+        retries_.emplace_back([this, reference] { Release(reference); });
+      }
+    });
+  }
+
+  void RepeatCancel(const RequestReference& reference, TimePoint deadline,
+                    const Callback<RequestRecord>& callback) {
+    cancels_.Add(reference, [=, this](ItemResult result) {
+      absl::StatusOr<RequestRecord> record = GetRecord(std::move(result));
+      if (record.ok() && record->status == RequestStatus::kRunning &&
+          Clock::now() < deadline) {
+        retries_.emplace_back(
+            [=, this] { RepeatCancel(reference, deadline, callback); });
+      } else {
+        callback(std::move(record));
+      }
+    });
+  }
+
+  void Maintain() {
+    maintenance_time_ = TimePoint::max();
+    maintenance_worker_.Submit<bool>(
+        [options = options_](auto& connection) {
+          return RunMaintenance(connection, options);
+        },
+        [this](const absl::StatusOr<bool>& has_more_work) {
+          maintenance_time_ = Clock::now();
+          if (!has_more_work.value_or(false)) {
+            maintenance_time_ += kMaintenanceInterval;
+          }
+        });
+  }
+
+  void Tick() {
+    const TimePoint now = Clock::now();
+    for (const auto& retry : std::exchange(retries_, {})) retry();
+    if (now >= maintenance_time_) Maintain();
+    available_gauge_.Set(IsAvailable() ? 1 : 0);
+    queue_gauge_.Set(owner_.GetQueueSize());
+    owner_.Tick(now);
+  }
+
+  const LedgerOptions options_;
+  prometheus::Gauge& available_gauge_;
+  prometheus::Gauge& queue_gauge_;
+  prometheus::Histogram& claim_histogram_;
+  TenantWatcher tenant_watcher_;
+  RequestOwner owner_;
+  postgres::Worker claim_worker_;
+  postgres::Worker query_worker_;
+  postgres::Worker maintenance_worker_;
+  RequestBatcher<AcceptItem> accepts_;
+  RequestBatcher<RequestReference> takeovers_;
+  RequestBatcher<RequestReference> releases_;
+  RequestBatcher<RequestReference> cancels_;
+  RequestBatcher<RequestQuery> lookups_;
+  int unreleased_claim_count_ = 0;
+  std::vector<std::function<void()>> retries_;  // Run at the next tick.
+  TimePoint maintenance_time_;
+  PeriodicTimer timer_;
+};
+
+absl::StatusOr<TenantWatcher::Snapshot> StartLease(const LedgerOptions& options,
+                                                   LeaseId lease_id) {
+  ASSIGN_OR_RETURN(postgres::Connection connection, OpenLedger(options.url));
+  connection.set_deadline(Clock::now() + options.timeout);
+  RETURN_IF_ERROR(
+      PollNotices(connection, lease_id, {}, /*should_renew_lease=*/true)
+          .status());
+  return TenantWatcher::ReadSnapshot(connection, {});
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Ledger>> Ledger::Create(
+    boost::asio::io_context& event_loop, const LedgerOptions& options,
+    prometheus::Registry& metrics, Listener listener) {
+  const LeaseId lease_id = GenerateId();
+  const auto tenants = StartLease(options, lease_id);
+  if (!tenants.ok() && !absl::IsUnavailable(tenants.status())) {
+    return tenants.status();
+  }
+  return std::make_unique<PostgresLedger>(
+      event_loop, options, metrics, std::move(listener), lease_id,
+      tenants.value_or(TenantWatcher::Snapshot()));
+}
+
+}  // namespace moeserve

@@ -1,0 +1,95 @@
+#ifndef MOESERVE_LEDGER_REQUEST_OWNER_H_
+#define MOESERVE_LEDGER_REQUEST_OWNER_H_
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "ledger/ledger.h"
+#include "ledger/request_store.h"
+#include "postgres/worker.h"
+
+namespace moeserve {
+
+// The part of Ledger that acts for the requests it owns: it renews the lease,
+// receives notices, and writes checkpoints and settlements until they commit.
+// Its memory is bounded by the number of ownerships.
+class RequestOwner {
+ public:
+  using NoticeCallback = std::function<void(const Ownership&, OwnerNotice)>;
+
+  RequestOwner(boost::asio::io_context& event_loop,
+               const LedgerOptions& options, LeaseId lease_id,
+               NoticeCallback on_notice);
+
+  // Brackets an accept or takeover, whose notices may arrive before its result.
+  // `claim` is null if it failed.
+  void BeginClaim(const std::string& request_id);
+  void EndClaim(const std::string& request_id, const Claim* claim);
+
+  // As in Ledger.
+  void Checkpoint(const Ownership& ownership, std::span<const TokenId> tokens);
+  void Settle(const Ownership& ownership, std::span<const TokenId> tokens,
+              Settlement settlement, Ledger::Callback<RequestRecord> callback);
+
+  // Call every 100 ms.
+  void Tick(TimePoint now);
+
+  void RecordRenewal(TimePoint start_time) { renewal_time_ = start_time; }
+
+  // Returns true if the lease was renewed recently and no write has failed
+  // since.
+  bool IsHealthy(TimePoint now) const;
+  bool HasPendingWrites() const { return is_writing_ || GetQueueSize() > 0; }
+  size_t GetQueueSize() const {
+    return settlement_queue_.size() + checkpoint_queue_.size();
+  }
+
+ private:
+  using Key = std::pair<std::string, int>;  // Request id and epoch.
+
+  struct OwnedRequest {
+    ProgressItem unconfirmed;  // What the ledger is not known to have.
+    bool is_checkpoint_queued = false;
+    std::optional<OwnerNotice> last_notice;
+    Ledger::Callback<RequestRecord> on_settled;
+  };
+
+  static Key GetKey(const Ownership& ownership) {
+    return {ownership.request_id, ownership.epoch};
+  }
+
+  OwnedRequest* FindUnsettled(const Ownership& ownership);
+  void Enqueue(OwnedRequest& request);
+  std::vector<ProgressItem> TakeBatch();
+  void WriteBatch();
+  void FinishBatch(const std::vector<ProgressItem>& items, BatchResult result);
+  void Poll(TimePoint now);
+  void HandleNotice(const Notice& notice);
+  void ExpireSettlementCallbacks(TimePoint now);
+
+  const LeaseId lease_id_;
+  const Duration renewal_interval_;
+  const Duration settlement_timeout_;
+  const NoticeCallback on_notice_;
+  absl::flat_hash_map<Key, OwnedRequest> requests_;
+  absl::flat_hash_map<std::string, int> open_claim_counts_;
+  std::deque<Key> settlement_queue_;
+  std::deque<Key> checkpoint_queue_;
+  std::deque<std::pair<TimePoint, Key>> settlement_deadlines_;
+  std::vector<int64_t> handled_notice_ids_;
+  std::optional<TimePoint> renewal_time_;
+  bool is_writing_ = false;
+  bool is_polling_ = false;
+  bool has_write_failed_ = false;
+  postgres::Worker worker_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_LEDGER_REQUEST_OWNER_H_

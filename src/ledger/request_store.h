@@ -1,0 +1,81 @@
+#ifndef MOESERVE_LEDGER_REQUEST_STORE_H_
+#define MOESERVE_LEDGER_REQUEST_STORE_H_
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "ledger/ledger.h"
+#include "ledger/request_record.h"
+#include "postgres/connection.h"
+
+// Blocking, idempotent statements about requests and usage. They call the
+// functions of migrations/, which hold the logic.
+namespace moeserve {
+
+// Identifies one Ledger object, the owner of the requests that it claims.
+using LeaseId = int64_t;
+
+// A `claim_id` is random and identifies one attempt to become the owner.
+struct AcceptItem {
+  NewRequest request;
+  int64_t claim_id = 0;
+};
+
+struct RequestReference {
+  TenantId tenant_id = 0;
+  std::string id;
+  int64_t claim_id = 0;
+};
+
+struct ProgressItem {
+  Ownership ownership;
+  int start_position = 0;       // At most the number of recorded tokens.
+  std::vector<TokenId> tokens;  // From `start_position` on.
+  std::optional<Settlement> settlement;
+};
+
+struct Notice {
+  int64_t id = 0;
+  Ownership ownership;
+  OwnerNotice kind = OwnerNotice::kCancelRequested;
+};
+
+// One entry for each item of a batch; absent if its request was not found.
+using BatchResult = absl::StatusOr<std::vector<std::optional<Claim>>>;
+
+BatchResult AcceptRequests(LeaseId lease_id, postgres::Connection& connection,
+                           std::span<const AcceptItem> items);
+BatchResult TakeOverRequests(LeaseId lease_id, postgres::Connection& connection,
+                             std::span<const RequestReference> items);
+// Undoes the accepts and takeovers of `items`, if they happened.
+BatchResult ReleaseClaims(postgres::Connection& connection,
+                          std::span<const RequestReference> items);
+// Only settlements that were not superseded have an entry.
+BatchResult RecordProgress(postgres::Connection& connection,
+                           std::span<const ProgressItem> items);
+BatchResult CancelRequests(postgres::Connection& connection,
+                           std::span<const RequestReference> items);
+BatchResult FindRequests(postgres::Connection& connection,
+                         std::span<const RequestQuery> items);
+
+// Returns the notices that have never been passed in `handled_ids`.
+absl::StatusOr<std::vector<Notice>> PollNotices(
+    postgres::Connection& connection, LeaseId lease_id,
+    std::span<const int64_t> handled_ids, bool should_renew_lease);
+
+// Expires leases, deletes old rows and rolls up usage. Returns true if work
+// remains.
+absl::StatusOr<bool> RunMaintenance(postgres::Connection& connection,
+                                    const LedgerOptions& options);
+
+absl::StatusOr<RequestPage> ReadRequestPage(postgres::Connection& connection,
+                                            const RequestListQuery& query);
+absl::StatusOr<Usage> ReadUsage(postgres::Connection& connection,
+                                TenantId tenant_id, const Period& period);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_LEDGER_REQUEST_STORE_H_

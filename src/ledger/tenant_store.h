@@ -1,0 +1,50 @@
+#ifndef MOESERVE_LEDGER_TENANT_STORE_H_
+#define MOESERVE_LEDGER_TENANT_STORE_H_
+
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "ledger/tenant.h"
+#include "postgres/connection.h"
+
+// Blocking, idempotent statements about tenants and keys.
+namespace moeserve {
+
+struct ApiKeyInfo {
+  std::string id;  // The first 12 hexadecimal digits of the key's SHA-256.
+  int64_t created_time = 0;
+};
+
+// Returns a value that changes with every change of a tenant or key.
+absl::StatusOr<std::string> ReadTenantVersion(postgres::Connection& connection);
+
+// The tenants are ordered by id.
+absl::StatusOr<TenantDirectory> ReadTenants(postgres::Connection& connection);
+
+// Returns NotFound for an unknown name.
+absl::StatusOr<Tenant> ReadTenant(postgres::Connection& connection,
+                                  const std::string& name);
+
+// Updates a tenant, or creates it with the key `api_key`. The result holds
+// `api_key` if the tenant has that key.
+absl::StatusOr<PutTenantResult> WriteTenant(postgres::Connection& connection,
+                                            const TenantUpdate& update,
+                                            const std::string& api_key);
+
+enum class OtherKeys { kKeep, kRevoke };
+
+absl::Status AddApiKey(postgres::Connection& connection, TenantId tenant_id,
+                       const std::string& api_key, OtherKeys other_keys);
+
+// Returns NotFound if the tenant has no key with the ApiKeyInfo::id `key_id`.
+absl::Status RevokeApiKey(postgres::Connection& connection, TenantId tenant_id,
+                          const std::string& key_id);
+
+// Oldest first.
+absl::StatusOr<std::vector<ApiKeyInfo>> ReadApiKeys(
+    postgres::Connection& connection, TenantId tenant_id);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_LEDGER_TENANT_STORE_H_

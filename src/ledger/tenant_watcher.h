@@ -1,0 +1,52 @@
+#ifndef MOESERVE_LEDGER_TENANT_WATCHER_H_
+#define MOESERVE_LEDGER_TENANT_WATCHER_H_
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "ledger/ledger.h"
+#include "postgres/worker.h"
+#include "rpc/periodic_timer.h"
+
+namespace moeserve {
+
+// The part of Ledger that keeps a copy of the tenants. It polls a one-row table
+// and reloads the tenants only when that row changes.
+class TenantWatcher {
+ public:
+  struct Snapshot {
+    std::string version;
+    std::shared_ptr<const TenantDirectory> tenants;
+  };
+
+  // Returns `previous` if it is current.
+  static absl::StatusOr<Snapshot> ReadSnapshot(postgres::Connection& connection,
+                                               const Snapshot& previous);
+
+  // `on_change` may be empty.
+  TenantWatcher(boost::asio::io_context& event_loop,
+                const LedgerOptions& options, Snapshot snapshot,
+                std::function<void()> on_change);
+
+  // As in Ledger.
+  void PutTenant(TenantUpdate update,
+                 Ledger::Callback<PutTenantResult> callback);
+  const std::shared_ptr<const TenantDirectory>& tenants() const {
+    return snapshot_.tenants;
+  }
+
+ private:
+  void Refresh(std::function<void()> on_done);
+  void Poll();
+
+  Snapshot snapshot_;
+  std::function<void()> on_change_;
+  bool is_polling_ = false;
+  postgres::Worker worker_;
+  PeriodicTimer timer_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_LEDGER_TENANT_WATCHER_H_

@@ -1,0 +1,1 @@
+add_module(postgres DEPENDS rpc PkgConfig::libpq)

@@ -1,0 +1,154 @@
+#include "postgres/connection.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <bit>
+#include <vector>
+
+#include "absl/strings/ascii.h"
+#include "base/status_macros.h"
+
+namespace moeserve::postgres {
+namespace {
+
+constexpr int kBinaryFormat = 1;
+// Bounds the time to notice a deadline or a stop request.
+constexpr int kPollTimeoutMs = 50;
+
+absl::Status MakeUnavailableError(std::string message) {
+  absl::RemoveExtraAsciiWhitespace(&message);
+  return absl::UnavailableError("PostgreSQL: " + message);
+}
+
+}  // namespace
+
+int64_t RowReader::ReadInteger() {
+  const std::string bytes = ReadString();
+  uint64_t value = !bytes.empty() && bytes[0] < 0 ? ~uint64_t{0} : 0;
+  for (const char byte : bytes) value = value << 8 | static_cast<uint8_t>(byte);
+  return static_cast<int64_t>(value);
+}
+
+double RowReader::ReadDouble() { return std::bit_cast<double>(ReadInteger()); }
+
+std::string RowReader::ReadString() {
+  const int column = column_++;
+  return {PQgetvalue(result_, row_, column),
+          static_cast<size_t>(PQgetlength(result_, row_, column))};
+}
+
+Connection::Connection(PGconn* connection, std::stop_token stop_token)
+    : connection_(connection, &PQfinish), stop_token_(std::move(stop_token)) {}
+
+absl::StatusOr<Connection> Connection::Open(const std::string& url,
+                                            const std::string& application_name,
+                                            std::stop_token stop_token) {
+  // The message of libpq is dropped because it may quote the password.
+  PQconninfoOption* parsed_url = PQconninfoParse(url.c_str(), nullptr);
+  if (parsed_url == nullptr) {
+    return absl::InvalidArgumentError(
+        "the ledger URL must be a libpq connection string, such as "
+        "postgresql://user:password@host:5432/database");
+  }
+  PQconninfoFree(parsed_url);
+
+  // `url` overrides the keywords before "dbname" but not those after it.
+  const std::array<const char*, 7> keywords = {
+      "connect_timeout", "gssencmode",       "dbname", "target_session_attrs",
+      "client_encoding", "application_name", nullptr};
+  const std::array<const char*, 7> values = {
+      "2",          "disable", url.c_str(),
+      "read-write", "UTF8",    application_name.c_str(),
+      nullptr};
+  Connection connection(PQconnectdbParams(keywords.data(), values.data(),
+                                          /*expand_dbname=*/1),
+                        std::move(stop_token));
+  PGconn* handle = connection.connection_.get();
+  if (PQstatus(handle) != CONNECTION_OK || PQsetnonblocking(handle, 1) != 0) {
+    return connection.GetLastError();
+  }
+  // Details of errors and notices may quote rows, which hold prompts.
+  PQsetErrorVerbosity(handle, PQERRORS_TERSE);
+  PQsetNoticeProcessor(
+      handle,
+      [](void* /*argument*/, const char* message) {
+        spdlog::debug("PostgreSQL: {}", message);
+      },
+      nullptr);
+  return connection;
+}
+
+absl::StatusOr<Result> Connection::Execute(const std::string& statement,
+                                           const Parameters& parameters) {
+  std::vector<Oid> types;
+  std::vector<const char*> values;
+  std::vector<int> lengths;
+  for (const auto& [type_oid, data] : parameters.values()) {
+    types.push_back(type_oid);
+    values.push_back(data ? data->data() : nullptr);
+    lengths.push_back(data ? static_cast<int>(data->size()) : 0);
+  }
+  const std::vector<int> formats(types.size(), kBinaryFormat);
+  if (PQsendQueryParams(connection_.get(), statement.c_str(), types.size(),
+                        types.data(), values.data(), lengths.data(),
+                        formats.data(), kBinaryFormat) == 0) {
+    return GetLastError();
+  }
+  return ReadResults();
+}
+
+absl::Status Connection::ExecuteScript(const std::string& statements) {
+  if (PQsendQuery(connection_.get(), statements.c_str()) == 0) {
+    return GetLastError();
+  }
+  return ReadResults().status();
+}
+
+absl::Status Connection::GetLastError() const {
+  return MakeUnavailableError(PQerrorMessage(connection_.get()));
+}
+
+absl::Status Connection::WaitForSocket(int16_t events) {
+  pollfd socket{.fd = PQsocket(connection_.get()), .events = events};
+  while (poll(&socket, 1, kPollTimeoutMs) <= 0) {
+    if (Clock::now() >= deadline_ || stop_token_.stop_requested()) {
+      return MakeUnavailableError("no reply before the deadline");
+    }
+  }
+  if (PQconsumeInput(connection_.get()) == 0) return GetLastError();
+  return absl::OkStatus();
+}
+
+absl::Status Connection::WaitUntilResultIsReady() {
+  for (int result; (result = PQflush(connection_.get())) != 0;) {
+    if (result < 0) return GetLastError();
+    RETURN_IF_ERROR(WaitForSocket(POLLIN | POLLOUT));
+  }
+  while (PQisBusy(connection_.get()) != 0) {
+    RETURN_IF_ERROR(WaitForSocket(POLLIN));
+  }
+  return absl::OkStatus();
+}
+
+// Rows arrive before the commit, so only the end of all results is a success.
+absl::StatusOr<Result> Connection::ReadResults() {
+  Result last_result(nullptr);
+  while (true) {
+    RETURN_IF_ERROR(WaitUntilResultIsReady());
+    PGresult* result = PQgetResult(connection_.get());
+    if (result == nullptr) break;
+    last_result = Result(result);
+    const ExecStatusType status = PQresultStatus(result);
+    if (status != PGRES_COMMAND_OK && status != PGRES_TUPLES_OK) {
+      return GetLastError();
+    }
+  }
+  if (PQtransactionStatus(connection_.get()) != PQTRANS_IDLE) {
+    return GetLastError();
+  }
+  return last_result;
+}
+
+}  // namespace moeserve::postgres

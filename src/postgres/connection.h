@@ -1,0 +1,83 @@
+#ifndef MOESERVE_POSTGRES_CONNECTION_H_
+#define MOESERVE_POSTGRES_CONNECTION_H_
+
+#include <libpq-fe.h>
+
+#include <cstdint>
+#include <memory>
+#include <stop_token>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "base/clock.h"
+#include "postgres/parameters.h"
+
+namespace moeserve::postgres {
+
+// Reads the columns of one result row from left to right. NULL reads as zero,
+// false or an empty string.
+class RowReader {
+ public:
+  RowReader(const PGresult* result, int row) : result_(result), row_(row) {}
+
+  bool IsNextNull() const { return PQgetisnull(result_, row_, column_) != 0; }
+  int64_t ReadInteger();  // For integer and bigint.
+  bool ReadBool() { return ReadInteger() != 0; }
+  double ReadDouble();
+  std::string ReadString();  // For text and bytea.
+
+ private:
+  const PGresult* result_;
+  int row_;
+  int column_ = 0;
+};
+
+class Result {
+ public:
+  explicit Result(PGresult* result) : result_(result, &PQclear) {}
+
+  int GetRowCount() const { return PQntuples(result_.get()); }
+  RowReader GetRow(int row) const { return {result_.get(), row}; }
+
+ private:
+  std::unique_ptr<PGresult, decltype(&PQclear)> result_;
+};
+
+// A blocking connection whose deadline holds whatever the server does. Every
+// statement is its own transaction, so a frozen client holds no lock. Errors
+// are Unavailable; the outcome of the statement is then unknown and the
+// connection must be dropped. Not thread-safe.
+class Connection {
+ public:
+  // Connects to the host of `url` that accepts writes, waiting up to 2 s for
+  // each. Returns InvalidArgument if `url` is malformed. A stop request on
+  // `stop_token` interrupts statements.
+  static absl::StatusOr<Connection> Open(const std::string& url,
+                                         const std::string& application_name,
+                                         std::stop_token stop_token = {});
+
+  // Statements fail after `deadline`. The default is one minute after Open().
+  void set_deadline(TimePoint deadline) { deadline_ = deadline; }
+
+  absl::StatusOr<Result> Execute(const std::string& statement,
+                                 const Parameters& parameters = {});
+
+  // Runs several statements as one transaction.
+  absl::Status ExecuteScript(const std::string& statements);
+
+ private:
+  Connection(PGconn* connection, std::stop_token stop_token);
+
+  absl::Status GetLastError() const;
+  absl::Status WaitForSocket(int16_t events);
+  absl::Status WaitUntilResultIsReady();
+  absl::StatusOr<Result> ReadResults();
+
+  std::unique_ptr<PGconn, decltype(&PQfinish)> connection_;
+  std::stop_token stop_token_;
+  TimePoint deadline_ = Clock::now() + std::chrono::minutes(1);
+};
+
+}  // namespace moeserve::postgres
+
+#endif  // MOESERVE_POSTGRES_CONNECTION_H_

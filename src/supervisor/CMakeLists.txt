@@ -1,0 +1,1 @@
+add_module(supervisor DEPENDS ledger TEST_DEPENDS base_testing)
