@@ -1,0 +1,73 @@
+#include "placement/autoscaler.h"
+
+#include <random>
+
+#include "gtest/gtest.h"
+
+namespace moeserve {
+namespace {
+
+using std::chrono_literals::operator""s;
+
+constexpr int kLayerCount = 24;
+
+class AutoscalerTest : public testing::Test {
+ protected:
+  ScalingDecision Advance(Duration duration, const LoadSample& sample) {
+    ScalingDecision decision;
+    for (const TimePoint end = now_ + duration; now_ < end; now_ += 1s) {
+      decision = autoscaler_.Update(sample, now_);
+    }
+    return decision;
+  }
+
+  static LoadSample MakeSample(double busy_hosts, double efficient_hosts) {
+    return {.has_calls = true,
+            .stream_count = 100,
+            .busy_host_count = busy_hosts,
+            .efficient_host_count = efficient_hosts};
+  }
+
+  TimePoint now_;
+  Autoscaler autoscaler_{{}, kLayerCount};
+};
+
+TEST_F(AutoscalerTest, SpreadsUntilItHasObservedTheLoad) {
+  EXPECT_EQ(Advance(1s, {}).active_host_count, kLayerCount);
+  EXPECT_EQ(Advance(70s, MakeSample(0.5, 0.1)).active_host_count, kLayerCount);
+  EXPECT_EQ(Advance(10s, MakeSample(0.5, 0.1)).active_host_count, 2);
+  EXPECT_EQ(Advance(80s, {}).active_host_count, kLayerCount);
+}
+
+TEST_F(AutoscalerTest, ScalesUpAtOnceAndDownAfterDelay) {
+  EXPECT_EQ(Advance(1s, MakeSample(20, 20)).needed_host_count, 46);
+  EXPECT_EQ(Advance(70s, MakeSample(4, 4)).needed_host_count, 46);
+  EXPECT_EQ(Advance(10s, MakeSample(4, 4)).needed_host_count, 10);
+}
+
+TEST_F(AutoscalerTest, SmallBatchesDoNotScaleBeyondOneHostPerLayer) {
+  EXPECT_EQ(Advance(1s, MakeSample(22, 3)).needed_host_count, kLayerCount);
+}
+
+TEST_F(AutoscalerTest, SpreadsAtOnceWhenPackedHostsSaturate) {
+  Advance(100s, MakeSample(0.5, 0.1));
+
+  EXPECT_EQ(Advance(1s, MakeSample(1.9, 1)).active_host_count, kLayerCount);
+}
+
+TEST_F(AutoscalerTest, SettlesUnderNoise) {
+  std::mt19937 random(1);
+  const auto advance_with_noise = [&] {
+    const double load = std::uniform_real_distribution<double>(27, 33)(random);
+    return Advance(1s, MakeSample(load, load)).needed_host_count;
+  };
+  int host_count = 0;
+  for (int step = 0; step < 100; ++step) host_count = advance_with_noise();
+
+  for (int step = 0; step < 600; ++step) {
+    ASSERT_EQ(advance_with_noise(), host_count);
+  }
+}
+
+}  // namespace
+}  // namespace moeserve

@@ -1,0 +1,83 @@
+#ifndef MOESERVE_PLACEMENT_EXPERT_TRACKER_H_
+#define MOESERVE_PLACEMENT_EXPERT_TRACKER_H_
+
+#include <array>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "cluster/cluster.pb.h"
+#include "placement/placement.h"
+
+namespace moeserve {
+
+// The time of some event for each expert of a layer.
+class ExpertTimes {
+ public:
+  ExpertTimes() { times_.fill(TimePoint::min()); }
+
+  void Record(ExpertMask experts, TimePoint now);
+  // Returns the experts whose last event was after `time`.
+  ExpertMask GetExpertsAfter(TimePoint time) const;
+
+ private:
+  std::array<TimePoint, kMaxExpertCount> times_;
+  TimePoint latest_time_ = TimePoint::min();
+};
+
+// Follows which experts are called, and where they are resident, from the
+// reports of the expert hosts. Performs no I/O.
+class ExpertTracker {
+ public:
+  struct HostLayer {
+    ExpertMask resident = 0;
+    ExpertMask loading = 0;
+    std::array<uint64_t, kMaxExpertCount> call_counts{};
+    ExpertTimes call_times;
+    ExpertTimes load_times;  // When each became resident, at the latest.
+  };
+
+  struct Host {
+    Duration idle_timeout{};
+    std::vector<HostLayer> layers;
+    // Calls before the first report have an unknown time.
+    bool has_baseline = false;
+  };
+
+  struct Layer {
+    ExpertValues call_rates{};  // Calls per second, over a few seconds.
+    double slow_call_rate = 0;  // Of the whole layer, over a longer time.
+    ExpertTimes call_times;
+  };
+
+  explicit ExpertTracker(const BlockLayout& layout);
+
+  void RecordReport(const std::string& address,
+                    const wire::ExpertHostReport& report, TimePoint now);
+  void RemoveHost(const std::string& address) { hosts_.erase(address); }
+
+  // Ages the call rates. Call it a few times per second.
+  void AdvanceTime(TimePoint now);
+
+  // Returns PlacementProblem::expert_loads. Every token passes through every
+  // layer, so all layers get load 1 regardless of noise, except the last, which
+  // most prompt tokens skip.
+  std::vector<ExpertValues> EstimateExpertLoads() const;
+
+  bool HasResidentExperts() const;
+
+  const Host* FindHost(const std::string& address) const;
+  const std::map<std::string, Host>& hosts() const { return hosts_; }
+  const std::vector<Layer>& layers() const { return layers_; }
+
+ private:
+  BlockLayout layout_;
+  std::map<std::string, Host> hosts_;
+  std::vector<Layer> layers_;
+  TimePoint last_advance_time_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_PLACEMENT_EXPERT_TRACKER_H_

@@ -1,0 +1,61 @@
+#ifndef MOESERVE_PLACEMENT_ROLLOUT_H_
+#define MOESERVE_PLACEMENT_ROLLOUT_H_
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "absl/container/flat_hash_set.h"
+#include "base/clock.h"
+#include "cluster/cluster.pb.h"
+#include "placement/expert_tracker.h"
+#include "placement/placement.h"
+
+namespace moeserve {
+
+// Moves the published placement to a target, layer by layer. A layer switches
+// when its new replicas hold the blocks that are in use. Performs no I/O.
+//
+// A block is neither prewarmed nor released within an idle timeout of its last
+// load on that host, so directives never make a host load a block repeatedly.
+class Rollout {
+ public:
+  using Directives = std::map<std::string, wire::HostDirective>;  // By host.
+
+  // `tracker` must outlive the rollout.
+  Rollout(const BlockLayout& layout, const ExpertTracker& tracker);
+
+  void SetTarget(const Placement& target, TimePoint now);
+  // Publishes `placement` without a transition.
+  void Adopt(const Placement& placement, TimePoint now);
+
+  // Switches the layers that are ready, and those that the hosts in
+  // `live_hosts` cannot serve otherwise.
+  Directives Advance(const absl::flat_hash_set<std::string>& live_hosts,
+                     TimePoint now);
+
+  const Placement& published() const { return published_; }
+  const Placement& target() const { return target_; }
+  bool is_in_progress() const { return published_ != target_; }
+
+ private:
+  // Returns the blocks that `replica` lacks among those called since `time`.
+  ExpertMask GetMissingBlocks(int layer, const Replica& replica, TimePoint time,
+                              TimePoint now) const;
+  TimePoint GetActivityHorizon(const Replica& replica, TimePoint now) const;
+  void SwitchLayer(int layer,
+                   const absl::flat_hash_set<std::string>& live_hosts,
+                   TimePoint now);
+  void AddPrewarms(int layer, TimePoint now, Directives& directives) const;
+  void AddReleases(int layer, TimePoint now, Directives& directives) const;
+
+  BlockLayout layout_;
+  const ExpertTracker& tracker_;
+  Placement published_;
+  Placement target_;
+  std::vector<TimePoint> change_times_;  // Of each layer's target or replicas.
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_PLACEMENT_ROLLOUT_H_
