@@ -1,0 +1,2 @@
+add_module(controller DEPENDS ledger placement Boost::json
+           TEST_DEPENDS cluster_testing)

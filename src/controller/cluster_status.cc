@@ -1,0 +1,158 @@
+#include "controller/cluster_status.h"
+
+#include <algorithm>
+#include <map>
+
+namespace moeserve {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+
+void AddNode(const NodeRecord& node, TimePoint now,
+             wire::ClusterStatus& status) {
+  const wire::Heartbeat& heartbeat = node.heartbeat;
+  wire::NodeStatus& entry = *status.add_nodes();
+  entry.set_address(node.member.address());
+  entry.set_role(GetRoleName(node.member.role()));
+  entry.set_machine(node.member.machine());
+  entry.set_thread_count(node.member.thread_count());
+  entry.set_state(GetStateName(node.member.state()));
+  entry.set_uptime_seconds(heartbeat.uptime_seconds());
+  entry.set_heartbeat_age_seconds(ToSeconds(now - node.heartbeat_time));
+  entry.set_utilization(node.rates.busy_seconds);
+  if (node.HasRole(wire::ROLE_GATEWAY)) {
+    *entry.mutable_gateway() = heartbeat.gateway();
+    entry.mutable_gateway()->clear_tenants();
+  } else if (node.HasRole(wire::ROLE_ORCHESTRATOR)) {
+    *entry.mutable_orchestrator() = heartbeat.orchestrator();
+  } else {
+    *entry.mutable_expert_host() = heartbeat.expert_host();
+    entry.mutable_expert_host()->clear_layers();
+    if (node.is_connected) {
+      status.set_resident_bytes(status.resident_bytes() +
+                                heartbeat.expert_host().resident_bytes());
+    }
+  }
+}
+
+void AddTenants(const Membership& membership, wire::ClusterStatus& status) {
+  std::map<std::string, wire::TenantReport> tenants;
+  for (const auto& [address, node] : membership.nodes()) {
+    for (const auto& report : node.heartbeat.gateway().tenants()) {
+      wire::TenantReport& sum = tenants[report.name()];
+      const uint64_t stream_count =
+          sum.stream_count() + (node.is_connected ? report.stream_count() : 0);
+      const auto& reflection = *wire::TenantReport::GetReflection();
+      const auto& descriptor = *wire::TenantReport::descriptor();
+      for (int index = 0; index < descriptor.field_count(); ++index) {
+        const FieldDescriptor* field = descriptor.field(index);
+        if (field->cpp_type() != FieldDescriptor::CPPTYPE_UINT64) continue;
+        reflection.SetUInt64(&sum, field,
+                             reflection.GetUInt64(sum, field) +
+                                 reflection.GetUInt64(report, field));
+      }
+      sum.set_name(report.name());
+      sum.set_stream_count(stream_count);
+    }
+  }
+  for (auto& [name, sum] : tenants) *status.add_tenants() = std::move(sum);
+}
+
+void AddLayers(const ControlPlane& control_plane, wire::ClusterStatus& status) {
+  const int expert_count = control_plane.layout().expert_count;
+  for (const ExpertTracker::Layer& layer : control_plane.tracker().layers()) {
+    wire::LayerStatus& entry = *status.add_layers();
+    entry.mutable_expert_call_counts()->Resize(expert_count, 0);
+    entry.mutable_expert_calls_per_second()->Add(
+        layer.call_rates.begin(), layer.call_rates.begin() + expert_count);
+  }
+  for (const auto& [address, node] : control_plane.membership().nodes()) {
+    for (const auto& report : node.heartbeat.expert_host().layers()) {
+      if (report.layer() < 0 || report.layer() >= status.layers_size())
+        continue;
+      auto& sums =
+          *status.mutable_layers(report.layer())->mutable_expert_call_counts();
+      for (int expert = 0;
+           expert < std::min(expert_count, report.expert_call_counts_size());
+           ++expert) {
+        sums[expert] += report.expert_call_counts(expert);
+      }
+    }
+  }
+}
+
+// Lists the replicas of the table, and then other resident copies.
+void AddBlocks(const ControlPlane& control_plane, int layer,
+               wire::ClusterStatus& status) {
+  const BlockLayout& layout = control_plane.layout();
+  LayerReplicas copies = control_plane.placement()[layer];
+  const ExpertValues total_weights = SumWeights(copies);
+  for (const auto& [address, host] : control_plane.tracker().hosts()) {
+    if ((host.layers[layer].resident | host.layers[layer].loading) != 0 &&
+        !FindReplica(copies, address)) {
+      copies.push_back({address, 0, 0});
+    }
+  }
+  for (const ExpertMask block : layout.ListBlocks()) {
+    const int first_expert = std::countr_zero(block);
+    wire::BlockStatus& entry = *status.add_blocks();
+    entry.set_layer(layer);
+    entry.set_first_expert(first_expert);
+    entry.set_expert_count(std::popcount(block));
+    for (const Replica& copy : copies) {
+      const auto* host = control_plane.tracker().FindHost(copy.host);
+      const ExpertMask resident =
+          host ? host->layers[layer].resident & block : 0;
+      const ExpertMask loading = host ? host->layers[layer].loading & block : 0;
+      const bool is_listed = (copy.experts >> first_expert) & 1;
+      if (!is_listed && (resident | loading) == 0) continue;
+      wire::ReplicaStatus& replica = *entry.add_replicas();
+      replica.set_host(copy.host);
+      if (is_listed && !copy.is_spare()) {
+        replica.set_share(copy.weight / total_weights[first_expert]);
+      }
+      replica.set_state(loading ? "loading" : resident ? "warm" : "absent");
+      entry.set_resident_bytes(entry.resident_bytes() +
+                               layout.GetByteCount(resident));
+    }
+  }
+}
+
+}  // namespace
+
+std::string GetRoleName(wire::Role role) {
+  if (role == wire::ROLE_GATEWAY) return "gateway";
+  return role == wire::ROLE_ORCHESTRATOR ? "orchestrator" : "expert-host";
+}
+
+std::string GetStateName(wire::MemberState state) {
+  if (state == wire::MEMBER_STATE_ACTIVE) return "active";
+  return state == wire::MEMBER_STATE_DRAINING ? "draining" : "unreachable";
+}
+
+wire::ClusterStatus MakeClusterStatus(const ControlPlane& control_plane,
+                                      TimePoint now) {
+  const BlockLayout& layout = control_plane.layout();
+  wire::ClusterStatus status;
+  status.mutable_controller()->set_is_leader(control_plane.is_leader());
+  *status.mutable_controller()->mutable_table_version() =
+      control_plane.table().version();
+  status.set_layer_count(layout.layer_count);
+  status.set_expert_count(layout.expert_count);
+  status.set_block_size(layout.block_size);
+  status.set_model_expert_bytes(layout.GetModelBytes());
+  const ScalingDecision& scaling = control_plane.scaling();
+  status.set_needed_expert_host_count(scaling.needed_host_count);
+  status.set_needed_orchestrator_count(scaling.needed_orchestrator_count);
+  for (const auto& [address, node] : control_plane.membership().nodes()) {
+    AddNode(node, now, status);
+  }
+  AddTenants(control_plane.membership(), status);
+  AddLayers(control_plane, status);
+  for (int layer = 0; layer < layout.layer_count; ++layer) {
+    AddBlocks(control_plane, layer, status);
+  }
+  return status;
+}
+
+}  // namespace moeserve

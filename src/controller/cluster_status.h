@@ -1,0 +1,21 @@
+#ifndef MOESERVE_CONTROLLER_CLUSTER_STATUS_H_
+#define MOESERVE_CONTROLLER_CLUSTER_STATUS_H_
+
+#include <string>
+
+#include "cluster/status.pb.h"
+#include "controller/control_plane.h"
+
+namespace moeserve {
+
+// Return the names that the status, metrics and logs use.
+std::string GetRoleName(wire::Role role);
+std::string GetStateName(wire::MemberState state);
+
+// Fills all fields except `model` and `controller.address`.
+wire::ClusterStatus MakeClusterStatus(const ControlPlane& control_plane,
+                                      TimePoint now);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_CONTROLLER_CLUSTER_STATUS_H_

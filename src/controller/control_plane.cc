@@ -1,0 +1,217 @@
+#include "controller/control_plane.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status_macros.h"
+#include "cluster/cluster_table.h"
+#include "controller/table_conversion.h"
+
+namespace moeserve {
+namespace {
+
+// How long a new leader adopts tables and epochs. It exceeds the nodes'
+// reconnect delay, and is shorter than a lease, so no successor can exist yet.
+constexpr Duration kTakeoverTime = std::chrono::seconds(2);
+
+template <typename Messages>
+bool AreMessagesEqual(const Messages& left, const Messages& right) {
+  return std::ranges::equal(
+      left, right, [](const auto& one, const auto& other) {
+        return one.SerializeAsString() == other.SerializeAsString();
+      });
+}
+
+}  // namespace
+
+ControlPlane::ControlPlane(const PlacementOptions& options)
+    : layout_(options.layout),
+      tracker_(options.layout),
+      manager_(options, membership_, tracker_) {}
+
+void ControlPlane::StartLeading(uint64_t lease_epoch, TimePoint now) {
+  leader_epoch_ = std::max(lease_epoch, highest_epoch_ + 1);
+  highest_epoch_ = leader_epoch_;
+  leadership_start_time_ = now;
+}
+
+absl::StatusOr<bool> ControlPlane::HandleHeartbeat(
+    const wire::Heartbeat& heartbeat, TimePoint now) {
+  RETURN_IF_ERROR(Membership::ValidateHeartbeat(heartbeat));
+  if (heartbeat.highest_epoch() > highest_epoch_) {
+    highest_epoch_ = heartbeat.highest_epoch();
+    leader_epoch_ = is_leader() && CanAdopt(now) ? ++highest_epoch_ : 0;
+  }
+  const std::string& address = heartbeat.member().address();
+  const bool is_new = links_.try_emplace(address).second;
+  const bool has_changed =
+      is_new || membership_.FindNode(address)->member.state() !=
+                    heartbeat.member().state();
+  membership_.RecordHeartbeat(heartbeat, now);
+  if (heartbeat.member().role() == wire::ROLE_EXPERT_HOST) {
+    tracker_.RecordReport(address, heartbeat.expert_host(), now);
+  }
+  return has_changed;
+}
+
+absl::Status ControlPlane::HandleTable(const std::string& address,
+                                       const wire::ClusterTable& table,
+                                       TimePoint now) {
+  const auto link = links_.find(address);
+  if (link == links_.end() || !link->second.is_awaiting_table) {
+    return absl::FailedPreconditionError("table was not requested");
+  }
+  RETURN_IF_ERROR(ValidateTable(table));
+  if (table.layers_size() != layout_.layer_count) {
+    return absl::InvalidArgumentError(
+        fmt::format("table must have {} layers; got {}", layout_.layer_count,
+                    table.layers_size()));
+  }
+  link->second.is_awaiting_table = false;
+  if (!CanAdopt(now) || !IsNewerVersion(table.version(), adopted_version_)) {
+    return absl::OkStatus();
+  }
+  for (const wire::Member& member : table.members()) {
+    membership_.AdoptMember(member, now);
+  }
+  // A gateway's table has current members, but possibly an old placement.
+  if (membership_.FindNode(address)->HasRole(wire::ROLE_ORCHESTRATOR)) {
+    adopted_version_ = table.version();
+    manager_.Adopt(ExtractPlacement(layout_, table), now);
+    if (!is_leader()) table_ = table;
+  }
+  return absl::OkStatus();
+}
+
+void ControlPlane::HandleDisconnect(const std::string& address, TimePoint now) {
+  links_.erase(address);
+  membership_.RecordDisconnect(address, now);
+  tracker_.RemoveHost(address);
+}
+
+std::vector<OutgoingMessage> ControlPlane::Update(TimePoint now) {
+  std::vector<OutgoingMessage> messages;
+  membership_.ExpireNodes(now);
+  tracker_.AdvanceTime(now);
+  manager_.UpdateScaling(now);
+  RequestTables(now, messages);
+  if (is_leader()) {
+    for (auto& [address, directive] : manager_.UpdatePlacement(now)) {
+      messages.push_back({{address}});
+      *messages.back().message.mutable_directive() = std::move(directive);
+    }
+    RefreshTable();
+    SendTables(messages);
+    CompleteDrains(messages);
+  }
+  OutgoingMessage& announcement = messages.emplace_back();
+  for (auto& [address, link] : links_) {
+    if (std::exchange(link.announced_epoch, leader_epoch_) != leader_epoch_) {
+      announcement.addresses.push_back(address);
+    }
+  }
+  std::erase_if(messages, [](const OutgoingMessage& outgoing) {
+    return outgoing.addresses.empty();
+  });
+  for (OutgoingMessage& outgoing : messages) {
+    outgoing.message.set_leader_epoch(leader_epoch_);
+  }
+  return messages;
+}
+
+bool ControlPlane::CanAdopt(TimePoint now) const {
+  return !is_leader() || now - leadership_start_time_ < kTakeoverTime;
+}
+
+void ControlPlane::RequestTables(TimePoint now,
+                                 std::vector<OutgoingMessage>& messages) {
+  if (!CanAdopt(now)) return;
+  OutgoingMessage& request = messages.emplace_back();
+  request.message.mutable_table_request();
+  for (auto& [address, link] : links_) {
+    const NodeRecord& node = *membership_.FindNode(address);
+    const wire::TableVersion& version = node.heartbeat.table_version();
+    // A standby needs one copy of each table, and can wait for it.
+    const bool should_skip =
+        !is_leader() &&
+        (!request.addresses.empty() || !node.HasRole(wire::ROLE_ORCHESTRATOR));
+    if (should_skip || link.is_awaiting_table ||
+        version.epoch() == leader_epoch_ ||
+        !IsNewerVersion(version, adopted_version_) ||
+        !IsNewerVersion(version, link.requested_version)) {
+      continue;
+    }
+    link.requested_version = version;
+    link.is_awaiting_table = true;
+    request.addresses.push_back(address);
+  }
+}
+
+void ControlPlane::RefreshTable() {
+  wire::ClusterTable table = MakeTable(layout_, membership_, placement());
+  const bool is_new_epoch = table_.version().epoch() != leader_epoch_;
+  const bool have_members_changed =
+      is_new_epoch || !AreMessagesEqual(table.members(), table_.members());
+  if (!have_members_changed &&
+      AreMessagesEqual(table.layers(), table_.layers())) {
+    return;
+  }
+  table.mutable_version()->set_epoch(leader_epoch_);
+  table.mutable_version()->set_number(
+      is_new_epoch ? 1 : table_.version().number() + 1);
+  if (have_members_changed) members_version_ = table.version();
+  table_ = std::move(table);
+}
+
+void ControlPlane::SendTables(std::vector<OutgoingMessage>& messages) {
+  OutgoingMessage& outgoing = messages.emplace_back();
+  for (auto& [address, link] : links_) {
+    const NodeRecord& node = *membership_.FindNode(address);
+    const wire::TableVersion& required_version =
+        node.HasRole(wire::ROLE_GATEWAY) ? members_version_ : table_.version();
+    if (!node.HasRole(wire::ROLE_EXPERT_HOST) && !link.is_awaiting_table &&
+        IsNewerVersion(required_version, link.sent_version)) {
+      link.sent_version = table_.version();
+      outgoing.addresses.push_back(address);
+    }
+  }
+  if (!outgoing.addresses.empty()) *outgoing.message.mutable_table() = table_;
+}
+
+// A draining host is done when no orchestrator's table routes calls to it, or
+// when no other host could take them. Other roles are done once announced.
+void ControlPlane::CompleteDrains(
+    std::vector<OutgoingMessage>& messages) const {
+  bool has_active_host = false;
+  bool is_table_acknowledged = true;
+  std::vector<const NodeRecord*> draining_nodes;
+  for (const auto& [address, node] : membership_.nodes()) {
+    if (!node.is_connected) continue;
+    if (node.member.state() == wire::MEMBER_STATE_DRAINING) {
+      draining_nodes.push_back(&node);
+    } else if (node.HasRole(wire::ROLE_EXPERT_HOST)) {
+      has_active_host = true;
+    }
+    if (node.HasRole(wire::ROLE_ORCHESTRATOR) &&
+        IsNewerVersion(table_.version(), node.heartbeat.table_version())) {
+      is_table_acknowledged = false;
+    }
+  }
+  OutgoingMessage& outgoing = messages.emplace_back();
+  outgoing.message.mutable_drain_complete();
+  for (const NodeRecord* node : draining_nodes) {
+    const std::string& address = node->member.address();
+    const auto lists_node = [&](const LayerReplicas& replicas) {
+      return FindReplica(replicas, address) != nullptr;
+    };
+    if (!node->HasRole(wire::ROLE_EXPERT_HOST) || !has_active_host ||
+        (is_table_acknowledged &&
+         std::ranges::none_of(placement(), lists_node))) {
+      outgoing.addresses.push_back(address);
+    }
+  }
+}
+
+}  // namespace moeserve

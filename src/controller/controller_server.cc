@@ -1,0 +1,192 @@
+#include "controller/controller_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "base/status_macros.h"
+#include "cluster/cluster_agent.h"
+#include "controller/cluster_status.h"
+#include "controller/message_json.h"
+
+namespace moeserve {
+namespace {
+
+// An early update waits this long per member, so that nodes that join together
+// share one table.
+constexpr Duration kEarlyUpdateDelayPerNode = std::chrono::microseconds(500);
+// A status is reused for this multiple of the time that it took to make, which
+// bounds the share of the event loop that status requests can take.
+constexpr int kStatusReuseFactor = 10;
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<ControllerServer>> ControllerServer::Start(
+    NodeRuntime& runtime, const ControllerOptions& options) {
+  std::unique_ptr<ControllerServer> controller(
+      new ControllerServer(runtime, options));
+  ConnectionHandlers handlers{
+      .on_frame = std::bind_front(&ControllerServer::HandleFrame, &*controller),
+      .on_close =
+          std::bind_front(&ControllerServer::RemoveConnection, &*controller)};
+  ASSIGN_OR_RETURN(
+      controller->server_,
+      RpcServer::Listen(runtime.event_loop(), runtime.options().listen,
+                        runtime.connection_options(), std::move(handlers)));
+  controller->address_ = runtime.GetAdvertisedAddress(controller->GetPort());
+  RETURN_IF_ERROR(controller->CompeteForLease());
+  controller->ScheduleUpdate(kHeartbeatInterval);
+  spdlog::info("listening on {}", controller->address_);
+  return controller;
+}
+
+ControllerServer::ControllerServer(NodeRuntime& runtime,
+                                   const ControllerOptions& options)
+    : runtime_(runtime),
+      options_(options),
+      control_plane_(options.placement),
+      metrics_(runtime.metrics()),
+      update_timer_(runtime.event_loop()) {}
+
+void ControllerServer::Resign(std::function<void()> on_done) {
+  has_resigned_ = true;
+  control_plane_.StopLeading();
+  lease_->Resign(std::move(on_done));
+}
+
+absl::Status ControllerServer::CompeteForLease() {
+  ASSIGN_OR_RETURN(
+      lease_, LeaderLease::Create(
+                  runtime_.event_loop(),
+                  {.url = options_.ledger_url, .address = address_},
+                  std::bind_front(&ControllerServer::HandleLeadership, this)));
+  return absl::OkStatus();
+}
+
+void ControllerServer::HandleLeadership(const Leadership& leadership) {
+  if (leadership.is_leader && !has_resigned_) {
+    control_plane_.StartLeading(leadership.epoch, Clock::now());
+    spdlog::info("leading epoch={}", control_plane_.leader_epoch());
+  } else {
+    control_plane_.StopLeading();
+    spdlog::info("standing by leader={}", leadership.leader_address);
+  }
+  ScheduleUpdate({});
+}
+
+absl::Status ControllerServer::HandleFrame(Connection& connection,
+                                           const Frame& frame) {
+  if (frame.type != MessageType::kNodeMessage) return absl::OkStatus();
+  metrics_.RecordReceivedBytes(frame.payload.size());
+  wire::NodeMessage message;
+  RETURN_IF_ERROR(ParseMessage(frame, message));
+  if (message.has_heartbeat()) {
+    return HandleHeartbeat(connection, message.heartbeat());
+  }
+  const auto address = addresses_.find(&connection);
+  if (address == addresses_.end()) {
+    return absl::FailedPreconditionError("first message must be a heartbeat");
+  }
+  if (message.has_table()) {
+    ScheduleEarlyUpdate();
+    return control_plane_.HandleTable(address->second, message.table(),
+                                      Clock::now());
+  }
+  if (message.has_status_request()) {
+    SendStatus(connection, message.status_request().request_id());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ControllerServer::HandleHeartbeat(
+    Connection& connection, const wire::Heartbeat& heartbeat) {
+  const std::string& address = heartbeat.member().address();
+  if (const auto known = addresses_.find(&connection);
+      known == addresses_.end()) {
+    RETURN_IF_ERROR(Membership::ValidateHeartbeat(heartbeat));
+    if (const auto old = connections_.find(address);
+        old != connections_.end()) {
+      Connection& old_connection = *old->second;
+      const absl::Status reason =
+          absl::AbortedError("another connection has the same address");
+      RemoveConnection(old_connection, reason);
+      old_connection.Close(reason);
+    }
+    connections_[address] = &connection;
+    addresses_[&connection] = address;
+    spdlog::info("{} {} connected", GetRoleName(heartbeat.member().role()),
+                 address);
+  } else if (known->second != address) {
+    return absl::InvalidArgumentError(
+        fmt::format("address must remain {}; got {}", known->second, address));
+  }
+
+  const bool was_leader = control_plane_.is_leader();
+  ASSIGN_OR_RETURN(const bool has_changed,
+                   control_plane_.HandleHeartbeat(heartbeat, Clock::now()));
+  if (has_changed) ScheduleEarlyUpdate();
+  if (was_leader && !control_plane_.is_leader()) {
+    spdlog::warn("standing by: {} has seen epoch {}", address,
+                 heartbeat.highest_epoch());
+    // If the ledger still names this controller, it leads with a new epoch.
+    return CompeteForLease();
+  }
+  return absl::OkStatus();
+}
+
+void ControllerServer::SendStatus(Connection& connection, uint64_t request_id) {
+  if (const TimePoint now = Clock::now(); now >= status_expiry_time_) {
+    wire::ClusterStatus status = MakeClusterStatus(control_plane_, now);
+    status.set_model(options_.model_name);
+    status.mutable_controller()->set_address(address_);
+    status_json_ = FormatMessageJson(status);
+    status_expiry_time_ = now + kStatusReuseFactor * (Clock::now() - now);
+  }
+  wire::ControllerMessage message;
+  message.set_leader_epoch(control_plane_.leader_epoch());
+  message.mutable_status_reply()->set_request_id(request_id);
+  message.mutable_status_reply()->set_json(status_json_);
+  connection.Send(MessageType::kControllerMessage, message);
+  metrics_.RecordSentBytes(status_json_.size());
+}
+
+void ControllerServer::RemoveConnection(Connection& connection,
+                                        const absl::Status& reason) {
+  const auto entry = addresses_.extract(&connection);
+  if (entry.empty()) return;
+  spdlog::warn("{} disconnected: {}", entry.mapped(),
+               std::string(reason.message()));
+  connections_.erase(entry.mapped());
+  control_plane_.HandleDisconnect(entry.mapped(), Clock::now());
+}
+
+void ControllerServer::ScheduleUpdate(Duration delay) {
+  const TimePoint time = Clock::now() + delay;
+  if (time >= next_update_time_) return;
+  next_update_time_ = time;
+  update_timer_.expires_at(time);
+  update_timer_.async_wait([this](boost::system::error_code error) {
+    if (!error) Update();
+  });
+}
+
+void ControllerServer::ScheduleEarlyUpdate() {
+  ScheduleUpdate(kEarlyUpdateDelayPerNode * connections_.size());
+}
+
+void ControllerServer::Update() {
+  const TimePoint now = Clock::now();
+  for (const OutgoingMessage& outgoing : control_plane_.Update(now)) {
+    const SharedBuffer payload = SerializeMessage(outgoing.message);
+    for (const std::string& address : outgoing.addresses) {
+      connections_.at(address)->Send(MessageType::kControllerMessage,
+                                     {payload});
+    }
+    metrics_.RecordSentBytes(payload.size() * outgoing.addresses.size());
+  }
+  metrics_.RecordUpdate(control_plane_, Clock::now() - now);
+  next_update_time_ = TimePoint::max();
+  ScheduleUpdate(kHeartbeatInterval);
+}
+
+}  // namespace moeserve

@@ -1,0 +1,70 @@
+#ifndef MOESERVE_CONTROLLER_CONTROLLER_SERVER_H_
+#define MOESERVE_CONTROLLER_CONTROLLER_SERVER_H_
+
+#include <boost/asio/steady_timer.hpp>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "absl/container/flat_hash_map.h"
+#include "controller/control_plane.h"
+#include "controller/controller_metrics.h"
+#include "ledger/leader_lease.h"
+#include "node/node_runtime.h"
+#include "rpc/rpc_server.h"
+
+namespace moeserve {
+
+struct ControllerOptions {
+  std::string model_name;
+  std::string ledger_url;
+  PlacementOptions placement;
+};
+
+// Connects a ControlPlane to the nodes, the clock and the leader lease. Use it
+// only on the runtime's event loop.
+class ControllerServer {
+ public:
+  static absl::StatusOr<std::unique_ptr<ControllerServer>> Start(
+      NodeRuntime& runtime, const ControllerOptions& options);
+
+  uint16_t GetPort() const { return server_->GetPort(); }
+
+  // Hands the lease to a standby, and then calls `on_done`.
+  void Resign(std::function<void()> on_done);
+
+ private:
+  ControllerServer(NodeRuntime& runtime, const ControllerOptions& options);
+
+  absl::Status CompeteForLease();
+  void HandleLeadership(const Leadership& leadership);
+  absl::Status HandleFrame(Connection& connection, const Frame& frame);
+  absl::Status HandleHeartbeat(Connection& connection,
+                               const wire::Heartbeat& heartbeat);
+  void SendStatus(Connection& connection, uint64_t request_id);
+  void RemoveConnection(Connection& connection, const absl::Status& reason);
+  // Runs Update() after `delay`, unless it is due earlier.
+  void ScheduleUpdate(Duration delay);
+  void ScheduleEarlyUpdate();
+  void Update();
+
+  NodeRuntime& runtime_;
+  const ControllerOptions options_;
+  std::string address_;
+  ControlPlane control_plane_;
+  ControllerMetrics metrics_;
+  absl::flat_hash_map<std::string, Connection*> connections_;
+  absl::flat_hash_map<Connection*, std::string> addresses_;
+
+  boost::asio::steady_timer update_timer_;
+  TimePoint next_update_time_ = TimePoint::max();
+  std::string status_json_;
+  TimePoint status_expiry_time_;
+  bool has_resigned_ = false;
+  std::unique_ptr<LeaderLease> lease_;
+  std::unique_ptr<RpcServer> server_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_CONTROLLER_CONTROLLER_SERVER_H_

@@ -1,0 +1,96 @@
+#include "controller/load_sampling.h"
+
+#include <algorithm>
+
+#include "absl/container/flat_hash_map.h"
+
+namespace moeserve {
+namespace {
+
+constexpr double kEfficientBatchSize = 24;
+// Fewer late calls per second than this are noise.
+constexpr double kMinLateCallRate = 0.5;
+constexpr Duration kRecentCallAge = std::chrono::milliseconds(500);
+
+// Returns the busy time that a host would have at kEfficientBatchSize.
+double EstimateEfficientBusyTime(const NodeRates& rates) {
+  if (rates.expert_calls == 0) return 0;
+  const double batch_size =
+      rates.expert_calls / std::max(rates.expert_invocations, 1e-9);
+  return rates.busy_seconds *
+         std::min(1.0, (1 + kWeightStreamingRowCount / kEfficientBatchSize) /
+                           (1 + kWeightStreamingRowCount / batch_size));
+}
+
+// Returns the most resident bytes that one host serves.
+uint64_t GetMaxServedBytes(const BlockLayout& layout,
+                           const ExpertTracker& tracker,
+                           const Placement& placement) {
+  absl::flat_hash_map<const ExpertTracker::Host*, uint64_t> served_bytes;
+  uint64_t max_bytes = 0;
+  for (size_t layer = 0; layer < placement.size(); ++layer) {
+    for (const Replica& replica : placement[layer]) {
+      const ExpertTracker::Host* host = tracker.FindHost(replica.host);
+      if (host == nullptr || replica.is_spare()) continue;
+      served_bytes[host] +=
+          layout.GetByteCount(replica.experts & host->layers[layer].resident);
+      max_bytes = std::max(max_bytes, served_bytes[host]);
+    }
+  }
+  return max_bytes;
+}
+
+}  // namespace
+
+LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
+                      const ExpertTracker& tracker, const Placement& placement,
+                      TimePoint now) {
+  LoadSample sample;
+  double host_count = 0;
+  double thread_count = 0;
+  double loaded_bytes = 0;
+  double load_seconds = 0;
+  double call_rate = 0;
+  double late_call_rate = 0;
+  for (const auto& [address, node] : membership.nodes()) {
+    if (node.IsConnectedAs(wire::ROLE_EXPERT_HOST)) {
+      const int threads = node.member.thread_count();
+      ++host_count;
+      thread_count += threads;
+      sample.busy_host_count += threads * node.rates.busy_seconds;
+      sample.efficient_host_count +=
+          threads * EstimateEfficientBusyTime(node.rates);
+      loaded_bytes += node.heartbeat.expert_host().loaded_bytes_total();
+      load_seconds += node.heartbeat.expert_host().load_seconds_total();
+    } else if (node.IsConnectedAs(wire::ROLE_ORCHESTRATOR)) {
+      const wire::OrchestratorReport& report = node.heartbeat.orchestrator();
+      const double kv_fraction =
+          report.kv_bytes() / std::max<double>(report.kv_budget_bytes(), 1);
+      sample.stream_count += node.rates.sessions;
+      sample.busy_orchestrator_count +=
+          std::max(node.rates.busy_seconds, std::min(kv_fraction, 1.0));
+      call_rate += node.rates.call_messages;
+      late_call_rate += node.rates.late_calls;
+    }
+  }
+  if (host_count > 0) {
+    sample.busy_host_count *= host_count / thread_count;
+    sample.efficient_host_count *= host_count / thread_count;
+  }
+  if (late_call_rate >= kMinLateCallRate) {
+    sample.late_call_fraction =
+        late_call_rate / std::max(call_rate, late_call_rate);
+  }
+  if (loaded_bytes > 0 && load_seconds > 0) {
+    sample.reload_time =
+        FromSeconds(std::min(GetMaxServedBytes(layout, tracker, placement) *
+                                 load_seconds / loaded_bytes,
+                             1e6));
+  }
+  // Calls reach the last layer only after a cold start has passed the others.
+  sample.has_calls =
+      tracker.layers().back().call_times.GetExpertsAfter(now - kRecentCallAge);
+  return sample;
+}
+
+}  // namespace moeserve

@@ -1,0 +1,20 @@
+#ifndef MOESERVE_CONTROLLER_LOAD_SAMPLING_H_
+#define MOESERVE_CONTROLLER_LOAD_SAMPLING_H_
+
+#include "controller/membership.h"
+#include "placement/autoscaler.h"
+#include "placement/expert_tracker.h"
+
+namespace moeserve {
+
+// Streaming an expert's weights from DRAM takes as long as this many rows.
+inline constexpr double kWeightStreamingRowCount = 22;
+
+// Summarizes the connected nodes' reports for the autoscaler.
+LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
+                      const ExpertTracker& tracker, const Placement& placement,
+                      TimePoint now);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_CONTROLLER_LOAD_SAMPLING_H_

@@ -1,0 +1,137 @@
+#include "controller/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "rpc/endpoint.h"
+
+namespace moeserve {
+namespace {
+
+// Lets a node reconnect without a change of the table.
+constexpr Duration kReconnectTimeout = std::chrono::milliseconds(250);
+constexpr Duration kAdoptionTimeout = std::chrono::seconds(2);
+// Peers keep connections to an unreachable member, which may be cut off from
+// only this controller.
+constexpr Duration kRemovalDelay = std::chrono::minutes(10);
+constexpr int kMaxThreadCount = 4096;
+constexpr double kMaxIdleTimeoutSeconds = 1e9;
+
+// Time constants of the exponential moving averages.
+constexpr double kFastRateSeconds = 1.5;
+constexpr double kSlowRateSeconds = 10;
+
+void UpdateRates(const wire::Heartbeat& previous, const wire::Heartbeat& next,
+                 NodeRates& rates) {
+  const double seconds = next.uptime_seconds() - previous.uptime_seconds();
+  if (!(seconds > 0)) return;
+  const auto update = [seconds](double& rate, double before, double after,
+                                double time_constant) {
+    const double sample = (after - before) / seconds;
+    if (!std::isfinite(sample) || sample < 0) return;
+    rate += (sample - rate) * -std::expm1(-seconds / time_constant);
+    if (rate < 1e-9) rate = 0;
+  };
+  if (next.has_expert_host()) {
+    const wire::ExpertHostReport& before = previous.expert_host();
+    const wire::ExpertHostReport& after = next.expert_host();
+    update(rates.busy_seconds, before.busy_seconds_total(),
+           after.busy_seconds_total(), kFastRateSeconds);
+    update(rates.expert_calls, before.expert_calls_total(),
+           after.expert_calls_total(), kFastRateSeconds);
+    update(rates.expert_invocations, before.expert_invocations_total(),
+           after.expert_invocations_total(), kFastRateSeconds);
+  } else if (next.has_orchestrator()) {
+    const wire::OrchestratorReport& before = previous.orchestrator();
+    const wire::OrchestratorReport& after = next.orchestrator();
+    update(rates.busy_seconds, before.busy_seconds_total(),
+           after.busy_seconds_total(), kFastRateSeconds);
+    update(rates.sessions, 0, after.session_count() * seconds,
+           kFastRateSeconds);
+    update(rates.call_messages, before.call_messages_total(),
+           after.call_messages_total(), kSlowRateSeconds);
+    update(rates.late_calls, before.late_calls_total(),
+           after.late_calls_total(), kSlowRateSeconds);
+  }
+  rates.busy_seconds = std::min(rates.busy_seconds, 1.0);
+}
+
+}  // namespace
+
+absl::Status Membership::ValidateHeartbeat(const wire::Heartbeat& heartbeat) {
+  const wire::Member& member = heartbeat.member();
+  if (auto endpoint = Endpoint::Parse(member.address()); !endpoint.ok()) {
+    return endpoint.status();
+  }
+  if (member.role() == wire::ROLE_UNSPECIFIED ||
+      !wire::Role_IsValid(member.role())) {
+    return absl::InvalidArgumentError(fmt::format(
+        "role must be a known role; got {}", static_cast<int>(member.role())));
+  }
+  if (member.thread_count() < 1 || member.thread_count() > kMaxThreadCount) {
+    return absl::InvalidArgumentError(
+        fmt::format("thread_count must be in [1, {}]; got {}", kMaxThreadCount,
+                    member.thread_count()));
+  }
+  const double idle_timeout = heartbeat.expert_host().idle_timeout_seconds();
+  if (!(idle_timeout >= 0 && idle_timeout <= kMaxIdleTimeoutSeconds)) {
+    return absl::InvalidArgumentError(
+        fmt::format("idle_timeout_seconds must be in [0, {}]; got {}",
+                    kMaxIdleTimeoutSeconds, idle_timeout));
+  }
+  return absl::OkStatus();
+}
+
+void Membership::RecordHeartbeat(const wire::Heartbeat& heartbeat,
+                                 TimePoint now) {
+  NodeRecord& node = nodes_[heartbeat.member().address()];
+  if (node.is_connected &&
+      node.heartbeat.process_id() == heartbeat.process_id()) {
+    UpdateRates(node.heartbeat, heartbeat, node.rates);
+  } else {
+    node.rates = {};
+  }
+  node.member = heartbeat.member();
+  node.heartbeat = heartbeat;
+  node.heartbeat_time = now;
+  node.is_connected = true;
+}
+
+void Membership::RecordDisconnect(const std::string& address, TimePoint now) {
+  const auto node = nodes_.find(address);
+  if (node == nodes_.end()) return;
+  node->second.is_connected = false;
+  node->second.unreachable_time = now + kReconnectTimeout;
+  node->second.rates = {};
+}
+
+void Membership::AdoptMember(const wire::Member& member, TimePoint now) {
+  nodes_.try_emplace(member.address(),
+                     NodeRecord{.member = member,
+                                .heartbeat_time = now,
+                                .unreachable_time = now + kAdoptionTimeout});
+}
+
+void Membership::ExpireNodes(TimePoint now) {
+  for (auto entry = nodes_.begin(); entry != nodes_.end();) {
+    NodeRecord& node = entry->second;
+    if (!node.is_connected && now >= node.unreachable_time) {
+      if (node.member.state() == wire::MEMBER_STATE_DRAINING ||
+          now >= node.unreachable_time + kRemovalDelay) {
+        entry = nodes_.erase(entry);
+        continue;
+      }
+      node.member.set_state(wire::MEMBER_STATE_UNREACHABLE);
+    }
+    ++entry;
+  }
+}
+
+const NodeRecord* Membership::FindNode(const std::string& address) const {
+  const auto node = nodes_.find(address);
+  return node == nodes_.end() ? nullptr : &node->second;
+}
+
+}  // namespace moeserve

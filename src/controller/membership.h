@@ -1,0 +1,63 @@
+#ifndef MOESERVE_CONTROLLER_MEMBERSHIP_H_
+#define MOESERVE_CONTROLLER_MEMBERSHIP_H_
+
+#include <map>
+#include <string>
+
+#include "absl/status/status.h"
+#include "base/clock.h"
+#include "cluster/cluster.pb.h"
+
+namespace moeserve {
+
+// Moving averages, per second, of a node's counters.
+struct NodeRates {
+  double busy_seconds = 0;
+  double expert_calls = 0;        // Expert hosts.
+  double expert_invocations = 0;  // Expert hosts.
+  double sessions = 0;            // Orchestrators; a level, not a rate.
+  double call_messages = 0;       // Orchestrators, over a longer time.
+  double late_calls = 0;          // Orchestrators, over a longer time.
+};
+
+struct NodeRecord {
+  bool HasRole(wire::Role role) const { return member.role() == role; }
+  bool IsConnectedAs(wire::Role role) const {
+    return is_connected && HasRole(role);
+  }
+
+  wire::Member member;        // As the table lists it.
+  wire::Heartbeat heartbeat;  // The last; empty if known only from a table.
+  TimePoint heartbeat_time;
+  NodeRates rates;
+  bool is_connected = false;
+  TimePoint unreachable_time;  // When a disconnected node counts as failed.
+};
+
+// The nodes that one controller knows, and their states. Performs no I/O.
+class Membership {
+ public:
+  // Returns InvalidArgument for a heartbeat that cannot be recorded.
+  static absl::Status ValidateHeartbeat(const wire::Heartbeat& heartbeat);
+
+  void RecordHeartbeat(const wire::Heartbeat& heartbeat, TimePoint now);
+  void RecordDisconnect(const std::string& address, TimePoint now);
+
+  // Adds a member of another controller's table, unless it is known. It keeps
+  // its state for long enough to connect.
+  void AdoptMember(const wire::Member& member, TimePoint now);
+
+  // Marks disconnected nodes unreachable. Removes those that were draining, and
+  // after a long time the others.
+  void ExpireNodes(TimePoint now);
+
+  const NodeRecord* FindNode(const std::string& address) const;
+  const std::map<std::string, NodeRecord>& nodes() const { return nodes_; }
+
+ private:
+  std::map<std::string, NodeRecord> nodes_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_CONTROLLER_MEMBERSHIP_H_

@@ -1,0 +1,145 @@
+#include "controller/placement_manager.h"
+
+#include <algorithm>
+
+#include "controller/load_sampling.h"
+#include "placement/host_selection.h"
+#include "placement/placement_planner.h"
+
+namespace moeserve {
+namespace {
+
+constexpr Duration kPlanInterval = std::chrono::seconds(1);
+// A new leader observes the load for this long before it optimizes.
+constexpr Duration kObservationTime = std::chrono::seconds(3);
+// The time for orchestrators to report that they reach an unreachable host.
+constexpr Duration kConfirmationTime = std::chrono::milliseconds(750);
+
+}  // namespace
+
+PlacementManager::PlacementManager(const PlacementOptions& options,
+                                   const Membership& membership,
+                                   const ExpertTracker& tracker)
+    : options_(options),
+      membership_(membership),
+      tracker_(tracker),
+      autoscaler_(options.autoscaler, options.layout.layer_count),
+      rollout_(options.layout, tracker) {}
+
+void PlacementManager::UpdateScaling(TimePoint now) {
+  const LoadSample sample =
+      SampleLoad(options_.layout, membership_, tracker_, placement(), now);
+  has_calls_ = sample.has_calls;
+  scaling_ = autoscaler_.Update(sample, now);
+}
+
+Rollout::Directives PlacementManager::UpdatePlacement(TimePoint now) {
+  const HostSets hosts = ClassifyHosts(now);
+  if (ShouldPlan(hosts, now)) {
+    rollout_.SetTarget(PlanPlacement(MakeProblem(hosts), rollout_.target()),
+                       now);
+    next_plan_time_ = now + kPlanInterval;
+    planned_scaling_ = scaling_;
+    planned_hosts_ = hosts.eligible;
+  }
+  return rollout_.Advance(hosts.live, now);
+}
+
+void PlacementManager::Adopt(const Placement& placement, TimePoint now) {
+  rollout_.Adopt(placement, now);
+  ScalingDecision implied;
+  absl::flat_hash_set<std::string> serving_hosts;
+  for (const LayerReplicas& replicas : placement) {
+    ExpertMask served_experts = 0;
+    for (const Replica& replica : replicas) {
+      implied.needs_spares |= replica.is_spare();
+      if (replica.is_spare()) continue;
+      implied.may_replicate |= (served_experts & replica.experts) != 0;
+      served_experts |= replica.experts;
+      serving_hosts.insert(replica.host);
+    }
+  }
+  if (serving_hosts.empty()) return;
+  implied.active_host_count = serving_hosts.size();
+  autoscaler_.Adopt(implied, now);
+  adoption_deadline_ = now + kObservationTime;
+}
+
+PlacementManager::HostSets PlacementManager::ClassifyHosts(
+    TimePoint now) const {
+  absl::flat_hash_set<std::string> confirmed_hosts;
+  for (const auto& [address, node] : membership_.nodes()) {
+    if (!node.IsConnectedAs(wire::ROLE_ORCHESTRATOR)) continue;
+    const auto& addresses = node.heartbeat.orchestrator().reachable_hosts();
+    confirmed_hosts.insert(addresses.begin(), addresses.end());
+  }
+  HostSets hosts;
+  for (const auto& [address, node] : membership_.nodes()) {
+    if (!node.HasRole(wire::ROLE_EXPERT_HOST)) continue;
+    if (!node.is_connected) {
+      if (now >= node.unreachable_time + kConfirmationTime &&
+          !confirmed_hosts.contains(address)) {
+        continue;
+      }
+      hosts.has_unobserved_host = true;
+    }
+    hosts.live.insert(address);
+    if (node.member.state() != wire::MEMBER_STATE_DRAINING) {
+      hosts.eligible.insert(address);
+    }
+  }
+  return hosts;
+}
+
+bool PlacementManager::ShouldPlan(const HostSets& hosts, TimePoint now) const {
+  if (hosts.eligible.empty()) return false;
+  for (const LayerReplicas& replicas : rollout_.target()) {
+    if (replicas.empty()) return true;
+    for (const Replica& replica : replicas) {
+      if (!hosts.eligible.contains(replica.host)) return true;
+    }
+  }
+  // Replicas that are still loading count as capacity.
+  if (rollout_.is_in_progress() || hosts.has_unobserved_host ||
+      now < adoption_deadline_) {
+    return false;
+  }
+  // A block that is prewarmed in a pause may expire before its next call, and
+  // would then be loaded twice.
+  if (!has_calls_ && tracker_.HasResidentExperts()) return false;
+  return scaling_ != planned_scaling_ || hosts.eligible != planned_hosts_ ||
+         (scaling_.may_replicate && now >= next_plan_time_);
+}
+
+PlacementProblem PlacementManager::MakeProblem(const HostSets& hosts) const {
+  std::vector<PlacementHost> candidates;
+  for (const auto& [address, node] : membership_.nodes()) {
+    if (!hosts.eligible.contains(address)) continue;
+    PlacementHost& host = candidates.emplace_back(
+        PlacementHost{address, node.member.machine(),
+                      std::max(node.member.thread_count(), 1)});
+    if (const uint64_t budget =
+            node.heartbeat.expert_host().memory_budget_bytes()) {
+      host.memory_budget_bytes = std::min(budget, kNoMemoryLimit);
+    }
+    if (const ExpertTracker::Host* state = tracker_.FindHost(address)) {
+      for (const ExpertTracker::HostLayer& layer : state->layers) {
+        host.resident_experts.push_back(layer.resident | layer.loading);
+      }
+    }
+  }
+  const int host_count = options_.replication == Replication::kNone
+                             ? candidates.size()
+                             : scaling_.active_host_count;
+  const int copy_count = scaling_.needs_spares ? 2 : 1;
+  return {
+      .layout = options_.layout,
+      .hosts = SelectHosts(std::move(candidates), rollout_.target(), host_count,
+                           copy_count * options_.layout.GetModelBytes()),
+      .expert_loads = tracker_.EstimateExpertLoads(),
+      .replication = options_.replication,
+      .may_replicate = scaling_.may_replicate,
+      .needs_spares = scaling_.needs_spares};
+}
+
+}  // namespace moeserve

@@ -1,0 +1,70 @@
+#ifndef MOESERVE_CONTROLLER_PLACEMENT_MANAGER_H_
+#define MOESERVE_CONTROLLER_PLACEMENT_MANAGER_H_
+
+#include <string>
+
+#include "absl/container/flat_hash_set.h"
+#include "controller/membership.h"
+#include "placement/autoscaler.h"
+#include "placement/expert_tracker.h"
+#include "placement/placement_problem.h"
+#include "placement/rollout.h"
+
+namespace moeserve {
+
+struct PlacementOptions {
+  BlockLayout layout;
+  Replication replication = Replication::kWholeLayer;
+  AutoscalerOptions autoscaler;
+};
+
+// Decides when to plan, and connects the autoscaler, the planner and the
+// rollout. Performs no I/O.
+class PlacementManager {
+ public:
+  // `membership` and `tracker` must outlive the manager.
+  PlacementManager(const PlacementOptions& options,
+                   const Membership& membership, const ExpertTracker& tracker);
+
+  // Updates scaling(). Standbys call it too.
+  void UpdateScaling(TimePoint now);
+
+  // Plans if needed, and advances placement(). Only the leader calls it.
+  Rollout::Directives UpdatePlacement(TimePoint now);
+
+  // Continues from another leader's placement.
+  void Adopt(const Placement& placement, TimePoint now);
+
+  const Placement& placement() const { return rollout_.published(); }
+  const ScalingDecision& scaling() const { return scaling_; }
+
+ private:
+  struct HostSets {
+    absl::flat_hash_set<std::string> live;      // Can take calls.
+    absl::flat_hash_set<std::string> eligible;  // Live and not draining.
+    // Some live host is not connected, so its load and residency are unknown.
+    bool has_unobserved_host = false;
+  };
+
+  HostSets ClassifyHosts(TimePoint now) const;
+  bool ShouldPlan(const HostSets& hosts, TimePoint now) const;
+  PlacementProblem MakeProblem(const HostSets& hosts) const;
+
+  const PlacementOptions options_;
+  const Membership& membership_;
+  const ExpertTracker& tracker_;
+  Autoscaler autoscaler_;
+  Rollout rollout_;
+  ScalingDecision scaling_;
+  bool has_calls_ = false;
+
+  TimePoint next_plan_time_;
+  TimePoint adoption_deadline_;
+  // The inputs of the last plan.
+  ScalingDecision planned_scaling_;
+  absl::flat_hash_set<std::string> planned_hosts_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_CONTROLLER_PLACEMENT_MANAGER_H_

@@ -1,0 +1,22 @@
+#ifndef MOESERVE_CONTROLLER_TABLE_CONVERSION_H_
+#define MOESERVE_CONTROLLER_TABLE_CONVERSION_H_
+
+#include "cluster/cluster.pb.h"
+#include "controller/membership.h"
+#include "placement/placement.h"
+
+namespace moeserve {
+
+// Returns a table without a version. Omits replicas on hosts that are not
+// members.
+wire::ClusterTable MakeTable(const BlockLayout& layout,
+                             const Membership& membership,
+                             const Placement& placement);
+
+// `table` must pass ValidateTable().
+Placement ExtractPlacement(const BlockLayout& layout,
+                           const wire::ClusterTable& table);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_CONTROLLER_TABLE_CONVERSION_H_
