@@ -15,9 +15,6 @@ namespace {
 
 // Keeps a frame of full-context prompts below kMaxFramePayloadSize.
 constexpr int kMaxCommandsPerFrame = 128;
-// A peer sends a keepalive at least every 600 ms. New sessions avoid a silent
-// orchestrator before its connection times out.
-constexpr Duration kMaxSilence = std::chrono::milliseconds(1000);
 
 }  // namespace
 
@@ -27,6 +24,7 @@ OrchestratorLink::OrchestratorLink(boost::asio::io_context& event_loop,
     : event_loop_(event_loop),
       address_(endpoint.ToString()),
       address_hash_(XXH3_64bits(address_.data(), address_.size())),
+      max_silence_(options.liveness_timeout * 2 / 3),
       client_(event_loop, endpoint, options,
               {.on_frame =
                    [this](Connection&, const Frame& frame) {
@@ -41,7 +39,7 @@ std::optional<OrchestratorCandidate> OrchestratorLink::GetCandidate(
     TimePoint now) const {
   const Connection* connection = client_.GetConnection();
   if (connection == nullptr || !load_ || load_->is_draining() ||
-      now - connection->last_receive_time() > kMaxSilence) {
+      now - connection->last_receive_time() > max_silence_) {
     return std::nullopt;
   }
   return OrchestratorCandidate{

@@ -64,6 +64,8 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   boost::asio::io_context& event_loop_;
   const std::string address_;
   const uint64_t address_hash_;
+  // New sessions avoid a silent orchestrator before its connection times out.
+  const Duration max_silence_;
   uint64_t next_session_id_ = 1;
   absl::flat_hash_map<uint64_t, SessionObserver*> sessions_;
   wire::SessionCommands commands_;

@@ -1,0 +1,98 @@
+#include "quota/quota_tracker.h"
+
+#include "gmock/gmock.h"
+#include "quota/quota_reservation.h"
+
+namespace moeserve {
+namespace {
+
+using std::chrono_literals::operator""s;
+using Excess = QuotaState::Excess;
+
+constexpr int64_t kTenant = 7;
+constexpr TimePoint kStart;
+
+TEST(QuotaTrackerTest, CountsLocalAndRemoteStreams) {
+  QuotaTracker tracker(2s);
+  tracker.SetLimits(kTenant, {.max_streams = 4}, kStart);
+  tracker.AddUsage(kTenant, 1, 0, kStart);
+  tracker.ApplyReport(1, {kTenant, 5, 0}, kStart);
+  tracker.ApplyReport(1, {kTenant, 2, 0}, kStart);
+
+  EXPECT_EQ(tracker.GetState(kTenant, 1, kStart).excess, Excess::kNone);
+  EXPECT_EQ(tracker.GetState(kTenant, 2, kStart).excess, Excess::kStreams);
+  tracker.RemovePeer(1);
+  EXPECT_EQ(tracker.GetState(kTenant, 1, kStart).remaining_streams, 3);
+}
+
+TEST(QuotaTrackerTest, AllowsOverdraftAndReportsRefillDelay) {
+  QuotaTracker tracker(2s);
+  tracker.SetLimits(kTenant, {.expert_calls_per_second = 100}, kStart);
+  EXPECT_EQ(tracker.GetState(kTenant, 1, kStart + 9s).remaining_expert_calls,
+            200);
+
+  tracker.AddUsage(kTenant, 0, 500, kStart + 9s);
+  // An unchanged rate must not refill the bucket.
+  tracker.SetLimits(kTenant, {.expert_calls_per_second = 100}, kStart + 9s);
+
+  const QuotaState state = tracker.GetState(kTenant, 1, kStart + 10s);
+  EXPECT_EQ(state.excess, Excess::kExpertCalls);
+  EXPECT_EQ(state.refill_delay, 2s);
+  EXPECT_EQ(tracker.GetState(kTenant, 1, kStart + 13s).excess, Excess::kNone);
+}
+
+TEST(QuotaTrackerTest, ZeroRateAdmitsNothing) {
+  QuotaTracker tracker(2s);
+  tracker.SetLimits(kTenant, {.expert_calls_per_second = 0}, kStart);
+
+  EXPECT_EQ(tracker.GetState(kTenant, 1, kStart + 99s).excess,
+            Excess::kExpertCalls);
+}
+
+TEST(QuotaTrackerTest, ReplicasShareOneRate) {
+  constexpr int64_t kRate = 100'000;
+  constexpr int64_t kRequestCallCount = 3000;
+  constexpr int kSeconds = 100;
+  std::vector<QuotaTracker> trackers(4, QuotaTracker(2s));
+  for (QuotaTracker& tracker : trackers) {
+    tracker.SetLimits(kTenant, {.expert_calls_per_second = kRate}, kStart);
+  }
+  int64_t admitted_call_count = 0;
+  // Each replica is offered 30 times the rate and reports every 6 ms.
+  for (int tick = 0; tick < 1000 * kSeconds; ++tick) {
+    const TimePoint now = kStart + std::chrono::milliseconds(tick);
+    for (size_t index = 0; index < trackers.size(); ++index) {
+      if (trackers[index].GetState(kTenant, 1, now).excess == Excess::kNone) {
+        trackers[index].AddUsage(kTenant, 0, kRequestCallCount, now);
+        admitted_call_count += kRequestCallCount;
+      }
+      if (tick % 6 != index) continue;
+      for (const QuotaReport& report : trackers[index].TakeReports()) {
+        for (QuotaTracker& peer : trackers) {
+          if (&peer != &trackers[index]) peer.ApplyReport(index, report, now);
+        }
+      }
+    }
+  }
+
+  EXPECT_NEAR(admitted_call_count, kRate * (kSeconds + 2), kRate);
+}
+
+TEST(QuotaReservationTest, ChargesOnlyUsedCallsAfterRelease) {
+  QuotaTracker tracker(2s);
+  {
+    QuotaReservation reservation(tracker, kTenant);
+    reservation.SetUnusedCalls(1000);
+    reservation.UseCalls(900);
+    EXPECT_THAT(tracker.ListStreamCounts(),
+                testing::ElementsAre(QuotaReport{kTenant, 1, 0}));
+    reservation.UseCalls(300);
+  }
+
+  EXPECT_THAT(tracker.TakeReports(),
+              testing::ElementsAre(QuotaReport{kTenant, 0, 1200}));
+  EXPECT_THAT(tracker.TakeReports(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace moeserve
