@@ -62,14 +62,16 @@ inline constexpr char kFragments[] =
     "pl pr qu ta te ti to tr di do si so ab ag ap em ep if ip oc od op os ub "
     "uc ud ue ug um up oo ea ee ie ff ll mp ng ph pp ss tt 's 't 're 've 'll";
 
-// The rest of the vocabulary is invented words: an onset, a vowel and endings.
+// The rest of the vocabulary is invented words: an onset, a vowel, a coda and
+// an ending. The lists omit the codas and endings that would spell English
+// profanity.
 inline constexpr char kOnsets[] =
     "b c d f g h j k l m n p r s t v w z bl br ch cl cr dr fl fr gl gr pl pr "
     "sh sl sp st th tr";
 inline constexpr char kVowels[] = "a e i o u";
-inline constexpr char kCodas[] = "l m n r s t d v nd st ll";
+inline constexpr char kCodas[] = "l n r s v nd st ll lm";
 inline constexpr char kEndings[] =
-    "a o y er en el on or an al ar et ic in is us um ow ing ent est ive ous "
+    "a o y er en el on or an al ar et ic in us um ow ing ent est ive ous "
     "ate "
     "ant ure age ial ary ory";
 
