@@ -1,0 +1,96 @@
+#include <memory>
+
+#include "base/status_macros.h"
+#include "cli/command.h"
+#include "cli/node_flags.h"
+#include "gateway/gateway.h"
+#include "model/config_file.h"
+#include "model/tokenizer_file.h"
+
+namespace moeserve {
+namespace {
+
+struct GatewayFlags {
+  NodeOptions node{.listen = {"127.0.0.1", 8000}};
+  GatewayOptions gateway;
+};
+
+absl::Status RunGateway(const GatewayFlags& flags) {
+  const std::filesystem::path& model_directory = flags.node.model_directory;
+  ASSIGN_OR_RETURN(const ModelConfig config, LoadModelConfig(model_directory));
+  RETURN_IF_ERROR(VerifyTokenizerFile(model_directory));
+  ASSIGN_OR_RETURN(const Tokenizer tokenizer, Tokenizer::Load(model_directory));
+  ASSIGN_OR_RETURN(const auto runtime,
+                   NodeRuntime::Create(flags.node, config.fingerprint));
+  ASSIGN_OR_RETURN(const auto gateway,
+                   Gateway::Create(*runtime, config, tokenizer, flags.gateway));
+  runtime->Run([&gateway] { gateway->StartDrain(); });
+  return absl::OkStatus();
+}
+
+void AddHttpFlags(CLI::App& app, GatewayOptions& options) {
+  CLI::Option* certificate_flag =
+      app.add_option("--tls-certificate-file", options.tls_certificate_path,
+                     "PEM certificate chain; serves HTTPS instead of HTTP")
+          ->check(CLI::ExistingFile);
+  CLI::Option* key_flag =
+      app.add_option("--tls-key-file", options.tls_key_path, "PEM private key")
+          ->check(CLI::ExistingFile);
+  certificate_flag->needs(key_flag);
+  key_flag->needs(certificate_flag);
+  HttpLimits& limits = options.http;
+  app.add_option("--max-connections", limits.max_connection_count,
+                 "Client connections; lowered to fit the open-file limit")
+      ->check(CLI::Range(2, 10'000'000));
+  AddByteSizeFlag(app, "--max-body-size", limits.max_body_bytes,
+                  "Largest request body");
+  AddByteSizeFlag(app, "--max-buffer-memory", limits.max_buffered_bytes,
+                  "Memory for incomplete requests and unsent responses");
+  AddSecondsFlag(app, "--keep-alive-timeout", limits.idle_timeout,
+                 "Time after which an idle connection is closed");
+  AddSecondsFlag(app, "--request-timeout", limits.request_timeout,
+                 "Time in which a request must arrive completely");
+  AddSecondsFlag(
+      app, "--send-timeout", limits.send_timeout,
+      "Time after which a client that is not reading is disconnected");
+}
+
+CommandAction ConfigureGateway(CLI::App& app) {
+  const auto flags = std::make_shared<GatewayFlags>();
+  GatewayOptions& options = flags->gateway;
+  AddNodeFlags(app, flags->node);
+  AddSecretFileFlag(app, "--ledger-url-file", options.ledger.url,
+                    "File with the PostgreSQL connection string")
+      ->required();
+  AddSecretFileFlag(app, "--admin-key-file", options.admin_key,
+                    "File with the key of the /admin endpoints")
+      ->required();
+  AddEndpointFlag(app, "--peer-listen", options.peer_listen,
+                  "Address on which other gateways share quota use (default: a "
+                  "free port on the host of --listen)");
+  AddHttpFlags(app, options);
+  AddSecondsFlag(
+      app, "--quota-burst", options.quota_burst,
+      "Seconds of its expert-call rate that a tenant may use at once");
+  AddSecondsFlag(app, "--recovery-timeout", options.generation.recovery_timeout,
+                 "Time that a stream waits for another orchestrator");
+  AddSecondsFlag(app, "--stall-timeout", options.generation.stall_timeout,
+                 "Time without a token after which a stream fails");
+  AddSecondsFlag(app, "--drain-timeout", options.drain_timeout,
+                 "Time that streams may continue after SIGTERM");
+  AddSecondsFlag(app, "--ledger-timeout", options.ledger.timeout,
+                 "Time that a request waits for PostgreSQL");
+  AddSecondsFlag(app, "--resume-window", options.ledger.resume_window,
+                 "Time for which an ended request keeps its prompt and tokens");
+  AddSecondsFlag(
+      app, "--retention", options.ledger.retention,
+      "Time for which a request can be listed; usage is kept for ever");
+  return [flags] { return RunGateway(*flags); };
+}
+
+const CommandRegistration kRegistration(
+    "gateway", {"Serve the HTTP API: authenticate, admit, stream and bill",
+                ConfigureGateway});
+
+}  // namespace
+}  // namespace moeserve

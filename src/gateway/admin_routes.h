@@ -1,0 +1,13 @@
+#ifndef MOESERVE_GATEWAY_ADMIN_ROUTES_H_
+#define MOESERVE_GATEWAY_ADMIN_ROUTES_H_
+
+#include "gateway/router.h"
+
+namespace moeserve {
+
+// Adds the routes under /admin/tenants. `ledger` must outlive `router`.
+void AddTenantAdminRoutes(Router& router, Ledger& ledger);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_ADMIN_ROUTES_H_

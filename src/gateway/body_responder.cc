@@ -1,0 +1,79 @@
+#include "gateway/body_responder.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "gateway/request_errors.h"
+
+namespace moeserve {
+
+BodyResponder::BodyResponder(RequestContext& context, Setup setup)
+    : Responder(std::move(setup)), context_(context) {}
+
+void BodyResponder::Advance() {
+  const auto has_ended = [](const std::shared_ptr<RequestRunner>& runner) {
+    return runner->source().is_complete() || runner->is_cancel_requested();
+  };
+  if (state_ == State::kGenerating) {
+    unsent_error_ = FindError();
+    if (unsent_error_) {
+      SettleRequests(unsent_error_);
+    } else if (ClaimRequests() && std::ranges::all_of(runners(), has_ended)) {
+      SendBody();
+    }
+  }
+  if (state_ == State::kFlushing) {
+    if (exchange().GetDeliveredOffset() >= *end_offset_) {
+      SettleRequests(std::nullopt);
+    } else if (!exchange().IsConnected()) {
+      SettleRequests(MakeDisconnectError());
+    }
+  }
+  // The exchange is held until the settlement, so that the next request on this
+  // connection sees the bill.
+  if (state_ == State::kSettling && AreRequestsSettled()) {
+    if (unsent_error_) SendError(*unsent_error_);
+    Finish();
+  }
+}
+
+void BodyResponder::SendBody() {
+  std::vector<std::vector<SampledToken>> outputs(runners().size());
+  std::vector<CompletedChoice> choices;
+  TokenUsage usage;
+  for (const auto& runner : runners()) {
+    TokenSource& source = runner->source();
+    source.Release();
+    std::vector<SampledToken>& tokens = outputs[choices.size()];
+    while (tokens.size() < source.tokens().size()) {
+      tokens.push_back(source.GetToken(tokens.size()));
+    }
+    const GenerationRequest& request = runner->content().generation;
+    choices.push_back({&request, tokens});
+    usage.prompt_tokens += request.prompt.size();
+    usage.cached_tokens += *source.cached_token_count();
+    usage.completion_tokens += tokens.size();
+    usage.expert_calls +=
+        CountExpertCalls(context_.config.layer_count, request.prompt.size(),
+                         *source.cached_token_count(), tokens.size());
+  }
+  const RequestContent& content = runners().front()->content();
+  end_offset_ = exchange().SendResponse(
+      {.headers = MakeHeaders(),
+       .body = FormatResponseBody(context_.tokenizer, content.options,
+                                  content.header, choices, usage)});
+  exchange().WatchDelivery(*end_offset_);
+  state_ = State::kFlushing;
+}
+
+void BodyResponder::SettleRequests(const std::optional<ApiError>& error) {
+  state_ = State::kSettling;
+  for (const auto& runner : runners()) {
+    const int delivered_count = error ? 0 : runner->source().tokens().size();
+    if (delivered_count > 0) runner->source().PublishPrefix();
+    runner->Settle(delivered_count, error);
+  }
+}
+
+}  // namespace moeserve

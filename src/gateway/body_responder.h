@@ -1,0 +1,32 @@
+#ifndef MOESERVE_GATEWAY_BODY_RESPONDER_H_
+#define MOESERVE_GATEWAY_BODY_RESPONDER_H_
+
+#include <cstdint>
+#include <optional>
+
+#include "gateway/responder.h"
+
+namespace moeserve {
+
+// Sends the output of one or more prompts as one JSON body, and bills it when
+// its last byte is acknowledged.
+class BodyResponder : public Responder {
+ public:
+  BodyResponder(RequestContext& context, Setup setup);
+
+ private:
+  enum class State { kGenerating, kFlushing, kSettling };
+
+  void Advance() override;
+  void SendBody();
+  void SettleRequests(const std::optional<ApiError>& error);
+
+  RequestContext& context_;
+  State state_ = State::kGenerating;
+  std::optional<uint64_t> end_offset_;    // Of the body, once it is sent.
+  std::optional<ApiError> unsent_error_;  // Sent after the settlement.
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_BODY_RESPONDER_H_

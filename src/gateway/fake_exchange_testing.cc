@@ -1,0 +1,72 @@
+#include "gateway/fake_exchange_testing.h"
+
+#include <algorithm>
+#include <boost/json/parse.hpp>
+
+namespace moeserve {
+
+void FakeExchange::SetAcknowledgementLimit(uint64_t write_count) {
+  acknowledgement_limit_ = write_count;
+}
+
+void FakeExchange::SetWriteLimit(uint64_t write_count) {
+  const bool was_blocked = IsWriteBlocked();
+  write_limit_ = write_count;
+  if (was_blocked && observer_ != nullptr) observer_->HandleWritable();
+}
+
+void FakeExchange::Disconnect() {
+  acknowledgement_limit_ = GetDeliveredOffset();
+  is_connected_ = false;
+  if (observer_ != nullptr) observer_->HandleDisconnect();
+}
+
+void FakeExchange::Poll() {
+  if (observer_ == nullptr || !watched_offset_ ||
+      GetDeliveredOffset() < *watched_offset_) {
+    return;
+  }
+  watched_offset_.reset();
+  observer_->HandleDelivery();
+}
+
+std::string FakeExchange::GetHeader(const std::string& name) const {
+  return std::string(
+      HttpRequest{.headers = response().headers}.GetHeader(name));
+}
+
+std::vector<int> FakeExchange::GetPositions() const {
+  std::vector<int> positions;
+  positions.reserve(events_.size());
+  for (const std::string& event : events_) {
+    positions.push_back(boost::json::parse(event.substr(event.find('{')))
+                            .at("position")
+                            .as_int64());
+  }
+  return positions;
+}
+
+boost::json::value FakeExchange::GetBodyField(
+    const std::string& pointer) const {
+  return boost::json::parse(response().body).at_pointer(pointer);
+}
+
+uint64_t FakeExchange::SendResponse(const HttpResponse& response) {
+  response_ = response;
+  return ++write_count_;
+}
+
+uint64_t FakeExchange::WriteStream(std::string_view data, bool /*is_urgent*/) {
+  events_.emplace_back(data);
+  return ++write_count_;
+}
+
+void FakeExchange::EndStream(std::string_view data) {
+  if (is_connected_) terminal_events_ = data;
+}
+
+uint64_t FakeExchange::GetDeliveredOffset() {
+  return std::min(write_count_, acknowledgement_limit_);
+}
+
+}  // namespace moeserve

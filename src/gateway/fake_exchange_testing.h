@@ -1,0 +1,71 @@
+#ifndef MOESERVE_GATEWAY_FAKE_EXCHANGE_TESTING_H_
+#define MOESERVE_GATEWAY_FAKE_EXCHANGE_TESTING_H_
+
+#include <boost/json/value.hpp>
+#include <limits>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "http/exchange.h"
+
+namespace moeserve {
+
+// A client whose acknowledgements the test controls. An offset counts writes:
+// each token event or body is one.
+class FakeExchange : public HttpExchange {
+ public:
+  static constexpr uint64_t kNoLimit = std::numeric_limits<uint64_t>::max();
+
+  // Acknowledges the first `write_count` writes, present or future.
+  void SetAcknowledgementLimit(uint64_t write_count);
+  // Blocks after `write_count` writes.
+  void SetWriteLimit(uint64_t write_count);
+  void Disconnect();
+  // Delivers a due HandleDelivery().
+  void Poll();
+  // Call it when the gateway releases the exchange.
+  void Release() {
+    observer_ = nullptr;
+    is_released_ = true;
+  }
+
+  std::string GetHeader(const std::string& name) const;
+  // Returns the `position` of each token event.
+  std::vector<int> GetPositions() const;
+  // Returns the value at a JSON pointer in the response body.
+  boost::json::value GetBodyField(const std::string& pointer) const;
+
+  bool is_released() const { return is_released_; }
+  const HttpResponse& response() const { return response_.value(); }
+  bool has_response() const { return response_.has_value(); }
+  const std::vector<std::string>& events() const { return events_; }
+  const std::string& terminal_events() const { return terminal_events_; }
+
+  void SetObserver(Observer* observer) override { observer_ = observer; }
+  uint64_t SendResponse(const HttpResponse& response) override;
+  void StartStream(const HttpResponse& head) override { response_ = head; }
+  uint64_t WriteStream(std::string_view data, bool is_urgent) override;
+  void EndStream(std::string_view data) override;
+  bool IsWriteBlocked() const override { return write_count_ >= write_limit_; }
+  bool IsConnected() const override { return is_connected_; }
+  uint64_t GetDeliveredOffset() override;
+  void WatchDelivery(uint64_t offset) override { watched_offset_ = offset; }
+  void Abort() override { is_connected_ = false; }
+
+ private:
+  Observer* observer_ = nullptr;
+  bool is_connected_ = true;
+  bool is_released_ = false;
+  uint64_t write_count_ = 0;
+  uint64_t acknowledgement_limit_ = kNoLimit;
+  uint64_t write_limit_ = kNoLimit;
+  std::optional<uint64_t> watched_offset_;
+  std::optional<HttpResponse> response_;
+  std::vector<std::string> events_;
+  std::string terminal_events_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_FAKE_EXCHANGE_TESTING_H_

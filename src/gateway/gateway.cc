@@ -1,0 +1,202 @@
+#include "gateway/gateway.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/mapped_memory.h"
+#include "base/status_macros.h"
+#include "gateway/admin_routes.h"
+#include "gateway/http_responses.h"
+#include "gateway/model_routes.h"
+#include "gateway/quota_responses.h"
+#include "gateway/record_routes.h"
+#include "gateway/request_errors.h"
+
+namespace moeserve {
+namespace {
+
+constexpr Duration kDrainPollInterval = std::chrono::milliseconds(20);
+// For the settlements of the streams that a drain interrupts.
+constexpr Duration kDrainSettlementTimeout = std::chrono::seconds(6);
+// One in this many connections is kept for /health and the other short calls.
+constexpr size_t kConnectionsPerReservedConnection = 32;
+
+ApiError MakeDrainError() {
+  return MakeUnavailableError("gateway_draining",
+                              "the gateway is shutting down");
+}
+
+ApiError MakeProtocolError(int status, const std::string& message) {
+  if (status == 503) return MakeUnavailableError("overloaded", message);
+  return {
+      .http_status = status, .message = message, .retryable = status == 408};
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Gateway>> Gateway::Create(
+    NodeRuntime& runtime, const ModelConfig& config, const Tokenizer& tokenizer,
+    GatewayOptions options) {
+  options.generation.vocabulary_size = config.vocabulary_size;
+  if (options.peer_listen.host.empty()) {
+    options.peer_listen.host = runtime.options().listen.host;
+  }
+  std::unique_ptr<Gateway> gateway(new Gateway(runtime, std::move(options)));
+  RETURN_IF_ERROR(gateway->CreateRequestServices(config, tokenizer));
+  RETURN_IF_ERROR(gateway->StartListening());
+  return gateway;
+}
+
+Gateway::Gateway(NodeRuntime& runtime, GatewayOptions options)
+    : runtime_(runtime),
+      options_(std::move(options)),
+      metrics_(runtime.metrics()),
+      quotas_(options_.quota_burst),
+      orchestrators_(runtime.event_loop(), runtime.connection_options()),
+      worker_(runtime.event_loop()) {}
+
+absl::Status Gateway::CreateRequestServices(const ModelConfig& config,
+                                            const Tokenizer& tokenizer) {
+  Ledger::Listener listener{
+      .on_owner_notice =
+          [this](const Ownership& ownership, OwnerNotice notice) {
+            DeliverOwnerNotice(*context_, ownership, notice);
+          },
+      .on_tenants_changed = [this] { UpdateQuotaLimits(); }};
+  ASSIGN_OR_RETURN(ledger_,
+                   Ledger::Create(runtime_.event_loop(), options_.ledger,
+                                  runtime_.metrics(), std::move(listener)));
+  UpdateQuotaLimits();
+  context_.emplace(RequestContext{runtime_.event_loop(), config, tokenizer,
+                                  *ledger_, orchestrators_, quotas_, metrics_,
+                                  options_.generation});
+  responders_.emplace(*context_);
+  generation_endpoints_.emplace(*context_, worker_, *responders_,
+                                [this] { return CheckAvailability(); });
+  router_.emplace(*ledger_, options_.admin_key);
+  generation_endpoints_->AddRoutes(*router_);
+  AddRecordRoutes(*router_, *ledger_);
+  AddModelRoutes(*router_, config, tokenizer, worker_);
+  AddTenantAdminRoutes(*router_, *ledger_);
+  AddNodeRoutes();
+  return absl::OkStatus();
+}
+
+void Gateway::AddNodeRoutes() {
+  for (const char* method : {"GET", "HEAD"}) {
+    router_->AddRoute(
+        method, "/health", Router::Access::kPublic, [this](HttpCall& call) {
+          call.exchange->SendResponse({.status = IsHealthy() ? 200 : 503,
+                                       .content_type = "text/plain"});
+          return absl::OkStatus();
+        });
+  }
+  router_->AddRoute(
+      "GET", "/admin/status", Router::Access::kAdmin, [this](HttpCall& call) {
+        agent_->FetchStatus(
+            [exchange = call.exchange](absl::StatusOr<std::string> json) {
+              exchange->SendResponse(MakeJsonResponse(std::move(json)));
+            });
+        return absl::OkStatus();
+      });
+}
+
+absl::Status Gateway::StartListening() {
+  TlsContext tls_context;
+  if (!options_.tls_certificate_path.empty()) {
+    ASSIGN_OR_RETURN(tls_context, LoadTlsContext(options_.tls_certificate_path,
+                                                 options_.tls_key_path));
+  }
+  HttpHandlers handlers{
+      .on_request = std::bind_front(&Router::Dispatch, &*router_),
+      .make_error_response = [](int status, const std::string& message) {
+        return MakeErrorResponse(MakeProtocolError(status, message));
+      }};
+  ASSIGN_OR_RETURN(
+      server_,
+      HttpServer::Listen(runtime_.event_loop(), runtime_.options().listen,
+                         options_.http, tls_context, std::move(handlers)));
+  ASSIGN_OR_RETURN(
+      gossip_, QuotaGossip::Listen(runtime_.event_loop(), options_.peer_listen,
+                                   runtime_.connection_options(), quotas_));
+  peer_address_ = runtime_.GetAdvertisedAddress(gossip_->GetPort());
+  const std::string address = runtime_.GetAdvertisedAddress(GetPort());
+  agent_.emplace(
+      runtime_,
+      ClusterAgent::Identity{.role = wire::ROLE_GATEWAY,
+                             .address = address,
+                             .peer_address = peer_address_},
+      ClusterAgent::Handlers{
+          .fill_heartbeat = std::bind_front(&Gateway::FillHeartbeat, this),
+          .on_table = [this](const auto& table) { HandleTable(*table); }});
+  spdlog::info("listening on {}://{}", tls_context ? "https" : "http", address);
+  return absl::OkStatus();
+}
+
+void Gateway::HandleTable(const wire::ClusterTable& table) {
+  orchestrators_.SetMembers(table);
+  gossip_->SetMembers(table, peer_address_);
+  has_expert_host_ = std::ranges::count(table.members(), wire::ROLE_EXPERT_HOST,
+                                        &wire::Member::role) > 0;
+}
+
+void Gateway::UpdateQuotaLimits() {
+  const std::shared_ptr<const TenantDirectory> directory = ledger_->tenants();
+  if (!directory) return;
+  const TimePoint now = Clock::now();
+  for (const Tenant& tenant : directory->tenants()) {
+    quotas_.SetLimits(tenant.id, GetQuotaLimits(tenant), now);
+  }
+}
+
+void Gateway::FillHeartbeat(wire::Heartbeat& heartbeat) {
+  metrics_.connections.Set(server_->connection_count());
+  metrics_.buffered_bytes.Set(server_->buffered_byte_count());
+  metrics_.health.Set(IsHealthy());
+  metrics_.FillReport(*heartbeat.mutable_gateway());
+}
+
+std::optional<ApiError> Gateway::CheckAvailability() const {
+  if (drain_timer_) return MakeDrainError();
+  if (!ledger_->IsAvailable()) return MakeLedgerUnavailableError();
+  const size_t connection_limit = server_->connection_limit();
+  const size_t stream_limit =
+      connection_limit -
+      DivideRoundingUp(connection_limit, kConnectionsPerReservedConnection);
+  if (responders_->size() >= stream_limit) {
+    return MakeUnavailableError(
+        "overloaded",
+        fmt::format("the gateway is at its limit of {} streams", stream_limit));
+  }
+  return std::nullopt;
+}
+
+bool Gateway::IsHealthy() const {
+  return !drain_timer_ && ledger_->IsAvailable() && ledger_->tenants() &&
+         has_expert_host_ && orchestrators_.HasAvailableLink();
+}
+
+void Gateway::StartDrain() {
+  spdlog::info("draining {} streams", responders_->size());
+  server_->StartDrain();
+  agent_->StartDrain(options_.drain_timeout, [] {});
+  drain_timer_.emplace(
+      runtime_.event_loop(), kDrainPollInterval,
+      [this, deadline = Clock::now() + options_.drain_timeout] {
+        ContinueDrain(deadline);
+      });
+}
+
+void Gateway::ContinueDrain(TimePoint deadline) {
+  const TimePoint now = Clock::now();
+  if (now >= deadline) responders_->InterruptAll(MakeDrainError());
+  if ((responders_->size() == 0 && !server_->HasRequestInProgress() &&
+       !ledger_->HasPendingWrites()) ||
+      now >= deadline + kDrainSettlementTimeout) {
+    runtime_.Stop();
+  }
+}
+
+}  // namespace moeserve

@@ -1,0 +1,93 @@
+#include "gateway/gateway_metrics.h"
+
+#include <string>
+
+#include "cluster/histogram_conversion.h"
+
+namespace moeserve {
+namespace {
+
+prometheus::Counter& AddRefusalCounter(prometheus::Registry& registry,
+                                       const std::string& reason) {
+  return AddCounter(registry, "gateway_refused_requests_total",
+                    "Generation requests that were not accepted.",
+                    {{"reason", reason}});
+}
+
+}  // namespace
+
+GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
+    : streams(AddGauge(registry, "gateway_streams",
+                       "Generation requests in progress.")),
+      connections(AddGauge(registry, "gateway_connections",
+                           "Open client connections.")),
+      buffered_bytes(AddGauge(registry, "gateway_buffered_bytes",
+                              "Incomplete requests and unsent responses.")),
+      health(AddGauge(registry, "gateway_healthy",
+                      "1 if GET /health returns 200, otherwise 0.")),
+      accepted_requests(AddCounter(registry, "gateway_accepted_requests_total",
+                                   "Requests committed to the ledger.")),
+      resumed_requests(AddCounter(registry, "gateway_resumed_requests_total",
+                                  "Requests that this gateway took over.")),
+      completion_tokens(AddCounter(registry, "gateway_completion_tokens_total",
+                                   "Tokens received from orchestrators.")),
+      failovers(AddCounter(registry, "gateway_failovers_total",
+                           "Sessions moved to another orchestrator.")),
+      first_token_seconds(AddHistogram(
+          registry, "gateway_time_to_first_token_seconds",
+          "Time from a new request's arrival to its first token.",
+          {0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 2.5, 5, 10})),
+      token_gap_seconds(
+          AddHistogram(registry, "gateway_inter_token_latency_seconds",
+                       "Time between consecutive tokens of a request.",
+                       {0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15,
+                        0.25, 0.5, 1, 5})),
+      request_seconds(
+          AddHistogram(registry, "gateway_request_duration_seconds",
+                       "Time from a request's arrival to its settlement.",
+                       {0.1, 0.25, 0.5, 1, 2.5, 5, 10, 25, 50, 100, 250})),
+      throttled_requests_(AddRefusalCounter(registry, "quota")),
+      unavailable_requests_(AddRefusalCounter(registry, "unavailable")),
+      invalid_requests_(AddRefusalCounter(registry, "invalid")) {
+  for (const RequestStatus status :
+       {RequestStatus::kCompleted, RequestStatus::kCancelled,
+        RequestStatus::kFailed}) {
+    outcomes_[status] =
+        &AddCounter(registry, "gateway_finished_requests_total",
+                    "Accepted or resumed requests that have ended.",
+                    {{"status", std::string(GetStatusName(status))}});
+  }
+}
+
+wire::TenantReport& GatewayMetrics::GetTenantReport(const Tenant& tenant) {
+  const auto [entry, is_new] = tenants_.try_emplace(tenant.id);
+  if (is_new) entry->second.set_name(tenant.name);
+  return entry->second;
+}
+
+void GatewayMetrics::RecordRefusal(wire::TenantReport& tenant,
+                                   int http_status) {
+  if (http_status == 429) {
+    throttled_requests_.Increment();
+    tenant.set_throttled_requests_total(tenant.throttled_requests_total() + 1);
+  } else if (http_status >= 500) {
+    unavailable_requests_.Increment();
+    tenant.set_refused_requests_total(tenant.refused_requests_total() + 1);
+  } else {
+    invalid_requests_.Increment();
+  }
+}
+
+void GatewayMetrics::FillReport(wire::GatewayReport& report) const {
+  report.set_stream_count(streams.Value());
+  report.set_accepted_requests_total(accepted_requests.Value());
+  report.set_throttled_requests_total(throttled_requests_.Value());
+  report.set_refused_requests_total(unavailable_requests_.Value());
+  report.set_completion_tokens_total(completion_tokens.Value());
+  report.set_failovers_total(failovers.Value());
+  *report.mutable_first_token_seconds() = ConvertHistogram(first_token_seconds);
+  *report.mutable_token_gap_seconds() = ConvertHistogram(token_gap_seconds);
+  for (const auto& [id, tenant] : tenants_) *report.add_tenants() = tenant;
+}
+
+}  // namespace moeserve

@@ -1,0 +1,50 @@
+#ifndef MOESERVE_GATEWAY_GATEWAY_METRICS_H_
+#define MOESERVE_GATEWAY_GATEWAY_METRICS_H_
+
+#include <map>
+
+#include "cluster/cluster.pb.h"
+#include "ledger/request_record.h"
+#include "node/metrics.h"
+
+namespace moeserve {
+
+// The gateway's Prometheus series, and the per-tenant counters of heartbeats.
+class GatewayMetrics {
+ public:
+  explicit GatewayMetrics(prometheus::Registry& registry);
+
+  // The reference stays valid.
+  wire::TenantReport& GetTenantReport(const Tenant& tenant);
+
+  // Counts a request that was not accepted, by the status of its response.
+  void RecordRefusal(wire::TenantReport& tenant, int http_status);
+  void RecordOutcome(RequestStatus status) {
+    outcomes_.at(status)->Increment();
+  }
+
+  void FillReport(wire::GatewayReport& report) const;
+
+  prometheus::Gauge& streams;
+  prometheus::Gauge& connections;
+  prometheus::Gauge& buffered_bytes;
+  prometheus::Gauge& health;
+  prometheus::Counter& accepted_requests;
+  prometheus::Counter& resumed_requests;
+  prometheus::Counter& completion_tokens;
+  prometheus::Counter& failovers;
+  prometheus::Histogram& first_token_seconds;
+  prometheus::Histogram& token_gap_seconds;
+  prometheus::Histogram& request_seconds;
+
+ private:
+  prometheus::Counter& throttled_requests_;
+  prometheus::Counter& unavailable_requests_;
+  prometheus::Counter& invalid_requests_;
+  std::map<RequestStatus, prometheus::Counter*> outcomes_;
+  std::map<TenantId, wire::TenantReport> tenants_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_GATEWAY_METRICS_H_

@@ -1,0 +1,187 @@
+#include "gateway/generation_endpoints.h"
+
+#include <fmt/format.h>
+
+#include <ctime>
+#include <utility>
+
+#include "base/crypto.h"
+#include "base/status_macros.h"
+#include "gateway/http_responses.h"
+#include "gateway/quota_responses.h"
+#include "gateway/request_errors.h"
+
+namespace moeserve {
+namespace {
+
+constexpr size_t kMaxIdempotencyKeySize = 255;
+constexpr int kSeedBitCount = 53;  // Exact in a JSON number.
+
+// Covers the meaning of a body, so that a repeat may be serialized differently.
+// Requires that no seed has been drawn.
+std::string HashRequest(const ParsedRequest& parsed) {
+  std::string hash = parsed.has_seed ? "seeded" : "";
+  for (const GenerationRequest& generation : parsed.generations) {
+    hash = ComputeSha256(hash + SerializePayload({.generation = generation,
+                                                  .options = parsed.options}));
+  }
+  return hash;
+}
+
+}  // namespace
+
+struct GenerationEndpoints::PendingRequest {
+  HttpCall call;
+  TimePoint arrival_time;
+  absl::StatusOr<ParsedRequest> parsed;
+};
+
+GenerationEndpoints::GenerationEndpoints(RequestContext& context,
+                                         BodyWorker& worker,
+                                         ResponderSet& responders,
+                                         AvailabilityCheck check_availability)
+    : context_(context),
+      worker_(worker),
+      responders_(responders),
+      check_availability_(std::move(check_availability)) {}
+
+void GenerationEndpoints::AddRoutes(Router& router) {
+  constexpr auto kAccess = Router::Access::kTenant;
+  router.AddRoute("POST", "/v1/completions", kAccess,
+                  std::bind_front(&GenerationEndpoints::HandleGeneration, this,
+                                  RequestKind::kCompletions));
+  router.AddRoute("POST", "/v1/chat/completions", kAccess,
+                  std::bind_front(&GenerationEndpoints::HandleGeneration, this,
+                                  RequestKind::kChat));
+  router.AddRoute("GET", "/v1/requests/*/stream", kAccess,
+                  std::bind_front(&GenerationEndpoints::HandleResume, this));
+}
+
+absl::Status GenerationEndpoints::HandleGeneration(RequestKind kind,
+                                                   HttpCall& call) {
+  const size_t key_size = call.request.GetHeader("idempotency-key").size();
+  if (key_size > kMaxIdempotencyKeySize) {
+    return MakeParameterError(
+        "Idempotency-Key",
+        fmt::format("Idempotency-Key must be at most {} bytes; got {}",
+                    kMaxIdempotencyKeySize, key_size));
+  }
+  if (!Admit(call, 1)) return absl::OkStatus();
+  const auto pending = std::make_shared<PendingRequest>(
+      PendingRequest{std::move(call), Clock::now(), ParsedRequest()});
+  const bool is_submitted = worker_.Submit(
+      pending->call.tenant.id, pending->call.request.body.size(),
+      [this, pending, kind] {
+        pending->parsed =
+            ParseGenerationRequest(pending->call.request.body, kind,
+                                   context_.config, context_.tokenizer);
+      },
+      [this, pending] { StartGeneration(*pending); });
+  if (!is_submitted) {
+    Refuse(pending->call, MakeErrorResponse(MakeParserQueueError()));
+  }
+  return absl::OkStatus();
+}
+
+void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
+  HttpCall& call = pending.call;
+  if (!call.exchange->IsConnected()) return;
+  if (!pending.parsed.ok()) {
+    return Refuse(call, MakeErrorResponse(ToApiError(pending.parsed.status())));
+  }
+  ParsedRequest& parsed = *pending.parsed;
+  const int prompt_count = parsed.generations.size();
+  if (call.tenant.max_streams > 0 && prompt_count > call.tenant.max_streams) {
+    return Refuse(
+        call,
+        MakeJsonResponse(MakeParameterError(
+            "prompt", fmt::format("prompt must have at most max_streams = "
+                                  "{} entries; got {}",
+                                  call.tenant.max_streams, prompt_count))));
+  }
+  if (!Admit(call, prompt_count)) return;
+
+  const std::string key(call.request.GetHeader("idempotency-key"));
+  const std::string body_hash = key.empty() ? "" : HashRequest(parsed);
+  const uint64_t seed = parsed.has_seed
+                            ? parsed.generations.front().sampling.seed
+                            : GenerateRandomUint64() >> (64 - kSeedBitCount);
+  const int64_t created_time = std::time(nullptr);
+  const auto runners = AddResponder(call, prompt_count, parsed.options.stream);
+  for (int index = 0; index < prompt_count; ++index) {
+    RequestContent content{
+        .header = {GenerateRequestId(parsed.options.is_chat ? "chatcmpl-"
+                                                            : "cmpl-"),
+                   created_time, context_.config.name},
+        .generation = std::move(parsed.generations[index]),
+        .options = parsed.options};
+    content.generation.sampling.seed = seed;
+    // No header value contains a line break, so derived keys collide with none.
+    runners[index]->StartNew(
+        std::move(content),
+        {key.empty() || index == 0 ? key : fmt::format("{}\n{}", key, index),
+         body_hash},
+        pending.arrival_time);
+  }
+}
+
+absl::Status GenerationEndpoints::HandleResume(HttpCall& call) {
+  // EventSource reconnects to the same URL, so its header is the newer value.
+  const std::string event_id(call.request.GetHeader("last-event-id"));
+  ASSIGN_OR_RETURN(
+      const std::optional<int64_t> last_position,
+      ParseIntegerParameter(
+          event_id.empty() ? "starting_after" : "Last-Event-ID",
+          event_id.empty() ? call.target.GetParameter("starting_after")
+                           : event_id,
+          -1, context_.config.context_length));
+  if (Admit(call, 1)) {
+    AddResponder(call, 1, /*is_stream=*/true)
+        .front()
+        ->StartResume(call.path_arguments[0], last_position.value_or(-1) + 1);
+  }
+  return absl::OkStatus();
+}
+
+bool GenerationEndpoints::Admit(const HttpCall& call, int stream_count) {
+  const QuotaState state =
+      context_.quotas.GetState(call.tenant.id, stream_count, Clock::now());
+  if (state.excess != QuotaState::Excess::kNone) {
+    Refuse(call,
+           MakeQuotaRefusal(call.tenant, state, context_.config.layer_count));
+    return false;
+  }
+  const std::optional<ApiError> error = check_availability_();
+  if (error) Refuse(call, MakeErrorResponse(*error));
+  return !error;
+}
+
+void GenerationEndpoints::Refuse(const HttpCall& call,
+                                 const HttpResponse& response) {
+  context_.metrics.RecordRefusal(context_.metrics.GetTenantReport(call.tenant),
+                                 response.status);
+  call.exchange->SendResponse(response);
+}
+
+std::vector<std::shared_ptr<RequestRunner>> GenerationEndpoints::AddResponder(
+    HttpCall& call, int runner_count, bool is_stream) {
+  std::vector<std::shared_ptr<RequestRunner>> runners(runner_count);
+  for (auto& runner : runners) {
+    runner = std::make_shared<RequestRunner>(context_, call.tenant);
+  }
+  GatewayMetrics& metrics = context_.metrics;
+  responders_.AddResponder(
+      {.exchange = std::move(call.exchange),
+       .runners = runners,
+       .quota_headers = MakeQuotaHeaders(
+           call.tenant,
+           context_.quotas.GetState(call.tenant.id, 0, Clock::now()),
+           context_.config.layer_count),
+       .on_refusal =
+           std::bind_front(&GatewayMetrics::RecordRefusal, &metrics,
+                           std::ref(metrics.GetTenantReport(call.tenant)))},
+      is_stream);
+  return runners;
+}
+
+}  // namespace moeserve

@@ -1,0 +1,49 @@
+#ifndef MOESERVE_GATEWAY_GENERATION_ENDPOINTS_H_
+#define MOESERVE_GATEWAY_GENERATION_ENDPOINTS_H_
+
+#include <functional>
+#include <optional>
+
+#include "api/request_parser.h"
+#include "gateway/body_worker.h"
+#include "gateway/responder_set.h"
+#include "gateway/router.h"
+
+namespace moeserve {
+
+// Admits completions, chat completions and resumes, and hands them to
+// responders. A refusal does no I/O and, where possible, no parsing.
+class GenerationEndpoints {
+ public:
+  // Returns why the gateway can take no request now, if so.
+  using AvailabilityCheck = std::function<std::optional<ApiError>()>;
+
+  // The references must outlive the endpoints.
+  GenerationEndpoints(RequestContext& context, BodyWorker& worker,
+                      ResponderSet& responders,
+                      AvailabilityCheck check_availability);
+
+  void AddRoutes(Router& router);
+
+ private:
+  struct PendingRequest;
+
+  absl::Status HandleGeneration(RequestKind kind, HttpCall& call);
+  absl::Status HandleResume(HttpCall& call);
+  void StartGeneration(PendingRequest& pending);
+  // Returns true, or else sends a refusal.
+  bool Admit(const HttpCall& call, int stream_count);
+  void Refuse(const HttpCall& call, const HttpResponse& response);
+  std::vector<std::shared_ptr<RequestRunner>> AddResponder(HttpCall& call,
+                                                           int runner_count,
+                                                           bool is_stream);
+
+  RequestContext& context_;
+  BodyWorker& worker_;
+  ResponderSet& responders_;
+  const AvailabilityCheck check_availability_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_GENERATION_ENDPOINTS_H_

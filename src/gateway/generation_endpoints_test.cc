@@ -1,0 +1,133 @@
+#include "base/status_testing.h"
+#include "gateway/gateway_fixture_testing.h"
+
+namespace moeserve {
+namespace {
+
+using testing::EndsWith;
+
+using GenerationEndpointsTest = GatewayFixture;
+
+constexpr char kNoStream[] = R"("stream":false)";
+
+HttpHeaders MakeKeyHeaders() { return {{"idempotency-key", "key-1"}}; }
+
+TEST_F(GenerationEndpointsTest, BillsBodyOnlyWhenAcknowledged) {
+  for (const bool is_acknowledged : {true, false}) {
+    FakeExchange& client =
+        Send("POST", "/v1/completions", MakeBody(3, kNoStream));
+    client.SetAcknowledgementLimit(is_acknowledged ? 1 : 0);
+    WaitUntil([&] { return client.has_response(); });
+
+    client.Disconnect();
+
+    ExpectRecord(WaitForEnd(client).GetHeader("x-request-id"),
+                 is_acknowledged ? "completed" : "failed",
+                 is_acknowledged ? CountCalls(3) : 0);
+  }
+}
+
+TEST_F(GenerationEndpointsTest, RecordsEachPromptOfBatchOnce) {
+  const std::string body = R"({"prompt":[[1,900],[1,901,902]],"max_tokens":2})";
+  const FakeExchange& client =
+      WaitForEnd(Send("POST", "/v1/completions", body, MakeKeyHeaders()));
+
+  const FakeExchange& repeat =
+      WaitForEnd(Send("POST", "/v1/completions", body, MakeKeyHeaders()));
+
+  EXPECT_EQ(repeat.response().body, client.response().body);
+  const FakeExchange& usage = WaitForEnd(Send("GET", "/v1/usage"));
+  EXPECT_EQ(usage.GetBodyField("/requests"), 2);
+  EXPECT_EQ(usage.GetBodyField("/expert_calls"),
+            client.GetBodyField("/usage/expert_calls"));
+}
+
+TEST_F(GenerationEndpointsTest, ConcurrentRepeatsAllCompleteAndAreBilledOnce) {
+  orchestrator_->SetTokenLimit(3);
+  std::vector<FakeExchange*> clients(4);
+  for (FakeExchange*& client : clients)
+    client = &StartStream(8, MakeKeyHeaders());
+  WaitUntil([this] { return metrics_.resumed_requests.Value() >= 3; });
+
+  orchestrator_->SetTokenLimit(8);
+
+  for (FakeExchange* client : clients) {
+    EXPECT_THAT(WaitForEnd(*client).terminal_events(), EndsWith("[DONE]\n\n"));
+    EXPECT_EQ(client->events().size(), 8);
+    EXPECT_EQ(client->events(), clients[0]->events());
+    EXPECT_EQ(client->GetHeader("x-seed"), clients[0]->GetHeader("x-seed"));
+  }
+  EXPECT_EQ(GetRecordCount(), 1);
+  ExpectRecord(clients[0]->GetHeader("x-request-id"), "completed",
+               CountCalls(8));
+}
+
+TEST_F(GenerationEndpointsTest, RejectsIdempotencyKeyWithAnotherBody) {
+  WaitForEnd(StartStream(2, MakeKeyHeaders()));
+
+  const FakeExchange& client = WaitForEnd(StartStream(3, MakeKeyHeaders()));
+
+  EXPECT_EQ(client.GetBodyField("/error/code"), "idempotency_key_reused");
+  EXPECT_EQ(client.GetHeader("x-should-retry"), "false");
+}
+
+TEST_F(GenerationEndpointsTest, RefusesOverQuotaBeforeParsing) {
+  SetQuota(1, kUnlimited);
+  FakeExchange& running = StartStream(2);
+
+  const FakeExchange& refused = Send("POST", "/v1/completions", "not JSON");
+
+  ASSERT_TRUE(refused.is_released());
+  EXPECT_EQ(refused.response().status, 429);
+  WaitForEnd(running);
+  EXPECT_EQ(WaitForEnd(StartStream(2)).response().status, 200);
+}
+
+TEST_F(GenerationEndpointsTest, ChargesQuotaOnlyForWorkThatWasDone) {
+  orchestrator_->SetTokenLimit(4);
+  orchestrator_->cached_token_count = 2;
+  FakeExchange& abandoned = StartStream(2000);
+  WaitForEvents(abandoned, 4);
+  abandoned.Disconnect();
+  orchestrator_->is_refusing = true;
+  WaitForEnd(StartStream(2000));
+  WaitForEnd(Send("POST", "/v1/completions", "{}"));
+  WaitForEnd(Resume("cmpl-unknown", 0));
+
+  EXPECT_THAT(quotas_.TakeReports(),
+              testing::ElementsAre(
+                  QuotaReport{tenant_.tenant.id, 0, CountCalls(4, 2)}));
+}
+
+TEST_F(GenerationEndpointsTest, HidesRequestsAndKeysOfOtherTenants) {
+  const std::string id =
+      WaitForEnd(StartStream(2, MakeKeyHeaders())).GetHeader("x-request-id");
+  ASSERT_OK_AND_ASSIGN(tenant_, PutTestTenant(ledger_url_, {.name = "other"}));
+  WaitUntil([this] { return ledger_->tenants()->tenants().size() == 2; });
+
+  EXPECT_EQ(WaitForEnd(Send("GET", "/v1/requests/" + id)).response().status,
+            404);
+  EXPECT_EQ(WaitForEnd(Send("POST", "/v1/requests/" + id + "/cancel"))
+                .response()
+                .status,
+            404);
+  EXPECT_EQ(WaitForEnd(Resume(id, 0)).response().status, 404);
+  EXPECT_NE(
+      WaitForEnd(StartStream(2, MakeKeyHeaders())).GetHeader("x-request-id"),
+      id);
+}
+
+TEST_F(GenerationEndpointsTest, RefusesLargeBodiesBeyondTenantQueueShare) {
+  const std::string body = MakeBody(1, kNoStream + std::string(2 << 20, ' '));
+  FakeExchange& first = Send("POST", "/v1/completions", body);
+  Send("POST", "/v1/completions", body);
+
+  EXPECT_EQ(Send("POST", "/v1/completions", body).response().status, 503);
+
+  EXPECT_EQ(WaitForEnd(first).response().status, 200);
+  EXPECT_EQ(WaitForEnd(Send("POST", "/v1/completions", body)).response().status,
+            200);
+}
+
+}  // namespace
+}  // namespace moeserve

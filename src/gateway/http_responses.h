@@ -1,0 +1,24 @@
+#ifndef MOESERVE_GATEWAY_HTTP_RESPONSES_H_
+#define MOESERVE_GATEWAY_HTTP_RESPONSES_H_
+
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "api/error.h"
+#include "base/clock.h"
+#include "http/exchange.h"
+
+namespace moeserve {
+
+// A retryable error gets a retry hint: `min_retry_delay` plus a random part, so
+// that clients that were refused together do not return together.
+HttpResponse MakeErrorResponse(
+    const ApiError& error, HttpHeaders headers = {},
+    Duration min_retry_delay = std::chrono::milliseconds(500));
+
+// Returns 200 with the JSON in `body`, or the response to its error.
+HttpResponse MakeJsonResponse(absl::StatusOr<std::string> body);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_HTTP_RESPONSES_H_

@@ -1,0 +1,22 @@
+#ifndef MOESERVE_GATEWAY_QUOTA_RESPONSES_H_
+#define MOESERVE_GATEWAY_QUOTA_RESPONSES_H_
+
+#include "http/exchange.h"
+#include "ledger/tenant.h"
+#include "quota/quota_tracker.h"
+
+namespace moeserve {
+
+QuotaLimits GetQuotaLimits(const Tenant& tenant);
+
+// Returns the x-ratelimit-* headers of the tenant's finite limits.
+HttpHeaders MakeQuotaHeaders(const Tenant& tenant, const QuotaState& state,
+                             int layer_count);
+
+// Returns the 429 response for `state.excess`.
+HttpResponse MakeQuotaRefusal(const Tenant& tenant, const QuotaState& state,
+                              int layer_count);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_QUOTA_RESPONSES_H_

@@ -1,0 +1,31 @@
+#ifndef MOESERVE_GATEWAY_REQUEST_CONTENT_H_
+#define MOESERVE_GATEWAY_REQUEST_CONTENT_H_
+
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "api/response_formatter.h"
+#include "ledger/request_record.h"
+
+namespace moeserve {
+
+// Everything that determines the events of a request, on any gateway.
+struct RequestContent {
+  ResponseHeader header;
+  GenerationRequest generation;
+  ResponseOptions options;
+};
+
+// Returns NewRequest::payload.
+std::string SerializePayload(const RequestContent& content);
+
+// Requires a record with its payload. Returns DataLoss if the payload or the
+// recorded tokens do not fit `config`.
+absl::StatusOr<RequestContent> RestoreContent(const RequestRecord& record,
+                                              const ModelConfig& config);
+
+TokenUsage ConvertUsage(const Usage& usage);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_REQUEST_CONTENT_H_

@@ -1,0 +1,35 @@
+#ifndef MOESERVE_GATEWAY_REQUEST_CONTEXT_H_
+#define MOESERVE_GATEWAY_REQUEST_CONTEXT_H_
+
+#include <boost/asio/io_context.hpp>
+#include <string>
+#include <utility>
+
+#include "absl/container/flat_hash_map.h"
+#include "gateway/gateway_metrics.h"
+#include "ledger/ledger.h"
+#include "quota/quota_tracker.h"
+#include "session_client/generation.h"
+#include "text/tokenizer.h"
+
+namespace moeserve {
+
+class RequestRunner;
+
+// The services that all requests of a gateway share. It outlives them.
+struct RequestContext {
+  boost::asio::io_context& event_loop;
+  const ModelConfig& config;
+  const Tokenizer& tokenizer;
+  Ledger& ledger;
+  OrchestratorPool& orchestrators;
+  QuotaTracker& quotas;
+  GatewayMetrics& metrics;
+  GenerationOptions generation_options;
+  // The receivers of the ledger's notices, by request id and epoch.
+  absl::flat_hash_map<std::pair<std::string, int>, RequestRunner*> owners;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_REQUEST_CONTEXT_H_

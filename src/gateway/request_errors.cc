@@ -1,0 +1,73 @@
+#include "gateway/request_errors.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+namespace moeserve {
+
+ApiError MakeUnavailableError(std::string code, std::string message) {
+  return {.http_status = 503,
+          .message = std::move(message),
+          .code = std::move(code),
+          .retryable = true};
+}
+
+ApiError MakeDisconnectError() {
+  return MakeUnavailableError("client_disconnected",
+                              "the client disconnected or stopped reading");
+}
+
+ApiError MakeSupersededError() {
+  return MakeUnavailableError(
+      "request_superseded",
+      "the request was resumed or cancelled on another connection");
+}
+
+ApiError MakeLedgerUnavailableError() {
+  return MakeUnavailableError("ledger_unavailable",
+                              "the ledger is unavailable");
+}
+
+ApiError MakeParserQueueError() {
+  return MakeUnavailableError(
+      "overloaded", "too many request bodies are waiting to be parsed");
+}
+
+ApiError ConvertLedgerError(const absl::Status& status) {
+  if (absl::IsAborted(status)) return MakeSupersededError();
+  if (!absl::IsUnavailable(status)) return ToApiError(status);
+  return MakeLedgerUnavailableError();
+}
+
+ApiError MakePastEndError(int start_position, int token_count) {
+  return ToApiError(MakeParameterError(
+      "starting_after", fmt::format("starting_after must be at most {}; got {}",
+                                    token_count - 1, start_position - 1)));
+}
+
+std::optional<ApiError> FindResumeError(const RequestRecord& record,
+                                        uint64_t model_fingerprint) {
+  const auto make_error = [&record](int http_status, const char* code,
+                                    const char* reason) {
+    return ApiError{
+        http_status,
+        fmt::format("request {} cannot be resumed: {}", record.id, reason),
+        code};
+  };
+  if (record.status == RequestStatus::kCancelled ||
+      (record.is_cancel_requested &&
+       record.status != RequestStatus::kCompleted)) {
+    return make_error(409, "request_cancelled", "it was cancelled");
+  }
+  if (!record.has_content) {
+    return make_error(410, "resume_window_expired",
+                      "its resume window has passed");
+  }
+  if (record.model_fingerprint != model_fingerprint) {
+    return make_error(409, "model_changed", "it ran on another model");
+  }
+  return std::nullopt;
+}
+
+}  // namespace moeserve

@@ -1,0 +1,33 @@
+#ifndef MOESERVE_GATEWAY_REQUEST_ERRORS_H_
+#define MOESERVE_GATEWAY_REQUEST_ERRORS_H_
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "api/error.h"
+#include "ledger/request_record.h"
+
+namespace moeserve {
+
+// Returns a retryable error with HTTP status 503.
+ApiError MakeUnavailableError(std::string code, std::string message);
+
+ApiError MakeDisconnectError();
+ApiError MakeSupersededError();
+ApiError MakeParserQueueError();
+ApiError MakeLedgerUnavailableError();
+
+// Converts the error of a ledger call, without details of the database.
+ApiError ConvertLedgerError(const absl::Status& status);
+
+// `start_position` is the first position that the client asked for.
+ApiError MakePastEndError(int start_position, int token_count);
+
+// Returns why `record` can be neither resumed nor read again, if so.
+std::optional<ApiError> FindResumeError(const RequestRecord& record,
+                                        uint64_t model_fingerprint);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_REQUEST_ERRORS_H_

@@ -1,0 +1,339 @@
+#include "gateway/request_runner.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "gateway/request_errors.h"
+
+namespace moeserve {
+namespace {
+
+constexpr Duration kOwnerPollInterval = std::chrono::milliseconds(200);
+
+Settlement MakeFailedSettlement(const ApiError& error) {
+  return {RequestStatus::kFailed, {error.code, error.message}};
+}
+
+}  // namespace
+
+RequestRunner::RequestRunner(RequestContext& context, const Tenant& tenant)
+    : context_(context),
+      tenant_id_(tenant.id),
+      tenant_report_(context.metrics.GetTenantReport(tenant)),
+      source_(context, tenant, content_, [this] { HandleSourceChange(); }),
+      poll_timer_(context.event_loop) {
+  context_.metrics.streams.Increment();
+  tenant_report_.set_stream_count(tenant_report_.stream_count() + 1);
+}
+
+RequestRunner::~RequestRunner() {
+  if (ownership_) Disown();  // The process is exiting; the lease will expire.
+  context_.metrics.streams.Decrement();
+  tenant_report_.set_stream_count(tenant_report_.stream_count() - 1);
+}
+
+void RequestRunner::StartNew(RequestContent content,
+                             IdempotencyKey idempotency_key,
+                             TimePoint arrival_time) {
+  arrival_time_ = arrival_time;
+  content_ = std::move(content);
+  idempotency_key_ = std::move(idempotency_key);
+  source_.ReserveQuota();
+  if (idempotency_key_.key.empty()) return source_.StartNew(arrival_time_);
+  // A repeat needs no admission, so that overload cannot refuse it.
+  context_.ledger.FindRequest(
+      {.tenant_id = tenant_id_,
+       .idempotency_key = idempotency_key_.key,
+       .include_payload = true},
+      MakeRecordCallback(&RequestRunner::ResumeRecord,
+                         [this] { source_.StartNew(arrival_time_); }));
+}
+
+void RequestRunner::StartResume(const std::string& request_id,
+                                int start_position) {
+  start_position_ = start_position;
+  context_.ledger.FindRequest(
+      {.tenant_id = tenant_id_, .id = request_id, .include_payload = true},
+      MakeRecordCallback(&RequestRunner::ResumeRecord));
+}
+
+void RequestRunner::ResumeRecord(const RequestRecord& record) {
+  if (!idempotency_key_.key.empty() &&
+      record.body_hash != idempotency_key_.body_hash) {
+    return Fail({.http_status = 409,
+                 .message = "Idempotency-Key was already used with another "
+                            "request body, by request " +
+                            record.id,
+                 .code = "idempotency_key_reused",
+                 .param = "Idempotency-Key"});
+  }
+  if (auto error = FindResumeError(record, context_.config.fingerprint)) {
+    return Fail(*std::move(error));
+  }
+  absl::StatusOr<RequestContent> content =
+      RestoreContent(record, context_.config);
+  if (!content.ok()) return Fail(ToApiError(content.status()));
+  if (start_position_ > content->generation.max_tokens) {
+    return Fail(MakePastEndError(start_position_,
+                                 record.status == RequestStatus::kCompleted
+                                     ? record.tokens.size()
+                                     : content->generation.max_tokens));
+  }
+  content_ = *std::move(content);
+  is_recorded_ = true;
+  phase_ = Phase::kPreparing;
+  error_.reset();  // Of a duplicate generation that lost to this record.
+  source_.StartFromRecord(record.tokens, record.cached_token_count,
+                          start_position_);
+  UpdatePreparation();
+}
+
+// A resume regenerates up to the client's position before it takes over, so an
+// invalid position ends no stream and bills nothing.
+void RequestRunner::UpdatePreparation() {
+  if (source_.tokens().size() < start_position_) {
+    if (source_.is_complete()) {
+      Fail(MakePastEndError(start_position_, source_.tokens().size()));
+    }
+    return;
+  }
+  phase_ = Phase::kPrepared;
+  if (is_claim_requested_) StartClaim();
+}
+
+void RequestRunner::HandleSourceChange() {
+  if (!source_.failure().ok()) {
+    Fail(MakeUnavailableError(
+        source_.cached_token_count() ? "generation_failed" : "overloaded",
+        std::string(source_.failure().message())));
+  } else if (phase_ == Phase::kPreparing && !error_) {
+    UpdatePreparation();
+  }
+  on_change_();
+}
+
+void RequestRunner::StartClaim() {
+  is_claim_requested_ = true;
+  phase_ = Phase::kClaiming;
+  if (is_recorded_) {
+    return context_.ledger.TakeOver(
+        tenant_id_, content_.header.id,
+        MakeClaimCallback(&RequestRunner::HandleTakeover));
+  }
+  context_.ledger.Accept(
+      {.id = content_.header.id,
+       .tenant_id = tenant_id_,
+       .created_time = content_.header.created,
+       .idempotency_key = idempotency_key_.key,
+       .body_hash = idempotency_key_.body_hash,
+       .seed = static_cast<int64_t>(content_.generation.sampling.seed),
+       .model_fingerprint = context_.config.fingerprint,
+       .layer_count = context_.config.layer_count,
+       .prompt_token_count =
+           static_cast<int>(content_.generation.prompt.size()),
+       .cached_token_count = *source_.cached_token_count(),
+       .payload = SerializePayload(content_)},
+      MakeClaimCallback(&RequestRunner::HandleAcceptance));
+}
+
+void RequestRunner::HandleAcceptance(const Claim& claim) {
+  if (!claim.ownership) return ResumeRecord(claim.record);
+  is_recorded_ = true;
+  context_.metrics.accepted_requests.Increment();
+  tenant_report_.set_accepted_requests_total(
+      tenant_report_.accepted_requests_total() + 1);
+  Own(*claim.ownership);
+  BecomeReady();
+}
+
+void RequestRunner::HandleTakeover(const Claim& claim) {
+  usage_ = ConvertUsage(claim.record.usage);
+  if (claim.ownership) {
+    context_.metrics.resumed_requests.Increment();
+    Own(*claim.ownership);
+    Checkpoint(start_position_);
+  } else if (auto error =
+                 FindResumeError(claim.record, context_.config.fingerprint)) {
+    return Fail(*std::move(error));
+  } else if (claim.record.status != RequestStatus::kCompleted) {
+    return Fail(MakeSupersededError());
+  }
+  BecomeReady();
+}
+
+void RequestRunner::BecomeReady() {
+  if (phase_ == Phase::kSettling) return SendSettlement();
+  phase_ = Phase::kReady;
+}
+
+void RequestRunner::Own(const Ownership& ownership) {
+  spdlog::debug("claimed request_id={} epoch={}", ownership.request_id,
+                ownership.epoch);
+  ownership_ = ownership;
+  checkpoint_count_ = 0;
+  context_.owners[std::pair(ownership.request_id, ownership.epoch)] = this;
+}
+
+Ownership RequestRunner::Disown() {
+  context_.owners.erase(std::pair(ownership_->request_id, ownership_->epoch));
+  return *std::exchange(ownership_, std::nullopt);
+}
+
+void RequestRunner::HandleNotice(OwnerNotice notice) {
+  if (notice == OwnerNotice::kCancelRequested) {
+    is_cancel_requested_ = true;
+    source_.Release();
+  } else if (idempotency_key_.key.empty() || is_cancel_requested_) {
+    Fail(MakeSupersededError());
+  } else {
+    context_.ledger.Settle(
+        Disown(), {}, MakeFailedSettlement(MakeSupersededError()), nullptr);
+    phase_ = Phase::kClaiming;
+    WaitForOtherOwner();
+  }
+  on_change_();
+}
+
+// Concurrent repeats of an idempotency key would supersede each other for ever.
+// Instead, the superseded one continues when the other has ended.
+void RequestRunner::WaitForOtherOwner() {
+  poll_timer_.expires_after(kOwnerPollInterval);
+  poll_timer_.async_wait([weak_self = weak_from_this()](auto /*error*/) {
+    const auto self = weak_self.lock();
+    if (!self) return;
+    self->context_.ledger.FindRequest(
+        {.tenant_id = self->tenant_id_, .id = self->content_.header.id},
+        self->MakeRecordCallback(&RequestRunner::ClaimIfEnded));
+  });
+}
+
+void RequestRunner::ClaimIfEnded(const RequestRecord& record) {
+  if (record.status == RequestStatus::kRunning) return WaitForOtherOwner();
+  context_.ledger.TakeOver(tenant_id_, record.id,
+                           MakeClaimCallback(&RequestRunner::HandleTakeover));
+}
+
+void RequestRunner::Checkpoint(int delivered_count) {
+  if (!ownership_ || delivered_count <= checkpoint_count_) return;
+  checkpoint_count_ = delivered_count;
+  context_.ledger.Checkpoint(
+      *ownership_, std::span(source_.tokens()).first(delivered_count));
+}
+
+void RequestRunner::Settle(int delivered_count,
+                           const std::optional<ApiError>& error) {
+  const bool is_claiming = phase_ == Phase::kClaiming && !error_;
+  phase_ = Phase::kSettling;
+  delivered_count_ = delivered_count;
+  error_ = error;
+  source_.Release();
+  // A complete delivery is billed when the claim in progress returns.
+  if (error_ || !is_claiming) SendSettlement();
+}
+
+void RequestRunner::SendSettlement() {
+  if (!ownership_) {
+    phase_ = Phase::kSettled;
+    return;
+  }
+  Settlement settlement;
+  if (source_.is_complete() && delivered_count_ == source_.tokens().size()) {
+    error_.reset();  // The last token was delivered first.
+  } else if (error_) {
+    settlement = MakeFailedSettlement(*error_);
+  } else {
+    settlement.status = RequestStatus::kCancelled;
+  }
+  context_.ledger.Settle(
+      Disown(), std::span(source_.tokens()).first(delivered_count_),
+      std::move(settlement),
+      [weak_self =
+           weak_from_this()](const absl::StatusOr<RequestRecord>& record) {
+        if (const auto self = weak_self.lock()) {
+          self->HandleSettlement(record);
+          self->on_change_();
+        }
+      });
+}
+
+void RequestRunner::HandleSettlement(
+    const absl::StatusOr<RequestRecord>& record) {
+  if (absl::IsAborted(record.status()) && !error_ && !is_cancel_requested_ &&
+      !idempotency_key_.key.empty()) {
+    return WaitForOtherOwner();
+  }
+  phase_ = Phase::kSettled;
+  if (!record.ok()) {
+    spdlog::info("settlement is not confirmed: {}; request_id={}",
+                 record.status().ToString(), content_.header.id);
+    if (!error_) error_ = ConvertLedgerError(record.status());
+    return;
+  }
+  spdlog::debug("settled request_id={} status={}", record->id,
+                GetStatusName(record->status));
+  if (record->status == RequestStatus::kCancelled) error_.reset();
+  const TokenUsage previous_usage =
+      std::exchange(usage_, ConvertUsage(record->usage));
+  tenant_report_.set_completion_tokens_total(
+      tenant_report_.completion_tokens_total() + usage_.completion_tokens -
+      previous_usage.completion_tokens);
+  tenant_report_.set_expert_calls_total(tenant_report_.expert_calls_total() +
+                                        usage_.expert_calls -
+                                        previous_usage.expert_calls);
+  context_.metrics.RecordOutcome(record->status);
+  context_.metrics.request_seconds.Observe(
+      ToSeconds(Clock::now() - arrival_time_));
+}
+
+Ledger::Callback<RequestRecord> RequestRunner::MakeRecordCallback(
+    void (RequestRunner::*handler)(const RequestRecord&),
+    std::function<void()> on_not_found) {
+  return [weak_self = weak_from_this(), handler,
+          on_not_found = std::move(on_not_found)](
+             const absl::StatusOr<RequestRecord>& record) {
+    const auto self = weak_self.lock();
+    if (!self || self->phase_ == Phase::kSettled) return;
+    if (record.ok()) {
+      (*self.*handler)(*record);
+    } else if (on_not_found && absl::IsNotFound(record.status())) {
+      on_not_found();
+    } else {
+      self->Fail(ConvertLedgerError(record.status()));
+    }
+    self->on_change_();
+  };
+}
+
+Ledger::Callback<Claim> RequestRunner::MakeClaimCallback(
+    void (RequestRunner::*handler)(const Claim&)) {
+  return [weak_self = weak_from_this(), handler,
+          &ledger = context_.ledger](const absl::StatusOr<Claim>& claim) {
+    const auto self = weak_self.lock();
+    if (self && self->phase_ != Phase::kSettled) {
+      if (claim.ok()) {
+        (*self.*handler)(*claim);
+      } else {
+        self->Fail(ConvertLedgerError(claim.status()));
+      }
+      self->on_change_();
+    } else if (claim.ok() && claim->ownership) {
+      ledger.Settle(*claim->ownership, {},
+                    MakeFailedSettlement(MakeDisconnectError()), nullptr);
+    }
+  };
+}
+
+void RequestRunner::Fail(ApiError error) {
+  if (!error_) error_ = std::move(error);
+  if (phase_ == Phase::kSettling) phase_ = Phase::kSettled;
+}
+
+void DeliverOwnerNotice(const RequestContext& context,
+                        const Ownership& ownership, OwnerNotice notice) {
+  const auto owner =
+      context.owners.find(std::pair(ownership.request_id, ownership.epoch));
+  if (owner != context.owners.end()) owner->second->HandleNotice(notice);
+}
+
+}  // namespace moeserve

@@ -1,0 +1,127 @@
+#ifndef MOESERVE_GATEWAY_REQUEST_RUNNER_H_
+#define MOESERVE_GATEWAY_REQUEST_RUNNER_H_
+
+#include <boost/asio/steady_timer.hpp>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "api/error.h"
+#include "gateway/token_source.h"
+
+namespace moeserve {
+
+struct IdempotencyKey {
+  std::string key;  // Empty means none.
+  std::string body_hash;
+};
+
+// The ledger side of one request on this gateway: it obtains the right to
+// deliver tokens, records the progress, and settles. A Responder drives it and
+// does the delivery. Must be owned by a shared_ptr.
+class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
+ public:
+  enum class Phase {
+    kPreparing,  // For an admission, or for the tokens up to a resume position.
+    kPrepared,   // The ledger is unchanged. Waits for StartClaim().
+    kClaiming,   // For the commit, the takeover, or the end of another owner.
+    kReady,      // Tokens may be delivered.
+    kSettling,
+    kSettled,
+  };
+
+  // Takes a stream slot of the tenant's quota.
+  RequestRunner(RequestContext& context, const Tenant& tenant);
+  ~RequestRunner();
+
+  // `on_change` runs after any change of state that a method did not make
+  // itself. It must not destroy the runner.
+  void set_on_change(std::function<void()> on_change) {
+    on_change_ = std::move(on_change);
+  }
+
+  // Call one of these two. A new request whose key is known to the ledger
+  // becomes a resume of that request from position 0.
+  void StartNew(RequestContent content, IdempotencyKey idempotency_key,
+                TimePoint arrival_time);
+  void StartResume(const std::string& request_id, int start_position);
+
+  void StartClaim();
+
+  // Records that `delivered_count` tokens have reached the client.
+  void Checkpoint(int delivered_count);
+
+  // Ends the request in any phase before kSettling. The status is kFailed if
+  // `error` is set, and otherwise kCompleted or kCancelled by the token count.
+  void Settle(int delivered_count, const std::optional<ApiError>& error);
+
+  void HandleNotice(OwnerNotice notice);
+
+  Phase phase() const { return phase_; }
+  // Why the request cannot continue or, in kSettled, why it has not succeeded.
+  const std::optional<ApiError>& error() const { return error_; }
+  bool is_cancel_requested() const { return is_cancel_requested_; }
+  // True once the ledger is known to hold the request.
+  bool is_recorded() const { return is_recorded_; }
+  // Valid from kPrepared.
+  const RequestContent& content() const { return content_; }
+  int start_position() const { return start_position_; }
+  TokenSource& source() { return source_; }
+  // Valid in kSettled without an error.
+  const TokenUsage& usage() const { return usage_; }
+
+ private:
+  // Returns a ledger callback that runs `handler` unless the runner is gone or
+  // has ended. An error is stored, except for NotFound if `on_not_found` is
+  // set.
+  Ledger::Callback<RequestRecord> MakeRecordCallback(
+      void (RequestRunner::*handler)(const RequestRecord&),
+      std::function<void()> on_not_found = nullptr);
+  Ledger::Callback<Claim> MakeClaimCallback(
+      void (RequestRunner::*handler)(const Claim&));
+
+  void ResumeRecord(const RequestRecord& record);
+  void UpdatePreparation();
+  void HandleSourceChange();
+  void HandleAcceptance(const Claim& claim);
+  void HandleTakeover(const Claim& claim);
+  void Own(const Ownership& ownership);
+  Ownership Disown();
+  void WaitForOtherOwner();
+  void ClaimIfEnded(const RequestRecord& record);
+  void BecomeReady();
+  void SendSettlement();
+  void HandleSettlement(const absl::StatusOr<RequestRecord>& record);
+  void Fail(ApiError error);
+
+  RequestContext& context_;
+  const TenantId tenant_id_;
+  wire::TenantReport& tenant_report_;
+  TimePoint arrival_time_ = Clock::now();
+  std::function<void()> on_change_;
+  RequestContent content_;
+  IdempotencyKey idempotency_key_;
+  TokenSource source_;
+  int start_position_ = 0;
+
+  Phase phase_ = Phase::kPreparing;
+  bool is_recorded_ = false;
+  bool is_claim_requested_ = false;
+  bool is_cancel_requested_ = false;
+  std::optional<ApiError> error_;
+  // Absent in kReady if the request is completed and is only being read again.
+  std::optional<Ownership> ownership_;
+  int checkpoint_count_ = 0;
+  int delivered_count_ = 0;  // The argument of Settle().
+  TokenUsage usage_;         // As last seen in the ledger.
+  boost::asio::steady_timer poll_timer_;
+};
+
+// Passes a notice of the ledger to the runner that has `ownership`.
+void DeliverOwnerNotice(const RequestContext& context,
+                        const Ownership& ownership, OwnerNotice notice);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_REQUEST_RUNNER_H_

@@ -1,0 +1,73 @@
+#include "gateway/responder.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "gateway/http_responses.h"
+#include "gateway/request_errors.h"
+
+namespace moeserve {
+
+using Phase = RequestRunner::Phase;
+
+Responder::Responder(Setup setup) : setup_(std::move(setup)) {
+  exchange().SetObserver(this);
+  for (const auto& runner : runners()) {
+    runner->set_on_change([this] { AdvanceUnlessFinished(); });
+  }
+}
+
+void Responder::Interrupt(const ApiError& error) {
+  interruption_ = error;
+  AdvanceUnlessFinished();
+}
+
+bool Responder::ClaimRequests() {
+  const auto count_phase = [this](Phase phase) {
+    return std::ranges::count(runners(), phase, &RequestRunner::phase);
+  };
+  if (count_phase(Phase::kReady) == runners().size()) return true;
+  if (count_phase(Phase::kPrepared) == runners().size()) {
+    for (const auto& runner : runners()) runner->StartClaim();
+  }
+  return false;
+}
+
+std::optional<ApiError> Responder::FindError() const {
+  if (!exchange().IsConnected()) return MakeDisconnectError();
+  for (const auto& runner : runners()) {
+    if (runner->error()) return runner->error();
+  }
+  return interruption_;
+}
+
+bool Responder::AreRequestsSettled() const {
+  return std::ranges::count(runners(), Phase::kSettled,
+                            &RequestRunner::phase) == runners().size();
+}
+
+HttpHeaders Responder::MakeHeaders() const {
+  HttpHeaders headers = setup_.quota_headers;
+  const RequestRunner& runner = *runners().front();
+  if (runner.is_recorded()) {
+    const RequestContent& content = runner.content();
+    headers.emplace_back("x-request-id", content.header.id);
+    headers.emplace_back(
+        "x-seed",
+        std::to_string(static_cast<int64_t>(content.generation.sampling.seed)));
+  }
+  return headers;
+}
+
+void Responder::SendError(const ApiError& error) {
+  if (!exchange().IsConnected()) return;
+  if (!runners().front()->is_recorded()) setup_.on_refusal(error.http_status);
+  exchange().SendResponse(MakeErrorResponse(error, MakeHeaders()));
+}
+
+void Responder::Finish() {
+  setup_.exchange.reset();
+  setup_.on_finish(*this);
+}
+
+}  // namespace moeserve

@@ -1,0 +1,81 @@
+#ifndef MOESERVE_GATEWAY_RESPONDER_H_
+#define MOESERVE_GATEWAY_RESPONDER_H_
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "gateway/request_runner.h"
+#include "http/exchange.h"
+
+namespace moeserve {
+
+// Delivers the output of RequestRunners over one HTTP exchange. It is level
+// triggered: every event calls Advance(), which acts on the current state.
+class Responder : private HttpExchange::Observer {
+ public:
+  struct Setup {
+    std::shared_ptr<HttpExchange> exchange;
+    // One for each prompt. The responder is created before they are started.
+    std::vector<std::shared_ptr<RequestRunner>> runners;
+    HttpHeaders quota_headers;
+    // Runs for an error response to a request that the ledger does not hold.
+    std::function<void(int http_status)> on_refusal;
+    // Runs once. It must not destroy the responder before it returns.
+    std::function<void(Responder&)> on_finish;
+  };
+
+  Responder(const Responder&) = delete;
+  Responder& operator=(const Responder&) = delete;
+  ~Responder() override = default;
+
+  // Call it at the checkpoint interval.
+  virtual void HandleTick() {}
+
+  // Ends the request early, with the retryable `error`.
+  void Interrupt(const ApiError& error);
+
+ protected:
+  explicit Responder(Setup setup);
+
+  virtual void Advance() = 0;
+
+  void AdvanceUnlessFinished() {
+    if (!is_finished()) Advance();
+  }
+
+  // Claims the requests once all are prepared, so that the ledger records all
+  // prompts or none. Returns true if all runners are ready.
+  bool ClaimRequests();
+
+  // Returns the disconnect, the interruption, or a runner's error.
+  std::optional<ApiError> FindError() const;
+
+  // Returns true if all runners have settled.
+  bool AreRequestsSettled() const;
+
+  HttpHeaders MakeHeaders() const;
+  void SendError(const ApiError& error);
+
+  // Releases the exchange.
+  void Finish();
+
+  bool is_finished() const { return setup_.exchange == nullptr; }
+  HttpExchange& exchange() const { return *setup_.exchange; }
+  const std::vector<std::shared_ptr<RequestRunner>>& runners() const {
+    return setup_.runners;
+  }
+
+ private:
+  void HandleDisconnect() override { AdvanceUnlessFinished(); }
+  void HandleWritable() override { AdvanceUnlessFinished(); }
+  void HandleDelivery() override { AdvanceUnlessFinished(); }
+
+  Setup setup_;
+  std::optional<ApiError> interruption_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_RESPONDER_H_

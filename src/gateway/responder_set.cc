@@ -1,0 +1,45 @@
+#include "gateway/responder_set.h"
+
+#include <boost/asio/post.hpp>
+#include <utility>
+
+#include "gateway/body_responder.h"
+#include "gateway/stream_responder.h"
+
+namespace moeserve {
+
+ResponderSet::ResponderSet(RequestContext& context)
+    : context_(context),
+      timer_(context.event_loop, std::chrono::milliseconds(100),
+             [this] { TickNextGroup(); }) {}
+
+void ResponderSet::AddResponder(Responder::Setup setup, bool is_stream) {
+  Group& group = groups_[added_count_++ % kGroupCount];
+  setup.on_finish = [this, &group](Responder& responder) {
+    boost::asio::post(context_.event_loop, [this, &group, key = &responder] {
+      size_ -= group.erase(key);
+    });
+  };
+  std::shared_ptr<Responder> responder;
+  if (is_stream) {
+    responder = std::make_shared<StreamResponder>(context_, std::move(setup));
+  } else {
+    responder = std::make_shared<BodyResponder>(context_, std::move(setup));
+  }
+  group.emplace(responder.get(), responder);
+  ++size_;
+}
+
+void ResponderSet::InterruptAll(const ApiError& error) {
+  for (const Group& group : groups_) {
+    for (const auto& [key, responder] : group) responder->Interrupt(error);
+  }
+}
+
+void ResponderSet::TickNextGroup() {
+  for (const auto& [key, responder] : groups_[tick_count_++ % kGroupCount]) {
+    responder->HandleTick();
+  }
+}
+
+}  // namespace moeserve

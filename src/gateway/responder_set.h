@@ -1,0 +1,42 @@
+#ifndef MOESERVE_GATEWAY_RESPONDER_SET_H_
+#define MOESERVE_GATEWAY_RESPONDER_SET_H_
+
+#include <array>
+#include <memory>
+
+#include "absl/container/flat_hash_map.h"
+#include "gateway/responder.h"
+#include "rpc/periodic_timer.h"
+
+namespace moeserve {
+
+// Owns the responders in progress. It ticks each every 700 ms, in groups, so
+// that checkpoints reach the ledger evenly and stall no stream.
+class ResponderSet {
+ public:
+  explicit ResponderSet(RequestContext& context);
+
+  // Creates a responder. The caller then starts the runners of `setup`.
+  void AddResponder(Responder::Setup setup, bool is_stream);
+
+  void InterruptAll(const ApiError& error);
+
+  size_t size() const { return size_; }
+
+ private:
+  static constexpr size_t kGroupCount = 7;
+  using Group = absl::flat_hash_map<Responder*, std::shared_ptr<Responder>>;
+
+  void TickNextGroup();
+
+  RequestContext& context_;
+  std::array<Group, kGroupCount> groups_;
+  size_t size_ = 0;
+  size_t added_count_ = 0;
+  size_t tick_count_ = 0;
+  PeriodicTimer timer_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_RESPONDER_SET_H_

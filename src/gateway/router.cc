@@ -1,0 +1,126 @@
+#include "gateway/router.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/escaping.h"
+#include "absl/strings/match.h"
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_join.h"
+#include "base/crypto.h"
+#include "gateway/http_responses.h"
+#include "gateway/request_errors.h"
+
+namespace moeserve {
+namespace {
+
+constexpr size_t kMaxQuotedSize = 100;
+
+// Returns `text` as a short ASCII string for an error message.
+std::string QuoteText(const std::string& text) {
+  return '"' + absl::CHexEscape(text.substr(0, kMaxQuotedSize)) + '"';
+}
+
+std::string GetBearerKey(const HttpRequest& request) {
+  constexpr absl::string_view kScheme = "Bearer ";
+  const std::string value(request.GetHeader("authorization"));
+  if (!absl::StartsWithIgnoreCase(value, kScheme)) return "";
+  return std::string(absl::StripAsciiWhitespace(value.substr(kScheme.size())));
+}
+
+ApiError MakeKeyError(const std::string& key, const char* description) {
+  return {401,
+          key.empty()
+              ? fmt::format("send the {} as `Authorization: Bearer KEY`",
+                            description)
+              : fmt::format("the {} is invalid or revoked", description),
+          "invalid_api_key"};
+}
+
+}  // namespace
+
+void HttpCall::SendError(const ApiError& error) const {
+  exchange->SendResponse(MakeErrorResponse(error));
+}
+
+absl::StatusOr<std::optional<int64_t>> ParseIntegerParameter(
+    const std::string& name, const std::string& text, int64_t minimum,
+    int64_t maximum) {
+  if (text.empty()) return std::nullopt;
+  int64_t value = 0;
+  if (absl::SimpleAtoi(text, &value) && value >= minimum && value <= maximum) {
+    return value;
+  }
+  return MakeParameterError(
+      name, fmt::format("{} must be an integer in [{}, {}]; got {}", name,
+                        minimum, maximum, QuoteText(text)));
+}
+
+void Router::AddRoute(std::string method, std::string pattern, Access access,
+                      Handler handler) {
+  routes_.push_back(
+      {std::move(method), std::move(pattern), access, std::move(handler)});
+}
+
+void Router::Dispatch(HttpRequest request,
+                      std::shared_ptr<HttpExchange> exchange) const {
+  HttpCall call{.request = std::move(request), .exchange = std::move(exchange)};
+  absl::StatusOr<RequestTarget> target =
+      RequestTarget::Parse(call.request.target);
+  if (!target.ok()) return call.SendError(ToApiError(target.status()));
+  call.target = *std::move(target);
+
+  std::vector<std::string> allowed_methods;
+  for (const Route& route : routes_) {
+    auto path_arguments = call.target.Match(route.pattern);
+    if (!path_arguments) continue;
+    if (route.method != call.request.method) {
+      allowed_methods.push_back(route.method);
+      continue;
+    }
+    call.path_arguments = *std::move(path_arguments);
+    if (const auto error = Authorize(route.access, call)) {
+      return call.SendError(*error);
+    }
+    const absl::Status status = route.handler(call);
+    if (!status.ok()) call.SendError(ToApiError(status));
+    return;
+  }
+  if (allowed_methods.empty()) {
+    return call.SendError(
+        {404,
+         "unknown path " +
+             QuoteText("/" + absl::StrJoin(call.target.segments, "/")),
+         "not_found"});
+  }
+  const std::string allowed = absl::StrJoin(allowed_methods, ", ");
+  call.exchange->SendResponse(
+      MakeErrorResponse({405,
+                         fmt::format("method must be {}; got {}", allowed,
+                                     QuoteText(call.request.method)),
+                         "method_not_allowed"},
+                        {{"Allow", allowed}}));
+}
+
+std::optional<ApiError> Router::Authorize(Access access, HttpCall& call) const {
+  if (access == Access::kPublic) return std::nullopt;
+  const std::string key = GetBearerKey(call.request);
+  if (access == Access::kAdmin) {
+    if (AreSecretsEqual(key, admin_key_)) return std::nullopt;
+    return MakeKeyError(key, "admin key");
+  }
+  const std::shared_ptr<const TenantDirectory> tenants = ledger_.tenants();
+  if (!tenants) return MakeLedgerUnavailableError();
+  const Tenant* tenant = tenants->FindByApiKey(key);
+  if (tenant == nullptr) return MakeKeyError(key, "API key");
+  if (tenant->is_suspended) {
+    return ApiError{403, "tenant " + tenant->name + " is suspended",
+                    "tenant_suspended"};
+  }
+  call.tenant = *tenant;
+  return std::nullopt;
+}
+
+}  // namespace moeserve

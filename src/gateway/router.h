@@ -1,0 +1,72 @@
+#ifndef MOESERVE_GATEWAY_ROUTER_H_
+#define MOESERVE_GATEWAY_ROUTER_H_
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "api/error.h"
+#include "http/exchange.h"
+#include "http/request_target.h"
+#include "ledger/ledger.h"
+
+namespace moeserve {
+
+// An authorized request.
+struct HttpCall {
+  void SendError(const ApiError& error) const;
+
+  HttpRequest request;
+  RequestTarget target;
+  std::vector<std::string> path_arguments;
+  Tenant tenant;  // Set for Access::kTenant.
+  std::shared_ptr<HttpExchange> exchange;
+};
+
+// Returns the integer in `text`, or nothing if `text` is empty. An error names
+// the parameter `name`.
+absl::StatusOr<std::optional<int64_t>> ParseIntegerParameter(
+    const std::string& name, const std::string& text, int64_t minimum,
+    int64_t maximum);
+
+// Finds the handler of a request and checks its key, without any I/O.
+class Router {
+ public:
+  enum class Access { kPublic, kTenant, kAdmin };
+
+  // An error is sent as the response. The handler may move from the call once
+  // it is sure to return OK.
+  using Handler = std::function<absl::Status(HttpCall&)>;
+
+  // `ledger` must outlive the router.
+  Router(const Ledger& ledger, std::string admin_key)
+      : ledger_(ledger), admin_key_(std::move(admin_key)) {}
+
+  // `pattern` is as in RequestTarget::Match().
+  void AddRoute(std::string method, std::string pattern, Access access,
+                Handler handler);
+
+  void Dispatch(HttpRequest request,
+                std::shared_ptr<HttpExchange> exchange) const;
+
+ private:
+  struct Route {
+    std::string method;
+    std::string pattern;
+    Access access;
+    Handler handler;
+  };
+
+  std::optional<ApiError> Authorize(Access access, HttpCall& call) const;
+
+  const Ledger& ledger_;
+  const std::string admin_key_;
+  std::vector<Route> routes_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_ROUTER_H_

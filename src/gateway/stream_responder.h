@@ -1,0 +1,52 @@
+#ifndef MOESERVE_GATEWAY_STREAM_RESPONDER_H_
+#define MOESERVE_GATEWAY_STREAM_RESPONDER_H_
+
+#include <boost/asio/steady_timer.hpp>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "gateway/responder.h"
+
+namespace moeserve {
+
+// Sends one request as server-sent events, one write for each token. The
+// terminal event follows the acknowledgement of all tokens and the settlement.
+class StreamResponder : public Responder {
+ public:
+  StreamResponder(RequestContext& context, Setup setup);
+
+  void HandleTick() override;
+
+ private:
+  enum class State {
+    kStarting,   // No byte has been sent.
+    kStreaming,  // Tokens are written as they arrive.
+    kFlushing,   // No more tokens; waits for their acknowledgement.
+    kSettling,
+  };
+
+  void Advance() override;
+  void StartStream();
+  void WriteTokens();
+  void FlushAndSettle();
+  void SendTerminalEvent();
+  // Returns the number of positions that have reached the client.
+  int UpdateDeliveredCount();
+
+  const Tokenizer& tokenizer_;
+  RequestRunner& runner_;
+  State state_ = State::kStarting;
+  std::optional<StreamFormatter> formatter_;  // Set by StartStream().
+  // The end offset of each written event, from the start position.
+  std::vector<uint64_t> end_offsets_;
+  size_t delivered_event_count_ = 0;
+  // Limits kFlushing after a cancel or an error.
+  std::shared_ptr<boost::asio::steady_timer> flush_timer_;
+  boost::asio::io_context& event_loop_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_STREAM_RESPONDER_H_

@@ -1,0 +1,211 @@
+#include "gateway/gateway_fixture_testing.h"
+#include "gateway/request_errors.h"
+#include "gmock/gmock.h"
+
+namespace moeserve {
+namespace {
+
+using testing::ElementsAre;
+using testing::EndsWith;
+using testing::HasSubstr;
+
+class StreamTest : public GatewayFixture {
+ protected:
+  // Returns a stream of 10 tokens that waits after the first 6.
+  FakeExchange& StartPartialStream(
+      uint64_t acknowledged_count = FakeExchange::kNoLimit,
+      const std::string& fields = R"("stream":true)") {
+    orchestrator_->SetTokenLimit(6);
+    FakeExchange& client =
+        Send("POST", "/v1/completions", MakeBody(10, fields));
+    client.SetAcknowledgementLimit(acknowledged_count);
+    WaitForEvents(client, 6);
+    id_ = client.GetHeader("x-request-id");
+    return client;
+  }
+
+  void Disconnect(FakeExchange& client) {
+    client.Disconnect();
+    WaitForEnd(client);
+    orchestrator_->SetTokenLimit(10);
+  }
+
+  FakeExchange& Cancel() {
+    return WaitForEnd(Send("POST", "/v1/requests/" + id_ + "/cancel"));
+  }
+
+  std::string id_;
+};
+
+TEST_F(StreamTest, SendsTerminalEventAfterAcknowledgementAndCommit) {
+  orchestrator_->cached_token_count = 3;
+  FakeExchange& client = StartPartialStream(0);
+  orchestrator_->SetTokenLimit(10);
+  WaitForEvents(client, 10);
+  ExpectRecord(id_, "running", 0);
+  EXPECT_EQ(client.terminal_events(), "");
+  EXPECT_EQ(orchestrator_->publish_count, 0);
+
+  client.SetAcknowledgementLimit(10);
+
+  EXPECT_THAT(WaitForEnd(client).terminal_events(),
+              EndsWith("data: [DONE]\n\n"));
+  ExpectRecord(id_, "completed", CountCalls(10, 3));
+  WaitUntil([this] { return orchestrator_->session_count() == 0; });
+  EXPECT_EQ(orchestrator_->publish_count, 1);
+}
+
+TEST_F(StreamTest, BillsOnlyAcknowledgedTokensAfterDisconnect) {
+  FakeExchange& client = StartPartialStream(4);
+
+  client.Disconnect();
+
+  WaitUntil([&] {
+    return client.is_released() && orchestrator_->session_count() == 0;
+  });
+  ExpectRecord(id_, "failed", CountCalls(4));
+}
+
+TEST_F(StreamTest, SettlesRequestWhoseClientLeavesDuringCommit) {
+  GetPostgres()->Freeze();
+  FakeExchange& client = StartStream(3);
+  WaitUntil([this] { return metrics_.completion_tokens.Value() == 3; });
+  EXPECT_FALSE(client.has_response());
+
+  client.Disconnect();
+  GetPostgres()->Unfreeze();
+
+  WaitUntil([this] { return !ledger_->HasPendingWrites(); });
+  const FakeExchange& list = WaitForEnd(Send("GET", "/v1/requests"));
+  EXPECT_EQ(list.GetBodyField("/data/0/status"), "failed");
+  EXPECT_EQ(list.GetBodyField("/data/0/usage/expert_calls"), 0);
+}
+
+TEST_F(StreamTest, RecordsNothingWhenOrchestratorRefuses) {
+  orchestrator_->is_refusing = true;
+
+  const FakeExchange& client = WaitForEnd(StartStream(3));
+
+  EXPECT_EQ(client.response().status, 503);
+  EXPECT_NE(client.GetHeader("Retry-After"), "");
+  EXPECT_EQ(GetRecordCount(), 0);
+}
+
+TEST_F(StreamTest, ResumesPastRecordedPositionWithOriginalCachedCount) {
+  orchestrator_->cached_token_count = 2;
+  Disconnect(StartPartialStream(3));
+  orchestrator_->cached_token_count = 4;
+
+  const FakeExchange& client = WaitForEnd(Resume(id_, 5));
+
+  EXPECT_THAT(client.GetPositions(), ElementsAre(6, 7, 8, 9));
+  EXPECT_EQ(orchestrator_->starts.back().known_tokens_size(), 3);
+  ExpectRecord(id_, "completed", CountCalls(10, 2));
+}
+
+TEST_F(StreamTest, RegeneratesLogprobsFromClientPosition) {
+  FakeExchange& original =
+      StartPartialStream(6, R"("stream":true,"logprobs":0)");
+  Disconnect(original);
+
+  const FakeExchange& client = WaitForEnd(Resume(id_, 1));
+
+  EXPECT_EQ(client.events().at(0), original.events().at(2));
+  EXPECT_EQ(orchestrator_->starts.back().known_tokens_size(), 2);
+  ExpectRecord(id_, "completed", CountCalls(10));
+}
+
+TEST_F(StreamTest, RereadsCompletedRequestWithoutWorkOrCharge) {
+  const FakeExchange& original = WaitForEnd(StartStream(4));
+  id_ = original.GetHeader("x-request-id");
+
+  const FakeExchange& client = WaitForEnd(Resume(id_, -1));
+
+  EXPECT_EQ(client.events(), original.events());
+  EXPECT_EQ(client.terminal_events(), original.terminal_events());
+  EXPECT_EQ(WaitForEnd(Resume(id_, 3)).terminal_events(),
+            original.terminal_events());
+  EXPECT_EQ(WaitForEnd(Resume(id_, 4)).response().status, 400);
+  EXPECT_EQ(orchestrator_->starts.size(), 1);
+  ExpectRecord(id_, "completed", CountCalls(4));
+}
+
+TEST_F(StreamTest, OnlyValidResumeSupersedesRunningStream) {
+  FakeExchange& original = StartPartialStream();
+  EXPECT_EQ(WaitForEnd(Resume(id_, 10)).response().status, 400);
+  ExpectRecord(id_, "running", 0);
+
+  FakeExchange& client = Resume(id_, 5);
+
+  EXPECT_THAT(WaitForEnd(original).terminal_events(),
+              HasSubstr("request_superseded"));
+  orchestrator_->SetTokenLimit(10);
+  EXPECT_THAT(WaitForEnd(client).GetPositions(), ElementsAre(6, 7, 8, 9));
+  ExpectRecord(id_, "completed", CountCalls(10));
+}
+
+TEST_F(StreamTest, CancelEndsStreamWithUsageAndForbidsResume) {
+  FakeExchange& client = StartPartialStream();
+
+  EXPECT_EQ(Cancel().GetBodyField("/status"), "cancelled");
+
+  EXPECT_THAT(WaitForEnd(client).terminal_events(),
+              HasSubstr(R"("completion_tokens":6)"));
+  EXPECT_EQ(WaitForEnd(Resume(id_, 0)).response().status, 409);
+  ExpectRecord(id_, "cancelled", CountCalls(6));
+}
+
+TEST_F(StreamTest, CancelResetsClientThatIsNotReading) {
+  FakeExchange& client = StartPartialStream(2);
+
+  Cancel();
+
+  EXPECT_FALSE(WaitForEnd(client).IsConnected());
+  ExpectRecord(id_, "cancelled", CountCalls(2));
+}
+
+TEST_F(StreamTest, InterruptionIsRetryableAndBilled) {
+  FakeExchange& client = StartPartialStream();
+
+  responders_->InterruptAll(MakeUnavailableError("test_code", "interrupted"));
+
+  EXPECT_THAT(WaitForEnd(client).terminal_events(),
+              HasSubstr(R"("retryable":true)"));
+  ExpectRecord(id_, "failed", CountCalls(6));
+}
+
+TEST_F(StreamTest, PausesGenerationWhileClientIsNotReading) {
+  FakeExchange& client = StartStream(1000);
+  client.SetWriteLimit(5);
+  orchestrator_->SetTokenLimit(500);
+  WaitUntil([&] {
+    return client.events().size() == 5 && orchestrator_->session_count() == 0;
+  });
+
+  orchestrator_->SetTokenLimit(1000);
+  client.SetWriteLimit(FakeExchange::kNoLimit);
+
+  const std::vector<int> positions = WaitForEnd(client).GetPositions();
+  ASSERT_EQ(positions.size(), 1000);
+  EXPECT_EQ(positions.back(), 999);
+  ExpectRecord(client.GetHeader("x-request-id"), "completed", CountCalls(1000));
+}
+
+TEST_F(StreamTest, SettlesAfterLedgerOutage) {
+  FakeExchange& client = StartPartialStream();
+  GetPostgres()->Kill();
+
+  orchestrator_->SetTokenLimit(10);
+
+  EXPECT_THAT(WaitForEnd(client).terminal_events(),
+              HasSubstr("ledger_unavailable"));
+  EXPECT_EQ(client.events().size(), 10);
+  ASSERT_TRUE(GetPostgres()->Restart().ok());
+  WaitUntil([this] {
+    return ledger_->IsAvailable() && !ledger_->HasPendingWrites();
+  });
+  ExpectRecord(id_, "completed", CountCalls(10));
+}
+
+}  // namespace
+}  // namespace moeserve

@@ -1,0 +1,140 @@
+#include "gateway/token_source.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "text/output_decoder.h"
+
+namespace moeserve {
+namespace {
+
+// A request that may stop early reserves at most this many output tokens, so
+// that a generous max_tokens does not throttle its tenant. See
+// journal/quota-enforcement.md.
+constexpr int kMaxReservedTokenCount = 256;
+
+}  // namespace
+
+TokenSource::TokenSource(RequestContext& context, const Tenant& tenant,
+                         const RequestContent& content,
+                         std::function<void()> on_change)
+    : context_(context),
+      tenant_id_(tenant.id),
+      tenant_weight_(tenant.weight),
+      content_(content),
+      on_change_(std::move(on_change)),
+      quota_(std::in_place, context.quotas, tenant.id) {}
+
+int64_t TokenSource::CountPrefillCalls(int cached_token_count) const {
+  const int layer_count = context_.config.layer_count;
+  // The last position belongs to the token that it samples.
+  return CountExpertCalls(layer_count,
+                          content_.generation.prompt.size() + tokens_.size(),
+                          cached_token_count, 1) -
+         kExpertsPerToken * layer_count;
+}
+
+int64_t TokenSource::EstimateDecodeCalls() const {
+  const GenerationRequest& request = content_.generation;
+  int64_t token_count = request.max_tokens - static_cast<int>(tokens_.size());
+  if (!request.ignore_eos) {
+    token_count = std::min<int64_t>(token_count, kMaxReservedTokenCount);
+  }
+  return token_count * kExpertsPerToken * context_.config.layer_count;
+}
+
+void TokenSource::ReserveQuota() {
+  quota_->SetUnusedCalls(CountPrefillCalls(0) + EstimateDecodeCalls());
+}
+
+void TokenSource::StartNew(TimePoint arrival_time) {
+  last_event_time_ = arrival_time;
+  StartGeneration(/*is_recovery=*/false);
+}
+
+void TokenSource::StartFromRecord(std::span<const TokenId> recorded_tokens,
+                                  int cached_token_count, int start_position) {
+  generation_.reset();
+  failure_ = absl::OkStatus();
+  quota_->SetUnusedCalls(0);
+  cached_token_count_ = cached_token_count;
+  const bool has_logprobs =
+      content_.generation.sampling.top_logprob_count.has_value();
+  OutputDecoder decoder(context_.tokenizer, content_.generation);
+  tokens_.clear();
+  is_complete_ = false;
+  for (const TokenId token : recorded_tokens) {
+    if (is_complete_ || (has_logprobs && tokens_.size() == start_position))
+      break;
+    tokens_.push_back(token);
+    is_complete_ =
+        decoder.DecodeToken(token).finish_reason != FinishReason::kNone;
+  }
+  sampled_tokens_.assign(has_logprobs ? tokens_.size() : 0, {});
+  Continue();
+}
+
+void TokenSource::Continue() {
+  if (generation_ || is_complete_ || !quota_ || !failure_.ok()) return;
+  ReserveQuota();
+  quota_->UseCalls(CountPrefillCalls(0));
+  last_event_time_.reset();
+  StartGeneration(/*is_recovery=*/true);
+}
+
+void TokenSource::StartGeneration(bool is_recovery) {
+  generation_.emplace(context_.orchestrators, context_.generation_options,
+                      Generation::Task{.request_id = content_.header.id,
+                                       .tenant_id = tenant_id_,
+                                       .tenant_weight = tenant_weight_,
+                                       .request = &content_.generation,
+                                       .known_tokens = tokens_,
+                                       .is_recovery = is_recovery},
+                      static_cast<Generation::Observer&>(*this));
+}
+
+void TokenSource::Release() {
+  quota_.reset();
+  if (!is_complete_) generation_.reset();
+}
+
+void TokenSource::PublishPrefix() {
+  if (generation_) generation_->PublishPrefix();
+}
+
+SampledToken TokenSource::GetToken(int position) const {
+  if (sampled_tokens_.empty()) return {.token = tokens_[position]};
+  return sampled_tokens_[position];
+}
+
+void TokenSource::HandleAdmission(int cached_token_count) {
+  cached_token_count_ = cached_token_count;
+  quota_->UseCalls(CountPrefillCalls(cached_token_count));
+  if (cached_token_count > 0) quota_->SetUnusedCalls(EstimateDecodeCalls());
+  on_change_();
+}
+
+void TokenSource::HandleToken(SampledToken token, bool is_last) {
+  GatewayMetrics& metrics = context_.metrics;
+  const TimePoint now = Clock::now();
+  if (const auto previous_time = std::exchange(last_event_time_, now)) {
+    (tokens_.empty() ? metrics.first_token_seconds : metrics.token_gap_seconds)
+        .Observe(ToSeconds(now - *previous_time));
+  }
+  metrics.completion_tokens.Increment();
+  quota_->UseCalls(kExpertsPerToken * context_.config.layer_count);
+  tokens_.push_back(token.token);
+  if (content_.generation.sampling.top_logprob_count) {
+    sampled_tokens_.push_back(std::move(token));
+  }
+  is_complete_ = is_last;
+  on_change_();
+}
+
+void TokenSource::HandleGenerationFailure(const absl::Status& error) {
+  failure_ = error;
+  generation_.reset();
+  on_change_();
+}
+
+}  // namespace moeserve

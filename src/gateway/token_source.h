@@ -1,0 +1,83 @@
+#ifndef MOESERVE_GATEWAY_TOKEN_SOURCE_H_
+#define MOESERVE_GATEWAY_TOKEN_SOURCE_H_
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "gateway/request_content.h"
+#include "gateway/request_context.h"
+#include "quota/quota_reservation.h"
+
+namespace moeserve {
+
+// The output of one request: the tokens that the ledger had, followed by the
+// ones that it generates. It holds the request's share of the tenant's quota
+// from construction until Release().
+class TokenSource : private Generation::Observer {
+ public:
+  // `on_change` runs after the admission, a token or a failure, never inside a
+  // method. `context` and `content` must outlive the source.
+  TokenSource(RequestContext& context, const Tenant& tenant,
+              const RequestContent& content, std::function<void()> on_change);
+
+  // Charges the quota for the expected work of a new request.
+  void ReserveQuota();
+
+  // Starts a new request, which an orchestrator may refuse.
+  void StartNew(TimePoint arrival_time);
+
+  // Continues after `recorded_tokens`. Logprobs are not recorded, so a request
+  // that has them is regenerated from `start_position`.
+  void StartFromRecord(std::span<const TokenId> recorded_tokens,
+                       int cached_token_count, int start_position);
+
+  // Stop and restart the generation. Each does nothing if it is repeated.
+  void Pause() { generation_.reset(); }
+  void Continue();
+
+  // Stops for good and releases the quota. PublishPrefix() stays effective if
+  // the last token has been generated.
+  void Release();
+
+  void PublishPrefix();
+
+  // Requires position < tokens().size(), and not below `start_position`.
+  SampledToken GetToken(int position) const;
+
+  const std::vector<TokenId>& tokens() const { return tokens_; }
+  bool is_complete() const { return is_complete_; }
+  // Has a value after the admission or StartFromRecord().
+  std::optional<int> cached_token_count() const { return cached_token_count_; }
+  const absl::Status& failure() const { return failure_; }
+
+ private:
+  void StartGeneration(bool is_recovery);
+  int64_t CountPrefillCalls(int cached_token_count) const;
+  int64_t EstimateDecodeCalls() const;
+
+  void HandleAdmission(int cached_token_count) override;
+  void HandleToken(SampledToken token, bool is_last) override;
+  void HandleGenerationFailure(const absl::Status& error) override;
+  void HandleFailover() override { context_.metrics.failovers.Increment(); }
+
+  RequestContext& context_;
+  const TenantId tenant_id_;
+  const double tenant_weight_;
+  const RequestContent& content_;
+  const std::function<void()> on_change_;
+  std::optional<QuotaReservation> quota_;
+  std::optional<Generation> generation_;
+  std::vector<TokenId> tokens_;
+  // By position. Empty unless the request has logprobs.
+  std::vector<SampledToken> sampled_tokens_;
+  bool is_complete_ = false;
+  std::optional<int> cached_token_count_;
+  absl::Status failure_;
+  // The arrival of the last token or, before that, of a new request.
+  std::optional<TimePoint> last_event_time_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_TOKEN_SOURCE_H_
