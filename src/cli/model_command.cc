@@ -3,44 +3,126 @@
 #include <memory>
 
 #include "base/status_macros.h"
+#include "bench/workload.h"
 #include "cli/command.h"
+#include "inspection/model_statistics.h"
 #include "model/checksum.h"
 #include "model/config_file.h"
 #include "model/generator.h"
+#include "model/integrity_check.h"
 #include "model/presets.h"
+#include "model/tokenizer_file.h"
 
 namespace moeserve {
 namespace {
 
 struct ModelFlags {
   std::string model_directory;
+  int thread_count = GetCoreCount();
   GeneratorOptions generator;
+  int request_count = 64;
+  uint64_t workload_seed = 1;
+  bench::WorkloadOptions workload;
 };
 
-absl::Status Generate(const ModelFlags& flags) {
-  RETURN_IF_ERROR(GenerateModel(flags.generator, flags.model_directory));
+absl::Status PrintIdentity(const ModelFlags& flags) {
   ASSIGN_OR_RETURN(const ModelConfig config,
                    LoadModelConfig(flags.model_directory));
-  fmt::print("wrote {} with fingerprint {} to {}\n", config.name,
-             FormatChecksum(config.fingerprint), flags.model_directory);
+  fmt::print("{} holds {} with fingerprint {}\n", flags.model_directory,
+             config.name, FormatChecksum(config.fingerprint));
   return absl::OkStatus();
+}
+
+void PrintPercentage(std::string_view label, double fraction) {
+  fmt::print("{:<44}{:>9.2f}%\n", label, 100 * fraction);
+}
+
+void PrintOutputStatistics(std::string_view kind,
+                           const OutputStatistics& statistics) {
+  if (statistics.token_count == 0) return;
+  fmt::print("{:<44}{:>10}\n", kind, statistics.token_count);
+  PrintPercentage("  on topic", statistics.on_topic_fraction);
+  PrintPercentage("  whole words", statistics.word_fraction);
+  PrintPercentage("  end-of-sequence", statistics.eos_fraction);
+  PrintPercentage("  equal to the previous token",
+                  statistics.repeated_fraction);
+  PrintPercentage("  in a token pair new to the stream",
+                  statistics.new_pair_fraction);
+}
+
+absl::Status InspectModel(const ModelFlags& flags) {
+  ASSIGN_OR_RETURN(const ReferenceModel model,
+                   ReferenceModel::Load(flags.model_directory));
+  ASSIGN_OR_RETURN(const Tokenizer tokenizer,
+                   LoadVerifiedTokenizer(flags.model_directory));
+  const bench::Workload workload(flags.workload, flags.workload_seed);
+  ASSIGN_OR_RETURN(const ModelStatistics statistics,
+                   MeasureModel(model, tokenizer, workload, flags.request_count,
+                                flags.thread_count));
+  fmt::print("{:<44}{:>10}\n", "expert calls", statistics.expert_call_count);
+  PrintPercentage(fmt::format("  to the hottest {:.0f}% of experts",
+                              100 * kHotExpertFraction),
+                  statistics.hot_call_share);
+  PrintPercentage("experts idle during one request",
+                  statistics.request_idle_fraction);
+  PrintPercentage("experts idle during all requests",
+                  statistics.total_idle_fraction);
+  PrintOutputStatistics("greedy output tokens", statistics.greedy);
+  PrintOutputStatistics("sampled output tokens", statistics.sampled);
+  return absl::OkStatus();
+}
+
+CLI::App& AddSubcommand(CLI::App& app, const std::string& name,
+                        const std::string& summary, ModelFlags& flags) {
+  CLI::App& command = *app.add_subcommand(name, summary);
+  command.add_option("--model-dir", flags.model_directory, "Model directory")
+      ->required();
+  command.add_option("--threads", flags.thread_count, "Thread count")
+      ->check(CLI::Range(1, 1024));
+  return command;
+}
+
+void AddGenerateOptions(CLI::App& command, GeneratorOptions& options) {
+  command.add_option("--preset", options.preset, "Model size")
+      ->check(CLI::IsMember(GetPresetNames(), CLI::ignore_case));
+  command.add_option("--seed", options.seed, "Seed of the weights");
+  command.add_option(
+      "--locality", options.locality,
+      "How strongly a token's topic selects its experts, from 0 to 1");
+}
+
+void AddInspectOptions(CLI::App& command, ModelFlags& flags) {
+  command.add_option("--requests", flags.request_count, "Request count")
+      ->check(CLI::Range(1, 100000));
+  command.add_option("--seed", flags.workload_seed, "Seed of the workload");
+  command
+      .add_option("--off-topic-fraction", flags.workload.off_topic_fraction,
+                  "Fraction of prompt tokens from another topic")
+      ->check(CLI::Range(0.0, 1.0));
 }
 
 CommandAction Configure(CLI::App& app) {
   auto flags = std::make_shared<ModelFlags>();
   app.require_subcommand(1);
-  CLI::App* generate = app.add_subcommand("generate", "Write a seeded model");
-  generate->add_option("--model-dir", flags->model_directory, "Output directory")
-      ->required();
-  generate->add_option("--preset", flags->generator.preset, "Model size")
-      ->check(CLI::IsMember(GetPresetNames(), CLI::ignore_case));
-  generate->add_option("--seed", flags->generator.seed, "Seed of the weights");
-  generate->add_option(
-      "--locality", flags->generator.locality,
-      "How strongly a token's topic selects its experts, from 0 to 1");
-  generate->add_option("--threads", flags->generator.thread_count,
-                       "Thread count; does not affect the output");
-  return [flags] { return Generate(*flags); };
+  AddGenerateOptions(
+      AddSubcommand(app, "generate", "Write a seeded model", *flags),
+      flags->generator);
+  AddSubcommand(app, "check", "Verify every checksum of a model", *flags);
+  AddInspectOptions(
+      AddSubcommand(app, "inspect",
+                    "Print routing and output statistics under the `peak` "
+                    "workload",
+                    *flags),
+      *flags);
+  return [flags, &app]() -> absl::Status {
+    if (app.got_subcommand("inspect")) return InspectModel(*flags);
+    flags->generator.thread_count = flags->thread_count;
+    RETURN_IF_ERROR(
+        app.got_subcommand("generate")
+            ? GenerateModel(flags->generator, flags->model_directory)
+            : CheckModelIntegrity(flags->model_directory, flags->thread_count));
+    return PrintIdentity(*flags);
+  };
 }
 
 const CommandRegistration kRegistration(

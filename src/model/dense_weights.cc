@@ -140,12 +140,12 @@ absl::StatusOr<std::unique_ptr<const DenseWeights>> DenseWeights::Load(
   ASSIGN_OR_RETURN(MappedMemory memory,
                    MappedMemory::Reserve(GetMaxByteSize(layout),
                                          MappedMemory::PageSize::kHuge));
-  auto weights = std::make_unique<DenseWeights>(DenseWeights{
-      .config = config,
-      .rope_table = {config.head_size, config.context_length,
-                     config.rope_theta},
-      .memory = std::move(memory),
-      .layers = std::vector<LayerWeights>(config.layer_count)});
+  auto weights = std::make_unique<DenseWeights>(
+      DenseWeights{.config = config,
+                   .rope_table = {config.head_size, config.context_length,
+                                  config.rope_theta},
+                   .memory = std::move(memory),
+                   .layers = std::vector<LayerWeights>(config.layer_count)});
   ParameterLoader loader(file, layout, locations, *weights);
   for (const DenseParameter& parameter : layout.parameters) {
     RETURN_IF_ERROR(loader.Load(parameter));

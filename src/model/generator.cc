@@ -5,14 +5,12 @@
 #include <unistd.h>
 
 #include <cerrno>
-#include <mutex>
 
-#include "absl/functional/function_ref.h"
 #include "base/file.h"
 #include "base/mapped_memory.h"
-#include "base/task_pool.h"
 #include "model/json_field.h"
 #include "model/manifest.h"
+#include "model/parallel_tasks.h"
 #include "model/presets.h"
 #include "model/seeded_weights.h"
 #include "text/tokenizer_generator.h"
@@ -70,22 +68,6 @@ absl::Status InvalidateModel(const File& directory) {
     return absl::ErrnoToStatus(errno, "cannot remove " + path.string());
   }
   return directory.Sync();
-}
-
-// Returns the first error. Tasks that have not started by then are skipped.
-absl::Status RunTasks(TaskPool& pool, int task_count,
-                      absl::FunctionRef<absl::Status(int)> run_task) {
-  std::mutex mutex;
-  absl::Status first_error;
-  pool.RunAndWait(task_count, [&](int index) {
-    std::unique_lock lock(mutex);
-    if (!first_error.ok()) return;
-    lock.unlock();
-    const absl::Status status = run_task(index);
-    lock.lock();
-    first_error.Update(status);
-  });
-  return first_error;
 }
 
 absl::Status WriteParameter(const SeededWeights& weights,

@@ -168,8 +168,7 @@ std::string SerializeManifest(const ModelManifest& manifest) {
 
 absl::StatusOr<ModelManifest> ParseManifest(std::string_view text) {
   ASSIGN_OR_RETURN(const json::object root, ParseJsonDocument(text));
-  RETURN_IF_ERROR(
-      RequireValue(root, kFormatVersionKey, kModelFormatVersion));
+  RETURN_IF_ERROR(RequireValue(root, kFormatVersionKey, kModelFormatVersion));
   ModelManifest manifest;
   ASSIGN_OR_RETURN(manifest.config, ParseDimensions(root));
   ASSIGN_OR_RETURN(manifest.config.name,

@@ -52,9 +52,9 @@ absl::StatusOr<std::string> ReadHeader(const File& file) {
   RETURN_IF_ERROR(
       file.ReadAt(0, std::as_writable_bytes(std::span(&length, 1))));
   if (length > kMaxHeaderByteSize) {
-    return absl::DataLossError(
-        fmt::format("{} is corrupt: the header length must be at most {}; got {}",
-                    file.path().string(), kMaxHeaderByteSize, length));
+    return absl::DataLossError(fmt::format(
+        "{} is corrupt: the header length must be at most {}; got {}",
+        file.path().string(), kMaxHeaderByteSize, length));
   }
   std::string header(length, '\0');
   RETURN_IF_ERROR(

@@ -23,9 +23,9 @@ constexpr int kConstantChannelCount = 4;
 constexpr int kFirstContentChannel = kTopicChannelCount + kConstantChannelCount;
 
 // Standard deviations of the outputs of a matrix, for inputs of variance 1.
-constexpr float kQueryKeyGain = 1.4F;
+constexpr float kQueryKeyGain = 1.6F;
 constexpr float kAttentionOutputGain = 0.4F;
-constexpr float kExpertOutputGain = 1.0F;
+constexpr float kExpertOutputGain = 1.3F;
 constexpr float kRouterGain = 0.5F;
 constexpr float kOutputHeadGain = 2.0F;
 // Scales the rows that write to topic and constant channels.
@@ -35,7 +35,7 @@ constexpr float kLeakageGain = 0.01F;
 constexpr float kStructureInputGain = 0.5F;
 // Measured: what attention and the experts of one layer add to the variance of
 // a content channel.
-constexpr float kVariancePerLayer = 0.12F;
+constexpr float kVariancePerLayer = 0.18F;
 
 // Router logits, in units of kRouterGain. The bias of the hot experts grows
 // with the affinity, so that their share is the same at every locality.
@@ -44,7 +44,7 @@ constexpr int kTopicExpertCount = 6;
 constexpr float kMaxTopicAffinity = 3.0F;
 
 float GetHotExpertBias(float locality) {
-  return 2.3F + locality * (0.2F + locality * 1.1F);
+  return 1.55F + locality * (0.25F + locality * 1.7F);
 }
 
 // The first head of the last layer attends uniformly and adds this many times
@@ -53,7 +53,7 @@ constexpr float kContextTopicGain = 1.25F;
 
 // Output logits. A word gets kTopicLogit per unit of its topic code.
 constexpr float kTopicLogit = 3.5F;
-constexpr float kEosLogit = 6.0F;
+constexpr float kEosLogit = 5.0F;
 constexpr float kFragmentLogit = -2.0F;
 constexpr float kByteLogit = -8.0F;
 constexpr float kSpecialLogit = -24.0F;
@@ -112,7 +112,8 @@ void FillConstantChannels(float value, std::span<float> row) {
 // The codes are the rows of a Hadamard matrix and their negations.
 void AddTopicCode(unsigned topic, float weight, std::span<float> row) {
   for (unsigned channel = 0; channel < kTopicChannelCount; ++channel) {
-    const int sign_count = std::popcount(topic & (channel | kTopicChannelCount));
+    const int sign_count =
+        std::popcount(topic & (channel | kTopicChannelCount));
     row[channel] += sign_count % 2 == 0 ? weight : -weight;
   }
 }
@@ -127,9 +128,10 @@ std::vector<float> SeededWeights::GenerateNorm(
     const DenseParameter& parameter) const {
   const int size = config_.hidden_size;
   const float content_variance = 1 + kVariancePerLayer * parameter.layer;
-  const float root_mean_square = std::sqrt(
-      (kFirstContentChannel + (size - kFirstContentChannel) * content_variance) /
-      size);
+  const float root_mean_square =
+      std::sqrt((kFirstContentChannel +
+                 (size - kFirstContentChannel) * content_variance) /
+                size);
   const uint64_t seed =
       DeriveSeed(seed_, static_cast<int>(parameter.role), parameter.layer, 0);
   std::vector<float> weights(size, root_mean_square * kStructureInputGain);
@@ -148,10 +150,10 @@ QuantizedRows SeededWeights::GenerateMatrix(
   auto* quantized = reinterpret_cast<QuantizedVector*>(storage.data());
   QuantizedRows rows;
   for (int i = 0; i < row_count; ++i) {
-    FillRow(parameter, i,
-            DeriveSeed(seed_, static_cast<int>(parameter.role), parameter.layer,
-                       i),
-            row);
+    FillRow(
+        parameter, i,
+        DeriveSeed(seed_, static_cast<int>(parameter.role), parameter.layer, i),
+        row);
     QuantizeVector(row, quantized);
     rows.values.insert(rows.values.end(), quantized->values(),
                        quantized->values() + column_count);

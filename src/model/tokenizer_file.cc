@@ -4,7 +4,6 @@
 #include "base/status_macros.h"
 #include "model/checksum.h"
 #include "model/manifest.h"
-#include "text/tokenizer.h"
 
 namespace moeserve {
 
@@ -14,6 +13,12 @@ absl::Status VerifyTokenizerFile(const std::filesystem::path& model_directory) {
   ASSIGN_OR_RETURN(const std::string contents, ReadFile(path));
   return CompareChecksums(path.string(), manifest.tokenizer_checksum,
                           ComputeChecksum(contents));
+}
+
+absl::StatusOr<Tokenizer> LoadVerifiedTokenizer(
+    const std::filesystem::path& model_directory) {
+  RETURN_IF_ERROR(VerifyTokenizerFile(model_directory));
+  return Tokenizer::Load(model_directory);
 }
 
 }  // namespace moeserve

@@ -1,1 +1,1 @@
-add_module(reference DEPENDS model TEST_DEPENDS model_testing)
+add_module(reference DEPENDS api model TEST_DEPENDS model_testing text_testing)

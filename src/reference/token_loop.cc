@@ -41,22 +41,19 @@ absl::StatusOr<ReferenceOutput> RunReference(const ReferenceModel& model,
                                              const GenerationRequest& request,
                                              const Tokenizer* tokenizer) {
   RETURN_IF_ERROR(ValidateRequest(request, tokenizer));
-  const std::span<const TokenId> prompt = request.prompt;
+  std::span<const TokenId> inputs = request.prompt;
   ASSIGN_OR_RETURN(Sequence sequence,
-                   Sequence::Create(model, prompt.size() + request.max_tokens));
-  for (size_t i = 0; i + 1 < prompt.size(); ++i) {
-    RETURN_IF_ERROR(sequence.Append(prompt.subspan(i, 1), /*output_count=*/0));
-  }
+                   Sequence::Create(model, inputs.size() + request.max_tokens));
   std::optional<OutputDecoder> text_decoder;
   if (tokenizer != nullptr) text_decoder.emplace(*tokenizer, request);
 
   ReferenceOutput output;
-  TokenId token = prompt.back();
   while (output.finish_reason == FinishReason::kNone) {
-    RETURN_IF_ERROR(sequence.Append({&token, 1}, /*output_count=*/1));
+    RETURN_IF_ERROR(sequence.Append(inputs, /*output_count=*/1));
     output.tokens.push_back(SampleToken(
         sequence.ComputeLogits(0, 1), request.sampling, output.tokens.size()));
-    token = output.tokens.back().token;
+    const TokenId& token = output.tokens.back().token;
+    inputs = {&token, 1};
     if (text_decoder) output.text += text_decoder->DecodeToken(token).text;
     output.finish_reason =
         text_decoder ? text_decoder->finish_reason()

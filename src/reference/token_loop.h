@@ -20,9 +20,9 @@ struct ReferenceOutput {
   int64_t expert_call_count = 0;  // Counted as the calls are made.
 };
 
-// Defines the correct output of `request`: runs one token at a time through
-// all layers, on the calling thread. `tokenizer` may be null if the request has
-// no stop strings. Thread-safe.
+// Defines the correct output of `request`: runs the prompt and then one token
+// at a time through all layers, on the calling thread. `tokenizer` may be null
+// if the request has no stop strings. Thread-safe.
 absl::StatusOr<ReferenceOutput> RunReference(
     const ReferenceModel& model, const GenerationRequest& request,
     const Tokenizer* tokenizer = nullptr);

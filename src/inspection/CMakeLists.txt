@@ -1,0 +1,3 @@
+add_module(inspection
+  DEPENDS bench reference
+  TEST_DEPENDS reference_testing text_testing)

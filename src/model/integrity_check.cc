@@ -1,0 +1,28 @@
+#include "model/integrity_check.h"
+
+#include <vector>
+
+#include "base/status_macros.h"
+#include "model/dense_weights.h"
+#include "model/expert_store.h"
+#include "model/parallel_tasks.h"
+#include "model/tokenizer_file.h"
+
+namespace moeserve {
+
+absl::Status CheckModelIntegrity(const std::filesystem::path& model_directory,
+                                 int thread_count) {
+  RETURN_IF_ERROR(LoadVerifiedTokenizer(model_directory).status());
+  RETURN_IF_ERROR(DenseWeights::Load(model_directory).status());
+  ASSIGN_OR_RETURN(const auto store, ExpertStore::Open(model_directory));
+  TaskPool pool(thread_count, "check");
+  return RunTasks(pool, store->config().layer_count, [&store](int layer) {
+    std::vector<std::byte> weights(store->GetExpertByteSize());
+    for (int expert = 0; expert < store->config().expert_count; ++expert) {
+      RETURN_IF_ERROR(store->ReadExpert(layer, expert, weights));
+    }
+    return absl::OkStatus();
+  });
+}
+
+}  // namespace moeserve
