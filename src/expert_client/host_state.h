@@ -1,24 +1,20 @@
 #ifndef MOESERVE_EXPERT_CLIENT_HOST_STATE_H_
 #define MOESERVE_EXPERT_CLIENT_HOST_STATE_H_
 
-#include <chrono>
 #include <string>
 #include <vector>
 
 #include "base/clock.h"
 #include "expert_client/ejection_policy.h"
 #include "expert_client/liveness_monitor.h"
-#include "model/config.h"
+#include "expert_rpc/expert_messages.h"
 
 namespace moeserve {
 
 // What a host said about one layer in its last reply.
 struct LayerResidency {
-  // After this time the host tries again to load an expert that failed.
-  static constexpr Duration kFailureTimeout = std::chrono::seconds(5);
-
   ExpertMask GetFailedExperts(TimePoint now) const {
-    return now - reply_time < kFailureTimeout ? failed_experts : 0;
+    return now - reply_time < kLoadFailureTimeout ? failed_experts : 0;
   }
 
   ExpertMask warm_experts = 0;

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "cluster/cluster_table.h"
-#include "expert_rpc/expert_mask.h"
+#include "expert_rpc/expert_messages.h"
 
 namespace moeserve {
 namespace {
@@ -20,7 +20,7 @@ ResidencyPolicy::ResidencyPolicy(const Options& options)
 
 ExpertMask ResidencyPolicy::GetFailedExperts(int layer, TimePoint now) const {
   const Layer& state = layers_[layer];
-  return now - state.failure_time < kFailureTimeout ? state.failed : 0;
+  return now - state.failure_time < kLoadFailureTimeout ? state.failed : 0;
 }
 
 void ResidencyPolicy::Pin(int layer, ExpertMask blocks) {

@@ -22,9 +22,6 @@ struct LayerExperts {
 // idle timer. Performs no I/O. Not thread-safe.
 class ResidencyPolicy {
  public:
-  // A failed expert is not loaded again for this long.
-  static constexpr Duration kFailureTimeout = std::chrono::seconds(5);
-
   struct Options {
     int layer_count = 0;
     int expert_count = 0;  // Per layer.

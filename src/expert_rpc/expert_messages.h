@@ -12,11 +12,16 @@
 
 #include "absl/status/statusor.h"
 #include "base/buffer.h"
+#include "base/clock.h"
 #include "expert_rpc/expert_mask.h"
 #include "model/config.h"
 #include "model/expert_row.h"
 
 namespace moeserve {
+
+// After an expert fails to load, its host does not read it, and callers do not
+// request it there, for this long.
+inline constexpr Duration kLoadFailureTimeout = std::chrono::seconds(5);
 
 // What a host does with a row that needs an expert that is not warm.
 enum class ColdPolicy : uint8_t {

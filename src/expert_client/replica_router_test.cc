@@ -1,0 +1,158 @@
+#include "expert_client/replica_router.h"
+
+#include <deque>
+
+#include "cluster/cluster_table.h"
+#include "cluster/cluster_testing.h"
+#include "gmock/gmock.h"
+
+namespace moeserve {
+namespace {
+
+using std::chrono_literals::operator""s;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr TimePoint kStart(1000s);
+constexpr ExpertMask kLayer = 0xffff;
+
+class ReplicaRouterTest : public testing::Test {
+ protected:
+  ReplicaRouterTest() {
+    for (const char* machine : {"a", "a", "b", "c"}) {
+      HostState& host = hosts_.emplace_back(1, 1s);
+      host.is_connected = true;
+      host.machine = machine;
+      table_.AddMember(wire::ROLE_EXPERT_HOST,
+                       "host:" + std::to_string(hosts_.size()), machine);
+    }
+  }
+
+  void AddReplica(int host_index, float weight, ExpertMask experts = kLayer) {
+    table_.AddReplica(0, host_index, weight, experts);
+    router_.UpdateTable(table_.table(),
+                        {&hosts_[0], &hosts_[1], &hosts_[2], &hosts_[3]});
+  }
+
+  void SetWarmExperts(int host_index, ExpertMask experts) {
+    hosts_[host_index].residency[0] = {experts, 0, kStart};
+  }
+
+  testing::Matcher<const CallTarget&> IsTarget(
+      int host_index, ExpertMask experts,
+      ColdPolicy policy = ColdPolicy::kLoadAndWait) {
+    return testing::FieldsAre(&hosts_[host_index], experts, policy);
+  }
+
+  double MeasureShare(int host_index, ExpertMask expert) {
+    constexpr int kTrialCount = 10000;
+    int count = 0;
+    for (int trial = 0; trial < kTrialCount; ++trial) {
+      for (const CallTarget& target : router_.RouteRetry(0, kLayer, kStart)) {
+        count +=
+            target.host == &hosts_[host_index] && (target.experts & expert);
+      }
+    }
+    return static_cast<double>(count) / kTrialCount;
+  }
+
+  TableBuilder table_{/*layer_count=*/1, /*block_size=*/4};
+  std::deque<HostState> hosts_;
+  ReplicaRouter router_{{.layer_count = 1, .expert_count = 16}, {}, 1};
+};
+
+TEST_F(ReplicaRouterTest, DividesEachExpertByWeightAndLoad) {
+  AddReplica(0, 1);
+  AddReplica(1, 3, 0xf);
+  AddReplica(2, 0);
+  EXPECT_NEAR(MeasureShare(1, 0x1), 0.75, 0.02);
+  EXPECT_EQ(MeasureShare(0, 0x10), 1);
+  EXPECT_EQ(MeasureShare(2, kLayer), 0);
+
+  hosts_[1].outstanding_call_count = 2;
+  EXPECT_NEAR(MeasureShare(1, 0x1), 0.5, 0.02);
+}
+
+TEST_F(ReplicaRouterTest, PrefersSpareThenEjectedReplicaThenFallback) {
+  AddReplica(0, 1);
+  AddReplica(1, 0);
+  hosts_[0].score.Eject(kStart);
+  EXPECT_THAT(router_.RouteRetry(0, 0xf, kStart),
+              ElementsAre(IsTarget(1, 0xf)));
+
+  hosts_[1].is_connected = false;
+  EXPECT_THAT(router_.RouteRetry(0, 0xf, kStart),
+              ElementsAre(IsTarget(0, 0xf)));
+
+  hosts_[0].liveness.AddSilence(1s);
+  EXPECT_THAT(
+      router_.RouteRetry(0, 0xf, kStart),
+      ElementsAre(IsTarget(GetFallbackHosts(table_.table(), 0)[0], 0xf)));
+
+  hosts_[2].is_connected = hosts_[3].is_connected = false;
+  EXPECT_THAT(router_.RouteRetry(0, 0xf, kStart), IsEmpty());
+}
+
+TEST_F(ReplicaRouterTest, FallsBackToHostOfOtherBlocks) {
+  AddReplica(0, 1, 0x00ff);
+  AddReplica(1, 1, 0xff00);
+  for (const int index : {0, 2, 3}) hosts_[index].is_connected = false;
+
+  EXPECT_THAT(router_.RouteRetry(0, 0xf, kStart),
+              ElementsAre(IsTarget(1, 0xf)));
+}
+
+TEST_F(ReplicaRouterTest, WaitsOnLoadOnlyForExpertsThatAreWarmNowhere) {
+  AddReplica(0, 1);
+  SetWarmExperts(3, 0xf);
+  EXPECT_THAT(router_.RouteRetry(0, 0xff, kStart),
+              ElementsAre(IsTarget(0, 0xff, ColdPolicy::kLoadAndRefuse)));
+
+  EXPECT_THAT(
+      router_.RouteColdRows(0, 0xff, kStart),
+      ElementsAre(IsTarget(3, 0xf, ColdPolicy::kRefuse), IsTarget(0, 0xf0)));
+}
+
+TEST_F(ReplicaRouterTest, HedgesToWarmListedReplicasOnOtherMachinesFirst) {
+  AddReplica(0, 1);
+  AddReplica(1, 1);
+  AddReplica(2, 0);
+  SetWarmExperts(1, 0xff);
+
+  const std::vector<const HostState*> tried_hosts = {&hosts_[0]};
+  EXPECT_THAT(router_.RouteHedge(0, tried_hosts, kStart),
+              ElementsAre(IsTarget(2, kLayer, ColdPolicy::kRefuse),
+                          IsTarget(1, 0xff, ColdPolicy::kRefuse)));
+}
+
+TEST_F(ReplicaRouterTest, CallsEachBlockOfSpareOncePerPeriodAboveRate) {
+  AddReplica(0, 1);
+  AddReplica(1, 0);
+  SetWarmExperts(0, kLayer);
+  const auto spare_call = IsTarget(1, 0x1, ColdPolicy::kLoadAndRefuse);
+  EXPECT_THAT(router_.RouteBatch(0, 0x1, 499, kStart),
+              ElementsAre(IsTarget(0, 0x1)));
+  EXPECT_THAT(router_.RouteBatch(0, 0x1, 1, kStart), ElementsAre(spare_call));
+  EXPECT_THAT(router_.RouteBatch(0, 0x12, 1, kStart + 9s),
+              ElementsAre(IsTarget(0, 0x2),
+                          IsTarget(1, 0x10, ColdPolicy::kLoadAndRefuse)));
+
+  EXPECT_THAT(router_.RouteBatch(0, 0x1, 1, kStart + 10s),
+              ElementsAre(spare_call));
+  EXPECT_THAT(router_.RouteBatch(0, 0x1, 1, kStart + 60s),
+              ElementsAre(IsTarget(0, 0x1)));
+}
+
+TEST_F(ReplicaRouterTest, PrefetchesExpertsOfLastActivityWithoutSpares) {
+  AddReplica(0, 1);
+  AddReplica(1, 0);
+  EXPECT_THAT(router_.RoutePrefetch(0, kStart),
+              ElementsAre(IsTarget(0, kLayer)));
+
+  router_.RouteBatch(0, 0x30, 1, kStart);
+  EXPECT_THAT(router_.RoutePrefetch(0, kStart + 3600s),
+              ElementsAre(IsTarget(0, 0x30)));
+}
+
+}  // namespace
+}  // namespace moeserve

@@ -1,0 +1,49 @@
+#include "expert_host/load_queue.h"
+
+#include <vector>
+
+#include "gmock/gmock.h"
+
+namespace moeserve {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using ::testing::ElementsAre;
+using Load = LoadQueue::Load;
+
+constexpr TimePoint kStart;
+
+std::vector<Load> TakeReadyLoads(LoadQueue& queue, TimePoint now) {
+  std::vector<Load> loads;
+  while (const auto load = queue.TakeNextLoad(now)) loads.push_back(*load);
+  return loads;
+}
+
+TEST(LoadQueueTest, ReadsDemandedExpertsFirstInDemandOrder) {
+  LoadQueue queue({});
+  queue.AddBlock(0, 0b111, kStart);
+  queue.AddBlock(1, 0b11, kStart);
+  queue.Prioritize({1, 1});
+  queue.Prioritize({0, 2});
+  queue.Prioritize({1, 1});
+  queue.Prioritize({5, 5});
+
+  EXPECT_THAT(
+      TakeReadyLoads(queue, kStart),
+      ElementsAre(Load{1, 1}, Load{0, 2}, Load{0, 0}, Load{0, 1}, Load{1, 0}));
+  EXPECT_EQ(queue.GetNextLoadTime(), std::nullopt);
+}
+
+TEST(LoadQueueTest, LimitsBandwidthOfEachBlockSeparately) {
+  LoadQueue queue(10ms);
+  queue.AddBlock(0, 0b11, kStart);
+  queue.AddBlock(1, 0b11, kStart);
+  EXPECT_EQ(queue.TakeNextLoad(kStart + 9ms), std::nullopt);
+
+  EXPECT_THAT(TakeReadyLoads(queue, kStart + 10ms),
+              ElementsAre(Load{0, 0}, Load{1, 0}));
+  EXPECT_EQ(queue.GetNextLoadTime(), kStart + 20ms);
+}
+
+}  // namespace
+}  // namespace moeserve
