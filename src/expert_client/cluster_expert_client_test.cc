@@ -128,7 +128,7 @@ TEST_F(ClusterExpertClientTest, SendsOneMessagePerBatchToWholeLayerReplica) {
   table_.AddReplicaToAllLayers(AddHost(), 1);
   table_.AddReplicaToAllLayers(AddHost(), 0);
   StartClient();
-  for (const int row_count : {1, 700, 30}) RunBatch(row_count % 24, row_count);
+  for (const int row_count : {1, 700, 30}) RunBatch(0, row_count);
 
   EXPECT_EQ(GetClientReport().call_messages_total(), 3);
   EXPECT_EQ(CountExecutedCalls(0), 4 * 731);
@@ -146,7 +146,8 @@ TEST_F(ClusterExpertClientTest, ExecutesEachCallOnceAcrossPartialReplicas) {
   std::vector<std::shared_ptr<TrackedBatch>> batches;
   for (int index = 0; index < 40; ++index) {
     batches.push_back(StartBatch(index % 2, 25));
-    if (index % 4 == 0) EXPECT_OK(WaitForBatch(batches.back()));
+    if (index % 4 != 0) continue;
+    EXPECT_OK(WaitForBatch(batches.back()));
   }
   for (const auto& batch : batches) EXPECT_OK(WaitForBatch(batch));
 

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <boost/asio/steady_timer.hpp>
 #include <utility>
 
 #include "base/heap.h"
@@ -65,10 +64,7 @@ absl::Status ExpertHost::Listen() {
             return HandleFrame(connection, std::move(frame));
           },
       .on_close =
-          [this](Connection& connection, const absl::Status& reason) {
-            spdlog::info("connection from {} closed: {}",
-                         connection.peer_address(),
-                         std::string(reason.message()));
+          [this](Connection& /*connection*/, const absl::Status& /*reason*/) {
             processor_.DropAbandonedRows();
           }};
   ASSIGN_OR_RETURN(
@@ -113,18 +109,24 @@ absl::Status ExpertHost::HandleCall(Connection& connection,
       std::move(parsed), connection.shared_from_this(), metrics_.queued_bytes);
   last_call_time_ = call->start_time;
   has_freed_heap_memory_ = true;
-  if (!std::bernoulli_distribution(options_.faults.delay_fraction)(
+  if (std::bernoulli_distribution(options_.faults.delay_fraction)(
           fault_random_)) {
+    DelayCall(std::move(call));
+  } else {
     processor_.ProcessCall(std::move(call));
-    return absl::OkStatus();
   }
-  const auto timer = std::make_shared<boost::asio::steady_timer>(
-      runtime_.event_loop(), options_.faults.delay);
-  timer->async_wait(poster_.GuardHandler([this, timer, call](auto /*error*/) {
-    call->start_time = Clock::now();  // The delay stands for the network's.
-    processor_.ProcessCall(call);
-  }));
   return absl::OkStatus();
+}
+
+void ExpertHost::DelayCall(std::shared_ptr<ReceivedCall> call) {
+  const auto delayed = delayed_calls_.insert(
+      delayed_calls_.end(),
+      {std::move(call), boost::asio::steady_timer(runtime_.event_loop(), options_.faults.delay)});
+  delayed->timer.async_wait(poster_.GuardHandler([this, delayed](auto /*error*/) {
+    delayed->call->start_time = Clock::now();  // As if the network delayed it.
+    processor_.ProcessCall(std::move(delayed->call));
+    delayed_calls_.erase(delayed);
+  }));
 }
 
 absl::Status ExpertHost::HandleControl(Connection& connection,

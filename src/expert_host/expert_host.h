@@ -1,7 +1,9 @@
 #ifndef MOESERVE_EXPERT_HOST_EXPERT_HOST_H_
 #define MOESERVE_EXPERT_HOST_EXPERT_HOST_H_
 
+#include <boost/asio/steady_timer.hpp>
 #include <functional>
+#include <list>
 #include <memory>
 #include <optional>
 #include <random>
@@ -37,12 +39,18 @@ class ExpertHost {
   const std::string& address() const { return address_; }
 
  private:
+  struct DelayedCall {
+ std::shared_ptr<ReceivedCall> call;
+ boost::asio::steady_timer timer;
+};
+
   ExpertHost(NodeRuntime& runtime, const ExpertStore& store, WeightArena arena,
              const ExpertHostOptions& options);
 
   absl::Status Listen();
   absl::Status HandleFrame(Connection& connection, Frame frame);
   absl::Status HandleCall(Connection& connection, SharedBuffer payload);
+  void DelayCall(std::shared_ptr<ReceivedCall> call);
   absl::Status HandleControl(Connection& connection,
                              const SharedBuffer& payload);
   void PrewarmBlocks(int layer, ExpertMask experts, int block_size,
@@ -57,6 +65,7 @@ class ExpertHost {
   HostMetrics metrics_;
   CallProcessor processor_;
   std::mt19937_64 fault_random_{std::random_device()()};
+  std::list<DelayedCall> delayed_calls_;
   TimePoint last_call_time_;
   bool has_freed_heap_memory_ = true;
   std::string address_;
