@@ -36,6 +36,9 @@ void ClusterExpertClient::FillReport(wire::OrchestratorReport& report) const {
   report.set_hedges_total(metrics_.hedges.Value());
   report.set_retries_total(metrics_.retries.Value());
   report.set_late_calls_total(metrics_.late_calls.Value());
+  for (std::string& address : hosts_.ListReachableHosts()) {
+    report.add_reachable_hosts(std::move(address));
+  }
 }
 
 void ClusterExpertClient::CallExperts(std::shared_ptr<ExpertBatch> batch,

@@ -36,7 +36,7 @@ class ClusterExpertClient : public ExpertClient {
 
   bool HasConnectedHost() const { return hosts_.HasConnectedHost(); }
 
-  // Sets the counts of call messages, hedges, retries and late calls.
+  // Sets the fields about expert calls and expert hosts.
   void FillReport(wire::OrchestratorReport& report) const;
 
   void CallExperts(std::shared_ptr<ExpertBatch> batch,

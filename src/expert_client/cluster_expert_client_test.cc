@@ -218,6 +218,18 @@ TEST_F(ClusterExpertClientTest, MovesCallsOfHostThatLeavesTable) {
   EXPECT_OK(WaitForBatch(batch));
 }
 
+TEST_F(ClusterExpertClientTest, CallsAndReportsHostThatControllerCannotReach) {
+  table_.AddReplicaToAllLayers(AddHost(), 1);
+  table_.table().mutable_members(0)->set_state(wire::MEMBER_STATE_UNREACHABLE);
+  AddHost();
+  StartClient();
+  RunBatch(0, 1);
+
+  EXPECT_EQ(CountExecutedCalls(0), 4);
+  EXPECT_THAT(GetClientReport().reachable_hosts(),
+              testing::ElementsAre(hosts_[0]->address()));
+}
+
 TEST_F(ClusterExpertClientTest, FailsAtDeadlineWithoutHost) {
   options_.deadline = 20ms;
   StartClient();

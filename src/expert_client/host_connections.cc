@@ -38,6 +38,7 @@ void HostConnections::UpdateTable(const wire::ClusterTable& table) {
     Host& host = entry->second;
     host.address = member.address();
     host.machine = member.machine();
+    host.member_state = member.state();
     if (is_new) Connect(host);
     member_hosts.push_back(&host);
   }
@@ -50,6 +51,17 @@ void HostConnections::UpdateTable(const wire::ClusterTable& table) {
 bool HostConnections::HasConnectedHost() const {
   return std::ranges::any_of(
       hosts_, [](const auto& entry) { return entry.second.is_connected; });
+}
+
+std::vector<std::string> HostConnections::ListReachableHosts() const {
+  std::vector<std::string> addresses;
+  for (const auto& [address, host] : hosts_) {
+    if (host.member_state == wire::MEMBER_STATE_UNREACHABLE &&
+        host.IsResponsive()) {
+      addresses.push_back(address);
+    }
+  }
+  return addresses;
 }
 
 Connection* HostConnections::GetConnection(const HostState& host) {

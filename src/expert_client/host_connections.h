@@ -40,6 +40,9 @@ class HostConnections {
 
   bool HasConnectedHost() const;
 
+  // Returns the connected hosts that the table calls unreachable.
+  std::vector<std::string> ListReachableHosts() const;
+
   // Returns the open connection of a host of the table, or null.
   static Connection* GetConnection(const HostState& host);
   static void SendControl(const HostState& host, const ExpertControl& control);
@@ -55,6 +58,7 @@ class HostConnections {
   struct Host : HostState {
     using HostState::HostState;
 
+    wire::MemberState member_state = wire::MEMBER_STATE_ACTIVE;
     std::optional<RpcClient> client;
   };
 

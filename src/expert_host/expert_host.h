@@ -40,9 +40,9 @@ class ExpertHost {
 
  private:
   struct DelayedCall {
- std::shared_ptr<ReceivedCall> call;
- boost::asio::steady_timer timer;
-};
+    std::shared_ptr<ReceivedCall> call;
+    boost::asio::steady_timer timer;
+  };
 
   ExpertHost(NodeRuntime& runtime, const ExpertStore& store, WeightArena arena,
              const ExpertHostOptions& options);
