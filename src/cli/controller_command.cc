@@ -1,0 +1,99 @@
+#include <map>
+#include <memory>
+#include <string>
+
+#include "base/status_macros.h"
+#include "cli/command.h"
+#include "cli/node_flags.h"
+#include "controller/controller_server.h"
+#include "model/config_file.h"
+#include "model/tensor_specs.h"
+
+namespace moeserve {
+namespace {
+
+struct ControllerFlags {
+  NodeOptions node{.listen = {"127.0.0.1", 7400}};
+  ControllerOptions controller{.placement = {.layout = {.block_size = 4}}};
+};
+
+template <typename Value>
+CLI::Option* AddChoiceFlag(CLI::App& app, const std::string& name, Value& value,
+                           const std::map<std::string, Value>& choices,
+                           const std::string& help) {
+  CLI::Option* option = app.add_option_function<std::string>(
+      name,
+      [&value, choices](const std::string& text) { value = choices.at(text); },
+      help);
+  for (const auto& [text, choice] : choices) {
+    if (choice == value) option->default_str(text);
+  }
+  return option->transform(CLI::IsMember(choices, CLI::ignore_case));
+}
+
+void AddPlacementFlags(CLI::App& app, PlacementOptions& options) {
+  app.option_defaults()->group("Placement");
+  app.add_option("--block-size", options.layout.block_size,
+                 "Experts per block, the unit of loading and release")
+      ->check(CLI::Range(1, kMaxExpertCount));
+  AddChoiceFlag(app, "--replication", options.replication,
+                {{"whole-layer", Replication::kWholeLayer},
+                 {"hot-blocks", Replication::kHotBlocks},
+                 {"none", Replication::kNone}},
+                "What a layer's additional replicas hold; none stripes blocks "
+                "over all hosts and ignores load");
+  AutoscalerOptions& scaling = options.autoscaler;
+  AddChoiceFlag(app, "--spares", scaling.spare_policy,
+                {{"never", SparePolicy::kNever},
+                 {"auto", SparePolicy::kAuto},
+                 {"under-load", SparePolicy::kUnderLoad}},
+                "When layers get a warm spare; auto means under load if "
+                "reloads are slow or calls are late");
+  AddSecondsFlag(app, "--max-reload-time", scaling.max_reload_time,
+                 "Time to reload one host's blocks above which --spares=auto "
+                 "adds spares");
+  app.add_option("--loaded-streams", scaling.loaded_stream_count,
+                 "Concurrent streams from which layers get replicas and spares")
+      ->check(CLI::Range(0.0, 1e9).description(""));
+  app.add_option("--min-expert-hosts", scaling.min_host_count,
+                 "Fewest expert hosts to pack the load onto")
+      ->check(CLI::Range(1, 100000).description(""));
+  app.add_option("--target-utilization", scaling.target_utilization,
+                 "Busy fraction for which hosts and orchestrators are counted")
+      ->check(CLI::Range(0.01, 1.0));
+  AddSecondsFlag(app, "--scale-down-delay", scaling.scale_down_delay,
+                 "Time for which the load must stay low before replicas and "
+                 "hosts are given up");
+}
+
+absl::Status RunController(ControllerFlags& flags) {
+  ASSIGN_OR_RETURN(const ModelConfig config,
+                   LoadModelConfig(flags.node.model_directory));
+  flags.controller.model_name = config.name;
+  BlockLayout& layout = flags.controller.placement.layout;
+  layout.layer_count = config.layer_count;
+  layout.expert_count = config.expert_count;
+  layout.expert_bytes = GetExpertTensorByteSize(config);
+  ASSIGN_OR_RETURN(const auto runtime,
+                   NodeRuntime::Create(flags.node, config.fingerprint));
+  ASSIGN_OR_RETURN(const auto controller,
+                   ControllerServer::Start(*runtime, flags.controller));
+  runtime->Run([&] { controller->Resign([&] { runtime->Stop(); }); });
+  return absl::OkStatus();
+}
+
+const CommandRegistration kRegistration(
+    "controller",
+    {"Run a controller, which publishes membership and expert placement",
+     [](CLI::App& app) -> CommandAction {
+       auto flags = std::make_shared<ControllerFlags>();
+       AddNodeFlags(app, flags->node);
+       AddSecretFileFlag(app, "--ledger-url-file", flags->controller.ledger_url,
+                         "File with the PostgreSQL connection string")
+           ->required();
+       AddPlacementFlags(app, flags->controller.placement);
+       return [flags] { return RunController(*flags); };
+     }});
+
+}  // namespace
+}  // namespace moeserve
