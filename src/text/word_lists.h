@@ -33,7 +33,7 @@ inline constexpr char kCommonWords[] =
     "file user server request response function value type list error test "
     "network memory computer software information process support customer "
     "product project report plan account email search design research expert "
-    "assistant make made know knew think thought take took see saw come came "
+    "make made know knew think thought take took see saw come came "
     "go went get got give gave find found tell told ask say said use used "
     "want need look try call feel keep leave put mean become begin start stop "
     "help show hear play run move live believe bring happen write wrote read "
@@ -72,8 +72,7 @@ inline constexpr char kVowels[] = "a e i o u";
 inline constexpr char kCodas[] = "l n r s v nd st ll lm";
 inline constexpr char kEndings[] =
     "a o y er en el on or an al ar et ic in us um ow ing ent est ive ous "
-    "ate "
-    "ant ure age ial ary ory";
+    "ate ant ure age ial ary ory";
 
 }  // namespace moeserve
 
