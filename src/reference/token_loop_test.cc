@@ -1,5 +1,7 @@
 #include "reference/token_loop.h"
 
+#include <fmt/format.h>
+
 #include "base/status_testing.h"
 #include "reference/reference_testing.h"
 #include "text/tokenizer_testing.h"
@@ -15,7 +17,8 @@ ReferenceOutput RunTiny(const GenerationRequest& request,
   return RunReference(GetTinyReferenceModel(), request, tokenizer).value();
 }
 
-// The golden values change only with kArithmeticVersion or the seeded weights.
+// The golden values change only with kArithmeticVersion, the tokenizer or
+// kSeededWeightsVersion.
 TEST(TokenLoopTest, TinyProducesGoldenTokens) {
   const ReferenceOutput greedy = RunTiny(MakeSeededRequest(3, 300, 8));
   const ReferenceOutput sampled = RunTiny(MakeSeededRequest(5, 1, 8));
@@ -23,8 +26,8 @@ TEST(TokenLoopTest, TinyProducesGoldenTokens) {
   EXPECT_THAT(GetTokenIds(greedy),
               ElementsAre(856, 966, 951, 811, 878, 828, 928, 1022));
   EXPECT_THAT(GetTokenIds(sampled),
-              ElementsAre(1445, 1420, 1398, 1516, 1534, 1414, 1511, 1302));
-  EXPECT_EQ(greedy.tokens.back().logprob, -2.2209387F);
+              ElementsAre(1379, 1425, 1436, 1414, 1495, 1516, 1470, 1325));
+  EXPECT_EQ(fmt::to_string(greedy.tokens.back().logprob), "-2.2209382");
 }
 
 TEST(TokenLoopTest, StandardProducesGoldenTokens) {
@@ -33,8 +36,8 @@ TEST(TokenLoopTest, StandardProducesGoldenTokens) {
                                     MakeSeededRequest(4, 300, 8)));
 
   EXPECT_THAT(GetTokenIds(output),
-              ElementsAre(1145, 1035, 1227, 1193, 1118, 1156, 1148, 1063));
-  EXPECT_EQ(output.tokens.back().logprob, -0.9511716F);
+              ElementsAre(1145, 1128, 1172, 1044, 1081, 1081, 1143, 1123));
+  EXPECT_EQ(fmt::to_string(output.tokens.back().logprob), "-4.3010864");
 }
 
 TEST(TokenLoopTest, MakesExactlyTheBilledCalls) {
