@@ -1,1 +1,1 @@
-add_module(simulation DEPENDS controller)
+add_module(simulation DEPENDS controller orchestrator)
