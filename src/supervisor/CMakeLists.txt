@@ -1,1 +1,1 @@
-add_module(supervisor DEPENDS ledger TEST_DEPENDS base_testing)
+add_module(supervisor DEPENDS base Boost::json TEST_DEPENDS base_testing)

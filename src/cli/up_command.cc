@@ -1,0 +1,71 @@
+#include <memory>
+
+#include "cli/command.h"
+#include "local_cluster/local_cluster.h"
+#include "model/presets.h"
+
+namespace moeserve {
+namespace {
+
+constexpr int kMaxProcessCount = 1000;
+
+void AddRoleFlags(CLI::App& app, const std::string& role,
+                  RoleOptions& options) {
+  app.add_option("--" + role + "s", options.count,
+                 "Number of " + role + " processes")
+      ->check(CLI::Range(1, kMaxProcessCount));
+  app.add_option("--" + role + "-flag", options.flags,
+                 "One more argument of `moeserve " + role + "`, as --" + role +
+                     "-flag=--NAME=VALUE; repeatable")
+      ->allow_extra_args(false)
+      ->default_str("");
+}
+
+void AddClusterFlags(CLI::App& app, ClusterOptions& options) {
+  app.add_option("--data-dir", options.data_directory,
+                 "Directory of the ledger, model, logs and cluster.json")
+      ->required();
+  app.add_option("--preset", options.preset,
+                 "Model size (default: the existing model, or standard)")
+      ->transform(CLI::IsMember(GetPresetNames(), CLI::ignore_case));
+  app.add_option("--seed", options.seed, "Seed of the weights (default: 1)");
+  app.add_option("--model-dir", options.model_directory,
+                 "Serve the model in this directory, generating it only if "
+                 "there is none (default: model/ in --data-dir)");
+  app.add_option("--port", options.port,
+                 "Port of the first gateway; the others follow. 0 picks free "
+                 "ports")
+      ->check(CLI::Range(0, 65535));
+  app.add_option("--tenants", options.tenant_count,
+                 "Number of tenants to create, without quotas")
+      ->check(CLI::Range(1, 100000));
+  app.add_option("--block-size", options.block_size,
+                 "Experts per block (default: the controller's)")
+      ->check(CLI::Range(1, kMaxExpertCount));
+  app.add_flag("--no-restart", options.is_restart_disabled,
+               "Do not restart processes that exit");
+  app.add_flag("--demo", options.should_run_demo,
+               "When ready, stream a sample completion, check it against the "
+               "reference and print a curl command");
+
+  app.option_defaults()->group("Processes");
+  AddRoleFlags(app, "gateway", options.gateways);
+  AddRoleFlags(app, "orchestrator", options.orchestrators);
+  AddRoleFlags(app, "expert-host", options.expert_hosts);
+  AddRoleFlags(app, "controller", options.controllers);
+  app.add_option("--ledger-replicas", options.ledger_replica_count,
+                 "Number of PostgreSQL servers; more than 1 runs Patroni and "
+                 "etcd with synchronous replication")
+      ->check(CLI::Range(1, 7));
+}
+
+const CommandRegistration kRegistration(
+    "up", {"Run a whole cluster on this machine, until Ctrl-C",
+           [](CLI::App& app) -> CommandAction {
+             auto options = std::make_shared<ClusterOptions>();
+             AddClusterFlags(app, *options);
+             return [options] { return RunLocalCluster(*options); };
+           }});
+
+}  // namespace
+}  // namespace moeserve

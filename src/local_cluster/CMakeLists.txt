@@ -1,0 +1,1 @@
+add_module(local_cluster DEPENDS api bench ledger supervisor)

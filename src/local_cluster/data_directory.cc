@@ -1,0 +1,37 @@
+#include "local_cluster/data_directory.h"
+
+#include "absl/strings/ascii.h"
+#include "base/crypto.h"
+#include "base/status_macros.h"
+#include "supervisor/server_directory.h"
+
+namespace moeserve {
+
+namespace fs = std::filesystem;
+
+absl::StatusOr<DataDirectory> DataDirectory::Open(const fs::path& path) {
+  fs::create_directories(path);
+  ASSIGN_OR_RETURN(File lock, LockDirectory(fs::canonical(path)));
+  DataDirectory directory(std::move(lock));
+  fs::remove(directory.GetClusterFile());
+  fs::create_directory(path / "logs");
+  fs::create_directory(path / "secrets");
+  fs::permissions(path / "secrets", fs::perms::owner_all);
+  for (const char* name : {kAdminKey, kClusterSecret, kMetricsPassword,
+                           kPostgresPassword, kTenantKeySeed}) {
+    const fs::path file = directory.GetSecretFile(name);
+    if (fs::exists(file)) continue;
+    RETURN_IF_ERROR(WriteFileAtomically(file, GenerateRandomHex(24), 0600));
+  }
+  RETURN_IF_ERROR(directory.lock_.Sync());
+  return directory;
+}
+
+absl::StatusOr<std::string> DataDirectory::ReadSecret(
+    const std::string& name) const {
+  ASSIGN_OR_RETURN(std::string secret, ReadFile(GetSecretFile(name)));
+  absl::StripAsciiWhitespace(&secret);
+  return secret;
+}
+
+}  // namespace moeserve

@@ -1,0 +1,24 @@
+#ifndef MOESERVE_LOCAL_CLUSTER_LEDGER_SERVICES_H_
+#define MOESERVE_LOCAL_CLUSTER_LEDGER_SERVICES_H_
+
+#include <string>
+#include <vector>
+
+#include "local_cluster/data_directory.h"
+#include "supervisor/port_allocator.h"
+#include "supervisor/supervisor.h"
+
+namespace moeserve {
+
+struct LedgerServices {
+  std::vector<Service> services;  // In the order in which to start them.
+  std::string url;
+};
+
+// Plans one PostgreSQL server.
+absl::StatusOr<LedgerServices> PlanLedgerServices(
+    int replica_count, const DataDirectory& directory, PortAllocator& ports);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_LOCAL_CLUSTER_LEDGER_SERVICES_H_

@@ -1,0 +1,130 @@
+#include "local_cluster/node_services.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <limits>
+#include <map>
+#include <ranges>
+
+#include "base/machine.h"
+#include "base/status_macros.h"
+#include "local_cluster/sizing.h"
+
+namespace moeserve {
+namespace {
+
+using Flags = std::map<std::string, std::string>;
+
+// Lets short streams finish when the whole cluster stops.
+constexpr Duration kGatewayStopTimeout = std::chrono::seconds(5);
+
+struct Role {
+  std::string name;
+  RoleOptions options;
+  Flags flags;
+  std::vector<std::string> addresses;
+};
+
+// Takes consecutive ports from `first_port` on, or any ports if it is 0.
+absl::StatusOr<std::vector<std::string>> ReserveAddresses(
+    int count, int first_port, PortAllocator& ports) {
+  std::vector<std::string> addresses;
+  for (int index = 0; index < count; ++index) {
+    int port = first_port + index;
+    if (first_port == 0) {
+      ASSIGN_OR_RETURN(port, ports.ReserveAny());
+    } else if (port > std::numeric_limits<uint16_t>::max()) {
+      return absl::InvalidArgumentError(fmt::format(
+          "--port {} leaves too few ports for {} gateways", first_port, count));
+    } else if (const absl::Status status = ports.Reserve(port); !status.ok()) {
+      return absl::AlreadyExistsError(
+          fmt::format("{}; pass another --port, or --port 0 for a free one",
+                      std::string(status.message())));
+    }
+    addresses.push_back(fmt::format("127.0.0.1:{}", port));
+  }
+  return addresses;
+}
+
+std::vector<std::string> BuildCommand(const Role& role, Flags flags) {
+  flags.insert(role.flags.begin(), role.flags.end());
+  for (const std::string& flag : role.options.flags) {
+    flags.erase(flag.substr(0, flag.find('=')));
+  }
+  std::vector<std::string> command = {
+      std::filesystem::read_symlink("/proc/self/exe"), role.name};
+  for (const auto& [name, value] : flags) {
+    command.insert(command.end(), {name, value});
+  }
+  std::ranges::copy(role.options.flags, std::back_inserter(command));
+  return command;
+}
+
+std::vector<Role> DescribeRoles(const ClusterOptions& options,
+                                const DataDirectory& directory) {
+  const ProcessSizes sizes =
+      ChooseProcessSizes(options, GetCoreCount(), GetPhysicalMemoryBytes());
+  const std::string ledger_url_file = directory.GetSecretFile(kLedgerUrl);
+  Flags controller_flags = {{"--ledger-url-file", ledger_url_file}};
+  if (options.block_size.has_value()) {
+    controller_flags["--block-size"] = std::to_string(*options.block_size);
+  }
+  return {{"controller", options.controllers, controller_flags},
+          {"expert-host",
+           options.expert_hosts,
+           {{"--threads", std::to_string(sizes.expert_host_thread_count)}}},
+          {"orchestrator",
+           options.orchestrators,
+           {{"--threads", std::to_string(sizes.orchestrator_thread_count)},
+            {"--kv-memory", std::to_string(sizes.kv_memory_bytes)}}},
+          {"gateway",
+           options.gateways,
+           {{"--ledger-url-file", ledger_url_file},
+            {"--admin-key-file", directory.GetSecretFile(kAdminKey)}}}};
+}
+
+}  // namespace
+
+absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
+                                              const DataDirectory& directory,
+                                              PortAllocator& ports) {
+  std::vector<Role> roles = DescribeRoles(options, directory);
+  for (Role& role : std::views::reverse(roles)) {  // --port goes first.
+    const int first_port = role.name == "gateway" ? options.port : 0;
+    ASSIGN_OR_RETURN(role.addresses,
+                     ReserveAddresses(role.options.count, first_port, ports));
+  }
+  Flags flags = {
+      {"--model-dir", options.model_directory},
+      {"--cluster-secret-file", directory.GetSecretFile(kClusterSecret)},
+      {"--metrics-password-file", directory.GetSecretFile(kMetricsPassword)},
+      {"--controllers", fmt::format("{}", fmt::join(roles[0].addresses, ","))}};
+
+  NodeServices nodes;
+  for (const Role& role : roles) {
+    ASSIGN_OR_RETURN(const auto metrics_addresses,
+                     ReserveAddresses(role.options.count, 0, ports));
+    for (int index = 0; index < role.options.count; ++index) {
+      Service service{role.name, fmt::format("{}-{}", role.name, index)};
+      flags["--listen"] = role.addresses[index];
+      flags["--metrics-listen"] = metrics_addresses[index];
+      flags["--machine"] = service.name;
+      service.start = std::bind_front(
+          ChildProcess::Start,
+          ProcessOptions{.command = BuildCommand(role, flags),
+                         .log_file = directory.GetLogFile(service.name)});
+      service.details = {
+          {"address", role.addresses[index]},
+          {"metrics_url", "http://" + metrics_addresses[index] + "/metrics"}};
+      if (role.name == "gateway") {
+        service.stop_timeout = kGatewayStopTimeout;
+        nodes.gateway_urls.push_back("http://" + role.addresses[index]);
+      }
+      nodes.services.push_back(std::move(service));
+    }
+  }
+  return nodes;
+}
+
+}  // namespace moeserve

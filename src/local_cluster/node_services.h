@@ -1,0 +1,27 @@
+#ifndef MOESERVE_LOCAL_CLUSTER_NODE_SERVICES_H_
+#define MOESERVE_LOCAL_CLUSTER_NODE_SERVICES_H_
+
+#include <string>
+#include <vector>
+
+#include "local_cluster/cluster_options.h"
+#include "local_cluster/data_directory.h"
+#include "supervisor/port_allocator.h"
+#include "supervisor/supervisor.h"
+
+namespace moeserve {
+
+struct NodeServices {
+  std::vector<Service> services;  // In the order in which to start them.
+  std::vector<std::string> gateway_urls;
+};
+
+// Reserves the ports and builds the command line of every moeserve process.
+// `options.model_directory` must be absolute.
+absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
+                                              const DataDirectory& directory,
+                                              PortAllocator& ports);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_LOCAL_CLUSTER_NODE_SERVICES_H_
