@@ -80,6 +80,8 @@ CommandAction ConfigureGateway(CLI::App& app) {
                  "Time that streams may continue after SIGTERM");
   AddSecondsFlag(app, "--ledger-timeout", options.ledger.timeout,
                  "Time that a request waits for PostgreSQL");
+  AddSecondsFlag(app, "--settlement-timeout", options.ledger.settlement_timeout,
+                 "Time that a finished stream waits for its bill to commit");
   AddSecondsFlag(app, "--resume-window", options.ledger.resume_window,
                  "Time for which an ended request keeps its prompt and tokens");
   AddSecondsFlag(

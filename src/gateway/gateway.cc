@@ -7,6 +7,7 @@
 
 #include "base/mapped_memory.h"
 #include "base/status_macros.h"
+#include "dashboard/dashboard.h"
 #include "gateway/admin_routes.h"
 #include "gateway/http_responses.h"
 #include "gateway/model_routes.h"
@@ -85,6 +86,14 @@ absl::Status Gateway::CreateRequestServices(const ModelConfig& config,
 }
 
 void Gateway::AddNodeRoutes() {
+  // The dashboard's files hold no data; its script asks for the admin key.
+  for (const auto& file : MakeDashboardResponses()) {
+    router_->AddRoute("GET", file.first, Router::Access::kPublic,
+                      [response = file.second](HttpCall& call) {
+                        call.exchange->SendResponse(response);
+                        return absl::OkStatus();
+                      });
+  }
   for (const char* method : {"GET", "HEAD"}) {
     router_->AddRoute(
         method, "/health", Router::Access::kPublic, [this](HttpCall& call) {
