@@ -48,7 +48,7 @@ void AddPlacementFlags(CLI::App& app, PlacementOptions& options) {
                  {"auto", SparePolicy::kAuto},
                  {"under-load", SparePolicy::kUnderLoad}},
                 "When layers get a warm spare; auto means under load if "
-                "reloads are slow or calls are late");
+                "reloads are slow or calls stall");
   AddSecondsFlag(app, "--max-reload-time", scaling.max_reload_time,
                  "Time to reload one host's blocks above which --spares=auto "
                  "adds spares");

@@ -8,8 +8,8 @@ namespace moeserve {
 namespace {
 
 constexpr double kEfficientBatchSize = 24;
-// Fewer late calls per second than this are noise.
-constexpr double kMinLateCallRate = 0.5;
+// Fewer stalled calls per second than this are noise.
+constexpr double kMinStalledCallRate = 0.5;
 constexpr Duration kRecentCallAge = std::chrono::milliseconds(500);
 
 // Returns the busy time that a host would have at kEfficientBatchSize.
@@ -51,7 +51,7 @@ LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
   double loaded_bytes = 0;
   double load_seconds = 0;
   double call_rate = 0;
-  double late_call_rate = 0;
+  double stalled_call_rate = 0;
   for (const auto& [address, node] : membership.nodes()) {
     if (node.IsConnectedAs(wire::ROLE_EXPERT_HOST)) {
       const int threads = node.member.thread_count();
@@ -70,16 +70,16 @@ LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
       sample.busy_orchestrator_count +=
           std::max(node.rates.busy_seconds, std::min(kv_fraction, 1.0));
       call_rate += node.rates.call_messages;
-      late_call_rate += node.rates.late_calls;
+      stalled_call_rate += node.rates.stalled_calls;
     }
   }
   if (host_count > 0) {
     sample.busy_host_count *= host_count / thread_count;
     sample.efficient_host_count *= host_count / thread_count;
   }
-  if (late_call_rate >= kMinLateCallRate) {
-    sample.late_call_fraction =
-        late_call_rate / std::max(call_rate, late_call_rate);
+  if (stalled_call_rate >= kMinStalledCallRate) {
+    sample.stalled_call_fraction =
+        stalled_call_rate / std::max(call_rate, stalled_call_rate);
   }
   if (loaded_bytes > 0 && load_seconds > 0) {
     sample.reload_time =

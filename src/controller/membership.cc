@@ -52,8 +52,8 @@ void UpdateRates(const wire::Heartbeat& previous, const wire::Heartbeat& next,
            kFastRateSeconds);
     update(rates.call_messages, before.call_messages_total(),
            after.call_messages_total(), kSlowRateSeconds);
-    update(rates.late_calls, before.late_calls_total(),
-           after.late_calls_total(), kSlowRateSeconds);
+    update(rates.stalled_calls, before.stalled_calls_total(),
+           after.stalled_calls_total(), kSlowRateSeconds);
   }
   rates.busy_seconds = std::min(rates.busy_seconds, 1.0);
 }

@@ -17,7 +17,7 @@ struct NodeRates {
   double expert_invocations = 0;  // Expert hosts.
   double sessions = 0;            // Orchestrators; a level, not a rate.
   double call_messages = 0;       // Orchestrators, over a longer time.
-  double late_calls = 0;          // Orchestrators, over a longer time.
+  double stalled_calls = 0;       // Orchestrators, over a longer time.
 };
 
 struct NodeRecord {

@@ -67,7 +67,7 @@ ScalingDecision Autoscaler::Update(const LoadSample& sample, TimePoint now) {
     load_deadline_ = deadline;
     if (options_.spare_policy == SparePolicy::kUnderLoad ||
         sample.reload_time > options_.max_reload_time ||
-        sample.late_call_fraction > options_.max_late_call_fraction) {
+        sample.stalled_call_fraction > options_.max_stalled_call_fraction) {
       spare_deadline_ = deadline;
     }
   }

@@ -11,8 +11,8 @@ namespace moeserve {
 // When layers get a warm spare.
 enum class SparePolicy {
   kNever,
-  // Under load, if reloading a failed host's blocks would be slow or many calls
-  // are late. See journal/autoscaling.md.
+  // Under load, if reloading a failed host's blocks would be slow or calls
+  // stall. See journal/autoscaling.md.
   kAuto,
   kUnderLoad,
 };
@@ -29,7 +29,7 @@ struct AutoscalerOptions {
   SparePolicy spare_policy = SparePolicy::kAuto;
   // SparePolicy::kAuto adds spares above either of these.
   Duration max_reload_time = std::chrono::milliseconds(300);
-  double max_late_call_fraction = 0.005;
+  double max_stalled_call_fraction = 0.0002;  // Stalls 0.5% of tokens.
 };
 
 // Recent averages over the whole cluster.
@@ -43,7 +43,7 @@ struct LoadSample {
   double efficient_host_count = 0;
   // The number of orchestrators that the streams fill, in time or KV memory.
   double busy_orchestrator_count = 0;
-  double late_call_fraction = 0;
+  double stalled_call_fraction = 0;
   // The time to load the resident blocks of the fullest host elsewhere.
   Duration reload_time{};
 };

@@ -219,8 +219,9 @@ void ClusterSimulator::UpdateReports(const Traffic& traffic) {
           seconds * std::min(streams / kStreamsPerOrchestrator, 1.0));
       report.set_call_messages_total(report.call_messages_total() +
                                      message_count);
-      report.set_late_calls_total(report.late_calls_total() +
-                                  message_count * traffic.late_call_fraction);
+      report.set_stalled_calls_total(report.stalled_calls_total() +
+                                     message_count *
+                                         traffic.stalled_call_fraction);
       report.clear_reachable_hosts();
       if (node.table == nullptr) continue;
       for (const wire::Member& member : node.table->members()) {

@@ -134,12 +134,12 @@ TEST(ScalingTest, KeepsSparesUnderLoadOneCopyAtNightAndNoneInSilence) {
   EXPECT_EQ(simulator.GetResidentCopies(), 0);
 }
 
-TEST(ScalingTest, AddsSparesAutomaticallyWhenCallsAreLate) {
+TEST(ScalingTest, AddsSparesAutomaticallyWhenCallsStall) {
   ClusterSimulator simulator({});
   simulator.Run(10s, {400});
   EXPECT_EQ(CountSpares(simulator.GetRoutedPlacement()), 0);
 
-  simulator.Run(10s, {.stream_count = 400, .late_call_fraction = 0.02});
+  simulator.Run(10s, {.stream_count = 400, .stalled_call_fraction = 0.02});
   EXPECT_EQ(CountSpares(simulator.GetRoutedPlacement()), 24);
 }
 
