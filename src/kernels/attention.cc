@@ -22,6 +22,12 @@ constexpr size_t kMaxRunRowCount = 64;
 
 // Adjacent rows of one sequence. All of them visit a span while it is in cache.
 struct Run {
+  // Returns the entries per KV head in the list of blocks.
+  int GetBlockCount() const {
+    return DivideRoundingUp(position_count, kSpanPositionCount) *
+           kSpanPageCount;
+  }
+
   std::span<const AttentionRow> rows;
   int position_count = 0;  // Of the longest row.
 };
@@ -39,46 +45,55 @@ Run GetFirstRun(std::span<const AttentionRow> rows) {
 }
 
 // Lists the KV blocks of all runs in the order of their use, so that prefetches
-// cross pages, KV heads and sequences.
+// cross pages, KV heads and sequences. Every span has kSpanPageCount entries.
 void ListBlocks(AttentionShape shape, int layer,
                 std::span<const AttentionRow> rows,
                 std::vector<KvBlock>& blocks) {
   blocks.clear();
   while (!rows.empty()) {
     const Run run = GetFirstRun(rows);
+    const int last_page = (run.position_count - 1) / kKvPagePositionCount;
     for (int kv_head = 0; kv_head < shape.kv_head_count; ++kv_head) {
-      for (int page = 0; page * kKvPagePositionCount < run.position_count;
-           ++page) {
-        blocks.emplace_back(shape, rows[0].kv_pages[page], layer, kv_head);
+      for (int page = 0; page < run.GetBlockCount(); ++page) {
+        blocks.emplace_back(shape, rows[0].kv_pages[std::min(page, last_page)],
+                            layer, kv_head);
       }
     }
     rows = rows.subspan(run.rows.size());
   }
-  blocks.insert(blocks.end(), kKvPrefetchDistance, KvBlock(blocks.back()));
 }
 
-// Updates the states of the query heads of `kv_head`.
+// Updates the states of the query heads of `kv_head`. `blocks` starts at the
+// head's first block and ends with the call's last one.
 template <int kHeadSize, int kHeadCount>
 void AttendKvHead(AttentionShape shape, const Run& run, int kv_head,
-                  const KvBlock* blocks, HeadState<kHeadSize>* states) {
+                  std::span<const KvBlock> blocks,
+                  HeadState<kHeadSize>* states) {
+  using Attention = SpanAttention<kHeadSize, kHeadCount>;
   const int group_size = shape.head_count / shape.kv_head_count;
+  const int pass_count = run.rows.size() * (group_size / kHeadCount);
   for (int begin = 0; begin < run.position_count; begin += kSpanPositionCount) {
-    SpanPass span{.blocks = blocks + begin / kKvPagePositionCount,
-                  .pass = 0,
-                  .pass_count = static_cast<int>(run.rows.size()) *
-                                (group_size / kHeadCount)};
+    const KvBlock* const span_blocks = blocks.data();
+    blocks = blocks.subspan(kSpanPageCount);
+    const int page_count = std::min<int>(
+        DivideRoundingUp(run.position_count - begin, kKvPagePositionCount),
+        kSpanPageCount);
+    KvPrefetcher prefetcher(
+        blocks.empty() ? span_blocks : blocks.data(),
+        blocks.empty() ? 0 : KvBlock::GetByteSize(kHeadSize),
+        pass_count * page_count * Attention::kPrefetchStepsPerPage);
     for (size_t i = 0; i < run.rows.size(); ++i) {
-      span.position_count =
+      const int position_count =
           std::min(run.rows[i].position + 1 - begin, kSpanPositionCount);
-      if (span.position_count <= 0) continue;
+      if (position_count <= 0) continue;
       for (int head = kv_head * group_size; head < (kv_head + 1) * group_size;
            head += kHeadCount) {
-        SpanAttention<kHeadSize, kHeadCount>::Run(
-            span, QueryView(shape, run.rows[i].query), head,
-            &states[i * shape.head_count + head]);
-        ++span.pass;
+        Attention::Run(span_blocks, position_count,
+                       QueryView(shape, run.rows[i].query), head,
+                       &states[i * shape.head_count + head], prefetcher);
       }
     }
+    prefetcher.Finish();
   }
 }
 
@@ -99,7 +114,7 @@ void StoreOutput(int head_count, const HeadState<kHeadSize>* states,
 }
 
 template <int kHeadSize>
-void AttendRows(AttentionShape shape, const KvBlock* blocks,
+void AttendRows(AttentionShape shape, std::span<const KvBlock> blocks,
                 std::span<const AttentionRow> rows,
                 QuantizedVector* const* outputs) {
   thread_local ScratchArray<HeadState<kHeadSize>> scratch;
@@ -121,7 +136,7 @@ void AttendRows(AttentionShape shape, const KvBlock* blocks,
     }
     for (int kv_head = 0; kv_head < shape.kv_head_count; ++kv_head) {
       attend_kv_head(shape, run, kv_head, blocks, states);
-      blocks += DivideRoundingUp(run.position_count, kKvPagePositionCount);
+      blocks = blocks.subspan(run.GetBlockCount());
     }
     for (size_t i = 0; i < state_count; i += shape.head_count) {
       StoreOutput(shape.head_count, &states[i], *outputs++);
@@ -139,7 +154,9 @@ void ComputeAttention(AttentionShape shape, int layer,
   const auto attend_rows = shape.head_size == 32   ? AttendRows<32>
                            : shape.head_size == 64 ? AttendRows<64>
                                                    : AttendRows<128>;
-  attend_rows(shape, blocks.data(), rows, outputs.data());
+  KvPrefetcher(blocks.data(), KvBlock::GetByteSize(shape.head_size), 1)
+      .Finish();
+  attend_rows(shape, blocks, rows, outputs.data());
 }
 
 }  // namespace

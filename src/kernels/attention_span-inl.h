@@ -16,11 +16,13 @@
 #include "base/mapped_memory.h"
 #include "kernels/dot_product-inl.h"
 #include "kernels/layout.h"
+#include "kernels/prefetcher.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace moeserve::HWY_NAMESPACE {
 
 inline constexpr int kSpanPageCount = kSpanPositionCount / kKvPagePositionCount;
+static_assert(kSpanPageCount == KvPrefetcher::kBlockCount);
 
 // The running softmax of one query head over the spans so far.
 template <int kHeadSize>
@@ -30,37 +32,65 @@ struct alignas(kCacheLineSize) HeadState {
   float max_score;
 };
 
-// One pass of a group of query heads over a span.
-struct SpanPass {
-  // The span's KV blocks. The blocks that follow are prefetched.
-  const KvBlock* blocks;
-  int position_count;  // Visible to the query; in [1, kSpanPositionCount].
-  int pass;
-  int pass_count;
-};
-
-// Blocks are prefetched this many blocks before their use.
-inline constexpr int kKvPrefetchDistance = kSpanPageCount;
-
 template <int kHeadSize, int kHeadCount>
 class SpanAttention {
+  using KeyTile = Tile<kHeadCount, kKvPagePositionCount>;
+  using ValueTile = Tile<kHeadCount, kHeadSize>;
+  // The softmax of kPackSize positions lasts as long as this many tile steps.
+  static constexpr int kSoftmaxStepCount = 2;
+
  public:
-  // Adds the span to the states of heads [first_head, first_head + kHeadCount).
-  static HWY_NOINLINE void Run(const SpanPass& span, QueryView query,
-                               int first_head, HeadState<kHeadSize>* states) {
-    SpanAttention attention;
-    attention.ComputeScores(span, query, first_head);
-    attention.ComputeProbabilities(span, query.scales() + first_head);
-    attention.MergeDenominators(query.scales() + first_head, states);
-    attention.AccumulateValues(span, states);
+  static constexpr int kPrefetchStepsPerPage =
+      (KeyTile::kTileCount * kHeadSize +
+       ValueTile::kTileCount * kKvPagePositionCount) /
+          kGroupSize +
+      kKvPagePositionCount / kPackSize * kHeadCount * kSoftmaxStepCount;
+
+  // Adds the first `position_count` >= 1 positions of `blocks` to the states of
+  // heads [first_head, first_head + kHeadCount).
+  static HWY_INLINE void Run(const KvBlock* blocks, int position_count,
+                             QueryView query, int first_head,
+                             HeadState<kHeadSize>* states,
+                             KvPrefetcher& prefetcher) {
+    SpanAttention attention(position_count);
+    const int last = (position_count - 1) / kKvPagePositionCount;
+    const int8_t* query_values = query.values(first_head);
+    const int32_t* corrections = query.bias_corrections() + first_head;
+    const float* query_scales = query.scales() + first_head;
+    for (int page = 0; page <= last; ++page) {
+      if ((page + 1) * kKvPagePositionCount <= position_count) {
+        attention.ComputeScores<false>(blocks[page], page, query_values,
+                                       corrections, prefetcher);
+      } else {
+        attention.ComputeScores<true>(blocks[page], page, query_values,
+                                      corrections, prefetcher);
+      }
+    }
+    attention.ReduceMaxima();
+    for (int page = 0; page <= last; ++page) {
+      if ((page + 1) * kKvPagePositionCount <= position_count) {
+        attention.ComputeProbabilities<false>(page, query_scales, prefetcher);
+      } else {
+        attention.ComputeProbabilities<true>(page, query_scales, prefetcher);
+      }
+    }
+    attention.MergeDenominators(query_scales, states);
+    attention.AccumulateValues(blocks, states, prefetcher);
   }
 
  private:
-  using KeyTile = Tile<kHeadCount, kKvPagePositionCount>;
-  using ValueTile = Tile<kHeadCount, kHeadSize>;
-  static constexpr int kKeyByteSize = kKvPagePositionCount * kHeadSize;
-  static constexpr int kScaleByteSize =
-      2 * kKvPagePositionCount * sizeof(uint16_t);
+  static constexpr float kLowest = -std::numeric_limits<float>::infinity();
+
+  HWY_INLINE explicit SpanAttention(int position_count)
+      : position_count_(position_count) {
+    StoreFloats(hn::Zero(kFloats), lane_max_value_scales_);
+#pragma GCC unroll 4
+    for (int head = 0; head < kHeadCount; ++head) {
+      StoreFloats(Splat(kLowest), lane_max_scores_[head]);
+      for (int i = 0; i < kPartialSumCount; i += kLaneCount)
+        StoreFloats(hn::Zero(kFloats), &denominators_[head][i]);
+    }
+  }
 
   static HWY_INLINE Floats LoadKvScales(const uint16_t* scales) {
     const hn::Rebind<uint16_t, decltype(kIntegers)> words;
@@ -68,88 +98,102 @@ class SpanAttention {
                                     kIntegers, hn::LoadU(words, scales))));
   }
 
-  // Selects the lanes, starting at `position`, that the query may see.
-  static HWY_INLINE auto GetVisibleMask(const SpanPass& span, int position) {
-    return hn::RebindMask(
-        kFloats, hn::Iota(kIntegers, 0) <
-                     hn::Set(kIntegers, span.position_count - position));
+  // Replaces the lanes of `vector`, which starts at `position`, that the query
+  // must not see. Only a partial page has such lanes.
+  template <bool kPartial>
+  HWY_INLINE Floats Mask(Floats vector, int position, float replacement) const {
+    if constexpr (!kPartial) return vector;
+    const auto visible =
+        hn::Iota(kIntegers, 0) < hn::Set(kIntegers, position_count_ - position);
+    return hn::IfThenElse(hn::RebindMask(kFloats, visible), vector,
+                          Splat(replacement));
   }
 
-  HWY_INLINE void ComputeScores(const SpanPass& span, QueryView query,
-                                int first_head) {
-    const Floats lowest = Splat(-std::numeric_limits<float>::infinity());
-    Floats max_value_scales = hn::Zero(kFloats);
-    FloatVectors<kHeadCount> max_scores;
+  // Not inlined, or else the compiler hoists loads and spills the tile.
+  template <bool kPartial>
+  HWY_NOINLINE void ComputeScores(const KvBlock& block, int page,
+                                  const int8_t* query_values,
+                                  const int32_t* bias_corrections,
+                                  KvPrefetcher& prefetcher) {
+    const uint8_t* const keys = block.keys();
+    const uint16_t* const key_scales = block.key_scales();
+    const uint16_t* const value_scales = block.value_scales();
+    for (int index = 0; index < kKvPagePositionCount / 2;
+         index += KeyTile::kStep) {
+      KeyTile tile(bias_corrections);
+      tile.Accumulate(keys, index, query_values, kHeadSize, kHeadSize,
+                      prefetcher);
+      const ptrdiff_t begin = page * kKvPagePositionCount + index;
+      FloatVectors<KeyTile::kVectorCount> factors;
+      Floats maxima = LoadFloats(lane_max_value_scales_);
 #pragma GCC unroll 4
-    for (Floats& scores : max_scores) scores = lowest;
-    const KvBlock* block = span.blocks;
-    for (int begin = 0; begin < span.position_count;
-         begin += kKvPagePositionCount, ++block) {
-      Prefetcher prefetcher(block[kKvPrefetchDistance].keys(),
-                            kKeyByteSize + kScaleByteSize, span.pass,
-                            span.pass_count);
-      for (int index = 0; index < kKvPagePositionCount / 2;
-           index += KeyTile::kStep) {
-        KeyTile tile(query.bias_corrections() + first_head);
-        tile.Accumulate(block->keys(), index, query.values(first_head),
-                        kHeadSize, kHeadSize, prefetcher);
-#pragma GCC unroll 4
-        for (int i = 0; i < KeyTile::kVectorCount; ++i) {
-          const int slot = index + KeyTile::GetOffset(i);
-          const auto visible = GetVisibleMask(span, begin + slot);
-          const Floats key_scales = LoadKvScales(block->key_scales() + slot);
-          const Floats value_scales = hn::IfThenElseZero(
-              visible, LoadKvScales(block->value_scales() + slot));
-          max_value_scales = hn::Max(max_value_scales, value_scales);
-          StoreFloats(value_scales, &value_scales_[begin + slot]);
-#pragma GCC unroll 4
-          for (int head = 0; head < kHeadCount; ++head) {
-            const Floats scores = hn::IfThenElse(
-                visible, tile.GetSums(head, i) * key_scales, lowest);
-            max_scores[head] = hn::Max(max_scores[head], scores);
-            StoreFloats(scores, &scores_[head][begin + slot]);
-          }
-        }
+      for (int i = 0; i < KeyTile::kVectorCount; ++i) {
+        const int offset = KeyTile::GetOffset(i);
+        factors[i] = LoadKvScales(key_scales + index + offset);
+        const Floats scales = Mask<kPartial>(
+            LoadKvScales(value_scales + index + offset), begin + offset, 0);
+        maxima = hn::Max(maxima, scales);
+        StoreFloats(scales, &value_scales_[begin + offset]);
       }
-      prefetcher.Advance<kScaleByteSize>();
-    }
-    max_value_scale_ = ReduceMax(max_value_scales);
-#pragma GCC unroll 4
-    for (int head = 0; head < kHeadCount; ++head)
-      max_scores_[head] = ReduceMax(max_scores[head]);
-  }
-
-  HWY_INLINE void ComputeProbabilities(const SpanPass& span,
-                                       const float* query_scales) {
-    const Floats value_factor = Splat(kProbabilityFactor / max_value_scale_);
-    const int end = RoundUp(span.position_count, kKvPagePositionCount);
-    for (int lane = 0; lane < kPartialSumCount; lane += kLaneCount) {
-      FloatVectors<kHeadCount> sums;
-      FloatVectors<kHeadCount> max_scores;
-      FloatVectors<kHeadCount> scales;
+      StoreFloats(maxima, lane_max_value_scales_);
 #pragma GCC unroll 4
       for (int head = 0; head < kHeadCount; ++head) {
-        sums[head] = hn::Zero(kFloats);
-        max_scores[head] = Splat(max_scores_[head]);
-        scales[head] = Splat(query_scales[head]);
-      }
-      for (int position = lane; position < end; position += kPartialSumCount) {
-        const auto visible = GetVisibleMask(span, position);
-        const Floats factors =
-            LoadFloats(&value_scales_[position]) * value_factor;
+        maxima = LoadFloats(lane_max_scores_[head]);
 #pragma GCC unroll 4
-        for (int head = 0; head < kHeadCount; ++head) {
-          const Floats exponentials = hn::IfThenElseZero(
-              visible, CoarseExp2((LoadFloats(&scores_[head][position]) -
-                                   max_scores[head]) *
-                                  scales[head]));
-          sums[head] += exponentials;
-          StoreRounded(exponentials * factors, &probabilities_[head][position]);
+        for (int i = 0; i < KeyTile::kVectorCount; ++i) {
+          const ptrdiff_t position = begin + KeyTile::GetOffset(i);
+          const Floats scores = Mask<kPartial>(
+              tile.GetSums(head, i) * factors[i], position, kLowest);
+          maxima = hn::Max(maxima, scores);
+          StoreFloats(scores, &scores_[head][position]);
         }
+        StoreFloats(maxima, lane_max_scores_[head]);
+      }
+    }
+  }
+
+  HWY_INLINE void ReduceMaxima() {
+    max_value_scale_ = ReduceMax(LoadFloats(lane_max_value_scales_));
+    value_factor_ = kProbabilityFactor / max_value_scale_;
+#pragma GCC unroll 4
+    for (int head = 0; head < kHeadCount; ++head)
+      max_scores_[head] = ReduceMax(LoadFloats(lane_max_scores_[head]));
+  }
+
+  template <bool kPartial>
+  HWY_INLINE void ComputeProbabilities(ptrdiff_t page,
+                                       const float* query_scales,
+                                       KvPrefetcher& prefetcher) {
+    for (int slot = 0; slot < kKvPagePositionCount; slot += kPackSize) {
+      const ptrdiff_t begin = page * kKvPagePositionCount + slot;
+      FloatVectors<kPackVectorCount> factors;
+#pragma GCC unroll 4
+      for (int i = 0; i < kPackVectorCount; ++i) {
+        factors[i] = LoadFloats(&value_scales_[begin + i * kLaneCount]) *
+                     Splat(value_factor_);
       }
 #pragma GCC unroll 4
-      for (int head = 0; head < kHeadCount; ++head)
-        StoreFloats(sums[head], &denominators_[head][lane]);
+      for (int head = 0; head < kHeadCount; ++head) {
+        for (int step = 0; step < kSoftmaxStepCount; ++step) prefetcher.Step();
+        const Floats max_score = Splat(max_scores_[head]);
+        const Floats query_scale = Splat(query_scales[head]);
+        FloatVectors<kPackVectorCount> vectors;
+#pragma GCC unroll 4
+        for (int i = 0; i < kPackVectorCount; ++i) {
+          const ptrdiff_t position = begin + i * kLaneCount;
+          const Floats exponents =
+              (LoadFloats(&scores_[head][position]) - max_score) * query_scale;
+          vectors[i] = Mask<kPartial>(CoarseExp2(exponents), position, 0);
+        }
+#pragma GCC unroll 4
+        for (int i = 0; i < kPackVectorCount; ++i) {
+          float* sums =
+              &denominators_[head][(slot + i * kLaneCount) % kPartialSumCount];
+          StoreFloats(LoadFloats(sums) + vectors[i], sums);
+          vectors[i] *= factors[i];
+        }
+        StoreRounded(vectors, &probabilities_[head][begin]);
+      }
     }
   }
 
@@ -179,20 +223,15 @@ class SpanAttention {
     }
   }
 
-  HWY_INLINE void AccumulateValues(const SpanPass& span,
-                                   HeadState<kHeadSize>* states) {
+  HWY_INLINE void AccumulateValues(const KvBlock* blocks,
+                                   HeadState<kHeadSize>* states,
+                                   KvPrefetcher& prefetcher) {
     constexpr std::array<int32_t, kHeadCount> kZeros{};
-    constexpr int kTileCount = kHeadSize / 2 / ValueTile::kStep;
-    for (int tile_index = 0; tile_index < kTileCount; ++tile_index) {
-      const int index = tile_index * ValueTile::kStep;
+    for (int index = 0; index < kHeadSize / 2; index += ValueTile::kStep) {
       ValueTile tile(kZeros.data());
-      const KvBlock* block = span.blocks;
-      for (int begin = 0; begin < span.position_count;
+      const KvBlock* block = blocks;
+      for (int begin = 0; begin < position_count_;
            begin += kKvPagePositionCount, ++block) {
-        constexpr int kPartSize = kKeyByteSize / kTileCount;
-        Prefetcher prefetcher(
-            block[kKvPrefetchDistance].values() + tile_index * kPartSize,
-            kPartSize, span.pass, span.pass_count);
         tile.Accumulate(block->values(), index, &probabilities_[0][begin],
                         kSpanPositionCount, kKvPagePositionCount, prefetcher);
       }
@@ -214,10 +253,14 @@ class SpanAttention {
   float value_scales_[kSpanPositionCount];  // 0 where not visible.
   float denominators_[kHeadCount][kPartialSumCount];
   uint8_t probabilities_[kHeadCount][kSpanPositionCount];
+  float lane_max_scores_[kHeadCount][kLaneCount];
+  float lane_max_value_scales_[kLaneCount];
   float max_scores_[kHeadCount];
   float old_factors_[kHeadCount];
   float span_factors_[kHeadCount];
   float max_value_scale_;
+  float value_factor_;
+  int position_count_;
 };
 
 }  // namespace moeserve::HWY_NAMESPACE

@@ -87,33 +87,6 @@ HWY_INLINE int32_t ComputeBiasCorrection(const int8_t* values, int size) {
   return -kUnsignedBias * sum;
 }
 
-// Prefetches one range at the pace at which a kernel reads another, divided by
-// the number of passes over it. Spreading prefetches evenly keeps memory and
-// arithmetic busy at the same time.
-class Prefetcher {
- public:
-  // Prefetches part `pass` of `pass_count` of the `size` bytes at `range`.
-  HWY_INLINE Prefetcher(const void* range, size_t size, int pass,
-                        int pass_count)
-      : address_(static_cast<const char*>(range) +
-                 static_cast<uint32_t>(size * pass) / pass_count),
-        stride_((kCacheLineSize + pass_count - 1) / pass_count) {}
-
-  // Accounts for the read of kSize bytes.
-  template <int kSize>
-  HWY_INLINE void Advance() {
-#pragma GCC unroll 4
-    for (int line = 0; line < kSize / kCacheLineSize; ++line) {
-      __builtin_prefetch(address_ + line * stride_, 0, 2);
-    }
-    address_ += kSize / kCacheLineSize * stride_;
-  }
-
- private:
-  const char* address_;
-  ptrdiff_t stride_;
-};
-
 // The dot products of kRowCount rows of bytes with kVectorCount * kLaneCount of
 // the kWidth rows of an interleaved array. A tile takes half of its vectors
 // from each half of the array, which pairs an expert's gate and up rows.
@@ -123,6 +96,8 @@ struct Tile {
       std::min(kTileVectorCount, kWidth / kLaneCount);
   // Tiles at indices 0, kStep, ... below kWidth / 2 cover the array.
   static constexpr int kStep = kVectorCount / 2 * kLaneCount;
+
+  static constexpr int kTileCount = kWidth / 2 / kStep;
 
   // Returns the first array row of `vector`, relative to the tile's index.
   static constexpr int GetOffset(int vector) {
@@ -140,13 +115,15 @@ struct Tile {
     }
   }
 
-  // One of ArrayByte and RowByte is int8_t and the other is uint8_t.
-  template <typename ArrayByte, typename RowByte>
+  // One of ArrayByte and RowByte is int8_t and the other is uint8_t. Takes one
+  // prefetcher step per group of columns.
+  template <typename ArrayByte, typename RowByte, typename Prefetcher>
   HWY_INLINE void Accumulate(const ArrayByte* array, int index,
                              const RowByte* rows, ptrdiff_t row_stride,
-                             int column_count, Prefetcher& prefetcher) {
+                             int column_count, Prefetcher& shared_prefetcher) {
     static_assert(std::is_signed_v<ArrayByte> != std::is_signed_v<RowByte>);
     array += index * kGroupSize;
+    Prefetcher prefetcher = shared_prefetcher;  // Stays in registers.
     const RowByte* const rows_end = rows + column_count;
     do {
       Integers vectors[kVectorCount];
@@ -154,7 +131,7 @@ struct Tile {
       for (int i = 0; i < kVectorCount; ++i) {
         vectors[i] = LoadGroups(array + GetOffset(i) * kGroupSize);
       }
-      prefetcher.Advance<kVectorCount * kLaneCount * kGroupSize>();
+      prefetcher.Step();
 #pragma GCC unroll 8
       for (int row = 0; row < kRowCount; ++row) {
         int32_t group = 0;
@@ -172,6 +149,7 @@ struct Tile {
       array += kWidth * kGroupSize;
       rows += kGroupSize;
     } while (rows != rows_end);
+    shared_prefetcher = prefetcher;
   }
 
   HWY_INLINE Floats GetSums(int row, int vector) const {

@@ -68,13 +68,13 @@ constexpr int GetGateRow(int index) {
 // it. Scales are the upper 16 bits of a float.
 class KvBlock {
  public:
-  static constexpr size_t GetHalfByteSize(int head_size) {
-    return kKvPagePositionCount * (head_size + sizeof(uint16_t));
+  static constexpr size_t GetByteSize(int head_size) {
+    return 2 * kKvPagePositionCount * (head_size + sizeof(uint16_t));
   }
 
   KvBlock(AttentionShape shape, std::byte* page, int layer, int kv_head)
       : keys_(page + layer * shape.GetKvLayerByteSize() +
-              kv_head * 2 * GetHalfByteSize(shape.head_size)),
+              kv_head * GetByteSize(shape.head_size)),
         head_size_(shape.head_size) {}
 
   // Interleaved, with a row per position.

@@ -17,6 +17,7 @@
 #include "base/mapped_memory.h"
 #include "kernels/dot_product-inl.h"
 #include "kernels/layout.h"
+#include "kernels/prefetcher.h"
 #include "kernels/quantized_vector.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -62,29 +63,24 @@ struct InputBatch {
   std::array<int32_t, kMaxBatchSize> bias_corrections;
 };
 
-// The weights that a thread reads: a range, and then `next`, if it is known.
-struct WeightStream {
-  // Returns the address that is read `distance` bytes after `address`.
-  HWY_INLINE const std::byte* GetAddressAfter(const std::byte* address,
-                                              ptrdiff_t distance) const {
-    const ptrdiff_t excess = distance - (end - address);
-    if (excess < 0) return address + distance;
-    return next == nullptr ? address : next + excess;
-  }
-
-  const std::byte* end;
-  const std::byte* next;
-  // At least one panel, so that a panel arrives before its first pass.
-  ptrdiff_t prefetch_distance;
-};
-
 using PanelTile = Tile<1, kPanelRowCount>;
+
+// Returns how often a product reads each panel.
+constexpr int CountPasses(int row_count) {
+  return DivideRoundingUp(row_count, kMaxTileRowCount);
+}
+
+// Returns the prefetcher steps of a product with `packed_size` bytes.
+constexpr size_t CountPrefetchSteps(size_t packed_size, int row_count) {
+  return packed_size / (kPanelRowCount * kGroupSize) * PanelTile::kTileCount *
+         CountPasses(row_count);
+}
 
 // Multiplies kRowCount inputs, starting at `first_row`, with one panel.
 template <int kRowCount, typename Epilogue>
 HWY_NOINLINE void MultiplyPanel(const std::byte* panel, int first_output,
                                 const InputBatch& batch, int first_row,
-                                Prefetcher prefetcher,
+                                RangePrefetcher prefetcher,
                                 const Epilogue& epilogue) {
   const auto* scales = reinterpret_cast<const float*>(
       panel + kPanelRowCount * batch.column_count);
@@ -93,6 +89,7 @@ HWY_NOINLINE void MultiplyPanel(const std::byte* panel, int first_output,
     tile.Accumulate(reinterpret_cast<const uint8_t*>(panel), index,
                     batch.GetRow(first_row), batch.column_count,
                     batch.column_count, prefetcher);
+    prefetcher.Step();  // For the scales.
 #pragma GCC unroll 8
     for (int row = 0; row < kRowCount; ++row) {
       FloatVectors<PanelTile::kVectorCount> products;
@@ -104,7 +101,6 @@ HWY_NOINLINE void MultiplyPanel(const std::byte* panel, int first_output,
       epilogue(first_row + row, first_output, index, products);
     }
   }
-  prefetcher.Advance<kPanelRowCount * sizeof(float)>();
 }
 
 // Calls MultiplyPanel<row_count>().
@@ -122,20 +118,17 @@ HWY_INLINE void DispatchPanel(int row_count, const Arguments&... arguments) {
 // starts at element first_output + index + PanelTile::GetOffset(i).
 template <typename Epilogue>
 HWY_INLINE void MultiplyBatch(MatrixShape shape, const std::byte* packed,
-                              const InputBatch& batch,
-                              const WeightStream& stream,
+                              const InputBatch& batch, WeightPrefetchPlan& plan,
                               const Epilogue& epilogue) {
   const size_t panel_size = GetPanelByteSize(shape.column_count);
-  const int pass_count = DivideRoundingUp(batch.row_count, kMaxTileRowCount);
+  const int pass_count = CountPasses(batch.row_count);
   const int min_row_count = batch.row_count / pass_count;
   const int larger_pass_count = batch.row_count % pass_count;
   for (int output = 0; output < shape.row_count; output += kPanelRowCount) {
-    const std::byte* upcoming =
-        stream.GetAddressAfter(packed, stream.prefetch_distance);
     for (int pass = 0, row = 0; pass < pass_count; ++pass) {
       const int row_count = min_row_count + (pass < larger_pass_count ? 1 : 0);
       DispatchPanel(row_count, packed, output, batch, row,
-                    Prefetcher(upcoming, panel_size, pass, pass_count),
+                    plan.TakeSteps(CountPrefetchSteps(panel_size, 1)),
                     epilogue);
       row += row_count;
     }

@@ -35,21 +35,22 @@ void Multiply(MatrixShape shape, const std::byte* packed,
               std::span<const QuantizedVector* const> inputs,
               std::span<float* const> outputs, bool add) {
   thread_local ScratchArray<int8_t> values;
-  const WeightStream stream{
-      packed + shape.GetPackedByteSize(), nullptr,
-      static_cast<ptrdiff_t>(GetPanelByteSize(shape.column_count))};
+  const size_t packed_size = shape.GetPackedByteSize();
   for (size_t begin = 0; begin < inputs.size();) {
     InputBatch batch;
     batch.row_count = GetPartSize(inputs.size() - begin, kMaxBatchSize);
     batch.column_count = shape.column_count;
     batch.values = values.Reserve(batch.row_count * batch.column_count);
     batch.CopyFrom(&inputs[begin]);
+    WeightPrefetchPlan plan({packed, packed_size}, packed,
+                            GetPanelByteSize(shape.column_count), packed_size,
+                            CountPrefetchSteps(packed_size, batch.row_count));
     if (add) {
-      MultiplyBatch(shape, packed, batch, stream,
+      MultiplyBatch(shape, packed, batch, plan,
                     OutputEpilogue<true>{batch.scales.data(), &outputs[begin]});
     } else {
       MultiplyBatch(
-          shape, packed, batch, stream,
+          shape, packed, batch, plan,
           OutputEpilogue<false>{batch.scales.data(), &outputs[begin]});
     }
     begin += batch.row_count;

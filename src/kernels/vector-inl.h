@@ -56,18 +56,39 @@ HWY_INLINE Integers LoadGroups(const void* groups) {
   return hn::LoadU(kIntegers, static_cast<const int32_t*>(groups));
 }
 
-// Rounds each lane, which is in [-128, 255], and stores its low byte.
-HWY_INLINE void StoreRounded(Floats vector, void* values) {
-  const hn::RebindToUnsigned<decltype(kIntegers)> words;
-  const hn::Rebind<uint8_t, decltype(words)> bytes;
-  const auto rounded = hn::BitCast(words, vector + Splat(kRoundingBias));
-#if HWY_TARGET == HWY_AVX3_DL
-  // On this target, TruncateTo() of Highway 1.0.3 returns the wrong bytes.
-  const hn::Vec<decltype(bytes)> low_bytes{_mm512_cvtepi32_epi8(rounded.raw)};
+// Rounds each lane, which is in the range of Byte, and stores it.
+template <typename Byte>
+HWY_INLINE void StoreRounded(Floats vector, Byte* values) {
+  const hn::Rebind<Byte, decltype(kIntegers)> bytes;
+  const Integers rounded =
+      hn::BitCast(kIntegers, vector + Splat(kRoundingBias)) -
+      hn::BitCast(kIntegers, Splat(kRoundingBias));
+  hn::StoreU(hn::DemoteTo(bytes, rounded), bytes, values);
+}
+
+// The lanes of this many vectors fill one vector of bytes.
+inline constexpr int kPackVectorCount = 4;
+inline constexpr int kPackSize = kPackVectorCount * kLaneCount;
+
+// Equals StoreRounded() of each vector, with half the instructions.
+template <typename Byte>
+HWY_INLINE void StoreRounded(const FloatVectors<kPackVectorCount>& vectors,
+                             Byte* values) {
+#if HWY_TARGET <= HWY_AVX3
+  const auto low = _mm512_packs_epi32(_mm512_cvtps_epi32(vectors[0].raw),
+                                      _mm512_cvtps_epi32(vectors[1].raw));
+  const auto high = _mm512_packs_epi32(_mm512_cvtps_epi32(vectors[2].raw),
+                                       _mm512_cvtps_epi32(vectors[3].raw));
+  const auto bytes = std::is_signed_v<Byte> ? _mm512_packs_epi16(low, high)
+                                            : _mm512_packus_epi16(low, high);
+  const auto order =
+      _mm512_setr_epi32(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15);
+  _mm512_storeu_si512(values, _mm512_permutexvar_epi32(order, bytes));
 #else
-  const auto low_bytes = hn::TruncateTo(bytes, rounded);
+#pragma GCC unroll 4
+  for (int i = 0; i < kPackVectorCount; ++i)
+    StoreRounded(vectors[i], values + i * kLaneCount);
 #endif
-  hn::StoreU(low_bytes, bytes, static_cast<uint8_t*>(values));
 }
 
 HWY_INLINE float ReduceMax(Floats vector) {
@@ -88,12 +109,15 @@ HWY_INLINE float ReducePartialSums(const float* sums) {
          (add_quarters(1) + add_quarters(3));
 }
 
-// Splits x, which is in [-kMaxExponent, kMaxExponent], for an exponential.
+// Splits an exponent, which it clamps from below, into rint(x) and the rest.
 class SplitExponent {
  public:
-  HWY_INLINE explicit SplitExponent(Floats x)
-      : biased_(x + Splat(kRoundingBias)),
-        fraction_(x - (biased_ - Splat(kRoundingBias))) {}
+  // Requires x <= kMaxExponent.
+  HWY_INLINE explicit SplitExponent(Floats x) {
+    x = hn::Max(x, Splat(-kMaxExponent));
+    biased_ = x + Splat(kRoundingBias);
+    fraction_ = x - (biased_ - Splat(kRoundingBias));
+  }
 
   // Returns x - rint(x).
   HWY_INLINE Floats fraction() const { return fraction_; }
@@ -112,7 +136,7 @@ class SplitExponent {
 
 // Requires x <= 0.
 HWY_INLINE Floats Exp2(Floats x) {
-  const SplitExponent exponent(hn::Max(x, Splat(-kMaxExponent)));
+  const SplitExponent exponent(x);
   Floats sum = Splat(kExp2Coefficients[0]);
 #pragma GCC unroll 8
   for (size_t i = 1; i < kExp2Coefficients.size(); ++i) {
@@ -123,7 +147,7 @@ HWY_INLINE Floats Exp2(Floats x) {
 
 // Requires x <= kMaxExponent.
 HWY_INLINE Floats CoarseExp2(Floats x) {
-  const SplitExponent exponent(hn::Max(x, Splat(-kMaxExponent)));
+  const SplitExponent exponent(x);
   const Floats fraction = exponent.fraction();
   return exponent.Scale((fraction + Splat(kCoarseExp2Linear)) * fraction +
                         Splat(kCoarseExp2Constant));
@@ -148,10 +172,17 @@ HWY_INLINE float ComputeMagnitude(const float* input, int size) {
 // Stores rint(input * factor).
 HWY_INLINE void ScaleAndRound(const float* input, int size, float factor,
                               int8_t* values) {
-  for (int i = 0; i < size; i += 2 * kLaneCount) {
-    StoreRounded(LoadFloats(input + i) * Splat(factor), values + i);
-    StoreRounded(LoadFloats(input + i + kLaneCount) * Splat(factor),
-                 values + i + kLaneCount);
+  int begin = 0;
+  for (; begin + kPackSize <= size; begin += kPackSize) {
+    FloatVectors<kPackVectorCount> vectors;
+#pragma GCC unroll 4
+    for (int i = 0; i < kPackVectorCount; ++i) {
+      vectors[i] = LoadFloats(input + begin + i * kLaneCount) * Splat(factor);
+    }
+    StoreRounded(vectors, values + begin);
+  }
+  for (; begin < size; begin += kLaneCount) {
+    StoreRounded(LoadFloats(input + begin) * Splat(factor), values + begin);
   }
 }
 

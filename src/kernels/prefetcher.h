@@ -1,0 +1,111 @@
+#ifndef MOESERVE_KERNELS_PREFETCHER_H_
+#define MOESERVE_KERNELS_PREFETCHER_H_
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "base/mapped_memory.h"
+#include "kernels/layout.h"
+
+// A kernel calls Step() in its innermost loop. Prefetches that are spread over
+// those steps keep memory and arithmetic busy at the same time.
+
+namespace moeserve {
+
+// Prefetches four cache lines per step. It has no branch, because one makes
+// GCC 12 spill a tile of 24 registers.
+class RangePrefetcher {
+ public:
+  RangePrefetcher(const std::byte* address, size_t step_size)
+      : address_(address), step_size_(step_size) {}
+
+  void Step() {
+#pragma GCC unroll 4
+    for (int line = 0; line < 4; ++line)
+      __builtin_prefetch(address_ + line * kCacheLineSize);
+    address_ += step_size_;
+  }
+
+ private:
+  const std::byte* address_;
+  size_t step_size_;
+};
+
+// Divides the weights that a call prefetches among the steps of its tiles.
+class WeightPrefetchPlan {
+ public:
+  // Covers `size` bytes in `step_count` steps. They start at `offset` in
+  // `weights` and continue at `next_weights`.
+  WeightPrefetchPlan(std::span<const std::byte> weights,
+                     const std::byte* next_weights, size_t offset, size_t size,
+                     size_t step_count)
+      : weights_(weights),
+        next_weights_(next_weights),
+        offset_(offset << kFractionBitCount),
+        step_size_((size << kFractionBitCount) / step_count) {}
+
+  RangePrefetcher TakeSteps(size_t step_count) {
+    const size_t offset = offset_ >> kFractionBitCount;
+    offset_ += step_count * step_size_;
+    return {offset < weights_.size()
+                ? &weights_[offset]
+                : next_weights_ + (offset - weights_.size()),
+            DivideRoundingUp(step_size_, 1 << kFractionBitCount)};
+  }
+
+ private:
+  // Of the fixed-point members `offset_` and `step_size_`.
+  static constexpr int kFractionBitCount = 16;
+
+  std::span<const std::byte> weights_;
+  const std::byte* next_weights_;
+  size_t offset_;
+  size_t step_size_;
+};
+
+// Prefetches several scattered KV blocks in parallel, which DRAM serves faster
+// than one after the other.
+class KvPrefetcher {
+ public:
+  static constexpr int kBlockCount = 4;
+
+  // Prefetches `size` bytes of each of kBlockCount `blocks` in `step_count`
+  // steps, if that many suffice.
+  KvPrefetcher(const KvBlock* blocks, size_t size, size_t step_count)
+      : size_(size),
+        rate_(std::min<uint64_t>((size / kCacheLineSize << 32) / step_count,
+                                 UINT32_MAX)) {
+    for (const uint8_t*& address : addresses_) address = blocks++->keys();
+  }
+
+  void Step() {
+    if (__builtin_add_overflow(phase_, rate_, &phase_)) PrefetchLines();
+  }
+
+  // Prefetches what the steps have left.
+  void Finish() {
+    while (offset_ < size_) PrefetchLines();
+  }
+
+ private:
+  void PrefetchLines() {
+#pragma GCC unroll 4
+    for (const uint8_t* address : addresses_)
+      __builtin_prefetch(address + offset_);
+    offset_ += kCacheLineSize;
+  }
+
+  std::array<const uint8_t*, kBlockCount> addresses_;
+  size_t size_;
+  size_t offset_ = 0;
+  // The fraction of steps that prefetch, and its running sum, times 2^32.
+  uint32_t rate_;
+  uint32_t phase_ = UINT32_MAX;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_KERNELS_PREFETCHER_H_
