@@ -14,9 +14,9 @@
 #include <limits>
 
 #include "base/mapped_memory.h"
-#include "kernels/dot_product-inl.h"
 #include "kernels/layout.h"
 #include "kernels/prefetcher.h"
+#include "kernels/tile-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace moeserve::HWY_NAMESPACE {
@@ -54,7 +54,9 @@ class SpanAttention {
                              KvPrefetcher& prefetcher) {
     SpanAttention attention(position_count);
     const int last = (position_count - 1) / kKvPagePositionCount;
-    const int8_t* query_values = query.values(first_head);
+    int8_t query_scratch[kPlaneCount * kHeadCount * kHeadSize];
+    const BroadcastRows query_values(query.values(first_head), kHeadCount,
+                                     kHeadSize, query_scratch);
     const int32_t* corrections = query.bias_corrections() + first_head;
     const float* query_scales = query.scales() + first_head;
     for (int page = 0; page <= last; ++page) {
@@ -112,7 +114,7 @@ class SpanAttention {
   // Not inlined, or else the compiler hoists loads and spills the tile.
   template <bool kPartial>
   HWY_NOINLINE void ComputeScores(const KvBlock& block, int page,
-                                  const int8_t* query_values,
+                                  const BroadcastRows<int8_t>& query_values,
                                   const int32_t* bias_corrections,
                                   KvPrefetcher& prefetcher) {
     const uint8_t* const keys = block.keys();
@@ -121,8 +123,7 @@ class SpanAttention {
     for (int index = 0; index < kKvPagePositionCount / 2;
          index += KeyTile::kStep) {
       KeyTile tile(bias_corrections);
-      tile.Accumulate(keys, index, query_values, kHeadSize, kHeadSize,
-                      prefetcher);
+      tile.Accumulate(keys, index, query_values, kHeadSize, prefetcher);
       const ptrdiff_t begin = page * kKvPagePositionCount + index;
       FloatVectors<KeyTile::kVectorCount> factors;
       Floats maxima = LoadFloats(lane_max_value_scales_);
@@ -227,13 +228,16 @@ class SpanAttention {
                                    HeadState<kHeadSize>* states,
                                    KvPrefetcher& prefetcher) {
     constexpr std::array<int32_t, kHeadCount> kZeros{};
+    uint8_t scratch[kPlaneCount * sizeof(probabilities_)];
+    const BroadcastRows probabilities(probabilities_[0], kHeadCount,
+                                      kSpanPositionCount, scratch);
     for (int index = 0; index < kHeadSize / 2; index += ValueTile::kStep) {
       ValueTile tile(kZeros.data());
       const KvBlock* block = blocks;
       for (int begin = 0; begin < position_count_;
            begin += kKvPagePositionCount, ++block) {
-        tile.Accumulate(block->values(), index, &probabilities_[0][begin],
-                        kSpanPositionCount, kKvPagePositionCount, prefetcher);
+        tile.Accumulate(block->values(), index, probabilities.Skip(0, begin),
+                        kKvPagePositionCount, prefetcher);
       }
 #pragma GCC unroll 4
       for (int head = 0; head < kHeadCount; ++head) {

@@ -73,10 +73,39 @@ HWY_INLINE void StoreKeyValue(const float* key_head, const float* value_head,
   for (int i = 0; i < kHeadSize; ++i) values[i * kGroupSize] = value[i];
 }
 
+// The stores of one position touch many cache lines of its page.
+template <int kHeadSize>
+HWY_INLINE void PrefetchPosition(KvBlock block, int slot) {
+  __builtin_prefetch(&block.key_scales()[slot], /*rw=*/1);
+  __builtin_prefetch(&block.value_scales()[slot], /*rw=*/1);
+  for (int i = 0; i < kHeadSize; i += kGroupSize) {
+    __builtin_prefetch(
+        block.keys() + GetInterleavedOffset(kKvPagePositionCount, slot, i),
+        /*rw=*/1);
+  }
+  for (int i = 0; i < kHeadSize; i += kCacheLineSize / kGroupSize) {
+    __builtin_prefetch(
+        block.values() + GetInterleavedOffset(kHeadSize, i, slot), /*rw=*/1);
+  }
+}
+
+HWY_INLINE KvBlock GetBlock(AttentionShape shape, const AttentionRow& row,
+                            int layer, int kv_head) {
+  return {shape, row.kv_pages[row.position / kKvPagePositionCount], layer,
+          kv_head};
+}
+
 template <int kHeadSize>
 void StoreRows(AttentionShape shape, const RopeTable& rope_table, int layer,
                std::span<const AttentionRow> rows,
                std::span<const float* const> projections) {
+  for (size_t i = 0; i < rows.size(); ++i) {
+    if (i > 0 && rows[i].kv_pages == rows[i - 1].kv_pages) continue;
+    for (int kv_head = 0; kv_head < shape.kv_head_count; ++kv_head) {
+      PrefetchPosition<kHeadSize>(GetBlock(shape, rows[i], layer, kv_head),
+                                  rows[i].position % kKvPagePositionCount);
+    }
+  }
   for (size_t i = 0; i < rows.size(); ++i) {
     const AttentionRow& row = rows[i];
     const float* rotations = rope_table.GetRow(row.position);
@@ -85,11 +114,10 @@ void StoreRows(AttentionShape shape, const RopeTable& rope_table, int layer,
     for (int kv_head = 0; kv_head < shape.kv_head_count; ++kv_head) {
       const float* key_head =
           projections[i] + (shape.head_count + kv_head) * kHeadSize;
-      StoreKeyValue<kHeadSize>(
-          key_head, key_head + shape.kv_head_count * kHeadSize, rotations,
-          KvBlock(shape, row.kv_pages[row.position / kKvPagePositionCount],
-                  layer, kv_head),
-          row.position % kKvPagePositionCount);
+      StoreKeyValue<kHeadSize>(key_head,
+                               key_head + shape.kv_head_count * kHeadSize,
+                               rotations, GetBlock(shape, row, layer, kv_head),
+                               row.position % kKvPagePositionCount);
     }
     for (int head = 0; head < shape.head_count; ++head) {
       query.bias_corrections()[head] =

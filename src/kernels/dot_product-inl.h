@@ -1,4 +1,5 @@
-// The register tile of integer dot products that matrices and attention share.
+// Exact dot products of groups of four unsigned and four signed bytes, one per
+// 32-bit lane. Highway 1.0.3 has no such operation.
 
 // Highway includes this file once per target.
 #if defined(MOESERVE_KERNELS_DOT_PRODUCT_INL_H_) == defined(HWY_TARGET_TOGGLE)
@@ -11,6 +12,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <type_traits>
 
 #include "kernels/layout.h"
 #include "kernels/vector-inl.h"
@@ -18,146 +20,152 @@
 HWY_BEFORE_NAMESPACE();
 namespace moeserve::HWY_NAMESPACE {
 
-// AddDotProducts() adds the four products of each lane's unsigned and signed
-// bytes to that lane of `sums`, exactly. Highway 1.0.3 has no such operation.
+// Operand holds a vector of groups in kPlaneCount vectors, the form that
+// AddDotProducts() needs.
+#if HWY_TARGET == HWY_AVX3_DL || HWY_TARGET == HWY_SCALAR
+inline constexpr int kPlaneCount = 1;
+#else
+inline constexpr int kPlaneCount = 2;
+#endif
+
+struct Operand {
+  Integers planes[kPlaneCount];
+};
+
+#if HWY_TARGET == HWY_AVX3_DL || HWY_TARGET == HWY_SCALAR
+
+template <typename Byte, typename Vector>
+HWY_INLINE Vector GetPlane(Vector groups, int /*plane*/) {
+  return groups;
+}
+
+HWY_INLINE void AddDotProducts(const Operand& unsigned_groups,
+                               const Operand& signed_groups, Integers& sums) {
+  const auto left = unsigned_groups.planes[0].raw;
+  const auto right = signed_groups.planes[0].raw;
 #if HWY_TARGET == HWY_AVX3_DL
-
-// 24 of the 32 registers accumulate.
-inline constexpr int kTileVectorCount = 4;
-inline constexpr int kMaxTileRowCount = 6;
-
-HWY_INLINE void AddDotProducts(Integers unsigned_groups, Integers signed_groups,
-                               Integers& sums) {
   // Highway checks the CPU for AVX-512 VNNI but does not enable its intrinsic.
-  asm("vpdpbusd %2, %1, %0"
-      : "+v"(sums.raw)
-      : "v"(unsigned_groups.raw), "v"(signed_groups.raw));
+  asm("vpdpbusd %2, %1, %0" : "+v"(sums.raw) : "v"(left), "v"(right));
+#else
+#pragma GCC unroll 4
+  for (int shift = 0; shift < 32; shift += 8) {
+    sums.raw += static_cast<uint8_t>(left >> shift) *
+                static_cast<int8_t>(right >> shift);
+  }
+#endif
 }
 
 #else
 
-inline constexpr int kTileVectorCount = 2;
-inline constexpr int kMaxTileRowCount = 4;
+// Returns the even or the odd bytes widened to 16 bits, because the sums of
+// vpmaddubsw would saturate.
+template <typename Byte, typename Vector>
+HWY_INLINE Vector GetPlane(Vector groups, int plane) {
+  const hn::DFromV<Vector> integers;
+  const hn::Repartition<hwy::MakeWide<Byte>, decltype(integers)> wide;
+  const auto words = hn::BitCast(wide, groups);
+  if (plane == 1) return hn::BitCast(integers, hn::ShiftRight<8>(words));
+  return hn::BitCast(integers, std::is_signed_v<Byte>
+                                   ? hn::ShiftRight<8>(hn::ShiftLeft<8>(words))
+                                   : words & hn::Set(wide, 0xff));
+}
 
-#if HWY_TARGET == HWY_SCALAR
-
-HWY_INLINE void AddDotProducts(Integers unsigned_groups, Integers signed_groups,
-                               Integers& sums) {
-#pragma GCC unroll 4
-  for (int shift = 0; shift < 32; shift += 8) {
-    sums.raw += static_cast<uint8_t>(unsigned_groups.raw >> shift) *
-                static_cast<int8_t>(signed_groups.raw >> shift);
+HWY_INLINE void AddDotProducts(const Operand& unsigned_groups,
+                               const Operand& signed_groups, Integers& sums) {
+  const hn::Repartition<int16_t, decltype(kIntegers)> words;
+#pragma GCC unroll 2
+  for (int plane = 0; plane < kPlaneCount; ++plane) {
+    Integers remainder = hn::Zero(kIntegers);
+    sums = hn::ReorderWidenMulAccumulate(
+        kIntegers, hn::BitCast(words, unsigned_groups.planes[plane]),
+        hn::BitCast(words, signed_groups.planes[plane]), sums, remainder);
+    sums = hn::RearrangeToOddPlusEven(sums, remainder);
+#if HWY_TARGET <= HWY_SSE4
+    // Keeps GCC from reordering the additions, which spills the tile.
+    asm("" : "+v"(sums.raw));
+#endif
   }
 }
 
-#else
+#endif
 
-// Widens to 16 bits first, because vpmaddubsw saturates.
-HWY_INLINE void AddDotProducts(Integers unsigned_groups, Integers signed_groups,
-                               Integers& sums) {
-  const hn::Repartition<uint16_t, decltype(kIntegers)> unsigned_words;
-  const hn::Repartition<int16_t, decltype(kIntegers)> words;
-  const auto left = hn::BitCast(unsigned_words, unsigned_groups);
-  const auto right = hn::BitCast(words, signed_groups);
-  Integers remainder = hn::Zero(kIntegers);
-  sums = hn::ReorderWidenMulAccumulate(
-      kIntegers, hn::BitCast(words, left & hn::Set(unsigned_words, 0xff)),
-      hn::ShiftRight<8>(hn::ShiftLeft<8>(right)), sums, remainder);
-  sums = hn::ReorderWidenMulAccumulate(
-      kIntegers, hn::BitCast(words, hn::ShiftRight<8>(left)),
-      hn::ShiftRight<8>(right), sums, remainder);
-  sums = hn::RearrangeToOddPlusEven(sums, remainder);
+template <typename Byte>
+HWY_INLINE Operand MakeOperand(Integers groups) {
+  Operand operand;
+#pragma GCC unroll 2
+  for (int plane = 0; plane < kPlaneCount; ++plane)
+    operand.planes[plane] = GetPlane<Byte>(groups, plane);
+  return operand;
 }
 
-#endif
-#endif
+// Rows of bytes whose groups are broadcast to all lanes. Converts each group to
+// an operand once, although many tiles read it.
+template <typename Byte>
+class BroadcastRows {
+ public:
+  BroadcastRows() = default;
+
+  // `row_size` is a multiple of 32. `scratch` holds kPlaneCount * row_count *
+  // row_size bytes. Both arrays must outlive this object.
+  HWY_INLINE BroadcastRows(const Byte* bytes, int row_count, int row_size,
+                           Byte* scratch)
+      : bytes_(kPlaneCount == 1 ? bytes : scratch),
+        row_size_(row_size),
+        plane_size_(row_count * row_size) {
+    if constexpr (kPlaneCount == 1) return;
+    const hn::CappedTag<int32_t, 8> integers;
+    for (ptrdiff_t i = 0; i < plane_size_;
+         i += hn::Lanes(integers) * kGroupSize) {
+      const auto groups =
+          hn::LoadU(integers, reinterpret_cast<const int32_t*>(bytes + i));
+#pragma GCC unroll 2
+      for (int plane = 0; plane < kPlaneCount; ++plane) {
+        hn::StoreU(
+            GetPlane<Byte>(groups, plane), integers,
+            reinterpret_cast<int32_t*>(scratch + plane * plane_size_ + i));
+      }
+    }
+  }
+
+  // Returns the rows with the origin moved to `row` and `column`.
+  HWY_INLINE BroadcastRows Skip(int row, int column) const {
+    BroadcastRows rows = *this;
+    rows.bytes_ += row * row_size_ + column;
+    return rows;
+  }
+
+  // Returns the first group of `row` in all lanes.
+  HWY_INLINE Operand Broadcast(int row) const {
+    Operand operand;
+#pragma GCC unroll 2
+    for (int plane = 0; plane < kPlaneCount; ++plane) {
+      int32_t group = 0;
+      std::memcpy(&group, bytes_ + plane * plane_size_ + row * row_size_,
+                  kGroupSize);
+      operand.planes[plane] = hn::Set(kIntegers, group);
+    }
+    return operand;
+  }
+
+ private:
+  const Byte* bytes_;
+  ptrdiff_t row_size_;
+  ptrdiff_t plane_size_;
+};
 
 // Returns -kUnsignedBias times the sum of `values`. A dot product with biased
 // bytes that starts from this equals the dot product with the unbiased bytes.
 HWY_INLINE int32_t ComputeBiasCorrection(const int8_t* values, int size) {
-  constexpr int kVectorSize = kLaneCount * kGroupSize;
+  const Operand ones = MakeOperand<uint8_t>(hn::Set(kIntegers, 0x01010101));
   Integers sums = hn::Zero(kIntegers);
   int i = 0;
-  for (; i + kVectorSize <= size; i += kVectorSize) {
-    AddDotProducts(hn::Set(kIntegers, 0x01010101), LoadGroups(values + i),
-                   sums);
+  for (; i + kPackSize <= size; i += kPackSize) {
+    AddDotProducts(ones, MakeOperand<int8_t>(LoadGroups(values + i)), sums);
   }
   int32_t sum = ReduceSum(sums);
   for (; i < size; ++i) sum += values[i];
   return -kUnsignedBias * sum;
 }
-
-// The dot products of kRowCount rows of bytes with kVectorCount * kLaneCount of
-// the kWidth rows of an interleaved array. A tile takes half of its vectors
-// from each half of the array, which pairs an expert's gate and up rows.
-template <int kRowCount, int kWidth>
-struct Tile {
-  static constexpr int kVectorCount =
-      std::min(kTileVectorCount, kWidth / kLaneCount);
-  // Tiles at indices 0, kStep, ... below kWidth / 2 cover the array.
-  static constexpr int kStep = kVectorCount / 2 * kLaneCount;
-
-  static constexpr int kTileCount = kWidth / 2 / kStep;
-
-  // Returns the first array row of `vector`, relative to the tile's index.
-  static constexpr int GetOffset(int vector) {
-    return vector / (kVectorCount / 2) * (kWidth / 2) +
-           vector % (kVectorCount / 2) * kLaneCount;
-  }
-
-  // Starts the sums of each row at initial_values[row].
-  HWY_INLINE explicit Tile(const int32_t* initial_values) {
-#pragma GCC unroll 8
-    for (int row = 0; row < kRowCount; ++row) {
-#pragma GCC unroll 4
-      for (Integers& sum : sums[row])
-        sum = hn::Set(kIntegers, initial_values[row]);
-    }
-  }
-
-  // One of ArrayByte and RowByte is int8_t and the other is uint8_t. Takes one
-  // prefetcher step per group of columns.
-  template <typename ArrayByte, typename RowByte, typename Prefetcher>
-  HWY_INLINE void Accumulate(const ArrayByte* array, int index,
-                             const RowByte* rows, ptrdiff_t row_stride,
-                             int column_count, Prefetcher& shared_prefetcher) {
-    static_assert(std::is_signed_v<ArrayByte> != std::is_signed_v<RowByte>);
-    array += index * kGroupSize;
-    Prefetcher prefetcher = shared_prefetcher;  // Stays in registers.
-    const RowByte* const rows_end = rows + column_count;
-    do {
-      Integers vectors[kVectorCount];
-#pragma GCC unroll 4
-      for (int i = 0; i < kVectorCount; ++i) {
-        vectors[i] = LoadGroups(array + GetOffset(i) * kGroupSize);
-      }
-      prefetcher.Step();
-#pragma GCC unroll 8
-      for (int row = 0; row < kRowCount; ++row) {
-        int32_t group = 0;
-        std::memcpy(&group, rows + row * row_stride, kGroupSize);
-        const Integers broadcast = hn::Set(kIntegers, group);
-#pragma GCC unroll 4
-        for (int i = 0; i < kVectorCount; ++i) {
-          if constexpr (std::is_signed_v<RowByte>) {
-            AddDotProducts(vectors[i], broadcast, sums[row][i]);
-          } else {
-            AddDotProducts(broadcast, vectors[i], sums[row][i]);
-          }
-        }
-      }
-      array += kWidth * kGroupSize;
-      rows += kGroupSize;
-    } while (rows != rows_end);
-    shared_prefetcher = prefetcher;
-  }
-
-  HWY_INLINE Floats GetSums(int row, int vector) const {
-    return hn::ConvertTo(kFloats, sums[row][vector]);
-  }
-
-  Integers sums[kRowCount][kVectorCount];
-};
 
 }  // namespace moeserve::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

@@ -87,95 +87,53 @@ struct DownEpilogue {
 };
 
 void RunBatch(ExpertShape shape, const std::byte* weights,
-              WeightPrefetchPlan plan, int row_count,
-              const QuantizedVector* const* inputs,
+              const std::byte* next_weights,
+              std::span<const QuantizedVector* const> inputs,
               QuantizedVector* const* outputs) {
-  thread_local ScratchArray<int8_t> value_scratch;
-  thread_local ScratchArray<float> float_scratch;
+  thread_local ScratchArray<float> scratch;
+  const int row_count = inputs.size();
   const int max_column_count =
       std::max(shape.hidden_size, shape.intermediate_size);
   float* const floats =
-      float_scratch.Reserve(FloatBatch::GetSize(row_count, max_column_count));
-  InputBatch batch;
-  batch.values = value_scratch.Reserve(row_count * max_column_count);
-  batch.row_count = row_count;
-  batch.column_count = shape.hidden_size;
-  batch.CopyFrom(inputs);
+      scratch.Reserve(FloatBatch::GetSize(row_count, max_column_count));
+  WeightPrefetchPlan plan =
+      PlanPrefetches({weights, shape.GetPackedByteSize()}, next_weights,
+                     GetPanelByteSize(max_column_count), row_count);
 
+  InputBatch batch(inputs, shape.hidden_size);
   std::array<float, kMaxBatchSize> exponent_factors;
   for (int row = 0; row < row_count; ++row)
-    exponent_factors[row] = batch.scales[row] * -kLog2E;
+    exponent_factors[row] = batch.scales()[row] * -kLog2E;
   const FloatBatch activations(floats, row_count, shape.intermediate_size);
   MultiplyBatch(shape.GetGateUpShape(), weights, batch, plan,
                 SwiGluEpilogue{exponent_factors.data(), activations});
 
-  batch.column_count = shape.intermediate_size;
-  for (int row = 0; row < row_count; ++row) {
-    float& scale = batch.scales[row];
-    scale = activations.QuantizeRow(row, batch.GetRow(row)) *
-            (scale * scale * kCoarseExp2Factor);
-  }
-  batch.ComputeBiasCorrections();
-
+  batch.Fill(shape.intermediate_size, [&](int row, int8_t* values) HWY_ATTR {
+    const float scale = batch.scales()[row];
+    return activations.QuantizeRow(row, values) *
+           (scale * scale * kCoarseExp2Factor);
+  });
   const FloatBatch results(floats, row_count, shape.hidden_size);
   MultiplyBatch(shape.GetDownShape(),
                 weights + shape.GetGateUpShape().GetPackedByteSize(), batch,
                 plan, DownEpilogue{results});
+
   for (int row = 0; row < row_count; ++row) {
     outputs[row]->scale =
-        results.QuantizeRow(row, outputs[row]->values()) * batch.scales[row];
+        results.QuantizeRow(row, outputs[row]->values()) * batch.scales()[row];
   }
 }
-
-// Plans how far the prefetches of a thread lead its reads. A batch that is
-// bound by arithmetic extends the lead into the next expert, and one that is
-// bound by memory uses the lead up.
-class PrefetchPlanner {
- public:
-  // `next_weights` is `weights` if the thread stays on the expert.
-  WeightPrefetchPlan PlanBatch(ExpertShape shape, int row_count,
-                               const std::byte* weights,
-                               const std::byte* next_weights) {
-    const ptrdiff_t size = shape.GetPackedByteSize();
-    // A panel must arrive before its first pass.
-    const ptrdiff_t min_lead =
-        std::min<ptrdiff_t>(size, GetPanelByteSize(shape.intermediate_size));
-    const ptrdiff_t max_lead = std::clamp(kMaxLead, min_lead, size);
-    const ptrdiff_t lead = weights == expected_weights_
-                               ? std::clamp(lead_, min_lead, max_lead)
-                               : min_lead;
-    expected_weights_ = next_weights;
-    lead_ = std::clamp(lead + size * row_count / kBalancedRowCount - size,
-                       min_lead, max_lead);
-    return WeightPrefetchPlan(std::span(weights, size), next_weights, lead,
-                              size - lead + lead_,
-                              CountPrefetchSteps(size, row_count));
-  }
-
- private:
-  // At about this batch size, arithmetic takes as long as reading the weights
-  // from DRAM while all cores are busy.
-  static constexpr int kBalancedRowCount = 30;
-  // Less than half of an L2 cache.
-  static constexpr ptrdiff_t kMaxLead = 400 << 10;
-
-  const std::byte* expected_weights_ = nullptr;
-  ptrdiff_t lead_ = 0;
-};
 
 void RunExpert(ExpertShape shape, const std::byte* weights,
                std::span<const QuantizedVector* const> inputs,
                std::span<QuantizedVector* const> outputs,
                const std::byte* next_weights) {
-  thread_local PrefetchPlanner planner;
   for (size_t begin = 0; begin < inputs.size();) {
     const int row_count = GetPartSize(inputs.size() - begin, kMaxBatchSize);
-    const bool moves_on =
+    const bool has_next =
         begin + row_count == inputs.size() && next_weights != nullptr;
-    RunBatch(shape, weights,
-             planner.PlanBatch(shape, row_count, weights,
-                               moves_on ? next_weights : weights),
-             row_count, &inputs[begin], &outputs[begin]);
+    RunBatch(shape, weights, has_next ? next_weights : weights,
+             inputs.subspan(begin, row_count), &outputs[begin]);
     begin += row_count;
   }
 }

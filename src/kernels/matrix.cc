@@ -1,7 +1,5 @@
 #include "kernels/matrix.h"
 
-#include "kernels/scratch_array.h"
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "kernels/matrix.cc"
 #include "hwy/foreach_target.h"
@@ -34,26 +32,21 @@ struct OutputEpilogue {
 void Multiply(MatrixShape shape, const std::byte* packed,
               std::span<const QuantizedVector* const> inputs,
               std::span<float* const> outputs, bool add) {
-  thread_local ScratchArray<int8_t> values;
-  const size_t packed_size = shape.GetPackedByteSize();
   for (size_t begin = 0; begin < inputs.size();) {
-    InputBatch batch;
-    batch.row_count = GetPartSize(inputs.size() - begin, kMaxBatchSize);
-    batch.column_count = shape.column_count;
-    batch.values = values.Reserve(batch.row_count * batch.column_count);
-    batch.CopyFrom(&inputs[begin]);
-    WeightPrefetchPlan plan({packed, packed_size}, packed,
-                            GetPanelByteSize(shape.column_count), packed_size,
-                            CountPrefetchSteps(packed_size, batch.row_count));
+    const int row_count = GetPartSize(inputs.size() - begin, kMaxBatchSize);
+    const InputBatch batch(inputs.subspan(begin, row_count),
+                           shape.column_count);
+    WeightPrefetchPlan plan =
+        PlanPrefetches({packed, shape.GetPackedByteSize()}, packed,
+                       GetPanelByteSize(shape.column_count), row_count);
     if (add) {
       MultiplyBatch(shape, packed, batch, plan,
-                    OutputEpilogue<true>{batch.scales.data(), &outputs[begin]});
+                    OutputEpilogue<true>{batch.scales(), &outputs[begin]});
     } else {
-      MultiplyBatch(
-          shape, packed, batch, plan,
-          OutputEpilogue<false>{batch.scales.data(), &outputs[begin]});
+      MultiplyBatch(shape, packed, batch, plan,
+                    OutputEpilogue<false>{batch.scales(), &outputs[begin]});
     }
-    begin += batch.row_count;
+    begin += row_count;
   }
 }
 

@@ -15,8 +15,9 @@
 
 namespace moeserve {
 
-// Prefetches four cache lines per step. It has no branch, because one makes
-// GCC 12 spill a tile of 24 registers.
+// Prefetches at most kMaxStepSize bytes per step. It has no branch, because one
+// makes GCC 12 spill a tile of 24 registers.
+template <int kMaxStepSize>
 class RangePrefetcher {
  public:
   RangePrefetcher(const std::byte* address, size_t step_size)
@@ -24,8 +25,8 @@ class RangePrefetcher {
 
   void Step() {
 #pragma GCC unroll 4
-    for (int line = 0; line < 4; ++line)
-      __builtin_prefetch(address_ + line * kCacheLineSize);
+    for (int i = 0; i < kMaxStepSize; i += kCacheLineSize)
+      __builtin_prefetch(address_ + i);
     address_ += step_size_;
   }
 
@@ -37,17 +38,18 @@ class RangePrefetcher {
 // Divides the weights that a call prefetches among the steps of its tiles.
 class WeightPrefetchPlan {
  public:
-  // Covers `size` bytes in `step_count` steps. They start at `offset` in
-  // `weights` and continue at `next_weights`.
+  // Covers as many bytes as `weights` has in `step_count` steps. They start at
+  // `offset` in `weights` and continue at `next_weights`.
   WeightPrefetchPlan(std::span<const std::byte> weights,
-                     const std::byte* next_weights, size_t offset, size_t size,
+                     const std::byte* next_weights, size_t offset,
                      size_t step_count)
       : weights_(weights),
         next_weights_(next_weights),
         offset_(offset << kFractionBitCount),
-        step_size_((size << kFractionBitCount) / step_count) {}
+        step_size_((weights.size() << kFractionBitCount) / step_count) {}
 
-  RangePrefetcher TakeSteps(size_t step_count) {
+  template <typename Prefetcher>
+  Prefetcher TakeSteps(size_t step_count) {
     const size_t offset = offset_ >> kFractionBitCount;
     offset_ += step_count * step_size_;
     return {offset < weights_.size()
