@@ -9,6 +9,7 @@
 #include "cluster/cluster_testing.h"
 #include "expert_host/expert_host_testing.h"
 #include "gtest/gtest.h"
+#include "rpc/event_loop_testing.h"
 
 namespace moeserve {
 namespace {
@@ -46,7 +47,7 @@ class ClusterExpertClientTest : public testing::Test {
   }
 
   void WaitUntil(const std::function<bool()>& condition) {
-    ASSERT_TRUE(RunLoopUntil(runtime_->event_loop(), condition));
+    ASSERT_TRUE(RunUntil(runtime_->event_loop(), condition));
   }
 
   void CheckRow(TrackedBatch& batch, int row_index) {

@@ -9,6 +9,7 @@
 #include "base/temporary_directory_testing.h"
 #include "expert_host/expert_host_testing.h"
 #include "gtest/gtest.h"
+#include "rpc/event_loop_testing.h"
 
 namespace moeserve {
 namespace {
@@ -43,7 +44,7 @@ class ExpertHostTest : public testing::Test {
   }
 
   void WaitUntil(const std::function<bool()>& condition) {
-    ASSERT_TRUE(RunLoopUntil(runtime_->event_loop(), condition));
+    ASSERT_TRUE(RunUntil(runtime_->event_loop(), condition));
   }
 
   ExpertInput& GetInput(const SharedBuffer& inputs, int row_index) const {

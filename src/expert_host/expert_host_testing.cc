@@ -26,18 +26,6 @@ const ExpertStore& GetTinyExpertStore() {
   return *store;
 }
 
-bool RunLoopUntil(boost::asio::io_context& event_loop,
-                  const std::function<bool()>& condition) {
-  const auto work_guard = boost::asio::make_work_guard(event_loop);
-  const TimePoint deadline = Clock::now() + std::chrono::minutes(1);
-  event_loop.restart();
-  while (!condition()) {
-    if (Clock::now() > deadline) return false;
-    event_loop.run_one_for(std::chrono::milliseconds(5));
-  }
-  return true;
-}
-
 TestExpertHost::TestExpertHost(const ExpertHostOptions& options,
                                const std::filesystem::path& model_directory)
     : store_(ExpertStore::Open(model_directory).value()),

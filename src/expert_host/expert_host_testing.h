@@ -1,7 +1,6 @@
 #ifndef MOESERVE_EXPERT_HOST_EXPERT_HOST_TESTING_H_
 #define MOESERVE_EXPERT_HOST_EXPERT_HOST_TESTING_H_
 
-#include <boost/asio/io_context.hpp>
 #include <filesystem>
 #include <functional>
 #include <future>
@@ -20,10 +19,6 @@ namespace moeserve {
 std::unique_ptr<NodeRuntime> CreateTestRuntime(const ModelConfig& config);
 
 const ExpertStore& GetTinyExpertStore();
-
-// Runs `event_loop` until `condition` holds. Returns false after a minute.
-[[nodiscard]] bool RunLoopUntil(boost::asio::io_context& event_loop,
-                                const std::function<bool()>& condition);
 
 // An expert host on its own thread and a free loopback port.
 class TestExpertHost {
