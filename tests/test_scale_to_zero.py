@@ -1,0 +1,112 @@
+"""Expert hosts release their memory when idle, as measured from outside the process."""
+
+import concurrent.futures
+import os
+import random
+import re
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from conftest import create_temporary_directory
+from harness.program import run_moeserve, wait_until
+
+MIB = 1 << 20
+MAX_IDLE_BYTES = 32 * MIB
+STANDARD_EXPERT_BYTES = 604e6
+
+
+@pytest.fixture(scope="module")
+def model_directory():
+    with create_temporary_directory() as directory:
+        run_moeserve("model", "generate", "--preset=standard", "--seed=1", "--model-dir", directory)
+        yield directory
+
+
+@pytest.fixture
+def start_single_host(start_cluster, model_directory):
+    """Returns a `standard` cluster whose only expert host has the given flags, and its pid."""
+    def start(*flags):
+        cluster = start_cluster(preset="standard", model_dir=model_directory, expert_hosts=1,
+                                expert_host_flag=list(flags))
+        return cluster, cluster.get_pids("expert-host")[0]
+    return start
+
+
+def make_body(seed, prompt_length=300):
+    """Returns a request whose prompt spans all topics, so that it calls nearly every block."""
+    generator = random.Random(seed)
+    return {"prompt": [generator.randrange(3, 8192) for _ in range(prompt_length)],
+            "max_tokens": 4, "temperature": 0, "ignore_eos": True}
+
+
+def run_request(cluster, body):
+    stream = cluster.make_client().open_stream(body).read_to_end()
+    assert stream.is_done, stream.error
+    return stream.token_ids
+
+
+def read_memory_bytes(pid, field="VmRSS"):
+    return 1024 * int(re.search(rf"{field}:\s+(\d+) kB", Path(f"/proc/{pid}/status").read_text())[1])
+
+
+def read_cpu_seconds(pid):
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def count_page_cache_bytes(model_directory):
+    return int(subprocess.check_output(["fincore", "--bytes", "--noheadings", "--output=RES",
+                                        model_directory / "experts.safetensors"]))
+
+
+def wait_until_released(pid):
+    wait_until(lambda: read_memory_bytes(pid) < MAX_IDLE_BYTES, "the release of all blocks")
+
+
+def test_releases_all_memory_at_default_idle_timeout(start_single_host, model_directory):
+    cluster, pid = start_single_host()
+    run_request(cluster, make_body(0))
+    start_time = time.monotonic()
+    run_request(cluster, make_body(1))
+    end_time = time.monotonic()
+    start_cpu_seconds = read_cpu_seconds(pid)
+
+    time.sleep(max(0, start_time + 59 - time.monotonic()))
+    assert read_memory_bytes(pid) > 0.8 * STANDARD_EXPERT_BYTES
+    assert read_cpu_seconds(pid) - start_cpu_seconds < 0.01 * (time.monotonic() - end_time)
+    time.sleep(max(0, end_time + 61 - time.monotonic()))
+    assert read_memory_bytes(pid) + count_page_cache_bytes(model_directory) < MAX_IDLE_BYTES
+
+
+def test_twenty_wake_cycles_leak_nothing(start_single_host):
+    cluster, pid = start_single_host("--idle-timeout=0.3")
+    bodies = [make_body(seed, prompt_length=30) for seed in range(20)]
+    token_ids = []
+    usage = []
+    for body in bodies:
+        token_ids.append(run_request(cluster, body))
+        wait_until_released(pid)
+        usage.append({name: len(os.listdir(f"/proc/{pid}/{name}")) for name in ["fd", "task"]})
+        if len(usage) == 3:
+            time.sleep(2)  # The heap is trimmed after 1 s without calls.
+            early_bytes = read_memory_bytes(pid, "RssAnon")
+
+    assert token_ids == [result["token_ids"] for result in cluster.run_reference(bodies)]
+    assert usage[-1] == usage[2]
+    wait_until(lambda: read_memory_bytes(pid, "RssAnon") < early_bytes + 2 * MIB, "the heap",
+               timeout=10)
+
+
+def test_serves_model_larger_than_memory_budget(start_single_host, model_directory):
+    budget = 100 * MIB
+    cluster, pid = start_single_host(f"--memory-budget={budget}")
+    bodies = [make_body(seed) for seed in range(4)]
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        token_ids = list(executor.map(lambda body: run_request(cluster, body), bodies))
+
+    assert token_ids == [result["token_ids"] for result in cluster.run_reference(bodies)]
+    assert budget / 2 < read_memory_bytes(pid, "VmHWM") < budget + MAX_IDLE_BYTES
+    wait_until(lambda: count_page_cache_bytes(model_directory) < MIB, "the last reads", timeout=10)
