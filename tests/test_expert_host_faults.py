@@ -9,7 +9,7 @@ import subprocess
 
 import pytest
 
-from harness.program import run_moeserve, wait_until
+from harness.program import BINARY, run_moeserve, wait_until
 
 BODY = {"prompt": list(range(300, 340)), "max_tokens": 400, "temperature": 1, "seed": 1,
         "ignore_eos": True}
@@ -120,9 +120,10 @@ def test_corrupt_weights_fail_until_intact_host_joins(start_cluster, temporary_d
     assert "experts.safetensors is corrupt" in cluster.read_logs()
 
     [process] = cluster.get_processes("expert-host")
-    command = [argument for argument in process["command"]
-               if not argument.startswith(("--listen", "--metrics-listen", "--model-dir"))]
-    with subprocess.Popen([*command, f"--model-dir={intact_directory}"]) as intact_host:
+    command = [BINARY, "expert-host", "--model-dir", intact_directory]
+    for flag in ["--cluster-secret-file", "--controllers"]:
+        command += [flag, process["command"][process["command"].index(flag) + 1]]
+    with subprocess.Popen(command) as intact_host:
         try:
             wait_until(lambda: len(get_reports(cluster, "expert_host")) == 2, "the second host")
             assert_matches_reference(cluster, cluster.make_client().open_stream(BODY).read_to_end())

@@ -49,7 +49,8 @@ def run_request(cluster, body):
 
 
 def read_memory_bytes(pid, field="VmRSS"):
-    return 1024 * int(re.search(rf"{field}:\s+(\d+) kB", Path(f"/proc/{pid}/status").read_text())[1])
+    status = Path(f"/proc/{pid}/status").read_text()
+    return 1024 * int(re.search(rf"{field}:\s+(\d+) kB", status)[1])
 
 
 def read_cpu_seconds(pid):

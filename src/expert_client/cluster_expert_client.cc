@@ -152,6 +152,11 @@ absl::Status ClusterExpertClient::HandleReply(HostState& host,
                     header.call_id));
   }
   Call& call = entry->second;
+  if (header.failed_experts != 0 &&
+      host.residency[call.layer].failed_experts == 0) {
+    spdlog::error("expert host {} cannot load weights of layer {}",
+                  host.address, call.layer);
+  }
   host.residency[call.layer] = {header.warm_experts, header.failed_experts,
                                 Clock::now()};
   if (header.outcome == RowOutcome::kWaitingForLoad) {
@@ -226,7 +231,6 @@ void ClusterExpertClient::HandleRefusal(uint64_t batch_id,
     batch.last_error = fmt::format(
         "{} has corrupt or unreadable weights for expert {}", host.address,
         std::countr_zero(host.residency[batch.layer].failed_experts));
-    spdlog::error("layer {}: {}", batch.layer, batch.last_error);
     return RetryRows(batch_id, requests, CallKind::kRetry);
   }
   RowRequests missing = batch.progress.SelectMissing(requests);
