@@ -20,12 +20,12 @@ constexpr int kSeedBitCount = 53;  // Exact in a JSON number.
 // Covers the meaning of a body, so that a repeat may be serialized differently.
 // Requires that no seed has been drawn.
 std::string HashRequest(const ParsedRequest& parsed) {
-  std::string hash = parsed.has_seed ? "seeded" : "";
+  std::string content = parsed.has_seed ? "seeded" : "";
   for (const GenerationRequest& generation : parsed.generations) {
-    hash = ComputeSha256(hash + SerializePayload({.generation = generation,
-                                                  .options = parsed.options}));
+    content +=
+        SerializePayload({.generation = generation, .options = parsed.options});
   }
-  return hash;
+  return ComputeSha256(content);
 }
 
 }  // namespace

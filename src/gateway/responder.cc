@@ -34,11 +34,11 @@ bool Responder::ClaimRequests() {
 }
 
 std::optional<ApiError> Responder::FindError() const {
-  if (!exchange().IsConnected()) return MakeDisconnectError();
   for (const auto& runner : runners()) {
     if (runner->error()) return runner->error();
   }
-  return interruption_;
+  if (interruption_ || exchange().IsConnected()) return interruption_;
+  return MakeDisconnectError();
 }
 
 bool Responder::AreRequestsSettled() const {

@@ -49,7 +49,7 @@ class Responder : private HttpExchange::Observer {
   // prompts or none. Returns true if all runners are ready.
   bool ClaimRequests();
 
-  // Returns the disconnect, the interruption, or a runner's error.
+  // Returns a runner's error, the interruption, or else the disconnect.
   std::optional<ApiError> FindError() const;
 
   // Returns true if all runners have settled.

@@ -1,0 +1,46 @@
+"""Requests that keep a stream open, and process control for fault tests."""
+
+import contextlib
+import os
+import signal
+
+from harness.program import wait_until
+
+# Its events overflow the socket buffers, so the stream stays open until the client reads it.
+LONG_BODY = {"prompt": "Tell me about the harbor.", "max_tokens": 3000, "ignore_eos": True,
+             "seed": 5}
+SHORT_BODY = {"prompt": [1, 900, 901], "max_tokens": 2, "ignore_eos": True}
+# Overload admission must not refuse the bursts of a test on a loaded machine.
+NO_ADMISSION_LIMITS = ["--first-token-limit=1000", "--gap-limit=1000"]
+
+
+@contextlib.contextmanager
+def freeze_processes(pids):
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def kill_processes(pids, signal_number=signal.SIGKILL):
+    for pid in pids:
+        os.kill(pid, signal_number)
+
+
+def wait_for_status(client, body, status):
+    """Repeats a completion until its response has the HTTP status, and returns that response."""
+    def try_request():
+        response = client.complete(body)
+        return response.status == status and response
+    return wait_until(try_request, f"status {status}", timeout=30)
+
+
+def wait_for_record(client, request_id, status):
+    """Returns the request's record once it has the status."""
+    def try_request():
+        response = client.request("GET", f"/v1/requests/{request_id}")
+        return response.status == 200 and response.parse_json()["status"] == status and response
+    return wait_until(try_request, f"request status {status}", timeout=60).parse_json()

@@ -1,0 +1,140 @@
+"""HTTP framing, TLS, and the gateway's limits on connections and memory."""
+
+import contextlib
+import http.client
+import json
+import resource
+import socket
+import ssl
+import subprocess
+import urllib.parse
+
+import pytest
+
+from harness.client import Response, Stream
+from harness.load import LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, wait_for_record
+from harness.program import TIMEOUT_SECONDS, wait_until
+
+
+def connect(client):
+    url = urllib.parse.urlsplit(client.base_url)
+    return socket.create_connection((url.hostname, url.port), TIMEOUT_SECONDS)
+
+
+def format_head(client, *headers, version="1.1"):
+    lines = [f"POST /v1/completions HTTP/{version}", f"Authorization: Bearer {client.api_key}",
+             *headers, "", ""]
+    return "\r\n".join(lines).encode()
+
+
+def read_response(connection):
+    response = http.client.HTTPResponse(connection)
+    response.begin()
+    return Response(response)
+
+
+@pytest.mark.sanitizer
+def test_chunked_body_follows_100_continue_on_a_reused_connection(client):
+    body = json.dumps(SHORT_BODY).encode()
+    with connect(client) as connection:
+        for _ in range(2):
+            connection.sendall(format_head(client, "Expect: 100-continue",
+                                           "Transfer-Encoding: chunked"))
+            assert connection.recv(100) == b"HTTP/1.1 100 Continue\r\n\r\n"
+            connection.sendall(b"%x\r\n%s\r\n0\r\n\r\n" % (len(body), body))
+            assert read_response(connection).parse_json()["usage"]["completion_tokens"] == 2
+
+
+def test_http_1_0_stream_has_no_chunk_framing(client):
+    body = json.dumps(SHORT_BODY | {"stream": True}).encode()
+    with connect(client) as connection:
+        connection.sendall(format_head(client, f"Content-Length: {len(body)}", version="1.0")
+                           + body)
+        events = connection.makefile("rb").read().split(b"\r\n\r\n")[1]
+
+    assert events.startswith(b"data: {") and events.endswith(b"\n\ndata: [DONE]\n\n")
+
+
+def test_oversized_requests_get_errors_that_name_the_limit(client):
+    large_body = client.request("POST", "/v1/completions", b" " * (8 << 20))
+    large_header = client.request("GET", "/v1/models", headers={"X-Padding": "x" * 20000})
+
+    assert "2097152 bytes" in large_body.parse_json(413)["error"]["message"]
+    assert "16384 bytes" in large_header.parse_json(431)["error"]["message"]
+
+
+def test_incomplete_uploads_stay_under_the_memory_limit(start_cluster):
+    cluster = start_cluster(gateway_flag=["--max-buffer-memory=4MiB", "--request-timeout=5"])
+    client = cluster.make_client()
+    with contextlib.ExitStack() as stack:
+        uploads = [stack.enter_context(connect(client)) for _ in range(20)]
+        for upload in uploads:
+            upload.sendall(format_head(client, "Content-Length: 2000000") + b" " * (1 << 20))
+
+        assert client.complete(SHORT_BODY).status == 200
+        statuses = [read_response(upload).status for upload in uploads]
+
+    assert set(statuses) == {408, 503}
+    assert statuses.count(408) <= 4
+
+
+def test_gateway_serves_at_its_open_file_limit(start_cluster):
+    cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.make_client()
+    [pid] = cluster.get_pids("gateway")
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (80, 80))
+    with contextlib.ExitStack() as stack:
+        for _ in range(300):
+            stack.enter_context(connect(client))
+        streams = [client.open_stream(LONG_BODY) for _ in range(15)]
+
+        refusal = client.complete(SHORT_BODY)
+
+        assert "limit of 15 streams" in refusal.parse_json(503)["error"]["message"]
+        assert client.request("GET", "/health").status == 200
+        assert streams.pop().read_to_end().is_done
+        for stream in streams:
+            stream.close()
+    wait_until(lambda: client.complete(SHORT_BODY).status == 200, "a free stream slot")
+    assert cluster.get_pids("gateway") == [pid]
+
+
+@pytest.mark.sanitizer
+def test_tls_stream_is_delivered_and_billed(start_cluster, temporary_directory):
+    certificate, key = temporary_directory / "certificate.pem", temporary_directory / "key.pem"
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj",
+                    "/CN=localhost", "-out", certificate, "-keyout", key], check=True)
+    cluster = start_cluster()
+    client = cluster.make_client()
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        port = probe.getsockname()[1]
+    command = cluster.get_processes("gateway")[0]["command"]
+    command[command.index("--listen") + 1] = f"127.0.0.1:{port}"
+    command[command.index("--metrics-listen") + 1] = "127.0.0.1:0"
+    connection = http.client.HTTPSConnection(
+        "localhost", port, timeout=TIMEOUT_SECONDS,
+        context=ssl.create_default_context(cafile=certificate))
+
+    def is_healthy():
+        assert gateway.poll() is None
+        with contextlib.suppress(ConnectionRefusedError):
+            connection.request("GET", "/health")
+            return Response(connection.getresponse()).status == 200
+        connection.close()
+        return False
+
+    with subprocess.Popen([*command, "--tls-certificate-file", certificate,
+                           "--tls-key-file", key]) as gateway:
+        try:
+            wait_until(is_healthy, "the TLS gateway")
+            connection.request("POST", "/v1/completions",
+                               json.dumps(LONG_BODY | {"stream": True, "max_tokens": 1000}),
+                               {"Authorization": f"Bearer {client.api_key}"})
+            stream = Stream(connection).read_to_end()
+        finally:
+            gateway.terminate()
+
+    assert gateway.returncode == 0
+    assert stream.is_done and stream.positions == list(range(1000))
+    record = wait_for_record(client, stream.request_id, "completed")
+    assert record["usage"]["completion_tokens"] == 1000

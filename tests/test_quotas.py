@@ -1,0 +1,91 @@
+"""Per-tenant quotas, across gateways."""
+
+import concurrent.futures
+import time
+
+import pytest
+
+from harness.expectations import count_expert_calls
+from harness.client import Client
+from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, kill_processes,
+                          wait_for_status)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(gateways=2, no_restart=True, orchestrator_flag=NO_ADMISSION_LIMITS)
+
+
+def create_clients(cluster, name=None, **limits):
+    """Returns a new tenant's client for each gateway."""
+    api_key = cluster.create_tenant(name, **limits).api_key
+    return [Client(url, api_key) for url in cluster.read_description()["gateways"]]
+
+
+@pytest.mark.sanitizer
+def test_stream_quota_spans_gateways_without_a_controller(cluster):
+    first, second = create_clients(cluster, max_streams=2, expert_calls_per_second=None)
+    streams = [first.open_stream(LONG_BODY), first.open_stream(LONG_BODY)]
+    wait_for_status(second, SHORT_BODY, 429)
+    kill_processes(cluster.get_pids("controller"))
+
+    streams.pop().close()
+    wait_for_status(second, SHORT_BODY, 200)
+    streams.append(second.open_stream(LONG_BODY))
+    response = wait_for_status(first, SHORT_BODY, 429)
+
+    assert response.parse_json(429)["error"]["retryable"] is True
+    assert 1 <= int(response.headers["Retry-After"]) <= 60
+    assert response.headers["x-ratelimit-limit-requests"] == "2"
+    assert response.headers["x-ratelimit-remaining-requests"] == "0"
+    assert cluster.make_client().complete(SHORT_BODY).status == 200
+
+
+def test_dead_gateway_releases_its_streams(cluster):
+    first, second = create_clients(cluster, max_streams=1)
+    stream = first.open_stream(LONG_BODY)
+    wait_for_status(second, SHORT_BODY, 429)
+
+    kill_processes(cluster.get_pids("gateway")[:1])
+
+    wait_for_status(second, SHORT_BODY, 200)
+    stream.close()
+
+
+def test_quota_change_reaches_other_gateway_and_refusals_are_not_recorded(cluster):
+    _, client = create_clients(cluster, "changing", max_streams=0)
+    assert client.complete(SHORT_BODY).status == 429
+
+    update = cluster.make_admin_client().request("PUT", "/admin/tenants/changing",
+                                                 {"max_streams": 1})
+
+    assert update.parse_json(200)["max_streams"] == 1
+    wait_for_status(client, SHORT_BODY, 200)
+    for _ in range(3):  # Neither an invalid nor a finished request keeps the only slot.
+        assert client.complete({"prompt": []}).status == 400
+        assert client.complete(SHORT_BODY).status == 200
+    assert len(client.get_json("/v1/requests")["data"]) == 4
+
+
+def test_expert_call_rate_spans_gateways(cluster):
+    request_calls = count_expert_calls(len(SHORT_BODY["prompt"]), 0, SHORT_BODY["max_tokens"])
+    rate = 5 * request_calls
+    burst_seconds = 2
+    start_time = time.monotonic()
+    clients = create_clients(cluster, expert_calls_per_second=rate) * 2
+    end_time = time.monotonic() + 4
+
+    def offer_load(client):
+        statuses = []
+        while time.monotonic() < end_time:
+            statuses.append(client.complete(SHORT_BODY).status)
+        return statuses
+
+    with concurrent.futures.ThreadPoolExecutor(len(clients)) as executor:
+        statuses = sum(executor.map(offer_load, clients), [])
+
+    assert set(statuses) == {200, 429}
+    admitted_calls = statuses.count(200) * request_calls
+    overshoot = len(clients) * request_calls
+    assert admitted_calls <= rate * (time.monotonic() - start_time + burst_seconds) + overshoot
+    assert admitted_calls >= 0.9 * rate * 4
