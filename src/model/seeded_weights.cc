@@ -7,35 +7,45 @@
 #include <bit>
 #include <cmath>
 #include <cstring>
+#include <functional>
 
 #include "kernels/quantize.h"
 #include "kernels/random.h"
+#include "kernels/rope_table.h"
 #include "text/tokenizer_generator.h"
 
 namespace moeserve {
 namespace {
 
 // The residual stream has three kinds of channels: a +-1 code of the token's
-// topic, constant ones, and content. Layers add to the content only. Norm
-// weights give every channel a variance of about 1.
+// topic, constant ones, and content. Random matrices read and write only the
+// content, or they would add a bias that grows from layer to layer. Norm
+// weights give the content a variance of about 1.
 constexpr int kTopicChannelCount = kTopicCount / 2;
 constexpr int kConstantChannelCount = 4;
 constexpr int kFirstContentChannel = kTopicChannelCount + kConstantChannelCount;
 
 // Standard deviations of the outputs of a matrix, for inputs of variance 1.
-constexpr float kQueryKeyGain = 1.6F;
-constexpr float kAttentionOutputGain = 0.4F;
-constexpr float kExpertOutputGain = 1.3F;
-constexpr float kRouterGain = 0.5F;
+constexpr float kQueryKeyGain = 1.2F;
+constexpr float kAttentionOutputGain = 0.3F;
+constexpr float kExpertOutputGain = 0.6F;
+constexpr float kRouterGain = 1.0F;
 constexpr float kOutputHeadGain = 2.0F;
 // Scales the rows that write to topic and constant channels.
 constexpr float kLeakageGain = 0.01F;
-// Scales the topic and constant channels in the input of a layer, where they
-// would otherwise add a bias that grows from layer to layer.
-constexpr float kStructureInputGain = 0.5F;
-// Measured: what attention and the experts of one layer add to the variance of
+// The magnitude of the topic and constant channels after a norm. It is near
+// that of the largest content channel, so int8 keeps them precise.
+constexpr float kStructureInputGain = 2.5F;
+// Estimated: what attention and the experts of one layer add to the variance of
 // a content channel.
-constexpr float kVariancePerLayer = 0.18F;
+constexpr float kVariancePerLayer = 0.06F;
+
+// In layer 0, the keys are constant, so scores depend only on RoPE: head `h`
+// attends to the token `h + 1` positions back, with this score.
+constexpr float kLocalAttentionScore = 48.0F;
+constexpr float kLocalAttentionOutputGain = 0.8F;
+// Estimated: the variance of a content channel after that attention.
+constexpr float kInitialVariance = 1.5F;
 
 // Router logits, in units of kRouterGain. The bias of the hot experts grows
 // with the affinity, so that their share is the same at every locality.
@@ -44,7 +54,7 @@ constexpr int kTopicExpertCount = 6;
 constexpr float kMaxTopicAffinity = 3.0F;
 
 float GetHotExpertBias(float locality) {
-  return 1.55F + locality * (0.25F + locality * 1.7F);
+  return 1.73F + locality * (0.08F + locality * 1.71F);
 }
 
 // The first head of the last layer attends uniformly and adds this many times
@@ -52,8 +62,9 @@ float GetHotExpertBias(float locality) {
 constexpr float kContextTopicGain = 1.25F;
 
 // Output logits. A word gets kTopicLogit per unit of its topic code.
-constexpr float kTopicLogit = 3.5F;
-constexpr float kEosLogit = 5.0F;
+constexpr float kTopicLogit = 4.0F;
+constexpr float kEosLogit = 5.75F;
+constexpr float kRepetitionLogit = -4.0F;  // For the input token itself.
 constexpr float kFragmentLogit = -2.0F;
 constexpr float kByteLogit = -8.0F;
 constexpr float kSpecialLogit = -24.0F;
@@ -118,6 +129,10 @@ void AddTopicCode(unsigned topic, float weight, std::span<float> row) {
   }
 }
 
+float GetContentVariance(int layer) {
+  return kInitialVariance + kVariancePerLayer * layer;
+}
+
 float GetOutputChannelGain(int channel) {
   return channel < kFirstContentChannel ? kLeakageGain : 1;
 }
@@ -127,7 +142,7 @@ float GetOutputChannelGain(int channel) {
 std::vector<float> SeededWeights::GenerateNorm(
     const DenseParameter& parameter) const {
   const int size = config_.hidden_size;
-  const float content_variance = 1 + kVariancePerLayer * parameter.layer;
+  const float content_variance = GetContentVariance(parameter.layer);
   const float root_mean_square =
       std::sqrt((kFirstContentChannel +
                  (size - kFirstContentChannel) * content_variance) /
@@ -169,11 +184,15 @@ void SeededWeights::GenerateExpert(int layer, int expert,
   const uint64_t seed = DeriveSeed(seed_, kExpertStream, layer, expert);
   rows.values.resize(size_t{3} * hidden_size * intermediate_size);
   FillRandomValues(GetRandomBits(seed, 0), rows.values);
+  for (int row = 0; row < 2 * intermediate_size; ++row) {
+    std::fill_n(&rows.values[row * hidden_size], kFirstContentChannel, 0);
+  }
 
   const auto get_unit_gain_scale = [](float column_count) {
     return 1 / (kValueDeviation * std::sqrt(column_count));
   };
-  rows.scales.assign(2 * intermediate_size, get_unit_gain_scale(hidden_size));
+  rows.scales.assign(2 * intermediate_size,
+                     get_unit_gain_scale(hidden_size - kFirstContentChannel));
   for (int channel = 0; channel < hidden_size; ++channel) {
     rows.scales.push_back(get_unit_gain_scale(intermediate_size) *
                           kExpertOutputGain * GetOutputChannelGain(channel));
@@ -187,6 +206,11 @@ void SeededWeights::FillRow(const DenseParameter& parameter, int row_index,
                             uint64_t seed, std::span<float> row) const {
   const bool is_last_layer = parameter.layer == config_.layer_count - 1;
   const bool carries_topic = is_last_layer && row_index < kTopicChannelCount;
+  if (parameter.layer == 0 && (parameter.role == DenseRole::kQuery ||
+                               parameter.role == DenseRole::kKey)) {
+    FillLocalAttentionRow(parameter.role, row_index, row);
+    return;
+  }
   switch (parameter.role) {
     case DenseRole::kEmbedding: {
       const float content_size = row.size() - kFirstContentChannel;
@@ -197,27 +221,47 @@ void SeededWeights::FillRow(const DenseParameter& parameter, int row_index,
     }
     case DenseRole::kQuery: {
       const bool is_uniform = is_last_layer && row_index < config_.head_size;
-      FillRandomVector(seed, is_uniform ? kLeakageGain : kQueryKeyGain, row);
+      FillContentChannels(seed, is_uniform ? kLeakageGain : kQueryKeyGain, row);
       break;
     }
     case DenseRole::kKey:
-      FillRandomVector(seed, kQueryKeyGain, row);
+      FillContentChannels(seed, kQueryKeyGain, row);
       break;
     case DenseRole::kValue:
       FillContentChannels(seed, carries_topic ? 0 : 1, row);
       if (carries_topic) row[row_index] = 1 / kStructureInputGain;
       break;
-    case DenseRole::kAttentionOutput:
-      FillRandomVector(
-          seed, kAttentionOutputGain * GetOutputChannelGain(row_index), row);
+    case DenseRole::kAttentionOutput: {
+      const float gain = parameter.layer == 0 ? kLocalAttentionOutputGain
+                                              : kAttentionOutputGain;
+      FillRandomVector(seed, gain * GetOutputChannelGain(row_index), row);
       if (carries_topic) row[row_index] = kContextTopicGain;
       break;
+    }
     case DenseRole::kRouter:
       FillRouterRow(parameter.layer, row_index, seed, row);
       break;
     default:
       FillOutputHeadRow(row_index, seed, row);
   }
+}
+
+void SeededWeights::FillLocalAttentionRow(DenseRole role, int row_index,
+                                          std::span<float> row) const {
+  const int head_size = config_.head_size;
+  const int index = row_index % head_size;
+  const bool is_cosine = index < head_size / 2;
+  float value = is_cosine ? 1 : 0;
+  if (role == DenseRole::kQuery) {
+    // The query is the key, rotated backward by `distance` positions.
+    const int distance = row_index / head_size + 1;
+    const RopeTable table(head_size, distance + 1, config_.rope_theta);
+    value = table.GetRow(distance)[index] * (is_cosine ? 2 : -2) *
+            kLocalAttentionScore / std::sqrt(static_cast<float>(head_size));
+  }
+  std::ranges::fill(row, 0.0F);
+  FillConstantChannels(value / (kStructureInputGain * kConstantChannelCount),
+                       row);
 }
 
 void SeededWeights::FillRouterRow(int layer, int expert, uint64_t seed,
@@ -244,7 +288,22 @@ void SeededWeights::FillRouterRow(int layer, int expert, uint64_t seed,
 
 void SeededWeights::FillOutputHeadRow(TokenId token, uint64_t seed,
                                       std::span<float> row) const {
-  FillContentChannels(seed, kOutputHeadGain, row);
+  // The embedding of the input token is still part of the final residual, so
+  // a row that opposes its own token's embedding discourages repetition.
+  const float content_size = row.size() - kFirstContentChannel;
+  const float opposed_length =
+      kRepetitionLogit *
+      std::sqrt(GetContentVariance(config_.layer_count) / content_size);
+  std::vector<float> opposed(row.size());
+  FillContentChannels(
+      DeriveSeed(seed_, static_cast<int>(DenseRole::kEmbedding), 0, token),
+      opposed_length, opposed);
+  FillContentChannels(seed,
+                      std::sqrt(kOutputHeadGain * kOutputHeadGain -
+                                opposed_length * opposed_length),
+                      row);
+  std::ranges::transform(row, opposed, row.begin(), std::plus());
+
   float logit = 0;
   switch (tokenizer_.GetKind(token)) {
     case TokenKind::kSpecial:

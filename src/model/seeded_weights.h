@@ -13,7 +13,7 @@
 namespace moeserve {
 
 // Increment it when the same options give different weights.
-inline constexpr int kSeededWeightsVersion = 1;
+inline constexpr int kSeededWeightsVersion = 2;
 
 // Row-major int8 values and one scale per row.
 struct QuantizedRows {
@@ -44,6 +44,8 @@ class SeededWeights {
   // Each overwrites one row of a matrix. `seed` is unique to the row.
   void FillRow(const DenseParameter& parameter, int row_index, uint64_t seed,
                std::span<float> row) const;
+  void FillLocalAttentionRow(DenseRole role, int row_index,
+                             std::span<float> row) const;
   void FillRouterRow(int layer, int expert, uint64_t seed,
                      std::span<float> row) const;
   void FillOutputHeadRow(TokenId token, uint64_t seed,

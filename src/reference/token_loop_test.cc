@@ -24,10 +24,10 @@ TEST(TokenLoopTest, TinyProducesGoldenTokens) {
   const ReferenceOutput sampled = RunTiny(MakeSeededRequest(5, 1, 8));
 
   EXPECT_THAT(GetTokenIds(greedy),
-              ElementsAre(856, 966, 951, 811, 878, 828, 928, 1022));
+              ElementsAre(843, 918, 867, 819, 1009, 912, 964, 837));
   EXPECT_THAT(GetTokenIds(sampled),
-              ElementsAre(1379, 1425, 1436, 1414, 1495, 1516, 1470, 1325));
-  EXPECT_EQ(fmt::to_string(greedy.tokens.back().logprob), "-2.2209382");
+              ElementsAre(1511, 1415, 1525, 1414, 1311, 1369, 1474, 1400));
+  EXPECT_EQ(fmt::to_string(greedy.tokens.back().logprob), "-1.9923533");
 }
 
 TEST(TokenLoopTest, StandardProducesGoldenTokens) {
@@ -36,8 +36,8 @@ TEST(TokenLoopTest, StandardProducesGoldenTokens) {
                                     MakeSeededRequest(4, 300, 8)));
 
   EXPECT_THAT(GetTokenIds(output),
-              ElementsAre(1145, 1128, 1172, 1044, 1081, 1081, 1143, 1123));
-  EXPECT_EQ(fmt::to_string(output.tokens.back().logprob), "-4.3010864");
+              ElementsAre(1245, 1232, 1118, 1074, 1064, 1136, 1169, 1157));
+  EXPECT_EQ(fmt::to_string(output.tokens.back().logprob), "-2.4696565");
 }
 
 TEST(TokenLoopTest, MakesExactlyTheBilledCalls) {
@@ -83,7 +83,7 @@ TEST(TokenLoopTest, StopsAtEndOfSequenceWithOrWithoutTokenizer) {
     EXPECT_EQ(RunTiny(request).tokens.size(), 200);
   }
   EXPECT_GE(stop_count, 1);
-  EXPECT_LE(stop_count, 15);
+  EXPECT_LE(stop_count, 20);
 }
 
 TEST(TokenLoopTest, RejectsInvalidRequests) {
