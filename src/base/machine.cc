@@ -1,19 +1,57 @@
 #include "base/machine.h"
 
+#include <fmt/format.h>
 #include <sched.h>
 #include <unistd.h>
 
 #include <array>
 #include <climits>
+#include <vector>
+
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_join.h"
+#include "absl/strings/str_split.h"
 
 namespace moeserve {
 
-int GetCoreCount() {
-  cpu_set_t cores;
-  CPU_ZERO(&cores);
-  sched_getaffinity(0, sizeof cores, &cores);
-  return CPU_COUNT(&cores);
+absl::StatusOr<CoreSet> ParseCoreList(const std::string& text) {
+  CoreSet cores;
+  for (const absl::string_view range : absl::StrSplit(text, ',')) {
+    const std::vector<std::string> bounds =
+        absl::StrSplit(range, absl::MaxSplits('-', 1));
+    int first = 0;
+    int last = 0;
+    if (!absl::SimpleAtoi(bounds.front(), &first) ||
+        !absl::SimpleAtoi(bounds.back(), &last) || first > last ||
+        last >= CPU_SETSIZE) {
+      return absl::InvalidArgumentError(
+          fmt::format("a core list must look like 0-3,8; got \"{}\"", text));
+    }
+    for (int core = first; core <= last; ++core) cores.insert(core);
+  }
+  return cores;
 }
+
+CoreSet GetAffinity(pid_t thread_id) {
+  cpu_set_t mask;
+  CoreSet cores;
+  if (sched_getaffinity(thread_id, sizeof mask, &mask) != 0) return cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &mask)) cores.insert(core);
+  }
+  return cores;
+}
+
+absl::Status SetAffinity(const CoreSet& cores) {
+  cpu_set_t mask;
+  CPU_ZERO(&mask);
+  for (const int core : cores) CPU_SET(core, &mask);
+  if (sched_setaffinity(0, sizeof mask, &mask) == 0) return absl::OkStatus();
+  return absl::ErrnoToStatus(
+      errno, "cannot run on cores " + absl::StrJoin(cores, ","));
+}
+
+int GetCoreCount() { return GetAffinity(0).size(); }
 
 size_t GetPhysicalMemoryBytes() {
   return static_cast<size_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);

@@ -1,10 +1,26 @@
 #ifndef MOESERVE_BASE_MACHINE_H_
 #define MOESERVE_BASE_MACHINE_H_
 
+#include <sys/types.h>
+
 #include <cstddef>
+#include <set>
 #include <string>
 
+#include "absl/status/statusor.h"
+
 namespace moeserve {
+
+using CoreSet = std::set<int>;
+
+// Parses a list such as "0-3,8".
+absl::StatusOr<CoreSet> ParseCoreList(const std::string& text);
+
+// Returns the affinity mask of a thread; 0 is the calling one.
+CoreSet GetAffinity(pid_t thread_id);
+
+// Pins the calling thread, and so the threads and processes that it starts.
+absl::Status SetAffinity(const CoreSet& cores);
 
 // Returns the number of cores in the CPU affinity mask of this thread.
 int GetCoreCount();

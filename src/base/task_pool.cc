@@ -1,5 +1,6 @@
 #include "base/task_pool.h"
 
+#include <immintrin.h>
 #include <linux/futex.h>
 #include <pthread.h>
 #include <sys/syscall.h>
@@ -11,6 +12,8 @@
 
 namespace moeserve {
 namespace {
+
+constexpr int kLockSpinCount = 200;
 
 void CallFutex(std::atomic<uint32_t>& word, int operation, uint32_t value) {
   syscall(SYS_futex, &word, operation, value, nullptr, nullptr, 0);
@@ -26,11 +29,18 @@ struct TaskPool::QueuedJob {
   alignas(64) std::atomic<int> finished_task_count = 0;
 };
 
-TaskPool::TaskPool(int thread_count, const std::string& thread_name) {
-  threads_.reserve(thread_count);
-  for (int index = 0; index < thread_count; ++index) {
-    threads_.emplace_back([this] { RunWorker(); });
-    pthread_setname_np(threads_.back().native_handle(), thread_name.c_str());
+TaskPool::TaskPool(const ThreadOptions& options, const std::string& thread_name)
+    : poll_time_(options.poll_time) {
+  const std::vector<int> cores(options.cores.begin(), options.cores.end());
+  threads_.reserve(options.count);
+  for (int index = 0; index < options.count; ++index) {
+    threads_.emplace_back([this, cores, index, thread_name] {
+      pthread_setname_np(pthread_self(), thread_name.c_str());
+      // The --cores flag has been checked against the affinity mask.
+      if (!cores.empty())
+        SetAffinity({cores[index % cores.size()]}).IgnoreError();
+      RunWorker();
+    });
   }
 }
 
@@ -63,14 +73,14 @@ void TaskPool::RunInline(const Job& job) {
 }
 
 void TaskPool::Enqueue(Job job, bool is_first) {
-  int wake_count = job.task_count;
+  const int task_count = job.task_count;
   auto queued_job = std::make_shared<QueuedJob>(std::move(job));
   {
-    const std::lock_guard lock(mutex_);
+    const auto lock = LockQueue();
     jobs_.insert(is_first ? jobs_.begin() : jobs_.end(), std::move(queued_job));
-    ++submission_count_;
-    wake_count = std::min(wake_count, sleeping_thread_count_);
   }
+  ++submission_count_;
+  const int wake_count = std::min(task_count, sleeping_thread_count_.load());
   if (wake_count > 0) {
     CallFutex(submission_count_, FUTEX_WAKE_PRIVATE, wake_count);
   }
@@ -81,21 +91,39 @@ void TaskPool::RunWorker() {
 }
 
 std::shared_ptr<TaskPool::QueuedJob> TaskPool::WaitForJob() {
-  std::unique_lock lock(mutex_);
   while (true) {
-    while (!jobs_.empty()) {
-      const std::shared_ptr<QueuedJob>& job = jobs_.front();
-      if (job->next_task_index.load() < job->job.task_count) return job;
-      jobs_.pop_front();
-    }
-    if (is_stopping_) return nullptr;
     const uint32_t observed_count = submission_count_.load();
-    ++sleeping_thread_count_;
-    lock.unlock();
-    CallFutex(submission_count_, FUTEX_WAIT_PRIVATE, observed_count);
-    lock.lock();
-    --sleeping_thread_count_;
+    {
+      const auto lock = LockQueue();
+      while (!jobs_.empty()) {
+        const std::shared_ptr<QueuedJob>& job = jobs_.front();
+        if (job->next_task_index.load() < job->job.task_count) return job;
+        jobs_.pop_front();
+      }
+      if (is_stopping_) return nullptr;
+    }
+    WaitForSubmission(observed_count);
   }
+}
+
+void TaskPool::WaitForSubmission(uint32_t observed_count) {
+  for (const TimePoint deadline = Clock::now() + poll_time_;
+       Clock::now() < deadline; std::this_thread::yield()) {
+    if (submission_count_.load() != observed_count) return;
+  }
+  ++sleeping_thread_count_;
+  CallFutex(submission_count_, FUTEX_WAIT_PRIVATE, observed_count);
+  --sleeping_thread_count_;
+}
+
+// All polling threads take the lock at once, each for a few instructions, so
+// spinning is far cheaper than sleeping on it.
+std::unique_lock<std::mutex> TaskPool::LockQueue() {
+  for (int attempt = 0; attempt < kLockSpinCount; ++attempt) {
+    if (mutex_.try_lock()) return {mutex_, std::adopt_lock};
+    for (int pause = 0; pause < 8; ++pause) _mm_pause();
+  }
+  return std::unique_lock(mutex_);
 }
 
 void TaskPool::RunTasks(QueuedJob& job) {

@@ -12,8 +12,19 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/machine.h"
 
 namespace moeserve {
+
+struct ThreadOptions {
+  int count = 1;
+  // If not empty, each thread is pinned to one of these cores, in turn.
+  CoreSet cores;
+  // How long a thread without a task polls before it sleeps. Waking a thread
+  // in a virtual machine costs the waker 10 us and takes 30 us or more. A
+  // polling thread yields to any other thread that is runnable on its core.
+  Duration poll_time{};
+};
 
 // Runs data-parallel jobs on a fixed set of threads. Jobs start in submission
 // order, and the tasks of a job start in index order. There is no barrier: a
@@ -28,7 +39,9 @@ class TaskPool {
     std::function<void()> on_complete;
   };
 
-  TaskPool(int thread_count, const std::string& thread_name);
+  TaskPool(const ThreadOptions& options, const std::string& thread_name);
+  TaskPool(int thread_count, const std::string& thread_name)
+      : TaskPool(ThreadOptions{.count = thread_count}, thread_name) {}
   TaskPool(const TaskPool&) = delete;
   TaskPool& operator=(const TaskPool&) = delete;
   // Finishes all submitted jobs.
@@ -57,14 +70,17 @@ class TaskPool {
   void Enqueue(Job job, bool is_first);
   void RunWorker();
   std::shared_ptr<QueuedJob> WaitForJob();
+  void WaitForSubmission(uint32_t observed_count);
   void RunTasks(QueuedJob& job);
+  std::unique_lock<std::mutex> LockQueue();
 
+  const Duration poll_time_;
   std::mutex mutex_;
   std::deque<std::shared_ptr<QueuedJob>> jobs_;
-  int sleeping_thread_count_ = 0;
   bool is_stopping_ = false;
   // Incremented by every submission. Idle threads sleep on it as a futex.
   alignas(64) std::atomic<uint32_t> submission_count_ = 0;
+  alignas(64) std::atomic<int> sleeping_thread_count_ = 0;
   alignas(64) std::atomic<Duration::rep> busy_ticks_ = 0;
   std::vector<std::thread> threads_;
 };

@@ -1,7 +1,6 @@
 #include "bench/process_stats.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -42,43 +41,6 @@ void Add(ProcessUsage& total, const ProcessUsage& usage) {
 }
 
 }  // namespace
-
-absl::StatusOr<CoreSet> ParseCoreList(const std::string& text) {
-  CoreSet cores;
-  for (const absl::string_view range : absl::StrSplit(text, ',')) {
-    const std::vector<std::string> bounds =
-        absl::StrSplit(range, absl::MaxSplits('-', 1));
-    int first = 0;
-    int last = 0;
-    if (!absl::SimpleAtoi(bounds.front(), &first) ||
-        !absl::SimpleAtoi(bounds.back(), &last) || first > last ||
-        last >= CPU_SETSIZE) {
-      return absl::InvalidArgumentError(
-          fmt::format("a core list must look like 0-3,8; got \"{}\"", text));
-    }
-    for (int core = first; core <= last; ++core) cores.insert(core);
-  }
-  return cores;
-}
-
-CoreSet GetAffinity(pid_t thread_id) {
-  cpu_set_t mask;
-  CoreSet cores;
-  if (sched_getaffinity(thread_id, sizeof mask, &mask) != 0) return cores;
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &mask)) cores.insert(core);
-  }
-  return cores;
-}
-
-absl::Status SetAffinity(const CoreSet& cores) {
-  cpu_set_t mask;
-  CPU_ZERO(&mask);
-  for (const int core : cores) CPU_SET(core, &mask);
-  if (sched_setaffinity(0, sizeof mask, &mask) == 0) return absl::OkStatus();
-  return absl::ErrnoToStatus(
-      errno, "cannot run on cores " + absl::StrJoin(cores, ","));
-}
 
 std::vector<ServerProcess> SelectLocalProcesses(
     const std::vector<ServerProcess>& processes) {

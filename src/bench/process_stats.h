@@ -4,24 +4,13 @@
 #include <sys/types.h>
 
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
+#include "base/machine.h"
 #include "bench/deployment.h"
 
 namespace moeserve::bench {
-
-using CoreSet = std::set<int>;
-
-// Parses a list such as "0-3,8".
-absl::StatusOr<CoreSet> ParseCoreList(const std::string& text);
-
-// Returns the affinity mask of a thread; 0 is the calling one.
-CoreSet GetAffinity(pid_t thread_id);
-
-// Pins the calling thread, and so the threads and processes that it starts.
-absl::Status SetAffinity(const CoreSet& cores);
 
 // Returns `processes` if they run on this machine, and otherwise none.
 std::vector<ServerProcess> SelectLocalProcesses(

@@ -124,18 +124,9 @@ void AddLoadFlags(CLI::App& app, CommandOptions& options) {
                  "Seconds of load before those (default: half of --duration, "
                  "at most 30; 0 for a trace)")
       ->check(CheckRange(0, 1e6));
-  app.add_option_function<std::string>(
-         "--cores",
-         [&options](const std::string& text) {
-           const auto cores = ParseCoreList(text);
-           if (!cores.ok()) {
-             throw CLI::ValidationError("--cores",
-                                        std::string(cores.status().message()));
-           }
-           options.run.client_cores = *cores;
-         },
-         "Cores of the load generator, such as 28-31; one thread runs on each")
-      ->type_name("LIST");
+  AddCoresFlag(
+      app, "--cores", options.run.client_cores,
+      "Cores of the load generator, such as 28-31; one thread runs on each");
   app.add_flag("--resume", options.run.client.is_resume_enabled,
                "Continue a broken stream on the next gateway")
       ->excludes("--url");

@@ -12,7 +12,7 @@ namespace {
 
 struct Flags {
   NodeOptions node;
-  ExpertHostOptions host{.thread_count = GetCoreCount()};
+  ExpertHostOptions host;
 };
 
 absl::Status RunExpertHost(const Flags& flags) {
@@ -24,7 +24,8 @@ absl::Status RunExpertHost(const Flags& flags) {
       NodeRuntime::Create(flags.node, store->config().fingerprint));
   ASSIGN_OR_RETURN(const auto host,
                    ExpertHost::Start(*runtime, *store, flags.host));
-  runtime->Run([&] { host->StartDrain([&] { runtime->Stop(); }); });
+  runtime->Run([&] { host->StartDrain([&] { runtime->Stop(); }); },
+               flags.host.threads.cores);
   return absl::OkStatus();
 }
 
@@ -50,8 +51,7 @@ CommandAction ConfigureExpertHost(CLI::App& app) {
   const auto flags = std::make_shared<Flags>();
   ExpertHostOptions& host = flags->host;
   AddNodeFlags(app, flags->node);
-  app.add_option("--threads", host.thread_count, "Threads that run experts")
-      ->check(CLI::Range(1, 1024));
+  AddThreadFlags(app, host.threads);
   app.add_option("--load-threads", host.load_thread_count,
                  "Threads that read and verify weights")
       ->check(CLI::Range(1, 1024));

@@ -2,15 +2,19 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/str_join.h"
 #include "base/file.h"
 
 namespace moeserve {
 namespace {
 
 constexpr size_t kMinSecretLength = 16;
+// About the longest time between two steps of a busy process.
+constexpr Duration kDefaultPollTime = std::chrono::milliseconds(2);
 
 template <typename Value>
 Value GetFlagValue(const std::string& name, absl::StatusOr<Value> result) {
@@ -84,6 +88,43 @@ void AddNodeFlags(CLI::App& app, NodeOptions& options) {
   AddEndpointFlag(app, "--metrics-listen", options.metrics_listen,
                   "Address that serves Prometheus /metrics (default: none)")
       ->needs(password_flag);
+}
+
+CLI::Option* AddCoresFlag(CLI::App& app, const std::string& name,
+                          CoreSet& cores, const std::string& help) {
+  return app
+      .add_option_function<std::vector<std::string>>(
+          name,
+          [name, &cores](const std::vector<std::string>& ranges) {
+            cores =
+                GetFlagValue(name, ParseCoreList(absl::StrJoin(ranges, ",")));
+          },
+          help)
+      ->type_name("LIST");
+}
+
+void AddThreadFlags(CLI::App& app, ThreadOptions& options) {
+  options = {.count = GetCoreCount(), .poll_time = kDefaultPollTime};
+  const CLI::Option* threads_flag =
+      app.add_option(
+             "--threads", options.count,
+             "Compute threads; with --cores, the default is one per core")
+          ->check(CLI::Range(1, 1024));
+  AddCoresFlag(app, "--cores", options.cores,
+               "Pin the compute threads to these cores, such as 1-7, and keep "
+               "the event loop on the others");
+  AddSecondsFlag(app, "--poll-time", options.poll_time,
+                 "How long an idle compute thread polls before it sleeps");
+  app.parse_complete_callback([threads_flag, &options] {
+    if (options.cores.empty()) return;
+    const CoreSet allowed_cores = GetAffinity(0);
+    if (!std::ranges::includes(allowed_cores, options.cores)) {
+      throw CLI::ValidationError(
+          "--cores",
+          "must be among the cores " + absl::StrJoin(allowed_cores, ","));
+    }
+    if (threads_flag->count() == 0) options.count = options.cores.size();
+  });
 }
 
 CLI::Option* AddSecondsFlag(CLI::App& app, const std::string& name,

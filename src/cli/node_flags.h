@@ -4,7 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <string>
 
-#include "base/clock.h"
+#include "base/task_pool.h"
 #include "node/node_runtime.h"
 
 namespace moeserve {
@@ -21,6 +21,13 @@ CLI::Option* AddEndpointFlag(CLI::App& app, const std::string& name,
 // because command lines are visible to all users.
 CLI::Option* AddSecretFileFlag(CLI::App& app, const std::string& name,
                                std::string& secret, const std::string& help);
+
+// Declares a flag that takes a list of cores such as 0-3,8.
+CLI::Option* AddCoresFlag(CLI::App& app, const std::string& name,
+                          CoreSet& cores, const std::string& help);
+
+// Declares --threads, --cores and --poll-time, and sets their defaults.
+void AddThreadFlags(CLI::App& app, ThreadOptions& options);
 
 // Declares a flag that takes a positive number of seconds.
 CLI::Option* AddSecondsFlag(CLI::App& app, const std::string& name,

@@ -12,12 +12,10 @@ namespace {
 CommandAction ConfigureOrchestrator(CLI::App& app) {
   auto options = std::make_shared<OrchestratorOptions>();
   SchedulerOptions& scheduler = options->scheduler;
-  scheduler.thread_count = GetCoreCount();
   options->kv_memory_bytes = GetPhysicalMemoryBytes() / 2;
 
   AddNodeFlags(app, options->node);
-  app.add_option("--threads", scheduler.thread_count, "Compute threads")
-      ->check(CLI::Range(1, 1024));
+  AddThreadFlags(app, scheduler.threads);
   AddByteSizeFlag(app, "--kv-memory", options->kv_memory_bytes,
                   "Limit on the KV cache, cached prefixes included");
   app.add_option("--prefix-cache-fraction", options->prefix_cache_fraction,

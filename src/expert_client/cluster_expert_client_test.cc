@@ -303,8 +303,8 @@ class SlowLoadTest : public ClusterExpertClientTest {
  protected:
   // Makes three hosts on which a block takes 0.6 s, and calls one block.
   void CallColdBlock() {
-    const ExpertHostOptions slow{
-        .faults = {.load_bandwidth = 20 * store_.GetExpertByteSize() / 3}};
+    ExpertHostOptions slow;
+    slow.faults.load_bandwidth = 20 * store_.GetExpertByteSize() / 3;
     table_.AddReplicaToAllLayers(AddHost(slow), 1);
     table_.AddReplicaToAllLayers(AddHost(slow), 0);
     AddHost(slow);

@@ -124,7 +124,7 @@ void ConfigureProcess(const benchmark::State& /*state*/) {
 void BenchmarkWarmCalls(benchmark::State& state) {
   const int row_count = state.range(0);
   const int cohort_count = state.range(2);
-  TestCluster cluster(1, {.thread_count = static_cast<int>(state.range(1))}, 1,
+  TestCluster cluster(1, {.threads = {static_cast<int>(state.range(1))}}, 1,
                       {});
   const ModelConfig& config = cluster.config();
   std::vector<SharedBuffer> inputs(101);
@@ -170,7 +170,7 @@ void BenchmarkStampede(benchmark::State& state) {
   constexpr int kClientCount = 5;
   constexpr int kBatchCount = 50;
   TestCluster cluster(
-      4, {.thread_count = 4, .faults = {.load_bandwidth = 150'000'000}},
+      4, {.threads = {4}, .faults = {.load_bandwidth = 150'000'000}},
       kClientCount,
       {.enable_keep_warm = false,
        .enable_load_awareness = state.range(0) != 0,

@@ -31,7 +31,7 @@ BatchScheduler::BatchScheduler(boost::asio::io_context& event_loop,
       expert_call_counts_(config.layer_count),
       busy_seconds_(metrics.busy_seconds),
       poster_(event_loop),
-      pool_(options.thread_count, "expert") {}
+      pool_(options.threads, "expert") {}
 
 void BatchScheduler::AddRows(CallPart part) {
   queue_.push_back(std::move(part));

@@ -4,7 +4,7 @@
 #include <chrono>
 #include <cstddef>
 
-#include "base/clock.h"
+#include "base/task_pool.h"
 
 namespace moeserve {
 
@@ -18,7 +18,7 @@ struct FaultInjectionOptions {
 };
 
 struct ExpertHostOptions {
-  int thread_count = 1;
+  ThreadOptions threads;
   int load_thread_count = 8;
   Duration idle_timeout = std::chrono::seconds(60);
   size_t memory_budget = 0;  // Bytes of expert weights; 0 is no limit.

@@ -27,7 +27,7 @@ class ExpertHostTest : public testing::Test {
     std::vector<std::optional<RowOutcome>> outcomes;  // The last of each row.
   };
 
-  void StartHost(const ExpertHostOptions& options = {.thread_count = 3},
+  void StartHost(const ExpertHostOptions& options = {.threads = {3}},
                  const std::filesystem::path& model = GetTinyModelDirectory()) {
     host_.emplace(options, model);
     client_.emplace(
@@ -224,7 +224,7 @@ TEST_F(ExpertHostTest, FailsOnlyRowsOfCorruptExpert) {
 }
 
 TEST_F(ExpertHostTest, ServesCallsThatRaceWithRelease) {
-  StartHost({.thread_count = 2, .idle_timeout = 1ms});
+  StartHost({.threads = {2}, .idle_timeout = 1ms});
   wire::HostDirective directive;
   directive.set_block_size(4);
   directive.add_release()->set_experts(kAllExperts);
@@ -241,7 +241,7 @@ TEST_F(ExpertHostTest, ServesCallsThatRaceWithRelease) {
 }
 
 TEST_F(ExpertHostTest, ServesAllLayersWithinBudgetOfOneLayer) {
-  StartHost({.thread_count = 2, .memory_budget = layer_size_});
+  StartHost({.threads = {2}, .memory_budget = layer_size_});
   for (int index = 0; index < 48; ++index) {
     SendCall(random_() % config_.layer_count, MakeInputs(1 + random_() % 20));
   }

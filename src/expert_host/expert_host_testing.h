@@ -24,7 +24,7 @@ const ExpertStore& GetTinyExpertStore();
 class TestExpertHost {
  public:
   explicit TestExpertHost(
-      const ExpertHostOptions& options = {.thread_count = 2},
+      const ExpertHostOptions& options = {.threads = {2}},
       const std::filesystem::path& model_directory = GetTinyModelDirectory());
   ~TestExpertHost();
 

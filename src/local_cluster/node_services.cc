@@ -23,6 +23,7 @@ struct Role {
   std::string name;
   RoleOptions options;
   Flags flags;
+  bool has_compute_threads = false;
   std::vector<std::string> addresses;
 };
 
@@ -63,25 +64,24 @@ std::vector<std::string> BuildCommand(const Role& role, Flags flags) {
 
 std::vector<Role> DescribeRoles(const ClusterOptions& options,
                                 const DataDirectory& directory) {
-  const ProcessSizes sizes =
-      ChooseProcessSizes(options, GetCoreCount(), GetPhysicalMemoryBytes());
+  const size_t kv_memory_bytes =
+      GetPhysicalMemoryBytes() / 2 / options.orchestrators.count;
   const std::string ledger_url_file = directory.GetSecretFile(kLedgerUrl);
   Flags controller_flags = {{"--ledger-url-file", ledger_url_file}};
   if (options.block_size.has_value()) {
     controller_flags["--block-size"] = std::to_string(*options.block_size);
   }
-  return {{"controller", options.controllers, controller_flags},
-          {"expert-host",
-           options.expert_hosts,
-           {{"--threads", std::to_string(sizes.expert_host_thread_count)}}},
-          {"orchestrator",
-           options.orchestrators,
-           {{"--threads", std::to_string(sizes.orchestrator_thread_count)},
-            {"--kv-memory", std::to_string(sizes.kv_memory_bytes)}}},
-          {"gateway",
-           options.gateways,
-           {{"--ledger-url-file", ledger_url_file},
-            {"--admin-key-file", directory.GetSecretFile(kAdminKey)}}}};
+  return {
+      {"controller", options.controllers, controller_flags},
+      {"expert-host", options.expert_hosts, {}, /*has_compute_threads=*/true},
+      {"orchestrator",
+       options.orchestrators,
+       {{"--kv-memory", std::to_string(kv_memory_bytes)}},
+       /*has_compute_threads=*/true},
+      {"gateway",
+       options.gateways,
+       {{"--ledger-url-file", ledger_url_file},
+        {"--admin-key-file", directory.GetSecretFile(kAdminKey)}}}};
 }
 
 }  // namespace
@@ -110,6 +110,13 @@ absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
       flags["--listen"] = role.addresses[index];
       flags["--metrics-listen"] = metrics_addresses[index];
       flags["--machine"] = service.name;
+      flags.erase("--cores");
+      if (role.has_compute_threads) {
+        flags["--cores"] = fmt::format(
+            "{}", fmt::join(ChooseComputeCores(GetAffinity(0), index,
+                                               role.options.count),
+                            ","));
+      }
       service.start = std::bind_front(
           ChildProcess::Start,
           ProcessOptions{.command = BuildCommand(role, flags),

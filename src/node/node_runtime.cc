@@ -46,7 +46,11 @@ NodeRuntime::NodeRuntime(NodeOptions options, uint64_t model_fingerprint)
   }
 }
 
-void NodeRuntime::Run(const std::function<void()>& start_drain) {
+void NodeRuntime::Run(const std::function<void()>& start_drain,
+                      const CoreSet& compute_cores) {
+  CoreSet cores = GetAffinity(0);
+  std::erase_if(cores, [&](int core) { return compute_cores.contains(core); });
+  if (!cores.empty()) SetAffinity(cores).IgnoreError();
   boost::asio::signal_set signals(event_loop_, SIGTERM, SIGINT);
   signals.async_wait([&](boost::system::error_code error, int /*signal*/) {
     if (error) return;

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/machine.h"
 #include "rpc/connection.h"
 #include "rpc/endpoint.h"
 
@@ -41,7 +42,9 @@ class NodeRuntime {
   // Runs the event loop on this thread until Stop(). The first SIGTERM or
   // SIGINT calls `start_drain`, which must lead to Stop(); the second stops at
   // once.
-  void Run(const std::function<void()>& start_drain);
+  // The thread avoids `compute_cores` if it has others.
+  void Run(const std::function<void()>& start_drain,
+           const CoreSet& compute_cores = {});
   void Stop() { event_loop_.stop(); }  // Thread-safe.
 
   // Returns the address of this node, given the port that it has bound. It is

@@ -18,14 +18,14 @@ constexpr auto kStragglerTimeout = std::chrono::milliseconds(10);
 
 LayerPipeline::LayerPipeline(boost::asio::io_context& event_loop,
                              const Decoder& decoder,
-                             ExpertClient& expert_client, int thread_count,
-                             Handlers handlers)
+                             ExpertClient& expert_client,
+                             const ThreadOptions& threads, Handlers handlers)
     : event_loop_(event_loop),
       decoder_(decoder),
       expert_client_(expert_client),
       handlers_(std::move(handlers)),
       layers_(decoder.config().layer_count + 1),
-      pool_(thread_count, "attention") {}
+      pool_(threads, "attention") {}
 
 void LayerPipeline::Launch(SegmentList segments) {
   for (auto& segment : segments) {

@@ -31,7 +31,7 @@ class LayerPipeline {
   };
 
   LayerPipeline(boost::asio::io_context& event_loop, const Decoder& decoder,
-                ExpertClient& expert_client, int thread_count,
+                ExpertClient& expert_client, const ThreadOptions& threads,
                 Handlers handlers);
 
   // Segments of one sequence must be launched in position order. Those of

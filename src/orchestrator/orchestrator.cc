@@ -34,7 +34,7 @@ class Orchestrator {
                const Decoder& decoder, const Tokenizer& tokenizer,
                std::unique_ptr<KvPagePool> page_pool)
       : runtime_(runtime),
-        thread_count_(options.scheduler.thread_count),
+        thread_count_(options.scheduler.threads.count),
         kv_cache_(std::move(page_pool),
                   options.prefix_cache_fraction * options.kv_memory_bytes),
         expert_client_(runtime, decoder.config(), options.expert_client),
@@ -226,7 +226,8 @@ absl::Status RunOrchestrator(const OrchestratorOptions& options) {
   Orchestrator orchestrator(*runtime, options, *decoder, tokenizer,
                             std::move(page_pool));
   RETURN_IF_ERROR(orchestrator.Start());
-  runtime->Run([&] { orchestrator.StartDrain(); });
+  runtime->Run([&] { orchestrator.StartDrain(); },
+               options.scheduler.threads.cores);
   return absl::OkStatus();
 }
 

@@ -39,13 +39,13 @@ Scheduler::Scheduler(boost::asio::io_context& event_loop,
       options_(options),
       cost_model_(decoder.config()),
       // Starts as if the expert hosts had as many threads, all 70% busy.
-      window_(1.4 * options.thread_count * ToSeconds(options.gap_limit) /
+      window_(1.4 * options.threads.count * ToSeconds(options.gap_limit) /
                   decoder.config().layer_count,
               cost_model_.GetTotalCost(0, kKvPagePositionCount / 2)),
       prefill_queue_(cost_model_),
       memory_timer_(event_loop, kMemoryCheckInterval,
                     [this] { ReleaseUnusedMemory(); }),
-      pipeline_(event_loop, decoder, expert_client, options.thread_count,
+      pipeline_(event_loop, decoder, expert_client, options.threads,
                 {.on_pass_complete =
                      [this](SegmentList segments) {
                        CompletePass(std::move(segments));

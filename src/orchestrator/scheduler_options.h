@@ -1,12 +1,12 @@
 #ifndef MOESERVE_ORCHESTRATOR_SCHEDULER_OPTIONS_H_
 #define MOESERVE_ORCHESTRATOR_SCHEDULER_OPTIONS_H_
 
-#include "base/clock.h"
+#include "base/task_pool.h"
 
 namespace moeserve {
 
 struct SchedulerOptions {
-  int thread_count = 1;
+  ThreadOptions threads;
   // Cohorts in flight; 0 derives it from the threads and the round-trip time.
   int cohort_count = 0;
   // The limit on a stream's mean gap between tokens.

@@ -31,7 +31,7 @@ class SchedulerTest : public testing::Test {
                       kv_memory_bytes);
     scheduler_.emplace(
         event_loop_, *model_.decoder, *kv_cache_, experts_,
-        SchedulerOptions{.thread_count = thread_count,
+        SchedulerOptions{.threads = {thread_count},
                          .cohort_count = cohort_count,
                          .gap_limit = gap_limit_,
                          .first_token_limit = first_token_limit_});

@@ -13,7 +13,8 @@ namespace moeserve {
 
 absl::StatusOr<std::unique_ptr<InProcessExperts>> InProcessExperts::Load(
     boost::asio::io_context& event_loop,
-    const std::filesystem::path& model_directory, int thread_count) {
+    const std::filesystem::path& model_directory,
+    const ThreadOptions& threads) {
   ASSIGN_OR_RETURN(const auto store, ExpertStore::Open(model_directory));
   const ModelConfig& config = store->config();
   ASSIGN_OR_RETURN(WeightArena arena,
@@ -30,16 +31,16 @@ absl::StatusOr<std::unique_ptr<InProcessExperts>> InProcessExperts::Load(
   }
   return std::unique_ptr<InProcessExperts>(new InProcessExperts(
       event_loop, {config.hidden_size, config.intermediate_size},
-      std::move(arena), thread_count));
+      std::move(arena), threads));
 }
 
 InProcessExperts::InProcessExperts(boost::asio::io_context& event_loop,
                                    ExpertShape shape, WeightArena arena,
-                                   int thread_count)
+                                   const ThreadOptions& threads)
     : event_loop_(event_loop),
       shape_(shape),
       arena_(std::move(arena)),
-      pool_(thread_count, "expert") {}
+      pool_(threads, "expert") {}
 
 void InProcessExperts::CallExperts(std::shared_ptr<ExpertBatch> batch,
                                    Handlers handlers) {

@@ -18,7 +18,8 @@ class InProcessExperts : public ExpertClient {
  public:
   static absl::StatusOr<std::unique_ptr<InProcessExperts>> Load(
       boost::asio::io_context& event_loop,
-      const std::filesystem::path& model_directory, int thread_count);
+      const std::filesystem::path& model_directory,
+      const ThreadOptions& threads);
 
   void CallExperts(std::shared_ptr<ExpertBatch> batch,
                    Handlers handlers) override;
@@ -29,7 +30,7 @@ class InProcessExperts : public ExpertClient {
 
  private:
   InProcessExperts(boost::asio::io_context& event_loop, ExpertShape shape,
-                   WeightArena arena, int thread_count);
+                   WeightArena arena, const ThreadOptions& threads);
 
   boost::asio::io_context& event_loop_;
   const ExpertShape shape_;

@@ -20,10 +20,8 @@ namespace {
 
 struct Options {
   std::filesystem::path model_directory;
-  SchedulerOptions scheduler{.thread_count = GetCoreCount(),
-                             .first_token_limit = std::chrono::hours(1)};
+  SchedulerOptions scheduler{.first_token_limit = std::chrono::hours(1)};
   double gap_limit_seconds = 0.05;
-  int expert_thread_count = GetCoreCount();
   int concurrency = 24 * GetCoreCount();
   double warm_up_seconds = 20;
   double duration_seconds = 30;
@@ -83,7 +81,7 @@ absl::Status RunBenchmark(const Options& options) {
   KvCache kv_cache(std::move(page_pool), kv_memory_bytes / 8);
   ASSIGN_OR_RETURN(const auto experts,
                    InProcessExperts::Load(event_loop, options.model_directory,
-                                          options.expert_thread_count));
+                                          options.scheduler.threads));
   Scheduler scheduler(event_loop, *decoder, kv_cache, *experts,
                       options.scheduler);
   const ClosedLoop closed_loop(event_loop, scheduler, options.concurrency);
@@ -120,14 +118,20 @@ int main(int argc, char** argv) {
   CLI::App app("Throughput of the batched kernels in one process");
   app.option_defaults()->always_capture_default();
   app.add_option("--model-dir", options.model_directory)->required();
-  app.add_option("--attention-threads", options.scheduler.thread_count);
-  app.add_option("--expert-threads", options.expert_thread_count);
+  int loop_core_count = 1;
+  app.add_option("--loop-cores", loop_core_count,
+                 "Cores without compute threads")
+      ->check(CLI::Range(0, moeserve::GetCoreCount() - 1));
   app.add_option("--cohorts", options.scheduler.cohort_count);
   app.add_option("--gap-limit", options.gap_limit_seconds, "Seconds");
   app.add_option("--concurrency", options.concurrency);
   app.add_option("--warm-up", options.warm_up_seconds, "Seconds");
   app.add_option("--duration", options.duration_seconds, "Seconds");
   CLI11_PARSE(app, argc, argv);
+  moeserve::CoreSet cores = moeserve::GetAffinity(0);
+  cores.erase(cores.begin(), std::next(cores.begin(), loop_core_count));
+  options.scheduler.threads = {static_cast<int>(cores.size()), cores,
+                               std::chrono::milliseconds(2)};
   options.scheduler.gap_limit =
       moeserve::FromSeconds(options.gap_limit_seconds);
   const absl::Status status = moeserve::RunBenchmark(options);
