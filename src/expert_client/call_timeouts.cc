@@ -14,6 +14,7 @@ constexpr Duration kTimerInterval = std::chrono::milliseconds(1);
 // A longer interval means that this process was paused or its loop was busy,
 // which is no evidence against a host.
 constexpr Duration kMaxCountedInterval = std::chrono::milliseconds(10);
+constexpr Duration kStallThreshold = std::chrono::milliseconds(50);
 constexpr int kMaxHedgeCount = 2;
 constexpr Duration kMinPrefetchInterval = std::chrono::seconds(1);
 
@@ -30,16 +31,27 @@ void ClusterExpertClient::HandleTimer() {
   const TimePoint now = Clock::now();
   const Duration elapsed = now - std::exchange(last_timer_time_, now);
   hosts_.CheckHosts(std::min(elapsed, kMaxCountedInterval), now);
+  // After a pause, replies may be waiting in the socket; the time of the pause
+  // counts against the calls only from the next expiry.
+  const TimePoint judged_time =
+      elapsed > kMaxCountedInterval ? now - elapsed : now;
   for (auto& [call_id, call] : calls_) {
-    if (!call.owns_rows || FindBatch(call.batch_id) == nullptr) continue;
-    // After a pause, replies may be waiting in the socket.
-    if (elapsed > kMaxCountedInterval && call.hedge_time <= now &&
-        call.hedge_time > now - elapsed) {
-      continue;
+    CountStall(call, judged_time);
+    if (call.owns_rows && FindBatch(call.batch_id) != nullptr) {
+      CheckCall(call, judged_time);
     }
-    CheckCall(call, now);
   }
   CheckBatches(now);
+}
+
+void ClusterExpertClient::CountStall(Call& call, TimePoint now) {
+  const Duration excess_time = now - call.send_time - kStallThreshold;
+  if (excess_time < Duration::zero() || call.is_stalled ||
+      call.is_waiting_for_load)
+    return;
+  const auto latency = hedge_policy_.GetExpectedLatency(call.requests.size());
+  call.is_stalled = latency && excess_time >= *latency;
+  if (call.is_stalled) metrics_.stalled_calls.Increment();
 }
 
 void ClusterExpertClient::CheckCall(Call& call, TimePoint now) {

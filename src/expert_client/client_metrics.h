@@ -13,6 +13,7 @@ struct ClientMetrics {
   prometheus::Counter& hedges;
   prometheus::Counter& retries;
   prometheus::Counter& late_calls;
+  prometheus::Counter& stalled_calls;
   prometheus::Counter& load_waits;
   prometheus::Counter& ejections;
   prometheus::Counter& failed_batches;

@@ -36,6 +36,7 @@ void ClusterExpertClient::FillReport(wire::OrchestratorReport& report) const {
   report.set_hedges_total(metrics_.hedges.Value());
   report.set_retries_total(metrics_.retries.Value());
   report.set_late_calls_total(metrics_.late_calls.Value());
+  report.set_stalled_calls_total(metrics_.stalled_calls.Value());
   for (std::string& address : hosts_.ListReachableHosts()) {
     report.add_reachable_hosts(std::move(address));
   }

@@ -73,6 +73,7 @@ class ClusterExpertClient : public ExpertClient {
     TimePoint send_time;
     TimePoint hedge_time;
     int late_count = 0;
+    bool is_stalled = false;
     std::vector<const HostState*> hedge_hosts;  // In order.
   };
 
@@ -99,6 +100,7 @@ class ClusterExpertClient : public ExpertClient {
   // Timeouts; see call_timeouts.cc.
   void StartTimer();
   void HandleTimer();
+  void CountStall(Call& call, TimePoint now);
   void CheckCall(Call& call, TimePoint now);
   void MoveCall(Call& call, TimePoint now);
   void HedgeCall(Call& call, TimePoint now);

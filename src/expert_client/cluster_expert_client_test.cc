@@ -281,6 +281,7 @@ TEST_F(ClusterExpertClientTest, HedgesDelayedCallToWarmSpare) {
   EXPECT_EQ(GetClientReport().late_calls_total(), 1);
   EXPECT_GE(GetClientReport().hedges_total(), 1);
   EXPECT_EQ(CountExecutedCalls(1), 4 * 20);
+  WaitUntil([&] { return GetClientReport().stalled_calls_total() > 0; });
 }
 
 TEST_F(ClusterExpertClientTest, KeepsSpareWarmWithoutExtraExecutions) {
