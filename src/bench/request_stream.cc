@@ -86,7 +86,6 @@ void RequestStream::Connect() {
   has_header_ = false;
   buffer_.clear();
   http_parser_.emplace();
-  http_parser_->eager(true);
   http_parser_->body_limit(std::numeric_limits<uint64_t>::max());
   boost::asio::async_connect(
       socket_, deployment_.servers[server_index_].endpoints,
@@ -107,6 +106,8 @@ void RequestStream::HandleWrite(ErrorCode /*error*/) {
   Read();
 }
 
+// The parser must not be eager: it would then return only at the end of a
+// chunked body.
 void RequestStream::Read() {
   if (!on_finish_) return;
   http::async_read_some(socket_, buffer_, *http_parser_,
