@@ -10,6 +10,7 @@ namespace {
 constexpr double kEfficientBatchSize = 24;
 // Fewer stalled calls per second than this are noise.
 constexpr double kMinStalledCallRate = 0.5;
+constexpr double kMaxReloadSeconds = 1e6;
 constexpr Duration kRecentCallAge = std::chrono::milliseconds(500);
 
 // Returns the busy time that a host would have at kEfficientBatchSize.
@@ -22,22 +23,25 @@ double EstimateEfficientBusyTime(const NodeRates& rates) {
                            (1 + kWeightStreamingRowCount / batch_size));
 }
 
-// Returns the most resident bytes that one host serves.
-uint64_t GetMaxServedBytes(const BlockLayout& layout,
-                           const ExpertTracker& tracker,
-                           const Placement& placement) {
-  absl::flat_hash_map<const ExpertTracker::Host*, uint64_t> served_bytes;
-  uint64_t max_bytes = 0;
+// Returns the longest time that a host would need to load what it serves.
+Duration EstimateReloadTime(const BlockLayout& layout,
+                            const ExpertTracker& tracker,
+                            const Placement& placement) {
+  absl::flat_hash_map<const ExpertTracker::Host*, double> host_seconds;
+  double max_seconds = 0;
   for (size_t layer = 0; layer < placement.size(); ++layer) {
     for (const Replica& replica : placement[layer]) {
       const ExpertTracker::Host* host = tracker.FindHost(replica.host);
-      if (host == nullptr || replica.is_spare()) continue;
-      served_bytes[host] +=
-          layout.GetByteCount(replica.experts & host->layers[layer].resident);
-      max_bytes = std::max(max_bytes, served_bytes[host]);
+      if (host == nullptr || host->load_bytes_per_second == 0 ||
+          replica.is_spare())
+        continue;
+      host_seconds[host] +=
+          layout.GetByteCount(replica.experts & host->layers[layer].resident) /
+          host->load_bytes_per_second;
+      max_seconds = std::max(max_seconds, host_seconds[host]);
     }
   }
-  return max_bytes;
+  return FromSeconds(std::min(max_seconds, kMaxReloadSeconds));
 }
 
 }  // namespace
@@ -48,8 +52,6 @@ LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
   LoadSample sample;
   double host_count = 0;
   double thread_count = 0;
-  double loaded_bytes = 0;
-  double load_seconds = 0;
   double call_rate = 0;
   double stalled_call_rate = 0;
   for (const auto& [address, node] : membership.nodes()) {
@@ -60,8 +62,6 @@ LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
       sample.busy_host_count += threads * node.rates.busy_seconds;
       sample.efficient_host_count +=
           threads * EstimateEfficientBusyTime(node.rates);
-      loaded_bytes += node.heartbeat.expert_host().loaded_bytes_total();
-      load_seconds += node.heartbeat.expert_host().load_seconds_total();
     } else if (node.IsConnectedAs(wire::ROLE_ORCHESTRATOR)) {
       const wire::OrchestratorReport& report = node.heartbeat.orchestrator();
       const double kv_fraction =
@@ -81,12 +81,7 @@ LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
     sample.stalled_call_fraction =
         stalled_call_rate / std::max(call_rate, stalled_call_rate);
   }
-  if (loaded_bytes > 0 && load_seconds > 0) {
-    sample.reload_time =
-        FromSeconds(std::min(GetMaxServedBytes(layout, tracker, placement) *
-                                 load_seconds / loaded_bytes,
-                             1e6));
-  }
+  sample.reload_time = EstimateReloadTime(layout, tracker, placement);
   // Calls reach the last layer only after a cold start has passed the others.
   sample.has_calls =
       tracker.layers().back().call_times.GetExpertsAfter(now - kRecentCallAge);

@@ -114,7 +114,7 @@ absl::StatusOr<std::string> FormatStatusTable(const std::string& status_json) {
                              status.model(), status.layer_count(),
                              status.expert_count(), status.block_size())},
        {"Controller",
-        fmt::format("{} ({}), table {}.{}", controller.address(),
+        fmt::format("{} ({}), epoch {}, table {}", controller.address(),
                     controller.is_leader() ? "leader" : "standby; no leader",
                     controller.table_version().epoch(),
                     controller.table_version().number())},

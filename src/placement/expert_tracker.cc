@@ -15,6 +15,21 @@ constexpr double kPriorExpertRate = 0.1;
 constexpr double kPriorLayerRate = 500;
 constexpr double kPriorLastLayerLoad = 0.5;
 constexpr double kMinLastLayerLoad = 0.05;
+constexpr double kMinLoadBurstBytes = 16e6;
+
+void UpdateLoadRate(const wire::ExpertHostReport& report,
+                    ExpertTracker::Host& host) {
+  const double bytes = report.loaded_bytes_total() - host.burst_start_bytes;
+  const double seconds = report.load_seconds_total() - host.burst_start_seconds;
+  if (bytes < kMinLoadBurstBytes || !(seconds > 0) ||
+      std::ranges::any_of(host.layers, &ExpertTracker::HostLayer::loading)) {
+    return;
+  }
+  host.load_bytes_per_second =
+      std::max(host.load_bytes_per_second, bytes / seconds);
+  host.burst_start_bytes = report.loaded_bytes_total();
+  host.burst_start_seconds = report.load_seconds_total();
+}
 
 }  // namespace
 
@@ -74,6 +89,7 @@ void ExpertTracker::RecordReport(const std::string& address,
     state.call_times.Record(called_experts, now);
     layers_[layer].call_times.Record(called_experts, now);
   }
+  UpdateLoadRate(report, host);
   host.has_baseline = true;
 }
 

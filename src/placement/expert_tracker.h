@@ -41,6 +41,12 @@ class ExpertTracker {
   struct Host {
     Duration idle_timeout{};
     std::vector<HostLayer> layers;
+    // The rate of the fastest burst of loads, or zero. A failover is such a
+    // burst, and the mean would include single loads that wait on latency.
+    double load_bytes_per_second = 0;
+    // The totals at the start of the current burst.
+    double burst_start_bytes = 0;
+    double burst_start_seconds = 0;
     // Calls before the first report have an unknown time.
     bool has_baseline = false;
   };
