@@ -1,4 +1,5 @@
-add_module(ledger DEPENDS node postgres TEST_DEPENDS base_testing supervisor)
+add_module(ledger DEPENDS node postgres Boost::json
+           TEST_DEPENDS base_testing supervisor)
 
 # Embeds the migrations, in the order of their names, as string literals.
 file(GLOB migration_files CONFIGURE_DEPENDS migrations/*.sql)

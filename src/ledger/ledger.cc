@@ -7,6 +7,7 @@
 #include "ledger/request_owner.h"
 #include "ledger/request_store.h"
 #include "ledger/schema.h"
+#include "ledger/tenant_store.h"
 #include "ledger/tenant_watcher.h"
 #include "node/metrics.h"
 #include "postgres/batcher.h"
@@ -142,7 +143,40 @@ class PostgresLedger : public Ledger {
 
   void PutTenant(TenantUpdate update,
                  Callback<PutTenantResult> callback) override {
-    tenant_watcher_.PutTenant(std::move(update), std::move(callback));
+    tenant_watcher_.Write<PutTenantResult>(
+        [update = std::move(update),
+         api_key = GenerateApiKey()](auto& connection) {
+          return WriteTenant(connection, update, api_key);
+        },
+        std::move(callback));
+  }
+
+  void CreateApiKey(TenantId tenant_id, OtherKeys other_keys,
+                    Callback<std::string> callback) override {
+    tenant_watcher_.Write<std::string>(
+        [=, api_key = GenerateApiKey()](
+            auto& connection) -> absl::StatusOr<std::string> {
+          RETURN_IF_ERROR(
+              AddApiKey(connection, tenant_id, api_key, other_keys));
+          return api_key;
+        },
+        std::move(callback));
+  }
+
+  void RevokeApiKey(TenantId tenant_id, const std::string& key_id,
+                    Callback<bool> callback) override {
+    tenant_watcher_.Write<bool>(
+        [=](auto& connection) {
+          return moeserve::RevokeApiKey(connection, tenant_id, key_id);
+        },
+        std::move(callback));
+  }
+
+  void ListApiKeys(TenantId tenant_id,
+                   Callback<std::vector<ApiKeyInfo>> callback) override {
+    query_worker_.Submit<std::vector<ApiKeyInfo>>(
+        [=](auto& connection) { return ReadApiKeys(connection, tenant_id); },
+        std::move(callback));
   }
 
  private:

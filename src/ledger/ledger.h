@@ -8,6 +8,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "base/clock.h"
@@ -149,6 +150,16 @@ class Ledger {
   // InvalidArgument as from ValidateTenantUpdate().
   virtual void PutTenant(TenantUpdate update,
                          Callback<PutTenantResult> callback) = 0;
+
+  // Like PutTenant(), for keys. CreateApiKey() returns the new key, and
+  // RevokeApiKey() returns whether the tenant had a key with that id.
+  virtual void CreateApiKey(TenantId tenant_id, OtherKeys other_keys,
+                            Callback<std::string> callback) = 0;
+  virtual void RevokeApiKey(TenantId tenant_id, const std::string& key_id,
+                            Callback<bool> callback) = 0;
+
+  virtual void ListApiKeys(TenantId tenant_id,
+                           Callback<std::vector<ApiKeyInfo>> callback) = 0;
 };
 
 }  // namespace moeserve

@@ -16,6 +16,15 @@ std::string_view GetStatusName(RequestStatus status) {
   return kNames[static_cast<int>(status)];
 }
 
+Usage& Usage::operator+=(const Usage& other) {
+  requests += other.requests;
+  prompt_tokens += other.prompt_tokens;
+  cached_tokens += other.cached_tokens;
+  completion_tokens += other.completion_tokens;
+  expert_calls += other.expert_calls;
+  return *this;
+}
+
 std::string GenerateRequestId(std::string_view prefix) {
   const auto time = std::chrono::duration_cast<std::chrono::milliseconds>(
       std::chrono::system_clock::now().time_since_epoch());

@@ -26,6 +26,7 @@ bool IsValidRequestId(std::string_view id);
 
 struct Usage {
   bool operator==(const Usage&) const = default;
+  Usage& operator+=(const Usage& other);
 
   int64_t requests = 0;
   int64_t prompt_tokens = 0;

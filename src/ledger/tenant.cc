@@ -54,6 +54,23 @@ absl::Status ValidateTenantUpdate(const TenantUpdate& update) {
 
 std::string GenerateApiKey() { return "sk-" + GenerateRandomHex(24); }
 
+std::string GetApiKeyId(std::string_view api_key) {
+  return absl::BytesToHexString(ComputeSha256(api_key).substr(0, 6));
+}
+
+boost::json::object ConvertTenantToJson(const Tenant& tenant) {
+  const auto describe_quota = [](int64_t quota) {
+    return quota == kUnlimited ? boost::json::value()
+                               : boost::json::value(quota);
+  };
+  return {{"name", tenant.name},
+          {"max_streams", describe_quota(tenant.max_streams)},
+          {"expert_calls_per_second",
+           describe_quota(tenant.expert_calls_per_second)},
+          {"weight", tenant.weight},
+          {"suspended", tenant.is_suspended}};
+}
+
 void TenantDirectory::AddTenant(Tenant tenant,
                                 const std::vector<std::string>& key_hashes) {
   for (const std::string& key_hash : key_hashes) {
@@ -66,6 +83,11 @@ void TenantDirectory::AddTenant(Tenant tenant,
 const Tenant* TenantDirectory::FindByApiKey(std::string_view api_key) const {
   const auto entry = index_by_key_hash_.find(ComputeSha256(api_key));
   return entry == index_by_key_hash_.end() ? nullptr : &tenants_[entry->second];
+}
+
+const Tenant* TenantDirectory::FindByName(std::string_view name) const {
+  const auto tenant = std::ranges::find(tenants_, name, &Tenant::name);
+  return tenant == tenants_.end() ? nullptr : &*tenant;
 }
 
 const Tenant* TenantDirectory::FindById(TenantId id) const {

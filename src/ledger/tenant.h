@@ -1,6 +1,7 @@
 #ifndef MOESERVE_LEDGER_TENANT_H_
 #define MOESERVE_LEDGER_TENANT_H_
 
+#include <boost/json/object.hpp>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -41,11 +42,25 @@ struct PutTenantResult {
   std::optional<std::string> api_key;  // Present if the tenant was created.
 };
 
+struct ApiKeyInfo {
+  std::string id;  // From GetApiKeyId().
+  int64_t created_time = 0;
+};
+
+// What happens to a tenant's keys when it gets a new one.
+enum class OtherKeys { kKeep, kRevoke };
+
 // Both return InvalidArgument with the field and its value.
 absl::Status ValidateTenantName(std::string_view name);
 absl::Status ValidateTenantUpdate(const TenantUpdate& update);
 
 std::string GenerateApiKey();
+
+// Returns the first 12 hexadecimal digits of the key's SHA-256.
+std::string GetApiKeyId(std::string_view api_key);
+
+// Returns the name, quotas, weight and suspension. No limit is null.
+boost::json::object ConvertTenantToJson(const Tenant& tenant);
 
 // A snapshot of all tenants and the hashes of their valid keys.
 class TenantDirectory {
@@ -53,9 +68,10 @@ class TenantDirectory {
   // `key_hashes` are SHA-256 digests.
   void AddTenant(Tenant tenant, const std::vector<std::string>& key_hashes);
 
-  // Both return null if there is no match. Suspended tenants are returned.
+  // These return null if there is no match. Suspended tenants are returned.
   const Tenant* FindByApiKey(std::string_view api_key) const;
   const Tenant* FindById(TenantId id) const;
+  const Tenant* FindByName(std::string_view name) const;  // In linear time.
 
   // In the order of AddTenant().
   const std::vector<Tenant>& tenants() const { return tenants_; }

@@ -126,8 +126,8 @@ absl::Status AddApiKey(Connection& connection, TenantId tenant_id,
   return connection.Execute(kStatement, parameters).status();
 }
 
-absl::Status RevokeApiKey(Connection& connection, TenantId tenant_id,
-                          const std::string& key_id) {
+absl::StatusOr<bool> RevokeApiKey(Connection& connection, TenantId tenant_id,
+                                  const std::string& key_id) {
   const std::string statement = fmt::format(
       "DELETE FROM api_keys WHERE tenant_id = $1 AND {}::bytea = $2 "
       "RETURNING true",
@@ -136,9 +136,7 @@ absl::Status RevokeApiKey(Connection& connection, TenantId tenant_id,
   parameters.Add(tenant_id).Add(Bytes{absl::AsciiStrToLower(key_id)});
   ASSIGN_OR_RETURN(const Result result,
                    connection.Execute(statement, parameters));
-  if (result.GetRowCount() > 0) return absl::OkStatus();
-  return absl::NotFoundError(
-      fmt::format("the tenant has no key with the id \"{}\"", key_id));
+  return result.GetRowCount() > 0;
 }
 
 absl::StatusOr<std::vector<ApiKeyInfo>> ReadApiKeys(Connection& connection,

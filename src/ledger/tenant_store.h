@@ -8,13 +8,8 @@
 #include "ledger/tenant.h"
 #include "postgres/connection.h"
 
-// Blocking, idempotent statements about tenants and keys.
+// Blocking statements about tenants and keys.
 namespace moeserve {
-
-struct ApiKeyInfo {
-  std::string id;  // The first 12 hexadecimal digits of the key's SHA-256.
-  int64_t created_time = 0;
-};
 
 // Returns a value that changes with every change of a tenant or key.
 absl::StatusOr<std::string> ReadTenantVersion(postgres::Connection& connection);
@@ -32,14 +27,13 @@ absl::StatusOr<PutTenantResult> WriteTenant(postgres::Connection& connection,
                                             const TenantUpdate& update,
                                             const std::string& api_key);
 
-enum class OtherKeys { kKeep, kRevoke };
-
 absl::Status AddApiKey(postgres::Connection& connection, TenantId tenant_id,
                        const std::string& api_key, OtherKeys other_keys);
 
-// Returns NotFound if the tenant has no key with the ApiKeyInfo::id `key_id`.
-absl::Status RevokeApiKey(postgres::Connection& connection, TenantId tenant_id,
-                          const std::string& key_id);
+// Returns false if the tenant has no key with the id `key_id`.
+absl::StatusOr<bool> RevokeApiKey(postgres::Connection& connection,
+                                  TenantId tenant_id,
+                                  const std::string& key_id);
 
 // Oldest first.
 absl::StatusOr<std::vector<ApiKeyInfo>> ReadApiKeys(

@@ -30,24 +30,6 @@ TenantWatcher::TenantWatcher(boost::asio::io_context& event_loop,
               GetWorkerOptions(options.url, "tenants", options.timeout)),
       timer_(event_loop, kPollInterval, [this] { Poll(); }) {}
 
-void TenantWatcher::PutTenant(TenantUpdate update,
-                              Ledger::Callback<PutTenantResult> callback) {
-  if (absl::Status status = ValidateTenantUpdate(update); !status.ok()) {
-    worker_.Post(std::bind_front(std::move(callback), std::move(status)));
-    return;
-  }
-  worker_.Submit<PutTenantResult>(
-      [update = std::move(update),
-       api_key = GenerateApiKey()](auto& connection) {
-        return WriteTenant(connection, update, api_key);
-      },
-      [this, callback = std::move(callback)](
-          const absl::StatusOr<PutTenantResult>& result) {
-        result.ok() ? Refresh(std::bind_front(callback, result))
-                    : callback(result);
-      });
-}
-
 void TenantWatcher::Refresh(std::function<void()> on_done) {
   worker_.Submit<Snapshot>(
       [previous = snapshot_](auto& connection) {

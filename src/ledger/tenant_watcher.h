@@ -29,9 +29,18 @@ class TenantWatcher {
                 const LedgerOptions& options, Snapshot snapshot,
                 std::function<void()> on_change);
 
-  // As in Ledger.
-  void PutTenant(TenantUpdate update,
-                 Ledger::Callback<PutTenantResult> callback);
+  // Runs `job`, and updates tenants() before `callback`.
+  template <typename Value>
+  void Write(std::function<absl::StatusOr<Value>(postgres::Connection&)> job,
+             Ledger::Callback<Value> callback) {
+    worker_.Submit<Value>(
+        std::move(job), [this, callback = std::move(callback)](
+                            const absl::StatusOr<Value>& result) {
+          result.ok() ? Refresh(std::bind_front(callback, result))
+                      : callback(result);
+        });
+  }
+
   const std::shared_ptr<const TenantDirectory>& tenants() const {
     return snapshot_.tenants;
   }

@@ -1,0 +1,1 @@
+add_module(admin DEPENDS ledger absl::time)

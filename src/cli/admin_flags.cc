@@ -1,0 +1,50 @@
+#include "cli/admin_flags.h"
+
+#include <map>
+
+#include "base/file.h"
+#include "base/status_macros.h"
+#include "bench/json_fields.h"
+#include "cli/node_flags.h"
+#include "ledger/schema.h"
+
+namespace moeserve {
+
+absl::StatusOr<postgres::Connection> AdminFlags::Connect() const {
+  if (!ledger_url.empty()) return OpenLedger(ledger_url);
+  if (cluster_file.empty()) {
+    return absl::InvalidArgumentError(
+        "--cluster or --ledger-url-file is required");
+  }
+  ASSIGN_OR_RETURN(const std::string text, ReadFile(cluster_file));
+  const auto cluster = bench::ParseJson(text).value_or(nullptr);
+  const std::string url(bench::GetJsonString(cluster, "/ledger_url"));
+  if (!url.empty()) return OpenLedger(url);
+  return absl::InvalidArgumentError(cluster_file.string() +
+                                    " is not a JSON object with a ledger_url");
+}
+
+void AddAdminFlags(CLI::App& app, AdminFlags& flags) {
+  CLI::Option* cluster_flag = app.add_option("--cluster", flags.cluster_file,
+                                             "cluster.json of `moeserve up`")
+                                  ->check(CLI::ExistingFile);
+  AddSecretFileFlag(app, "--ledger-url-file", flags.ledger_url,
+                    "File with the libpq connection string of the ledger")
+      ->excludes(cluster_flag);
+  static const std::map<std::string, ReportFormat> kFormats = {
+      {"table", ReportFormat::kTable},
+      {"csv", ReportFormat::kCsv},
+      {"json", ReportFormat::kJson}};
+  CLI::Option* format_flag =
+      app.add_option_function<std::string>(
+             "--format",
+             [&](const std::string& name) { flags.format = kFormats.at(name); },
+             "Output format (default: table)")
+          ->transform(CLI::IsMember(kFormats, CLI::ignore_case));
+  app.add_flag_callback(
+         "--json", [&] { flags.format = ReportFormat::kJson; },
+         "The same as --format json")
+      ->excludes(format_flag);
+}
+
+}  // namespace moeserve

@@ -1,0 +1,80 @@
+#include <iostream>
+#include <memory>
+#include <vector>
+
+#include "admin/billing.h"
+#include "base/status_macros.h"
+#include "cli/admin_flags.h"
+#include "cli/command.h"
+#include "ledger/request_store.h"
+#include "ledger/tenant_store.h"
+
+namespace moeserve {
+namespace {
+
+struct UsageFlags {
+  AdminFlags admin;
+  std::vector<std::string> tenant_names;
+  Period period;
+  std::optional<int64_t> price_millionths;
+};
+
+absl::Status PrintUsage(const UsageFlags& flags) {
+  const auto [start_time, end_time] = flags.period;
+  if (start_time && end_time && *start_time > *end_time) {
+    return absl::InvalidArgumentError("--start must not be after --end");
+  }
+  ASSIGN_OR_RETURN(postgres::Connection connection, flags.admin.Connect());
+  ASSIGN_OR_RETURN(const TenantDirectory directory, ReadTenants(connection));
+  for (const std::string& name : flags.tenant_names) {
+    RETURN_IF_ERROR(ReadTenant(connection, name).status());
+  }
+  std::vector<TenantUsage> tenants;
+  for (const Tenant& tenant : directory.tenants()) {
+    if (flags.tenant_names.empty() ||
+        std::ranges::count(flags.tenant_names, tenant.name) > 0) {
+      ASSIGN_OR_RETURN(const Usage usage,
+                       ReadUsage(connection, tenant.id, flags.period));
+      tenants.push_back({tenant.name, usage});
+    }
+  }
+  const bool should_add_total =
+      flags.admin.format == ReportFormat::kTable && tenants.size() != 1;
+  std::cout << FormatReport(
+      BuildUsageRows(tenants, flags.price_millionths, should_add_total),
+      flags.admin.format);
+  return absl::OkStatus();
+}
+
+void AddUsageFlags(CLI::App& app, UsageFlags& flags) {
+  AddAdminFlags(app, flags.admin);
+  app.add_option("--tenant", flags.tenant_names, "Only this tenant; repeatable")
+      ->default_str("");
+  CLI::Option* start_flag =
+      AddParsedFlag(app, "--start", flags.period.start_time, ParseUnixTime,
+                    "Count requests created at or after this time: Unix "
+                    "seconds, a UTC date or RFC 3339")
+          ->type_name("TIME");
+  CLI::Option* end_flag =
+      AddParsedFlag(app, "--end", flags.period.end_time, ParseUnixTime,
+                    "Count requests created before this time")
+          ->type_name("TIME");
+  AddParsedFlag(app, "--month", flags.period, ParseMonth,
+                "Count requests created in this UTC month")
+      ->type_name("YYYY-MM")
+      ->excludes(start_flag, end_flag);
+  AddParsedFlag(app, "--price-per-million", flags.price_millionths, ParsePrice,
+                "Price of one million expert calls; adds an amount column")
+      ->type_name("DECIMAL");
+}
+
+const CommandRegistration kRegistration(
+    "usage",
+    {"Report usage and charges by tenant", [](CLI::App& app) -> CommandAction {
+       auto flags = std::make_shared<UsageFlags>();
+       AddUsageFlags(app, *flags);
+       return [flags] { return PrintUsage(*flags); };
+     }});
+
+}  // namespace
+}  // namespace moeserve
