@@ -3,14 +3,32 @@
 #include <fmt/format.h>
 
 #include "base/status_macros.h"
+#include "local_cluster/replicated_ledger.h"
 #include "supervisor/postgres_server.h"
 
 namespace moeserve {
+namespace {
+
+// Another count would start an empty ledger beside the existing one.
+absl::Status CheckReplicaCount(int replica_count,
+                               const DataDirectory& directory) {
+  const std::filesystem::path file = directory.path() / "ledger-replicas";
+  const std::string count = std::to_string(replica_count);
+  if (!std::filesystem::exists(file)) return WriteFileAtomically(file, count);
+  ASSIGN_OR_RETURN(const std::string recorded_count, ReadFile(file));
+  if (recorded_count == count) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "--ledger-replicas must be {}, as when {} was created; got {}",
+      recorded_count, directory.path().string(), count));
+}
+
+}  // namespace
 
 absl::StatusOr<LedgerServices> PlanLedgerServices(
     int replica_count, const DataDirectory& directory, PortAllocator& ports) {
-  if (replica_count != 1)
-    return absl::UnimplementedError("--ledger-replicas must be 1");
+  RETURN_IF_ERROR(CheckReplicaCount(replica_count, directory));
+  if (replica_count > 1)
+    return PlanReplicatedLedger(replica_count, directory, ports);
   PostgresOptions options{.directory = directory.path() / "postgres",
                           .log_file = directory.GetLogFile("postgres")};
   ASSIGN_OR_RETURN(options.port, ports.ReserveAny());

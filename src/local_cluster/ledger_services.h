@@ -1,6 +1,7 @@
 #ifndef MOESERVE_LOCAL_CLUSTER_LEDGER_SERVICES_H_
 #define MOESERVE_LOCAL_CLUSTER_LEDGER_SERVICES_H_
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -13,9 +14,12 @@ namespace moeserve {
 struct LedgerServices {
   std::vector<Service> services;  // In the order in which to start them.
   std::string url;
+  // Returns Unavailable until the loss of the primary would be survived.
+  std::function<absl::Status()> check_replication = absl::OkStatus;
 };
 
-// Plans one PostgreSQL server.
+// Plans one PostgreSQL server, or `replica_count` of them under Patroni. Fails
+// if `directory` was created with another count.
 absl::StatusOr<LedgerServices> PlanLedgerServices(
     int replica_count, const DataDirectory& directory, PortAllocator& ports);
 

@@ -6,16 +6,15 @@
 #include <algorithm>
 #include <boost/json.hpp>
 #include <future>
-#include <set>
 
 #include "absl/strings/escaping.h"
 #include "base/crypto.h"
 #include "base/status_macros.h"
-#include "bench/http_client.h"
 #include "ledger/schema.h"
 #include "ledger/tenant_store.h"
 #include "local_cluster/data_directory.h"
 #include "local_cluster/demo.h"
+#include "local_cluster/fetch_url.h"
 #include "local_cluster/ledger_services.h"
 #include "local_cluster/node_services.h"
 #include "model/config_file.h"
@@ -55,8 +54,6 @@ absl::StatusOr<json::array> PrepareTenants(const std::string& ledger_url,
                                            int min_count) {
   ASSIGN_OR_RETURN(postgres::Connection connection, OpenLedger(ledger_url));
   ASSIGN_OR_RETURN(const TenantDirectory existing, ReadTenants(connection));
-  std::set<std::string> names;
-  for (const Tenant& tenant : existing.tenants()) names.insert(tenant.name);
   json::array tenants;
   for (int index = 0;; ++index) {
     const std::string name = fmt::format("tenant-{}", index);
@@ -65,7 +62,7 @@ absl::StatusOr<json::array> PrepareTenants(const std::string& ledger_url,
         absl::BytesToHexString(ComputeHmacSha256(key_seed, name).substr(0, 24));
     if (existing.FindByApiKey(api_key) == nullptr) {
       if (index >= min_count) return tenants;
-      if (names.contains(name)) {
+      if (existing.FindByName(name) != nullptr) {
         spdlog::warn("the key of {} in cluster.json is not valid", name);
       } else {
         RETURN_IF_ERROR(
@@ -77,25 +74,16 @@ absl::StatusOr<json::array> PrepareTenants(const std::string& ledger_url,
   }
 }
 
-absl::StatusOr<json::value> Fetch(const std::string& url,
-                                  const std::string& path,
-                                  const std::string& api_key = "") {
-  ASSIGN_OR_RETURN(const auto server, bench::HttpServer::Resolve(url));
-  return bench::FetchJson(
-      server,
-      bench::BuildHttpRequest(server, bench::http::verb::get, path, api_key));
-}
-
 // Returns Unavailable until every gateway is healthy and every node has joined.
 absl::Status CheckReadiness(const std::vector<std::string>& gateway_urls,
                             const std::string& admin_key, int node_count) {
   for (const std::string& url : gateway_urls) {
     // The empty body of a healthy gateway gives a JSON error instead.
-    absl::Status health = Fetch(url, "/health").status();
+    absl::Status health = FetchUrl(url, "/health").status();
     if (absl::IsUnavailable(health)) return health;
   }
   ASSIGN_OR_RETURN(const json::value status,
-                   Fetch(gateway_urls[0], "/admin/status", admin_key));
+                   FetchUrl(gateway_urls[0], "/admin/status", admin_key));
   const auto active_count = std::ranges::count_if(
       bench::GetJsonArray(status, "/nodes"), [](const json::value& node) {
         return bench::GetJsonString(node, "/state") == "active";
@@ -143,7 +131,7 @@ class LocalCluster {
     RETURN_IF_ERROR(StartServices(ledger.services));
     ASSIGN_OR_RETURN(const ModelConfig model,
                      PrepareModel(options_, model_directory));
-    ASSIGN_OR_RETURN(const json::array tenants, PrepareLedger(ledger.url));
+    ASSIGN_OR_RETURN(const json::array tenants, PrepareLedger(ledger));
 
     ASSIGN_OR_RETURN(const auto admin_key, directory_.ReadSecret(kAdminKey));
     ASSIGN_OR_RETURN(const auto metrics_password,
@@ -178,7 +166,10 @@ class LocalCluster {
   }
 
   // Waits for PostgreSQL, and returns the tenants for cluster.json.
-  absl::StatusOr<json::array> PrepareLedger(const std::string& url) {
+  absl::StatusOr<json::array> PrepareLedger(const LedgerServices& ledger) {
+    const std::string& url = ledger.url;
+    RETURN_IF_ERROR(
+        supervisor_.WaitUntil(ledger.check_replication, kStartTimeout));
     RETURN_IF_ERROR(
         WriteFileAtomically(directory_.GetSecretFile(kLedgerUrl), url, 0600));
     ASSIGN_OR_RETURN(const auto seed, directory_.ReadSecret(kTenantKeySeed));

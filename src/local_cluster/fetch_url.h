@@ -1,0 +1,23 @@
+#ifndef MOESERVE_LOCAL_CLUSTER_FETCH_URL_H_
+#define MOESERVE_LOCAL_CLUSTER_FETCH_URL_H_
+
+#include <string>
+
+#include "base/status_macros.h"
+#include "bench/http_client.h"
+
+namespace moeserve {
+
+// Returns the JSON body of a GET request to the server at `base_url`.
+inline absl::StatusOr<boost::json::value> FetchUrl(
+    const std::string& base_url, const std::string& path,
+    const std::string& api_key = "") {
+  ASSIGN_OR_RETURN(const auto server, bench::HttpServer::Resolve(base_url));
+  return bench::FetchJson(
+      server,
+      bench::BuildHttpRequest(server, bench::http::verb::get, path, api_key));
+}
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_LOCAL_CLUSTER_FETCH_URL_H_

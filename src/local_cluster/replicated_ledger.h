@@ -1,0 +1,15 @@
+#ifndef MOESERVE_LOCAL_CLUSTER_REPLICATED_LEDGER_H_
+#define MOESERVE_LOCAL_CLUSTER_REPLICATED_LEDGER_H_
+
+#include "local_cluster/ledger_services.h"
+
+namespace moeserve {
+
+// Plans `replica_count` etcd members and as many Patroni-managed PostgreSQL
+// servers, with strict synchronous replication.
+absl::StatusOr<LedgerServices> PlanReplicatedLedger(
+    int replica_count, const DataDirectory& directory, PortAllocator& ports);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_LOCAL_CLUSTER_REPLICATED_LEDGER_H_
