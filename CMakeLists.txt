@@ -35,4 +35,13 @@ foreach(module_list ${module_lists})
   add_subdirectory(${module_directory})
 endforeach()
 
+# Fully instrumented, one unrolled kernel takes over 10 minutes to compile. The
+# kernels keep their bounds checks, except for fuzzers, which never call them.
+if(MOESERVE_BUILD_FUZZERS)
+  target_compile_options(kernels PRIVATE -fno-sanitize=all)
+elseif(MOESERVE_SANITIZER MATCHES address)
+  target_compile_options(kernels PRIVATE -fno-sanitize=undefined
+                         -fno-sanitize-address-use-after-scope)
+endif()
+
 include(cmake/Packaging.cmake)

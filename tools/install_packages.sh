@@ -3,7 +3,8 @@
 #
 # Installs the missing Debian packages of tools/packages/LIST.txt. Each line is
 # a package name, optionally followed by a command that makes the package
-# unnecessary if it is already on PATH.
+# unnecessary if it is already on PATH. Debian starts the service of a server
+# package, such as etcd-server; moeserve does not use those instances.
 set -euo pipefail
 
 missing_packages=()
