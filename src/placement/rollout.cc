@@ -13,6 +13,7 @@ constexpr Duration kPrewarmTimeout = 30s;
 // Every listed replica is kept warm for the blocks that were called within this
 // time, which is also the resolution of BlockSet.idle_seconds.
 constexpr Duration kRecentCallAge = 500ms;
+constexpr Duration kMaxPrewarmAge = 300s;
 // An unlisted copy is released when orchestrators have had the table, and the
 // copy has had no call, for this long.
 constexpr Duration kReleaseDelay = 2s;
@@ -81,7 +82,9 @@ ExpertMask Rollout::GetMissingBlocks(int layer, const Replica& replica,
 TimePoint Rollout::GetActivityHorizon(const Replica& replica,
                                       TimePoint now) const {
   const ExpertTracker::Host* host = tracker_.FindHost(replica.host);
-  return now - (host == nullptr ? Duration{} : host->idle_timeout / 2);
+  return now - (host == nullptr
+                    ? Duration{}
+                    : std::min(host->idle_timeout / 2, kMaxPrewarmAge));
 }
 
 void Rollout::SwitchLayer(int layer,

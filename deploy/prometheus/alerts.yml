@@ -1,0 +1,89 @@
+# Prometheus alert rules for one moeserve cluster. See docs/monitoring.md.
+groups:
+  - name: moeserve
+    rules:
+      - alert: MoeserveProcessDown
+        expr: up{job="moeserve"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer /metrics."
+
+      - alert: MoeserveNoHealthyGateway
+        expr: absent(moeserve_gateway_healthy == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No gateway accepts requests.
+
+      - alert: MoeserveNoLeader
+        expr: absent(moeserve_controller_is_leader == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No controller leads, so nodes cannot join and placement cannot change.
+
+      - alert: MoeserveNodeUnreachable
+        expr: >
+          moeserve_controller_nodes{state="unreachable"} > 0
+          and on (instance) moeserve_controller_is_leader == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The leader cannot reach {{ $value }} nodes of role {{ $labels.node_role }}."
+
+      - alert: MoeserveCapacityLow
+        expr: >
+          moeserve_controller_needed_nodes
+          > ignoring (state) (1.5 * moeserve_controller_nodes{state="active"} + 1)
+          and on (instance) moeserve_controller_is_leader == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The load needs {{ $value }} nodes of role {{ $labels.node_role }}."
+
+      - alert: MoeserveLedgerUnavailable
+        expr: moeserve_ledger_available == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to PostgreSQL and refuses new requests."
+
+      - alert: MoeserveRequestsRefused
+        expr: >
+          sum(rate(moeserve_gateway_refused_requests_total{reason="unavailable"}[5m]))
+          > 0.01 * sum(rate(moeserve_gateway_accepted_requests_total[5m]))
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: More than 1% of requests get status 503.
+
+      - alert: MoeserveFirstTokenSlow
+        expr: >
+          histogram_quantile(0.95,
+            sum by (le) (rate(moeserve_gateway_time_to_first_token_seconds_bucket[5m]))) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The 95th percentile of the time to first token exceeds 1 s.
+
+      - alert: MoeserveTokenGapsLong
+        expr: >
+          histogram_quantile(0.99,
+            sum by (le) (rate(moeserve_gateway_inter_token_latency_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The 99th percentile of the gap between tokens exceeds 250 ms.
+
+      - alert: MoeserveExpertCallsFailing
+        expr: increase(moeserve_expert_client_failed_batches_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Streams on {{ $labels.instance }} ended because no expert host answered."
+
+      - alert: MoeserveWeightLoadsFailing
+        expr: increase(moeserve_expert_host_load_failures_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot load weights; run `moeserve model check` there."

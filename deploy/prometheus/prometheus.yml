@@ -1,0 +1,12 @@
+# Example scrape configuration. List the --metrics-listen address of every process.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+rule_files: [alerts.yml]
+scrape_configs:
+  - job_name: moeserve
+    basic_auth:
+      username: prometheus  # Any name is accepted.
+      password_file: /etc/moeserve/metrics-password
+    static_configs:
+      - targets: ["127.0.0.1:9400"]

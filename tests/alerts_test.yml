@@ -1,0 +1,55 @@
+# Input of `promtool test rules`.
+rule_files: [../deploy/prometheus/alerts.yml]
+tests:
+  - name: the leader loses an expert host, and then no controller leads
+    interval: 1m
+    input_series:
+      - series: moeserve_controller_is_leader{instance="leader"}
+        values: 1x10 0x5
+      - series: moeserve_controller_is_leader{instance="standby"}
+        values: 0x15
+      - series: moeserve_controller_nodes{instance="leader",node_role="expert-host",state="unreachable"}
+        values: 0x2 1x12
+      - series: moeserve_controller_nodes{instance="standby",node_role="expert-host",state="unreachable"}
+        values: 3x15
+      - series: moeserve_controller_nodes{instance="leader",node_role="expert-host",state="active"}
+        values: 2x2 1x12
+      - series: moeserve_controller_needed_nodes{instance="leader",node_role="expert-host"}
+        values: 4x15
+    alert_rule_test:
+      - {eval_time: 2m, alertname: MoeserveNodeUnreachable}
+      - {eval_time: 6m, alertname: MoeserveCapacityLow}
+      - {eval_time: 10m, alertname: MoeserveNoLeader}
+      - eval_time: 5m
+        alertname: MoeserveNodeUnreachable
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: leader, node_role: expert-host, state: unreachable}
+            exp_annotations: {summary: The leader cannot reach 1 nodes of role expert-host.}
+      - eval_time: 9m
+        alertname: MoeserveCapacityLow
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: leader, node_role: expert-host}
+            exp_annotations: {summary: The load needs 4 nodes of role expert-host.}
+      - eval_time: 13m
+        alertname: MoeserveNoLeader
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: No controller leads, so nodes cannot join and placement cannot change.
+
+  - name: quota refusals are normal, and refusals for overload are not
+    interval: 1m
+    input_series:
+      - series: moeserve_gateway_accepted_requests_total
+        values: 0+1000x30
+      - series: moeserve_gateway_refused_requests_total{reason="quota"}
+        values: 0+500x30
+      - series: moeserve_gateway_refused_requests_total{reason="unavailable"}
+        values: 0x15 0+50x15
+    alert_rule_test:
+      - {eval_time: 15m, alertname: MoeserveRequestsRefused}
+      - eval_time: 30m
+        alertname: MoeserveRequestsRefused
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: More than 1% of requests get status 503.}

@@ -1,0 +1,208 @@
+"""Controller failover, joining and draining nodes, placement, and `moeserve status`."""
+
+import contextlib
+import json
+import re
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+import psutil
+import pytest
+
+from harness.expectations import assert_stream_matches
+from harness.load import NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes, kill_processes
+from harness.program import TIMEOUT_SECONDS, run_moeserve, wait_until
+
+BODY = {"prompt": "The harbor at night", "max_tokens": 60, "ignore_eos": True, "seed": 11}
+# Replicates under the light load of a test, and never packs it onto fewer hosts.
+LOADED_FLAGS = ["--loaded-streams=0", "--min-expert-hosts=100"]
+
+
+@pytest.fixture
+def start_cluster(start_cluster):
+    return lambda **options: start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS, **options)
+
+
+@contextlib.contextmanager
+def run_verified_streams(cluster):
+    """Streams continuously, and fails on exit if a stream did not match the reference."""
+    (reference,) = cluster.run_reference([BODY])
+    client = cluster.make_client()
+    should_stop = Event()
+
+    def run_streams():
+        while True:
+            assert_stream_matches(client.open_stream(BODY).read_to_end(), reference)
+            if should_stop.is_set():
+                return
+
+    with ThreadPoolExecutor() as executor:
+        futures = [executor.submit(run_streams) for _ in range(2)]
+        try:
+            yield
+        finally:
+            should_stop.set()
+        for future in futures:
+            future.result()
+
+
+def wait_for_cluster_status(cluster, predicate, description):
+    admin = cluster.make_admin_client()
+
+    def check_status():
+        response = admin.request("GET", "/admin/status")
+        return response.status == 200 and predicate(status := response.parse_json()) and status
+    return wait_until(check_status, description, timeout=60)
+
+
+def wait_for_leader(cluster, after_epoch=0):
+    """Returns the status from a leader that has published a table and heard from all nodes."""
+    return wait_for_cluster_status(cluster, lambda status: (
+        status["controller"]["is_leader"] and get_epoch(status) > after_epoch
+        and {node["role"] for node in status["nodes"]} >= {"orchestrator", "expert-host"}
+        and all(node["uptime_seconds"] > 0 for node in status["nodes"])), "a leader")
+
+
+def get_epoch(status):
+    return status["controller"]["table_version"]["epoch"]
+
+
+def get_serving_hosts(status):
+    """Returns the set of hosts that take calls, for each block."""
+    return [{replica["host"] for replica in block["replicas"] if replica["share"] > 0}
+            for block in status["blocks"]]
+
+
+def find_node(status, address):
+    return next((node for node in status["nodes"] if node["address"] == address), None)
+
+
+def get_leader_pid(cluster, status):
+    return next(process["pid"] for process in cluster.get_processes("controller")
+                if process["address"] == status["controller"]["address"])
+
+
+@pytest.mark.parametrize("signal_number", [
+    pytest.param(signal.SIGKILL, marks=pytest.mark.sanitizer), signal.SIGTERM])
+def test_standby_takes_over_and_keeps_placement(start_cluster, signal_number):
+    cluster = start_cluster(controllers=2, expert_hosts=3, no_restart=True)
+    with run_verified_streams(cluster):
+        before = wait_for_leader(cluster)
+
+        kill_processes([get_leader_pid(cluster, before)], signal_number)
+
+        after = wait_for_leader(cluster, after_epoch=get_epoch(before))
+    assert after["controller"]["address"] != before["controller"]["address"]
+    assert get_serving_hosts(after) == get_serving_hosts(before)
+
+
+def test_frozen_leader_stands_by_when_it_wakes(start_cluster):
+    cluster = start_cluster(controllers=2, expert_hosts=3, no_restart=True)
+    with run_verified_streams(cluster):
+        before = wait_for_leader(cluster)
+        with freeze_processes([get_leader_pid(cluster, before)]):
+            successor = wait_for_leader(cluster, after_epoch=get_epoch(before))
+        time.sleep(3)  # The old leader's chance to do harm.
+        after = wait_for_leader(cluster)
+    assert after["controller"]["address"] == successor["controller"]["address"]
+    assert get_epoch(after) == get_epoch(successor)
+    assert get_serving_hosts(after) == get_serving_hosts(before)
+
+
+def test_restarted_controller_keeps_placement(start_cluster):
+    cluster = start_cluster(controllers=1, expert_hosts=3)
+    with run_verified_streams(cluster):
+        before = wait_for_leader(cluster)
+
+        kill_processes(cluster.get_pids("controller"))
+
+        after = wait_for_leader(cluster, after_epoch=get_epoch(before))
+    assert get_serving_hosts(after) == get_serving_hosts(before)
+
+
+def test_requests_succeed_without_any_controller(start_cluster):
+    cluster = start_cluster(controllers=1, no_restart=True)
+    kill_processes(cluster.get_pids("controller"))
+    admin = cluster.make_admin_client()
+    wait_until(lambda: admin.request("GET", "/admin/status").status == 503, "status 503")
+
+    stream = cluster.make_client().open_stream(BODY).read_to_end()
+
+    assert_stream_matches(stream, cluster.run_reference([BODY])[0])
+
+
+def test_leader_replaces_failed_host_while_ledger_is_down(start_cluster):
+    cluster = start_cluster(controllers=2, expert_hosts=3, no_restart=True)
+    before = wait_for_leader(cluster)
+    postgres = psutil.Process(cluster.get_pids("postgres")[0])
+    host = cluster.get_processes("expert-host")[0]
+
+    with freeze_processes([postgres.pid, *(child.pid for child in postgres.children())]):
+        time.sleep(4)  # Longer than the lease.
+        kill_processes([host["pid"]])
+        after = wait_for_cluster_status(cluster, lambda status: all(
+            hosts and host["address"] not in hosts for hosts in get_serving_hosts(status)),
+            "a placement without the failed host")
+
+    assert get_epoch(after) == get_epoch(before)
+    assert find_node(after, host["address"])["state"] == "unreachable"
+
+
+def test_host_joins_takes_calls_and_drains(start_cluster):
+    cluster = start_cluster(no_restart=True, controller_flag=LOADED_FLAGS)
+    known_addresses = {node["address"] for node in wait_for_leader(cluster)["nodes"]}
+    command = re.sub(r"(--(?:metrics-)?listen[=\0][\d.]+):\d+", r"\1:0",
+                     "\0".join(cluster.get_processes("expert-host")[0]["command"])).split("\0")
+
+    def find_new_host(status):
+        return next((node for node in status["nodes"] if node["address"] not in known_addresses
+                     and node["expert_host"]["expert_calls_total"] > 0), None)
+
+    with run_verified_streams(cluster), subprocess.Popen(command) as process:
+        try:
+            address = find_new_host(wait_for_cluster_status(
+                cluster, find_new_host, "calls on the new host"))["address"]
+            process.terminate()
+            assert process.wait(TIMEOUT_SECONDS) == 0
+        finally:
+            process.kill()
+        after = wait_for_cluster_status(
+            cluster, lambda status: not find_node(status, address), "the host's removal")
+    assert all(hosts and hosts <= known_addresses for hosts in get_serving_hosts(after))
+
+
+def test_blocks_get_warm_spares_under_load_and_release_memory_in_silence(start_cluster):
+    cluster = start_cluster(block_size=64, expert_host_flag=["--idle-timeout=3"],
+                            controller_flag=[*LOADED_FLAGS, "--spares=under-load"])
+
+    def has_warm_spares(status):
+        return all([replica["state"] for replica in block["replicas"]] == ["warm", "warm"]
+                   for block in status["blocks"])
+
+    with run_verified_streams(cluster):
+        status = wait_for_cluster_status(cluster, has_warm_spares, "two copies of each block")
+    assert status["resident_bytes"] == 2 * status["model_expert_bytes"]
+    wait_for_cluster_status(cluster, lambda status: status["resident_bytes"] == 0, "no weights")
+
+
+def test_status_command_prints_table_and_json(cluster, client, temporary_directory):
+    client.complete(SHORT_BODY).parse_json()
+    description = cluster.read_description()
+    key_file = temporary_directory / "admin-key"
+    key_file.write_text(description["admin_key"] + "\r\n")
+
+    table = run_moeserve("status", "--cluster", cluster.data_directory / "cluster.json").stdout
+    status = json.loads(run_moeserve("status", "--url", description["gateways"][1],
+                                     "--admin-key-file", key_file, "--json").stdout)
+
+    assert status["model"] == description["model"]
+    assert len(status["nodes"]) == 5
+    for node in status["nodes"]:
+        assert re.search(rf"^{node['role']} +{node['address']} .* active", table, re.MULTILINE)
+    key_file.write_text("wrong")
+    result = run_moeserve("status", "--url", description["gateways"][0], "--admin-key-file",
+                          key_file, check=False)
+    assert result.returncode == 1 and "401" in result.stderr

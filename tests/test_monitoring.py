@@ -1,0 +1,63 @@
+"""The /metrics of every role, and the alert rules."""
+
+import base64
+import re
+import subprocess
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+import pytest
+
+from harness.load import SHORT_BODY
+from harness.program import REPOSITORY_ROOT, TIMEOUT_SECONDS
+
+ROLES = ["gateway", "orchestrator", "expert-host", "controller"]
+PROMETHEUS_DIRECTORY = REPOSITORY_ROOT / "deploy/prometheus"
+
+
+def run_promtool(*arguments, stdin=""):
+    result = subprocess.run(["promtool", *arguments], input=stdin, capture_output=True, text=True,
+                            timeout=TIMEOUT_SECONDS)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+def fetch_metrics(process, password=None):
+    password_file = re.search(r"--metrics-password-file[=\0]([^\0]+)",
+                              "\0".join(process["command"]))[1]
+    credentials = f"prometheus:{password or Path(password_file).read_text().strip()}"
+    request = urllib.request.Request(process["metrics_url"], headers={
+        "Authorization": "Basic " + base64.b64encode(credentials.encode()).decode()})
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(request, timeout=TIMEOUT_SECONDS) as response:
+        return response.read().decode()
+
+
+@pytest.fixture(scope="module")
+def metrics_by_role(cluster):
+    cluster.make_client().complete(SHORT_BODY).parse_json()
+    return {role: fetch_metrics(cluster.get_processes(role)[0]) for role in ROLES}
+
+
+@pytest.mark.parametrize("role", ROLES)
+def test_metrics_follow_prometheus_conventions(metrics_by_role, role):
+    assert f"# TYPE moeserve_{role.replace('-', '_')}_" in metrics_by_role[role]
+    run_promtool("check", "metrics", stdin=metrics_by_role[role])
+
+
+@pytest.mark.parametrize("role", ROLES)
+def test_metrics_need_the_password(cluster, role):
+    with pytest.raises(urllib.error.HTTPError, match="401"):
+        fetch_metrics(cluster.get_processes(role)[0], password="wrong")
+
+
+@pytest.mark.parametrize("path", ["deploy/prometheus/alerts.yml", "docs/monitoring.md"])
+def test_named_metrics_exist(metrics_by_role, path):
+    exported = set(re.findall(r"moeserve_\w+", "".join(metrics_by_role.values())))
+    named = set(re.findall(r"moeserve_\w+", (REPOSITORY_ROOT / path).read_text()))
+    assert named and named - exported == set()
+
+
+def test_alert_rules_fire_as_expected():
+    run_promtool("check", "config", "--syntax-only", PROMETHEUS_DIRECTORY / "prometheus.yml")
+    run_promtool("test", "rules", REPOSITORY_ROOT / "tests/alerts_test.yml")
