@@ -69,7 +69,7 @@ void ClientSocket::Flush() {
 }
 
 size_t ClientSocket::SendToKernel(std::string_view data) {
-  if (discarded_byte_count_ == 0 && is_open()) {
+  if (!has_failed() && is_open()) {
     const ssize_t size = send(socket_.native_handle(), data.data(), data.size(),
                               MSG_DONTWAIT | MSG_NOSIGNAL);
     if (size >= 0) {

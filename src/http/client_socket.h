@@ -44,6 +44,7 @@ class ClientSocket {
     return kernel_offset_ + discarded_byte_count_ + unsent_.size();
   }
   size_t unsent_byte_count() const { return unsent_.size(); }
+  bool has_failed() const { return discarded_byte_count_ > 0; }
   bool is_open() const { return socket_.is_open(); }
   boost::asio::ip::tcp::socket& socket() { return socket_; }
 

@@ -94,8 +94,17 @@ void HttpConnection::CheckTimeout(TimePoint now) {
 }
 
 void HttpConnection::WaitUntilReadable() {
+  // Pipelined requests wait in the kernel. After a failed write, reading on is
+  // how the disconnect is observed.
+  if (is_waiting_until_readable_ || !IsConnected() ||
+      (reader_.GetUnparsedByteCount() > server_.limits_.max_header_bytes &&
+       !socket_.has_failed())) {
+    return;
+  }
+  is_waiting_until_readable_ = true;
   socket_.socket().async_wait(tcp::socket::wait_read,
                               [self = shared_from_this()](error_code) {
+                                self->is_waiting_until_readable_ = false;
                                 if (self->IsConnected()) self->HandleReadable();
                               });
 }
@@ -105,26 +114,20 @@ void HttpConnection::HandleReadable() {
   // A FIN acknowledges all that the client has read, and the reset discards
   // the rest, so the delivered offset is final.
   if (!socket_.Read(data)) return Close(state_ == State::kResponding);
-  WaitUntilReadable();
   WaitUntilWritable();  // For the TLS handshake.
-  if (state_ == State::kLingering) return;
-  reader_.Append(data);
+  if (state_ != State::kLingering) reader_.Append(data);
   if (state_ == State::kIdle || state_ == State::kReading) {
     return ParseRequest();
   }
-  const HttpLimits& limits = server_.limits_;
-  if (reader_.GetBufferedByteCount() >
-      limits.max_header_bytes + limits.max_body_bytes) {
-    reader_.Reset();  // The client repeats its pipelined requests.
-    is_keep_alive_ = false;
-  }
   UpdateBufferedByteCount();
+  WaitUntilReadable();
   NotifyIfDelivered();  // The next request acknowledges this response.
 }
 
 void HttpConnection::ParseRequest() {
   RequestReader::Result result = reader_.Parse();
   UpdateBufferedByteCount();
+  WaitUntilReadable();
   if (auto* complete = std::get_if<RequestReader::Complete>(&result)) {
     return Dispatch(std::move(*complete));
   }
@@ -166,6 +169,7 @@ void HttpConnection::FinishResponse() {
   if (!is_keep_alive_) {
     reader_.Reset();
     UpdateBufferedByteCount();
+    WaitUntilReadable();
     socket_.ShutdownWrite();
     return SetState(State::kLingering);
   }
@@ -245,6 +249,7 @@ uint64_t HttpConnection::Write(std::string_view data) {
   const uint64_t end_offset = socket_.Write(data);
   UpdateBufferedByteCount();
   WaitUntilWritable();
+  WaitUntilReadable();
   return end_offset;
 }
 

@@ -88,6 +88,7 @@ class HttpConnection
   State state_ = State::kIdle;
   TimePoint deadline_;
   size_t buffered_byte_count_ = 0;
+  bool is_waiting_until_readable_ = false;
   bool is_waiting_until_writable_ = false;
 
   Observer* observer_ = nullptr;

@@ -108,6 +108,27 @@ TEST_F(HttpServerTest, AnswersPipelinedRequestsInOrder) {
               EndsWith("\r\n\r\n1\r\na\r\n2\r\nbc\r\n1\r\nd\r\n0\r\n\r\n"));
 }
 
+TEST_F(HttpServerTest, LeavesPipelinedRequestsInKernel) {
+  constexpr size_t kRequestCount = 1000;
+  constexpr size_t kMaxBufferedBytes = size_t{80} << 10;
+  StartServer();
+  std::string requests;
+  for (size_t index = 0; index < kRequestCount; ++index) {
+    requests += "GET / HTTP/1.1\r\nX: " + std::string(1000, 'x') + "\r\n\r\n";
+  }
+  tcp::socket client = Connect("");
+  boost::asio::async_write(client, boost::asio::buffer(requests),
+                           [](auto, auto) {});
+
+  for (size_t index = 0; index < kRequestCount; ++index) {
+    const auto exchange = TakeExchange();
+    event_loop_.poll();
+    ASSERT_LE(server_->buffered_byte_count(), kMaxBufferedBytes);
+    exchange->SendResponse({.body = "end"});
+    Read(client, "end");
+  }
+}
+
 TEST_F(HttpServerTest, EndsHttp10StreamByClosing) {
   StartServer();
   tcp::socket client =

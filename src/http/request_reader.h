@@ -45,6 +45,8 @@ class RequestReader {
 
   // Returns the number of appended bytes that no Complete result has taken.
   size_t GetBufferedByteCount() const { return input_.size() + parsed_size_; }
+  // Returns how many of those Parse() has not consumed yet.
+  size_t GetUnparsedByteCount() const { return input_.size(); }
 
  private:
   struct Parser;
