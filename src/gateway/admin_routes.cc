@@ -13,17 +13,9 @@ namespace {
 
 namespace json = boost::json;
 
-json::value DescribeQuota(int64_t quota) {
-  return quota == kUnlimited ? json::value() : json::value(quota);
-}
-
-json::object DescribeTenant(const Tenant& tenant) {
-  return {{"name", tenant.name},
-          {"max_streams", DescribeQuota(tenant.max_streams)},
-          {"expert_calls_per_second",
-           DescribeQuota(tenant.expert_calls_per_second)},
-          {"weight", tenant.weight},
-          {"suspended", tenant.is_suspended}};
+absl::StatusOr<json::object> ParseOptionalBody(const HttpCall& call) {
+  if (call.request.body.empty()) return json::object();
+  return ParseJsonBody(call.request.body);
 }
 
 absl::StatusOr<int64_t> ParseQuota(std::string_view name,
@@ -62,15 +54,13 @@ absl::Status ApplyField(std::string_view name, const json::value& value,
 absl::Status HandlePutTenant(Ledger& ledger, const HttpCall& call) {
   TenantUpdate update{.name = call.path_arguments[0]};
   RETURN_IF_ERROR(ValidateTenantName(update.name));
-  if (!call.request.body.empty()) {
-    ASSIGN_OR_RETURN(const json::object body, ParseJsonBody(call.request.body));
-    for (const auto& [name, value] : body) {
-      RETURN_IF_ERROR(ApplyField(name, value, update));
-    }
+  ASSIGN_OR_RETURN(const json::object fields, ParseOptionalBody(call));
+  for (const auto& [name, value] : fields) {
+    RETURN_IF_ERROR(ApplyField(name, value, update));
   }
   ledger.PutTenant(std::move(update),
                    MakeLedgerCallback(call, [](const PutTenantResult& result) {
-                     json::object body = DescribeTenant(result.tenant);
+                     json::object body = ConvertTenantToJson(result.tenant);
                      if (result.api_key) body["api_key"] = *result.api_key;
                      return HttpResponse{.status = result.api_key ? 201 : 200,
                                          .body = json::serialize(body)};
@@ -78,27 +68,85 @@ absl::Status HandlePutTenant(Ledger& ledger, const HttpCall& call) {
   return absl::OkStatus();
 }
 
-// Lists all tenants, or describes the one in the path.
-absl::Status HandleGetTenants(Ledger& ledger, const HttpCall& call) {
-  const std::shared_ptr<const TenantDirectory> directory = ledger.tenants();
+absl::StatusOr<std::shared_ptr<const TenantDirectory>> GetDirectory(
+    const Ledger& ledger) {
+  std::shared_ptr<const TenantDirectory> directory = ledger.tenants();
   if (!directory) return absl::UnavailableError("the ledger is unavailable");
+  return directory;
+}
+
+absl::StatusOr<Tenant> FindTenant(const Ledger& ledger, const HttpCall& call) {
+  const std::string& name = call.path_arguments[0];
+  RETURN_IF_ERROR(ValidateTenantName(name));
+  ASSIGN_OR_RETURN(const auto directory, GetDirectory(ledger));
+  if (const Tenant* tenant = directory->FindByName(name)) return *tenant;
+  return absl::NotFoundError("tenant " + name + " does not exist");
+}
+
+HttpResponse MakeListResponse(json::array data) {
+  return {.body = json::serialize(
+              json::object{{"object", "list"}, {"data", std::move(data)}})};
+}
+
+absl::Status HandleListTenants(Ledger& ledger, const HttpCall& call) {
+  ASSIGN_OR_RETURN(const auto directory, GetDirectory(ledger));
   json::array data;
   for (const Tenant& tenant : directory->tenants()) {
-    if (call.path_arguments.empty() || tenant.name == call.path_arguments[0]) {
-      data.push_back(DescribeTenant(tenant));
-    }
+    data.push_back(ConvertTenantToJson(tenant));
   }
-  if (call.path_arguments.empty()) {
-    call.exchange->SendResponse({.body = json::serialize(json::object{
-                                     {"object", "list"}, {"data", data}})});
-    return absl::OkStatus();
-  }
-  RETURN_IF_ERROR(ValidateTenantName(call.path_arguments[0]));
-  if (data.empty()) {
-    return absl::NotFoundError("tenant " + call.path_arguments[0] +
-                               " does not exist");
-  }
-  call.exchange->SendResponse({.body = json::serialize(data[0])});
+  call.exchange->SendResponse(MakeListResponse(std::move(data)));
+  return absl::OkStatus();
+}
+
+absl::Status HandleGetTenant(Ledger& ledger, const HttpCall& call) {
+  ASSIGN_OR_RETURN(const Tenant tenant, FindTenant(ledger, call));
+  call.exchange->SendResponse(
+      {.body = json::serialize(ConvertTenantToJson(tenant))});
+  return absl::OkStatus();
+}
+
+absl::Status HandleListKeys(Ledger& ledger, const HttpCall& call) {
+  ASSIGN_OR_RETURN(const Tenant tenant, FindTenant(ledger, call));
+  ledger.ListApiKeys(
+      tenant.id,
+      MakeLedgerCallback(call, [](const std::vector<ApiKeyInfo>& keys) {
+        json::array data;
+        for (const ApiKeyInfo& key : keys) {
+          data.push_back(json::object{{"key_id", key.id},
+                                      {"created_at", key.created_time}});
+        }
+        return MakeListResponse(std::move(data));
+      }));
+  return absl::OkStatus();
+}
+
+absl::Status HandleCreateKey(Ledger& ledger, const HttpCall& call) {
+  ASSIGN_OR_RETURN(const Tenant tenant, FindTenant(ledger, call));
+  ASSIGN_OR_RETURN(const json::object body, ParseOptionalBody(call));
+  FieldReader fields(body);
+  ASSIGN_OR_RETURN(const bool should_revoke,
+                   fields.ReadBool("revoke_others", false));
+  RETURN_IF_ERROR(fields.RejectUnsupportedFields());
+  ledger.CreateApiKey(
+      tenant.id, should_revoke ? OtherKeys::kRevoke : OtherKeys::kKeep,
+      MakeLedgerCallback(call, [](const std::string& api_key) {
+        return HttpResponse{
+            .status = 201,
+            .body = json::serialize(json::object{
+                {"key_id", GetApiKeyId(api_key)}, {"api_key", api_key}})};
+      }));
+  return absl::OkStatus();
+}
+
+absl::Status HandleRevokeKey(Ledger& ledger, const HttpCall& call) {
+  ASSIGN_OR_RETURN(const Tenant tenant, FindTenant(ledger, call));
+  ledger.RevokeApiKey(
+      tenant.id, call.path_arguments[1],
+      MakeLedgerCallback(call, [name = tenant.name](bool was_found) {
+        if (was_found) return HttpResponse{.body = R"({"deleted":true})"};
+        return MakeJsonResponse(
+            absl::NotFoundError("tenant " + name + " has no key with this id"));
+      }));
   return absl::OkStatus();
 }
 
@@ -111,9 +159,12 @@ void AddTenantAdminRoutes(Router& router, Ledger& ledger) {
         router.AddRoute(method, pattern, Router::Access::kAdmin,
                         std::bind_front(handler, std::ref(ledger)));
       };
-  add_route("GET", "/admin/tenants", HandleGetTenants);
-  add_route("GET", "/admin/tenants/*", HandleGetTenants);
+  add_route("GET", "/admin/tenants", HandleListTenants);
+  add_route("GET", "/admin/tenants/*", HandleGetTenant);
   add_route("PUT", "/admin/tenants/*", HandlePutTenant);
+  add_route("GET", "/admin/tenants/*/keys", HandleListKeys);
+  add_route("POST", "/admin/tenants/*/keys", HandleCreateKey);
+  add_route("DELETE", "/admin/tenants/*/keys/*", HandleRevokeKey);
 }
 
 }  // namespace moeserve

@@ -1,0 +1,80 @@
+"""Tenant settings, key rotation, suspension and the request listing."""
+
+import pytest
+
+from harness.client import Client
+from harness.expectations import assert_error
+from harness.load import SHORT_BODY, wait_for_status
+
+
+@pytest.fixture
+def admin(cluster):
+    """On another gateway than the clients of create_tenant()."""
+    return cluster.make_admin_client(gateway=1)
+
+
+@pytest.mark.sanitizer
+def test_keys_can_be_added_rotated_and_revoked(cluster, admin):
+    original = cluster.create_tenant("rotating")
+    path = "/admin/tenants/rotating/keys"
+
+    added = Client(original.base_url, admin.request("POST", path).parse_json(201)["api_key"])
+    wait_for_status(added, SHORT_BODY, 200)
+    assert original.complete(SHORT_BODY).status == 200
+
+    key = admin.request("POST", path, {"revoke_others": True}).parse_json(201)
+    rotated = Client(original.base_url, key["api_key"])
+    wait_for_status(rotated, SHORT_BODY, 200)
+    assert [client.complete(SHORT_BODY).status for client in (original, added)] == [401, 401]
+    assert [entry["key_id"] for entry in admin.get_json(path)["data"]] == [key["key_id"]]
+
+    assert admin.request("DELETE", f"/admin/tenants/tenant-0/keys/{key['key_id']}").status == 404
+    assert admin.request("DELETE", f"{path}/{key['key_id']}").status == 200
+    wait_for_status(rotated, SHORT_BODY, 401)
+    assert not any(client.api_key in cluster.read_logs()
+                   for client in (original, added, rotated, admin))
+
+
+def test_suspension_refuses_requests_and_keeps_other_settings(cluster, admin):
+    client = cluster.create_tenant("paused", max_streams=7, expert_calls_per_second=None)
+
+    admin.request("PUT", "/admin/tenants/paused", {"suspended": True}).parse_json()
+    assert assert_error(wait_for_status(client, SHORT_BODY, 403), 403)["code"] == "tenant_suspended"
+    admin.request("PUT", "/admin/tenants/paused", {"suspended": False}).parse_json()
+
+    wait_for_status(client, SHORT_BODY, 200)
+    tenant = admin.get_json("/admin/tenants/paused")
+    assert (tenant["max_streams"], tenant["expert_calls_per_second"]) == (7, None)
+    assert tenant in admin.get_json("/admin/tenants")["data"]
+    assert admin.request("PUT", "/admin/tenants/paused", tenant).parse_json() == tenant
+
+
+@pytest.mark.parametrize("name, value", [("max_streams", -1), ("max_streams", 1.5), ("weight", 0),
+                                         ("suspended", "yes"), ("max_stream", 1)])
+def test_invalid_setting_is_named_and_creates_nothing(admin, name, value):
+    response = admin.request("PUT", "/admin/tenants/invalid", {name: value})
+
+    assert name in assert_error(response, 400)["message"]
+    assert admin.request("GET", "/admin/tenants/invalid").status == 404
+
+
+@pytest.mark.parametrize("path, status", [
+    ("/v1/requests/%ff%00", 404), ("/v1/requests/%ff/stream", 404), ("/%ff", 404),
+    ("/v1/requests?after=%ff%00", 400), ("/v1/requests?limit=%ff", 400), ("/v1/models/%ff", 404),
+    ("/v1/usage?start_time=1e99", 400), ("/v1/completions", 405), ("/v1/%zz", 400)])
+def test_invalid_path_gets_a_valid_json_error(client, path, status):
+    assert_error(client.request("GET", path), status)
+
+
+def test_listed_requests_sum_to_the_usage(cluster):
+    client = cluster.create_tenant()
+    request_ids = {client.open_stream(SHORT_BODY).read_to_end().request_id for _ in range(5)}
+
+    first_page = client.get_json("/v1/requests?limit=3")
+    last_page = client.get_json(f"/v1/requests?limit=3&after={first_page['last_id']}")
+
+    assert first_page["has_more"] and not last_page["has_more"]
+    records = first_page["data"] + last_page["data"]
+    assert {record["id"] for record in records} == request_ids
+    assert (sum(record["usage"]["expert_calls"] for record in records)
+            == client.get_json("/v1/usage")["expert_calls"])
