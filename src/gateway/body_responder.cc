@@ -30,12 +30,16 @@ void BodyResponder::Advance() {
       SettleRequests(MakeDisconnectError());
     }
   }
-  // The exchange is held until the settlement, so that the next request on this
-  // connection sees the bill.
   if (state_ == State::kSettling && AreRequestsSettled()) {
     if (unsent_error_) SendError(*unsent_error_);
     Finish();
   }
+}
+
+// The exchange is normally held until the settlement, so that the connection's
+// next request sees the bill. A slow ledger must not hold it for long.
+void BodyResponder::HandleTick() {
+  if (state_ == State::kSettling && end_offset_) ReleaseExchange();
 }
 
 void BodyResponder::SendBody() {

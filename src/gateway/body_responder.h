@@ -14,6 +14,8 @@ class BodyResponder : public Responder {
  public:
   BodyResponder(RequestContext& context, Setup setup);
 
+  void HandleTick() override;
+
  private:
   enum class State { kGenerating, kFlushing, kSettling };
 

@@ -27,6 +27,22 @@ TEST_F(GenerationEndpointsTest, BillsBodyOnlyWhenAcknowledged) {
   }
 }
 
+TEST_F(GenerationEndpointsTest, FreesConnectionWhileSettlementWaits) {
+  FakeExchange& client =
+      Send("POST", "/v1/completions", MakeBody(3, kNoStream));
+  client.SetAcknowledgementLimit(0);
+  WaitUntil([&] { return client.has_response(); });
+  GetPostgres()->Freeze();
+
+  client.SetAcknowledgementLimit(1);
+
+  WaitForEnd(client);
+  EXPECT_EQ(responders_->size(), 1);
+  GetPostgres()->Unfreeze();
+  WaitUntil([this] { return responders_->size() == 0; });
+  ExpectRecord(client.GetHeader("x-request-id"), "completed", CountCalls(3));
+}
+
 TEST_F(GenerationEndpointsTest, RecordsEachPromptOfBatchOnce) {
   const std::string body = R"({"prompt":[[1,900],[1,901,902]],"max_tokens":2})";
   const FakeExchange& client =

@@ -66,7 +66,8 @@ void Responder::SendError(const ApiError& error) {
 }
 
 void Responder::Finish() {
-  setup_.exchange.reset();
+  is_finished_ = true;
+  ReleaseExchange();
   setup_.on_finish(*this);
 }
 

@@ -31,7 +31,7 @@ class Responder : private HttpExchange::Observer {
   ~Responder() override = default;
 
   // Call it at the checkpoint interval.
-  virtual void HandleTick() {}
+  virtual void HandleTick() = 0;
 
   // Ends the request early, with the retryable `error`.
   void Interrupt(const ApiError& error);
@@ -42,7 +42,7 @@ class Responder : private HttpExchange::Observer {
   virtual void Advance() = 0;
 
   void AdvanceUnlessFinished() {
-    if (!is_finished()) Advance();
+    if (!is_finished_) Advance();
   }
 
   // Claims the requests once all are prepared, so that the ledger records all
@@ -58,10 +58,10 @@ class Responder : private HttpExchange::Observer {
   HttpHeaders MakeHeaders() const;
   void SendError(const ApiError& error);
 
-  // Releases the exchange.
+  // Lets the connection serve its next request. exchange() is then invalid.
+  void ReleaseExchange() { setup_.exchange.reset(); }
   void Finish();
 
-  bool is_finished() const { return setup_.exchange == nullptr; }
   HttpExchange& exchange() const { return *setup_.exchange; }
   const std::vector<std::shared_ptr<RequestRunner>>& runners() const {
     return setup_.runners;
@@ -73,6 +73,7 @@ class Responder : private HttpExchange::Observer {
   void HandleDelivery() override { AdvanceUnlessFinished(); }
 
   Setup setup_;
+  bool is_finished_ = false;
   std::optional<ApiError> interruption_;
 };
 

@@ -8,11 +8,6 @@
 
 namespace moeserve {
 
-ResponderSet::ResponderSet(RequestContext& context)
-    : context_(context),
-      timer_(context.event_loop, std::chrono::milliseconds(100),
-             [this] { TickNextGroup(); }) {}
-
 void ResponderSet::AddResponder(Responder::Setup setup, bool is_stream) {
   Group& group = groups_[added_count_++ % kGroupCount];
   setup.on_finish = [this, &group](Responder& responder) {
@@ -28,6 +23,10 @@ void ResponderSet::AddResponder(Responder::Setup setup, bool is_stream) {
   }
   group.emplace(responder.get(), responder);
   ++size_;
+  if (!timer_) {
+    timer_.emplace(context_.event_loop, kTickInterval,
+                   [this] { TickNextGroup(); });
+  }
 }
 
 void ResponderSet::InterruptAll(const ApiError& error) {
@@ -37,6 +36,7 @@ void ResponderSet::InterruptAll(const ApiError& error) {
 }
 
 void ResponderSet::TickNextGroup() {
+  if (size_ == 0) return timer_.reset();
   for (const auto& [key, responder] : groups_[tick_count_++ % kGroupCount]) {
     responder->HandleTick();
   }

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 
 #include "absl/container/flat_hash_map.h"
 #include "gateway/responder.h"
@@ -14,7 +15,7 @@ namespace moeserve {
 // that checkpoints reach the ledger evenly and stall no stream.
 class ResponderSet {
  public:
-  explicit ResponderSet(RequestContext& context);
+  explicit ResponderSet(RequestContext& context) : context_(context) {}
 
   // Creates a responder. The caller then starts the runners of `setup`.
   void AddResponder(Responder::Setup setup, bool is_stream);
@@ -25,6 +26,7 @@ class ResponderSet {
 
  private:
   static constexpr size_t kGroupCount = 7;
+  static constexpr Duration kTickInterval = std::chrono::milliseconds(100);
   using Group = absl::flat_hash_map<Responder*, std::shared_ptr<Responder>>;
 
   void TickNextGroup();
@@ -34,7 +36,7 @@ class ResponderSet {
   size_t size_ = 0;
   size_t added_count_ = 0;
   size_t tick_count_ = 0;
-  PeriodicTimer timer_;
+  std::optional<PeriodicTimer> timer_;  // Absent while idle.
 };
 
 }  // namespace moeserve

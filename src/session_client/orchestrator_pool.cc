@@ -9,9 +9,9 @@
 namespace moeserve {
 namespace {
 
-constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(100);
+constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(200);
 // Spreads the replays of a drain over 3 s.
-constexpr size_t kEvictionBatchCount = 30;
+constexpr size_t kEvictionBatchCount = 15;
 
 }  // namespace
 
