@@ -1,0 +1,69 @@
+# Knowing which tokens were delivered
+
+A bill counts the tokens that the client's TCP stack acknowledged, and `[DONE]` follows the commit of
+that bill. So the gateway needs the acknowledged offset often, cheaply, and promptly at the end of a
+stream. All numbers here are tuning measurements from a shared 32-core VM at a load average of 23 to
+40, on loopback with the `tiny` model.
+
+## Reading the offset
+
+Each write records its end offset, and `SIOCOUTQ` gives the unacknowledged bytes. The ioctl runs at
+checkpoints (every 0.7 s), until the first token is delivered, and at the end, where it is polled
+from 250 us with backoff. `SO_TIMESTAMPING` with `SOF_TIMESTAMPING_TX_ACK` would raise an event
+instead, but was not built: on loopback the first poll usually succeeds, and an error queue is one
+more thing to drain.
+
+TLS uses memory BIOs instead of Asio's SSL stream, so that the offsets stay in TCP bytes.
+
+## Delayed acknowledgements
+
+On a reused connection Linux delays the acknowledgement of a lone small segment. It acknowledges on
+`read()` once two small segments are pending. The last token's chunk is therefore sent as two
+segments: the event, and the CRLF that closes the chunk. The token's offset excludes the CRLF, so it
+does not matter if that segment's own acknowledgement is late.
+
+Time from the last token to `[DONE]`, 60 requests of 1 to 4 tokens on one connection:
+
+| Last write | p50 | p90 | Max | Over 30 ms |
+|---|---|---|---|---|
+| One segment | 4.8 ms | 70.1 ms | 73.1 ms | 8 |
+| Two segments | 2.3 ms | 3.6 ms | 6.9 ms | 0 |
+
+Rejected without building: padding the event past the peer's receive MSS (visible to clients), and
+settling on "written" (overbills a client that has gone).
+
+## Clients that close with a reset
+
+A FIN acknowledges everything received. A client that closes with unread data sends RST instead, and
+the kernel drops the connection without processing its acknowledgement number. Tokens that the client
+had read were then missing from the bill. 40 clients that read 1 to 5 tokens and reset:
+
+| Rule on ECONNRESET | Billed less than read |
+|---|---|
+| The acknowledged offset | 7 |
+| The transmitted offset (`SIOCOUTQNSD`), unless retransmitting | 0 |
+
+Bytes that a closed receive window kept in our kernel are still not billed. The cost is that a token
+which crosses the RST on the wire is billed; it was written, so read <= billed <= written holds.
+
+## Clients that stop reading
+
+`TCP_NOTSENT_LOWAT` bounds kernel memory without limiting the bytes in flight. Tokens then wait as
+ids, not as events. After 128 the session is closed, and it is replayed through the failover path when
+the client returns, so the session protocol needs no flow control. A cancelled stream with
+unacknowledged tokens is reset, because the kernel would otherwise deliver tokens after the bill was
+fixed.
+
+## Cost per token
+
+| Measurement | CPU per token |
+|---|---|
+| A bare 230-byte `send()` over 1,000 loopback sockets, including the receiver's kernel path and wake-up | 10.0 to 10.2 us |
+| Gateway, 1,000 streams, 20,000 tokens/s and 108 requests/s, per-request work included | 7.3 us user + 16.4 us system |
+| Gateway, 15,000 streams, 23,000 tokens/s and 445 requests/s (114 MB resident) | 8.7 us user + 17.9 us system |
+
+The target was 15 us, and this misses it. The profile is 77% kernel, and its largest entry (33%) is
+`_raw_spin_unlock_irqrestore`, probably the wake-up of the client. User time is spread over many
+functions, none above 2.4%. I expected formatting to dominate, and it does not; the likely cause is
+cold cache lines, since a stream is touched once in 50 ms. Not tried: prefetching the next sessions
+of a batch, `io_uring` to batch the sends, and several event loops in one process.

@@ -1,0 +1,27 @@
+# Enforcing quotas across gateways
+
+Quotas must hold over all gateways, without the controller, and a refusal must not touch the database.
+
+| Option | Verdict |
+|---|---|
+| Count in PostgreSQL at acceptance | Exact, but a flood of refusals becomes database load |
+| The controller hands out shares | Shares freeze while it is down, and `max_streams = 1` cannot be divided |
+| One owning gateway per tenant | Exact, but adds a round trip to every request, and a failover |
+| **Every gateway replicates the bucket and gossips its changes** | Built. Decisions are local; the error is what arrives within one gossip delay |
+
+Only the last was built. Changes are sent at once, at most every 2 ms per peer, which caps a gateway
+at 500 messages/s at any cluster size. Tenants without limits are reported only every 500 ms, so the
+benchmark's tenants cost nothing. Stream counts are absolute and tied to the connection, so a dead
+gateway's slots free themselves. Because the bucket may go negative, overshoot is repaid: in the unit
+test, four replicas that are each offered 30 times the rate for 100 s admit the rate plus the burst
+to within one second's worth.
+
+## What to charge at admission
+
+| Option | Problem |
+|---|---|
+| Only work already done | A two-token prompt costs 188 calls, so one default bucket admits 21,000 requests before their output is felt |
+| All of `max_tokens` | Chat defaults to the rest of the context, 393,000 calls, so a tenant far below its rate is throttled |
+| **All with `ignore_eos`, else at most 256 tokens; refund or charge the difference** | Long outputs become debt |
+
+256 is a little above the mean output of `peak` (200). It was not tuned.

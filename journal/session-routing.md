@@ -1,0 +1,15 @@
+# Choosing an orchestrator
+
+A prefix is cached per orchestrator, so a tenant's prompts should meet. But tenant sizes are Zipf(1.1),
+and the busiest orchestrator sets the rate that the cluster can sustain, so a plain hash will not do.
+
+The gateway uses rendezvous hashing of (tenant, first 32 tokens), weighted by threads, and skips an
+orchestrator that has 3% plus 2 sessions more than its share, or a prefill queue 100 ms above the mean.
+A hot prefix spills to its second choice, which all gateways agree on, and is then cached there too.
+Rendezvous hashing needs no ring, and a pass over a few hundred candidates per request is cheap.
+
+Load reports are up to 100 ms old, so a gateway counts its own sessions exactly and takes only the
+other gateways' from the report. Without that, all replays after a failure would go to the same
+survivor. In the unit test, 1,600 sessions with one key stay within the bound on three orchestrators.
+
+The three bounds are first guesses. They have not been tuned against goodput or the cache hit rate.
