@@ -54,7 +54,7 @@ def query_server(url: str, prompt: list[int]) -> Distribution:
 def compute_distance(left: Distribution, right: Distribution) -> float:
     """Returns the total variation distance. The less likely tokens of `left` count as one."""
     differences = [left[text] - right.get(text, 0) for text in list(left)[:REFERENCE_TOKEN_COUNT]]
-    return (sum(map(abs, differences)) + abs(sum(differences))) / 2
+    return (sum(abs(difference) for difference in differences) + abs(sum(differences))) / 2
 
 
 def print_comparison(label: str, left: list[Distribution], right: list[Distribution]) -> float:

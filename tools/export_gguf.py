@@ -107,7 +107,8 @@ def describe_experts(
     experts = range(model.config["num_local_experts"])
 
     def read_matrix(expert: int) -> Matrix:
-        return model.read_expert(layer, expert)._asdict()[kind]
+        matrix: Matrix = getattr(model.read_expert(layer, expert), kind)
+        return matrix
 
     return Tensor(f"blk.{layer}.ffn_{kind}_exps.weight", tensor_type,
                   (len(experts), *read_matrix(0).values.shape),
