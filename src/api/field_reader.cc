@@ -103,15 +103,18 @@ absl::StatusOr<json::object> ParseJsonBody(std::string_view body) {
   json::parse_options options;
   options.max_depth = kMaxJsonDepth;
   json::error_code error;
-  json::value value = json::parse(body, error, {}, options);
+  json::parser parser({}, options);
+  const size_t error_offset = parser.write(body, error);
   if (error) {
     return MakeParameterError(
         "",
         fmt::format("the request body must be UTF-8 JSON nested at most {} "
-                    "deep: {}",
-                    kMaxJsonDepth, error.message()),
+                    R"(deep: {} at byte {}, before "{}")",
+                    kMaxJsonDepth, error.message(), error_offset,
+                    body.substr(error_offset, kMaxQuotedValueSize)),
         "invalid_json");
   }
+  json::value value = parser.release();
   if (!value.is_object()) {
     return MakeParameterError(
         "", "the request body must be a JSON object; got " + QuoteValue(value),

@@ -138,6 +138,8 @@ TEST(RequestParserTest, RejectsMalformedBodies) {
   for (const std::string& body : bodies) {
     EXPECT_EQ(GetError(body).code, "invalid_json");
   }
+  EXPECT_THAT(GetError(R"({"top_p": NaN})").message,
+              HasSubstr(R"(at byte 10, before "NaN}")"));
 }
 
 TEST(RequestParserTest, ReportsContextOverflow) {
