@@ -37,6 +37,10 @@ absl::StatusOr<ModelConfig> PrepareModel(const ClusterOptions& options,
   const bool should_keep = options.model_directory.empty()
                                ? config.ok() && !is_specified
                                : !absl::IsNotFound(config.status());
+  if (should_keep && is_specified && config.ok()) {
+    spdlog::warn("--preset and --seed are ignored, because {} holds {}",
+                 model_directory.string(), config->name);
+  }
   if (should_keep) return config;
   GeneratorOptions generator;
   generator.preset = options.preset.value_or(generator.preset);

@@ -21,12 +21,27 @@ namespace json = boost::json;
 using ProcessResult = absl::StatusOr<std::unique_ptr<ChildProcess>>;
 
 constexpr const char* kEtcdProgram = "/usr/bin/etcd";
-constexpr const char* kPatroniProgram = "/usr/bin/patroni";
 constexpr const char* kOpensslProgram = "/usr/bin/openssl";
 // A self-signed certificate and its key. Whoever can write to etcd controls
 // PostgreSQL, so etcd accepts only peers and clients that present it.
 constexpr const char* kCertificate = "etcd.crt";
 constexpr const char* kKey = "etcd.key";
+
+// Takes the configuration file and the member's name.
+constexpr const char* kPatroniScript = R"sh(
+# Patroni would promote this member if it still held the leader key, even with
+# an old disk. Without the key, it must win an election by WAL position.
+key=/service/moeserve/leader
+until printf 'value("%s") = "%s"\n\ndel %s\n\n\n' $key "$2" $key | etcdctl txn
+do sleep 1; done
+
+# Patroni's children do not inherit its descriptors.
+case $1 in /proc/self/*)
+  export PATRONI_POSTGRESQL_DATA_DIR=/proc/$$/fd/3/data
+  export PATRONI_POSTGRESQL_PGPASS=/proc/$$/fd/3/pgpass
+esac
+exec patroni "$1"
+)sh";
 
 // Each vector has one port for each replica.
 struct Topology {
@@ -145,9 +160,7 @@ json::object BuildClusterSettings() {
           {"retry_timeout", 7},
           {"synchronous_mode", true},
           {"synchronous_mode_strict", true},
-          // A primary that comes back may have an old disk, so a standby takes
-          // over rather than waiting for it.
-          {"primary_start_timeout", 0},
+          {"check_timeline", true},
           {"postgresql",
            {{"use_pg_rewind", true},
             {"remove_data_directory_on_rewind_failure", true},
@@ -173,7 +186,7 @@ json::object BuildPatroniConfig(const Topology& topology, const Member& member,
   return {{"scope", "moeserve"},
           {"name", member.name},
           {"log", json::object{{"level", "WARNING"}}},  // INFO logs every loop.
-      {"watchdog", json::object{{"mode", "off"}}},
+          {"watchdog", json::object{{"mode", "off"}}},
           {"restapi",
            {{"listen", api_address},
             {"connect_address", api_address},
@@ -212,19 +225,20 @@ ProcessResult StartPatroni(const Topology& topology, const Member& member) {
       directory.WriteFile("patroni.yml",  // JSON is valid YAML.
                           json::serialize(BuildPatroniConfig(
                               topology, member, directory, programs))));
-  std::vector<std::string> command = {kPatroniProgram,
-                                      directory.GetServerPath("patroni.yml")};
-  if (directory.GetServerPath("data") != data_directory) {
-    // Patroni's children do not inherit the descriptor, so they use its own.
-    command = {"/bin/sh", "-c",
-               fmt::format("PATRONI_POSTGRESQL_DATA_DIR={} "
-                           "PATRONI_POSTGRESQL_PGPASS={} exec {}",
-                           directory.GetServerPath("data", "$$"),
-                           directory.GetServerPath("pgpass", "$$"),
-                           fmt::join(command, " "))};
-  }
-  return ChildProcess::Start(
-      directory.GetProcessOptions(std::move(command), member.log_file));
+  RETURN_IF_ERROR(directory.WriteFile("start.sh", kPatroniScript));
+  ProcessOptions options = directory.GetProcessOptions(
+      {"/bin/sh", directory.GetServerPath("start.sh"),
+       directory.GetServerPath("patroni.yml"), member.name},
+      member.log_file);
+  options.environment->insert(
+      options.environment->end(),
+      {fmt::format(
+           "ETCDCTL_ENDPOINTS=https://127.0.0.1:{}",
+           fmt::join(topology.etcd_client_ports, ",https://127.0.0.1:")),
+       "ETCDCTL_CACERT=" + directory.GetServerPath(kCertificate),
+       "ETCDCTL_CERT=" + directory.GetServerPath(kCertificate),
+       "ETCDCTL_KEY=" + directory.GetServerPath(kKey)});
+  return ChildProcess::Start(options);
 }
 
 absl::Status CheckReplication(const Topology& topology) {
@@ -267,11 +281,11 @@ Service MakeService(const std::string& role, int index, uint16_t port,
 
 absl::StatusOr<LedgerServices> PlanReplicatedLedger(
     int replica_count, const DataDirectory& directory, PortAllocator& ports) {
-  if (!fs::exists(kEtcdProgram) || !fs::exists(kPatroniProgram)) {
+  if (!fs::exists(kEtcdProgram) || !fs::exists("/usr/bin/etcdctl") ||
+      !fs::exists("/usr/bin/patroni")) {
     return absl::FailedPreconditionError(
-        "--ledger-replicas above 1 needs the packages patroni, python3-etcd "
-        "and "
-        "etcd-server");
+        "--ledger-replicas above 1 needs the packages patroni, python3-etcd, "
+        "etcd-server and etcd-client");
   }
   spdlog::info("starting {} PostgreSQL servers under Patroni", replica_count);
   Topology topology;

@@ -76,10 +76,9 @@ absl::Status ServerDirectory::WriteFile(const std::string& name,
   return SetOwner(path() / name);
 }
 
-std::string ServerDirectory::GetServerPath(const std::string& name,
-                                           const std::string& process) const {
+std::string ServerDirectory::GetServerPath(const std::string& name) const {
   if (!account_ || AreParentsSearchable(path())) return path() / name;
-  return fmt::format("/proc/{}/fd/{}/{}", process, kInheritedDescriptor, name);
+  return fmt::format("/proc/self/fd/{}/{}", kInheritedDescriptor, name);
 }
 
 ProcessOptions ServerDirectory::GetProcessOptions(

@@ -31,9 +31,8 @@ class ServerDirectory {
                          std::string_view contents) const;
 
   // Returns the path by which the server reaches `name`. It is under
-  // /proc/`process` if the real path is not accessible.
-  std::string GetServerPath(const std::string& name,
-                            const std::string& process = "self") const;
+  // /proc/self/fd if the real path is not accessible.
+  std::string GetServerPath(const std::string& name) const;
 
   // The options are valid while this object exists.
   ProcessOptions GetProcessOptions(std::vector<std::string> command,
