@@ -60,6 +60,8 @@ class PostgresLedger : public Ledger {
                       GetWorkerOptions(options.url, "claims", options.timeout)),
         query_worker_(event_loop, GetWorkerOptions(options.url, "queries",
                                                    options.timeout)),
+        report_worker_(event_loop, GetWorkerOptions(options.url, "reports",
+                                                    options.timeout)),
         maintenance_worker_(
             event_loop,
             GetWorkerOptions(options.url, "maintenance", 2 * options.timeout)),
@@ -125,7 +127,7 @@ class PostgresLedger : public Ledger {
 
   void ListRequests(RequestListQuery query,
                     Callback<RequestPage> callback) override {
-    query_worker_.Submit<RequestPage>(
+    report_worker_.Submit<RequestPage>(
         [query](auto& connection) {
           return ReadRequestPage(connection, query);
         },
@@ -134,7 +136,7 @@ class PostgresLedger : public Ledger {
 
   void GetUsage(TenantId tenant_id, Period period,
                 Callback<Usage> callback) override {
-    query_worker_.Submit<Usage>(
+    report_worker_.Submit<Usage>(
         [tenant_id, period](auto& connection) {
           return ReadUsage(connection, tenant_id, period);
         },
@@ -174,7 +176,7 @@ class PostgresLedger : public Ledger {
 
   void ListApiKeys(TenantId tenant_id,
                    Callback<std::vector<ApiKeyInfo>> callback) override {
-    query_worker_.Submit<std::vector<ApiKeyInfo>>(
+    report_worker_.Submit<std::vector<ApiKeyInfo>>(
         [=](auto& connection) { return ReadApiKeys(connection, tenant_id); },
         std::move(callback));
   }
@@ -261,6 +263,7 @@ class PostgresLedger : public Ledger {
   RequestOwner owner_;
   postgres::Worker claim_worker_;
   postgres::Worker query_worker_;
+  postgres::Worker report_worker_;  // Keeps slow reads from delaying resumes.
   postgres::Worker maintenance_worker_;
   RequestBatcher<AcceptItem> accepts_;
   RequestBatcher<RequestReference> takeovers_;

@@ -1,0 +1,248 @@
+// Drives a private, durable PostgreSQL through the Ledger API.
+
+#include <benchmark/benchmark.h>
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <csignal>
+#include <ctime>
+#include <deque>
+#include <random>
+#include <thread>
+
+#include "base/crypto.h"
+#include "base/temporary_directory_testing.h"
+#include "ledger/ledger.h"
+#include "ledger/request_store.h"
+#include "ledger/schema.h"
+#include "rpc/periodic_timer.h"
+#include "supervisor/port_allocator.h"
+#include "supervisor/postgres_server.h"
+
+namespace moeserve {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+
+constexpr int kGatewayCount = 4;
+constexpr int kTenantCount = 400;
+constexpr int kTokenCount = 200;
+constexpr Duration kStreamDuration = 7500ms;
+constexpr Duration kCheckpointInterval = 800ms;
+constexpr Duration kRunDuration = 40s;
+constexpr int64_t kMonthSeconds = 29 * 86400;
+
+class Server {
+ public:
+  Server() : process_(StartPostgres(options_).value()) {
+    while (!OpenLedger(url()).ok()) std::this_thread::sleep_for(20ms);
+  }
+
+  std::string url() const {
+    return FormatPostgresUrl({&options_.port, 1}, options_.password);
+  }
+
+  // Shuts the server down, which adds its CPU time to RUSAGE_CHILDREN.
+  void Stop() {
+    process_->Signal(SIGINT);
+    process_->WaitForExit();
+  }
+
+  void Restart() {
+    process_ = StartPostgres(options_).value();
+    while (!OpenLedger(url()).ok()) std::this_thread::sleep_for(20ms);
+  }
+
+ private:
+  TemporaryDirectory directory_;
+  PortAllocator ports_;
+  PostgresOptions options_{directory_.path() / "postgres",
+                           directory_.path() / "postgres.log",
+                           ports_.ReserveAny().value(), GenerateRandomHex(16)};
+  std::unique_ptr<ChildProcess> process_;
+};
+
+// Spreads completed requests over the last month; tenant 1 has a fifth of them.
+void AddHistory(const Server& server, int64_t row_count) {
+  auto connection = OpenLedger(server.url()).value();
+  connection.set_deadline(TimePoint::max());
+  const std::string script =
+      fmt::format(R"(
+    INSERT INTO requests
+      SELECT 'cmpl-' || lpad(to_hex(n), 32, '0'),
+             CASE WHEN n % 5 = 0 THEN 1 ELSE 1 + n % {1} END,
+             {2} - {3} + n * {3} / {0}, 0, 0, 1000, 400, 55108, 96, 200,
+             'completed', NULL, NULL, NULL, sha256('')
+      FROM generate_series(1::bigint, {0}) AS n;
+    INSERT INTO usage_deltas
+      SELECT tenant_id, created_time, 1, 1000, 400, 200, 74308 FROM requests;
+    SELECT roll_up_usage())",
+                  row_count, kTenantCount, std::time(nullptr), kMonthSeconds);
+  for (const std::string& statement : {script, std::string("VACUUM ANALYZE")}) {
+    const absl::Status status = connection.ExecuteScript(statement);
+    if (!status.ok()) throw std::runtime_error(status.ToString());
+  }
+}
+
+double GetCpuSeconds(int who) {
+  rusage usage{};
+  getrusage(who, &usage);
+  return usage.ru_utime.tv_sec + usage.ru_stime.tv_sec +
+         1e-6 * (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec);
+}
+
+// Open-loop arrivals of streams that checkpoint and then settle.
+class Load {
+ public:
+  Load(const std::string& url, double request_rate)
+      : request_rate_(request_rate) {
+    for (auto& ledger : ledgers_) {
+      ledger = Ledger::Create(event_loop_, {.url = url}, metrics_,
+                              {[](const Ownership&, OwnerNotice) {}})
+                   .value();
+    }
+  }
+
+  void Run(benchmark::State& state) {
+    const PeriodicTimer timer(event_loop_, 1ms, [this] { Tick(); });
+    event_loop_.run_for(kRunDuration);
+    ReportLatencies("accept", accept_latencies_, state);
+    ReportLatencies("settle", settle_latencies_, state);
+    state.counters["settled_per_s"] =
+        settle_latencies_.size() / ToSeconds(kRunDuration - kStreamDuration);
+    state.counters["streams"] = checkpoints_.size() + settlements_.size();
+    state.counters["errors"] = error_count_;
+  }
+
+ private:
+  struct Stream {
+    Ledger* ledger;
+    Ownership ownership;
+    TimePoint start_time;
+    TimePoint due_time;
+  };
+
+  static void ReportLatencies(const std::string& name,
+                              std::vector<double>& latencies,
+                              benchmark::State& state) {
+    std::ranges::sort(latencies);
+    for (const int percentile : {50, 99}) {
+      state.counters[fmt::format("{}_p{}_ms", name, percentile)] =
+          latencies.at(latencies.size() * percentile / 100);
+    }
+  }
+
+  void Tick() {
+    const TimePoint now = Clock::now();
+    while (request_count_ < ToSeconds(now - start_time_) * request_rate_) {
+      Accept(*ledgers_[request_count_++ % kGatewayCount], now);
+    }
+    for (; !checkpoints_.empty() && checkpoints_[0].due_time <= now;
+         checkpoints_.pop_front()) {
+      Stream stream = checkpoints_[0];
+      const auto age = stream.due_time - stream.start_time;
+      stream.ledger->Checkpoint(
+          stream.ownership,
+          std::span(tokens_).first(kTokenCount * age / kStreamDuration));
+      const bool is_last = age + kCheckpointInterval >= kStreamDuration;
+      stream.due_time += is_last ? kStreamDuration - age : kCheckpointInterval;
+      (is_last ? settlements_ : checkpoints_).push_back(std::move(stream));
+    }
+    for (; !settlements_.empty() && settlements_[0].due_time <= now;
+         settlements_.pop_front()) {
+      settlements_[0].ledger->Settle(settlements_[0].ownership, tokens_, {},
+                                     [this, now](const auto& record) {
+                                       RecordLatency(record.ok(), now,
+                                                     settle_latencies_);
+                                     });
+    }
+  }
+
+  void Accept(Ledger& ledger, TimePoint now) {
+    // Log-uniform, which is close to Zipf(1).
+    const double tenant =
+        std::pow(kTenantCount, std::generate_canonical<double, 32>(random_));
+    ledger.Accept(
+        {.id = GenerateRequestId("cmpl-"),
+         .tenant_id = static_cast<TenantId>(tenant),
+         .created_time = std::time(nullptr),
+         .body_hash = std::string(32, 'h'),
+         .layer_count = 24,
+         .prompt_token_count = 1000,
+         .payload = GenerateRandomBytes(2000)},
+        [this, &ledger, now](const absl::StatusOr<Claim>& claim) {
+          RecordLatency(claim.ok(), now, accept_latencies_);
+          if (!claim.ok()) return;
+          checkpoints_.push_back({&ledger, *claim->ownership, Clock::now(),
+                                  Clock::now() + kCheckpointInterval});
+        });
+  }
+
+  void RecordLatency(bool is_ok, TimePoint start_time,
+                     std::vector<double>& latencies) {
+    error_count_ += is_ok ? 0 : 1;
+    if (is_ok) latencies.push_back(ToMilliseconds(Clock::now() - start_time));
+  }
+
+  const double request_rate_;
+  const std::vector<TokenId> tokens_ = std::vector<TokenId>(kTokenCount, 1000);
+  boost::asio::io_context event_loop_;
+  prometheus::Registry metrics_;
+  std::array<std::unique_ptr<Ledger>, kGatewayCount> ledgers_;
+  const TimePoint start_time_ = Clock::now() + 200ms;  // After connecting.
+  std::mt19937 random_;
+  std::deque<Stream> checkpoints_;
+  std::deque<Stream> settlements_;
+  std::vector<double> accept_latencies_;
+  std::vector<double> settle_latencies_;
+  int64_t request_count_ = 0;
+  int error_count_ = 0;
+};
+
+// Returns the median time to read the usage of the busiest tenant, with bounds
+// that are not aligned to a rollup.
+double MeasureMonthUsageMs(const Server& server) {
+  auto connection = OpenLedger(server.url()).value();
+  const int64_t end_time = std::time(nullptr) / 900 * 900 - 1;
+  std::vector<double> times(21);
+  for (double& time : times) {
+    const TimePoint start_time = Clock::now();
+    benchmark::DoNotOptimize(
+        ReadUsage(connection, 1, {end_time - kMonthSeconds + 3600, end_time})
+            .value());
+    time = ToMilliseconds(Clock::now() - start_time);
+  }
+  std::ranges::sort(times);
+  return times[times.size() / 2];
+}
+
+void BenchmarkLedger(benchmark::State& state) {
+  Server server;
+  AddHistory(server, state.range(1));
+  state.counters["month_usage_ms"] = MeasureMonthUsageMs(server);
+  server.Stop();
+  const double server_start_seconds = GetCpuSeconds(RUSAGE_CHILDREN);
+  const double client_start_seconds = GetCpuSeconds(RUSAGE_SELF);
+  server.Restart();
+  while (state.KeepRunning()) Load(server.url(), state.range(0)).Run(state);
+  server.Stop();
+  state.counters["postgres_cores"] =
+      (GetCpuSeconds(RUSAGE_CHILDREN) - server_start_seconds) /
+      ToSeconds(kRunDuration);
+  state.counters["client_cores"] =
+      (GetCpuSeconds(RUSAGE_SELF) - client_start_seconds) /
+      ToSeconds(kRunDuration);
+}
+
+BENCHMARK(BenchmarkLedger)
+    ->ArgNames({"rate", "rows"})
+    ->Args({100, 0})
+    ->Args({4000, 0})
+    ->Args({4000, 10'000'000})
+    ->Iterations(1)
+    ->Unit(benchmark::kSecond);
+
+}  // namespace
+}  // namespace moeserve
