@@ -8,6 +8,8 @@
 #include "bench/progress.h"
 #include "bench/rate_search.h"
 #include "bench/report.h"
+#include "bench/roofline.h"
+#include "model/config_file.h"
 
 namespace moeserve::bench {
 
@@ -112,6 +114,20 @@ absl::StatusOr<SearchOutput> RunGeneratedLoad(CommandOptions& options) {
   return SearchOutput{.result = std::move(output.result)};
 }
 
+absl::StatusOr<json::object> MeasureClusterRoofline(
+    const CommandOptions& options, double goodput_per_core) {
+  ASSIGN_OR_RETURN(const Deployment deployment,
+                   Deployment::Load(options.cluster_file));
+  ASSIGN_OR_RETURN(const ModelConfig config,
+                   LoadModelConfig(options.model_directory.empty()
+                                       ? deployment.model_directory
+                                       : options.model_directory));
+  const CoreSet cores = GetServerCores(deployment);
+  return MeasureRoofline(config, options.workload,
+                         cores.empty() ? GetAffinity(0) : cores,
+                         goodput_per_core);
+}
+
 }  // namespace
 
 absl::StatusOr<json::object> RunCommand(CommandOptions options) {
@@ -146,6 +162,11 @@ absl::StatusOr<json::object> RunCommand(CommandOptions options) {
   }
   json::object report = BuildReport(output.result);
   if (options.is_search) report["search"] = output.steps;
+  if (options.should_measure_roofline) {
+    ASSIGN_OR_RETURN(report["roofline"],
+                     MeasureClusterRoofline(
+                         options, GetJsonNumber(report, "/goodput_per_core")));
+  }
   return report;
 }
 

@@ -22,6 +22,7 @@ struct CommandOptions {
   std::optional<double> duration_s;
   RunOptions run;  // Without the window.
   bool is_search = false;
+  bool should_measure_roofline = false;
   std::filesystem::path trace_output_file;
   std::filesystem::path result_output_file;
   std::vector<std::filesystem::path> merge_files;

@@ -1,5 +1,7 @@
 #include "bench/deployment.h"
 
+#include <algorithm>
+
 #include "base/file.h"
 #include "base/status_macros.h"
 
@@ -66,6 +68,10 @@ absl::StatusOr<Deployment> Deployment::FromUrls(
                    deployment.Fetch(http::verb::get, "/v1/models", api_key));
   deployment.model = GetJsonString(models, "/data/0/id");
   return deployment;
+}
+
+const ServerProcess& Deployment::FindProcess(std::string_view role) const {
+  return *std::ranges::find(processes, role, &ServerProcess::role);
 }
 
 absl::StatusOr<json::value> Deployment::Fetch(http::verb method,

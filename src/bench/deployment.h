@@ -37,6 +37,9 @@ struct Deployment {
                                     const std::string& api_key,
                                     const std::string& body = "") const;
 
+  // Returns the first process with `role`, which must exist.
+  const ServerProcess& FindProcess(std::string_view role) const;
+
   bool is_moeserve = true;  // False disables all checks and /admin/status.
   std::vector<HttpServer> servers;
   std::string model;

@@ -100,7 +100,7 @@ absl::StatusOr<json::value> FetchJson(const HttpServer& server,
                         fmt::format("{} returned status {}: {:.200}", url,
                                     response.result_int(), response.body()));
   }
-  return ParseJson(response.body());
+  return response.body().empty() ? json::value() : ParseJson(response.body());
 }
 
 }  // namespace moeserve::bench

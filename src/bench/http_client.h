@@ -28,7 +28,8 @@ HttpRequest BuildHttpRequest(const HttpServer& server, http::verb method,
                              const std::string& path,
                              const std::string& api_key, std::string body = "");
 
-// Sends one request and waits up to 10 s for a 2xx response with a JSON body.
+// Sends one request and waits up to 10 s for a 2xx response with a JSON or
+// empty body.
 absl::StatusOr<json::value> FetchJson(const HttpServer& server,
                                       const HttpRequest& request);
 

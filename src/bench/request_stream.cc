@@ -8,6 +8,7 @@
 #include <limits>
 #include <utility>
 
+#include "absl/strings/numbers.h"
 #include "base/crypto.h"
 #include "bench/request_body.h"
 
@@ -156,6 +157,10 @@ void RequestStream::HandleRead(ErrorCode error) {
 void RequestStream::HandleHeader() {
   const auto& response = http_parser_->get();
   record_.http_status = static_cast<int>(response.result_int());
+  if (int seconds = 0; absl::SimpleAtoi(
+          std::string(response[http::field::retry_after]), &seconds)) {
+    record_.retry_after_s = seconds;
+  }
   if (record_.http_status != 200 || !deployment_.is_moeserve) return;
   const std::string id(response["x-request-id"]);
   if (!record_.id.empty() && id != record_.id) {

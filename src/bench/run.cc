@@ -6,7 +6,6 @@
 #include <optional>
 #include <thread>
 
-#include "absl/cleanup/cleanup.h"
 #include "base/machine.h"
 #include "base/status_macros.h"
 #include "bench/billing_check.h"
@@ -104,9 +103,7 @@ class Run {
   }
 
   absl::Status SendLoad(Load load) {
-    const absl::Cleanup restore_affinity = [cores = GetAffinity(0)] {
-      SetAffinity(cores).IgnoreError();
-    };
+    const AffinityGuard guard;
     LoadOptions load_options{
         .client = options_.client,
         .routing = options_.routing,
@@ -162,15 +159,19 @@ class Run {
   }
 
   void TakeSnapshot(double now_s) {
-    if (options_.shard_index == 0) {
-      output_.snapshots.push_back(TakeServerSnapshot(deployment_, now_s));
-    }
     has_last_snapshot_ = now_s >= window_.end_s;
     next_snapshot_s_ =
-        options_.snapshot_interval_s > 0
+        options_.on_snapshot
             ? std::min(next_snapshot_s_ + options_.snapshot_interval_s,
                        window_.end_s)
             : window_.end_s;
+    if (options_.shard_index != 0) return;
+    const ServerSnapshot snapshot = TakeServerSnapshot(deployment_, now_s);
+    if (options_.on_snapshot) options_.on_snapshot(snapshot);
+    if (!window_snapshot_) window_snapshot_ = snapshot;
+    if (has_last_snapshot_) {
+      result_.server = SummarizeServer(*window_snapshot_, snapshot);
+    }
   }
 
   void PrintLoadProgress(const LoadProgress& progress, double now_s) {
@@ -205,10 +206,6 @@ class Run {
   void Summarize() {
     result_.totals = SummarizeRecords(output_.records, window_,
                                       options_.settings.gap_limit_ms / 1e3);
-    if (output_.snapshots.size() >= 2) {
-      result_.server =
-          SummarizeServer(output_.snapshots.front(), output_.snapshots.back());
-    }
     result_.violations.clear();
     std::set<std::string> errors;
     for (const RequestRecord& record : output_.records) {
@@ -233,6 +230,7 @@ class Run {
   std::optional<Tokenizer> tokenizer_;
   std::optional<ReferenceModel> model_;  // Set if the run is checked.
   ServerSnapshot initial_snapshot_;
+  std::optional<ServerSnapshot> window_snapshot_;  // At the window's start.
   int64_t measured_count_ = 0;
   TimePoint start_time_;
   double next_snapshot_s_ = window_.start_s;

@@ -1,6 +1,7 @@
 #ifndef MOESERVE_BENCH_RUN_H_
 #define MOESERVE_BENCH_RUN_H_
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -35,15 +36,14 @@ struct RunOptions {
   CoreSet client_cores;     // Empty keeps the affinity of the calling thread.
   double server_cores = 0;  // 0 reads the affinity of the server processes.
   double verify_fraction = 1;
-  // Takes server snapshots at this interval, besides those at the window's
-  // ends, and keeps doing so until the window ends. 0 takes no others.
-  double snapshot_interval_s = 0;
+  // If set, receives a snapshot at this interval throughout the window.
+  std::function<void(const ServerSnapshot&)> on_snapshot;
+  double snapshot_interval_s = 1;
 };
 
 struct RunOutput {
   RunResult result;
   std::vector<RequestRecord> records;
-  std::vector<ServerSnapshot> snapshots;  // From the window's start to its end.
 };
 
 // Sends `load`, checks the responses and summarizes them. Violations are part

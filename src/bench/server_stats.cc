@@ -47,17 +47,10 @@ double GetMaxOverMean(const std::vector<double>& values) {
 
 double GetHotExpertShare(const ServerSnapshot& first,
                          const ServerSnapshot& last) {
-  std::vector<double> calls;
-  for (size_t layer = 0; layer < GetJsonArray(last.status, "/layers").size();
-       ++layer) {
-    for (int expert = 0; expert < GetJsonNumber(last.status, "/expert_count");
-         ++expert) {
-      const std::string path =
-          fmt::format("/layers/{}/expert_call_counts/{}", layer, expert);
-      calls.push_back(std::max(
-          GetJsonNumber(last.status, path) - GetJsonNumber(first.status, path),
-          0.0));
-    }
+  std::vector<double> calls = GetExpertCallCounts(last);
+  const std::vector<double> earlier_calls = GetExpertCallCounts(first);
+  for (size_t i = 0; i < std::min(calls.size(), earlier_calls.size()); ++i) {
+    calls[i] = std::max(calls[i] - earlier_calls[i], 0.0);
   }
   const double total = Sum(calls);
   std::sort(calls.rbegin(), calls.rend());
@@ -85,6 +78,18 @@ ServerSnapshot TakeServerSnapshot(const Deployment& deployment, double time_s) {
 double GetCounterGrowth(const ServerSnapshot& first, const ServerSnapshot& last,
                         std::string_view path) {
   return first.status.is_null() ? 0 : Sum(GetGrowthByNode(first, last, path));
+}
+
+std::vector<double> GetExpertCallCounts(const ServerSnapshot& snapshot) {
+  std::vector<double> counts;
+  for (const json::value& layer : GetJsonArray(snapshot.status, "/layers")) {
+    for (int expert = 0;
+         expert < GetJsonNumber(snapshot.status, "/expert_count"); ++expert) {
+      counts.push_back(
+          GetJsonNumber(layer, fmt::format("/expert_call_counts/{}", expert)));
+    }
+  }
+  return counts;
 }
 
 double SumNodeField(const ServerSnapshot& snapshot, std::string_view path) {

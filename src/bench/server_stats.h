@@ -22,6 +22,9 @@ ServerSnapshot TakeServerSnapshot(const Deployment& deployment, double time_s);
 double GetCounterGrowth(const ServerSnapshot& first, const ServerSnapshot& last,
                         std::string_view path);
 
+// Returns the executed calls of each expert of each layer.
+std::vector<double> GetExpertCallCounts(const ServerSnapshot& snapshot);
+
 // Returns the sum of a field over the nodes.
 double SumNodeField(const ServerSnapshot& snapshot, std::string_view path);
 

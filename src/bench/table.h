@@ -8,8 +8,8 @@
 namespace moeserve::bench {
 
 // Formats a report for a terminal: one line for each scalar or small object,
-// and columns for an array of objects. Shows the first tenants and no time
-// series.
+// and columns for an array of objects. Shows only the first `tenants`, and
+// omits `time_series` and `reports`.
 std::string FormatTable(const json::object& report);
 
 }  // namespace moeserve::bench

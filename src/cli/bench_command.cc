@@ -9,12 +9,15 @@
 #include "bench/table.h"
 #include "cli/command.h"
 #include "cli/node_flags.h"
+#include "model/presets.h"
+#include "scenarios/scenarios.h"
 
 namespace moeserve::bench {
 namespace {
 
 struct BenchFlags {
   CommandOptions command;
+  ScenarioOptions scenario;
   bool is_json = false;
 };
 
@@ -182,11 +185,58 @@ void AddReportFlags(CLI::App& app, BenchFlags& flags) {
   app.add_option("--write-trace", options.trace_output_file,
                  "Write the workload as a trace, and send nothing")
       ->excludes("--trace", "--search", "--concurrency");
+  app.add_flag("--roofline", options.should_measure_roofline,
+               "After the run, measure the hardware limits on the cores of the "
+               "local cluster")
+      ->needs("--cluster")
+      ->excludes("--trace");
   app.add_flag("--json", flags.is_json, "Print the report as JSON");
 }
 
-absl::Status RunBench(const BenchFlags& flags) {
-  ASSIGN_OR_RETURN(const json::object report, RunCommand(flags.command));
+void AddScenarioFlags(CLI::App& app, ScenarioOptions& options) {
+  app.option_defaults()->group("Scenarios");
+  CLI::Option* scenario =
+      app.add_option("--scenario", options.name,
+                     "Start clusters on this machine and compare them with the "
+                     "scenario's targets. --rate replaces the search for their "
+                     "capacity")
+          ->transform(CLI::IsMember(GetScenarios(), CLI::ignore_case))
+          ->excludes("--cluster", "--url", "--trace", "--search",
+                     "--concurrency", "--duration", "--warm-up", "--start-time",
+                     "--merge", "--write-trace", "--write-result",
+                     "--model-dir", "--server-cores");
+  app.add_option("--preset", options.preset,
+                 "Model size (default: the scenario's)")
+      ->transform(CLI::IsMember(GetPresetNames(), CLI::ignore_case))
+      ->needs(scenario);
+  app.add_option("--up-flag", options.up_flags,
+                 "One more argument of `moeserve up`, as "
+                 "--up-flag=--NAME=VALUE; repeatable")
+      ->allow_extra_args(false)
+      ->default_str("")
+      ->needs(scenario);
+  app.add_option("--work-dir", options.work_directory,
+                 "Directory that keeps the models and the last cluster's logs "
+                 "(default: a temporary one)")
+      ->needs(scenario);
+  app.add_option(
+         "--time-scale", options.time_scale,
+         "Factor on all durations and on the idle timeout, for a rehearsal")
+      ->check(CheckRange(0.01, 100))
+      ->needs(scenario);
+  app.add_option("--block-sizes", options.block_sizes,
+                 "Block sizes of block-size and quiet-night")
+      ->delimiter(',')
+      ->check(CLI::Range(1, kMaxExpertCount).description(""))
+      ->needs(scenario);
+}
+
+absl::Status RunBench(BenchFlags& flags) {
+  flags.scenario.workload = flags.command.workload;
+  flags.scenario.run = flags.command.run;
+  ASSIGN_OR_RETURN(const json::object report,
+                   flags.scenario.name.empty() ? RunCommand(flags.command)
+                                               : RunScenario(flags.scenario));
   std::cout << (flags.is_json ? json::serialize(report) + "\n"
                               : FormatTable(report));
   return CheckReport(report);
@@ -199,6 +249,7 @@ CommandAction ConfigureBench(CLI::App& app) {
   AddLoadFlags(app, flags->command);
   AddShardFlags(app, flags->command);
   AddReportFlags(app, *flags);
+  AddScenarioFlags(app, flags->scenario);
   return [flags] { return RunBench(*flags); };
 }
 

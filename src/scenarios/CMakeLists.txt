@@ -1,0 +1,1 @@
+add_module(scenarios DEPENDS bench supervisor)

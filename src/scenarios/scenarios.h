@@ -1,0 +1,60 @@
+#ifndef MOESERVE_SCENARIOS_SCENARIOS_H_
+#define MOESERVE_SCENARIOS_SCENARIOS_H_
+
+#include <map>
+#include <string>
+
+#include "scenarios/scenario_runner.h"
+
+namespace moeserve::bench {
+
+struct Scenario {
+  absl::Status (*run)(ScenarioRunner& runner);
+  std::string preset = "standard";
+};
+
+const std::map<std::string, Scenario>& GetScenarios();
+
+// Returns the report. A missed target is part of it, and is not an error.
+absl::StatusOr<json::object> RunScenario(ScenarioOptions options);
+
+// goodput_scenarios.cc
+absl::Status RunGoodput(ScenarioRunner& runner);
+absl::Status RunBlockSize(ScenarioRunner& runner);
+
+// tail_scenarios.cc
+absl::Status RunTailLatency(ScenarioRunner& runner);
+absl::Status RunSlowHost(ScenarioRunner& runner);
+absl::Status RunFreezingHost(ScenarioRunner& runner);
+
+// cold_scenarios.cc
+absl::Status RunColdStampede(ScenarioRunner& runner);
+absl::Status RunColdStart(ScenarioRunner& runner);
+// Returns one request of 1,000 prompt tokens to a cluster that holds no
+// weights.
+Case BuildColdStartCase(const ScenarioRunner& runner, const std::string& name,
+                        const ClusterSpec& cluster);
+
+// placement_scenarios.cc
+absl::Status RunReplicaStability(ScenarioRunner& runner);
+absl::Status RunSkew(ScenarioRunner& runner);
+absl::Status RunTopicCollapse(ScenarioRunner& runner);
+
+// idle_scenarios.cc
+absl::Status RunScaleToZero(ScenarioRunner& runner);
+
+// day_scenarios.cc
+absl::Status RunQuietNight(ScenarioRunner& runner);
+absl::Status RunOfficeDay(ScenarioRunner& runner);
+// Returns five minutes in which two tenants each send a request every 20 s.
+Case BuildQuietNightCase(const ScenarioRunner& runner, const std::string& name,
+                         const ClusterSpec& cluster);
+
+// tenant_scenarios.cc
+absl::Status RunNoisyTenant(ScenarioRunner& runner);
+absl::Status RunFairness(ScenarioRunner& runner);
+absl::Status RunOverload(ScenarioRunner& runner);
+
+}  // namespace moeserve::bench
+
+#endif  // MOESERVE_SCENARIOS_SCENARIOS_H_
