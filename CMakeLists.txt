@@ -35,6 +35,8 @@ foreach(module_list ${module_lists})
   add_subdirectory(${module_directory})
 endforeach()
 
+# Highway includes each kernel's file once per instruction set.
+set_target_properties(kernels PROPERTIES UNITY_BUILD OFF)
 # Fully instrumented, one unrolled kernel takes over 10 minutes to compile. The
 # kernels keep their bounds checks, except for fuzzers, which never call them.
 if(MOESERVE_BUILD_FUZZERS)

@@ -27,9 +27,12 @@ CXX_FILES = $(shell find src -name '*.cc' -o -name '*.h')
 TYPED_PYTHON_FILES = $(shell find tools examples -name '*.py')
 FUZZERS = $(basename $(notdir $(wildcard src/*/*_fuzz.cc)))
 
-# This build type has no -DNDEBUG, so assertions are checked.
+# This build type has no -DNDEBUG, so assertions are checked. A unity build
+# parses the libraries' headers once per module, not once per file; it requires
+# the file-local names of a module to be distinct.
 SANITIZER_FLAGS := -DCMAKE_BUILD_TYPE=Sanitizer \
-  -DCMAKE_CXX_FLAGS_SANITIZER='-O1 -g1'
+  -DCMAKE_CXX_FLAGS_SANITIZER='-O1 -g1' \
+  -DCMAKE_UNITY_BUILD=ON -DCMAKE_UNITY_BUILD_BATCH_SIZE=0
 CMAKE_FLAGS_build/asan := $(SANITIZER_FLAGS) \
   -DMOESERVE_SANITIZER=address,undefined
 CMAKE_FLAGS_build/tsan := $(SANITIZER_FLAGS) -DMOESERVE_SANITIZER=thread \
@@ -40,7 +43,7 @@ CMAKE_FLAGS_build/fuzz := $(CMAKE_FLAGS_build/asan) \
 
 .NOTPARALLEL:
 .PHONY: build run package test test-unit test-cluster test-sanitizers fuzz \
-  lint format clean build-all
+  lint format clean
 
 build: build/build.ninja packages-build
 	$(NINJA) -C build moeserve
@@ -55,7 +58,8 @@ package: packages-package build
 
 test: lint test-unit test-cluster test-sanitizers fuzz
 
-test-unit: packages-run build-all
+test-unit: packages-run build
+	$(NINJA) -C build
 	$(CTEST) --test-dir build
 
 test-cluster: packages-run packages-test package tests/node/node_modules
@@ -76,24 +80,23 @@ fuzz: packages-fuzz build/fuzz/build.ninja
 	$(NINJA) -C build/fuzz $(FUZZERS)
 	setarch --addr-no-randomize tools/run_fuzzers.sh build/fuzz $(FUZZ_SECONDS)
 
-# clang-tidy needs the headers that the build generates.
-lint: packages-lint packages-test build-all
+# clang-tidy checks the unity build, for the same saving.
+lint: packages-lint packages-test build/asan/build.ninja
 	@clang-format --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy $(TYPED_PYTHON_FILES)
 	shellcheck tools/*.sh .ci/run
-	@echo $(filter %.cc,$(CXX_FILES)) | \
-	  xargs --max-args 1 --max-procs $(JOBS) clang-tidy -p build --quiet \
-	  --extra-arg=-fno-caret-diagnostics
+	$(NINJA) -C build/asan generated_headers
+	jq --raw-output '.[].file | select(contains("/generated/") | not)' \
+	  build/asan/compile_commands.json | \
+	  xargs --delimiter '\n' --max-args 1 --max-procs $(JOBS) \
+	  clang-tidy -p build/asan --quiet --extra-arg=-fno-caret-diagnostics
 
 format: packages-lint
 	@clang-format -i $(CXX_FILES)
 
 clean:
 	rm -rf build
-
-build-all: build/build.ninja packages-build
-	$(NINJA) -C build
 
 packages-%:
 	@$(INSTALL) $*

@@ -1,3 +1,5 @@
+add_custom_target(generated_headers)
+
 # Defines the library `name` from the files of the current source directory.
 #
 #   *.proto          compiled into the library
@@ -14,6 +16,8 @@ function(add_module name)
     list(FILTER sources EXCLUDE REGEX "_${kind}\\.cc$")
   endforeach()
 
+  set_property(SOURCE ${fuzz_sources} PROPERTY SKIP_UNITY_BUILD_INCLUSION ON)
+
   set(generated_directory ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${generated_directory})
   file(GLOB protos CONFIGURE_DEPENDS *.proto)
@@ -26,6 +30,9 @@ function(add_module name)
               --cpp_out=${generated_directory} ${proto}
       DEPENDS ${proto})
     list(APPEND sources ${output}.cc)
+    add_custom_target(${name}_${stem}_proto DEPENDS ${output}.h)
+    add_dependencies(generated_headers ${name}_${stem}_proto)
+    set_property(SOURCE ${output}.cc PROPERTY SKIP_UNITY_BUILD_INCLUSION ON)
   endforeach()
 
   add_library(${name} STATIC ${sources})
