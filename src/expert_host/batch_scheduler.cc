@@ -13,7 +13,7 @@ constexpr size_t kMaxMergedRowCount = 4096;
 // and hand it back.
 constexpr double kMaxInlineSeconds = 200e-6;
 // The second batch keeps threads busy while the first one finishes.
-constexpr size_t kMinRunningBatchCount = 2;
+constexpr int kMinRunningBatchCount = 2;
 
 }  // namespace
 
@@ -33,8 +33,9 @@ BatchScheduler::BatchScheduler(boost::asio::io_context& event_loop,
       poster_(event_loop),
       pool_(options.threads, "expert") {}
 
-void BatchScheduler::AddRows(CallPart part) {
-  queue_.push_back(std::move(part));
+void BatchScheduler::AddRows(CallPart part, Priority priority) {
+  (priority == Priority::kNormal ? normal_queue_ : backlog_queue_)
+      .push_back(std::move(part));
   if (std::exchange(is_start_posted_, true)) return;
   // Deferred, so that calls that have already arrived can merge.
   poster_.Post([this] {
@@ -44,13 +45,14 @@ void BatchScheduler::AddRows(CallPart part) {
 }
 
 void BatchScheduler::StartBatches() {
-  while (!queue_.empty() &&
-         (running_batches_.size() < kMinRunningBatchCount ||
-          running_invocation_count_ < 2 * pool_.thread_count())) {
-    busy_seconds_.SetValue(1, Clock::now());
-    const auto batch = FormBatch();
+  while (!normal_queue_.empty() &&
+         (normal_batch_count_ < kMinRunningBatchCount ||
+          normal_invocation_count_ < 2 * pool_.thread_count())) {
+    const auto batch = FormBatch(Priority::kNormal);
     LayerBatch& computation = *batch->computation;
-    if (queue_.empty() && running_batches_.size() == 1 && slowdown_ == 1 &&
+    ++normal_batch_count_;
+    normal_invocation_count_ += computation.GetInvocationCount();
+    if (normal_queue_.empty() && normal_batch_count_ == 1 && slowdown_ == 1 &&
         computation.EstimateSeconds() <= kMaxInlineSeconds) {
       computation.RunExperts(/*thread_count=*/1);
       for (int index = 0; index < computation.GetCombineTaskCount(); ++index) {
@@ -60,19 +62,27 @@ void BatchScheduler::StartBatches() {
     }
     SubmitBatch(batch);
   }
+  if (!backlog_queue_.empty() &&
+      running_batches_.size() == normal_batch_count_) {
+    SubmitBatch(FormBatch(Priority::kBacklog));
+  }
 }
 
-BatchScheduler::BatchIterator BatchScheduler::FormBatch() {
+BatchScheduler::BatchIterator BatchScheduler::FormBatch(Priority priority) {
+  if (running_batches_.empty()) busy_seconds_.SetValue(1, Clock::now());
   const auto batch = running_batches_.emplace(running_batches_.end());
-  const int layer = queue_.front().GetLayer();
+  batch->priority = priority;
+  std::deque<CallPart>& queue =
+      priority == Priority::kNormal ? normal_queue_ : backlog_queue_;
+  const int layer = queue.front().GetLayer();
   size_t row_count = 0;
-  for (CallPart& part : queue_) {
+  for (CallPart& part : queue) {
     if (part.GetLayer() != layer) continue;
     row_count += part.row_indices.size();
     batch->parts.push_back(std::exchange(part, {}));
     if (row_count >= kMaxMergedRowCount) break;
   }
-  std::erase_if(queue_, [](const CallPart& part) { return !part.call; });
+  std::erase_if(queue, [](const CallPart& part) { return !part.call; });
 
   std::vector<BatchRow> rows;
   rows.reserve(row_count);
@@ -81,7 +91,6 @@ BatchScheduler::BatchIterator BatchScheduler::FormBatch() {
   }
   batch->computation.emplace(shape_, arena_, layer, std::move(rows),
                              pool_.thread_count());
-  running_invocation_count_ += batch->computation->GetInvocationCount();
   return batch;
 }
 
@@ -107,30 +116,37 @@ ExpertReply BatchScheduler::AllocateReply(const CallPart& part,
   return reply;
 }
 
+// Also runs on a pool thread, to queue the rest of a batch that has yielded.
 void BatchScheduler::SubmitBatch(BatchIterator batch) {
-  LayerBatch& computation = *batch->computation;
-  const auto post_completion = [this, batch] {
-    poster_.Post([this, batch] { FinishBatch(batch); });
-  };
-  const auto combine = [this, &computation, post_completion] {
-    TaskPool::Job job{
-        computation.GetCombineTaskCount(),
-        [&computation](int index) { computation.CombineOutputs(index); },
-        post_completion};
-    if (job.task_count == 1) return TaskPool::RunInline(job);
-    pool_.SubmitFirst(std::move(job));
-  };
-  pool_.Submit(
-      {std::min(pool_.thread_count(), computation.GetInvocationCount()),
-       [this, &computation](int /*task_index*/) { RunExperts(computation); },
-       combine});
+  should_backlog_yield_ = batch->priority == Priority::kNormal;
+  pool_.Submit({std::min(pool_.thread_count(),
+                         batch->computation->CountRemainingInvocations()),
+                [this, batch](int /*task_index*/) { RunExperts(*batch); },
+                [this, batch] {
+                  if (batch->computation->CountRemainingInvocations() > 0)
+                    return SubmitBatch(batch);
+                  CombineOutputs(batch);
+                }});
 }
 
-void BatchScheduler::RunExperts(LayerBatch& computation) const {
+void BatchScheduler::RunExperts(RunningBatch& batch) const {
   const TimePoint start_time = Clock::now();
-  computation.RunExperts(pool_.thread_count());
+  if (batch.priority == Priority::kNormal) {
+    batch.computation->RunExperts(pool_.thread_count());
+  } else {
+    batch.computation->RunExpertsUntil(should_backlog_yield_);
+  }
   if (slowdown_ == 1) return;
   std::this_thread::sleep_for((Clock::now() - start_time) * (slowdown_ - 1));
+}
+
+void BatchScheduler::CombineOutputs(BatchIterator batch) {
+  TaskPool::Job job{
+      batch->computation->GetCombineTaskCount(),
+      [batch](int index) { batch->computation->CombineOutputs(index); },
+      [this, batch] { poster_.Post([this, batch] { FinishBatch(batch); }); }};
+  if (job.task_count == 1) return TaskPool::RunInline(job);
+  pool_.SubmitFirst(std::move(job));
 }
 
 void BatchScheduler::FinishBatch(BatchIterator batch) {
@@ -138,7 +154,10 @@ void BatchScheduler::FinishBatch(BatchIterator batch) {
   std::list<RunningBatch> finished;
   finished.splice(finished.end(), running_batches_, batch);
   const LayerBatch& computation = *batch->computation;
-  running_invocation_count_ -= computation.GetInvocationCount();
+  if (batch->priority == Priority::kNormal) {
+    --normal_batch_count_;
+    normal_invocation_count_ -= computation.GetInvocationCount();
+  }
   if (running_batches_.empty()) busy_seconds_.SetValue(0, Clock::now());
   StartBatches();
 

@@ -2,6 +2,7 @@
 #define MOESERVE_EXPERT_HOST_BATCH_SCHEDULER_H_
 
 #include <array>
+#include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <deque>
 #include <functional>
@@ -24,6 +25,9 @@ namespace moeserve {
 // only on the event loop.
 class BatchScheduler {
  public:
+  // Rows that waited on a load arrive in bursts. As kBacklog they give way to
+  // each kNormal batch after one invocation per thread.
+  enum class Priority { kNormal, kBacklog };
   using CompletionHandler = std::function<void(const CallPart&, ExpertReply&)>;
   using ExpertCallCounts = std::array<uint64_t, kMaxExpertCount>;
 
@@ -33,7 +37,7 @@ class BatchScheduler {
                  HostMetrics& metrics, CompletionHandler on_complete);
 
   // The part's experts must stay warm until it is complete.
-  void AddRows(CallPart part);
+  void AddRows(CallPart part, Priority priority);
 
   // Returns the executed calls of each expert of `layer`.
   const ExpertCallCounts& GetExpertCallCounts(int layer) const {
@@ -44,6 +48,7 @@ class BatchScheduler {
 
  private:
   struct RunningBatch {
+    Priority priority = Priority::kNormal;
     std::vector<CallPart> parts;
     std::vector<ExpertReply> replies;  // One for each part.
     std::optional<LayerBatch> computation;
@@ -51,12 +56,13 @@ class BatchScheduler {
   using BatchIterator = std::list<RunningBatch>::iterator;
 
   void StartBatches();
-  // Removes the oldest part and the others of its layer from the queue.
-  BatchIterator FormBatch();
+  // Removes the oldest part and the others of its layer from their queue.
+  BatchIterator FormBatch(Priority priority);
   ExpertReply AllocateReply(const CallPart& part,
                             std::vector<BatchRow>& rows) const;
   void SubmitBatch(BatchIterator batch);
-  void RunExperts(LayerBatch& computation) const;
+  void RunExperts(RunningBatch& batch) const;
+  void CombineOutputs(BatchIterator batch);
   void FinishBatch(BatchIterator batch);
 
   const ExpertShape shape_;
@@ -64,10 +70,14 @@ class BatchScheduler {
   const double slowdown_;
   HostMetrics& metrics_;
   const CompletionHandler on_complete_;
-  std::deque<CallPart> queue_;
+  std::deque<CallPart> normal_queue_;
+  std::deque<CallPart> backlog_queue_;
   bool is_start_posted_ = false;
   std::list<RunningBatch> running_batches_;
-  int running_invocation_count_ = 0;
+  // Of the running kNormal batches.
+  int normal_batch_count_ = 0;
+  int normal_invocation_count_ = 0;
+  std::atomic<bool> should_backlog_yield_ = false;
   std::vector<ExpertCallCounts> expert_call_counts_;  // By layer.
   TimeIntegral busy_seconds_;
   LoopPoster poster_;

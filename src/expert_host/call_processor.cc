@@ -45,9 +45,9 @@ void CallProcessor::ProcessCall(std::shared_ptr<const ReceivedCall> call) {
   }
   if (IsSubset(part.experts,
                cache_.residency().GetWarmExperts(part.GetLayer()))) {
-    return RunRows(std::move(part));
+    return RunRows(std::move(part), Priority::kNormal);
   }
-  HandleColdRows(ResolveRows(part));
+  HandleColdRows(ResolveRows(part, Priority::kNormal));
 }
 
 void CallProcessor::DropAbandonedRows() {
@@ -65,7 +65,7 @@ ExpertMask CallProcessor::GetBlocks(const CallPart& part) const {
                         expert_count_);
 }
 
-CallPart CallProcessor::ResolveRows(const CallPart& part) {
+CallPart CallProcessor::ResolveRows(const CallPart& part, Priority priority) {
   const ResidencyPolicy& residency = cache_.residency();
   const ExpertMask warm_experts = residency.GetWarmExperts(part.GetLayer());
   const ExpertMask failed_experts =
@@ -80,14 +80,14 @@ CallPart CallProcessor::ResolveRows(const CallPart& part) {
                                                               : cold;
     destination.AddRow(row_index, experts);
   }
-  if (warm.experts != 0) RunRows(std::move(warm));
+  if (warm.experts != 0) RunRows(std::move(warm), priority);
   if (failed.experts != 0) SendOutcome(failed, RowOutcome::kLoadFailed);
   return cold;
 }
 
-void CallProcessor::RunRows(CallPart part) {
+void CallProcessor::RunRows(CallPart part, Priority priority) {
   cache_.Pin(part.GetLayer(), GetBlocks(part));
-  scheduler_.AddRows(std::move(part));
+  scheduler_.AddRows(std::move(part), priority);
 }
 
 void CallProcessor::HandleColdRows(CallPart part) {
@@ -155,7 +155,7 @@ void CallProcessor::ResumeWaitingParts(int layer) {
         (IsSubset(part.experts, warm_experts) ||
          (part.experts & failed_experts) != 0 ||
          now - waiting->last_split_time >= kMinSplitInterval)) {
-      part = ResolveRows(part);
+      part = ResolveRows(part, Priority::kBacklog);
       waiting->last_split_time = now;
     }
     waiting =

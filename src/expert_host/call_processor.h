@@ -37,12 +37,13 @@ class CallProcessor {
     ExpertMask pinned_blocks = 0;
     TimePoint last_split_time;
   };
+  using Priority = BatchScheduler::Priority;
   using WaitingIterator = std::list<WaitingPart>::iterator;
 
   ExpertMask GetBlocks(const CallPart& part) const;
   // Runs the warm rows, fails the rows with failed experts, returns the rest.
-  CallPart ResolveRows(const CallPart& part);
-  void RunRows(CallPart part);
+  CallPart ResolveRows(const CallPart& part, Priority priority);
+  void RunRows(CallPart part, Priority priority);
   void HandleColdRows(CallPart part);
   bool StartLoads(const CallPart& part);
   void AdmitWaitingParts();

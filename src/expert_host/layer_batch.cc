@@ -103,16 +103,25 @@ void LayerBatch::RunExperts(int thread_count) {
         next_invocation_index_.load(std::memory_order_relaxed) + thread_count <=
         count;
     const int early_index = claims_early ? next_invocation_index_++ : count;
-    const Invocation& invocation = invocations_[index];
-    const std::byte* next_weights =
-        early_index < count ? invocations_[early_index].weights : nullptr;
-    RunExpert(
-        shape_, invocation.weights,
-        std::span(inputs_).subspan(invocation.begin, invocation.row_count),
-        std::span(outputs_).subspan(invocation.begin, invocation.row_count),
-        next_weights == invocation.weights ? nullptr : next_weights);
+    RunInvocation(index, early_index < count ? invocations_[early_index].weights
+                                             : nullptr);
     index = claims_early ? early_index : next_invocation_index_++;
   }
+}
+
+void LayerBatch::RunExpertsUntil(const std::atomic<bool>& should_yield) {
+  do {
+    const int index = next_invocation_index_++;
+    if (index >= GetInvocationCount()) return;
+    RunInvocation(index, nullptr);
+  } while (!should_yield.load(std::memory_order_relaxed));
+}
+
+void LayerBatch::RunInvocation(int index, const std::byte* next_weights) const {
+  const auto [weights, begin, row_count] = invocations_[index];
+  RunExpert(shape_, weights, std::span(inputs_).subspan(begin, row_count),
+            std::span(outputs_).subspan(begin, row_count),
+            next_weights == weights ? nullptr : next_weights);
 }
 
 int LayerBatch::GetCombineTaskCount() const {

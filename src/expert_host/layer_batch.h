@@ -1,6 +1,7 @@
 #ifndef MOESERVE_EXPERT_HOST_LAYER_BATCH_H_
 #define MOESERVE_EXPERT_HOST_LAYER_BATCH_H_
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstddef>
@@ -30,6 +31,12 @@ class LayerBatch {
   // Claims and runs invocations until none is left. Up to `thread_count`
   // threads call it; the stage is complete when all of them have returned.
   void RunExperts(int thread_count);
+  // Like RunExperts(), but returns after an invocation once `should_yield` is
+  // true. The stage is complete only if no invocation remains.
+  void RunExpertsUntil(const std::atomic<bool>& should_yield);
+  int CountRemainingInvocations() const {
+    return std::max(0, GetInvocationCount() - next_invocation_index_);
+  }
 
   // The second stage. Tasks may run in parallel.
   int GetCombineTaskCount() const;
@@ -53,6 +60,7 @@ class LayerBatch {
     int row_count;
   };
 
+  void RunInvocation(int index, const std::byte* next_weights) const;
   void GroupRowsByExpert();
   void PlanInvocations(const WeightArena& arena, int layer, int thread_count);
 
