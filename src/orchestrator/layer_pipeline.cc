@@ -48,6 +48,12 @@ int LayerPipeline::GetActiveCohortCount(Duration stall_time) const {
          });
 }
 
+PipelineStatistics LayerPipeline::GetStatistics() const {
+  PipelineStatistics statistics = statistics_;
+  statistics.busy_time += pool_.GetBusyTime();
+  return statistics;
+}
+
 // One step at a time computes at each layer, so a segment can rely on the keys
 // and values of every step that started before its own.
 void LayerPipeline::StartStep(int layer) {
@@ -69,9 +75,8 @@ void LayerPipeline::StartStep(int layer) {
         });
       }};
   if (step->local_cost() > kMaxInlineCost) return pool_.Submit(std::move(job));
-  const TimePoint start_time = Clock::now();
   TaskPool::RunInline(job);
-  inline_time_ += Clock::now() - start_time;
+  statistics_.busy_time += Clock::now() - cohort->start_time;
 }
 
 // Leaves behind the segments that overtook an earlier one of their sequence.
@@ -106,6 +111,8 @@ SegmentList LayerPipeline::TakeRunnableSegments(int layer) {
 void LayerPipeline::FinishStep(const std::shared_ptr<Cohort>& cohort) {
   const int layer = cohort->step->layer();
   layers_[layer].is_computing = false;
+  ++statistics_.step_count;
+  statistics_.step_time += Clock::now() - cohort->start_time;
   if (layer + 1 == layers_.size()) {
     std::erase(cohorts_, cohort);
     SegmentList& segments = cohort->step->segments();
@@ -129,6 +136,7 @@ void LayerPipeline::CallExperts(const std::shared_ptr<Cohort>& cohort) {
     if (!pending) return;
     pending->complete_row_count += row_indices.size();
     if (pending->complete_row_count == pending->is_row_complete.size()) {
+      statistics_.call_time += Clock::now() - *pending->call_time;
       return ForwardCompleteSegments(pending);
     }
     for (const int row : row_indices) pending->is_row_complete[row] = true;

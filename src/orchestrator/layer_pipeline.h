@@ -13,6 +13,14 @@
 
 namespace moeserve {
 
+// Sums over all steps of all cohorts.
+struct PipelineStatistics {
+  int64_t step_count = 0;
+  Duration step_time{};  // From submission to completion.
+  Duration call_time{};  // From the expert call to its last result.
+  Duration busy_time{};  // Of all threads.
+};
+
 // Moves cohorts of segments through the layers, alternating between a LayerStep
 // on the task pool and an expert call.
 //
@@ -42,11 +50,12 @@ class LayerPipeline {
   int GetActiveCohortCount(Duration stall_time) const;
 
   double in_flight_cost() const { return in_flight_cost_; }
-  Duration GetBusyTime() const { return pool_.GetBusyTime() + inline_time_; }
+  PipelineStatistics GetStatistics() const;
 
  private:
   struct Cohort {
     std::unique_ptr<LayerStep> step;
+    TimePoint start_time = Clock::now();
     // Set once the step has run and its expert call is pending.
     std::optional<TimePoint> call_time;
     std::optional<TimePoint> first_result_time;
@@ -78,7 +87,7 @@ class LayerPipeline {
   std::vector<std::shared_ptr<Cohort>> cohorts_;
   int in_flight_segment_count_ = 0;
   double in_flight_cost_ = 0;
-  Duration inline_time_{};
+  PipelineStatistics statistics_;
   std::optional<PeriodicTimer> straggler_timer_;
   TaskPool pool_;  // Last, so that its tasks end before the cohorts do.
 };

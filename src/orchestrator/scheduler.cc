@@ -145,7 +145,7 @@ void Scheduler::PublishPrefix(const Sequence& sequence) {
 
 SchedulerStatistics Scheduler::GetStatistics() const {
   SchedulerStatistics statistics = statistics_;
-  statistics.busy_time = pipeline_.GetBusyTime();
+  statistics.pipeline = pipeline_.GetStatistics();
   statistics.prefill_delay =
       FromSeconds(prefill_queue_.GetTotalCost() / GetPrefillRate());
   statistics.utilization = pipeline_.in_flight_cost() / window_.size();

@@ -22,7 +22,7 @@ struct SchedulerStatistics {
   int64_t refused_request_count = 0;
   int64_t cohort_count = 0;  // Launched so far.
   int running_sequence_count = 0;
-  Duration busy_time{};
+  PipelineStatistics pipeline;
   // The predicted wait of a new prompt before its prefill starts.
   Duration prefill_delay{};
   // The fraction of the measured capacity that is in use.

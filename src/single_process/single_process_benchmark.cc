@@ -103,7 +103,8 @@ absl::Status RunBenchmark(const Options& options) {
       "rows per expert invocation\n",
       rate, rate / GetCoreCount(),
       (end.prefilled_token_count - start.prefilled_token_count) / token_count,
-      1e6 * ToSeconds(end.busy_time - start.busy_time) / token_count,
+      1e6 * ToSeconds(end.pipeline.busy_time - start.pipeline.busy_time) /
+          token_count,
       1e6 * ToSeconds(experts->GetBusyTime() - expert_start_time) / token_count,
       (end.cohort_count - start.cohort_count) / options.duration_seconds,
       experts->GetMeanBatchSize());
