@@ -25,3 +25,12 @@ to within one second's worth.
 | **All with `ignore_eos`, else at most 256 tokens; refund or charge the difference** | Long outputs become debt |
 
 256 is a little above the mean output of `peak` (200). It was not tuned.
+
+## Measured
+
+Tuning numbers from a shared VM at a load average of 50, with two gateways and six closed-loop clients:
+
+| Tenant | 429s per second | 429 latency, p99 and max | Admitted |
+|---|---|---|---|
+| Rate 0, 4,000-token prompts, 3 s | 5,213, at 47 us of gateway CPU each | 10 and 30 ms | Nothing |
+| Rate 20,000, tiny requests, 8 s | 497 | 5 and 16 ms | 170,884 calls; the rate gives 160,000 and the burst 40,000 |

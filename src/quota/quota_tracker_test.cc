@@ -6,14 +6,14 @@
 namespace moeserve {
 namespace {
 
-using std::chrono_literals::operator""s;
+using std::chrono::seconds;
 using Excess = QuotaState::Excess;
 
 constexpr int64_t kTenant = 7;
 constexpr TimePoint kStart;
 
 TEST(QuotaTrackerTest, CountsLocalAndRemoteStreams) {
-  QuotaTracker tracker(2s);
+  QuotaTracker tracker(seconds(2));
   tracker.SetLimits(kTenant, {.max_streams = 4}, kStart);
   tracker.AddUsage(kTenant, 1, 0, kStart);
   tracker.ApplyReport(1, {kTenant, 5, 0}, kStart);
@@ -26,26 +26,29 @@ TEST(QuotaTrackerTest, CountsLocalAndRemoteStreams) {
 }
 
 TEST(QuotaTrackerTest, AllowsOverdraftAndReportsRefillDelay) {
-  QuotaTracker tracker(2s);
+  QuotaTracker tracker(seconds(2));
   tracker.SetLimits(kTenant, {.expert_calls_per_second = 100}, kStart);
-  EXPECT_EQ(tracker.GetState(kTenant, 1, kStart + 9s).remaining_expert_calls,
-            200);
+  EXPECT_EQ(
+      tracker.GetState(kTenant, 1, kStart + seconds(9)).remaining_expert_calls,
+      200);
 
-  tracker.AddUsage(kTenant, 0, 500, kStart + 9s);
+  tracker.AddUsage(kTenant, 0, 500, kStart + seconds(9));
   // An unchanged rate must not refill the bucket.
-  tracker.SetLimits(kTenant, {.expert_calls_per_second = 100}, kStart + 9s);
+  tracker.SetLimits(kTenant, {.expert_calls_per_second = 100},
+                    kStart + seconds(9));
 
-  const QuotaState state = tracker.GetState(kTenant, 1, kStart + 10s);
+  const QuotaState state = tracker.GetState(kTenant, 1, kStart + seconds(10));
   EXPECT_EQ(state.excess, Excess::kExpertCalls);
-  EXPECT_EQ(state.refill_delay, 2s);
-  EXPECT_EQ(tracker.GetState(kTenant, 1, kStart + 13s).excess, Excess::kNone);
+  EXPECT_EQ(state.refill_delay, seconds(2));
+  EXPECT_EQ(tracker.GetState(kTenant, 1, kStart + seconds(13)).excess,
+            Excess::kNone);
 }
 
 TEST(QuotaTrackerTest, ZeroRateAdmitsNothing) {
-  QuotaTracker tracker(2s);
+  QuotaTracker tracker(seconds(2));
   tracker.SetLimits(kTenant, {.expert_calls_per_second = 0}, kStart);
 
-  EXPECT_EQ(tracker.GetState(kTenant, 1, kStart + 99s).excess,
+  EXPECT_EQ(tracker.GetState(kTenant, 1, kStart + seconds(99)).excess,
             Excess::kExpertCalls);
 }
 
@@ -53,7 +56,7 @@ TEST(QuotaTrackerTest, ReplicasShareOneRate) {
   constexpr int64_t kRate = 100'000;
   constexpr int64_t kRequestCallCount = 3000;
   constexpr int kSeconds = 100;
-  std::vector<QuotaTracker> trackers(4, QuotaTracker(2s));
+  std::vector<QuotaTracker> trackers(4, QuotaTracker(seconds(2)));
   for (QuotaTracker& tracker : trackers) {
     tracker.SetLimits(kTenant, {.expert_calls_per_second = kRate}, kStart);
   }
@@ -79,7 +82,7 @@ TEST(QuotaTrackerTest, ReplicasShareOneRate) {
 }
 
 TEST(QuotaReservationTest, ChargesOnlyUsedCallsAfterRelease) {
-  QuotaTracker tracker(2s);
+  QuotaTracker tracker(seconds(2));
   {
     QuotaReservation reservation(tracker, kTenant);
     reservation.SetUnusedCalls(1000);
