@@ -91,9 +91,18 @@ absl::StatusOr<Result> Connection::Execute(const std::string& statement,
     lengths.push_back(data ? static_cast<int>(data->size()) : 0);
   }
   const std::vector<int> formats(types.size(), kBinaryFormat);
-  if (PQsendQueryParams(connection_.get(), statement.c_str(), types.size(),
-                        types.data(), values.data(), lengths.data(),
-                        formats.data(), kBinaryFormat) == 0) {
+  const auto [entry, is_new] = statement_names_.try_emplace(
+      statement, std::to_string(statement_names_.size()));
+  const char* name = entry->second.c_str();
+  if (is_new) {
+    if (PQsendPrepare(connection_.get(), name, statement.c_str(), types.size(),
+                      types.data()) == 0) {
+      return GetLastError();
+    }
+    RETURN_IF_ERROR(ReadResults().status());
+  }
+  if (PQsendQueryPrepared(connection_.get(), name, types.size(), values.data(),
+                          lengths.data(), formats.data(), kBinaryFormat) == 0) {
     return GetLastError();
   }
   return ReadResults();

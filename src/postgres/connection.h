@@ -4,6 +4,7 @@
 #include <libpq-fe.h>
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <stop_token>
 #include <string>
@@ -59,6 +60,7 @@ class Connection {
   // Statements fail after `deadline`. The default is one minute after Open().
   void set_deadline(TimePoint deadline) { deadline_ = deadline; }
 
+  // Prepares `statement` on first use, so it must not contain values.
   absl::StatusOr<Result> Execute(const std::string& statement,
                                  const Parameters& parameters = {});
 
@@ -75,6 +77,7 @@ class Connection {
 
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_;
   std::stop_token stop_token_;
+  std::map<std::string, std::string> statement_names_;
   TimePoint deadline_ = Clock::now() + std::chrono::minutes(1);
 };
 
