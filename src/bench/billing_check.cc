@@ -17,7 +17,7 @@ namespace {
 constexpr int kConnectionCount = 8;
 // A dead gateway's requests reach a terminal state within 30 s.
 constexpr std::chrono::seconds kSettlementTimeout(45);
-constexpr std::chrono::milliseconds kPollInterval(200);
+constexpr std::chrono::milliseconds kUsagePollInterval(200);
 
 // Runs `fetch` for each index below `count`, and stops at the first error.
 absl::Status FetchInParallel(size_t count,
@@ -38,7 +38,7 @@ absl::Status FetchInParallel(size_t count,
 
 absl::Status FetchRequestUsage(const Deployment& deployment, TimePoint deadline,
                                RequestRecord& record) {
-  for (;; std::this_thread::sleep_for(kPollInterval)) {
+  for (;; std::this_thread::sleep_for(kUsagePollInterval)) {
     const auto state =
         deployment.Fetch(http::verb::get, "/v1/requests/" + record.id,
                          deployment.tenants[record.request.tenant].api_key);

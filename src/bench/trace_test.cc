@@ -7,7 +7,7 @@ namespace moeserve::bench {
 
 namespace {
 
-constexpr auto kInvalid = absl::StatusCode::kInvalidArgument;
+constexpr auto kInvalidTrace = absl::StatusCode::kInvalidArgument;
 
 TEST(TraceTest, ParsesWhatItFormats) {
   Trace trace = Workload({}, 1).GenerateTrace(10, 2);
@@ -36,14 +36,15 @@ TEST(TraceTest, AcceptsCrlfBlankLinesNullsAndAnyOrder) {
 }
 
 TEST(TraceTest, ErrorsNameLineAndField) {
-  EXPECT_THAT(ParseTrace("\n{"), HasError(kInvalid, "line 2: invalid JSON"));
+  EXPECT_THAT(ParseTrace("\n{"),
+              HasError(kInvalidTrace, "line 2: invalid JSON"));
   EXPECT_THAT(ParseTrace(R"({"arrival_s":0})"),
-              HasError(kInvalid, "tenant is missing"));
+              HasError(kInvalidTrace, "tenant is missing"));
   EXPECT_THAT(ParseTrace(R"({"arrival_s":0,"tenant":0,"prompt":"hi"})"),
-              HasError(kInvalid, "prompt is invalid"));
+              HasError(kInvalidTrace, "prompt is invalid"));
   EXPECT_THAT(
       ParseTrace(R"({"arrival_s":-1,"tenant":0,"prompt":[1],"max_tokens":1})"),
-      HasError(kInvalid, "arrival_s must be in [0, 604800]; got -1"));
+      HasError(kInvalidTrace, "arrival_s must be in [0, 604800]; got -1"));
 }
 
 }  // namespace

@@ -253,7 +253,7 @@ CommandAction ConfigureBench(CLI::App& app) {
   return [flags] { return RunBench(*flags); };
 }
 
-const CommandRegistration kRegistration(
+const CommandRegistration kBenchCommand(
     "bench",
     {"Measure goodput under load, and verify every token", ConfigureBench});
 

@@ -82,7 +82,7 @@ absl::Status RunController(ControllerFlags& flags) {
   return absl::OkStatus();
 }
 
-const CommandRegistration kRegistration(
+const CommandRegistration kControllerCommand(
     "controller",
     {"Run a controller, which publishes membership and expert placement",
      [](CLI::App& app) -> CommandAction {

@@ -66,7 +66,7 @@ CommandAction ConfigureExpertHost(CLI::App& app) {
   return [flags] { return RunExpertHost(*flags); };
 }
 
-const CommandRegistration kRegistration(
+const CommandRegistration kExpertHostCommand(
     "expert-host",
     {"Run expert blocks on demand for orchestrators", ConfigureExpertHost});
 

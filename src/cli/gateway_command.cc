@@ -90,7 +90,7 @@ CommandAction ConfigureGateway(CLI::App& app) {
   return [flags] { return RunGateway(*flags); };
 }
 
-const CommandRegistration kRegistration(
+const CommandRegistration kGatewayCommand(
     "gateway", {"Serve the HTTP API: authenticate, admit, stream and bill",
                 ConfigureGateway});
 

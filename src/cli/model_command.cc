@@ -101,7 +101,7 @@ void AddInspectOptions(CLI::App& command, ModelFlags& flags) {
       ->check(CLI::Range(0.0, 1.0));
 }
 
-CommandAction Configure(CLI::App& app) {
+CommandAction ConfigureModel(CLI::App& app) {
   auto flags = std::make_shared<ModelFlags>();
   app.require_subcommand(1);
   AddGenerateOptions(
@@ -125,8 +125,8 @@ CommandAction Configure(CLI::App& app) {
   };
 }
 
-const CommandRegistration kRegistration(
-    "model", {"Generate, check or inspect a model directory", Configure});
+const CommandRegistration kModelCommand(
+    "model", {"Generate, check or inspect a model directory", ConfigureModel});
 
 }  // namespace
 }  // namespace moeserve

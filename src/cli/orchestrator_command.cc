@@ -36,7 +36,7 @@ CommandAction ConfigureOrchestrator(CLI::App& app) {
   return [options] { return RunOrchestrator(*options); };
 }
 
-const CommandRegistration kRegistration(
+const CommandRegistration kOrchestratorCommand(
     "orchestrator", {"Run an orchestrator: attention, KV cache and gating",
                      ConfigureOrchestrator});
 

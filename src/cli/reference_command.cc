@@ -43,7 +43,7 @@ absl::Status RunReferenceCommand(const ReferenceFlags& flags) {
                   failure_count.load()));
 }
 
-CommandAction Configure(CLI::App& app) {
+CommandAction ConfigureReference(CLI::App& app) {
   auto flags = std::make_shared<ReferenceFlags>();
   app.add_option("--model-dir", flags->model_directory, "Model directory")
       ->required();
@@ -59,9 +59,9 @@ CommandAction Configure(CLI::App& app) {
   return [flags] { return RunReferenceCommand(*flags); };
 }
 
-const CommandRegistration kRegistration(
-    "reference",
-    {"Compute or verify the correct output in a single process", Configure});
+const CommandRegistration kReferenceCommand(
+    "reference", {"Compute or verify the correct output in a single process",
+                  ConfigureReference});
 
 }  // namespace
 }  // namespace moeserve

@@ -42,7 +42,7 @@ absl::Status PrintStatus(const StatusFlags& flags) {
   return absl::OkStatus();
 }
 
-const CommandRegistration kRegistration(
+const CommandRegistration kStatusCommand(
     "status",
     {"Show a cluster's nodes, placement and resident memory",
      [](CLI::App& app) -> CommandAction {

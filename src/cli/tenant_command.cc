@@ -164,7 +164,7 @@ absl::Status RunTenantCommand(const TenantFlags& flags) {
   return absl::OkStatus();
 }
 
-const CommandRegistration kRegistration(
+const CommandRegistration kTenantCommand(
     "tenant", {"Manage tenants, their quotas and their keys",
                [](CLI::App& app) -> CommandAction {
                  auto flags = std::make_shared<TenantFlags>();

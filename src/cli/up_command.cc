@@ -59,7 +59,7 @@ void AddClusterFlags(CLI::App& app, ClusterOptions& options) {
       ->check(CLI::Range(1, 7));
 }
 
-const CommandRegistration kRegistration(
+const CommandRegistration kUpCommand(
     "up", {"Run a whole cluster on this machine, until Ctrl-C",
            [](CLI::App& app) -> CommandAction {
              auto options = std::make_shared<ClusterOptions>();

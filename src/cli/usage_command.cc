@@ -68,7 +68,7 @@ void AddUsageFlags(CLI::App& app, UsageFlags& flags) {
       ->type_name("DECIMAL");
 }
 
-const CommandRegistration kRegistration(
+const CommandRegistration kUsageCommand(
     "usage",
     {"Report usage and charges by tenant", [](CLI::App& app) -> CommandAction {
        auto flags = std::make_shared<UsageFlags>();

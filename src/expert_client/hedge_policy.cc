@@ -7,9 +7,9 @@
 namespace moeserve {
 namespace {
 
-constexpr int kAveragedSampleCount = 32;
+constexpr int kHedgeAveragedSampleCount = 32;
 // Samples are clipped to this ratio, so that stalls barely move the average.
-constexpr double kMaxSampleRatio = 4;
+constexpr double kHedgeMaxSampleRatio = 4;
 constexpr double kLatencyMultiplier = 1.5;
 constexpr double kUnmeasuredDelaySeconds = 0.25;
 
@@ -71,8 +71,10 @@ void HedgePolicy::RecordLatency(int row_count, Duration latency) {
   Bucket& bucket = buckets_[GetBucketIndex(row_count)];
   double step =
       std::log(std::max(ToSeconds(latency), 1e-6)) - bucket.log_seconds;
-  if (bucket.sample_count > 0) step = std::min(step, std::log(kMaxSampleRatio));
-  bucket.sample_count = std::min(bucket.sample_count + 1, kAveragedSampleCount);
+  if (bucket.sample_count > 0)
+    step = std::min(step, std::log(kHedgeMaxSampleRatio));
+  bucket.sample_count =
+      std::min(bucket.sample_count + 1, kHedgeAveragedSampleCount);
   bucket.log_seconds += step / bucket.sample_count;
 }
 

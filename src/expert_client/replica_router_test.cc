@@ -13,7 +13,7 @@ using std::chrono_literals::operator""s;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
-constexpr TimePoint kStart(1000s);
+constexpr TimePoint kRoutingTime(1000s);
 constexpr ExpertMask kLayer = 0xffff;
 
 class ReplicaRouterTest : public testing::Test {
@@ -35,7 +35,7 @@ class ReplicaRouterTest : public testing::Test {
   }
 
   void SetWarmExperts(int host_index, ExpertMask experts) {
-    hosts_[host_index].residency[0] = {experts, 0, kStart};
+    hosts_[host_index].residency[0] = {experts, 0, kRoutingTime};
   }
 
   testing::Matcher<const CallTarget&> IsTarget(
@@ -48,7 +48,8 @@ class ReplicaRouterTest : public testing::Test {
     constexpr int kTrialCount = 10000;
     int count = 0;
     for (int trial = 0; trial < kTrialCount; ++trial) {
-      for (const CallTarget& target : router_.RouteRetry(0, kLayer, kStart)) {
+      for (const CallTarget& target :
+           router_.RouteRetry(0, kLayer, kRoutingTime)) {
         count +=
             target.host == &hosts_[host_index] && (target.experts & expert);
       }
@@ -76,21 +77,21 @@ TEST_F(ReplicaRouterTest, DividesEachExpertByWeightAndLoad) {
 TEST_F(ReplicaRouterTest, PrefersSpareThenEjectedReplicaThenFallback) {
   AddReplica(0, 1);
   AddReplica(1, 0);
-  hosts_[0].score.Eject(kStart);
-  EXPECT_THAT(router_.RouteRetry(0, 0xf, kStart),
+  hosts_[0].score.Eject(kRoutingTime);
+  EXPECT_THAT(router_.RouteRetry(0, 0xf, kRoutingTime),
               ElementsAre(IsTarget(1, 0xf)));
 
   hosts_[1].is_connected = false;
-  EXPECT_THAT(router_.RouteRetry(0, 0xf, kStart),
+  EXPECT_THAT(router_.RouteRetry(0, 0xf, kRoutingTime),
               ElementsAre(IsTarget(0, 0xf)));
 
   hosts_[0].liveness.AddSilence(1s);
   EXPECT_THAT(
-      router_.RouteRetry(0, 0xf, kStart),
+      router_.RouteRetry(0, 0xf, kRoutingTime),
       ElementsAre(IsTarget(GetFallbackHosts(table_.table(), 0)[0], 0xf)));
 
   hosts_[2].is_connected = hosts_[3].is_connected = false;
-  EXPECT_THAT(router_.RouteRetry(0, 0xf, kStart), IsEmpty());
+  EXPECT_THAT(router_.RouteRetry(0, 0xf, kRoutingTime), IsEmpty());
 }
 
 TEST_F(ReplicaRouterTest, FallsBackToHostOfOtherBlocks) {
@@ -98,18 +99,18 @@ TEST_F(ReplicaRouterTest, FallsBackToHostOfOtherBlocks) {
   AddReplica(1, 1, 0xff00);
   for (const int index : {0, 2, 3}) hosts_[index].is_connected = false;
 
-  EXPECT_THAT(router_.RouteRetry(0, 0xf, kStart),
+  EXPECT_THAT(router_.RouteRetry(0, 0xf, kRoutingTime),
               ElementsAre(IsTarget(1, 0xf)));
 }
 
 TEST_F(ReplicaRouterTest, WaitsOnLoadOnlyForExpertsThatAreWarmNowhere) {
   AddReplica(0, 1);
   SetWarmExperts(3, 0xf);
-  EXPECT_THAT(router_.RouteRetry(0, 0xff, kStart),
+  EXPECT_THAT(router_.RouteRetry(0, 0xff, kRoutingTime),
               ElementsAre(IsTarget(0, 0xff, ColdPolicy::kLoadAndRefuse)));
 
   EXPECT_THAT(
-      router_.RouteColdRows(0, 0xff, kStart),
+      router_.RouteColdRows(0, 0xff, kRoutingTime),
       ElementsAre(IsTarget(3, 0xf, ColdPolicy::kRefuse), IsTarget(0, 0xf0)));
 }
 
@@ -120,7 +121,7 @@ TEST_F(ReplicaRouterTest, HedgesToWarmListedReplicasOnOtherMachinesFirst) {
   SetWarmExperts(1, 0xff);
 
   const std::vector<const HostState*> tried_hosts = {&hosts_[0]};
-  EXPECT_THAT(router_.RouteHedge(0, tried_hosts, kStart),
+  EXPECT_THAT(router_.RouteHedge(0, tried_hosts, kRoutingTime),
               ElementsAre(IsTarget(2, kLayer, ColdPolicy::kRefuse),
                           IsTarget(1, 0xff, ColdPolicy::kRefuse)));
 }
@@ -130,27 +131,28 @@ TEST_F(ReplicaRouterTest, CallsEachBlockOfSpareOncePerPeriodAboveRate) {
   AddReplica(1, 0);
   SetWarmExperts(0, kLayer);
   const auto spare_call = IsTarget(1, 0x1, ColdPolicy::kLoadAndRefuse);
-  EXPECT_THAT(router_.RouteBatch(0, 0x1, 499, kStart),
+  EXPECT_THAT(router_.RouteBatch(0, 0x1, 499, kRoutingTime),
               ElementsAre(IsTarget(0, 0x1)));
-  EXPECT_THAT(router_.RouteBatch(0, 0x1, 1, kStart), ElementsAre(spare_call));
-  EXPECT_THAT(router_.RouteBatch(0, 0x12, 1, kStart + 9s),
+  EXPECT_THAT(router_.RouteBatch(0, 0x1, 1, kRoutingTime),
+              ElementsAre(spare_call));
+  EXPECT_THAT(router_.RouteBatch(0, 0x12, 1, kRoutingTime + 9s),
               ElementsAre(IsTarget(0, 0x2),
                           IsTarget(1, 0x10, ColdPolicy::kLoadAndRefuse)));
 
-  EXPECT_THAT(router_.RouteBatch(0, 0x1, 1, kStart + 10s),
+  EXPECT_THAT(router_.RouteBatch(0, 0x1, 1, kRoutingTime + 10s),
               ElementsAre(spare_call));
-  EXPECT_THAT(router_.RouteBatch(0, 0x1, 1, kStart + 60s),
+  EXPECT_THAT(router_.RouteBatch(0, 0x1, 1, kRoutingTime + 60s),
               ElementsAre(IsTarget(0, 0x1)));
 }
 
 TEST_F(ReplicaRouterTest, PrefetchesExpertsOfLastActivityWithoutSpares) {
   AddReplica(0, 1);
   AddReplica(1, 0);
-  EXPECT_THAT(router_.RoutePrefetch(0, kStart),
+  EXPECT_THAT(router_.RoutePrefetch(0, kRoutingTime),
               ElementsAre(IsTarget(0, kLayer)));
 
-  router_.RouteBatch(0, 0x30, 1, kStart);
-  EXPECT_THAT(router_.RoutePrefetch(0, kStart + 3600s),
+  router_.RouteBatch(0, 0x30, 1, kRoutingTime);
+  EXPECT_THAT(router_.RoutePrefetch(0, kRoutingTime + 3600s),
               ElementsAre(IsTarget(0, 0x30)));
 }
 

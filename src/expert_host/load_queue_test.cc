@@ -11,7 +11,7 @@ using std::chrono_literals::operator""ms;
 using ::testing::ElementsAre;
 using Load = LoadQueue::Load;
 
-constexpr TimePoint kStart;
+constexpr TimePoint kQueueStart;
 
 std::vector<Load> TakeReadyLoads(LoadQueue& queue, TimePoint now) {
   std::vector<Load> loads;
@@ -21,28 +21,28 @@ std::vector<Load> TakeReadyLoads(LoadQueue& queue, TimePoint now) {
 
 TEST(LoadQueueTest, ReadsDemandedExpertsFirstInDemandOrder) {
   LoadQueue queue({});
-  queue.AddBlock(0, 0b111, kStart);
-  queue.AddBlock(1, 0b11, kStart);
+  queue.AddBlock(0, 0b111, kQueueStart);
+  queue.AddBlock(1, 0b11, kQueueStart);
   queue.Prioritize({1, 1});
   queue.Prioritize({0, 2});
   queue.Prioritize({1, 1});
   queue.Prioritize({5, 5});
 
   EXPECT_THAT(
-      TakeReadyLoads(queue, kStart),
+      TakeReadyLoads(queue, kQueueStart),
       ElementsAre(Load{1, 1}, Load{0, 2}, Load{0, 0}, Load{0, 1}, Load{1, 0}));
   EXPECT_EQ(queue.GetNextLoadTime(), std::nullopt);
 }
 
 TEST(LoadQueueTest, LimitsBandwidthOfEachBlockSeparately) {
   LoadQueue queue(10ms);
-  queue.AddBlock(0, 0b11, kStart);
-  queue.AddBlock(1, 0b11, kStart);
-  EXPECT_EQ(queue.TakeNextLoad(kStart + 9ms), std::nullopt);
+  queue.AddBlock(0, 0b11, kQueueStart);
+  queue.AddBlock(1, 0b11, kQueueStart);
+  EXPECT_EQ(queue.TakeNextLoad(kQueueStart + 9ms), std::nullopt);
 
-  EXPECT_THAT(TakeReadyLoads(queue, kStart + 10ms),
+  EXPECT_THAT(TakeReadyLoads(queue, kQueueStart + 10ms),
               ElementsAre(Load{0, 0}, Load{1, 0}));
-  EXPECT_EQ(queue.GetNextLoadTime(), kStart + 20ms);
+  EXPECT_EQ(queue.GetNextLoadTime(), kQueueStart + 20ms);
 }
 
 }  // namespace

@@ -1,1 +1,1 @@
-add_module(placement DEPENDS cluster)
+add_module(placement DEPENDS cluster expert_rpc)

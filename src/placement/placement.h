@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/cluster_table.h"
+#include "expert_rpc/expert_mask.h"
 #include "model/config.h"
 
 namespace moeserve {
@@ -47,14 +48,6 @@ using Placement = std::vector<LayerReplicas>;  // Indexed by layer.
 
 // One number for each expert of a layer.
 using ExpertValues = std::array<double, kMaxExpertCount>;
-
-// Calls `function` with the index of each expert in `experts`.
-template <typename Function>
-void ForEachExpert(ExpertMask experts, Function function) {
-  for (; experts != 0; experts &= experts - 1) {
-    function(std::countr_zero(experts));
-  }
-}
 
 double SumValues(const ExpertValues& values, ExpertMask experts);
 

@@ -7,7 +7,7 @@ namespace {
 
 using std::chrono_literals::operator""s;
 
-constexpr BlockLayout kLayout{
+constexpr BlockLayout kRolloutLayout{
     .layer_count = 1, .expert_count = 8, .block_size = 4, .expert_bytes = 1};
 constexpr ExpertMask kFirstBlock = 0x0f;
 const Placement kOnOldHost = {{{"old", 0xff, 1}}};
@@ -40,8 +40,8 @@ class RolloutTest : public testing::Test {
 
   TimePoint now_ = TimePoint(3600s);
   absl::flat_hash_set<std::string> live_hosts_ = {"old", "new"};
-  ExpertTracker tracker_{kLayout};
-  Rollout rollout_{kLayout, tracker_};
+  ExpertTracker tracker_{kRolloutLayout};
+  Rollout rollout_{kRolloutLayout, tracker_};
 };
 
 TEST_F(RolloutTest, PrewarmsCalledBlocksWithTheirIdleTimeBeforeSwitching) {

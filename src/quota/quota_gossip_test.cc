@@ -6,15 +6,15 @@
 namespace moeserve {
 namespace {
 
-constexpr int64_t kTenant = 7;
+constexpr int64_t kGossipTenant = 7;
 
 TEST(QuotaGossipTest, SharesStreamsUntilPeerDisconnects) {
   boost::asio::io_context event_loop;
   const ConnectionOptions options{.liveness_timeout = std::chrono::seconds(60)};
   QuotaTracker sender_tracker(std::chrono::seconds(1));
   QuotaTracker receiver_tracker(std::chrono::seconds(1));
-  sender_tracker.SetLimits(kTenant, {.max_streams = 10}, Clock::now());
-  receiver_tracker.SetLimits(kTenant, {.max_streams = 10}, Clock::now());
+  sender_tracker.SetLimits(kGossipTenant, {.max_streams = 10}, Clock::now());
+  receiver_tracker.SetLimits(kGossipTenant, {.max_streams = 10}, Clock::now());
   ASSERT_OK_AND_ASSIGN(
       auto sender, QuotaGossip::Listen(event_loop, {"127.0.0.1", 0}, options,
                                        sender_tracker));
@@ -23,12 +23,12 @@ TEST(QuotaGossipTest, SharesStreamsUntilPeerDisconnects) {
                                          receiver_tracker));
   const auto wait_for_remaining_streams = [&](int expected_count) {
     return RunUntil(event_loop, [&] {
-      return receiver_tracker.GetState(kTenant, 1, Clock::now())
+      return receiver_tracker.GetState(kGossipTenant, 1, Clock::now())
                  .remaining_streams == expected_count;
     });
   };
   // These streams predate the connection.
-  sender_tracker.AddUsage(kTenant, 3, 0, Clock::now());
+  sender_tracker.AddUsage(kGossipTenant, 3, 0, Clock::now());
   sender_tracker.TakeReports();
   wire::ClusterTable table;
   table.add_members()->set_peer_address(
@@ -38,7 +38,7 @@ TEST(QuotaGossipTest, SharesStreamsUntilPeerDisconnects) {
   EXPECT_TRUE(wait_for_remaining_streams(7));
 
   sender->SetMembers({}, "sender:1");
-  sender_tracker.AddUsage(kTenant, 2, 0, Clock::now());
+  sender_tracker.AddUsage(kGossipTenant, 2, 0, Clock::now());
   EXPECT_TRUE(wait_for_remaining_streams(5));
 
   sender.reset();
