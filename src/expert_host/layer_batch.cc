@@ -14,11 +14,19 @@ namespace {
 constexpr int kRowTile = 24;
 constexpr int kMaxInvocationRowCount = 96;
 constexpr int kMinInvocationsPerThread = 3;
+constexpr size_t kCombinePrefetchDistance = 4;
 constexpr int kCombineTaskElementCount = 64 << 10;
 
 // One core's rates, for EstimateSeconds().
 constexpr double kMultiplicationsPerSecond = 200e9;
 constexpr double kDramBytesPerSecond = 12e9;
+
+// Most vectors were written by another core.
+void PrefetchVector(const QuantizedVector* vector, int element_count) {
+  for (int offset = 0; offset <= element_count; offset += 64) {
+    __builtin_prefetch(reinterpret_cast<const std::byte*>(vector) + offset);
+  }
+}
 
 }  // namespace
 
@@ -64,14 +72,10 @@ void LayerBatch::GroupRowsByExpert() {
 
 void LayerBatch::PlanInvocations(const WeightArena& arena, int layer,
                                  int thread_count) {
-  // One thread keeps an expert's weights in its cache for all rows.
-  const int max_row_count =
-      thread_count == 1
-          ? RoundUp(inputs_.size(), kRowTile)
-          : std::clamp<int>(RoundUp(inputs_.size() / thread_count /
-                                        kMinInvocationsPerThread,
-                                    kRowTile),
-                            kRowTile, kMaxInvocationRowCount);
+  const int max_row_count = std::clamp<int>(
+      RoundUp(inputs_.size() / thread_count / kMinInvocationsPerThread,
+              kRowTile),
+      kRowTile, kMaxInvocationRowCount);
   int begin = 0;
   for (int expert = 0; expert < kMaxExpertCount; ++expert) {
     const int call_count = expert_call_counts_[expert];
@@ -134,6 +138,12 @@ void LayerBatch::CombineOutputs(int task_index) const {
   const size_t end = rows_.size() * (task_index + 1) / task_count;
   for (size_t index = rows_.size() * task_index / task_count; index < end;
        ++index) {
+    if (index + kCombinePrefetchDistance < end) {
+      for (const QuantizedVector* summand :
+           summands_[index + kCombinePrefetchDistance]) {
+        if (summand != nullptr) PrefetchVector(summand, shape_.hidden_size);
+      }
+    }
     if (summands_[index][0] == nullptr) continue;
     CombineExpertOutputs(
         shape_.hidden_size, summands_[index], rows_[index].input->gates,
