@@ -14,7 +14,9 @@ namespace {
 
 struct ControllerFlags {
   NodeOptions node{.listen = {"127.0.0.1", 7400}};
-  ControllerOptions controller{.placement = {.layout = {.block_size = 4}}};
+  // Larger blocks leave almost nothing idle at night; see
+  // journal/autoscaling.md.
+  ControllerOptions controller{.placement = {.layout = {.block_size = 1}}};
 };
 
 template <typename Value>

@@ -2,15 +2,13 @@
 
 #include <algorithm>
 
-#include "absl/container/flat_hash_map.h"
-
 namespace moeserve {
 namespace {
 
 constexpr double kEfficientBatchSize = 24;
 // Fewer stalled calls per second than this are noise.
 constexpr double kMinStalledCallRate = 0.5;
-constexpr double kMaxReloadSeconds = 1e6;
+constexpr double kMaxLoadSeconds = 1e6;
 constexpr Duration kRecentCallAge = std::chrono::milliseconds(500);
 
 // Returns the busy time that a host would have at kEfficientBatchSize.
@@ -23,32 +21,23 @@ double EstimateEfficientBusyTime(const NodeRates& rates) {
                            (1 + kWeightStreamingRowCount / batch_size));
 }
 
-// Returns the longest time that a host would need to load what it serves.
-Duration EstimateReloadTime(const BlockLayout& layout,
-                            const ExpertTracker& tracker,
-                            const Placement& placement) {
-  absl::flat_hash_map<const ExpertTracker::Host*, double> host_seconds;
-  double max_seconds = 0;
-  for (size_t layer = 0; layer < placement.size(); ++layer) {
-    for (const Replica& replica : placement[layer]) {
-      const ExpertTracker::Host* host = tracker.FindHost(replica.host);
-      if (host == nullptr || host->load_bytes_per_second == 0 ||
-          replica.is_spare())
-        continue;
-      host_seconds[host] +=
-          layout.GetByteCount(replica.experts & host->layers[layer].resident) /
-          host->load_bytes_per_second;
-      max_seconds = std::max(max_seconds, host_seconds[host]);
-    }
+Duration EstimateModelLoadTime(const BlockLayout& layout,
+                               const ExpertTracker& tracker) {
+  double rate_sum = 0;
+  int host_count = 0;
+  for (const auto& [address, host] : tracker.hosts()) {
+    rate_sum += host.load_bytes_per_second;
+    host_count += host.load_bytes_per_second > 0;
   }
-  return FromSeconds(std::min(max_seconds, kMaxReloadSeconds));
+  if (host_count == 0) return {};
+  return FromSeconds(std::min(layout.GetModelBytes() * host_count / rate_sum,
+                              kMaxLoadSeconds));
 }
 
 }  // namespace
 
 LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
-                      const ExpertTracker& tracker, const Placement& placement,
-                      TimePoint now) {
+                      const ExpertTracker& tracker, TimePoint now) {
   LoadSample sample;
   double host_count = 0;
   double thread_count = 0;
@@ -58,6 +47,8 @@ LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
     if (node.IsConnectedAs(wire::ROLE_EXPERT_HOST)) {
       const int threads = node.member.thread_count();
       ++host_count;
+      sample.available_host_count +=
+          node.member.state() == wire::MEMBER_STATE_ACTIVE;
       thread_count += threads;
       sample.busy_host_count += threads * node.rates.busy_seconds;
       sample.efficient_host_count +=
@@ -81,7 +72,7 @@ LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
     sample.stalled_call_fraction =
         stalled_call_rate / std::max(call_rate, stalled_call_rate);
   }
-  sample.reload_time = EstimateReloadTime(layout, tracker, placement);
+  sample.model_load_time = EstimateModelLoadTime(layout, tracker);
   // Calls reach the last layer only after a cold start has passed the others.
   sample.has_calls =
       tracker.layers().back().call_times.GetExpertsAfter(now - kRecentCallAge);

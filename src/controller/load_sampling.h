@@ -12,8 +12,7 @@ inline constexpr double kWeightStreamingRowCount = 22;
 
 // Summarizes the connected nodes' reports for the autoscaler.
 LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
-                      const ExpertTracker& tracker, const Placement& placement,
-                      TimePoint now);
+                      const ExpertTracker& tracker, TimePoint now);
 
 }  // namespace moeserve
 

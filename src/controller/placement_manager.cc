@@ -28,7 +28,7 @@ PlacementManager::PlacementManager(const PlacementOptions& options,
 
 void PlacementManager::UpdateScaling(TimePoint now) {
   const LoadSample sample =
-      SampleLoad(options_.layout, membership_, tracker_, placement(), now);
+      SampleLoad(options_.layout, membership_, tracker_, now);
   has_calls_ = sample.has_calls;
   scaling_ = autoscaler_.Update(sample, now);
 }

@@ -8,32 +8,14 @@
 #include <numeric>
 #include <vector>
 
-#include "absl/strings/escaping.h"
 #include "absl/strings/str_join.h"
+#include "admin/report.h"
 #include "cluster/status.pb.h"
 
 namespace moeserve {
 namespace {
 
 using Row = std::vector<std::string>;
-
-std::string FormatColumns(const std::vector<Row>& rows) {
-  std::vector<size_t> widths(rows[0].size());
-  for (const Row& row : rows) {
-    for (size_t column = 0; column + 1 < row.size(); ++column) {
-      widths[column] = std::max(widths[column], row[column].size() + 2);
-    }
-  }
-  std::string text;
-  for (const Row& row : rows) {
-    for (size_t column = 0; column < row.size(); ++column) {
-      text += fmt::format("{:<{}}", absl::Utf8SafeCEscape(row[column]),
-                          widths[column]);
-    }
-    text += '\n';
-  }
-  return text;
-}
 
 std::string FormatBytes(uint64_t byte_count) {
   return fmt::format("{:.1f} MB", byte_count / 1e6);

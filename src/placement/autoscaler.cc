@@ -56,21 +56,29 @@ ScalingDecision Autoscaler::Update(const LoadSample& sample, TimePoint now) {
     spread_deadline_ = deadline;
   }
   if (sample.has_calls) traffic_deadline_ = deadline;
-  active_host_count_ = std::max(
-      {decision.needed_host_count, now < spread_deadline_ ? layer_count_ : 0,
-       now < adoption_deadline_ ? adopted_host_count_ : 0});
-  decision.active_host_count = active_host_count_;
-
+  if (now >= load_deadline_) reload_host_count_ = 0;
   if (sample.has_calls &&
       (sample.stream_count >= options_.loaded_stream_count ||
        host_demand > layer_count_)) {
     load_deadline_ = deadline;
+    const double reload_host_count =
+        std::ceil(ToSeconds(sample.model_load_time) /
+                  ToSeconds(options_.max_reload_time));
     if (options_.spare_policy == SparePolicy::kUnderLoad ||
-        sample.reload_time > options_.max_reload_time ||
-        sample.stalled_call_fraction > options_.max_stalled_call_fraction) {
+        sample.stalled_call_fraction > options_.max_stalled_call_fraction ||
+        reload_host_count >
+            std::min(sample.available_host_count, layer_count_)) {
       spare_deadline_ = deadline;
+    } else {
+      reload_host_count_ = std::max<int>(reload_host_count_, reload_host_count);
     }
   }
+
+  active_host_count_ =
+      std::max({decision.needed_host_count, reload_host_count_,
+                now < spread_deadline_ ? layer_count_ : 0,
+                now < adoption_deadline_ ? adopted_host_count_ : 0});
+  decision.active_host_count = active_host_count_;
   decision.may_replicate = now < load_deadline_;
   decision.needs_spares =
       now < spare_deadline_ && options_.spare_policy != SparePolicy::kNever;

@@ -27,7 +27,8 @@ struct AutoscalerOptions {
   // The cluster is under load from this many concurrent streams.
   double loaded_stream_count = 8;
   SparePolicy spare_policy = SparePolicy::kAuto;
-  // SparePolicy::kAuto adds spares above either of these.
+  // SparePolicy::kAuto adds spares above either of these. It first spreads over
+  // more hosts, if that makes the reload of one host's blocks fast enough.
   Duration max_reload_time = std::chrono::milliseconds(300);
   double max_stalled_call_fraction = 0.0002;  // Stalls 0.5% of tokens.
 };
@@ -44,8 +45,9 @@ struct LoadSample {
   // The number of orchestrators that the streams fill, in time or KV memory.
   double busy_orchestrator_count = 0;
   double stalled_call_fraction = 0;
-  // The time to load the resident blocks of the fullest host elsewhere.
-  Duration reload_time{};
+  int available_host_count = 0;
+  // The time that one host needs to load all experts; zero if unknown.
+  Duration model_load_time{};
 };
 
 struct ScalingDecision {
@@ -100,6 +102,7 @@ class Autoscaler {
   TimePoint spare_deadline_ = TimePoint::min();
   TimePoint adoption_deadline_ = TimePoint::min();
   int adopted_host_count_ = 0;
+  int reload_host_count_ = 0;  // Keeps reloads fast while under load.
   int active_host_count_ = 1;
 };
 

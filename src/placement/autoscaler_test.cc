@@ -55,6 +55,18 @@ TEST_F(AutoscalerTest, SpreadsAtOnceWhenPackedHostsSaturate) {
   EXPECT_EQ(Advance(1s, MakeSample(1.9, 1)).active_host_count, kLayerCount);
 }
 
+TEST_F(AutoscalerTest, PrefersMoreHostsToSparesWhenReloadsAreSlow) {
+  LoadSample sample = MakeSample(0.5, 0.1);
+  sample.model_load_time = 1s;
+  sample.available_host_count = 8;
+  const ScalingDecision decision = Advance(100s, sample);
+  EXPECT_EQ(decision.active_host_count, 4);
+  EXPECT_FALSE(decision.needs_spares);
+
+  sample.available_host_count = 3;
+  EXPECT_TRUE(Advance(1s, sample).needs_spares);
+}
+
 TEST_F(AutoscalerTest, SettlesUnderNoise) {
   std::mt19937 random(1);
   const auto advance_with_noise = [&] {
