@@ -39,7 +39,7 @@ void UnpackExpert(ExpertShape shape, const std::byte* packed, int8_t* values,
 
 // Stores the SwiGLU expert's output for inputs[i] in outputs[i]. A result never
 // depends on the other inputs. `next_weights`, if not null, is the expert that
-// this thread runs next; it is only prefetched, so it may be unmapped.
+// this thread runs next; its start is only prefetched, so it may be unmapped.
 void RunExpert(ExpertShape shape, const std::byte* weights,
                std::span<const QuantizedVector* const> inputs,
                std::span<QuantizedVector* const> outputs,

@@ -170,8 +170,8 @@ void BenchmarkAttention(benchmark::State& state, AttentionShape shape) {
              2.0 * shape.head_count * shape.head_size * row_count *
                  (position_count - (run_size - 1) / 2.0));
   ReportRate(state, "bytes",
-             state.range(0) * position_count * shape.GetKvLayerByteSize() /
-                 kKvPagePositionCount);
+             1.0 * state.range(0) * position_count *
+                 shape.GetKvLayerByteSize() / kKvPagePositionCount);
 }
 
 // Arguments: sequences; rows per sequence.
