@@ -7,10 +7,10 @@
 namespace moeserve::bench {
 namespace {
 
-constexpr double kLoadFraction = 0.5;
+constexpr double kTailLoadFraction = 0.5;
 constexpr std::chrono::milliseconds kStall(100);
 
-const ClusterSpec kCluster = ClusterSpec::WithHosts(4);
+const ClusterSpec kTailCluster = ClusterSpec::WithHosts(4);
 
 double GetStalledFraction(const CaseResult& result) {
   const Histogram gaps = result.output.result.totals.SumTenants().gap;
@@ -26,13 +26,13 @@ struct FaultResults {
 // off and on.
 absl::StatusOr<FaultResults> CompareDefenses(ScenarioRunner& runner,
                                              Case faulty) {
-  ASSIGN_OR_RETURN(const double capacity, runner.GetCapacity(kCluster));
+  ASSIGN_OR_RETURN(const double capacity, runner.GetCapacity(kTailCluster));
   faulty.window = runner.GetWindow();
   faulty.trace = runner.GenerateSteadyTrace(
-      runner.options().workload, kLoadFraction * capacity, faulty.window);
+      runner.options().workload, kTailLoadFraction * capacity, faulty.window);
   ASSIGN_OR_RETURN(
       const CaseResult healthy,
-      runner.RunCase({"no fault", kCluster, faulty.trace, faulty.window}));
+      runner.RunCase({"no fault", kTailCluster, faulty.trace, faulty.window}));
 
   FaultResults results;
   Case undefended = faulty;
@@ -79,8 +79,8 @@ void FreezeFirstHost(const Deployment& deployment,
 
 absl::Status RunTailLatency(ScenarioRunner& runner) {
   const ClusterSpec cluster =
-      kCluster.With({"--expert-host-flag=--fault-delay-fraction=0.01",
-                     "--expert-host-flag=--fault-delay=0.1"});
+      kTailCluster.With({"--expert-host-flag=--fault-delay-fraction=0.01",
+                         "--expert-host-flag=--fault-delay=0.1"});
   ASSIGN_OR_RETURN(const FaultResults results,
                    CompareDefenses(runner, {.cluster = cluster}));
   runner.ExpectAtLeast("stalled tokens, defense off",
@@ -92,12 +92,13 @@ absl::Status RunSlowHost(ScenarioRunner& runner) {
   const auto slow_down = [](ScenarioCluster& cluster) {
     return cluster.RestartProcess("expert-host", "--fault-slowdown=10");
   };
-  return CompareDefenses(runner, {.cluster = kCluster, .prepare = slow_down})
+  return CompareDefenses(runner,
+                         {.cluster = kTailCluster, .prepare = slow_down})
       .status();
 }
 
 absl::Status RunFreezingHost(ScenarioRunner& runner) {
-  return CompareDefenses(runner, {.cluster = kCluster,
+  return CompareDefenses(runner, {.cluster = kTailCluster,
                                   .run_in_background = FreezeFirstHost})
       .status();
 }
