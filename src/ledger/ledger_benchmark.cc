@@ -76,9 +76,11 @@ void AddHistory(const Server& server, int64_t row_count) {
              {2} - {3} + n * {3} / {0}, 0, 0, 1000, 400, 55108, 96, 200,
              'completed', NULL, NULL, NULL, sha256('')
       FROM generate_series(1::bigint, {0}) AS n;
-    INSERT INTO usage_deltas
-      SELECT tenant_id, created_time, 1, 1000, 400, 200, 74308 FROM requests;
-    SELECT roll_up_usage())",
+    INSERT INTO usage_rollups
+      SELECT span, tenant_id, created_time / span * span, count(*),
+             1000 * count(*), 400 * count(*), 200 * count(*), 74308 * count(*)
+      FROM requests, (VALUES (1), (900)) AS spans (span)
+      GROUP BY 3, 2, 1 ORDER BY 3)",
                   row_count, kTenantCount, std::time(nullptr), kMonthSeconds);
   for (const std::string& statement : {script, std::string("VACUUM ANALYZE")}) {
     const absl::Status status = connection.ExecuteScript(statement);
@@ -239,8 +241,8 @@ void BenchmarkLedger(benchmark::State& state) {
 BENCHMARK(BenchmarkLedger)
     ->ArgNames({"rate", "rows"})
     ->Args({100, 0})
-    ->Args({4000, 0})
     ->Args({4000, 10'000'000})
+    ->Args({4000, 0})
     ->Iterations(1)
     ->Unit(benchmark::kSecond);
 

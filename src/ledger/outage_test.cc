@@ -100,8 +100,8 @@ TEST_F(OutageTest, AVisibleButUnreplicatedSettlementIsNotConfirmed) {
 TEST_F(OutageTest, RepeatedStatementsChangeNothing) {
   ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
   AcceptItem accept{MakeRequest(), /*claim_id=*/1};
-  accept.request.idempotency_key = "key";
-  const RequestReference takeover{tenant_id_, accept.request.id, 2};
+  accept.idempotency_key = "key";
+  const RequestReference takeover{tenant_id_, accept.id, 2};
   const std::vector<ProgressItem> progress = {
       {{takeover.id, 2}, 0, {100, 101}},
       {{takeover.id, 2}, 1, {101, 102}, Settlement()}};

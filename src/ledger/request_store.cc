@@ -131,39 +131,36 @@ Parameters MakePeriodParameters(TenantId tenant_id, const Period& period) {
 
 BatchResult AcceptRequests(LeaseId lease_id, Connection& connection,
                            std::span<const AcceptItem> items) {
-  const auto requests = items | std::views::transform(&AcceptItem::request);
   using Request = const NewRequest&;
   Parameters parameters;
   parameters.Add(lease_id)
-      .AddArray(requests, &NewRequest::id)
+      .AddArray(items, &NewRequest::id)
       .AddArray(items, &AcceptItem::claim_id)
-      .AddArray(requests, &NewRequest::tenant_id)
-      .AddArray(requests, &NewRequest::created_time)
-      .AddArray(requests, &NewRequest::seed)
-      .AddArray(requests,
+      .AddArray(items, &NewRequest::tenant_id)
+      .AddArray(items, &NewRequest::created_time)
+      .AddArray(items, &NewRequest::seed)
+      .AddArray(items,
                 [](Request request) {
                   return static_cast<int64_t>(request.model_fingerprint);
                 })
-      .AddArray(requests, &NewRequest::prompt_token_count)
-      .AddArray(requests, &NewRequest::cached_token_count)
-      .AddArray(requests,
+      .AddArray(items, &NewRequest::prompt_token_count)
+      .AddArray(items, &NewRequest::cached_token_count)
+      .AddArray(items,
                 [](Request request) {
                   return CountCalls(request, 1) - CountCallsPerToken(request);
                 })
-      .AddArray(requests, CountCallsPerToken)
-      .AddArray(requests,
+      .AddArray(items, CountCallsPerToken)
+      .AddArray(items,
                 [](Request request) {
                   return HashIdempotencyKey(request.idempotency_key);
                 })
-      .AddArray(requests,
-                [](Request request) { return Bytes{request.body_hash}; })
-      .AddArray(requests,
-                [](Request request) { return Bytes{request.payload}; });
+      .AddArray(items, [](Request request) { return Bytes{request.body_hash}; })
+      .AddArray(items, [](Request request) { return Bytes{request.payload}; });
   ASSIGN_OR_RETURN(auto claims, CallBatchFunction(connection, "accept_requests",
                                                   parameters, items.size()));
   for (size_t index = 0; index < items.size(); ++index) {
     if (claims[index].has_value()) continue;
-    claims[index] = Claim{.ownership = Ownership{items[index].request.id, 1}};
+    claims[index] = Claim{.ownership = Ownership{items[index].id, 1}};
   }
   return claims;
 }

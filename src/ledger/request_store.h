@@ -19,8 +19,7 @@ namespace moeserve {
 using LeaseId = int64_t;
 
 // A `claim_id` is random and identifies one attempt to become the owner.
-struct AcceptItem {
-  NewRequest request;
+struct AcceptItem : NewRequest {
   int64_t claim_id = 0;
 };
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <limits>
 #include <map>
-#include <ranges>
 
 #include "base/machine.h"
 #include "base/status_macros.h"
@@ -90,10 +89,11 @@ absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
                                               const DataDirectory& directory,
                                               PortAllocator& ports) {
   std::vector<Role> roles = DescribeRoles(options, directory);
-  for (Role& role : std::views::reverse(roles)) {  // --port goes first.
-    const int first_port = role.name == "gateway" ? options.port : 0;
-    ASSIGN_OR_RETURN(role.addresses,
-                     ReserveAddresses(role.options.count, first_port, ports));
+  // The gateways go first, so that no free port is picked from theirs.
+  for (auto role = roles.rbegin(); role != roles.rend(); ++role) {
+    const int first_port = role->name == "gateway" ? options.port : 0;
+    ASSIGN_OR_RETURN(role->addresses,
+                     ReserveAddresses(role->options.count, first_port, ports));
   }
   Flags flags = {
       {"--model-dir", options.model_directory},
