@@ -72,7 +72,8 @@ export class Chart {
         createSvgElement("text", {y: PLOT_HEIGHT + 13}, `${span / 60} min ago`),
         createSvgElement("text", {x: "100%", y: PLOT_HEIGHT + 13, "text-anchor": "end"}, "now"),
         createSvgElement(
-            "svg", {y: top, height: PLOT_HEIGHT - top, viewBox: "0 0 1 1", preserveAspectRatio: "none"},
+            "svg",
+            {y: top, height: PLOT_HEIGHT - top, viewBox: "0 0 1 1", preserveAspectRatio: "none"},
             ...paths));
   }
 }

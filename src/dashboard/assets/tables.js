@@ -61,5 +61,7 @@ export function updateTenantTable(tenants) {
     makeColumn("Expert calls", "expert_calls_total"),
     makeColumn("Throttled", "throttled_requests_total", true),
     makeColumn("Refused", "refused_requests_total", true),
-  ], [...tenants].sort((left, right) => right.expert_calls_total - left.expert_calls_total));
+  ], [...tenants].sort((left, right) =>
+      Math.sign(right.throttled_requests_total) - Math.sign(left.throttled_requests_total) ||
+      right.expert_calls_total - left.expert_calls_total));
 }

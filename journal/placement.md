@@ -1,0 +1,52 @@
+# Placement: what to replicate, and when to move it
+
+Cluster figures here come from one machine shared with other work (load average 20 to 58 on 32 cores). They are for tuning only. Simulated figures come from `cluster_benchmark`.
+
+## Problem
+
+Five of a layer's 64 experts take 60% of its calls. The busiest host must stay within 15% of the mean, with fewer hosts than layers and with more.
+
+## Skew is a property of experts, not of layers
+
+Every token makes four calls in every layer, so a host that holds whole layers sees no skew, whatever the topic. Only the last layer differs (prompt tokens skip it; a third of the others' calls in one run). The planner therefore takes 23 loads as exactly 1 and measures only the last. Measuring all 24 was rejected without building it: heartbeats are out of phase and a cold start passes the layers as a wave, so layer 0 would briefly look like all of the load and be replicated everywhere.
+
+## Options
+
+Busiest host over the mean / resident copies, block size 4.
+
+| Hosts | Source | Striped (`none`) | `whole-layer` | `hot-blocks` |
+|---|---|---|---|---|
+| 16 | simulated | 1.23 / 1.0 | 1.06 / 1.29 | 1.06 / 1.08 |
+| 30 | simulated | 1.81 / 1.0 | 1.03 / 2.08 | 1.03 / 1.30 |
+| 61 | simulated | 2.16 / 1.0 | 1.02 / 3.42 | 1.02 / 2.08 |
+| 16 | cluster, 10 s | 1.43 / 1.0 | 1.23 / 1.79 | 1.09 / 1.38 |
+| 16 | cluster, 10-15 s after a collapse to one topic | 1.58 | 1.20 | 1.18 |
+| 30 | cluster, 10 s | 1.55 / 1.0 | 1.22 / 2.12 | 1.38 / 1.53 |
+| 30 | cluster, after the collapse | 1.64 | 1.37 | 1.49 |
+| both | cluster, bytes per expert call | 526 | 137 | 204-217 |
+
+Hot-block replication saves a quarter of the memory on the cluster and costs half as many bytes again, because a split token sends its activation twice and gets separate outputs back. Bytes are the scarce resource between machines, and the experts are small beside the KV cache, so `whole-layer` is the default. `hot-blocks` is for a large model on hosts that are short of memory. In the simulation a topic collapse needed no move with `whole-layer`, and at most 2 s with `hot-blocks`.
+
+## The cluster was less balanced than its table
+
+The 10 s windows above miss the target, so I compared the table's weights with the executed calls over 40 s:
+
+| Hosts | Planned | Executed | Executed with `--no-load-balancing` |
+|---|---|---|---|
+| 5 | not recorded | 1.04-1.12 (5 s windows) | |
+| 16 | 1.07 | 1.10 | 1.07 |
+| 30 | 1.03 | 1.25 | 1.18 |
+
+The plan is right. The dispatcher then drew a replica at random for each batch, a few prefill batches carry most rows, and its latency correction follows the noise of a busy machine. The remedy belongs in the dispatcher: choose by the deficit of rows.
+
+The simulation also understates memory at 16 hosts (1.29 against 1.56-1.79 copies). The cluster had 34-36 replicas where 31 suffice, because the plan grows out of the unreplicated one, and copies that were given up stay for an idle timeout.
+
+## The planner
+
+It fills hosts to their fair share, first with the replicas that they have, and allows 8% of overload so that a small remainder needs no replica. The candidate replaces the current placement only if it is clearly better. Planning from the start each time, with a preference for what exists, keeps the replica count below layers plus hosts; a series of local moves would have needed separate logic to merge fragments.
+
+Wrong guesses that the simulation caught:
+
+- 23 hosts gave 1.24. Every host was within 1% of full, so the last layer went whole to one of them. A nearly full host now takes a part up to the tolerance.
+- A drain caused 2,507 cold calls. New spares were listed at once, and keep-warm calls reached them before their blocks. Spares now enter the table warm, like other replicas.
+- Traffic with a period of 62-67 s caused 52 repeated loads. Packing happened in a pause; the prewarmed blocks inherited their idle time, expired, and were loaded again by the next burst. Optional moves now wait for traffic. Rarely called blocks can still do this: 1-3 times in a simulated day. Giving prewarmed blocks a fresh idle timer would end it, but would break the promise that a block is released 60 s after its last call.
