@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/crypto.h"
 #include "base/status_macros.h"
 
 namespace moeserve {
@@ -24,7 +23,7 @@ ClusterExpertClient::ClusterExpertClient(NodeRuntime& runtime,
       config_(config),
       options_(options),
       metrics_(runtime.metrics()),
-      router_(config, options, GenerateRandomUint64()),
+      router_(config, options),
       hedge_policy_(options.enable_hedging ? options.hedge_budget : 0),
       hosts_(runtime, config, options, metrics_,
              {std::bind_front(&ReplicaRouter::UpdateTable, &router_),

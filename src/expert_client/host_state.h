@@ -27,7 +27,8 @@ struct HostState {
   HostState(int layer_count, Duration suspect_timeout)
       : liveness(suspect_timeout),
         residency(layer_count),
-        called_blocks(layer_count) {}
+        called_blocks(layer_count),
+        row_deficits(layer_count) {}
 
   bool IsResponsive() const { return is_connected && !liveness.IsSuspected(); }
 
@@ -43,6 +44,8 @@ struct HostState {
   std::vector<LayerResidency> residency;  // By layer.
   // By layer: the blocks called in the layer's current LayerActivity period.
   std::vector<ExpertMask> called_blocks;
+  // By layer: the rows that its weight has earned it, less those that it got.
+  std::vector<double> row_deficits;
 };
 
 }  // namespace moeserve

@@ -11,6 +11,10 @@ namespace {
 
 // The controller may have prewarmed a replica since an older reply.
 constexpr Duration kMaxResidencyAge = std::chrono::seconds(1);
+// Smaller differences between hosts are noise, or the controller's to correct.
+constexpr double kToleratedLatencyRatio = 1.5;
+constexpr int kOutstandingCallRowCount = 64;
+constexpr double kMaxRowDeficit = 8192;
 
 bool IsUsable(const HostState& host, TimePoint now) {
   return host.IsResponsive() || now < host.connect_deadline;
@@ -19,11 +23,10 @@ bool IsUsable(const HostState& host, TimePoint now) {
 }  // namespace
 
 ReplicaRouter::ReplicaRouter(const ModelConfig& config,
-                             const ExpertClientOptions& options, uint64_t seed)
+                             const ExpertClientOptions& options)
     : expert_count_(config.expert_count),
       options_(options),
-      activity_(config.layer_count),
-      random_(seed) {}
+      activity_(config.layer_count) {}
 
 void ReplicaRouter::UpdateTable(const wire::ClusterTable& table,
                                 std::vector<HostState*> hosts) {
@@ -43,6 +46,7 @@ std::vector<CallTarget> ReplicaRouter::RouteBatch(int layer, ExpertMask experts,
     }
   }
   std::vector<CallTarget> targets = RouteRetry(layer, experts, now);
+  UpdateRowDeficits(layer, row_count, now);
   if (options_.enable_keep_warm &&
       activity.GetRowRate() >= options_.keep_warm_rate) {
     AddKeepWarmTargets(layer, targets, now);
@@ -55,7 +59,7 @@ std::vector<CallTarget> ReplicaRouter::RouteBatch(int layer, ExpertMask experts,
 }
 
 std::vector<CallTarget> ReplicaRouter::RouteRetry(int layer, ExpertMask experts,
-                                                  TimePoint now) {
+                                                  TimePoint now) const {
   std::vector<CallTarget> targets;
   const auto assign = [&](const std::vector<Candidate>& candidates) {
     for (const Candidate& candidate : candidates) {
@@ -73,18 +77,15 @@ std::vector<CallTarget> ReplicaRouter::RouteRetry(int layer, ExpertMask experts,
                                        : ColdPolicy::kLoadAndWait});
     }
   };
-  std::vector<Candidate> replicas = ListReplicas(layer, now);
-  SortByPreference(replicas, now);
-  assign(replicas);
+  assign(ListReplicas(layer, now));
   if (experts != 0) assign(ListFallbacks(layer, now));
   return targets;
 }
 
 std::vector<CallTarget> ReplicaRouter::RouteColdRows(int layer,
                                                      ExpertMask experts,
-                                                     TimePoint now) {
+                                                     TimePoint now) const {
   std::vector<Candidate> candidates = ListReplicas(layer, now);
-  SortByPreference(candidates, now);
   std::ranges::copy(ListFallbacks(layer, now), std::back_inserter(candidates));
   std::vector<CallTarget> targets;
   ExpertMask cold = experts;
@@ -104,9 +105,9 @@ std::vector<CallTarget> ReplicaRouter::RouteColdRows(int layer,
 }
 
 std::vector<CallTarget> ReplicaRouter::RouteHedge(
-    int layer, std::span<const HostState* const> tried_hosts, TimePoint now) {
+    int layer, std::span<const HostState* const> tried_hosts,
+    TimePoint now) const {
   std::vector<Candidate> candidates = ListReplicas(layer, now);
-  SortByPreference(candidates, now);
   if (!options_.enable_load_awareness) {
     std::ranges::copy(ListFallbacks(layer, now),
                       std::back_inserter(candidates));
@@ -133,7 +134,8 @@ std::vector<CallTarget> ReplicaRouter::RouteHedge(
   return targets;
 }
 
-std::vector<CallTarget> ReplicaRouter::RoutePrefetch(int layer, TimePoint now) {
+std::vector<CallTarget> ReplicaRouter::RoutePrefetch(int layer,
+                                                     TimePoint now) const {
   const ExpertMask likely =
       activity_[layer].GetLikelyExperts() & MakeLayerMask(expert_count_);
   std::vector<CallTarget> targets;
@@ -160,6 +162,17 @@ std::vector<ReplicaRouter::Candidate> ReplicaRouter::ListReplicas(
          replica.experts() & ~host->residency[layer].GetFailedExperts(now),
          replica.weight()});
   }
+  // Outstanding calls change the order, but not the long-run shares.
+  const int call_penalty =
+      options_.enable_load_balancing ? kOutstandingCallRowCount : 0;
+  std::ranges::stable_sort(replicas, {}, [&](const Candidate& replica) {
+    const HostState& host = *replica.host;
+    const bool is_spare = replica.weight == 0;
+    return std::tuple(IsDegraded(host, now), is_spare,
+                      is_spare ? 0
+                               : call_penalty * host.outstanding_call_count -
+                                     host.row_deficits[layer]);
+  });
   return replicas;
 }
 
@@ -190,27 +203,31 @@ bool ReplicaRouter::IsDegraded(const HostState& host, TimePoint now) const {
 
 double ReplicaRouter::GetEffectiveWeight(const Candidate& replica) const {
   if (!options_.enable_load_balancing) return replica.weight;
-  return replica.weight / replica.host->score.GetLatencyRatio().value_or(1) /
-         (1 + replica.host->outstanding_call_count);
+  const double ratio = replica.host->score.GetLatencyRatio().value_or(1);
+  return replica.weight / std::max(1.0, ratio / kToleratedLatencyRatio);
 }
 
-// Sorting by exponential variates puts each replica of any subset first with a
-// probability proportional to its weight. Spares keep the table's order.
-void ReplicaRouter::SortByPreference(std::vector<Candidate>& replicas,
-                                     TimePoint now) {
-  if (replicas.size() < 2) return;
-  std::vector<std::pair<std::tuple<bool, bool, double>, Candidate>> ranked;
+// Weighted round robin, counted in rows. A replica competes with those that
+// hold all of its experts, so a replica of hot blocks gets its share of those.
+void ReplicaRouter::UpdateRowDeficits(int layer, int row_count, TimePoint now) {
+  std::vector<Candidate> replicas = ListReplicas(layer, now);
+  std::erase_if(replicas, [&](const Candidate& replica) {
+    return replica.weight == 0 || IsDegraded(*replica.host, now);
+  });
   for (const Candidate& replica : replicas) {
-    const bool is_spare = replica.weight == 0;
-    const double key = is_spare ? ranked.size()
-                                : std::exponential_distribution(
-                                      GetEffectiveWeight(replica))(random_);
-    ranked.push_back(
-        {{IsDegraded(*replica.host, now), is_spare, key}, replica});
+    double total_weight = 0;
+    const HostState* chosen_host = nullptr;
+    for (const Candidate& competitor : replicas) {
+      if (!IsSubset(replica.experts, competitor.experts)) continue;
+      total_weight += GetEffectiveWeight(competitor);
+      if (chosen_host == nullptr) chosen_host = competitor.host;
+    }
+    const double share = GetEffectiveWeight(replica) / total_weight;
+    double& deficit = replica.host->row_deficits[layer];
+    deficit = std::clamp(
+        deficit + row_count * (share - (chosen_host == replica.host)),
+        -kMaxRowDeficit, kMaxRowDeficit);
   }
-  std::ranges::sort(ranked, {}, [](const auto& entry) { return entry.first; });
-  std::ranges::transform(ranked, replicas.begin(),
-                         [](const auto& entry) { return entry.second; });
 }
 
 ExpertMask ReplicaRouter::GetWarmExpertsOnOtherHosts(

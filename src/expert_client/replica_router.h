@@ -1,8 +1,6 @@
 #ifndef MOESERVE_EXPERT_CLIENT_REPLICA_ROUTER_H_
 #define MOESERVE_EXPERT_CLIENT_REPLICA_ROUTER_H_
 
-#include <cstdint>
-#include <random>
 #include <span>
 #include <vector>
 
@@ -26,8 +24,7 @@ struct CallTarget {
 // now. Performs no I/O. Not thread-safe.
 class ReplicaRouter {
  public:
-  ReplicaRouter(const ModelConfig& config, const ExpertClientOptions& options,
-                uint64_t seed);
+  ReplicaRouter(const ModelConfig& config, const ExpertClientOptions& options);
 
   // `hosts` has an entry for each member: null, or the state of an expert host,
   // which must live until the next call.
@@ -39,23 +36,25 @@ class ReplicaRouter {
   std::vector<CallTarget> RouteBatch(int layer, ExpertMask experts,
                                      int row_count, TimePoint now);
 
-  // Gives each expert to one host: a replica drawn by weight and load, else a
-  // spare, else an ejected or stalled replica, else a fallback host.
+  // Gives each expert to one host: the replica that is furthest behind its
+  // weight, else a spare, else an ejected or stalled replica, else a fallback
+  // host.
   std::vector<CallTarget> RouteRetry(int layer, ExpertMask experts,
-                                     TimePoint now);
+                                     TimePoint now) const;
 
   // Routes rows that a host refused as cold: to any host where they are warm,
   // and otherwise to wait on the load.
   std::vector<CallTarget> RouteColdRows(int layer, ExpertMask experts,
-                                        TimePoint now);
+                                        TimePoint now) const;
 
   // Returns replicas to duplicate a call to. `tried_hosts` is not empty; its
   // last host is never chosen, and its others and their machines come last.
   std::vector<CallTarget> RouteHedge(
-      int layer, std::span<const HostState* const> tried_hosts, TimePoint now);
+      int layer, std::span<const HostState* const> tried_hosts,
+      TimePoint now) const;
 
   // Returns the likely experts of `layer` on the hosts that would get them.
-  std::vector<CallTarget> RoutePrefetch(int layer, TimePoint now);
+  std::vector<CallTarget> RoutePrefetch(int layer, TimePoint now) const;
 
  private:
   struct Candidate {
@@ -64,11 +63,12 @@ class ReplicaRouter {
     float weight;
   };
 
+  // Both list usable hosts in order of preference.
   std::vector<Candidate> ListReplicas(int layer, TimePoint now) const;
   std::vector<Candidate> ListFallbacks(int layer, TimePoint now) const;
   bool IsDegraded(const HostState& host, TimePoint now) const;
   double GetEffectiveWeight(const Candidate& replica) const;
-  void SortByPreference(std::vector<Candidate>& replicas, TimePoint now);
+  void UpdateRowDeficits(int layer, int row_count, TimePoint now);
   ExpertMask GetWarmExpertsOnOtherHosts(int layer,
                                         const HostState* excluded) const;
   void AddKeepWarmTargets(int layer, std::vector<CallTarget>& targets,
@@ -79,7 +79,6 @@ class ReplicaRouter {
   wire::ClusterTable table_;
   std::vector<HostState*> hosts_;        // By member index.
   std::vector<LayerActivity> activity_;  // By layer.
-  std::mt19937_64 random_;
 };
 
 }  // namespace moeserve

@@ -44,34 +44,50 @@ class ReplicaRouterTest : public testing::Test {
     return testing::FieldsAre(&hosts_[host_index], experts, policy);
   }
 
+  // Returns the host's share of an expert's rows, when few batches are large.
   double MeasureShare(int host_index, ExpertMask expert) {
-    constexpr int kTrialCount = 10000;
-    int count = 0;
-    for (int trial = 0; trial < kTrialCount; ++trial) {
+    double host_row_count = 0;
+    double total_row_count = 0;
+    for (int index = 0; index < 1000; ++index) {
+      const int row_count = index % 10 == 0 ? 1000 : 5;
+      total_row_count += row_count;
       for (const CallTarget& target :
-           router_.RouteRetry(0, kLayer, kRoutingTime)) {
-        count +=
-            target.host == &hosts_[host_index] && (target.experts & expert);
+           router_.RouteBatch(0, kLayer, row_count, kRoutingTime)) {
+        if (target.host == &hosts_[host_index] && (target.experts & expert)) {
+          host_row_count += row_count;
+        }
       }
     }
-    return static_cast<double>(count) / kTrialCount;
+    return host_row_count / total_row_count;
   }
 
   TableBuilder table_{/*layer_count=*/1, /*block_size=*/4};
   std::deque<HostState> hosts_;
-  ReplicaRouter router_{{.layer_count = 1, .expert_count = 16}, {}, 1};
+  ReplicaRouter router_{{.layer_count = 1, .expert_count = 16}, {}};
 };
 
-TEST_F(ReplicaRouterTest, DividesEachExpertByWeightAndLoad) {
+TEST_F(ReplicaRouterTest, DividesRowsOfEachExpertByWeight) {
   AddReplica(0, 1);
-  AddReplica(1, 3, 0xf);
-  AddReplica(2, 0);
-  EXPECT_NEAR(MeasureShare(1, 0x1), 0.75, 0.02);
-  EXPECT_EQ(MeasureShare(0, 0x10), 1);
-  EXPECT_EQ(MeasureShare(2, kLayer), 0);
+  AddReplica(1, 3);
+  AddReplica(2, 4, 0xf);
+  AddReplica(3, 0);
 
-  hosts_[1].outstanding_call_count = 2;
-  EXPECT_NEAR(MeasureShare(1, 0x1), 0.5, 0.02);
+  EXPECT_NEAR(MeasureShare(2, 0x1), 0.5, 0.01);
+  EXPECT_NEAR(MeasureShare(0, 0x10), 0.25, 0.01);
+  EXPECT_EQ(MeasureShare(3, kLayer), 0);
+}
+
+TEST_F(ReplicaRouterTest, PrefersIdleReplicaAndReducesShareOfSlowOne) {
+  AddReplica(0, 1);
+  AddReplica(1, 1);
+  hosts_[0].outstanding_call_count = 1;
+  EXPECT_THAT(router_.RouteRetry(0, 0xf, kRoutingTime),
+              ElementsAre(IsTarget(1, 0xf)));
+  EXPECT_NEAR(MeasureShare(0, kLayer), 0.5, 0.01);
+
+  for (int index = 0; index < 20; ++index)
+    hosts_[0].score.RecordLatency(3s, 1s, kRoutingTime);
+  EXPECT_NEAR(MeasureShare(0, kLayer), 1.0 / 3, 0.01);
 }
 
 TEST_F(ReplicaRouterTest, PrefersSpareThenEjectedReplicaThenFallback) {
