@@ -72,7 +72,7 @@ def main() -> None:
     parser.add_argument("--model-dir", type=Path, required=True)
     parser.add_argument("--moeserve", type=Path, default="build/moeserve", help="the binary")
     parser.add_argument("--prompts", type=int, default=200)
-    parser.add_argument("--max-distance", type=float, default=0.08)
+    parser.add_argument("--max-distance", type=float, default=0.06)
     parser.add_argument("urls", nargs="+", metavar="URL", help="such as http://127.0.0.1:8080")
     arguments = parser.parse_args()
     if arguments.prompts < 1:
