@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <boost/asio/connect.hpp>
-#include <boost/beast/http/read.hpp>
 #include <boost/beast/http/write.hpp>
 #include <limits>
 #include <utility>
@@ -18,7 +17,7 @@ namespace {
 
 using boost::asio::ip::tcp;
 
-constexpr size_t kReadBufferSize = 4096;
+constexpr size_t kReadSize = 4096;
 constexpr std::chrono::milliseconds kResumeBackoff(200);
 constexpr int kMaxFailedAttemptCount = 150;
 
@@ -35,7 +34,6 @@ RequestStream::RequestStream(boost::asio::io_context& event_loop,
       response_parser_(record, deployment.is_moeserve),
       socket_(event_loop),
       timer_(event_loop) {
-  buffer_.reserve(kReadBufferSize);
   if (options.is_resume_enabled) idempotency_key_ = GenerateRandomHex(16);
 }
 
@@ -87,11 +85,17 @@ void RequestStream::Connect() {
   has_header_ = false;
   buffer_.clear();
   http_parser_.emplace();
+  http_parser_->eager(true);
   http_parser_->body_limit(std::numeric_limits<uint64_t>::max());
   boost::asio::async_connect(
       socket_, deployment_.servers[server_index_].endpoints,
       [self = shared_from_this()](ErrorCode error, const tcp::endpoint&) {
         if (!error) self->socket_.set_option(tcp::no_delay(true), error);
+        // async_connect() reports a failure of socket(2) as an abort.
+        if (error == boost::asio::error::operation_aborted) {
+          return self->HandleBrokenConnection(
+              "cannot open a socket; above the open-file limit, use --shard");
+        }
         if (error) return self->HandleBrokenConnection(error.message());
         http::async_write(self->socket_, self->http_request_,
                           [self](ErrorCode write_error, size_t) {
@@ -107,19 +111,36 @@ void RequestStream::HandleWrite(ErrorCode /*error*/) {
   Read();
 }
 
-// The parser must not be eager: it would then return only at the end of a
-// chunked body.
+// http::async_read_some() does not fit: with an eager parser it returns only at
+// the end of a chunked body, and otherwise several times for each chunk.
 void RequestStream::Read() {
   if (!on_finish_) return;
-  http::async_read_some(socket_, buffer_, *http_parser_,
-                        [self = shared_from_this()](ErrorCode error, size_t) {
-                          self->HandleRead(error);
-                        });
+  socket_.async_read_some(
+      buffer_.prepare(kReadSize),
+      [self = shared_from_this()](ErrorCode error, size_t size) {
+        self->buffer_.commit(size);
+        self->HandleRead(error);
+      });
 }
 
-void RequestStream::HandleRead(ErrorCode error) {
+RequestStream::ErrorCode RequestStream::ParseHttp(ErrorCode read_error) {
+  ErrorCode error;
+  if (read_error == boost::asio::error::eof && http_parser_->got_some()) {
+    http_parser_->put_eof(error);
+    return error;
+  }
+  if (read_error) return read_error;
+  while (!error && buffer_.size() > 0 && !http_parser_->is_done()) {
+    buffer_.consume(http_parser_->put(buffer_.data(), error));
+  }
+  return error == http::error::need_more ? ErrorCode() : error;
+}
+
+void RequestStream::HandleRead(ErrorCode read_error) {
   if (!on_finish_) return;
-  if (error) return HandleBrokenConnection(error.message());
+  if (const ErrorCode error = ParseHttp(read_error)) {
+    return HandleBrokenConnection(error.message());
+  }
   last_activity_time_ = Clock::now();
   if (!http_parser_->is_header_done()) return Read();
   if (!std::exchange(has_header_, true)) HandleHeader();

@@ -55,7 +55,8 @@ class RequestStream : public std::enable_shared_from_this<RequestStream> {
   void Connect();
   void HandleWrite(ErrorCode error);
   void Read();
-  void HandleRead(ErrorCode error);
+  ErrorCode ParseHttp(ErrorCode read_error);
+  void HandleRead(ErrorCode read_error);
   void HandleHeader();
   void HandleBrokenConnection(const std::string& reason);
   void RunAfter(Duration delay, void (RequestStream::*action)());
