@@ -31,3 +31,14 @@ of user time. The rest is the kernel, where the threads contend for one file.
 | `pwrite` under a mutex | 0.84 to 0.99 s | 0.6 to 0.7 s |
 
 The mutex saves CPU time but not waiting time, so it was dropped.
+
+## Direct I/O for experts
+
+The first version read through the page cache and then evicted the pages. The copy and the page
+handling slowed cold starts, so experts are now read with `O_DIRECT`; the eviction remains for file
+systems without it. `moeserve model check --threads 8` on `standard`, on the same shared machine:
+
+| Three alternating runs | Wall time | System time |
+|---|---|---|
+| Buffered read, then `POSIX_FADV_DONTNEED` | 0.55 to 0.60 s | 0.74 to 0.79 s |
+| `O_DIRECT` (kept) | 0.35 to 0.39 s | 0.10 to 0.14 s |

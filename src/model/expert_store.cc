@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include "base/mapped_memory.h"
 #include "base/status_macros.h"
 #include "model/manifest.h"
 #include "model/tensor_specs.h"
@@ -21,6 +22,9 @@ absl::StatusOr<std::unique_ptr<ExpertStore>> ExpertStore::Open(
                                    GetExpertTensorSpecs(manifest.config)));
   // Also evicts what another program, such as cp, left in the page cache.
   posix_fadvise(file.descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  // The header was the only unaligned read. On a file system without direct
+  // I/O this fails, and ReadExpert() evicts its pages instead.
+  fcntl(file.descriptor(), F_SETFL, O_DIRECT);
   return std::unique_ptr<ExpertStore>(
       new ExpertStore(manifest.config, std::move(file), std::move(index)));
 }
@@ -41,6 +45,11 @@ absl::Status ExpertStore::ReadExpert(int layer, int expert,
     return absl::InvalidArgumentError(
         fmt::format("destination must have {} bytes; got {}",
                     GetExpertByteSize(), destination.size()));
+  }
+  if (reinterpret_cast<uintptr_t>(destination.data()) % kOsPageSize != 0) {
+    return absl::InvalidArgumentError(
+        fmt::format("destination must be aligned to {} bytes; got {}",
+                    kOsPageSize, fmt::ptr(destination.data())));
   }
   const TensorLocation location = index_[layer * config_.expert_count + expert];
   absl::Status status =

@@ -28,9 +28,10 @@ class ExpertStore {
   // A multiple of 4096.
   size_t GetExpertByteSize() const;
 
-  // Fills `destination`, of GetExpertByteSize() bytes, with the weights in the
-  // layout of kernels/expert.h. Blocks on the disk. Returns DataLoss, naming
-  // the file, layer and expert, if the checksum does not match.
+  // Fills `destination`, of GetExpertByteSize() bytes and aligned to 4096, with
+  // the weights in the layout of kernels/expert.h. Blocks on the disk. Returns
+  // DataLoss, naming the file, layer and expert, if the checksum does not
+  // match.
   absl::Status ReadExpert(int layer, int expert,
                           std::span<std::byte> destination) const;
 

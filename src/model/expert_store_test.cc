@@ -23,7 +23,7 @@ class ExpertStoreTest : public testing::Test {
   void SetUp() override {
     ASSERT_OK(GenerateModel({.preset = "tiny"}, directory_.path()));
     ASSERT_OK_AND_ASSIGN(store_, ExpertStore::Open(directory_.path()));
-    weights_.resize(store_->GetExpertByteSize());
+    weights_ = {memory_.data(), store_->GetExpertByteSize()};
   }
 
   int CountCachedPages() const {
@@ -40,7 +40,9 @@ class ExpertStoreTest : public testing::Test {
   TemporaryDirectory directory_;
   std::filesystem::path path_ = directory_.path() / kExpertsFileName;
   std::unique_ptr<ExpertStore> store_;
-  std::vector<std::byte> weights_;
+  MappedMemory memory_ =
+      *MappedMemory::Reserve(kHugePageSize, MappedMemory::PageSize::kSmall);
+  std::span<std::byte> weights_;
 };
 
 TEST_F(ExpertStoreTest, LeavesNothingInPageCache) {
@@ -64,21 +66,28 @@ TEST_F(ExpertStoreTest, CorruptionAffectsOnlyItsExpert) {
   ASSERT_OK_AND_ASSIGN(const File file, File::Open(path_, O_WRONLY));
   const size_t last_expert_offset =
       std::filesystem::file_size(path_) - weights_.size();
-  ASSERT_OK(file.WriteAt(last_expert_offset, std::span(weights_).first(64)));
+  ASSERT_OK(file.WriteAt(last_expert_offset, weights_.first(64)));
 
   EXPECT_THAT(store_->ReadExpert(23, 63, weights_),
               HasError(StatusCode::kDataLoss, "layer 23 expert 63 in"));
   EXPECT_OK(store_->ReadExpert(23, 62, weights_));
 }
 
+TEST_F(ExpertStoreTest, DetectsTruncationAfterOpen) {
+  std::filesystem::resize_file(path_, std::filesystem::file_size(path_) - 100);
+
+  EXPECT_THAT(store_->ReadExpert(23, 63, weights_),
+              HasError(StatusCode::kDataLoss, "is truncated"));
+}
+
 TEST_F(ExpertStoreTest, KeepsItsWeightsWhenDirectoryIsRegenerated) {
   ASSERT_OK(store_->ReadExpert(0, 0, weights_));
-  const std::vector<std::byte> expected = weights_;
+  const std::vector<std::byte> expected(weights_.begin(), weights_.end());
 
   ASSERT_OK(GenerateModel({.preset = "tiny", .seed = 2}, directory_.path()));
 
   ASSERT_OK(store_->ReadExpert(0, 0, weights_));
-  EXPECT_EQ(weights_, expected);
+  EXPECT_TRUE(std::ranges::equal(weights_, expected));
 }
 
 TEST_F(ExpertStoreTest, RejectsInvalidArguments) {
@@ -88,6 +97,8 @@ TEST_F(ExpertStoreTest, RejectsInvalidArguments) {
               HasError(StatusCode::kInvalidArgument, "got 0 and -1"));
   EXPECT_THAT(store_->ReadExpert(0, 0, {}),
               HasError(StatusCode::kInvalidArgument, "16384 bytes; got 0"));
+  EXPECT_THAT(store_->ReadExpert(0, 0, {weights_.data() + 64, weights_.size()}),
+              HasError(StatusCode::kInvalidArgument, "aligned to 4096"));
 }
 
 }  // namespace

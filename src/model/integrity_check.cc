@@ -1,7 +1,6 @@
 #include "model/integrity_check.h"
 
-#include <vector>
-
+#include "base/mapped_memory.h"
 #include "base/status_macros.h"
 #include "model/dense_weights.h"
 #include "model/expert_store.h"
@@ -17,9 +16,13 @@ absl::Status CheckModelIntegrity(const std::filesystem::path& model_directory,
   ASSIGN_OR_RETURN(const auto store, ExpertStore::Open(model_directory));
   TaskPool pool(thread_count, "check");
   return RunTasks(pool, store->config().layer_count, [&store](int layer) {
-    std::vector<std::byte> weights(store->GetExpertByteSize());
+    const size_t byte_size = store->GetExpertByteSize();
+    ASSIGN_OR_RETURN(
+        const MappedMemory weights,
+        MappedMemory::Reserve(byte_size, MappedMemory::PageSize::kHuge));
     for (int expert = 0; expert < store->config().expert_count; ++expert) {
-      RETURN_IF_ERROR(store->ReadExpert(layer, expert, weights));
+      RETURN_IF_ERROR(
+          store->ReadExpert(layer, expert, {weights.data(), byte_size}));
     }
     return absl::OkStatus();
   });
