@@ -92,6 +92,13 @@ TEST_F(OutageTest, AVisibleButUnreplicatedSettlementIsNotConfirmed) {
   }));
   EXPECT_TRUE(gateway.ledger->HasPendingWrites());
 
+  // A repeat changes no row, and must still wait for the standby.
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  connection.set_deadline(Clock::now() + options_.timeout);
+  const ProgressItem repeat{ownership, 0, MakeTokens(3), Settlement()};
+  EXPECT_THAT(RecordProgress(connection, {&repeat, 1}),
+              HasError(StatusCode::kUnavailable, "deadline"));
+
   SetCommitsBlocked(false);
   ASSERT_TRUE(WaitForRecovery(gateway));
   EXPECT_EQ(GetUsage(gateway), GetExpectedUsage(3));

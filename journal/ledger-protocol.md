@@ -1,0 +1,43 @@
+# Ledger writes: ownership and unknown outcomes
+
+The ledger must never overbill, lose an accepted request, or keep one that was refused, while any
+statement may time out and any process may freeze. Times here are tuning measurements from a shared
+32-core VM at a load average of 30 to 60.
+
+## One statement is one transaction
+
+`BEGIN ... COMMIT`, or a libpq pipeline, lets a frozen gateway hold row locks, and then nobody can
+take over its requests. So the logic is in PL/pgSQL functions that take arrays, and a transaction
+never waits for its client. Batches lock rows in id order, and maintenance uses `SKIP LOCKED`.
+
+## A statement that timed out may still run
+
+A frozen server has the statement in its socket buffer. If the gateway answers 503, reconnects and
+deletes the request, the old insert can run after the delete, and the request stays `running` for
+ever under a live lease. Options considered:
+
+| Option | Verdict |
+|---|---|
+| A tombstone row for each abandoned accept | Solves accepts only; a late takeover needs its own compare-and-swap |
+| Repeat the write until it is resolved, then undo it | A takeover repeated 30 s later ends the stream that the client has since resumed elsewhere |
+| Each new connection terminates its predecessor's server process, found by `application_name` | Chosen. One mechanism orders all statements of a connection, and stops blocked processes from piling up |
+
+Each accept and takeover carries a random claim id, and the undo applies only if the row still has it.
+
+Terminating a process that waits for a standby makes its commit visible without replication. A
+repeat then changes no row, and PostgreSQL does not wait for standbys on a commit that wrote no WAL.
+`pg_logical_emit_message` adds a WAL record to every such transaction.
+
+## Cancel takes two steps
+
+Raising the epoch at once, as the design first said, bills the last checkpoint, which is up to 1 s
+behind what the client reads before its terminal event. Instead a cancel leaves a notice, the owner
+settles with the exact count, and the epoch is raised only if the owner's lease is 3 s old. Notices
+are rows that the owner polls every 100 ms while it owns a request. `LISTEN` would save those polls,
+but loses messages across a reconnect, so it would need the table anyway.
+
+## The grace period
+
+An outage has to be told from a dead gateway, including outages without a restart (a frozen server,
+no standby). Every renewal, by a gateway or a controller, updates one row; a gap of 3 s in it is an
+outage, and leases count from its end. A killed gateway's request failed after 11.5 and 11.7 s.
