@@ -12,6 +12,9 @@ JOBS ?= $(shell tools/count_jobs.sh)
 JOBS := $(JOBS)
 # Each test worker runs a cluster of several processes.
 TEST_JOBS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
+# Each build ends with a few slow files, so large machines overlap the builds.
+BUILD_PHASE_FLAGS := $(shell [ $(JOBS) -lt 16 ] || \
+  echo --jobs 5 JOBS=$$(($(JOBS) / 3)))
 FUZZ_SECONDS ?= 3
 DATA_DIRECTORY ?= data
 UP_FLAGS ?=
@@ -41,9 +44,9 @@ CMAKE_FLAGS_build/fuzz := $(CMAKE_FLAGS_build/asan) \
   -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ \
   -DMOESERVE_BUILD_FUZZERS=ON -DMOESERVE_BUILD_TESTS=OFF
 
-.NOTPARALLEL:
 .PHONY: build run package test test-unit test-cluster test-sanitizers fuzz \
-  lint format clean
+  lint format clean build-tests build-asan build-tsan build-fuzz \
+  generated-headers
 
 build: build/build.ninja packages-build
 	$(NINJA) -C build moeserve
@@ -56,10 +59,11 @@ package: packages-package build
 	cpack --config build/CPackConfig.cmake
 	rm -r build/dist/_CPack_Packages
 
-test: lint test-unit test-cluster test-sanitizers fuzz
+test: packages-build packages-run packages-test packages-lint packages-fuzz
+	$(MAKE) $(BUILD_PHASE_FLAGS) lint build-tests build-asan build-tsan build-fuzz
+	$(MAKE) test-unit test-cluster test-sanitizers fuzz
 
-test-unit: packages-run build
-	$(NINJA) -C build
+test-unit: packages-run build-tests
 	$(CTEST) --test-dir build
 
 test-cluster: packages-run packages-test package tests/node/node_modules
@@ -67,26 +71,21 @@ test-cluster: packages-run packages-test package tests/node/node_modules
 
 # ThreadSanitizer cannot map its shadow memory under the address randomization
 # of recent kernels.
-test-sanitizers: packages-run packages-test build/asan/build.ninja \
-    build/tsan/build.ninja
-	$(NINJA) -C build/asan
+test-sanitizers: packages-run packages-test build-asan build-tsan
 	$(CTEST) --test-dir build/asan
 	MOESERVE_BINARY=build/asan/moeserve $(PYTEST) -m sanitizer
-	$(NINJA) -C build/tsan moeserve
 	MOESERVE_BINARY=build/tsan/moeserve \
 	  setarch --addr-no-randomize $(PYTEST) -m sanitizer
 
-fuzz: packages-fuzz build/fuzz/build.ninja
-	$(NINJA) -C build/fuzz $(FUZZERS)
+fuzz: build-fuzz
 	setarch --addr-no-randomize tools/run_fuzzers.sh build/fuzz $(FUZZ_SECONDS)
 
 # clang-tidy checks the unity build, for the same saving.
-lint: packages-lint packages-test build/asan/build.ninja
+lint: packages-lint packages-test generated-headers
 	@clang-format --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy $(TYPED_PYTHON_FILES)
 	shellcheck tools/*.sh .ci/run
-	$(NINJA) -C build/asan generated_headers
 	jq --raw-output '.[].file | select(contains("/generated/") | not)' \
 	  build/asan/compile_commands.json | \
 	  xargs --delimiter '\n' --max-args 1 --max-procs $(JOBS) \
@@ -97,6 +96,23 @@ format: packages-lint
 
 clean:
 	rm -rf build
+
+build-tests: build/build.ninja packages-build
+	$(NINJA) -C build
+
+generated-headers: build/asan/build.ninja packages-build
+	$(NINJA) -C build/asan generated_headers
+
+build-asan: generated-headers
+	$(NINJA) -C build/asan
+
+build-tsan: build/tsan/build.ninja packages-build
+	$(NINJA) -C build/tsan moeserve
+
+build-fuzz: build/fuzz/build.ninja packages-build
+	$(NINJA) -C build/fuzz $(FUZZERS)
+
+build/fuzz/build.ninja: | packages-fuzz
 
 packages-%:
 	@$(INSTALL) $*
