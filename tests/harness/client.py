@@ -105,14 +105,15 @@ class Stream:
 class Client:
     """Sends requests to one gateway with one key, each on a new connection."""
 
-    def __init__(self, base_url, api_key):
+    def __init__(self, base_url, api_key, timeout=TIMEOUT_SECONDS):
         self.base_url = base_url
         self.api_key = api_key
+        self.timeout = timeout
 
     def send_request(self, method, path, body=None, headers=None):
         """Returns the connection without waiting for the response. body is JSON or bytes."""
         connection = http.client.HTTPConnection(urllib.parse.urlsplit(self.base_url).netloc,
-                                                timeout=TIMEOUT_SECONDS)
+                                                timeout=self.timeout)
         all_headers = {"Content-Type": "application/json"}
         if self.api_key is not None:
             all_headers["Authorization"] = f"Bearer {self.api_key}"

@@ -1,0 +1,131 @@
+"""Checks a recorded history against the promises of docs/guarantees.md. Exits 1 on a violation.
+
+    PYTHONPATH=tests python3 -m faults.check --history-directory DIR --model-dir MODEL
+"""
+
+import argparse
+import collections
+import itertools
+import json
+import sys
+from pathlib import Path
+
+from faults import ledger_checks, stream_checks
+from faults.history import FaultLog, Request, read_requests
+from faults.time_checks import TimeChecks
+from harness.program import run_reference
+
+REFERENCE_BATCH_SIZE = 2000
+EXAMPLES_PER_RULE = 3
+
+
+class Checker:
+    """`violations` maps each violated rule to its messages. `counts` shows what was exercised."""
+
+    def __init__(self, run, has_time_bounds=False):
+        self._run = run
+        self._fault_log = FaultLog(run["faults"])
+        self._time_checks = TimeChecks(self._fault_log) if has_time_bounds else None
+        self._prefix_check = ledger_checks.PrefixCacheCheck()
+        self._rows = collections.defaultdict(list)
+        for index, tenant in enumerate(run["tenants"]):
+            for row in tenant["rows"]:
+                self._rows[index, row["seed"]].append(row)
+        self.violations = collections.defaultdict(list)
+        self.counts = collections.Counter(faults=len(self._fault_log.faults))
+
+    def _add_violations(self, violations, prefix=""):
+        for rule, message in violations:
+            self.violations[rule].append(prefix + message)
+
+    def check_request(self, record, reference):
+        request = Request(record, reference,
+                          self._rows.pop((record["tenant"], record["index"]), []))
+        self._prefix_check.add_request(request)
+        self._count_request(request)
+        self._add_violations(itertools.chain(
+            stream_checks.check_order(request), stream_checks.check_tokens(request),
+            stream_checks.check_endings(request, self._fault_log),
+            stream_checks.check_statuses(request),
+            ledger_checks.check_rows(request, self._fault_log),
+            ledger_checks.check_reports(request),
+            self._time_checks.check_request(request) if self._time_checks else ()),
+            f"request {request.index} ({request.behavior}): ")
+
+    def _count_request(self, request):
+        self.counts.update(requests=1, accepted=bool(request.request_id),
+                           tokens=request.received_count)
+        for response in request.attempts:
+            outcome = response.error["code"] if response.error else response.ending
+            self.counts[f"{response.kind} {response.status} {outcome}"] += 1
+        for row in request.rows:
+            self.counts.update({
+                f"ledger {row['status']}": 1, "expert calls": row["usage"]["expert_calls"],
+                "cached tokens": ledger_checks.get_cached_tokens(row["usage"]),
+                "billed tokens": row["usage"]["completion_tokens"]})
+
+    def check_run(self):
+        """Call after the last request."""
+        run = self._run
+        self._add_violations(ledger_checks.check_usage(run))
+        self._add_violations(ledger_checks.check_nodes(run))
+        self._add_violations(self._prefix_check.check())
+        self._add_violations(("unknown_row", f"no client sent {rows}")
+                             for rows in self._rows.values())
+        if self.counts["requests"] != run["request_count"] or not self.counts["accepted"]:
+            self.violations["incomplete_history"].append(
+                f"expected {run['request_count']} requests, some accepted; got {self.counts}")
+        if self._fault_log.is_known:
+            self._add_violations(ledger_checks.check_rate_quotas(run))
+        if run["faults"] == [] and run["is_uninterrupted"]:
+            self._add_violations(ledger_checks.check_executed_calls(run))
+        if self._time_checks:
+            self._add_violations(self._time_checks.check_elections(run["leaders"]))
+
+    def make_report(self):
+        return {"counts": dict(sorted(self.counts.items())),
+                "longest_seconds": self._time_checks and self._time_checks.maximums,
+                "violations": self.violations}
+
+
+def add_references(records, model_directory):
+    """Yields each record with the result of `moeserve reference` for its body."""
+    while batch := list(itertools.islice(records, REFERENCE_BATCH_SIZE)):
+        yield from zip(batch, run_reference(model_directory, [record["body"] for record in batch]))
+
+
+def check_directory(directory, model_directory, has_time_bounds):
+    """Writes report.json, prints a summary, and returns the exit status."""
+    run = json.loads((directory / "run.json").read_text())
+    if has_time_bounds and run["faults"] is None:
+        sys.exit("--time-bounds needs the fault log that faults.run records")
+    checker = Checker(run, has_time_bounds)
+    for record, reference in add_references(read_requests(directory), model_directory):
+        checker.check_request(record, reference)
+    checker.check_run()
+    report = checker.make_report()
+    (directory / "report.json").write_text(json.dumps(report, indent=1))
+    for name, value in (report["counts"] | (report["longest_seconds"] or {})).items():
+        print(f"{name:50}{value:>12}")
+    for rule, messages in checker.violations.items():
+        print(f"VIOLATION {rule}, {len(messages)} times", *messages[:EXAMPLES_PER_RULE], sep="\n  ")
+    print(sum(map(len, checker.violations.values())), "violations")
+    return int(bool(checker.violations))
+
+
+def add_check_arguments(parser):
+    parser.add_argument("--time-bounds", action="store_true",
+                        help="also check the time bounds; needs a machine with idle cores")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("--history-directory", type=Path, required=True)
+    parser.add_argument("--model-dir", type=Path, required=True)
+    add_check_arguments(parser)
+    arguments = parser.parse_args()
+    return check_directory(arguments.history_directory, arguments.model_dir, arguments.time_bounds)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

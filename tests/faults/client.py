@@ -1,0 +1,148 @@
+"""Drives one request as its behavior says. It judges nothing; that is the checker's job."""
+
+import asyncio
+import json
+import random
+import time
+
+from faults.exchange import Exchange
+from harness.client import get_generation_path
+
+RETRY_DEADLINE_SECONDS = 240
+REFUSAL_LIMIT = 4
+RETRY_DELAY_SECONDS = 0.2
+LOOKUP_FRACTION = 0.1
+# After the 1 s within which an outcome must be recorded.
+OUTCOME_LOOKUP_DELAY_SECONDS = 1
+NON_RESUMING_BEHAVIORS = ("abandon", "close", "half_close")
+
+
+class RequestDriver:
+    """Appends the log of every exchange to request["exchanges"]."""
+
+    def __init__(self, request, gateway_urls, api_keys):
+        self._request = request
+        self._behavior = request["behavior"]
+        self._gateway_urls = gateway_urls
+        self._api_keys = api_keys
+        self._random = random.Random(f"client {request['index']}")
+        self._deadline = time.time() + RETRY_DEADLINE_SECONDS
+        self._request_id = None
+        self._position = -1  # The highest that was read.
+        self._is_triggered = False
+        self._tasks = asyncio.TaskGroup()
+
+    async def run(self):
+        async with self._tasks:
+            if self._behavior == "repeat":
+                self._tasks.create_task(self._read_response())
+            await self._read_response()
+        if self._request_id is None:
+            return
+        self._is_triggered = True
+        if self._behavior == "reread":
+            await self._resume(self._random.randint(-1, self._position))
+        if self._behavior in NON_RESUMING_BEHAVIORS and not self._has_read_end():
+            await self._wait_for_outcome()
+        elif self._random.random() < LOOKUP_FRACTION:
+            await self._look_up()
+            await self._send("foreign_lookup", "GET", f"/v1/requests/{self._request_id}")
+
+    async def _send(self, kind, method, path, body=None, starting_after=-1):
+        gateway = self._random.randrange(len(self._gateway_urls))
+        exchange = Exchange(kind, gateway, self._gateway_urls[gateway], starting_after)
+        self._request["exchanges"].append(exchange.log)
+        tenant = self._request["tenant"] - (kind == "foreign_lookup")
+        headers = {"Authorization": f"Bearer {self._api_keys[tenant]}"}
+        if kind == "post":
+            headers["Content-Type"] = "application/json"
+            if self._request["idempotency_key"]:
+                headers["Idempotency-Key"] = self._request["idempotency_key"]
+            if self._behavior.startswith("pause"):
+                exchange.shrink_receive_buffer()
+        log = await exchange.run(method, path, headers, body, self._handle_token)
+        if kind == "post" and log["status"] == 200:
+            self._request_id = log["headers"]["x-request-id"]
+        return log
+
+    async def _post(self):
+        body = self._request["body"]
+        return await self._send("post", "POST", get_generation_path(body), body)
+
+    async def _resume(self, position):
+        query = f"?starting_after={position}" if position >= 0 else ""
+        return await self._send("resume", "GET", f"/v1/requests/{self._request_id}/stream{query}",
+                                starting_after=position)
+
+    async def _look_up(self):
+        return await self._send("lookup", "GET", f"/v1/requests/{self._request_id}")
+
+    async def _cancel(self):
+        while time.time() < self._deadline:
+            log = await self._send("cancel", "POST", f"/v1/requests/{self._request_id}/cancel")
+            if log["status"] not in (None, 503):
+                return
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    async def _wait_for_outcome(self):
+        while time.time() < self._deadline:
+            await asyncio.sleep(OUTCOME_LOOKUP_DELAY_SECONDS)
+            log = await self._look_up()
+            if log["content"] and log["status"] != 503:
+                if json.loads(log["content"]).get("status") != "running":
+                    return
+
+    def _has_read_end(self):
+        return any(is_successful(log) for log in self._request["exchanges"])
+
+    async def _read_response(self):
+        """Retries until the response ends, the behavior gives up, or the request is refused."""
+        has_key = self._request["idempotency_key"] is not None
+        is_possibly_accepted = self._request_id is not None
+        refusal_count = 0
+        while time.time() < self._deadline:
+            should_post = self._request_id is None or (has_key and self._random.random() < 0.3)
+            log = await (self._post() if should_post else self._resume(self._position))
+            if is_successful(log) or log["status"] not in (None, 200, 429, 503):
+                return
+            if log["status"] in (None, 200) and log["ending"] != "unconnected":
+                is_possibly_accepted = True
+                if self._behavior in NON_RESUMING_BEHAVIORS or not (self._request_id or has_key):
+                    return
+                if log.get("is_taken_over"):
+                    return
+            elif log["status"] and not is_possibly_accepted:
+                refusal_count += 1
+                if log["status"] == 429 or refusal_count == REFUSAL_LIMIT:
+                    return
+            if log["ending"] != "closed":
+                await asyncio.sleep(float(log["headers"].get("retry-after", RETRY_DELAY_SECONDS)))
+
+    async def _handle_token(self, exchange, position):
+        self._request_id = exchange.log["headers"]["x-request-id"]
+        self._position = max(self._position, position)
+        if self._is_triggered or position < self._request["trigger_position"]:
+            return False
+        self._is_triggered = True
+        if self._random.random() < LOOKUP_FRACTION:
+            self._tasks.create_task(self._look_up())
+        if self._behavior.startswith("pause"):
+            exchange.log["is_paused"] = True
+            await asyncio.sleep(self._random.uniform(0.5, 3))
+        if self._behavior == "cancel":
+            self._tasks.create_task(self._cancel())
+        elif self._behavior == "pause_and_cancel":
+            await self._cancel()
+        elif self._behavior == "take_over":
+            exchange.log["is_taken_over"] = True
+            self._tasks.create_task(self._read_response())
+        elif self._behavior == "half_close":
+            exchange.close_sending_side()
+        return self._behavior in ("reconnect", "close")
+
+
+def is_successful(log):
+    """Whether the exchange read a completion up to its successful end."""
+    if log["kind"] not in ("post", "resume") or log["status"] != 200:
+        return False
+    return log["content"] is not None or any(data == "[DONE]" for _, data in log["events"][-1:])

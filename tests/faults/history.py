@@ -1,0 +1,105 @@
+"""Reads a recorded history into the objects that the checks examine."""
+
+import collections
+import gzip
+import json
+
+# A gateway settles within 1 s, and needs a moment to reconnect after a fault.
+SETTLEMENT_SECONDS = 3
+LEDGER_RECOVERY_SECONDS = 15
+
+Token = collections.namedtuple("Token", "position token_id text logprobs time")
+
+
+def read_requests(directory):
+    """Yields the raw record of each request."""
+    for path in sorted(directory.glob("requests-*.jsonl.gz")):
+        with gzip.open(path, "rt") as lines:
+            yield from map(json.loads, lines)
+
+
+def get_choice_text(choice):
+    return choice["text"] if "text" in choice else (
+        choice.get("delta") or choice["message"])["content"]
+
+
+class Response:
+    """One exchange. Besides the attributes below, it has the fields of Exchange.log."""
+
+    header_time = half_close_time = None
+    is_paused = is_taken_over = False
+
+    def __init__(self, log):
+        vars(self).update(log)
+        self.request_id = self.headers.get("x-request-id")
+        self.json = json.loads(self.content) if self.content else {}
+        self.is_done = any(data == "[DONE]" for _, data in self.events)
+        self.chunks = [json.loads(data) | {"time": time} for time, data in self.events
+                       if data != "[DONE]"]
+        self.tokens = [
+            Token(chunk["position"], *choice["token_ids"], get_choice_text(choice),
+                  choice["logprobs"], chunk["time"])
+            for chunk in self.chunks if "position" in chunk for choice in chunk["choices"]]
+        self.is_generation = self.kind in ("post", "resume") and self.status == 200
+        # The choice of a non-streaming response.
+        self.whole_choice = self.json["choices"][0] if self.is_generation and self.json else None
+        self.is_successful = self.is_done or self.whole_choice is not None
+        objects = [*self.chunks, self.json]
+        self.error = next((entry["error"] for entry in objects if entry.get("error")), None)
+        self.usage = next((entry["usage"] for entry in objects if entry.get("usage")), None)
+        self.finish_reason = next(
+            (choice["finish_reason"] for entry in objects for choice in entry.get("choices", [])
+             if choice["finish_reason"]), None)
+        self.received_count = (len(self.whole_choice["token_ids"]) if self.whole_choice else
+                               max([token.position + 1 for token in self.tokens], default=0))
+
+
+class Request:
+    """A request of the workload, with its fields, its reference result and its ledger rows."""
+
+    def __init__(self, record, reference, rows):
+        vars(self).update(record)
+        self.reference = reference
+        self.rows = rows
+        self.responses = [Response(log) for log in record["exchanges"]]
+        self.attempts = [response for response in self.responses
+                         if response.kind in ("post", "resume")]
+        self.generations = [response for response in self.attempts if response.is_generation]
+        self.request_id = self.generations[0].request_id if self.generations else None
+        self.row = next((row for row in rows if row["id"] == self.request_id), None)
+        self.received_count = max([response.received_count for response in self.generations],
+                                  default=0)
+
+
+def affects_ledger(fault, gateway_name):
+    """Whether the fault keeps that gateway from writing to PostgreSQL."""
+    return fault["role"] in ("postgres", "all") or (
+        gateway_name in fault["nodes"] and fault.get("peer_role", "postgres") == "postgres")
+
+
+class FaultLog:
+    """`faults` is None if they were injected from outside; then any may have been active."""
+
+    def __init__(self, faults):
+        self.is_known = faults is not None
+        self.faults = faults or []
+
+    def find_faults(self, start_time, end_time, recovery_seconds=0):
+        return [fault for fault in self.faults if fault["start_time"] <= end_time
+                and start_time <= fault["end_time"] + recovery_seconds]
+
+    def find_gateway_faults(self, response, end_time):
+        """Returns the faults of the response's gateway between its start and end_time."""
+        return [fault for fault in self.find_faults(response.start_time, end_time, 1)
+                if f"gateway-{response.gateway}" in fault["nodes"]]
+
+    def may_lose_settlement(self, response):
+        """Whether the gateway may have died or lost acknowledgements before it could settle."""
+        end_time = response.end_time + SETTLEMENT_SECONDS
+        for fault in sorted(self.faults, key=lambda fault: fault["start_time"]):
+            if fault["start_time"] <= end_time and affects_ledger(
+                    fault, f"gateway-{response.gateway}"):
+                end_time = max(end_time, fault["end_time"] + LEDGER_RECOVERY_SECONDS)
+        return not self.is_known or any(
+            fault["kind"] not in ("cut_link", "freeze")
+            for fault in self.find_gateway_faults(response, end_time))

@@ -1,0 +1,154 @@
+"""Applies a schedule of faults to the nodes, and logs what happened and when."""
+
+import concurrent.futures
+import contextlib
+import os
+import random
+import shutil
+import signal
+import socket
+import sys
+import threading
+import time
+
+from faults import network
+from faults.schedule import KINDS_BY_ROLE, NETWORK_KINDS, PEER_ROLES
+from harness.client import Client
+from harness.program import run_moeserve, wait_until
+
+MODEL_KINDS = ("other_model", "corrupt_weights", "truncated_weights")
+DAMAGED_BYTE_COUNT = 400
+DAMAGED_PACKET_PERCENT = 5
+
+
+def create_faulty_models(model_directory, output_directory):
+    """Writes one model directory for each of MODEL_KINDS."""
+    run_moeserve("model", "generate", "--preset", "tiny", "--seed", 2, "--model-dir",
+                 output_directory / "other_model")
+    for kind in ("corrupt_weights", "truncated_weights"):
+        shutil.copytree(model_directory, output_directory / kind)
+    size = (model_directory / "experts.safetensors").stat().st_size
+    os.truncate(output_directory / "truncated_weights/experts.safetensors", size // 2)
+    path = output_directory / "corrupt_weights/experts.safetensors"
+    content = bytearray(path.read_bytes())
+    for offset in random.Random(0).sample(range(size // 10, size), DAMAGED_BYTE_COUNT):
+        content[offset] ^= 0x40
+    path.write_bytes(content)
+
+
+def wait_until_listening(node):
+    def try_connect():
+        if node.role == "postgres" and node.process.poll() is not None:
+            node.start()  # It refuses to start until its killed children are gone.
+        with socket.socket() as connection:
+            return (connection.connect_ex(("127.0.0.1", node.port)) == 0
+                    or (node.role != "postgres" and node.process.poll() is not None))
+    wait_until(try_connect, f"{node.name} to listen")
+
+
+class Injector:
+    def __init__(self, cluster, nodes, faulty_model_directory):
+        self._cluster = cluster
+        self._nodes = nodes
+        self._faulty_model_directory = faulty_model_directory
+        # A drain or restart may outlast the schedule's estimate.
+        self._role_locks = {role: threading.Lock() for role in KINDS_BY_ROLE}
+
+    def run_schedule(self, schedule):
+        """Returns the fault log. An exit that no fault caused is logged with the kind `crash`."""
+        start_time = time.time()
+        with concurrent.futures.ThreadPoolExecutor(len(schedule) + 1) as threads:
+            futures = []
+            for fault in schedule:
+                time.sleep(max(0, start_time + fault["offset"] - time.time()))
+                futures.append(threads.submit(self._run_fault, fault))
+            logs = [log for future in futures for log in future.result()]
+        return logs + self._restart_crashed_nodes(self._nodes)
+
+    def _get_nodes(self, role):
+        return [node for node in self._nodes if role in (node.role, "all")]
+
+    def _restart_crashed_nodes(self, nodes):
+        logs = []
+        for node in nodes:
+            if node.process.poll() is not None:
+                logs.append({"kind": "crash", "role": node.role, "nodes": [node.name],
+                             "exit_status": node.process.returncode, "start_time": time.time(),
+                             "end_time": time.time()})
+                node.start()
+        return logs
+
+    def _run_fault(self, fault):
+        generator = random.Random(fault["seed"])
+        nodes = self._get_nodes(fault["role"])
+        with contextlib.ExitStack() as locks:
+            for role, lock in self._role_locks.items():
+                if fault["kind"] == "kill_all" or role == fault["role"]:
+                    locks.enter_context(lock)
+            crash_logs = self._restart_crashed_nodes(nodes)
+            if fault["kind"] != "kill_all":
+                nodes = [self._find_leader() if fault["role"] == "controller" else
+                         generator.choice(nodes)]
+            log = fault | {"nodes": [node.name for node in nodes], "address": nodes[0].address,
+                           "start_time": time.time()}
+            print(f"{time.strftime('%T')} {fault['kind']} {' '.join(log['nodes'])} for "
+                  f"{fault['duration']:.1f} s", file=sys.stderr)
+            with self._apply_fault(nodes, generator, log):
+                time.sleep(fault["duration"])
+            log["end_time"] = time.time()
+        return [*crash_logs, log]
+
+    def _find_leader(self):
+        controllers = self._get_nodes("controller")
+        for url in self._cluster["gateways"]:
+            with contextlib.suppress(OSError, AssertionError):
+                client = Client(url, self._cluster["admin_key"], timeout=0.5)
+                address = client.get_json("/admin/status")["controller"]["address"]
+                return next(node for node in controllers if node.address == address)
+        return controllers[0]
+
+    def _apply_fault(self, nodes, generator, log):
+        """Returns a context manager within which the fault is active."""
+        kind, node = log["kind"], nodes[0]
+        peers = [peer for peer in self._nodes if peer is not node]
+        if kind in NETWORK_KINDS:
+            peers += [None] * (node.role == "gateway")
+        elif kind == "cut_link":
+            log["peer_role"] = generator.choice(PEER_ROLES[node.role])
+            peers = [peer for peer in peers if peer.role == log["peer_role"]]
+        elif kind == "damage_frames":
+            peers = [peer for peer in peers if peer.role != "postgres"]
+        elif kind == "freeze":
+            return self._freeze_node(node)
+        else:
+            return self._stop_nodes(nodes, log)
+        links = [(node, peer) for peer in peers if kind != "drop_inbound"]
+        links += [(peer, node) for peer in peers if kind != "drop_outbound"]
+        if kind == "damage_frames":
+            log["payload_offset"] = generator.randrange(generator.choice([24, 60, 100]))
+            return network.damage_packets(links, log["payload_offset"], DAMAGED_PACKET_PERCENT, log)
+        return network.drop_packets(links, log)
+
+    @contextlib.contextmanager
+    def _freeze_node(self, node):
+        node.send_signal(signal.SIGSTOP)
+        yield
+        node.send_signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def _stop_nodes(self, nodes, log):
+        if log["kind"] == "drain":
+            log["exit_status"] = nodes[0].drain()
+            log["exit_time"] = time.time()
+        for node in nodes:
+            node.send_signal(signal.SIGKILL)
+        for node in nodes:
+            node.process.wait()
+            if log["kind"] in MODEL_KINDS:
+                node.start(self._faulty_model_directory / log["kind"])
+        yield
+        for node in nodes:
+            node.kill()
+            node.start()
+        for node in nodes:
+            wait_until_listening(node)

@@ -1,0 +1,175 @@
+"""Checks of the ledger against what clients received. Each yields (rule, message)."""
+
+from faults.workload import TENANT_LIMITS
+from harness.expectations import EXPERTS_PER_TOKEN, LAYER_COUNT, count_expert_calls
+
+QUOTA_BURST_SECONDS = 2
+# Random suffixes, and the chat template, can extend a match by a few tokens.
+CHANCE_MATCH_TOKENS = 3
+
+
+def get_cached_tokens(usage):
+    return usage["prompt_tokens_details"]["cached_tokens"]
+
+
+def get_delivery_bounds(request, attempts, fault_log):
+    """Returns the least and the most tokens that may be billed for these attempts."""
+    generations = [response for response in attempts if response.is_generation]
+    # The tokens of a stream that a client closes may still be written, and then count.
+    may_have_unread_tokens = any(response.ending in ("closed", "timeout") for response in attempts)
+    most = max([response.received_count for response in generations], default=0)
+    least = 0
+    for response in generations:
+        least = max(least, response.starting_after + 1)
+        if response.is_done or not fault_log.may_lose_settlement(response):
+            least = max(least, response.received_count)
+    return least, len(request.reference["token_ids"]) if may_have_unread_tokens else most
+
+
+def check_bill(request, row, attempts, fault_log):
+    usage = row["usage"]
+    token_count = len(request.reference["token_ids"])
+    billed_count, cached_count = usage["completion_tokens"], get_cached_tokens(usage)
+    expected_calls = count_expert_calls(usage["prompt_tokens"], cached_count, billed_count)
+    if usage["expert_calls"] != expected_calls:
+        yield "wrong_bill", f"expected {expected_calls} expert calls; got {usage}"
+    # The reference counts the calls that it made, which verifies prompt_tokens.
+    reference_calls = request.reference["expert_calls"]
+    if billed_count and not (
+            count_expert_calls(usage["prompt_tokens"], 0, token_count) == reference_calls
+            and 0 <= cached_count < usage["prompt_tokens"]):
+        yield "wrong_bill", f"the reference made {reference_calls} expert calls; got {usage}"
+    least, most = get_delivery_bounds(request, attempts, fault_log)
+    if not least <= billed_count <= most:
+        yield ("overbilled" if billed_count > most else "underbilled",
+               f"expected {least} to {most} tokens; got {billed_count}, status {row['status']}")
+    if row["status"] == "completed" and billed_count != token_count:
+        yield "wrong_status", f"completed with {billed_count} of {token_count} tokens"
+    if row["status"] == "running" or (row["status"] == "failed" and not row["error"]["retryable"]):
+        yield "no_outcome", f"expected a terminal state that is retryable if failed; got {row}"
+
+
+def check_rows(request, fault_log):
+    """A request has one row if it was accepted, and none if it was refused."""
+    if request.request_id and not request.row:
+        yield "lost_request", f"the ledger has no row {request.request_id}"
+    if request.row:
+        attempts = [response for response in request.attempts
+                    if request.idempotency_key or response.status is not None
+                    or response.kind == "resume"]
+        yield from check_bill(request, request.row, attempts, fault_log)
+    if request.idempotency_key and len(request.rows) > 1:
+        yield "duplicate_request", f"one Idempotency-Key has the rows {request.rows}"
+    # The outcome of a POST is unknown if it got no response, or if the gateway died before it
+    # could undo a commit that timed out.
+    unknown_attempts = [
+        response for response in request.attempts if response.kind == "post" and (
+            (response.status is None and response.ending != "unconnected")
+            or (response.status == 503 and (response.request_id
+                                            or fault_log.may_lose_settlement(response))))]
+    other_rows = [row for row in request.rows if row is not request.row]
+    if len(other_rows) > len(unknown_attempts):
+        yield "refused_but_recorded", f"no attempt explains the rows {other_rows}"
+    for row in other_rows:
+        yield from check_bill(request, row, unknown_attempts, fault_log)
+
+
+def check_reports(request):
+    """A terminal event follows its commit, and no outcome or bill is ever undone."""
+    if not (row := request.row):
+        return
+    commit_time = float("inf")
+    for response in request.generations:
+        # A response that is not streamed is billed only after its last byte.
+        is_billed = (response.is_done and "stream" in request.body) or (
+            response.whole_choice and row["status"] == "completed")
+        if is_billed and response.usage != row["usage"]:
+            yield "wrong_bill", f"the client got {response.usage}; the ledger has {row['usage']}"
+        if response.is_done:
+            commit_time = min(commit_time, response.end_time)
+            expected = "cancelled" if response.finish_reason == "cancelled" else "completed"
+            if row["status"] != expected:
+                yield "wrong_status", f"expected {expected} after [DONE]; got {row['status']}"
+    for response in request.responses:
+        if response.kind not in ("lookup", "cancel") or response.status != 200 or not response.json:
+            continue
+        report = response.json
+        is_final = response.start_time > commit_time or report["status"] in (
+            "completed", "cancelled")
+        if (is_final and (report["status"], report["usage"]) != (row["status"], row["usage"])
+                or report["usage"]["expert_calls"] > row["usage"]["expert_calls"]):
+            yield "outcome_changed", f"{response.kind} reported {report}; the ledger has {row}"
+
+
+class PrefixCacheCheck:
+    """Cached tokens must be a prefix that the same tenant has sent before."""
+
+    def __init__(self):
+        self._uses = {}
+
+    def add_request(self, request):
+        if request.prefix_length:
+            cached_count = get_cached_tokens(request.row["usage"]) if request.row else 0
+            self._uses.setdefault((request.tenant, request.prefix_name), []).append(
+                (request.index, request.attempts[0].start_time,
+                 max(attempt.end_time for attempt in request.attempts),
+                 cached_count - CHANCE_MATCH_TOKENS, request.prefix_length))
+
+    def check(self):
+        for uses in self._uses.values():
+            for index, _, end_time, cached_count, prefix_length in uses:
+                has_source = any(other[0] != index and other[1] < end_time for other in uses)
+                if cached_count > prefix_length * has_source:
+                    yield "foreign_prefix", f"request {index} has a prefix that nobody paid for"
+
+
+def check_usage(run):
+    """Each tenant's usage is the sum of its rows."""
+    for index, tenant in enumerate(run["tenants"]):
+        usages = [row["usage"] for row in tenant["rows"]]
+        expected = {name: sum(usage[name] for usage in usages)
+                    for name in ("prompt_tokens", "completion_tokens", "expert_calls")}
+        expected |= {"requests": len(usages), "cached_tokens": sum(map(get_cached_tokens, usages))}
+        if any(tenant["usage"][name] != value for name, value in expected.items()):
+            yield "wrong_usage", f"tenant {index}: expected {expected}; got {tenant['usage']}"
+
+
+def check_rate_quotas(run):
+    """Each gateway's start fills its bucket, and separated gateways each allow the whole rate."""
+    gateway_count = run["gateway_count"]
+    seconds = run["end_time"] - run["start_time"] + gateway_count * QUOTA_BURST_SECONDS
+    for fault in run["faults"]:
+        if fault["role"] in ("gateway", "all"):
+            seconds += gateway_count * (
+                fault["end_time"] - fault["start_time"] + QUOTA_BURST_SECONDS)
+    for limits, tenant in zip(TENANT_LIMITS, run["tenants"]):
+        if rate := limits["expert_calls_per_second"]:
+            overdraft = max([row["usage"]["total_tokens"] for row in tenant["rows"]], default=0)
+            limit = rate * seconds + gateway_count * overdraft * LAYER_COUNT * EXPERTS_PER_TOKEN
+            if tenant["usage"]["expert_calls"] > limit:
+                yield "quota_exceeded", f"expected at most {limit:.0f}; got {tenant['usage']}"
+
+
+def sum_counter(status, role, name):
+    return sum(node[role][name] for node in status["nodes"]
+               if role in node and node["state"] == "active")
+
+
+def check_executed_calls(run):
+    """Without faults, hedges or interruptions, hosts execute exactly the billed calls."""
+    def get_increase(role, name):
+        return (sum_counter(run["status_after"], role, name)
+                - sum_counter(run["status_before"], role, name))
+    billed_calls = sum(tenant["usage"]["expert_calls"] for tenant in run["tenants"])
+    executed_calls = get_increase("expert_host", "expert_calls_total")
+    if billed_calls != executed_calls:
+        yield "billed_differs_from_executed", f"billed {billed_calls}; executed {executed_calls}"
+
+
+def check_nodes(run):
+    for fault in run["faults"] or []:
+        if fault["kind"] == "crash" or fault.get("exit_status"):
+            yield "crash", f"{fault['nodes']} exited with status {fault['exit_status']}"
+    for role, name in (("gateway", "stream_count"), ("orchestrator", "session_count")):
+        if count := sum_counter(run["status_after"], role, name):
+            yield "leaked_stream", f"{name} of the {role}s is {count} after the last request"

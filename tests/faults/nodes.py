@@ -1,0 +1,96 @@
+"""Runs the processes of a cluster, so that the harness decides when each one restarts."""
+
+import contextlib
+import itertools
+import os
+import shutil
+import signal
+import subprocess
+import urllib.parse
+
+from harness.cluster import Cluster
+from harness.program import TIMEOUT_SECONDS
+
+# Each node has its own group id, by which packet filters recognize its outgoing connections.
+FIRST_GROUP_ID = 50000
+# The namespace is private, so these ports are free.
+FIRST_PEER_PORT = 900
+
+
+def replace_flag(command, flag, value=None):
+    """Returns command with the flag set to value, or without the flag."""
+    index = command.index(flag) if flag in command else len(command)
+    return command[:index] + command[index + 2:] + ([] if value is None else [flag, str(value)])
+
+
+class Node:
+    """One entry of `processes` in cluster.json. Signals reach PostgreSQL's children too."""
+
+    def __init__(self, description, index, thread_count):
+        self.name = description["name"]
+        self.role = description["role"]
+        self.address = description["address"]
+        self.group_id = FIRST_GROUP_ID + index
+        self.port = urllib.parse.urlsplit(f"//{self.address}").port
+        self.internal_port = self.port
+        self.command = description["command"]
+        self.log_path = description["log_file"]
+        self.process = None
+        if self.role == "gateway":
+            self.internal_port = FIRST_PEER_PORT + index
+            self.command = replace_flag(self.command, "--peer-listen",
+                                        f"127.0.0.1:{self.internal_port}")
+        elif self.role in ("orchestrator", "expert-host"):
+            self.command = replace_flag(replace_flag(self.command, "--cores"), "--threads",
+                                        thread_count)
+
+    def start(self, model_directory=None):
+        command = self.command
+        if model_directory:
+            command = replace_flag(command, "--model-dir", model_directory)
+        with open(self.log_path, "a") as log:
+            self.process = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd="/",
+                user="postgres" if self.role == "postgres" else None, group=self.group_id)
+
+    def send_signal(self, signal_number):
+        """Returns the pids that were signaled."""
+        if self.process.poll() is not None:
+            return []
+        pid = self.process.pid
+        pids = [pid]
+        if self.role == "postgres":
+            os.kill(pid, signal.SIGSTOP)  # It must not fork while its children are listed.
+            with open(f"/proc/{pid}/task/{pid}/children") as children:
+                pids = [*map(int, children.read().split()), pid]
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal_number)
+        return pids
+
+    def kill(self):
+        self.send_signal(signal.SIGKILL)
+        self.process.wait()
+
+    def drain(self):
+        """Returns the exit status. For PostgreSQL, SIGINT is the shutdown that ends sessions."""
+        self.process.send_signal(signal.SIGINT if self.role == "postgres" else signal.SIGTERM)
+        return self.process.wait(TIMEOUT_SECONDS)
+
+
+@contextlib.contextmanager
+def run_nodes(directory, thread_count, **options):
+    """Yields cluster.json and the Nodes of a cluster that `moeserve up` has provisioned."""
+    cluster = Cluster(directory, **options).start()
+    description = cluster.read_description()
+    cluster.stop()
+    for path in (cluster.data_directory, cluster.data_directory / "postgres"):
+        path.chmod(0o755)
+    nodes = list(map(Node, description["processes"], itertools.count(),
+                     itertools.repeat(thread_count)))
+    with contextlib.ExitStack() as stack:
+        stack.callback(shutil.rmtree, cluster.data_directory / "postgres")
+        for node in sorted(nodes, key=lambda node: node.role != "postgres"):
+            node.start()
+            stack.callback(node.kill)
+        yield description, nodes

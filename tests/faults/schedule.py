@@ -1,0 +1,58 @@
+"""Draws a seeded schedule of faults. Faults overlap, but a role has one at a time."""
+
+import random
+
+NETWORK_KINDS = ["partition", "drop_inbound", "drop_outbound"]
+COMMON_KINDS = ["kill", "freeze", "drain", *NETWORK_KINDS]
+KINDS_BY_ROLE = {
+    "gateway": [*COMMON_KINDS, "cut_link"],
+    "orchestrator": [*COMMON_KINDS, "cut_link", "damage_frames", "other_model"],
+    "expert-host": [*COMMON_KINDS, "cut_link", "damage_frames", "other_model", "corrupt_weights",
+                    "truncated_weights"],
+    "controller": [*COMMON_KINDS, "cut_link", "damage_frames"],
+    "postgres": COMMON_KINDS,
+}
+# The roles from which `cut_link` separates a node, while it still reaches the others.
+PEER_ROLES = {"gateway": ["postgres", "orchestrator", "controller", "gateway"],
+              "orchestrator": ["expert-host", "gateway", "controller"],
+              "expert-host": ["orchestrator", "controller"],
+              "controller": ["postgres", "orchestrator", "expert-host"]}
+# Kills every node of a role, or of the cluster. No other fault overlaps it.
+TOTAL_FAULTS = [(role, "kill_all") for role in ("all", "expert-host", "orchestrator")]
+ALL_FAULTS = [(role, kind) for role, kinds in KINDS_BY_ROLE.items() for kind in kinds]
+ALL_FAULTS += TOTAL_FAULTS
+WARM_UP_SECONDS = 3
+RECOVERY_SECONDS = 3
+LONG_FAULT_FRACTION = 0.08
+
+
+def draw_duration(generator):
+    """A long fault outlasts the gateway's lease of 12 s and its settlement timeout."""
+    if generator.random() < LONG_FAULT_FRACTION:
+        return generator.uniform(13, 16)
+    return generator.uniform(0.3, 4)
+
+
+def draw_schedule(seed, fault_types, fault_count, mean_interval):
+    """Returns faults in order of `offset`. Each (role, kind) occurs before any is repeated."""
+    generator = random.Random(f"faults {seed}")
+    free_times = dict.fromkeys(KINDS_BY_ROLE, 0)
+    schedule, pending_types = [], []
+    offset = WARM_UP_SECONDS
+    while len(schedule) < fault_count:
+        pending_types = pending_types or generator.sample(fault_types, len(fault_types))
+
+        def get_start(fault_type):
+            role, kind = fault_type
+            return max(offset, *(free_times.values() if kind == "kill_all" else [free_times[role]]))
+
+        role, kind = min(pending_types, key=get_start)
+        pending_types.remove((role, kind))
+        offset = get_start((role, kind))
+        duration = draw_duration(generator)
+        schedule.append({"offset": offset, "duration": duration, "role": role, "kind": kind,
+                         "seed": generator.getrandbits(32)})
+        for busy_role in free_times if kind == "kill_all" else [role]:
+            free_times[busy_role] = offset + duration + RECOVERY_SECONDS
+        offset += mean_interval * generator.uniform(0.5, 1.5)
+    return schedule

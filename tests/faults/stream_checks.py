@@ -1,0 +1,101 @@
+"""Checks of what clients received. Each yields (rule, message) for every violation."""
+
+from faults.client import NON_RESUMING_BEHAVIORS
+from faults.history import get_choice_text
+from faults.workload import TENANT_LIMITS, UNLIMITED
+
+MAX_RETRY_AFTER_SECONDS = 60
+EXPECTED_STATUSES = {"post": (200, 409, 429, 503), "resume": (200, 409, 429, 503),
+                     "cancel": (200, 503), "lookup": (200, 503), "foreign_lookup": (404, 503)}
+
+
+def slice_logprobs(logprobs, position):
+    return logprobs and {name: values and values[position:position + 1]
+                         for name, values in logprobs.items()}
+
+
+def check_order(request):
+    for response in request.generations:
+        for expected, token in enumerate(response.tokens, response.starting_after + 1):
+            if token.position != expected:
+                rule = "duplicate_position" if token.position < expected else "gap"
+                yield rule, f"expected position {expected}; got {token.position}"
+                break
+        has_token = ["position" in chunk for chunk in response.chunks]
+        if has_token != sorted(has_token, reverse=True):
+            yield "token_after_end", "a token follows a terminal event"
+        request_ids = {response.request_id} | {
+            chunk["id"] for chunk in response.chunks if "id" in chunk}
+        if request_ids != {request.request_id}:
+            yield "request_id", f"expected only {request.request_id}; got {request_ids}"
+
+
+def check_tokens(request):
+    reference = request.reference
+    texts = {}
+    for response in request.generations:
+        if choice := response.whole_choice:
+            received = (choice["token_ids"], get_choice_text(choice), choice["logprobs"])
+            expected = (reference["token_ids"], reference["text"], reference.get("logprobs"))
+            if received != expected:
+                yield "wrong_token", f"expected {expected}; got {received}"
+        for token in response.tokens:
+            expected_ids = reference["token_ids"][token.position:token.position + 1]
+            if [token.token_id] != expected_ids:
+                yield "wrong_token", f"expected {expected_ids}; got {token}"
+            elif token.logprobs != slice_logprobs(reference.get("logprobs"), token.position):
+                yield "wrong_logprobs", f"got {token}"
+            if texts.setdefault(token.position, token.text) != token.text:
+                yield "wrong_text", f"first got {texts[token.position]!r}, then {token}"
+    text = "".join(texts[position] for position in sorted(texts))
+    is_whole = len(texts) == len(reference["token_ids"])
+    if text != (reference["text"] if is_whole else reference["text"][:len(text)]):
+        yield "wrong_text", f"expected {reference['text']!r}; got {text!r}"
+
+
+def check_endings(request, fault_log):
+    is_cancelled = any(response.kind == "cancel" for response in request.responses)
+    token_count = len(request.reference["token_ids"])
+    for response in request.generations:
+        if response.finish_reason == "cancelled":
+            if not is_cancelled:
+                yield "wrong_ending", "finish_reason is cancelled without a cancel call"
+        elif response.is_successful or response.finish_reason:
+            ending = (response.finish_reason,
+                      max(response.received_count, response.starting_after + 1))
+            if ending != (request.reference["finish_reason"], token_count):
+                yield "wrong_ending", (f"expected {request.reference['finish_reason']} after "
+                                       f"{token_count} tokens; got {ending}")
+        elif response.error:
+            if not response.error["retryable"] and not is_cancelled:
+                yield "wrong_ending", f"the error is not retryable: {response.error}"
+        elif response.ending == "complete":
+            yield "silent_ending", "the response ended without a terminal event"
+        elif response.ending == "dropped" and fault_log.is_known:
+            # The gateway resets a connection whose last tokens are not acknowledged in time.
+            is_expected = response.half_close_time or response.is_paused
+            if not is_expected and not fault_log.find_gateway_faults(response, response.end_time):
+                yield "silent_ending", "a gateway without a fault dropped the connection"
+    if (request.generations and request.behavior not in NON_RESUMING_BEHAVIORS
+            and not any(response.is_successful or response.status == 409
+                        for response in request.attempts)):
+        yield "never_completed", "the client resumed until its deadline"
+
+
+def check_statuses(request):
+    is_cancelled = any(response.kind == "cancel" for response in request.responses)
+    for response in request.responses:
+        if response.status is None:
+            continue
+        description = f"{response.kind} got {response.status}: {response.content}"
+        if response.status == 404 and response.kind != "foreign_lookup":
+            yield "lost_request", description
+        elif (response.status not in EXPECTED_STATUSES[response.kind]
+              or (response.status == 409 and not is_cancelled)):
+            yield "unexpected_status", description
+        elif response.status == 429 and TENANT_LIMITS[request.tenant] == UNLIMITED:
+            yield "throttled_without_quota", description
+        elif response.status in (429, 503) and response.error:
+            retry_after = int(response.headers.get("retry-after", -1))
+            if not response.error["retryable"] or not 0 <= retry_after <= MAX_RETRY_AFTER_SECONDS:
+                yield "no_retry_hint", f"{description}, Retry-After {retry_after}"

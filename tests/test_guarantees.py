@@ -1,0 +1,32 @@
+"""Short fault schedules under load. They check the safety promises, but no time bound."""
+
+import pytest
+
+from faults.testing import run_harness
+
+SCHEDULES = {
+    "gateways_and_ledger": ["gateway:*", "postgres:*"],
+    "computation": ["orchestrator:kill", "orchestrator:freeze", "orchestrator:drop_inbound",
+                    "orchestrator:damage_frames", "expert-host:kill", "expert-host:drop_outbound",
+                    "expert-host:corrupt_weights", "expert-host:other_model",
+                    "controller:partition", "controller:freeze", "all:kill_all"],
+}
+
+
+@pytest.mark.parametrize("name", SCHEDULES)
+def test_promises_hold_under_faults(name, tmp_path):
+    history = run_harness(tmp_path, "--rate=20", "--nodes=2", "--fault-interval=1", "--faults",
+                          *SCHEDULES[name])
+
+    assert history.counts["ledger completed"] > 0
+    assert history.counts["resume 200 complete"] > 0
+    for fault in history.run["faults"]:
+        assert fault.get("packet_count") != 0, f"the fault matched no packet: {fault}"
+
+
+def test_billed_calls_equal_executed_calls(tmp_path):
+    history = run_harness(tmp_path, "--rate=20", "--duration=8", "--nodes=2", "--uninterrupted",
+                          "--orchestrator-flag=--no-hedging",
+                          "--orchestrator-flag=--suspect-timeout=60", "--faults")
+
+    assert history.counts["expert calls"] > 0

@@ -1,0 +1,127 @@
+"""Shows that the checker can fail: each test falsifies one detail of a real, correct history."""
+
+import copy
+import json
+import types
+
+import pytest
+
+from faults.check import Checker, add_references
+from faults.client import is_successful
+from faults.history import read_requests
+from faults.testing import run_harness
+
+
+@pytest.fixture(scope="module")
+def recorded_history(tmp_path_factory):
+    history = run_harness(tmp_path_factory.mktemp("checker"), "--rate=20", "--duration=4",
+                          "--nodes=2", "--uninterrupted", "--orchestrator-flag=--no-hedging",
+                          "--orchestrator-flag=--suspect-timeout=60", "--faults")
+    return types.SimpleNamespace(run=history.run, requests=list(add_references(
+        read_requests(history.directory), history.directory / "model")))
+
+
+@pytest.fixture
+def history(recorded_history):
+    """A copy, with the `log`, `events`, `tenant` and `row` of one completed stream."""
+    history = copy.deepcopy(recorded_history)
+    history.record, history.log = next(
+        (record, log) for record, _ in history.requests for log in record["exchanges"]
+        if is_successful(log) and len(log["events"]) > 8)
+    history.events = history.log["events"]
+    history.tenant = history.run["tenants"][history.record["tenant"]]
+    history.row = next(row for row in history.tenant["rows"]
+                       if row["seed"] == history.record["index"])
+    return history
+
+
+def find_violated_rules(history, has_time_bounds=False):
+    checker = Checker(history.run, has_time_bounds)
+    for record, reference in history.requests:
+        checker.check_request(record, reference)
+    checker.check_run()
+    return set(checker.violations)
+
+
+def replace_choice_field(event, name, value):
+    chunk = json.loads(event[1])
+    chunk["choices"][0][name] = value
+    event[1] = json.dumps(chunk)
+
+
+def test_accepts_the_real_history(history):
+    assert find_violated_rules(history) == set()
+
+
+def test_catches_duplicated_position(history):
+    history.events.insert(2, history.events[2])
+    assert find_violated_rules(history) == {"duplicate_position"}
+
+
+def test_catches_gap(history):
+    del history.events[2]
+    assert "gap" in find_violated_rules(history)
+
+
+def test_catches_wrong_token(history):
+    token_id, = json.loads(history.events[2][1])["choices"][0]["token_ids"]
+    replace_choice_field(history.events[2], "token_ids", [token_id ^ 1])
+    assert find_violated_rules(history) == {"wrong_token"}
+
+
+def test_catches_wrong_text(history):
+    replace_choice_field(history.events[2], "text", "?")
+    assert find_violated_rules(history) == {"wrong_text"}
+
+
+def test_catches_missing_last_token(history):
+    del history.events[-4]  # The finish_reason, the usage and [DONE] follow it.
+    assert "wrong_ending" in find_violated_rules(history)
+
+
+def test_catches_ending_without_terminal_event(history):
+    del history.events[-3:]
+    assert "silent_ending" in find_violated_rules(history)
+
+
+def test_catches_lost_request(history):
+    history.tenant["rows"].remove(history.row)
+    assert "lost_request" in find_violated_rules(history)
+
+
+def test_catches_request_that_is_recorded_twice(history):
+    history.tenant["rows"].append(history.row | {"id": "cmpl-other"})
+    assert "refused_but_recorded" in find_violated_rules(history)
+
+
+def test_catches_request_that_never_ends(history):
+    history.row["status"] = "running"
+    assert "no_outcome" in find_violated_rules(history)
+
+
+@pytest.mark.parametrize("error", [-1, 1])
+def test_catches_bill_that_is_off_by_one_call(history, error):
+    history.row["usage"]["expert_calls"] += error
+    assert find_violated_rules(history) >= {"wrong_bill", "wrong_usage"}
+
+
+def test_catches_usage_that_is_off_by_one_call(history):
+    history.tenant["usage"]["expert_calls"] += 1
+    assert find_violated_rules(history) == {"wrong_usage", "billed_differs_from_executed"}
+
+
+def test_catches_bill_for_token_that_was_not_delivered(history):
+    del history.events[-4:]
+    history.log["ending"] = "dropped"
+    assert "overbilled" in find_violated_rules(history)
+
+
+def test_catches_delivered_token_that_is_not_billed(history):
+    history.row["usage"]["completion_tokens"] -= 1
+    assert "underbilled" in find_violated_rules(history)
+
+
+def test_catches_stall(history):
+    for event in history.events[3:]:
+        event[0] += 0.6
+    assert "gap (no fault)" in find_violated_rules(history, has_time_bounds=True)
