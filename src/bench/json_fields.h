@@ -48,8 +48,9 @@ absl::Status ReadRequiredField(const json::value& root, const std::string& name,
   const json::value* field = FindJson(root, "/" + name);
   if (field == nullptr) return absl::InvalidArgumentError(name + " is missing");
   absl::StatusOr<Value> converted = ConvertJson<Value>(*field, name);
-  if (converted.ok()) target = *std::move(converted);
-  return converted.status();
+  if (!converted.ok()) return converted.status();
+  target = *std::move(converted);
+  return absl::OkStatus();
 }
 
 // Like ReadRequiredField(), but an absent or null member keeps `target`.

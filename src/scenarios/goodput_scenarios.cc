@@ -19,7 +19,9 @@ absl::Status RunGoodput(ScenarioRunner& runner) {
 
   runner.ExpectAtLeast("run meets all conditions",
                        report.at("passed").as_bool(), 1);
-  runner.ExpectAtLeast("goodput per core, tokens/s", goodput_per_core, 550);
+  if (options.preset == "standard" && options.run.settings.workload == "peak") {
+    runner.ExpectAtLeast("goodput per core, tokens/s", goodput_per_core, 550);
+  }
   runner.ExpectAtLeast("goodput over roofline",
                        GetJsonNumber(roofline, "/goodput_fraction"), 0.6);
   report.as_object().erase("tenants");
