@@ -1,0 +1,46 @@
+# Ledger throughput and growth
+
+The target is 4,000 accepted and settled requests/s with 30,000 checkpointing streams, and about the
+same speed with 10 million request rows. The numbers are tuning measurements of `ledger_benchmark`
+(four clients, 2 KB payloads, a checkpoint every 0.8 s, fsync on, 40 s) on a shared 32-core VM at a
+load average of 30 to 78. Latency mostly shows that load: the runs overlap with each other.
+
+| Request rows | Settled/s | Accept p50 / p99 (ms) | Settle p50 / p99 (ms) | PostgreSQL cores | A month's usage (ms) |
+|---|---|---|---|---|---|
+| 0 | 3,972 | 18 / 185 | 40 / 284 | 1.81 | 0.28 |
+| 0, prepared statements | 3,984 | 13 / 62 | 23 / 91 | 1.98 | 0.08 |
+| 10 million | 3,981 | 40 / 598 | 114 / 658 | 1.53 | 7.4 |
+| 10 million, prepared statements | 3,986 | 6 / 86 | 17 / 114 | 2.50 | 6.6 |
+
+All runs offered 4,000 requests/s, held about 30,000 streams and had no errors. Shorter waits mean
+smaller batches, and so more CPU. The highest sustainable rate was not searched for.
+
+## Checkpoints
+
+Three tables split a request by how often it is written: the payload once, the request row at each
+outcome, and a narrow stream row at each checkpoint. A checkpoint appends only new token ids and
+changes no indexed column, and a fill factor of 10 leaves room in the page.
+
+An append-only log with one row per batch would be cheaper, but a takeover would have to fold it
+first. It was not built: a stream-second costs tens of milliseconds of inference, far more than its
+checkpoint. For the same reason the functions loop over rows instead of joining, which keeps the
+lock order explicit and the plans independent of statistics.
+
+## Usage
+
+Updating a tenant's usage row in the settlement would hold its lock through fsync and replication,
+so all gateways would queue on the busiest tenant. Settlements append deltas instead. One gateway at
+a time rolls them up every second, and a read adds the deltas that are left.
+
+Rollups by second make any period exact, and rollups by 15 minutes bound a month's read to about
+2,900 rows plus at most 1,800 for the two edges. That bound is the 7 ms above. It does not depend on
+the number of requests, but it is far from the 0.1 ms of an empty ledger; a level of daily rollups
+would narrow the gap, and was not built.
+
+## The fixed cost of a transaction
+
+At 100 requests/s almost every accept and settlement is its own transaction. Preparing each
+statement once per connection took PostgreSQL from 0.27 to 0.22 cores and the median accept from 2.5
+to 1.9 ms, with both versions running at the same time. The remaining profile is flat, with 31% in
+the kernel. A minimum interval between batches would merge some transactions, at the cost of
+latency; it was not tried.
