@@ -35,8 +35,10 @@ double GetFirstTokenSeconds(const CaseResult& result) {
 }
 
 absl::Status RunStampedeCase(ScenarioRunner& runner, bool is_defended) {
+  // Admission would otherwise refuse most of the burst.
   ClusterSpec cluster =
-      kSlowLoadCluster.With({"--orchestrators=3", "--expert-hosts=4"});
+      kSlowLoadCluster.With({"--orchestrators=3", "--expert-hosts=4",
+                             "--orchestrator-flag=--first-token-limit=1000"});
   if (!is_defended) {
     cluster = cluster.With({"--orchestrator-flag=--no-load-awareness"});
   }
