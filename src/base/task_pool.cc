@@ -15,6 +15,18 @@ namespace {
 
 constexpr int kLockSpinCount = 200;
 
+// A yield costs two context switches if another thread polls on the same core.
+constexpr auto kMinYieldInterval = std::chrono::microseconds(50);
+
+// The state of a pool thread while it runs a background job.
+struct BackgroundState {
+  TaskPool* pool = nullptr;
+  uint32_t observed_submission_count = 0;
+  TimePoint last_yield_time;
+  Duration yielded_time{};
+};
+thread_local BackgroundState background_state;
+
 void CallFutex(std::atomic<uint32_t>& word, int operation, uint32_t value) {
   syscall(SYS_futex, &word, operation, value, nullptr, nullptr, 0);
 }
@@ -45,11 +57,8 @@ TaskPool::TaskPool(const ThreadOptions& options, const std::string& thread_name)
 }
 
 TaskPool::~TaskPool() {
-  {
-    const std::lock_guard lock(mutex_);
-    is_stopping_ = true;
-    ++submission_count_;
-  }
+  is_stopping_ = true;
+  ++submission_count_;
   CallFutex(submission_count_, FUTEX_WAKE_PRIVATE, thread_count());
   for (std::thread& thread : threads_) thread.join();
 }
@@ -77,7 +86,8 @@ void TaskPool::Enqueue(Job job, bool is_first) {
   auto queued_job = std::make_shared<QueuedJob>(std::move(job));
   {
     const auto lock = LockQueue();
-    jobs_.insert(is_first ? jobs_.begin() : jobs_.end(), std::move(queued_job));
+    auto& jobs = jobs_[queued_job->job.priority];
+    jobs.insert(is_first ? jobs.begin() : jobs.end(), std::move(queued_job));
   }
   ++submission_count_;
   const int wake_count = std::min(task_count, sleeping_thread_count_.load());
@@ -86,24 +96,58 @@ void TaskPool::Enqueue(Job job, bool is_first) {
   }
 }
 
-void TaskPool::RunWorker() {
-  while (const std::shared_ptr<QueuedJob> job = WaitForJob()) RunTasks(*job);
+void TaskPool::YieldToUrgentJobs() {
+  BackgroundState& state = background_state;
+  if (state.pool == nullptr) return;
+  TaskPool& pool = *std::exchange(state.pool, nullptr);
+  const TimePoint start_time = Clock::now();
+  if (start_time - state.last_yield_time >= kMinYieldInterval) {
+    // Urgent jobs of this pool go first, and again after the core returns.
+    pool.RunUrgentJobs(state.observed_submission_count);
+    std::this_thread::yield();
+    pool.RunUrgentJobs(state.observed_submission_count);
+    state.last_yield_time = Clock::now();
+    state.yielded_time += state.last_yield_time - start_time;
+  }
+  state.pool = &pool;
 }
 
-std::shared_ptr<TaskPool::QueuedJob> TaskPool::WaitForJob() {
+void TaskPool::RunUrgentJobs(uint32_t& observed_count) {
+  const uint32_t count = submission_count_.load();
+  if (std::exchange(observed_count, count) == count) return;
+  while (const auto job = FindJob(Priority::kUrgent)) RunTasks(*job);
+}
+
+void TaskPool::RunWorker() {
   while (true) {
     const uint32_t observed_count = submission_count_.load();
-    {
-      const auto lock = LockQueue();
-      while (!jobs_.empty()) {
-        const std::shared_ptr<QueuedJob>& job = jobs_.front();
-        if (job->next_task_index.load() < job->job.task_count) return job;
-        jobs_.pop_front();
+    const bool is_stopping = is_stopping_;
+    if (const auto job = FindJob(Priority::kBackground)) {
+      if (job->job.priority == Priority::kBackground) {
+        background_state = {this, observed_count,
+                            background_state.last_yield_time};
       }
-      if (is_stopping_) return nullptr;
+      RunTasks(*job);
+      background_state.pool = nullptr;
+    } else if (is_stopping) {
+      return;
+    } else {
+      WaitForSubmission(observed_count);
     }
-    WaitForSubmission(observed_count);
   }
+}
+
+std::shared_ptr<TaskPool::QueuedJob> TaskPool::FindJob(
+    Priority lowest_priority) {
+  const auto lock = LockQueue();
+  for (const Priority priority : kPriorities) {
+    for (auto& jobs = jobs_[priority]; !jobs.empty(); jobs.pop_front()) {
+      const std::shared_ptr<QueuedJob>& job = jobs.front();
+      if (job->next_task_index.load() < job->job.task_count) return job;
+    }
+    if (priority == lowest_priority) break;
+  }
+  return nullptr;
 }
 
 void TaskPool::WaitForSubmission(uint32_t observed_count) {
@@ -127,17 +171,17 @@ std::unique_lock<std::mutex> TaskPool::LockQueue() {
 }
 
 void TaskPool::RunTasks(QueuedJob& job) {
-  const TimePoint start_time = Clock::now();
   const int task_count = job.job.task_count;
-  int run_count = 0;
-  for (int index = job.next_task_index++; index < task_count;
-       index = job.next_task_index++) {
+  while (true) {
+    YieldToUrgentJobs();
+    const int index = job.next_task_index++;
+    if (index >= task_count) return;
+    const TimePoint start_time = Clock::now() - background_state.yielded_time;
     job.job.run_task(index);
-    ++run_count;
+    busy_ticks_ +=
+        (Clock::now() - background_state.yielded_time - start_time).count();
+    if (++job.finished_task_count == task_count) break;
   }
-  if (run_count == 0) return;
-  busy_ticks_ += (Clock::now() - start_time).count();
-  if ((job.finished_task_count += run_count) < task_count) return;
   // Moved out so that its captures are destroyed now, not with the queue entry.
   const std::function<void()> on_complete = std::move(job.job.on_complete);
   job.job.run_task = nullptr;

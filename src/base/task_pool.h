@@ -13,6 +13,7 @@
 
 #include "base/clock.h"
 #include "base/machine.h"
+#include "base/priority.h"
 
 namespace moeserve {
 
@@ -26,10 +27,10 @@ struct ThreadOptions {
   Duration poll_time{};
 };
 
-// Runs data-parallel jobs on a fixed set of threads. Jobs start in submission
-// order, and the tasks of a job start in index order. There is no barrier: a
-// thread that finds no unclaimed task in one job continues with the next.
-// Thread-safe.
+// Runs data-parallel jobs on a fixed set of threads. Jobs of one priority start
+// in submission order, and the tasks of a job start in index order. There is no
+// barrier: a thread that finds no unclaimed task in one job continues with the
+// next. Thread-safe.
 class TaskPool {
  public:
   struct Job {
@@ -37,6 +38,7 @@ class TaskPool {
     std::function<void(int task_index)> run_task;
     // Runs on the thread that finishes the last task. May be empty.
     std::function<void()> on_complete;
+    Priority priority = Priority::kUrgent;
   };
 
   TaskPool(const ThreadOptions& options, const std::string& thread_name);
@@ -49,7 +51,8 @@ class TaskPool {
 
   void Submit(Job job);
 
-  // Like Submit(), but ahead of all queued jobs. For the later stage of a job.
+  // Like Submit(), but ahead of the queued jobs of its priority. For the later
+  // stage of a job.
   void SubmitFirst(Job job);
 
   // Runs the tasks and waits for them. Must not be called from a task.
@@ -58,6 +61,11 @@ class TaskPool {
   // Runs `job` on the calling thread, which is cheaper than waking a thread if
   // the job is short.
   static void RunInline(const Job& job);
+
+  // In a background task, runs this pool's urgent jobs and offers the core to
+  // other processes; elsewhere it does nothing. It is called between tasks, and
+  // a long task should call it about every 100 us.
+  static void YieldToUrgentJobs();
 
   int thread_count() const { return static_cast<int>(threads_.size()); }
 
@@ -69,15 +77,16 @@ class TaskPool {
 
   void Enqueue(Job job, bool is_first);
   void RunWorker();
-  std::shared_ptr<QueuedJob> WaitForJob();
+  void RunUrgentJobs(uint32_t& observed_count);
+  std::shared_ptr<QueuedJob> FindJob(Priority lowest_priority);
   void WaitForSubmission(uint32_t observed_count);
   void RunTasks(QueuedJob& job);
   std::unique_lock<std::mutex> LockQueue();
 
   const Duration poll_time_;
   std::mutex mutex_;
-  std::deque<std::shared_ptr<QueuedJob>> jobs_;
-  bool is_stopping_ = false;
+  ByPriority<std::deque<std::shared_ptr<QueuedJob>>> jobs_;
+  std::atomic<bool> is_stopping_ = false;
   // Incremented by every submission. Idle threads sleep on it as a futex.
   alignas(64) std::atomic<uint32_t> submission_count_ = 0;
   alignas(64) std::atomic<int> sleeping_thread_count_ = 0;

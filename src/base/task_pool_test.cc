@@ -42,6 +42,29 @@ TEST(TaskPoolTest, SubmitFirstOvertakesQueuedJobs) {
   EXPECT_THAT(order, ElementsAre(1, 2));
 }
 
+TEST(TaskPoolTest, UrgentJobInterruptsBackgroundTask) {
+  std::atomic<bool> has_urgent_job_run = false;
+  std::promise<void> started;
+  std::promise<bool> finished;
+  TaskPool pool(1, "test");
+  pool.Submit({.task_count = 1,
+               .run_task =
+                   [&](int) {
+                     started.set_value();
+                     const TimePoint deadline =
+                         Clock::now() + std::chrono::seconds(60);
+                     while (!has_urgent_job_run && Clock::now() < deadline)
+                       TaskPool::YieldToUrgentJobs();
+                     finished.set_value(has_urgent_job_run);
+                   },
+               .priority = Priority::kBackground});
+  started.get_future().wait();
+
+  pool.Submit({1, [&](int) { has_urgent_job_run = true; }});
+
+  EXPECT_TRUE(finished.get_future().get());
+}
+
 TEST(TaskPoolTest, CompletesAfterLastTask) {
   std::atomic<int> finished_count = 0;
   int count_at_completion = 0;

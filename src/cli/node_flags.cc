@@ -14,7 +14,7 @@ namespace {
 
 constexpr size_t kMinSecretLength = 16;
 // About the longest time between two steps of a busy process.
-constexpr Duration kDefaultPollTime = std::chrono::milliseconds(2);
+constexpr Duration kDefaultPollTime = std::chrono::milliseconds(20);
 
 template <typename Value>
 Value GetFlagValue(const std::string& name, absl::StatusOr<Value> result) {

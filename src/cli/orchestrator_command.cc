@@ -30,7 +30,8 @@ CommandAction ConfigureOrchestrator(CLI::App& app) {
   AddSecondsFlag(app, "--idle-timeout", scheduler.idle_timeout,
                  "Release the prefix cache after this time without requests");
   app.add_option("--cohorts", scheduler.cohort_count,
-                 "Cohorts in flight; 0 derives it from the round-trip time")
+                 "Decode cohorts in flight; 0 derives it from the load and the "
+                 "round-trip time")
       ->check(CLI::Range(0, 64));
   AddExpertClientFlags(app, options->expert_client);
   return [options] { return RunOrchestrator(*options); };

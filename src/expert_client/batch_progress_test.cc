@@ -25,7 +25,7 @@ class BatchProgressTest : public testing::Test {
   // Three rows, each with experts 0 to 3.
   std::shared_ptr<ExpertBatch> batch_ =
       std::make_shared<ExpertBatch>(ExpertBatch{
-          0, 3,
+          0, Priority::kUrgent, 3,
           MakeRandomInputs({.hidden_size = kHiddenSize}, 3, 0xf, random_)});
   BatchProgress progress_{batch_, kHiddenSize};
 };

@@ -46,7 +46,8 @@ void ClusterExpertClient::CallExperts(std::shared_ptr<ExpertBatch> batch,
   const TimePoint now = Clock::now();
   const uint64_t batch_id = next_id_++;
   const int layer = batch->layer;
-  PendingBatch pending{layer,
+  const Priority priority = batch->priority;
+  PendingBatch pending{layer, priority,
                        BatchProgress(std::move(batch), config_.hidden_size),
                        std::move(handlers), now + options_.deadline};
   RowRequests requests = pending.progress.ListAllRows();
@@ -96,10 +97,12 @@ void ClusterExpertClient::SendCall(uint64_t batch_id, const CallTarget& target,
   Connection* connection = HostConnections::GetConnection(*target.host);
   const PendingBatch& batch = *FindBatch(batch_id);
   const int row_count = requests.size();
-  const ExpertCallHeader header{next_id_++, static_cast<uint32_t>(row_count),
+  const ExpertCallHeader header{next_id_++,
+                                static_cast<uint16_t>(row_count),
                                 static_cast<uint16_t>(batch.layer),
                                 static_cast<uint8_t>(router_.block_size()),
-                                target.cold_policy};
+                                target.cold_policy,
+                                batch.priority};
   const TimePoint now = Clock::now();
   if (connection != nullptr) {
     connection->Send(

@@ -49,7 +49,8 @@ class ClusterExpertClient : public ExpertClient {
   // Each missing expert of a row is in `deferred_rows` or in exactly one call
   // that owns its rows, so none is ever dropped.
   struct PendingBatch {
-    int layer = 0;
+    int layer;
+    Priority priority;
     BatchProgress progress;
     Handlers handlers;
     TimePoint deadline;

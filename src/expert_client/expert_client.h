@@ -9,6 +9,7 @@
 #include "absl/status/status.h"
 #include "base/buffer.h"
 #include "base/clock.h"
+#include "base/priority.h"
 #include "model/expert_row.h"
 
 namespace moeserve {
@@ -18,6 +19,7 @@ inline constexpr int kMaxExpertBatchRowCount = 8192;
 // The rows of one cohort at one layer, and their results.
 struct ExpertBatch {
   int layer = 0;
+  Priority priority = Priority::kUrgent;
   int row_count = 0;    // In [1, kMaxExpertBatchRowCount].
   SharedBuffer inputs;  // `row_count` ExpertInput records; never modified.
   // Filled by the client. The entry of a completed row never changes, so other

@@ -34,8 +34,7 @@ BatchScheduler::BatchScheduler(boost::asio::io_context& event_loop,
       pool_(options.threads, "expert") {}
 
 void BatchScheduler::AddRows(CallPart part, Priority priority) {
-  (priority == Priority::kNormal ? normal_queue_ : backlog_queue_)
-      .push_back(std::move(part));
+  lanes_[priority].queue.push_back(std::move(part));
   if (std::exchange(is_start_posted_, true)) return;
   // Deferred, so that calls that have already arrived can merge.
   poster_.Post([this] {
@@ -45,35 +44,40 @@ void BatchScheduler::AddRows(CallPart part, Priority priority) {
 }
 
 void BatchScheduler::StartBatches() {
-  while (!normal_queue_.empty() &&
-         (normal_batch_count_ < kMinRunningBatchCount ||
-          normal_invocation_count_ < 2 * pool_.thread_count())) {
-    const auto batch = FormBatch(Priority::kNormal);
-    LayerBatch& computation = *batch->computation;
-    ++normal_batch_count_;
-    normal_invocation_count_ += computation.GetInvocationCount();
-    if (normal_queue_.empty() && normal_batch_count_ == 1 && slowdown_ == 1 &&
-        computation.EstimateSeconds() <= kMaxInlineSeconds) {
-      computation.RunExperts(/*thread_count=*/1);
-      for (int index = 0; index < computation.GetCombineTaskCount(); ++index) {
-        computation.CombineOutputs(index);
-      }
-      return FinishBatch(batch);
+  for (const Priority priority : kPriorities) {
+    const Lane& lane = lanes_[priority];
+    while (!lane.queue.empty() &&
+           (lane.running_batch_count < kMinRunningBatchCount ||
+            lane.running_invocation_count < 2 * pool_.thread_count())) {
+      if (!StartBatch(priority)) return;
     }
+  }
+}
+
+bool BatchScheduler::StartBatch(Priority priority) {
+  Lane& lane = lanes_[priority];
+  const auto batch = FormBatch(priority);
+  LayerBatch& computation = *batch->computation;
+  ++lane.running_batch_count;
+  lane.running_invocation_count += computation.GetInvocationCount();
+  if (!lane.queue.empty() || lane.running_batch_count > 1 || slowdown_ != 1 ||
+      computation.EstimateSeconds() > kMaxInlineSeconds) {
     SubmitBatch(batch);
+    return true;
   }
-  if (!backlog_queue_.empty() &&
-      running_batches_.size() == normal_batch_count_) {
-    SubmitBatch(FormBatch(Priority::kBacklog));
+  computation.RunExperts(/*thread_count=*/1);
+  for (int index = 0; index < computation.GetCombineTaskCount(); ++index) {
+    computation.CombineOutputs(index);
   }
+  FinishBatch(batch);
+  return false;
 }
 
 BatchScheduler::BatchIterator BatchScheduler::FormBatch(Priority priority) {
   if (running_batches_.empty()) busy_seconds_.SetValue(1, Clock::now());
   const auto batch = running_batches_.emplace(running_batches_.end());
   batch->priority = priority;
-  std::deque<CallPart>& queue =
-      priority == Priority::kNormal ? normal_queue_ : backlog_queue_;
+  std::deque<CallPart>& queue = lanes_[priority].queue;
   const int layer = queue.front().GetLayer();
   size_t row_count = 0;
   for (CallPart& part : queue) {
@@ -116,26 +120,16 @@ ExpertReply BatchScheduler::AllocateReply(const CallPart& part,
   return reply;
 }
 
-// Also runs on a pool thread, to queue the rest of a batch that has yielded.
 void BatchScheduler::SubmitBatch(BatchIterator batch) {
-  should_backlog_yield_ = batch->priority == Priority::kNormal;
-  pool_.Submit({std::min(pool_.thread_count(),
-                         batch->computation->CountRemainingInvocations()),
-                [this, batch](int /*task_index*/) { RunExperts(*batch); },
-                [this, batch] {
-                  if (batch->computation->CountRemainingInvocations() > 0)
-                    return SubmitBatch(batch);
-                  CombineOutputs(batch);
-                }});
+  pool_.Submit(
+      {std::min(pool_.thread_count(), batch->computation->GetInvocationCount()),
+       [this, batch](int /*task_index*/) { RunExperts(*batch); },
+       [this, batch] { CombineOutputs(batch); }, batch->priority});
 }
 
 void BatchScheduler::RunExperts(RunningBatch& batch) const {
   const TimePoint start_time = Clock::now();
-  if (batch.priority == Priority::kNormal) {
-    batch.computation->RunExperts(pool_.thread_count());
-  } else {
-    batch.computation->RunExpertsUntil(should_backlog_yield_);
-  }
+  batch.computation->RunExperts(pool_.thread_count());
   if (slowdown_ == 1) return;
   std::this_thread::sleep_for((Clock::now() - start_time) * (slowdown_ - 1));
 }
@@ -144,7 +138,8 @@ void BatchScheduler::CombineOutputs(BatchIterator batch) {
   TaskPool::Job job{
       batch->computation->GetCombineTaskCount(),
       [batch](int index) { batch->computation->CombineOutputs(index); },
-      [this, batch] { poster_.Post([this, batch] { FinishBatch(batch); }); }};
+      [this, batch] { poster_.Post([this, batch] { FinishBatch(batch); }); },
+      batch->priority};
   if (job.task_count == 1) return TaskPool::RunInline(job);
   pool_.SubmitFirst(std::move(job));
 }
@@ -154,10 +149,9 @@ void BatchScheduler::FinishBatch(BatchIterator batch) {
   std::list<RunningBatch> finished;
   finished.splice(finished.end(), running_batches_, batch);
   const LayerBatch& computation = *batch->computation;
-  if (batch->priority == Priority::kNormal) {
-    --normal_batch_count_;
-    normal_invocation_count_ -= computation.GetInvocationCount();
-  }
+  Lane& lane = lanes_[batch->priority];
+  --lane.running_batch_count;
+  lane.running_invocation_count -= computation.GetInvocationCount();
   if (running_batches_.empty()) busy_seconds_.SetValue(0, Clock::now());
   StartBatches();
 

@@ -2,7 +2,6 @@
 #define MOESERVE_EXPERT_HOST_BATCH_SCHEDULER_H_
 
 #include <array>
-#include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <deque>
 #include <functional>
@@ -25,9 +24,6 @@ namespace moeserve {
 // only on the event loop.
 class BatchScheduler {
  public:
-  // Rows that waited on a load arrive in bursts. As kBacklog they give way to
-  // each kNormal batch after one invocation per thread.
-  enum class Priority { kNormal, kBacklog };
   using CompletionHandler = std::function<void(const CallPart&, ExpertReply&)>;
   using ExpertCallCounts = std::array<uint64_t, kMaxExpertCount>;
 
@@ -48,14 +44,23 @@ class BatchScheduler {
 
  private:
   struct RunningBatch {
-    Priority priority = Priority::kNormal;
+    Priority priority = Priority::kUrgent;
     std::vector<CallPart> parts;
     std::vector<ExpertReply> replies;  // One for each part.
     std::optional<LayerBatch> computation;
   };
   using BatchIterator = std::list<RunningBatch>::iterator;
 
+  // The batches of one priority.
+  struct Lane {
+    std::deque<CallPart> queue;
+    int running_batch_count = 0;
+    int running_invocation_count = 0;
+  };
+
   void StartBatches();
+  // Returns false if it ran a batch to completion, which starts the others.
+  bool StartBatch(Priority priority);
   // Removes the oldest part and the others of its layer from their queue.
   BatchIterator FormBatch(Priority priority);
   ExpertReply AllocateReply(const CallPart& part,
@@ -70,14 +75,9 @@ class BatchScheduler {
   const double slowdown_;
   HostMetrics& metrics_;
   const CompletionHandler on_complete_;
-  std::deque<CallPart> normal_queue_;
-  std::deque<CallPart> backlog_queue_;
+  ByPriority<Lane> lanes_;
   bool is_start_posted_ = false;
   std::list<RunningBatch> running_batches_;
-  // Of the running kNormal batches.
-  int normal_batch_count_ = 0;
-  int normal_invocation_count_ = 0;
-  std::atomic<bool> should_backlog_yield_ = false;
   std::vector<ExpertCallCounts> expert_call_counts_;  // By layer.
   TimeIntegral busy_seconds_;
   LoopPoster poster_;

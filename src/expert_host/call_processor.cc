@@ -37,6 +37,7 @@ void CallProcessor::ProcessCall(std::shared_ptr<const ReceivedCall> call) {
   CallPart part{.row_indices = std::vector<uint16_t>(call->header.row_count),
                 .experts = call->experts};
   std::iota(part.row_indices.begin(), part.row_indices.end(), 0);
+  const Priority priority = call->header.priority;
   part.call = std::move(call);
   // The limit excludes this call, so that an idle host accepts any call.
   if (metrics_.queued_bytes.Value() - part.call->GetQueuedByteSize() >
@@ -45,9 +46,9 @@ void CallProcessor::ProcessCall(std::shared_ptr<const ReceivedCall> call) {
   }
   if (IsSubset(part.experts,
                cache_.residency().GetWarmExperts(part.GetLayer()))) {
-    return RunRows(std::move(part), Priority::kNormal);
+    return RunRows(std::move(part), priority);
   }
-  HandleColdRows(ResolveRows(part, Priority::kNormal));
+  HandleColdRows(ResolveRows(part, priority));
 }
 
 void CallProcessor::DropAbandonedRows() {
@@ -155,7 +156,8 @@ void CallProcessor::ResumeWaitingParts(int layer) {
         (IsSubset(part.experts, warm_experts) ||
          (part.experts & failed_experts) != 0 ||
          now - waiting->last_split_time >= kMinSplitInterval)) {
-      part = ResolveRows(part, Priority::kBacklog);
+      // These rows arrive in bursts, which must not delay calls to warm blocks.
+      part = ResolveRows(part, Priority::kBackground);
       waiting->last_split_time = now;
     }
     waiting =

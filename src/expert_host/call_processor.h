@@ -37,7 +37,6 @@ class CallProcessor {
     ExpertMask pinned_blocks = 0;
     TimePoint last_split_time;
   };
-  using Priority = BatchScheduler::Priority;
   using WaitingIterator = std::list<WaitingPart>::iterator;
 
   ExpertMask GetBlocks(const CallPart& part) const;

@@ -59,7 +59,7 @@ class ExpertHostTest : public testing::Test {
   SentCall& SendCall(int layer, const SharedBuffer& inputs,
                      ColdPolicy policy = ColdPolicy::kLoadAndWait) {
     const ExpertCallHeader header{
-        calls_.size(), static_cast<uint32_t>(inputs.size() / input_size_),
+        calls_.size(), static_cast<uint16_t>(inputs.size() / input_size_),
         static_cast<uint16_t>(layer), /*block_size=*/4, policy};
     client_->GetConnection()->Send(MessageType::kExpertCall,
                                    {SerializeRecord(header), inputs});

@@ -6,13 +6,15 @@
 #include <utility>
 
 #include "base/mapped_memory.h"
+#include "base/task_pool.h"
 
 namespace moeserve {
 namespace {
 
 // Invocations hold a multiple of kRowTile rows, apart from an expert's last.
 constexpr int kRowTile = 24;
-constexpr int kMaxInvocationRowCount = 96;
+// An urgent batch waits for one invocation of a background batch.
+constexpr double kMaxInvocationSeconds = 150e-6;
 constexpr int kMinInvocationsPerThread = 3;
 constexpr size_t kCombinePrefetchDistance = 4;
 constexpr int kCombineTaskElementCount = 64 << 10;
@@ -72,10 +74,12 @@ void LayerBatch::GroupRowsByExpert() {
 
 void LayerBatch::PlanInvocations(const WeightArena& arena, int layer,
                                  int thread_count) {
-  const int max_row_count = std::clamp<int>(
-      RoundUp(inputs_.size() / thread_count / kMinInvocationsPerThread,
-              kRowTile),
-      kRowTile, kMaxInvocationRowCount);
+  const size_t row_limit = std::min<size_t>(
+      kMaxInvocationSeconds * kMultiplicationsPerSecond /
+          shape_.GetPackedByteSize(),
+      inputs_.size() / thread_count / kMinInvocationsPerThread);
+  const int max_row_count =
+      std::max<int>(kRowTile, RoundUp(row_limit, kRowTile));
   int begin = 0;
   for (int expert = 0; expert < kMaxExpertCount; ++expert) {
     const int call_count = expert_call_counts_[expert];
@@ -109,16 +113,9 @@ void LayerBatch::RunExperts(int thread_count) {
     const int early_index = claims_early ? next_invocation_index_++ : count;
     RunInvocation(index, early_index < count ? invocations_[early_index].weights
                                              : nullptr);
+    TaskPool::YieldToUrgentJobs();
     index = claims_early ? early_index : next_invocation_index_++;
   }
-}
-
-void LayerBatch::RunExpertsUntil(const std::atomic<bool>& should_yield) {
-  do {
-    const int index = next_invocation_index_++;
-    if (index >= GetInvocationCount()) return;
-    RunInvocation(index, nullptr);
-  } while (!should_yield.load(std::memory_order_relaxed));
 }
 
 void LayerBatch::RunInvocation(int index, const std::byte* next_weights) const {

@@ -31,12 +31,6 @@ class LayerBatch {
   // Claims and runs invocations until none is left. Up to `thread_count`
   // threads call it; the stage is complete when all of them have returned.
   void RunExperts(int thread_count);
-  // Like RunExperts(), but returns after an invocation once `should_yield` is
-  // true. The stage is complete only if no invocation remains.
-  void RunExpertsUntil(const std::atomic<bool>& should_yield);
-  int CountRemainingInvocations() const {
-    return std::max(0, GetInvocationCount() - next_invocation_index_);
-  }
 
   // The second stage. Tasks may run in parallel.
   int GetCombineTaskCount() const;

@@ -101,6 +101,8 @@ absl::StatusOr<ExpertCall> ParseExpertCall(SharedBuffer payload,
   RETURN_IF_ERROR(CheckRange("cold_policy",
                              static_cast<size_t>(header.cold_policy), 0,
                              static_cast<size_t>(ColdPolicy::kRefuse)));
+  RETURN_IF_ERROR(CheckRange("priority", static_cast<size_t>(header.priority),
+                             0, static_cast<size_t>(Priority::kBackground)));
   RETURN_IF_ERROR(CheckRange("row_count", header.row_count, 1,
                              GetMaxCallRowCount(config.hidden_size)));
   ExpertCall call{header, std::move(payload),

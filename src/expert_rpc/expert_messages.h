@@ -13,6 +13,7 @@
 #include "absl/status/statusor.h"
 #include "base/buffer.h"
 #include "base/clock.h"
+#include "base/priority.h"
 #include "expert_rpc/expert_mask.h"
 #include "model/config.h"
 #include "model/expert_row.h"
@@ -33,10 +34,12 @@ enum class ColdPolicy : uint8_t {
 // MessageType::kExpertCall. `row_count` ExpertInput records follow.
 struct ExpertCallHeader {
   uint64_t call_id = 0;
-  uint32_t row_count = 0;
+  uint16_t row_count = 0;
   uint16_t layer = 0;
   uint8_t block_size = 0;
   ColdPolicy cold_policy = ColdPolicy::kLoadAndWait;
+  Priority priority = Priority::kUrgent;
+  uint8_t reserved = 0;
 };
 
 // Each row of a call gets exactly one outcome other than kWaitingForLoad.

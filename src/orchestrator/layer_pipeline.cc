@@ -18,17 +18,20 @@ constexpr auto kStragglerTimeout = std::chrono::milliseconds(10);
 
 LayerPipeline::LayerPipeline(boost::asio::io_context& event_loop,
                              const Decoder& decoder,
-                             ExpertClient& expert_client,
-                             const ThreadOptions& threads, Handlers handlers)
+                             ExpertClient& expert_client, TaskPool& pool,
+                             Priority priority, Handlers handlers)
     : event_loop_(event_loop),
       decoder_(decoder),
       expert_client_(expert_client),
+      pool_(pool),
+      priority_(priority),
       handlers_(std::move(handlers)),
-      layers_(decoder.config().layer_count + 1),
-      pool_(threads, "attention") {}
+      layers_(decoder.config().layer_count + 1) {}
 
 void LayerPipeline::Launch(SegmentList segments) {
+  const TimePoint now = Clock::now();
   for (auto& segment : segments) {
+    segment->launch_time = now;
     ++in_flight_segment_count_;
     in_flight_cost_ += segment->total_cost;
     layers_[0].ready_segments.push_back(std::move(segment));
@@ -48,12 +51,6 @@ int LayerPipeline::GetActiveCohortCount(Duration stall_time) const {
          });
 }
 
-PipelineStatistics LayerPipeline::GetStatistics() const {
-  PipelineStatistics statistics = statistics_;
-  statistics.busy_time += pool_.GetBusyTime();
-  return statistics;
-}
-
 // One step at a time computes at each layer, so a segment can rely on the keys
 // and values of every step that started before its own.
 void LayerPipeline::StartStep(int layer) {
@@ -63,7 +60,7 @@ void LayerPipeline::StartStep(int layer) {
   layers_[layer].is_computing = true;
   const auto& cohort = cohorts_.emplace_back(std::make_shared<Cohort>());
   cohort->step = std::make_unique<LayerStep>(
-      decoder_, layer, std::move(segments), pool_.thread_count());
+      decoder_, layer, std::move(segments), priority_, pool_.thread_count());
 
   LayerStep* step = cohort->step.get();
   TaskPool::Job job{
@@ -73,10 +70,11 @@ void LayerPipeline::StartStep(int layer) {
         boost::asio::post(event_loop_, [this, weak_cohort] {
           if (const auto finished = weak_cohort.lock()) FinishStep(finished);
         });
-      }};
+      },
+      priority_};
   if (step->local_cost() > kMaxInlineCost) return pool_.Submit(std::move(job));
   TaskPool::RunInline(job);
-  statistics_.busy_time += Clock::now() - cohort->start_time;
+  statistics_.inline_time += Clock::now() - cohort->start_time;
 }
 
 // Leaves behind the segments that overtook an earlier one of their sequence.

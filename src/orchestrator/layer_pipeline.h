@@ -16,9 +16,9 @@ namespace moeserve {
 // Sums over all steps of all cohorts.
 struct PipelineStatistics {
   int64_t step_count = 0;
-  Duration step_time{};  // From submission to completion.
-  Duration call_time{};  // From the expert call to its last result.
-  Duration busy_time{};  // Of all threads.
+  Duration step_time{};    // From submission to completion.
+  Duration call_time{};    // From the expert call to its last result.
+  Duration inline_time{};  // Of the steps that ran on the event loop.
 };
 
 // Moves cohorts of segments through the layers, alternating between a LayerStep
@@ -38,8 +38,9 @@ class LayerPipeline {
     std::function<void()> on_capacity_available;
   };
 
+  // `pool` must be destroyed first, because its tasks use the cohorts.
   LayerPipeline(boost::asio::io_context& event_loop, const Decoder& decoder,
-                ExpertClient& expert_client, const ThreadOptions& threads,
+                ExpertClient& expert_client, TaskPool& pool, Priority priority,
                 Handlers handlers);
 
   // Segments of one sequence must be launched in position order. Those of
@@ -50,7 +51,7 @@ class LayerPipeline {
   int GetActiveCohortCount(Duration stall_time) const;
 
   double in_flight_cost() const { return in_flight_cost_; }
-  PipelineStatistics GetStatistics() const;
+  const PipelineStatistics& statistics() const { return statistics_; }
 
  private:
   struct Cohort {
@@ -82,6 +83,8 @@ class LayerPipeline {
   boost::asio::io_context& event_loop_;
   const Decoder& decoder_;
   ExpertClient& expert_client_;
+  TaskPool& pool_;
+  const Priority priority_;
   const Handlers handlers_;
   std::vector<Layer> layers_;  // The last entry is the output head.
   std::vector<std::shared_ptr<Cohort>> cohorts_;
@@ -89,7 +92,6 @@ class LayerPipeline {
   double in_flight_cost_ = 0;
   PipelineStatistics statistics_;
   std::optional<PeriodicTimer> straggler_timer_;
-  TaskPool pool_;  // Last, so that its tasks end before the cohorts do.
 };
 
 }  // namespace moeserve

@@ -11,6 +11,8 @@ namespace {
 // More tasks balance the threads better; larger ones reuse weights and KV more.
 constexpr int kTasksPerThread = 4;
 constexpr double kMinTaskCost = 30e-6;
+// Also the longest time that an urgent step waits for a background task.
+constexpr double kMaxTaskCost = 150e-6;
 constexpr int kMaxDecodeRowsPerTask = 24;
 constexpr int kMinPrefillRowsPerTask = 16;
 constexpr int kMinSampleRowsPerTask = 4;
@@ -21,7 +23,7 @@ constexpr double kSampleCost = 15e-6;
 }  // namespace
 
 LayerStep::LayerStep(const Decoder& decoder, int layer, SegmentList segments,
-                     int thread_count)
+                     Priority priority, int thread_count)
     : decoder_(decoder),
       layer_(layer),
       is_last_layer_(layer == decoder.config().layer_count - 1),
@@ -32,7 +34,6 @@ LayerStep::LayerStep(const Decoder& decoder, int layer, SegmentList segments,
     PlanSampleTasks(thread_count);
     return;
   }
-  std::ranges::stable_partition(segments_, &Segment::is_decode);
   batch_row_indices_.reserve(segments_.size() + 1);
   for (const auto& segment : segments_) {
     batch_row_indices_.push_back(batch_->row_count);
@@ -41,32 +42,40 @@ LayerStep::LayerStep(const Decoder& decoder, int layer, SegmentList segments,
   }
   batch_row_indices_.push_back(batch_->row_count);
   batch_->layer = layer;
+  batch_->priority = priority;
   batch_->inputs = SharedBuffer(batch_->row_count * input_size_);
-  PlanLayerTasks(thread_count);
+  const double task_cost =
+      std::clamp(local_cost_ / (kTasksPerThread * thread_count), kMinTaskCost,
+                 kMaxTaskCost);
+  if (priority == Priority::kUrgent) {
+    PlanDecodeTasks(task_cost);
+  } else {
+    PlanPrefillTasks(task_cost);
+  }
 }
 
-void LayerStep::PlanLayerTasks(int thread_count) {
-  const double task_cost =
-      std::max(kMinTaskCost, local_cost_ / (kTasksPerThread * thread_count));
-  const int segment_count = segments_.size();
-  std::vector<Task> decode_tasks;
-  int index = 0;
-  while (index < segment_count && segments_[index]->is_decode) {
-    Task& task = decode_tasks.emplace_back(Task{TaskKind::kDecode, index});
-    for (double cost = 0;
-         cost < task_cost && index - task.begin < kMaxDecodeRowsPerTask &&
-         index < segment_count && segments_[index]->is_decode;
+void LayerStep::PlanDecodeTasks(double task_cost) {
+  for (int index = 0; index < segments_.size();) {
+    const int begin = index;
+    for (double cost = 0; cost < task_cost && index < segments_.size() &&
+                          index - begin < kMaxDecodeRowsPerTask;
          ++index) {
       cost += segments_[index]->local_cost;
     }
-    task.end = index;
+    tasks_.push_back({TaskKind::kDecode, begin, index});
   }
+}
 
-  std::vector<Task> attend_tasks;
-  for (; index < segment_count; ++index) {
+void LayerStep::PlanPrefillTasks(double task_cost) {
+  const int segment_count = segments_.size();
+  is_projected_ = std::vector<std::atomic<bool>>(segment_count);
+  for (int index = 0; index < segment_count; ++index) {
+    tasks_.push_back(
+        {TaskKind::kProject, 0, segments_[index]->row_count(), index});
+  }
+  for (int index = 0; index < segment_count; ++index) {
     const Segment& segment = *segments_[index];
     const int row_count = segment.row_count();
-    tasks_.push_back({TaskKind::kProject, 0, row_count, index});
     int tile_size = kKvPagePositionCount;
     while (tile_size > kMinPrefillRowsPerTask &&
            segment.local_cost * tile_size / row_count > 1.5 * task_cost) {
@@ -74,22 +83,10 @@ void LayerStep::PlanLayerTasks(int thread_count) {
     }
     for (int row = row_count - segment.GetRoutedRowCount(is_last_layer_);
          row < row_count; row += tile_size) {
-      attend_tasks.push_back({TaskKind::kAttend, row,
-                              std::min(row + tile_size, row_count), index});
+      tasks_.push_back({TaskKind::kAttend, row,
+                        std::min(row + tile_size, row_count), index});
     }
   }
-  pending_projection_count_ = tasks_.size();
-
-  // Some decode tasks cover the wait for the projections. The rest come last,
-  // after the attention tasks in order of decreasing cost, to even out the end.
-  std::ranges::sort(attend_tasks, std::greater(), [this](const Task& task) {
-    return (task.end - task.begin) * segments_[task.segment_index]->end;
-  });
-  const auto middle = decode_tasks.begin() +
-                      std::min<size_t>(thread_count, decode_tasks.size());
-  tasks_.insert(tasks_.end(), decode_tasks.begin(), middle);
-  tasks_.insert(tasks_.end(), attend_tasks.begin(), attend_tasks.end());
-  tasks_.insert(tasks_.end(), middle, decode_tasks.end());
 }
 
 void LayerStep::PlanSampleTasks(int thread_count) {
@@ -158,13 +155,15 @@ void LayerStep::RunProjectTask(const Task& task) {
   const Segment& segment = *segments_[task.segment_index];
   PrepareResiduals(segment);
   decoder_.ProjectQkv(layer_, segment.rows);
-  pending_projection_count_.fetch_sub(1, std::memory_order_release);
+  is_projected_[task.segment_index].store(true, std::memory_order_release);
 }
 
 void LayerStep::RunAttendTask(const Task& task) const {
-  // Every projection task has started, so this wait is short.
-  while (pending_projection_count_.load(std::memory_order_acquire) > 0) {
-    std::this_thread::yield();
+  // Those projection tasks have started, so this wait is short.
+  for (int index = 0; index <= task.segment_index; ++index) {
+    while (!is_projected_[index].load(std::memory_order_acquire)) {
+      std::this_thread::yield();
+    }
   }
   const Segment& segment = *segments_[task.segment_index];
   decoder_.AttendAndRoute(

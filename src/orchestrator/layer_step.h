@@ -14,9 +14,10 @@ namespace moeserve {
 // `layer == layer_count` it samples tokens instead.
 class LayerStep {
  public:
-  // Segments of one sequence must be in position order.
+  // Segments of one sequence must be in position order. Urgent segments must be
+  // single sampled rows whose earlier positions have passed this layer.
   LayerStep(const Decoder& decoder, int layer, SegmentList segments,
-            int thread_count);
+            Priority priority, int thread_count);
 
   int task_count() const { return static_cast<int>(tasks_.size()); }
 
@@ -44,7 +45,8 @@ class LayerStep {
     int segment_index = 0;
   };
 
-  void PlanLayerTasks(int thread_count);
+  void PlanDecodeTasks(double task_cost);
+  void PlanPrefillTasks(double task_cost);
   void PlanSampleTasks(int thread_count);
   void PrepareResiduals(const Segment& segment) const;
   void RunDecodeTask(const Task& task) const;
@@ -62,7 +64,7 @@ class LayerStep {
   std::shared_ptr<ExpertBatch> batch_;
   std::vector<Task> tasks_;
   double local_cost_ = 0;
-  alignas(64) std::atomic<int> pending_projection_count_ = 0;
+  std::vector<std::atomic<bool>> is_projected_;  // By segment, in prefill.
 };
 
 }  // namespace moeserve

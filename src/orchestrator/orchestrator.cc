@@ -132,7 +132,7 @@ class Orchestrator {
     report.set_cached_tokens_total(statistics.cached_token_count);
     report.set_admitted_sessions_total(statistics.admitted_request_count);
     report.set_refused_sessions_total(statistics.refused_request_count);
-    report.set_busy_seconds_total(ToSeconds(statistics.pipeline.busy_time) /
+    report.set_busy_seconds_total(ToSeconds(statistics.busy_time) /
                                   thread_count_);
     report.set_session_count(statistics.running_sequence_count);
     report.set_kv_bytes(kv_cache_.GetReservedFraction() * budget_bytes);
@@ -146,9 +146,11 @@ class Orchestrator {
   void ExportMetrics(const wire::OrchestratorReport& report,
                      const SchedulerStatistics& statistics) {
     const auto set_counter = [this](const char* name, const char* help,
-                                    double value) {
-      prometheus::Counter& counter = AddCounter(
-          runtime_.metrics(), std::string("orchestrator_") + name, help);
+                                    double value,
+                                    const prometheus::Labels& labels = {}) {
+      prometheus::Counter& counter =
+          AddCounter(runtime_.metrics(), std::string("orchestrator_") + name,
+                     help, labels);
       counter.Increment(value - counter.Value());
     };
     const auto set_gauge = [this](const char* name, const char* help,
@@ -169,12 +171,18 @@ class Orchestrator {
     set_counter("cohorts_total", "Cohorts launched.", statistics.cohort_count);
     set_counter("busy_seconds_total", "Compute time, averaged over threads.",
                 report.busy_seconds_total());
-    set_counter("steps_total", "Layer steps of cohorts.",
-                statistics.pipeline.step_count);
-    set_counter("step_seconds_total", "Time that cohorts spent in layer steps.",
-                ToSeconds(statistics.pipeline.step_time));
-    set_counter("call_seconds_total", "Time that cohorts waited for experts.",
-                ToSeconds(statistics.pipeline.call_time));
+    for (const Priority priority : kPriorities) {
+      const PipelineStatistics& pipeline = statistics.pipelines[priority];
+      const prometheus::Labels labels = {
+          {"phase", priority == Priority::kUrgent ? "decode" : "prefill"}};
+      set_counter("steps_total", "Layer steps of cohorts.", pipeline.step_count,
+                  labels);
+      set_counter("step_seconds_total",
+                  "Time that cohorts spent in layer steps.",
+                  ToSeconds(pipeline.step_time), labels);
+      set_counter("call_seconds_total", "Time that cohorts waited for experts.",
+                  ToSeconds(pipeline.call_time), labels);
+    }
     set_gauge("round_trip_seconds", "Network time of an expert call.",
               ToSeconds(expert_client_.GetNetworkRoundTripTime()));
     set_gauge("sessions", "Sessions that are generating.",

@@ -12,13 +12,9 @@ namespace {
 using std::chrono_literals::operator""ms;
 using std::chrono_literals::operator""min;
 
-// Passes aim below the gap limit because their times vary.
-constexpr double kTargetGapFraction = 0.88;
-// Where round trips alone approach the gap limit, the target follows them.
-constexpr double kMinTargetOverNetworkTime = 1.4;
-// A cohort may exceed its equal share of the window by this factor.
-constexpr double kMaxCohortShare = 1.2;
-// The part of the window that decoding may fill; the rest is for prefill.
+// A decode cohort may exceed its equal share of the streams by this factor.
+constexpr double kMaxCohortShare = 1.25;
+// The part of its window that decoding may fill, which leaves time for prefill.
 constexpr double kMaxDecodeFraction = 0.9;
 constexpr int kPromptTokensWithinLimit = 1000;
 constexpr Duration kDelayPerExtraPromptToken = 1ms;
@@ -38,24 +34,29 @@ Scheduler::Scheduler(boost::asio::io_context& event_loop,
       expert_client_(expert_client),
       options_(options),
       cost_model_(decoder.config()),
-      // Starts as if the expert hosts had as many threads, all 70% busy.
-      window_(1.4 * options.threads.count * ToSeconds(options.gap_limit) /
-                  decoder.config().layer_count,
-              cost_model_.GetTotalCost(0, kKvPagePositionCount / 2)),
+      pacing_policy_(decoder.config(), options),
       prefill_queue_(cost_model_),
+      decode_timer_(event_loop),
       memory_timer_(event_loop, kMemoryCheckInterval,
                     [this] { ReleaseUnusedMemory(); }),
-      pipeline_(event_loop, decoder, expert_client, options.threads,
-                {.on_pass_complete =
-                     [this](SegmentList segments) {
-                       CompletePass(std::move(segments));
-                     },
-                 .on_sequence_failure =
-                     [this](Sequence& sequence, const absl::Status& status) {
-                       StopSequence(sequence);
-                       sequence.request.on_failure(status);
-                     },
-                 .on_capacity_available = [this] { LaunchCohorts(); }}) {}
+      pipelines_{CreatePipeline(event_loop, Priority::kUrgent),
+                 CreatePipeline(event_loop, Priority::kBackground)},
+      pool_(options.threads, "attention") {}
+
+LayerPipeline Scheduler::CreatePipeline(boost::asio::io_context& event_loop,
+                                        Priority priority) {
+  LayerPipeline::Handlers handlers{
+      .on_pass_complete =
+          std::bind_front(&Scheduler::CompletePass, this, priority),
+      .on_sequence_failure =
+          [this](Sequence& sequence, const absl::Status& status) {
+            StopSequence(sequence);
+            sequence.request.on_failure(status);
+          },
+      .on_capacity_available = [this] { LaunchCohorts(); }};
+  return {event_loop, decoder_, expert_client_,
+          pool_,      priority, std::move(handlers)};
+}
 
 absl::StatusOr<std::shared_ptr<Sequence>> Scheduler::StartSequence(
     SequenceRequest request) {
@@ -106,18 +107,21 @@ absl::Status Scheduler::CheckAdmission(const SequenceRequest& request,
   const int prompt_size = request.generation.prompt.size();
   // Nothing would be gained by refusing a request that has no competition.
   if (statistics_.running_sequence_count > 0) {
-    pressure.decode = (decode_cost_ + cost_model_.GetDecodeCost(prompt_size)) /
-                      (kMaxDecodeFraction * window_.size());
+    pressure.decode =
+        (decode_cost_ + cost_model_.GetDecodeCost(prompt_size)) /
+        (kMaxDecodeFraction * pacing_policy_.GetWindow(Priority::kUrgent));
   }
   if (prefill_queue_.GetNext() != nullptr) {
     // The last chunk needs a pass of its own after it is launched.
     const TimePoint launch_deadline =
-        deadline - std::min(2 * GetTargetPassTime(), (deadline - now) / 2);
+        deadline -
+        std::min(pacing_policy_.GetTargetPassTime(Priority::kBackground),
+                 (deadline - now) / 2);
     pressure.prefill =
         prefill_queue_.GetRequiredRate(
             cost_model_.GetTotalCost(cached_token_count, prompt_size),
             launch_deadline, now) /
-        GetPrefillRate();
+        pacing_policy_.GetPrefillRate();
   }
   const double work =
       CountExpertCalls(decoder_.config().layer_count, prompt_size,
@@ -128,8 +132,10 @@ absl::Status Scheduler::CheckAdmission(const SequenceRequest& request,
 
 void Scheduler::StopSequence(Sequence& sequence) {
   if (std::exchange(sequence.is_stopped, true)) return;
-  decode_cost_ -= sequence.decode_cost;
-  if (--statistics_.running_sequence_count == 0) decode_cost_ = 0;
+  // Resetting to zero discards the accumulated rounding error.
+  decode_cost_ = --statistics_.running_sequence_count == 0
+                     ? 0
+                     : decode_cost_ - sequence.decode_cost;
   last_activity_time_ = Clock::now();
 }
 
@@ -145,83 +151,132 @@ void Scheduler::PublishPrefix(const Sequence& sequence) {
 
 SchedulerStatistics Scheduler::GetStatistics() const {
   SchedulerStatistics statistics = statistics_;
-  statistics.pipeline = pipeline_.GetStatistics();
-  statistics.prefill_delay =
-      FromSeconds(prefill_queue_.GetTotalCost() / GetPrefillRate());
-  statistics.utilization = pipeline_.in_flight_cost() / window_.size();
+  statistics.busy_time = pool_.GetBusyTime();
+  for (const Priority priority : kPriorities) {
+    const LayerPipeline& pipeline = pipelines_[priority];
+    statistics.pipelines[priority] = pipeline.statistics();
+    statistics.busy_time += pipeline.statistics().inline_time;
+    statistics.utilization = std::max(
+        statistics.utilization,
+        pipeline.in_flight_cost() / pacing_policy_.GetWindow(priority));
+  }
+  statistics.prefill_delay = FromSeconds(prefill_queue_.GetTotalCost() /
+                                         pacing_policy_.GetPrefillRate());
   return statistics;
 }
 
 void Scheduler::LaunchCohorts() {
-  const int cohort_count = GetCohortCount();
-  while (pipeline_.GetActiveCohortCount(GetTargetPassTime()) < cohort_count) {
-    SegmentList segments = FormCohort(cohort_count);
+  pacing_policy_.SetRoundTripTime(expert_client_.GetNetworkRoundTripTime());
+  LaunchDecodeCohorts();
+  while (CanLaunchCohort(Priority::kBackground,
+                         pacing_policy_.GetPrefillCohortCount())) {
+    SegmentList segments = FormPrefillCohort();
     if (segments.empty()) return;
     ++statistics_.cohort_count;
-    pipeline_.Launch(std::move(segments));
+    pipelines_.background.Launch(std::move(segments));
   }
 }
 
-SegmentList Scheduler::FormCohort(int cohort_count) {
-  const double max_cost =
-      kMaxCohortShare * std::max(window_.size(), decode_cost_) / cohort_count;
+void Scheduler::LaunchDecodeCohorts() {
+  const int cohort_count = pacing_policy_.GetDecodeCohortCount(decode_cost_);
+  while (!decode_queue_.empty() &&
+         CanLaunchCohort(Priority::kUrgent, cohort_count)) {
+    const TimePoint now = Clock::now();
+    const Duration period = pacing_policy_.GetDecodePeriod(
+        prefill_queue_.GetTotalCost() + pipelines_.background.in_flight_cost());
+    const TimePoint due_time =
+        decode_queue_.front().previous_launch_time + period;
+    if (due_time > now) {
+      if (decode_timer_.expiry() == due_time) return;
+      decode_timer_.expires_at(due_time);
+      decode_timer_.async_wait([this](boost::system::error_code error) {
+        if (!error) LaunchCohorts();
+      });
+      return;
+    }
+    SegmentList segments;
+    for (double cost = 0; !decode_queue_.empty() &&
+                          cost * cohort_count <= kMaxCohortShare * decode_cost_;
+         decode_queue_.pop_front()) {
+      cost += decode_queue_.front().segment->total_cost;
+      segments.push_back(std::move(decode_queue_.front().segment));
+    }
+    // Sequences with a common prefix become adjacent and share its cache lines.
+    std::ranges::sort(segments, {}, [](const auto& segment) {
+      return segment->rows[0].kv_pages[0];
+    });
+    ++statistics_.cohort_count;
+    pipelines_.urgent.Launch(std::move(segments));
+  }
+}
+
+SegmentList Scheduler::FormPrefillCohort() {
+  const double window = pacing_policy_.GetWindow(Priority::kBackground);
+  const double in_flight_cost = pipelines_.background.in_flight_cost();
+  const double max_cost = std::min(window / 2, window - in_flight_cost);
   SegmentList segments;
   double cost = 0;
-  while (!decode_queue_.empty() && cost < kMaxCohortShare * max_cost) {
-    cost += decode_queue_.front()->total_cost;
-    segments.push_back(std::move(decode_queue_.front()));
-    decode_queue_.pop_front();
-  }
-  // Sequences with a common prefix become adjacent and share its cache lines.
-  std::ranges::sort(segments, {}, [](const auto& segment) {
-    return segment->rows[0].kv_pages[0];
-  });
-
-  const double prefill_limit =
-      std::min(max_cost, window_.size() - pipeline_.in_flight_cost());
+  int row_count = 0;
   while (std::shared_ptr<Sequence> sequence = prefill_queue_.GetNext()) {
     const double segment_cost = cost_model_.GetTotalCost(
         sequence->scheduled_count, Segment::GetNextEnd(*sequence));
     // Rounds to the nearest segment. One is always allowed to be in flight.
-    if (cost + segment_cost / 2 > prefill_limit &&
-        cost + pipeline_.in_flight_cost() > 0) {
+    if (row_count >= pacing_policy_.GetMaxPrefillRowCount() ||
+        (cost + segment_cost / 2 > max_cost && cost + in_flight_cost > 0)) {
       break;
     }
+    // A small remainder of the window is not worth a cohort of its own.
+    if (segments.empty() && max_cost < window / 8 &&
+        prefill_queue_.GetTotalCost() > max_cost)
+      break;
+    segments.push_back(
+        std::make_unique<Segment>(std::move(sequence), decoder_, cost_model_));
     cost += segment_cost;
-    segments.push_back(TakeSegment(std::move(sequence)));
-    statistics_.prefilled_token_count += segments.back()->row_count();
+    row_count += segments.back()->row_count();
   }
+  statistics_.prefilled_token_count += row_count;
   return segments;
 }
 
-std::unique_ptr<Segment> Scheduler::TakeSegment(
-    std::shared_ptr<Sequence> sequence) {
-  return std::make_unique<Segment>(std::move(sequence), decoder_, cost_model_,
-                                   Clock::now());
+// A cohort that has stalled on one call does not keep others from starting.
+bool Scheduler::CanLaunchCohort(Priority priority, int cohort_count) const {
+  return pipelines_[priority].GetActiveCohortCount(
+             pacing_policy_.GetTargetPassTime(priority) / 2) < cohort_count;
 }
 
-void Scheduler::CompletePass(SegmentList segments) {
+void Scheduler::CompletePass(Priority priority, SegmentList segments) {
   const TimePoint now = Clock::now();
+  const bool is_decode = priority == Priority::kUrgent;
   double cohort_cost = 0;
   Duration total_pass_time{};
   for (const auto& segment : segments) {
     cohort_cost += segment->total_cost;
-    total_pass_time += now - segment->creation_time;
+    total_pass_time += now - segment->launch_time;
     Sequence& sequence = *segment->sequence;
     if (!segment->samples_token || sequence.is_stopped) continue;
     ++statistics_.generated_token_count;
     sequence.tokens.push_back(segment->sampled_token.token);
     const int output_position =
         segment->end - sequence.request.generation.prompt.size();
-    if (sequence.request.on_token(output_position, segment->sampled_token)) {
-      UpdateDecodeCost(sequence);
-      decode_queue_.push_back(TakeSegment(segment->sequence));
-    } else {
+    if (!sequence.request.on_token(output_position, segment->sampled_token)) {
       StopSequence(sequence);
+      continue;
     }
+    UpdateDecodeCost(sequence);
+    auto next =
+        std::make_unique<Segment>(segment->sequence, decoder_, cost_model_);
+    // The queue is ordered by due time, and a late stream is due first.
+    const TimePoint launch_time = is_decode ? segment->launch_time : now;
+    decode_queue_.insert(
+        std::ranges::upper_bound(decode_queue_, launch_time, {},
+                                 &WaitingToken::previous_launch_time),
+        {std::move(next), launch_time});
   }
-  window_.RecordPass(cohort_cost, cohort_cost + pipeline_.in_flight_cost(),
-                     total_pass_time / segments.size(), GetTargetPassTime());
+  pacing_policy_.RecordPass(
+      priority, cohort_cost,
+      is_decode ? std::max(cohort_cost, decode_cost_)
+                : cohort_cost + pipelines_.background.in_flight_cost(),
+      total_pass_time / segments.size());
   LaunchCohorts();
 }
 
@@ -243,31 +298,6 @@ void Scheduler::ReleaseUnusedMemory() {
   if (resident_bytes > 0 && kv_cache_.pool().GetResidentBytes() == 0) {
     ReleaseFreedHeapMemory();
   }
-}
-
-// Enough cohorts to keep the threads busy while others are on the network or
-// on expert hosts, and no more, because larger cohorts use experts better.
-int Scheduler::GetCohortCount() const {
-  if (options_.cohort_count > 0) return options_.cohort_count;
-  const double network_fraction =
-      decoder_.config().layer_count *
-      ToSeconds(expert_client_.GetNetworkRoundTripTime()) /
-      ToSeconds(GetTargetPassTime());
-  return std::lround(2.6 / (1 - network_fraction));
-}
-
-Duration Scheduler::GetTargetPassTime() const {
-  return FromSeconds(
-      std::max(kTargetGapFraction * ToSeconds(options_.gap_limit),
-               kMinTargetOverNetworkTime * decoder_.config().layer_count *
-                   ToSeconds(expert_client_.GetNetworkRoundTripTime())));
-}
-
-// Returns the cost per second that decoding leaves for prefill.
-double Scheduler::GetPrefillRate() const {
-  return std::max(window_.size() - decode_cost_,
-                  (1 - kMaxDecodeFraction) * window_.size()) /
-         ToSeconds(GetTargetPassTime());
 }
 
 }  // namespace moeserve

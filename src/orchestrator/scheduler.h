@@ -1,14 +1,15 @@
 #ifndef MOESERVE_ORCHESTRATOR_SCHEDULER_H_
 #define MOESERVE_ORCHESTRATOR_SCHEDULER_H_
 
+#include <boost/asio/steady_timer.hpp>
 #include <deque>
 #include <memory>
 
 #include "absl/status/statusor.h"
 #include "orchestrator/admission_policy.h"
-#include "orchestrator/cost_window.h"
 #include "orchestrator/kv_cache.h"
 #include "orchestrator/layer_pipeline.h"
+#include "orchestrator/pacing_policy.h"
 #include "orchestrator/prefill_queue.h"
 #include "orchestrator/scheduler_options.h"
 
@@ -22,17 +23,17 @@ struct SchedulerStatistics {
   int64_t refused_request_count = 0;
   int64_t cohort_count = 0;  // Launched so far.
   int running_sequence_count = 0;
-  PipelineStatistics pipeline;
+  ByPriority<PipelineStatistics> pipelines;
+  Duration busy_time{};  // Of all threads.
   // The predicted wait of a new prompt before its prefill starts.
   Duration prefill_delay{};
   // The fraction of the measured capacity that is in use.
   double utilization = 0;
 };
 
-// Continuous batching. Every cohort takes the decode tokens that are ready and
-// fills the rest of its share of the CostWindow with prefill, so that prefill
-// gets all the capacity that the gap limit leaves. Use it only on the event
-// loop.
+// Continuous batching in two pipelines that share the threads: urgent cohorts
+// of decode tokens, and background cohorts of prefill chunks that use all the
+// time that is left. Use it only on the event loop.
 class Scheduler {
  public:
   Scheduler(boost::asio::io_context& event_loop, const Decoder& decoder,
@@ -55,33 +56,41 @@ class Scheduler {
   SchedulerStatistics GetStatistics() const;
 
  private:
+  struct WaitingToken {
+    std::unique_ptr<Segment> segment;
+    // Of the previous decode pass, or else the time of the first token.
+    TimePoint previous_launch_time;
+  };
+
+  LayerPipeline CreatePipeline(boost::asio::io_context& event_loop,
+                               Priority priority);
   absl::Status CheckAdmission(const SequenceRequest& request,
                               int cached_token_count, TimePoint deadline,
                               TimePoint now);
   void LaunchCohorts();
-  SegmentList FormCohort(int cohort_count);
-  std::unique_ptr<Segment> TakeSegment(std::shared_ptr<Sequence> sequence);
-  void CompletePass(SegmentList segments);
+  void LaunchDecodeCohorts();
+  SegmentList FormPrefillCohort();
+  bool CanLaunchCohort(Priority priority, int cohort_count) const;
+  void CompletePass(Priority priority, SegmentList segments);
   void UpdateDecodeCost(Sequence& sequence);
   void ReleaseUnusedMemory();
-  int GetCohortCount() const;
-  Duration GetTargetPassTime() const;
-  double GetPrefillRate() const;
 
   const Decoder& decoder_;
   KvCache& kv_cache_;
   ExpertClient& expert_client_;
   const SchedulerOptions options_;
   const CostModel cost_model_;
-  CostWindow window_;
+  PacingPolicy pacing_policy_;
   AdmissionPolicy admission_policy_;
   PrefillQueue prefill_queue_;
-  std::deque<std::unique_ptr<Segment>> decode_queue_;
+  std::deque<WaitingToken> decode_queue_;
   double decode_cost_ = 0;  // Of one token of every running sequence.
   TimePoint last_activity_time_;
   SchedulerStatistics statistics_;
+  boost::asio::steady_timer decode_timer_;
   PeriodicTimer memory_timer_;
-  LayerPipeline pipeline_;
+  ByPriority<LayerPipeline> pipelines_;
+  TaskPool pool_;  // Last, so that its tasks end before the cohorts do.
 };
 
 }  // namespace moeserve

@@ -7,7 +7,7 @@ namespace moeserve {
 
 struct SchedulerOptions {
   ThreadOptions threads;
-  // Cohorts in flight; 0 derives it from the threads and the round-trip time.
+  // Decode cohorts in flight; 0 derives it from the load and the round trip.
   int cohort_count = 0;
   // The limit on a stream's mean gap between tokens.
   Duration gap_limit = std::chrono::milliseconds(50);

@@ -160,9 +160,8 @@ INSTANTIATE_TEST_SUITE_P(Shapes, SchedulerShapeTest,
                                          Shape{8, 6}));
 
 TEST_F(SchedulerTest, PipelinesChunksOfOnePromptInAnyReplyOrder) {
-  gap_limit_ = 30ms;  // A window of a few chunks.
   CreateScheduler(1, 4);
-  ASSERT_OK_AND_ASSIGN(const Stream* stream, StartStream(MakeRequest(1200, 3)));
+  ASSERT_OK_AND_ASSIGN(const Stream* stream, StartStream(MakeRequest(2500, 3)));
   EXPECT_GT(scheduler_->GetStatistics().cohort_count, 1);
 
   RunUntilIdle();
@@ -265,8 +264,9 @@ TEST_F(SchedulerTest, FullPrefillQueueRefusesNewRequestButNotRecovery) {
   first_token_limit_ = 1ms;
   CreateScheduler(1, 1);
   const GenerationRequest request = MakeRequest(1000, 5);
-  ASSERT_OK(StartStream(request));  // Takes the only cohort.
-  ASSERT_OK(StartStream(request));  // Finds the queue empty.
+  while (scheduler_->GetStatistics().prefill_delay == Duration::zero()) {
+    ASSERT_OK(StartStream(request));
+  }
 
   EXPECT_THAT(StartStream(request),
               HasError(absl::StatusCode::kResourceExhausted, "prefill queue"));

@@ -11,16 +11,13 @@ int Segment::GetNextEnd(const Sequence& sequence) {
 }
 
 Segment::Segment(std::shared_ptr<Sequence> owner, const Decoder& decoder,
-                 const CostModel& cost_model, TimePoint now)
+                 const CostModel& cost_model)
     : sequence(std::move(owner)),
       begin(sequence->scheduled_count),
       end(GetNextEnd(*sequence)),
       samples_token(end == sequence->tokens.size()),
-      is_decode(samples_token && end - begin == 1 &&
-                sequence->projected_counts.back() == begin),
       local_cost(cost_model.GetLocalCost(begin, end)),
       total_cost(cost_model.GetTotalCost(begin, end)),
-      creation_time(now),
       tokens(sequence->tokens.begin() + begin, sequence->tokens.begin() + end) {
   sequence->scheduled_count = end;
   sequence->page_table.AllocatePositions(end);

@@ -21,7 +21,7 @@ struct Segment {
 
   // Takes the next unscheduled positions of `owner`.
   Segment(std::shared_ptr<Sequence> owner, const Decoder& decoder,
-          const CostModel& cost_model, TimePoint now);
+          const CostModel& cost_model);
 
   int row_count() const { return end - begin; }
 
@@ -35,10 +35,10 @@ struct Segment {
   const int begin;
   const int end;
   const bool samples_token;  // Its last position is the sequence's last.
-  const bool is_decode;  // One sampled row that depends on no other segment.
   const double local_cost;
   const double total_cost;
-  const TimePoint creation_time;
+
+  TimePoint launch_time;
 
   // The rows of the most recent expert call, and the index of the first one.
   std::shared_ptr<const ExpertBatch> batch;

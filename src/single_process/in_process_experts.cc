@@ -68,15 +68,17 @@ void InProcessExperts::CallExperts(std::shared_ptr<ExpertBatch> batch,
     std::iota(row_indices.begin(), row_indices.end(), 0);
     handlers.on_rows_complete(row_indices);
   };
-  const auto combine_outputs = [this, computation, report_rows] {
+  const auto combine_outputs = [this, computation, report_rows,
+                                priority = batch->priority] {
     pool_.SubmitFirst(
         {computation->GetCombineTaskCount(),
          [computation](int index) { computation->CombineOutputs(index); },
-         [this, report_rows] { boost::asio::post(event_loop_, report_rows); }});
+         [this, report_rows] { boost::asio::post(event_loop_, report_rows); },
+         priority});
   };
   pool_.Submit({thread_count,
                 [=](int /*index*/) { computation->RunExperts(thread_count); },
-                combine_outputs});
+                combine_outputs, batch->priority});
 }
 
 }  // namespace moeserve

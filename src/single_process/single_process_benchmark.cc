@@ -103,8 +103,7 @@ absl::Status RunBenchmark(const Options& options) {
       "rows per expert invocation\n",
       rate, rate / GetCoreCount(),
       (end.prefilled_token_count - start.prefilled_token_count) / token_count,
-      1e6 * ToSeconds(end.pipeline.busy_time - start.pipeline.busy_time) /
-          token_count,
+      1e6 * ToSeconds(end.busy_time - start.busy_time) / token_count,
       1e6 * ToSeconds(experts->GetBusyTime() - expert_start_time) / token_count,
       (end.cohort_count - start.cohort_count) / options.duration_seconds,
       experts->GetMeanBatchSize());
@@ -132,7 +131,7 @@ int main(int argc, char** argv) {
   moeserve::CoreSet cores = moeserve::GetAffinity(0);
   cores.erase(cores.begin(), std::next(cores.begin(), loop_core_count));
   options.scheduler.threads = {static_cast<int>(cores.size()), cores,
-                               std::chrono::milliseconds(2)};
+                               std::chrono::milliseconds(20)};
   options.scheduler.gap_limit =
       moeserve::FromSeconds(options.gap_limit_seconds);
   const absl::Status status = moeserve::RunBenchmark(options);

@@ -99,7 +99,7 @@ bool SwitchAccount(const Account& account) {
 
 [[noreturn]] void RunProgram(const ProcessOptions& options, pid_t parent_pid,
                              int log_descriptor) {
-  setsid();
+  setpgid(0, 0);
   dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
   dup2(log_descriptor, STDOUT_FILENO);
   dup2(log_descriptor, STDERR_FILENO);
@@ -130,7 +130,7 @@ bool SwitchAccount(const Account& account) {
 [[noreturn]] void RunChild(const ProcessOptions& options, pid_t parent_pid,
                            int log_descriptor, int pid_pipe) {
   if (options.has_descendants) {
-    setsid();
+    setpgid(0, 0);
     sigset_t all_signals;
     sigfillset(&all_signals);
     sigprocmask(SIG_SETMASK, &all_signals, nullptr);

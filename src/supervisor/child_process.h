@@ -33,8 +33,10 @@ struct ProcessOptions {
   bool has_descendants = false;
 };
 
-// A program in its own session. It is killed, even while stopped, when this
-// object is destroyed or the thread that started it dies.
+// A program in its own process group. It shares the session, because Linux
+// schedules sessions as groups, which defeats yielding between two of them. It
+// is killed, even while stopped, when this object is destroyed or the thread
+// that started it dies.
 class ChildProcess {
  public:
   static absl::StatusOr<std::unique_ptr<ChildProcess>> Start(

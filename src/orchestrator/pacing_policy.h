@@ -1,0 +1,60 @@
+#ifndef MOESERVE_ORCHESTRATOR_PACING_POLICY_H_
+#define MOESERVE_ORCHESTRATOR_PACING_POLICY_H_
+
+#include "base/priority.h"
+#include "model/config.h"
+#include "orchestrator/cost_window.h"
+#include "orchestrator/scheduler_options.h"
+
+namespace moeserve {
+
+// Decides how much work is launched, and when. Costs are those of CostModel.
+//
+// Every pass of a cohort reads nearly all expert weights, whatever its size. So
+// while prefill is waiting, decoding runs only as often as the gap limit
+// requires, and prefill runs in a few large, slow cohorts. Not thread-safe.
+class PacingPolicy {
+ public:
+  PacingPolicy(const ModelConfig& config, const SchedulerOptions& options);
+
+  void SetRoundTripTime(Duration round_trip_time);
+
+  // See CostWindow::RecordPass().
+  void RecordPass(Priority priority, double cohort_cost, double in_flight_cost,
+                  Duration pass_time);
+
+  // Returns the time that a pass of a cohort should stay within.
+  Duration GetTargetPassTime(Priority priority) const;
+
+  // Returns the cost that may be in flight.
+  double GetWindow(Priority priority) const {
+    return windows_[priority].size();
+  }
+
+  // Returns the prefill cost that is completed per second.
+  double GetPrefillRate() const;
+
+  // Returns the least time between two passes of a stream, given the prefill
+  // that is queued or in flight.
+  Duration GetDecodePeriod(double prefill_cost) const;
+
+  // `decode_cost` is that of one token of every running sequence.
+  int GetDecodeCohortCount(double decode_cost) const;
+
+  int GetPrefillCohortCount() const;
+  int GetMaxPrefillRowCount() const;
+
+ private:
+  // Returns the part of the gap limit that round trips take.
+  double GetNetworkFraction() const;
+
+  const int layer_count_;
+  const SchedulerOptions options_;
+  const double prefill_row_cost_;  // Of a typical row.
+  Duration network_time_{};        // Of one pass.
+  ByPriority<CostWindow> windows_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_ORCHESTRATOR_PACING_POLICY_H_
