@@ -63,7 +63,8 @@ class TestCluster {
     const int row_count =
         inputs.size() / ExpertInput::GetByteSize(config_.hidden_size);
     clients_[client_index].CallExperts(
-        std::make_shared<ExpertBatch>(ExpertBatch{layer, row_count, inputs}),
+        std::make_shared<ExpertBatch>(
+            ExpertBatch{layer, Priority::kUrgent, row_count, inputs}),
         {[on_complete,
           remaining = row_count](std::span<const int> rows) mutable {
            if ((remaining -= rows.size()) == 0) on_complete();
