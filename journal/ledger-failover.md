@@ -16,13 +16,23 @@ behind both standbys, and the requests accepted since the backup were gone.
 | Delay the restart until the key expires | Not built. Safe, but every crash then costs the whole `ttl` |
 | Delete the member's own key before Patroni starts | Chosen. The lock on its directory proves that the old processes are dead. The test passes, and the standby leads at once |
 
-| Fault | Time until a request succeeds |
-|---|---|
-| The primary loses its disk and restarts | 2.8 s |
-| The primary is gone for good | 19.2 s |
-| The primary and its Patroni freeze | 22.1 s |
-| The synchronous standby is gone | 0.5 s |
-| The synchronous standby freezes | 6.1 s |
+## The etcd3 client overwrites the leader key
+
+A partition test in network namespaces ([deployment.md](deployment.md)) lost a commit: the former
+primary read its own stale etcd member, and Patroni's `etcd3` client renews the leader key with an
+unconditional put. The version 2 client compares the previous value, so `up` uses it too.
+
+## Failover times
+
+The time until a request succeeds; the second run had a load average near 130.
+
+| Fault | `etcd3` | `etcd` |
+|---|---|---|
+| The primary loses its disk and restarts | 2.8 s | 3.8 s |
+| The primary is gone for good | 19.2 s | 19.5 s |
+| The primary and its Patroni freeze | 22.1 s | 24.8 s |
+| The synchronous standby is gone | 0.5 s | 0.4 s |
+| The synchronous standby freezes | 6.1 s | 6.0 s |
 
 A frozen server costs more than a dead one because libpq waits 2 s for it on every connection attempt.
 

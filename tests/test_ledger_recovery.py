@@ -8,6 +8,7 @@ import subprocess
 import threading
 from pathlib import Path
 
+import psutil
 import pytest
 
 from harness.client import Client
@@ -121,6 +122,23 @@ def test_nothing_accepted_is_lost_with_the_primary_and_its_disk(start_cluster, d
         wait_until(lambda: get_replicas_by_role(cluster).get("leader", primary)["name"]
                    != primary["name"], "another leader")
         replace_disk(cluster, wait_for_replication(cluster)["leader"])
+        load.wait_for_progress()
+    load.check_ledger(cluster.make_client())
+
+
+def test_a_primary_that_wakes_after_a_failover_loses_nothing(start_cluster):
+    cluster = start_cluster(ledger_replicas=3)
+    with Load(cluster.make_client()) as load:
+        primary = wait_for_replication(cluster)["leader"]
+        load.wait_for_progress()
+        reaper = psutil.Process(primary["pid"]).parent()
+        for signal_number in (signal.SIGSTOP, signal.SIGCONT):
+            for process in reaper.children(recursive=True):
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.send_signal(signal_number)
+            load.wait_for_progress()
+
+        assert wait_for_replication(cluster)["leader"]["name"] != primary["name"]
         load.wait_for_progress()
     load.check_ledger(cluster.make_client())
 

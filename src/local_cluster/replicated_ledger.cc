@@ -31,9 +31,11 @@ constexpr const char* kKey = "etcd.key";
 constexpr const char* kPatroniScript = R"sh(
 # Patroni would promote this member if it still held the leader key, even with
 # an old disk. Without the key, it must win an election by WAL position.
-key=/service/moeserve/leader
-until printf 'value("%s") = "%s"\n\ndel %s\n\n\n' $key "$2" $key | etcdctl txn
-do sleep 1; done
+# The errors 100 and 101 mean that the key is absent or has another value.
+export ETCDCTL_API=2
+until output=$(etcdctl rm --with-value "$2" /service/moeserve/leader 2>&1) ||
+  echo "$output" | grep -qE '^Error: +10[01]:'
+do echo "waiting for etcd: $output"; sleep 1; done
 
 # Patroni's children do not inherit its descriptors.
 case $1 in /proc/self/*)
@@ -134,6 +136,8 @@ ProcessResult StartEtcd(const Topology& topology, const Member& member) {
       "--initial-advertise-peer-urls=" + peer_url,
       fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
       "--auto-compaction-retention=1h",
+      "--enable-v2",
+      "--pre-vote",
       "--client-cert-auth",
       "--peer-client-cert-auth"};
   for (const char* prefix : {"--", "--peer-"}) {
@@ -191,7 +195,9 @@ json::object BuildPatroniConfig(const Topology& topology, const Member& member,
            {{"listen", api_address},
             {"connect_address", api_address},
             {"authentication", describe_user("patroni")}}},
-          {"etcd3",
+          // With "etcd3", Patroni 3.0 overwrites the leader key after a stale
+          // read, which loses commits. See journal/ledger-failover.md.
+          {"etcd",
            {{"hosts", etcd_hosts},
             {"protocol", "https"},
             {"cacert", certificate},
@@ -235,9 +241,9 @@ ProcessResult StartPatroni(const Topology& topology, const Member& member) {
       {fmt::format(
            "ETCDCTL_ENDPOINTS=https://127.0.0.1:{}",
            fmt::join(topology.etcd_client_ports, ",https://127.0.0.1:")),
-       "ETCDCTL_CACERT=" + directory.GetServerPath(kCertificate),
-       "ETCDCTL_CERT=" + directory.GetServerPath(kCertificate),
-       "ETCDCTL_KEY=" + directory.GetServerPath(kKey)});
+       "ETCDCTL_CA_FILE=" + directory.GetServerPath(kCertificate),
+       "ETCDCTL_CERT_FILE=" + directory.GetServerPath(kCertificate),
+       "ETCDCTL_KEY_FILE=" + directory.GetServerPath(kKey)});
   return ChildProcess::Start(options);
 }
 
