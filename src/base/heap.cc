@@ -9,6 +9,8 @@ void RetainFreedHeapMemory() {
   mallopt(M_TRIM_THRESHOLD, 256 << 20);
 }
 
+void UseSingleHeapArena() { mallopt(M_ARENA_MAX, 1); }
+
 void ReleaseFreedHeapMemory() { malloc_trim(0); }
 
 }  // namespace moeserve

@@ -8,6 +8,10 @@ namespace moeserve {
 // Call it before starting threads.
 void RetainFreedHeapMemory();
 
+// Makes all threads allocate from one arena, which unlike the others can be
+// trimmed completely. For processes in which few threads allocate often.
+void UseSingleHeapArena();
+
 // Returns freed heap memory to the OS. Call it when the process becomes idle.
 void ReleaseFreedHeapMemory();
 

@@ -17,6 +17,7 @@ struct Flags {
 
 absl::Status RunExpertHost(const Flags& flags) {
   RetainFreedHeapMemory();
+  UseSingleHeapArena();
   ASSIGN_OR_RETURN(const auto store,
                    ExpertStore::Open(flags.node.model_directory));
   ASSIGN_OR_RETURN(

@@ -47,9 +47,10 @@ void ClusterExpertClient::HandleTimer() {
 void ClusterExpertClient::CountStall(Call& call, TimePoint now) {
   const Duration excess_time = now - call.send_time - kStallThreshold;
   if (excess_time < Duration::zero() || call.is_stalled ||
-      call.is_waiting_for_load)
+      call.priority != Priority::kUrgent || call.is_waiting_for_load)
     return;
-  const auto latency = hedge_policy_.GetExpectedLatency(call.requests.size());
+  const auto latency =
+      hedge_policies_.urgent.GetExpectedLatency(call.requests.size());
   call.is_stalled = latency && excess_time >= *latency;
   if (call.is_stalled) metrics_.stalled_calls.Increment();
 }
@@ -78,16 +79,16 @@ void ClusterExpertClient::MoveCall(Call& call, TimePoint now) {
 }
 
 void ClusterExpertClient::HedgeCall(Call& call, TimePoint now) {
+  HedgePolicy& hedge_policy = hedge_policies_[call.priority];
   RowRequests missing =
       FindBatch(call.batch_id)->progress.SelectMissing(call.requests);
   if (++call.late_count == 1) {
     metrics_.late_calls.Increment();
     HostConnections::ProbeHost(*call.host, /*has_late_call=*/true);
   }
-  call.hedge_time =
-      call.late_count < kMaxHedgeCount
-          ? now + hedge_policy_.GetHedgeDelay(call.requests.size())
-          : TimePoint::max();
+  call.hedge_time = call.late_count < kMaxHedgeCount
+                        ? now + hedge_policy.GetHedgeDelay(call.requests.size())
+                        : TimePoint::max();
 
   std::vector<const HostState*> tried_hosts = {call.host};
   std::ranges::copy(call.hedge_hosts, std::back_inserter(tried_hosts));
@@ -100,7 +101,7 @@ void ClusterExpertClient::HedgeCall(Call& call, TimePoint now) {
         return std::popcount(candidate.experts & experts);
       });
   if (target == targets.end() || (target->experts & experts) == 0 ||
-      !hedge_policy_.AcquireHedge(missing.size())) {
+      !hedge_policy.AcquireHedge(missing.size())) {
     return;
   }
   call.hedge_hosts.push_back(target->host);

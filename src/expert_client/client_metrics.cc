@@ -14,7 +14,7 @@ ClientMetrics::ClientMetrics(prometheus::Registry& registry)
                             "Call messages that were due a hedge")),
       stalled_calls(AddCounter(
           registry, "expert_client_stalled_calls_total",
-          "Call messages with no reply 50 ms after the expected latency")),
+          "Decode calls with no reply 50 ms after the expected latency")),
       load_waits(AddCounter(registry, "expert_client_load_waits_total",
                             "Call messages with rows that waited on a load")),
       ejections(AddCounter(registry, "expert_client_ejections_total",

@@ -14,6 +14,10 @@ constexpr Duration kNoHostRetryDelay = std::chrono::milliseconds(5);
 constexpr Duration kOverloadRetryDelay = std::chrono::milliseconds(50);
 constexpr int kRoundTripAveragedSampleCount = 32;
 
+HedgePolicy MakeHedgePolicy(const ExpertClientOptions& options) {
+  return HedgePolicy(options.enable_hedging ? options.hedge_budget : 0);
+}
+
 }  // namespace
 
 ClusterExpertClient::ClusterExpertClient(NodeRuntime& runtime,
@@ -24,7 +28,7 @@ ClusterExpertClient::ClusterExpertClient(NodeRuntime& runtime,
       options_(options),
       metrics_(runtime.metrics()),
       router_(config, options),
-      hedge_policy_(options.enable_hedging ? options.hedge_budget : 0),
+      hedge_policies_{MakeHedgePolicy(options), MakeHedgePolicy(options)},
       hosts_(runtime, config, options, metrics_,
              {std::bind_front(&ReplicaRouter::UpdateTable, &router_),
               std::bind_front(&ClusterExpertClient::HandleReply, this),
@@ -56,6 +60,11 @@ void ClusterExpertClient::CallExperts(std::shared_ptr<ExpertBatch> batch,
       layer, GetRequestedExperts(requests), requests.size(), now);
   SendRows(batch_id, std::move(requests), targets, CallKind::kFirst);
   StartTimer();
+}
+
+Duration ClusterExpertClient::GetNetworkRoundTripTime() const {
+  const auto [urgent, background] = network_round_trip_times_;
+  return urgent > Duration::zero() ? urgent : background;
 }
 
 ClusterExpertClient::PendingBatch* ClusterExpertClient::FindBatch(
@@ -109,19 +118,21 @@ void ClusterExpertClient::SendCall(uint64_t batch_id, const CallTarget& target,
         MessageType::kExpertCall,
         {SerializeRecord(header), batch.progress.GetCallInputs(requests)});
   }
+  HedgePolicy& hedge_policy = hedge_policies_[batch.priority];
   calls_.emplace(
       header.call_id,
       Call{.batch_id = batch_id,
            .layer = batch.layer,
+           .priority = batch.priority,
            .host = target.host,
            .requests = std::move(requests),
            .unanswered_row_count = row_count,
            .owns_rows = kind != CallKind::kHedge,
            .send_time = now,
-           .hedge_time = now + hedge_policy_.GetHedgeDelay(row_count)});
+           .hedge_time = now + hedge_policy.GetHedgeDelay(row_count)});
   ++target.host->outstanding_call_count;
   metrics_.call_messages.Increment();
-  if (kind == CallKind::kFirst) hedge_policy_.RecordCall(row_count);
+  if (kind == CallKind::kFirst) hedge_policy.RecordCall(row_count);
   if (kind == CallKind::kRetry) metrics_.retries.Increment();
   if (kind == CallKind::kHedge) metrics_.hedges.Increment();
 }
@@ -195,15 +206,17 @@ void ClusterExpertClient::RecordLatency(const Call& call,
   const Duration latency = now - call.send_time;
   const int row_count = call.requests.size();
   metrics_.call_seconds.Observe(ToSeconds(latency));
-  if (const auto expected = hedge_policy_.GetExpectedLatency(row_count)) {
+  HedgePolicy& hedge_policy = hedge_policies_[call.priority];
+  const auto expected = hedge_policy.GetExpectedLatency(row_count);
+  if (expected && call.priority == Priority::kUrgent) {
     call.host->score.RecordLatency(latency, *expected, now);
   }
-  hedge_policy_.RecordLatency(row_count, latency);
+  hedge_policy.RecordLatency(row_count, latency);
 
   const Duration sample = std::max<Duration>(
       latency - std::chrono::microseconds(header.host_microseconds),
       std::chrono::microseconds(1));
-  Duration& average = network_round_trip_time_;
+  Duration& average = network_round_trip_times_[call.priority];
   // Clipped, so that stalls barely move the average.
   average = average == Duration::zero()
                 ? sample

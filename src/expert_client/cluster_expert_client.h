@@ -41,9 +41,7 @@ class ClusterExpertClient : public ExpertClient {
 
   void CallExperts(std::shared_ptr<ExpertBatch> batch,
                    Handlers handlers) override;
-  Duration GetNetworkRoundTripTime() const override {
-    return network_round_trip_time_;
-  }
+  Duration GetNetworkRoundTripTime() const override;
 
  private:
   // Each missing expert of a row is in `deferred_rows` or in exactly one call
@@ -65,6 +63,7 @@ class ClusterExpertClient : public ExpertClient {
   struct Call {
     uint64_t batch_id = 0;
     int layer = 0;
+    Priority priority = Priority::kUrgent;
     HostState* host = nullptr;
     RowRequests requests;  // An answered row has no experts.
     int unanswered_row_count = 0;
@@ -113,12 +112,14 @@ class ClusterExpertClient : public ExpertClient {
   const ExpertClientOptions options_;
   ClientMetrics metrics_;
   ReplicaRouter router_;
-  HedgePolicy hedge_policy_;
+  // A background call may queue behind urgent work, so each priority has its
+  // own latency model and budget.
+  ByPriority<HedgePolicy> hedge_policies_;
   uint64_t next_id_ = 0;
   // By id. An insertion keeps references and iterators valid.
   std::map<uint64_t, PendingBatch> batches_;
   std::map<uint64_t, Call> calls_;
-  Duration network_round_trip_time_{};
+  ByPriority<Duration> network_round_trip_times_{};  // Zero until measured.
   TimePoint last_timer_time_;
   TimePoint next_prefetch_time_;
   std::optional<PeriodicTimer> timer_;  // Runs while anything is pending.

@@ -65,13 +65,15 @@ class ClusterExpertClientTest : public testing::Test {
       CombineExpertOutputs(config_.hidden_size, result.outputs, input.gates,
                            reinterpret_cast<QuantizedVector*>(output.data()));
     }
-    EXPECT_EQ(output, ComputeExpectedOutput(store_, batch.layer, input));
+    EXPECT_EQ(output, ComputeExpectedOutput(batch.layer, input));
   }
 
   std::shared_ptr<TrackedBatch> StartBatch(int layer, int row_count,
                                            ExpertMask experts = kAllExperts) {
     auto batch = std::make_shared<TrackedBatch>();
     batch->layer = layer;
+    batch->priority =
+        row_count < 100 ? Priority::kUrgent : Priority::kBackground;
     batch->row_count = row_count;
     batch->inputs = MakeRandomInputs(config_, row_count, experts, random_);
     batch->is_row_complete.resize(row_count);

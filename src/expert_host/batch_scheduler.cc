@@ -25,13 +25,13 @@ BatchScheduler::BatchScheduler(boost::asio::io_context& event_loop,
                                CompletionHandler on_complete)
     : shape_{config.hidden_size, config.intermediate_size},
       arena_(arena),
+      threads_(options.threads),
       slowdown_(options.faults.slowdown),
       metrics_(metrics),
       on_complete_(std::move(on_complete)),
       expert_call_counts_(config.layer_count),
       busy_seconds_(metrics.busy_seconds),
-      poster_(event_loop),
-      pool_(options.threads, "expert") {}
+      poster_(event_loop) {}
 
 void BatchScheduler::AddRows(CallPart part, Priority priority) {
   lanes_[priority].queue.push_back(std::move(part));
@@ -48,7 +48,7 @@ void BatchScheduler::StartBatches() {
     const Lane& lane = lanes_[priority];
     while (!lane.queue.empty() &&
            (lane.running_batch_count < kMinRunningBatchCount ||
-            lane.running_invocation_count < 2 * pool_.thread_count())) {
+            lane.running_invocation_count < 2 * threads_.count)) {
       if (!StartBatch(priority)) return;
     }
   }
@@ -94,7 +94,7 @@ BatchScheduler::BatchIterator BatchScheduler::FormBatch(Priority priority) {
     batch->replies.push_back(AllocateReply(part, rows));
   }
   batch->computation.emplace(shape_, arena_, layer, std::move(rows),
-                             pool_.thread_count());
+                             threads_.count);
   return batch;
 }
 
@@ -121,15 +121,16 @@ ExpertReply BatchScheduler::AllocateReply(const CallPart& part,
 }
 
 void BatchScheduler::SubmitBatch(BatchIterator batch) {
-  pool_.Submit(
-      {std::min(pool_.thread_count(), batch->computation->GetInvocationCount()),
+  if (!pool_) pool_.emplace(threads_, "expert");
+  pool_->Submit(
+      {std::min(threads_.count, batch->computation->GetInvocationCount()),
        [this, batch](int /*task_index*/) { RunExperts(*batch); },
        [this, batch] { CombineOutputs(batch); }, batch->priority});
 }
 
 void BatchScheduler::RunExperts(RunningBatch& batch) const {
   const TimePoint start_time = Clock::now();
-  batch.computation->RunExperts(pool_.thread_count());
+  batch.computation->RunExperts(threads_.count);
   if (slowdown_ == 1) return;
   std::this_thread::sleep_for((Clock::now() - start_time) * (slowdown_ - 1));
 }
@@ -141,7 +142,7 @@ void BatchScheduler::CombineOutputs(BatchIterator batch) {
       [this, batch] { poster_.Post([this, batch] { FinishBatch(batch); }); },
       batch->priority};
   if (job.task_count == 1) return TaskPool::RunInline(job);
-  pool_.SubmitFirst(std::move(job));
+  pool_->SubmitFirst(std::move(job));
 }
 
 void BatchScheduler::FinishBatch(BatchIterator batch) {

@@ -40,6 +40,12 @@ class BatchScheduler {
     return expert_call_counts_[layer];
   }
 
+  // Frees the threads' stacks and scratch memory, unless a batch is running.
+  // The next batch starts them again.
+  void StopThreads() {
+    if (running_batches_.empty()) pool_.reset();
+  }
+
   void UpdateMetrics() { busy_seconds_.UpdateCounter(Clock::now()); }
 
  private:
@@ -72,6 +78,7 @@ class BatchScheduler {
 
   const ExpertShape shape_;
   const WeightArena& arena_;
+  const ThreadOptions threads_;
   const double slowdown_;
   HostMetrics& metrics_;
   const CompletionHandler on_complete_;
@@ -81,7 +88,7 @@ class BatchScheduler {
   std::vector<ExpertCallCounts> expert_call_counts_;  // By layer.
   TimeIntegral busy_seconds_;
   LoopPoster poster_;
-  TaskPool pool_;  // Last, so that its jobs finish first.
+  std::optional<TaskPool> pool_;  // Last, so that its jobs finish first.
 };
 
 }  // namespace moeserve

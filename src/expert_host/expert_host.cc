@@ -108,7 +108,7 @@ absl::Status ExpertHost::HandleCall(Connection& connection,
   auto call = std::make_shared<ReceivedCall>(
       std::move(parsed), connection.shared_from_this(), metrics_.queued_bytes);
   last_call_time_ = call->start_time;
-  has_freed_heap_memory_ = true;
+  is_heap_in_use_ = true;
   if (std::bernoulli_distribution(options_.faults.delay_fraction)(
           fault_random_)) {
     DelayCall(std::move(call));
@@ -213,9 +213,10 @@ wire::ExpertHostReport ExpertHost::MakeReport() {
 
 void ExpertHost::ReleaseIdleMemory() {
   processor_.cache().ReleaseIdleBlocks();
-  if (has_freed_heap_memory_ && metrics_.queued_bytes.Value() == 0 &&
+  if (is_heap_in_use_ && metrics_.queued_bytes.Value() == 0 &&
       Clock::now() - last_call_time_ >= kHeapReleaseDelay) {
-    has_freed_heap_memory_ = false;
+    is_heap_in_use_ = false;
+    processor_.scheduler().StopThreads();
     ReleaseFreedHeapMemory();
   }
 }

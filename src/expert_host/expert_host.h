@@ -67,7 +67,7 @@ class ExpertHost {
   std::mt19937_64 fault_random_{std::random_device()()};
   std::list<DelayedCall> delayed_calls_;
   TimePoint last_call_time_;
-  bool has_freed_heap_memory_ = true;
+  bool is_heap_in_use_ = true;
   std::string address_;
   LoopPoster poster_;
   std::unique_ptr<RpcServer> server_;

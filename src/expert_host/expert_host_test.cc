@@ -76,8 +76,8 @@ class ExpertHostTest : public testing::Test {
       EXPECT_TRUE(!outcome || outcome == RowOutcome::kWaitingForLoad);
       outcome = reply.header->outcome;
       if (outcome != RowOutcome::kComputed) continue;
-      expected += ComputeExpectedOutput(store_, call.layer,
-                                        GetInput(call.inputs, row_index));
+      expected +=
+          ComputeExpectedOutput(call.layer, GetInput(call.inputs, row_index));
     }
     EXPECT_TRUE(
         std::ranges::equal(std::as_bytes(std::span(expected)), reply.vectors));
@@ -126,6 +126,19 @@ TEST_F(ExpertHostTest, ComputesEachRowOnceAtEveryBatchSize) {
   EXPECT_EQ(report.call_messages_total(), 8);
   EXPECT_EQ(report.block_loads_total(), 6);
   EXPECT_EQ(report.resident_bytes(), 24 * store_.GetExpertByteSize());
+}
+
+TEST_F(ExpertHostTest, RestartsThreadsAfterIdlePeriod) {
+  StartHost();
+  const auto count_threads = [] {
+    return std::ranges::distance(
+        std::filesystem::directory_iterator("/proc/self/task"));
+  };
+  const auto idle_thread_count = count_threads();
+  WaitForOutcome(SendCall(0, MakeInputs(1000)));
+  WaitUntil([&] { return count_threads() == idle_thread_count; });
+
+  WaitForOutcome(SendCall(0, MakeInputs(1000)));
 }
 
 TEST_F(ExpertHostTest, ReturnsOneVectorForEachExpertOfPartialRow) {

@@ -6,6 +6,7 @@
 #include <array>
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_future.hpp>
+#include <set>
 #include <utility>
 
 #include "base/status_testing.h"
@@ -14,11 +15,29 @@
 #include "model/tensor_specs.h"
 
 namespace moeserve {
+namespace {
+
+const std::byte* GetTinyExpertWeights(int layer, int expert) {
+  const ExpertStore& store = GetTinyExpertStore();
+  static const WeightArena arena =
+      WeightArena::Create(store.config(), store.GetExpertByteSize()).value();
+  static std::set<std::pair<int, int>> loaded_experts;
+  if (loaded_experts.emplace(layer, expert).second) {
+    EXPECT_OK(store.ReadExpert(layer, expert, arena.GetWeights(layer, expert)));
+  }
+  return arena.GetWeights(layer, expert).data();
+}
+
+}  // namespace
 
 std::unique_ptr<NodeRuntime> CreateTestRuntime(const ModelConfig& config) {
-  return NodeRuntime::Create({.cluster_secret = "expert-test-secret"},
-                             config.fingerprint)
-      .value();
+  auto runtime = NodeRuntime::Create({.cluster_secret = "expert-test-secret"},
+                                     config.fingerprint)
+                     .value();
+  // A test's event loop runs only while the test waits.
+  const_cast<ConnectionOptions&>(runtime->connection_options())
+      .liveness_timeout = std::chrono::minutes(5);
+  return runtime;
 }
 
 const ExpertStore& GetTinyExpertStore() {
@@ -86,24 +105,18 @@ SharedBuffer MakeRandomInputs(const ModelConfig& config, int row_count,
   return inputs;
 }
 
-std::string ComputeExpectedOutput(const ExpertStore& store, int layer,
-                                  const ExpertInput& input) {
-  const ModelConfig& config = store.config();
+std::string ComputeExpectedOutput(int layer, const ExpertInput& input) {
+  const ModelConfig& config = GetTinyExpertStore().config();
   const size_t vector_size = QuantizedVector::GetByteSize(config.hidden_size);
-  const MappedMemory weights =
-      MappedMemory::Reserve(store.GetExpertByteSize(),
-                            MappedMemory::PageSize::kSmall)
-          .value();
   const SharedBuffer buffer(kExpertsPerToken * vector_size);
   auto* const first = reinterpret_cast<QuantizedVector*>(buffer.data());
   std::vector<const QuantizedVector*> outputs;
   for (const uint8_t expert : input.experts) {
     if (expert == ExpertInput::kNoExpert) continue;
-    EXPECT_OK(store.ReadExpert(layer, expert,
-                               {weights.data(), store.GetExpertByteSize()}));
     auto* const output = reinterpret_cast<QuantizedVector*>(
         buffer.data() + outputs.size() * vector_size);
-    RunExpert({config.hidden_size, config.intermediate_size}, weights.data(),
+    RunExpert({config.hidden_size, config.intermediate_size},
+              GetTinyExpertWeights(layer, expert),
               std::array{&input.activation}, {&output, 1});
     outputs.push_back(output);
   }

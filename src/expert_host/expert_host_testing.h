@@ -52,10 +52,9 @@ class TestExpertHost {
 SharedBuffer MakeRandomInputs(const ModelConfig& config, int row_count,
                               ExpertMask experts, std::mt19937_64& random);
 
-// Returns the QuantizedVector records that answer `input`, computed one expert
-// at a time from the weights on disk.
-std::string ComputeExpectedOutput(const ExpertStore& store, int layer,
-                                  const ExpertInput& input);
+// Returns the QuantizedVector records that answer `input` in the tiny model,
+// computed one expert at a time. Not thread-safe.
+std::string ComputeExpectedOutput(int layer, const ExpertInput& input);
 
 // Copies the tiny model to `destination` and damages one expert.
 void CopyModelWithCorruptExpert(const std::filesystem::path& destination,
