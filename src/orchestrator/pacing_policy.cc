@@ -14,7 +14,7 @@ constexpr double kTargetGapFraction = 0.92;
 // of it for computing.
 constexpr double kMinComputeGapFraction = 0.25;
 // The time of a prefill pass without its round trips.
-constexpr Duration kPrefillComputeTime = std::chrono::milliseconds(180);
+constexpr double kPrefillComputeSeconds = 0.18;
 // Decoding is fully paced once prefill is this far behind.
 constexpr double kFullPacingDelaySeconds = 0.2;
 constexpr int kMinPrefillCohortCount = 2;
@@ -22,6 +22,9 @@ constexpr int kMinPrefillCohortCount = 2;
 constexpr int kMaxLocalPrefillRowCount = 2048;
 constexpr int kMaxRemotePrefillRowCount = 512;
 constexpr double kRemoteNetworkFraction = 0.3;
+// The time of a decode pass beyond its round trips, over its nominal cost.
+constexpr double kLocalDecodeFactor = 1.5;
+constexpr double kRemoteDecodeFactor = 5;
 constexpr int kTypicalPosition = 1000;
 
 }  // namespace
@@ -37,8 +40,8 @@ PacingPolicy::PacingPolicy(const ModelConfig& config,
           .urgent = {options.threads.count * ToSeconds(options.gap_limit) /
                          layer_count_,
                      CostModel(config).GetDecodeCost(config.context_length)},
-          .background = {0.7 * options.threads.count *
-                             ToSeconds(kPrefillComputeTime) / layer_count_,
+          .background = {0.7 * options.threads.count * kPrefillComputeSeconds /
+                             layer_count_,
                          64 * prefill_row_cost_}} {}
 
 void PacingPolicy::SetRoundTripTime(Duration round_trip_time) {
@@ -56,7 +59,7 @@ void PacingPolicy::RecordPass(Priority priority, double cohort_cost,
 
 Duration PacingPolicy::GetTargetPassTime(Priority priority) const {
   if (priority == Priority::kBackground)
-    return network_time_ + kPrefillComputeTime;
+    return network_time_ + FromSeconds(kPrefillComputeSeconds);
   const double gap_limit = ToSeconds(options_.gap_limit);
   return std::max(
       FromSeconds(kTargetGapFraction * gap_limit),
@@ -84,8 +87,9 @@ int PacingPolicy::GetDecodeCohortCount(double decode_cost) const {
       ToSeconds(GetTargetPassTime(Priority::kUrgent) - network_time_);
   const bool is_remote = GetNetworkFraction() > kRemoteNetworkFraction;
   return std::clamp<double>(
-      std::ceil((is_remote ? 5 : 1.5) * compute_seconds / available_seconds), 1,
-      is_remote ? 12 : 3);
+      std::ceil((is_remote ? kRemoteDecodeFactor : kLocalDecodeFactor) *
+                compute_seconds / available_seconds),
+      1, is_remote ? 12 : 3);
 }
 
 int PacingPolicy::GetPrefillCohortCount() const {
