@@ -78,6 +78,9 @@ CommandAction ConfigureGateway(CLI::App& app) {
                  "Time without a token after which a stream fails");
   AddSecondsFlag(app, "--drain-timeout", options.drain_timeout,
                  "Time that streams may continue after SIGTERM");
+  AddSecondsFlag(app, "--min-drain-time", options.min_drain_time,
+                 "Time for which 503 is answered after SIGTERM, even if no "
+                 "stream is left, so that load balancers notice");
   AddSecondsFlag(app, "--ledger-timeout", options.ledger.timeout,
                  "Time that a request waits for PostgreSQL");
   AddSecondsFlag(app, "--settlement-timeout", options.ledger.settlement_timeout,

@@ -193,14 +193,14 @@ void Gateway::StartDrain() {
   agent_->StartDrain(options_.drain_timeout, [] {});
   drain_timer_.emplace(
       runtime_.event_loop(), kDrainPollInterval,
-      [this, deadline = Clock::now() + options_.drain_timeout] {
-        ContinueDrain(deadline);
-      });
+      [this, start_time = Clock::now()] { ContinueDrain(start_time); });
 }
 
-void Gateway::ContinueDrain(TimePoint deadline) {
+void Gateway::ContinueDrain(TimePoint start_time) {
   const TimePoint now = Clock::now();
+  const TimePoint deadline = start_time + options_.drain_timeout;
   if (now >= deadline) responders_->InterruptAll(MakeDrainError());
+  if (now < start_time + options_.min_drain_time) return;
   if ((responders_->size() == 0 && !server_->HasRequestInProgress() &&
        !ledger_->HasPendingWrites()) ||
       now >= deadline + kDrainSettlementTimeout) {

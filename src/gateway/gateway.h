@@ -23,6 +23,10 @@ struct GatewayOptions {
   std::filesystem::path tls_key_path;
   Duration quota_burst = std::chrono::seconds(2);
   Duration drain_timeout = std::chrono::seconds(30);
+  // A request that arrives as the process exits gets no response.
+  // Behind a load balancer, set it above the time in which the health check
+  // fails. See journal/deployment.md.
+  Duration min_drain_time = std::chrono::milliseconds(20);
   LedgerOptions ledger;
   HttpLimits http;
   GenerationOptions generation;
@@ -55,7 +59,7 @@ class Gateway {
   void FillHeartbeat(wire::Heartbeat& heartbeat);
   std::optional<ApiError> CheckAvailability() const;
   bool IsHealthy() const;
-  void ContinueDrain(TimePoint deadline);
+  void ContinueDrain(TimePoint start_time);
 
   NodeRuntime& runtime_;
   const GatewayOptions options_;
