@@ -27,7 +27,7 @@ NINJA := ninja -j $(JOBS)
 INSTALL := tools/install_packages.sh
 
 CXX_FILES = $(shell find src -name '*.cc' -o -name '*.h')
-TYPED_PYTHON_FILES = $(shell find tools examples -name '*.py')
+TYPED_PYTHON_FILES = $(shell find deploy tools examples -name '*.py')
 FUZZERS = $(basename $(notdir $(wildcard src/*/*_fuzz.cc)))
 
 # This build type has no -DNDEBUG, so assertions are checked. A unity build
@@ -85,7 +85,7 @@ lint: packages-lint packages-test generated-headers
 	@clang-format --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy $(TYPED_PYTHON_FILES)
-	shellcheck tools/*.sh .ci/run
+	shellcheck deploy/*.sh tools/*.sh .ci/run
 	jq --raw-output '.[].file | select(contains("/generated/") | not)' \
 	  build/asan/compile_commands.json | \
 	  xargs --delimiter '\n' --max-args 1 --max-procs $(JOBS) \

@@ -1,0 +1,61 @@
+"""Turns an inventory of hosts into an archive of systemd units and configuration for each host."""
+
+import argparse
+import json
+import os
+import sys
+from pathlib import Path
+
+from host_files import HostFiles
+from inventory import Host, Inventory, InventoryError, load_inventory
+from ledger import add_ledger
+from load_balancer import add_load_balancer
+from nodes import METRICS_PORT_OFFSET, add_node, list_nodes
+from secret_store import SecretStore
+
+
+def build_host_files(host: Host, inventory: Inventory, secrets: SecretStore) -> HostFiles:
+    files = HostFiles()
+    if "ledger" in host.roles:
+        add_ledger(host, inventory, secrets, files)
+    for node in list_nodes([host]):
+        add_node(node, inventory, secrets, files)
+    if "load-balancer" in host.roles:
+        add_load_balancer(inventory, files)
+    return files
+
+
+def write_deployment(inventory: Inventory, output_directory: Path) -> None:
+    secrets = SecretStore(output_directory / "secrets")
+    files_by_name = {host.name: build_host_files(host, inventory, secrets)
+                     for host in inventory.hosts}
+    archive_directory = output_directory / "hosts"
+    archive_directory.mkdir(exist_ok=True)
+    for archive in archive_directory.glob("*.tar"):
+        archive.unlink()
+    for name, files in files_by_name.items():
+        files.write_archive(archive_directory / f"{name}.tar")
+    targets = [{"targets": [node.format_address(METRICS_PORT_OFFSET)],
+                "labels": {"machine": node.host.name}} for node in list_nodes(inventory.hosts)]
+    (output_directory / "prometheus-targets.json").write_text(json.dumps(targets, indent=2))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("inventory", type=Path, help="TOML file; see docs/deployment.md")
+    parser.add_argument("--output-dir", type=Path, required=True,
+                        help="receives hosts/NAME.tar; its secrets/ is reused by later runs")
+    arguments = parser.parse_args()
+    os.umask(0o077)  # The archives hold secrets.
+    try:
+        inventory = load_inventory(arguments.inventory)
+        write_deployment(inventory, arguments.output_dir)
+    except (InventoryError, ValueError) as error:
+        sys.exit(f"error: {arguments.inventory}: {error}")
+    except OSError as error:
+        sys.exit(f"error: {error}")
+    print(f"wrote {len(inventory.hosts)} archives to {arguments.output_dir / 'hosts'}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,142 @@
+"""Parses and validates the inventory of hosts."""
+
+import dataclasses
+import ipaddress
+import re
+import tomllib
+from pathlib import Path
+from typing import Any, Collection, TypeVar
+
+NODE_ROLES = ("controller", "expert-host", "orchestrator", "gateway")
+ROLES = ("ledger", *NODE_ROLES, "load-balancer")
+MAX_GATEWAY_COUNT = 64
+MIN_LEDGER_HOST_COUNT = 3
+
+FlagValue = str | int | float | bool | list[str | int]
+Flags = dict[str, FlagValue]
+T = TypeVar("T")
+
+
+class InventoryError(Exception):
+    """The message names the invalid key and its value."""
+
+
+@dataclasses.dataclass(frozen=True)
+class Host:
+    name: str
+    address: ipaddress.IPv4Address
+    roles: list[str]
+    gateway_count: int
+    flags: dict[str, Flags]  # By node role; includes the cluster-wide flags.
+
+
+@dataclasses.dataclass(frozen=True)
+class Inventory:
+    hosts: list[Host]
+    program: str
+    model_directory: str
+    endpoint_port: int
+    endpoint_certificate_file: str  # Empty for plain HTTP.
+
+    def get_hosts(self, role: str) -> list[Host]:
+        return [host for host in self.hosts if role in host.roles]
+
+
+class Table:
+    """A TOML table that reports errors with the full name of the key."""
+
+    def __init__(self, values: dict[str, Any], prefix: str = "") -> None:
+        self.values = values
+        self.prefix = prefix
+
+    def check_value(self, is_valid: bool, key: str, expected: str) -> None:
+        if not is_valid:
+            actual = repr(self.values[key]) if key in self.values else "nothing"
+            raise InventoryError(f"{self.prefix}{key} must be {expected}; got {actual}")
+
+    def check_keys(self, known_keys: Collection[str]) -> None:
+        for key in self.values:
+            if key not in known_keys:
+                raise InventoryError(
+                    f"unknown key {self.prefix}{key}; expected one of {', '.join(known_keys)}")
+
+    def get_value(self, key: str, default: T) -> T:
+        value: T = self.values.get(key, default)
+        self.check_value(type(value) is type(default), key, f"of type {type(default).__name__}")
+        return value
+
+    def get_integer(self, key: str, default: int, maximum: int) -> int:
+        value = self.get_value(key, default)
+        self.check_value(1 <= value <= maximum, key, f"in [1, {maximum}]")
+        return value
+
+    def get_path(self, key: str, default: str) -> str:
+        """The result needs no quoting in a unit or in haproxy.cfg."""
+        value = self.get_value(key, default)
+        self.check_value(value == default or bool(re.fullmatch(r"/[\w./+-]+", value)), key,
+                         "an absolute path of letters, digits and . _ + -")
+        return value
+
+    def get_table(self, key: str) -> "Table":
+        return Table(self.get_value(key, {}), f"{self.prefix}{key}.")
+
+
+def parse_flags(parent: Table) -> dict[str, Flags]:
+    roles = parent.get_table("flags")
+    roles.check_keys(NODE_ROLES)
+    for role in NODE_ROLES:
+        flags = roles.get_table(role)
+        for name, value in flags.values.items():
+            flags.check_value(isinstance(value, (str, int, float, list)), name,
+                              "a string, number, boolean or array")
+            flags.check_value(bool(re.fullmatch(r"[a-z]+(-[a-z]+)*", name)), name,
+                              "named like the flag, without its leading dashes")
+    return {role: roles.get_table(role).values for role in NODE_ROLES}
+
+
+def parse_host(name: str, table: Table, cluster_flags: dict[str, Flags]) -> Host:
+    if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}", name):
+        raise InventoryError(
+            f"a host name must have 1 to 63 ASCII letters, digits or . _ -; got {name!r}")
+    table.check_keys(("address", "roles", "gateway-count", "flags"))
+    try:
+        address = ipaddress.IPv4Address(table.get_value("address", ""))
+    except ValueError as error:
+        raise InventoryError(f"{table.prefix}address must be an IPv4 address: {error}") from error
+    roles: list[str] = table.get_value("roles", [])
+    table.check_value(bool(roles) and all(role in ROLES for role in roles), "roles",
+                      f"one or more of {', '.join(ROLES)}")
+    flags = parse_flags(table)
+    return Host(name, address, roles, table.get_integer("gateway-count", 1, MAX_GATEWAY_COUNT),
+                {role: cluster_flags[role] | flags[role] for role in NODE_ROLES})
+
+
+def check_topology(inventory: Inventory) -> None:
+    names_by_address: dict[ipaddress.IPv4Address, str] = {}
+    for host in inventory.hosts:
+        other_name = names_by_address.setdefault(host.address, host.name)
+        if other_name != host.name:
+            raise InventoryError(
+                f"hosts {other_name} and {host.name} have the same address {host.address}")
+    for role, minimum in (dict.fromkeys(NODE_ROLES, 1) | {"ledger": MIN_LEDGER_HOST_COUNT}).items():
+        count = len(inventory.get_hosts(role))
+        if count < minimum:
+            raise InventoryError(f"role {role} must be on {minimum} or more hosts; got {count}")
+
+
+def load_inventory(path: Path) -> Inventory:
+    table = Table(tomllib.loads(path.read_text(encoding="utf-8-sig")))
+    table.check_keys(("program", "model-dir", "endpoint", "flags", "hosts"))
+    endpoint = table.get_table("endpoint")
+    endpoint.check_keys(("port", "certificate-file"))
+    certificate_file = endpoint.get_path("certificate-file", "")
+    hosts = table.get_table("hosts")
+    cluster_flags = parse_flags(table)
+    inventory = Inventory(
+        hosts=[parse_host(name, hosts.get_table(name), cluster_flags) for name in hosts.values],
+        program=table.get_path("program", "/usr/bin/moeserve"),
+        model_directory=table.get_path("model-dir", "/var/lib/moeserve/model"),
+        endpoint_port=endpoint.get_integer("port", 443 if certificate_file else 80, 65535),
+        endpoint_certificate_file=certificate_file)
+    check_topology(inventory)
+    return inventory

@@ -1,0 +1,73 @@
+"""Configures the moeserve processes: controllers, expert hosts, orchestrators and gateways."""
+
+import dataclasses
+import json
+import math
+
+from host_files import HostFiles
+from inventory import NODE_ROLES, Flags, Host, Inventory, InventoryError
+from ledger import format_ledger_url
+from secret_store import SecretStore
+
+# A host's further gateways use the following ports.
+PORTS = {"controller": 7400, "expert-host": 7200, "orchestrator": 7100, "gateway": 8000}
+METRICS_PORT_OFFSET = 2000
+GATEWAY_PEER_PORT_OFFSET = 100
+DEFAULT_DRAIN_TIMEOUT_SECONDS = 30
+MIN_DRAIN_TIME_SECONDS = 2  # HAProxy's health check fails within 1 s.
+
+
+@dataclasses.dataclass(frozen=True)
+class Node:
+    host: Host
+    role: str
+    index: int
+
+    @property
+    def name(self) -> str:
+        return f"{self.role}-{self.index}" if self.role == "gateway" else self.role
+
+    def format_address(self, port_offset: int = 0) -> str:
+        return f"{self.host.address}:{PORTS[self.role] + self.index + port_offset}"
+
+
+def list_nodes(hosts: list[Host], roles: tuple[str, ...] = NODE_ROLES) -> list[Node]:
+    return [Node(host, role, index) for host in hosts for role in roles if role in host.roles
+            for index in range(host.gateway_count if role == "gateway" else 1)]
+
+
+def add_node(node: Node, inventory: Inventory, secrets: SecretStore, files: HostFiles) -> None:
+    secret_values = {name: secrets.get_password(name)
+                     for name in ("cluster-secret", "metrics-password")}
+    flags: Flags = {
+        "model-dir": inventory.model_directory,
+        "machine": node.host.name,
+        "listen": node.format_address(),
+        "metrics-listen": node.format_address(METRICS_PORT_OFFSET),
+        "controllers": [controller.format_address()
+                        for controller in list_nodes(inventory.hosts, ("controller",))]}
+    if node.role in ("controller", "gateway"):
+        secret_values["ledger-url"] = format_ledger_url(inventory, secrets)
+    if node.role == "gateway":
+        secret_values["admin-key"] = secrets.get_password("admin-key")
+        flags["peer-listen"] = node.format_address(GATEWAY_PEER_PORT_OFFSET)
+    for name, value in secret_values.items():
+        flags[f"{name}-file"] = files.add_config(name, value, group="moeserve")
+
+    for name, flag_value in node.host.flags[node.role].items():
+        if name in flags:
+            raise InventoryError(f"flags.{node.role}.{name} is derived from the inventory and "
+                                 f"cannot be set; got {flag_value!r}")
+        flags[name] = flag_value
+    if node.role == "gateway":
+        flags.setdefault("min-drain-time", MIN_DRAIN_TIME_SECONDS)
+    # JSON's strings, numbers, booleans and arrays are valid TOML.
+    config_file = files.add_config(f"{node.name}.toml", "".join(
+        f"{name} = {json.dumps(value, ensure_ascii=False)}\n" for name, value in flags.items()))
+
+    drain_timeout = flags.get("drain-timeout", DEFAULT_DRAIN_TIMEOUT_SECONDS)
+    if not isinstance(drain_timeout, (int, float)):
+        raise InventoryError(
+            f"flags.{node.role}.drain-timeout must be a number; got {drain_timeout!r}")
+    files.add_service(node.name, f"{inventory.program} {node.role} --config {config_file}",
+                      ["User=moeserve"], stop_timeout_seconds=math.ceil(drain_timeout) + 30)

@@ -1,0 +1,42 @@
+"""Creates secrets on first use, and returns the same values on later runs."""
+
+import secrets
+import subprocess
+from pathlib import Path
+
+from inventory import Host
+
+
+class SecretStore:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        directory.mkdir(parents=True, exist_ok=True)
+
+    def get_password(self, name: str) -> str:
+        path = self.directory / name
+        if not path.exists():
+            path.write_text(secrets.token_hex(24))
+        return path.read_text().strip()
+
+    def get_authority_certificate(self) -> str:
+        """Returns the PEM certificate of the authority that etcd trusts."""
+        return self._get_key_pair("etcd-ca", ["-subj", "/O=moeserve"])[0]
+
+    def get_host_key_pair(self, host: Host) -> tuple[str, str]:
+        """Returns the PEM certificate and key of an etcd server, peer and client."""
+        self.get_authority_certificate()
+        return self._get_key_pair(f"etcd-{host.address}", [
+            "-subj", f"/O=moeserve/OU={host.address}", "-CA", "etcd-ca.crt", "-CAkey",
+            "etcd-ca.key", "-addext", "basicConstraints=CA:FALSE", "-addext",
+            f"subjectAltName=IP:{host.address}"])
+
+    def _get_key_pair(self, name: str, arguments: list[str]) -> tuple[str, str]:
+        certificate, key = self.directory / f"{name}.crt", self.directory / f"{name}.key"
+        if not certificate.exists():
+            result = subprocess.run(
+                ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
+                 "-nodes", "-days", "36500", "-keyout", key.name, "-out", certificate.name,
+                 *arguments], cwd=self.directory, capture_output=True, text=True)
+            if result.returncode != 0:
+                raise OSError(f"openssl could not create {certificate}: {result.stderr}")
+        return certificate.read_text(), key.read_text()

@@ -1,0 +1,11 @@
+#!/bin/sh
+# Usage, as root: install_host.sh HOST.tar
+# Replaces this host's generated units and configuration. Starts and restarts nothing.
+set -eu
+
+tar --list --file "$1" etc/systemd/system/moeserve.target > /dev/null
+rm -f /etc/systemd/system/moeserve-*.service
+tar --extract --file "$1" --directory /
+systemd-sysusers /etc/sysusers.d/moeserve.conf
+systemd-tmpfiles --create /etc/tmpfiles.d/moeserve.conf
+systemctl enable moeserve.target

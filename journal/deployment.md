@@ -1,0 +1,45 @@
+# Deploying from an inventory
+
+The generated configuration was started on six hosts made of namespaces, on a shared 32-core VM at a
+load average of 50 to 120. That found two defects which `moeserve up` on loopback does not show.
+
+## A primary that was cut off came back as the primary
+
+The first configuration copied that of `up --ledger-replicas`: Patroni 3.0.2 with its `etcd3` client,
+and one etcd member on each ledger host. I took the primary's link down, committed a row on the new
+primary 22 s later, and brought the link up. Within 2 s the old primary was promoted again, on WAL
+that ended before the row. The new primary was demoted, and neither standby could follow.
+
+The logs and Patroni's source give the sequence:
+
+1. The old primary demoted itself correctly when it lost the quorum.
+2. Its Patroni then read the leader key from its own isolated etcd member, which still named it.
+3. It renewed the key, and was retrying that when the link returned. With a new lease, `_update_leader` in
+   `dcs/etcd3.py` is a plain put, without a comparison, so it overwrote the new leader's name.
+4. A member that holds the key is promoted without an election.
+
+Killing or freezing a process does not trigger it, because it takes a stale etcd member that answers.
+
+| Option | Verdict |
+|---|---|
+| The `etcd` (v2) client, which renews with `prevValue` | Chosen. The same sequence kept the row, and the old primary returned as a standby. Debian's etcd 3.4 has the API behind `enable-v2` |
+| A `pre_promote` script that checks the synchronous state | Not built: in the log, Patroni had rewritten that state before it promoted |
+| A newer Patroni | Not in Debian 12 |
+
+The v2 client still takes a key that is absent. A stale member could therefore return as the primary
+if it reconnects exactly while a second failover has no leader. That needs two faults, and was not tested.
+
+## A rolling restart gave one 502
+
+A gateway exited as soon as its last stream had ended, which under short requests was before
+HAProxy's health check had failed. A connection that it had accepted but not yet read was closed
+without a response.
+
+| Option | Verdict |
+|---|---|
+| `retry-on empty-response` in HAProxy | Rejected: a gateway that crashes after the commit looks the same, so a request could run twice |
+| Close the listener, then answer the accepted connections | Rejected: the kernel resets connections that are still in the accept queue |
+| Answer 503 for a minimum time (`--min-drain-time`) | Chosen, with 2 s against a health check that fails within 1 s. It is 20 ms by default, because without a load balancer it only delays the exit |
+
+HAProxy retries a 503, which is safe because nothing was accepted. The cost is that under overload a
+refused request is offered up to three times.

@@ -1,0 +1,211 @@
+"""Follows docs/deployment.md on hosts made of namespaces."""
+
+import base64
+import contextlib
+import re
+import signal
+
+import pytest
+
+from conftest import create_temporary_directory
+from harness.client import Client
+from harness.deployment import CLIENT_ADDRESS, Deployment, StreamLoad, try_get_json
+from harness.load import LONG_BODY, SHORT_BODY, wait_for_record
+from harness.namespaces import can_create_hosts, enter_private_network
+from harness.program import wait_until
+
+pytestmark = pytest.mark.skipif(not can_create_hosts(), reason="needs root and namespaces")
+
+HOST_ROLES = {"control-1": ["ledger", "controller"],
+              "control-2": ["ledger", "controller"],
+              "control-3": ["ledger"],
+              "worker-1": ["gateway", "orchestrator", "expert-host"],
+              "worker-2": ["gateway", "orchestrator", "expert-host"],
+              "proxy": ["load-balancer"]}
+LEDGER_HOSTS = ["control-1", "control-2", "control-3"]
+LEDGER_UNITS = {"moeserve-etcd.service", "moeserve-ledger.service"}
+WORKER_ROLES = ["expert-host", "gateway", "orchestrator"]
+
+
+def get_ledger_roles(host):
+    """Returns the Patroni role of each running member."""
+    cluster = try_get_json(Client(f"http://{host.address}:2378", None), "/cluster") or {}
+    return {member["name"]: member["role"] for member in cluster.get("members", [])
+            if member["state"] in ("running", "streaming")}
+
+
+def wait_for_replication(host):
+    """Returns the name of the primary once all members run."""
+    def find_primary():
+        names = {role: name for name, role in get_ledger_roles(host).items()}
+        return set(names) == {"leader", "sync_standby", "replica"} and names["leader"]
+    return wait_until(find_primary, "a primary and two standbys")
+
+
+def get_active_roles(admin, machine):
+    status = try_get_json(admin, "/admin/status") or {"nodes": []}
+    return sorted(node["role"] for node in status["nodes"]
+                  if node["machine"] == machine and node["state"] == "active")
+
+
+def wait_for_worker(admin, host):
+    wait_until(lambda: get_active_roles(admin, host.name) == WORKER_ROLES, f"{host.name} to join")
+    gateway = Client(f"http://{host.address}:8000", None)
+    wait_until(lambda: try_get_json(gateway, "/health") is not None, f"{host.name} to be healthy")
+
+
+def count_accepted_requests(deployment, host):
+    password = (deployment.directory / "output/secrets/metrics-password").read_text()
+    credentials = base64.b64encode(f"user:{password}".encode()).decode()
+    metrics = Client(f"http://{host.address}:10000", None).request(
+        "GET", "/metrics", headers={"Authorization": f"Basic {credentials}"}).content.decode()
+    return sum(float(line.split()[-1]) for line in metrics.splitlines()
+               if line.startswith("moeserve_gateway_accepted_requests_total"))
+
+
+def wait_for_traffic(deployment, host):
+    initial_count = count_accepted_requests(deployment, host)
+    wait_until(lambda: count_accepted_requests(deployment, host) > initial_count,
+               f"HAProxy to use {host.name}")
+
+
+def stream_after_failover(survivor, old_primary, client):
+    """Returns a stream that a new primary has accepted and settled."""
+    wait_until(lambda: "leader" in (role for name, role in get_ledger_roles(survivor).items()
+                                    if name != old_primary.name), "a new primary")
+
+    def try_request():
+        with contextlib.suppress(AssertionError):  # Raised for a 503.
+            return client.open_stream(SHORT_BODY)
+    stream = wait_until(try_request, "an accepted request").read_to_end()
+    assert stream.is_done, stream.error
+    return stream
+
+
+def assert_billed_once(client, streams):
+    usage = wait_until(lambda: try_get_json(client, "/v1/usage"), "the usage")
+    assert usage["requests"] == len(streams)
+    assert usage["expert_calls"] == sum(stream.usage["expert_calls"] for stream in streams)
+
+
+@pytest.fixture(scope="module")
+def deployment():
+    with create_temporary_directory() as directory, enter_private_network(CLIENT_ADDRESS):
+        deployment = Deployment(directory)
+        try:
+            deployment.add_hosts(HOST_ROLES)
+            wait_for_replication(deployment.hosts["control-1"])
+            yield deployment
+        finally:
+            deployment.destroy()
+
+
+@pytest.fixture
+def admin(deployment):
+    admin = deployment.make_admin_client(f"http://{deployment.hosts['proxy'].address}")
+    for name in ("worker-1", "worker-2"):
+        wait_for_worker(admin, deployment.hosts[name])
+    return admin
+
+
+@pytest.fixture
+def client(deployment, admin, request):
+    """A new tenant's client of the HAProxy endpoint."""
+    key = admin.request("PUT", f"/admin/tenants/{request.node.name[:64]}",
+                        {"expert_calls_per_second": None}).parse_json(201)["api_key"]
+    for name in ("worker-1", "worker-2"):
+        gateway = Client(f"http://{deployment.hosts[name].address}:8000", key)
+        wait_until(lambda: try_get_json(gateway, "/v1/usage"), "the new key")
+    return Client(admin.base_url, key)
+
+
+def test_systemd_accepts_the_units(deployment):
+    for host in deployment.hosts.values():
+        result = host.run("systemd-analyze", "verify", "moeserve.target", *host.list_units())
+        assert result.stderr == ""  # Unknown settings are only warnings.
+        assert host.run("systemctl", "is-enabled", "moeserve.target").stdout == "enabled\n"
+
+
+def test_secrets_are_readable_only_by_their_service(deployment):
+    def can_read(user, name):
+        command = ["runuser", "-u", user, "--", "cat", f"/etc/moeserve/{name}"]
+        return deployment.hosts["control-1"].run(*command, check=False).returncode == 0
+
+    assert can_read("moeserve", "ledger-url") and not can_read("nobody", "ledger-url")
+    assert can_read("postgres", "etcd.key") and not can_read("moeserve", "etcd.key")
+
+
+def test_disconnect_reaches_the_gateway_through_haproxy(client):
+    stream = client.open_stream(LONG_BODY).read_tokens(3)
+    assert client.get_json(f"/v1/requests/{stream.request_id}")["status"] == "running"
+    stream.close()
+
+    record = wait_for_record(client, stream.request_id, "failed")
+    assert 3 <= record["usage"]["completion_tokens"] < LONG_BODY["max_tokens"]
+
+
+def test_rolling_restart_fails_no_request(deployment, admin, client):
+    with StreamLoad(client, deployment.model_directory) as load:
+        for name in ("control-1", "control-2", "worker-1", "worker-2"):
+            host = deployment.hosts[name]
+            for unit in sorted(set(host.list_units()) - LEDGER_UNITS):
+                load.wait_for_progress()
+                assert host.stop_unit(unit) == 0
+                host.start_unit(unit)
+                if name.startswith("worker"):
+                    wait_for_worker(admin, host)
+                    wait_for_traffic(deployment, host)
+        load.wait_for_progress()
+
+    assert_billed_once(client, load.streams)
+
+
+def test_adding_and_draining_a_host_fails_no_request(deployment, admin, client):
+    with StreamLoad(client, deployment.model_directory) as load:
+        deployment.add_hosts({"worker-3": WORKER_ROLES})
+        host = deployment.hosts["worker-3"]
+        wait_for_worker(admin, host)
+        deployment.hosts["proxy"].signal_unit("moeserve-load-balancer.service", signal.SIGUSR2)
+        wait_for_traffic(deployment, host)
+
+        for unit in reversed(host.list_units()):
+            assert host.stop_unit(unit) == 0
+        wait_until(lambda: not get_active_roles(admin, host.name), "worker-3 to leave")
+        load.wait_for_progress()
+
+    assert_billed_once(client, load.streams)
+
+
+def test_primary_that_was_cut_off_returns_as_a_standby(deployment, client):
+    old_primary = deployment.hosts[wait_for_replication(deployment.hosts["control-1"])]
+    survivor = deployment.hosts[next(name for name in LEDGER_HOSTS if name != old_primary.name)]
+
+    with old_primary.cut_link():
+        stream = stream_after_failover(survivor, old_primary, client)
+
+    wait_until(lambda: get_ledger_roles(old_primary).get(old_primary.name) == "replica",
+               "the old primary to follow")
+    assert wait_for_replication(old_primary) != old_primary.name
+    assert_billed_once(client, [stream])
+
+
+def test_replacing_the_primary_host_loses_no_request(deployment, client):
+    streams = [client.open_stream(SHORT_BODY).read_to_end()]
+    lost_host = deployment.hosts[wait_for_replication(deployment.hosts["control-1"])]
+    survivor = deployment.hosts[next(name for name in LEDGER_HOSTS if name != lost_host.name)]
+    lost_host.destroy()
+    streams.append(stream_after_failover(survivor, lost_host, client))
+
+    def run_etcdctl(*arguments):
+        return survivor.run("sh", "/etc/moeserve/etcdctl.sh", *arguments).stdout
+
+    member_id = re.search(rf"(\w+): name={lost_host.name} ", run_etcdctl("member", "list"))[1]
+    run_etcdctl("member", "remove", member_id)
+    run_etcdctl("member", "add", lost_host.name, f"https://{lost_host.address}:2380")
+    new_host = deployment.create_host(lost_host.name, lost_host.address)
+    new_host.run("sed", "-i", 's/"new"/"existing"/', "/etc/moeserve/etcd.yml")
+    for unit in new_host.list_units():
+        new_host.start_unit(unit)
+
+    assert wait_for_replication(new_host) != new_host.name
+    assert_billed_once(client, streams)
