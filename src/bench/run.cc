@@ -141,9 +141,11 @@ class Run {
     if (options_.mode == RunMode::kProbe) {
       return now_s < window_.end_s + kProbeOverrunSeconds;
     }
-    // Another shard's measured requests may still need this shard's load.
+    // Another shard's measured requests may still need this shard's trace. A
+    // closed loop has no end of its own.
+    const RunSettings& settings = options_.settings;
     if (progress.active_measured_count == 0 &&
-        options_.settings.shard_count == 1) {
+        (settings.shard_count == 1 || settings.concurrency > 0)) {
       generator.StopArrivals();
     }
     return !generator.IsIdle();
@@ -252,13 +254,19 @@ absl::StatusOr<RunOutput> RunWorkload(const Deployment& deployment,
                                       RunOptions options) {
   options.client.format = workload_options.format;
   options.settings.tenant_count = workload_options.tenant_count;
-  Load load{.concurrency = options.settings.concurrency};
-  if (load.concurrency == 0) {
+  Load load;
+  if (options.settings.concurrency == 0) {
     load.trace = GenerateRunTrace(workload_options, options);
   } else {
+    const Shard shard{options.shard_index, options.settings.shard_count};
+    load.concurrency =
+        (options.settings.concurrency + shard.count - 1 - shard.index) /
+        shard.count;
     load.generate_request =
-        [workload = Workload(workload_options, options.settings.seed)](
-            uint64_t index) { return workload.GenerateRequest(index); };
+        [workload = Workload(workload_options, options.settings.seed),
+         shard](uint64_t index) {
+          return workload.GenerateRequest(index * shard.count + shard.index);
+        };
   }
   return RunLoad(deployment, std::move(load), options);
 }

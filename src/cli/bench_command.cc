@@ -162,8 +162,7 @@ void AddShardFlags(CLI::App& app, CommandOptions& options) {
       ->delimiter('/')
       ->expected(2)
       ->type_name("INDEX/COUNT")
-      ->needs(start_time, "--seed")
-      ->excludes("--concurrency");
+      ->needs(start_time, "--seed");
   app.add_option("--write-result", options.result_output_file,
                  "Write this shard's totals to a file for --merge");
   app.add_option("--merge", options.merge_files,
