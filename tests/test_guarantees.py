@@ -25,7 +25,7 @@ def test_promises_hold_under_faults(name, tmp_path):
 
 
 def test_billed_calls_equal_executed_calls(tmp_path):
-    history = run_harness(tmp_path, "--rate=20", "--duration=8", "--nodes=2", "--uninterrupted",
+    history = run_harness(tmp_path, "--rate=20", "--duration=8", "--nodes=2", "--behaviors=read",
                           "--orchestrator-flag=--no-hedging",
                           "--orchestrator-flag=--suspect-timeout=60", "--faults")
 

@@ -15,7 +15,7 @@ from faults.testing import run_harness
 @pytest.fixture(scope="module")
 def recorded_history(tmp_path_factory):
     history = run_harness(tmp_path_factory.mktemp("checker"), "--rate=20", "--duration=4",
-                          "--nodes=2", "--uninterrupted", "--orchestrator-flag=--no-hedging",
+                          "--nodes=2", "--behaviors=read", "--orchestrator-flag=--no-hedging",
                           "--orchestrator-flag=--suspect-timeout=60", "--faults")
     return types.SimpleNamespace(run=history.run, requests=list(add_references(
         read_requests(history.directory), history.directory / "model")))

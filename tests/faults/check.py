@@ -32,7 +32,8 @@ class Checker:
             for row in tenant["rows"]:
                 self._rows[index, row["seed"]].append(row)
         self.violations = collections.defaultdict(list)
-        self.counts = collections.Counter(faults=len(self._fault_log.faults))
+        self.counts = collections.Counter()
+        self._last_arrival_time = 0
 
     def _add_violations(self, violations, prefix=""):
         for rule, message in violations:
@@ -53,6 +54,7 @@ class Checker:
             f"request {request.index} ({request.behavior}): ")
 
     def _count_request(self, request):
+        self._last_arrival_time = max(self._last_arrival_time, request.attempts[0].start_time)
         self.counts.update(requests=1, accepted=bool(request.request_id),
                            tokens=request.received_count)
         for response in request.attempts:
@@ -67,6 +69,8 @@ class Checker:
     def check_run(self):
         """Call after the last request."""
         run = self._run
+        self.counts["faults under load"] = len(
+            self._fault_log.find_faults(run["start_time"], self._last_arrival_time))
         self._add_violations(ledger_checks.check_usage(run))
         self._add_violations(ledger_checks.check_nodes(run))
         self._add_violations(self._prefix_check.check())

@@ -129,10 +129,11 @@ class RequestDriver:
         if self._behavior.startswith("pause"):
             exchange.log["is_paused"] = True
             await asyncio.sleep(self._random.uniform(0.5, 3))
-        if self._behavior == "cancel":
+        if self._behavior.endswith("cancel"):
             self._tasks.create_task(self._cancel())
-        elif self._behavior == "pause_and_cancel":
-            await self._cancel()
+        if self._behavior == "pause_and_cancel":
+            # The read races with the gateway's settlement of the unacknowledged tokens.
+            await asyncio.sleep(self._random.uniform(0, 1.2))
         elif self._behavior == "take_over":
             exchange.log["is_taken_over"] = True
             self._tasks.create_task(self._read_response())

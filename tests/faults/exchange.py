@@ -9,6 +9,8 @@ import urllib.parse
 CONNECT_TIMEOUT_SECONDS = 2
 # Above the longest promised stall and the gateway's settlement timeout.
 READ_TIMEOUT_SECONDS = 12
+# A response that is not streamed is silent for all of its generation.
+NON_STREAMING_TIMEOUT_SECONDS = 60
 SMALL_RECEIVE_BUFFER_BYTES = 2048
 
 
@@ -18,7 +20,7 @@ class Exchange:
     complete     the response ended as its HTTP framing says
     unconnected  nothing was sent
     dropped      the gateway's side closed or reset the connection
-    timeout      the client closed it after READ_TIMEOUT_SECONDS of silence
+    timeout      the client closed it after a read timeout
     closed       the client closed it on purpose
     """
 
@@ -31,6 +33,7 @@ class Exchange:
         self._socket.setblocking(False)
         self._buffer = b""
         self._receive_time = None
+        self._read_timeout = READ_TIMEOUT_SECONDS
 
     def shrink_receive_buffer(self):
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, SMALL_RECEIVE_BUFFER_BYTES)
@@ -44,6 +47,8 @@ class Exchange:
 
     async def run(self, method, path, headers, body=None, handle_token=None):
         """Fills `log`. Awaits handle_token(self, position), and closes if that returns True."""
+        if body and not body.get("stream"):
+            self._read_timeout = NON_STREAMING_TIMEOUT_SECONDS
         ending = "unconnected"
         try:
             loop = asyncio.get_running_loop()
@@ -66,7 +71,7 @@ class Exchange:
         return self.log
 
     async def _receive(self):
-        async with asyncio.timeout(READ_TIMEOUT_SECONDS):
+        async with asyncio.timeout(self._read_timeout):
             data = await asyncio.get_running_loop().sock_recv(self._socket, 65536)
         if not data:
             raise ConnectionError("end of file")

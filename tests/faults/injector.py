@@ -17,6 +17,10 @@ from harness.client import Client
 from harness.program import run_moeserve, wait_until
 
 MODEL_KINDS = ("other_model", "corrupt_weights", "truncated_weights")
+# These faults last until a log reports them with this text.
+REPORT_TEXTS = {"other_model": "different model", "corrupt_weights": "is corrupt",
+                "truncated_weights": "is truncated", "damage_frames": "checksum mismatch"}
+REPORT_TIMEOUT_SECONDS = 60
 DAMAGED_BYTE_COUNT = 400
 DAMAGED_PACKET_PERCENT = 5
 
@@ -44,6 +48,19 @@ def wait_until_listening(node):
             return (connection.connect_ex(("127.0.0.1", node.port)) == 0
                     or (node.role != "postgres" and node.process.poll() is not None))
     wait_until(try_connect, f"{node.name} to listen")
+
+
+def wait_for_report(text, log_sizes):
+    """Returns whether a log gets the text beyond its earlier size, within the timeout."""
+    deadline = time.time() + REPORT_TIMEOUT_SECONDS
+    while time.time() < deadline:
+        for path, size in log_sizes.items():
+            with open(path, "rb") as log_file:
+                log_file.seek(size)
+                if text.encode() in log_file.read():
+                    return True
+        time.sleep(0.1)
+    return False
 
 
 class Injector:
@@ -93,8 +110,11 @@ class Injector:
                            "start_time": time.time()}
             print(f"{time.strftime('%T')} {fault['kind']} {' '.join(log['nodes'])} for "
                   f"{fault['duration']:.1f} s", file=sys.stderr)
+            log_sizes = {node.log_path: os.path.getsize(node.log_path) for node in self._nodes}
             with self._apply_fault(nodes, generator, log):
                 time.sleep(fault["duration"])
+                if fault["kind"] in REPORT_TEXTS:
+                    log["is_reported"] = wait_for_report(REPORT_TEXTS[fault["kind"]], log_sizes)
             log["end_time"] = time.time()
         return [*crash_logs, log]
 

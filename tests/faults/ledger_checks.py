@@ -1,5 +1,6 @@
 """Checks of the ledger against what clients received. Each yields (rule, message)."""
 
+from faults.history import SETTLEMENT_SECONDS
 from faults.workload import TENANT_LIMITS
 from harness.expectations import EXPERTS_PER_TOKEN, LAYER_COUNT, count_expert_calls
 
@@ -21,7 +22,11 @@ def get_delivery_bounds(request, attempts, fault_log):
     least = 0
     for response in generations:
         least = max(least, response.starting_after + 1)
-        if response.is_done or not fault_log.may_lose_settlement(response):
+        # A takeover raises the epoch, after which the previous owner can settle nothing.
+        is_superseded = any(
+            response.start_time < other.start_time < response.end_time + SETTLEMENT_SECONDS
+            for other in generations)
+        if response.is_done or not (is_superseded or fault_log.may_lose_settlement(response)):
             least = max(least, response.received_count)
     return least, len(request.reference["token_ids"]) if may_have_unread_tokens else most
 
@@ -170,6 +175,9 @@ def check_nodes(run):
     for fault in run["faults"] or []:
         if fault["kind"] == "crash" or fault.get("exit_status"):
             yield "crash", f"{fault['nodes']} exited with status {fault['exit_status']}"
-    for role, name in (("gateway", "stream_count"), ("orchestrator", "session_count")):
+        if not fault.get("is_reported", True):
+            yield "unreported_damage", f"no log reports {fault}"
+    for role, name in (("gateway", "stream_count"), ("orchestrator", "session_count"),
+                       ("orchestrator", "kv_bytes")):
         if count := sum_counter(run["status_after"], role, name):
             yield "leaked_stream", f"{name} of the {role}s is {count} after the last request"

@@ -36,8 +36,8 @@ def add_load_arguments(parser):
     parser.add_argument("--rate", type=float, default=50, help="requests per second")
     parser.add_argument("--duration", type=float, default=30, help="seconds of arrivals")
     parser.add_argument("--client-processes", type=int, default=1)
-    parser.add_argument("--uninterrupted", action="store_true",
-                        help="clients never cancel, pause, repeat or disconnect")
+    parser.add_argument("--behaviors", nargs="+", choices=BEHAVIOR_WEIGHTS,
+                        default=list(BEHAVIOR_WEIGHTS), help="what clients do; default: all")
 
 
 def call_any_gateway(cluster, api_key, method, path, body=None):
@@ -89,12 +89,11 @@ def read_settled_ledger(cluster, api_keys):
 
 
 async def send_shard(arguments, cluster, api_keys, shard, start_time):
-    behaviors = list(UNINTERRUPTED_BEHAVIORS if arguments.uninterrupted else BEHAVIOR_WEIGHTS)
     arrivals = random.Random(f"arrivals {arguments.seed} {shard}")
     path = arguments.output_directory / f"requests-{shard}.jsonl.gz"
 
     async def send_request(index):
-        request = make_request(arguments.seed, index, behaviors)
+        request = make_request(arguments.seed, index, arguments.behaviors)
         await RequestDriver(request, cluster["gateways"], api_keys).run()
         history_file.write(json.dumps(request) + "\n")
 
@@ -137,7 +136,8 @@ def record_history(arguments, cluster, inject_faults=lambda: None):
     """Writes the history. inject_faults() runs during the load, and returns the fault log."""
     api_keys = create_tenants(cluster)
     run = {"gateway_count": len(cluster["gateways"]), "status_before": get_status(cluster),
-           "is_uninterrupted": arguments.uninterrupted, "start_time": time.time() + 1,
+           "is_uninterrupted": set(arguments.behaviors) <= UNINTERRUPTED_BEHAVIORS,
+           "start_time": time.time() + 1,
            "request_count": round(arguments.rate * arguments.duration)}
     with concurrent.futures.ProcessPoolExecutor(
             arguments.client_processes, multiprocessing.get_context("spawn")) as processes, \

@@ -74,8 +74,9 @@ def check_endings(request, fault_log):
         elif response.ending == "dropped" and fault_log.is_known:
             # The gateway resets a connection whose last tokens are not acknowledged in time.
             is_expected = response.half_close_time or response.is_paused
-            if not is_expected and not fault_log.find_gateway_faults(response, response.end_time):
-                yield "silent_ending", "a gateway without a fault dropped the connection"
+            faults = fault_log.find_gateway_faults(response, response.end_time)
+            if not is_expected and all(fault["kind"] in ("drain", "cut_link") for fault in faults):
+                yield "silent_ending", "a live gateway dropped the connection"
     if (request.generations and request.behavior not in NON_RESUMING_BEHAVIORS
             and not any(response.is_successful or response.status == 409
                         for response in request.attempts)):

@@ -10,12 +10,15 @@ OUTCOME_LIMIT_SECONDS = 1
 EXPIRY_LIMIT_SECONDS = 30
 CHECKPOINT_LIMIT_SECONDS = 1
 ELECTION_LIMIT_SECONDS = 5
+# The gateway's --ledger-timeout, which starts after an admission of at most 1 s.
+REFUSAL_LIMIT_SECONDS = 6
 # A fault counts as active for this long after its end, while nodes reconnect.
 RECOVERY_SECONDS = 2
 LEDGER_RECOVERY_SECONDS = 5
 GAP_LIMITS = {"no fault": GAP_LIMIT_SECONDS, "controller": GAP_LIMIT_SECONDS,
               "postgres": GAP_LIMIT_SECONDS, "gateway": GAP_LIMIT_SECONDS,
-              "expert-host": GAP_LIMIT_SECONDS, "orchestrator": FAILOVER_LIMIT_SECONDS}
+              "expert-host": GAP_LIMIT_SECONDS, "resume": FAILOVER_LIMIT_SECONDS,
+              "orchestrator": FAILOVER_LIMIT_SECONDS}
 MEASURED_GAP_SECONDS = 0.1
 
 
@@ -49,6 +52,8 @@ class TimeChecks:
             if not response.is_paused:
                 yield from self._check_gaps(request, response)
             yield from self._check_interruption(request, response)
+        yield from self._check_refusal_time(request)
+        yield from self._check_cancel_time(request)
         if request.row:
             yield from self._check_outcome_time(request)
             yield from self._check_checkpoint_age(request)
@@ -62,15 +67,20 @@ class TimeChecks:
         if response.ending == "timeout" and response.received_count < len(
                 request.reference["token_ids"]):
             times.append(response.end_time)
+        # A resume sends the stored tokens at once, and then waits for their replay.
+        is_replay_pending = response.kind == "resume" or any(
+            other.status in (None, 200) and other.ending != "unconnected"
+            for other in request.attempts if other.start_time < response.start_time)
         for start_time, end_time in zip(times, times[1:]):
             if end_time - start_time < MEASURED_GAP_SECONDS:
                 continue
             faults = self._fault_log.find_faults(start_time, end_time, RECOVERY_SECONDS)
             if not any(interrupts_stream(fault, response) for fault in faults):
-                role = max(["no fault"] + [fault["role"] for fault in faults],
-                           key=list(GAP_LIMITS).index)
-                yield from self._check_bound(f"gap ({role})", end_time - start_time,
-                                             GAP_LIMITS[role], faults)
+                cause = max(["resume" if is_replay_pending else "no fault",
+                             *(fault["role"] for fault in faults)], key=list(GAP_LIMITS).index)
+                yield from self._check_bound(f"gap ({cause})", end_time - start_time,
+                                             GAP_LIMITS[cause], faults)
+            is_replay_pending = False
 
     def _check_interruption(self, request, response):
         """The failure of one orchestrator, expert host or controller ends no connection."""
@@ -82,6 +92,30 @@ class TimeChecks:
                 or self._is_ledger_affected(response, response.start_time, response.end_time)
                 or any(interrupts_stream(fault, response) for fault in faults)):
             yield "interrupted", f"a stream that could have continued got {response.error}"
+
+    def _check_refusal_time(self, request):
+        """While PostgreSQL is down, a new request gets its 503 instead of waiting."""
+        for response in request.attempts:
+            faults = self._fault_log.find_faults(response.start_time, response.end_time,
+                                                 RECOVERY_SECONDS)
+            if ("stream" in request.body and response.status in (None, 503)
+                    and {fault["role"] for fault in faults} - {"controller"} == {"postgres"}):
+                yield from self._check_bound("refusal without ledger",
+                                             response.end_time - response.start_time,
+                                             REFUSAL_LIMIT_SECONDS, faults)
+
+    def _check_cancel_time(self, request):
+        """A cancel call on any gateway ends the stream."""
+        stream = request.generations[0] if request.behavior == "cancel" and request.row else None
+        cancel = next((response for response in request.responses if response.kind == "cancel"),
+                      None)
+        if stream and cancel and cancel.status == 200 and not any(
+                self._is_ledger_affected(response, cancel.start_time, stream.end_time)
+                or self._fault_log.find_gateway_faults(response, stream.end_time)
+                for response in (stream, cancel)):
+            yield from self._check_bound(
+                "end after cancel", stream.end_time - cancel.start_time, OUTCOME_LIMIT_SECONDS,
+                self._fault_log.find_faults(cancel.start_time, stream.end_time))
 
     def _check_outcome_time(self, request):
         """Bounds the time for which a request stays `running` after its client has left."""

@@ -23,7 +23,7 @@ BEHAVIOR_WEIGHTS = {
     "pause_and_cancel": 2,
 }
 # With only these, billed calls must equal executed calls.
-UNINTERRUPTED_BEHAVIORS = ("read", "abandon")
+UNINTERRUPTED_BEHAVIORS = {"read", "abandon"}
 NON_STREAMING_BEHAVIORS = ("read", "abandon", "reread", "repeat")
 WORDS = "the harbor river café night 東京 stone light über market 🙂 winter road".split()
 # Short enough to occur, and most of them span two tokens.
