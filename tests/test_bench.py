@@ -3,11 +3,13 @@
 import json
 import os
 import signal
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness.program import run_moeserve, wait_until
+from harness.program import REPOSITORY_ROOT, run_moeserve, wait_until
 
 LIGHT_LOAD = ["--rate=10", "--duration=1", "--prompt-mean=40", "--output-mean=6"]
 
@@ -115,6 +117,19 @@ def test_drives_any_openai_server_without_verification(cluster):
 
     assert report["checks"]["tokens_received"] > 0
     assert report["checks"]["tokens_verified"] == 0
+
+
+def test_plots_read_a_report(cluster, temporary_directory):
+    report_file = temporary_directory / "report.json"
+    report_file.write_text(json.dumps(run_bench(get_cluster_flag(cluster), *LIGHT_LOAD)))
+    plot_file = temporary_directory / "plot.svg"
+
+    for plot in [["latency", "--series", "my label", report_file],
+                 ["gaps", report_file, "--event", "1", "my label"]]:
+        subprocess.run([sys.executable, REPOSITORY_ROOT / "tools/plot_bench.py", *plot,
+                        f"--output={plot_file}"], check=True)
+
+        assert "my label" in plot_file.read_text()
 
 
 def test_scenario_reports_targets_and_leaves_no_cluster(temporary_directory):

@@ -48,6 +48,9 @@ absl::StatusOr<FaultResults> CompareDefenses(ScenarioRunner& runner,
   runner.AddFigure("stalled tokens, no fault", GetStalledFraction(healthy));
   runner.AddFigure("stalled tokens, defense off",
                    GetStalledFraction(results.defense_off));
+  // An overloaded baseline would make the rise of the gap look small.
+  runner.ExpectAtLeast("good fraction, no fault", healthy.Get("/good_fraction"),
+                       kMinGoodFraction);
   runner.ExpectAtMost("stalled tokens", GetStalledFraction(defended), 0.005);
   runner.ExpectAtMost("rise of p99 gap, ms",
                       defended.Get("/gap_ms/p99") - healthy.Get("/gap_ms/p99"),
