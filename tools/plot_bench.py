@@ -69,15 +69,18 @@ def plot_block_size(arguments: argparse.Namespace) -> Any:
     titles = {"goodput_per_core": "Goodput per core, tokens/s", "gap_p99_ms": "p99 gap, ms",
               "cold_ttft_ms": "Cold first token, ms", "night_gb_seconds": "Quiet night, GB-seconds"}
     figure, panels = create_panels("Experts per block", list(titles.values()))
+    rows_by_preset: dict[str, list[Report]] = {}
     for report in map(read_report, arguments.reports):
-        rows = report["figures"]["block_sizes"]
+        rows_by_preset.setdefault(report["preset"], []).extend(report["figures"]["block_sizes"])
+    for preset, rows in rows_by_preset.items():
+        rows.sort(key=lambda row: int(row["block_size"]))
         sizes = [row["block_size"] for row in rows]
         for panel, field in zip(panels, titles):
-            panel.plot(sizes, [row[field] for row in rows], "o-", label=report["preset"])
+            panel.plot(sizes, [row[field] for row in rows], "o-", label=preset)
             panel.set_xscale("log", base=2)
             panel.set_xticks(sizes, labels=sizes)
     for panel in panels:
-        panel.set_ylim(bottom=0)
+        panel.set_yscale("log")
     panels[0].legend()
     return figure
 
@@ -94,7 +97,7 @@ def parse_arguments() -> argparse.Namespace:
     gaps.add_argument("--event", nargs=2, action="append", default=[],
                       metavar=("SECONDS", "LABEL"), help="a time to mark; repeatable")
     block_size = plots.add_parser("block-size", help="the sweep of --scenario block-size")
-    block_size.add_argument("reports", nargs="+", type=Path, help="one for each preset")
+    block_size.add_argument("reports", nargs="+", type=Path, help="joined by preset")
     for command, plot in [(latency, plot_latency), (gaps, plot_gaps),
                           (block_size, plot_block_size)]:
         command.add_argument("--output", type=Path, required=True, help="a .svg or .png file")

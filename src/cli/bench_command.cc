@@ -223,6 +223,11 @@ void AddScenarioFlags(CLI::App& app, ScenarioOptions& options) {
          "Factor on all durations and on the idle timeout, for a rehearsal")
       ->check(CheckRange(0.01, 100))
       ->needs(scenario);
+  app.add_option(
+         "--select", options.selection,
+         "Run only the parts of office-day, quiet-night, replica-stability, "
+         "skew or noisy-tenant whose names contain this text")
+      ->needs(scenario);
   app.add_option("--block-sizes", options.block_sizes,
                  "Block sizes of block-size and quiet-night")
       ->delimiter(',')

@@ -61,6 +61,8 @@ double GetMeanCopyCount(const CaseResult& result) {
 absl::Status RunDayCase(ScenarioRunner& runner, const Trace& trace,
                         bool has_locality) {
   const std::string name = has_locality ? "with locality" : "without locality";
+  if (!runner.IsSelected(name)) return absl::OkStatus();
+
   const Window window = {0,
                          runner.Scale(kSecondsPerHour) * kHourlyLoads.size()};
   MemoryTracker tracker(runner.GetIdleTimeout());
@@ -115,10 +117,11 @@ absl::Status RunQuietNight(ScenarioRunner& runner) {
   }
   json::array rows;
   for (const auto& [name, cluster] : variants) {
+    if (!runner.IsSelected(name)) continue;
     ASSIGN_OR_RETURN(
         const CaseResult result,
         runner.RunCase(BuildQuietNightCase(runner, name, cluster)));
-    if (rows.empty()) {
+    if (name == variants.front().first) {
       runner.ExpectAtMost("mean resident copies of the experts",
                           GetMeanCopyCount(result), 0.5);
       runner.ExpectAtLeast("good fraction", result.Get("/good_fraction"), 1);

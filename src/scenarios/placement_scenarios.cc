@@ -24,10 +24,23 @@ struct TrafficPattern {
   double period_s;
 };
 
+void ExpectBalance(ScenarioRunner& runner, const std::string& name,
+                   const json::value& server) {
+  for (const char* measure : {"calls", "time"}) {
+    runner.ExpectAtMost(
+        fmt::format("{}: busiest host's {} over mean", name, measure),
+        GetJsonNumber(server,
+                      fmt::format("/busiest_host_{}_over_mean", measure)),
+        kMaxHostImbalance);
+  }
+}
+
 absl::Status RunStabilityCase(ScenarioRunner& runner, double rate,
                               const TrafficPattern& pattern, bool is_defended) {
   const std::string name =
       fmt::format("{}, defense {}", pattern.name, is_defended ? "on" : "off");
+  if (!runner.IsSelected(name)) return absl::OkStatus();
+
   const Window window = {0, runner.Scale(600)};
   Trace trace = runner.CreateWorkload(runner.options().workload)
                     .GenerateTrace(rate, window.end_s);
@@ -72,6 +85,9 @@ absl::Status RunStabilityCase(ScenarioRunner& runner, double rate,
 }
 
 absl::Status RunSkewCases(ScenarioRunner& runner, int host_count) {
+  if (!runner.IsSelected(fmt::format("{} hosts", host_count)))
+    return absl::OkStatus();
+
   const ClusterSpec cluster = ClusterSpec::WithHosts(host_count);
   ASSIGN_OR_RETURN(const double capacity, runner.GetCapacity(cluster));
   const Window window = runner.GetWindow();
@@ -97,8 +113,7 @@ absl::Status RunSkewCases(ScenarioRunner& runner, int host_count) {
                            {"hot_8_percent_share",
                             result.Get("/server/hot_8_percent_share")}});
     if (variant == variants.front().first) continue;
-    runner.ExpectAtMost(name + ": busiest host over mean", imbalance,
-                        kMaxHostImbalance);
+    ExpectBalance(runner, name, result.report.at("server"));
   }
   return absl::OkStatus();
 }
@@ -145,8 +160,7 @@ absl::Status RunCollapseCase(ScenarioRunner& runner, double rate,
     runner.AddFigure("busiest host, defense off", imbalance);
     return absl::OkStatus();
   }
-  runner.ExpectAtMost("busiest host over mean after 10 s", imbalance,
-                      kMaxHostImbalance);
+  ExpectBalance(runner, "after 10 s", balance);
   runner.ExpectAtMost("replicas that took calls while loading",
                       tracker.stats().premature_replica_count, 0);
   runner.ExpectAtLeast("good fraction", result.Get("/good_fraction"), 0.95);

@@ -16,7 +16,8 @@ namespace moeserve::bench {
 
 struct ScenarioOptions {
   std::string name;
-  std::string preset;  // Empty selects the scenario's own.
+  std::string preset;     // Empty selects the scenario's own.
+  std::string selection;  // Empty selects all parts.
   std::vector<std::string> up_flags;
   std::filesystem::path work_directory;  // Empty selects a temporary one.
   // Multiplies all durations and the idle timeout, for a rehearsal.
@@ -72,6 +73,11 @@ class ScenarioRunner {
 
   const ScenarioOptions& options() const { return options_; }
   const CoreSet& server_cores() const { return server_cores_; }
+
+  // Returns whether to run a part of the scenario that others do not need.
+  bool IsSelected(const std::string& part_name) const {
+    return part_name.find(options_.selection) != std::string::npos;
+  }
 
   double Scale(double seconds) const { return seconds * options_.time_scale; }
   double GetIdleTimeout() const { return Scale(60); }

@@ -37,7 +37,12 @@ absl::StatusOr<json::object> RunScenario(ScenarioOptions options) {
   }
   ScenarioRunner runner(std::move(options));
   RETURN_IF_ERROR(scenario.run(runner));
-  return runner.BuildReport();
+  json::object report = runner.BuildReport();
+  if (GetJsonArray(report.at("cases"), "").empty()) {
+    return absl::InvalidArgumentError("--select must match a case; got " +
+                                      runner.options().selection);
+  }
+  return report;
 }
 
 }  // namespace moeserve::bench

@@ -74,6 +74,7 @@ Case BuildSteadyCase(const ScenarioRunner& runner, const std::string& name,
 absl::Status RunNoisyCases(ScenarioRunner& runner, double capacity,
                            const std::string& name,
                            const WorkloadOptions& workload) {
+  if (!runner.IsSelected(name)) return absl::OkStatus();
   const int offender = runner.options().workload.tenant_count;
   ASSIGN_OR_RETURN(const RequestCost ordinary_cost,
                    EstimateCost(runner, runner.options().workload));
