@@ -1,6 +1,6 @@
 # Placement: what to replicate, and when to move it
 
-Cluster figures here come from one machine shared with other work (load average 20 to 58 on 32 cores). They are for tuning only. Simulated figures come from `cluster_benchmark`.
+Cluster figures here come from one machine shared with other work (load average 20 to 129 on 32 cores). They are for tuning only. Simulated figures come from `cluster_benchmark`.
 
 ## Problem
 
@@ -37,13 +37,22 @@ The 10 s windows above miss the target, so I compared the table's weights with t
 | 16 | 1.07 | 1.10 | 1.07 |
 | 30 | 1.03 | 1.25 | 1.18 |
 
-The plan is right. The dispatcher then drew a replica at random for each batch, a few prefill batches carry most rows, and its latency correction follows the noise of a busy machine. The remedy belongs in the dispatcher: choose by the deficit of rows.
+The plan is right. The dispatcher then drew a replica at random for each batch, a few prefill batches carry most rows, and its latency correction follows the noise of a busy machine. The dispatcher now chooses by the deficit of rows. With that, at block size 1 (40 s; then 10-25 s after a collapse to one topic):
+
+| Hosts | Replication | Tolerance, trigger | Executed | After the collapse | Copies |
+|---|---|---|---|---|---|
+| 16 | `whole-layer` | 8%, 11% | 1.06 | 1.07 | 1.50 |
+| 30 | `hot-blocks` | 8%, 11% | 1.11 | 1.09 | 1.10 |
+| 30 | `whole-layer` | 8%, 11% | 1.07, 1.16 | 1.22, 1.10 | 2.08, 2.12 |
+| 30 | `whole-layer` | 5%, 8% | 1.10, 1.07 | 1.07, 1.08 | 2.17, 2.12 |
+
+A plan that may be 11% off left too little of the 15% for the dispatcher, so the planner now allows 5% and replans at 8%. In the simulation that costs memory at 16 hosts (1.58 copies instead of 1.29) and almost none at 5, 30 or 61. The other tables of this entry predate that change.
 
 The simulation also understates memory at 16 hosts (1.29 against 1.56-1.79 copies). The cluster had 34-36 replicas where 31 suffice, because the plan grows out of the unreplicated one, and copies that were given up stay for an idle timeout.
 
 ## The planner
 
-It fills hosts to their fair share, first with the replicas that they have, and allows 8% of overload so that a small remainder needs no replica. The candidate replaces the current placement only if it is clearly better. Planning from the start each time, with a preference for what exists, keeps the replica count below layers plus hosts; a series of local moves would have needed separate logic to merge fragments.
+It fills hosts to their fair share, first with the replicas that they have, and allows a little overload so that a small remainder needs no replica. The candidate replaces the current placement only if it is clearly better. Planning from the start each time, with a preference for what exists, keeps the replica count below layers plus hosts; a series of local moves would have needed separate logic to merge fragments.
 
 Wrong guesses that the simulation caught:
 

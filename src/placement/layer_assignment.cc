@@ -12,7 +12,7 @@ namespace {
 
 // A host may exceed its fair share by this fraction, which avoids replicas for
 // small remainders.
-constexpr double kOverloadTolerance = 0.08;
+constexpr double kOverloadTolerance = 0.05;
 // An existing replica is dropped if it would get less than this fraction of its
 // host's fair share or of its layer's load, whichever is smaller.
 constexpr double kMinReplicaFraction = 0.1;

@@ -12,7 +12,7 @@
 namespace moeserve {
 namespace {
 
-constexpr double kMaxImbalance = 1.11;
+constexpr double kMaxImbalance = 1.08;
 constexpr double kMinImbalanceGain = 0.03;
 constexpr double kMinMemoryGain = 0.15;
 

@@ -61,7 +61,7 @@ TEST(PlacementPlannerTest, BalancesEveryHostCountWithFewReplicas) {
 
       const PlacementQuality quality = EvaluatePlacement(problem, placement);
       EXPECT_TRUE(quality.is_complete);
-      EXPECT_LE(quality.imbalance, 1.11);
+      EXPECT_LE(quality.imbalance, 1.08);
       EXPECT_LT(CountReplicas(placement), kLayout.layer_count + host_count);
       EXPECT_EQ(PlanPlacement(problem, placement), placement);
     }
