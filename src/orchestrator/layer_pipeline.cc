@@ -115,7 +115,7 @@ void LayerPipeline::FinishStep(const std::shared_ptr<Cohort>& cohort) {
     std::erase(cohorts_, cohort);
     SegmentList& segments = cohort->step->segments();
     for (const auto& segment : segments) RecordSegmentExit(*segment);
-    handlers_.on_pass_complete(std::move(segments));
+    handlers_.on_pass_complete(segments);
   } else if (cohort->step->batch()->row_count > 0) {
     CallExperts(cohort);
   } else {

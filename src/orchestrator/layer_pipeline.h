@@ -31,7 +31,7 @@ class LayerPipeline {
  public:
   struct Handlers {
     // The segments have passed all layers, and hold their sampled tokens.
-    std::function<void(SegmentList)> on_pass_complete;
+    std::function<void(const SegmentList&)> on_pass_complete;
     // Must stop the sequence.
     std::function<void(Sequence&, const absl::Status&)> on_sequence_failure;
     // GetActiveCohortCount() or in_flight_cost() may have fallen.

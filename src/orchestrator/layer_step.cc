@@ -91,8 +91,9 @@ void LayerStep::PlanPrefillTasks(double task_cost) {
 
 void LayerStep::PlanSampleTasks(int thread_count) {
   const int row_count =
-      std::ranges::stable_partition(segments_, &Segment::samples_token)
-          .begin() -
+      std::stable_partition(
+          segments_.begin(), segments_.end(),
+          [](const auto& segment) { return segment->samples_token; }) -
       segments_.begin();
   const int tile_size =
       std::clamp<int>(DivideRoundingUp(row_count, thread_count),

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "orchestrator/cost_model.h"
 
@@ -9,19 +10,25 @@ namespace moeserve {
 namespace {
 
 // Decode passes aim below the gap limit because their times vary.
-constexpr double kTargetGapFraction = 0.92;
-// Where round trips alone approach the gap limit, a pass still gets this part
-// of it for computing.
-constexpr double kMinComputeGapFraction = 0.25;
+constexpr double kTargetGapFraction = 0.95;
+// If round trips alone take this part of the gap limit, it cannot be met. The
+// target is then a multiple of them, so that requests are still served.
+constexpr double kMaxNetworkFraction = 0.65;
+constexpr double kTargetOverNetworkTime = 2.5;
+// The part of the gap limit that a decode pass is always planned to compute.
+constexpr double kMinComputeGapFraction = 0.2;
+// The base round trip falls at once, and rises with this time constant.
+constexpr double kBaseNetworkTimeConstantSeconds = 60;
+constexpr double kPrefillTimeConstantSeconds = 1;
 // The time of a prefill pass without its round trips.
 constexpr double kPrefillComputeSeconds = 0.18;
 // Decoding is fully paced once prefill is this far behind.
-constexpr double kFullPacingDelaySeconds = 0.2;
+constexpr double kFullPacingDelaySeconds = 0.1;
 constexpr int kMinPrefillCohortCount = 2;
 // A decode call may wait behind one prefill message on the same connection.
 constexpr int kMaxLocalPrefillRowCount = 2048;
 constexpr int kMaxRemotePrefillRowCount = 512;
-constexpr double kRemoteNetworkFraction = 0.3;
+constexpr auto kMinRemoteRoundTripTime = std::chrono::microseconds(600);
 // The time of a decode pass beyond its round trips, over its nominal cost.
 constexpr double kLocalDecodeFactor = 1.5;
 constexpr double kRemoteDecodeFactor = 5;
@@ -44,26 +51,51 @@ PacingPolicy::PacingPolicy(const ModelConfig& config,
                              layer_count_,
                          64 * prefill_row_cost_}} {}
 
-void PacingPolicy::SetRoundTripTime(Duration round_trip_time) {
+void PacingPolicy::Update(Duration round_trip_time, double prefill_cost,
+                          TimePoint now) {
+  const double elapsed_seconds =
+      ToSeconds(now - std::exchange(update_time_, now));
   network_time_ = layer_count_ * round_trip_time;
+  if (base_network_time_ == Duration::zero())
+    base_network_time_ = network_time_;
+  base_network_time_ = std::min(
+      network_time_,
+      base_network_time_ +
+          FromSeconds(ToSeconds(network_time_ - base_network_time_) *
+                      std::min(1.0, elapsed_seconds /
+                                        kBaseNetworkTimeConstantSeconds)));
+  smoothed_prefill_cost_ +=
+      (std::exchange(prefill_cost_, prefill_cost) - smoothed_prefill_cost_) *
+      std::min(1.0, elapsed_seconds / kPrefillTimeConstantSeconds);
 }
 
 void PacingPolicy::RecordPass(Priority priority, double cohort_cost,
                               double in_flight_cost, Duration pass_time) {
   // Only the rest of a pass grows with the load.
-  const Duration fixed_time = std::min(network_time_, pass_time * 9 / 10);
-  windows_[priority].RecordPass(cohort_cost, in_flight_cost,
-                                pass_time - fixed_time,
-                                GetTargetPassTime(priority) - fixed_time);
+  const Duration fixed_time = std::min(base_network_time_, pass_time * 9 / 10);
+  const Duration variable_time = pass_time - fixed_time;
+  const Duration target_time = GetTargetPassTime(priority) - fixed_time;
+  windows_[priority].RecordPass(cohort_cost, in_flight_cost, variable_time,
+                                target_time);
+  // The network has no priorities, so there prefill can delay decoding.
+  if (priority == Priority::kUrgent && IsRemote() &&
+      variable_time > target_time && prefill_cost_ > 0) {
+    const double prefill_cost =
+        std::min(prefill_cost_, windows_.background.size());
+    windows_.background.RecordPass(prefill_cost * cohort_cost / in_flight_cost,
+                                   prefill_cost, variable_time, target_time);
+  }
 }
 
 Duration PacingPolicy::GetTargetPassTime(Priority priority) const {
-  if (priority == Priority::kBackground)
+  if (priority == Priority::kBackground) {
     return network_time_ + FromSeconds(kPrefillComputeSeconds);
+  }
   const double gap_limit = ToSeconds(options_.gap_limit);
-  return std::max(
-      FromSeconds(kTargetGapFraction * gap_limit),
-      network_time_ + FromSeconds(kMinComputeGapFraction * gap_limit));
+  const double network_seconds = ToSeconds(base_network_time_);
+  return FromSeconds(network_seconds > kMaxNetworkFraction * gap_limit
+                         ? kTargetOverNetworkTime * network_seconds
+                         : kTargetGapFraction * gap_limit);
 }
 
 double PacingPolicy::GetPrefillRate() const {
@@ -71,8 +103,8 @@ double PacingPolicy::GetPrefillRate() const {
          ToSeconds(GetTargetPassTime(Priority::kBackground));
 }
 
-Duration PacingPolicy::GetDecodePeriod(double prefill_cost) const {
-  const double delay_seconds = prefill_cost / GetPrefillRate();
+Duration PacingPolicy::GetDecodePeriod() const {
+  const double delay_seconds = smoothed_prefill_cost_ / GetPrefillRate();
   return FromSeconds(std::min(1.0, delay_seconds / kFullPacingDelaySeconds) *
                      kTargetGapFraction * ToSeconds(options_.gap_limit));
 }
@@ -84,8 +116,9 @@ int PacingPolicy::GetDecodeCohortCount(double decode_cost) const {
   const double compute_seconds =
       layer_count_ * decode_cost / options_.threads.count;
   const double available_seconds =
-      ToSeconds(GetTargetPassTime(Priority::kUrgent) - network_time_);
-  const bool is_remote = GetNetworkFraction() > kRemoteNetworkFraction;
+      std::max(ToSeconds(GetTargetPassTime(Priority::kUrgent) - network_time_),
+               kMinComputeGapFraction * ToSeconds(options_.gap_limit));
+  const bool is_remote = IsRemote();
   return std::clamp<double>(
       std::ceil((is_remote ? kRemoteDecodeFactor : kLocalDecodeFactor) *
                 compute_seconds / available_seconds),
@@ -99,13 +132,11 @@ int PacingPolicy::GetPrefillCohortCount() const {
 }
 
 int PacingPolicy::GetMaxPrefillRowCount() const {
-  return GetNetworkFraction() > kRemoteNetworkFraction
-             ? kMaxRemotePrefillRowCount
-             : kMaxLocalPrefillRowCount;
+  return IsRemote() ? kMaxRemotePrefillRowCount : kMaxLocalPrefillRowCount;
 }
 
-double PacingPolicy::GetNetworkFraction() const {
-  return ToSeconds(network_time_) / ToSeconds(options_.gap_limit);
+bool PacingPolicy::IsRemote() const {
+  return base_network_time_ > kMinRemoteRoundTripTime * layer_count_;
 }
 
 }  // namespace moeserve

@@ -17,7 +17,8 @@ class PacingPolicy {
  public:
   PacingPolicy(const ModelConfig& config, const SchedulerOptions& options);
 
-  void SetRoundTripTime(Duration round_trip_time);
+  // `prefill_cost` is the prefill that is queued or in flight.
+  void Update(Duration round_trip_time, double prefill_cost, TimePoint now);
 
   // See CostWindow::RecordPass().
   void RecordPass(Priority priority, double cohort_cost, double in_flight_cost,
@@ -34,9 +35,9 @@ class PacingPolicy {
   // Returns the prefill cost that is completed per second.
   double GetPrefillRate() const;
 
-  // Returns the least time between two passes of a stream, given the prefill
-  // that is queued or in flight.
-  Duration GetDecodePeriod(double prefill_cost) const;
+  // Returns the time from one pass of a stream to the next, if passes are
+  // faster.
+  Duration GetDecodePeriod() const;
 
   // `decode_cost` is that of one token of every running sequence.
   int GetDecodeCohortCount(double decode_cost) const;
@@ -45,13 +46,18 @@ class PacingPolicy {
   int GetMaxPrefillRowCount() const;
 
  private:
-  // Returns the part of the gap limit that round trips take.
-  double GetNetworkFraction() const;
+  // Returns true if round trips are too long for loopback or a fast network.
+  bool IsRemote() const;
 
   const int layer_count_;
   const SchedulerOptions options_;
   const double prefill_row_cost_;  // Of a typical row.
-  Duration network_time_{};        // Of one pass.
+  // The round trips of one pass: at present, and without congestion.
+  Duration network_time_{};
+  Duration base_network_time_{};
+  double prefill_cost_ = 0;
+  double smoothed_prefill_cost_ = 0;
+  TimePoint update_time_;
   ByPriority<CostWindow> windows_;
 };
 

@@ -51,6 +51,7 @@ class PrefixCache {
  private:
   struct Node;
   struct Key {
+    // NOLINTNEXTLINE(modernize-use-nullptr): a false positive.
     friend auto operator<=>(const Key&, const Key&) = default;
 
     TenantId tenant;

@@ -166,7 +166,10 @@ SchedulerStatistics Scheduler::GetStatistics() const {
 }
 
 void Scheduler::LaunchCohorts() {
-  pacing_policy_.SetRoundTripTime(expert_client_.GetNetworkRoundTripTime());
+  pacing_policy_.Update(
+      expert_client_.GetNetworkRoundTripTime(),
+      prefill_queue_.GetTotalCost() + pipelines_.background.in_flight_cost(),
+      Clock::now());
   LaunchDecodeCohorts();
   while (CanLaunchCohort(Priority::kBackground,
                          pacing_policy_.GetPrefillCohortCount())) {
@@ -182,10 +185,9 @@ void Scheduler::LaunchDecodeCohorts() {
   while (!decode_queue_.empty() &&
          CanLaunchCohort(Priority::kUrgent, cohort_count)) {
     const TimePoint now = Clock::now();
-    const Duration period = pacing_policy_.GetDecodePeriod(
-        prefill_queue_.GetTotalCost() + pipelines_.background.in_flight_cost());
+    const Duration period = pacing_policy_.GetDecodePeriod();
     const TimePoint due_time =
-        decode_queue_.front().previous_launch_time + period;
+        decode_queue_.front()->sequence->pacing_time + period;
     if (due_time > now) {
       if (decode_timer_.expiry() == due_time) return;
       decode_timer_.expires_at(due_time);
@@ -198,8 +200,11 @@ void Scheduler::LaunchDecodeCohorts() {
     for (double cost = 0; !decode_queue_.empty() &&
                           cost * cohort_count <= kMaxCohortShare * decode_cost_;
          decode_queue_.pop_front()) {
-      cost += decode_queue_.front().segment->total_cost;
-      segments.push_back(std::move(decode_queue_.front().segment));
+      const Segment& segment =
+          *segments.emplace_back(std::move(decode_queue_.front()));
+      cost += segment.total_cost;
+      // After a late pass the next one is due sooner, which keeps the mean gap.
+      segment.sequence->pacing_time = std::max(due_time, now - period / 2);
     }
     // Sequences with a common prefix become adjacent and share its cache lines.
     std::ranges::sort(segments, {}, [](const auto& segment) {
@@ -244,7 +249,7 @@ bool Scheduler::CanLaunchCohort(Priority priority, int cohort_count) const {
              pacing_policy_.GetTargetPassTime(priority) / 2) < cohort_count;
 }
 
-void Scheduler::CompletePass(Priority priority, SegmentList segments) {
+void Scheduler::CompletePass(Priority priority, const SegmentList& segments) {
   const TimePoint now = Clock::now();
   const bool is_decode = priority == Priority::kUrgent;
   double cohort_cost = 0;
@@ -263,14 +268,12 @@ void Scheduler::CompletePass(Priority priority, SegmentList segments) {
       continue;
     }
     UpdateDecodeCost(sequence);
-    auto next =
-        std::make_unique<Segment>(segment->sequence, decoder_, cost_model_);
-    // The queue is ordered by due time, and a late stream is due first.
-    const TimePoint launch_time = is_decode ? segment->launch_time : now;
+    if (!is_decode) sequence.pacing_time = now;
     decode_queue_.insert(
-        std::ranges::upper_bound(decode_queue_, launch_time, {},
-                                 &WaitingToken::previous_launch_time),
-        {std::move(next), launch_time});
+        std::ranges::upper_bound(
+            decode_queue_, sequence.pacing_time, {},
+            [](const auto& queued) { return queued->sequence->pacing_time; }),
+        std::make_unique<Segment>(segment->sequence, decoder_, cost_model_));
   }
   pacing_policy_.RecordPass(
       priority, cohort_cost,

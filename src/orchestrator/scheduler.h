@@ -56,12 +56,6 @@ class Scheduler {
   SchedulerStatistics GetStatistics() const;
 
  private:
-  struct WaitingToken {
-    std::unique_ptr<Segment> segment;
-    // Of the previous decode pass, or else the time of the first token.
-    TimePoint previous_launch_time;
-  };
-
   LayerPipeline CreatePipeline(boost::asio::io_context& event_loop,
                                Priority priority);
   absl::Status CheckAdmission(const SequenceRequest& request,
@@ -71,7 +65,7 @@ class Scheduler {
   void LaunchDecodeCohorts();
   SegmentList FormPrefillCohort();
   bool CanLaunchCohort(Priority priority, int cohort_count) const;
-  void CompletePass(Priority priority, SegmentList segments);
+  void CompletePass(Priority priority, const SegmentList& segments);
   void UpdateDecodeCost(Sequence& sequence);
   void ReleaseUnusedMemory();
 
@@ -83,7 +77,7 @@ class Scheduler {
   PacingPolicy pacing_policy_;
   AdmissionPolicy admission_policy_;
   PrefillQueue prefill_queue_;
-  std::deque<WaitingToken> decode_queue_;
+  std::deque<std::unique_ptr<Segment>> decode_queue_;  // By pacing time.
   double decode_cost_ = 0;  // Of one token of every running sequence.
   TimePoint last_activity_time_;
   SchedulerStatistics statistics_;

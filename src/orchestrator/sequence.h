@@ -47,7 +47,9 @@ struct Sequence {
   KvCache::PageTable page_table;
   int cached_token_count = 0;
   int scheduled_count = 0;  // Positions that are cached or have had a segment.
-  double decode_cost = 0;   // Its share of the scheduler's decode cost.
+  // The next decode pass is due one decode period after this time.
+  TimePoint pacing_time;
+  double decode_cost = 0;  // Its share of the scheduler's decode cost.
 };
 
 }  // namespace moeserve
