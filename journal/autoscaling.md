@@ -35,7 +35,7 @@ A second replay with that fix stayed at 1.0 copies through hour 8 (mean 0.78 so 
 
 ## Packing
 
-Busy time overstates load at small batches: at batch 1 an expert waits for DRAM for 22 rows' worth of time. Up to one host per layer that does not matter, since more hosts cost no memory and cut latency, so busy time decides. Beyond that each host adds a copy and shrinks batches, which raises busy time again, so only the time at batch 24 counts.
+Busy time overstates load at small batches: at batch 1 an expert waits for DRAM for 22 rows' worth of time. Up to one host per layer that does not matter, since more hosts cost no memory and cut latency, so busy time decides. Beyond that each host adds a copy and shrinks batches, which raises busy time again, so only the time at batch 24 counts toward the hosts that are needed. That alone could leave provisioned hosts unused while the others were saturated and slow, so hosts are also taken into use above 70% busy.
 
 An idle cluster is spread, not packed: moves are free while nothing is resident, and the next load is unknown. The scale-down delay of 75 s exceeds the idle timeout, so that bursts about 60 s apart do not change the replica counts.
 

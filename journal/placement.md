@@ -59,3 +59,9 @@ Wrong guesses that the simulation caught:
 - 23 hosts gave 1.24. Every host was within 1% of full, so the last layer went whole to one of them. A nearly full host now takes a part up to the tolerance.
 - A drain caused 2,507 cold calls. New spares were listed at once, and keep-warm calls reached them before their blocks. Spares now enter the table warm, like other replicas.
 - Traffic with a period of 62-67 s caused 52 repeated loads. Packing happened in a pause; the prewarmed blocks inherited their idle time, expired, and were loaded again by the next burst. Optional moves now wait for traffic. Rarely called blocks can still do this: 1-3 times in a simulated day. Giving prewarmed blocks a fresh idle timer would end it, but would break the promise that a block is released 60 s after its last call.
+
+## Hosts are not equally fast
+
+On test VMs, hosts with equal threads and equal calls were between 64% and 89% busy, and the slowest bounds the cluster. Capacity is now threads times measured speed: calls per busy second, relative to the median. I did not correct it for batch size, because a host with smaller batches really is more expensive per call, and equal busy time is the goal. Since speeds drift, the planner first tries new weights on the existing replicas, which loads nothing.
+
+Simulated with speeds from 0.4 to 1.2, the busiest host was 82%, 67% and 67% busy against means of 78%, 63% and 61% (6, 30 and 64 hosts). After the first 20 s the table changed 1, 0 and 2 times in a minute.

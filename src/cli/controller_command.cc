@@ -44,6 +44,10 @@ void AddPlacementFlags(CLI::App& app, PlacementOptions& options) {
                  {"none", Replication::kNone}},
                 "What a layer's additional replicas hold; none stripes blocks "
                 "over all hosts and ignores load");
+  app.add_flag_callback(
+      "--ignore-host-speed",
+      [&options] { options.should_measure_host_speed = false; },
+      "Divide calls by thread count alone, not by measured speed");
   AutoscalerOptions& scaling = options.autoscaler;
   AddChoiceFlag(app, "--spares", scaling.spare_policy,
                 {{"never", SparePolicy::kNever},

@@ -79,4 +79,16 @@ LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
   return sample;
 }
 
+std::vector<HostThroughput> SampleHostThroughputs(
+    const Membership& membership) {
+  std::vector<HostThroughput> hosts;
+  for (const auto& [address, node] : membership.nodes()) {
+    if (!node.IsConnectedAs(wire::ROLE_EXPERT_HOST)) continue;
+    hosts.push_back(
+        {address, node.rates.smoothed_expert_calls / node.member.thread_count(),
+         node.rates.smoothed_busy_seconds});
+  }
+  return hosts;
+}
+
 }  // namespace moeserve

@@ -1,9 +1,12 @@
 #ifndef MOESERVE_CONTROLLER_LOAD_SAMPLING_H_
 #define MOESERVE_CONTROLLER_LOAD_SAMPLING_H_
 
+#include <vector>
+
 #include "controller/membership.h"
 #include "placement/autoscaler.h"
 #include "placement/expert_tracker.h"
+#include "placement/host_speeds.h"
 
 namespace moeserve {
 
@@ -13,6 +16,8 @@ inline constexpr double kWeightStreamingRowCount = 22;
 // Summarizes the connected nodes' reports for the autoscaler.
 LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
                       const ExpertTracker& tracker, TimePoint now);
+
+std::vector<HostThroughput> SampleHostThroughputs(const Membership& membership);
 
 }  // namespace moeserve
 

@@ -21,6 +21,7 @@ constexpr double kMaxIdleTimeoutSeconds = 1e9;
 
 // Time constants of the exponential moving averages.
 constexpr double kFastRateSeconds = 1.5;
+constexpr double kSmoothedRateSeconds = 5;
 constexpr double kSlowRateSeconds = 10;
 
 void UpdateRates(const wire::Heartbeat& previous, const wire::Heartbeat& next,
@@ -43,6 +44,10 @@ void UpdateRates(const wire::Heartbeat& previous, const wire::Heartbeat& next,
            after.expert_calls_total(), kFastRateSeconds);
     update(rates.expert_invocations, before.expert_invocations_total(),
            after.expert_invocations_total(), kFastRateSeconds);
+    update(rates.smoothed_busy_seconds, before.busy_seconds_total(),
+           after.busy_seconds_total(), kSmoothedRateSeconds);
+    update(rates.smoothed_expert_calls, before.expert_calls_total(),
+           after.expert_calls_total(), kSmoothedRateSeconds);
   } else if (next.has_orchestrator()) {
     const wire::OrchestratorReport& before = previous.orchestrator();
     const wire::OrchestratorReport& after = next.orchestrator();

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kPlanInterval = std::chrono::seconds(1);
 // A new leader observes the load for this long before it optimizes.
-constexpr Duration kObservationTime = std::chrono::seconds(3);
+constexpr Duration kObservationTime = std::chrono::seconds(10);
 // The time for orchestrators to report that they reach an unreachable host.
 constexpr Duration kConfirmationTime = std::chrono::milliseconds(750);
 
@@ -31,6 +31,11 @@ void PlacementManager::UpdateScaling(TimePoint now) {
       SampleLoad(options_.layout, membership_, tracker_, now);
   has_calls_ = sample.has_calls;
   scaling_ = autoscaler_.Update(sample, now);
+  if (scaling_.may_replicate && options_.should_measure_host_speed) {
+    host_speeds_.Update(SampleHostThroughputs(membership_));
+  } else {
+    host_speeds_.Clear();
+  }
 }
 
 Rollout::Directives PlacementManager::UpdatePlacement(TimePoint now) {
@@ -118,6 +123,7 @@ PlacementProblem PlacementManager::MakeProblem(const HostSets& hosts) const {
     PlacementHost& host = candidates.emplace_back(
         PlacementHost{address, node.member.machine(),
                       std::max(node.member.thread_count(), 1)});
+    host.speed = host_speeds_.GetSpeed(address);
     if (const uint64_t budget =
             node.heartbeat.expert_host().memory_budget_bytes()) {
       host.memory_budget_bytes = std::min(budget, kNoMemoryLimit);

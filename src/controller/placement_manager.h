@@ -7,6 +7,7 @@
 #include "controller/membership.h"
 #include "placement/autoscaler.h"
 #include "placement/expert_tracker.h"
+#include "placement/host_speeds.h"
 #include "placement/placement_problem.h"
 #include "placement/rollout.h"
 
@@ -16,6 +17,7 @@ struct PlacementOptions {
   BlockLayout layout;
   Replication replication = Replication::kWholeLayer;
   AutoscalerOptions autoscaler;
+  bool should_measure_host_speed = true;
 };
 
 // Decides when to plan, and connects the autoscaler, the planner and the
@@ -54,6 +56,7 @@ class PlacementManager {
   const Membership& membership_;
   const ExpertTracker& tracker_;
   Autoscaler autoscaler_;
+  HostSpeeds host_speeds_;
   Rollout rollout_;
   ScalingDecision scaling_;
   bool has_calls_ = false;

@@ -11,6 +11,9 @@ constexpr double kHeadroom = 1.15;
 constexpr double kScaleDownFraction = 0.7;
 // Hosts this busy may limit the traffic, so their load understates the demand.
 constexpr double kSaturatedUtilization = 0.85;
+// Whatever their batch size, hosts in use are not left busier than this while
+// others are unused.
+constexpr double kMaxPackedUtilization = 0.7;
 
 int RoundUp(double value) { return static_cast<int>(std::ceil(value)); }
 
@@ -31,6 +34,7 @@ Autoscaler::Autoscaler(const AutoscalerOptions& options, int layer_count)
     : options_(options),
       layer_count_(layer_count),
       host_demand_(options.scale_down_delay),
+      busy_host_demand_(options.scale_down_delay),
       orchestrator_demand_(options.scale_down_delay) {}
 
 ScalingDecision Autoscaler::Update(const LoadSample& sample, TimePoint now) {
@@ -75,8 +79,10 @@ ScalingDecision Autoscaler::Update(const LoadSample& sample, TimePoint now) {
   }
 
   active_host_count_ =
-      std::max({decision.needed_host_count, reload_host_count_,
-                now < spread_deadline_ ? layer_count_ : 0,
+      std::max({decision.needed_host_count,
+                RoundUp(busy_host_demand_.Update(
+                    sample.busy_host_count / kMaxPackedUtilization, now)),
+                reload_host_count_, now < spread_deadline_ ? layer_count_ : 0,
                 now < adoption_deadline_ ? adopted_host_count_ : 0});
   decision.active_host_count = active_host_count_;
   decision.may_replicate = now < load_deadline_;

@@ -94,6 +94,7 @@ class Autoscaler {
   AutoscalerOptions options_;
   int layer_count_;
   PeakFollower host_demand_;
+  PeakFollower busy_host_demand_;
   PeakFollower orchestrator_demand_;
   // Each state holds until its deadline.
   TimePoint traffic_deadline_ = TimePoint::min();

@@ -45,8 +45,15 @@ TEST_F(AutoscalerTest, ScalesUpAtOnceAndDownAfterDelay) {
   EXPECT_EQ(Advance(10s, MakeSample(4, 4)).needed_host_count, 10);
 }
 
-TEST_F(AutoscalerTest, SmallBatchesDoNotScaleBeyondOneHostPerLayer) {
+TEST_F(AutoscalerTest, SmallBatchesDoNotRaiseNeededHostsBeyondOnePerLayer) {
   EXPECT_EQ(Advance(1s, MakeSample(22, 3)).needed_host_count, kLayerCount);
+}
+
+TEST_F(AutoscalerTest, KeepsUsingMoreHostsThanLayersWhileTheyAreBusy) {
+  const int host_count = Advance(1s, MakeSample(22, 3)).active_host_count;
+
+  EXPECT_LT(22.0 / host_count, 0.7);
+  EXPECT_EQ(Advance(200s, MakeSample(22, 3)).active_host_count, host_count);
 }
 
 TEST_F(AutoscalerTest, SpreadsAtOnceWhenPackedHostsSaturate) {

@@ -66,14 +66,13 @@ LayerAssigner::LayerAssigner(const PlacementProblem& problem)
     layer_loads_.push_back(SumValues(loads, problem.layout.GetLayerMask()));
   }
   unassigned_loads_ = layer_loads_;
-  double thread_count = 0;
-  for (const auto& host : problem.hosts) thread_count += host.thread_count;
-  const double load_per_thread =
-      std::accumulate(layer_loads_.begin(), layer_loads_.end(), 0.0) /
-      thread_count;
+  double capacity = 0;
+  for (const auto& host : problem.hosts) capacity += host.GetCapacity();
+  const double load_per_capacity =
+      std::accumulate(layer_loads_.begin(), layer_loads_.end(), 0.0) / capacity;
   for (const PlacementHost& host : problem.hosts) {
     hosts_.push_back(
-        {.fair_share = load_per_thread * host.thread_count,
+        {.fair_share = load_per_capacity * host.GetCapacity(),
          .slot_count = static_cast<int64_t>(std::min<uint64_t>(
              host.memory_budget_bytes / problem.layout.GetLayerBytes(),
              problem.layout.layer_count))});

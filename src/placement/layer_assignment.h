@@ -5,10 +5,10 @@
 
 namespace moeserve {
 
-// Divides the layers' load among the hosts in proportion to their threads, with
-// few replicas. Hosts keep the layers that they have in `current` as far as
-// they have capacity. Returns whole-layer replicas whose weights sum to 1 in
-// each layer, and no spares.
+// Divides the layers' load among the hosts in proportion to their capacity,
+// with few replicas. Hosts keep the layers that they have in `current` as far
+// as they fit. Returns whole-layer replicas whose weights sum to 1 in each
+// layer, and no spares.
 Placement AssignLayers(const PlacementProblem& problem,
                        const Placement& current);
 

@@ -14,6 +14,11 @@ namespace {
 
 constexpr double kMaxImbalance = 1.08;
 constexpr double kMinImbalanceGain = 0.03;
+// Changing only weights loads nothing, so it needs a smaller gain.
+constexpr double kMinReweightingGain = 0.02;
+constexpr int kReweightingRoundCount = 30;
+// Keeps enough calls on a replica to keep it warm and to measure its host.
+constexpr double kMinWeightFraction = 0.02;
 constexpr double kMinMemoryGain = 0.15;
 
 // The load and memory that a placement puts on each host of a problem.
@@ -86,6 +91,36 @@ void SpillColdBlocks(const PlacementProblem& problem, Placement& placement) {
       source.used_bytes -= block_bytes;
       target->used_bytes += block_bytes;
     }
+  }
+}
+
+// Shifts weight within each layer toward the replicas on less loaded hosts, if
+// that improves the balance.
+void ReweightReplicas(const PlacementProblem& problem, Placement& placement) {
+  const PlacementQuality quality = EvaluatePlacement(problem, placement);
+  if (!quality.is_complete || quality.imbalance < 1 + kMinReweightingGain)
+    return;
+  Placement candidate = placement;
+  for (int round = 0; round < kReweightingRoundCount; ++round) {
+    HostUsage usage(problem, candidate);
+    for (LayerReplicas& replicas : candidate) {
+      if (replicas.size() < 2) continue;
+      double total_weight = 0;
+      for (Replica& replica : replicas) {
+        const HostUsage::Entry& entry = *usage.Find(replica.host);
+        replica.weight *=
+            entry.host->GetCapacity() / std::max(entry.load, 1e-9);
+        total_weight += replica.weight;
+      }
+      for (Replica& replica : replicas) {
+        replica.weight = std::max(replica.weight / total_weight,
+                                  kMinWeightFraction / replicas.size());
+      }
+    }
+  }
+  if (EvaluatePlacement(problem, candidate).imbalance <
+      quality.imbalance - kMinReweightingGain) {
+    placement = std::move(candidate);
   }
 }
 
@@ -210,18 +245,18 @@ PlacementQuality EvaluatePlacement(const PlacementProblem& problem,
     }
   }
   double total_load = 0;
-  double thread_count = 0;
-  double max_thread_load = 0;
+  double capacity = 0;
+  double max_relative_load = 0;
   for (const HostUsage::Entry& entry : usage.entries()) {
     total_load += entry.load;
-    thread_count += entry.host->thread_count;
-    max_thread_load =
-        std::max(max_thread_load, entry.load / entry.host->thread_count);
+    capacity += entry.host->GetCapacity();
+    max_relative_load =
+        std::max(max_relative_load, entry.load / entry.host->GetCapacity());
     quality.serving_bytes += entry.used_bytes;
     quality.over_budget_bytes += std::max<int64_t>(-entry.GetFreeBytes(), 0);
   }
   if (total_load > 0) {
-    quality.imbalance = max_thread_load * thread_count / total_load;
+    quality.imbalance = max_relative_load * capacity / total_load;
   }
   return quality;
 }
@@ -229,13 +264,16 @@ PlacementQuality EvaluatePlacement(const PlacementProblem& problem,
 Placement PlanPlacement(const PlacementProblem& problem,
                         const Placement& current) {
   if (problem.replication == Replication::kNone) return StripeBlocks(problem);
-  Placement placement = PlanServingReplicas(problem, current);
-  if (!IsClearlyBetter(problem, EvaluatePlacement(problem, placement),
-                       EvaluatePlacement(problem, current))) {
-    placement = current;
-    for (LayerReplicas& replicas : placement) {
-      std::erase_if(replicas, std::mem_fn(&Replica::is_spare));
-    }
+  Placement placement = current;
+  for (LayerReplicas& replicas : placement) {
+    std::erase_if(replicas, std::mem_fn(&Replica::is_spare));
+  }
+  ReweightReplicas(problem, placement);
+  Placement candidate = PlanServingReplicas(problem, current);
+  ReweightReplicas(problem, candidate);
+  if (IsClearlyBetter(problem, EvaluatePlacement(problem, candidate),
+                      EvaluatePlacement(problem, placement))) {
+    placement = std::move(candidate);
   }
   if (problem.needs_spares) {
     SpareAssigner assigner(problem, placement);

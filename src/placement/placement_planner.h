@@ -8,7 +8,7 @@ namespace moeserve {
 struct PlacementQuality {
   // Every block has a serving replica, and all are on hosts of the problem.
   bool is_complete = false;
-  // The busiest host's load per thread divided by the mean.
+  // The busiest host's load per capacity divided by the mean.
   double imbalance = 0;
   uint64_t serving_bytes = 0;      // If all serving replicas were resident.
   uint64_t over_budget_bytes = 0;  // Of serving replicas, summed over hosts.

@@ -13,12 +13,15 @@ namespace moeserve {
 inline constexpr uint64_t kNoMemoryLimit = std::numeric_limits<int64_t>::max();
 
 struct PlacementHost {
+  double GetCapacity() const { return thread_count * speed; }
+
   std::string address;
   std::string machine;
   int thread_count = 1;
   uint64_t memory_budget_bytes = kNoMemoryLimit;
   // Indexed by layer; empty means nothing is resident.
   std::vector<ExpertMask> resident_experts;
+  double speed = 1;  // Of one thread, relative to other hosts.
 };
 
 // What a layer's additional replicas hold.

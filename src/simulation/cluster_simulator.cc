@@ -61,7 +61,10 @@ std::string ClusterSimulator::AddNode(wire::Role role) {
   member.set_machine(machine);
   member.set_thread_count(options_.host.thread_count);
   if (role == wire::ROLE_EXPERT_HOST) {
-    node.host.emplace(layout_, options_.host);
+    SimulatedHostOptions host_options = options_.host;
+    host_options.call_seconds /=
+        options_.host_speeds[nodes_.size() % options_.host_speeds.size()];
+    node.host.emplace(layout_, host_options);
   } else if (role == wire::ROLE_GATEWAY) {
     for (int index = 0; index < options_.tenant_count; ++index) {
       auto& tenant = *node.heartbeat.mutable_gateway()->add_tenants();

@@ -24,7 +24,8 @@ struct SimulationOptions {
   int orchestrator_count = 2;
   int gateway_count = 1;
   int controller_count = 1;
-  int tenant_count = 0;  // In each gateway's heartbeat.
+  int tenant_count = 0;                   // In each gateway's heartbeat.
+  std::vector<double> host_speeds = {1};  // Assigned to the hosts in turn.
   uint64_t seed = 1;
 };
 

@@ -56,6 +56,35 @@ INSTANTIATE_TEST_SUITE_P(
                      testing::Values(Replication::kWholeLayer,
                                      Replication::kHotBlocks)));
 
+class HostSpeedTest : public testing::TestWithParam<int> {};
+
+TEST_P(HostSpeedTest, EqualizesBusyTimeOfUnequalHostsAndSettles) {
+  const int host_count = GetParam();
+  SimulationOptions options{.host_count = host_count,
+                            .orchestrator_count = 1,
+                            .host_speeds = {1, 0.4, 1.2, 0.8, 1, 0.9}};
+  options.placement.autoscaler.min_host_count = host_count;
+  ClusterSimulator simulator(options);
+  const Traffic traffic{.stream_count = 180.0 * host_count};
+  simulator.Run(20s, traffic);
+  const int change_count = simulator.stats().placement_change_count;
+
+  simulator.Run(60s, traffic);
+
+  double maximum = 0;
+  double sum = 0;
+  for (const auto& [address, node] :
+       simulator.controller(0).membership().nodes()) {
+    if (!node.HasRole(wire::ROLE_EXPERT_HOST)) continue;
+    maximum = std::max(maximum, node.rates.busy_seconds);
+    sum += node.rates.busy_seconds;
+  }
+  EXPECT_LE(maximum, 1.15 * sum / host_count);
+  EXPECT_LE(simulator.stats().placement_change_count, change_count + 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(HostCounts, HostSpeedTest, testing::Values(6, 30, 64));
+
 TEST(ScalingTest, HotBlockReplicationUsesLessMemory) {
   const auto get_resident_copies = [](Replication replication) {
     SimulationOptions options{.host_count = 30};

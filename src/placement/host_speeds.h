@@ -1,0 +1,36 @@
+#ifndef MOESERVE_PLACEMENT_HOST_SPEEDS_H_
+#define MOESERVE_PLACEMENT_HOST_SPEEDS_H_
+
+#include <span>
+#include <string>
+
+#include "absl/container/flat_hash_map.h"
+
+namespace moeserve {
+
+// Averages of one expert host over a few seconds.
+struct HostThroughput {
+  std::string address;
+  double calls_per_thread_second = 0;
+  double utilization = 0;
+};
+
+// Estimates how fast the threads of each host are, relative to the median host.
+// Machines of one type differ, and the slowest host bounds the whole cluster.
+class HostSpeeds {
+ public:
+  // Changes nothing unless the busiest host is at least half busy. Ignores
+  // small changes, and forgets hosts that are not in `hosts`.
+  void Update(std::span<const HostThroughput> hosts);
+  void Clear() { speeds_.clear(); }
+
+  // Returns 1 for a host that has not been measured.
+  double GetSpeed(const std::string& address) const;
+
+ private:
+  absl::flat_hash_map<std::string, double> speeds_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_PLACEMENT_HOST_SPEEDS_H_
