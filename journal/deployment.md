@@ -1,7 +1,7 @@
 # Deploying from an inventory
 
 The generated configuration was started on six hosts made of namespaces, on a shared 32-core VM at a
-load average of 50 to 120. That found two defects which `moeserve up` on loopback does not show.
+load average of 50 to 120. That found three defects which `moeserve up` on loopback does not show.
 
 ## A primary that was cut off came back as the primary
 
@@ -22,12 +22,20 @@ Killing or freezing a process does not trigger it, because it takes a stale etcd
 
 | Option | Verdict |
 |---|---|
-| The `etcd` (v2) client, which renews with `prevValue` | Chosen. The same sequence kept the row, and the old primary returned as a standby. Debian's etcd 3.4 has the API behind `enable-v2` |
+| The `etcd` (v2) client, which renews with `prevValue` | Chosen. The same sequence kept the row, and the old primary returned as a standby; in another run its log showed the failed comparison. Debian's etcd 3.4 has the API behind `enable-v2` |
 | A `pre_promote` script that checks the synchronous state | Not built: in the log, Patroni had rewritten that state before it promoted |
 | A newer Patroni | Not in Debian 12 |
 
 The v2 client still takes a key that is absent. A stale member could therefore return as the primary
 if it reconnects exactly while a second failover has no leader. That needs two faults, and was not tested.
+
+## A standby hung in pg_rewind
+
+The new primary's host was destroyed while the old primary was rewinding from it. `pg_rewind` stayed in
+TCP retransmission, which Linux continues for about 15 minutes, so the third member was promoted
+without a standby and confirmed no commit. Patroni passes no timeout to it, and libpq has no
+environment variable for keepalives, so the start script selects a connection service file that sets
+them. The same tests then passed, but the window is under a second, and I do not know that they hit it again.
 
 ## A rolling restart gave one 502
 

@@ -33,12 +33,22 @@ CLUSTER_SETTINGS = {
             "wal_sender_timeout": "5s",
             "max_slot_wal_keep_size": "8GB"}}}
 
+# Without these, pg_rewind and pg_basebackup wait 15 minutes or more for a source that is lost.
+CONNECTION_SERVICE = """\
+[timeouts]
+connect_timeout=10
+keepalives_idle=5
+keepalives_interval=1
+tcp_user_timeout=10000
+"""
+
 START_SCRIPT_TEMPLATE = """\
 # Patroni would promote this member if it still held the leader key, even with an old disk.
 # The errors 100 and 101 mean that the key is absent or has another value.
 until output=$(sh {etcdctl_script} rm --with-value {name} /service/moeserve/leader 2>&1) ||
   echo "$output" | grep -E '^Error: +10[01]:' > /dev/null
 do echo "waiting for etcd: $output"; sleep 1; done
+export PGSERVICEFILE={service_file} PGSERVICE=timeouts
 exec /usr/bin/patroni {config_file}
 """
 
@@ -122,7 +132,8 @@ def add_patroni(host: Host, members: list[Host], tls_files: dict[str, str], secr
         f"--ca-file={tls_files['cacert']} --cert-file={tls_files['cert']} "
         f"--key-file={tls_files['key']} \"$@\"\n")
     start_script = files.add_config("start-patroni.sh", START_SCRIPT_TEMPLATE.format(
-        name=host.name, etcdctl_script=etcdctl_script, config_file=config_file))
+        name=host.name, etcdctl_script=etcdctl_script, config_file=config_file,
+        service_file=files.add_config("pg_service.conf", CONNECTION_SERVICE)))
     files.add_service("ledger", f"/bin/sh {start_script}", [
         "User=postgres", "StateDirectory=moeserve-ledger", "Environment=LC_ALL=C.UTF-8"])
 
