@@ -14,6 +14,11 @@ namespace {
 constexpr std::chrono::milliseconds kScanInterval(200);
 // Keeps a closed-loop client from spinning on a server that refuses it.
 constexpr double kFailureBackoffSeconds = 0.1;
+// A thread that waits in epoll is woken for every token, which on loopback
+// costs the gateway too. With many streams it reads in batches instead, and
+// times events late by up to this interval. See journal/many-streams.md.
+constexpr std::chrono::microseconds kReadBatchInterval(500);
+constexpr size_t kMinBatchedStreamCount = 500;
 
 }  // namespace
 
@@ -33,7 +38,7 @@ class LoadGenerator::Worker {
 
   void Start() {
     SendDueRequests();
-    thread_ = std::thread([this] { event_loop_.run(); });
+    thread_ = std::thread([this] { RunEventLoop(); });
   }
 
   bool IsIdle() const { return is_idle_; }
@@ -60,6 +65,15 @@ class LoadGenerator::Worker {
     bool is_miss_counted = false;
   };
   using ActiveIterator = std::list<ActiveRequest>::iterator;
+
+  void RunEventLoop() {
+    while (event_loop_.run_one() > 0) {
+      event_loop_.poll();
+      if (active_.size() >= kMinBatchedStreamCount) {
+        std::this_thread::sleep_for(kReadBatchInterval);
+      }
+    }
+  }
 
   double GetElapsedSeconds() const {
     return ToSeconds(Clock::now() - owner_.start_time_);
