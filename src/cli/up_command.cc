@@ -42,6 +42,9 @@ void AddClusterFlags(CLI::App& app, ClusterOptions& options) {
   app.add_option("--block-size", options.block_size,
                  "Experts per block (default: the controller's)")
       ->check(CLI::Range(1, kMaxExpertCount));
+  app.add_flag("--no-pinning", options.is_pinning_disabled,
+               "Let the kernel place the compute threads, for loads on which "
+               "gateways need many cores");
   app.add_flag("--no-restart", options.is_restart_disabled,
                "Do not restart processes that exit");
   app.add_flag("--demo", options.should_run_demo,

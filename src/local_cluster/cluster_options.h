@@ -30,6 +30,9 @@ struct ClusterOptions {
   RoleOptions expert_hosts;
   RoleOptions controllers;
   bool is_restart_disabled = false;
+  // Pinning keeps an expert's weights in one core's cache, but reserves only a
+  // few cores for the other roles. See journal/many-streams.md.
+  bool is_pinning_disabled = false;
   bool should_run_demo = false;
 };
 

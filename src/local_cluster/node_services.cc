@@ -111,11 +111,15 @@ absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
       flags["--metrics-listen"] = metrics_addresses[index];
       flags["--machine"] = service.name;
       flags.erase("--cores");
+      flags.erase("--threads");
       if (role.has_compute_threads) {
-        flags["--cores"] = fmt::format(
-            "{}", fmt::join(ChooseComputeCores(GetAffinity(0), index,
-                                               role.options.count),
-                            ","));
+        const CoreSet cores =
+            ChooseComputeCores(GetAffinity(0), index, role.options.count);
+        if (options.is_pinning_disabled) {
+          flags["--threads"] = std::to_string(cores.size());
+        } else {
+          flags["--cores"] = fmt::format("{}", fmt::join(cores, ","));
+        }
       }
       service.start = std::bind_front(
           ChildProcess::Start,
