@@ -36,6 +36,14 @@ settles with the exact count, and the epoch is raised only if the owner's lease 
 are rows that the owner polls every 100 ms while it owns a request. `LISTEN` would save those polls,
 but loses messages across a reconnect, so it would need the table anyway.
 
+The fault harness found that rule wrong around restarts: in 4 of 9 Patroni failovers a cancel
+superseded a live owner (in one, 242 tokens read and 80 billed). It had two holes. A lease is up to
+1 s old when an outage begins, so an outage of 2 to 3 s ages it past 3 s without being detected. And
+after a detected outage the owner had only 3 s, while a reconnect can take a 5 s statement timeout
+plus 2 s for each dead host. Now the 3 s count from the cancel, and apply only to an owner that has
+renewed since the last outage; any other keeps its request until the 12 s lease expires. The cost is
+that cancelling a dead gateway's request takes 3 s even if it died earlier.
+
 ## The grace period
 
 An outage has to be told from a dead gateway, including outages without a restart (a frozen server,

@@ -129,8 +129,9 @@ class Ledger {
 
   // Cancels a running or failed request, whichever gateway owns it, and returns
   // its record once it has ended. A live owner gets kCancelRequested and
-  // settles; one that is silent for 3 s is superseded. If a live owner has not
-  // settled by the timeout, the record is kRunning with is_cancel_requested.
+  // settles; one that stays silent for 3 s is superseded, unless it may be
+  // reconnecting after an outage. If the owner has not settled by the timeout,
+  // the record is kRunning with is_cancel_requested.
   virtual void Cancel(TenantId tenant_id, const std::string& request_id,
                       Callback<RequestRecord> callback) = 0;
 
