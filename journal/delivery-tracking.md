@@ -54,6 +54,21 @@ the client returns, so the session protocol needs no flow control. A cancelled s
 unacknowledged tokens is reset, because the kernel would otherwise deliver tokens after the bill was
 fixed.
 
+## Bytes in flight at a reset
+
+The first version measured and reset at once, on a cancel and on the client's FIN. The fault harness
+showed that a client can still read what was in flight: 161 tokens read and 160 billed when a stopped
+reader woke just then (about 2 in 1,000 cancels), and 35 against 34 after a half-close, whose FIN
+does not cover the token that crosses it.
+
+| Option | Verdict |
+|---|---|
+| Bill the transmitted offset, as for ECONNRESET | Overbills: a full receive buffer drops segments, and a closed client never gets them |
+| Wait until nothing is in flight, then reset | Chosen. It ends 400 ms after the last transmission, or after 800 ms in all. A client that has closed answers with RST, so it costs one round trip |
+
+A window update between the last measurement and `close()` would still release queued bytes. A socket
+filter that drops every incoming packet is attached first, and only if bytes are queued.
+
 ## Cost per token
 
 | Measurement | CPU per token |

@@ -22,6 +22,7 @@ void FakeExchange::Disconnect() {
 }
 
 void FakeExchange::Poll() {
+  if (is_aborting_ && is_connected_) return Disconnect();
   if (observer_ == nullptr || !watched_offset_ ||
       GetDeliveredOffset() < *watched_offset_) {
     return;

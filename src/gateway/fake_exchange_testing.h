@@ -22,7 +22,7 @@ class FakeExchange : public HttpExchange {
   // Blocks after `write_count` writes.
   void SetWriteLimit(uint64_t write_count);
   void Disconnect();
-  // Delivers a due HandleDelivery().
+  // Delivers a due HandleDisconnect() or HandleDelivery().
   void Poll();
   // Call it when the gateway releases the exchange.
   void Release() {
@@ -51,11 +51,12 @@ class FakeExchange : public HttpExchange {
   bool IsConnected() const override { return is_connected_; }
   uint64_t GetDeliveredOffset() override;
   void WatchDelivery(uint64_t offset) override { watched_offset_ = offset; }
-  void Abort() override { is_connected_ = false; }
+  void Abort() override { is_aborting_ = true; }
 
  private:
   Observer* observer_ = nullptr;
   bool is_connected_ = true;
+  bool is_aborting_ = false;
   bool is_released_ = false;
   uint64_t write_count_ = 0;
   uint64_t acknowledgement_limit_ = kNoLimit;

@@ -94,8 +94,8 @@ void StreamResponder::FlushAndSettle() {
       [this, timer = std::weak_ptr(flush_timer_)](auto /*error*/) {
         if (timer.expired()) return;
         UpdateDeliveredCount();
-        if (delivered_event_count_ < end_offsets_.size()) exchange().Abort();
-        Advance();
+        if (delivered_event_count_ == end_offsets_.size()) return Advance();
+        exchange().Abort();
       });
 }
 

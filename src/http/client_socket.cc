@@ -1,5 +1,6 @@
 #include "http/client_socket.h"
 
+#include <linux/filter.h>
 #include <linux/sockios.h>
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
@@ -17,6 +18,22 @@ namespace {
 // the bytes in flight as SO_SNDBUF would.
 constexpr int kMaxKernelUnsentBytes = 16 << 10;
 constexpr size_t kReadSize = size_t{64} << 10;
+// Above the longest delay of an acknowledgement (200 ms) plus a round trip.
+constexpr uint32_t kAcknowledgementTimeoutMs = 400;
+
+tcp_info GetTcpInfo(int descriptor) {
+  tcp_info info{.tcpi_state = TCP_CLOSE};
+  socklen_t size = sizeof info;
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+// `option` is SO_ATTACH_FILTER or SO_DETACH_FILTER.
+void SetDropAllFilter(int descriptor, int option) {
+  sock_filter drop_packet = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog program{.len = 1, .filter = &drop_packet};
+  setsockopt(descriptor, SOL_SOCKET, option, &program, sizeof program);
+}
 
 }  // namespace
 
@@ -80,6 +97,7 @@ size_t ClientSocket::SendToKernel(std::string_view data) {
     RecordError(errno);
     // Makes the socket readable, so that the owner observes the failure.
     shutdown(socket_.native_handle(), SHUT_RD);
+    is_discarding_ = true;
   }
   discarded_byte_count_ += data.size();
   return data.size();
@@ -91,12 +109,8 @@ size_t ClientSocket::SendToKernel(std::string_view data) {
 // the transmitted bytes are the ones that had arrived. See
 // journal/delivery-tracking.md.
 void ClientSocket::RecordError(int error_number) {
-  if (error_number != ECONNRESET) return;
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  if (getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info,
-                 &size) == 0 &&
-      info.tcpi_retransmits == 0) {
+  if (error_number == ECONNRESET &&
+      GetTcpInfo(socket_.native_handle()).tcpi_retransmits == 0) {
     delivered_offset_ =
         std::max(delivered_offset_, GetOffsetBeforeQueue(SIOCOUTQNSD));
   }
@@ -126,6 +140,39 @@ void ClientSocket::ShutdownWrite() {
   shutdown(socket_.native_handle(), SHUT_WR);
 }
 
+void ClientSocket::DiscardWrites() {
+  is_discarding_ = true;
+  discarded_byte_count_ += unsent_.size();
+  std::string().swap(unsent_);
+}
+
+bool ClientSocket::IsAcknowledgementExpected() {
+  // In this order, a transmission between the calls cannot be missed.
+  const uint64_t delivered_offset = GetDeliveredOffset();
+  const uint64_t transmitted_offset = GetOffsetBeforeQueue(SIOCOUTQNSD);
+  const tcp_info info = GetTcpInfo(socket_.native_handle());
+  return delivered_offset < transmitted_offset &&
+         info.tcpi_state != TCP_CLOSE &&
+         info.tcpi_last_data_sent < kAcknowledgementTimeoutMs;
+}
+
+bool ClientSocket::TryStopTransmission() {
+  if (GetDeliveredOffset() == kernel_offset_) return true;
+  if (IsAcknowledgementExpected()) return false;
+  // A window update would release queued bytes after the last measurement.
+  const int descriptor = socket_.native_handle();
+  SetDropAllFilter(descriptor, SO_ATTACH_FILTER);
+  if (IsAcknowledgementExpected()) {
+    SetDropAllFilter(descriptor, SO_DETACH_FILTER);
+    return false;
+  }
+  int error_number = 0;
+  socklen_t size = sizeof error_number;
+  getsockopt(descriptor, SOL_SOCKET, SO_ERROR, &error_number, &size);
+  RecordError(error_number);
+  return true;
+}
+
 void ClientSocket::Close(bool should_reset) {
   GetDeliveredOffset();
   boost::system::error_code ignored_error;
@@ -134,8 +181,7 @@ void ClientSocket::Close(bool should_reset) {
                        ignored_error);
   }
   socket_.close(ignored_error);
-  discarded_byte_count_ += unsent_.size();
-  std::string().swap(unsent_);
+  DiscardWrites();
 }
 
 }  // namespace moeserve

@@ -34,6 +34,14 @@ class ClientSocket {
   // Sends end-of-stream. Requires an empty send buffer.
   void ShutdownWrite();
 
+  // Discards the send buffer and all later writes.
+  void DiscardWrites();
+
+  // Returns true if the delivered offset is final, provided that a reset
+  // follows at once: no transmitted byte awaits its acknowledgement, and the
+  // kernel transmits no more.
+  bool TryStopTransmission();
+
   // Discards all unsent bytes if `should_reset`.
   void Close(bool should_reset);
 
@@ -44,7 +52,7 @@ class ClientSocket {
     return kernel_offset_ + discarded_byte_count_ + unsent_.size();
   }
   size_t unsent_byte_count() const { return unsent_.size(); }
-  bool has_failed() const { return discarded_byte_count_ > 0; }
+  bool has_failed() const { return is_discarding_; }
   bool is_open() const { return socket_.is_open(); }
   boost::asio::ip::tcp::socket& socket() { return socket_; }
 
@@ -52,6 +60,7 @@ class ClientSocket {
   // Returns the number of bytes consumed.
   size_t SendToKernel(std::string_view data);
   void RecordError(int error_number);
+  bool IsAcknowledgementExpected();
   uint64_t GetOffsetBeforeQueue(int ioctl_request);
 
   boost::asio::ip::tcp::socket socket_;
@@ -61,6 +70,7 @@ class ClientSocket {
   uint64_t delivered_offset_ = 0;
   // Bytes after a failed write must never count as delivered.
   uint64_t discarded_byte_count_ = 0;
+  bool is_discarding_ = false;
 };
 
 }  // namespace moeserve

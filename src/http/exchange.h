@@ -82,8 +82,9 @@ class HttpExchange {
   // Requests one HandleDelivery(). Replaces an earlier request.
   virtual void WatchDelivery(uint64_t offset) = 0;
 
-  // Resets the connection, which discards unsent bytes and fixes the delivered
-  // offset. The observer is not called again.
+  // Discards unsent bytes and later writes, and resets the connection within
+  // 1 s, once the bytes in flight are acknowledged. HandleDisconnect() follows;
+  // the delivered offset is then final.
   virtual void Abort() = 0;
 };
 

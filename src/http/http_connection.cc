@@ -20,6 +20,8 @@ constexpr Duration kLingerTimeout = std::chrono::seconds(5);
 // An acknowledgement raises no event, so it is polled with backoff.
 constexpr Duration kMinDeliveryPollDelay = std::chrono::microseconds(250);
 constexpr Duration kMaxDeliveryPollDelay = std::chrono::milliseconds(50);
+// Bounds the wait of an abort for a client that keeps receiving.
+constexpr Duration kAbortTimeout = std::chrono::milliseconds(800);
 constexpr int kChecksPerSendTimeout = 4;
 constexpr std::string_view kLineEnd = "\r\n";
 
@@ -62,6 +64,9 @@ void HttpConnection::SetState(State state) {
     case State::kLingering:
       deadline_ += kLingerTimeout;
       break;
+    case State::kAborting:
+      deadline_ += kAbortTimeout;
+      return;
     case State::kResponding:
     case State::kClosed:
       return;
@@ -72,7 +77,7 @@ void HttpConnection::SetState(State state) {
 }
 
 void HttpConnection::CheckTimeout(TimePoint now) {
-  if (now < deadline_ || state_ == State::kClosed) return;
+  if (now < deadline_ || !IsActive()) return;
   const HttpLimits& limits = server_.limits_;
   if (state_ == State::kReading) {
     return Refuse(408, fmt::format("request must arrive within {} s",
@@ -89,14 +94,14 @@ void HttpConnection::CheckTimeout(TimePoint now) {
     stalled_offset_ = offset;
     stall_start_time_ = now;
   } else if (now - stall_start_time_ >= limits.send_timeout) {
-    Close(/*should_reset=*/true);
+    Abort();
   }
 }
 
 void HttpConnection::WaitUntilReadable() {
   // Pipelined requests wait in the kernel. After a failed write, reading on is
   // how the disconnect is observed.
-  if (is_waiting_until_readable_ || !IsConnected() ||
+  if (is_waiting_until_readable_ || !IsActive() ||
       (reader_.GetUnparsedByteCount() > server_.limits_.max_header_bytes &&
        !socket_.has_failed())) {
     return;
@@ -105,15 +110,16 @@ void HttpConnection::WaitUntilReadable() {
   socket_.socket().async_wait(tcp::socket::wait_read,
                               [self = shared_from_this()](error_code) {
                                 self->is_waiting_until_readable_ = false;
-                                if (self->IsConnected()) self->HandleReadable();
+                                if (self->IsActive()) self->HandleReadable();
                               });
 }
 
 void HttpConnection::HandleReadable() {
   thread_local std::string data;
-  // A FIN acknowledges all that the client has read, and the reset discards
-  // the rest, so the delivered offset is final.
-  if (!socket_.Read(data)) return Close(state_ == State::kResponding);
+  if (!socket_.Read(data)) {
+    return state_ == State::kResponding ? Abort()
+                                        : Close(/*should_reset=*/false);
+  }
   WaitUntilWritable();  // For the TLS handshake.
   if (state_ != State::kLingering) reader_.Append(data);
   if (state_ == State::kIdle || state_ == State::kReading) {
@@ -160,7 +166,8 @@ void HttpConnection::ReleaseExchange() {
   observer_ = nullptr;
   watched_offset_.reset();
   if (!IsConnected()) return;
-  if (!is_response_complete_) return Close(/*should_reset=*/true);
+  if (!is_response_complete_ || !IsActive())
+    return Close(/*should_reset=*/true);
   FinishResponse();
 }
 
@@ -260,7 +267,7 @@ void HttpConnection::WaitUntilWritable() {
   socket_.socket().async_wait(tcp::socket::wait_write,
                               [this, self = shared_from_this()](error_code) {
                                 is_waiting_until_writable_ = false;
-                                if (!IsConnected()) return;
+                                if (!IsActive()) return;
                                 socket_.Flush();
                                 UpdateBufferedByteCount();
                                 if (IsWriteBlocked())
@@ -281,10 +288,15 @@ void HttpConnection::PollDelivery(Duration delay) {
   delivery_timer_.expires_after(delay);
   delivery_timer_.async_wait(
       [this, self = shared_from_this(), delay](error_code error) {
-        if (error || !watched_offset_ || !IsConnected()) return;
-        if (!NotifyIfDelivered()) {
-          PollDelivery(std::min(2 * delay, kMaxDeliveryPollDelay));
+        if (error || !IsConnected()) return;
+        if (state_ == State::kAborting) {
+          if (socket_.TryStopTransmission() || Clock::now() >= deadline_) {
+            return Close(/*should_reset=*/true);
+          }
+        } else if (!watched_offset_ || NotifyIfDelivered()) {
+          return;
         }
+        PollDelivery(std::min(2 * delay, kMaxDeliveryPollDelay));
       });
 }
 
@@ -303,9 +315,18 @@ void HttpConnection::UpdateBufferedByteCount() {
   buffered_byte_count_ = byte_count;
 }
 
+// A client can read the bytes in flight even after a reset, so the reset waits
+// until they count as delivered. See journal/delivery-tracking.md.
 void HttpConnection::Abort() {
-  observer_ = nullptr;
-  Close(/*should_reset=*/true);
+  if (!IsActive()) return;
+  if (observer_ == nullptr || socket_.TryStopTransmission()) {
+    return Close(/*should_reset=*/true);
+  }
+  SetState(State::kAborting);
+  socket_.DiscardWrites();
+  reader_.Reset();
+  UpdateBufferedByteCount();
+  PollDelivery(kMinDeliveryPollDelay);
 }
 
 void HttpConnection::Close(bool should_reset) {

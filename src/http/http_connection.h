@@ -64,10 +64,12 @@ class HttpConnection
     kResponding,  // A handler holds the exchange.
     kFlushing,    // The kernel has not taken the whole response yet.
     kLingering,   // Input is discarded, so that no RST destroys the response.
+    kAborting,    // Transmitted bytes await their acknowledgement.
     kClosed,
   };
 
   void SetState(State state);
+  bool IsActive() const { return state_ < State::kAborting; }
   void WaitUntilReadable();
   void HandleReadable();
   void ParseRequest();

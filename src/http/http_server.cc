@@ -115,7 +115,7 @@ void HttpServer::DropLargestBuffers() {
     if (connection->is_reading_request()) {
       connection->Refuse(503, "the gateway's request buffers are full");
     } else {
-      connection->Close(/*should_reset=*/true);
+      connection->Abort();
     }
   }
 }

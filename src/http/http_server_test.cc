@@ -1,5 +1,7 @@
 #include "http/http_server.h"
 
+#include <netinet/tcp.h>
+
 #include <boost/asio/write.hpp>
 #include <deque>
 #include <string>
@@ -75,6 +77,14 @@ class HttpServerTest : public testing::Test, protected HttpExchange::Observer {
       offset = exchange.WriteStream(std::string(1000, 'x'), false);
     }
     return offset;
+  }
+
+  // Makes the kernel of `socket` delay its next acknowledgement.
+  static void DelayAcknowledgement(tcp::socket& socket) {
+    const int is_quick = 0;
+    ASSERT_EQ(setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_QUICKACK,
+                         &is_quick, sizeof is_quick),
+              0);
   }
 
   void HandleDisconnect() override { is_disconnected_ = true; }
@@ -185,6 +195,34 @@ TEST_F(HttpServerTest, CountsBytesReadBeforeResetAsDelivered) {
   EXPECT_LE(exchange->GetDeliveredOffset(), written_offset);
   EXPECT_GT(exchange->WriteStream("late", false),
             exchange->GetDeliveredOffset());
+}
+
+TEST_F(HttpServerTest, CountsBytesInFlightAtHalfCloseAsDelivered) {
+  StartServer();
+  tcp::socket client = Connect(kRequest);
+  const auto exchange = TakeExchange();
+  client.shutdown(tcp::socket::shutdown_send);
+  DelayAcknowledgement(client);
+
+  exchange->StartStream({});
+
+  ASSERT_TRUE(RunUntil(event_loop_, [this] { return is_disconnected_; }));
+  EXPECT_EQ(Read(client).size(), exchange->GetDeliveredOffset());
+}
+
+TEST_F(HttpServerTest, CountsBytesInFlightAtAbortAsDelivered) {
+  StartServer();
+  tcp::socket client = Connect(kRequest);
+  const auto exchange = TakeExchange();
+  DelayAcknowledgement(client);
+  exchange->StartStream({});
+
+  exchange->Abort();
+  const uint64_t late_offset = exchange->WriteStream("late", false);
+
+  ASSERT_TRUE(RunUntil(event_loop_, [this] { return is_disconnected_; }));
+  EXPECT_EQ(Read(client).size(), exchange->GetDeliveredOffset());
+  EXPECT_LT(exchange->GetDeliveredOffset(), late_offset);
 }
 
 TEST_F(HttpServerTest, DisconnectsClientThatStopsReading) {
