@@ -18,6 +18,11 @@ state. The stream slot, the reserved calls and the session are released by destr
 one ordering error: a stream that a drain had reset was recorded as `client_disconnected`, because the
 disconnect was checked before its cause.
 
+The fault harness found another: an interruption did not reach a stream that was already settling.
+With the ledger down, that wait (10 s) outlasted the drain (6 s), and the exit reset the stream
+without an error event. After the drain timeout, a stream now stops waiting as soon as the ledger is
+unavailable, and in any case 2 s before the exit.
+
 ## A resume takes over last
 
 The obvious order is to take over and then generate. But a position past an early end-of-sequence

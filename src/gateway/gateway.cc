@@ -21,6 +21,8 @@ namespace {
 constexpr Duration kDrainPollInterval = std::chrono::milliseconds(20);
 // For the settlements of the streams that a drain interrupts.
 constexpr Duration kDrainSettlementTimeout = std::chrono::seconds(6);
+// Their clients wait less, so that they get the error before the process exits.
+constexpr Duration kDrainResponseTimeout = std::chrono::seconds(4);
 // One in this many connections is kept for /health and the other short calls.
 constexpr size_t kConnectionsPerReservedConnection = 32;
 
@@ -199,7 +201,12 @@ void Gateway::StartDrain() {
 void Gateway::ContinueDrain(TimePoint start_time) {
   const TimePoint now = Clock::now();
   const TimePoint deadline = start_time + options_.drain_timeout;
-  if (now >= deadline) responders_->InterruptAll(MakeDrainError());
+  if (now >= deadline) {
+    responders_->InterruptAll(
+        MakeDrainError(),
+        /*should_wait_for_ledger=*/ledger_->IsAvailable() &&
+            now < deadline + kDrainResponseTimeout);
+  }
   if (now < start_time + options_.min_drain_time) return;
   if ((responders_->size() == 0 && !server_->HasRequestInProgress() &&
        !ledger_->HasPendingWrites()) ||

@@ -56,6 +56,11 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   // `error` is set, and otherwise kCompleted or kCancelled by the token count.
   void Settle(int delivered_count, const std::optional<ApiError>& error);
 
+  // Ends kSettling with `error`. The ledger still tries to commit.
+  void StopWaitingForSettlement(const ApiError& error) {
+    if (phase_ == Phase::kSettling) Fail(error);
+  }
+
   void HandleNotice(OwnerNotice notice);
 
   Phase phase() const { return phase_; }

@@ -17,8 +17,11 @@ Responder::Responder(Setup setup) : setup_(std::move(setup)) {
   }
 }
 
-void Responder::Interrupt(const ApiError& error) {
+void Responder::Interrupt(const ApiError& error, bool should_wait_for_ledger) {
   interruption_ = error;
+  AdvanceUnlessFinished();
+  if (should_wait_for_ledger) return;
+  for (const auto& runner : runners()) runner->StopWaitingForSettlement(error);
   AdvanceUnlessFinished();
 }
 

@@ -33,8 +33,9 @@ class Responder : private HttpExchange::Observer {
   // Call it at the checkpoint interval.
   virtual void HandleTick() = 0;
 
-  // Ends the request early, with the retryable `error`.
-  void Interrupt(const ApiError& error);
+  // Ends the request early, with the retryable `error`. Unless
+  // `should_wait_for_ledger`, that includes a wait for the settlement.
+  void Interrupt(const ApiError& error, bool should_wait_for_ledger);
 
  protected:
   explicit Responder(Setup setup);

@@ -29,9 +29,12 @@ void ResponderSet::AddResponder(Responder::Setup setup, bool is_stream) {
   }
 }
 
-void ResponderSet::InterruptAll(const ApiError& error) {
+void ResponderSet::InterruptAll(const ApiError& error,
+                                bool should_wait_for_ledger) {
   for (const Group& group : groups_) {
-    for (const auto& [key, responder] : group) responder->Interrupt(error);
+    for (const auto& [key, responder] : group) {
+      responder->Interrupt(error, should_wait_for_ledger);
+    }
   }
 }
 

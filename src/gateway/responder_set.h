@@ -20,7 +20,8 @@ class ResponderSet {
   // Creates a responder. The caller then starts the runners of `setup`.
   void AddResponder(Responder::Setup setup, bool is_stream);
 
-  void InterruptAll(const ApiError& error);
+  // See Responder::Interrupt().
+  void InterruptAll(const ApiError& error, bool should_wait_for_ledger);
 
   size_t size() const { return size_; }
 

@@ -167,11 +167,27 @@ TEST_F(StreamTest, CancelResetsClientThatIsNotReading) {
 TEST_F(StreamTest, InterruptionIsRetryableAndBilled) {
   FakeExchange& client = StartPartialStream();
 
-  responders_->InterruptAll(MakeUnavailableError("test_code", "interrupted"));
+  responders_->InterruptAll(MakeUnavailableError("test_code", "interrupted"),
+                            /*should_wait_for_ledger=*/true);
 
   EXPECT_THAT(WaitForEnd(client).terminal_events(),
               HasSubstr(R"("retryable":true)"));
   ExpectRecord(id_, "failed", CountCalls(6));
+}
+
+TEST_F(StreamTest, InterruptionEndsWaitForSettlement) {
+  FakeExchange& client = StartPartialStream();
+  GetPostgres()->Freeze();
+  orchestrator_->SetTokenLimit(10);
+  WaitForEvents(client, 10);
+
+  responders_->InterruptAll(MakeUnavailableError("test_code", "interrupted"),
+                            /*should_wait_for_ledger=*/false);
+
+  EXPECT_THAT(client.terminal_events(), HasSubstr("test_code"));
+  GetPostgres()->Unfreeze();
+  WaitUntil([this] { return !ledger_->HasPendingWrites(); });
+  ExpectRecord(id_, "completed", CountCalls(10));
 }
 
 TEST_F(StreamTest, PausesGenerationWhileClientIsNotReading) {
