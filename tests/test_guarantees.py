@@ -22,11 +22,3 @@ def test_promises_hold_under_faults(name, tmp_path):
     assert history.counts["resume 200 complete"] > 0
     for fault in history.run["faults"]:
         assert fault.get("packet_count") != 0, f"the fault matched no packet: {fault}"
-
-
-def test_billed_calls_equal_executed_calls(tmp_path):
-    history = run_harness(tmp_path, "--rate=20", "--duration=8", "--nodes=2", "--behaviors=read",
-                          "--orchestrator-flag=--no-hedging",
-                          "--orchestrator-flag=--suspect-timeout=60", "--faults")
-
-    assert history.counts["expert calls"] > 0

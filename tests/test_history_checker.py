@@ -14,7 +14,7 @@ from faults.testing import run_harness
 
 @pytest.fixture(scope="module")
 def recorded_history(tmp_path_factory):
-    history = run_harness(tmp_path_factory.mktemp("checker"), "--rate=20", "--duration=4",
+    history = run_harness(tmp_path_factory.mktemp("checker"), "--rate=20", "--duration=6",
                           "--nodes=2", "--behaviors=read", "--orchestrator-flag=--no-hedging",
                           "--orchestrator-flag=--suspect-timeout=60", "--faults")
     return types.SimpleNamespace(run=history.run, requests=list(add_references(
@@ -49,7 +49,8 @@ def replace_choice_field(event, name, value):
     event[1] = json.dumps(chunk)
 
 
-def test_accepts_the_real_history(history):
+def test_real_history_passes_and_its_billed_calls_equal_executed_calls(history):
+    assert history.run["faults"] == [] and history.run["is_uninterrupted"]
     assert find_violated_rules(history) == set()
 
 
