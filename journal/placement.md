@@ -62,6 +62,6 @@ Wrong guesses that the simulation caught:
 
 ## Hosts are not equally fast
 
-On test VMs, hosts with equal threads and equal calls were between 64% and 89% busy, and the slowest bounds the cluster. Capacity is now threads times measured speed: calls per busy second, relative to the median. I did not correct it for batch size, because a host with smaller batches really is more expensive per call, and equal busy time is the goal. Since speeds drift, the planner first tries new weights on the existing replicas, which loads nothing.
+On test VMs, hosts with equal threads and equal calls were between 64% and 89% busy, and the slowest bounds the cluster. Capacity is now threads times measured speed: work per busy second, relative to the median, where an expert invocation counts as 22 calls. My first version used calls alone, and was unstable: when small batches keep hosts busy, one that gets fewer calls looks slower and loses more. Equal hosts drifted to an imbalance of 2.4 in the 500-machine simulation. Since speeds drift, the planner first tries new weights on the existing replicas, which loads nothing.
 
-Simulated with speeds from 0.4 to 1.2, the busiest host was 82%, 67% and 67% busy against means of 78%, 63% and 61% (6, 30 and 64 hosts). After the first 20 s the table changed 1, 0 and 2 times in a minute.
+Simulated with speeds from 0.4 to 1.2, the busiest host was 82%, 67% and 67% busy against means of 78%, 63% and 61% (6, 30 and 64 hosts). After the first 20 s the table did not change for a minute.

@@ -84,9 +84,13 @@ std::vector<HostThroughput> SampleHostThroughputs(
   std::vector<HostThroughput> hosts;
   for (const auto& [address, node] : membership.nodes()) {
     if (!node.IsConnectedAs(wire::ROLE_EXPERT_HOST)) continue;
-    hosts.push_back(
-        {address, node.rates.smoothed_expert_calls / node.member.thread_count(),
-         node.rates.smoothed_busy_seconds});
+    // Calls alone would make a host with fewer calls, and so smaller batches,
+    // look slower, and it would lose even more calls.
+    const double work =
+        node.rates.smoothed_expert_calls +
+        kWeightStreamingRowCount * node.rates.smoothed_expert_invocations;
+    hosts.push_back({address, work / node.member.thread_count(),
+                     node.rates.smoothed_busy_seconds});
   }
   return hosts;
 }

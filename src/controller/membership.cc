@@ -48,6 +48,8 @@ void UpdateRates(const wire::Heartbeat& previous, const wire::Heartbeat& next,
            after.busy_seconds_total(), kSmoothedRateSeconds);
     update(rates.smoothed_expert_calls, before.expert_calls_total(),
            after.expert_calls_total(), kSmoothedRateSeconds);
+    update(rates.smoothed_expert_invocations, before.expert_invocations_total(),
+           after.expert_invocations_total(), kSmoothedRateSeconds);
   } else if (next.has_orchestrator()) {
     const wire::OrchestratorReport& before = previous.orchestrator();
     const wire::OrchestratorReport& after = next.orchestrator();

@@ -15,9 +15,10 @@ struct NodeRates {
   double busy_seconds = 0;
   double expert_calls = 0;        // Expert hosts.
   double expert_invocations = 0;  // Expert hosts.
-  // Expert hosts: `busy_seconds` and `expert_calls` over a longer time.
+  // Expert hosts: the three above over a longer time.
   double smoothed_busy_seconds = 0;
   double smoothed_expert_calls = 0;
+  double smoothed_expert_invocations = 0;
   double sessions = 0;       // Orchestrators; a level, not a rate.
   double call_messages = 0;  // Orchestrators, over a longer time.
   double stalled_calls = 0;  // Orchestrators, over a longer time.

@@ -16,7 +16,7 @@ constexpr double kMaxSpeedRatio = 4;
 // Returns zero if the host is too idle to measure.
 double MeasureSpeed(const HostThroughput& host) {
   if (host.utilization < kMinMeasuredUtilization) return 0;
-  return host.calls_per_thread_second / host.utilization;
+  return host.work_per_thread_second / host.utilization;
 }
 
 }  // namespace

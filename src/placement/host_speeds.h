@@ -11,7 +11,7 @@ namespace moeserve {
 // Averages of one expert host over a few seconds.
 struct HostThroughput {
   std::string address;
-  double calls_per_thread_second = 0;
+  double work_per_thread_second = 0;
   double utilization = 0;
 };
 

@@ -85,6 +85,17 @@ TEST_P(HostSpeedTest, EqualizesBusyTimeOfUnequalHostsAndSettles) {
 
 INSTANTIATE_TEST_SUITE_P(HostCounts, HostSpeedTest, testing::Values(6, 30, 64));
 
+TEST(ScalingTest, KeepsEqualHostsBalancedWhenSmallBatchesSaturateThem) {
+  SimulationOptions options{.host_count = 64, .orchestrator_count = 128};
+  options.placement.autoscaler.min_host_count = 64;
+  ClusterSimulator simulator(options);
+
+  simulator.Run(40s, {20'000});
+  simulator.Run(5s, {20'000});
+
+  EXPECT_LE(simulator.GetImbalance(), 1.15);
+}
+
 TEST(ScalingTest, HotBlockReplicationUsesLessMemory) {
   const auto get_resident_copies = [](Replication replication) {
     SimulationOptions options{.host_count = 30};

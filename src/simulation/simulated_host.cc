@@ -86,7 +86,8 @@ void SimulatedHost::FinishStep(Duration step, TimePoint now) {
   report_.set_resident_byte_seconds_total(
       report_.resident_byte_seconds_total() + resident_bytes * seconds);
 
-  // A host that cannot keep up merges queued batches.
+  // A host that cannot keep up merges queued batches. Nothing limits the calls,
+  // so beyond that its busy time exceeds the step.
   const double row_capacity =
       seconds * options_.thread_count / options_.call_seconds;
   const double invocation_count =
@@ -97,8 +98,7 @@ void SimulatedHost::FinishStep(Duration step, TimePoint now) {
   report_.set_expert_invocations_total(report_.expert_invocations_total() +
                                        invocation_count);
   report_.set_busy_seconds_total(report_.busy_seconds_total() +
-                                 seconds *
-                                     std::min(row_count / row_capacity, 1.0));
+                                 seconds * row_count / row_capacity);
   step_call_count_ = 0;
   step_invocation_count_ = 0;
 }
