@@ -1,0 +1,68 @@
+# Cold starts, stampedes and releasing memory on expert hosts
+
+All timings come from a shared machine and disk at load averages of 30 to 95.
+They are for tuning only.
+
+## A stampede on one block
+
+A call that waits 2 s for a load looks like a slow call, so hedges and failover
+start more loads. The host therefore answers at once with the rows that wait, and
+the client exempts that call from hedging, ejection and its latency model.
+
+`expert_call_benchmark`: five clients put 5,000 tokens on one cold block of
+`large` that loads in 2.02 s, while single rows call a warm block of that host.
+
+| Version | Loads | All tokens done, s | Warm call p99, ms (idle p50: 0.3 to 0.8) |
+|---|---|---|---|
+| Waiting counts as slow | 4, 3, 3 | 5.44, 4.10, 2.22 | 90, 641, 9.3 |
+| Waiting is reported | 1 | 2.05, 2.04, 2.06, 2.06 | 23.5, 6.7, 14.2, 16.2 |
+| Rows that waited also yield to warm calls | 1 | 2.04, 2.04, 2.09 | 7.9, 7.4, 9.1 |
+| The same, through the pool's background priority | 1 | 2.40, 2.04 | 8.1, 5.5 |
+
+Almost nothing is left to drain after the load, because each expert serves when
+its checksum passes and the experts with most rows load first. Replies to a
+waiting call are at least 20 ms apart, so that fast loads do not split a cohort
+into dozens of batches.
+
+## The first token of a cold cluster
+
+The client cannot know beforehand whether loads are slow, and a new host does not
+know either. So it observes: after one call has waited 100 ms, it asks every layer
+to load. Below that threshold only called blocks load, which a quiet night needs.
+
+| `large`, 302 MB blocks at 150 MB/s each, two hosts | First token, s |
+|---|---|
+| Layer by layer, direct reads | 38.3 |
+| All layers at once, buffered reads | 12.9, 12.7 |
+| All layers at once, direct reads | 4.4, 8.8, 7.9, 3.8 |
+
+I expected 2 s plus compute. But 24 blocks at once are 7.3 GB, so the disk decides.
+A probe with 8 threads read 0.7 to 1.5 GB/s through the page cache, and 1.7 to
+3.7 GB/s with `O_DIRECT` into huge pages for a fraction of the CPU time.
+
+On `standard` with one-expert blocks, a 1,000-token prompt over all topics loads
+nearly the whole model. Its first token took 1.6 s with buffered reads. With direct
+reads it took 0.4 to 1.8 s in 20 runs, 11 of them under 1 s.
+
+Tried and dropped: queueing 32 MiB of reads for the load threads instead of one
+read each, so that they never wait for the event loop. In alternating runs the
+mean of eight first tokens was 0.69 s with it and 0.71 s without.
+
+Not measured: neighbouring experts share a huge page, and threads that fault it at
+the same time may each clear one.
+
+## Memory
+
+- Every expert has a fixed address. Asking for huge pages everywhere would make one
+  `standard` expert of 0.4 MB cost 2 MiB, so a range is marked for huge pages only
+  while all of its experts are resident or loading, and is collapsed after a load
+  that completes it. With the whole model warm, all 602,112 kB were huge pages.
+- After all blocks were released, a host of `standard` with 32 threads still held
+  30.5 MB against 21 MB at its start: the kernels' per-thread scratch memory, which is
+  three times larger on `large`. The threads now exit after 1 s without a call, and
+  the host uses one malloc arena so that the heap can be trimmed. It then held
+  19.8 MB on `standard` and 20.1 MB on `large`.
+- Under a memory budget, a waiting call pins nothing until all of its blocks fit,
+  so waiting calls cannot deadlock. The price is a minimum budget of one layer.
+  Eviction takes the most recently used block, because least-recently-used
+  eviction misses every time on a cycle of layers.
