@@ -10,9 +10,9 @@ Over an office day the experts should take at most 60% of an always-resident dep
 
 | Option | Result |
 |---|---|
-| A spare whenever under load | 1.79 copies (4 hosts), 1.96 (16), simulated. Kept as `--spares=under-load` |
+| A spare whenever under load | 1.79 copies (4 hosts), 1.91 (16), simulated. Kept as `--spares=under-load` |
 | Spares of hot blocks only | Not built. A batch needs nearly all experts, and even one token finds all four in the hot set only 0.6^4 = 13% of the time, so every hedge or failover would still wait for a load |
-| Spares only if a reload is too slow or calls stall | 1.00 copies (4 hosts), 1.35 (16), simulated. The default |
+| Spares only if a reload is too slow or calls stall | 1.00 copies (4 hosts), 1.33 (16), simulated. The default |
 
 With 16 hosts the simulation misses the target without any spare, because balancing 24 layers over 16 hosts replicates half of them.
 
