@@ -134,7 +134,8 @@ class LoadGenerator::Worker {
     TraceRequest next = owner_.generate_request_(owner_.next_request_index_++);
     next.arrival_s = GetElapsedSeconds();
     if (record.outcome != Outcome::kCompleted) {
-      next.arrival_s += kFailureBackoffSeconds;
+      next.arrival_s +=
+          std::max<double>(kFailureBackoffSeconds, record.retry_after_s);
     }
     AddRequest(std::move(next));
     SendDueRequests();
