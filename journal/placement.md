@@ -65,3 +65,5 @@ Wrong guesses that the simulation caught:
 On test VMs, hosts with equal threads and equal calls were between 64% and 89% busy, and the slowest bounds the cluster. Capacity is now threads times measured speed: work per busy second, relative to the median, where an expert invocation counts as 22 calls. My first version used calls alone, and was unstable: when small batches keep hosts busy, one that gets fewer calls looks slower and loses more. Equal hosts drifted to an imbalance of 2.4 in the 500-machine simulation. Since speeds drift, the planner first tries new weights on the existing replicas, which loads nothing.
 
 Simulated with speeds from 0.4 to 1.2, the busiest host was 82%, 67% and 67% busy against means of 78%, 63% and 61% (6, 30 and 64 hosts). After the first 20 s the table did not change for a minute.
+
+At first, speeds were frozen whenever no host was half busy. In one run on the shared machine, one host, presumably rated fastest in a burst, then kept twice the calls of another while it was the busiest (45% against 21%). Measurement now continues once it has started.

@@ -28,7 +28,10 @@ void HostSpeeds::Update(std::span<const HostThroughput> hosts) {
     peak_utilization = std::max(peak_utilization, host.utilization);
     if (MeasureSpeed(host) > 0) measurements.push_back(MeasureSpeed(host));
   }
-  if (peak_utilization < kMinPeakUtilization || measurements.empty()) return;
+  if (measurements.empty() ||
+      (speeds_.empty() && peak_utilization < kMinPeakUtilization)) {
+    return;
+  }
   std::ranges::sort(measurements);
   const size_t count = measurements.size();
   const double median =

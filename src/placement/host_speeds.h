@@ -19,8 +19,9 @@ struct HostThroughput {
 // Machines of one type differ, and the slowest host bounds the whole cluster.
 class HostSpeeds {
  public:
-  // Changes nothing unless the busiest host is at least half busy. Ignores
-  // small changes, and forgets hosts that are not in `hosts`.
+  // Starts when a host is half busy, and then continues until Clear(), so that
+  // the speeds of one burst do not persist. Ignores small changes, and forgets
+  // hosts that are not in `hosts`.
   void Update(std::span<const HostThroughput> hosts);
   void Clear() { speeds_.clear(); }
 
