@@ -67,3 +67,4 @@ On test VMs, hosts with equal threads and equal calls were between 64% and 89% b
 Simulated with speeds from 0.4 to 1.2, the busiest host was 82%, 67% and 67% busy against means of 78%, 63% and 61% (6, 30 and 64 hosts). After the first 20 s the table did not change for a minute.
 
 At first, speeds were frozen whenever no host was half busy. In one run on the shared machine, one host, presumably rated fastest in a burst, then kept twice the calls of another while it was the busiest (45% against 21%). Measurement now continues once it has started.
+In the next run, with a busy loop sharing the core of one of four hosts, calls ranged from 49,000 to 106,000 per second and busy time from 27% to 34%. The table changed 8 times in 15 s on that noisy machine.
