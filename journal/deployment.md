@@ -51,3 +51,9 @@ without a response.
 
 HAProxy retries a 503, which is safe because nothing was accepted. The cost is that under overload a
 refused request is offered up to three times.
+
+## What the proxy costs
+
+One stream of 300 tokens, alternately direct and through HAProxy, had median gaps of 6.7, 4.1, 4.9 and
+4.5 ms, so the proxy's delay is below the noise. A client that stopped reading was billed for 111 KiB of events
+(about 455 tokens) beyond its own receive queue, in both of two streams; directly, for none.

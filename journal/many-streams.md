@@ -1,0 +1,51 @@
+# 30,000 streams on one machine
+
+30,000 streams with a mean gap of 120 ms are 250,000 tokens/s. On 32 cores that leaves 128 us of CPU
+per token for everything, the load generator included. All numbers here are tuning measurements at
+2,000 to 7,500 streams of `tiny`, on a shared 32-core VM at a load average of 30 to 100.
+
+## The load
+
+An open loop holds 30,000 streams only if the gaps are exactly at the limit, so the test is a closed
+loop, which `bench` could not shard before. Two properties of it were wrong at first:
+
+- With the default spread of output lengths, a run lasted until a 1,000-token request had ended, which
+  was over four minutes for a 10 s window. The script uses a sigma of 0.3.
+- A refused client retried after 100 ms. Once admission refused anything, 80% or more of all requests were
+  refusals, and the gateway's cost per token rose from about 23 to 33-42 us. Clients now wait for `Retry-After`.
+
+## Where the time goes
+
+| CPU per token, us | 2,000 streams, 40 output tokens | 6,500 streams, 60 output tokens |
+|---|---|---|
+| Orchestrator | 61 to 70 | 53 to 64 |
+| Expert host | 19 to 23 | 17 to 18 |
+| Gateway | 23 to 29 | 20 to 24 |
+| PostgreSQL | 12 to 16 | 7 to 10 |
+| Load generator | 23 to 26 | 16 to 19 |
+
+I expected the gateway to be the bottleneck, and it is a sixth. Two thirds of its time is in the
+kernel: `send()` is 56%, of which 34 points are the receiver's half of loopback TCP, which a remote
+client would not cost it. Its user time is flat. The functions on a token's path add up to about
+3 us, apparently cache misses, and the rest is per-request work.
+
+## Changes tried
+
+Each variant ran at the same time as the others, three times, at 2,000 streams.
+
+| Change | Gateway | Load generator | Orchestrator | Kept |
+|---|---|---|---|---|
+| None | 27.7, 28.5, 30.9 | 26.2, 26.1, 26.6 | 62.6, 65.8, 68.6 | |
+| The load generator reads every 0.5 ms, instead of waking for each token | 23.3, 26.7, 29.1 | 22.9, 23.1, 22.5 | 61.0, 69.6, 64.8 | Yes |
+| That, and `glibc.malloc.hugetlb=1` (last two runs) | 26.2, 25.6 | 23.4, 22.1 | 65.8, 63.6 | No: within the noise |
+| That, and mimalloc preloaded (last two runs) | 25.8, 26.5 | 22.2, 21.2 | 59.3, 58.5 | No: its effect on idle memory was not measured |
+
+Not built: prefetching the next sessions of a frame, which could save at most those 3 us of 128, and
+`io_uring`, because the entry to the system call is under 2% of the gateway's time.
+
+## Process layout
+
+`up` pins compute threads to all but three of 32 cores, but here the gateways, the load generator and
+PostgreSQL need about twelve. The script therefore uses `--no-pinning` and no polling; with polling,
+the two compute roles were charged 201 us per token instead of 101. The risk is latency: a token
+passes six thread wake-ups in each of 24 layers, and each can wait for a busy core.
