@@ -11,6 +11,8 @@ constexpr double kUsageTimeConstantSeconds = 3;
 constexpr double kNegligibleUsageFraction = 1e-4;
 // The refused fraction of recent work that counts as sustained overload.
 constexpr double kOverloadRefusedFraction = 0.05;
+// Leaves room for the cost of a typical prompt.
+constexpr double kMaxOverloadBacklog = 0.8;
 // The part of each limit that the heaviest tenant cannot use under overload.
 constexpr double kPrefillHeadroom = 0.5;
 constexpr double kStreamHeadroom = 0.1;
@@ -22,18 +24,22 @@ absl::Status AdmissionPolicy::AdmitRequest(const Request& request,
                                            TimePoint now) {
   DecayUsage(now);
   double& usage = weighted_usage_by_tenant_[request.tenant];
+  const bool is_overloaded =
+      refused_work_ > kOverloadRefusedFraction * offered_work_;
   // Steep near the heaviest tenant, so that competing tenants equalize.
   const double penalty =
-      usage > 0 && refused_work_ > kOverloadRefusedFraction * offered_work_
-          ? std::pow(usage / max_weighted_usage_, 3)
-          : 0;
+      is_overloaded && usage > 0 ? std::pow(usage / max_weighted_usage_, 3) : 0;
+  const double prefill_pressure =
+      is_overloaded
+          ? std::max(pressure.prefill, pressure.backlog / kMaxOverloadBacklog)
+          : pressure.prefill;
 
   const char* exhausted_resource = nullptr;
   if (pressure.kv_memory > 1 - kStreamHeadroom * penalty) {
     exhausted_resource = "KV memory is full";
   } else if (pressure.decode > 1 - kStreamHeadroom * penalty) {
     exhausted_resource = "decode capacity is exhausted";
-  } else if (pressure.prefill > 1 - kPrefillHeadroom * penalty) {
+  } else if (prefill_pressure > 1 - kPrefillHeadroom * penalty) {
     exhausted_resource = "the prefill queue is full";
   }
   offered_work_ += request.work;

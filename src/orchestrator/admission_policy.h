@@ -14,6 +14,10 @@ struct ResourcePressure {
   double prefill = 0;  // Predicted time to first token over its limit.
   double decode = 0;   // Decode cost over the cost window.
   double kv_memory = 0;
+  // The time to prefill all that is queued, over the limit for a short prompt.
+  // It counts only under overload. Long prompts have later deadlines, so they
+  // would otherwise take all of the queue.
+  double backlog = 0;
 };
 
 // Decides which new requests an orchestrator takes.

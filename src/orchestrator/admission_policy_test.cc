@@ -56,6 +56,16 @@ TEST(AdmissionPolicyTest, NamesExhaustedResource) {
   EXPECT_THAT(admit_request({.kv_memory = 1.1}), HasError(kCode, "KV"));
 }
 
+TEST(AdmissionPolicyTest, LimitsBacklogOnlyUnderOverload) {
+  AdmissionPolicy policy;
+  const ResourcePressure long_prompt{.prefill = 0.5, .backlog = 2};
+  EXPECT_OK(policy.AdmitRequest({1, 1, 1}, long_prompt, TimePoint()));
+  ASSERT_FALSE(
+      policy.AdmitRequest({2, 1, 1}, {.prefill = 2}, TimePoint()).ok());
+
+  EXPECT_FALSE(policy.AdmitRequest({3, 1, 1}, long_prompt, TimePoint()).ok());
+}
+
 TEST(AdmissionPolicyTest, RefusesNothingBelowCapacity) {
   std::vector<Tenant> tenants = {{85}, {5}};
 

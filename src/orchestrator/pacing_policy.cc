@@ -22,6 +22,8 @@ constexpr double kBaseNetworkTimeConstantSeconds = 60;
 constexpr double kPrefillTimeConstantSeconds = 1;
 // The time of a prefill pass without its round trips.
 constexpr double kPrefillComputeSeconds = 0.18;
+// The round trip of a prefill message over that of a decode message.
+constexpr double kPrefillNetworkFactor = 3;
 // Decoding is fully paced once prefill is this far behind.
 constexpr double kFullPacingDelaySeconds = 0.1;
 constexpr int kMinPrefillCohortCount = 2;
@@ -89,7 +91,8 @@ void PacingPolicy::RecordPass(Priority priority, double cohort_cost,
 
 Duration PacingPolicy::GetTargetPassTime(Priority priority) const {
   if (priority == Priority::kBackground) {
-    return network_time_ + FromSeconds(kPrefillComputeSeconds);
+    return FromSeconds(kPrefillNetworkFactor * ToSeconds(base_network_time_) +
+                       kPrefillComputeSeconds);
   }
   const double gap_limit = ToSeconds(options_.gap_limit);
   const double network_seconds = ToSeconds(base_network_time_);

@@ -113,14 +113,16 @@ absl::Status Scheduler::CheckAdmission(const SequenceRequest& request,
   }
   if (prefill_queue_.GetNext() != nullptr) {
     // The last chunk needs a pass of its own after it is launched.
-    const TimePoint launch_deadline =
-        deadline -
+    const Duration pass_time =
         std::min(pacing_policy_.GetTargetPassTime(Priority::kBackground),
-                 (deadline - now) / 2);
+                 options_.first_token_limit / 2);
+    pressure.backlog = prefill_queue_.GetTotalCost() /
+                       pacing_policy_.GetPrefillRate() /
+                       ToSeconds(options_.first_token_limit - pass_time);
     pressure.prefill =
         prefill_queue_.GetRequiredRate(
             cost_model_.GetTotalCost(cached_token_count, prompt_size),
-            launch_deadline, now) /
+            deadline - pass_time, now) /
         pacing_policy_.GetPrefillRate();
   }
   const double work =

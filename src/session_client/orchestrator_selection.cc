@@ -13,7 +13,7 @@ constexpr size_t kAffinityTokenCount = 32;
 // The load bounds; see journal/session-routing.md.
 constexpr double kMaxLoadRatio = 1.03;
 constexpr double kSessionCountSlack = 2;
-constexpr double kPrefillDelaySlackSeconds = 0.1;
+constexpr double kPrefillDelayStepSeconds = 0.25;
 
 // The candidate with the lowest rank wins. It is exponentially distributed, so
 // each candidate wins a share of the keys in proportion to its threads.
@@ -36,24 +36,22 @@ size_t SelectOrchestrator(std::span<const OrchestratorCandidate> candidates,
                           uint64_t affinity_key) {
   double session_count = 0;
   double thread_count = 0;
-  double mean_delay_seconds = 0;
   for (const OrchestratorCandidate& candidate : candidates) {
     session_count += candidate.session_count;
     thread_count += candidate.thread_count;
-    mean_delay_seconds += candidate.prefill_delay_seconds / candidates.size();
   }
   const double max_sessions_per_thread =
       kMaxLoadRatio * session_count / thread_count;
 
-  // Compared in this order: a prefill queue, too many sessions, the rank.
-  using Cost = std::tuple<bool, bool, double>;
+  // Compared in this order: the prefill queue, too many sessions, the rank.
+  using Cost = std::tuple<double, bool, double>;
   const auto compute_cost = [&](const OrchestratorCandidate& candidate) {
-    return Cost(candidate.prefill_delay_seconds >
-                    mean_delay_seconds + kPrefillDelaySlackSeconds,
-                candidate.session_count >=
-                    max_sessions_per_thread * candidate.thread_count +
-                        kSessionCountSlack,
-                ComputeRank(candidate, affinity_key));
+    return Cost(
+        std::floor(candidate.prefill_delay_seconds / kPrefillDelayStepSeconds),
+        candidate.session_count >=
+            max_sessions_per_thread * candidate.thread_count +
+                kSessionCountSlack,
+        ComputeRank(candidate, affinity_key));
   };
   return std::ranges::min_element(candidates, {}, compute_cost) -
          candidates.begin();
