@@ -3,8 +3,8 @@
 import pytest
 
 from harness.client import Client
-from harness.expectations import assert_error
-from harness.load import SHORT_BODY, wait_for_status
+from harness.expectations import assert_error, assert_usage
+from harness.load import LONG_BODY, SHORT_BODY, freeze_processes, wait_for_record, wait_for_status
 
 
 @pytest.fixture
@@ -33,6 +33,27 @@ def test_keys_can_be_added_rotated_and_revoked(cluster, admin):
     wait_for_status(rotated, SHORT_BODY, 401)
     assert not any(client.api_key in cluster.read_logs()
                    for client in (original, added, rotated, admin))
+
+
+@pytest.mark.parametrize("method, path, body, expected_code", [
+    ("PUT", "", {"suspended": True}, "tenant_suspended"),
+    ("POST", "/keys", {"revoke_others": True}, "invalid_api_key")])
+def test_loss_of_access_ends_running_stream(cluster, admin, method, path, body, expected_code):
+    client = cluster.create_tenant(expected_code)
+    tenant_path = f"/admin/tenants/{expected_code}"
+    other_stream = cluster.make_client().open_stream(LONG_BODY)
+    stream = client.open_stream(LONG_BODY).read_tokens(3)
+
+    with freeze_processes(cluster.get_pids("expert-host")):
+        admin.request(method, tenant_path + path, body)
+        assert stream.read_to_end().error["code"] == expected_code
+
+    admin.request("PUT", tenant_path, {"suspended": False}).parse_json()
+    key = admin.request("POST", tenant_path + "/keys").parse_json(201)["api_key"]
+    record = wait_for_record(Client(admin.base_url, key), stream.request_id, "failed")
+    assert_usage(record["usage"], len(stream.positions))
+    other_stream.read_tokens(len(stream.positions) + 200).close()
+    assert other_stream.error is None
 
 
 def test_suspension_refuses_requests_and_keeps_other_settings(cluster, admin):

@@ -67,7 +67,11 @@ absl::Status Gateway::CreateRequestServices(const ModelConfig& config,
           [this](const Ownership& ownership, OwnerNotice notice) {
             DeliverOwnerNotice(*context_, ownership, notice);
           },
-      .on_tenants_changed = [this] { UpdateQuotaLimits(); }};
+      .on_tenants_changed =
+          [this] {
+            UpdateQuotaLimits();
+            responders_->InterruptUnauthorized();
+          }};
   ASSIGN_OR_RETURN(ledger_,
                    Ledger::Create(runtime_.event_loop(), options_.ledger,
                                   runtime_.metrics(), std::move(listener)));

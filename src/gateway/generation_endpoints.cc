@@ -86,6 +86,11 @@ absl::Status GenerationEndpoints::HandleGeneration(RequestKind kind,
 void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
   HttpCall& call = pending.call;
   if (!call.exchange->IsConnected()) return;
+  // The tenants may have changed while the body waited.
+  if (const auto error =
+          FindAccessError(*context_.ledger.tenants(), call.key_hash)) {
+    return call.SendError(*error);
+  }
   if (!pending.parsed.ok()) {
     return Refuse(call, MakeErrorResponse(ToApiError(pending.parsed.status())));
   }
@@ -173,6 +178,7 @@ std::vector<std::shared_ptr<RequestRunner>> GenerationEndpoints::AddResponder(
   responders_.AddResponder(
       {.exchange = std::move(call.exchange),
        .runners = runners,
+       .key_hash = std::move(call.key_hash),
        .quota_headers = MakeQuotaHeaders(
            call.tenant,
            context_.quotas.GetState(call.tenant.id, 0, Clock::now()),

@@ -70,4 +70,16 @@ std::optional<ApiError> FindResumeError(const RequestRecord& record,
   return std::nullopt;
 }
 
+std::optional<ApiError> FindAccessError(const TenantDirectory& tenants,
+                                        const std::string& key_hash) {
+  const Tenant* tenant = tenants.FindByKeyHash(key_hash);
+  if (tenant == nullptr) {
+    return ApiError{401, "the API key is invalid or revoked",
+                    "invalid_api_key"};
+  }
+  if (!tenant->is_suspended) return std::nullopt;
+  return ApiError{403, "tenant " + tenant->name + " is suspended",
+                  "tenant_suspended"};
+}
+
 }  // namespace moeserve

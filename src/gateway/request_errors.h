@@ -28,6 +28,11 @@ ApiError MakePastEndError(int start_position, int token_count);
 std::optional<ApiError> FindResumeError(const RequestRecord& record,
                                         uint64_t model_fingerprint);
 
+// Returns an error if no tenant has the key whose SHA-256 is `key_hash`, or if
+// its tenant is suspended.
+std::optional<ApiError> FindAccessError(const TenantDirectory& tenants,
+                                        const std::string& key_hash);
+
 }  // namespace moeserve
 
 #endif  // MOESERVE_GATEWAY_REQUEST_ERRORS_H_

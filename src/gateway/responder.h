@@ -19,6 +19,7 @@ class Responder : private HttpExchange::Observer {
     std::shared_ptr<HttpExchange> exchange;
     // One for each prompt. The responder is created before they are started.
     std::vector<std::shared_ptr<RequestRunner>> runners;
+    std::string key_hash;  // Of the caller's API key.
     HttpHeaders quota_headers;
     // Runs for an error response to a request that the ledger does not hold.
     std::function<void(int http_status)> on_refusal;
@@ -33,9 +34,11 @@ class Responder : private HttpExchange::Observer {
   // Call it at the checkpoint interval.
   virtual void HandleTick() = 0;
 
-  // Ends the request early, with the retryable `error`. Unless
+  // Ends the request early, with `error`. Unless
   // `should_wait_for_ledger`, that includes a wait for the settlement.
   void Interrupt(const ApiError& error, bool should_wait_for_ledger);
+
+  const std::string& key_hash() const { return setup_.key_hash; }
 
  protected:
   explicit Responder(Setup setup);

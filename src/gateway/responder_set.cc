@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "gateway/body_responder.h"
+#include "gateway/request_errors.h"
 #include "gateway/stream_responder.h"
 
 namespace moeserve {
@@ -34,6 +35,17 @@ void ResponderSet::InterruptAll(const ApiError& error,
   for (const Group& group : groups_) {
     for (const auto& [key, responder] : group) {
       responder->Interrupt(error, should_wait_for_ledger);
+    }
+  }
+}
+
+void ResponderSet::InterruptUnauthorized() {
+  const auto tenants = context_.ledger.tenants();
+  for (const Group& group : groups_) {
+    for (const auto& [key, responder] : group) {
+      if (const auto error = FindAccessError(*tenants, responder->key_hash())) {
+        responder->Interrupt(*error, /*should_wait_for_ledger=*/true);
+      }
     }
   }
 }

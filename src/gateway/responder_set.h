@@ -23,6 +23,9 @@ class ResponderSet {
   // See Responder::Interrupt().
   void InterruptAll(const ApiError& error, bool should_wait_for_ledger);
 
+  // Interrupts the requests of revoked keys and suspended tenants.
+  void InterruptUnauthorized();
+
   size_t size() const { return size_; }
 
  private:

@@ -113,13 +113,10 @@ std::optional<ApiError> Router::Authorize(Access access, HttpCall& call) const {
   }
   const std::shared_ptr<const TenantDirectory> tenants = ledger_.tenants();
   if (!tenants) return MakeLedgerUnavailableError();
-  const Tenant* tenant = tenants->FindByApiKey(key);
-  if (tenant == nullptr) return MakeKeyError(key, "API key");
-  if (tenant->is_suspended) {
-    return ApiError{403, "tenant " + tenant->name + " is suspended",
-                    "tenant_suspended"};
-  }
-  call.tenant = *tenant;
+  if (key.empty()) return MakeKeyError(key, "API key");
+  call.key_hash = ComputeSha256(key);
+  if (auto error = FindAccessError(*tenants, call.key_hash)) return error;
+  call.tenant = *tenants->FindByKeyHash(call.key_hash);
   return std::nullopt;
 }
 

@@ -22,7 +22,9 @@ struct HttpCall {
   HttpRequest request;
   RequestTarget target;
   std::vector<std::string> path_arguments;
-  Tenant tenant;  // Set for Access::kTenant.
+  // Set for Access::kTenant.
+  Tenant tenant;
+  std::string key_hash;
   std::shared_ptr<HttpExchange> exchange;
 };
 

@@ -81,7 +81,12 @@ void TenantDirectory::AddTenant(Tenant tenant,
 }
 
 const Tenant* TenantDirectory::FindByApiKey(std::string_view api_key) const {
-  const auto entry = index_by_key_hash_.find(ComputeSha256(api_key));
+  return FindByKeyHash(ComputeSha256(api_key));
+}
+
+const Tenant* TenantDirectory::FindByKeyHash(
+    const std::string& key_hash) const {
+  const auto entry = index_by_key_hash_.find(key_hash);
   return entry == index_by_key_hash_.end() ? nullptr : &tenants_[entry->second];
 }
 

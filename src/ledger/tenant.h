@@ -70,6 +70,7 @@ class TenantDirectory {
 
   // These return null if there is no match. Suspended tenants are returned.
   const Tenant* FindByApiKey(std::string_view api_key) const;
+  const Tenant* FindByKeyHash(const std::string& key_hash) const;
   const Tenant* FindById(TenantId id) const;
   const Tenant* FindByName(std::string_view name) const;  // In linear time.
 
