@@ -26,6 +26,15 @@ to within one second's worth.
 
 256 is a little above the mean output of `peak` (200). It was not tuned.
 
+## When a stream slot is freed
+
+Review found that the slot was freed at the last write, although the response then holds a connection
+for up to 60 s if the client reads nothing. One tenant could fill a gateway's connections without
+exceeding `max_streams`. Holding the slot until the acknowledgement was rejected: that can be delayed
+by 40 ms, so a client with `max_streams = 1` would get 429 for a request that follows a complete
+response. The slot is freed at the last write, and taken again if the response is unacknowledged
+after 0.6 s.
+
 ## Measured
 
 Tuning numbers from a shared VM at a load average of 50, with two gateways and six closed-loop clients:

@@ -4,12 +4,10 @@
 #include <utility>
 #include <vector>
 
-#include "gateway/request_errors.h"
-
 namespace moeserve {
 
 BodyResponder::BodyResponder(RequestContext& context, Setup setup)
-    : Responder(std::move(setup)), context_(context) {}
+    : Responder(context.event_loop, std::move(setup)), context_(context) {}
 
 void BodyResponder::Advance() {
   const auto has_ended = [](const std::shared_ptr<RequestRunner>& runner) {
@@ -23,12 +21,9 @@ void BodyResponder::Advance() {
       SendBody();
     }
   }
-  if (state_ == State::kFlushing) {
-    if (exchange().GetDeliveredOffset() >= *end_offset_) {
-      SettleRequests(std::nullopt);
-    } else if (!exchange().IsConnected()) {
-      SettleRequests(MakeDisconnectError());
-    }
+  if (state_ == State::kFlushing && PollFlush(*end_offset_)) {
+    const bool is_delivered = exchange().GetDeliveredOffset() >= *end_offset_;
+    SettleRequests(is_delivered ? std::nullopt : FindError());
   }
   if (state_ == State::kSettling && AreRequestsSettled()) {
     if (unsent_error_) SendError(*unsent_error_);
@@ -67,7 +62,6 @@ void BodyResponder::SendBody() {
       {.headers = MakeHeaders(),
        .body = FormatResponseBody(context_.tokenizer, content.options,
                                   content.header, choices, usage)});
-  exchange().WatchDelivery(*end_offset_);
   state_ = State::kFlushing;
 }
 

@@ -1,5 +1,6 @@
 #include "base/status_testing.h"
 #include "gateway/gateway_fixture_testing.h"
+#include "gateway/request_errors.h"
 
 namespace moeserve {
 namespace {
@@ -25,6 +26,38 @@ TEST_F(GenerationEndpointsTest, BillsBodyOnlyWhenAcknowledged) {
                  is_acknowledged ? "completed" : "failed",
                  is_acknowledged ? CountCalls(3) : 0);
   }
+}
+
+TEST_F(GenerationEndpointsTest, CountsUnacknowledgedResponseAsStream) {
+  SetQuota(/*max_streams=*/1, kUnlimited);
+  const auto count_free_slots = [this] {
+    return quotas_.GetState(tenant_.tenant.id, 0, Clock::now())
+        .remaining_streams;
+  };
+  for (const char* fields : {kNoStream, R"("stream":true)"}) {
+    FakeExchange& client = Send("POST", "/v1/completions", MakeBody(3, fields));
+    client.SetAcknowledgementLimit(0);
+    WaitUntil([&] { return count_free_slots() == 1; });
+
+    WaitUntil([&] { return count_free_slots() == 0; });
+
+    client.SetAcknowledgementLimit(FakeExchange::kNoLimit);
+    WaitForEnd(client);
+    EXPECT_EQ(count_free_slots(), 1);
+  }
+}
+
+TEST_F(GenerationEndpointsTest, InterruptionResetsUnacknowledgedBody) {
+  FakeExchange& client =
+      Send("POST", "/v1/completions", MakeBody(3, kNoStream));
+  client.SetAcknowledgementLimit(0);
+  WaitUntil([&] { return client.has_response(); });
+
+  responders_->InterruptAll(MakeUnavailableError("test_code", "interrupted"),
+                            /*should_wait_for_ledger=*/true);
+
+  EXPECT_FALSE(WaitForEnd(client).IsConnected());
+  ExpectRecord(client.GetHeader("x-request-id"), "failed", 0);
 }
 
 TEST_F(GenerationEndpointsTest, FreesConnectionWhileSettlementWaits) {

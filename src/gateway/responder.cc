@@ -7,10 +7,18 @@
 #include "gateway/request_errors.h"
 
 namespace moeserve {
+namespace {
 
 using Phase = RequestRunner::Phase;
 
-Responder::Responder(Setup setup) : setup_(std::move(setup)) {
+// A client that leaves its last bytes unacknowledged for this long has stopped
+// reading.
+constexpr Duration kFlushTimeout = std::chrono::milliseconds(600);
+
+}  // namespace
+
+Responder::Responder(boost::asio::io_context& event_loop, Setup setup)
+    : event_loop_(event_loop), setup_(std::move(setup)) {
   exchange().SetObserver(this);
   for (const auto& runner : runners()) {
     runner->set_on_change([this] { AdvanceUnlessFinished(); });
@@ -42,6 +50,37 @@ std::optional<ApiError> Responder::FindError() const {
   }
   if (interruption_ || exchange().IsConnected()) return interruption_;
   return MakeDisconnectError();
+}
+
+bool Responder::PollFlush(uint64_t end_offset) {
+  if (exchange().GetDeliveredOffset() >= end_offset ||
+      !exchange().IsConnected()) {
+    flush_timer_.reset();
+    return true;
+  }
+  if (!flush_timer_) {
+    exchange().WatchDelivery(end_offset);
+    flush_timer_.emplace(event_loop_, kFlushTimeout)
+        .async_wait([weak_self = weak_from_this()](auto /*error*/) {
+          const auto self = weak_self.lock();
+          if (self && self->flush_timer_) self->HandleFlushTimeout();
+        });
+  }
+  // The bill cannot wait any longer, and the client must not read past it.
+  if (is_flush_overdue_ &&
+      (FindError() ||
+       std::ranges::all_of(runners(), &RequestRunner::is_cancel_requested))) {
+    exchange().Abort();
+  }
+  return false;
+}
+
+// Slots are freed before the last write, so that the client's next request
+// finds them. Without this, a tenant that reads nothing could fill the gateway.
+void Responder::HandleFlushTimeout() {
+  is_flush_overdue_ = true;
+  for (const auto& runner : runners()) runner->source().ReacquireStreamSlot();
+  AdvanceUnlessFinished();
 }
 
 bool Responder::AreRequestsSettled() const {

@@ -1,6 +1,7 @@
 #ifndef MOESERVE_GATEWAY_RESPONDER_H_
 #define MOESERVE_GATEWAY_RESPONDER_H_
 
+#include <boost/asio/steady_timer.hpp>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -13,7 +14,9 @@ namespace moeserve {
 
 // Delivers the output of RequestRunners over one HTTP exchange. It is level
 // triggered: every event calls Advance(), which acts on the current state.
-class Responder : private HttpExchange::Observer {
+// Must be owned by a shared_ptr.
+class Responder : private HttpExchange::Observer,
+                  public std::enable_shared_from_this<Responder> {
  public:
   struct Setup {
     std::shared_ptr<HttpExchange> exchange;
@@ -41,7 +44,7 @@ class Responder : private HttpExchange::Observer {
   const std::string& key_hash() const { return setup_.key_hash; }
 
  protected:
-  explicit Responder(Setup setup);
+  Responder(boost::asio::io_context& event_loop, Setup setup);
 
   virtual void Advance() = 0;
 
@@ -55,6 +58,11 @@ class Responder : private HttpExchange::Observer {
 
   // Returns a runner's error, the interruption, or else the disconnect.
   std::optional<ApiError> FindError() const;
+
+  // Returns true if the client has acknowledged `end_offset` or disconnected.
+  // Otherwise Advance() runs when that changes. Call it after the last token,
+  // once the sources are released.
+  bool PollFlush(uint64_t end_offset);
 
   // Returns true if all runners have settled.
   bool AreRequestsSettled() const;
@@ -76,8 +84,13 @@ class Responder : private HttpExchange::Observer {
   void HandleWritable() override { AdvanceUnlessFinished(); }
   void HandleDelivery() override { AdvanceUnlessFinished(); }
 
+  void HandleFlushTimeout();
+
+  boost::asio::io_context& event_loop_;
   Setup setup_;
   bool is_finished_ = false;
+  std::optional<boost::asio::steady_timer> flush_timer_;
+  bool is_flush_overdue_ = false;
   std::optional<ApiError> interruption_;
 };
 

@@ -7,9 +7,6 @@
 namespace moeserve {
 namespace {
 
-// A cancelled or failed stream whose client does not acknowledge its tokens in
-// this time is reset, so that the client never reads more than its bill.
-constexpr Duration kFlushTimeout = std::chrono::milliseconds(600);
 // Generation pauses when this many tokens wait for a client that is not
 // reading.
 constexpr size_t kMaxUnsentTokenCount = 128;
@@ -17,10 +14,9 @@ constexpr size_t kMaxUnsentTokenCount = 128;
 }  // namespace
 
 StreamResponder::StreamResponder(RequestContext& context, Setup setup)
-    : Responder(std::move(setup)),
+    : Responder(context.event_loop, std::move(setup)),
       tokenizer_(context.tokenizer),
-      runner_(*runners().front()),
-      event_loop_(context.event_loop) {}
+      runner_(*runners().front()) {}
 
 void StreamResponder::Advance() {
   if (state_ < State::kFlushing) {
@@ -31,10 +27,13 @@ void StreamResponder::Advance() {
         (is_ready && formatter_->finish_reason() != FinishReason::kNone)) {
       state_ = State::kFlushing;
       runner_.source().Release();
-      if (!end_offsets_.empty()) exchange().WatchDelivery(end_offsets_.back());
     }
   }
-  if (state_ == State::kFlushing) FlushAndSettle();
+  if (state_ == State::kFlushing &&
+      (end_offsets_.empty() || PollFlush(end_offsets_.back()))) {
+    state_ = State::kSettling;
+    runner_.Settle(UpdateDeliveredCount(), FindError());
+  }
   if (state_ == State::kSettling && AreRequestsSettled()) {
     SendTerminalEvent();
     Finish();
@@ -76,27 +75,6 @@ void StreamResponder::WriteTokens() {
       source.tokens().size() - formatter_->token_count();
   if (unsent_count == 0) source.Continue();
   if (unsent_count >= kMaxUnsentTokenCount) source.Pause();
-}
-
-void StreamResponder::FlushAndSettle() {
-  const int delivered_count = UpdateDeliveredCount();
-  const std::optional<ApiError> error = FindError();
-  if (delivered_event_count_ == end_offsets_.size() ||
-      !exchange().IsConnected()) {
-    state_ = State::kSettling;
-    flush_timer_.reset();
-    return runner_.Settle(delivered_count, error);
-  }
-  if (flush_timer_ || (!error && !runner_.is_cancel_requested())) return;
-  flush_timer_ =
-      std::make_shared<boost::asio::steady_timer>(event_loop_, kFlushTimeout);
-  flush_timer_->async_wait(
-      [this, timer = std::weak_ptr(flush_timer_)](auto /*error*/) {
-        if (timer.expired()) return;
-        UpdateDeliveredCount();
-        if (delivered_event_count_ == end_offsets_.size()) return Advance();
-        exchange().Abort();
-      });
 }
 
 void StreamResponder::SendTerminalEvent() {

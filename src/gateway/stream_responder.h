@@ -1,9 +1,7 @@
 #ifndef MOESERVE_GATEWAY_STREAM_RESPONDER_H_
 #define MOESERVE_GATEWAY_STREAM_RESPONDER_H_
 
-#include <boost/asio/steady_timer.hpp>
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <vector>
 
@@ -30,7 +28,6 @@ class StreamResponder : public Responder {
   void Advance() override;
   void StartStream();
   void WriteTokens();
-  void FlushAndSettle();
   void SendTerminalEvent();
   // Returns the number of positions that have reached the client.
   int UpdateDeliveredCount();
@@ -42,9 +39,6 @@ class StreamResponder : public Responder {
   // The end offset of each written event, from the start position.
   std::vector<uint64_t> end_offsets_;
   size_t delivered_event_count_ = 0;
-  // Limits kFlushing after a cancel or an error.
-  std::shared_ptr<boost::asio::steady_timer> flush_timer_;
-  boost::asio::io_context& event_loop_;
 };
 
 }  // namespace moeserve

@@ -40,6 +40,9 @@ class TokenSource : private Generation::Observer {
   // the last token has been generated.
   void Release();
 
+  // Takes a stream slot again after Release(), until the next Release().
+  void ReacquireStreamSlot() { quota_.emplace(context_.quotas, tenant_id_); }
+
   void PublishPrefix();
 
   // Requires position < tokens().size(), and not below `start_position`.
