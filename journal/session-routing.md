@@ -13,3 +13,11 @@ other gateways' from the report. Without that, all replays after a failure would
 survivor. In the unit test, 1,600 sessions with one key stay within the bound on three orchestrators.
 
 The three bounds are first guesses. They have not been tuned against goodput or the cache hit rate.
+
+## A session that misses the expert deadline
+
+An orchestrator without any expert host reports that, and its sessions move within seconds. One that
+reaches only hosts that cannot serve a call does not, and its streams failed although another
+orchestrator could have continued them. They are now retried once for each position. Trying every
+orchestrator would multiply the documented deadline by their number; with every host down, none is a
+candidate, so that deadline is unchanged.

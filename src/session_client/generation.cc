@@ -110,8 +110,16 @@ void Generation::HandleRefusal(const std::string& reason) {
 }
 
 void Generation::HandleFailure(const std::string& reason) {
-  link_ = nullptr;
+  const std::string address = std::exchange(link_, nullptr)->address();
   if (is_finished_) return;
+  // Only this orchestrator may be cut off. One retry at a position bounds the
+  // delay if all are.
+  const size_t position = task_.known_tokens.size();
+  if (std::exchange(failure_position_, position) != position &&
+      pool_.SelectLink(affinity_key_, {&address, 1}) != nullptr) {
+    tried_addresses_ = {address};
+    return HandleLoss();
+  }
   timer_.reset();
   observer_.HandleGenerationFailure(absl::UnavailableError(reason));
 }

@@ -4,6 +4,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -61,7 +62,6 @@ class Generation : private SessionObserver {
  private:
   void StartSession();
   void CloseSession();
-  void StartRecovery();
   void ScheduleFailure(Duration delay, std::string message);
   void ScheduleStallCheck();
   void Schedule(Duration delay, std::function<void()> action);
@@ -86,6 +86,7 @@ class Generation : private SessionObserver {
 
   std::vector<std::string> tried_addresses_;
   std::string refusal_reason_;
+  std::optional<size_t> failure_position_;  // Of the last SessionFailed.
   TimePoint recovery_deadline_;
   // Shared, so that a handler that is already queued can detect destruction.
   std::shared_ptr<boost::asio::steady_timer> timer_;

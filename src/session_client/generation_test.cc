@@ -153,6 +153,29 @@ TEST_F(GenerationTest, FailsAtStallTimeout) {
   EXPECT_THAT(WaitForFailure(), HasError(kUnavailable, "stall timeout"));
 }
 
+TEST_F(GenerationTest, RetriesFailedSessionOnAnotherOrchestrator) {
+  StartPartialGeneration();
+  const auto second = fleet_.AddOrchestrator();
+
+  first_->FailSessions("no expert host answered");
+
+  WaitForTokens(kMaxTokens);
+  EXPECT_EQ(second->starts.at(0).known_tokens_size(), 4);
+}
+
+TEST_F(GenerationTest, ReportsSecondFailureAtOnePosition) {
+  StartPartialGeneration();
+  const auto second = fleet_.AddOrchestrator();
+  second->SetTokenLimit(4);
+  first_->FailSessions("first failure");
+  ASSERT_TRUE(
+      RunUntil(event_loop_, [&] { return second->session_count() == 1; }));
+
+  second->FailSessions("second failure");
+
+  EXPECT_THAT(WaitForFailure(), HasError(kUnavailable, "second failure"));
+}
+
 TEST_F(GenerationTest, ReportsSessionFailure) {
   StartPartialGeneration();
 
