@@ -12,7 +12,7 @@ import urllib.parse
 import pytest
 
 from harness.client import Response, Stream
-from harness.load import LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, wait_for_record
+from harness.load import LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY
 from harness.program import TIMEOUT_SECONDS, wait_until
 
 
@@ -104,37 +104,22 @@ def test_tls_stream_is_delivered_and_billed(start_cluster, temporary_directory):
     certificate, key = temporary_directory / "certificate.pem", temporary_directory / "key.pem"
     subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj",
                     "/CN=localhost", "-out", certificate, "-keyout", key], check=True)
-    cluster = start_cluster()
-    client = cluster.make_client()
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
-    command = cluster.get_processes("gateway")[0]["command"]
-    command[command.index("--listen") + 1] = f"127.0.0.1:{port}"
-    command[command.index("--metrics-listen") + 1] = "127.0.0.1:0"
-    connection = http.client.HTTPSConnection(
-        "localhost", port, timeout=TIMEOUT_SECONDS,
-        context=ssl.create_default_context(cafile=certificate))
+    description = start_cluster(gateway_flag=[f"--tls-certificate-file={certificate}",
+                                              f"--tls-key-file={key}"]).read_description()
+    url = urllib.parse.urlsplit(description["gateways"][0])
+    headers = {"Authorization": "Bearer " + description["tenants"][0]["api_key"]}
 
-    def is_healthy():
-        assert gateway.poll() is None
-        with contextlib.suppress(ConnectionRefusedError):
-            connection.request("GET", "/health")
-            return Response(connection.getresponse()).status == 200
-        connection.close()
-        return False
+    def send_request(method, path, body=None):
+        connection = http.client.HTTPSConnection(
+            "localhost", url.port, timeout=TIMEOUT_SECONDS,
+            context=ssl.create_default_context(cafile=certificate))
+        connection.request(method, path, body, headers)
+        return connection
 
-    with subprocess.Popen([*command, "--tls-certificate-file", certificate,
-                           "--tls-key-file", key]) as gateway:
-        try:
-            wait_until(is_healthy, "the TLS gateway")
-            connection.request("POST", "/v1/completions",
-                               json.dumps(LONG_BODY | {"stream": True, "max_tokens": 1000}),
-                               {"Authorization": f"Bearer {client.api_key}"})
-            stream = Stream(connection).read_to_end()
-        finally:
-            gateway.terminate()
+    body = json.dumps(LONG_BODY | {"stream": True, "max_tokens": 1000})
+    stream = Stream(send_request("POST", "/v1/completions", body)).read_to_end()
 
-    assert gateway.returncode == 0
+    assert url.scheme == "https"
     assert stream.is_done and stream.positions == list(range(1000))
-    record = wait_for_record(client, stream.request_id, "completed")
-    assert record["usage"]["completion_tokens"] == 1000
+    record = Response(send_request("GET", f"/v1/requests/{stream.request_id}").getresponse())
+    assert record.parse_json()["usage"]["completion_tokens"] == 1000

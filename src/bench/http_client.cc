@@ -4,9 +4,11 @@
 
 #include <boost/asio/connect.hpp>
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/ssl.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/write.hpp>
+#include <optional>
 
 #include "absl/strings/strip.h"
 #include "base/status_macros.h"
@@ -15,6 +17,8 @@
 namespace moeserve::bench {
 
 namespace {
+
+namespace ssl = boost::asio::ssl;
 
 using boost::asio::ip::tcp;
 using boost::system::error_code;
@@ -70,24 +74,32 @@ absl::StatusOr<json::value> FetchJson(const HttpServer& server,
                                       const HttpRequest& request) {
   boost::asio::io_context event_loop;
   tcp::socket socket(event_loop);
+  std::optional<ssl::context> tls_context;
+  std::optional<ssl::stream<tcp::socket&>> tls_stream;
   boost::beast::flat_buffer buffer;
   http::response_parser<http::string_body> parser;
   parser.body_limit(kMaxBodySize);
   error_code result = boost::asio::error::timed_out;
   const auto on_read = [&](error_code error, size_t) { result = error; };
-  const auto on_write = [&](error_code error, size_t) {
+  const auto send_request = [&](auto& stream, error_code error) {
     if (error) return on_read(error, 0);
-    http::async_read(socket, buffer, parser, on_read);
+    http::async_write(stream, request, [&](error_code write_error, size_t) {
+      if (write_error) return on_read(write_error, 0);
+      http::async_read(stream, buffer, parser, on_read);
+    });
   };
-  boost::asio::async_connect(socket, server.endpoints,
-                             [&](error_code error, const tcp::endpoint&) {
-                               if (error) return on_read(error, 0);
-                               http::async_write(socket, request, on_write);
-                             });
+  const auto on_connect = [&](error_code error, const tcp::endpoint&) {
+    if (error || !server.has_unverified_tls) return send_request(socket, error);
+    tls_stream.emplace(socket, tls_context.emplace(ssl::context::tls_client))
+        .async_handshake(ssl::stream_base::client, [&](error_code tls_error) {
+          send_request(*tls_stream, tls_error);
+        });
+  };
+  boost::asio::async_connect(socket, server.endpoints, on_connect);
   event_loop.run_for(kFetchTimeout);
 
-  const std::string url =
-      "http://" + server.authority + std::string(request.target());
+  const std::string url = (server.has_unverified_tls ? "https://" : "http://") +
+                          server.authority + std::string(request.target());
   if (result) {
     return absl::UnavailableError(fmt::format("{}: {}", url, result.message()));
   }

@@ -21,6 +21,8 @@ struct HttpServer {
 
   std::string authority;  // host:port
   boost::asio::ip::tcp::resolver::results_type endpoints;
+  // Only for FetchJson(), and only on loopback: the certificate is not checked.
+  bool has_unverified_tls = false;
 };
 
 // Returns a request for a connection of its own. `body` is JSON or empty.

@@ -3,16 +3,21 @@
 
 #include <string>
 
+#include "absl/strings/str_replace.h"
 #include "base/status_macros.h"
 #include "bench/http_client.h"
 
 namespace moeserve {
 
-// Returns the JSON body of a GET request to the server at `base_url`.
+// Returns the JSON body of a GET request to the server at `base_url`,
+// which is a child process on loopback.
 inline absl::StatusOr<boost::json::value> FetchUrl(
     const std::string& base_url, const std::string& path,
     const std::string& api_key = "") {
-  ASSIGN_OR_RETURN(const auto server, bench::HttpServer::Resolve(base_url));
+  const std::string plain_url =
+      absl::StrReplaceAll(base_url, {{"https:", "http:"}});
+  ASSIGN_OR_RETURN(auto server, bench::HttpServer::Resolve(plain_url));
+  server.has_unverified_tls = plain_url != base_url;
   return bench::FetchJson(
       server,
       bench::BuildHttpRequest(server, bench::http::verb::get, path, api_key));

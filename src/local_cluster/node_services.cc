@@ -88,6 +88,14 @@ std::vector<Role> DescribeRoles(const ClusterOptions& options,
 absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
                                               const DataDirectory& directory,
                                               PortAllocator& ports) {
+  const bool has_tls =
+      std::ranges::any_of(options.gateways.flags, [](const std::string& flag) {
+        return flag.starts_with("--tls-certificate-file");
+      });
+  if (has_tls && options.should_run_demo) {
+    return absl::InvalidArgumentError(
+        "--demo cannot be combined with --gateway-flag=--tls-certificate-file");
+  }
   std::vector<Role> roles = DescribeRoles(options, directory);
   // The gateways go first, so that no free port is picked from theirs.
   for (auto role = roles.rbegin(); role != roles.rend(); ++role) {
@@ -130,7 +138,8 @@ absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
           {"metrics_url", "http://" + metrics_addresses[index] + "/metrics"}};
       if (role.name == "gateway") {
         service.stop_timeout = kGatewayStopTimeout;
-        nodes.gateway_urls.push_back("http://" + role.addresses[index]);
+        nodes.gateway_urls.push_back((has_tls ? "https://" : "http://") +
+                                     role.addresses[index]);
       }
       nodes.services.push_back(std::move(service));
     }
