@@ -11,6 +11,10 @@ namespace {
 
 // Decode passes aim below the gap limit because their times vary.
 constexpr double kTargetGapFraction = 0.95;
+// Leaves time to catch up after the stalls of a network.
+constexpr double kRemotePeriodFraction = 0.9;
+// Longer periods would save little more.
+constexpr double kMaxDecodePeriodSeconds = 0.12;
 // If round trips alone take this part of the gap limit, it cannot be met. The
 // target is then a multiple of them, so that requests are still served.
 constexpr double kMaxNetworkFraction = 0.65;
@@ -33,7 +37,7 @@ constexpr int kMaxRemotePrefillRowCount = 512;
 constexpr auto kMinRemoteRoundTripTime = std::chrono::microseconds(600);
 // The time of a decode pass beyond its round trips, over its nominal cost.
 constexpr double kLocalDecodeFactor = 1.5;
-constexpr double kRemoteDecodeFactor = 5;
+constexpr double kRemoteDecodeFactor = 7;
 constexpr int kTypicalPosition = 1000;
 
 }  // namespace
@@ -108,8 +112,12 @@ double PacingPolicy::GetPrefillRate() const {
 
 Duration PacingPolicy::GetDecodePeriod() const {
   const double delay_seconds = smoothed_prefill_cost_ / GetPrefillRate();
+  const double full_period_seconds =
+      std::min(kMaxDecodePeriodSeconds,
+               (IsRemote() ? kRemotePeriodFraction : kTargetGapFraction) *
+                   ToSeconds(options_.gap_limit));
   return FromSeconds(std::min(1.0, delay_seconds / kFullPacingDelaySeconds) *
-                     kTargetGapFraction * ToSeconds(options_.gap_limit));
+                     full_period_seconds);
 }
 
 // As few as fit the gap limit: one cohort computes on one side at a time, and

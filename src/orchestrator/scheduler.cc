@@ -107,9 +107,8 @@ absl::Status Scheduler::CheckAdmission(const SequenceRequest& request,
   const int prompt_size = request.generation.prompt.size();
   // Nothing would be gained by refusing a request that has no competition.
   if (statistics_.running_sequence_count > 0) {
-    pressure.decode =
-        (decode_cost_ + cost_model_.GetDecodeCost(prompt_size)) /
-        (kMaxDecodeFraction * pacing_policy_.GetWindow(Priority::kUrgent));
+    pressure.decode = (decode_cost_ + cost_model_.GetDecodeCost(prompt_size)) /
+                      GetDecodeCapacity();
   }
   if (prefill_queue_.GetNext() != nullptr) {
     // The last chunk needs a pass of its own after it is launched.
@@ -162,6 +161,7 @@ SchedulerStatistics Scheduler::GetStatistics() const {
         statistics.utilization,
         pipeline.in_flight_cost() / pacing_policy_.GetWindow(priority));
   }
+  statistics.decode_pressure = decode_cost_ / GetDecodeCapacity();
   statistics.prefill_delay = FromSeconds(prefill_queue_.GetTotalCost() /
                                          pacing_policy_.GetPrefillRate());
   return statistics;
@@ -206,7 +206,7 @@ void Scheduler::LaunchDecodeCohorts() {
           *segments.emplace_back(std::move(decode_queue_.front()));
       cost += segment.total_cost;
       // After a late pass the next one is due sooner, which keeps the mean gap.
-      segment.sequence->pacing_time = std::max(due_time, now - period / 2);
+      segment.sequence->pacing_time = std::max(due_time, now - 2 * period);
     }
     // Sequences with a common prefix become adjacent and share its cache lines.
     std::ranges::sort(segments, {}, [](const auto& segment) {
@@ -283,6 +283,10 @@ void Scheduler::CompletePass(Priority priority, const SegmentList& segments) {
                 : cohort_cost + pipelines_.background.in_flight_cost(),
       total_pass_time / segments.size());
   LaunchCohorts();
+}
+
+double Scheduler::GetDecodeCapacity() const {
+  return kMaxDecodeFraction * pacing_policy_.GetWindow(Priority::kUrgent);
 }
 
 void Scheduler::UpdateDecodeCost(Sequence& sequence) {

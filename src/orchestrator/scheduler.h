@@ -27,6 +27,7 @@ struct SchedulerStatistics {
   Duration busy_time{};  // Of all threads.
   // The predicted wait of a new prompt before its prefill starts.
   Duration prefill_delay{};
+  double decode_pressure = 0;  // As in ResourcePressure.
   // The fraction of the measured capacity that is in use.
   double utilization = 0;
 };
@@ -66,6 +67,7 @@ class Scheduler {
   SegmentList FormPrefillCohort();
   bool CanLaunchCohort(Priority priority, int cohort_count) const;
   void CompletePass(Priority priority, const SegmentList& segments);
+  double GetDecodeCapacity() const;
   void UpdateDecodeCost(Sequence& sequence);
   void ReleaseUnusedMemory();
 

@@ -47,7 +47,8 @@ std::optional<OrchestratorCandidate> OrchestratorLink::GetCandidate(
       .thread_count = std::max(1, load_->thread_count()),
       .session_count =
           foreign_session_count_ + static_cast<int>(sessions_.size()),
-      .prefill_delay_seconds = load_->prefill_delay_seconds()};
+      .prefill_delay_seconds = load_->prefill_delay_seconds(),
+      .is_full = load_->is_full()};
 }
 
 uint64_t OrchestratorLink::StartSession(wire::StartSession command,

@@ -43,10 +43,12 @@ size_t SelectOrchestrator(std::span<const OrchestratorCandidate> candidates,
   const double max_sessions_per_thread =
       kMaxLoadRatio * session_count / thread_count;
 
-  // Compared in this order: the prefill queue, too many sessions, the rank.
-  using Cost = std::tuple<double, bool, double>;
+  // Compared in this order: being full, the prefill queue, too many sessions,
+  // the rank.
+  using Cost = std::tuple<bool, double, bool, double>;
   const auto compute_cost = [&](const OrchestratorCandidate& candidate) {
     return Cost(
+        candidate.is_full,
         std::floor(candidate.prefill_delay_seconds / kPrefillDelayStepSeconds),
         candidate.session_count >=
             max_sessions_per_thread * candidate.thread_count +

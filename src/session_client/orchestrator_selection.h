@@ -14,6 +14,7 @@ struct OrchestratorCandidate {
   int thread_count = 1;  // At least 1.
   int session_count = 0;
   double prefill_delay_seconds = 0;
+  bool is_full = false;
 };
 
 // Returns a value that is equal for a tenant's prompts with the same start.
