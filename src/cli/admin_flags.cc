@@ -5,7 +5,7 @@
 #include "base/file.h"
 #include "base/status_macros.h"
 #include "bench/json_fields.h"
-#include "cli/node_flags.h"
+#include "cli/flag_types.h"
 #include "ledger/schema.h"
 
 namespace moeserve {
@@ -31,16 +31,11 @@ void AddAdminFlags(CLI::App& app, AdminFlags& flags) {
   AddSecretFileFlag(app, "--ledger-url-file", flags.ledger_url,
                     "File with the libpq connection string of the ledger")
       ->excludes(cluster_flag);
-  static const std::map<std::string, ReportFormat> kFormats = {
-      {"table", ReportFormat::kTable},
-      {"csv", ReportFormat::kCsv},
-      {"json", ReportFormat::kJson}};
-  CLI::Option* format_flag =
-      app.add_option_function<std::string>(
-             "--format",
-             [&](const std::string& name) { flags.format = kFormats.at(name); },
-             "Output format (default: table)")
-          ->transform(CLI::IsMember(kFormats, CLI::ignore_case));
+  CLI::Option* format_flag = AddChoiceFlag(app, "--format", flags.format,
+                                           {{"table", ReportFormat::kTable},
+                                            {"csv", ReportFormat::kCsv},
+                                            {"json", ReportFormat::kJson}},
+                                           "Output format");
   app.add_flag_callback(
          "--json", [&] { flags.format = ReportFormat::kJson; },
          "The same as --format json")

@@ -8,8 +8,8 @@
 #include "bench/command.h"
 #include "bench/table.h"
 #include "cli/command.h"
-#include "cli/node_flags.h"
-#include "model/presets.h"
+#include "cli/flag_types.h"
+#include "model_generator/presets.h"
 #include "scenarios/scenarios.h"
 
 namespace moeserve::bench {
@@ -42,18 +42,11 @@ void AddTargetFlags(CLI::App& app, CommandOptions& options) {
                  "Model for verification and chat text (default: that of "
                  "--cluster)")
       ->check(CLI::ExistingDirectory);
-  const std::map<std::string, Routing> routings = {
-      {"round-robin", Routing::kRoundRobin},
-      {"least-loaded", Routing::kLeastLoaded},
-      {"tenant", Routing::kTenant}};
-  app.add_option_function<std::string>(
-         "--routing",
-         [&options, routings](const std::string& name) {
-           options.run.routing = routings.at(name);
-         },
-         "How requests are spread over the servers")
-      ->transform(CLI::IsMember(routings, CLI::ignore_case))
-      ->default_str("round-robin");
+  AddChoiceFlag(app, "--routing", options.run.routing,
+                {{"round-robin", Routing::kRoundRobin},
+                 {"least-loaded", Routing::kLeastLoaded},
+                 {"tenant", Routing::kTenant}},
+                "How requests are spread over the servers");
   app.add_option("--server-cores", options.run.server_cores,
                  "Provisioned cores (default: the affinity masks of the "
                  "cluster's processes)")

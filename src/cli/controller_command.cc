@@ -4,6 +4,7 @@
 
 #include "base/status_macros.h"
 #include "cli/command.h"
+#include "cli/flag_types.h"
 #include "cli/node_flags.h"
 #include "controller/controller_server.h"
 #include "model/config_file.h"
@@ -19,20 +20,6 @@ struct ControllerFlags {
   ControllerOptions controller{.placement = {.layout = {.block_size = 1}}};
 };
 
-template <typename Value>
-CLI::Option* AddChoiceFlag(CLI::App& app, const std::string& name, Value& value,
-                           const std::map<std::string, Value>& choices,
-                           const std::string& help) {
-  CLI::Option* option = app.add_option_function<std::string>(
-      name,
-      [&value, choices](const std::string& text) { value = choices.at(text); },
-      help);
-  for (const auto& [text, choice] : choices) {
-    if (choice == value) option->default_str(text);
-  }
-  return option->transform(CLI::IsMember(choices, CLI::ignore_case));
-}
-
 void AddPlacementFlags(CLI::App& app, PlacementOptions& options) {
   app.option_defaults()->group("Placement");
   app.add_option("--block-size", options.layout.block_size,
@@ -44,10 +31,9 @@ void AddPlacementFlags(CLI::App& app, PlacementOptions& options) {
                  {"none", Replication::kNone}},
                 "What a layer's additional replicas hold; none stripes blocks "
                 "over all hosts and ignores load");
-  app.add_flag_callback(
-      "--ignore-host-speed",
-      [&options] { options.should_measure_host_speed = false; },
-      "Divide calls by thread count alone, not by measured speed");
+  AddDisablingFlag(app, "--ignore-host-speed",
+                   options.should_measure_host_speed,
+                   "Divide calls by thread count alone, not by measured speed");
   AutoscalerOptions& scaling = options.autoscaler;
   AddChoiceFlag(app, "--spares", scaling.spare_policy,
                 {{"never", SparePolicy::kNever},

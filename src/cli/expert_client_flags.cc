@@ -2,43 +2,28 @@
 
 #include <string>
 
-#include "cli/node_flags.h"
+#include "cli/flag_types.h"
 
 namespace moeserve {
-namespace {
-
-constexpr char kGroup[] = "Expert calls";
-
-void AddDisablingFlag(CLI::App& app, const std::string& name, bool& is_enabled,
-                      const std::string& help) {
-  app.add_flag_callback(
-         name, [&is_enabled] { is_enabled = false; }, help)
-      ->group("Reproducing failures");
-}
-
-}  // namespace
 
 void AddExpertClientFlags(CLI::App& app, ExpertClientOptions& options) {
+  app.option_defaults()->group("Expert calls");
   AddSecondsFlag(app, "--expert-deadline", options.deadline,
                  "Time after which a stream that no expert host serves ends "
-                 "with a retryable error")
-      ->group(kGroup);
+                 "with a retryable error");
   AddSecondsFlag(app, "--suspect-timeout", options.suspect_timeout,
-                 "Silence after which a host's calls move to other hosts")
-      ->group(kGroup);
+                 "Silence after which a host's calls move to other hosts");
   app.add_option("--hedge-budget", options.hedge_budget,
                  "Largest fraction of calls that are hedged")
-      ->check(CLI::Range(0.0, 1.0))
-      ->group(kGroup);
+      ->check(CLI::Range(0.0, 1.0));
   app.add_option("--keep-warm-rate", options.keep_warm_rate,
                  "Tokens per second through a layer above which every replica "
                  "gets real calls")
-      ->check(CLI::Range(0.0, 1e9).description(""))
-      ->group(kGroup);
+      ->check(CLI::Range(0.0, 1e9).description(""));
   AddSecondsFlag(app, "--slow-load-threshold", options.slow_load_threshold,
-                 "Wait on a load after which all layers start loading")
-      ->group(kGroup);
+                 "Wait on a load after which all layers start loading");
 
+  app.option_defaults()->group("Reproducing failures");
   AddDisablingFlag(app, "--no-hedging", options.enable_hedging,
                    "Never duplicate a late call");
   AddDisablingFlag(app, "--no-ejection", options.enable_ejection,

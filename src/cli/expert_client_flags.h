@@ -7,7 +7,8 @@
 
 namespace moeserve {
 
-// Declares the flags of an orchestrator's calls to expert hosts.
+// Declares the flags of an orchestrator's calls to expert hosts. Changes the
+// default option group of `app`, so call it last.
 void AddExpertClientFlags(CLI::App& app, ExpertClientOptions& options);
 
 }  // namespace moeserve

@@ -4,6 +4,7 @@
 #include "base/machine.h"
 #include "base/status_macros.h"
 #include "cli/command.h"
+#include "cli/flag_types.h"
 #include "cli/node_flags.h"
 #include "expert_host/expert_host.h"
 

@@ -2,10 +2,11 @@
 
 #include "base/status_macros.h"
 #include "cli/command.h"
+#include "cli/flag_types.h"
 #include "cli/node_flags.h"
 #include "gateway/gateway.h"
 #include "model/config_file.h"
-#include "model/tokenizer_file.h"
+#include "text/tokenizer.h"
 
 namespace moeserve {
 namespace {
@@ -18,7 +19,6 @@ struct GatewayFlags {
 absl::Status RunGateway(const GatewayFlags& flags) {
   const std::filesystem::path& model_directory = flags.node.model_directory;
   ASSIGN_OR_RETURN(const ModelConfig config, LoadModelConfig(model_directory));
-  RETURN_IF_ERROR(VerifyTokenizerFile(model_directory));
   ASSIGN_OR_RETURN(const Tokenizer tokenizer, Tokenizer::Load(model_directory));
   ASSIGN_OR_RETURN(const auto runtime,
                    NodeRuntime::Create(flags.node, config.fingerprint));
@@ -89,7 +89,7 @@ CommandAction ConfigureGateway(CLI::App& app) {
                  "Time for which an ended request keeps its prompt and tokens");
   AddSecondsFlag(
       app, "--retention", options.ledger.retention,
-      "Time for which a request can be listed; usage is kept for ever");
+      "Time for which a request can be listed; usage is kept permanently");
   return [flags] { return RunGateway(*flags); };
 }
 

@@ -5,13 +5,13 @@
 #include "base/status_macros.h"
 #include "bench/workload.h"
 #include "cli/command.h"
+#include "inspection/integrity_check.h"
 #include "inspection/model_statistics.h"
 #include "model/checksum.h"
 #include "model/config_file.h"
-#include "model/generator.h"
-#include "model/integrity_check.h"
-#include "model/presets.h"
-#include "model/tokenizer_file.h"
+#include "model_generator/generator.h"
+#include "model_generator/presets.h"
+#include "text/tokenizer.h"
 
 namespace moeserve {
 namespace {
@@ -54,7 +54,7 @@ absl::Status InspectModel(const ModelFlags& flags) {
   ASSIGN_OR_RETURN(const ReferenceModel model,
                    ReferenceModel::Load(flags.model_directory));
   ASSIGN_OR_RETURN(const Tokenizer tokenizer,
-                   LoadVerifiedTokenizer(flags.model_directory));
+                   Tokenizer::Load(flags.model_directory));
   const bench::Workload workload(flags.workload, flags.workload_seed);
   ASSIGN_OR_RETURN(const ModelStatistics statistics,
                    MeasureModel(model, tokenizer, workload, flags.request_count,

@@ -5,55 +5,16 @@
 #include <algorithm>
 #include <vector>
 
-#include "absl/strings/ascii.h"
 #include "absl/strings/str_join.h"
-#include "base/file.h"
+#include "cli/flag_types.h"
 
 namespace moeserve {
 namespace {
 
-constexpr size_t kMinSecretLength = 16;
 // About the longest time between two steps of a busy process.
 constexpr Duration kDefaultPollTime = std::chrono::milliseconds(20);
 
-template <typename Value>
-Value GetFlagValue(const std::string& name, absl::StatusOr<Value> result) {
-  if (result.ok()) return *std::move(result);
-  throw CLI::ValidationError(name, std::string(result.status().message()));
-}
-
 }  // namespace
-
-CLI::Option* AddEndpointFlag(CLI::App& app, const std::string& name,
-                             Endpoint& endpoint, const std::string& help) {
-  return app
-      .add_option_function<std::string>(
-          name,
-          [name, &endpoint](const std::string& text) {
-            endpoint = GetFlagValue(name, Endpoint::Parse(text));
-          },
-          help)
-      ->type_name("HOST:PORT");
-}
-
-CLI::Option* AddSecretFileFlag(CLI::App& app, const std::string& name,
-                               std::string& secret, const std::string& help) {
-  return app
-      .add_option_function<std::string>(
-          name,
-          [name, &secret](const std::string& path) {
-            secret = GetFlagValue(name, ReadFile(path));
-            absl::StripAsciiWhitespace(&secret);
-            if (secret.size() < kMinSecretLength) {
-              throw CLI::ValidationError(
-                  name,
-                  fmt::format("{} must hold at least {} characters; got {}",
-                              path, kMinSecretLength, secret.size()));
-            }
-          },
-          help)
-      ->type_name("FILE");
-}
 
 void AddNodeFlags(CLI::App& app, NodeOptions& options) {
   app.set_config("--config", "", "TOML file whose keys are these flag names");
@@ -90,19 +51,6 @@ void AddNodeFlags(CLI::App& app, NodeOptions& options) {
       ->needs(password_flag);
 }
 
-CLI::Option* AddCoresFlag(CLI::App& app, const std::string& name,
-                          CoreSet& cores, const std::string& help) {
-  return app
-      .add_option_function<std::vector<std::string>>(
-          name,
-          [name, &cores](const std::vector<std::string>& ranges) {
-            cores =
-                GetFlagValue(name, ParseCoreList(absl::StrJoin(ranges, ",")));
-          },
-          help)
-      ->type_name("LIST");
-}
-
 void AddThreadFlags(CLI::App& app, ThreadOptions& options) {
   options = {.count = GetCoreCount(), .poll_time = kDefaultPollTime};
   const CLI::Option* threads_flag =
@@ -125,25 +73,6 @@ void AddThreadFlags(CLI::App& app, ThreadOptions& options) {
     }
     if (threads_flag->count() == 0) options.count = options.cores.size();
   });
-}
-
-CLI::Option* AddSecondsFlag(CLI::App& app, const std::string& name,
-                            Duration& duration, const std::string& help) {
-  return app
-      .add_option_function<double>(
-          name,
-          [&duration](double seconds) { duration = FromSeconds(seconds); },
-          help)
-      ->check(CLI::Range(1e-6, 1e9).description(""))
-      ->type_name("SECONDS")
-      ->default_str(fmt::format("{}", ToSeconds(duration)));
-}
-
-CLI::Option* AddByteSizeFlag(CLI::App& app, const std::string& name,
-                             size_t& byte_count, const std::string& help) {
-  return app.add_option(name, byte_count, help)
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
-      ->type_name("SIZE");
 }
 
 }  // namespace moeserve

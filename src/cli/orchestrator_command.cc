@@ -3,6 +3,7 @@
 #include "base/machine.h"
 #include "cli/command.h"
 #include "cli/expert_client_flags.h"
+#include "cli/flag_types.h"
 #include "cli/node_flags.h"
 #include "orchestrator/orchestrator.h"
 

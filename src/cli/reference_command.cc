@@ -7,9 +7,9 @@
 #include "base/machine.h"
 #include "base/status_macros.h"
 #include "cli/command.h"
-#include "model/tokenizer_file.h"
 #include "reference/line_pipeline.h"
 #include "reference/line_protocol.h"
+#include "text/tokenizer.h"
 
 namespace moeserve {
 namespace {
@@ -24,7 +24,7 @@ absl::Status RunReferenceCommand(const ReferenceFlags& flags) {
   ASSIGN_OR_RETURN(const ReferenceModel model,
                    ReferenceModel::Load(flags.model_directory));
   ASSIGN_OR_RETURN(const Tokenizer tokenizer,
-                   LoadVerifiedTokenizer(flags.model_directory));
+                   Tokenizer::Load(flags.model_directory));
   const LineMode mode = flags.verify ? LineMode::kVerify : LineMode::kGenerate;
   std::atomic<int64_t> failure_count = 0;
   std::ios::sync_with_stdio(false);

@@ -3,11 +3,11 @@
 #include <string>
 
 #include "absl/strings/ascii.h"
+#include "admin/status_table.h"
 #include "base/file.h"
 #include "base/status_macros.h"
 #include "bench/deployment.h"
 #include "cli/command.h"
-#include "controller/status_table.h"
 
 namespace moeserve {
 namespace {

@@ -10,6 +10,7 @@
 #include "base/status_macros.h"
 #include "cli/admin_flags.h"
 #include "cli/command.h"
+#include "cli/flag_types.h"
 #include "ledger/tenant_store.h"
 
 namespace moeserve {

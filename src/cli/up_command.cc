@@ -2,7 +2,7 @@
 
 #include "cli/command.h"
 #include "local_cluster/local_cluster.h"
-#include "model/presets.h"
+#include "model_generator/presets.h"
 
 namespace moeserve {
 namespace {

@@ -6,6 +6,7 @@
 #include "base/status_macros.h"
 #include "cli/admin_flags.h"
 #include "cli/command.h"
+#include "cli/flag_types.h"
 #include "ledger/request_store.h"
 #include "ledger/tenant_store.h"
 

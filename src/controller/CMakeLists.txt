@@ -1,2 +1,2 @@
-add_module(controller DEPENDS admin ledger placement Boost::json
-           TEST_DEPENDS cluster_testing)
+add_module(controller DEPENDS ledger placement Boost::json
+           TEST_DEPENDS admin cluster_testing)

@@ -1,4 +1,4 @@
-add_module(dashboard DEPENDS base)
+add_module(dashboard DEPENDS http)
 
 # Embeds each asset as a pair of string literals: its name and its contents.
 file(GLOB asset_files CONFIGURE_DEPENDS assets/*)

@@ -1,1 +1,1 @@
-add_module(local_cluster DEPENDS api bench ledger supervisor)
+add_module(local_cluster DEPENDS api bench ledger model_generator supervisor)

@@ -102,8 +102,7 @@ absl::Status RunDemo(const std::filesystem::path& cluster_file) {
       CompareWithReference(cluster, body, tokenizer, record.tokens));
   fmt::print(
       "Bill: {} expert calls for {} prompt tokens ({} cached) and {} "
-      "completion "
-      "tokens.\n\nSend your own request:\n\n"
+      "completion tokens.\n\nSend your own request:\n\n"
       "  curl -N http://{}/v1/completions -H 'Authorization: Bearer {}' "
       "-H 'Content-Type: application/json' -d '{}'\n\n"
       "Serving until Ctrl-C.\n",

@@ -18,7 +18,7 @@
 #include "local_cluster/ledger_services.h"
 #include "local_cluster/node_services.h"
 #include "model/config_file.h"
-#include "model/generator.h"
+#include "model_generator/generator.h"
 
 namespace moeserve {
 namespace {
@@ -82,9 +82,7 @@ absl::StatusOr<json::array> PrepareTenants(const std::string& ledger_url,
 absl::Status CheckReadiness(const std::vector<std::string>& gateway_urls,
                             const std::string& admin_key, int node_count) {
   for (const std::string& url : gateway_urls) {
-    // The empty body of a healthy gateway gives a JSON error instead.
-    absl::Status health = FetchUrl(url, "/health").status();
-    if (absl::IsUnavailable(health)) return health;
+    RETURN_IF_ERROR(FetchUrl(url, "/health").status());
   }
   ASSIGN_OR_RETURN(const json::value status,
                    FetchUrl(gateway_urls[0], "/admin/status", admin_key));

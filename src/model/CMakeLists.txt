@@ -1,3 +1,2 @@
-add_module(model
-  DEPENDS base kernels text Boost::json PkgConfig::xxhash
-  TEST_DEPENDS base_testing)
+add_module(model DEPENDS base kernels Boost::json PkgConfig::xxhash
+           TEST_DEPENDS base_testing model_generator)

@@ -6,7 +6,7 @@
 #include "base/status_testing.h"
 #include "base/temporary_directory_testing.h"
 #include "model/config_file.h"
-#include "model/presets.h"
+#include "model_generator/presets.h"
 
 namespace moeserve {
 namespace {

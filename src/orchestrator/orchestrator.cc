@@ -13,10 +13,10 @@
 #include "cluster/cluster_agent.h"
 #include "expert_client/cluster_expert_client.h"
 #include "kernels/instruction_set.h"
-#include "model/tokenizer_file.h"
 #include "node/metrics.h"
 #include "orchestrator/gateway_link.h"
 #include "rpc/rpc_server.h"
+#include "text/tokenizer.h"
 
 namespace moeserve {
 namespace {
@@ -225,7 +225,6 @@ absl::Status RunOrchestrator(const OrchestratorOptions& options) {
   RetainFreedHeapMemory();
   const std::filesystem::path& model_directory = options.node.model_directory;
   ASSIGN_OR_RETURN(const auto decoder, Decoder::Load(model_directory));
-  RETURN_IF_ERROR(VerifyTokenizerFile(model_directory));
   ASSIGN_OR_RETURN(const Tokenizer tokenizer, Tokenizer::Load(model_directory));
   const ModelConfig& config = decoder->config();
 

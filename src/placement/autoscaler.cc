@@ -15,7 +15,7 @@ constexpr double kSaturatedUtilization = 0.85;
 // others are unused.
 constexpr double kMaxPackedUtilization = 0.7;
 
-int RoundUp(double value) { return static_cast<int>(std::ceil(value)); }
+int CeilToInt(double value) { return static_cast<int>(std::ceil(value)); }
 
 }  // namespace
 
@@ -48,10 +48,10 @@ ScalingDecision Autoscaler::Update(const LoadSample& sample, TimePoint now) {
   const int min_host_count = options_.min_host_count;
 
   ScalingDecision decision;
-  decision.needed_host_count =
-      std::max(RoundUp(host_demand_.Update(host_demand, now)), min_host_count);
+  decision.needed_host_count = std::max(
+      CeilToInt(host_demand_.Update(host_demand, now)), min_host_count);
   decision.needed_orchestrator_count =
-      std::max(RoundUp(orchestrator_demand_.Update(
+      std::max(CeilToInt(orchestrator_demand_.Update(
                    sample.busy_orchestrator_count / target, now)),
                1);
 
@@ -80,7 +80,7 @@ ScalingDecision Autoscaler::Update(const LoadSample& sample, TimePoint now) {
 
   active_host_count_ =
       std::max({decision.needed_host_count,
-                RoundUp(busy_host_demand_.Update(
+                CeilToInt(busy_host_demand_.Update(
                     sample.busy_host_count / kMaxPackedUtilization, now)),
                 reload_host_count_, now < spread_deadline_ ? layer_count_ : 0,
                 now < adoption_deadline_ ? adopted_host_count_ : 0});

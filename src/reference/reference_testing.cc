@@ -6,8 +6,8 @@
 #include "base/status_testing.h"
 #include "base/temporary_directory_testing.h"
 #include "kernels/random.h"
-#include "model/generator.h"
 #include "model/model_testing.h"
+#include "model_generator/generator.h"
 #include "text/tokenizer_generator.h"
 
 namespace moeserve {

@@ -1,1 +1,1 @@
-add_module(scenarios DEPENDS bench supervisor)
+add_module(scenarios DEPENDS bench model_generator supervisor)

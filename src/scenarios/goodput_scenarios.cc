@@ -2,7 +2,7 @@
 
 #include "base/status_macros.h"
 #include "bench/roofline.h"
-#include "model/presets.h"
+#include "model_generator/presets.h"
 #include "scenarios/scenarios.h"
 
 namespace moeserve::bench {

@@ -8,7 +8,7 @@
 
 #include "base/file.h"
 #include "base/status_macros.h"
-#include "model/presets.h"
+#include "model_generator/presets.h"
 #include "scenarios/scenarios.h"
 
 namespace moeserve::bench {

@@ -8,7 +8,7 @@
 
 #include "base/status_macros.h"
 #include "bench/process_stats.h"
-#include "model/generator.h"
+#include "model_generator/generator.h"
 
 namespace moeserve::bench {
 

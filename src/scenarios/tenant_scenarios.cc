@@ -5,7 +5,7 @@
 
 #include "base/status_macros.h"
 #include "model/generation_request.h"
-#include "model/presets.h"
+#include "model_generator/presets.h"
 #include "scenarios/scenarios.h"
 
 namespace moeserve::bench {

@@ -1,1 +1,1 @@
-add_module(text DEPENDS base protobuf::libprotobuf)
+add_module(text DEPENDS model protobuf::libprotobuf)

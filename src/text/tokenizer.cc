@@ -8,6 +8,8 @@
 #include "base/file.h"
 #include "base/status_macros.h"
 #include "fmt/format.h"
+#include "model/checksum.h"
+#include "model/manifest.h"
 #include "text/tokenizer_model.pb.h"
 #include "text/utf8_decoder.h"
 
@@ -50,8 +52,11 @@ std::string FormatBytePiece(int value) {
 
 absl::StatusOr<Tokenizer> Tokenizer::Load(
     const std::filesystem::path& model_directory) {
-  ASSIGN_OR_RETURN(const std::string serialized_model,
-                   ReadFile(model_directory / kTokenizerFileName));
+  ASSIGN_OR_RETURN(const ModelManifest manifest, LoadManifest(model_directory));
+  const std::filesystem::path path = model_directory / kTokenizerFileName;
+  ASSIGN_OR_RETURN(const std::string serialized_model, ReadFile(path));
+  RETURN_IF_ERROR(CompareChecksums(path.string(), manifest.tokenizer_checksum,
+                                   ComputeChecksum(serialized_model)));
   return Parse(serialized_model);
 }
 

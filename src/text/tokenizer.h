@@ -53,7 +53,8 @@ enum class TokenKind {
 // process that also links libprotobuf. See journal/tokenizer.md.
 class Tokenizer {
  public:
-  // Reads `model_directory` / kTokenizerFileName.
+  // Reads `model_directory` / kTokenizerFileName. Returns DataLoss if it does
+  // not have the checksum that config.json records.
   static absl::StatusOr<Tokenizer> Load(
       const std::filesystem::path& model_directory);
   static absl::StatusOr<Tokenizer> Parse(std::string_view serialized_model);

@@ -1,5 +1,5 @@
-#ifndef MOESERVE_MODEL_PRESETS_H_
-#define MOESERVE_MODEL_PRESETS_H_
+#ifndef MOESERVE_MODEL_GENERATOR_PRESETS_H_
+#define MOESERVE_MODEL_GENERATOR_PRESETS_H_
 
 #include <string>
 #include <vector>
@@ -16,4 +16,4 @@ absl::StatusOr<ModelConfig> GetPresetConfig(const std::string& preset);
 
 }  // namespace moeserve
 
-#endif  // MOESERVE_MODEL_PRESETS_H_
+#endif  // MOESERVE_MODEL_GENERATOR_PRESETS_H_

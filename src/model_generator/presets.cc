@@ -1,4 +1,4 @@
-#include "model/presets.h"
+#include "model_generator/presets.h"
 
 #include <array>
 

@@ -1,5 +1,5 @@
-#ifndef MOESERVE_MODEL_INTEGRITY_CHECK_H_
-#define MOESERVE_MODEL_INTEGRITY_CHECK_H_
+#ifndef MOESERVE_INSPECTION_INTEGRITY_CHECK_H_
+#define MOESERVE_INSPECTION_INTEGRITY_CHECK_H_
 
 #include <filesystem>
 
@@ -14,4 +14,4 @@ absl::Status CheckModelIntegrity(const std::filesystem::path& model_directory,
 
 }  // namespace moeserve
 
-#endif  // MOESERVE_MODEL_INTEGRITY_CHECK_H_
+#endif  // MOESERVE_INSPECTION_INTEGRITY_CHECK_H_

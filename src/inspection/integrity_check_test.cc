@@ -1,4 +1,4 @@
-#include "model/integrity_check.h"
+#include "inspection/integrity_check.h"
 
 #include <fcntl.h>
 

@@ -1,5 +1,5 @@
-#ifndef MOESERVE_MODEL_PARALLEL_TASKS_H_
-#define MOESERVE_MODEL_PARALLEL_TASKS_H_
+#ifndef MOESERVE_BASE_PARALLEL_TASKS_H_
+#define MOESERVE_BASE_PARALLEL_TASKS_H_
 
 #include <mutex>
 
@@ -27,4 +27,4 @@ inline absl::Status RunTasks(TaskPool& pool, int task_count,
 
 }  // namespace moeserve
 
-#endif  // MOESERVE_MODEL_PARALLEL_TASKS_H_
+#endif  // MOESERVE_BASE_PARALLEL_TASKS_H_

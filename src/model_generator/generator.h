@@ -1,5 +1,5 @@
-#ifndef MOESERVE_MODEL_GENERATOR_H_
-#define MOESERVE_MODEL_GENERATOR_H_
+#ifndef MOESERVE_MODEL_GENERATOR_GENERATOR_H_
+#define MOESERVE_MODEL_GENERATOR_GENERATOR_H_
 
 #include <cstdint>
 #include <filesystem>
@@ -32,4 +32,4 @@ absl::Status GenerateModelIfAbsent(
 
 }  // namespace moeserve
 
-#endif  // MOESERVE_MODEL_GENERATOR_H_
+#endif  // MOESERVE_MODEL_GENERATOR_GENERATOR_H_

@@ -1,17 +1,17 @@
-#include "model/integrity_check.h"
+#include "inspection/integrity_check.h"
 
 #include "base/mapped_memory.h"
+#include "base/parallel_tasks.h"
 #include "base/status_macros.h"
 #include "model/dense_weights.h"
 #include "model/expert_store.h"
-#include "model/parallel_tasks.h"
-#include "model/tokenizer_file.h"
+#include "text/tokenizer.h"
 
 namespace moeserve {
 
 absl::Status CheckModelIntegrity(const std::filesystem::path& model_directory,
                                  int thread_count) {
-  RETURN_IF_ERROR(LoadVerifiedTokenizer(model_directory).status());
+  RETURN_IF_ERROR(Tokenizer::Load(model_directory).status());
   RETURN_IF_ERROR(DenseWeights::Load(model_directory).status());
   ASSIGN_OR_RETURN(const auto store, ExpertStore::Open(model_directory));
   TaskPool pool(thread_count, "check");

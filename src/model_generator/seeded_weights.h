@@ -1,5 +1,5 @@
-#ifndef MOESERVE_MODEL_SEEDED_WEIGHTS_H_
-#define MOESERVE_MODEL_SEEDED_WEIGHTS_H_
+#ifndef MOESERVE_MODEL_GENERATOR_SEEDED_WEIGHTS_H_
+#define MOESERVE_MODEL_GENERATOR_SEEDED_WEIGHTS_H_
 
 #include <cstdint>
 #include <span>
@@ -62,4 +62,4 @@ class SeededWeights {
 
 }  // namespace moeserve
 
-#endif  // MOESERVE_MODEL_SEEDED_WEIGHTS_H_
+#endif  // MOESERVE_MODEL_GENERATOR_SEEDED_WEIGHTS_H_

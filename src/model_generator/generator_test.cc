@@ -1,4 +1,4 @@
-#include "model/generator.h"
+#include "model_generator/generator.h"
 
 #include <cmath>
 #include <thread>
@@ -7,8 +7,8 @@
 #include "base/file.h"
 #include "base/status_testing.h"
 #include "base/temporary_directory_testing.h"
+#include "inspection/integrity_check.h"
 #include "model/config_file.h"
-#include "model/integrity_check.h"
 #include "model/manifest.h"
 
 namespace moeserve {

@@ -1,4 +1,4 @@
-#include "controller/status_table.h"
+#include "admin/status_table.h"
 
 #include <google/protobuf/util/json_util.h>
 #include <spdlog/fmt/fmt.h>

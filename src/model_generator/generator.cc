@@ -1,4 +1,4 @@
-#include "model/generator.h"
+#include "model_generator/generator.h"
 
 #include <fcntl.h>
 #include <sys/file.h>
@@ -8,11 +8,11 @@
 
 #include "base/file.h"
 #include "base/mapped_memory.h"
+#include "base/parallel_tasks.h"
 #include "model/json_field.h"
 #include "model/manifest.h"
-#include "model/parallel_tasks.h"
-#include "model/presets.h"
-#include "model/seeded_weights.h"
+#include "model_generator/presets.h"
+#include "model_generator/seeded_weights.h"
 #include "text/tokenizer_generator.h"
 
 namespace moeserve {
@@ -39,7 +39,7 @@ absl::StatusOr<ModelManifest> DescribeModel(const GeneratorOptions& options) {
 }
 
 // Creates `path` and locks it until the result is destroyed.
-absl::StatusOr<File> LockDirectory(const fs::path& path) {
+absl::StatusOr<File> CreateAndLockDirectory(const fs::path& path) {
   std::error_code error;
   fs::create_directories(path, error);
   if (error) {
@@ -159,14 +159,16 @@ absl::Status WriteModel(const GeneratorOptions& options, ModelManifest manifest,
 absl::Status GenerateModel(const GeneratorOptions& options,
                            const fs::path& model_directory) {
   ASSIGN_OR_RETURN(const ModelManifest manifest, DescribeModel(options));
-  ASSIGN_OR_RETURN(const File directory, LockDirectory(model_directory));
+  ASSIGN_OR_RETURN(const File directory,
+                   CreateAndLockDirectory(model_directory));
   return WriteModel(options, manifest, directory);
 }
 
 absl::Status GenerateModelIfAbsent(const GeneratorOptions& options,
                                    const fs::path& model_directory) {
   ASSIGN_OR_RETURN(const ModelManifest manifest, DescribeModel(options));
-  ASSIGN_OR_RETURN(const File directory, LockDirectory(model_directory));
+  ASSIGN_OR_RETURN(const File directory,
+                   CreateAndLockDirectory(model_directory));
   const absl::StatusOr<ModelManifest> existing = LoadManifest(model_directory);
   if (existing.ok() && existing->origin == manifest.origin) {
     return absl::OkStatus();

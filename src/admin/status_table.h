@@ -1,5 +1,5 @@
-#ifndef MOESERVE_CONTROLLER_STATUS_TABLE_H_
-#define MOESERVE_CONTROLLER_STATUS_TABLE_H_
+#ifndef MOESERVE_ADMIN_STATUS_TABLE_H_
+#define MOESERVE_ADMIN_STATUS_TABLE_H_
 
 #include <string>
 
@@ -12,4 +12,4 @@ absl::StatusOr<std::string> FormatStatusTable(const std::string& status_json);
 
 }  // namespace moeserve
 
-#endif  // MOESERVE_CONTROLLER_STATUS_TABLE_H_
+#endif  // MOESERVE_ADMIN_STATUS_TABLE_H_

@@ -1,7 +1,7 @@
 // The constants of this file were tuned in journal/seeded-model.md. The only
 // function of <cmath> that it uses is sqrt, which IEEE 754 defines exactly.
 
-#include "model/seeded_weights.h"
+#include "model_generator/seeded_weights.h"
 
 #include <algorithm>
 #include <bit>
