@@ -57,7 +57,7 @@ TEST(OrchestratorSelectionTest, AvoidsLongPrefillQueue) {
   candidates[preferred_index].prefill_delay_seconds = 0.05;
   EXPECT_EQ(SelectOrchestrator(candidates, 9), preferred_index);
   candidates[preferred_index].is_full = true;
-  EXPECT_NE(SelectOrchestrator(candidates, 1), preferred_index);
+  EXPECT_NE(SelectOrchestrator(candidates, 9), preferred_index);
   candidates[preferred_index].is_full = false;
   candidates[preferred_index].prefill_delay_seconds = 0.5;
   EXPECT_NE(SelectOrchestrator(candidates, 9), preferred_index);
