@@ -105,9 +105,11 @@ absl::Status RunNoisyCases(ScenarioRunner& runner, double capacity,
     return totals;
   };
   ASSIGN_OR_RETURN(const RunTotals at_quota, run("at quota", quota_rate, true));
-  RETURN_IF_ERROR(run("defense off", excess_rate, false).status());
   ASSIGN_OR_RETURN(const RunTotals over_quota,
                    run("defense on", excess_rate, true));
+  // Shows how far the percentiles differ between two equal runs.
+  RETURN_IF_ERROR(run("at quota again", quota_rate, true).status());
+  RETURN_IF_ERROR(run("defense off", excess_rate, false).status());
 
   const auto get_p99_ratio = [&](Histogram RequestTotals::*histogram) {
     return (over_quota.SumTenants(0, offender).*histogram).GetPercentileMs(99) /
