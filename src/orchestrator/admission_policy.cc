@@ -42,9 +42,12 @@ absl::Status AdmissionPolicy::AdmitRequest(const Request& request,
   } else if (prefill_pressure > 1 - kPrefillHeadroom * penalty) {
     exhausted_resource = "the prefill queue is full";
   }
-  offered_work_ += request.work;
+  const double counted_work =
+      exhausted_resource != nullptr && request.has_alternative ? 0
+                                                               : request.work;
+  offered_work_ += counted_work;
   if (exhausted_resource != nullptr) {
-    refused_work_ += request.work;
+    refused_work_ += counted_work;
     return absl::ResourceExhaustedError(exhausted_resource);
   }
   usage += request.work / request.weight;

@@ -32,6 +32,8 @@ class AdmissionPolicy {
     int64_t tenant = 0;
     double weight = 1;  // Positive.
     double work = 0;    // In expert calls.
+    // Its refusal only moves it to another orchestrator, and is not counted.
+    bool has_alternative = false;
   };
 
   // Returns ResourceExhausted, naming the resource, to refuse the request.

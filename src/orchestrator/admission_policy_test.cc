@@ -60,6 +60,11 @@ TEST(AdmissionPolicyTest, LimitsBacklogOnlyUnderOverload) {
   AdmissionPolicy policy;
   const ResourcePressure long_prompt{.prefill = 0.5, .backlog = 2};
   EXPECT_OK(policy.AdmitRequest({1, 1, 1}, long_prompt, TimePoint()));
+  ASSERT_FALSE(policy
+                   .AdmitRequest({2, 1, 1, /*has_alternative=*/true},
+                                 {.prefill = 2}, TimePoint())
+                   .ok());
+  EXPECT_OK(policy.AdmitRequest({1, 1, 1}, long_prompt, TimePoint()));
   ASSERT_FALSE(
       policy.AdmitRequest({2, 1, 1}, {.prefill = 2}, TimePoint()).ok());
 

@@ -110,7 +110,8 @@ absl::StatusOr<std::shared_ptr<Sequence>> GatewayLink::StartSequence(
                           .generation = ConvertFromWire(start.request()),
                           .known_tokens = {start.known_tokens().begin(),
                                            start.known_tokens().end()},
-                          .is_recovery = start.is_recovery()};
+                          .is_recovery = start.is_recovery(),
+                          .has_alternative = start.has_alternative()};
   RETURN_IF_ERROR(ValidateRequest(request, dependencies_.config));
 
   auto output_decoder = std::make_shared<OutputDecoder>(dependencies_.tokenizer,

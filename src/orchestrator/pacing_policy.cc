@@ -24,6 +24,7 @@ constexpr double kMinComputeGapFraction = 0.2;
 // The base round trip falls at once, and rises with this time constant.
 constexpr double kBaseNetworkTimeConstantSeconds = 60;
 constexpr double kPrefillTimeConstantSeconds = 1;
+constexpr double kAveragedPassCount = 6;
 // The time of a prefill pass without its round trips.
 constexpr double kPrefillComputeSeconds = 0.18;
 // The round trip of a prefill message over that of a decode message.
@@ -37,7 +38,7 @@ constexpr int kMaxRemotePrefillRowCount = 512;
 constexpr auto kMinRemoteRoundTripTime = std::chrono::microseconds(600);
 // The time of a decode pass beyond its round trips, over its nominal cost.
 constexpr double kLocalDecodeFactor = 1.5;
-constexpr double kRemoteDecodeFactor = 7;
+constexpr double kRemoteDecodeFactor = 5;
 constexpr int kTypicalPosition = 1000;
 
 }  // namespace
@@ -77,6 +78,20 @@ void PacingPolicy::Update(Duration round_trip_time, double prefill_cost,
 
 void PacingPolicy::RecordPass(Priority priority, double cohort_cost,
                               double in_flight_cost, Duration pass_time) {
+  if (priority == Priority::kUrgent) {
+    // The limit is on the mean gap, so single slow passes are no overload.
+    const double weight =
+        std::min(1.0, cohort_cost / in_flight_cost) / kAveragedPassCount;
+    const double sample = std::min(ToSeconds(pass_time),
+                                   2 * ToSeconds(GetTargetPassTime(priority)));
+    mean_decode_seconds_ += (sample - mean_decode_seconds_) *
+                            (mean_decode_seconds_ == 0 ? 1 : weight);
+    mean_decode_cost_ += (in_flight_cost - mean_decode_cost_) *
+                         (mean_decode_cost_ == 0 ? 1 : weight);
+    cohort_cost *= mean_decode_cost_ / in_flight_cost;
+    in_flight_cost = mean_decode_cost_;
+    pass_time = FromSeconds(mean_decode_seconds_);
+  }
   // Only the rest of a pass grows with the load.
   const Duration fixed_time = std::min(base_network_time_, pass_time * 9 / 10);
   const Duration variable_time = pass_time - fixed_time;

@@ -55,6 +55,8 @@ class PacingPolicy {
   // The round trips of one pass: at present, and without congestion.
   Duration network_time_{};
   Duration base_network_time_{};
+  double mean_decode_seconds_ = 0;
+  double mean_decode_cost_ = 0;
   double prefill_cost_ = 0;
   double smoothed_prefill_cost_ = 0;
   TimePoint update_time_;

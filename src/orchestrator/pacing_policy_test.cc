@@ -64,6 +64,17 @@ TEST_F(PacingPolicyTest, LateDecodePassThrottlesPrefillOnlyOverNetwork) {
   EXPECT_EQ(policy_.GetWindow(Priority::kBackground), throttled_window);
 }
 
+TEST_F(PacingPolicyTest, OccasionalLatePassThrottlesNothing) {
+  const double window = policy_.GetWindow(Priority::kBackground);
+  RunFor(1s, 2ms, window);
+
+  for (int pass = 1; pass <= 50; ++pass) {
+    policy_.RecordPass(Priority::kUrgent, 1, 1, pass % 5 == 0 ? 150ms : 85ms);
+  }
+
+  EXPECT_EQ(policy_.GetWindow(Priority::kBackground), window);
+}
+
 TEST_F(PacingPolicyTest, SplitsDecodingAsLoadAndRoundTripGrow) {
   constexpr double kDecodeCost = 0.01;  // About 500 streams.
   RunFor(1s, 100us, 0);

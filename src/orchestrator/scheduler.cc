@@ -128,7 +128,8 @@ absl::Status Scheduler::CheckAdmission(const SequenceRequest& request,
       CountExpertCalls(decoder_.config().layer_count, prompt_size,
                        cached_token_count, request.generation.max_tokens);
   return admission_policy_.AdmitRequest(
-      {request.tenant, request.tenant_weight, work}, pressure, now);
+      {request.tenant, request.tenant_weight, work, request.has_alternative},
+      pressure, now);
 }
 
 void Scheduler::StopSequence(Sequence& sequence) {

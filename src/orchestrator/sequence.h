@@ -22,6 +22,7 @@ struct SequenceRequest {
   GenerationRequest generation;
   std::vector<TokenId> known_tokens;  // Output that is replayed as prefill.
   bool is_recovery = false;
+  bool has_alternative = false;  // Another orchestrator may still take it.
   // Receives each new token and returns whether to generate another.
   std::function<bool(int output_position, const SampledToken&)> on_token;
   std::function<void(const absl::Status&)> on_failure;

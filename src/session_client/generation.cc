@@ -53,6 +53,9 @@ void Generation::StartSession() {
   command.mutable_known_tokens()->Add(task_.known_tokens.begin(),
                                       task_.known_tokens.end());
   command.set_is_recovery(task_.is_recovery);
+  command.set_has_alternative(
+      tried_addresses_.size() < kMaxAttemptCount &&
+      pool_.SelectLink(affinity_key_, tried_addresses_) != nullptr);
   can_publish_ = !task_.is_recovery;
   session_id_ = link_->StartSession(std::move(command), *this);
   ScheduleFailure(remaining_time,
