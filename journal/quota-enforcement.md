@@ -43,3 +43,13 @@ Tuning numbers from a shared VM at a load average of 50, with two gateways and s
 |---|---|---|---|
 | Rate 0, 4,000-token prompts, 3 s | 5,213, at 47 us of gateway CPU each | 10 and 30 ms | Nothing |
 | Rate 20,000, tiny requests, 8 s | 497 | 5 and 16 ms | 170,884 calls; the rate gives 160,000 and the burst 40,000 |
+
+## Requests that cost no expert calls
+
+Review looked for work that no quota covers, and found two kinds. One tenant repeated each on 16
+connections while another called the gateway every 5 ms (`tiny` model, shared VM at a load average of
+about 50, one run each):
+
+| Repeated request | Other tenant's call | Before, p50 / p99 | Change | After |
+|---|---|---|---|---|
+| Re-read of 4,000 tokens | `/health` | 22 / 132 ms | A backlog yields the event loop after 16 events | 1.0 / 8.9 ms |

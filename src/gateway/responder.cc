@@ -1,6 +1,7 @@
 #include "gateway/responder.h"
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
 #include <utility>
 
 #include "gateway/http_responses.h"
@@ -31,6 +32,16 @@ void Responder::Interrupt(const ApiError& error, bool should_wait_for_ledger) {
   if (should_wait_for_ledger) return;
   for (const auto& runner : runners()) runner->StopWaitingForSettlement(error);
   AdvanceUnlessFinished();
+}
+
+void Responder::ScheduleAdvance() {
+  if (std::exchange(is_advance_scheduled_, true)) return;
+  boost::asio::post(event_loop_, [weak_self = weak_from_this()] {
+    if (const auto self = weak_self.lock()) {
+      self->is_advance_scheduled_ = false;
+      self->AdvanceUnlessFinished();
+    }
+  });
 }
 
 bool Responder::ClaimRequests() {

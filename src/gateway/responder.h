@@ -52,6 +52,9 @@ class Responder : private HttpExchange::Observer,
     if (!is_finished_) Advance();
   }
 
+  // Calls Advance() after the other handlers that are ready.
+  void ScheduleAdvance();
+
   // Claims the requests once all are prepared, so that the ledger records all
   // prompts or none. Returns true if all runners are ready.
   bool ClaimRequests();
@@ -89,6 +92,7 @@ class Responder : private HttpExchange::Observer,
   boost::asio::io_context& event_loop_;
   Setup setup_;
   bool is_finished_ = false;
+  bool is_advance_scheduled_ = false;
   std::optional<boost::asio::steady_timer> flush_timer_;
   bool is_flush_overdue_ = false;
   std::optional<ApiError> interruption_;

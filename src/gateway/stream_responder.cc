@@ -10,6 +10,8 @@ namespace {
 // Generation pauses when this many tokens wait for a client that is not
 // reading.
 constexpr size_t kMaxUnsentTokenCount = 128;
+// Keeps a backlog, such as a re-read, from blocking the event loop.
+constexpr int kMaxWritesPerTurn = 16;
 
 }  // namespace
 
@@ -62,9 +64,12 @@ void StreamResponder::WriteTokens() {
   if (delivered_event_count_ == 0 && !end_offsets_.empty()) {
     UpdateDeliveredCount();
   }
-  while (formatter_->token_count() < source.tokens().size() &&
-         formatter_->finish_reason() == FinishReason::kNone &&
-         !exchange().IsWriteBlocked()) {
+  for (int write_count = 0;
+       formatter_->token_count() < source.tokens().size() &&
+       formatter_->finish_reason() == FinishReason::kNone &&
+       !exchange().IsWriteBlocked();
+       ++write_count) {
+    if (write_count == kMaxWritesPerTurn) return ScheduleAdvance();
     event.clear();
     formatter_->AppendTokenEvent(source.GetToken(formatter_->token_count()),
                                  event);

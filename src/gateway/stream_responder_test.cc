@@ -130,6 +130,16 @@ TEST_F(StreamTest, RereadsCompletedRequestWithoutWorkOrCharge) {
   ExpectRecord(id_, "completed", CountCalls(4));
 }
 
+TEST_F(StreamTest, YieldsEventLoopDuringReread) {
+  id_ = WaitForEnd(StartStream(100)).GetHeader("x-request-id");
+  FakeExchange& client = Resume(id_, -1);
+
+  while (client.events().empty()) event_loop_.run_one();
+
+  EXPECT_LT(client.events().size(), 100);
+  EXPECT_EQ(WaitForEnd(client).events().size(), 100);
+}
+
 TEST_F(StreamTest, OnlyValidResumeSupersedesRunningStream) {
   FakeExchange& original = StartPartialStream();
   EXPECT_EQ(WaitForEnd(Resume(id_, 10)).response().status, 400);
