@@ -53,3 +53,4 @@ about 50, one run each):
 | Repeated request | Other tenant's call | Before, p50 / p99 | Change | After |
 |---|---|---|---|---|
 | Re-read of 4,000 tokens | `/health` | 22 / 132 ms | A backlog yields the event loop after 16 events | 1.0 / 8.9 ms |
+| A list of 1,000 requests | `/v1/usage` | 347 / 370 ms | Report queries run round-robin by tenant | 35 / 46 ms |

@@ -131,7 +131,7 @@ class PostgresLedger : public Ledger {
         [query](auto& connection) {
           return ReadRequestPage(connection, query);
         },
-        std::move(callback));
+        std::move(callback), query.tenant_id);
   }
 
   void GetUsage(TenantId tenant_id, Period period,
@@ -140,7 +140,7 @@ class PostgresLedger : public Ledger {
         [tenant_id, period](auto& connection) {
           return ReadUsage(connection, tenant_id, period);
         },
-        std::move(callback));
+        std::move(callback), tenant_id);
   }
 
   void PutTenant(TenantUpdate update,

@@ -41,6 +41,27 @@ class UsageTest : public LedgerTest {
   const int64_t start_time_ = (std::time(nullptr) - 86400) / 900 * 900;
 };
 
+TEST_F(UsageTest, QueriesOfOneTenantDoNotStarveAnother) {
+  constexpr int kBacklogSize = 20;
+  Gateway& gateway = AddGateway();
+  std::vector<TenantId> answered_tenants;
+  const auto request_usage = [&](TenantId tenant_id) {
+    gateway.ledger->GetUsage(tenant_id, {}, [&, tenant_id](const auto& usage) {
+      EXPECT_OK(usage);
+      answered_tenants.push_back(tenant_id);
+    });
+  };
+  postgres_->Freeze();
+  for (int index = 0; index < kBacklogSize; ++index) request_usage(tenant_id_);
+
+  request_usage(tenant_id_ + 1);
+  postgres_->Unfreeze();
+
+  ASSERT_TRUE(RunUntil([&] { return answered_tenants.size() > kBacklogSize; }));
+  answered_tenants.resize(3);
+  EXPECT_THAT(answered_tenants, testing::Contains(tenant_id_ + 1));
+}
+
 TEST_F(UsageTest, UsageAndListingsAreExactForAnyPeriod) {
   Gateway& gateway = AddGateway();
   std::mt19937 random(1);

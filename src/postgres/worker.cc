@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <boost/asio/post.hpp>
 
 #include "base/crypto.h"
@@ -61,6 +62,9 @@ void Worker::RunJobs(const std::stop_token& stop_token) {
     if (stop_token.stop_requested()) return;
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
+    std::ranges::stable_partition(jobs_, [&job](const Job& other) {
+      return other.fairness_key != job.fairness_key;
+    });
     lock.unlock();
 
     absl::Status status =

@@ -3,6 +3,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <condition_variable>
+#include <cstdint>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -33,10 +34,12 @@ class Worker {
 
   // Runs `job` on the worker's thread and then `callback` on the loop, unless
   // the worker is destroyed first. A job that fails with Unavailable runs a
-  // second time on a new connection, so it must be idempotent.
+  // second time on a new connection, so it must be idempotent. Jobs with
+  // different `fairness_key`s run round-robin instead of in order.
   template <typename Value>
   void Submit(std::function<absl::StatusOr<Value>(Connection&)> job,
-              std::function<void(absl::StatusOr<Value>)> callback) {
+              std::function<void(absl::StatusOr<Value>)> callback,
+              int64_t fairness_key = 0) {
     auto result = std::make_shared<absl::StatusOr<Value>>();
     Enqueue({.run =
                  [result, job = std::move(job)](Connection& connection) {
@@ -47,7 +50,8 @@ class Worker {
                  [result, callback = std::move(callback)](absl::Status status) {
                    if (!status.ok()) *result = std::move(status);
                    callback(std::move(*result));
-                 }});
+                 },
+             .fairness_key = fairness_key});
   }
 
   // Runs `callback` on the loop, unless the worker is destroyed first.
@@ -57,6 +61,7 @@ class Worker {
   struct Job {
     std::function<absl::Status(Connection&)> run;
     std::function<void(absl::Status)> on_done;
+    int64_t fairness_key = 0;
     TimePoint deadline;
   };
 
