@@ -112,7 +112,10 @@ def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the child processes.
     arguments = parse_arguments()
     with tempfile.TemporaryDirectory(prefix="moeserve-") as temporary_directory:
-        sys.exit(hold_streams(arguments, arguments.work_dir or Path(temporary_directory)))
+        try:
+            sys.exit(hold_streams(arguments, arguments.work_dir or Path(temporary_directory)))
+        except KeyboardInterrupt:
+            sys.exit("interrupted")
 
 
 if __name__ == "__main__":
