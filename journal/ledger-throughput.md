@@ -44,3 +44,19 @@ statement once per connection took PostgreSQL from 0.27 to 0.22 cores and the me
 to 1.9 ms, with both versions running at the same time. The remaining profile is flat, with 31% in
 the kernel. A minimum interval between batches would merge some transactions, at the cost of
 latency; it was not tried.
+
+## Idle cost
+
+With two gateways and two controllers and no request, PostgreSQL's processes used 1.2% of a core
+(0.46% without autovacuum for one of each; shared VM at a load average of about 50). I expected the
+lease writes to dominate, but a read-only poll costs almost as much, about 0.2 ms, and the largest
+item was invisible among the live processes: short-lived autovacuum workers.
+
+| Change | Before | After |
+|---|---|---|
+| `autovacuum_naptime` back from 15 s to its default, 60 s | 0.30% | 0.08% |
+| Maintenance every 2 s instead of every second (all live processes) | 0.90% | 0.68% |
+
+Maintenance itself was only 0.17%, so part of the second gain is noise or the longer window (60 s
+against 20 s). The tenant poll and the leader's renewals were left alone, since they set the delay of
+a revocation and of a controller failover.

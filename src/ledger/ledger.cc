@@ -17,7 +17,7 @@ namespace moeserve {
 namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
-constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
+constexpr Duration kMaintenanceInterval = std::chrono::seconds(2);
 
 template <typename Item>
 using RequestBatcher = postgres::Batcher<Item, std::optional<Claim>>;

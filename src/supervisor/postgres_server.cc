@@ -107,7 +107,6 @@ std::map<std::string, std::string> GetPostgresSettings() {
       {"max_connections", "400"},
       {"shared_buffers", "512MB"},
       {"max_wal_size", "2GB"},
-      {"autovacuum_naptime", "15s"},
       // The details of an error may quote a row, which may hold a prompt.
       {"log_error_verbosity", "terse"},
   };
