@@ -37,7 +37,10 @@ TEST_F(GenerationEndpointsTest, CountsUnacknowledgedResponseAsStream) {
   for (const char* fields : {kNoStream, R"("stream":true)"}) {
     FakeExchange& client = Send("POST", "/v1/completions", MakeBody(3, fields));
     client.SetAcknowledgementLimit(0);
-    WaitUntil([&] { return count_free_slots() == 1; });
+    WaitUntil([&] {
+      return client.has_response() &&
+             (!client.response().body.empty() || client.events().size() == 3);
+    });
 
     WaitUntil([&] { return count_free_slots() == 0; });
 
