@@ -66,6 +66,11 @@ absl::Status File::Sync() const {
   return absl::OkStatus();
 }
 
+absl::Status AddPathToError(const std::filesystem::path& path,
+                            const absl::Status& error) {
+  return {error.code(), absl::StrCat(path.string(), ": ", error.message())};
+}
+
 absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
   std::string contents;

@@ -47,6 +47,10 @@ class File {
   std::filesystem::path path_;
 };
 
+// Returns `error` with `path` at the start of its message.
+absl::Status AddPathToError(const std::filesystem::path& path,
+                            const absl::Status& error);
+
 // Reads to end of file, so it also works on /proc files and pipes.
 absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path);
 

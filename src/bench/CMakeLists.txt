@@ -1,2 +1,2 @@
-add_module(bench DEPENDS reference rpc text Boost::json OpenSSL::SSL
+add_module(bench DEPENDS client reference text OpenSSL::SSL
            TEST_DEPENDS base_testing model_testing)

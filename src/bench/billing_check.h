@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "bench/deployment.h"
 #include "bench/request_record.h"
+#include "client/deployment.h"
 
 namespace moeserve::bench {
 

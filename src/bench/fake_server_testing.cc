@@ -48,9 +48,9 @@ void FakeServer::Connection::SendEvent(const std::string& data) {
   Send(fmt::format("{:x}\r\n{}\r\n", event.size(), event));
 }
 
-HttpServer FakeServer::GetAddress() const {
-  return HttpServer::Resolve(fmt::format("http://127.0.0.1:{}",
-                                         acceptor_.local_endpoint().port()))
+RemoteServer FakeServer::GetAddress() const {
+  return RemoteServer::Resolve(fmt::format("http://127.0.0.1:{}",
+                                           acceptor_.local_endpoint().port()))
       .value();
 }
 

@@ -5,7 +5,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <string>
 
-#include "bench/deployment.h"
+#include "client/deployment.h"
 
 namespace moeserve::bench {
 
@@ -16,7 +16,7 @@ class FakeServer {
    public:
     explicit Connection(boost::asio::ip::tcp::socket socket);
 
-    const HttpRequest& request() const { return request_; }
+    const ClientRequest& request() const { return request_; }
 
     // Starts a chunked event stream with the request id "cmpl-1".
     void SendHeader();
@@ -28,10 +28,10 @@ class FakeServer {
     void SendEvent(const std::string& data);
 
     boost::asio::ip::tcp::socket socket_;
-    HttpRequest request_;
+    ClientRequest request_;
   };
 
-  HttpServer GetAddress() const;
+  RemoteServer GetAddress() const;
 
   // Waits for a connection and reads its request.
   Connection Accept() { return Connection(acceptor_.accept()); }

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/machine.h"
-#include "bench/deployment.h"
+#include "client/deployment.h"
 
 namespace moeserve::bench {
 

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "bench/deployment.h"
 #include "bench/workload.h"
+#include "client/deployment.h"
 #include "text/tokenizer.h"
 
 namespace moeserve::bench {

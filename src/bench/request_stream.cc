@@ -58,8 +58,8 @@ void RequestStream::Stop() {
   Finish();
 }
 
-HttpRequest RequestStream::BuildRequest() const {
-  const HttpServer& server = deployment_.servers[server_index_];
+ClientRequest RequestStream::BuildRequest() const {
+  const RemoteServer& server = deployment_.servers[server_index_];
   const std::string& key = deployment_.tenants[record_.request.tenant].api_key;
   if (!record_.id.empty() && record_.is_streaming) {
     std::string path = fmt::format("/v1/requests/{}/stream", record_.id);
@@ -68,7 +68,7 @@ HttpRequest RequestStream::BuildRequest() const {
     }
     return BuildHttpRequest(server, http::verb::get, path, key);
   }
-  HttpRequest request = BuildHttpRequest(
+  ClientRequest request = BuildHttpRequest(
       server, http::verb::post,
       options_.format.is_chat ? "/v1/chat/completions" : "/v1/completions", key,
       FormatRequestBody(record_.request, options_.format, deployment_,

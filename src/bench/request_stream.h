@@ -11,9 +11,9 @@
 #include <string>
 
 #include "base/clock.h"
-#include "bench/deployment.h"
 #include "bench/response_parser.h"
 #include "bench/workload.h"
+#include "client/deployment.h"
 #include "text/tokenizer.h"
 
 namespace moeserve::bench {
@@ -51,7 +51,7 @@ class RequestStream : public std::enable_shared_from_this<RequestStream> {
  private:
   using ErrorCode = boost::system::error_code;
 
-  HttpRequest BuildRequest() const;
+  ClientRequest BuildRequest() const;
   void Connect();
   void HandleWrite(ErrorCode error);
   void Read();
@@ -70,7 +70,7 @@ class RequestStream : public std::enable_shared_from_this<RequestStream> {
   boost::asio::ip::tcp::socket socket_;
   boost::asio::steady_timer timer_;
   boost::beast::flat_buffer buffer_;
-  HttpRequest http_request_;
+  ClientRequest http_request_;
   std::optional<http::response_parser<http::string_body>> http_parser_;
   std::function<void()> on_finish_;  // Empty once finished.
   std::string idempotency_key_;

@@ -4,8 +4,8 @@
 #include <map>
 #include <string>
 
-#include "bench/deployment.h"
 #include "bench/process_stats.h"
+#include "client/deployment.h"
 
 namespace moeserve::bench {
 

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "bench/json_fields.h"
+#include "json/json_fields.h"
 
 namespace moeserve::bench {
 

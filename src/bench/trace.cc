@@ -8,7 +8,7 @@
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
 #include "base/status_macros.h"
-#include "bench/json_fields.h"
+#include "json/json_fields.h"
 
 namespace moeserve::bench {
 

@@ -4,8 +4,8 @@
 
 #include "base/file.h"
 #include "base/status_macros.h"
-#include "bench/json_fields.h"
 #include "cli/flag_types.h"
+#include "json/json_fields.h"
 #include "ledger/schema.h"
 
 namespace moeserve {
@@ -17,8 +17,8 @@ absl::StatusOr<postgres::Connection> AdminFlags::Connect() const {
         "--cluster or --ledger-url-file is required");
   }
   ASSIGN_OR_RETURN(const std::string text, ReadFile(cluster_file));
-  const auto cluster = bench::ParseJson(text).value_or(nullptr);
-  const std::string url(bench::GetJsonString(cluster, "/ledger_url"));
+  const auto cluster = ParseJson(text).value_or(nullptr);
+  const std::string url(GetJsonString(cluster, "/ledger_url"));
   if (!url.empty()) return OpenLedger(url);
   return absl::InvalidArgumentError(cluster_file.string() +
                                     " is not a JSON object with a ledger_url");

@@ -3,12 +3,23 @@
 #include <csignal>
 #include <iostream>
 
+#include "absl/strings/str_replace.h"
 #include "base/logging.h"
 #include "cli/command.h"
 #include "kernels/instruction_set.h"
 
 namespace moeserve {
 namespace {
+
+// Shortens CLI11's "INT:INT in [1 - 7]" and "TEXT:FILE" to their second part.
+class HelpFormatter : public CLI::Formatter {
+ public:
+  std::string make_option_opts(const CLI::Option* option) const override {
+    return absl::StrReplaceAll(
+        Formatter::make_option_opts(option),
+        {{"UINT:", ""}, {"INT:", ""}, {"FLOAT:", ""}, {"TEXT:", ""}});
+  }
+};
 
 void RaiseOpenFileLimit() {
   rlimit limit{};
@@ -22,6 +33,7 @@ void RaiseOpenFileLimit() {
 int RunCommand(const std::string& name, const Command& command, int argc,
                char** argv) {
   CLI::App app(command.summary, "moeserve " + name);
+  app.formatter(std::make_shared<HelpFormatter>());
   app.option_defaults()->always_capture_default();
   const CommandAction action = command.configure(app);
   CLI11_PARSE(app, argc, argv);

@@ -17,7 +17,8 @@ constexpr Duration kDefaultPollTime = std::chrono::milliseconds(20);
 }  // namespace
 
 void AddNodeFlags(CLI::App& app, NodeOptions& options) {
-  app.set_config("--config", "", "TOML file whose keys are these flag names");
+  app.set_config("--config", "", "TOML file whose keys are these flag names")
+      ->option_text("FILE");
   app.allow_config_extras(CLI::config_extras_mode::error);
   app.add_option("--model-dir", options.model_directory, "Model directory")
       ->required()

@@ -6,8 +6,8 @@
 #include "admin/status_table.h"
 #include "base/file.h"
 #include "base/status_macros.h"
-#include "bench/deployment.h"
 #include "cli/command.h"
+#include "client/deployment.h"
 
 namespace moeserve {
 namespace {
@@ -19,21 +19,21 @@ struct StatusFlags {
   bool use_json = false;
 };
 
-absl::StatusOr<bench::Deployment> FindDeployment(const StatusFlags& flags) {
-  if (flags.url.empty()) return bench::Deployment::Load(flags.cluster_file);
-  bench::Deployment deployment;
+absl::StatusOr<Deployment> FindDeployment(const StatusFlags& flags) {
+  if (flags.url.empty()) return Deployment::Load(flags.cluster_file);
+  Deployment deployment;
   ASSIGN_OR_RETURN(deployment.servers.emplace_back(),
-                   bench::HttpServer::Resolve(flags.url));
+                   RemoteServer::Resolve(flags.url));
   ASSIGN_OR_RETURN(deployment.admin_key, ReadFile(flags.admin_key_file));
   absl::StripAsciiWhitespace(&deployment.admin_key);
   return deployment;
 }
 
 absl::Status PrintStatus(const StatusFlags& flags) {
-  ASSIGN_OR_RETURN(const bench::Deployment deployment, FindDeployment(flags));
-  ASSIGN_OR_RETURN(const boost::json::value status,
-                   deployment.Fetch(bench::http::verb::get, "/admin/status",
-                                    deployment.admin_key));
+  ASSIGN_OR_RETURN(const Deployment deployment, FindDeployment(flags));
+  ASSIGN_OR_RETURN(
+      const boost::json::value status,
+      deployment.Fetch(http::verb::get, "/admin/status", deployment.admin_key));
   std::string text = boost::json::serialize(status) + "\n";
   if (!flags.use_json) {
     ASSIGN_OR_RETURN(text, FormatStatusTable(text));

@@ -10,28 +10,25 @@
 
 #include "api/request_parser.h"
 #include "base/status_macros.h"
-#include "bench/deployment.h"
 #include "bench/response_parser.h"
+#include "client/deployment.h"
 #include "reference/token_loop.h"
 
 namespace moeserve {
 namespace {
 
-namespace http = boost::beast::http;
-namespace json = boost::json;
-
 constexpr const char* kPrompt = "Once upon a time";
 
 // Prints each token as it arrives. Throws if the connection fails.
-bench::RequestRecord StreamCompletion(const bench::Deployment& cluster,
+bench::RequestRecord StreamCompletion(const Deployment& cluster,
                                       const std::string& body,
                                       const Tokenizer& tokenizer) {
   boost::asio::io_context io_context;
   boost::asio::ip::tcp::socket socket(io_context);
   boost::asio::connect(socket, cluster.servers[0].endpoints);
-  http::write(socket, bench::BuildHttpRequest(
-                          cluster.servers[0], http::verb::post,
-                          "/v1/completions", cluster.tenants[0].api_key, body));
+  http::write(socket, BuildHttpRequest(cluster.servers[0], http::verb::post,
+                                       "/v1/completions",
+                                       cluster.tenants[0].api_key, body));
   bench::RequestRecord record;
   bench::ResponseParser event_parser(record, /*is_strict=*/true);
   boost::beast::flat_buffer buffer;
@@ -51,7 +48,7 @@ bench::RequestRecord StreamCompletion(const bench::Deployment& cluster,
   return record;
 }
 
-absl::Status CompareWithReference(const bench::Deployment& cluster,
+absl::Status CompareWithReference(const Deployment& cluster,
                                   const std::string& body,
                                   const Tokenizer& tokenizer,
                                   const std::vector<TokenId>& tokens) {
@@ -74,7 +71,7 @@ absl::Status CompareWithReference(const bench::Deployment& cluster,
 }  // namespace
 
 absl::Status RunDemo(const std::filesystem::path& cluster_file) {
-  ASSIGN_OR_RETURN(const auto cluster, bench::Deployment::Load(cluster_file));
+  ASSIGN_OR_RETURN(const auto cluster, Deployment::Load(cluster_file));
   ASSIGN_OR_RETURN(const auto tokenizer,
                    Tokenizer::Load(cluster.model_directory));
   json::object request = {{"model", cluster.model},

@@ -10,11 +10,11 @@
 #include "absl/strings/escaping.h"
 #include "base/crypto.h"
 #include "base/status_macros.h"
+#include "client/http_client.h"
 #include "ledger/schema.h"
 #include "ledger/tenant_store.h"
 #include "local_cluster/data_directory.h"
 #include "local_cluster/demo.h"
-#include "local_cluster/fetch_url.h"
 #include "local_cluster/ledger_services.h"
 #include "local_cluster/node_services.h"
 #include "model/config_file.h"
@@ -24,7 +24,6 @@ namespace moeserve {
 namespace {
 
 namespace fs = std::filesystem;
-namespace json = boost::json;
 
 constexpr Duration kStartTimeout = std::chrono::minutes(3);
 
@@ -87,8 +86,8 @@ absl::Status CheckReadiness(const std::vector<std::string>& gateway_urls,
   ASSIGN_OR_RETURN(const json::value status,
                    FetchUrl(gateway_urls[0], "/admin/status", admin_key));
   const auto active_count = std::ranges::count_if(
-      bench::GetJsonArray(status, "/nodes"), [](const json::value& node) {
-        return bench::GetJsonString(node, "/state") == "active";
+      GetJsonArray(status, "/nodes"), [](const json::value& node) {
+        return GetJsonString(node, "/state") == "active";
       });
   if (active_count >= node_count) return absl::OkStatus();
   return absl::UnavailableError(

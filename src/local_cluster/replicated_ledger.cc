@@ -8,7 +8,7 @@
 #include <fstream>
 
 #include "base/status_macros.h"
-#include "local_cluster/fetch_url.h"
+#include "client/http_client.h"
 #include "supervisor/postgres_server.h"
 #include "supervisor/server_directory.h"
 
@@ -16,7 +16,6 @@ namespace moeserve {
 namespace {
 
 namespace fs = std::filesystem;
-namespace json = boost::json;
 
 using ProcessResult = absl::StatusOr<std::unique_ptr<ChildProcess>>;
 
@@ -253,13 +252,13 @@ absl::Status CheckReplication(const Topology& topology) {
       FetchUrl("http://" + FormatAddress(topology.patroni_ports[0]),
                "/cluster"));
   std::vector<std::string_view> roles;
-  for (const json::value& member : bench::GetJsonArray(cluster, "/members")) {
+  for (const json::value& member : GetJsonArray(cluster, "/members")) {
     // Entries from before a restart have other ports.
-    const std::string_view state = bench::GetJsonString(member, "/state");
+    const std::string_view state = GetJsonString(member, "/state");
     if ((state == "running" || state == "streaming") &&
         std::ranges::count(topology.postgres_ports,
-                           bench::GetJsonNumber(member, "/port")) > 0) {
-      roles.push_back(bench::GetJsonString(member, "/role"));
+                           GetJsonNumber(member, "/port")) > 0) {
+      roles.push_back(GetJsonString(member, "/role"));
     }
   }
   if (roles.size() == topology.postgres_ports.size() &&

@@ -1,2 +1,2 @@
-add_module(model DEPENDS base kernels Boost::json PkgConfig::xxhash
+add_module(model DEPENDS json kernels PkgConfig::xxhash
            TEST_DEPENDS base_testing model_generator)

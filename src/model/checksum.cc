@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "absl/strings/numbers.h"
+#include "json/json_fields.h"
 
 namespace moeserve {
 
@@ -19,7 +20,9 @@ std::string FormatChecksum(uint64_t checksum) {
   return fmt::format("{:016x}", checksum);
 }
 
-absl::StatusOr<uint64_t> ParseChecksum(const std::string& text) {
+absl::StatusOr<uint64_t> GetChecksumField(const json::object& object,
+                                          const std::string& name) {
+  ASSIGN_OR_RETURN(const auto text, GetJsonField<std::string>(object, name));
   uint64_t checksum = 0;
   if (absl::SimpleHexAtoi(text, &checksum)) return checksum;
   return absl::InvalidArgumentError(

@@ -1,6 +1,7 @@
 #ifndef MOESERVE_MODEL_CHECKSUM_H_
 #define MOESERVE_MODEL_CHECKSUM_H_
 
+#include <boost/json/fwd.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -17,7 +18,8 @@ uint64_t ComputeChecksum(std::string_view text);
 
 // The text form is 16 hexadecimal digits.
 std::string FormatChecksum(uint64_t checksum);
-absl::StatusOr<uint64_t> ParseChecksum(const std::string& text);
+absl::StatusOr<uint64_t> GetChecksumField(const boost::json::object& object,
+                                          const std::string& name);
 
 // Returns DataLoss, which names `subject`, unless the checksums are equal.
 absl::Status CompareChecksums(std::string_view subject, uint64_t expected,

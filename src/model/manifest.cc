@@ -1,17 +1,18 @@
 #include "model/manifest.h"
 
+#include <fmt/format.h>
+
 #include <array>
 #include <bit>
 #include <vector>
 
 #include "base/file.h"
+#include "json/json_fields.h"
 #include "kernels/matrix.h"
-#include "model/json_field.h"
+#include "model/checksum.h"
 
 namespace moeserve {
 namespace {
-
-namespace json = boost::json;
 
 struct IntegerField {
   const char* key;  // As in Hugging Face's MixtralConfig.
@@ -167,7 +168,7 @@ std::string SerializeManifest(const ModelManifest& manifest) {
 }
 
 absl::StatusOr<ModelManifest> ParseManifest(std::string_view text) {
-  ASSIGN_OR_RETURN(const json::object root, ParseJsonDocument(text));
+  ASSIGN_OR_RETURN(const json::object root, ParseJsonObject(text));
   RETURN_IF_ERROR(RequireValue(root, kFormatVersionKey, kModelFormatVersion));
   ModelManifest manifest;
   ASSIGN_OR_RETURN(manifest.config, ParseDimensions(root));

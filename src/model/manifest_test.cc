@@ -79,7 +79,7 @@ TEST(ManifestTest, NamesInvalidFieldAndValue) {
       {"tok\": 4", "tok\": 2", "num_experts_per_tok must be 4; got 2"},
       {"experts\": 64", "experts\": 65", "must be in [4, 64]; got 65"},
       {": 1024", ": 1000", "hidden_size must be a multiple of 64; got 1000"},
-      {": 1024", ": \"x\"", "hidden_size has an invalid type or range"},
+      {": 1024", ": \"x\"", "hidden_size is invalid"},
       {"hidden_size", "other", "hidden_size is missing"},
       {"dim\": 128", "dim\": 96", "head_dim must be 32, 64 or 128; got 96"},
       {"heads\": 2", "heads\": 3", "must be a multiple of 3; got 8"},

@@ -1,6 +1,7 @@
 #include "model/safetensors.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -8,12 +9,11 @@
 #include <cstdio>
 
 #include "base/mapped_memory.h"
-#include "model/json_field.h"
+#include "json/json_fields.h"
+#include "model/checksum.h"
 
 namespace moeserve {
 namespace {
-
-namespace json = boost::json;
 
 // A file starts with the little-endian length of its JSON header.
 constexpr size_t kLengthByteSize = sizeof(uint64_t);
@@ -83,7 +83,7 @@ size_t TensorSpec::GetByteSize() const {
 
 absl::StatusOr<std::vector<TensorLocation>> ParseTensorIndex(
     std::string_view header, std::span<const TensorSpec> specs) {
-  ASSIGN_OR_RETURN(const json::object root, ParseJsonDocument(header));
+  ASSIGN_OR_RETURN(const json::object root, ParseJsonObject(header));
   ASSIGN_OR_RETURN(const auto checksums,
                    GetJsonField<json::object>(root, kMetadataKey));
   std::vector<TensorLocation> locations(specs.size());

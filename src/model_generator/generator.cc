@@ -1,6 +1,7 @@
 #include "model_generator/generator.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/file.h>
 #include <unistd.h>
 
@@ -9,7 +10,8 @@
 #include "base/file.h"
 #include "base/mapped_memory.h"
 #include "base/parallel_tasks.h"
-#include "model/json_field.h"
+#include "json/json_fields.h"
+#include "model/checksum.h"
 #include "model/manifest.h"
 #include "model_generator/presets.h"
 #include "model_generator/seeded_weights.h"
@@ -58,7 +60,7 @@ absl::Status InvalidateModel(const File& directory) {
   const absl::StatusOr<std::string> text = ReadFile(path);
   if (absl::IsNotFound(text.status())) return absl::OkStatus();
   RETURN_IF_ERROR(text.status());
-  const auto document = ParseJsonDocument(*text);
+  const auto document = ParseJsonObject(*text);
   if (document.ok() && !document->contains(kFormatVersionKey)) {
     return absl::FailedPreconditionError(fmt::format(
         "{} was not written by moeserve; remove it or choose another directory",

@@ -1,5 +1,7 @@
 #include "reference/line_protocol.h"
 
+#include <fmt/format.h>
+
 #include <vector>
 
 #include "absl/strings/str_join.h"
@@ -7,14 +9,12 @@
 #include "api/field_reader.h"
 #include "api/request_parser.h"
 #include "api/response_formatter.h"
-#include "model/json_field.h"
+#include "json/json_fields.h"
 #include "reference/token_loop.h"
 #include "reference/verifier.h"
 
 namespace moeserve {
 namespace {
-
-namespace json = boost::json;
 
 constexpr char kTokensKey[] = "token_ids";
 constexpr char kLogprobsKey[] = "token_logprobs";

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/machine.h"
-#include "bench/deployment.h"
+#include "client/deployment.h"
 #include "supervisor/child_process.h"
 
 namespace moeserve::bench {

@@ -1,6 +1,6 @@
-#include "bench/json_fields.h"
+#include "json/json_fields.h"
 
-namespace moeserve::bench {
+namespace moeserve {
 
 absl::StatusOr<json::value> ParseJson(std::string_view text) {
   json::error_code error;
@@ -9,6 +9,14 @@ absl::StatusOr<json::value> ParseJson(std::string_view text) {
     return absl::InvalidArgumentError("invalid JSON: " + error.message());
   }
   return value;
+}
+
+absl::StatusOr<json::object> ParseJsonObject(std::string_view text) {
+  ASSIGN_OR_RETURN(json::value document, ParseJson(text));
+  if (!document.is_object()) {
+    return absl::InvalidArgumentError("the document must be a JSON object");
+  }
+  return std::move(document.get_object());
 }
 
 const json::value* FindJson(const json::value& root, std::string_view path) {
@@ -37,4 +45,4 @@ const json::array& GetJsonArray(const json::value& root,
                                                : kEmptyArray;
 }
 
-}  // namespace moeserve::bench
+}  // namespace moeserve

@@ -1,19 +1,20 @@
-#ifndef MOESERVE_BENCH_JSON_FIELDS_H_
-#define MOESERVE_BENCH_JSON_FIELDS_H_
+#ifndef MOESERVE_JSON_JSON_FIELDS_H_
+#define MOESERVE_JSON_JSON_FIELDS_H_
 
 #include <boost/json.hpp>
-#include <exception>
 #include <string>
 #include <string_view>
 
 #include "absl/status/statusor.h"
 #include "absl/strings/str_cat.h"
+#include "base/status_macros.h"
 
-namespace moeserve::bench {
+namespace moeserve {
 
 namespace json = boost::json;
 
 absl::StatusOr<json::value> ParseJson(std::string_view text);
+absl::StatusOr<json::object> ParseJsonObject(std::string_view text);
 
 // Returns the value at the JSON Pointer `path`, or nullptr if it is absent or
 // null.
@@ -41,15 +42,24 @@ absl::StatusOr<Value> ConvertJson(const json::value& value,
   }
 }
 
-// Converts the member `name` of the object `root` into `target`.
+// Converts the member `name` of `object`, which must not be absent or null.
+template <typename Value>
+absl::StatusOr<Value> GetJsonField(const json::object& object,
+                                   const std::string& name) {
+  const json::value* field = object.if_contains(name);
+  if (field == nullptr || field->is_null()) {
+    return absl::InvalidArgumentError(name + " is missing");
+  }
+  return ConvertJson<Value>(*field, name);
+}
+
+// Like GetJsonField(), but assigns to `target` and accepts any `root`.
 template <typename Value>
 absl::Status ReadRequiredField(const json::value& root, const std::string& name,
                                Value& target) {
-  const json::value* field = FindJson(root, "/" + name);
-  if (field == nullptr) return absl::InvalidArgumentError(name + " is missing");
-  absl::StatusOr<Value> converted = ConvertJson<Value>(*field, name);
-  if (!converted.ok()) return converted.status();
-  target = *std::move(converted);
+  if (!root.is_object())
+    return absl::InvalidArgumentError(name + " is missing");
+  ASSIGN_OR_RETURN(target, GetJsonField<Value>(root.get_object(), name));
   return absl::OkStatus();
 }
 
@@ -61,6 +71,6 @@ absl::Status ReadOptionalField(const json::value& root, const std::string& name,
   return ReadRequiredField(root, name, target);
 }
 
-}  // namespace moeserve::bench
+}  // namespace moeserve
 
-#endif  // MOESERVE_BENCH_JSON_FIELDS_H_
+#endif  // MOESERVE_JSON_JSON_FIELDS_H_

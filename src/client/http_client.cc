@@ -1,4 +1,4 @@
-#include "bench/http_client.h"
+#include "client/http_client.h"
 
 #include <fmt/format.h>
 
@@ -14,7 +14,7 @@
 #include "base/status_macros.h"
 #include "rpc/endpoint.h"
 
-namespace moeserve::bench {
+namespace moeserve {
 
 namespace {
 
@@ -28,7 +28,7 @@ constexpr size_t kMaxBodySize = size_t{256} << 20;
 
 }  // namespace
 
-absl::StatusOr<HttpServer> HttpServer::Resolve(const std::string& url) {
+absl::StatusOr<RemoteServer> RemoteServer::Resolve(const std::string& url) {
   absl::string_view authority =
       absl::StripSuffix(absl::StripSuffix(url, "/"), "/v1");
   const bool has_scheme = absl::ConsumePrefix(&authority, "http://");
@@ -42,7 +42,7 @@ absl::StatusOr<HttpServer> HttpServer::Resolve(const std::string& url) {
   }
   boost::asio::io_context event_loop;
   error_code error;
-  HttpServer server{
+  RemoteServer server{
       .authority = endpoint->ToString(),
       .endpoints =
           tcp::resolver(event_loop)
@@ -54,10 +54,10 @@ absl::StatusOr<HttpServer> HttpServer::Resolve(const std::string& url) {
   return server;
 }
 
-HttpRequest BuildHttpRequest(const HttpServer& server, http::verb method,
-                             const std::string& path,
-                             const std::string& api_key, std::string body) {
-  HttpRequest request(method, path, /*version=*/11, std::move(body));
+ClientRequest BuildHttpRequest(const RemoteServer& server, http::verb method,
+                               const std::string& path,
+                               const std::string& api_key, std::string body) {
+  ClientRequest request(method, path, /*version=*/11, std::move(body));
   request.set(http::field::host, server.authority);
   request.keep_alive(false);
   if (!api_key.empty()) {
@@ -70,8 +70,8 @@ HttpRequest BuildHttpRequest(const HttpServer& server, http::verb method,
   return request;
 }
 
-absl::StatusOr<json::value> FetchJson(const HttpServer& server,
-                                      const HttpRequest& request) {
+absl::StatusOr<json::value> FetchJson(const RemoteServer& server,
+                                      const ClientRequest& request) {
   boost::asio::io_context event_loop;
   tcp::socket socket(event_loop);
   std::optional<ssl::context> tls_context;
@@ -115,4 +115,12 @@ absl::StatusOr<json::value> FetchJson(const HttpServer& server,
   return response.body().empty() ? json::value() : ParseJson(response.body());
 }
 
-}  // namespace moeserve::bench
+absl::StatusOr<json::value> FetchUrl(const std::string& base_url,
+                                     const std::string& path,
+                                     const std::string& api_key) {
+  ASSIGN_OR_RETURN(const auto server, RemoteServer::Resolve(base_url));
+  return FetchJson(server,
+                   BuildHttpRequest(server, http::verb::get, path, api_key));
+}
+
+}  // namespace moeserve

@@ -1,18 +1,18 @@
-#include "bench/deployment.h"
+#include "client/deployment.h"
 
 #include <algorithm>
 
 #include "base/file.h"
 #include "base/status_macros.h"
 
-namespace moeserve::bench {
+namespace moeserve {
 
 namespace {
 
 absl::Status ResolveServers(const std::vector<std::string>& urls,
                             Deployment& deployment) {
   for (const std::string& url : urls) {
-    ASSIGN_OR_RETURN(HttpServer server, HttpServer::Resolve(url));
+    ASSIGN_OR_RETURN(RemoteServer server, RemoteServer::Resolve(url));
     deployment.servers.push_back(std::move(server));
   }
   return absl::OkStatus();
@@ -79,7 +79,7 @@ absl::StatusOr<json::value> Deployment::Fetch(http::verb method,
                                               const std::string& api_key,
                                               const std::string& body) const {
   absl::StatusOr<json::value> response;
-  for (const HttpServer& server : servers) {
+  for (const RemoteServer& server : servers) {
     response = FetchJson(server,
                          BuildHttpRequest(server, method, path, api_key, body));
     if (!absl::IsUnavailable(response.status())) break;
@@ -87,4 +87,4 @@ absl::StatusOr<json::value> Deployment::Fetch(http::verb method,
   return response;
 }
 
-}  // namespace moeserve::bench
+}  // namespace moeserve

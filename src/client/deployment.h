@@ -1,5 +1,5 @@
-#ifndef MOESERVE_BENCH_DEPLOYMENT_H_
-#define MOESERVE_BENCH_DEPLOYMENT_H_
+#ifndef MOESERVE_CLIENT_DEPLOYMENT_H_
+#define MOESERVE_CLIENT_DEPLOYMENT_H_
 
 #include <sys/types.h>
 
@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "bench/http_client.h"
+#include "client/http_client.h"
 
-namespace moeserve::bench {
+namespace moeserve {
 
 struct TenantCredentials {
   std::string name;
@@ -22,7 +22,7 @@ struct ServerProcess {
   std::vector<std::string> command;
 };
 
-// The servers under test.
+// The servers that a client talks to, and their credentials.
 struct Deployment {
   // Reads the cluster.json of `moeserve up`.
   static absl::StatusOr<Deployment> Load(const std::filesystem::path& path);
@@ -41,7 +41,7 @@ struct Deployment {
   const ServerProcess& FindProcess(std::string_view role) const;
 
   bool is_moeserve = true;  // False disables all checks and /admin/status.
-  std::vector<HttpServer> servers;
+  std::vector<RemoteServer> servers;
   std::string model;
   std::filesystem::path model_directory;
   std::string admin_key;
@@ -49,6 +49,6 @@ struct Deployment {
   std::vector<ServerProcess> processes;
 };
 
-}  // namespace moeserve::bench
+}  // namespace moeserve
 
-#endif  // MOESERVE_BENCH_DEPLOYMENT_H_
+#endif  // MOESERVE_CLIENT_DEPLOYMENT_H_

@@ -1,0 +1,1 @@
+add_module(client DEPENDS json rpc)

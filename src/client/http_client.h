@@ -1,0 +1,46 @@
+#ifndef MOESERVE_CLIENT_HTTP_CLIENT_H_
+#define MOESERVE_CLIENT_HTTP_CLIENT_H_
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/beast/http/message.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "json/json_fields.h"
+
+namespace moeserve {
+
+namespace http = boost::beast::http;
+
+using ClientRequest = http::request<http::string_body>;
+
+struct RemoteServer {
+  // Accepts "http://host[:port]", optionally followed by "/" or "/v1".
+  static absl::StatusOr<RemoteServer> Resolve(const std::string& url);
+
+  std::string authority;  // host:port
+  boost::asio::ip::tcp::resolver::results_type endpoints;
+  // Only for FetchJson(), and only on loopback: the certificate is not checked.
+  bool has_unverified_tls = false;
+};
+
+// Returns a request for a connection of its own. `body` is JSON or empty.
+ClientRequest BuildHttpRequest(const RemoteServer& server, http::verb method,
+                               const std::string& path,
+                               const std::string& api_key,
+                               std::string body = "");
+
+// Sends one request and waits up to 10 s for a 2xx response with a JSON or
+// empty body.
+absl::StatusOr<json::value> FetchJson(const RemoteServer& server,
+                                      const ClientRequest& request);
+
+// Like FetchJson(), for a GET of `path` from the server at `base_url`.
+absl::StatusOr<json::value> FetchUrl(const std::string& base_url,
+                                     const std::string& path,
+                                     const std::string& api_key = "");
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_CLIENT_HTTP_CLIENT_H_

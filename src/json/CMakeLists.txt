@@ -1,0 +1,1 @@
+add_module(json DEPENDS base Boost::json)
