@@ -69,6 +69,19 @@ std::string GetInstructionSet() {
   return GetTargetName(HWY_DYNAMIC_DISPATCH(GetTarget)());
 }
 
+double GetNominalMacsPerSecond() {
+  switch (HWY_DYNAMIC_DISPATCH(GetTarget)()) {
+    case HWY_AVX3_DL:
+      return 255e9;
+    case HWY_AVX3:
+      return 100e9;
+    case HWY_AVX2:
+      return 50e9;
+    default:
+      return 25e9;
+  }
+}
+
 absl::Status SelectInstructionSet(std::string_view name) {
   const std::string lowercase_name = absl::AsciiStrToLower(std::string(name));
   for (const int64_t target : GetSupportedTargets()) {

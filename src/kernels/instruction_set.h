@@ -19,6 +19,13 @@ const std::vector<std::string>& GetSupportedInstructionSets();
 // Returns the instruction set that the kernels use.
 std::string GetInstructionSet();
 
+// Returns the multiply-accumulates per second of a typical busy core with that
+// instruction set. It is for sizing tasks, and may be wrong by a factor of 2.
+double GetNominalMacsPerSecond();
+
+// The same for reading memory.
+inline constexpr double kNominalMemoryBytesPerSecond = 11.5e9;
+
 // Applies to all threads. Fails unless `name` is supported.
 absl::Status SelectInstructionSet(std::string_view name);
 

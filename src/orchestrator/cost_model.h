@@ -1,6 +1,9 @@
 #ifndef MOESERVE_ORCHESTRATOR_COST_MODEL_H_
 #define MOESERVE_ORCHESTRATOR_COST_MODEL_H_
 
+#include <algorithm>
+
+#include "kernels/instruction_set.h"
 #include "model/config.h"
 
 namespace moeserve {
@@ -10,17 +13,21 @@ namespace moeserve {
 class CostModel {
  public:
   explicit CostModel(const ModelConfig& config) {
+    const double macs_per_second = GetNominalMacsPerSecond();
     const int query_size = config.head_count * config.head_size;
     const int kv_size = config.kv_head_count * config.head_size;
     projection_cost_ = kRowOverhead + config.hidden_size *
                                           (2.0 * (query_size + kv_size) +
                                            config.expert_count) /
-                                          kMacsPerSecond;
+                                          macs_per_second;
     expert_cost_ = kRowOverhead + kExpertsPerToken * 3.0 * config.hidden_size *
-                                      config.intermediate_size / kMacsPerSecond;
+                                      config.intermediate_size /
+                                      macs_per_second;
     prefill_cost_per_position_ =
-        2.0 * query_size / kMacsPerSecond + config.head_count * kSoftmaxCost;
-    decode_cost_per_position_ = 2.0 * kv_size / kMemoryBytesPerSecond;
+        2.0 * query_size / macs_per_second + config.head_count * kSoftmaxCost;
+    decode_cost_per_position_ =
+        std::max(prefill_cost_per_position_,
+                 2.0 * kv_size / kNominalMemoryBytesPerSecond);
   }
 
   // Returns the orchestrator's part of positions [begin, end) of one sequence.
@@ -44,8 +51,6 @@ class CostModel {
   }
 
  private:
-  static constexpr double kMacsPerSecond = 255e9;
-  static constexpr double kMemoryBytesPerSecond = 11.5e9;
   static constexpr double kRowOverhead = 0.4e-6;
   static constexpr double kSoftmaxCost = 0.2e-9;
 
