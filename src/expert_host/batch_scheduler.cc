@@ -65,10 +65,7 @@ bool BatchScheduler::StartBatch(Priority priority) {
     SubmitBatch(batch);
     return true;
   }
-  computation.RunExperts(/*thread_count=*/1);
-  for (int index = 0; index < computation.GetCombineTaskCount(); ++index) {
-    computation.CombineOutputs(index);
-  }
+  computation.RunInline();
   FinishBatch(batch);
   return false;
 }
@@ -122,15 +119,15 @@ ExpertReply BatchScheduler::AllocateReply(const CallPart& part,
 
 void BatchScheduler::SubmitBatch(BatchIterator batch) {
   if (!pool_) pool_.emplace(threads_, "expert");
-  pool_->Submit(
-      {std::min(threads_.count, batch->computation->GetInvocationCount()),
-       [this, batch](int /*task_index*/) { RunExperts(*batch); },
-       [this, batch] { CombineOutputs(batch); }, batch->priority});
+  pool_->Submit({batch->computation->GetExpertTaskCount(),
+                 [this, batch](int index) { RunExperts(*batch, index); },
+                 [this, batch] { CombineOutputs(batch); }, batch->priority});
 }
 
-void BatchScheduler::RunExperts(RunningBatch& batch) const {
+void BatchScheduler::RunExperts(const RunningBatch& batch,
+                                int task_index) const {
   const TimePoint start_time = Clock::now();
-  batch.computation->RunExperts(threads_.count);
+  batch.computation->RunExperts(task_index);
   if (slowdown_ == 1) return;
   std::this_thread::sleep_for((Clock::now() - start_time) * (slowdown_ - 1));
 }

@@ -72,7 +72,7 @@ class BatchScheduler {
   ExpertReply AllocateReply(const CallPart& part,
                             std::vector<BatchRow>& rows) const;
   void SubmitBatch(BatchIterator batch);
-  void RunExperts(RunningBatch& batch) const;
+  void RunExperts(const RunningBatch& batch, int task_index) const;
   void CombineOutputs(BatchIterator batch);
   void FinishBatch(BatchIterator batch);
 

@@ -6,37 +6,32 @@
 #include <utility>
 
 #include "base/mapped_memory.h"
-#include "base/task_pool.h"
+#include "base/prefetch.h"
+#include "kernels/instruction_set.h"
 
 namespace moeserve {
 namespace {
 
 // Invocations hold a multiple of kRowTile rows, apart from an expert's last.
 constexpr int kRowTile = 24;
-// An urgent batch waits for one invocation of a background batch.
-constexpr double kMaxInvocationSeconds = 150e-6;
+// An urgent batch waits for one task of a background batch.
+constexpr double kMaxTaskSeconds = 120e-6;
 constexpr int kMinInvocationsPerThread = 3;
 constexpr size_t kCombinePrefetchDistance = 4;
-constexpr int kCombineTaskElementCount = 64 << 10;
-
-// One core's rates, for EstimateSeconds().
-constexpr double kMultiplicationsPerSecond = 200e9;
-constexpr double kDramBytesPerSecond = 12e9;
-
-// Most vectors were written by another core.
-void PrefetchVector(const QuantizedVector* vector, int element_count) {
-  for (int offset = 0; offset <= element_count; offset += 64) {
-    __builtin_prefetch(reinterpret_cast<const std::byte*>(vector) + offset);
-  }
-}
+constexpr int kCombineTaskElementCount = 32 << 10;
 
 }  // namespace
 
 LayerBatch::LayerBatch(ExpertShape shape, const WeightArena& arena, int layer,
                        std::vector<BatchRow> rows, int thread_count)
-    : shape_(shape), rows_(std::move(rows)) {
+    : shape_(shape),
+      row_seconds_(shape.GetPackedByteSize() / GetNominalMacsPerSecond()),
+      weights_seconds_(shape.GetPackedByteSize() /
+                       kNominalMemoryBytesPerSecond),
+      rows_(std::move(rows)) {
   GroupRowsByExpert();
   PlanInvocations(arena, layer, thread_count);
+  PlanTasks(thread_count);
 }
 
 void LayerBatch::GroupRowsByExpert() {
@@ -75,8 +70,7 @@ void LayerBatch::GroupRowsByExpert() {
 void LayerBatch::PlanInvocations(const WeightArena& arena, int layer,
                                  int thread_count) {
   const size_t row_limit = std::min<size_t>(
-      kMaxInvocationSeconds * kMultiplicationsPerSecond /
-          shape_.GetPackedByteSize(),
+      kMaxTaskSeconds / row_seconds_,
       inputs_.size() / thread_count / kMinInvocationsPerThread);
   const int max_row_count =
       std::max<int>(kRowTile, RoundUp(row_limit, kRowTile));
@@ -101,28 +95,42 @@ void LayerBatch::PlanInvocations(const WeightArena& arena, int layer,
   });
 }
 
-void LayerBatch::RunExperts(int thread_count) {
-  const int count = GetInvocationCount();
-  int index = next_invocation_index_++;
-  while (index < count) {
-    // Claiming the next invocation early lets this one prefetch its weights,
-    // but near the end it could leave another thread without work.
-    const bool claims_early =
-        next_invocation_index_.load(std::memory_order_relaxed) + thread_count <=
-        count;
-    const int early_index = claims_early ? next_invocation_index_++ : count;
-    RunInvocation(index, early_index < count ? invocations_[early_index].weights
-                                             : nullptr);
-    TaskPool::YieldToUrgentJobs();
-    index = claims_early ? early_index : next_invocation_index_++;
+// Within a task, each invocation prefetches for the next. Tasks shrink towards
+// the end of the batch.
+void LayerBatch::PlanTasks(int thread_count) {
+  double remaining_seconds = EstimateSeconds();
+  double free_seconds = 0;  // In the current task.
+  for (int index = 0; index < GetInvocationCount(); ++index) {
+    const double seconds = EstimateSeconds(invocations_[index]);
+    if (free_seconds < seconds / 2) {
+      task_begins_.push_back(index);
+      free_seconds =
+          std::min(kMaxTaskSeconds, remaining_seconds / (2 * thread_count));
+    }
+    free_seconds -= seconds;
+    remaining_seconds -= seconds;
+  }
+  task_begins_.push_back(GetInvocationCount());
+}
+
+void LayerBatch::RunInvocations(int begin, int end) const {
+  for (int index = begin; index < end; ++index) {
+    const Invocation& invocation = invocations_[index];
+    const std::byte* next_weights =
+        invocations_[std::min(index + 1, end - 1)].weights;
+    RunExpert(
+        shape_, invocation.weights,
+        std::span(inputs_).subspan(invocation.begin, invocation.row_count),
+        std::span(outputs_).subspan(invocation.begin, invocation.row_count),
+        next_weights == invocation.weights ? nullptr : next_weights);
   }
 }
 
-void LayerBatch::RunInvocation(int index, const std::byte* next_weights) const {
-  const auto [weights, begin, row_count] = invocations_[index];
-  RunExpert(shape_, weights, std::span(inputs_).subspan(begin, row_count),
-            std::span(outputs_).subspan(begin, row_count),
-            next_weights == weights ? nullptr : next_weights);
+void LayerBatch::RunInline() const {
+  RunInvocations(0, GetInvocationCount());
+  for (int index = 0; index < GetCombineTaskCount(); ++index) {
+    CombineOutputs(index);
+  }
 }
 
 int LayerBatch::GetCombineTaskCount() const {
@@ -135,10 +143,12 @@ void LayerBatch::CombineOutputs(int task_index) const {
   const size_t end = rows_.size() * (task_index + 1) / task_count;
   for (size_t index = rows_.size() * task_index / task_count; index < end;
        ++index) {
+    // Most vectors were written by another core.
     if (index + kCombinePrefetchDistance < end) {
       for (const QuantizedVector* summand :
            summands_[index + kCombinePrefetchDistance]) {
-        if (summand != nullptr) PrefetchVector(summand, shape_.hidden_size);
+        if (summand != nullptr)
+          Prefetch(summand, QuantizedVector::GetByteSize(shape_.hidden_size));
       }
     }
     if (summands_[index][0] == nullptr) continue;
@@ -149,9 +159,15 @@ void LayerBatch::CombineOutputs(int task_index) const {
 }
 
 double LayerBatch::EstimateSeconds() const {
-  return shape_.GetPackedByteSize() *
-         (invocations_.size() / kDramBytesPerSecond +
-          inputs_.size() / kMultiplicationsPerSecond);
+  double seconds = 0;
+  for (const Invocation& invocation : invocations_) {
+    seconds += EstimateSeconds(invocation);
+  }
+  return seconds;
+}
+
+double LayerBatch::EstimateSeconds(const Invocation& invocation) const {
+  return std::max(weights_seconds_, invocation.row_count * row_seconds_);
 }
 
 }  // namespace moeserve

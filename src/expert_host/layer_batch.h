@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <cstddef>
 #include <vector>
 
@@ -28,13 +27,18 @@ class LayerBatch {
   LayerBatch(ExpertShape shape, const WeightArena& arena, int layer,
              std::vector<BatchRow> rows, int thread_count);
 
-  // Claims and runs invocations until none is left. Up to `thread_count`
-  // threads call it; the stage is complete when all of them have returned.
-  void RunExperts(int thread_count);
+  // The first stage. Tasks may run in parallel.
+  int GetExpertTaskCount() const { return task_begins_.size() - 1; }
+  void RunExperts(int task_index) const {
+    RunInvocations(task_begins_[task_index], task_begins_[task_index + 1]);
+  }
 
   // The second stage. Tasks may run in parallel.
   int GetCombineTaskCount() const;
   void CombineOutputs(int task_index) const;
+
+  // Runs both stages on the calling thread.
+  void RunInline() const;
 
   int GetInvocationCount() const { return invocations_.size(); }
   int GetExpertCallCount() const { return inputs_.size(); }
@@ -54,11 +58,15 @@ class LayerBatch {
     int row_count;
   };
 
-  void RunInvocation(int index, const std::byte* next_weights) const;
   void GroupRowsByExpert();
   void PlanInvocations(const WeightArena& arena, int layer, int thread_count);
+  void PlanTasks(int thread_count);
+  void RunInvocations(int begin, int end) const;
+  double EstimateSeconds(const Invocation& invocation) const;
 
   const ExpertShape shape_;
+  const double row_seconds_;      // One expert's arithmetic for one row.
+  const double weights_seconds_;  // Reading one expert from DRAM.
   const std::vector<BatchRow> rows_;
   std::array<int, kMaxExpertCount> expert_call_counts_{};
   // One entry for each expert call, sorted by expert.
@@ -68,7 +76,8 @@ class LayerBatch {
   // For each row, the outputs to combine; null if it names fewer than all.
   std::vector<std::array<const QuantizedVector*, kExpertsPerToken>> summands_;
   std::vector<Invocation> invocations_;
-  alignas(64) std::atomic<int> next_invocation_index_ = 0;
+  // The first invocation of each task, and then the number of invocations.
+  std::vector<int> task_begins_;
 };
 
 }  // namespace moeserve

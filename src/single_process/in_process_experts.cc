@@ -57,9 +57,8 @@ void InProcessExperts::CallExperts(std::shared_ptr<ExpertBatch> batch,
     batch->results[row].combined =
         reinterpret_cast<const QuantizedVector*>(rows[row].output);
   }
-  const int thread_count = pool_.thread_count();
   const auto computation = std::make_shared<LayerBatch>(
-      shape_, arena_, batch->layer, std::move(rows), thread_count);
+      shape_, arena_, batch->layer, std::move(rows), pool_.thread_count());
   call_count_ += computation->GetExpertCallCount();
   invocation_count_ += computation->GetInvocationCount();
 
@@ -76,8 +75,8 @@ void InProcessExperts::CallExperts(std::shared_ptr<ExpertBatch> batch,
          [this, report_rows] { boost::asio::post(event_loop_, report_rows); },
          priority});
   };
-  pool_.Submit({thread_count,
-                [=](int /*index*/) { computation->RunExperts(thread_count); },
+  pool_.Submit({computation->GetExpertTaskCount(),
+                [computation](int index) { computation->RunExperts(index); },
                 combine_outputs, batch->priority});
 }
 
