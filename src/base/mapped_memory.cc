@@ -34,6 +34,10 @@ MappedMemory::~MappedMemory() {
   if (data_ != nullptr) munmap(data_, size_);
 }
 
+void MappedMemory::Populate(size_t offset, size_t size) const {
+  madvise(data_ + offset, size, MADV_POPULATE_WRITE);
+}
+
 void MappedMemory::Release(size_t offset, size_t size) const {
   // The kernel frees part of a huge page only after the page is split, and
   // MADV_COLD splits it immediately.

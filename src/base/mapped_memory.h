@@ -36,6 +36,10 @@ class MappedMemory {
   }
   ~MappedMemory();
 
+  // Makes a range resident without changing it, so other threads may be using
+  // it. `offset` must be a multiple of kOsPageSize.
+  void Populate(size_t offset, size_t size) const;
+
   // Returns a range to the OS; it then reads as zeros. `offset` and `size`
   // must be multiples of kOsPageSize.
   void Release(size_t offset, size_t size) const;

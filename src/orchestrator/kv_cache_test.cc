@@ -1,5 +1,7 @@
 #include "orchestrator/kv_cache.h"
 
+#include <sys/mman.h>
+
 #include "gmock/gmock.h"
 
 namespace moeserve {
@@ -39,6 +41,28 @@ TEST(KvPagePoolTest, ReleasesSlabThatStaysEmpty) {
   EXPECT_EQ(pool->GetResidentBytes(), kHugePageSize);
   EXPECT_EQ(*pages[0], std::byte{1});
   EXPECT_EQ(*released_address, std::byte{0});
+}
+
+TEST(KvPagePoolTest, PrefaultsNextSlabUntilAllPagesAreFree) {
+  const auto pool = CreatePool();
+  std::vector<KvPage> pages(kPageCapacity / 2);
+  for (KvPage& page : pages) page = pool->Allocate();
+  {
+    TaskPool task_pool(1, "test");
+    pool->PrefaultSlabs(task_pool);
+  }
+
+  unsigned char residency = 0;
+  ASSERT_EQ(mincore(pages.back().get() + kPageSize, kOsPageSize, &residency),
+            0);
+  EXPECT_EQ(residency & 1, 1);
+  pool->ReleaseUnusedSlabs();
+  EXPECT_EQ(pool->GetResidentBytes(), 2 * kHugePageSize);
+
+  pages.clear();
+  pool->ReleaseUnusedSlabs();
+  pool->ReleaseUnusedSlabs();
+  EXPECT_EQ(pool->GetResidentBytes(), 0);
 }
 
 TEST(KvCacheTest, SequenceTakesMemoryFromPrefixCache) {

@@ -1,6 +1,7 @@
 #include "orchestrator/kv_page_pool.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/status_macros.h"
 
@@ -8,6 +9,10 @@ namespace moeserve {
 namespace {
 
 constexpr size_t kMinPagesPerSlab = 32;
+// Free pages that are made resident in advance; at most a quarter of the used.
+constexpr int kPrefaultPageCount = 256;
+// Free pages stay resident up to this part of the used ones.
+constexpr double kMaxReserveFraction = 0.25;
 
 }  // namespace
 
@@ -37,7 +42,7 @@ KvPage KvPagePool::Allocate() {
   const int slab_index = page_index / pages_per_slab_;
   Slab& slab = slabs_[slab_index];
   ++slab.used_page_count;
-  slab.is_resident = true;
+  if (!std::exchange(slab.is_resident, true)) ++resident_slab_count_;
   slab.was_used = true;
   return {memory_.data() + slab_index * slab_size_ +
               page_index % pages_per_slab_ * page_size_,
@@ -51,19 +56,39 @@ void KvPagePool::Free(int page_index) {
   while (free_indices_.erase(end_index_ - 1) > 0) --end_index_;
 }
 
-void KvPagePool::ReleaseUnusedSlabs() {
-  for (size_t index = 0; index < slabs_.size(); ++index) {
-    Slab& slab = slabs_[index];
-    if (slab.is_resident && !slab.was_used) {
-      memory_.Release(index * slab_size_, slab_size_);
-      slab.is_resident = false;
-    }
-    slab.was_used = slab.used_page_count > 0;
+void KvPagePool::PrefaultSlabs(TaskPool& task_pool) {
+  const int min_free_count =
+      std::min<int>(kPrefaultPageCount, kMaxReserveFraction * used_page_count_);
+  for (size_t index = 0;
+       index < slabs_.size() && GetResidentFreePageCount() < min_free_count;
+       ++index) {
+    if (std::exchange(slabs_[index].is_resident, true)) continue;
+    ++resident_slab_count_;
+    ++prefault_job_count_;
+    task_pool.Submit(
+        {static_cast<int>(slab_size_ / kHugePageSize),
+         [this, index](int task_index) {
+           memory_.Populate(index * slab_size_ + task_index * kHugePageSize,
+                            kHugePageSize);
+         },
+         [this] { --prefault_job_count_; }, Priority::kBackground});
   }
 }
 
-size_t KvPagePool::GetResidentBytes() const {
-  return slab_size_ * std::ranges::count(slabs_, true, &Slab::is_resident);
+void KvPagePool::ReleaseUnusedSlabs() {
+  // Such a job would make a released slab resident again.
+  if (prefault_job_count_ > 0) return;
+  const int reserve_count = kMaxReserveFraction * used_page_count_;
+  for (int index = slabs_.size() - 1; index >= 0; --index) {
+    Slab& slab = slabs_[index];
+    if (slab.is_resident && !slab.was_used &&
+        GetResidentFreePageCount() - pages_per_slab_ >= reserve_count) {
+      memory_.Release(index * slab_size_, slab_size_);
+      slab.is_resident = false;
+      --resident_slab_count_;
+    }
+    slab.was_used = slab.used_page_count > 0;
+  }
 }
 
 }  // namespace moeserve

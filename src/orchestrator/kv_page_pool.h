@@ -1,6 +1,7 @@
 #ifndef MOESERVE_ORCHESTRATOR_KV_PAGE_POOL_H_
 #define MOESERVE_ORCHESTRATOR_KV_PAGE_POOL_H_
 
+#include <atomic>
 #include <cstddef>
 #include <memory>
 #include <set>
@@ -8,6 +9,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/mapped_memory.h"
+#include "base/task_pool.h"
 
 namespace moeserve {
 
@@ -25,13 +27,19 @@ class KvPagePool {
   // Returns null if every page is in use. The contents are arbitrary.
   KvPage Allocate();
 
-  // Releases the slabs that have been empty since the previous call.
+  // Makes the slabs that will be allocated next resident, in background jobs.
+  // A page fault inside a layer step would stall its whole cohort, in a virtual
+  // machine for up to 10 ms. `task_pool` must be destroyed before this object.
+  void PrefaultSlabs(TaskPool& task_pool);
+
+  // Releases the slabs that have been empty since the previous call, apart from
+  // a reserve in proportion to the used pages.
   void ReleaseUnusedSlabs();
 
   size_t page_size() const { return page_size_; }
   int page_capacity() const { return page_capacity_; }
   int used_page_count() const { return used_page_count_; }
-  size_t GetResidentBytes() const;
+  size_t GetResidentBytes() const { return resident_slab_count_ * slab_size_; }
 
  private:
   struct Slab {
@@ -42,6 +50,9 @@ class KvPagePool {
 
   KvPagePool(size_t page_size, size_t memory_limit);
   void Free(int page_index);
+  int GetResidentFreePageCount() const {
+    return resident_slab_count_ * pages_per_slab_ - used_page_count_;
+  }
 
   const size_t page_size_;
   const size_t slab_size_;
@@ -52,6 +63,8 @@ class KvPagePool {
   std::set<int> free_indices_;  // Free pages below `end_index_`.
   int end_index_ = 0;           // All pages from here on are free.
   int used_page_count_ = 0;
+  int resident_slab_count_ = 0;
+  std::atomic<int> prefault_job_count_ = 0;
 };
 
 }  // namespace moeserve

@@ -180,6 +180,7 @@ void Scheduler::LaunchCohorts() {
     if (segments.empty()) return;
     ++statistics_.cohort_count;
     pipelines_.background.Launch(std::move(segments));
+    kv_cache_.pool().PrefaultSlabs(pool_);
   }
 }
 
