@@ -5,6 +5,8 @@
 #include <thread>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace moeserve {
 namespace {
 
@@ -140,7 +142,26 @@ void LayerStep::PrepareResiduals(const Segment& segment) const {
   }
 }
 
+// Overlaps the cache misses of the rows: each was last touched by another core.
+void LayerStep::PrefetchDecodeRows(const Task& task) const {
+  const int hidden_size = decoder_.config().hidden_size;
+  for (int index = task.begin; index < task.end; ++index) {
+    Prefetch(segments_[index].get(), sizeof(Segment));
+  }
+  for (int index = task.begin; index < task.end; ++index) {
+    const Segment& segment = *segments_[index];
+    Prefetch(segment.rows[0].residual, hidden_size * sizeof(float));
+    if (layer_ == 0) continue;
+    const ExpertResult& result =
+        segment.batch->results[segment.batch_row_index];
+    if (result.combined != nullptr) {
+      Prefetch(result.combined, QuantizedVector::GetByteSize(hidden_size));
+    }
+  }
+}
+
 void LayerStep::RunDecodeTask(const Task& task) const {
+  PrefetchDecodeRows(task);
   std::array<TokenRow, kMaxDecodeRowsPerTask> row_storage;
   const auto rows = std::span(row_storage).first(task.end - task.begin);
   for (int index = task.begin; index < task.end; ++index) {

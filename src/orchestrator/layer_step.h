@@ -49,6 +49,7 @@ class LayerStep {
   void PlanPrefillTasks(double task_cost);
   void PlanSampleTasks(int thread_count);
   void PrepareResiduals(const Segment& segment) const;
+  void PrefetchDecodeRows(const Task& task) const;
   void RunDecodeTask(const Task& task) const;
   void RunProjectTask(const Task& task);
   void RunAttendTask(const Task& task) const;
