@@ -22,9 +22,9 @@ struct Options {
   std::filesystem::path model_directory;
   SchedulerOptions scheduler{.first_token_limit = std::chrono::hours(1)};
   double gap_limit_seconds = 0.05;
-  int concurrency = 24 * GetCoreCount();
-  double warm_up_seconds = 20;
-  double duration_seconds = 30;
+  int concurrency = 30 * GetCoreCount();
+  double warm_up_seconds = 30;
+  double duration_seconds = 60;
 };
 
 // Keeps `concurrency` requests in the scheduler.
@@ -97,10 +97,8 @@ absl::Status RunBenchmark(const Options& options) {
   const double rate = token_count / options.duration_seconds;
   fmt::print(
       "{:.0f} output tokens/s, {:.0f} per core; per output token: {:.2f} "
-      "prefill "
-      "tokens, {:.0f} us attention, {:.0f} us experts; {:.1f} cohorts/s; "
-      "{:.1f} "
-      "rows per expert invocation\n",
+      "prefill tokens, {:.0f} us attention, {:.0f} us experts; {:.1f} "
+      "cohorts/s; {:.1f} rows per expert invocation\n",
       rate, rate / GetCoreCount(),
       (end.prefilled_token_count - start.prefilled_token_count) / token_count,
       1e6 * ToSeconds(end.busy_time - start.busy_time) / token_count,
@@ -118,7 +116,7 @@ int main(int argc, char** argv) {
   CLI::App app("Throughput of the batched kernels in one process");
   app.option_defaults()->always_capture_default();
   app.add_option("--model-dir", options.model_directory)->required();
-  int loop_core_count = 1;
+  int loop_core_count = 0;
   app.add_option("--loop-cores", loop_core_count,
                  "Cores without compute threads")
       ->check(CLI::Range(0, moeserve::GetCoreCount() - 1));
