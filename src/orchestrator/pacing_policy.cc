@@ -25,8 +25,13 @@ constexpr double kMinComputeGapFraction = 0.2;
 constexpr double kBaseNetworkTimeConstantSeconds = 60;
 constexpr double kPrefillTimeConstantSeconds = 1;
 constexpr double kAveragedPassCount = 6;
-// The time of a prefill pass without its round trips.
-constexpr double kPrefillComputeSeconds = 0.18;
+// The time of a prefill pass without its round trips. A longer pass has more
+// rows per expert, but leaves less of the first-token limit for queueing. On
+// one machine it is the time that one core takes to read all experts, within
+// bounds.
+constexpr double kRemotePrefillSeconds = 0.18;
+constexpr double kMinLocalPrefillSeconds = 0.24;
+constexpr double kMaxLocalPrefillSeconds = 0.45;
 // The round trip of a prefill message over that of a decode message.
 constexpr double kPrefillNetworkFactor = 3;
 // Decoding is fully paced once prefill is this far behind.
@@ -41,6 +46,13 @@ constexpr double kLocalDecodeFactor = 1.5;
 constexpr double kRemoteDecodeFactor = 5;
 constexpr int kTypicalPosition = 1000;
 
+double GetLocalPrefillSeconds(const ModelConfig& config) {
+  const double expert_bytes = 3.0 * config.layer_count * config.expert_count *
+                              config.hidden_size * config.intermediate_size;
+  return std::clamp(expert_bytes / kNominalMemoryBytesPerSecond,
+                    kMinLocalPrefillSeconds, kMaxLocalPrefillSeconds);
+}
+
 }  // namespace
 
 PacingPolicy::PacingPolicy(const ModelConfig& config,
@@ -50,11 +62,12 @@ PacingPolicy::PacingPolicy(const ModelConfig& config,
       prefill_row_cost_(CostModel(config).GetTotalCost(kTypicalPosition,
                                                        kTypicalPosition + 2) /
                         2),
+      local_prefill_seconds_(GetLocalPrefillSeconds(config)),
       windows_{
           .urgent = {options.threads.count * ToSeconds(options.gap_limit) /
                          layer_count_,
                      CostModel(config).GetDecodeCost(config.context_length)},
-          .background = {0.7 * options.threads.count * kPrefillComputeSeconds /
+          .background = {0.7 * options.threads.count * kRemotePrefillSeconds /
                              layer_count_,
                          64 * prefill_row_cost_}} {}
 
@@ -110,8 +123,9 @@ void PacingPolicy::RecordPass(Priority priority, double cohort_cost,
 
 Duration PacingPolicy::GetTargetPassTime(Priority priority) const {
   if (priority == Priority::kBackground) {
-    return FromSeconds(kPrefillNetworkFactor * ToSeconds(base_network_time_) +
-                       kPrefillComputeSeconds);
+    return FromSeconds(
+        kPrefillNetworkFactor * ToSeconds(base_network_time_) +
+        (IsRemote() ? kRemotePrefillSeconds : local_prefill_seconds_));
   }
   const double gap_limit = ToSeconds(options_.gap_limit);
   const double network_seconds = ToSeconds(base_network_time_);
