@@ -3,9 +3,18 @@
 #
 # Installs the missing Debian packages of tools/packages/LIST.txt. Each line is
 # a package name, optionally followed by a command that makes the package
-# unnecessary if it is already on PATH. Debian starts the service of a server
-# package, such as etcd-server; moeserve does not use those instances.
+# unnecessary if it is already on PATH.
 set -euo pipefail
+
+# Debian starts these services on installation and at every boot. moeserve runs
+# its own instances, so those that this script installs are disabled.
+readonly SERVICES=(etcd haproxy patroni postgresql prometheus)
+
+list_installed_services() {
+  for service in "${SERVICES[@]}"; do
+    if [[ -e /lib/systemd/system/$service.service ]]; then echo "$service"; fi
+  done
+}
 
 missing_packages=()
 for list in "$@"; do
@@ -20,8 +29,14 @@ done
 ((${#missing_packages[@]} > 0)) || exit 0
 
 echo "Installing ${missing_packages[*]}"
-apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get -qq
-  -o DPkg::Lock::Timeout=300)
-((EUID == 0)) || apt_get=(sudo "${apt_get[@]}")
+as_root=(env DEBIAN_FRONTEND=noninteractive)
+((EUID == 0)) || as_root=(sudo "${as_root[@]}")
+apt_get=("${as_root[@]}" apt-get -qq -o DPkg::Lock::Timeout=300)
+previous_services=$(list_installed_services)
 "${apt_get[@]}" update
 "${apt_get[@]}" install --yes --no-install-recommends "${missing_packages[@]}"
+
+[[ -d /run/systemd/system ]] || exit 0 # No systemd, as in a container.
+for service in $(comm -23 <(list_installed_services) - <<<"$previous_services"); do
+  "${as_root[@]}" systemctl disable --now "$service.service"
+done
