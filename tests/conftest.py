@@ -9,6 +9,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
+from harness.load import NO_ADMISSION_LIMITS  # noqa: E402
 
 
 @contextlib.contextmanager
@@ -20,9 +21,11 @@ def create_temporary_directory():
 
 
 @contextlib.contextmanager
-def run_cluster(**options):
+def run_cluster(orchestrator_flag=(), **options):
+    """Turns overload admission off, unless orchestrator_flag sets its limits."""
+    flags = {flag.partition("=")[0]: flag for flag in [*NO_ADMISSION_LIMITS, *orchestrator_flag]}
     with create_temporary_directory() as directory:
-        cluster = Cluster(directory, **options)
+        cluster = Cluster(directory, orchestrator_flag=list(flags.values()), **options)
         try:
             yield cluster.start()
         finally:

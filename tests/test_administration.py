@@ -8,7 +8,8 @@ import time
 import pytest
 
 from harness.client import Client
-from harness.program import run_moeserve, wait_until
+from harness.load import wait_for_status
+from harness.program import run_moeserve
 
 BODY = {"prompt": "Hello", "max_tokens": 4, "seed": 1}
 
@@ -22,16 +23,15 @@ def run_admin_json(cluster, *arguments):
     return json.loads(run_admin(cluster, *arguments, "--json").stdout)
 
 
-def wait_for_status(cluster, api_key, expected_status):
+def wait_for_key_status(cluster, api_key, expected_status):
     for url in cluster.read_description()["gateways"]:
-        wait_until(lambda: Client(url, api_key).complete(BODY).status == expected_status,
-                   f"status {expected_status}")
+        wait_for_status(Client(url, api_key), BODY, expected_status)
 
 
 def test_creates_a_tenant_with_finite_quotas_and_updates_them(cluster):
     [tenant] = run_admin_json(cluster, "tenant", "create", "acme", "--weight=2.5")
     assert tenant["max_streams"] > 0 and tenant["expert_calls_per_second"] > 0
-    wait_for_status(cluster, tenant.pop("api_key"), 200)
+    wait_for_key_status(cluster, tenant.pop("api_key"), 200)
 
     run_admin(cluster, "tenant", "update", "acme", "--max-streams=none")
 
@@ -41,20 +41,20 @@ def test_creates_a_tenant_with_finite_quotas_and_updates_them(cluster):
 def test_rotation_revocation_and_suspension_reach_every_gateway(cluster):
     [first] = run_admin_json(cluster, "tenant", "create", "keys")
     [second] = run_admin_json(cluster, "tenant", "add-key", "keys")
-    wait_for_status(cluster, second["api_key"], 200)
-    wait_for_status(cluster, first["api_key"], 200)
+    wait_for_key_status(cluster, second["api_key"], 200)
+    wait_for_key_status(cluster, first["api_key"], 200)
 
     run_admin(cluster, "tenant", "revoke-key", "keys", second["key_id"])
-    wait_for_status(cluster, second["api_key"], 401)
+    wait_for_key_status(cluster, second["api_key"], 401)
     [third] = run_admin_json(cluster, "tenant", "rotate-key", "keys")
-    wait_for_status(cluster, first["api_key"], 401)
+    wait_for_key_status(cluster, first["api_key"], 401)
     keys = run_admin_json(cluster, "tenant", "list-keys", "keys")
     assert [key["key_id"] for key in keys] == [third["key_id"]]
 
     run_admin(cluster, "tenant", "suspend", "keys")
-    wait_for_status(cluster, third["api_key"], 403)
+    wait_for_key_status(cluster, third["api_key"], 403)
     run_admin(cluster, "tenant", "unsuspend", "keys")
-    wait_for_status(cluster, third["api_key"], 200)
+    wait_for_key_status(cluster, third["api_key"], 200)
 
 
 def test_usage_equals_the_streamed_bill_in_every_format(cluster):

@@ -1,19 +1,16 @@
 """Controller failover, joining and draining nodes, placement, and `moeserve status`."""
 
-import contextlib
 import json
 import re
 import signal
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
-from threading import Event
 
-import psutil
 import pytest
 
+from harness.background_load import make_verified_load
 from harness.expectations import assert_stream_matches
-from harness.load import NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes, kill_processes
+from harness.load import SHORT_BODY, freeze_processes, kill_processes
 from harness.program import TIMEOUT_SECONDS, run_moeserve, wait_until
 
 BODY = {"prompt": "The harbor at night", "max_tokens": 60, "ignore_eos": True, "seed": 11}
@@ -21,32 +18,8 @@ BODY = {"prompt": "The harbor at night", "max_tokens": 60, "ignore_eos": True, "
 LOADED_FLAGS = ["--loaded-streams=0", "--min-expert-hosts=100"]
 
 
-@pytest.fixture
-def start_cluster(start_cluster):
-    return lambda **options: start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS, **options)
-
-
-@contextlib.contextmanager
 def run_verified_streams(cluster):
-    """Streams continuously, and fails on exit if a stream did not match the reference."""
-    (reference,) = cluster.run_reference([BODY])
-    client = cluster.make_client()
-    should_stop = Event()
-
-    def run_streams():
-        while True:
-            assert_stream_matches(client.open_stream(BODY).read_to_end(), reference)
-            if should_stop.is_set():
-                return
-
-    with ThreadPoolExecutor() as executor:
-        futures = [executor.submit(run_streams) for _ in range(2)]
-        try:
-            yield
-        finally:
-            should_stop.set()
-        for future in futures:
-            future.result()
+    return make_verified_load(cluster.make_client(), cluster.read_description()["model_dir"])
 
 
 def wait_for_cluster_status(cluster, predicate, description):
@@ -105,7 +78,7 @@ def test_frozen_leader_stands_by_when_it_wakes(start_cluster):
         before = wait_for_leader(cluster)
         with freeze_processes([get_leader_pid(cluster, before)]):
             successor = wait_for_leader(cluster, after_epoch=get_epoch(before))
-        time.sleep(3)  # The old leader's chance to do harm.
+        time.sleep(3)  # Time in which the old leader could publish a table.
         after = wait_for_leader(cluster)
     assert after["controller"]["address"] == successor["controller"]["address"]
     assert get_epoch(after) == get_epoch(successor)
@@ -137,10 +110,9 @@ def test_requests_succeed_without_any_controller(start_cluster):
 def test_leader_replaces_failed_host_while_ledger_is_down(start_cluster):
     cluster = start_cluster(controllers=2, expert_hosts=3, no_restart=True)
     before = wait_for_leader(cluster)
-    postgres = psutil.Process(cluster.get_pids("postgres")[0])
     host = cluster.get_processes("expert-host")[0]
 
-    with freeze_processes([postgres.pid, *(child.pid for child in postgres.children())]):
+    with freeze_processes(cluster.list_postgres_pids()):
         time.sleep(4)  # Longer than the lease.
         kill_processes([host["pid"]])
         after = wait_for_cluster_status(cluster, lambda status: all(

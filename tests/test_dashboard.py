@@ -1,5 +1,6 @@
 """The dashboard, in headless Chromium."""
 
+import os
 import shutil
 
 import pytest
@@ -8,7 +9,7 @@ from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
 
-from harness.load import NO_ADMISSION_LIMITS, SHORT_BODY, kill_processes, wait_for_status
+from harness.load import SHORT_BODY, kill_processes, wait_for_status
 from harness.program import wait_until
 
 BODY = SHORT_BODY | {"max_tokens": 100}
@@ -17,10 +18,12 @@ BODY = SHORT_BODY | {"max_tokens": 100}
 @pytest.fixture
 def browser():
     options = webdriver.ChromeOptions()
-    for argument in ["--headless=new", "--no-sandbox", "--disable-dev-shm-usage",
-                     "--window-size=1400,1100", "--no-proxy-server",
+    for argument in ["--headless=new", "--disable-background-networking",
+                     "--disable-dev-shm-usage", "--window-size=1400,1100", "--no-proxy-server",
                      "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]:
         options.add_argument(argument)
+    if os.geteuid() == 0:
+        options.add_argument("--no-sandbox")  # Chromium does not start as root without it.
     options.set_capability("goog:loggingPrefs", {"browser": "WARNING"})
     with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
         yield driver
@@ -62,7 +65,6 @@ def test_shows_nothing_without_the_admin_key(browser, cluster):
 
 def test_shows_blocks_wake_replicate_and_go_to_zero(browser, start_cluster):
     cluster = start_cluster(expert_host_flag=["--idle-timeout=4"],
-                            orchestrator_flag=NO_ADMISSION_LIMITS,
                             controller_flag=["--loaded-streams=0", "--spares=under-load"])
     open_dashboard(browser, cluster)
     client = cluster.make_client()

@@ -8,8 +8,9 @@ import signal
 import pytest
 
 from conftest import create_temporary_directory
+from harness.background_load import make_verified_load
 from harness.client import Client
-from harness.deployment import CLIENT_ADDRESS, Deployment, StreamLoad, try_get_json
+from harness.deployment import CLIENT_ADDRESS, Deployment, try_get_json
 from harness.load import LONG_BODY, SHORT_BODY, wait_for_record
 from harness.namespaces import can_create_hosts, enter_private_network
 from harness.program import wait_until
@@ -145,7 +146,7 @@ def test_disconnect_reaches_the_gateway_through_haproxy(client):
 
 
 def test_rolling_restart_fails_no_request(deployment, admin, client):
-    with StreamLoad(client, deployment.model_directory) as load:
+    with make_verified_load(client, deployment.model_directory) as load:
         for name in ("control-1", "control-2", "worker-1", "worker-2"):
             host = deployment.hosts[name]
             for unit in sorted(set(host.list_units()) - LEDGER_UNITS):
@@ -161,7 +162,7 @@ def test_rolling_restart_fails_no_request(deployment, admin, client):
 
 
 def test_adding_and_draining_a_host_fails_no_request(deployment, admin, client):
-    with StreamLoad(client, deployment.model_directory) as load:
+    with make_verified_load(client, deployment.model_directory) as load:
         deployment.add_hosts({"worker-3": WORKER_ROLES})
         host = deployment.hosts["worker-3"]
         wait_for_worker(admin, host)

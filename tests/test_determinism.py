@@ -18,7 +18,7 @@ def test_cluster_matches_reference(start_cluster, block_size, expert_hosts, orch
     threads_flag = f"--threads={thread_count}"
     cluster = start_cluster(block_size=block_size, expert_hosts=expert_hosts,
                             orchestrators=orchestrators, expert_host_flag=threads_flag,
-                            orchestrator_flag=threads_flag)
+                            orchestrator_flag=[threads_flag])
     client = cluster.make_client()
 
     streams = [client.open_stream(body) for body in BODIES]

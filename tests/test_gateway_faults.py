@@ -2,26 +2,15 @@
 
 import concurrent.futures
 import signal
-from pathlib import Path
 
 import pytest
 
 from harness.expectations import assert_stream_matches, assert_usage
-from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
-                          kill_processes, wait_for_record, wait_for_status)
+from harness.load import (LONG_BODY, SHORT_BODY, freeze_processes, kill_processes, wait_for_record,
+                          wait_for_status)
 from harness.program import wait_until
 
 BODY = LONG_BODY | {"max_tokens": 1500}
-
-
-@pytest.fixture
-def start_fault_cluster(start_cluster):
-    return lambda **options: start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS, **options)
-
-
-def list_postgres_pids(cluster):
-    [pid] = cluster.get_pids("postgres")
-    return [pid, *map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())]
 
 
 def assert_billed_once(client, stream, token_count):
@@ -31,29 +20,29 @@ def assert_billed_once(client, stream, token_count):
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
-def test_streams_continue_after_orchestrator_failure(start_fault_cluster, signal_number):
-    cluster = start_fault_cluster(orchestrators=2, no_restart=True)
+def test_streams_continue_after_orchestrator_failure(start_cluster, signal_number):
+    cluster = start_cluster(orchestrators=2, no_restart=True)
     bodies = [BODY | {"prompt": [1, 900 + index], "max_tokens": 500} for index in range(8)]
-    victim = cluster.get_pids("orchestrator")[:1]
+    failed_pids = cluster.get_pids("orchestrator")[:1]
     # The load bound puts some of these on each orchestrator.
     with freeze_processes(cluster.get_pids("expert-host")):
         streams = [cluster.make_client().open_stream(body) for body in bodies]
     for stream in streams:
         stream.read_tokens(1)
 
-    kill_processes(victim, signal_number)
+    kill_processes(failed_pids, signal_number)
 
     for stream, reference in zip(streams, cluster.run_reference(bodies)):
         assert_stream_matches(stream.read_to_end(), reference)
     if signal_number == signal.SIGSTOP:
-        kill_processes(victim)
+        kill_processes(failed_pids)
     wait_until(lambda: any(node.get("gateway", {}).get("failovers_total") for node in
                            cluster.make_admin_client().get_json("/admin/status")["nodes"]),
                "a counted failover", timeout=30)
 
 
-def test_stream_fails_at_recovery_timeout_and_resumes_later(start_fault_cluster):
-    cluster = start_fault_cluster(gateway_flag=["--recovery-timeout=1"])
+def test_stream_fails_at_recovery_timeout_and_resumes_later(start_cluster):
+    cluster = start_cluster(gateway_flag=["--recovery-timeout=1"])
     client = cluster.make_client()
     stream = client.open_stream(BODY).read_tokens(5)
 
@@ -71,8 +60,8 @@ def test_stream_fails_at_recovery_timeout_and_resumes_later(start_fault_cluster)
 
 
 @pytest.mark.sanitizer
-def test_resume_after_gateway_crash_has_same_events(start_fault_cluster):
-    cluster = start_fault_cluster(gateways=2, no_restart=True)
+def test_resume_after_gateway_crash_has_same_events(start_cluster):
+    cluster = start_cluster(gateways=2, no_restart=True)
     body = BODY | {"logprobs": 2, "max_tokens": 600}
     stream = cluster.make_client().open_stream(body).read_tokens(20)
     survivor = cluster.make_client(gateway=1)
@@ -86,8 +75,8 @@ def test_resume_after_gateway_crash_has_same_events(start_fault_cluster):
     assert_billed_once(survivor, stream, body["max_tokens"])
 
 
-def test_frozen_gateway_changes_nothing_when_it_wakes(start_fault_cluster):
-    cluster = start_fault_cluster(gateways=2)
+def test_frozen_gateway_changes_nothing_when_it_wakes(start_cluster):
+    cluster = start_cluster(gateways=2)
     survivor = cluster.make_client(gateway=1)
     stream = cluster.make_client().open_stream(BODY).read_tokens(10)
 
@@ -98,8 +87,8 @@ def test_frozen_gateway_changes_nothing_when_it_wakes(start_fault_cluster):
     assert_billed_once(survivor, stream, BODY["max_tokens"])
 
 
-def test_concurrent_repeats_on_two_gateways_are_one_request(start_fault_cluster):
-    cluster = start_fault_cluster(gateways=2)
+def test_concurrent_repeats_on_two_gateways_are_one_request(start_cluster):
+    cluster = start_cluster(gateways=2)
     body = BODY | {"max_tokens": 200}
     clients = [cluster.make_client(gateway=index % 2) for index in range(6)]
 
@@ -113,8 +102,8 @@ def test_concurrent_repeats_on_two_gateways_are_one_request(start_fault_cluster)
     assert_billed_once(clients[0], streams[0], body["max_tokens"])
 
 
-def test_drain_finishes_streams_and_interrupts_stalled_ones(start_fault_cluster):
-    cluster = start_fault_cluster(gateways=2, no_restart=True, gateway_flag=["--drain-timeout=15"])
+def test_drain_finishes_streams_and_interrupts_stalled_ones(start_cluster):
+    cluster = start_cluster(gateways=2, no_restart=True, gateway_flag=["--drain-timeout=15"])
     client, survivor = cluster.make_client(), cluster.make_client(gateway=1)
     finishing = client.open_stream(BODY | {"max_tokens": 100})
     stalled = client.open_stream(LONG_BODY)
@@ -129,12 +118,12 @@ def test_drain_finishes_streams_and_interrupts_stalled_ones(start_fault_cluster)
     stalled.close()
 
 
-def test_tokens_flow_and_bill_lands_across_ledger_outage(start_fault_cluster):
-    cluster = start_fault_cluster(gateway_flag=["--settlement-timeout=2"])
+def test_tokens_flow_and_bill_commits_across_ledger_outage(start_cluster):
+    cluster = start_cluster(gateway_flag=["--settlement-timeout=2"])
     client = cluster.make_client()
     stream = client.open_stream(BODY).read_tokens(1)
 
-    with freeze_processes(list_postgres_pids(cluster)):
+    with freeze_processes(cluster.list_postgres_pids()):
         assert stream.read_to_end().error["retryable"] is True
         assert len(stream.positions) == BODY["max_tokens"]
         refusal = client.complete(SHORT_BODY)
@@ -143,8 +132,8 @@ def test_tokens_flow_and_bill_lands_across_ledger_outage(start_fault_cluster):
     assert_billed_once(client, stream, BODY["max_tokens"])
 
 
-def test_client_that_stops_reading_is_billed_for_what_it_received(start_fault_cluster):
-    cluster = start_fault_cluster(gateway_flag=["--send-timeout=1"])
+def test_client_that_stops_reading_is_billed_for_what_it_received(start_cluster):
+    cluster = start_cluster(gateway_flag=["--send-timeout=1"])
     client = cluster.make_client()
     stream = client.open_stream(LONG_BODY)
 

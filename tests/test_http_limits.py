@@ -12,7 +12,7 @@ import urllib.parse
 import pytest
 
 from harness.client import Response, Stream
-from harness.load import LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY
+from harness.load import LONG_BODY, SHORT_BODY
 from harness.program import TIMEOUT_SECONDS, wait_until
 
 
@@ -79,7 +79,7 @@ def test_incomplete_uploads_stay_under_the_memory_limit(start_cluster):
 
 
 def test_gateway_serves_at_its_open_file_limit(start_cluster):
-    cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS)
+    cluster = start_cluster()
     client = cluster.make_client()
     [pid] = cluster.get_pids("gateway")
     resource.prlimit(pid, resource.RLIMIT_NOFILE, (80, 80))

@@ -46,9 +46,9 @@ def test_unknown_model_and_path_are_not_found(client):
 
 @pytest.mark.parametrize("api_key", [None, "", "sk-wrong"])
 def test_missing_or_wrong_key_is_unauthorized(client, api_key):
-    stranger = Client(client.base_url, api_key)
-    assert_error(stranger.complete(BODY), 401)
-    assert_error(stranger.request("GET", "/v1/usage"), 401)
+    unauthorized_client = Client(client.base_url, api_key)
+    assert_error(unauthorized_client.complete(BODY), 401)
+    assert_error(unauthorized_client.request("GET", "/v1/usage"), 401)
 
 
 def test_admin_endpoints_need_the_admin_key(cluster, client):

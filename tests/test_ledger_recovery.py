@@ -5,12 +5,12 @@ import os
 import shutil
 import signal
 import subprocess
-import threading
 from pathlib import Path
 
 import psutil
 import pytest
 
+from harness.background_load import BackgroundLoad
 from harness.client import Client
 from harness.cluster import Cluster
 from harness.program import wait_until
@@ -18,31 +18,14 @@ from harness.program import wait_until
 BODY = {"prompt": "Hello", "max_tokens": 8, "seed": 1, "ignore_eos": True}
 
 
-class Load:
+class Load(BackgroundLoad):
     """Streams requests one after another, and records those that were accepted."""
 
     def __init__(self, client):
-        self.client = client
-        self.streams = []
-        self._stop_event = threading.Event()
-        self._thread = threading.Thread(target=self._run)
-
-    def __enter__(self):
-        self._thread.start()
-        return self
-
-    def __exit__(self, *_):
-        self._stop_event.set()
-        self._thread.join()
-
-    def _run(self):
-        while not self._stop_event.wait(0.01):
+        def read_stream():
             with contextlib.suppress(AssertionError):  # A refusal, which is not accepted.
-                self.streams.append(self.client.open_stream(BODY).read_to_end())
-
-    def wait_for_progress(self):
-        expected_count = len(self.streams) + 10
-        wait_until(lambda: len(self.streams) >= expected_count, "accepted requests")
+                return client.open_stream(BODY).read_to_end()
+        super().__init__([read_stream])
 
     def check_ledger(self, client):
         """Checks that the ledger holds the accepted requests, their bills, and nothing else."""

@@ -7,13 +7,12 @@ import pytest
 
 from harness.expectations import count_expert_calls
 from harness.client import Client
-from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, kill_processes,
-                          wait_for_status)
+from harness.load import LONG_BODY, SHORT_BODY, kill_processes, wait_for_status
 
 
 @pytest.fixture
 def cluster(start_cluster):
-    return start_cluster(gateways=2, no_restart=True, orchestrator_flag=NO_ADMISSION_LIMITS)
+    return start_cluster(gateways=2, no_restart=True)
 
 
 def create_clients(cluster, name=None, **limits):

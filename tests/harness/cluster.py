@@ -71,6 +71,11 @@ class Cluster:
     def get_pids(self, role):
         return [process["pid"] for process in self.get_processes(role)]
 
+    def list_postgres_pids(self):
+        """Returns the pids of the only PostgreSQL server and of its children."""
+        [pid] = self.get_pids("postgres")
+        return [pid, *map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())]
+
     def make_client(self, tenant=0, gateway=0):
         description = self.read_description()
         return Client(description["gateways"][gateway], description["tenants"][tenant]["api_key"])

@@ -1,16 +1,13 @@
-"""Installs the output of deploy/generator on namespace hosts, and sends load through HAProxy."""
+"""Installs the output of deploy/generator on namespace hosts."""
 
-import concurrent.futures
 import contextlib
 import json
 import subprocess
 import sys
-import threading
 
 from harness.client import Client
-from harness.expectations import assert_stream_matches
 from harness.namespaces import MODEL_DIRECTORY, PROGRAM, NamespaceHost
-from harness.program import REPOSITORY_ROOT, run_moeserve, run_reference, wait_until
+from harness.program import REPOSITORY_ROOT, run_moeserve
 
 CLIENT_ADDRESS = "10.9.0.254"
 INVENTORY_HEADER = f"""
@@ -79,45 +76,3 @@ def try_get_json(client, path):
         if response.status == 200:
             return json.loads(response.content or "{}")
     return None
-
-
-class StreamLoad:
-    """Clients that stream in a closed loop, never retry, and check every stream."""
-
-    CLIENT_COUNT = 4
-    BODIES = [{"prompt": [1, 900 + seed], "max_tokens": 48, "ignore_eos": True, "seed": seed}
-              for seed in range(CLIENT_COUNT)]
-
-    def __init__(self, client, model_directory):
-        self.streams = []
-        self._client = client
-        self._references = run_reference(model_directory, self.BODIES)
-        self._stop_event = threading.Event()
-        self._executor = concurrent.futures.ThreadPoolExecutor(self.CLIENT_COUNT)
-
-    def __enter__(self):
-        self._futures = [self._executor.submit(self._run_client, body, reference)
-                         for body, reference in zip(self.BODIES, self._references)]
-        return self
-
-    def __exit__(self, *exception_info):
-        self._stop_event.set()
-        self._executor.shutdown()
-        for future in self._futures:
-            future.result()
-
-    def _run_client(self, body, reference):
-        while not self._stop_event.is_set():
-            stream = self._client.open_stream(body).read_to_end()
-            assert_stream_matches(stream, reference)
-            self.streams.append(stream)
-
-    def wait_for_progress(self):
-        expected_count = len(self.streams) + 2 * self.CLIENT_COUNT
-
-        def has_progressed():
-            for future in self._futures:
-                if future.done():
-                    future.result()
-            return len(self.streams) >= expected_count
-        wait_until(has_progressed, f"{expected_count} streams")
