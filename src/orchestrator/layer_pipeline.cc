@@ -93,7 +93,7 @@ SegmentList LayerPipeline::TakeRunnableSegments(int layer) {
       if (!is_head) {
         int& projected_count = segment->sequence->projected_counts[layer];
         if (projected_count != segment->begin ||
-            row_count + segment->row_count() > kMaxExpertBatchRowCount) {
+            row_count + segment->row_count() > max_row_count_) {
           continue;
         }
         projected_count = segment->end;

@@ -47,6 +47,9 @@ class LayerPipeline {
   // stopped sequences are dropped at the next layer.
   void Launch(SegmentList segments);
 
+  // Cohorts stop merging once they have `row_count` rows.
+  void set_max_row_count(int row_count) { max_row_count_ = row_count; }
+
   // Excludes cohorts whose expert call has been pending for `stall_time`.
   int GetActiveCohortCount(Duration stall_time) const;
 
@@ -88,6 +91,7 @@ class LayerPipeline {
   const Handlers handlers_;
   std::vector<Layer> layers_;  // The last entry is the output head.
   std::vector<std::shared_ptr<Cohort>> cohorts_;
+  int max_row_count_ = kMaxExpertBatchRowCount;
   int in_flight_segment_count_ = 0;
   double in_flight_cost_ = 0;
   PipelineStatistics statistics_;

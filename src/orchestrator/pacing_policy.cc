@@ -39,7 +39,7 @@ constexpr double kFullPacingDelaySeconds = 0.1;
 constexpr int kMinPrefillCohortCount = 2;
 // A decode call may wait behind one prefill message on the same connection.
 constexpr int kMaxLocalPrefillRowCount = 2048;
-constexpr int kMaxRemotePrefillRowCount = 512;
+constexpr int kMaxRemotePrefillRowCount = 384;
 constexpr auto kMinRemoteRoundTripTime = std::chrono::microseconds(600);
 // The time of a decode pass beyond its round trips, over its nominal cost.
 constexpr double kLocalDecodeFactor = 1.5;

@@ -173,6 +173,8 @@ void Scheduler::LaunchCohorts() {
       expert_client_.GetNetworkRoundTripTime(),
       prefill_queue_.GetTotalCost() + pipelines_.background.in_flight_cost(),
       Clock::now());
+  pipelines_.background.set_max_row_count(
+      pacing_policy_.GetMaxPrefillRowCount() + kKvPagePositionCount);
   LaunchDecodeCohorts();
   while (CanLaunchCohort(Priority::kBackground,
                          pacing_policy_.GetPrefillCohortCount())) {
