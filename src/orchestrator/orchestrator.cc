@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -22,7 +21,6 @@ namespace moeserve {
 namespace {
 
 constexpr auto kLoadReportInterval = std::chrono::milliseconds(100);
-constexpr double kFullPressure = 0.95;
 // Sessions that remain after this time fail over as if the process had crashed.
 constexpr auto kDrainTimeout = std::chrono::seconds(20);
 
@@ -101,8 +99,7 @@ class Orchestrator {
     load.set_thread_count(thread_count_);
     load.set_session_count(statistics.running_sequence_count);
     load.set_prefill_delay_seconds(ToSeconds(statistics.prefill_delay));
-    load.set_is_full(std::max(statistics.decode_pressure,
-                              kv_cache_.GetReservedFraction()) > kFullPressure);
+    load.set_is_full(statistics.is_full);
     load.set_is_draining(drain_deadline_.has_value() ||
                          Clock::now() - last_connected_time_ >
                              kIsolationTimeout);

@@ -11,6 +11,7 @@ namespace {
 
 // Decode passes aim below the gap limit because their times vary.
 constexpr double kTargetGapFraction = 0.95;
+constexpr double kNearLimitGapFraction = 0.83;
 // Leaves time to catch up after the stalls of a network.
 constexpr double kRemotePeriodFraction = 0.9;
 // Longer periods would save little more.
@@ -132,6 +133,11 @@ Duration PacingPolicy::GetTargetPassTime(Priority priority) const {
   return FromSeconds(network_seconds > kMaxNetworkFraction * gap_limit
                          ? kTargetOverNetworkTime * network_seconds
                          : kTargetGapFraction * gap_limit);
+}
+
+bool PacingPolicy::IsNearGapLimit() const {
+  return mean_decode_seconds_ >
+         kNearLimitGapFraction * ToSeconds(options_.gap_limit);
 }
 
 double PacingPolicy::GetPrefillRate() const {

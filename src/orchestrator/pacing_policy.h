@@ -32,6 +32,9 @@ class PacingPolicy {
     return windows_[priority].size();
   }
 
+  // Returns true if recent decode passes left little of the gap limit unused.
+  bool IsNearGapLimit() const;
+
   // Returns the prefill cost that is completed per second.
   double GetPrefillRate() const;
 

@@ -16,6 +16,7 @@ using std::chrono_literals::operator""min;
 constexpr double kMaxCohortShare = 1.25;
 // The part of its window that decoding may fill, which leaves time for prefill.
 constexpr double kMaxDecodeFraction = 0.9;
+constexpr double kFullPressure = 0.95;
 constexpr int kPromptTokensWithinLimit = 1000;
 constexpr Duration kDelayPerExtraPromptToken = 1ms;
 // Leaves time for detecting the failure within a stall of 5 s.
@@ -162,7 +163,11 @@ SchedulerStatistics Scheduler::GetStatistics() const {
         statistics.utilization,
         pipeline.in_flight_cost() / pacing_policy_.GetWindow(priority));
   }
-  statistics.decode_pressure = decode_cost_ / GetDecodeCapacity();
+  statistics.is_full =
+      statistics.running_sequence_count > 0 &&
+      (pacing_policy_.IsNearGapLimit() ||
+       std::max(decode_cost_ / GetDecodeCapacity(),
+                kv_cache_.GetReservedFraction()) > kFullPressure);
   statistics.prefill_delay = FromSeconds(prefill_queue_.GetTotalCost() /
                                          pacing_policy_.GetPrefillRate());
   return statistics;

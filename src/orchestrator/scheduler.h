@@ -27,7 +27,8 @@ struct SchedulerStatistics {
   Duration busy_time{};  // Of all threads.
   // The predicted wait of a new prompt before its prefill starts.
   Duration prefill_delay{};
-  double decode_pressure = 0;  // As in ResourcePressure.
+  // Another stream would probably be refused, or miss the gap limit.
+  bool is_full = false;
   // The fraction of the measured capacity that is in use.
   double utilization = 0;
 };
