@@ -42,6 +42,12 @@ the ledger, and "resumed past it" is billed only for tokens that exist.
 The last was built. The waiting connection ends up re-reading a completed request, or taking over a
 failed one, so every client gets the whole response and the bill is the highest delivered position.
 
+## Holding a connection for its bill
+
+After a non-streamed body, the connection waits for the settlement, so that its next request sees the
+bill; a tick ends the wait if the ledger is slow. A test that failed in 2 of 18 runs on two overloaded
+cores showed that the tick could come at once. The second tick now ends it, after 0.7 to 1.4 s.
+
 ## Pipelining
 
 The first HTTP reader kept reading while it served one request at a time. A client that pipelined

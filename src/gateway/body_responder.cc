@@ -32,9 +32,13 @@ void BodyResponder::Advance() {
 }
 
 // The exchange is normally held until the settlement, so that the connection's
-// next request sees the bill. A slow ledger must not hold it for long.
+// next request sees the bill. A slow ledger must not hold it for long. The
+// first tick can come at once, so the second one ends the wait.
 void BodyResponder::HandleTick() {
-  if (state_ == State::kSettling && end_offset_) ReleaseExchange();
+  if (state_ == State::kSettling && end_offset_ &&
+      ++settling_tick_count_ == 2) {
+    ReleaseExchange();
+  }
 }
 
 void BodyResponder::SendBody() {

@@ -25,6 +25,7 @@ class BodyResponder : public Responder {
 
   RequestContext& context_;
   State state_ = State::kGenerating;
+  int settling_tick_count_ = 0;
   std::optional<uint64_t> end_offset_;    // Of the body, once it is sent.
   std::optional<ApiError> unsent_error_;  // Sent after the settlement.
 };

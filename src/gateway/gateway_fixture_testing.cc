@@ -118,6 +118,8 @@ FakeExchange& GatewayFixture::WaitForEnd(FakeExchange& client) {
 
 void GatewayFixture::ExpectRecord(const std::string& id, const char* status,
                                   int64_t expert_calls) {
+  // A body's exchange is released before its settlement if the ledger is slow.
+  WaitUntil([this] { return !ledger_->HasPendingWrites(); });
   const FakeExchange& client = WaitForEnd(Send("GET", "/v1/requests/" + id));
   EXPECT_EQ(client.GetBodyField("/status"), status);
   EXPECT_EQ(client.GetBodyField("/usage/expert_calls"), expert_calls);

@@ -70,9 +70,11 @@ TEST_F(GenerationEndpointsTest, FreesConnectionWhileSettlementWaits) {
   WaitUntil([&] { return client.has_response(); });
   GetPostgres()->Freeze();
 
+  const TimePoint start_time = Clock::now();
   client.SetAcknowledgementLimit(1);
 
   WaitForEnd(client);
+  EXPECT_GE(Clock::now() - start_time, std::chrono::milliseconds(600));
   EXPECT_EQ(responders_->size(), 1);
   GetPostgres()->Unfreeze();
   WaitUntil([this] { return responders_->size() == 0; });
