@@ -44,6 +44,10 @@ plus 2 s for each dead host. Now the 3 s count from the cancel, and apply only t
 renewed since the last outage; any other keeps its request until the 12 s lease expires. The cost is
 that cancelling a dead gateway's request takes 3 s even if it died earlier.
 
+Review found a third hole: a request whose lease had expired was cancelled at once, even if its owner
+had reconnected and was still streaming. Such a cancel now makes the request `running` again and asks
+the owner.
+
 ## The grace period
 
 An outage has to be told from a dead gateway, including outages without a restart (a frozen server,

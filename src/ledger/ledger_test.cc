@@ -143,6 +143,25 @@ TEST_F(LedgerTest, CancelSupersedesAFrozenOwner) {
   EXPECT_EQ(GetUsage(other), GetExpectedUsage(2));
 }
 
+TEST_F(LedgerTest, CancelWaitsForAnOwnerThatReturnedAfterExpiry) {
+  Gateway& owner = AddGateway();
+  const Ownership ownership = Accept(owner);
+  QueryInteger("SELECT 0, end_without_owner(streams) FROM streams");
+  ASSERT_EQ(Find(owner, ownership.request_id)->status, kFailed);
+  QueryInteger(
+      "UPDATE leases SET renewed_at = now() + interval '1 min' RETURNING 0");
+
+  absl::StatusOr<RequestRecord> record;
+  owner.ledger->Cancel(tenant_id_, ownership.request_id,
+                       [&](auto result) { record = std::move(result); });
+  ASSERT_TRUE(RunUntil([&] { return !owner.notices.empty(); }));
+  ASSERT_OK(Settle(owner, ownership, 7, kCancelled));
+
+  ASSERT_TRUE(RunUntil([&] { return record.ok(); }));
+  EXPECT_EQ(record->usage, GetExpectedUsage(7));
+  EXPECT_EQ(GetUsage(owner), GetExpectedUsage(7));
+}
+
 TEST_F(LedgerTest, CancelEndsAFailedRequestButNotACompletedOne) {
   Gateway& gateway = AddGateway();
   for (const auto& [settled, expected] :

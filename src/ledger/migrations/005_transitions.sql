@@ -159,6 +159,7 @@ BEGIN
       OR stream.lease_id IS NULL;
     IF stream.epoch > 1 THEN
       PERFORM end_without_owner(stream);
+      UPDATE streams SET lease_id = NULL WHERE id = item.id;
       CONTINUE;
     END IF;
     -- The request is already counted if its lease has expired.
@@ -250,6 +251,14 @@ BEGIN
     SELECT * INTO stream FROM streams WHERE id = item.id FOR UPDATE;
     IF FOUND AND (SELECT status FROM requests WHERE id = item.id)
                  IN ('running', 'failed') THEN
+      -- An owner that has come back after its lease expired can still settle.
+      IF stream.ended_at IS NOT NULL AND EXISTS (
+           SELECT FROM leases WHERE id = stream.lease_id
+             AND renewed_at > now() - interval '3 s') THEN
+        UPDATE streams SET ended_at = NULL WHERE id = item.id;
+        UPDATE requests SET status = 'running', error_code = NULL,
+          error_message = NULL WHERE id = item.id;
+      END IF;
       IF stream.cancel_requested_at IS NULL THEN
         UPDATE streams SET cancel_requested_at = now() WHERE id = item.id
           RETURNING * INTO stream;
