@@ -62,7 +62,7 @@ void Worker::RunJobs(const std::stop_token& stop_token) {
     if (stop_token.stop_requested()) return;
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
-    std::ranges::stable_partition(jobs_, [&job](const Job& other) {
+    std::stable_partition(jobs_.begin(), jobs_.end(), [&job](const Job& other) {
       return other.fairness_key != job.fairness_key;
     });
     lock.unlock();
