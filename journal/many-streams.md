@@ -49,3 +49,19 @@ Not built: prefetching the next sessions of a frame, which could save at most th
 PostgreSQL need about twelve. The script therefore uses `--no-pinning` and no polling; with polling,
 the two compute roles were charged 201 us per token instead of 101. The risk is latency: a token
 passes six thread wake-ups in each of 24 layers, and each can wait for a busy core.
+
+These runs had cores with little other load, and `--gap-limit 0.12`. None passed.
+
+| Cores | Streams | Orchestrators × threads | Tokens/s | p99 of the mean gap | Refused |
+|---|---|---|---|---|---|
+| 7 | 4,000 | 4 × 1 | 27,800 | 124 ms | 49% |
+| 7 | 4,000 | 2 × 3 | 36,100 | 132 ms | 0 |
+| 7 | 4,000 | 2 × 3, gateways and load generator at nice 5 | 38,900 | 137 ms | 0 |
+| 7 | 5,500 | 2 × 3 | 38,600 | 147 ms | 0 |
+| 11 | 7,500 | 4 × 3, two cohorts | 52,600 | 165 ms | 0 |
+| 11 | 7,500 | 4 × 4 | 53,700 | 178 ms | 0 |
+
+I had guessed that single-threaded processes would do best without pinning, because no job waits for
+a preempted thread. They were the worst, with the smallest batches, so the default is three threads.
+The other runs gave 4,800 to 5,600 tokens/s per core, against the 7,800 that 30,000 streams on 32 cores need.
+The cores were 80 to 90% busy, and the orchestrator was the largest cost.

@@ -31,8 +31,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--prompt-mean", type=float, default=8, help="mean prompt tokens")
     parser.add_argument("--output-mean", type=float, default=60, help="mean output tokens")
     parser.add_argument("--gateways", type=int, default=8, help="gateway processes")
-    parser.add_argument("--orchestrators", type=int, default=20, help="orchestrator processes")
-    parser.add_argument("--expert-hosts", type=int, default=8, help="expert host processes")
+    parser.add_argument("--orchestrators", type=int, default=10, help="orchestrator processes")
+    parser.add_argument("--expert-hosts", type=int, default=4, help="expert host processes")
+    parser.add_argument("--threads", type=int, default=3, help="compute threads of each of those")
     parser.add_argument("--shards", type=int, default=2, help="load generator processes")
     parser.add_argument("--warm-up", type=float, default=30, help="seconds before the window")
     parser.add_argument("--duration", type=float, default=60, help="measured seconds")
@@ -66,8 +67,8 @@ def build_up_command(arguments: argparse.Namespace, directory: Path) -> list[str
              f"--expert-hosts={arguments.expert_hosts}",
              f"--controller-flag=--min-expert-hosts={arguments.expert_hosts}",
              f"--orchestrator-flag=--gap-limit={GAP_LIMIT_SECONDS}",
-             # Without pinning, a job of several threads would wait for one that is preempted.
-             "--orchestrator-flag=--threads=1", "--expert-host-flag=--threads=1",
+             f"--orchestrator-flag=--threads={arguments.threads}",
+             f"--expert-host-flag=--threads={arguments.threads}",
              # A polling thread would take the time of a gateway or a shard.
              "--orchestrator-flag=--poll-time=1e-6", "--expert-host-flag=--poll-time=1e-6"]
     last_flags = {flag.rsplit("=", 1)[0]: flag for flag in flags + arguments.up_flag}
