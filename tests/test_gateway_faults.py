@@ -118,6 +118,18 @@ def test_drain_finishes_streams_and_interrupts_stalled_ones(start_cluster):
     stalled.close()
 
 
+def test_drain_during_ledger_outage_ends_stream_with_error(start_cluster):
+    cluster = start_cluster(no_restart=True,
+                            gateway_flag=["--drain-timeout=1", "--settlement-timeout=60"])
+    stream = cluster.make_client().open_stream(BODY).read_tokens(1)
+
+    with freeze_processes(cluster.list_postgres_pids()):
+        stream.read_tokens(BODY["max_tokens"] - 1)
+        kill_processes(cluster.get_pids("gateway"), signal.SIGTERM)
+
+        assert stream.read_to_end().error["code"] == "gateway_draining"
+
+
 def test_tokens_flow_and_bill_commits_across_ledger_outage(start_cluster):
     cluster = start_cluster(gateway_flag=["--settlement-timeout=2"])
     client = cluster.make_client()
