@@ -44,6 +44,12 @@ plus 2 s for each dead host. Now the 3 s count from the cancel, and apply only t
 renewed since the last outage; any other keeps its request until the 12 s lease expires. The cost is
 that cancelling a dead gateway's request takes 3 s even if it died earlier.
 
+Counting from a timestamp in the row was still wrong: a run of 215 faults had one cancel (78 read, 13
+billed) that was followed by 3.4 s in which PostgreSQL's replies were dropped. Renewals that were
+already on their way can still commit then, so the server need not see an outage. The gateway that
+cancels does see it, since it polls every 100 ms. It now permits superseding only after 3 s without a
+reply interval over 1 s (`CancelPolicy`).
+
 Review found a third hole: a request whose lease had expired was cancelled at once, even if its owner
 had reconnected and was still streaming. Such a cancel now makes the request `running` again and asks
 the owner.

@@ -4,6 +4,7 @@
 
 #include "base/crypto.h"
 #include "base/status_macros.h"
+#include "ledger/cancel_policy.h"
 #include "ledger/request_owner.h"
 #include "ledger/request_store.h"
 #include "ledger/schema.h"
@@ -113,8 +114,9 @@ class PostgresLedger : public Ledger {
 
   void Cancel(TenantId tenant_id, const std::string& request_id,
               Callback<RequestRecord> callback) override {
-    RepeatCancel({tenant_id, request_id}, Clock::now() + options_.timeout,
-                 callback);
+    const TimePoint now = Clock::now();
+    RepeatCancel({tenant_id, request_id}, now + options_.timeout,
+                 CancelPolicy(now), callback);
   }
 
   void FindRequest(RequestQuery query,
@@ -219,13 +221,16 @@ class PostgresLedger : public Ledger {
   }
 
   void RepeatCancel(const RequestReference& reference, TimePoint deadline,
+                    CancelPolicy policy,
                     const Callback<RequestRecord>& callback) {
-    cancels_.Add(reference, [=, this](ItemResult result) {
+    const CancelItem item{reference, policy.CanSupersede()};
+    cancels_.Add(item, [=, this](ItemResult result) mutable {
+      policy.RecordReply(Clock::now());
       absl::StatusOr<RequestRecord> record = GetRecord(std::move(result));
       if (record.ok() && record->status == RequestStatus::kRunning &&
           Clock::now() < deadline) {
         retries_.emplace_back(
-            [=, this] { RepeatCancel(reference, deadline, callback); });
+            [=, this] { RepeatCancel(reference, deadline, policy, callback); });
       } else {
         callback(std::move(record));
       }
@@ -268,7 +273,7 @@ class PostgresLedger : public Ledger {
   RequestBatcher<AcceptItem> accepts_;
   RequestBatcher<RequestReference> takeovers_;
   RequestBatcher<RequestReference> releases_;
-  RequestBatcher<RequestReference> cancels_;
+  RequestBatcher<CancelItem> cancels_;
   RequestBatcher<RequestQuery> lookups_;
   int unreleased_claim_count_ = 0;
   std::vector<std::function<void()>> retries_;  // Run at the next tick.

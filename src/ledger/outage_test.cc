@@ -161,10 +161,10 @@ TEST_F(OutageTest, CancelWaitsForAnOwnerThatMayBeReconnecting) {
   ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
   const AcceptItem accept{MakeRequest()};
   ASSERT_OK(AcceptRequests(/*lease_id=*/1, connection, {&accept, 1}));
-  const RequestReference reference{tenant_id_, accept.id};
+  CancelItem item{{tenant_id_, accept.id}};
   const auto cancel_after = [&](const std::string& script) {
     EXPECT_OK(connection.ExecuteScript(script));
-    const auto claims = CancelRequests(connection, {&reference, 1});
+    const auto claims = CancelRequests(connection, {&item, 1});
     return claims.value().at(0).value().record.status;
   };
 
@@ -175,10 +175,11 @@ TEST_F(OutageTest, CancelWaitsForAnOwnerThatMayBeReconnecting) {
       last_renewal_time = now() + interval '1 day')"),
             kRunning);
   // The owner has not reconnected since an outage.
-  EXPECT_EQ(cancel_after(R"(
-    UPDATE streams SET cancel_requested_at = now() - interval '1 min';
-    UPDATE availability SET start_time = now() - interval '5 min')"),
-            kRunning);
+  item.can_supersede = true;
+  EXPECT_EQ(
+      cancel_after(
+          "UPDATE availability SET start_time = now() - interval '5 min'"),
+      kRunning);
   EXPECT_EQ(
       cancel_after("UPDATE leases SET renewed_at = now() - interval '2 min'"),
       kCancelled);

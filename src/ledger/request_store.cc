@@ -209,10 +209,11 @@ BatchResult RecordProgress(Connection& connection,
 }
 
 BatchResult CancelRequests(Connection& connection,
-                           std::span<const RequestReference> items) {
+                           std::span<const CancelItem> items) {
   Parameters parameters;
   parameters.AddArray(items, GetSanitizedId)
-      .AddArray(items, &RequestReference::tenant_id);
+      .AddArray(items, &CancelItem::tenant_id)
+      .AddArray(items, &CancelItem::can_supersede);
   return CallBatchFunction(connection, "cancel_requests", parameters,
                            items.size());
 }

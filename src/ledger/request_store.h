@@ -29,6 +29,10 @@ struct RequestReference {
   int64_t claim_id = 0;
 };
 
+struct CancelItem : RequestReference {
+  bool can_supersede = false;  // From CancelPolicy.
+};
+
 struct ProgressItem {
   Ownership ownership;
   int start_position = 0;       // At most the number of recorded tokens.
@@ -56,7 +60,7 @@ BatchResult ReleaseClaims(postgres::Connection& connection,
 BatchResult RecordProgress(postgres::Connection& connection,
                            std::span<const ProgressItem> items);
 BatchResult CancelRequests(postgres::Connection& connection,
-                           std::span<const RequestReference> items);
+                           std::span<const CancelItem> items);
 BatchResult FindRequests(postgres::Connection& connection,
                          std::span<const RequestQuery> items);
 

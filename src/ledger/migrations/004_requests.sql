@@ -34,7 +34,7 @@ CREATE TABLE streams (
   claim_id bigint NOT NULL,  -- Names the accept or takeover that set `epoch`.
   ended_at timestamptz,      -- NULL while running.
   epoch integer NOT NULL DEFAULT 1,
-  cancel_requested_at timestamptz,
+  is_cancel_requested boolean NOT NULL DEFAULT false,
   tokens bytea NOT NULL DEFAULT ''  -- Delivered ids, as little-endian int32.
 ) WITH (fillfactor = 10, toast_tuple_target = 8160,
         autovacuum_vacuum_scale_factor = 0.05);
@@ -83,8 +83,7 @@ BEGIN
          model_fingerprint, prompt_tokens, cached_tokens, status, error_code,
          error_message, billed_tokens,
          count_expert_calls(requests, billed_tokens),
-         streams.id IS NOT NULL,
-         cancel_requested_at IS NOT NULL AND status = 'running',
+         streams.id IS NOT NULL, is_cancel_requested AND status = 'running',
          CASE WHEN with_tokens THEN tokens END,
          CASE WHEN with_payload
               THEN (SELECT payload FROM payloads WHERE id = request_id) END

@@ -26,7 +26,7 @@ DECLARE
   token_count integer := length(stream.tokens) / 4;
   new_count integer;
 BEGIN
-  IF new_status = 'failed' AND stream.cancel_requested_at IS NOT NULL THEN
+  IF new_status = 'failed' AND stream.is_cancel_requested THEN
     new_status := 'cancelled';
   END IF;
   SELECT * INTO request FROM requests WHERE id = stream.id;
@@ -50,7 +50,7 @@ CREATE FUNCTION end_without_owner(stream streams) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
   UPDATE streams SET ended_at = now() WHERE id = stream.id;
-  IF stream.cancel_requested_at IS NOT NULL THEN
+  IF stream.is_cancel_requested THEN
     PERFORM notify_owner(stream, true);
     UPDATE streams SET epoch = epoch + 1, lease_id = NULL WHERE id = stream.id;
   END IF;
@@ -129,7 +129,7 @@ BEGIN
     IF stream.claim_id = item.claim_id AND stream.lease_id IS NOT NULL THEN
       result.owner_epoch := stream.epoch;
     ELSIF result.status IN ('running', 'failed')
-          AND stream.id IS NOT NULL AND stream.cancel_requested_at IS NULL THEN
+          AND NOT stream.is_cancel_requested THEN
       PERFORM notify_owner(stream, true);
       UPDATE streams SET epoch = epoch + 1, lease_id = owner_lease_id,
         claim_id = item.claim_id, ended_at = NULL WHERE id = item.id;
@@ -219,22 +219,22 @@ BEGIN
   END LOOP;
 END $$;
 
--- Returns true if the owner has been silent for 3 s since the cancel. An owner
--- that has not renewed since an outage may still be reconnecting, and keeps the
--- request until its lease expires.
-CREATE FUNCTION has_owner_ignored_cancel(stream streams) RETURNS boolean
+-- Returns true if the owner has been silent for 3 s. An owner that has not
+-- renewed since an outage may still be reconnecting, and keeps the request
+-- until its lease expires.
+CREATE FUNCTION is_owner_silent(stream streams) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN EXISTS (
     SELECT FROM leases, availability
     WHERE id = stream.lease_id AND renewed_at >= start_time
-      AND is_lease_expired(greatest(renewed_at, stream.cancel_requested_at),
-                           '3 s'));
+      AND is_lease_expired(renewed_at, '3 s'));
 END $$;
 
 -- Only the owner knows what its client has read, so a live owner is asked to
 -- settle. The caller repeats the call while the request is running.
-CREATE FUNCTION cancel_requests(ids text[], tenant_ids bigint[])
+CREATE FUNCTION cancel_requests(ids text[], tenant_ids bigint[],
+                                supersede_flags boolean[])
 RETURNS SETOF request_result LANGUAGE plpgsql AS $$
 DECLARE
   item record;
@@ -242,8 +242,8 @@ DECLARE
 BEGIN
   PERFORM require_replication();
   FOR item IN
-    SELECT * FROM unnest(ids, tenant_ids)
-      WITH ORDINALITY AS items (id, tenant_id, number)
+    SELECT * FROM unnest(ids, tenant_ids, supersede_flags)
+      WITH ORDINALITY AS items (id, tenant_id, can_supersede, number)
     ORDER BY id COLLATE "C"
   LOOP
     CONTINUE WHEN item.tenant_id IS DISTINCT FROM
@@ -259,12 +259,13 @@ BEGIN
         UPDATE requests SET status = 'running', error_code = NULL,
           error_message = NULL WHERE id = item.id;
       END IF;
-      IF stream.cancel_requested_at IS NULL THEN
-        UPDATE streams SET cancel_requested_at = now() WHERE id = item.id
+      IF NOT stream.is_cancel_requested THEN
+        UPDATE streams SET is_cancel_requested = true WHERE id = item.id
           RETURNING * INTO stream;
         PERFORM notify_owner(stream, false);
       END IF;
-      IF stream.ended_at IS NOT NULL OR has_owner_ignored_cancel(stream) THEN
+      IF stream.ended_at IS NOT NULL
+         OR (item.can_supersede AND is_owner_silent(stream)) THEN
         PERFORM end_without_owner(stream);
       END IF;
     END IF;
