@@ -71,7 +71,8 @@ test-cluster: packages-run packages-test package tests/node/node_modules
 
 # ThreadSanitizer cannot map its shadow memory under the address randomization
 # of recent kernels.
-test-sanitizers: packages-run packages-test build-asan build-tsan
+test-sanitizers: packages-run packages-test build-asan build-tsan \
+  tests/node/node_modules
 	$(CTEST) --test-dir build/asan
 	MOESERVE_BINARY=build/asan/moeserve $(PYTEST) -m sanitizer
 	MOESERVE_BINARY=build/tsan/moeserve \
@@ -120,6 +121,6 @@ packages-%:
 %/build.ninja: | packages-build
 	cmake -S . -B $* -G Ninja $(CMAKE_FLAGS_$*)
 
-tests/node/node_modules: tests/node/package-lock.json
+tests/node/node_modules: tests/node/package-lock.json | packages-test
 	cd tests/node && npm ci --no-audit --no-fund
 	touch $@

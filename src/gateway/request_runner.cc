@@ -195,8 +195,8 @@ void RequestRunner::HandleNotice(OwnerNotice notice) {
   on_change_();
 }
 
-// Concurrent repeats of an idempotency key would supersede each other for ever.
-// Instead, the superseded one continues when the other has ended.
+// Concurrent repeats of an idempotency key would supersede each other
+// indefinitely. Instead, the superseded one continues when the other has ended.
 void RequestRunner::WaitForOtherOwner() {
   poll_timer_.expires_after(kOwnerPollInterval);
   poll_timer_.async_wait([weak_self = weak_from_this()](auto /*error*/) {

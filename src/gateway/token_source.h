@@ -36,8 +36,8 @@ class TokenSource : private Generation::Observer {
   void Pause() { generation_.reset(); }
   void Continue();
 
-  // Stops for good and releases the quota. PublishPrefix() stays effective if
-  // the last token has been generated.
+  // Stops permanently and releases the quota. PublishPrefix() stays effective
+  // if the last token has been generated.
   void Release();
 
   // Takes a stream slot again after Release(), until the next Release().
