@@ -1,0 +1,61 @@
+# Goodput per core on one machine
+
+## Problem
+
+The kernels reach 80% of their limits alone, but a saturated cluster spent 20% of its samples polling
+on 8 cores, and 45% on 28. A token passes 48 fork-join steps, and each waits for its slowest thread.
+
+## Method
+
+Tuning figures come from overloaded clusters, 18 to 22 s each. The mix of prefill and decoding has not
+settled by then, so they are in equivalent tokens/s, as in `cohort-scheduling.md`. The 8-vCPU VMs
+(Zen 5) share their hosts: the same binary gave 2,600 and 5,400 on one of them within half an hour.
+Variants were therefore alternated three times on one VM, and gains under 10% are uncertain. The
+28-core tuning runs were on a Zen 3 VM, which has only AVX2.
+
+## Changes, each by itself
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| Compute threads on 8 of 8 cores, not 7; VM 1 | 3,849 / 4,314 / 4,747 | 4,401 / 4,973 / 5,235 | Yes |
+| The same, VM 2 | 3,415 / 3,495 / 3,237 | 3,871 / 3,898 / 3,426 | Yes |
+| The same, 28 of 28 cores, not 26; AVX2, one run | 3,407 (4,096-row cohorts) | 3,609 | Yes |
+| Prefault KV slabs in background jobs | 3,297 / 3,069 / 3,211 | 4,077 / 3,487 / 3,217 | Yes |
+| Expert batches as short tasks, and row prefetch (prefault off) | 2,566 / 3,280 / 2,914 | 3,297 / 3,069 / 3,211 | Yes |
+| Those, prefault and task sizes by instruction set; AVX2, 8 cores | 1,047 / 891 | 1,118 / 1,377 | Yes |
+| Prefetch a decode task's rows: their share of samples on `tiny` | 2.4% / 2.6% | 1.5% / 1.3% | Yes |
+| Prefill pass of 300 ms, not 180; VM 2 | 3,415 / 3,495 / 3,237 | 3,730 / 3,867 / 3,776 | 240 ms |
+| Prefill pass of 450 ms on `large`: prefilled tokens/s | 923 / 584 | 1,070 / 1,047 | Yes |
+| Prefill pass of 450 ms on 2 cores | 920 / 922 | 838 / 996 | No |
+| Three prefill cohorts, not two; VM 2 | 3,415 / 3,495 / 3,237 | 3,214 / 3,632 / 3,495 | No |
+| Interleave large and small expert invocations | 3,602 / 3,561 / 3,387 | 4,077 / 3,487 / 3,217 | No |
+| Two orchestrators and two hosts on 28 cores; AVX2, one run | 3,407 | 2 × 1,300 | No |
+
+**Page faults.** Generating `large` took 36 s of system time for 7.2 GB: in these VMs the first touch
+of memory costs 5 s per GB, or 10 ms per huge page. A growing KV cache takes such a fault inside a
+layer step, and every row of the cohort waits. The pass time then exceeds its target although the
+cores are idle, the window shrinks, and smaller batches make it worse. The pool now keeps 256 free
+pages resident, from jobs that no cohort waits for. I found this from the generator's system time; a
+profile shows only 2% in the fault handler, and the rest as polling.
+
+**Expert tasks.** A thread used to claim its next invocation early, to prefetch it, and then yield its
+core between invocations while it still held the claim. Invocations are now grouped into pool tasks of
+at most 120 µs, with the prefetch chain inside a task, so a thread that yields holds nothing.
+
+**Task sizes.** Sizes came from AVX-512 VNNI rates, so with AVX2 an urgent step waited five times as
+long for a background task. They now follow the instruction set.
+
+**Wrong guess: interleaving.** Sorted by size, all threads reach the DRAM-bound invocations at once, so
+spreading them between the large ones should have eased the memory bus. It gained nothing measurable.
+
+**Wrong guess: the event loops.** I expected them to limit 28 cores and to need cores of their own. They
+do better preempting compute threads.
+
+## What remains
+
+- When the hypervisor takes CPU time from the VM, a descheduled vCPU stalls the step whose task it
+  holds. On the Zen 3 VM, runs with 0.1-0.3%, 3% and 8% of steal time gave about 3,500, 2,300 and 340
+  on 28 cores (the last also had cold memory). Re-executing a straggler's task would fix that, but tasks
+  update residuals in place.
+- Prefill attention runs at 55% of the dot-product limit; see `attention-kernel.md`.
+- Decode rows that share a prefix share only the cache, not the reads.
