@@ -29,6 +29,8 @@ Variants were therefore alternated three times on one VM, and gains under 10% ar
 | Prefill pass of 450 ms on 2 cores | 920 / 922 | 838 / 996 | No |
 | Three prefill cohorts, not two; VM 2 | 3,415 / 3,495 / 3,237 | 3,214 / 3,632 / 3,495 | No |
 | Interleave large and small expert invocations | 3,602 / 3,561 / 3,387 | 4,077 / 3,487 / 3,217 | No |
+| A 10 ms scheduler slice for compute threads, so that event loops preempt them | 4,352 / 4,639 / 4,512 | 4,632 / 4,332 / 4,440 | No |
+| Tasks half as long | 4,352 / 4,639 / 4,512 | 4,488 / 4,190 / 4,701 | No |
 | Two orchestrators and two hosts on 28 cores; AVX2, one run | 3,407 | 2 × 1,300 | No |
 
 **Page faults.** Generating `large` took 36 s of system time for 7.2 GB: in these VMs the first touch
@@ -37,6 +39,9 @@ layer step, and every row of the cohort waits. The pass time then exceeds its ta
 cores are idle, the window shrinks, and smaller batches make it worse. The pool now keeps 256 free
 pages resident, from jobs that no cohort waits for. I found this from the generator's system time; a
 profile shows only 2% in the fault handler, and the rest as polling.
+
+The generator now writes each expert back and evicts it at once, so it reuses a few pages of the page
+cache: `large` on 8 cores takes 3.2 and 3.4 s instead of 30 and 41 s.
 
 **Expert tasks.** A thread used to claim its next invocation early, to prefetch it, and then yield its
 core between invocations while it still held the claim. Invocations are now grouped into pool tasks of

@@ -66,6 +66,15 @@ absl::Status File::Sync() const {
   return absl::OkStatus();
 }
 
+absl::Status File::WriteBackAndEvict(size_t offset, size_t size) const {
+  if (sync_file_range(descriptor_, offset, size,
+                      SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0) {
+    return MakeErrnoError("write", path_);
+  }
+  posix_fadvise(descriptor_, offset, size, POSIX_FADV_DONTNEED);
+  return absl::OkStatus();
+}
+
 absl::Status AddPathToError(const std::filesystem::path& path,
                             const absl::Status& error) {
   return {error.code(), absl::StrCat(path.string(), ": ", error.message())};

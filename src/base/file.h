@@ -35,6 +35,8 @@ class File {
   absl::Status ReadAt(size_t offset, std::span<std::byte> destination) const;
   absl::Status WriteAt(size_t offset, std::span<const std::byte> source) const;
   absl::Status Sync() const;
+  // Removes a written range from the page cache. Only Sync() makes it durable.
+  absl::Status WriteBackAndEvict(size_t offset, size_t size) const;
 
   int descriptor() const { return descriptor_; }
   const std::filesystem::path& path() const { return path_; }

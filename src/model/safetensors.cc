@@ -15,6 +15,7 @@
 namespace moeserve {
 namespace {
 
+constexpr size_t kMinEvictedByteSize = 256 << 10;
 // A file starts with the little-endian length of its JSON header.
 constexpr size_t kLengthByteSize = sizeof(uint64_t);
 constexpr uint64_t kMaxHeaderByteSize = 16 << 20;
@@ -152,7 +153,12 @@ absl::Status SafetensorsWriter::WriteTensor(int index,
                     spec.GetByteSize(), bytes.size()));
   }
   checksums_[index] = ComputeChecksum(bytes);
-  return file_.WriteAt(data_start_ + data_offsets_[index], bytes);
+  const size_t offset = data_start_ + data_offsets_[index];
+  RETURN_IF_ERROR(file_.WriteAt(offset, bytes));
+  // Reusing a few pages of the page cache is faster than filling gigabytes.
+  return bytes.size() >= kMinEvictedByteSize
+             ? file_.WriteBackAndEvict(offset, bytes.size())
+             : absl::OkStatus();
 }
 
 absl::StatusOr<uint64_t> SafetensorsWriter::Commit() {
