@@ -21,3 +21,13 @@ reaches only hosts that cannot serve a call does not, and its streams failed alt
 orchestrator could have continued them. They are now retried once for each position. Trying every
 orchestrator would multiply the documented deadline by their number; with every host down, none is a
 candidate, so that deadline is unchanged.
+
+## A link that is alive but useless
+
+In a fault run, one gateway's sessions on one orchestrator went unanswered for up to 20 s over half a
+minute, while the connection stayed open. It had been opened while packets were being damaged, at a
+byte that in a SYN precedes the window scale option; the likely result was a window of a few hundred
+bytes. My first guess, a replay starving in the prefill queue, was wrong: new requests of that one
+gateway hung too. Any trickle of bytes satisfies the liveness check, so the gateway now also closes a
+connection on which a `StartSession` is unanswered for 3 s. Counting answers instead of their age
+would miss a link that is merely very slow.

@@ -54,6 +54,7 @@ void FakeOrchestrator::FailSessions(const std::string& reason) {
 
 absl::Status FakeOrchestrator::HandleFrame(Connection& connection,
                                            const Frame& frame) {
+  if (is_ignoring_commands) return absl::OkStatus();
   wire::SessionCommands message;
   RETURN_IF_ERROR(ParseMessage(frame, message));
   wire::SessionEvents events;

@@ -31,6 +31,7 @@ class FakeOrchestrator {
   size_t session_count() const { return sessions_.size(); }
 
   bool is_refusing = false;
+  bool is_ignoring_commands = false;
   int cached_token_count = 0;
   int position_error = 0;  // Added to the position of every token.
   std::vector<wire::StartSession> starts;

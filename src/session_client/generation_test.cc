@@ -137,6 +137,20 @@ TEST_F(GenerationTest, FailsOverInsteadOfAcceptingPositionGap) {
   EXPECT_EQ(second->starts.at(0).known_tokens_size(), 4);
 }
 
+TEST_F(GenerationTest, LeavesConnectedOrchestratorThatDoesNotAnswer) {
+  first_->is_ignoring_commands = true;
+  OrchestratorLink* link = fleet_.pool().SelectLink(0, {});
+  Start();
+  const auto second = fleet_.AddOrchestrator();
+
+  for (int tick = 0; tick < 2; ++tick) {
+    link->CheckResponsiveness(std::chrono::hours(1));
+  }
+
+  WaitForTokens(kMaxTokens);
+  EXPECT_EQ(second->starts.size(), 1);
+}
+
 TEST_F(GenerationTest, FailsAtRecoveryTimeout) {
   StartPartialGeneration();
   options_.recovery_timeout = std::chrono::milliseconds(1);

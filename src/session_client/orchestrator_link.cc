@@ -25,6 +25,7 @@ OrchestratorLink::OrchestratorLink(boost::asio::io_context& event_loop,
       address_(endpoint.ToString()),
       address_hash_(XXH3_64bits(address_.data(), address_.size())),
       max_silence_(options.liveness_timeout * 2 / 3),
+      answer_timeout_(options.liveness_timeout * 2),
       client_(event_loop, endpoint, options,
               {.on_frame =
                    [this](Connection&, const Frame& frame) {
@@ -84,6 +85,18 @@ void OrchestratorLink::EvictSessions(size_t count) {
   }
 }
 
+void OrchestratorLink::CheckResponsiveness(Duration interval) {
+  Connection* connection = client_.GetConnection();
+  if (connection == nullptr || answered_session_id_ >= awaited_session_id_) {
+    awaited_session_id_ = next_session_id_ - 1;
+    answer_delay_ = Duration::zero();
+  } else if ((answer_delay_ += interval) >= answer_timeout_) {
+    connection->Close(absl::DeadlineExceededError(
+        fmt::format("a session was neither admitted nor refused within {} ms",
+                    ToMilliseconds(answer_timeout_))));
+  }
+}
+
 wire::SessionCommand& OrchestratorLink::AddCommand() {
   if (commands_.commands_size() == kMaxCommandsPerFrame) FlushCommands();
   if (commands_.commands().empty()) {
@@ -117,11 +130,13 @@ absl::Status OrchestratorLink::HandleFrame(const Frame& frame) {
   if (frame.type != MessageType::kSessionEvents) return absl::OkStatus();
   RETURN_IF_ERROR(ParseMessage(frame, events_));
   for (const wire::SessionAdmitted& event : events_.admitted()) {
+    answered_session_id_ = std::max(answered_session_id_, event.session_id());
     if (SessionObserver* observer = FindSession(event.session_id())) {
       observer->HandleAdmission(event.cached_token_count());
     }
   }
   for (const wire::SessionRefused& event : events_.refused()) {
+    answered_session_id_ = std::max(answered_session_id_, event.session_id());
     if (SessionObserver* observer = RemoveSession(event.session_id())) {
       observer->HandleRefusal(event.reason());
     }
@@ -150,6 +165,7 @@ void OrchestratorLink::HandleClose(const absl::Status& reason) {
                  sessions_.size(), reason.ToString());
   }
   load_.reset();
+  answered_session_id_ = next_session_id_ - 1;
   EvictSessions(sessions_.size());
   commands_.Clear();
 }

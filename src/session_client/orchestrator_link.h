@@ -53,6 +53,10 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   bool is_draining() const { return load_ && load_->is_draining(); }
   size_t session_count() const { return sessions_.size(); }
 
+  // Closes the connection if StartSession commands stay unanswered, as on a
+  // link that passes only a few bytes per second. Call it every `interval`.
+  void CheckResponsiveness(Duration interval);
+
  private:
   absl::Status HandleFrame(const Frame& frame);
   void HandleClose(const absl::Status& reason);
@@ -66,7 +70,13 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   const uint64_t address_hash_;
   // New sessions avoid a silent orchestrator before its connection times out.
   const Duration max_silence_;
+  const Duration answer_timeout_;
   uint64_t next_session_id_ = 1;
+  // An orchestrator admits or refuses sessions at once, in the order of ids.
+  uint64_t answered_session_id_ = 0;
+  uint64_t awaited_session_id_ = 0;
+  // Summed from intervals, so that a pause of this process does not count.
+  Duration answer_delay_{};
   absl::flat_hash_map<uint64_t, SessionObserver*> sessions_;
   wire::SessionCommands commands_;
   wire::SessionEvents events_;  // Reused, so that parsing does not allocate.

@@ -59,6 +59,7 @@ void OrchestratorPool::MaintainLinks() {
            entry.link->session_count() == 0;
   });
   for (auto& [address, entry] : entries_) {
+    entry.link->CheckResponsiveness(kMaintenanceInterval);
     if (!entry.link->is_draining()) {
       entry.eviction_batch_size = 0;
     } else if (HasAvailableLink()) {
