@@ -30,6 +30,14 @@ The penalty applies only while more than 5% of offered work is refused, so it co
 beside one at 1,000% has at most 3 of about 600 requests refused, and weights 1 and 3 get shares
 within 13% of 1:3 although the lighter one offers five times more.
 
+## Replays
+
+A replay first had a deadline of 2.5 s, so new requests overtook it for 1.5 s, and admission kept the
+queue full enough to use that slack. After a restart of all orchestrators, the fault harness saw
+resumed streams wait 2.8 to 5.1 s while new requests got a token in 0.5 s. A replay now has the
+deadline of a short new request. It does not go to the front, which would make admitted requests miss
+theirs; the cost is more refusals just after a failover.
+
 ## KV memory
 
 A stream reserves prompt plus `max_tokens` and allocates lazily. Optimistic admission with preemption

@@ -19,7 +19,8 @@ constexpr double kMaxDecodeFraction = 0.9;
 constexpr double kFullPressure = 0.95;
 constexpr int kPromptTokensWithinLimit = 1000;
 constexpr Duration kDelayPerExtraPromptToken = 1ms;
-// Leaves time for detecting the failure within a stall of 5 s.
+// Leaves time for detecting the failure within a stall of 5 s. A replay also
+// precedes every request that arrives after it.
 constexpr Duration kRecoveryDeadline = 2500ms;
 constexpr Duration kPrefixLifetime = 5min;
 constexpr Duration kMemoryCheckInterval = 500ms;
@@ -70,7 +71,7 @@ absl::StatusOr<std::shared_ptr<Sequence>> Scheduler::StartSequence(
       std::max<int>(0, prompt.size() - kPromptTokensWithinLimit);
   const TimePoint deadline =
       now + (request.is_recovery
-                 ? kRecoveryDeadline
+                 ? std::min(kRecoveryDeadline, options_.first_token_limit)
                  : options_.first_token_limit +
                        extra_token_count * kDelayPerExtraPromptToken);
   if (absl::Status status =
