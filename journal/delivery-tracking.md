@@ -69,6 +69,10 @@ does not cover the token that crosses it.
 A window update between the last measurement and `close()` would still release queued bytes. A socket
 filter that drops every incoming packet is attached first, and only if bytes are queued.
 
+One later run still had 65 read and 64 billed. A token's offset included the CRLF that closes its
+chunk, and a receive window can end just before that. I did not confirm that this was the cause, but
+it is a real gap: without TLS, the offset now ends with the event.
+
 ## Cost per token
 
 | Measurement | CPU per token |

@@ -52,6 +52,7 @@ class ClientSocket {
     return kernel_offset_ + discarded_byte_count_ + unsent_.size();
   }
   size_t unsent_byte_count() const { return unsent_.size(); }
+  bool has_tls() const { return tls_.has_value(); }
   bool has_failed() const { return is_discarding_; }
   bool is_open() const { return socket_.is_open(); }
   boost::asio::ip::tcp::socket& socket() { return socket_; }

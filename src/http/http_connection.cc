@@ -234,7 +234,12 @@ void HttpConnection::StartStream(const HttpResponse& head) {
 uint64_t HttpConnection::WriteStream(std::string_view data, bool is_urgent) {
   if (!supports_chunks_) return Write(data);
   std::string& chunk = FormatOpenChunk(data);
-  if (!is_urgent) return Write(chunk.append(kLineEnd));
+  if (!is_urgent) {
+    // A client can use `data` without the line end, but not part of a TLS
+    // record.
+    return Write(chunk.append(kLineEnd)) -
+           (socket_.has_tls() ? 0 : kLineEnd.size());
+  }
   // Linux acknowledges as soon as its application has read two small segments,
   // but delays the acknowledgement of a single one by up to 40 ms.
   const uint64_t end_offset = Write(chunk);

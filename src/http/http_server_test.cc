@@ -164,7 +164,7 @@ TEST_F(HttpServerTest, ReportsDeliveryOnlyAfterClientReads) {
   EXPECT_LT(exchange->GetDeliveredOffset(), offset);
   EXPECT_FALSE(is_delivered_);
 
-  EXPECT_EQ(Read(client, "end\r\n").size(), offset);
+  EXPECT_EQ(Read(client, "end\r\n").rfind("\r\n"), offset);
 
   EXPECT_TRUE(
       RunUntil(event_loop_, [this] { return is_delivered_ && is_writable_; }));
@@ -192,7 +192,7 @@ TEST_F(HttpServerTest, CountsBytesReadBeforeResetAsDelivered) {
 
   ASSERT_TRUE(RunUntil(event_loop_, [this] { return is_disconnected_; }));
   EXPECT_GE(exchange->GetDeliveredOffset(), read_offset);
-  EXPECT_LE(exchange->GetDeliveredOffset(), written_offset);
+  EXPECT_LE(exchange->GetDeliveredOffset(), written_offset + 2);  // CRLF.
   EXPECT_GT(exchange->WriteStream("late", false),
             exchange->GetDeliveredOffset());
 }
