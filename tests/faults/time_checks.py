@@ -52,7 +52,8 @@ class TimeChecks:
             if not response.is_paused:
                 yield from self._check_gaps(request, response)
             yield from self._check_interruption(request, response)
-        yield from self._check_refusal_time(request)
+        if "stream" in request.body:
+            yield from self._check_refusal_time(request)
         yield from self._check_cancel_time(request)
         if request.row:
             yield from self._check_outcome_time(request)
@@ -94,11 +95,14 @@ class TimeChecks:
             yield "interrupted", f"a stream that could have continued got {response.error}"
 
     def _check_refusal_time(self, request):
-        """While PostgreSQL is down, a new request gets its 503 instead of waiting."""
+        """A request that cannot be served gets its 503 instead of waiting."""
         for response in request.attempts:
             faults = self._fault_log.find_faults(response.start_time, response.end_time,
                                                  RECOVERY_SECONDS)
-            if ("stream" in request.body and response.status in (None, 503)
+            if response.status is None and response.ending == "timeout" and not any(
+                    interrupts_stream(fault, response) for fault in faults):
+                yield "no_response", f"a {response.kind} got no status before the client's timeout"
+            if (response.status in (None, 503)
                     and {fault["role"] for fault in faults} - {"controller"} == {"postgres"}):
                 yield from self._check_bound("refusal without ledger",
                                              response.end_time - response.start_time,
