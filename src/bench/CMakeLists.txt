@@ -1,2 +1,2 @@
-add_module(bench DEPENDS client reference text OpenSSL::SSL
+add_module(bench DEPENDS client reference text
            TEST_DEPENDS base_testing model_testing)

@@ -1,1 +1,1 @@
-add_module(client DEPENDS json rpc)
+add_module(client DEPENDS json rpc OpenSSL::SSL)

@@ -115,12 +115,4 @@ absl::StatusOr<json::value> FetchJson(const RemoteServer& server,
   return response.body().empty() ? json::value() : ParseJson(response.body());
 }
 
-absl::StatusOr<json::value> FetchUrl(const std::string& base_url,
-                                     const std::string& path,
-                                     const std::string& api_key) {
-  ASSIGN_OR_RETURN(const auto server, RemoteServer::Resolve(base_url));
-  return FetchJson(server,
-                   BuildHttpRequest(server, http::verb::get, path, api_key));
-}
-
 }  // namespace moeserve

@@ -36,11 +36,6 @@ ClientRequest BuildHttpRequest(const RemoteServer& server, http::verb method,
 absl::StatusOr<json::value> FetchJson(const RemoteServer& server,
                                       const ClientRequest& request);
 
-// Like FetchJson(), for a GET of `path` from the server at `base_url`.
-absl::StatusOr<json::value> FetchUrl(const std::string& base_url,
-                                     const std::string& path,
-                                     const std::string& api_key = "");
-
 }  // namespace moeserve
 
 #endif  // MOESERVE_CLIENT_HTTP_CLIENT_H_
