@@ -259,6 +259,22 @@ TEST_F(SchedulerTest, RefusesRequestThatExceedsKvMemory) {
               HasError(absl::StatusCode::kResourceExhausted, "KV memory"));
 }
 
+TEST_F(SchedulerTest, ReplayPrecedesLaterRequest) {
+  first_token_limit_ = 2000ms;
+  CreateScheduler(1, 1);
+  const Stream* replay = nullptr;
+  // Fills the window, so that the last replay waits in the queue.
+  while (replay == nullptr || replay->sequence->scheduled_count > 0) {
+    replay =
+        StartStream(MakeRequest(500, 5), {SampledToken{.token = 9}}).value();
+  }
+  ASSERT_OK_AND_ASSIGN(const Stream* later, StartStream(MakeRequest(10, 5)));
+
+  RunUntil([&] { return later->sequence->scheduled_count > 0; });
+
+  EXPECT_GT(replay->sequence->scheduled_count, 500);
+}
+
 TEST_F(SchedulerTest, FullPrefillQueueRefusesNewRequestButNotRecovery) {
   gap_limit_ = 50ms;
   first_token_limit_ = 1ms;
