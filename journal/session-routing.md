@@ -12,7 +12,9 @@ Load reports are up to 100 ms old, so a gateway counts its own sessions exactly 
 other gateways' from the report. Without that, all replays after a failure would go to the same
 survivor. In the unit test, 1,600 sessions with one key stay within the bound on three orchestrators.
 
-The three bounds are first guesses. They have not been tuned against goodput or the cache hit rate.
+Those bounds were first guesses, and they failed on 64 machines of unequal speed: the slowest orchestrator
+has the fewest sessions. The order is now: not full, the prefill queue in steps of 250 ms, the session
+bound, the hash. [between-machines.md](between-machines.md) has the runs.
 
 ## A session that misses the expert deadline
 

@@ -1,0 +1,87 @@
+# Scheduling between machines
+
+All runs use `standard` and `peak` with a gap limit of 120 ms, on VMs whose traffic goes through a
+user-space tunnel. Each row is one run. VMs of one type differed by up to 3× in speed and from 2 to
+5 ms in round trip, so differences under 10% are noise.
+
+## The network
+
+A TCP echo between 8-core VMs, two connections:
+
+| Message | In flight | Mean round trip | p99 | MB/s, both directions |
+|---|---|---|---|---|
+| 300 B | 2 | 1.7 ms | 3.4 ms | 1 |
+| 10 kB | 24 | 2.2 ms | 4.8 ms | 216 |
+| 30 kB | 16 | 2.8 ms | 6.7 ms | 347 |
+| 100 kB | 8 | 3.8 ms | 9.5 ms | 425 |
+
+I guessed that keeping every vCPU awake with polling threads would shorten round trips. It tripled
+the p99 and cut bandwidth by a quarter, because the tunnel needs about one core. So one core in four
+gets no compute thread.
+
+## Four machines: mixed cohorts fail
+
+One stream on an idle cluster took 81 ms per token. With 1 orchestrator and 2 hosts, saturated
+throughput was 2,100 to 2,400 equivalent tokens/s whatever I changed (9, 12 or 20 cohorts, pinned or
+not, polling or not), with the orchestrator under half busy. That led to separate decode and prefill
+cohorts; see [cohort-scheduling.md](cohort-scheduling.md).
+
+## 16 machines: the slowest host is the limit
+
+With 7 orchestrators and 6 hosts, overloaded, in equivalent tokens/s:
+
+| Change | Total |
+|---|---|
+| 180 ms prefill pass, 512 rows, about 80 rows per decode cohort | 21,300 |
+| 320 ms prefill pass | 20,800 |
+| The same, 256 rows | 16,100 |
+| The same, 1,024 rows | 23,400 |
+| 320 ms, half as many decode cohorts | 17,000 |
+| 320 ms, 7 unpinned threads that sleep | 19,900 |
+
+More work in flight only lengthened the calls, so something shared was saturated. Hosts with equal
+threads and equal calls were 64% to 89% busy, and every token visits the slowest. The controller now
+weighs hosts by measured speed. The row limits in this table did not hold, because cohorts merged;
+I noticed that only at 64 machines.
+
+98 requests/s passed (99.26% good).
+
+## 64 machines: five fixes
+
+| Change, each on top of the last | Offered requests/s | Tokens/s | Missed |
+|---|---|---|---|
+| As at 16 machines | 520 | 33,000 | 80% |
+| Prefill target allows for large messages; overload admission without length bias | 520 | 75,000 | 40% |
+| Orchestrators report that they are full; 40% more decode cohorts | 520 | 69,000 | 45% |
+| Decoding judged by its mean pass; only final refusals count as overload; decode cohorts as before | 480 | 72,000 | 48% |
+| Prefill cohorts stop merging at 384 rows; 29 + 28 machines instead of 24 + 33 | 380 | 71,000 | 5% |
+| An orchestrator whose mean pass is over 83% of the gap limit counts as full | 380 | 73,800 | 0.23% |
+
+What each one showed:
+
+1. A 600-row prefill call takes 8 ms with no queueing at all, so a pass was already at its target
+   and the window never grew. Under the resulting overload, earliest-deadline admission took mostly
+   long prompts, whose deadlines are later: 9 prefilled tokens per output token instead of 3.
+2. Gateways prefer the orchestrator with the fewest sessions, which is the slowest one. Two of them
+   refused 600 requests/s while fourteen refused none. Reporting "full" spread the refusals but did
+   not remove them.
+3. A fifth of decode passes were late although the mean was 92 ms, and each one shrank both windows.
+   Averaging removed most refusals, and first tokens became late instead.
+4. Replies that arrive together merged into cohorts of 1,300 rows, whose pass took 380 ms. With the
+   limit enforced, the median first token fell from about 800 ms to 230 ms. The load was lowered in
+   the same run, so I cannot separate the two.
+5. The remaining misses disappeared once gateways avoided VMs with slow networks. At the same load
+   this was the largest single gain in good requests.
+
+## Smaller VMs are better
+
+Orchestrators were 50% busy at their limit, because the tunnel of one VM saturates first. 28 4-core
+workers sustained 115 requests/s with about 0.5% misses, which is 196 tokens/s per worker core
+against 162 for 8-core workers. At 130 requests/s and before fix 5 they missed 7%.
+
+## `large`
+
+Both layouts of 16 machines missed. With 7 orchestrators and 6 hosts at 4 requests/s, half of the
+requests missed, with batches of 6. With 2 and 11 at 2.5 requests/s, 90% missed with a median mean
+gap of 127 ms. Each layer reads tens of 4.7 MB experts from DRAM on one host, about 1.5 ms on top of
+the round trip. Splitting a layer over several hosts would shorten that; I did not try it.
