@@ -2,6 +2,7 @@
 """Plots the reports of `moeserve bench --json`."""
 
 import argparse
+import itertools
 import json
 import sys
 from pathlib import Path
@@ -17,9 +18,10 @@ def read_report(path: Path) -> Report:
     return report
 
 
-def create_panels(x_label: str, titles: list[str]) -> tuple[Any, list[Any]]:
-    figure = Figure(figsize=(3.6 * len(titles), 3.2), layout="constrained")
-    panels = list(figure.subplots(1, len(titles)))
+def create_panels(x_label: str, titles: list[str], row_count: int = 1) -> tuple[Any, list[Any]]:
+    column_count = len(titles) // row_count
+    figure = Figure(figsize=(3.8 * column_count, 3 * row_count), layout="constrained")
+    panels = list(figure.subplots(row_count, column_count).flat)
     for panel, title in zip(panels, titles):
         panel.set(title=title, xlabel=x_label)
         panel.grid(alpha=0.3)
@@ -66,22 +68,20 @@ def plot_gaps(arguments: argparse.Namespace) -> Any:
 
 
 def plot_block_size(arguments: argparse.Namespace) -> Any:
-    titles = {"goodput_per_core": "Goodput per core, tokens/s", "gap_p99_ms": "p99 gap, ms",
-              "cold_ttft_ms": "Cold first token, ms", "night_gb_seconds": "Quiet night, GB-seconds"}
-    figure, panels = create_panels("Experts per block", list(titles.values()))
+    titles = {"goodput_per_core": "goodput per core", "gap_p99_ms": "p99 gap, ms",
+              "cold_ttft_ms": "cold first token, ms", "night_gb_seconds": "quiet night, GB-seconds"}
     rows_by_preset: dict[str, list[Report]] = {}
     for report in map(read_report, arguments.reports):
         rows_by_preset.setdefault(report["preset"], []).extend(report["figures"]["block_sizes"])
-    for preset, rows in rows_by_preset.items():
-        rows.sort(key=lambda row: int(row["block_size"]))
-        sizes = [row["block_size"] for row in rows]
-        for panel, field in zip(panels, titles):
-            panel.plot(sizes, [row[field] for row in rows], "o-", label=preset)
-            panel.set_xscale("log", base=2)
-            panel.set_xticks(sizes, labels=sizes)
-    for panel in panels:
-        panel.set_yscale("log")
-    panels[0].legend()
+    figure, panels = create_panels("Experts per block", [
+        f"{preset}: {title}" for preset in rows_by_preset for title in titles.values()
+    ], row_count=len(rows_by_preset))
+    for panel, (rows, field) in zip(panels, itertools.product(rows_by_preset.values(), titles)):
+        sizes, values = zip(*sorted((row["block_size"], row[field]) for row in rows))
+        panel.plot(sizes, values, "o-")
+        panel.set_xscale("log", base=2)
+        panel.set_xticks(sizes, labels=sizes)
+        panel.set_ylim(0, 1.1 * max(values))
     return figure
 
 

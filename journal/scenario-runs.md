@@ -1,0 +1,50 @@
+# Running the scenarios at full length
+
+## Problem
+
+The scenarios take several hours in sequence, so they ran in parallel on 14 VMs with 8 vCPUs each.
+`docs/scenarios.md` has the figures. This entry holds the superseded runs and what the method could
+not show.
+
+| Commit | Runs |
+|---|---|
+| 8475cbf | `tail-latency`, `freezing-host`, `cold-stampede`, `replica-stability`, `scale-to-zero`, `office-day`, `block-size`; the first of `slow-host`, `cold-start` and `topic-collapse`; all of `quiet-night` but one |
+| 9113fa9 | `skew` on `standard` |
+| d83ed9e | `overload`, `fairness`, `noisy-tenant` with ordinary and full-context requests |
+| 995017e | `noisy-tenant` with short requests, `skew` on `large`, and the later runs of `slow-host`, `cold-start`, `topic-collapse` and `quiet-night` |
+
+## Superseded runs
+
+These ran on 8475cbf, before admission stopped favoring long prompts and pacing changed. The later
+runs were on other VMs or at other times, so only large differences mean anything.
+
+| Figure | 8475cbf | Later |
+|---|---|---|
+| Admitted requests good, at 2× and 5× capacity | 70%, 47% | 99.9%, 99.9% |
+| Goodput relative to capacity, at 2× and 5× | 66%, 28% | 123%, 117% |
+| Fairness: small tenants good; ratio of work | 98.1%; 2.49 | 95.7%; 2.39 |
+| Ordinary noisy tenant: others' p99 first token and gap ratios; others good | 2.92, 1.32; 91% | 1.36, 1.16; 100% |
+| Short noisy requests: others good at the quota and at 100× | 54%, 0.4% | 100%, 99.8% |
+
+Fairness did not improve: it met the ratio before and missed it after.
+
+## What went wrong in the method
+
+- I expected several expert hosts on one machine to cost little capacity. With 7 cores, one host
+  passed at 9.8 to 14 requests/s and four hosts at 1.2 to 7.3. Each host gets its share of the
+  cores, so a layer's call runs on one or two. With seven hosts the search failed on the mean gap
+  down to about 1 request/s, so `skew` ran at a fixed rate with a 120 ms limit.
+- A rehearsal met the target on the rise of the p99 gap only because its no-fault case was
+  overloaded (7% good). The baseline's good fraction is now a target too.
+- Admission refused 32 of the stampede's 50 requests, so only 1,800 tokens reached the cold blocks.
+  That scenario now raises `--first-token-limit`.
+- Two equal baselines of `noisy-tenant`, five minutes apart on one VM, had p99 first tokens of 1,417
+  and 819 ms. A 10% target needs a dedicated machine, or many alternating runs. The scenario now
+  repeats its baseline, so that a report shows this.
+
+## Open
+
+- `topic-collapse` left the busiest host with 1.5 to 1.7 times the mean calls, although steady `skew`
+  runs stay within 1.07. The cause was not investigated.
+- `quiet-night` holds what was called in the last 60 s, which is about half of the experts for this
+  model. At block size 1 only a shorter idle timeout can lower it.
