@@ -93,6 +93,12 @@ class FaultLog:
         return [fault for fault in self.find_faults(response.start_time, end_time, 1)
                 if f"gateway-{response.gateway}" in fault["nodes"]]
 
+    def is_owner_silent(self, response, cancel):
+        """Whether the response's gateway alone was frozen or without a ledger during the cancel."""
+        return any(f"gateway-{response.gateway}" in fault["nodes"]
+                   and (fault["kind"] == "freeze" or fault.get("peer_role") == "postgres")
+                   for fault in self.find_faults(cancel.start_time, cancel.end_time))
+
     def may_lose_settlement(self, response):
         """Whether the gateway may have died or lost acknowledgements before it could settle."""
         end_time = response.end_time + SETTLEMENT_SECONDS

@@ -22,10 +22,13 @@ def get_delivery_bounds(request, attempts, fault_log):
     least = 0
     for response in generations:
         least = max(least, response.starting_after + 1)
-        # A takeover raises the epoch, after which the previous owner can settle nothing.
+        # A takeover raises the epoch, after which the previous owner can settle nothing. So does
+        # a cancel that the owner does not answer.
         is_superseded = any(
             response.start_time < other.start_time < response.end_time + SETTLEMENT_SECONDS
-            for other in generations)
+            for other in generations) or any(
+            other.kind == "cancel" and fault_log.is_owner_silent(response, other)
+            for other in request.responses)
         if response.is_done or not (is_superseded or fault_log.may_lose_settlement(response)):
             least = max(least, response.received_count)
     return least, len(request.reference["token_ids"]) if may_have_unread_tokens else most
