@@ -34,6 +34,10 @@ CommandAction ConfigureOrchestrator(CLI::App& app) {
                  "Decode cohorts in flight; 0 derives it from the load and the "
                  "round-trip time")
       ->check(CLI::Range(0, 64));
+  app.add_flag(
+      "--local-experts", scheduler.has_local_experts,
+      "The expert hosts run on this machine: treat slow round trips as "
+      "load, not as network latency");
   AddExpertClientFlags(app, options->expert_client);
   return [options] { return RunOrchestrator(*options); };
 }

@@ -55,7 +55,8 @@ std::vector<std::string> BuildCommand(const Role& role, Flags flags) {
   std::vector<std::string> command = {
       std::filesystem::read_symlink("/proc/self/exe"), role.name};
   for (const auto& [name, value] : flags) {
-    command.insert(command.end(), {name, value});
+    command.push_back(name);
+    if (!value.empty()) command.push_back(value);
   }
   std::ranges::copy(role.options.flags, std::back_inserter(command));
   return command;
@@ -75,7 +76,8 @@ std::vector<Role> DescribeRoles(const ClusterOptions& options,
       {"expert-host", options.expert_hosts, {}, /*has_compute_threads=*/true},
       {"orchestrator",
        options.orchestrators,
-       {{"--kv-memory", std::to_string(kv_memory_bytes)}},
+       {{"--kv-memory", std::to_string(kv_memory_bytes)},
+        {"--local-experts", ""}},
        /*has_compute_threads=*/true},
       {"gateway",
        options.gateways,

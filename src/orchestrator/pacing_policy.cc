@@ -38,6 +38,8 @@ constexpr double kPrefillNetworkFactor = 3;
 // Decoding is fully paced once prefill is this far behind.
 constexpr double kFullPacingDelaySeconds = 0.1;
 constexpr int kMinPrefillCohortCount = 2;
+// More cohorts would be smaller, and would delay decoding on the event loops.
+constexpr int kMaxLocalPrefillCohortCount = 4;
 // A decode call may wait behind one prefill message on the same connection.
 constexpr int kMaxLocalPrefillRowCount = 2048;
 constexpr int kMaxRemotePrefillRowCount = 384;
@@ -45,6 +47,8 @@ constexpr auto kMinRemoteRoundTripTime = std::chrono::microseconds(600);
 // The time of a decode pass beyond its round trips, over its nominal cost.
 constexpr double kLocalDecodeFactor = 1.5;
 constexpr double kRemoteDecodeFactor = 5;
+// The event loops handle the rows of a cohort serially, at about 1.5 us each.
+constexpr int kMaxLocalDecodeRowCount = 400;
 constexpr int kTypicalPosition = 1000;
 
 double GetLocalPrefillSeconds(const ModelConfig& config) {
@@ -63,6 +67,7 @@ PacingPolicy::PacingPolicy(const ModelConfig& config,
       prefill_row_cost_(CostModel(config).GetTotalCost(kTypicalPosition,
                                                        kTypicalPosition + 2) /
                         2),
+      decode_row_cost_(CostModel(config).GetDecodeCost(kTypicalPosition)),
       local_prefill_seconds_(GetLocalPrefillSeconds(config)),
       windows_{
           .urgent = {options.threads.count * ToSeconds(options.gap_limit) /
@@ -76,7 +81,8 @@ void PacingPolicy::Update(Duration round_trip_time, double prefill_cost,
                           TimePoint now) {
   const double elapsed_seconds =
       ToSeconds(now - std::exchange(update_time_, now));
-  network_time_ = layer_count_ * round_trip_time;
+  network_time_ = options_.has_local_experts ? Duration::zero()
+                                             : layer_count_ * round_trip_time;
   if (base_network_time_ == Duration::zero())
     base_network_time_ = network_time_;
   base_network_time_ = std::min(
@@ -164,17 +170,22 @@ int PacingPolicy::GetDecodeCohortCount(double decode_cost) const {
   const double available_seconds =
       std::max(ToSeconds(GetTargetPassTime(Priority::kUrgent) - network_time_),
                kMinComputeGapFraction * ToSeconds(options_.gap_limit));
-  const bool is_remote = IsRemote();
+  const double load = compute_seconds / available_seconds;
+  if (IsRemote()) {
+    return std::clamp<double>(std::ceil(kRemoteDecodeFactor * load), 1, 12);
+  }
+  const double row_count = decode_cost / decode_row_cost_;
   return std::clamp<double>(
-      std::ceil((is_remote ? kRemoteDecodeFactor : kLocalDecodeFactor) *
-                compute_seconds / available_seconds),
-      1, is_remote ? 12 : 3);
+      std::ceil(std::max(kLocalDecodeFactor * load,
+                         row_count / kMaxLocalDecodeRowCount)),
+      1, 3);
 }
 
 int PacingPolicy::GetPrefillCohortCount() const {
-  return kMinPrefillCohortCount +
-         GetWindow(Priority::kBackground) /
-             (GetMaxPrefillRowCount() * prefill_row_cost_);
+  const int count = kMinPrefillCohortCount +
+                    GetWindow(Priority::kBackground) /
+                        (GetMaxPrefillRowCount() * prefill_row_cost_);
+  return IsRemote() ? count : std::min(count, kMaxLocalPrefillCohortCount);
 }
 
 int PacingPolicy::GetMaxPrefillRowCount() const {

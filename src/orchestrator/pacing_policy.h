@@ -55,6 +55,7 @@ class PacingPolicy {
   const int layer_count_;
   const SchedulerOptions options_;
   const double prefill_row_cost_;  // Of a typical row.
+  const double decode_row_cost_;
   const double local_prefill_seconds_;
   // The round trips of one pass: at present, and without congestion.
   Duration network_time_{};

@@ -9,6 +9,9 @@ struct SchedulerOptions {
   ThreadOptions threads;
   // Decode cohorts in flight; 0 derives it from the load and the round trip.
   int cohort_count = 0;
+  // The expert hosts share this machine, so a slow round trip indicates load,
+  // not distance.
+  bool has_local_experts = false;
   // The limit on a stream's mean gap between tokens.
   Duration gap_limit = std::chrono::milliseconds(50);
   // The limit on the time to first token, plus 1 ms per prompt token past
