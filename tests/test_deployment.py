@@ -24,15 +24,18 @@ HOST_ROLES = {"control-1": ["ledger", "controller"],
               "worker-2": ["gateway", "orchestrator", "expert-host"],
               "proxy": ["load-balancer"]}
 LEDGER_HOSTS = ["control-1", "control-2", "control-3"]
-LEDGER_UNITS = {"moeserve-etcd.service", "moeserve-ledger.service"}
+PATRONI_UNIT = "moeserve-ledger.service"
+LEDGER_UNITS = {"moeserve-etcd.service", PATRONI_UNIT}
 WORKER_ROLES = ["expert-host", "gateway", "orchestrator"]
 
 
 def get_ledger_roles(host):
-    """Returns the Patroni role of each running member."""
+    """Returns the Patroni role of each member that runs on the latest timeline."""
     cluster = try_get_json(Client(f"http://{host.address}:2378", None), "/cluster") or {}
-    return {member["name"]: member["role"] for member in cluster.get("members", [])
-            if member["state"] in ("running", "streaming")}
+    members = [member for member in cluster.get("members", [])
+               if member["state"] in ("running", "streaming") and "timeline" in member]
+    return {member["name"]: member["role"] for member in members
+            if member["timeline"] == max(other["timeline"] for other in members)}
 
 
 def wait_for_replication(host):
@@ -188,6 +191,31 @@ def test_primary_that_was_cut_off_returns_as_a_standby(deployment, client):
                "the old primary to follow")
     assert wait_for_replication(old_primary) != old_primary.name
     assert_billed_once(client, [stream])
+
+
+def test_standby_that_starts_without_a_leader_follows_the_next_one(deployment, client):
+    streams = [client.open_stream(SHORT_BODY).read_to_end()]
+    primary = deployment.hosts[wait_for_replication(deployment.hosts["control-1"])]
+    others = {role: deployment.hosts[name] for name, role in get_ledger_roles(primary).items()}
+    standby = others.pop("replica")
+    password = (deployment.directory / "output/secrets/replicator-password").read_text()
+    # Without its WAL, the copy accepts no connection until it has streamed from a primary.
+    standby.run("runuser", "-u", "postgres", "--", "pg_basebackup", "--wal-method=none",
+                "--checkpoint=fast", "--pgdata=/var/lib/moeserve-ledger/copy",
+                f"--dbname=postgresql://replicator:{password}@{standby.address}")
+    for host in (standby, others["sync_standby"], primary):
+        host.stop_unit(PATRONI_UNIT)
+    standby.run("sh", "-ec", "cd /var/lib/moeserve-ledger; rm -r data; mv copy data")
+    log_file = standby.get_log_file(PATRONI_UNIT)
+    log_file.write_text("")
+    standby.start_unit(PATRONI_UNIT)
+    wait_until(lambda: "waiting for WAL" in log_file.read_text(), "the standby to need WAL")
+
+    for host in others.values():
+        host.start_unit(PATRONI_UNIT)
+
+    wait_for_replication(primary)
+    assert_billed_once(client, streams)
 
 
 def test_replacing_the_primary_host_loses_no_request(deployment, client):

@@ -118,6 +118,9 @@ def add_patroni(host: Host, members: list[Host], tls_files: dict[str, str], secr
             "data_dir": "/var/lib/moeserve-ledger/data",
             "pgpass": "/var/lib/moeserve-ledger/pgpass",
             "basebackup": {"checkpoint": "fast"},
+            # The unit makes Patroni 3.0 refresh primary_conninfo of a standby that is still
+            # starting, which may otherwise never follow a leader. See journal/deployment.md.
+            "recovery_conf": {"recovery_min_apply_delay": "0ms"},
             "pg_hba": ["host moeserve moeserve 0.0.0.0/0 scram-sha-256"] + [
                 f"host {database} all {member.address}/32 scram-sha-256"
                 for database in ("all", "replication") for member in members],

@@ -186,39 +186,43 @@ json::object BuildPatroniConfig(const Topology& topology, const Member& member,
   const auto describe_user = [&](const char* name) {
     return json::object{{"username", name}, {"password", topology.password}};
   };
-  return {{"scope", "moeserve"},
-          {"name", member.name},
-          {"log", json::object{{"level", "WARNING"}}},  // INFO logs every loop.
-          {"watchdog", json::object{{"mode", "off"}}},
-          {"restapi",
-           {{"listen", api_address},
-            {"connect_address", api_address},
-            {"authentication", describe_user("patroni")}}},
-          // With "etcd3", Patroni 3.0 overwrites the leader key after a stale
-          // read, which loses commits. See journal/ledger-failover.md.
-          {"etcd",
-           {{"hosts", etcd_hosts},
-            {"protocol", "https"},
-            {"cacert", certificate},
-            {"cert", certificate},
-            {"key", directory.GetServerPath(kKey)}}},
-          {"bootstrap",
-           {{"dcs", BuildClusterSettings()},
-            {"initdb", json::array{"data-checksums", "no-locale",
-                                   json::object{{"encoding", "UTF8"}}}}}},
-          {"postgresql",
-           {{"listen", address},
-            {"connect_address", address},
-            {"bin_dir", programs.string()},
-            {"data_dir", directory.GetServerPath("data")},
-            {"pgpass", directory.GetServerPath("pgpass")},
-            {"basebackup", json::object{{"checkpoint", "fast"}}},
-            {"pg_hba",
-             json::array{"host all all 127.0.0.1/32 scram-sha-256",
-                         "host replication all 127.0.0.1/32 scram-sha-256"}},
-            {"authentication",
-             {{"superuser", describe_user("postgres")},
-              {"replication", describe_user("replicator")}}}}}};
+  return {
+      {"scope", "moeserve"},
+      {"name", member.name},
+      {"log", json::object{{"level", "WARNING"}}},  // INFO logs every loop.
+      {"watchdog", json::object{{"mode", "off"}}},
+      {"restapi",
+       {{"listen", api_address},
+        {"connect_address", api_address},
+        {"authentication", describe_user("patroni")}}},
+      // With "etcd3", Patroni 3.0 overwrites the leader key after a stale
+      // read, which loses commits. See journal/ledger-failover.md.
+      {"etcd",
+       {{"hosts", etcd_hosts},
+        {"protocol", "https"},
+        {"cacert", certificate},
+        {"cert", certificate},
+        {"key", directory.GetServerPath(kKey)}}},
+      {"bootstrap",
+       {{"dcs", BuildClusterSettings()},
+        {"initdb", json::array{"data-checksums", "no-locale",
+                               json::object{{"encoding", "UTF8"}}}}}},
+      {"postgresql",
+       {{"listen", address},
+        {"connect_address", address},
+        {"bin_dir", programs.string()},
+        {"data_dir", directory.GetServerPath("data")},
+        {"pgpass", directory.GetServerPath("pgpass")},
+        {"basebackup", json::object{{"checkpoint", "fast"}}},
+        // The unit makes a standby that is still starting follow a new leader.
+        // See journal/deployment.md.
+        {"recovery_conf", json::object{{"recovery_min_apply_delay", "0ms"}}},
+        {"pg_hba",
+         json::array{"host all all 127.0.0.1/32 scram-sha-256",
+                     "host replication all 127.0.0.1/32 scram-sha-256"}},
+        {"authentication",
+         {{"superuser", describe_user("postgres")},
+          {"replication", describe_user("replicator")}}}}}};
 }
 
 ProcessResult StartPatroni(const Topology& topology, const Member& member) {

@@ -96,13 +96,16 @@ class NamespaceHost:
     def list_units(self):
         return self.read_unit("moeserve.target")["Wants"].split()
 
+    def get_log_file(self, unit):
+        return self.directory.parent / f"{self.name}-{unit}.log"
+
     def start_unit(self, unit):
         """Runs ExecStart as User, with Environment and StateDirectory. Does not restart it."""
         settings = self.read_unit(unit)
         user = settings.get("User", "root")
         if "StateDirectory" in settings:
             self.run("install", "-d", "-o", user, f"/var/lib/{settings['StateDirectory']}")
-        with open(self.directory.parent / f"{self.name}-{unit}.log", "a") as log:
+        with open(self.get_log_file(unit), "a") as log:
             self._services[unit] = subprocess.Popen(
                 [*self._enter_command, *settings.get("Environment", "").split(), "setpriv",
                  f"--reuid={user}", f"--regid={user}", "--init-groups",
