@@ -76,7 +76,6 @@ void TenantDirectory::AddTenant(Tenant tenant,
   for (const std::string& key_hash : key_hashes) {
     index_by_key_hash_[key_hash] = tenants_.size();
   }
-  index_by_id_[tenant.id] = tenants_.size();
   tenants_.push_back(std::move(tenant));
 }
 
@@ -93,11 +92,6 @@ const Tenant* TenantDirectory::FindByKeyHash(
 const Tenant* TenantDirectory::FindByName(std::string_view name) const {
   const auto tenant = std::ranges::find(tenants_, name, &Tenant::name);
   return tenant == tenants_.end() ? nullptr : &*tenant;
-}
-
-const Tenant* TenantDirectory::FindById(TenantId id) const {
-  const auto entry = index_by_id_.find(id);
-  return entry == index_by_id_.end() ? nullptr : &tenants_[entry->second];
 }
 
 }  // namespace moeserve

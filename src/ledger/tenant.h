@@ -71,7 +71,6 @@ class TenantDirectory {
   // These return null if there is no match. Suspended tenants are returned.
   const Tenant* FindByApiKey(std::string_view api_key) const;
   const Tenant* FindByKeyHash(const std::string& key_hash) const;
-  const Tenant* FindById(TenantId id) const;
   const Tenant* FindByName(std::string_view name) const;  // In linear time.
 
   // In the order of AddTenant().
@@ -80,7 +79,6 @@ class TenantDirectory {
  private:
   std::vector<Tenant> tenants_;
   absl::flat_hash_map<std::string, size_t> index_by_key_hash_;
-  absl::flat_hash_map<TenantId, size_t> index_by_id_;
 };
 
 }  // namespace moeserve

@@ -65,7 +65,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool was_opened() const { return was_opened_; }
   const std::string& peer_address() const { return peer_address_; }
   TimePoint last_receive_time() const { return last_receive_time_; }
-  size_t queued_byte_count() const { return queued_byte_count_; }
 
  private:
   enum class State { kAwaitingHello, kAwaitingProof, kOpen, kClosed };
