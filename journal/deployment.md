@@ -1,7 +1,7 @@
 # Deploying from an inventory
 
 The generated configuration was started on six hosts made of namespaces, on a shared 32-core VM at a
-load average of 50 to 120. That found three defects which `moeserve up` on loopback does not show.
+load average of 50 to 120. That found four defects which `moeserve up` on loopback does not show.
 
 ## A primary that was cut off came back as the primary
 
@@ -36,6 +36,19 @@ TCP retransmission, which Linux continues for about 15 minutes, so the third mem
 without a standby and confirmed no commit. Patroni passes no timeout to it, and libpq has no
 environment variable for keepalives, so the start script selects a connection service file that sets
 them. The same tests then passed, but the window is under a second, and I do not know that they hit it again.
+
+## A rewound standby never followed the next primary
+
+The same two faults later stopped all commits for the 300 s of a test's timeout. The rewound member
+logged only "waiting for WAL", with no attempt to connect. Patroni's source explains it: a standby that
+is started while there is no leader gets no `primary_conninfo`, and until it accepts connections
+Patroni compares only the recovery parameters that it wrote. The standby cannot accept connections
+without WAL from a primary.
+
+`recovery_min_apply_delay: 0ms` avoids that. Patroni cannot parse the unit of its own cached value, so
+it rewrites the recovery parameters in every loop until it can read them from the server. A new test
+starts a copy without WAL while no member leads. It timed out without the setting, and passes with it.
+Not tested: a rewound member that needs WAL which the new primary never received.
 
 ## A rolling restart gave one 502
 
