@@ -79,6 +79,31 @@ Orchestrators were 50% busy at their limit, because the tunnel of one VM saturat
 workers sustained 115 requests/s with about 0.5% misses, which is 196 tokens/s per worker core
 against 162 for 8-core workers. At 130 requests/s and before fix 5 they missed 7%.
 
+## 252 machines
+
+242 workers of 4 cores did not keep the 196 tokens/s per core of the small cluster:
+
+| Requests/s | Streams | Missed | Notes |
+|---|---|---|---|
+| 920 | 19,500 | About 13% | Late first tokens; 166 refusals/s moved to another orchestrator; 3.8 prefilled tokens per output token |
+| 760 | 15,400 | 1.9% | Orchestrators 41% busy, hosts 53% |
+| 640 | 11,000 | 0.45% | |
+
+30,000 streams need about 1,400 requests/s. I did not offer that, since 920 already failed. A 4-core
+orchestrator prefills about 6,000 tokens/s, so one 3,000-token prompt is half a second of its queue, and
+small queues multiplex badly. Ideas that I did not try: spreading one prompt's prefill over several
+orchestrators, choosing among orchestrators by their predicted first token instead of in steps, and
+fewer bytes per row.
+
+The p99 gap alternated between about 140 and 250 ms with a period of 10 s, before any failure. I did
+not find the cause.
+
+After the gateway was destroyed, some resumed streams stalled for 12.4 s, about three of the client's
+4 s read timeouts. I suspect that each timeout started the replay again, but did not confirm it.
+
+Two mistakes cost machine time: gateways migrated the empty ledger before my dump of the tenants had
+loaded, and shards that computed their own start times disagreed.
+
 ## `large`
 
 Both layouts of 16 machines missed. With 7 orchestrators and 6 hosts at 4 requests/s, half of the
