@@ -122,6 +122,16 @@ def test_catches_delivered_token_that_is_not_billed(history):
     assert "underbilled" in find_violated_rules(history)
 
 
+def test_catches_token_that_only_a_superseded_connection_delivered(history):
+    del history.events[4:]
+    history.log["ending"] = "closed"
+    history.record["exchanges"].append(history.log | {
+        "kind": "resume", "start_time": history.log["end_time"], "events": history.events[:2]})
+    history.row["usage"]["completion_tokens"] = 2
+    rules = find_violated_rules(history)
+    assert "underbilled (superseded)" in rules and "underbilled" not in rules
+
+
 def test_catches_stall(history):
     for event in history.events[3:]:
         event[0] += 0.6

@@ -23,7 +23,7 @@ def get_delivery_bounds(request, attempts, fault_log):
     for response in generations:
         least = max(least, response.starting_after + 1)
         # A takeover raises the epoch, after which the previous owner can settle nothing. So does
-        # a cancel that the owner does not answer.
+        # a cancel that the owner does not answer. check_bill reports those under their own rule.
         is_superseded = any(
             response.start_time < other.start_time < response.end_time + SETTLEMENT_SECONDS
             for other in generations) or any(
@@ -32,6 +32,15 @@ def get_delivery_bounds(request, attempts, fault_log):
         if response.is_done or not (is_superseded or fault_log.may_lose_settlement(response)):
             least = max(least, response.received_count)
     return least, len(request.reference["token_ids"]) if may_have_unread_tokens else most
+
+
+def count_tokens_from_live_gateways(attempts, fault_log):
+    """Returns the most tokens read from a gateway that neither died nor froze before settling."""
+    return max([
+        response.received_count for response in attempts
+        if response.is_generation and not fault_log.may_lose_settlement(response)
+        and all(fault["kind"] != "freeze" for fault in fault_log.find_gateway_faults(
+            response, response.end_time + SETTLEMENT_SECONDS))], default=0)
 
 
 def check_bill(request, row, attempts, fault_log):
@@ -51,6 +60,9 @@ def check_bill(request, row, attempts, fault_log):
     if not least <= billed_count <= most:
         yield ("overbilled" if billed_count > most else "underbilled",
                f"expected {least} to {most} tokens; got {billed_count}, status {row['status']}")
+    elif billed_count < (read_count := count_tokens_from_live_gateways(attempts, fault_log)):
+        yield ("underbilled (superseded)",
+               f"expected at least {read_count} tokens; got {billed_count}, status {row['status']}")
     if row["status"] == "completed" and billed_count != token_count:
         yield "wrong_status", f"completed with {billed_count} of {token_count} tokens"
     if row["status"] == "running" or (row["status"] == "failed" and not row["error"]["retryable"]):
