@@ -38,12 +38,107 @@ No run had a wrong token, a gap, a duplicate, a lost request or an overbilled re
 
 - The first version of `pause_and_cancel` read only after the cancel call had returned, and showed
   nothing in 637 cancels. Reading at a random time after sending the cancel exposed the race.
-- Three rules were stricter than the design, and were corrected: a connection with an
+- Three rules seemed stricter than the design, and were relaxed (see the review below): a connection with an
   `Idempotency-Key` may pause while another owns the request; the wait for a resume's replay is
   limited like a failover (5 s), not like a gap; a superseded owner cannot bill what it delivered.
 - At a load average of 130 on 32 cores, gaps reached 14 s and 15 clients never finished, because
   every resume timed out and was admitted again. Time bounds mean nothing there, so CI checks none.
 - The last run first reported 15 violations. Two were `underbilled`: a cancel on one gateway while the
   owner alone was cut off from PostgreSQL. The ledger's documentation bills the checkpoint there, so
-  the rule was corrected, and that history was checked again. The other 13 are missed time bounds,
-  and remain open. The three gaps may come from the harness's 2 KB receive buffer, which is unconfirmed.
+  the rule was relaxed, and that history was checked again. The review below reverses that: the count
+  is 15. The other 13 are missed time bounds, and remain open.
+
+## Causes of the 13 missed time bounds
+
+The evidence is the nodes' logs, the exchanges of five of the 13 requests, and the source. Failovers
+are logged per request only at debug level, so no request was traced to its orchestrator, and no
+miss was reproduced. No fix below is implemented: each changes the protocol or the scheduler, and
+needs another long run.
+
+### Seed 5: nine resumes without a status for 12 s
+
+The first guess was a ledger connection that stayed stuck after the outage. It was wrong: the two
+gateways that got the resumes had logged `recovered` for their connections by 01:30.72.
+
+| Time | Event |
+|---|---|
+| 01:14.5 | PostgreSQL is partitioned. Requests 6357 and 5220, on gateway 1, are before positions 47 and 100 |
+| 01:20.8 | Both clients have all their tokens (243 and 242). They later get `ledger_unavailable` |
+| 01:30.0 | PostgreSQL returns, but gateway 1 is cut off until 01:39.5, so the old checkpoints remain |
+| 01:31 | Both resume after their last token, on gateways 0 and 2 |
+| 01:32.4, 01:37.4 | Damaged frames on orchestrator 0 end. Orchestrator 2 is lost with 839 sessions |
+| 01:41.2 | PostgreSQL's packets are dropped for 2 s, which would block a takeover |
+| 01:43 | Both clients time out |
+| 01:47.3 | With the settlement committed, the same resume of 6357 takes 78 ms |
+
+`RequestRunner::UpdatePreparation` regenerates up to the client's position before the takeover, so
+that an invalid position ends no stream, and the status follows the takeover. That was at least 196
+and 142 tokens. While prefill is queued, decoding is paced to 47.5 ms per token, which gives at least
+9.3 and 6.7 s before any failover. `--recovery-timeout` does not apply, because tokens keep arriving.
+A client's timeout discards the progress. That probably also explains the 15 clients that never
+finished at a load average of 130.
+
+Proposed fix: after 1 s of preparation, send status 200 and SSE comments, and report a later invalid
+position as an error event. Also read the record again during the preparation, which would have ended
+this wait at 01:39.6, and exempt these sessions from pacing.
+
+### Seed 6: a stall of 5.24 s
+
+The repeat got its three stored tokens at 02:47.81, and then waited for its replay. All orchestrators
+had been killed with 1,860 sessions, and were back at 02:45.47. At 02:48.5, damaged frames closed the
+links to orchestrator 2, which held 1,113 sessions. They went to the other two, with one thread each.
+Orchestrator 2 reconnected within tens of milliseconds each time, took new sessions, and lost 722
+more until 02:51.5.
+
+A replay skips every admission check but KV memory, and its deadline is its arrival plus 1 s, so a
+session that moves goes to the end of a queue that has no bound. The first guess, that this session
+returned to the damaged link repeatedly, is unlikely: `HandleClose` withdraws the link before it
+evicts the sessions.
+
+Proposed fix: send the time since the last token in `StartSession`, and derive the deadline from it.
+Avoid a link for a few seconds after it closed on an error. Also find why one of three orchestrators
+held 1,010 of the 1,860 sessions; `SelectOrchestrator` ranks the prefill delay above the session count.
+
+### Seed 3: three gaps of 0.7 to 1.5 s
+
+The expert host is probably not the cause. All orchestrators suspected it by 03:02.61, after 0.2 s,
+and the two examined gaps began at 03:02.93 and 03:03.68. Both requests are repeats after a full
+restart. Their gaps follow 82 and 99 tokens, where the clients had read 94 and 110 before the kill.
+At their 15 tokens/s, that difference is 0.7 to 0.8 s, the age of a checkpoint. So the gap is the
+wait for the replay, within its 5 s.
+
+`_check_gaps` gives that allowance to the first gap of 0.1 s or more, wherever it is. Both requests
+qualified for it, so an earlier gap used it, within the 0.39 s that the stored tokens took. Whether
+the 2 KB receive buffer caused that gap is unconfirmed. In three earlier histories, repeats had a gap
+at least 30 positions before their previous end about as often with that buffer (37 of 208) as
+without it (15 of 95).
+
+Proposed fix, in the checker: allow 5 s for one gap at or before the highest position that earlier
+connections could have received, and for none after it. The three stay counted until that history is
+checked again.
+
+## Review of the four relaxed rules
+
+This review was made separately from the harness. The standard is the design's billing and
+failure promises, not the product's own documentation.
+
+| Relaxation | Verdict | Reason |
+|---|---|---|
+| A keyed connection may pause while another owns the request | The test was wrong, but its replacement is too weak | The design lets a repeat take over, and promises the previous connection no gap. The exemption, however, drops every gap of both connections, the owner's too, even if the other attempt was refused. It should cover only gaps that overlap another accepted attempt |
+| A resume's replay may take 5 s | The test was wrong, but its replacement is imprecise | 500 ms is promised only for an expert host's fault, and a replay is the work of a failover. The allowance can go to the wrong gap (seed 3), and the wait before the first token is not measured, so a resume could be silent for 11 s and pass |
+| A superseded owner cannot bill what it delivered | **The product falls short** | The design prescribes the epoch, but also promises read ≤ billed after a disconnect from a live gateway. That gateway knows the count, so the case is decidable |
+| A cancel bills the checkpoint if the owner is frozen | The test was wrong | The design requires that a frozen gateway that wakes after a cancel changes nothing |
+| The same, if the owner is only cut off from the ledger | **The product falls short** | The owner is alive and keeps delivering, so the loss is not limited to 1 s. Settlements must land when the ledger returns. The relaxation cited the ledger's documentation, which describes the implementation |
+
+The checker reports both shortfalls again, as `underbilled (superseded)`, and exits with status 1.
+The short CI schedules warn of that one rule instead of failing. The two time rules are unchanged.
+
+The histories of the eight runs were not checked again. In three earlier histories, of earlier builds
+and 259,262 requests, the restored rule fires once: a client read a whole response of 4 tokens, resumed
+before the settlement, timed out, and was billed 0. In the same histories, 869 resumes waited over 5 s
+for status 200, which no rule measures. That count includes waits for a faulty gateway.
+
+Proposed fix for both: let a settlement with an old epoch raise the delivered position, and nothing
+else. The position only grows, so that cannot bill twice. It would change the bill of a cancelled
+request after the cancel call has reported it, which `outcome_changed` and the design's rule for
+frozen gateways forbid today, so it needs a decision on which promise comes first.
