@@ -19,7 +19,7 @@ Variants were therefore alternated three times on one VM, and gains under 10% ar
 |---|---|---|---|
 | Compute threads on 8 of 8 cores, not 7; VM 1 | 3,849 / 4,314 / 4,747 | 4,401 / 4,973 / 5,235 | Yes |
 | The same, VM 2 | 3,415 / 3,495 / 3,237 | 3,871 / 3,898 / 3,426 | Yes |
-| The same, 28 of 28 cores, not 26; AVX2, one run | 3,407 (4,096-row cohorts) | 3,609 | Yes |
+| The same, 28 of 28 cores, not 26; AVX2, one run | 3,407 (4,096-row cohorts) | 3,609 | No; see below |
 | Prefault KV slabs in background jobs | 3,297 / 3,069 / 3,211 | 4,077 / 3,487 / 3,217 | Yes |
 | Expert batches as short tasks, and row prefetch (prefault off) | 2,566 / 3,280 / 2,914 | 3,297 / 3,069 / 3,211 | Yes |
 | Those, prefault and task sizes by instruction set; AVX2, 8 cores | 1,047 / 891 | 1,118 / 1,377 | Yes |
@@ -53,8 +53,26 @@ long for a background task. They now follow the instruction set.
 **Wrong guess: interleaving.** Sorted by size, all threads reach the DRAM-bound invocations at once, so
 spreading them between the large ones should have eased the memory bus. It gained nothing measurable.
 
-**Wrong guess: the event loops.** I expected them to limit 28 cores and to need cores of their own. They
-do better preempting compute threads.
+## 28 cores
+
+With AVX2 the event loops were nearly idle, and I concluded that they needed no cores of their own. That
+was wrong for Zen 5, which sends them four times the rows. They cost about 0.6 µs per row and layer on
+the orchestrator and 0.4 µs on the host, spread over socket copies, allocation and cache misses on
+segments; no function has over 5%. That time is serial, so a single decode cohort of 680 rows took 59 ms
+per pass with little prefill. One 20 s open-loop run each; steal time varied between 0 and 6%:
+
+| Variant | Requests/s | Result |
+|---|---|---|
+| One decode cohort, no reserved cores | 85 | Passes over 50 ms from about 500 streams |
+| Two decode cohorts | 65 | 433 of 1,014 missed |
+| Two decode cohorts, 3 reserved cores | 65 | 20 of 1,020 missed; kept |
+| Two decode cohorts, 1,024-row prefill cohorts, 150 ms pass, 10 ms slice | 65 | 148 of 1,015 missed |
+| Three orchestrators and three hosts | 58 | 304 of 867 missed: 150 rows still took 2 ms per layer |
+| Before and after `--local-experts` with at most 4 prefill cohorts | 58 | 7-11 cohorts of 900-1,000 rows and a 1.6-2.2 ms round trip, then 4 of 1,500-2,100 rows and 0.5-0.8 ms |
+
+The pacing policy had read the loops' queueing delay as network latency, and relaxed its target. The
+last change did not by itself make 58 requests/s pass while 1-2% of the CPU time was stolen. Without
+steal time, 63 was 98.9% good.
 
 ## What remains
 
@@ -62,5 +80,8 @@ do better preempting compute threads.
   holds. On the Zen 3 VM, runs with 0.1-0.3%, 3% and 8% of steal time gave about 3,500, 2,300 and 340
   on 28 cores (the last also had cold memory). Re-executing a straggler's task would fix that, but tasks
   update residuals in place.
+- The serial cost per row on the event loops, and decode admission, which at 28 cores refuses while
+  the median mean gap is 37 ms.
+- Short outputs miss the mean gap first, because a new stream waits for the next decode cohort.
 - Prefill attention runs at 55% of the dot-product limit; see `attention-kernel.md`.
 - Decode rows that share a prefix share only the cache, not the reads.
