@@ -99,7 +99,9 @@ The p99 gap alternated between about 140 and 250 ms with a period of 10 s, befor
 not find the cause.
 
 After the gateway was destroyed, some resumed streams stalled for 12.4 s, about three of the client's
-4 s read timeouts. I suspect that each timeout started the replay again, but did not confirm it.
+4 s read timeouts. A resume regenerates up to the client's position before it sends a status, and each
+timeout starts that again (see [fault-harness.md](fault-harness.md)); I did not confirm that this was the
+cause here.
 
 Two mistakes cost machine time: gateways migrated the empty ledger before my dump of the tenants had
 loaded, and shards that computed their own start times disagreed.
