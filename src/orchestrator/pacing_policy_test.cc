@@ -78,8 +78,9 @@ TEST_F(PacingPolicyTest, OccasionalLatePassThrottlesNothing) {
 TEST_F(PacingPolicyTest, SplitsDecodingAsLoadAndRoundTripGrow) {
   constexpr double kDecodeCost = 0.01;  // About 500 streams.
   RunFor(1s, 100us, 0);
-  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost), 1);
-  EXPECT_GT(policy_.GetDecodeCohortCount(4 * kDecodeCost), 1);
+  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost / 2), 1);
+  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost), 2);  // Over 400 rows.
+  EXPECT_EQ(policy_.GetDecodeCohortCount(4 * kDecodeCost), 3);
 
   RunFor(300s, 2500us, 0);
   EXPECT_GT(policy_.GetDecodeCohortCount(kDecodeCost), 2);
