@@ -15,6 +15,7 @@ BODY = {"prompt": list(range(300, 340)), "max_tokens": 400, "temperature": 1, "s
         "ignore_eos": True}
 # Makes a stream last seconds, so that a fault falls within it.
 SLOW_CALL_FLAGS = ["--fault-delay-fraction=1", "--fault-delay=0.0005"]
+LAYER_COUNT = 24
 
 
 def get_reports(cluster, role):
@@ -35,6 +36,15 @@ def find_serving_host(cluster):
     address = wait_until(find_address, "a host with calls")
     return next(process["pid"] for process in cluster.get_processes("expert-host")
                 if process["address"] == address)
+
+
+def count_layers_on_other_hosts(cluster, pid):
+    """Returns how many layers have a warm block on a host other than process `pid`."""
+    others = {process["address"] for process in cluster.get_processes("expert-host")
+              if process["pid"] != pid}
+    blocks = cluster.make_admin_client().get_json("/admin/status")["blocks"]
+    return len({block["layer"] for block in blocks for replica in block["replicas"]
+                if replica["host"] in others and replica["state"] == "warm"})
 
 
 def assert_matches_reference(cluster, stream):
@@ -62,13 +72,18 @@ def test_stream_continues_on_other_host(start_cluster, fault):
     cluster = start_cluster(no_restart=True, expert_host_flag=SLOW_CALL_FLAGS)
     stream = cluster.make_client().open_stream(BODY).read_tokens(5)
     pid = find_serving_host(cluster)
+    assert count_layers_on_other_hosts(cluster, pid) < LAYER_COUNT
     os.kill(pid, fault)
     stream.read_to_end()
     if fault == signal.SIGSTOP:
         os.kill(pid, signal.SIGCONT)
 
     assert_matches_reference(cluster, stream)
-    if fault != signal.SIGTERM:
+    # A killed host may have had no call in flight, but a frozen one is always called.
+    if fault == signal.SIGKILL:
+        wait_until(lambda: count_layers_on_other_hosts(cluster, pid) == LAYER_COUNT,
+                   "the other host to hold every layer")
+    if fault == signal.SIGSTOP:
         wait_until(lambda: sum_counter(cluster, "orchestrator", "retries_total"), "a retry")
 
 
