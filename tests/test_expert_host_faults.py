@@ -74,6 +74,8 @@ def test_stream_continues_on_other_host(start_cluster, fault):
     pid = find_serving_host(cluster)
     assert count_layers_on_other_hosts(cluster, pid) < LAYER_COUNT
     os.kill(pid, fault)
+    record = cluster.make_client().get_json(f"/v1/requests/{stream.request_id}")
+    assert record["status"] == "running"
     stream.read_to_end()
     if fault == signal.SIGSTOP:
         os.kill(pid, signal.SIGCONT)
