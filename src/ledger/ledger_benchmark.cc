@@ -76,11 +76,9 @@ void AddHistory(const Server& server, int64_t row_count) {
              {2} - {3} + n * {3} / {0}, 0, 0, 1000, 400, 55108, 96, 200,
              'completed', NULL, NULL, NULL, sha256('')
       FROM generate_series(1::bigint, {0}) AS n;
-    INSERT INTO usage_rollups
-      SELECT span, tenant_id, created_time / span * span, count(*),
-             1000 * count(*), 400 * count(*), 200 * count(*), 74308 * count(*)
-      FROM requests, (VALUES (1), (900)) AS spans (span)
-      GROUP BY 3, 2, 1 ORDER BY 3)",
+    INSERT INTO usage_deltas
+      SELECT tenant_id, created_time, 1, 1000, 400, 200, 74308 FROM requests;
+    SELECT roll_up_usage())",
                   row_count, kTenantCount, std::time(nullptr), kMonthSeconds);
   for (const std::string& statement : {script, std::string("VACUUM ANALYZE")}) {
     const absl::Status status = connection.ExecuteScript(statement);
@@ -203,17 +201,21 @@ class Load {
   int error_count_ = 0;
 };
 
-// Returns the median time to read the usage of the busiest tenant, with bounds
-// that are not aligned to a rollup.
-double MeasureMonthUsageMs(const Server& server) {
+// Returns the median time to read the usage of the busiest tenant, with random
+// bounds that are multiples of `bound_step_seconds`.
+double MeasureMonthUsageMs(const Server& server, int64_t bound_step_seconds) {
   auto connection = OpenLedger(server.url()).value();
-  const int64_t end_time = std::time(nullptr) / 900 * 900 - 1;
-  std::vector<double> times(21);
+  std::mt19937 random;
+  const auto draw_bound = [&](int64_t min_age_seconds) {
+    const int64_t age_seconds = min_age_seconds + random() % 43200;
+    return (std::time(nullptr) - age_seconds) / bound_step_seconds *
+           bound_step_seconds;
+  };
+  std::vector<double> times(1001);
   for (double& time : times) {
+    const Period period{draw_bound(kMonthSeconds - 43200), draw_bound(0)};
     const TimePoint start_time = Clock::now();
-    benchmark::DoNotOptimize(
-        ReadUsage(connection, 1, {end_time - kMonthSeconds + 3600, end_time})
-            .value());
+    benchmark::DoNotOptimize(ReadUsage(connection, 1, period).value());
     time = ToMilliseconds(Clock::now() - start_time);
   }
   std::ranges::sort(times);
@@ -223,7 +225,9 @@ double MeasureMonthUsageMs(const Server& server) {
 void BenchmarkLedger(benchmark::State& state) {
   Server server;
   AddHistory(server, state.range(1));
-  state.counters["month_usage_ms"] = MeasureMonthUsageMs(server);
+  state.counters["month_usage_ms"] = MeasureMonthUsageMs(server, 1);
+  state.counters["calendar_month_usage_ms"] =
+      MeasureMonthUsageMs(server, 86400);
   server.Stop();
   const double server_start_seconds = GetCpuSeconds(RUSAGE_CHILDREN);
   const double client_start_seconds = GetCpuSeconds(RUSAGE_SELF);
