@@ -27,8 +27,9 @@ ClusterAgent::ClusterAgent(NodeRuntime& runtime, const Identity& identity,
       process_id_(GenerateProcessId()),
       start_time_(Clock::now()),
       links_(runtime.options().controllers.size()),
-      timer_(runtime.event_loop(), kHeartbeatInterval,
-             [this] { HandleTimer(); }) {
+      timer_(
+          runtime.event_loop(), kHeartbeatInterval, [this] { HandleTimer(); },
+          PeriodicTimer::Phase::kAligned) {
   member_.set_address(identity.address);
   member_.set_role(identity.role);
   member_.set_machine(runtime.options().machine);

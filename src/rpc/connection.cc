@@ -57,7 +57,7 @@ void Connection::Start() {
 
   liveness_timer_.emplace(
       event_loop_, options_.liveness_timeout / kIntervalsPerLivenessTimeout,
-      [this] { CheckLiveness(); });
+      [this] { CheckLiveness(); }, PeriodicTimer::Phase::kAligned);
   wire::Hello hello;
   hello.set_nonce(GenerateRandomBytes(16));
   hello.set_model_fingerprint(options_.model_fingerprint);

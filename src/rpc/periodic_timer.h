@@ -13,8 +13,17 @@ namespace moeserve {
 // The callback may destroy the timer.
 class PeriodicTimer {
  public:
+  enum class Phase {
+    kFromStart,
+    // Expires at multiples of `interval` on the system clock, so that many
+    // timers, and the messages that they send, share one wake-up. The first
+    // interval may be shorter.
+    kAligned,
+  };
+
   PeriodicTimer(boost::asio::io_context& event_loop, Duration interval,
-                std::function<void()> callback);
+                std::function<void()> callback,
+                Phase phase = Phase::kFromStart);
   PeriodicTimer(const PeriodicTimer&) = delete;
   PeriodicTimer& operator=(const PeriodicTimer&) = delete;
 
@@ -23,6 +32,10 @@ class PeriodicTimer {
 
   std::shared_ptr<State> state_;
 };
+
+// Returns the delay from `time` to the next multiple of `interval`. Skips a
+// multiple that is very near, since a timer may have expired just before it.
+Duration GetAlignedDelay(Duration time, Duration interval);
 
 }  // namespace moeserve
 
