@@ -35,8 +35,8 @@ def history(recorded_history):
     return history
 
 
-def find_violated_rules(history, has_time_bounds=False):
-    checker = Checker(history.run, has_time_bounds)
+def find_violated_rules(history):
+    checker = Checker(history.run)
     for record, reference in history.requests:
         checker.check_request(record, reference)
     checker.check_run()
@@ -132,7 +132,23 @@ def test_catches_token_that_only_a_superseded_connection_delivered(history):
     assert "underbilled (superseded)" in rules and "underbilled" not in rules
 
 
-def test_catches_stall(history):
-    for event in history.events[3:]:
-        event[0] += 0.6
-    assert "gap (no fault)" in find_violated_rules(history, has_time_bounds=True)
+def test_catches_memory_that_is_never_released(history):
+    history.run["release_time"] = float("inf")
+    assert find_violated_rules(history) == {"unreleased_memory"}
+
+
+def test_catches_session_that_outlives_its_client(history):
+    history.run["session_release_seconds"]["cancel"] = float("inf")
+    assert find_violated_rules(history) == {"leaked_stream"}
+
+
+def test_catches_refusal_without_retry_hint(history):
+    history.record["exchanges"].insert(0, history.log | {
+        "status": 503, "headers": {}, "events": [],
+        "content": json.dumps({"error": {"code": "overloaded", "retryable": True}})})
+    assert find_violated_rules(history) == {"no_retry_hint"}
+
+
+def test_catches_tenant_above_its_rate_quota(history):
+    history.run["tenants"][-1]["usage"]["expert_calls"] += 10**9
+    assert "quota_exceeded" in find_violated_rules(history)

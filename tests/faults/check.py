@@ -10,9 +10,9 @@ import json
 import sys
 from pathlib import Path
 
-from faults import ledger_checks, stream_checks
+from faults import ledger_checks, quota_checks, stream_checks, time_checks
 from faults.history import FaultLog, Request, read_requests
-from faults.time_checks import TimeChecks
+from faults.time_bounds import TimeBounds
 from harness.program import run_reference
 
 REFERENCE_BATCH_SIZE = 2000
@@ -25,8 +25,9 @@ class Checker:
     def __init__(self, run, has_time_bounds=False):
         self._run = run
         self._fault_log = FaultLog(run["faults"])
-        self._time_checks = TimeChecks(self._fault_log) if has_time_bounds else None
+        self._bounds = TimeBounds(self._fault_log) if has_time_bounds else None
         self._prefix_check = ledger_checks.PrefixCacheCheck()
+        self._stream_quota_check = quota_checks.StreamQuotaCheck(self._fault_log)
         self._rows = collections.defaultdict(list)
         for index, tenant in enumerate(run["tenants"]):
             for row in tenant["rows"]:
@@ -43,6 +44,7 @@ class Checker:
         request = Request(record, reference,
                           self._rows.pop((record["tenant"], record["index"]), []))
         self._prefix_check.add_request(request)
+        self._stream_quota_check.add_request(request)
         self._count_request(request)
         self._add_violations(itertools.chain(
             stream_checks.check_order(request), stream_checks.check_tokens(request),
@@ -50,7 +52,7 @@ class Checker:
             stream_checks.check_statuses(request),
             ledger_checks.check_rows(request, self._fault_log),
             ledger_checks.check_reports(request),
-            self._time_checks.check_request(request) if self._time_checks else ()),
+            time_checks.check_request_times(self._bounds, request) if self._bounds else ()),
             f"request {request.index} ({request.behavior}): ")
 
     def _count_request(self, request):
@@ -71,6 +73,8 @@ class Checker:
         run = self._run
         self.counts["faults under load"] = len(
             self._fault_log.find_faults(run["start_time"], self._last_arrival_time))
+        self.counts["hedges since the last restart"] = ledger_checks.sum_counter(
+            run["status_after"], "orchestrator", "hedges_total")
         self._add_violations(ledger_checks.check_usage(run))
         self._add_violations(ledger_checks.check_nodes(run))
         self._add_violations(self._prefix_check.check())
@@ -80,15 +84,17 @@ class Checker:
             self.violations["incomplete_history"].append(
                 f"expected {run['request_count']} requests, some accepted; got {self.counts}")
         if self._fault_log.is_known:
-            self._add_violations(ledger_checks.check_rate_quotas(run))
+            self._add_violations(quota_checks.check_rate_quotas(run))
         if run["faults"] == [] and run["is_uninterrupted"]:
             self._add_violations(ledger_checks.check_executed_calls(run))
-        if self._time_checks:
-            self._add_violations(self._time_checks.check_elections(run["leaders"]))
+        if self._bounds:
+            self._add_violations(time_checks.check_elections(self._bounds, run["leaders"]))
+            self._add_violations(time_checks.check_release_times(self._bounds, run))
+            self._add_violations(self._stream_quota_check.check(run["gateway_count"]))
 
     def make_report(self):
         return {"counts": dict(sorted(self.counts.items())),
-                "longest_seconds": self._time_checks and self._time_checks.maximums,
+                "longest_seconds": self._bounds and self._bounds.maximums,
                 "violations": self.violations}
 
 

@@ -41,6 +41,7 @@ class Response:
                   choice["logprobs"], chunk["time"])
             for chunk in self.chunks if "position" in chunk for choice in chunk["choices"]]
         self.is_generation = self.kind in ("post", "resume") and self.status == 200
+        self.may_be_accepted = self.status in (None, 200) and self.ending != "unconnected"
         # The choice of a non-streaming response.
         self.whole_choice = self.json["choices"][0] if self.is_generation and self.json else None
         self.is_successful = self.is_done or self.whole_choice is not None

@@ -1,10 +1,8 @@
 """Checks of the ledger against what clients received. Each yields (rule, message)."""
 
 from faults.history import SETTLEMENT_SECONDS
-from faults.workload import TENANT_LIMITS
-from harness.expectations import EXPERTS_PER_TOKEN, LAYER_COUNT, count_expert_calls
+from harness.expectations import count_expert_calls
 
-QUOTA_BURST_SECONDS = 2
 # Random suffixes, and the chat template, can extend a match by a few tokens.
 CHANCE_MATCH_TOKENS = 3
 
@@ -154,22 +152,6 @@ def check_usage(run):
             yield "wrong_usage", f"tenant {index}: expected {expected}; got {tenant['usage']}"
 
 
-def check_rate_quotas(run):
-    """Each gateway's start fills its bucket, and separated gateways each allow the whole rate."""
-    gateway_count = run["gateway_count"]
-    seconds = run["end_time"] - run["start_time"] + gateway_count * QUOTA_BURST_SECONDS
-    for fault in run["faults"]:
-        if fault["role"] in ("gateway", "all"):
-            seconds += gateway_count * (
-                fault["end_time"] - fault["start_time"] + QUOTA_BURST_SECONDS)
-    for limits, tenant in zip(TENANT_LIMITS, run["tenants"]):
-        if rate := limits["expert_calls_per_second"]:
-            overdraft = max([row["usage"]["total_tokens"] for row in tenant["rows"]], default=0)
-            limit = rate * seconds + gateway_count * overdraft * LAYER_COUNT * EXPERTS_PER_TOKEN
-            if tenant["usage"]["expert_calls"] > limit:
-                yield "quota_exceeded", f"expected at most {limit:.0f}; got {tenant['usage']}"
-
-
 def sum_counter(status, role, name):
     return sum(node[role][name] for node in status["nodes"]
                if role in node and node["state"] == "active")
@@ -196,3 +178,8 @@ def check_nodes(run):
                        ("orchestrator", "kv_bytes")):
         if count := sum_counter(run["status_after"], role, name):
             yield "leaked_stream", f"{name} of the {role}s is {count} after the last request"
+    # faults.record sends load to a cluster that may have other clients, and measures neither.
+    if float("inf") in run.get("session_release_seconds", {}).values():
+        yield "leaked_stream", f"a session outlived its client: {run['session_release_seconds']}"
+    if run.get("release_time") == float("inf"):
+        yield "unreleased_memory", "weights or cached prefixes outlived the idle timeout"

@@ -133,7 +133,10 @@ async def sample_leaders(cluster, futures):
 
 
 def record_history(arguments, cluster, inject_faults=lambda: None):
-    """Writes the history. inject_faults() runs during the load, and returns the fault log."""
+    """Writes the requests' history, and returns the content of run.json.
+
+    inject_faults() runs during the load, and returns the fault log.
+    """
     api_keys = create_tenants(cluster)
     run = {"gateway_count": len(cluster["gateways"]), "status_before": get_status(cluster),
            "is_uninterrupted": set(arguments.behaviors) <= UNINTERRUPTED_BEHAVIORS,
@@ -152,7 +155,7 @@ def record_history(arguments, cluster, inject_faults=lambda: None):
         run |= {"leaders": leaders.result(), "end_time": time.time()}
     print("The load has ended; reading the ledger", file=sys.stderr)
     run |= {"tenants": read_settled_ledger(cluster, api_keys), "status_after": get_status(cluster)}
-    (arguments.output_directory / "run.json").write_text(json.dumps(run))
+    return run
 
 
 def main():
@@ -162,7 +165,8 @@ def main():
     add_load_arguments(parser)
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True)
-    record_history(arguments, json.loads(arguments.cluster.read_text()))
+    run = record_history(arguments, json.loads(arguments.cluster.read_text()))
+    (arguments.output_directory / "run.json").write_text(json.dumps(run))
 
 
 if __name__ == "__main__":

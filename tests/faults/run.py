@@ -5,6 +5,7 @@
 
 import argparse
 import fnmatch
+import json
 import shutil
 import sys
 import tempfile
@@ -14,6 +15,7 @@ from faults import network
 from faults.check import add_check_arguments, check_directory
 from faults.injector import Injector, create_faulty_models
 from faults.nodes import run_nodes
+from faults.probes import measure_session_release, wait_for_idle_release
 from faults.record import add_load_arguments, record_history
 from faults.schedule import ALL_FAULTS, draw_schedule
 from harness.client import Client
@@ -35,6 +37,8 @@ def parse_arguments():
     parser.add_argument("--nodes", type=int, default=3,
                         help="number of gateways, of orchestrators and of expert hosts")
     parser.add_argument("--threads", type=int, default=1, help="compute threads per node")
+    parser.add_argument("--idle-timeout", type=float, default=60,
+                        help="seconds after which blocks and cached prefixes are released")
     parser.add_argument("--orchestrator-flag", action="append", default=[])
     arguments = parser.parse_args()
     arguments.fault_types = [
@@ -54,6 +58,17 @@ def wait_until_healthy(cluster):
     wait_until(lambda: all(map(is_healthy, cluster["gateways"])), "healthy gateways")
 
 
+def record_run(arguments, cluster, inject_faults):
+    """Writes the history, with the times at which memory is released before and after the load."""
+    session_release_seconds = {ending: measure_session_release(cluster, ending)
+                               for ending in ("disconnect", "cancel")}
+    run = record_history(arguments, cluster, inject_faults)
+    run |= {"session_release_seconds": session_release_seconds,
+            "idle_timeout": arguments.idle_timeout,
+            "release_time": wait_for_idle_release(cluster, arguments.idle_timeout)}
+    (arguments.output_directory / "run.json").write_text(json.dumps(run))
+
+
 def main():
     arguments = parse_arguments()
     schedule = draw_schedule(arguments.seed, arguments.fault_types,
@@ -67,9 +82,11 @@ def main():
         directory = Path(name)
         directory.chmod(0o755)
         model_directory = arguments.output_directory.resolve() / "model"
+        idle_flag = f"--idle-timeout={arguments.idle_timeout}"
         with run_nodes(directory, arguments.threads, gateways=arguments.nodes,
                        orchestrators=arguments.nodes, expert_hosts=arguments.nodes, controllers=2,
-                       model_dir=model_directory, orchestrator_flag=arguments.orchestrator_flag,
+                       model_dir=model_directory, expert_host_flag=[idle_flag],
+                       orchestrator_flag=[idle_flag, *arguments.orchestrator_flag],
                        controller_flag=["--spares=under-load", "--loaded-streams=1",
                                         f"--min-expert-hosts={arguments.nodes}"]
                        ) as (cluster, nodes):
@@ -78,7 +95,7 @@ def main():
                 create_faulty_models(model_directory, directory)
                 wait_until_healthy(cluster)
                 injector = Injector(cluster, nodes, directory)
-                record_history(arguments, cluster, lambda: injector.run_schedule(schedule))
+                record_run(arguments, cluster, lambda: injector.run_schedule(schedule))
             finally:
                 shutil.copytree(directory / "data/logs", arguments.output_directory / "logs")
     return check_directory(arguments.output_directory, model_directory, arguments.time_bounds)

@@ -24,7 +24,8 @@ def run_harness(directory, *arguments):
         pytest.skip("network namespaces and nftables need root")
     output_directory = directory / "history"
     result = subprocess.run(["unshare", "--net", sys.executable, "-m", "faults.run",
-                             "--output-directory", output_directory, *arguments],
+                             "--output-directory", output_directory, "--idle-timeout=3",
+                             *arguments],
                             env=os.environ | {"PYTHONPATH": str(REPOSITORY_ROOT / "tests")})
     report_path = output_directory / "report.json"
     message = f"the history and the logs are in {output_directory}"

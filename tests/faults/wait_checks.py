@@ -1,0 +1,145 @@
+"""Checks of how long a client waited for its status, its first token and each further token.
+
+Each check yields (rule, message).
+"""
+
+from faults.time_bounds import (FAILOVER_LIMIT_SECONDS, FIRST_TOKEN_LIMIT_SECONDS,
+                                GAP_LIMIT_SECONDS, LEDGER_RECOVERY_SECONDS, REFUSAL_LIMIT_SECONDS)
+
+# What a wait is attributed to. The last that applies is chosen.
+CAUSES = ["no fault", "controller", "postgres", "gateway", "other orchestrator", "expert-host",
+          "resume", "orchestrator"]
+FAILOVER_CAUSES = ("resume", "orchestrator")
+# A peer that is silent for 1.5 s is disconnected, and then gets no new stream.
+DETECTION_SECONDS = 2
+MEASURED_WAIT_SECONDS = 0.1
+# Tokens that may have reached the socket of a client that closed it without reading them.
+UNREAD_TOKEN_COUNT = 32
+
+
+def get_cause(fault, response, end_time):
+    """Returns the entry of CAUSES for a fault that was active during a wait until end_time."""
+    if fault["role"] != "orchestrator":
+        return fault["role"]
+    if fault.get("peer_role") == "controller":
+        return "controller"
+    if (fault["kind"] not in ("cut_link", "damage_frames") and end_time < fault["end_time"]
+            and response.start_time > fault["start_time"] + DETECTION_SECONDS):
+        return "other orchestrator"
+    return "orchestrator"
+
+
+def find_other_owners(request, response, end_time):
+    """Returns the other attempts that may have owned the request before end_time."""
+    if response.kind == "post" and not request.idempotency_key:
+        return []
+    return [other for other in request.attempts if other is not response
+            and other.may_be_accepted and other.start_time < end_time]
+
+
+def count_stored_tokens(owners, time):
+    """Returns the most tokens that the checkpoints of these attempts can hold at that time."""
+    return max(owner.starting_after + 1 + UNREAD_TOKEN_COUNT * (owner.ending == "closed")
+               + sum(token.time <= time or owner.is_paused for token in owner.tokens)
+               for owner in owners)
+
+
+def find_pause_end(bounds, owners, start_time, end_time):
+    """Returns when another connection last owned the request within this wait, or None.
+
+    An owner receives a status or events, unless a fault has interrupted it.
+    """
+    times = []
+    for owner in owners:
+        if owner.end_time > start_time and bounds.is_interrupted(owner, start_time, end_time):
+            return end_time
+        times += [time for time in [owner.header_time, *(time for time, _ in owner.events)]
+                  if time and start_time < time <= end_time]
+    return max(times, default=None)
+
+
+def list_waits(request, response):
+    """Returns (start_time, end_time, position) for each token that the client waited for."""
+    times = [response.start_time, *(token.time for token in response.tokens)]
+    first_position = response.starting_after + 1
+    if (response.ending == "timeout"
+            and first_position + len(response.tokens) < len(request.reference["token_ids"])):
+        times.append(response.end_time)
+    waits = [(start_time, end_time, position) for position, (start_time, end_time)
+             in enumerate(zip(times, times[1:]), first_position)]
+    return waits[:1] if response.is_paused else waits
+
+
+def check_token_waits(bounds, request, response):
+    """A resume gets one long gap, for its replay, and another after each pause."""
+    has_replayed = False
+    for start_time, end_time, position in list_waits(request, response):
+        if (end_time - start_time < MEASURED_WAIT_SECONDS
+                or bounds.is_interrupted(response, start_time, end_time)):
+            continue
+        faults = bounds.find_active_faults(start_time, end_time)
+        causes = ["no fault", *(get_cause(fault, response, end_time) for fault in faults)]
+        owners = find_other_owners(request, response, end_time)
+        is_first = position == response.starting_after + 1
+        is_ledger_affected = bounds.is_ledger_affected(response, start_time, end_time)
+        if response.kind == "post" and (
+                pause_end := find_pause_end(bounds, owners, start_time, end_time)):
+            has_replayed = False
+            # The request passes from one connection to the other through the ledger.
+            if not is_ledger_affected and not any(
+                    bounds.is_ledger_affected(owner, start_time, end_time) for owner in owners):
+                yield from bounds.check_bound("gap (after pause)", end_time - pause_end,
+                                              FAILOVER_LIMIT_SECONDS, faults)
+            continue
+        if is_first:
+            causes += ["resume"] * bool(owners)
+            if is_ledger_affected:
+                start_time = response.header_time  # check_status_wait bounds the rest.
+        elif (owners and not has_replayed and position <= count_stored_tokens(owners, end_time)
+              and end_time - start_time > GAP_LIMIT_SECONDS and "orchestrator" not in causes):
+            has_replayed = True
+            causes.append("resume")
+        cause = max(causes, key=CAUSES.index)
+        limit = (FAILOVER_LIMIT_SECONDS if cause in FAILOVER_CAUSES else
+                 FIRST_TOKEN_LIMIT_SECONDS if is_first else GAP_LIMIT_SECONDS)
+        yield from bounds.check_bound(f"{'first token' if is_first else 'gap'} ({cause})",
+                                      end_time - start_time, limit, faults)
+
+
+def check_status_wait(bounds, request, response):
+    """A request gets its status, 200 or a refusal, instead of waiting."""
+    start_time, end_time = response.start_time, response.header_time or response.end_time
+    if response.ending == "unconnected" or bounds.is_interrupted(response, start_time, end_time):
+        return
+    if response.status is None and response.ending == "timeout":
+        yield "no_response", f"a {response.kind} got no status before the client's timeout"
+        return
+    if response.kind == "post" and "stream" not in request.body:
+        return
+    faults = bounds.find_active_faults(start_time, end_time)
+    if not bounds.is_ledger_affected(response, start_time, end_time):
+        yield from bounds.check_bound("status", end_time - start_time, FAILOVER_LIMIT_SECONDS,
+                                      faults)
+    elif response.status != 200 and {fault["role"] for fault in faults} <= {"controller",
+                                                                            "postgres"}:
+        yield from bounds.check_bound("refusal without ledger", end_time - start_time,
+                                      REFUSAL_LIMIT_SECONDS, faults)
+    else:
+        yield from bounds.check_bound("status without ledger", end_time - start_time,
+                                      FAILOVER_LIMIT_SECONDS + REFUSAL_LIMIT_SECONDS, faults)
+
+
+def check_refusal(bounds, response):
+    """The load is below the capacity, so only a fault explains a 503. No controller's does."""
+    faults = bounds.fault_log.find_faults(response.start_time, response.end_time,
+                                          LEDGER_RECOVERY_SECONDS)
+    if response.status == 503 and all(fault["role"] == "controller" for fault in faults):
+        yield "refused_without_overload", f"a {response.kind} got {response.error}"
+
+
+def check_waits(bounds, request):
+    for response in request.attempts:
+        yield from check_status_wait(bounds, request, response)
+        yield from check_refusal(bounds, response)
+        if response.is_generation:
+            yield from check_token_waits(bounds, request, response)
