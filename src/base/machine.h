@@ -22,6 +22,18 @@ CoreSet GetAffinity(pid_t thread_id);
 // Pins the calling thread, and so the threads and processes that it starts.
 absl::Status SetAffinity(const CoreSet& cores);
 
+// Restores the affinity of the calling thread on destruction.
+class AffinityGuard {
+ public:
+  AffinityGuard() = default;
+  AffinityGuard(const AffinityGuard&) = delete;
+  AffinityGuard& operator=(const AffinityGuard&) = delete;
+  ~AffinityGuard() { SetAffinity(cores_).IgnoreError(); }
+
+ private:
+  CoreSet cores_ = GetAffinity(0);
+};
+
 // Returns the number of cores in the CPU affinity mask of this thread.
 int GetCoreCount();
 

@@ -83,6 +83,7 @@ void TaskPool::RunInline(const Job& job) {
 
 void TaskPool::Enqueue(Job job, bool is_first) {
   const int task_count = job.task_count;
+  if (job.priority == Priority::kUrgent) ++unfinished_urgent_job_count_;
   auto queued_job = std::make_shared<QueuedJob>(std::move(job));
   {
     const auto lock = LockQueue();
@@ -94,6 +95,17 @@ void TaskPool::Enqueue(Job job, bool is_first) {
   if (wake_count > 0) {
     CallFutex(submission_count_, FUTEX_WAKE_PRIVATE, wake_count);
   }
+}
+
+bool TaskPool::TryRunTask() {
+  const Priority lowest_priority = unfinished_urgent_job_count_ > 0
+                                       ? Priority::kUrgent
+                                       : Priority::kBackground;
+  const uint32_t count = submission_count_.load();
+  if (count == exhausted_submission_counts_[lowest_priority]) return false;
+  const auto job = FindJob(lowest_priority);
+  if (job == nullptr) exhausted_submission_counts_[lowest_priority] = count;
+  return job != nullptr && !job->job.may_block && RunNextTask(*job);
 }
 
 void TaskPool::YieldToUrgentJobs() {
@@ -171,21 +183,26 @@ std::unique_lock<std::mutex> TaskPool::LockQueue() {
 }
 
 void TaskPool::RunTasks(QueuedJob& job) {
-  const int task_count = job.job.task_count;
-  while (true) {
+  do {
     YieldToUrgentJobs();
-    const int index = job.next_task_index++;
-    if (index >= task_count) return;
-    const TimePoint start_time = Clock::now() - background_state.yielded_time;
-    job.job.run_task(index);
-    busy_ticks_ +=
-        (Clock::now() - background_state.yielded_time - start_time).count();
-    if (++job.finished_task_count == task_count) break;
-  }
+  } while (RunNextTask(job));
+}
+
+bool TaskPool::RunNextTask(QueuedJob& job) {
+  const int task_count = job.job.task_count;
+  const int index = job.next_task_index++;
+  if (index >= task_count) return false;
+  const TimePoint start_time = Clock::now() - background_state.yielded_time;
+  job.job.run_task(index);
+  busy_ticks_ +=
+      (Clock::now() - background_state.yielded_time - start_time).count();
+  if (++job.finished_task_count < task_count) return true;
   // Moved out so that its captures are destroyed now, not with the queue entry.
   const std::function<void()> on_complete = std::move(job.job.on_complete);
   job.job.run_task = nullptr;
   if (on_complete) on_complete();
+  if (job.job.priority == Priority::kUrgent) --unfinished_urgent_job_count_;
+  return true;
 }
 
 }  // namespace moeserve

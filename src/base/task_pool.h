@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
@@ -18,6 +19,9 @@
 namespace moeserve {
 
 struct ThreadOptions {
+  // Returns the number of threads that run tasks, the event loop included.
+  int GetWorkerCount() const { return count + event_loop_core.has_value(); }
+
   int count = 1;
   // If not empty, each thread is pinned to one of these cores, in turn.
   CoreSet cores;
@@ -25,6 +29,9 @@ struct ThreadOptions {
   // in a virtual machine costs the waker 10 us and takes 30 us or more. A
   // polling thread yields to any other thread that is runnable on its core.
   Duration poll_time{};
+  // If set, the event loop is pinned to this core, where it polls and runs
+  // tasks while it has no ready handler.
+  std::optional<int> event_loop_core;
 };
 
 // Runs data-parallel jobs on a fixed set of threads. Jobs of one priority start
@@ -39,6 +46,8 @@ class TaskPool {
     // Runs on the thread that finishes the last task. May be empty.
     std::function<void()> on_complete;
     Priority priority = Priority::kUrgent;
+    // A task can take milliseconds, so TryRunTask() leaves it to the threads.
+    bool may_block = false;
   };
 
   TaskPool(const ThreadOptions& options, const std::string& thread_name);
@@ -62,6 +71,11 @@ class TaskPool {
   // the job is short.
   static void RunInline(const Job& job);
 
+  // Runs one queued task on the calling thread, which must always be the same
+  // one. Returns false if there is none. While an urgent job is unfinished it
+  // starts no background task, so that the caller can respond to its end.
+  bool TryRunTask();
+
   // In a background task, runs this pool's urgent jobs and offers the core to
   // other processes; elsewhere it does nothing. It is called between tasks, and
   // a long task should call it about every 100 us.
@@ -81,6 +95,8 @@ class TaskPool {
   std::shared_ptr<QueuedJob> FindJob(Priority lowest_priority);
   void WaitForSubmission(uint32_t observed_count);
   void RunTasks(QueuedJob& job);
+  // Returns false if `job` has no unclaimed task.
+  bool RunNextTask(QueuedJob& job);
   std::unique_lock<std::mutex> LockQueue();
 
   const Duration poll_time_;
@@ -91,6 +107,10 @@ class TaskPool {
   alignas(64) std::atomic<uint32_t> submission_count_ = 0;
   alignas(64) std::atomic<int> sleeping_thread_count_ = 0;
   alignas(64) std::atomic<Duration::rep> busy_ticks_ = 0;
+  alignas(64) std::atomic<int> unfinished_urgent_job_count_ = 0;
+  // The submission count at which TryRunTask() last found no task of at least
+  // that priority.
+  alignas(64) ByPriority<uint32_t> exhausted_submission_counts_{};
   std::vector<std::thread> threads_;
 };
 

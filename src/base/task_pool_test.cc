@@ -65,6 +65,39 @@ TEST(TaskPoolTest, UrgentJobInterruptsBackgroundTask) {
   EXPECT_TRUE(finished.get_future().get());
 }
 
+TEST(TaskPoolTest, CallerRunsUrgentTasksFirstAndNoneThatMayBlock) {
+  std::vector<int> order;
+  TaskPool pool(0, "test");
+  pool.Submit({1, [&](int) { order.push_back(2); }, {}, Priority::kBackground});
+  pool.Submit({1,
+               [&](int) { order.push_back(3); },
+               {},
+               Priority::kBackground,
+               /*may_block=*/true});
+  pool.Submit({2, [&](int index) { order.push_back(index); }});
+
+  while (pool.TryRunTask()) {
+  }
+
+  EXPECT_THAT(order, ElementsAre(0, 1, 2));
+}
+
+TEST(TaskPoolTest, CallerStartsNoBackgroundTaskDuringUrgentJob) {
+  std::promise<void> started;
+  std::promise<void> released;
+  TaskPool pool(1, "test");
+  pool.Submit({1, [&](int) {
+                 started.set_value();
+                 released.get_future().wait();
+               }});
+  started.get_future().wait();
+  pool.Submit({1, [](int) {}, {}, Priority::kBackground});
+
+  EXPECT_FALSE(pool.TryRunTask());
+
+  released.set_value();
+}
+
 TEST(TaskPoolTest, CompletesAfterLastTask) {
   std::atomic<int> finished_count = 0;
   int count_at_completion = 0;

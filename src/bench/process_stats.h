@@ -12,18 +12,6 @@
 
 namespace moeserve::bench {
 
-// Restores the affinity of the calling thread on destruction.
-class AffinityGuard {
- public:
-  AffinityGuard() = default;
-  AffinityGuard(const AffinityGuard&) = delete;
-  AffinityGuard& operator=(const AffinityGuard&) = delete;
-  ~AffinityGuard() { SetAffinity(cores_).IgnoreError(); }
-
- private:
-  CoreSet cores_ = GetAffinity(0);
-};
-
 // Returns `processes` if they run on this machine, and otherwise none.
 std::vector<ServerProcess> SelectLocalProcesses(
     const std::vector<ServerProcess>& processes);

@@ -27,7 +27,7 @@ absl::Status RunExpertHost(const Flags& flags) {
   ASSIGN_OR_RETURN(const auto host,
                    ExpertHost::Start(*runtime, *store, flags.host));
   runtime->Run([&] { host->StartDrain([&] { runtime->Stop(); }); },
-               flags.host.threads.cores);
+               flags.host.threads, [&] { return host->RunIdleTask(); });
   return absl::OkStatus();
 }
 

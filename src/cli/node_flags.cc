@@ -93,9 +93,18 @@ void AddThreadFlags(CLI::App& app, ThreadOptions& options) {
              "--threads", options.count,
              "Compute threads; with --cores, the default is one per core")
           ->check(CLI::Range(1, 1024));
-  AddCoresFlag(app, "--cores", options.cores,
-               "Pin the compute threads to these cores, such as 1-7, and keep "
-               "the event loop on the others");
+  CLI::Option* cores_flag = AddCoresFlag(
+      app, "--cores", options.cores,
+      "Pin the compute threads to these cores, such as 1-7, and keep "
+      "the event loop on the others");
+  // Off by default, because it needs a core on which nothing else runs. It
+  // halves the time of a layer on one large machine, where `up` sets it. Leave
+  // it off if a tunnel or interrupts need that core. See
+  // journal/polling-event-loops.md.
+  app.add_option("--event-loop-core", options.event_loop_core,
+                 "Pin the event loop to this core, where it polls and computes "
+                 "instead of sleeping")
+      ->needs(cores_flag);
   AddSecondsFlag(app, "--poll-time", options.poll_time,
                  "How long an idle compute thread polls before it sleeps");
   app.parse_complete_callback([threads_flag, &options] {
@@ -105,6 +114,14 @@ void AddThreadFlags(CLI::App& app, ThreadOptions& options) {
       throw CLI::ValidationError(
           "--cores",
           "must be among the cores " + absl::StrJoin(allowed_cores, ","));
+    }
+    if (const auto core = options.event_loop_core;
+        core &&
+        (!allowed_cores.contains(*core) || options.cores.contains(*core))) {
+      throw CLI::ValidationError(
+          "--event-loop-core",
+          fmt::format("must be among the cores {} and not in --cores; got {}",
+                      fmt::join(allowed_cores, ","), *core));
     }
     if (threads_flag->count() == 0) options.count = options.cores.size();
   });

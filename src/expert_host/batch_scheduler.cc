@@ -43,12 +43,17 @@ void BatchScheduler::AddRows(CallPart part, Priority priority) {
   });
 }
 
+bool BatchScheduler::RunIdleTask() {
+  return (pool_ && pool_->TryRunTask()) ||
+         Clock::now() - last_batch_time_ < threads_.poll_time;
+}
+
 void BatchScheduler::StartBatches() {
   for (const Priority priority : kPriorities) {
     const Lane& lane = lanes_[priority];
     while (!lane.queue.empty() &&
            (lane.running_batch_count < kMinRunningBatchCount ||
-            lane.running_invocation_count < 2 * threads_.count)) {
+            lane.running_invocation_count < 2 * threads_.GetWorkerCount())) {
       if (!StartBatch(priority)) return;
     }
   }
@@ -71,7 +76,8 @@ bool BatchScheduler::StartBatch(Priority priority) {
 }
 
 BatchScheduler::BatchIterator BatchScheduler::FormBatch(Priority priority) {
-  if (running_batches_.empty()) busy_seconds_.SetValue(1, Clock::now());
+  last_batch_time_ = Clock::now();
+  if (running_batches_.empty()) busy_seconds_.SetValue(1, last_batch_time_);
   const auto batch = running_batches_.emplace(running_batches_.end());
   batch->priority = priority;
   std::deque<CallPart>& queue = lanes_[priority].queue;
@@ -91,7 +97,7 @@ BatchScheduler::BatchIterator BatchScheduler::FormBatch(Priority priority) {
     batch->replies.push_back(AllocateReply(part, rows));
   }
   batch->computation.emplace(shape_, arena_, layer, std::move(rows),
-                             threads_.count);
+                             threads_.GetWorkerCount());
   return batch;
 }
 

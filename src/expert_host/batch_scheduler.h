@@ -35,6 +35,10 @@ class BatchScheduler {
   // The part's experts must stay warm until it is complete.
   void AddRows(CallPart part, Priority priority);
 
+  // Runs one queued task, if any. Returns whether the event loop should keep
+  // polling, which it should for the poll time after a call.
+  bool RunIdleTask();
+
   // Returns the executed calls of each expert of `layer`.
   const ExpertCallCounts& GetExpertCallCounts(int layer) const {
     return expert_call_counts_[layer];
@@ -84,6 +88,7 @@ class BatchScheduler {
   const CompletionHandler on_complete_;
   ByPriority<Lane> lanes_;
   bool is_start_posted_ = false;
+  TimePoint last_batch_time_;
   std::list<RunningBatch> running_batches_;
   std::vector<ExpertCallCounts> expert_call_counts_;  // By layer.
   TimeIntegral busy_seconds_;

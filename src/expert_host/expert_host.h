@@ -33,6 +33,9 @@ class ExpertHost {
   // have stopped, or until a timeout. Then calls `on_drained`.
   void StartDrain(std::function<void()> on_drained);
 
+  // See BatchScheduler::RunIdleTask().
+  bool RunIdleTask() { return processor_.scheduler().RunIdleTask(); }
+
   void ApplyDirective(const wire::HostDirective& directive);
   wire::ExpertHostReport MakeReport();
 

@@ -129,7 +129,7 @@ class LocalCluster {
     ASSIGN_OR_RETURN(
         const LedgerServices ledger,
         PlanLedgerServices(options_.ledger_replica_count, directory_, ports_));
-    RETURN_IF_ERROR(StartServices(ledger.services));
+    RETURN_IF_ERROR(StartServices(ledger.services, nodes.other_cores));
     ASSIGN_OR_RETURN(const ModelConfig model,
                      PrepareModel(options_, model_directory));
     ASSIGN_OR_RETURN(const json::array tenants, PrepareLedger(ledger));
@@ -137,7 +137,7 @@ class LocalCluster {
     ASSIGN_OR_RETURN(const auto admin_key, directory_.ReadSecret(kAdminKey));
     ASSIGN_OR_RETURN(const auto metrics_password,
                      directory_.ReadSecret(kMetricsPassword));
-    RETURN_IF_ERROR(StartServices(nodes.services));
+    RETURN_IF_ERROR(StartServices(nodes.services, nodes.other_cores));
     const int node_count = nodes.services.size() - options_.controllers.count;
     RETURN_IF_ERROR(supervisor_.WaitUntil(
         std::bind_front(CheckReadiness, nodes.gateway_urls, admin_key,
@@ -159,9 +159,20 @@ class LocalCluster {
     return absl::OkStatus();
   }
 
-  absl::Status StartServices(const std::vector<Service>& services) {
-    for (const Service& service : services) {
-      RETURN_IF_ERROR(supervisor_.Start(service));
+  // A service without compute threads inherits the affinity `other_cores`.
+  absl::Status StartServices(const std::vector<Service>& services,
+                             const CoreSet& other_cores) {
+    for (Service service : services) {
+      if (service.role != "orchestrator" && service.role != "expert-host") {
+        service.start =
+            [start = service.start,
+             other_cores]() -> absl::StatusOr<std::unique_ptr<ChildProcess>> {
+          const AffinityGuard guard;
+          RETURN_IF_ERROR(SetAffinity(other_cores));
+          return start();
+        };
+      }
+      RETURN_IF_ERROR(supervisor_.Start(std::move(service)));
     }
     return absl::OkStatus();
   }

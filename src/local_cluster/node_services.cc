@@ -22,7 +22,8 @@ struct Role {
   std::string name;
   RoleOptions options;
   Flags flags;
-  bool has_compute_threads = false;
+  std::vector<ThreadOptions>
+      threads;  // By process; empty if it computes nothing.
   std::vector<std::string> addresses;
 };
 
@@ -47,6 +48,22 @@ absl::StatusOr<std::vector<std::string>> ReserveAddresses(
   return addresses;
 }
 
+Flags GetThreadFlags(const Role& role, int index, bool is_pinning_disabled) {
+  const ThreadOptions& threads = role.threads[index];
+  if (is_pinning_disabled) {
+    return {{"--threads", std::to_string(threads.GetWorkerCount())}};
+  }
+  Flags flags = {{"--cores", fmt::format("{}", fmt::join(threads.cores, ","))}};
+  // The user's --cores may include the event loop's core.
+  if (threads.event_loop_core &&
+      std::ranges::none_of(role.options.flags, [](const std::string& flag) {
+        return flag.starts_with("--cores");
+      })) {
+    flags["--event-loop-core"] = std::to_string(*threads.event_loop_core);
+  }
+  return flags;
+}
+
 std::vector<std::string> BuildCommand(const Role& role, Flags flags) {
   flags.insert(role.flags.begin(), role.flags.end());
   for (const std::string& flag : role.options.flags) {
@@ -63,7 +80,8 @@ std::vector<std::string> BuildCommand(const Role& role, Flags flags) {
 }
 
 std::vector<Role> DescribeRoles(const ClusterOptions& options,
-                                const DataDirectory& directory) {
+                                const DataDirectory& directory,
+                                const CoreLayout& layout) {
   const size_t kv_memory_bytes =
       GetPhysicalMemoryBytes() / 2 / options.orchestrators.count;
   const std::string ledger_url_file = directory.GetSecretFile(kLedgerUrl);
@@ -71,18 +89,17 @@ std::vector<Role> DescribeRoles(const ClusterOptions& options,
   if (options.block_size.has_value()) {
     controller_flags["--block-size"] = std::to_string(*options.block_size);
   }
-  return {
-      {"controller", options.controllers, controller_flags},
-      {"expert-host", options.expert_hosts, {}, /*has_compute_threads=*/true},
-      {"orchestrator",
-       options.orchestrators,
-       {{"--kv-memory", std::to_string(kv_memory_bytes)},
-        {"--local-experts", ""}},
-       /*has_compute_threads=*/true},
-      {"gateway",
-       options.gateways,
-       {{"--ledger-url-file", ledger_url_file},
-        {"--admin-key-file", directory.GetSecretFile(kAdminKey)}}}};
+  return {{"controller", options.controllers, controller_flags},
+          {"expert-host", options.expert_hosts, {}, layout.expert_hosts},
+          {"orchestrator",
+           options.orchestrators,
+           {{"--kv-memory", std::to_string(kv_memory_bytes)},
+            {"--local-experts", ""}},
+           layout.orchestrators},
+          {"gateway",
+           options.gateways,
+           {{"--ledger-url-file", ledger_url_file},
+            {"--admin-key-file", directory.GetSecretFile(kAdminKey)}}}};
 }
 
 }  // namespace
@@ -98,7 +115,9 @@ absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
     return absl::InvalidArgumentError(
         "--demo cannot be combined with --gateway-flag=--tls-certificate-file");
   }
-  std::vector<Role> roles = DescribeRoles(options, directory);
+  const CoreLayout layout = PlanCoreLayout(
+      GetAffinity(0), options.orchestrators.count, options.expert_hosts.count);
+  std::vector<Role> roles = DescribeRoles(options, directory, layout);
   // The gateways go first, so that no free port is picked from theirs.
   for (auto role = roles.rbegin(); role != roles.rend(); ++role) {
     const int first_port = role->name == "gateway" ? options.port : 0;
@@ -111,7 +130,9 @@ absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
       {"--metrics-password-file", directory.GetSecretFile(kMetricsPassword)},
       {"--controllers", fmt::format("{}", fmt::join(roles[0].addresses, ","))}};
 
-  NodeServices nodes;
+  NodeServices nodes{.other_cores = options.is_pinning_disabled
+                                        ? GetAffinity(0)
+                                        : layout.other_cores};
   for (const Role& role : roles) {
     ASSIGN_OR_RETURN(const auto metrics_addresses,
                      ReserveAddresses(role.options.count, 0, ports));
@@ -120,20 +141,14 @@ absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
       flags["--listen"] = role.addresses[index];
       flags["--metrics-listen"] = metrics_addresses[index];
       flags["--machine"] = service.name;
-      flags.erase("--cores");
-      flags.erase("--threads");
-      if (role.has_compute_threads) {
-        const CoreSet cores =
-            ChooseComputeCores(GetAffinity(0), index, role.options.count);
-        if (options.is_pinning_disabled) {
-          flags["--threads"] = std::to_string(cores.size());
-        } else {
-          flags["--cores"] = fmt::format("{}", fmt::join(cores, ","));
-        }
+      Flags process_flags = flags;
+      if (!role.threads.empty()) {
+        process_flags.merge(
+            GetThreadFlags(role, index, options.is_pinning_disabled));
       }
       service.start = std::bind_front(
           ChildProcess::Start,
-          ProcessOptions{.command = BuildCommand(role, flags),
+          ProcessOptions{.command = BuildCommand(role, process_flags),
                          .log_file = directory.GetLogFile(service.name)});
       service.details = {
           {"address", role.addresses[index]},

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/machine.h"
 #include "local_cluster/cluster_options.h"
 #include "local_cluster/data_directory.h"
 #include "supervisor/port_allocator.h"
@@ -14,6 +15,8 @@ namespace moeserve {
 struct NodeServices {
   std::vector<Service> services;  // In the order in which to start them.
   std::vector<std::string> gateway_urls;
+  // For the processes without compute threads, PostgreSQL included.
+  CoreSet other_cores;
 };
 
 // Reserves the ports and builds the command line of every moeserve process.

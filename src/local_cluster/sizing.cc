@@ -1,29 +1,51 @@
 #include "local_cluster/sizing.h"
 
 #include <algorithm>
-#include <iterator>
+#include <span>
 
 namespace moeserve {
 namespace {
 
-// With fewer cores the event loops are mostly idle, and preempting the compute
-// threads costs less than reserving cores.
-constexpr int kMinCoreCountWithReserve = 20;
-// For the event loops of an orchestrator, an expert host and a gateway.
-constexpr int kReservedCoreCount = 3;
+// An event loop's core serves only its own process, so it idles at times.
+constexpr int kMinCoresPerEventLoopCore = 4;
+
+// `event_loop_cores` is empty or has one core for each process.
+std::vector<ThreadOptions> DivideCores(std::span<const int> compute_cores,
+                                       std::span<const int> event_loop_cores,
+                                       size_t process_count) {
+  std::vector<ThreadOptions> processes(process_count);
+  for (size_t index = 0; index < process_count; ++index) {
+    const size_t begin = compute_cores.size() * index / process_count;
+    const size_t end =
+        std::max(begin + 1, compute_cores.size() * (index + 1) / process_count);
+    ThreadOptions& threads = processes[index];
+    threads.cores = {compute_cores.begin() + begin,
+                     compute_cores.begin() + end};
+    threads.count = threads.cores.size();
+    if (!event_loop_cores.empty())
+      threads.event_loop_core = event_loop_cores[index];
+  }
+  return processes;
+}
 
 }  // namespace
 
-CoreSet ChooseComputeCores(const CoreSet& cores, int process_index,
-                           int process_count) {
-  const int reserved_count =
-      cores.size() >= kMinCoreCountWithReserve ? kReservedCoreCount : 0;
-  const int compute_count = cores.size() - reserved_count;
-  const int begin = compute_count * process_index / process_count;
-  const int end =
-      std::max(begin + 1, compute_count * (process_index + 1) / process_count);
-  return {std::next(cores.begin(), reserved_count + begin),
-          std::next(cores.begin(), reserved_count + end)};
+CoreLayout PlanCoreLayout(const CoreSet& cores, int orchestrator_count,
+                          int expert_host_count) {
+  const std::vector<int> core_list(cores.begin(), cores.end());
+  const int process_count = orchestrator_count + expert_host_count;
+  const bool has_event_loop_cores =
+      cores.size() >= kMinCoresPerEventLoopCore * process_count;
+  const auto event_loop_cores =
+      std::span(core_list).first(has_event_loop_cores ? process_count : 0);
+  const auto compute_cores =
+      std::span(core_list).subspan(event_loop_cores.size());
+  const int split_index = has_event_loop_cores ? orchestrator_count : 0;
+  return {DivideCores(compute_cores, event_loop_cores.first(split_index),
+                      orchestrator_count),
+          DivideCores(compute_cores, event_loop_cores.subspan(split_index),
+                      expert_host_count),
+          {compute_cores.begin(), compute_cores.end()}};
 }
 
 }  // namespace moeserve

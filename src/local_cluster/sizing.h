@@ -1,18 +1,26 @@
 #ifndef MOESERVE_LOCAL_CLUSTER_SIZING_H_
 #define MOESERVE_LOCAL_CLUSTER_SIZING_H_
 
-#include "base/machine.h"
+#include <vector>
+
+#include "base/task_pool.h"
 
 namespace moeserve {
 
-// Returns the cores for the compute threads of process `process_index` among
-// `process_count` processes of one role, on a machine with `cores`.
-//
-// Orchestrators and expert hosts each get all compute cores, so that neither
-// role idles while the other is the bottleneck. On a large machine a few cores
-// are reserved for the event loops, the gateways and PostgreSQL.
-CoreSet ChooseComputeCores(const CoreSet& cores, int process_index,
-                           int process_count);
+// Where the processes of one machine run.
+struct CoreLayout {
+  // The `count` of each is that of its `cores`.
+  std::vector<ThreadOptions> orchestrators;
+  std::vector<ThreadOptions> expert_hosts;
+  // For gateways, controllers and PostgreSQL: all but the event loops' cores.
+  CoreSet other_cores;
+};
+
+// Orchestrators divide the compute cores among themselves, and so do expert
+// hosts, so that neither role idles while the other is the bottleneck. If there
+// are enough `cores`, each of their event loops gets one of its own.
+CoreLayout PlanCoreLayout(const CoreSet& cores, int orchestrator_count,
+                          int expert_host_count);
 
 }  // namespace moeserve
 

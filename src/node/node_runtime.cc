@@ -46,10 +46,16 @@ NodeRuntime::NodeRuntime(NodeOptions options, uint64_t model_fingerprint)
   }
 }
 
+void NodeRuntime::Run(const std::function<void()>& start_drain) {
+  Run(start_drain, {}, nullptr);
+}
+
 void NodeRuntime::Run(const std::function<void()>& start_drain,
-                      const CoreSet& compute_cores) {
+                      const ThreadOptions& threads,
+                      const std::function<bool()>& run_idle_task) {
   CoreSet cores = GetAffinity(0);
-  std::erase_if(cores, [&](int core) { return compute_cores.contains(core); });
+  std::erase_if(cores, [&](int core) { return threads.cores.contains(core); });
+  if (threads.event_loop_core) cores = {*threads.event_loop_core};
   if (!cores.empty()) SetAffinity(cores).IgnoreError();
   boost::asio::signal_set signals(event_loop_, SIGTERM, SIGINT);
   signals.async_wait([&](boost::system::error_code error, int /*signal*/) {
@@ -58,6 +64,10 @@ void NodeRuntime::Run(const std::function<void()>& start_drain,
     signals.async_wait([this](auto /*error*/, int /*signal*/) { Stop(); });
     start_drain();
   });
+  while (threads.event_loop_core && !event_loop_.stopped()) {
+    event_loop_.poll();
+    if (!run_idle_task()) event_loop_.run_one();
+  }
   event_loop_.run();
 }
 

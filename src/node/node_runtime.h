@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "base/machine.h"
+#include "base/task_pool.h"
 #include "rpc/connection.h"
 #include "rpc/endpoint.h"
 
@@ -42,9 +42,15 @@ class NodeRuntime {
   // Runs the event loop on this thread until Stop(). The first SIGTERM or
   // SIGINT calls `start_drain`, which must lead to Stop(); the second stops at
   // once.
-  // The thread avoids `compute_cores` if it has others.
+  void Run(const std::function<void()>& start_drain);
+
+  // Like Run(), for a role with compute threads. The event loop avoids their
+  // cores if it has others. With an `event_loop_core`, it calls `run_idle_task`
+  // whenever no handler is ready, and sleeps only if that returns false.
   void Run(const std::function<void()>& start_drain,
-           const CoreSet& compute_cores = {});
+           const ThreadOptions& threads,
+           const std::function<bool()>& run_idle_task);
+
   void Stop() { event_loop_.stop(); }  // Thread-safe.
 
   // Returns the address of this node, given the port that it has bound. It is

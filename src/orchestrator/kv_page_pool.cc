@@ -65,13 +65,14 @@ void KvPagePool::PrefaultSlabs(TaskPool& task_pool) {
     if (std::exchange(slabs_[index].is_resident, true)) continue;
     ++resident_slab_count_;
     ++prefault_job_count_;
-    task_pool.Submit(
-        {static_cast<int>(slab_size_ / kHugePageSize),
-         [this, index](int task_index) {
-           memory_.Populate(index * slab_size_ + task_index * kHugePageSize,
+    task_pool.Submit({static_cast<int>(slab_size_ / kHugePageSize),
+                      [this, index](int task_index) {
+                        memory_.Populate(
+                            index * slab_size_ + task_index * kHugePageSize,
                             kHugePageSize);
-         },
-         [this] { --prefault_job_count_; }, Priority::kBackground});
+                      },
+                      [this] { --prefault_job_count_; }, Priority::kBackground,
+                      /*may_block=*/true});
   }
 }
 

@@ -110,7 +110,8 @@ void LayerPipeline::FinishStep(const std::shared_ptr<Cohort>& cohort) {
   const int layer = cohort->step->layer();
   layers_[layer].is_computing = false;
   ++statistics_.step_count;
-  statistics_.step_time += Clock::now() - cohort->start_time;
+  last_step_time_ = Clock::now();
+  statistics_.step_time += last_step_time_ - cohort->start_time;
   if (layer + 1 == layers_.size()) {
     std::erase(cohorts_, cohort);
     SegmentList& segments = cohort->step->segments();

@@ -54,6 +54,7 @@ class LayerPipeline {
   int GetActiveCohortCount(Duration stall_time) const;
 
   double in_flight_cost() const { return in_flight_cost_; }
+  TimePoint last_step_time() const { return last_step_time_; }
   const PipelineStatistics& statistics() const { return statistics_; }
 
  private:
@@ -94,6 +95,7 @@ class LayerPipeline {
   int max_row_count_ = kMaxExpertBatchRowCount;
   int in_flight_segment_count_ = 0;
   double in_flight_cost_ = 0;
+  TimePoint last_step_time_;  // When it finished.
   PipelineStatistics statistics_;
   std::optional<PeriodicTimer> straggler_timer_;
 };

@@ -34,7 +34,7 @@ class Orchestrator {
                const Decoder& decoder, const Tokenizer& tokenizer,
                std::unique_ptr<KvPagePool> page_pool)
       : runtime_(runtime),
-        thread_count_(options.scheduler.threads.count),
+        thread_count_(options.scheduler.threads.GetWorkerCount()),
         kv_cache_(std::move(page_pool),
                   options.prefix_cache_fraction * options.kv_memory_bytes),
         expert_client_(runtime, decoder.config(), options.expert_client),
@@ -78,6 +78,8 @@ class Orchestrator {
                  thread_count_, GetInstructionSet());
     return absl::OkStatus();
   }
+
+  bool RunIdleTask() { return scheduler_.RunIdleTask(); }
 
   void StartDrain() {
     drain_deadline_ = Clock::now() + kDrainTimeout;
@@ -241,8 +243,8 @@ absl::Status RunOrchestrator(const OrchestratorOptions& options) {
   Orchestrator orchestrator(*runtime, options, *decoder, tokenizer,
                             std::move(page_pool));
   RETURN_IF_ERROR(orchestrator.Start());
-  runtime->Run([&] { orchestrator.StartDrain(); },
-               options.scheduler.threads.cores);
+  runtime->Run([&] { orchestrator.StartDrain(); }, options.scheduler.threads,
+               [&] { return orchestrator.RunIdleTask(); });
   return absl::OkStatus();
 }
 

@@ -70,11 +70,11 @@ PacingPolicy::PacingPolicy(const ModelConfig& config,
       decode_row_cost_(CostModel(config).GetDecodeCost(kTypicalPosition)),
       local_prefill_seconds_(GetLocalPrefillSeconds(config)),
       windows_{
-          .urgent = {options.threads.count * ToSeconds(options.gap_limit) /
-                         layer_count_,
+          .urgent = {options.threads.GetWorkerCount() *
+                         ToSeconds(options.gap_limit) / layer_count_,
                      CostModel(config).GetDecodeCost(config.context_length)},
-          .background = {0.7 * options.threads.count * kRemotePrefillSeconds /
-                             layer_count_,
+          .background = {0.7 * options.threads.GetWorkerCount() *
+                             kRemotePrefillSeconds / layer_count_,
                          64 * prefill_row_cost_}} {}
 
 void PacingPolicy::Update(Duration round_trip_time, double prefill_cost,
@@ -166,7 +166,7 @@ Duration PacingPolicy::GetDecodePeriod() const {
 int PacingPolicy::GetDecodeCohortCount(double decode_cost) const {
   if (options_.cohort_count > 0) return options_.cohort_count;
   const double compute_seconds =
-      layer_count_ * decode_cost / options_.threads.count;
+      layer_count_ * decode_cost / options_.threads.GetWorkerCount();
   const double available_seconds =
       std::max(ToSeconds(GetTargetPassTime(Priority::kUrgent) - network_time_),
                kMinComputeGapFraction * ToSeconds(options_.gap_limit));

@@ -153,6 +153,13 @@ void Scheduler::PublishPrefix(const Sequence& sequence) {
                                   sequence.page_table.pages(), Clock::now());
 }
 
+bool Scheduler::RunIdleTask() {
+  return pool_.TryRunTask() ||
+         Clock::now() - std::max(pipelines_.urgent.last_step_time(),
+                                 pipelines_.background.last_step_time()) <
+             options_.threads.poll_time;
+}
+
 SchedulerStatistics Scheduler::GetStatistics() const {
   SchedulerStatistics statistics = statistics_;
   statistics.busy_time = pool_.GetBusyTime();

@@ -55,6 +55,10 @@ class Scheduler {
   // cache.
   void PublishPrefix(const Sequence& sequence);
 
+  // Runs one queued task, if any. Returns whether the event loop should keep
+  // polling, which it should for the poll time after a step.
+  bool RunIdleTask();
+
   SchedulerStatistics GetStatistics() const;
 
  private:

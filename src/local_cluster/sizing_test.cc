@@ -1,0 +1,31 @@
+#include "local_cluster/sizing.h"
+
+#include "gmock/gmock.h"
+
+namespace moeserve {
+namespace {
+
+using ::testing::ElementsAre;
+
+TEST(SizingTest, GivesEachEventLoopACoreOfItsOwn) {
+  const CoreLayout layout = PlanCoreLayout({2, 3, 4, 5, 6, 7, 8, 9}, 1, 1);
+
+  EXPECT_EQ(layout.orchestrators[0].event_loop_core, 2);
+  EXPECT_EQ(layout.expert_hosts[0].event_loop_core, 3);
+  EXPECT_THAT(layout.other_cores, ElementsAre(4, 5, 6, 7, 8, 9));
+  EXPECT_EQ(layout.orchestrators[0].cores, layout.other_cores);
+  EXPECT_EQ(layout.expert_hosts[0].cores, layout.other_cores);
+}
+
+TEST(SizingTest, SharesAllCoresOfASmallMachine) {
+  const CoreLayout layout = PlanCoreLayout({0, 1}, 1, 3);
+
+  EXPECT_EQ(layout.orchestrators[0].event_loop_core, std::nullopt);
+  EXPECT_THAT(layout.orchestrators[0].cores, ElementsAre(0, 1));
+  EXPECT_THAT(layout.expert_hosts[1].cores, ElementsAre(0));
+  EXPECT_THAT(layout.expert_hosts[2].cores, ElementsAre(1));
+  EXPECT_THAT(layout.other_cores, ElementsAre(0, 1));
+}
+
+}  // namespace
+}  // namespace moeserve
