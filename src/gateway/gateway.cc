@@ -71,6 +71,10 @@ absl::Status Gateway::CreateRequestServices(const ModelConfig& config,
           [this] {
             UpdateQuotaLimits();
             responders_->InterruptUnauthorized();
+          },
+      .relay =
+          [this](const wire::OwnerCall& call, LedgerRelay::Callback callback) {
+            ledger_relay_->Send(call, std::move(callback));
           }};
   ASSIGN_OR_RETURN(ledger_,
                    Ledger::Create(runtime_.event_loop(), options_.ledger,
@@ -133,10 +137,13 @@ absl::Status Gateway::StartListening() {
       server_,
       HttpServer::Listen(runtime_.event_loop(), runtime_.options().listen,
                          options_.http, tls_context, std::move(handlers)));
-  ASSIGN_OR_RETURN(
-      gossip_, QuotaGossip::Listen(runtime_.event_loop(), options_.peer_listen,
-                                   runtime_.connection_options(), quotas_));
-  peer_address_ = runtime_.GetAdvertisedAddress(gossip_->GetPort());
+  ASSIGN_OR_RETURN(peers_,
+                   PeerMesh::Listen(runtime_.event_loop(), options_.peer_listen,
+                                    runtime_.connection_options()));
+  gossip_.emplace(*peers_, quotas_);
+  ledger_relay_.emplace(
+      *peers_, std::bind_front(&Ledger::ServeRelayedCall, ledger_.get()));
+  peer_address_ = runtime_.GetAdvertisedAddress(peers_->GetPort());
   const std::string address = runtime_.GetAdvertisedAddress(GetPort());
   agent_.emplace(
       runtime_,
@@ -152,7 +159,7 @@ absl::Status Gateway::StartListening() {
 
 void Gateway::HandleTable(const wire::ClusterTable& table) {
   orchestrators_.SetMembers(table);
-  gossip_->SetMembers(table, peer_address_);
+  peers_->SetMembers(table, peer_address_);
   has_expert_host_ = std::ranges::count(table.members(), wire::ROLE_EXPERT_HOST,
                                         &wire::Member::role) > 0;
 }

@@ -8,6 +8,7 @@
 
 #include "cluster/cluster_agent.h"
 #include "gateway/generation_endpoints.h"
+#include "gateway/ledger_relay.h"
 #include "http/http_server.h"
 #include "node/node_runtime.h"
 #include "quota/quota_gossip.h"
@@ -73,7 +74,9 @@ class Gateway {
   BodyWorker worker_;
   std::optional<GenerationEndpoints> generation_endpoints_;
   std::optional<Router> router_;
-  std::unique_ptr<QuotaGossip> gossip_;
+  std::unique_ptr<PeerMesh> peers_;
+  std::optional<QuotaGossip> gossip_;
+  std::optional<LedgerRelay> ledger_relay_;
   std::string peer_address_;
   std::optional<ClusterAgent> agent_;
   bool has_expert_host_ = false;

@@ -170,6 +170,7 @@ void RequestRunner::BecomeReady() {
 void RequestRunner::Own(const Ownership& ownership) {
   spdlog::debug("claimed request_id={} epoch={}", ownership.request_id,
                 ownership.epoch);
+  SettleSupersededOwnership(checkpoint_count_);
   ownership_ = ownership;
   checkpoint_count_ = 0;
   context_.owners[std::pair(ownership.request_id, ownership.epoch)] = this;
@@ -180,6 +181,13 @@ Ownership RequestRunner::Disown() {
   return *std::exchange(ownership_, std::nullopt);
 }
 
+void RequestRunner::SettleSupersededOwnership(int delivered_count) {
+  if (!superseded_ownership_) return;
+  context_.ledger.Settle(*std::exchange(superseded_ownership_, std::nullopt),
+                         std::span(source_.tokens()).first(delivered_count),
+                         MakeFailedSettlement(MakeSupersededError()), nullptr);
+}
+
 void RequestRunner::HandleNotice(OwnerNotice notice) {
   if (notice == OwnerNotice::kCancelRequested) {
     is_cancel_requested_ = true;
@@ -187,8 +195,7 @@ void RequestRunner::HandleNotice(OwnerNotice notice) {
   } else if (idempotency_key_.key.empty() || is_cancel_requested_) {
     Fail(MakeSupersededError());
   } else {
-    context_.ledger.Settle(
-        Disown(), {}, MakeFailedSettlement(MakeSupersededError()), nullptr);
+    superseded_ownership_ = Disown();
     phase_ = Phase::kClaiming;
     WaitForOtherOwner();
   }
@@ -215,10 +222,11 @@ void RequestRunner::ClaimIfEnded(const RequestRecord& record) {
 }
 
 void RequestRunner::Checkpoint(int delivered_count) {
-  if (!ownership_ || delivered_count <= checkpoint_count_) return;
+  const auto& ownership = ownership_ ? ownership_ : superseded_ownership_;
+  if (!ownership || delivered_count <= checkpoint_count_) return;
   checkpoint_count_ = delivered_count;
   context_.ledger.Checkpoint(
-      *ownership_, std::span(source_.tokens()).first(delivered_count));
+      *ownership, std::span(source_.tokens()).first(delivered_count));
 }
 
 void RequestRunner::Settle(int delivered_count,
@@ -228,6 +236,7 @@ void RequestRunner::Settle(int delivered_count,
   delivered_count_ = delivered_count;
   error_ = error;
   source_.Release();
+  SettleSupersededOwnership(delivered_count);
   // A complete delivery is billed when the claim in progress returns.
   if (error_ || !is_claiming) SendSettlement();
 }
@@ -248,40 +257,38 @@ void RequestRunner::SendSettlement() {
   context_.ledger.Settle(
       Disown(), std::span(source_.tokens()).first(delivered_count_),
       std::move(settlement),
-      [weak_self =
-           weak_from_this()](const absl::StatusOr<RequestRecord>& record) {
+      [weak_self = weak_from_this()](const absl::StatusOr<Outcome>& outcome) {
         if (const auto self = weak_self.lock()) {
-          self->HandleSettlement(record);
+          self->HandleSettlement(outcome);
           self->on_change_();
         }
       });
 }
 
-void RequestRunner::HandleSettlement(
-    const absl::StatusOr<RequestRecord>& record) {
-  if (absl::IsAborted(record.status()) && !error_ && !is_cancel_requested_ &&
+void RequestRunner::HandleSettlement(const absl::StatusOr<Outcome>& outcome) {
+  if (absl::IsAborted(outcome.status()) && !error_ && !is_cancel_requested_ &&
       !idempotency_key_.key.empty()) {
     return WaitForOtherOwner();
   }
   phase_ = Phase::kSettled;
-  if (!record.ok()) {
+  if (!outcome.ok()) {
     spdlog::info("settlement is not confirmed: {}; request_id={}",
-                 record.status().ToString(), content_.header.id);
-    if (!error_) error_ = ConvertLedgerError(record.status());
+                 outcome.status().ToString(), content_.header.id);
+    if (!error_) error_ = ConvertLedgerError(outcome.status());
     return;
   }
-  spdlog::debug("settled request_id={} status={}", record->id,
-                GetStatusName(record->status));
-  if (record->status == RequestStatus::kCancelled) error_.reset();
+  spdlog::debug("settled request_id={} status={}", content_.header.id,
+                GetStatusName(outcome->status));
+  if (outcome->status == RequestStatus::kCancelled) error_.reset();
   const TokenUsage previous_usage =
-      std::exchange(usage_, ConvertUsage(record->usage));
+      std::exchange(usage_, ConvertUsage(outcome->usage));
   tenant_report_.set_completion_tokens_total(
       tenant_report_.completion_tokens_total() + usage_.completion_tokens -
       previous_usage.completion_tokens);
   tenant_report_.set_expert_calls_total(tenant_report_.expert_calls_total() +
                                         usage_.expert_calls -
                                         previous_usage.expert_calls);
-  context_.metrics.RecordOutcome(record->status);
+  context_.metrics.RecordOutcome(outcome->status);
   context_.metrics.request_seconds.Observe(
       ToSeconds(Clock::now() - arrival_time_));
 }

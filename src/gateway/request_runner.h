@@ -93,11 +93,12 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   void HandleTakeover(const Claim& claim);
   void Own(const Ownership& ownership);
   Ownership Disown();
+  void SettleSupersededOwnership(int delivered_count);
   void WaitForOtherOwner();
   void ClaimIfEnded(const RequestRecord& record);
   void BecomeReady();
   void SendSettlement();
-  void HandleSettlement(const absl::StatusOr<RequestRecord>& record);
+  void HandleSettlement(const absl::StatusOr<Outcome>& outcome);
   void Fail(ApiError error);
 
   RequestContext& context_;
@@ -117,6 +118,9 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   std::optional<ApiError> error_;
   // Absent in kReady if the request is completed and is only being read again.
   std::optional<Ownership> ownership_;
+  // Kept while the runner waits for another owner, because the client may still
+  // acknowledge tokens.
+  std::optional<Ownership> superseded_ownership_;
   int checkpoint_count_ = 0;
   int delivered_count_ = 0;  // The argument of Settle().
   TokenUsage usage_;         // As last seen in the ledger.

@@ -154,6 +154,39 @@ TEST_F(StreamTest, OnlyValidResumeSupersedesRunningStream) {
   ExpectRecord(id_, "completed", CountCalls(10));
 }
 
+TEST_F(StreamTest, SupersededStreamBillsWhatOnlyItDelivered) {
+  FakeExchange& original = StartPartialStream(0);
+  FakeExchange& client = Resume(id_, 1);
+  client.SetAcknowledgementLimit(0);
+  WaitUntil([&] { return client.has_response(); });
+  client.Disconnect();
+
+  original.SetAcknowledgementLimit(6);
+
+  WaitForEnd(original);
+  WaitForEnd(client);
+  ExpectRecord(id_, "failed", CountCalls(6));
+}
+
+TEST_F(StreamTest, PausedRepeatBillsTokensAcknowledgedDuringItsPause) {
+  orchestrator_->SetTokenLimit(6);
+  FakeExchange& original = StartStream(10, {{"idempotency-key", "key"}});
+  original.SetAcknowledgementLimit(0);
+  WaitForEvents(original, 6);
+  id_ = original.GetHeader("x-request-id");
+  FakeExchange& client = Resume(id_, 1);
+  client.SetAcknowledgementLimit(0);
+  WaitUntil(
+      [&] { return client.has_response() && context_->owners.size() == 1; });
+
+  original.SetAcknowledgementLimit(6);
+  original.Disconnect();
+  WaitForEnd(original);
+  Disconnect(client);
+
+  ExpectRecord(id_, "failed", CountCalls(6));
+}
+
 TEST_F(StreamTest, CancelEndsStreamWithUsageAndForbidsResume) {
   FakeExchange& client = StartPartialStream();
 

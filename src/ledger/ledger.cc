@@ -55,7 +55,8 @@ class PostgresLedger : public Ledger {
             {0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 5})),
         tenant_watcher_(event_loop, options, tenants,
                         std::move(listener.on_tenants_changed)),
-        owner_(event_loop, options, lease_id,
+        owner_channel_(event_loop, options, std::move(listener.relay)),
+        owner_(owner_channel_, options, lease_id,
                std::move(listener.on_owner_notice)),
         claim_worker_(event_loop,
                       GetWorkerOptions(options.url, "claims", options.timeout)),
@@ -71,8 +72,9 @@ class PostgresLedger : public Ledger {
         releases_(claim_worker_, ReleaseClaims),
         cancels_(query_worker_, CancelRequests),
         lookups_(query_worker_, FindRequests),
+        raises_(query_worker_, RecordProgress),
         timer_(event_loop, kTickInterval, [this] { Tick(); }) {
-    if (tenants.tenants != nullptr) owner_.RecordRenewal(Clock::now());
+    if (tenants.tenants != nullptr) owner_channel_.RecordRenewal(Clock::now());
   }
 
   bool IsAvailable() const override {
@@ -105,11 +107,23 @@ class PostgresLedger : public Ledger {
     owner_.Checkpoint(ownership, delivered_tokens);
   }
 
+  void RaisePosition(const std::string& request_id,
+                     std::span<const TokenId> tokens) override {
+    wire::RequestProgress progress;  // No ownership has its epoch, 0.
+    progress.set_request_id(request_id);
+    progress.mutable_tokens()->Add(tokens.begin(), tokens.end());
+    raises_.Add(std::move(progress), [](const ItemResult&) {});
+  }
+
   void Settle(const Ownership& ownership,
               std::span<const TokenId> delivered_tokens, Settlement settlement,
-              Callback<RequestRecord> callback) override {
-    owner_.Settle(ownership, delivered_tokens, std::move(settlement),
-                  std::move(callback));
+              Callback<Outcome> callback) override {
+    owner_.Settle(ownership, delivered_tokens, settlement, std::move(callback));
+  }
+
+  void ServeRelayedCall(wire::OwnerCall call,
+                        Callback<wire::OwnerReply> callback) override {
+    owner_channel_.ServeRelayedCall(std::move(call), std::move(callback));
   }
 
   void Cancel(TenantId tenant_id, const std::string& request_id,
@@ -257,6 +271,7 @@ class PostgresLedger : public Ledger {
     if (now >= maintenance_time_) Maintain();
     available_gauge_.Set(IsAvailable() ? 1 : 0);
     queue_gauge_.Set(owner_.GetQueueSize());
+    owner_channel_.Advance(now);
     owner_.Tick(now);
   }
 
@@ -265,6 +280,7 @@ class PostgresLedger : public Ledger {
   prometheus::Gauge& queue_gauge_;
   prometheus::Histogram& claim_histogram_;
   TenantWatcher tenant_watcher_;
+  OwnerChannel owner_channel_;
   RequestOwner owner_;
   postgres::Worker claim_worker_;
   postgres::Worker query_worker_;
@@ -275,6 +291,7 @@ class PostgresLedger : public Ledger {
   RequestBatcher<RequestReference> releases_;
   RequestBatcher<CancelItem> cancels_;
   RequestBatcher<RequestQuery> lookups_;
+  RequestBatcher<wire::RequestProgress> raises_;
   int unreleased_claim_count_ = 0;
   std::vector<std::function<void()>> retries_;  // Run at the next tick.
   TimePoint maintenance_time_;
@@ -285,9 +302,10 @@ absl::StatusOr<TenantWatcher::Snapshot> StartLease(const LedgerOptions& options,
                                                    LeaseId lease_id) {
   ASSIGN_OR_RETURN(postgres::Connection connection, OpenLedger(options.url));
   connection.set_deadline(Clock::now() + options.timeout);
-  RETURN_IF_ERROR(
-      PollNotices(connection, lease_id, {}, /*should_renew_lease=*/true)
-          .status());
+  wire::OwnerCall renewal;
+  renewal.set_lease_id(lease_id);
+  renewal.set_should_renew_lease(true);
+  RETURN_IF_ERROR(ExecuteOwnerCall(connection, renewal).status());
   return TenantWatcher::ReadSnapshot(connection, {});
 }
 

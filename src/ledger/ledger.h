@@ -12,6 +12,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/clock.h"
+#include "ledger/owner.pb.h"
 #include "ledger/request_record.h"
 #include "ledger/tenant.h"
 
@@ -44,8 +45,8 @@ enum class OwnerNotice {
   // Stop generating, and settle as kCancelled with the tokens that the client
   // reads before the terminal event.
   kCancelRequested,
-  // A takeover or a forced cancel raised the epoch. Further writes change
-  // nothing; end the stream with a retryable error.
+  // A takeover or a forced cancel raised the epoch. Further writes only raise
+  // the delivered position; end the stream with a retryable error.
   kSuperseded,
 };
 
@@ -61,6 +62,12 @@ struct Settlement {
   RequestError error;                                // For kFailed.
 };
 
+// The state of a request after a settlement was committed.
+struct Outcome {
+  RequestStatus status = RequestStatus::kCompleted;
+  Usage usage;
+};
+
 // A gateway's client of the ledger; docs/ledger.md describes the protocol.
 // Use it only on `event_loop`; a process with several loops creates one for
 // each. No method blocks or calls back before it returns. Callbacks run on the
@@ -71,12 +78,20 @@ class Ledger {
   template <typename Value>
   using Callback = std::function<void(absl::StatusOr<Value>)>;
 
+  // Passes a call to ServeRelayedCall() of another gateway. The callback must
+  // run later on the loop, and not after the ledger is destroyed.
+  using Relay =
+      std::function<void(const wire::OwnerCall&, Callback<wire::OwnerReply>)>;
+
   struct Listener {
     // Runs within about 200 ms of the event, at most once per kind and
     // ownership, and only before its Settle().
     std::function<void(const Ownership&, OwnerNotice)> on_owner_notice;
     // Runs after tenants() changes. May be empty.
     std::function<void()> on_tenants_changed;
+    // Carries checkpoints, settlements, the lease and notices while this
+    // gateway does not reach PostgreSQL. May be empty.
+    Relay relay;
   };
 
   // Blocks for one attempt to connect, migrate and load the tenants. Fails for
@@ -117,15 +132,23 @@ class Ledger {
   virtual void Checkpoint(const Ownership& ownership,
                           std::span<const TokenId> delivered_tokens) = 0;
 
-  // Like Checkpoint(), but also ends the request and bills it. `callback`,
-  // which may be empty, gets the committed record without tokens. Its status is
-  // kCancelled instead of kFailed if a cancel was requested. Aborted means that
-  // the ownership was superseded. After Unavailable, the ledger keeps the
-  // settlement and commits it when PostgreSQL is back.
+  // Raises the delivered position to the end of `tokens`, without an ownership
+  // and without retries.
+  virtual void RaisePosition(const std::string& request_id,
+                             std::span<const TokenId> tokens) = 0;
+
+  // Like Checkpoint(), but also ends the request and bills it. `callback` may
+  // be empty. The outcome is kCancelled instead of kFailed if a cancel was
+  // requested. Aborted means that the ownership was superseded, so only the
+  // position was raised. After Unavailable, the ledger keeps the settlement and
+  // commits it when PostgreSQL is back.
   virtual void Settle(const Ownership& ownership,
                       std::span<const TokenId> delivered_tokens,
-                      Settlement settlement,
-                      Callback<RequestRecord> callback) = 0;
+                      Settlement settlement, Callback<Outcome> callback) = 0;
+
+  // Executes a call of another gateway's Listener::relay.
+  virtual void ServeRelayedCall(wire::OwnerCall call,
+                                Callback<wire::OwnerReply> callback) = 0;
 
   // Cancels a running or failed request, whichever gateway owns it, and returns
   // its record once it has ended. A live owner gets kCancelRequested and

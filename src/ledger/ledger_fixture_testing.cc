@@ -43,13 +43,14 @@ void LedgerTest::SetUp() {
   tenant_id_ = GetValue(PutTestTenant(options_.url, {.name = "a"})).tenant.id;
 }
 
-LedgerTest::Gateway& LedgerTest::AddGateway() {
+LedgerTest::Gateway& LedgerTest::AddGateway(Ledger::Relay relay) {
   Gateway& gateway = *gateways_.emplace_back(std::make_unique<Gateway>());
   const auto on_notice = [&gateway](const Ownership&, OwnerNotice notice) {
     gateway.notices.push_back(notice);
   };
   gateway.ledger =
-      Ledger::Create(gateway.event_loop, options_, metrics_, {on_notice})
+      Ledger::Create(gateway.event_loop, options_, metrics_,
+                     {.on_owner_notice = on_notice, .relay = std::move(relay)})
           .value();
   return gateway;
 }
@@ -114,13 +115,13 @@ absl::StatusOr<RequestRecord> LedgerTest::Find(Gateway& gateway,
       RequestQuery{.tenant_id = tenant_id_, .id = id, .include_payload = true});
 }
 
-absl::StatusOr<RequestRecord> LedgerTest::Settle(Gateway& gateway,
-                                                 const Ownership& ownership,
-                                                 int token_count,
-                                                 RequestStatus status) {
-  return Call<RequestRecord>(gateway, &Ledger::Settle, ownership,
-                             MakeTokens(token_count),
-                             Settlement{status, {"code", "message"}});
+absl::StatusOr<Outcome> LedgerTest::Settle(Gateway& gateway,
+                                           const Ownership& ownership,
+                                           int token_count,
+                                           RequestStatus status) {
+  return Call<Outcome>(gateway, &Ledger::Settle, ownership,
+                       MakeTokens(token_count),
+                       Settlement{status, {"code", "message"}});
 }
 
 bool LedgerTest::WaitForStatus(Gateway& gateway, const std::string& id,

@@ -34,7 +34,7 @@ class LedgerTest : public testing::Test {
   static void TearDownTestSuite() { postgres_.reset(); }
   void SetUp() override;
 
-  Gateway& AddGateway();
+  Gateway& AddGateway(Ledger::Relay relay = nullptr);
 
   // Runs the event loops. Returns false if `condition` stays false for 60 s.
   bool RunUntil(const std::function<bool()>& condition);
@@ -63,7 +63,7 @@ class LedgerTest : public testing::Test {
   int64_t QueryInteger(const std::string& statement) const;
 
   absl::StatusOr<RequestRecord> Find(Gateway& gateway, const std::string& id);
-  absl::StatusOr<RequestRecord> Settle(
+  absl::StatusOr<Outcome> Settle(
       Gateway& gateway, const Ownership& ownership, int token_count,
       RequestStatus status = RequestStatus::kCompleted);
   bool WaitForStatus(Gateway& gateway, const std::string& id,

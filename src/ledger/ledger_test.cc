@@ -1,6 +1,7 @@
 #include "ledger/ledger.h"
 
 #include "ledger/ledger_fixture_testing.h"
+#include "ledger/schema.h"
 
 namespace moeserve {
 namespace {
@@ -23,7 +24,10 @@ TEST_F(LedgerTest, RecordsAndBillsACompletedRequest) {
   EXPECT_EQ(record.model_fingerprint, request.model_fingerprint);
   EXPECT_EQ(GetUsage(gateway), Usage());
 
-  ASSERT_OK_AND_ASSIGN(record, Settle(gateway, ownership, 3000));
+  ASSERT_OK_AND_ASSIGN(const Outcome outcome, Settle(gateway, ownership, 3000));
+  EXPECT_EQ(outcome.status, kCompleted);
+  EXPECT_EQ(outcome.usage, GetExpectedUsage(3000));
+  ASSERT_OK_AND_ASSIGN(record, Find(gateway, request.id));
   EXPECT_EQ(record.status, kCompleted);
   EXPECT_EQ(record.error.code, "");
   EXPECT_EQ(record.usage, GetExpectedUsage(3000));
@@ -73,7 +77,7 @@ TEST_F(LedgerTest, ConcurrentRepeatsOfAnIdempotencyKeyAreOneRequestPerTenant) {
   EXPECT_EQ(QueryInteger("SELECT count(*) FROM requests"), 2);
 }
 
-TEST_F(LedgerTest, TakeoverFencesThePreviousOwner) {
+TEST_F(LedgerTest, SupersededOwnerRaisesOnlyThePosition) {
   Gateway& first = AddGateway();
   Gateway& second = AddGateway();
   const Ownership old_ownership = Accept(first);
@@ -86,21 +90,41 @@ TEST_F(LedgerTest, TakeoverFencesThePreviousOwner) {
   EXPECT_THAT(first.notices, ElementsAre(OwnerNotice::kSuperseded));
 
   CommitCheckpoint(first, old_ownership, 20);
+  ASSERT_OK_AND_ASSIGN(RequestRecord record, Find(first, claim.record.id));
+  EXPECT_EQ(record.status, kRunning);
+  EXPECT_EQ(record.tokens, MakeTokens(20));
+  ASSERT_OK(Settle(second, *claim.ownership, 6, kFailed));
+  EXPECT_EQ(GetUsage(first), GetExpectedUsage(20));
+
   EXPECT_THAT(Settle(first, old_ownership, 30),
               HasError(StatusCode::kAborted, ""));
-  ASSERT_OK(Settle(second, *claim.ownership, 6));
-  EXPECT_EQ(GetUsage(first), GetExpectedUsage(6));
+  ASSERT_OK_AND_ASSIGN(record, Find(first, record.id));
+  EXPECT_EQ(record.status, kFailed);
+  EXPECT_EQ(record.error.message, "message");
+  EXPECT_EQ(record.usage, GetExpectedUsage(30));
+  EXPECT_EQ(GetUsage(first), GetExpectedUsage(30));
+}
+
+TEST_F(LedgerTest, SupersededOwnerNeverLowersTheBill) {
+  Gateway& gateway = AddGateway();
+  const Ownership old_ownership = Accept(gateway);
+  const Claim claim = TakeOver(gateway, old_ownership.request_id);
+  ASSERT_OK(Settle(gateway, claim.ownership.value(), 9));
+
+  EXPECT_THAT(Settle(gateway, old_ownership, 5, kFailed),
+              HasError(StatusCode::kAborted, ""));
+
+  EXPECT_EQ(Find(gateway, claim.record.id)->status, kCompleted);
+  EXPECT_EQ(GetUsage(gateway), GetExpectedUsage(9));
 }
 
 TEST_F(LedgerTest, ResumesBillOnlyNewPositions) {
   Gateway& gateway = AddGateway();
   Ownership ownership = Accept(gateway);
   for (const auto& [delivered, billed] : {std::pair(0, 0), {5, 5}, {2, 5}}) {
-    ASSERT_OK_AND_ASSIGN(const RequestRecord record,
-                         Settle(gateway, ownership, delivered, kFailed));
-    EXPECT_EQ(record.error.message, "message");
+    ASSERT_OK(Settle(gateway, ownership, delivered, kFailed));
     EXPECT_EQ(GetUsage(gateway), GetExpectedUsage(billed));
-    ownership = TakeOver(gateway, record.id).ownership.value();
+    ownership = TakeOver(gateway, ownership.request_id).ownership.value();
   }
   ASSERT_OK(Settle(gateway, ownership, 9));
   EXPECT_EQ(GetUsage(gateway), GetExpectedUsage(9));
@@ -140,7 +164,36 @@ TEST_F(LedgerTest, CancelSupersedesAFrozenOwner) {
 
   owner.is_frozen = false;
   EXPECT_THAT(Settle(owner, ownership, 9), HasError(StatusCode::kAborted, ""));
-  EXPECT_EQ(GetUsage(other), GetExpectedUsage(2));
+  EXPECT_EQ(Find(other, record.id)->status, kCancelled);
+  EXPECT_EQ(GetUsage(other), GetExpectedUsage(9));
+}
+
+TEST_F(LedgerTest, OwnerWithoutAConnectionSettlesACancelThroughAPeer) {
+  Gateway& peer = AddGateway();
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  ASSERT_OK(connection.ExecuteScript(
+      "CREATE ROLE cut_off SUPERUSER LOGIN PASSWORD 'password'"));
+  options_.url += "&user=cut_off&password=password";
+  Gateway& owner =
+      AddGateway(std::bind_front(&Ledger::ServeRelayedCall, peer.ledger.get()));
+  const Ownership ownership = Accept(owner);
+  ASSERT_OK(connection.ExecuteScript("ALTER ROLE cut_off NOLOGIN"));
+  ASSERT_OK(connection.ExecuteScript(
+      "SELECT pg_terminate_backend(pid) FROM pg_stat_activity "
+      "WHERE usename = 'cut_off'"));
+  ASSERT_TRUE(RunUntil([&] { return !owner.ledger->IsAvailable(); }));
+
+  absl::StatusOr<RequestRecord> record;
+  peer.ledger->Cancel(tenant_id_, ownership.request_id,
+                      [&](auto result) { record = std::move(result); });
+  ASSERT_TRUE(RunUntil([&] { return !owner.notices.empty(); }));
+  ASSERT_OK_AND_ASSIGN(const Outcome outcome,
+                       Settle(owner, ownership, 7, kCancelled));
+
+  EXPECT_EQ(outcome.usage, GetExpectedUsage(7));
+  EXPECT_FALSE(owner.ledger->IsAvailable());
+  ASSERT_TRUE(RunUntil([&] { return record.ok(); }));
+  EXPECT_EQ(record->usage, GetExpectedUsage(7));
 }
 
 TEST_F(LedgerTest, CancelWaitsForAnOwnerThatReturnedAfterExpiry) {
@@ -190,8 +243,8 @@ TEST_F(LedgerTest, ExpiryBillsTheCheckpointAndTheOwnerCanStillSettle) {
   owner.is_frozen = false;
   CommitCheckpoint(owner, ownership, 4);
   EXPECT_EQ(GetUsage(other), GetExpectedUsage(4));
-  ASSERT_OK_AND_ASSIGN(const RequestRecord record, Settle(owner, ownership, 5));
-  EXPECT_EQ(record.status, kCompleted);
+  ASSERT_OK_AND_ASSIGN(const Outcome outcome, Settle(owner, ownership, 5));
+  EXPECT_EQ(outcome.status, kCompleted);
   EXPECT_EQ(GetUsage(other), GetExpectedUsage(5));
 }
 

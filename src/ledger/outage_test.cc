@@ -8,6 +8,19 @@ namespace {
 using absl::StatusCode;
 using enum RequestStatus;
 
+wire::RequestProgress MakeProgress(const Ownership& ownership,
+                                   int start_position,
+                                   const std::vector<TokenId>& tokens,
+                                   const char* status = nullptr) {
+  wire::RequestProgress progress;
+  progress.set_request_id(ownership.request_id);
+  progress.set_epoch(ownership.epoch);
+  progress.set_start_position(start_position);
+  progress.mutable_tokens()->Add(tokens.begin(), tokens.end());
+  if (status != nullptr) progress.set_status(status);
+  return progress;
+}
+
 class OutageTest : public LedgerTest {
  protected:
   void SetUp() override {
@@ -95,7 +108,7 @@ TEST_F(OutageTest, AVisibleButUnreplicatedSettlementIsNotConfirmed) {
   // A repeat changes no row, and must still wait for the standby.
   ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
   connection.set_deadline(Clock::now() + options_.timeout);
-  const ProgressItem repeat{ownership, 0, MakeTokens(3), Settlement()};
+  const auto repeat = MakeProgress(ownership, 0, MakeTokens(3), "completed");
   EXPECT_THAT(RecordProgress(connection, {&repeat, 1}),
               HasError(StatusCode::kUnavailable, "deadline"));
 
@@ -109,9 +122,9 @@ TEST_F(OutageTest, RepeatedStatementsChangeNothing) {
   AcceptItem accept{MakeRequest(), /*claim_id=*/1};
   accept.idempotency_key = "key";
   const RequestReference takeover{tenant_id_, accept.id, 2};
-  const std::vector<ProgressItem> progress = {
-      {{takeover.id, 2}, 0, {100, 101}},
-      {{takeover.id, 2}, 1, {101, 102}, Settlement()}};
+  const std::vector<wire::RequestProgress> progress = {
+      MakeProgress({takeover.id, 2}, 0, {100, 101}),
+      MakeProgress({takeover.id, 2}, 1, {101, 102}, "completed")};
 
   for (int attempt = 0; attempt < 2; ++attempt) {
     ASSERT_OK_AND_ASSIGN(auto claims,

@@ -3,24 +3,31 @@
 #include <algorithm>
 #include <memory>
 
-#include "ledger/schema.h"
-
 namespace moeserve {
 namespace {
 
 // Bounds the time that a settlement waits behind checkpoints.
-constexpr size_t kMaxBatchSize = 1024;
+constexpr int kMaxBatchSize = 1024;
 constexpr Duration kMaxRenewalInterval = std::chrono::seconds(1);
 // A renewal that is this late marks the ledger as unavailable.
 constexpr Duration kMaxRenewalDelay = std::chrono::seconds(2);
 
 // Returns true if `delivered` has tokens that `item` lacked.
-bool AppendNewTokens(std::span<const TokenId> delivered, ProgressItem& item) {
-  const size_t known_count = item.start_position + item.tokens.size();
+bool AppendNewTokens(std::span<const TokenId> delivered,
+                     wire::RequestProgress& item) {
+  const size_t known_count = item.start_position() + item.tokens_size();
   if (delivered.size() <= known_count) return false;
-  item.tokens.insert(item.tokens.end(), delivered.begin() + known_count,
-                     delivered.end());
+  item.mutable_tokens()->Add(delivered.begin() + known_count, delivered.end());
   return true;
+}
+
+Outcome ConvertOutcome(const wire::SettledRequest& settled) {
+  return {.status = ParseStatusName(settled.status()),
+          .usage = {.requests = 1,
+                    .prompt_tokens = settled.prompt_tokens(),
+                    .cached_tokens = settled.cached_tokens(),
+                    .completion_tokens = settled.completion_tokens(),
+                    .expert_calls = settled.expert_calls()}};
 }
 
 absl::Status MakeSupersededError() {
@@ -29,16 +36,14 @@ absl::Status MakeSupersededError() {
 
 }  // namespace
 
-RequestOwner::RequestOwner(boost::asio::io_context& event_loop,
-                           const LedgerOptions& options, LeaseId lease_id,
-                           NoticeCallback on_notice)
-    : lease_id_(lease_id),
+RequestOwner::RequestOwner(OwnerChannel& channel, const LedgerOptions& options,
+                           LeaseId lease_id, NoticeCallback on_notice)
+    : channel_(channel),
+      lease_id_(lease_id),
       renewal_interval_(
           std::min(kMaxRenewalInterval, options.lease_duration / 4)),
       settlement_timeout_(options.settlement_timeout),
-      on_notice_(std::move(on_notice)),
-      worker_(event_loop,
-              GetWorkerOptions(options.url, "progress", options.timeout)) {}
+      on_notice_(std::move(on_notice)) {}
 
 void RequestOwner::BeginClaim(const std::string& request_id) {
   ++open_claim_counts_[request_id];
@@ -49,21 +54,22 @@ void RequestOwner::EndClaim(const std::string& request_id, const Claim* claim) {
     open_claim_counts_.erase(request_id);
   }
   if (claim == nullptr || !claim->ownership.has_value()) return;
-  requests_[GetKey(*claim->ownership)].unconfirmed = {
-      .ownership = *claim->ownership,
-      .start_position = static_cast<int>(claim->record.tokens.size())};
+  wire::RequestProgress& progress =
+      requests_[GetKey(*claim->ownership)].unconfirmed;
+  progress.set_request_id(claim->ownership->request_id);
+  progress.set_epoch(claim->ownership->epoch);
+  progress.set_start_position(claim->record.tokens.size());
 }
 
-RequestOwner::OwnedRequest* RequestOwner::FindUnsettled(
-    const Ownership& ownership) {
-  const auto entry = requests_.find(GetKey(ownership));
+RequestOwner::OwnedRequest* RequestOwner::FindUnsettled(const Key& key) {
+  const auto entry = requests_.find(key);
   if (entry == requests_.end()) return nullptr;
-  return entry->second.unconfirmed.settlement ? nullptr : &entry->second;
+  return entry->second.unconfirmed.has_status() ? nullptr : &entry->second;
 }
 
 void RequestOwner::Checkpoint(const Ownership& ownership,
                               std::span<const TokenId> tokens) {
-  OwnedRequest* request = FindUnsettled(ownership);
+  OwnedRequest* request = FindUnsettled(GetKey(ownership));
   if (request != nullptr && AppendNewTokens(tokens, request->unconfirmed)) {
     Enqueue(*request);
   }
@@ -71,16 +77,20 @@ void RequestOwner::Checkpoint(const Ownership& ownership,
 
 void RequestOwner::Settle(const Ownership& ownership,
                           std::span<const TokenId> tokens,
-                          Settlement settlement,
-                          Ledger::Callback<RequestRecord> callback) {
-  OwnedRequest* request = FindUnsettled(ownership);
+                          const Settlement& settlement,
+                          Ledger::Callback<Outcome> callback) {
+  OwnedRequest* request = FindUnsettled(GetKey(ownership));
   if (request == nullptr) {
-    if (callback)
-      worker_.Post(std::bind_front(callback, MakeSupersededError()));
+    if (callback) {
+      channel_.Post(std::bind_front(callback, MakeSupersededError()));
+    }
     return;
   }
-  AppendNewTokens(tokens, request->unconfirmed);
-  request->unconfirmed.settlement = std::move(settlement);
+  wire::RequestProgress& progress = request->unconfirmed;
+  AppendNewTokens(tokens, progress);
+  progress.set_status(std::string(GetStatusName(settlement.status)));
+  progress.set_error_code(settlement.error.code);
+  progress.set_error_message(settlement.error.message);
   request->on_settled = std::move(callback);
   settlement_deadlines_.emplace_back(Clock::now() + settlement_timeout_,
                                      GetKey(ownership));
@@ -95,107 +105,104 @@ void RequestOwner::Tick(TimePoint now) {
 }
 
 bool RequestOwner::IsHealthy(TimePoint now) const {
-  return !has_write_failed_ && renewal_time_.has_value() &&
-         now - *renewal_time_ < renewal_interval_ + kMaxRenewalDelay;
+  return !has_write_failed_ &&
+         channel_.GetRenewalAge(now) < renewal_interval_ + kMaxRenewalDelay;
 }
 
 void RequestOwner::Enqueue(OwnedRequest& request) {
-  if (request.unconfirmed.settlement.has_value()) {
-    settlement_queue_.push_back(GetKey(request.unconfirmed.ownership));
+  if (request.unconfirmed.has_status()) {
+    settlement_queue_.push_back(GetKey(request.unconfirmed));
   } else if (!std::exchange(request.is_checkpoint_queued, true)) {
-    checkpoint_queue_.push_back(GetKey(request.unconfirmed.ownership));
+    checkpoint_queue_.push_back(GetKey(request.unconfirmed));
   }
 }
 
-std::vector<ProgressItem> RequestOwner::TakeBatch() {
-  std::vector<ProgressItem> items;
-  for (; !settlement_queue_.empty() && items.size() < kMaxBatchSize;
+wire::OwnerCall RequestOwner::TakeBatch() {
+  wire::OwnerCall batch;
+  for (; !settlement_queue_.empty() && batch.progress_size() < kMaxBatchSize;
        settlement_queue_.pop_front()) {
-    items.push_back(requests_.at(settlement_queue_.front()).unconfirmed);
+    *batch.add_progress() = requests_.at(settlement_queue_.front()).unconfirmed;
   }
-  for (; !checkpoint_queue_.empty() && items.size() < kMaxBatchSize;
+  for (; !checkpoint_queue_.empty() && batch.progress_size() < kMaxBatchSize;
        checkpoint_queue_.pop_front()) {
-    const auto& [request_id, epoch] = checkpoint_queue_.front();
-    if (OwnedRequest* request = FindUnsettled({request_id, epoch})) {
+    if (OwnedRequest* request = FindUnsettled(checkpoint_queue_.front())) {
       request->is_checkpoint_queued = false;
-      items.push_back(request->unconfirmed);
+      *batch.add_progress() = request->unconfirmed;
     }
   }
-  return items;
+  return batch;
 }
 
 void RequestOwner::WriteBatch() {
   if (is_writing_) return;
-  const auto items = std::make_shared<std::vector<ProgressItem>>(TakeBatch());
-  if (items->empty()) return;
+  const auto batch = std::make_shared<const wire::OwnerCall>(TakeBatch());
+  if (batch->progress().empty()) return;
   is_writing_ = true;
-  worker_.Submit<BatchResult::value_type>(
-      [items](auto& connection) { return RecordProgress(connection, *items); },
-      [this, items](BatchResult result) {
-        FinishBatch(*items, std::move(result));
-      });
+  channel_.Call(
+      batch, [this, batch](const auto& reply) { FinishBatch(*batch, reply); });
 }
 
-void RequestOwner::FinishBatch(const std::vector<ProgressItem>& items,
-                               BatchResult result) {
-  has_write_failed_ = !result.ok();
-  for (size_t index = 0; index < items.size(); ++index) {
-    const ProgressItem& item = items[index];
-    const auto entry = requests_.find(GetKey(item.ownership));
-    ProgressItem& unconfirmed = entry->second.unconfirmed;
-    if (!result.ok()) {
+void RequestOwner::FinishBatch(const wire::OwnerCall& batch,
+                               const absl::StatusOr<wire::OwnerReply>& reply) {
+  has_write_failed_ = !reply.ok();
+  for (int index = 0; index < batch.progress_size(); ++index) {
+    const wire::RequestProgress& item = batch.progress(index);
+    const auto entry = requests_.find(GetKey(item));
+    wire::RequestProgress& unconfirmed = entry->second.unconfirmed;
+    if (!reply.ok()) {
       // A settlement that followed this checkpoint is already queued.
-      if (item.settlement || !unconfirmed.settlement) Enqueue(entry->second);
-    } else if (!item.settlement.has_value()) {
-      unconfirmed.start_position += item.tokens.size();
-      unconfirmed.tokens.erase(unconfirmed.tokens.begin(),
-                               unconfirmed.tokens.begin() + item.tokens.size());
+      if (item.has_status() || !unconfirmed.has_status()) {
+        Enqueue(entry->second);
+      }
+    } else if (!item.has_status()) {
+      unconfirmed.set_start_position(item.start_position() +
+                                     item.tokens_size());
+      unconfirmed.mutable_tokens()->ExtractSubrange(0, item.tokens_size(),
+                                                    nullptr);
     } else if (const auto callback =
                    std::move(requests_.extract(entry).mapped().on_settled)) {
-      std::optional<Claim>& claim = (*result)[index];
-      claim ? callback(std::move(claim->record))
-            : callback(MakeSupersededError());
+      const auto settled = reply->settled().find(index);
+      settled == reply->settled().end()
+          ? callback(MakeSupersededError())
+          : callback(ConvertOutcome(settled->second));
     }
   }
   is_writing_ = false;
   // Other checkpoints, and retries, wait for the next tick.
-  const bool has_backlog = items.size() == kMaxBatchSize;
-  if (result.ok() && (has_backlog || !settlement_queue_.empty())) WriteBatch();
+  const bool has_backlog = batch.progress_size() == kMaxBatchSize;
+  if (reply.ok() && (has_backlog || !settlement_queue_.empty())) WriteBatch();
 }
 
 void RequestOwner::Poll(TimePoint now) {
-  const bool should_renew =
-      !renewal_time_.has_value() || now - *renewal_time_ >= renewal_interval_;
+  const bool should_renew = channel_.GetRenewalAge(now) >= renewal_interval_;
   if (is_polling_ || (!should_renew && requests_.empty())) return;
   is_polling_ = true;
-  worker_.Submit<std::vector<Notice>>(
-      [lease_id = lease_id_, handled_ids = handled_notice_ids_,
-       should_renew](auto& connection) {
-        return PollNotices(connection, lease_id, handled_ids, should_renew);
-      },
-      [this, now,
-       should_renew](const absl::StatusOr<std::vector<Notice>>& notices) {
-        is_polling_ = false;
-        if (!notices.ok()) {
-          renewal_time_.reset();
-          return;
-        }
-        if (should_renew) RecordRenewal(now);
-        handled_notice_ids_.clear();
-        for (const Notice& notice : *notices) HandleNotice(notice);
-      });
+  const auto call = std::make_shared<wire::OwnerCall>();
+  call->set_lease_id(lease_id_);
+  call->mutable_handled_notice_ids()->Add(handled_notice_ids_.begin(),
+                                          handled_notice_ids_.end());
+  call->set_should_renew_lease(should_renew);
+  channel_.Call(call, [this](const absl::StatusOr<wire::OwnerReply>& reply) {
+    is_polling_ = false;
+    if (!reply.ok()) return;
+    handled_notice_ids_.clear();
+    for (const auto& notice : reply->notices()) HandleNotice(notice);
+  });
 }
 
-void RequestOwner::HandleNotice(const Notice& notice) {
-  OwnedRequest* request = FindUnsettled(notice.ownership);
-  if (request == nullptr &&
-      open_claim_counts_.contains(notice.ownership.request_id)) {
+void RequestOwner::HandleNotice(const wire::LedgerNotice& notice) {
+  const Ownership ownership{notice.request_id(), notice.epoch()};
+  OwnedRequest* request = FindUnsettled(GetKey(ownership));
+  if (request == nullptr && open_claim_counts_.contains(ownership.request_id)) {
     return;  // The next poll returns it again.
   }
-  handled_notice_ids_.push_back(notice.id);
-  if (request == nullptr || request->last_notice >= notice.kind) return;
-  request->last_notice = notice.kind;
-  on_notice_(notice.ownership, notice.kind);
+  handled_notice_ids_.push_back(notice.id());
+  const OwnerNotice kind = notice.is_superseded()
+                               ? OwnerNotice::kSuperseded
+                               : OwnerNotice::kCancelRequested;
+  if (request == nullptr || request->last_notice >= kind) return;
+  request->last_notice = kind;
+  on_notice_(ownership, kind);
 }
 
 void RequestOwner::ExpireSettlementCallbacks(TimePoint now) {

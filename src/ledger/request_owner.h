@@ -11,8 +11,8 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "ledger/ledger.h"
+#include "ledger/owner_channel.h"
 #include "ledger/request_store.h"
-#include "postgres/worker.h"
 
 namespace moeserve {
 
@@ -23,9 +23,9 @@ class RequestOwner {
  public:
   using NoticeCallback = std::function<void(const Ownership&, OwnerNotice)>;
 
-  RequestOwner(boost::asio::io_context& event_loop,
-               const LedgerOptions& options, LeaseId lease_id,
-               NoticeCallback on_notice);
+  // `channel` must be destroyed together with the owner.
+  RequestOwner(OwnerChannel& channel, const LedgerOptions& options,
+               LeaseId lease_id, NoticeCallback on_notice);
 
   // Brackets an accept or takeover, whose notices may arrive before its result.
   // `claim` is null if it failed.
@@ -35,15 +35,13 @@ class RequestOwner {
   // As in Ledger.
   void Checkpoint(const Ownership& ownership, std::span<const TokenId> tokens);
   void Settle(const Ownership& ownership, std::span<const TokenId> tokens,
-              Settlement settlement, Ledger::Callback<RequestRecord> callback);
+              const Settlement& settlement, Ledger::Callback<Outcome> callback);
 
   // Call every 100 ms.
   void Tick(TimePoint now);
 
-  void RecordRenewal(TimePoint start_time) { renewal_time_ = start_time; }
-
-  // Returns true if the lease was renewed recently and no write has failed
-  // since.
+  // Returns true if the lease was renewed recently without a relay, and the
+  // last write has not failed.
   bool IsHealthy(TimePoint now) const;
   bool HasPendingWrites() const { return is_writing_ || GetQueueSize() > 0; }
   size_t GetQueueSize() const {
@@ -54,25 +52,31 @@ class RequestOwner {
   using Key = std::pair<std::string, int>;  // Request id and epoch.
 
   struct OwnedRequest {
-    ProgressItem unconfirmed;  // What the ledger is not known to have.
+    wire::RequestProgress unconfirmed;  // What the ledger is not known to have.
     bool is_checkpoint_queued = false;
     std::optional<OwnerNotice> last_notice;
-    Ledger::Callback<RequestRecord> on_settled;
+    Ledger::Callback<Outcome> on_settled;
   };
 
   static Key GetKey(const Ownership& ownership) {
     return {ownership.request_id, ownership.epoch};
   }
 
-  OwnedRequest* FindUnsettled(const Ownership& ownership);
+  static Key GetKey(const wire::RequestProgress& progress) {
+    return {progress.request_id(), progress.epoch()};
+  }
+
+  OwnedRequest* FindUnsettled(const Key& key);
   void Enqueue(OwnedRequest& request);
-  std::vector<ProgressItem> TakeBatch();
+  wire::OwnerCall TakeBatch();
   void WriteBatch();
-  void FinishBatch(const std::vector<ProgressItem>& items, BatchResult result);
+  void FinishBatch(const wire::OwnerCall& batch,
+                   const absl::StatusOr<wire::OwnerReply>& reply);
   void Poll(TimePoint now);
-  void HandleNotice(const Notice& notice);
+  void HandleNotice(const wire::LedgerNotice& notice);
   void ExpireSettlementCallbacks(TimePoint now);
 
+  OwnerChannel& channel_;
   const LeaseId lease_id_;
   const Duration renewal_interval_;
   const Duration settlement_timeout_;
@@ -83,11 +87,9 @@ class RequestOwner {
   std::deque<Key> checkpoint_queue_;
   std::deque<std::pair<TimePoint, Key>> settlement_deadlines_;
   std::vector<int64_t> handled_notice_ids_;
-  std::optional<TimePoint> renewal_time_;
   bool is_writing_ = false;
   bool is_polling_ = false;
   bool has_write_failed_ = false;
-  postgres::Worker worker_;
 };
 
 }  // namespace moeserve

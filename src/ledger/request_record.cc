@@ -16,6 +16,15 @@ std::string_view GetStatusName(RequestStatus status) {
   return kNames[static_cast<int>(status)];
 }
 
+RequestStatus ParseStatusName(std::string_view name) {
+  for (const RequestStatus status :
+       {RequestStatus::kCompleted, RequestStatus::kCancelled,
+        RequestStatus::kFailed}) {
+    if (name == GetStatusName(status)) return status;
+  }
+  return RequestStatus::kRunning;
+}
+
 Usage& Usage::operator+=(const Usage& other) {
   requests += other.requests;
   prompt_tokens += other.prompt_tokens;

@@ -17,6 +17,9 @@ enum class RequestStatus { kRunning, kCompleted, kCancelled, kFailed };
 // Returns "running", "completed", "cancelled" or "failed".
 std::string_view GetStatusName(RequestStatus status);
 
+// The inverse of GetStatusName(). Any other name is kRunning.
+RequestStatus ParseStatusName(std::string_view name);
+
 // Returns `prefix`, such as "cmpl-", and 32 hexadecimal digits. Ids start with
 // the time, so that inserts touch only the last pages of an index.
 std::string GenerateRequestId(std::string_view prefix);

@@ -35,7 +35,7 @@ std::optional<Bytes> HashIdempotencyKey(const std::string& key) {
   return Bytes{ComputeSha256(key)};
 }
 
-Bytes EncodeTokens(const std::vector<TokenId>& tokens) {
+Bytes EncodeTokens(const google::protobuf::RepeatedField<TokenId>& tokens) {
   return {{reinterpret_cast<const char*>(tokens.data()),
            tokens.size() * sizeof(TokenId)}};
 }
@@ -45,15 +45,6 @@ std::vector<TokenId> DecodeTokens(const std::string& bytes) {
   std::copy_n(bytes.data(), tokens.size() * sizeof(TokenId),
               reinterpret_cast<char*>(tokens.data()));
   return tokens;
-}
-
-RequestStatus ParseStatus(const std::string& name) {
-  for (const RequestStatus status :
-       {RequestStatus::kCompleted, RequestStatus::kCancelled,
-        RequestStatus::kFailed}) {
-    if (name == GetStatusName(status)) return status;
-  }
-  return RequestStatus::kRunning;
 }
 
 // Reads the columns of `request_result` after `item_number`.
@@ -68,7 +59,7 @@ Claim ReadClaim(RowReader& row) {
       .model_fingerprint = static_cast<uint64_t>(row.ReadInteger()),
       .prompt_token_count = static_cast<int>(row.ReadInteger()),
       .cached_token_count = static_cast<int>(row.ReadInteger()),
-      .status = ParseStatus(row.ReadString()),
+      .status = ParseStatusName(row.ReadString()),
       .error = {.code = row.ReadString(), .message = row.ReadString()}};
   if (!row.IsNextNull()) {
     record.usage = {.requests = 1,
@@ -125,6 +116,48 @@ Parameters MakePeriodParameters(TenantId tenant_id, const Period& period) {
   const int64_t end_time =
       std::clamp(period.end_time.value_or(kMaxTime), start_time, kMaxTime);
   return Parameters().Add(tenant_id).Add(start_time).Add(end_time);
+}
+
+template <typename Range>
+BatchResult RecordProgressRange(Connection& connection, const Range& items) {
+  using Item = const wire::RequestProgress&;
+  Parameters parameters;
+  parameters.AddArray(items, &wire::RequestProgress::request_id)
+      .AddArray(items, &wire::RequestProgress::epoch)
+      .AddArray(items, &wire::RequestProgress::start_position)
+      .AddArray(items, [](Item item) { return EncodeTokens(item.tokens()); })
+      .AddArray(items,
+                [](Item item) -> std::optional<std::string_view> {
+                  if (!item.has_status()) return std::nullopt;
+                  return item.status();
+                })
+      .AddArray(items, [](Item item) { return Bytes{item.error_code()}; })
+      .AddArray(items, [](Item item) { return Bytes{item.error_message()}; });
+  return CallBatchFunction(connection, "record_progress", parameters,
+                           items.size());
+}
+
+absl::StatusOr<wire::OwnerReply> PollNotices(Connection& connection,
+                                             const wire::OwnerCall& call) {
+  Parameters parameters;
+  parameters.Add(call.lease_id())
+      .AddArray(call.handled_notice_ids())
+      .Add(call.should_renew_lease());
+  ASSIGN_OR_RETURN(
+      const Result result,
+      connection.Execute("SELECT id, request_id, epoch, "
+                         "is_superseded FROM poll_notices($1, $2, $3)",
+                         parameters));
+  wire::OwnerReply reply;
+  for (int index = 0; index < result.GetRowCount(); ++index) {
+    RowReader row = result.GetRow(index);
+    wire::LedgerNotice& notice = *reply.add_notices();
+    notice.set_id(row.ReadInteger());
+    notice.set_request_id(row.ReadString());
+    notice.set_epoch(static_cast<int>(row.ReadInteger()));
+    notice.set_is_superseded(row.ReadBool());
+  }
+  return reply;
 }
 
 }  // namespace
@@ -187,25 +220,8 @@ BatchResult ReleaseClaims(Connection& connection,
 }
 
 BatchResult RecordProgress(Connection& connection,
-                           std::span<const ProgressItem> items) {
-  using Item = const ProgressItem&;
-  Parameters parameters;
-  parameters
-      .AddArray(items, [](Item item) { return item.ownership.request_id; })
-      .AddArray(items, [](Item item) { return item.ownership.epoch; })
-      .AddArray(items, &ProgressItem::start_position)
-      .AddArray(items, [](Item item) { return EncodeTokens(item.tokens); })
-      .AddArray(items, [](Item item) -> std::optional<std::string_view> {
-        if (!item.settlement.has_value()) return std::nullopt;
-        return GetStatusName(item.settlement->status);
-      });
-  for (const auto field : {&RequestError::code, &RequestError::message}) {
-    parameters.AddArray(items, [field](Item item) {
-      return Bytes{item.settlement ? item.settlement->error.*field : ""};
-    });
-  }
-  return CallBatchFunction(connection, "record_progress", parameters,
-                           items.size());
+                           std::span<const wire::RequestProgress> items) {
+  return RecordProgressRange(connection, items);
 }
 
 BatchResult CancelRequests(Connection& connection,
@@ -234,26 +250,23 @@ BatchResult FindRequests(Connection& connection,
                            items.size());
 }
 
-absl::StatusOr<std::vector<Notice>> PollNotices(
-    Connection& connection, LeaseId lease_id,
-    std::span<const int64_t> handled_ids, bool should_renew_lease) {
-  Parameters parameters;
-  parameters.Add(lease_id).AddArray(handled_ids).Add(should_renew_lease);
-  ASSIGN_OR_RETURN(
-      const Result result,
-      connection.Execute("SELECT id, request_id, epoch, "
-                         "is_superseded FROM poll_notices($1, $2, $3)",
-                         parameters));
-  std::vector<Notice> notices;
-  for (int index = 0; index < result.GetRowCount(); ++index) {
-    RowReader row = result.GetRow(index);
-    notices.push_back(
-        {.id = row.ReadInteger(),
-         .ownership = {row.ReadString(), static_cast<int>(row.ReadInteger())},
-         .kind = row.ReadBool() ? OwnerNotice::kSuperseded
-                                : OwnerNotice::kCancelRequested});
+absl::StatusOr<wire::OwnerReply> ExecuteOwnerCall(Connection& connection,
+                                                  const wire::OwnerCall& call) {
+  if (call.progress().empty()) return PollNotices(connection, call);
+  ASSIGN_OR_RETURN(const auto claims,
+                   RecordProgressRange(connection, call.progress()));
+  wire::OwnerReply reply;
+  for (size_t index = 0; index < claims.size(); ++index) {
+    if (!claims[index].has_value()) continue;
+    const RequestRecord& record = claims[index]->record;
+    wire::SettledRequest& settled = (*reply.mutable_settled())[index];
+    settled.set_status(std::string(GetStatusName(record.status)));
+    settled.set_prompt_tokens(record.usage.prompt_tokens);
+    settled.set_cached_tokens(record.usage.cached_tokens);
+    settled.set_completion_tokens(record.usage.completion_tokens);
+    settled.set_expert_calls(record.usage.expert_calls);
   }
-  return notices;
+  return reply;
 }
 
 absl::StatusOr<bool> RunMaintenance(Connection& connection,

@@ -33,19 +33,6 @@ struct CancelItem : RequestReference {
   bool can_supersede = false;  // From CancelPolicy.
 };
 
-struct ProgressItem {
-  Ownership ownership;
-  int start_position = 0;       // At most the number of recorded tokens.
-  std::vector<TokenId> tokens;  // From `start_position` on.
-  std::optional<Settlement> settlement;
-};
-
-struct Notice {
-  int64_t id = 0;
-  Ownership ownership;
-  OwnerNotice kind = OwnerNotice::kCancelRequested;
-};
-
 // One entry for each item of a batch; absent if its request was not found.
 using BatchResult = absl::StatusOr<std::vector<std::optional<Claim>>>;
 
@@ -58,16 +45,14 @@ BatchResult ReleaseClaims(postgres::Connection& connection,
                           std::span<const RequestReference> items);
 // Only settlements that were not superseded have an entry.
 BatchResult RecordProgress(postgres::Connection& connection,
-                           std::span<const ProgressItem> items);
+                           std::span<const wire::RequestProgress> items);
 BatchResult CancelRequests(postgres::Connection& connection,
                            std::span<const CancelItem> items);
 BatchResult FindRequests(postgres::Connection& connection,
                          std::span<const RequestQuery> items);
 
-// Returns the notices that have never been passed in `handled_ids`.
-absl::StatusOr<std::vector<Notice>> PollNotices(
-    postgres::Connection& connection, LeaseId lease_id,
-    std::span<const int64_t> handled_ids, bool should_renew_lease);
+absl::StatusOr<wire::OwnerReply> ExecuteOwnerCall(
+    postgres::Connection& connection, const wire::OwnerCall& call);
 
 // Expires leases, deletes old rows and rolls up usage. Returns true if work
 // remains.

@@ -31,58 +31,24 @@ QuotaTracker::PeerId GetPeerId(const Connection& connection) {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<QuotaGossip>> QuotaGossip::Listen(
-    boost::asio::io_context& event_loop, const Endpoint& endpoint,
-    const ConnectionOptions& options, QuotaTracker& tracker) {
-  std::unique_ptr<QuotaGossip> gossip(
-      new QuotaGossip(event_loop, options, tracker));
-  ConnectionHandlers handlers{
-      .on_frame = std::bind_front(&QuotaGossip::HandleFrame, gossip.get()),
-      .on_close = [&tracker](Connection& connection, const absl::Status&) {
-        tracker.RemovePeer(GetPeerId(connection));
-      }};
-  ASSIGN_OR_RETURN(
-      gossip->server_,
-      RpcServer::Listen(event_loop, endpoint, options, std::move(handlers)));
-  return gossip;
-}
-
-QuotaGossip::QuotaGossip(boost::asio::io_context& event_loop,
-                         ConnectionOptions options, QuotaTracker& tracker)
-    : event_loop_(event_loop),
-      options_(std::move(options)),
+QuotaGossip::QuotaGossip(PeerMesh& mesh, QuotaTracker& tracker)
+    : mesh_(mesh),
       tracker_(tracker),
-      broadcast_timer_(event_loop),
-      background_timer_(event_loop, kBackgroundInterval, [this] {
-        std::erase_if(peers_, [](const auto& item) {
-          return !item.second.is_member &&
-                 item.second.client->GetConnection() == nullptr;
-        });
-        BroadcastReports();
-      }) {
+      broadcast_timer_(mesh.event_loop()),
+      background_timer_(mesh.event_loop(), kBackgroundInterval,
+                        [this] { BroadcastReports(); }) {
   tracker_.set_on_urgent_report([this] { ScheduleBroadcast(); });
-}
-
-void QuotaGossip::SetMembers(const wire::ClusterTable& table,
-                             const std::string& own_peer_address) {
-  for (auto& [address, peer] : peers_) peer.is_member = false;
-  for (const wire::Member& member : table.members()) {
-    const auto endpoint = Endpoint::Parse(member.peer_address());
-    if (!endpoint.ok() || member.peer_address() == own_peer_address) continue;
-    Peer& peer = peers_[member.peer_address()];
-    peer.is_member = true;
-    if (peer.client) continue;
-    peer.client = std::make_unique<RpcClient>(
-        event_loop_, *endpoint, options_,
-        ConnectionHandlers{
-            .on_open =
-                [this](Connection& connection) {
-                  connection.Send(
-                      MessageType::kQuotaReports,
-                      {SerializeReports(tracker_.ListStreamCounts())});
-                },
-            .on_frame = std::bind_front(&QuotaGossip::HandleFrame, this)});
-  }
+  mesh_.AddHandlers(
+      {.on_open =
+           [this](Connection& connection) {
+             connection.Send(MessageType::kQuotaReports,
+                             {SerializeReports(tracker_.ListStreamCounts())});
+           },
+       .on_frame = std::bind_front(&QuotaGossip::HandleFrame, this),
+       .on_close =
+           [this](Connection& connection, const absl::Status&) {
+             tracker_.RemovePeer(GetPeerId(connection));
+           }});
 }
 
 absl::Status QuotaGossip::HandleFrame(Connection& connection,
@@ -101,10 +67,11 @@ absl::Status QuotaGossip::HandleFrame(Connection& connection,
 }
 
 void QuotaGossip::ScheduleBroadcast() {
-  if (peers_.empty() || std::exchange(is_broadcast_scheduled_, true)) return;
+  if (mesh_.peer_count() == 0 || std::exchange(is_broadcast_scheduled_, true))
+    return;
   broadcast_timer_.expires_at(last_broadcast_time_ +
                               kIntervalPerPeer *
-                                  static_cast<int>(peers_.size()));
+                                  static_cast<int>(mesh_.peer_count()));
   broadcast_timer_.async_wait([this](boost::system::error_code error) {
     if (error) return;
     is_broadcast_scheduled_ = false;
@@ -117,10 +84,8 @@ void QuotaGossip::BroadcastReports() {
   if (reports.empty()) return;
   last_broadcast_time_ = Clock::now();
   const SharedBuffer payload = SerializeReports(reports);
-  for (const auto& [address, peer] : peers_) {
-    if (Connection* connection = peer.client->GetConnection()) {
-      connection->Send(MessageType::kQuotaReports, {payload});
-    }
+  for (const auto& [address, connection] : mesh_.ListConnections()) {
+    connection->Send(MessageType::kQuotaReports, {payload});
   }
 }
 

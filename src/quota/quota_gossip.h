@@ -2,52 +2,27 @@
 #define MOESERVE_QUOTA_QUOTA_GOSSIP_H_
 
 #include <boost/asio/steady_timer.hpp>
-#include <map>
-#include <memory>
-#include <string>
 
-#include "cluster/cluster.pb.h"
+#include "cluster/peer_mesh.h"
 #include "quota/quota_tracker.h"
-#include "rpc/rpc_client.h"
-#include "rpc/rpc_server.h"
 
 namespace moeserve {
 
-// Exchanges the reports of a QuotaTracker directly with all other gateways, so
-// quotas need no controller once the peers are known. Use it only on
-// `event_loop`, and destroy it only when that has stopped.
+// Exchanges the reports of a QuotaTracker directly with all other gateways.
+// Destroy it only when the event loop has stopped.
 class QuotaGossip {
  public:
-  // `tracker` must outlive the result.
-  static absl::StatusOr<std::unique_ptr<QuotaGossip>> Listen(
-      boost::asio::io_context& event_loop, const Endpoint& endpoint,
-      const ConnectionOptions& options, QuotaTracker& tracker);
+  // The references must outlive the gossip.
+  QuotaGossip(PeerMesh& mesh, QuotaTracker& tracker);
   ~QuotaGossip() { tracker_.set_on_urgent_report(nullptr); }
 
-  // A gateway that has left `table` stays a peer while it is connected.
-  void SetMembers(const wire::ClusterTable& table,
-                  const std::string& own_peer_address);
-
-  uint16_t GetPort() const { return server_->GetPort(); }
-
  private:
-  struct Peer {
-    std::unique_ptr<RpcClient> client;
-    bool is_member = true;
-  };
-
-  QuotaGossip(boost::asio::io_context& event_loop, ConnectionOptions options,
-              QuotaTracker& tracker);
-
   absl::Status HandleFrame(Connection& connection, const Frame& frame);
   void ScheduleBroadcast();
   void BroadcastReports();
 
-  boost::asio::io_context& event_loop_;
-  const ConnectionOptions options_;
+  PeerMesh& mesh_;
   QuotaTracker& tracker_;
-  std::unique_ptr<RpcServer> server_;
-  std::map<std::string, Peer> peers_;  // By peer address.
   boost::asio::steady_timer broadcast_timer_;
   bool is_broadcast_scheduled_ = false;
   TimePoint last_broadcast_time_;

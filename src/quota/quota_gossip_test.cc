@@ -15,12 +15,12 @@ TEST(QuotaGossipTest, SharesStreamsUntilPeerDisconnects) {
   QuotaTracker receiver_tracker(std::chrono::seconds(1));
   sender_tracker.SetLimits(kGossipTenant, {.max_streams = 10}, Clock::now());
   receiver_tracker.SetLimits(kGossipTenant, {.max_streams = 10}, Clock::now());
-  ASSERT_OK_AND_ASSIGN(
-      auto sender, QuotaGossip::Listen(event_loop, {"127.0.0.1", 0}, options,
-                                       sender_tracker));
-  ASSERT_OK_AND_ASSIGN(
-      auto receiver, QuotaGossip::Listen(event_loop, {"127.0.0.1", 0}, options,
-                                         receiver_tracker));
+  ASSERT_OK_AND_ASSIGN(auto sender,
+                       PeerMesh::Listen(event_loop, {"127.0.0.1", 0}, options));
+  ASSERT_OK_AND_ASSIGN(auto receiver,
+                       PeerMesh::Listen(event_loop, {"127.0.0.1", 0}, options));
+  auto sender_gossip = std::make_unique<QuotaGossip>(*sender, sender_tracker);
+  const QuotaGossip receiver_gossip(*receiver, receiver_tracker);
   const auto wait_for_remaining_streams = [&](int expected_count) {
     return RunUntil(event_loop, [&] {
       return receiver_tracker.GetState(kGossipTenant, 1, Clock::now())
@@ -41,6 +41,7 @@ TEST(QuotaGossipTest, SharesStreamsUntilPeerDisconnects) {
   sender_tracker.AddUsage(kGossipTenant, 2, 0, Clock::now());
   EXPECT_TRUE(wait_for_remaining_streams(5));
 
+  sender_gossip.reset();
   sender.reset();
   EXPECT_TRUE(wait_for_remaining_streams(10));
 }

@@ -32,8 +32,10 @@ enum class MessageType : uint16_t {
   kExpertCall = 48,
   kExpertReply = 49,
   kExpertControl = 50,
-  // Between gateways; see quota/quota.proto.
+  // Between gateways; see quota/quota.proto and ledger/owner.proto.
   kQuotaReports = 64,
+  kOwnerCall = 65,
+  kOwnerReply = 66,
 };
 
 // Precedes every payload, in little-endian byte order.

@@ -1,0 +1,98 @@
+"""A gateway that is cut off from PostgreSQL acts for its streams through another gateway."""
+
+import contextlib
+import socket
+import socketserver
+import subprocess
+import threading
+import urllib.parse
+from pathlib import Path
+
+import pytest
+
+from harness.client import Client
+from harness.expectations import assert_usage
+from harness.load import LONG_BODY, SHORT_BODY, kill_processes, wait_for_status
+from harness.program import wait_until
+
+
+class LedgerProxy(socketserver.ThreadingTCPServer):
+    """Forwards TCP connections to the port on loopback while `is_forwarding` is set."""
+
+    daemon_threads = True
+
+    def __init__(self, port):
+        super().__init__(("127.0.0.1", 0), None)
+        self.is_forwarding = threading.Event()
+        self.is_forwarding.set()
+        self._port = port
+
+    def finish_request(self, request, client_address):
+        with socket.create_connection(("127.0.0.1", self._port)) as upstream:
+            threading.Thread(target=self._forward, args=(upstream, request), daemon=True).start()
+            self._forward(request, upstream)
+
+    def _forward(self, source, destination):
+        with contextlib.suppress(OSError):
+            while data := source.recv(65536):
+                self.is_forwarding.wait()
+                destination.sendall(data)
+            destination.shutdown(socket.SHUT_WR)
+
+
+def is_healthy(client):
+    with contextlib.suppress(ConnectionError):
+        return client.request("GET", "/health").status == 200
+
+
+@pytest.fixture
+def gateways(start_cluster):
+    """A client of a gateway whose ledger is behind a proxy, one of its peer, and the proxy."""
+    cluster = start_cluster(gateways=2, no_restart=True)
+    description = cluster.read_description()
+    port = urllib.parse.urlsplit(description["ledger_url"]).port
+    gateway = cluster.get_processes("gateway")[0]
+    kill_processes([gateway["pid"]])
+    wait_until(lambda: not Path(f"/proc/{gateway['pid']}").exists(), "the gateway's exit")
+    with LedgerProxy(port) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        url_path = cluster.directory / "proxy-url"
+        url_path.write_text(
+            description["ledger_url"].replace(f":{port}/", f":{proxy.server_address[1]}/"))
+        command = gateway["command"]
+        command[command.index("--ledger-url-file") + 1] = url_path
+        with open(cluster.directory / "gateway.log", "w") as log, subprocess.Popen(
+                command, stdout=log, stderr=log) as process:
+            try:
+                client = Client(description["gateways"][0], description["tenants"][0]["api_key"])
+                wait_until(lambda: is_healthy(client), "a healthy gateway")
+                yield client, cluster.make_client(gateway=1), proxy
+            finally:
+                process.kill()
+                proxy.is_forwarding.set()
+                proxy.shutdown()
+
+
+def test_cancel_stops_an_owner_without_a_ledger_and_is_final(gateways):
+    client, peer, proxy = gateways
+    stream = client.open_stream(LONG_BODY).read_tokens(5)
+    proxy.is_forwarding.clear()
+    reader = threading.Thread(target=stream.read_to_end)
+    reader.start()
+
+    record = peer.post_json(f"/v1/requests/{stream.request_id}/cancel")
+
+    reader.join()
+    assert stream.is_done and stream.finish_reason == record["status"] == "cancelled"
+    assert_usage(record["usage"], len(stream.positions))
+    assert stream.usage == record["usage"]
+
+
+def test_stream_completes_but_new_requests_are_refused(gateways):
+    client, peer, proxy = gateways
+    stream = client.open_stream(LONG_BODY).read_tokens(5)
+    proxy.is_forwarding.clear()
+
+    assert stream.read_to_end().is_done
+    assert peer.get_json("/v1/usage")["completion_tokens"] == LONG_BODY["max_tokens"]
+    assert "Retry-After" in wait_for_status(client, SHORT_BODY, 503).headers
