@@ -45,9 +45,9 @@ def make_request(*exchanges, billed_count=TOKEN_COUNT, **fields):
                    [{"id": "id", "usage": {"completion_tokens": billed_count}}])
 
 
-def find_violated_rules(*exchanges, faults=(), **fields):
+def find_violated_rules(*exchanges, faults=(), overloaded_seconds=(), **fields):
     return {rule for rule, _ in time_checks.check_request_times(
-        TimeBounds(FaultLog(list(faults))), make_request(*exchanges, **fields))}
+        TimeBounds(FaultLog(list(faults)), overloaded_seconds), make_request(*exchanges, **fields))}
 
 
 @pytest.mark.parametrize("node, waits, expected_rules", [
@@ -70,6 +70,14 @@ def test_stream_that_starts_after_the_loss_of_an_orchestrator_must_be_good():
     assert find_violated_rules(
         make_stream({3: 0.55}), faults=[make_fault("orchestrator-0", "kill", 97, 110)]) == {
             "gap (other orchestrator)"}
+
+
+@pytest.mark.parametrize("second, waits, expected_rules", [
+    (98, {0: 4.9}, set()),
+    (97, {0: 1.1}, {"first token (no fault)"}),
+    (100, {0: 5.1, 3: 0.55}, {"first token (overload)", "gap (no fault)"})])
+def test_overload_may_delay_only_the_first_token(second, waits, expected_rules):
+    assert find_violated_rules(make_stream(waits), overloaded_seconds=[second]) == expected_rules
 
 
 def test_silence_until_the_timeout_is_a_gap():

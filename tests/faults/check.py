@@ -25,7 +25,8 @@ class Checker:
     def __init__(self, run, has_time_bounds=False):
         self._run = run
         self._fault_log = FaultLog(run["faults"])
-        self._bounds = TimeBounds(self._fault_log) if has_time_bounds else None
+        self._bounds = (TimeBounds(self._fault_log, run["overloaded_seconds"]) if has_time_bounds
+                        else None)
         self._prefix_check = ledger_checks.PrefixCacheCheck()
         self._stream_quota_check = quota_checks.StreamQuotaCheck(self._fault_log)
         self._rows = collections.defaultdict(list)

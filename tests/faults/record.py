@@ -5,6 +5,7 @@
 
 import argparse
 import asyncio
+import collections
 import concurrent.futures
 import gzip
 import http.client
@@ -23,6 +24,8 @@ from faults.workload import BEHAVIOR_WEIGHTS, TENANT_LIMITS, UNINTERRUPTED_BEHAV
 from harness.client import Client
 from harness.program import wait_until
 
+# --rate is this fraction of the capacity. The retries after an outage can exceed the capacity.
+LOAD_FRACTION = 0.7
 STATUS_INTERVAL_SECONDS = 0.25
 SETTLEMENT_TIMEOUT_SECONDS = 90
 # Heartbeats carry the counters, and an outcome other than [DONE] may take 1 s to be billed.
@@ -89,6 +92,8 @@ def read_settled_ledger(cluster, api_keys):
 
 
 async def send_shard(arguments, cluster, api_keys, shard, start_time):
+    """Returns the number of POSTs that were sent in each second, retries included."""
+    post_counts = collections.Counter()
     arrivals = random.Random(f"arrivals {arguments.seed} {shard}")
     path = arguments.output_directory / f"requests-{shard}.jsonl.gz"
 
@@ -96,6 +101,8 @@ async def send_shard(arguments, cluster, api_keys, shard, start_time):
         request = make_request(arguments.seed, index, arguments.behaviors)
         await RequestDriver(request, cluster["gateways"], api_keys).run()
         history_file.write(json.dumps(request) + "\n")
+        post_counts.update(int(log["start_time"]) for log in request["exchanges"]
+                           if log["kind"] == "post" and log["ending"] != "unconnected")
 
     with gzip.open(path, "wt", compresslevel=1) as history_file:
         async with asyncio.TaskGroup() as tasks:
@@ -105,12 +112,13 @@ async def send_shard(arguments, cluster, api_keys, shard, start_time):
                 arrival_time += arrivals.expovariate(arguments.rate / arguments.client_processes)
                 await asyncio.sleep(arrival_time - time.time())
                 tasks.create_task(send_request(index))
+    return post_counts
 
 
 def run_shard(*arguments):
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    asyncio.run(send_shard(*arguments))
+    return asyncio.run(send_shard(*arguments))
 
 
 async def sample_leaders(cluster, futures):
@@ -150,8 +158,9 @@ def record_history(arguments, cluster, inject_faults=lambda: None):
                   for shard in range(arguments.client_processes)]
         leaders = threads.submit(asyncio.run, sample_leaders(cluster, shards))
         run["faults"] = inject_faults()
-        for shard in shards:
-            shard.result()
+        post_counts = sum((shard.result() for shard in shards), collections.Counter())
+        run["overloaded_seconds"] = [second for second, count in post_counts.items()
+                                     if count > arguments.rate / LOAD_FRACTION]
         run |= {"leaders": leaders.result(), "end_time": time.time()}
     print("The load has ended; reading the ledger", file=sys.stderr)
     run |= {"tenants": read_settled_ledger(cluster, api_keys), "status_after": get_status(cluster)}

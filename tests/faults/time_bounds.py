@@ -30,8 +30,9 @@ def interrupts_stream(fault, response):
 class TimeBounds:
     """`maximums` has the longest time that was seen for each rule."""
 
-    def __init__(self, fault_log):
+    def __init__(self, fault_log, overloaded_seconds=()):
         self.fault_log = fault_log
+        self._overloaded_seconds = set(overloaded_seconds)
         self.maximums = collections.defaultdict(float)
 
     def check_bound(self, rule, seconds, limit, faults=()):
@@ -44,6 +45,11 @@ class TimeBounds:
 
     def find_active_faults(self, start_time, end_time):
         return self.fault_log.find_faults(start_time, end_time, RECOVERY_SECONDS)
+
+    def is_overloaded(self, time):
+        """Whether clients offered more than the capacity then, or shortly before."""
+        return not self._overloaded_seconds.isdisjoint(
+            range(int(time) - RECOVERY_SECONDS, int(time) + 1))
 
     def is_interrupted(self, response, start_time, end_time):
         return any(interrupts_stream(fault, response)

@@ -8,8 +8,9 @@ from faults.time_bounds import (FAILOVER_LIMIT_SECONDS, FIRST_TOKEN_LIMIT_SECOND
 
 # What a wait is attributed to. The last that applies is chosen.
 CAUSES = ["no fault", "controller", "postgres", "gateway", "other orchestrator", "expert-host",
-          "resume", "orchestrator"]
-FAILOVER_CAUSES = ("resume", "orchestrator")
+          "overload", "resume", "orchestrator"]
+# Overload may delay a new request, but no further token.
+LONG_WAIT_CAUSES = ("overload", "resume", "orchestrator")
 # A peer that is silent for 1.5 s is disconnected, and then gets no new stream.
 DETECTION_SECONDS = 2
 MEASURED_WAIT_SECONDS = 0.1
@@ -92,7 +93,7 @@ def check_token_waits(bounds, request, response):
                                               FAILOVER_LIMIT_SECONDS, faults)
             continue
         if is_first:
-            causes += ["resume"] * bool(owners)
+            causes += ["resume"] * bool(owners) + ["overload"] * bounds.is_overloaded(start_time)
             if is_ledger_affected:
                 start_time = response.header_time  # check_status_wait bounds the rest.
         elif (owners and not has_replayed and position <= count_stored_tokens(owners, end_time)
@@ -100,7 +101,7 @@ def check_token_waits(bounds, request, response):
             has_replayed = True
             causes.append("resume")
         cause = max(causes, key=CAUSES.index)
-        limit = (FAILOVER_LIMIT_SECONDS if cause in FAILOVER_CAUSES else
+        limit = (FAILOVER_LIMIT_SECONDS if cause in LONG_WAIT_CAUSES else
                  FIRST_TOKEN_LIMIT_SECONDS if is_first else GAP_LIMIT_SECONDS)
         yield from bounds.check_bound(f"{'first token' if is_first else 'gap'} ({cause})",
                                       end_time - start_time, limit, faults)
@@ -130,10 +131,11 @@ def check_status_wait(bounds, request, response):
 
 
 def check_refusal(bounds, response):
-    """The load is below the capacity, so only a fault explains a 503. No controller's does."""
+    """Only overload or a fault explains a 503, and no fault of a controller does."""
     faults = bounds.fault_log.find_faults(response.start_time, response.end_time,
                                           LEDGER_RECOVERY_SECONDS)
-    if response.status == 503 and all(fault["role"] == "controller" for fault in faults):
+    if (response.status == 503 and not bounds.is_overloaded(response.start_time)
+            and all(fault["role"] == "controller" for fault in faults)):
         yield "refused_without_overload", f"a {response.kind} got {response.error}"
 
 
