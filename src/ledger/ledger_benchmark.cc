@@ -76,9 +76,11 @@ void AddHistory(const Server& server, int64_t row_count) {
              {2} - {3} + n * {3} / {0}, 0, 0, 1000, 400, 55108, 96, 200,
              'completed', NULL, NULL, NULL, sha256('')
       FROM generate_series(1::bigint, {0}) AS n;
-    INSERT INTO usage_deltas
-      SELECT tenant_id, created_time, 1, 1000, 400, 200, 74308 FROM requests;
-    SELECT roll_up_usage())",
+    INSERT INTO usage_rollups
+      SELECT span, tenant_id, created_time / span * span, count(*),
+             1000 * count(*), 400 * count(*), 200 * count(*), 74308 * count(*)
+      FROM requests, unnest(ARRAY[1, 30, 900, 10800, 86400]) AS span
+      GROUP BY 3, 2, 1 ORDER BY 3)",
                   row_count, kTenantCount, std::time(nullptr), kMonthSeconds);
   for (const std::string& statement : {script, std::string("VACUUM ANALYZE")}) {
     const absl::Status status = connection.ExecuteScript(statement);
