@@ -13,9 +13,9 @@ ETCD_PEER_PORT = 2380
 
 # Patroni stores these in etcd when it creates the cluster; later, use `patronictl edit-config`.
 CLUSTER_SETTINGS = {
-    "ttl": 15,
+    "ttl": 12,
     "loop_wait": 1,
-    "retry_timeout": 7,
+    "retry_timeout": 5,
     "synchronous_mode": True,
     "synchronous_mode_strict": True,
     "check_timeline": True,

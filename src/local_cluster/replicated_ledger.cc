@@ -158,9 +158,9 @@ json::object BuildClusterSettings() {
   auto parameters = json::value_from(GetPostgresSettings()).as_object();
   parameters["wal_sender_timeout"] = "5s";  // Replaces a frozen standby.
   parameters["max_slot_wal_keep_size"] = "8GB";
-  return {{"ttl", 15},
+  return {{"ttl", 12},
           {"loop_wait", 1},
-          {"retry_timeout", 7},
+          {"retry_timeout", 5},
           {"synchronous_mode", true},
           {"synchronous_mode_strict", true},
           {"check_timeline", true},

@@ -3,7 +3,6 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
-#include <array>
 #include <bit>
 #include <vector>
 
@@ -20,6 +19,30 @@ constexpr int kPollTimeoutMs = 50;
 absl::Status MakeUnavailableError(std::string message) {
   absl::RemoveExtraAsciiWhitespace(&message);
   return absl::UnavailableError("PostgreSQL: " + message);
+}
+
+// Returns the settings of `url` over the defaults.
+absl::StatusOr<ConnectionSettings> ParseUrl(const std::string& url) {
+  // The message of libpq is dropped because it may quote the password.
+  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(
+      PQconninfoParse(url.c_str(), nullptr), &PQconninfoFree);
+  if (options == nullptr) {
+    return absl::InvalidArgumentError(
+        "the ledger URL must be a libpq connection string, such as "
+        "postgresql://user:password@host:5432/database");
+  }
+  // Keepalives close the idle connections to a lost machine during the
+  // failover, so that their next statement does not wait for its deadline.
+  ConnectionSettings settings = {{"connect_timeout", "2"},
+                                 {"gssencmode", "disable"},
+                                 {"keepalives_idle", "3"},
+                                 {"keepalives_interval", "1"},
+                                 {"tcp_user_timeout", "6000"}};
+  for (const auto* option = options.get(); option->keyword != nullptr;
+       ++option) {
+    if (option->val != nullptr) settings[option->keyword] = option->val;
+  }
+  return settings;
 }
 
 }  // namespace
@@ -39,36 +62,28 @@ std::string RowReader::ReadString() {
           static_cast<size_t>(PQgetlength(result_, row_, column))};
 }
 
-Connection::Connection(PGconn* connection, std::stop_token stop_token)
-    : connection_(connection, &PQfinish), stop_token_(std::move(stop_token)) {}
+Connection::Connection(std::unique_ptr<PrimarySearch> search,
+                       ConnectionHandle connection, std::stop_token stop_token)
+    : search_(std::move(search)),
+      connection_(std::move(connection)),
+      stop_token_(std::move(stop_token)) {}
 
 absl::StatusOr<Connection> Connection::Open(const std::string& url,
                                             const std::string& application_name,
                                             std::stop_token stop_token) {
-  // The message of libpq is dropped because it may quote the password.
-  PQconninfoOption* parsed_url = PQconninfoParse(url.c_str(), nullptr);
-  if (parsed_url == nullptr) {
-    return absl::InvalidArgumentError(
-        "the ledger URL must be a libpq connection string, such as "
-        "postgresql://user:password@host:5432/database");
+  ASSIGN_OR_RETURN(ConnectionSettings settings, ParseUrl(url));
+  settings["target_session_attrs"] = "read-write";
+  settings["client_encoding"] = "UTF8";
+  settings["application_name"] = application_name;
+  auto search = std::make_unique<PrimarySearch>(settings);
+  absl::StatusOr<ConnectionHandle> primary = search->WaitForConnection();
+  if (!primary.ok()) {
+    return MakeUnavailableError(std::string(primary.status().message()));
   }
-  PQconninfoFree(parsed_url);
-
-  // `url` overrides the keywords before "dbname" but not those after it.
-  const std::array<const char*, 7> keywords = {
-      "connect_timeout", "gssencmode",       "dbname", "target_session_attrs",
-      "client_encoding", "application_name", nullptr};
-  const std::array<const char*, 7> values = {
-      "2",          "disable", url.c_str(),
-      "read-write", "UTF8",    application_name.c_str(),
-      nullptr};
-  Connection connection(PQconnectdbParams(keywords.data(), values.data(),
-                                          /*expand_dbname=*/1),
+  PGconn* handle = primary->get();
+  Connection connection(std::move(search), *std::move(primary),
                         std::move(stop_token));
-  PGconn* handle = connection.connection_.get();
-  if (PQstatus(handle) != CONNECTION_OK || PQsetnonblocking(handle, 1) != 0) {
-    return connection.GetLastError();
-  }
+  if (PQsetnonblocking(handle, 1) != 0) return connection.GetLastError();
   // Details of errors and notices may quote rows, which hold prompts.
   PQsetErrorVerbosity(handle, PQERRORS_TERSE);
   PQsetNoticeProcessor(

@@ -12,6 +12,7 @@
 #include "absl/status/statusor.h"
 #include "base/clock.h"
 #include "postgres/parameters.h"
+#include "postgres/primary_search.h"
 
 namespace moeserve::postgres {
 
@@ -50,8 +51,8 @@ class Result {
 // connection must be dropped. Not thread-safe.
 class Connection {
  public:
-  // Connects to the host of `url` that accepts writes, waiting up to 2 s for
-  // each. Returns InvalidArgument if `url` is malformed. A stop request on
+  // Connects to the host of `url` that accepts writes, and gives up after
+  // 2 s. Returns InvalidArgument if `url` is malformed. A stop request on
   // `stop_token` interrupts statements.
   static absl::StatusOr<Connection> Open(const std::string& url,
                                          const std::string& application_name,
@@ -68,14 +69,16 @@ class Connection {
   absl::Status ExecuteScript(const std::string& statements);
 
  private:
-  Connection(PGconn* connection, std::stop_token stop_token);
+  Connection(std::unique_ptr<PrimarySearch> search, ConnectionHandle connection,
+             std::stop_token stop_token);
 
   absl::Status GetLastError() const;
   absl::Status WaitForSocket(int16_t events);
   absl::Status WaitUntilResultIsReady();
   absl::StatusOr<Result> ReadResults();
 
-  std::unique_ptr<PGconn, decltype(&PQfinish)> connection_;
+  std::unique_ptr<PrimarySearch> search_;  // Other hosts may not have answered.
+  ConnectionHandle connection_;
   std::stop_token stop_token_;
   std::map<std::string, std::string> statement_names_;
   TimePoint deadline_ = Clock::now() + std::chrono::minutes(1);
