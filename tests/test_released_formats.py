@@ -1,0 +1,68 @@
+"""The ledger and the model directory of each release open whole in this build."""
+
+import json
+import subprocess
+
+import pytest
+
+from harness.client import Client
+from harness.expectations import assert_stream_matches
+from harness.program import REPOSITORY_ROOT
+from harness.release import (CHAT_BODY, IDEMPOTENCY_HEADERS, LONG_BODY, RETENTION_FLAGS,
+                             hash_files, read_account, read_tenants)
+
+RELEASE_DIRECTORIES = sorted((REPOSITORY_ROOT / "tests/releases").iterdir())
+
+
+def assert_contains(actual, expected):
+    """Compares JSON values, allowing fields that were added after the release."""
+    if isinstance(expected, dict):
+        for name, value in expected.items():
+            assert_contains(actual[name], value)
+    elif isinstance(expected, list):
+        for actual_element, expected_element in zip(actual, expected, strict=True):
+            assert_contains(actual_element, expected_element)
+    else:
+        assert actual == expected
+
+
+def restore_ledger(server_url, release_directory, url_file):
+    """Restores into a new database, so that no process has migrated it yet."""
+    subprocess.run(["psql", server_url, "--command=CREATE DATABASE released"], check=True)
+    url = server_url.replace("/postgres?", "/released?")
+    subprocess.run(["pg_restore", "--exit-on-error", "--dbname", url,
+                    release_directory / "ledger.dump"], check=True)
+    url_file.write_text(url)
+
+
+@pytest.mark.parametrize("release_directory", RELEASE_DIRECTORIES, ids=lambda path: path.name)
+def test_released_data_opens_whole(release_directory, start_cluster, tmp_path):
+    expected = json.loads((release_directory / "expected.json").read_text())
+    server = start_cluster().read_description()
+    # The weights are too large to commit. Equal hashes make these the released files.
+    assert hash_files(server["model_dir"]) == expected["model_files"]
+    restore_ledger(server["ledger_url"], release_directory, tmp_path / "url")
+    url_flag = f"--ledger-url-file={tmp_path / 'url'}"
+
+    cluster = start_cluster(model_dir=server["model_dir"], controller_flag=url_flag,
+                            gateway_flag=[url_flag, *RETENTION_FLAGS])
+
+    admin = cluster.make_admin_client()
+    client = Client(admin.base_url, expected["api_key"])
+    assert_contains(read_tenants(admin), expected["tenants"])
+    assert Client(admin.base_url, expected["revoked_api_key"]).complete(CHAT_BODY).status == 401
+    for events in expected["completed_streams"]:
+        assert_contains(client.resume_stream(events[0]["id"]).read_to_end().events, events)
+    repeat = client.open_stream(CHAT_BODY, IDEMPOTENCY_HEADERS).read_to_end()
+    assert_contains(repeat.events, expected["completed_streams"][-1])
+    assert_contains(read_account(client), expected["account"])
+
+    [reference] = cluster.run_reference([LONG_BODY])
+    for owner, request_id in [
+            (client, expected["failed_id"]),
+            (Client(admin.base_url, expected["running_api_key"]), expected["running_id"])]:
+        stream = owner.resume_stream(request_id).read_to_end()
+        assert_stream_matches(stream, reference)
+        account = read_account(owner)
+        assert account["usage"]["expert_calls"] == sum(
+            request["usage"]["expert_calls"] for request in account["requests"])
