@@ -2,6 +2,7 @@
 
 #include "base/mapped_memory.h"
 #include "base/parallel_tasks.h"
+#include "base/progress_counter.h"
 #include "base/status_macros.h"
 #include "model/dense_weights.h"
 #include "model/expert_store.h"
@@ -15,7 +16,8 @@ absl::Status CheckModelIntegrity(const std::filesystem::path& model_directory,
   RETURN_IF_ERROR(DenseWeights::Load(model_directory).status());
   ASSIGN_OR_RETURN(const auto store, ExpertStore::Open(model_directory));
   TaskPool pool(thread_count, "check");
-  return RunTasks(pool, store->config().layer_count, [&store](int layer) {
+  ProgressCounter progress("layers checked", store->config().layer_count);
+  return RunTasks(pool, store->config().layer_count, [&](int layer) {
     const size_t byte_size = store->GetExpertByteSize();
     ASSIGN_OR_RETURN(
         const MappedMemory weights,
@@ -24,6 +26,7 @@ absl::Status CheckModelIntegrity(const std::filesystem::path& model_directory,
       RETURN_IF_ERROR(
           store->ReadExpert(layer, expert, {weights.data(), byte_size}));
     }
+    progress.Increment();
     return absl::OkStatus();
   });
 }

@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "base/progress_counter.h"
 #include "base/status_macros.h"
 #include "base/task_pool.h"
 #include "reference/token_loop.h"
@@ -122,10 +123,12 @@ absl::StatusOr<ModelStatistics> MeasureModel(const ReferenceModel& model,
   }
   const auto requests = GenerateRequests(workload, request_count);
   std::vector<Observation> observations(requests.size());
+  ProgressCounter progress("requests run", request_count);
   TaskPool(thread_count, "inspect").RunAndWait(requests.size(), [&](int index) {
     auto& [executor, output] = observations[index];
     executor = std::make_shared<CountingExecutor>(model);
     output = RunReference({model.decoder, executor}, requests[index]);
+    progress.Increment();
   });
 
   ModelStatistics statistics;

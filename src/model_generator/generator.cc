@@ -7,10 +7,12 @@
 
 #include <cerrno>
 
+#include "absl/strings/match.h"
 #include "base/file.h"
 #include "base/mapped_memory.h"
 #include "base/parallel_tasks.h"
-#include "json/json_fields.h"
+#include "base/progress_counter.h"
+#include "base/status_macros.h"
 #include "model/checksum.h"
 #include "model/manifest.h"
 #include "model_generator/presets.h"
@@ -60,8 +62,8 @@ absl::Status InvalidateModel(const File& directory) {
   const absl::StatusOr<std::string> text = ReadFile(path);
   if (absl::IsNotFound(text.status())) return absl::OkStatus();
   RETURN_IF_ERROR(text.status());
-  const auto document = ParseJsonObject(*text);
-  if (document.ok() && !document->contains(kFormatVersionKey)) {
+  // Not parsed, so that a damaged model can be generated again.
+  if (!absl::StrContains(*text, kFormatVersionKey)) {
     return absl::FailedPreconditionError(fmt::format(
         "{} was not written by moeserve; remove it or choose another directory",
         path.string()));
@@ -125,8 +127,11 @@ absl::StatusOr<uint64_t> WriteExpertsFile(const ModelConfig& config,
   ASSIGN_OR_RETURN(
       SafetensorsWriter writer,
       SafetensorsWriter::Create(path, GetExpertTensorSpecs(config)));
+  ProgressCounter progress("layers generated", config.layer_count);
   RETURN_IF_ERROR(RunTasks(pool, config.layer_count, [&](int layer) {
-    return WriteLayerExperts(config, weights, layer, writer);
+    RETURN_IF_ERROR(WriteLayerExperts(config, weights, layer, writer));
+    progress.Increment();
+    return absl::OkStatus();
   }));
   return writer.Commit();
 }

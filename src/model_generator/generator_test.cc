@@ -88,7 +88,7 @@ TEST_F(GeneratorTest, InterruptedGenerationLeavesNoModel) {
 
 TEST_F(GeneratorTest, KeepsConfigOfAnotherProgram) {
   const fs::path config_path = directory_.path() / kConfigFileName;
-  const std::string config = R"({"model_type": "llama"})";
+  const std::string config = R"({"model_type": "llama", "limit": Infinity})";
   ASSERT_OK(WriteFileAtomically(config_path, config));
 
   EXPECT_THAT(GenerateModel({.preset = "tiny"}, directory_.path()),
