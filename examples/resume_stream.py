@@ -34,6 +34,8 @@ def read_events(request: urllib.request.Request) -> Iterator[bytes]:
                 if line.startswith(b"data: ") and line.endswith(b"\n"):
                     yield line.removeprefix(b"data: ")
     except urllib.error.HTTPError as response:
+        if response.code >= 500:  # Possibly a proxy's page, which is not JSON.
+            raise
         raise_error(json.load(response)["error"])
     raise ConnectionError("the stream ended before [DONE]")
 
@@ -70,7 +72,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("prompt")
     parser.add_argument("--api-key", required=True)
-    parser.add_argument("--gateway", action="append", required=True, help="base URL; repeatable")
+    parser.add_argument("--gateway", action="append", required=True,
+                        help="such as http://127.0.0.1:8000, without /v1; repeatable")
     parser.add_argument("--max-tokens", type=int, default=1000)
     parser.add_argument("--seed", type=int)
     arguments = parser.parse_args()
