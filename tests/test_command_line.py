@@ -1,5 +1,6 @@
 """Help, and the errors for mistakes in flags and configuration files."""
 
+import json
 import re
 
 import pytest
@@ -23,6 +24,45 @@ def test_every_command_has_help():
     assert set(commands) > set(ROLES)
     for command in commands:
         assert f"Usage: moeserve {command} " in run_moeserve(command, "--help").stdout
+    assert run_moeserve("help", "up").stdout == run_moeserve("up", "--help").stdout
+
+
+@pytest.mark.parametrize("arguments, expected_error", [
+    ("up --datadir data", "--datadir"),
+    ("tenant creat acme", "creat"),
+    ("up --port 99999", '--port: must be an integer in [0, 65535]; got "99999"'),
+    ("up --tenants 1.5", '--tenants: must be an integer in [1, 100000]; got "1.5"'),
+    ("expert-host --idle-timeout nan", "--idle-timeout: must be a number"),
+    ("expert-host --memory-budget -1", "--memory-budget: must be a size"),
+    ("expert-host --memory-budget 2apples", "--memory-budget: must be a size"),
+    ("status", "--cluster or --url is required"),
+])
+def test_flag_error_names_the_flag(arguments, expected_error):
+    result = run_moeserve(*arguments.split(), check=False)
+    assert result.returncode != 0 and expected_error in result.stderr
+
+
+@pytest.mark.parametrize("size, byte_count", [("010", 10), ("1.5kB", 1500), ("0.5 mib", 524288)])
+def test_sizes_take_fractions_and_units(cluster, size, byte_count):
+    result = run_moeserve(
+        "expert-host", "--model-dir", cluster.read_description()["model_dir"], "--memory-budget",
+        size, "--cluster-secret-file", cluster.data_directory / "secrets/cluster-secret",
+        check=False)
+    assert result.stderr.endswith(f"got {byte_count}\n")
+
+
+def test_secret_and_cluster_files_may_have_a_byte_order_mark(cluster, tmp_path):
+    description = cluster.read_description()
+    (tmp_path / "key").write_text(description["admin_key"] + "\r\n", encoding="utf-8-sig")
+    (tmp_path / "cluster.json").write_text(json.dumps(description), encoding="utf-8-sig")
+    (tmp_path / "utf16.json").write_text(json.dumps(description), encoding="utf-16")
+
+    run_moeserve("status", "--url", description["gateways"][0] + "/v1/", "--admin-key-file",
+                 tmp_path / "key")
+    for command in ["status", "usage"]:
+        run_moeserve(command, "--cluster", tmp_path / "cluster.json")
+        assert "got UTF-16" in run_moeserve(command, "--cluster", tmp_path / "utf16.json",
+                                            check=False).stderr
 
 
 @pytest.mark.parametrize("role", ROLES)
@@ -30,6 +70,10 @@ def test_every_command_has_help():
     ("model_dir = '/'", 'got "model_dir"'),
     ("[node]\nmachine = 'a'", "got [node]"),
     ("listen = 8000", "--listen: address must be HOST:PORT"),
+    ("\nmachine = 'rack 1", "line 2: invalid TOML"),
+    ("machine = 'a'\nmachine = 'b'", "line 2: invalid TOML"),
+    ("machine = 2027-01-07", "machine must be a string"),
+    ("controllers = [\n  'a:1',  # Comment.\n  'http://b:1',\n]", "got 'http://b:1'"),
 ])
 def test_config_error_names_the_key(tmp_path, role, text, expected_error):
     assert expected_error in run_with_config(role, text, tmp_path)

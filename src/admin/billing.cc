@@ -20,6 +20,8 @@ constexpr int64_t kMillion = 1'000'000;
 constexpr size_t kDecimalCount = 6;
 // Smaller numbers are more likely a year or a date such as 20270131.
 constexpr int64_t kMinUnixTime = 100'000'000;
+// The end of the year 9999. Larger numbers are more likely milliseconds.
+constexpr int64_t kMaxUnixTime = 253'402'300'799;
 
 int64_t GetUnixTime(absl::CivilSecond time) {
   return time - absl::CivilSecond(1970);
@@ -61,7 +63,7 @@ absl::StatusOr<int64_t> ParsePrice(const std::string& text) {
 absl::StatusOr<int64_t> ParseUnixTime(const std::string& text) {
   int64_t seconds = 0;
   if (absl::SimpleAtoi(text, &seconds) &&
-      (seconds == 0 || seconds >= kMinUnixTime)) {
+      (seconds == 0 || (seconds >= kMinUnixTime && seconds <= kMaxUnixTime))) {
     return seconds;
   }
   for (const char* format : {"%Y-%m-%d", absl::RFC3339_full}) {

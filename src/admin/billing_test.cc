@@ -23,7 +23,8 @@ TEST(BillingTest, ParsesTimesAndMonths) {
        {"1798761600", "2027-01-01", "2027-01-01T01:00:00+01:00"}) {
     EXPECT_EQ(ParseUnixTime(text).value(), 1798761600) << text;
   }
-  for (const char* text : {"2027", "20270101", "2027-02-30", "yesterday"}) {
+  for (const char* text :
+       {"2027", "20270101", "1798761600000", "2027-02-30", "yesterday"}) {
     EXPECT_THAT(ParseUnixTime(text),
                 HasError(StatusCode::kInvalidArgument, text));
   }

@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_join.h"
 #include "absl/strings/str_split.h"
+#include "base/cgroup.h"
 
 namespace moeserve {
 
@@ -51,10 +53,15 @@ absl::Status SetAffinity(const CoreSet& cores) {
       errno, "cannot run on cores " + absl::StrJoin(cores, ","));
 }
 
-int GetCoreCount() { return GetAffinity(0).size(); }
+int GetCoreCount() {
+  return std::min<int>(GetAffinity(0).size(),
+                       ReadCgroupLimits().core_count.value_or(INT_MAX));
+}
 
 size_t GetPhysicalMemoryBytes() {
-  return static_cast<size_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  return std::min(
+      static_cast<size_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE),
+      ReadCgroupLimits().memory_bytes.value_or(SIZE_MAX));
 }
 
 std::string GetHostName() {

@@ -34,9 +34,11 @@ class AffinityGuard {
   CoreSet cores_ = GetAffinity(0);
 };
 
-// Returns the number of cores in the CPU affinity mask of this thread.
+// Returns the number of cores in the CPU affinity mask of this thread, or its
+// cgroup's CPU quota if that is lower.
 int GetCoreCount();
 
+// Returns the machine's memory, or the cgroup's limit if that is lower.
 size_t GetPhysicalMemoryBytes();
 
 std::string GetHostName();

@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "base/file.h"
 #include "base/status_macros.h"
 #include "cli/flag_types.h"
 #include "json/json_fields.h"
@@ -16,12 +15,11 @@ absl::StatusOr<postgres::Connection> AdminFlags::Connect() const {
     return absl::InvalidArgumentError(
         "--cluster or --ledger-url-file is required");
   }
-  ASSIGN_OR_RETURN(const std::string text, ReadFile(cluster_file));
-  const auto cluster = ParseJson(text).value_or(nullptr);
+  ASSIGN_OR_RETURN(const json::value cluster, ReadJsonFile(cluster_file));
   const std::string url(GetJsonString(cluster, "/ledger_url"));
   if (!url.empty()) return OpenLedger(url);
   return absl::InvalidArgumentError(cluster_file.string() +
-                                    " is not a JSON object with a ledger_url");
+                                    " has no ledger_url");
 }
 
 void AddAdminFlags(CLI::App& app, AdminFlags& flags) {

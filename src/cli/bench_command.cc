@@ -21,10 +21,6 @@ struct BenchFlags {
   bool is_json = false;
 };
 
-CLI::Validator CheckRange(double min, double max) {
-  return CLI::Range(min, max).description("");
-}
-
 void AddTargetFlags(CLI::App& app, CommandOptions& options) {
   app.option_defaults()->group("Servers");
   CLI::Option* cluster = app.add_option("--cluster", options.cluster_file,
@@ -50,7 +46,7 @@ void AddTargetFlags(CLI::App& app, CommandOptions& options) {
   app.add_option("--server-cores", options.run.server_cores,
                  "Provisioned cores (default: the affinity masks of the "
                  "cluster's processes)")
-      ->check(CheckRange(0.01, 1e6))
+      ->transform(RequireRange<double>(0.01, 1e6))
       ->default_str("");
 }
 
@@ -69,25 +65,25 @@ void AddWorkloadFlags(CLI::App& app, CommandOptions& options) {
       ->transform(CLI::IsMember(GetNamedWorkloads(), CLI::ignore_case))
       ->default_str("peak");
   app.add_option("--tenants", workload.tenant_count, "Number of tenants")
-      ->check(CLI::Range(1, 1'000'000).description(""));
+      ->transform(RequireRange(1, 1'000'000));
   app.add_option("--prompt-mean", workload.prompt_mean, "Mean prompt tokens")
-      ->check(CheckRange(1, 1e6));
+      ->transform(RequireRange<double>(1, 1e6));
   app.add_option("--prompt-sigma", workload.prompt_sigma,
                  "Log-normal sigma of prompt lengths; 0 fixes them")
-      ->check(CheckRange(0, 4));
+      ->transform(RequireRange<double>(0, 4));
   app.add_option("--output-mean", workload.output_mean, "Mean output tokens")
-      ->check(CheckRange(1, 1e6));
+      ->transform(RequireRange<double>(1, 1e6));
   app.add_option("--output-sigma", workload.output_sigma,
                  "Log-normal sigma of output lengths; 0 fixes them")
-      ->check(CheckRange(0, 4));
+      ->transform(RequireRange<double>(0, 4));
   app.add_option("--shared-prefix-fraction", workload.shared_prefix_fraction,
                  "Part of each prompt that is shared within the tenant")
-      ->check(CheckRange(0, 1));
+      ->transform(RequireRange<double>(0, 1));
   app.add_option("--topics", workload.topic_count, "Number of topics in use")
-      ->check(CLI::Range(1, kTopicCount).description(""));
+      ->transform(RequireRange(1, kTopicCount));
   app.add_option("--off-topic-fraction", workload.off_topic_fraction,
                  "Part of the prompt tokens that is off topic")
-      ->check(CheckRange(0, 1));
+      ->transform(RequireRange<double>(0, 1));
   options.run.settings.seed = GenerateRandomUint64() >> 11;
   app.add_option("--seed", options.run.settings.seed,
                  "Seed of the workload (default: random)")
@@ -100,14 +96,14 @@ void AddLoadFlags(CLI::App& app, CommandOptions& options) {
   CLI::Option* rate =
       app.add_option("--rate", settings.rate,
                      "Open-loop requests/s, or the first rate of --search")
-          ->check(CheckRange(1e-3, 1e6))
+          ->transform(RequireRange<double>(1e-3, 1e6))
           ->default_str("1");
   CLI::Option* search = app.add_flag("--search", options.is_search,
                                      "Find the highest rate that passes");
   CLI::Option* concurrency =
       app.add_option("--concurrency", settings.concurrency,
                      "Closed loop with this many clients")
-          ->check(CLI::Range(1, 1'000'000).description(""))
+          ->transform(RequireRange(1, 1'000'000))
           ->default_str("")
           ->excludes(rate, search);
   app.add_option("--trace", options.trace_file, "JSON Lines trace to replay")
@@ -115,11 +111,11 @@ void AddLoadFlags(CLI::App& app, CommandOptions& options) {
       ->excludes(rate, search, concurrency);
   app.add_option("--duration", options.duration_s,
                  "Measured seconds (default: 60, or the whole trace)")
-      ->check(CheckRange(0.01, 1e6));
+      ->transform(RequireRange<double>(0.01, 1e6));
   app.add_option("--warm-up,--warmup", options.warm_up_s,
                  "Seconds of load before those (default: half of --duration, "
                  "at most 30; 0 for a trace)")
-      ->check(CheckRange(0, 1e6));
+      ->transform(RequireRange<double>(0, 1e6));
   AddCoresFlag(
       app, "--cores", options.run.client_cores,
       "Cores of the load generator, such as 28-31; one thread runs on each");
@@ -169,11 +165,11 @@ void AddReportFlags(CLI::App& app, BenchFlags& flags) {
   CommandOptions& options = flags.command;
   app.add_option("--gap-limit-ms", options.run.settings.gap_limit_ms,
                  "Largest good mean gap; use 120 between machines")
-      ->check(CheckRange(0.01, 1e4));
+      ->transform(RequireRange<double>(0.01, 1e4));
   app.add_option("--verify-fraction", options.run.verify_fraction,
                  "Part of the streams to compare with the reference, besides "
                  "all that met a fault")
-      ->check(CheckRange(0, 1));
+      ->transform(RequireRange<double>(0, 1));
   app.add_option("--write-trace", options.trace_output_file,
                  "Write the workload as a trace, and send nothing")
       ->excludes("--trace", "--search", "--concurrency");
@@ -214,7 +210,7 @@ void AddScenarioFlags(CLI::App& app, ScenarioOptions& options) {
   app.add_option(
          "--time-scale", options.time_scale,
          "Factor on all durations and on the idle timeout, for a rehearsal")
-      ->check(CheckRange(0.01, 100))
+      ->transform(RequireRange<double>(0.01, 100))
       ->needs(scenario);
   app.add_option(
          "--select", options.selection,
@@ -224,7 +220,7 @@ void AddScenarioFlags(CLI::App& app, ScenarioOptions& options) {
   app.add_option("--block-sizes", options.block_sizes,
                  "Block sizes of block-size and quiet-night")
       ->delimiter(',')
-      ->check(CLI::Range(1, kMaxExpertCount).description(""))
+      ->transform(RequireRange(1, kMaxExpertCount))
       ->needs(scenario);
 }
 

@@ -24,7 +24,7 @@ void AddPlacementFlags(CLI::App& app, PlacementOptions& options) {
   app.option_defaults()->group("Placement");
   app.add_option("--block-size", options.layout.block_size,
                  "Experts per block, the unit of loading and release")
-      ->check(CLI::Range(1, kMaxExpertCount));
+      ->transform(RequireRange(1, kMaxExpertCount));
   AddChoiceFlag(app, "--replication", options.replication,
                 {{"whole-layer", Replication::kWholeLayer},
                  {"hot-blocks", Replication::kHotBlocks},
@@ -46,13 +46,13 @@ void AddPlacementFlags(CLI::App& app, PlacementOptions& options) {
                  "adds spares");
   app.add_option("--loaded-streams", scaling.loaded_stream_count,
                  "Concurrent streams from which layers get replicas and spares")
-      ->check(CLI::Range(0.0, 1e9).description(""));
+      ->transform(RequireRange(0.0, 1e9));
   app.add_option("--min-expert-hosts", scaling.min_host_count,
                  "Fewest expert hosts to pack the load onto")
-      ->check(CLI::Range(1, 100000).description(""));
+      ->transform(RequireRange(1, 100000));
   app.add_option("--target-utilization", scaling.target_utilization,
                  "Busy fraction for which hosts and orchestrators are counted")
-      ->check(CLI::Range(0.01, 1.0));
+      ->transform(RequireRange(0.01, 1.0));
   AddSecondsFlag(app, "--scale-down-delay", scaling.scale_down_delay,
                  "Time for which the load must stay low before replicas and "
                  "hosts are given up");

@@ -15,11 +15,11 @@ void AddExpertClientFlags(CLI::App& app, ExpertClientOptions& options) {
                  "Silence after which a host's calls move to other hosts");
   app.add_option("--hedge-budget", options.hedge_budget,
                  "Largest fraction of calls that are hedged")
-      ->check(CLI::Range(0.0, 1.0));
+      ->transform(RequireRange(0.0, 1.0));
   app.add_option("--keep-warm-rate", options.keep_warm_rate,
                  "Tokens per second through a layer above which every replica "
                  "gets real calls")
-      ->check(CLI::Range(0.0, 1e9).description(""));
+      ->transform(RequireRange(0.0, 1e9));
   AddSecondsFlag(app, "--slow-load-threshold", options.slow_load_threshold,
                  "Wait on a load after which all layers start loading");
 

@@ -35,14 +35,14 @@ void AddFaultFlags(CLI::App& app, FaultInjectionOptions& faults) {
   constexpr char kGroup[] = "Fault injection";
   app.add_option("--fault-delay-fraction", faults.delay_fraction,
                  "Fraction of call messages that are delayed")
-      ->check(CLI::Range(0.0, 1.0))
+      ->transform(RequireRange(0.0, 1.0))
       ->group(kGroup);
   AddSecondsFlag(app, "--fault-delay", faults.delay,
                  "Delay of each of those messages")
       ->group(kGroup);
   app.add_option("--fault-slowdown", faults.slowdown,
                  "Factor by which every computation takes longer")
-      ->check(CLI::Range(1.0, 1000.0))
+      ->transform(RequireRange(1.0, 1000.0))
       ->group(kGroup);
   AddByteSizeFlag(app, "--fault-load-bandwidth", faults.load_bandwidth,
                   "Bytes per second at which each block loads (0: no limit)")
@@ -56,7 +56,7 @@ CommandAction ConfigureExpertHost(CLI::App& app) {
   AddThreadFlags(app, host.threads);
   app.add_option("--load-threads", host.load_thread_count,
                  "Threads that read and verify weights")
-      ->check(CLI::Range(1, 1024));
+      ->transform(RequireRange(1, 1024));
   AddSecondsFlag(app, "--idle-timeout", host.idle_timeout,
                  "Time without a call after which a block is released");
   AddByteSizeFlag(app, "--memory-budget", host.memory_budget,

@@ -2,12 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <cmath>
 #include <vector>
 
-#include "absl/strings/ascii.h"
 #include "absl/strings/str_join.h"
-#include "base/file.h"
 #include "base/status_macros.h"
+#include "base/text_file.h"
 
 namespace moeserve {
 namespace {
@@ -15,12 +16,36 @@ namespace {
 constexpr size_t kMinSecretLength = 16;
 
 absl::StatusOr<std::string> ReadSecretFile(const std::string& path) {
-  ASSIGN_OR_RETURN(std::string secret, ReadFile(path));
-  absl::StripAsciiWhitespace(&secret);
+  ASSIGN_OR_RETURN(std::string secret, ReadTrimmedTextFile(path));
   if (secret.size() >= kMinSecretLength) return secret;
   return absl::InvalidArgumentError(
       fmt::format("{} must hold at least {} characters; got {}", path,
                   kMinSecretLength, secret.size()));
+}
+
+// Returns the bytes of a unit such as "MiB", or 0 if it is unknown.
+double GetUnitByteCount(const std::string& unit) {
+  std::string size = "1 " + unit;
+  try {
+    CLI::AsSizeValue(/*kb_is_1000=*/true)(size);
+    return std::stod(size);
+  } catch (const CLI::ValidationError&) {
+    return 0;
+  }
+}
+
+// CLI::AsSizeValue alone would refuse 1.5GB and accept -1.
+absl::StatusOr<size_t> ParseByteSize(const std::string& text) {
+  const size_t unit_index =
+      std::min(text.find_first_not_of("0123456789."), text.size());
+  const double unit_byte_count = GetUnitByteCount(text.substr(unit_index));
+  double count = 0;
+  if (absl::SimpleAtod(text.substr(0, unit_index), &count) &&
+      unit_byte_count > 0 && count * unit_byte_count < 0x1p63) {
+    return std::llround(count * unit_byte_count);
+  }
+  return absl::InvalidArgumentError(fmt::format(
+      "must be a size such as 4096, 512MiB or 1.5GB; got \"{}\"", text));
 }
 
 }  // namespace
@@ -63,16 +88,17 @@ CLI::Option* AddSecondsFlag(CLI::App& app, const std::string& name,
           name,
           [&duration](double seconds) { duration = FromSeconds(seconds); },
           help)
-      ->check(CLI::Range(1e-6, 1e9).description(""))
+      ->transform(RequireRange(1e-6, 1e9))
       ->type_name("SECONDS")
       ->default_str(fmt::format("{}", ToSeconds(duration)));
 }
 
 CLI::Option* AddByteSizeFlag(CLI::App& app, const std::string& name,
                              size_t& byte_count, const std::string& help) {
-  return app.add_option(name, byte_count, help)
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
-      ->type_name("SIZE");
+  return AddParsedFlag(app, name, byte_count, ParseByteSize, help)
+      ->type_name("SIZE")
+      ->default_str(byte_count == 0 ? "0"
+                                    : fmt::format("{}MiB", byte_count >> 20));
 }
 
 }  // namespace moeserve

@@ -1,12 +1,16 @@
 #ifndef MOESERVE_CLI_FLAG_TYPES_H_
 #define MOESERVE_CLI_FLAG_TYPES_H_
 
+#include <fmt/format.h>
+
 #include <CLI/CLI.hpp>
 #include <map>
 #include <string>
+#include <type_traits>
 #include <utility>
 
 #include "absl/status/statusor.h"
+#include "absl/strings/numbers.h"
 #include "base/clock.h"
 #include "base/machine.h"
 #include "rpc/endpoint.h"
@@ -18,6 +22,24 @@ template <typename Value>
 Value GetFlagValue(const std::string& name, absl::StatusOr<Value> result) {
   if (result.ok()) return *std::move(result);
   throw CLI::ValidationError(name, std::string(result.status().message()));
+}
+
+// A transform that accepts a decimal number in [min, max]. CLI::Range would
+// accept NaN, and read a leading zero as octal.
+template <typename Number>
+CLI::Validator RequireRange(Number min, Number max) {
+  const auto validate = [min, max](std::string& text) {
+    double value = 0;
+    if (absl::SimpleAtod(text, &value) && value >= min && value <= max &&
+        value == static_cast<Number>(value)) {
+      text = fmt::to_string(static_cast<Number>(value));
+      return std::string();
+    }
+    return fmt::format("must be {} in [{}, {}]; got \"{}\"",
+                       std::is_integral_v<Number> ? "an integer" : "a number",
+                       min, max, text);
+  };
+  return {validate, ""};
 }
 
 // Declares a flag whose text `parse` converts to a StatusOr.

@@ -41,7 +41,7 @@ void AddHttpFlags(CLI::App& app, GatewayOptions& options) {
   HttpLimits& limits = options.http;
   app.add_option("--max-connections", limits.max_connection_count,
                  "Client connections; lowered to fit the open-file limit")
-      ->check(CLI::Range(2, 10'000'000));
+      ->transform(RequireRange(2, 10'000'000));
   AddByteSizeFlag(app, "--max-body-size", limits.max_body_bytes,
                   "Largest request body");
   AddByteSizeFlag(app, "--max-buffer-memory", limits.max_buffered_bytes,

@@ -1,5 +1,6 @@
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <csignal>
 #include <iostream>
 
@@ -11,7 +12,7 @@
 namespace moeserve {
 namespace {
 
-// Shortens CLI11's "INT:INT in [1 - 7]" and "TEXT:FILE" to their second part.
+// Shortens type names of CLI11, such as "TEXT:FILE", to their second part.
 class HelpFormatter : public CLI::Formatter {
  public:
   std::string make_option_opts(const CLI::Option* option) const override {
@@ -36,7 +37,17 @@ int RunCommand(const std::string& name, const Command& command, int argc,
   app.formatter(std::make_shared<HelpFormatter>());
   app.option_defaults()->always_capture_default();
   const CommandAction action = command.configure(app);
-  CLI11_PARSE(app, argc, argv);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::RequiredError& error) {
+    // CLI11 would report a misspelled flag only as a missing one.
+    const std::vector<std::string> unknown = app.remaining(/*recurse=*/true);
+    return unknown.empty() ? app.exit(error)
+                           : app.exit(CLI::ExtrasError(unknown));
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
+
   InitializeLogging(name);
   absl::Status status = SelectInstructionSetFromEnvironment();
   if (status.ok()) status = action();
@@ -47,6 +58,7 @@ int RunCommand(const std::string& name, const Command& command, int argc,
 // Handles --help, --version and unknown commands.
 int RunTopLevel(int argc, char** argv) {
   CLI::App app("Serverless mixture-of-experts inference", "moeserve");
+  app.footer("Run `moeserve COMMAND --help` for the flags of a command.");
   app.set_version_flag("--version", "moeserve " MOESERVE_VERSION);
   for (const auto& [name, command] : GetCommands()) {
     app.add_subcommand(name, command.summary);
@@ -62,6 +74,12 @@ int RunTopLevel(int argc, char** argv) {
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
   moeserve::RaiseOpenFileLimit();
+  if (argc > 1 && std::string_view(argv[1]) == "help") {
+    // `help COMMAND` means `COMMAND --help`.
+    static char help_flag[] = "--help";
+    std::rotate(argv + 1, argv + 2, argv + argc);
+    argv[argc - 1] = help_flag;
+  }
   const auto& commands = moeserve::GetCommands();
   const auto command = argc > 1 ? commands.find(argv[1]) : commands.end();
   if (command == commands.end()) return moeserve::RunTopLevel(argc, argv);

@@ -5,6 +5,7 @@
 #include "base/status_macros.h"
 #include "bench/workload.h"
 #include "cli/command.h"
+#include "cli/flag_types.h"
 #include "inspection/integrity_check.h"
 #include "inspection/model_statistics.h"
 #include "model/checksum.h"
@@ -76,9 +77,10 @@ CLI::App& AddSubcommand(CLI::App& app, const std::string& name,
                         const std::string& summary, ModelFlags& flags) {
   CLI::App& command = *app.add_subcommand(name, summary);
   command.add_option("--model-dir", flags.model_directory, "Model directory")
+      ->type_name("DIR")
       ->required();
   command.add_option("--threads", flags.thread_count, "Thread count")
-      ->check(CLI::Range(1, 1024));
+      ->transform(RequireRange(1, 1024));
   return command;
 }
 
@@ -93,12 +95,12 @@ void AddGenerateOptions(CLI::App& command, GeneratorOptions& options) {
 
 void AddInspectOptions(CLI::App& command, ModelFlags& flags) {
   command.add_option("--requests", flags.request_count, "Request count")
-      ->check(CLI::Range(1, 100000));
+      ->transform(RequireRange(1, 100000));
   command.add_option("--seed", flags.workload_seed, "Seed of the workload");
   command
       .add_option("--off-topic-fraction", flags.workload.off_topic_fraction,
                   "Fraction of prompt tokens from another topic")
-      ->check(CLI::Range(0.0, 1.0));
+      ->transform(RequireRange(0.0, 1.0));
 }
 
 CommandAction ConfigureModel(CLI::App& app) {

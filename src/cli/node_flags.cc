@@ -1,14 +1,10 @@
 #include "cli/node_flags.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
-#include <iterator>
-#include <sstream>
 #include <vector>
 
 #include "absl/strings/str_join.h"
-#include "absl/strings/strip.h"
+#include "cli/config_file.h"
 #include "cli/flag_types.h"
 
 namespace moeserve {
@@ -17,43 +13,10 @@ namespace {
 // About the longest time between two steps of a busy process.
 constexpr Duration kDefaultPollTime = std::chrono::milliseconds(20);
 
-// Accepts the byte order mark of Windows editors, and reports an unknown key
-// more clearly than CLI11 does.
-class ConfigFileParser : public CLI::ConfigTOML {
- public:
-  explicit ConfigFileParser(const CLI::App& app) : app_(app) {}
-
-  std::vector<CLI::ConfigItem> from_config(std::istream& input) const override {
-    const std::string text(std::istreambuf_iterator<char>(input), {});
-    std::istringstream lines(
-        std::string(absl::StripPrefix(text, "\xef\xbb\xbf")));
-    std::vector<CLI::ConfigItem> items = CLI::ConfigTOML::from_config(lines);
-    for (const CLI::ConfigItem& item : items) {
-      if (!item.parents.empty()) {
-        throw CLI::ValidationError(
-            "--config", fmt::format("the file must have no tables; got [{}]",
-                                    item.parents[0]));
-      }
-      if (app_.get_option_no_throw("--" + item.name) == nullptr) {
-        throw CLI::ValidationError(
-            "--config",
-            fmt::format("a key must be a flag name of `{}`; got \"{}\"",
-                        app_.get_name(), item.name));
-      }
-    }
-    return items;
-  }
-
- private:
-  const CLI::App& app_;
-};
-
 }  // namespace
 
 void AddNodeFlags(CLI::App& app, NodeOptions& options) {
-  app.set_config("--config", "", "TOML file whose keys are these flag names")
-      ->option_text("FILE");
-  app.config_formatter(std::make_shared<ConfigFileParser>(app));
+  AddConfigFileFlag(app);
   app.add_option("--model-dir", options.model_directory, "Model directory")
       ->required()
       ->check(CLI::ExistingDirectory);
@@ -92,7 +55,7 @@ void AddThreadFlags(CLI::App& app, ThreadOptions& options) {
       app.add_option(
              "--threads", options.count,
              "Compute threads; with --cores, the default is one per core")
-          ->check(CLI::Range(1, 1024));
+          ->transform(RequireRange(1, 1024));
   CLI::Option* cores_flag = AddCoresFlag(
       app, "--cores", options.cores,
       "Pin the compute threads to these cores, such as 1-7, and keep "

@@ -22,7 +22,7 @@ CommandAction ConfigureOrchestrator(CLI::App& app) {
   app.add_option("--prefix-cache-fraction", options->prefix_cache_fraction,
                  "Part of --kv-memory that cached prefixes may keep; 0 "
                  "disables the prefix cache")
-      ->check(CLI::Range(0.0, 1.0));
+      ->transform(RequireRange(0.0, 1.0));
   AddSecondsFlag(app, "--gap-limit", scheduler.gap_limit,
                  "Mean gap between tokens that streams must stay within");
   AddSecondsFlag(app, "--first-token-limit", scheduler.first_token_limit,
@@ -33,7 +33,7 @@ CommandAction ConfigureOrchestrator(CLI::App& app) {
   app.add_option("--cohorts", scheduler.cohort_count,
                  "Decode cohorts in flight; 0 derives it from the load and the "
                  "round-trip time")
-      ->check(CLI::Range(0, 64));
+      ->transform(RequireRange(0, 64));
   app.add_flag(
       "--local-experts", scheduler.has_local_experts,
       "The expert hosts run on this machine: treat slow round trips as "

@@ -7,6 +7,7 @@
 #include "base/machine.h"
 #include "base/status_macros.h"
 #include "cli/command.h"
+#include "cli/flag_types.h"
 #include "reference/line_pipeline.h"
 #include "reference/line_protocol.h"
 #include "text/tokenizer.h"
@@ -46,13 +47,14 @@ absl::Status RunReferenceCommand(const ReferenceFlags& flags) {
 CommandAction ConfigureReference(CLI::App& app) {
   auto flags = std::make_shared<ReferenceFlags>();
   app.add_option("--model-dir", flags->model_directory, "Model directory")
+      ->type_name("DIR")
       ->required();
   app.add_flag("--verify", flags->verify,
                "Check the `token_ids` and optional `token_logprobs` of each "
                "body instead of generating");
   app.add_option("--threads", flags->thread_count,
                  "Lines to process concurrently")
-      ->check(CLI::Range(1, 1024));
+      ->transform(RequireRange(1, 1024));
   app.footer(
       "Reads one completions or chat body per line from standard input, and "
       "writes\none JSON line each, in order. Exits with 1 if any line failed.");

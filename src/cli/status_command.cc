@@ -2,12 +2,12 @@
 #include <memory>
 #include <string>
 
-#include "absl/strings/ascii.h"
 #include "admin/status_table.h"
 #include "base/file.h"
 #include "base/status_macros.h"
 #include "cli/command.h"
-#include "client/deployment.h"
+#include "cli/flag_types.h"
+#include "client/http_client.h"
 
 namespace moeserve {
 namespace {
@@ -15,53 +15,60 @@ namespace {
 struct StatusFlags {
   std::filesystem::path cluster_file;
   std::string url;
-  std::filesystem::path admin_key_file;
-  bool use_json = false;
+  std::string admin_key;
+  bool is_json = false;
 };
 
-absl::StatusOr<Deployment> FindDeployment(const StatusFlags& flags) {
-  if (flags.url.empty()) return Deployment::Load(flags.cluster_file);
-  Deployment deployment;
-  ASSIGN_OR_RETURN(deployment.servers.emplace_back(),
-                   RemoteServer::Resolve(flags.url));
-  ASSIGN_OR_RETURN(deployment.admin_key, ReadFile(flags.admin_key_file));
-  absl::StripAsciiWhitespace(&deployment.admin_key);
-  return deployment;
+// Asks each gateway in turn until one answers.
+absl::StatusOr<json::value> FetchStatus(const StatusFlags& flags) {
+  std::vector<std::string> urls = {flags.url};
+  std::string admin_key = flags.admin_key;
+  if (!flags.cluster_file.empty()) {
+    ASSIGN_OR_RETURN(const json::value cluster,
+                     ReadJsonFile(flags.cluster_file));
+    absl::Status error = ReadRequiredField(cluster, "gateways", urls);
+    error.Update(ReadRequiredField(cluster, "admin_key", admin_key));
+    if (!error.ok()) return AddPathToError(flags.cluster_file, error);
+  } else if (flags.url.empty()) {
+    return absl::InvalidArgumentError("--cluster or --url is required");
+  }
+  absl::StatusOr<json::value> status =
+      absl::InvalidArgumentError("gateways must not be empty");
+  for (const std::string& url : urls) {
+    status = FetchUrl(url, "/admin/status", admin_key);
+    if (!absl::IsUnavailable(status.status())) break;
+  }
+  return status;
 }
 
 absl::Status PrintStatus(const StatusFlags& flags) {
-  ASSIGN_OR_RETURN(const Deployment deployment, FindDeployment(flags));
-  ASSIGN_OR_RETURN(
-      const boost::json::value status,
-      deployment.Fetch(http::verb::get, "/admin/status", deployment.admin_key));
+  ASSIGN_OR_RETURN(const json::value status, FetchStatus(flags));
   std::string text = boost::json::serialize(status) + "\n";
-  if (!flags.use_json) {
+  if (!flags.is_json) {
     ASSIGN_OR_RETURN(text, FormatStatusTable(text));
   }
   std::cout << text;
   return absl::OkStatus();
 }
 
+CommandAction ConfigureStatus(CLI::App& app) {
+  const auto flags = std::make_shared<StatusFlags>();
+  CLI::Option* cluster_flag = app.add_option("--cluster", flags->cluster_file,
+                                             "cluster.json of `moeserve up`")
+                                  ->check(CLI::ExistingFile);
+  CLI::Option* url_flag =
+      app.add_option("--url", flags->url, "A gateway, as http[s]://HOST:PORT")
+          ->type_name("URL")
+          ->excludes(cluster_flag);
+  url_flag->needs(AddSecretFileFlag(app, "--admin-key-file", flags->admin_key,
+                                    "File with the admin key of --url"));
+  app.add_flag("--json", flags->is_json, "Print the body of GET /admin/status");
+  return [flags] { return PrintStatus(*flags); };
+}
+
 const CommandRegistration kStatusCommand(
     "status",
-    {"Show a cluster's nodes, placement and resident memory",
-     [](CLI::App& app) -> CommandAction {
-       auto flags = std::make_shared<StatusFlags>();
-       CLI::Option* key_flag =
-           app.add_option("--admin-key-file", flags->admin_key_file,
-                          "File with the admin key of --url")
-               ->check(CLI::ExistingFile);
-       CLI::App& target = *app.add_option_group("Cluster")->require_option(1);
-       target
-           .add_option("--cluster", flags->cluster_file,
-                       "cluster.json of `moeserve up`")
-           ->check(CLI::ExistingFile);
-       target.add_option("--url", flags->url, "A gateway, as http://HOST:PORT")
-           ->needs(key_flag);
-       app.add_flag("--json", flags->use_json,
-                    "Print the body of GET /admin/status");
-       return [flags] { return PrintStatus(*flags); };
-     }});
+    {"Show a cluster's nodes, placement and resident memory", ConfigureStatus});
 
 }  // namespace
 }  // namespace moeserve

@@ -129,6 +129,9 @@ void AddLimitFlags(CLI::App& app, TenantUpdate& update) {
 void AddTenantCommands(CLI::App& app, TenantFlags& flags) {
   AddAdminFlags(app, flags.admin);
   app.require_subcommand(1)->fallthrough();
+  app.footer(
+      "Every subcommand needs --cluster or --ledger-url-file, and takes "
+      "--format.");
   app.add_subcommand("list", "List all tenants")->callback([&flags] {
     flags.action = ListTenants;
   });

@@ -1,6 +1,7 @@
 #include <memory>
 
 #include "cli/command.h"
+#include "cli/flag_types.h"
 #include "local_cluster/local_cluster.h"
 #include "model_generator/presets.h"
 
@@ -13,10 +14,11 @@ void AddRoleFlags(CLI::App& app, const std::string& role,
                   RoleOptions& options) {
   app.add_option("--" + role + "s", options.count,
                  "Number of " + role + " processes")
-      ->check(CLI::Range(1, kMaxProcessCount));
+      ->transform(RequireRange(1, kMaxProcessCount));
   app.add_option("--" + role + "-flag", options.flags,
                  "One more argument of `moeserve " + role + "`, as --" + role +
                      "-flag=--NAME=VALUE; repeatable")
+      ->type_name("FLAG")
       ->allow_extra_args(false)
       ->default_str("");
 }
@@ -24,6 +26,7 @@ void AddRoleFlags(CLI::App& app, const std::string& role,
 void AddClusterFlags(CLI::App& app, ClusterOptions& options) {
   app.add_option("--data-dir", options.data_directory,
                  "Directory of the ledger, model, logs and cluster.json")
+      ->type_name("DIR")
       ->required();
   app.add_option("--preset", options.preset,
                  "Model size (default: the existing model, or standard)")
@@ -31,17 +34,18 @@ void AddClusterFlags(CLI::App& app, ClusterOptions& options) {
   app.add_option("--seed", options.seed, "Seed of the weights (default: 1)");
   app.add_option("--model-dir", options.model_directory,
                  "Serve the model in this directory, generating it only if "
-                 "there is none (default: model/ in --data-dir)");
+                 "there is none (default: model/ in --data-dir)")
+      ->type_name("DIR");
   app.add_option("--port", options.port,
                  "Port of the first gateway; the others follow. 0 picks free "
                  "ports")
-      ->check(CLI::Range(0, 65535));
+      ->transform(RequireRange(0, 65535));
   app.add_option("--tenants", options.tenant_count,
                  "Number of tenants to create, without quotas")
-      ->check(CLI::Range(1, 100000));
+      ->transform(RequireRange(1, 100000));
   app.add_option("--block-size", options.block_size,
                  "Experts per block (default: the controller's)")
-      ->check(CLI::Range(1, kMaxExpertCount));
+      ->transform(RequireRange(1, kMaxExpertCount));
   app.add_flag("--no-pinning", options.is_pinning_disabled,
                "Let the kernel place the compute threads, for loads on which "
                "gateways need many cores");
@@ -59,7 +63,7 @@ void AddClusterFlags(CLI::App& app, ClusterOptions& options) {
   app.add_option("--ledger-replicas", options.ledger_replica_count,
                  "Number of PostgreSQL servers; more than 1 runs Patroni and "
                  "etcd with synchronous replication")
-      ->check(CLI::Range(1, 7));
+      ->transform(RequireRange(1, 7));
 }
 
 const CommandRegistration kUpCommand(

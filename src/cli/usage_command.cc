@@ -49,7 +49,10 @@ absl::Status PrintUsage(const UsageFlags& flags) {
 
 void AddUsageFlags(CLI::App& app, UsageFlags& flags) {
   AddAdminFlags(app, flags.admin);
-  app.add_option("--tenant", flags.tenant_names, "Only this tenant; repeatable")
+  app.add_option("--tenant", flags.tenant_names,
+                 "Only these tenants, separated by commas")
+      ->type_name("NAME")
+      ->delimiter(',')
       ->default_str("");
   CLI::Option* start_flag =
       AddParsedFlag(app, "--start", flags.period.start_time, ParseUnixTime,

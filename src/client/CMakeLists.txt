@@ -1,1 +1,2 @@
-add_module(client DEPENDS json rpc OpenSSL::SSL)
+find_package(Boost 1.81 REQUIRED COMPONENTS url)
+add_module(client DEPENDS json rpc Boost::url OpenSSL::SSL)

@@ -13,13 +13,16 @@ absl::Status ResolveServers(const std::vector<std::string>& urls,
                             Deployment& deployment) {
   for (const std::string& url : urls) {
     ASSIGN_OR_RETURN(RemoteServer server, RemoteServer::Resolve(url));
+    if (server.has_tls) {
+      return absl::InvalidArgumentError(absl::StrCat(
+          "the load generator supports only http URLs; got \"", url, "\""));
+    }
     deployment.servers.push_back(std::move(server));
   }
   return absl::OkStatus();
 }
 
-absl::StatusOr<Deployment> ParseClusterFile(std::string_view text) {
-  ASSIGN_OR_RETURN(const json::value root, ParseJson(text));
+absl::StatusOr<Deployment> ParseClusterFile(const json::value& root) {
   Deployment deployment;
   std::vector<std::string> urls;
   RETURN_IF_ERROR(ReadRequiredField(root, "gateways", urls));
@@ -49,11 +52,10 @@ absl::StatusOr<Deployment> ParseClusterFile(std::string_view text) {
 }  // namespace
 
 absl::StatusOr<Deployment> Deployment::Load(const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
-  absl::StatusOr<Deployment> deployment = ParseClusterFile(text);
-  if (deployment.ok()) return deployment;
-  return absl::InvalidArgumentError(
-      absl::StrCat(path.string(), ": ", deployment.status().message()));
+  ASSIGN_OR_RETURN(const json::value root, ReadJsonFile(path));
+  absl::StatusOr<Deployment> deployment = ParseClusterFile(root);
+  if (!deployment.ok()) return AddPathToError(path, deployment.status());
+  return deployment;
 }
 
 absl::StatusOr<Deployment> Deployment::FromUrls(

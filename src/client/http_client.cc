@@ -8,6 +8,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/write.hpp>
+#include <boost/url/parse.hpp>
 #include <optional>
 
 #include "absl/strings/strip.h"
@@ -29,24 +30,28 @@ constexpr size_t kMaxBodySize = size_t{256} << 20;
 }  // namespace
 
 absl::StatusOr<RemoteServer> RemoteServer::Resolve(const std::string& url) {
-  absl::string_view authority =
-      absl::StripSuffix(absl::StripSuffix(url, "/"), "/v1");
-  const bool has_scheme = absl::ConsumePrefix(&authority, "http://");
-  const bool has_port = authority.find(':') != absl::string_view::npos &&
-                        !absl::EndsWith(authority, "]");
-  const auto endpoint =
-      Endpoint::Parse(absl::StrCat(authority, has_port ? "" : ":80"));
-  if (!has_scheme || !endpoint.ok()) {
+  const auto parts = boost::urls::parse_absolute_uri(url);
+  const bool has_tls =
+      parts && parts->scheme_id() == boost::urls::scheme::https;
+  if (!parts || !(has_tls || parts->scheme_id() == boost::urls::scheme::http) ||
+      parts->host().empty() ||
+      (parts->has_port() && parts->port_number() == 0) ||
+      !absl::StripSuffix(absl::StripSuffix(parts->path(), "/"), "/v1")
+           .empty()) {
     return absl::InvalidArgumentError(
-        fmt::format("a URL must be http://HOST[:PORT]; got \"{}\"", url));
+        fmt::format("a URL must be http[s]://HOST[:PORT]; got \"{}\"", url));
   }
+  Endpoint endpoint{parts->host_address(), parts->port_number()};
+  if (!parts->has_port()) endpoint.port = has_tls ? 443 : 80;
   boost::asio::io_context event_loop;
   error_code error;
   RemoteServer server{
-      .authority = endpoint->ToString(),
+      .host = endpoint.host,
+      .authority = endpoint.ToString(),
       .endpoints =
           tcp::resolver(event_loop)
-              .resolve(endpoint->host, std::to_string(endpoint->port), error)};
+              .resolve(endpoint.host, std::to_string(endpoint.port), error),
+      .has_tls = has_tls};
   if (error) {
     return absl::UnavailableError(
         fmt::format("cannot resolve {}: {}", url, error.message()));
@@ -88,17 +93,23 @@ absl::StatusOr<json::value> FetchJson(const RemoteServer& server,
       http::async_read(stream, buffer, parser, on_read);
     });
   };
-  const auto on_connect = [&](error_code error, const tcp::endpoint&) {
-    if (error || !server.has_unverified_tls) return send_request(socket, error);
-    tls_stream.emplace(socket, tls_context.emplace(ssl::context::tls_client))
-        .async_handshake(ssl::stream_base::client, [&](error_code tls_error) {
-          send_request(*tls_stream, tls_error);
-        });
+  const auto on_connect = [&](error_code error, const tcp::endpoint& peer) {
+    if (error || !server.has_tls) return send_request(socket, error);
+    tls_context.emplace(ssl::context::tls_client).set_default_verify_paths();
+    tls_stream.emplace(socket, *tls_context);
+    SSL_set_tlsext_host_name(tls_stream->native_handle(), server.host.c_str());
+    if (!peer.address().is_loopback()) {
+      tls_stream->set_verify_mode(ssl::verify_peer);
+      tls_stream->set_verify_callback(ssl::host_name_verification(server.host));
+    }
+    tls_stream->async_handshake(
+        ssl::stream_base::client,
+        [&](error_code tls_error) { send_request(*tls_stream, tls_error); });
   };
   boost::asio::async_connect(socket, server.endpoints, on_connect);
   event_loop.run_for(kFetchTimeout);
 
-  const std::string url = (server.has_unverified_tls ? "https://" : "http://") +
+  const std::string url = (server.has_tls ? "https://" : "http://") +
                           server.authority + std::string(request.target());
   if (result) {
     return absl::UnavailableError(fmt::format("{}: {}", url, result.message()));
@@ -113,6 +124,14 @@ absl::StatusOr<json::value> FetchJson(const RemoteServer& server,
                                     response.result_int(), response.body()));
   }
   return response.body().empty() ? json::value() : ParseJson(response.body());
+}
+
+absl::StatusOr<json::value> FetchUrl(const std::string& base_url,
+                                     const std::string& path,
+                                     const std::string& api_key) {
+  ASSIGN_OR_RETURN(const RemoteServer server, RemoteServer::Resolve(base_url));
+  return FetchJson(server,
+                   BuildHttpRequest(server, http::verb::get, path, api_key));
 }
 
 }  // namespace moeserve

@@ -16,13 +16,16 @@ namespace http = boost::beast::http;
 using ClientRequest = http::request<http::string_body>;
 
 struct RemoteServer {
-  // Accepts "http://host[:port]", optionally followed by "/" or "/v1".
+  // Accepts "http[s]://host[:port]", optionally followed by "/" or "/v1".
   static absl::StatusOr<RemoteServer> Resolve(const std::string& url);
 
+  std::string host;
   std::string authority;  // host:port
   boost::asio::ip::tcp::resolver::results_type endpoints;
-  // Only for FetchJson(), and only on loopback: the certificate is not checked.
-  bool has_unverified_tls = false;
+  // Only for FetchJson(). It checks the certificate against OpenSSL's default
+  // authorities, except on loopback, where the name cannot be expected to
+  // match.
+  bool has_tls = false;
 };
 
 // Returns a request for a connection of its own. `body` is JSON or empty.
@@ -35,6 +38,11 @@ ClientRequest BuildHttpRequest(const RemoteServer& server, http::verb method,
 // empty body.
 absl::StatusOr<json::value> FetchJson(const RemoteServer& server,
                                       const ClientRequest& request);
+
+// Like FetchJson(), for a GET of `path` from the server at `base_url`.
+absl::StatusOr<json::value> FetchUrl(const std::string& base_url,
+                                     const std::string& path,
+                                     const std::string& api_key = "");
 
 }  // namespace moeserve
 

@@ -1,5 +1,8 @@
 #include "json/json_fields.h"
 
+#include "base/file.h"
+#include "base/text_file.h"
+
 namespace moeserve {
 
 absl::StatusOr<json::value> ParseJson(std::string_view text) {
@@ -17,6 +20,13 @@ absl::StatusOr<json::object> ParseJsonObject(std::string_view text) {
     return absl::InvalidArgumentError("the document must be a JSON object");
   }
   return std::move(document.get_object());
+}
+
+absl::StatusOr<json::value> ReadJsonFile(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const std::string text, ReadTextFile(path));
+  absl::StatusOr<json::object> document = ParseJsonObject(text);
+  if (!document.ok()) return AddPathToError(path, document.status());
+  return json::value(*std::move(document));
 }
 
 const json::value* FindJson(const json::value& root, std::string_view path) {

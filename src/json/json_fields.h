@@ -2,6 +2,7 @@
 #define MOESERVE_JSON_JSON_FIELDS_H_
 
 #include <boost/json.hpp>
+#include <filesystem>
 #include <string>
 #include <string_view>
 
@@ -15,6 +16,9 @@ namespace json = boost::json;
 
 absl::StatusOr<json::value> ParseJson(std::string_view text);
 absl::StatusOr<json::object> ParseJsonObject(std::string_view text);
+
+// Reads a file that holds one JSON object. Errors name `path`.
+absl::StatusOr<json::value> ReadJsonFile(const std::filesystem::path& path);
 
 // Returns the value at the JSON Pointer `path`, or nullptr if it is absent or
 // null.

@@ -1,8 +1,8 @@
 #include "local_cluster/data_directory.h"
 
-#include "absl/strings/ascii.h"
 #include "base/crypto.h"
 #include "base/status_macros.h"
+#include "base/text_file.h"
 #include "supervisor/server_directory.h"
 
 namespace moeserve {
@@ -29,9 +29,7 @@ absl::StatusOr<DataDirectory> DataDirectory::Open(const fs::path& path) {
 
 absl::StatusOr<std::string> DataDirectory::ReadSecret(
     const std::string& name) const {
-  ASSIGN_OR_RETURN(std::string secret, ReadFile(GetSecretFile(name)));
-  absl::StripAsciiWhitespace(&secret);
-  return secret;
+  return ReadTrimmedTextFile(GetSecretFile(name));
 }
 
 }  // namespace moeserve

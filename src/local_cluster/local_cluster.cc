@@ -1,5 +1,6 @@
 #include "local_cluster/local_cluster.h"
 
+#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -9,12 +10,13 @@
 
 #include "absl/strings/escaping.h"
 #include "base/crypto.h"
+#include "base/machine.h"
 #include "base/status_macros.h"
+#include "client/http_client.h"
 #include "ledger/schema.h"
 #include "ledger/tenant_store.h"
 #include "local_cluster/data_directory.h"
 #include "local_cluster/demo.h"
-#include "local_cluster/fetch_url.h"
 #include "local_cluster/ledger_services.h"
 #include "local_cluster/node_services.h"
 #include "model/config_file.h"
@@ -94,6 +96,17 @@ absl::Status CheckReadiness(const std::vector<std::string>& gateway_urls,
       fmt::format("{} of {} nodes have joined", active_count, node_count));
 }
 
+// Compute threads poll, so more of them than the CPU quota of a container
+// allows would get the whole cluster throttled. The cores start at the current
+// one, which the kernel has chosen, so that containers do not all take the
+// same.
+absl::Status RestrictAffinityToCpuQuota() {
+  const CoreSet allowed_cores = GetAffinity(0);
+  std::vector<int> cores(allowed_cores.begin(), allowed_cores.end());
+  std::ranges::rotate(cores, std::ranges::lower_bound(cores, sched_getcpu()));
+  return SetAffinity({cores.begin(), cores.begin() + GetCoreCount()});
+}
+
 class LocalCluster {
  public:
   LocalCluster(ClusterOptions options, DataDirectory directory)
@@ -153,9 +166,10 @@ class LocalCluster {
                     {"pid", getpid()},
                     {"tenants", tenants}};
     RETURN_IF_ERROR(WriteClusterFile());
-    spdlog::info("serving {} at {}; the keys are in {}", model.name,
-                 fmt::join(nodes.gateway_urls, " "),
-                 directory_.GetClusterFile().string());
+    spdlog::info(
+        "serving {} at {}; the dashboard is {}/dashboard; the keys are in {}",
+        model.name, fmt::join(nodes.gateway_urls, " "), nodes.gateway_urls[0],
+        directory_.GetClusterFile().string());
     return absl::OkStatus();
   }
 
@@ -223,6 +237,7 @@ class LocalCluster {
 }  // namespace
 
 absl::Status RunLocalCluster(const ClusterOptions& options) {
+  RETURN_IF_ERROR(RestrictAffinityToCpuQuota());
   try {
     ASSIGN_OR_RETURN(auto directory,
                      DataDirectory::Open(options.data_directory));

@@ -8,7 +8,7 @@
 #include <fstream>
 
 #include "base/status_macros.h"
-#include "local_cluster/fetch_url.h"
+#include "client/http_client.h"
 #include "supervisor/postgres_server.h"
 #include "supervisor/server_directory.h"
 
