@@ -12,12 +12,7 @@
 namespace moeserve {
 namespace {
 
-// Invocations hold a multiple of kRowTile rows, apart from an expert's last.
-constexpr int kRowTile = 24;
-// An urgent batch waits for one task of a background batch.
-constexpr double kMaxTaskSeconds = 120e-6;
-constexpr int kMinInvocationsPerThread = 3;
-constexpr size_t kCombinePrefetchDistance = 4;
+constexpr size_t kCombinePrefetchDistance = 6;
 constexpr int kCombineTaskElementCount = 32 << 10;
 
 }  // namespace
@@ -25,13 +20,13 @@ constexpr int kCombineTaskElementCount = 32 << 10;
 LayerBatch::LayerBatch(ExpertShape shape, const WeightArena& arena, int layer,
                        std::vector<BatchRow> rows, int thread_count)
     : shape_(shape),
-      row_seconds_(shape.GetPackedByteSize() / GetNominalMacsPerSecond()),
-      weights_seconds_(shape.GetPackedByteSize() /
-                       kNominalMemoryBytesPerSecond),
+      cost_{
+          .row_seconds = shape.GetPackedByteSize() / GetNominalMacsPerSecond(),
+          .weights_seconds =
+              shape.GetPackedByteSize() / kNominalMemoryBytesPerSecond},
       rows_(std::move(rows)) {
   GroupRowsByExpert();
-  PlanInvocations(arena, layer, thread_count);
-  PlanTasks(thread_count);
+  PlanTasks(arena, layer, thread_count);
 }
 
 void LayerBatch::GroupRowsByExpert() {
@@ -67,63 +62,22 @@ void LayerBatch::GroupRowsByExpert() {
   }
 }
 
-void LayerBatch::PlanInvocations(const WeightArena& arena, int layer,
-                                 int thread_count) {
-  const size_t row_limit = std::min<size_t>(
-      kMaxTaskSeconds / row_seconds_,
-      inputs_.size() / thread_count / kMinInvocationsPerThread);
-  const int max_row_count =
-      std::max<int>(kRowTile, RoundUp(row_limit, kRowTile));
-  int begin = 0;
-  for (int expert = 0; expert < kMaxExpertCount; ++expert) {
-    const int call_count = expert_call_counts_[expert];
-    if (call_count == 0) continue;
-    const int step =
-        RoundUp(DivideRoundingUp(call_count,
-                                 DivideRoundingUp(call_count, max_row_count)),
-                kRowTile);
-    for (int offset = 0; offset < call_count; offset += step) {
-      invocations_.push_back({arena.GetWeights(layer, expert).data(),
-                              begin + offset,
-                              std::min(step, call_count - offset)});
-    }
-    begin += call_count;
+void LayerBatch::PlanTasks(const WeightArena& arena, int layer,
+                           int thread_count) {
+  ExpertTaskPlan plan =
+      PlanExpertTasks(expert_call_counts_, cost_, thread_count);
+  invocations_.reserve(plan.invocations.size());
+  for (const auto& [expert, begin, row_count] : plan.invocations) {
+    invocations_.push_back({arena.GetWeights(layer, expert).data(),
+                            std::span(inputs_).subspan(begin, row_count),
+                            std::span(outputs_).subspan(begin, row_count)});
   }
-  // With the shortest last, all threads finish at about the same time.
-  std::ranges::sort(invocations_, {}, [](const Invocation& invocation) {
-    return std::pair(-invocation.row_count, invocation.begin);
-  });
-}
-
-// Within a task, each invocation prefetches for the next. Tasks shrink towards
-// the end of the batch.
-void LayerBatch::PlanTasks(int thread_count) {
-  double remaining_seconds = EstimateSeconds();
-  double free_seconds = 0;  // In the current task.
-  for (int index = 0; index < GetInvocationCount(); ++index) {
-    const double seconds = EstimateSeconds(invocations_[index]);
-    if (free_seconds < seconds / 2) {
-      task_begins_.push_back(index);
-      free_seconds =
-          std::min(kMaxTaskSeconds, remaining_seconds / (2 * thread_count));
-    }
-    free_seconds -= seconds;
-    remaining_seconds -= seconds;
-  }
-  task_begins_.push_back(GetInvocationCount());
+  task_begins_ = std::move(plan.task_begins);
 }
 
 void LayerBatch::RunInvocations(int begin, int end) const {
-  for (int index = begin; index < end; ++index) {
-    const Invocation& invocation = invocations_[index];
-    const std::byte* next_weights =
-        invocations_[std::min(index + 1, end - 1)].weights;
-    RunExpert(
-        shape_, invocation.weights,
-        std::span(inputs_).subspan(invocation.begin, invocation.row_count),
-        std::span(outputs_).subspan(invocation.begin, invocation.row_count),
-        next_weights == invocation.weights ? nullptr : next_weights);
-  }
+  moeserve::RunExperts(shape_,
+                       std::span(invocations_).subspan(begin, end - begin));
 }
 
 void LayerBatch::RunInline() const {
@@ -138,19 +92,25 @@ int LayerBatch::GetCombineTaskCount() const {
                           kCombineTaskElementCount);
 }
 
+// Most of these cache lines were last written by another core.
+void LayerBatch::PrefetchSummands(size_t row_index) const {
+  if (summands_[row_index][0] == nullptr) return;
+  const size_t vector_size = QuantizedVector::GetByteSize(shape_.hidden_size);
+  for (const QuantizedVector* summand : summands_[row_index])
+    Prefetch(summand, vector_size);
+  Prefetch(rows_[row_index].input, sizeof(ExpertInput));
+  PrefetchForWriting(rows_[row_index].output, vector_size);
+}
+
 void LayerBatch::CombineOutputs(int task_index) const {
   const size_t task_count = GetCombineTaskCount();
+  const size_t begin = rows_.size() * task_index / task_count;
   const size_t end = rows_.size() * (task_index + 1) / task_count;
-  for (size_t index = rows_.size() * task_index / task_count; index < end;
-       ++index) {
-    // Most vectors were written by another core.
-    if (index + kCombinePrefetchDistance < end) {
-      for (const QuantizedVector* summand :
-           summands_[index + kCombinePrefetchDistance]) {
-        if (summand != nullptr)
-          Prefetch(summand, QuantizedVector::GetByteSize(shape_.hidden_size));
-      }
-    }
+  Prefetch(&rows_[begin], (end - begin) * sizeof(rows_[0]));
+  Prefetch(&summands_[begin], (end - begin) * sizeof(summands_[0]));
+  for (size_t index = begin, prefetch_index = begin; index < end; ++index) {
+    while (prefetch_index < std::min(index + kCombinePrefetchDistance, end))
+      PrefetchSummands(prefetch_index++);
     if (summands_[index][0] == nullptr) continue;
     CombineExpertOutputs(
         shape_.hidden_size, summands_[index], rows_[index].input->gates,
@@ -160,14 +120,11 @@ void LayerBatch::CombineOutputs(int task_index) const {
 
 double LayerBatch::EstimateSeconds() const {
   double seconds = 0;
-  for (const Invocation& invocation : invocations_) {
-    seconds += EstimateSeconds(invocation);
+  for (const ExpertInvocation& invocation : invocations_) {
+    seconds += std::max(cost_.weights_seconds,
+                        invocation.inputs.size() * cost_.row_seconds);
   }
   return seconds;
-}
-
-double LayerBatch::EstimateSeconds(const Invocation& invocation) const {
-  return std::max(weights_seconds_, invocation.row_count * row_seconds_);
 }
 
 }  // namespace moeserve

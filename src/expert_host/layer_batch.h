@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "expert_host/expert_task_plan.h"
 #include "expert_host/weight_arena.h"
 #include "kernels/expert.h"
 #include "model/expert_row.h"
@@ -51,22 +52,13 @@ class LayerBatch {
   double EstimateSeconds() const;
 
  private:
-  // One expert on a range of `inputs_` and `outputs_`.
-  struct Invocation {
-    const std::byte* weights;
-    int begin;
-    int row_count;
-  };
-
   void GroupRowsByExpert();
-  void PlanInvocations(const WeightArena& arena, int layer, int thread_count);
-  void PlanTasks(int thread_count);
+  void PlanTasks(const WeightArena& arena, int layer, int thread_count);
   void RunInvocations(int begin, int end) const;
-  double EstimateSeconds(const Invocation& invocation) const;
+  void PrefetchSummands(size_t row_index) const;
 
   const ExpertShape shape_;
-  const double row_seconds_;      // One expert's arithmetic for one row.
-  const double weights_seconds_;  // Reading one expert from DRAM.
+  const ExpertCost cost_;
   const std::vector<BatchRow> rows_;
   std::array<int, kMaxExpertCount> expert_call_counts_{};
   // One entry for each expert call, sorted by expert.
@@ -75,7 +67,7 @@ class LayerBatch {
   SharedBuffer scratch_;  // The outputs that are combined.
   // For each row, the outputs to combine; null if it names fewer than all.
   std::vector<std::array<const QuantizedVector*, kExpertsPerToken>> summands_;
-  std::vector<Invocation> invocations_;
+  std::vector<ExpertInvocation> invocations_;
   // The first invocation of each task, and then the number of invocations.
   std::vector<int> task_begins_;
 };

@@ -1,5 +1,7 @@
 #include "kernels/expert.h"
 
+#include "base/prefetch.h"
+#include "kernels/panel_schedule.h"
 #include "kernels/scratch_array.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -12,20 +14,26 @@ HWY_BEFORE_NAMESPACE();
 namespace moeserve::HWY_NAMESPACE {
 namespace {
 
-// The float results of one product, which wait for quantization.
+// Rows are prefetched this far ahead of their first pass.
+constexpr int kInputPrefetchRowCount = 18;
+
+// The float results of one product, which wait for quantization. Each row
+// starts with the largest magnitude per lane so far.
 class FloatBatch {
  public:
-  static constexpr size_t GetSize(int row_count, int column_count) {
-    return row_count * (kLaneCount + column_count);
+  static constexpr int GetRowSize(int column_count) {
+    return kLaneCount + column_count;
   }
 
-  HWY_INLINE FloatBatch(float* storage, int row_count, int column_count)
-      : storage_(storage), column_count_(column_count) {
-    for (int row = 0; row < row_count; ++row)
-      StoreFloats(Splat(kMinMagnitude), GetMagnitudes(row));
+  FloatBatch() = default;
+  FloatBatch(float* storage, int max_column_count)
+      : storage_(storage), row_size_(GetRowSize(max_column_count)) {}
+
+  HWY_INLINE void ClearRow(int row) const {
+    StoreFloats(Splat(kMinMagnitude), GetMagnitudes(row));
   }
 
-  // Stores values[i] at column + GetOffset(i).
+  // Stores values[i] at column + GetVectorOffset(i).
   template <int kCount>
   HWY_INLINE void Store(int row, int column, const Floats* values) const {
     float* const destination = GetMagnitudes(row);
@@ -34,32 +42,28 @@ class FloatBatch {
     for (int i = 0; i < kCount; ++i) {
       magnitudes = UpdateMagnitudes(magnitudes, values[i]);
       StoreFloats(values[i],
-                  destination + kLaneCount + column + PanelTile::GetOffset(i));
+                  destination + kLaneCount + column + GetVectorOffset(i));
     }
     StoreFloats(magnitudes, destination);
   }
 
-  // Returns the scale.
-  HWY_INLINE float QuantizeRow(int row, int8_t* values) const {
-    const float* magnitudes = GetMagnitudes(row);
-    return Quantize(magnitudes + kLaneCount, column_count_,
-                    ReduceMax(LoadFloats(magnitudes)), values);
+  HWY_INLINE float GetMagnitude(int row) const {
+    return ReduceMax(LoadFloats(GetMagnitudes(row)));
+  }
+  const float* GetValues(int row) const {
+    return GetMagnitudes(row) + kLaneCount;
   }
 
  private:
-  // Each row starts with the largest magnitude per lane so far.
-  HWY_INLINE float* GetMagnitudes(int row) const {
-    return storage_ + GetSize(row, column_count_);
-  }
+  float* GetMagnitudes(int row) const { return storage_ + row * row_size_; }
 
-  float* storage_;
-  int column_count_;
+  float* storage_ = nullptr;
+  ptrdiff_t row_size_ = 0;
 };
 
 struct SwiGluEpilogue {
-  HWY_INLINE void operator()(int row, int first_output, int index,
-                             const Floats* products) const {
-    constexpr int kGateCount = PanelTile::kVectorCount / 2;
+  HWY_INLINE void operator()(int row, int index, const Floats* products) const {
+    constexpr int kGateCount = kPanelTileVectorCount / 2;
     const Floats exponent_factor = Splat(exponent_factors[row]);
     FloatVectors<kGateCount> activations;
 #pragma GCC unroll 2
@@ -70,72 +74,175 @@ struct SwiGluEpilogue {
       activations[i] = gate * products[kGateCount + i] /
                        (exponential + Splat(kCoarseExp2Factor));
     }
-    results.Store<kGateCount>(row, first_output / 2 + index, activations);
+    results.Store<kGateCount>(row, first_output + index, activations);
   }
 
   const float* exponent_factors;
   FloatBatch results;
+  int first_output;
 };
 
 struct DownEpilogue {
-  HWY_INLINE void operator()(int row, int first_output, int index,
-                             const Floats* products) const {
-    results.Store<PanelTile::kVectorCount>(row, first_output + index, products);
+  HWY_INLINE void operator()(int row, int index, const Floats* products) const {
+    results.Store<kPanelTileVectorCount>(row, first_output + index, products);
   }
 
   FloatBatch results;
+  int first_output;
 };
 
-void RunBatch(ExpertShape shape, const std::byte* weights,
-              const std::byte* next_weights,
-              std::span<const QuantizedVector* const> inputs,
-              QuantizedVector* const* outputs) {
-  thread_local ScratchArray<float> scratch;
-  const int row_count = inputs.size();
-  const int max_column_count =
-      std::max(shape.hidden_size, shape.intermediate_size);
-  float* const floats =
-      scratch.Reserve(FloatBatch::GetSize(row_count, max_column_count));
-  WeightPrefetchPlan plan =
-      PlanPrefetches({weights, shape.GetPackedByteSize()}, next_weights,
-                     GetPanelByteSize(max_column_count), row_count);
-
-  InputBatch batch(inputs, shape.hidden_size);
-  std::array<float, kMaxBatchSize> exponent_factors;
-  for (int row = 0; row < row_count; ++row)
-    exponent_factors[row] = batch.scales()[row] * -kLog2E;
-  const FloatBatch activations(floats, row_count, shape.intermediate_size);
-  MultiplyBatch(shape.GetGateUpShape(), weights, batch, plan,
-                SwiGluEpilogue{exponent_factors.data(), activations});
-
-  batch.Fill(shape.intermediate_size, [&](int row, int8_t* values) HWY_ATTR {
-    const float scale = batch.scales()[row];
-    return activations.QuantizeRow(row, values) *
-           (scale * scale * kCoarseExp2Factor);
-  });
-  const FloatBatch results(floats, row_count, shape.hidden_size);
-  MultiplyBatch(shape.GetDownShape(),
-                weights + shape.GetGateUpShape().GetPackedByteSize(), batch,
-                plan, DownEpilogue{results});
-
-  for (int row = 0; row < row_count; ++row) {
-    outputs[row]->scale =
-        results.QuantizeRow(row, outputs[row]->values()) * batch.scales()[row];
+// Computes the batches of one queue of a PanelSchedule, a panel at a time.
+// Rows are copied and quantized next to the pass that needs or completes them,
+// so that their cache misses overlap the other passes.
+class BatchRunner {
+ public:
+  HWY_INLINE void Start(ExpertShape shape,
+                        std::span<const ExpertInvocation> batches) {
+    shape_ = shape;
+    batches_ = batches;
+    if (!batches.empty()) PrefetchInputs(batches[0], 0, kInputPrefetchRowCount);
   }
-}
 
-void RunExpert(ExpertShape shape, const std::byte* weights,
-               std::span<const QuantizedVector* const> inputs,
-               std::span<QuantizedVector* const> outputs,
-               const std::byte* next_weights) {
-  for (size_t begin = 0; begin < inputs.size();) {
-    const int row_count = GetPartSize(inputs.size() - begin, kMaxBatchSize);
-    const bool has_next =
-        begin + row_count == inputs.size() && next_weights != nullptr;
-    RunBatch(shape, weights, has_next ? next_weights : weights,
-             inputs.subspan(begin, row_count), &outputs[begin]);
-    begin += row_count;
+  HWY_INLINE void RunPanel(const PanelSchedule::Panel& panel,
+                           WeightPrefetcher& prefetcher) {
+    if (panel.index == 0) StartBatch();
+    const int gate_up_panel_count = shape_.intermediate_size / kPanelGateCount;
+    const bool is_gate_up = panel.index < gate_up_panel_count;
+    prefetcher.StartPanel(panel, passes_.pass_count(),
+                          CountPassSteps(is_gate_up ? shape_.hidden_size
+                                                    : shape_.intermediate_size),
+                          kPanelTileWidth * kGroupSize);
+    if (is_gate_up) {
+      RunGateUpPanel(panel.weights, panel.index * kPanelGateCount, prefetcher);
+    } else {
+      RunDownPanel(panel.weights,
+                   (panel.index - gate_up_panel_count) * kPanelRowCount,
+                   prefetcher);
+    }
   }
+
+ private:
+  HWY_INLINE void StartBatch() {
+    batch_ = batches_[0];
+    batches_ = batches_.subspan(1);
+    const int row_count = batch_.inputs.size();
+    const int max_column_count =
+        std::max(shape_.hidden_size, shape_.intermediate_size);
+    inputs_.Reset(row_count, max_column_count);
+    results_ = {float_storage_.Reserve(
+                    row_count * FloatBatch::GetRowSize(max_column_count)),
+                max_column_count};
+    passes_ = PassPlan(row_count);
+  }
+
+  HWY_INLINE void RunGateUpPanel(const std::byte* panel, int first_output,
+                                 WeightPrefetcher& prefetcher) {
+    passes_.ForEachPass([&](int first_row, int row_count) HWY_ATTR {
+      if (first_output == 0) CopyInputs(first_row, row_count);
+      if (first_output + kPanelGateCount == shape_.intermediate_size) {
+        for (const auto* output : batch_.outputs.subspan(first_row, row_count))
+          PrefetchForWriting(output, GetVectorByteSize());
+      }
+      DispatchPass<kShortRunLength>(
+          row_count, panel, shape_.hidden_size, inputs_, first_row,
+          prefetcher.StartPass(),
+          SwiGluEpilogue{exponent_factors_.data(), results_, first_output});
+    });
+  }
+
+  HWY_INLINE void RunDownPanel(const std::byte* panel, int first_output,
+                               WeightPrefetcher& prefetcher) {
+    if (first_output == 0 && !batches_.empty())
+      PrefetchInputs(batches_[0], 0, kInputPrefetchRowCount);
+    passes_.ForEachPass([&](int first_row, int row_count) HWY_ATTR {
+      if (first_output == 0) QuantizeActivations(first_row, row_count);
+      // Most activations are far below their row's magnitude.
+      DispatchPass<kLongRunLength>(row_count, panel, shape_.intermediate_size,
+                                   inputs_, first_row, prefetcher.StartPass(),
+                                   DownEpilogue{results_, first_output});
+      if (first_output + kPanelRowCount == shape_.hidden_size)
+        QuantizeOutputs(first_row, row_count);
+    });
+  }
+
+  HWY_INLINE void PrefetchInputs(const ExpertInvocation& batch, int first_row,
+                                 int row_count) const {
+    const int end = std::min<int>(first_row + row_count, batch.inputs.size());
+    for (int row = first_row; row < end; ++row)
+      Prefetch(batch.inputs[row], GetVectorByteSize());
+  }
+
+  HWY_INLINE void CopyInputs(int first_row, int row_count) {
+    PrefetchInputs(batch_, first_row + kInputPrefetchRowCount, row_count);
+    for (int row = first_row; row < first_row + row_count; ++row) {
+      inputs_.CopyRow(row, shape_.hidden_size, *batch_.inputs[row]);
+      exponent_factors_[row] = inputs_.scales()[row] * -kLog2E;
+      results_.ClearRow(row);
+    }
+  }
+
+  // Replaces the inputs of these rows.
+  HWY_INLINE void QuantizeActivations(int first_row, int row_count) {
+    std::array<float, kMaxPassRowCount> magnitudes;
+    for (int i = 0; i < row_count; ++i)
+      magnitudes[i] = results_.GetMagnitude(first_row + i);
+    for (int i = 0, row = first_row; i < row_count; ++i, ++row) {
+      const float input_scale = inputs_.scales()[row];
+      const float scale =
+          Quantize(results_.GetValues(row), shape_.intermediate_size,
+                   magnitudes[i], inputs_.GetRow(row));
+      inputs_.FinishRow<kLongRunLength>(
+          row, shape_.intermediate_size,
+          scale * (input_scale * input_scale * kCoarseExp2Factor));
+      results_.ClearRow(row);
+    }
+  }
+
+  HWY_INLINE void QuantizeOutputs(int first_row, int row_count) const {
+    std::array<float, kMaxPassRowCount> magnitudes;
+    for (int i = 0; i < row_count; ++i)
+      magnitudes[i] = results_.GetMagnitude(first_row + i);
+    for (int i = 0, row = first_row; i < row_count; ++i, ++row) {
+      QuantizedVector* const output = batch_.outputs[row];
+      output->scale = Quantize(results_.GetValues(row), shape_.hidden_size,
+                               magnitudes[i], output->values()) *
+                      inputs_.scales()[row];
+    }
+  }
+
+  size_t GetVectorByteSize() const {
+    return QuantizedVector::GetByteSize(shape_.hidden_size);
+  }
+
+  ExpertShape shape_;
+  std::span<const ExpertInvocation> batches_;  // Those after `batch_`.
+  ExpertInvocation batch_{};
+  PassPlan passes_;
+  InputBatch inputs_;
+  ScratchArray<float> float_storage_;
+  FloatBatch results_;
+  std::array<float, kMaxBatchSize> exponent_factors_;
+};
+
+void RunExperts(ExpertShape shape,
+                std::span<const ExpertInvocation> invocations) {
+  struct State {
+    PanelSchedule schedule;
+    std::array<BatchRunner, PanelSchedule::kQueueCount> runners;
+  };
+  thread_local State state;
+  auto& [schedule, runners] = state;
+  for (const ExpertInvocation& invocation : invocations) {
+    Prefetch(invocation.inputs.data(), invocation.inputs.size_bytes());
+    Prefetch(invocation.outputs.data(), invocation.outputs.size_bytes());
+  }
+  schedule.Plan(shape, invocations);
+  if (schedule.panels().empty()) return;
+  for (int queue = 0; queue < PanelSchedule::kQueueCount; ++queue)
+    runners[queue].Start(shape, schedule.GetBatches(queue));
+  WeightPrefetcher prefetcher(schedule);
+  for (const PanelSchedule::Panel& panel : schedule.panels())
+    runners[panel.queue].RunPanel(panel, prefetcher);
 }
 
 void CombineExpertOutputs(int hidden_size,
@@ -172,15 +279,12 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace moeserve {
 
-HWY_EXPORT(RunExpert);
+HWY_EXPORT(RunExperts);
 HWY_EXPORT(CombineExpertOutputs);
 
-void RunExpert(ExpertShape shape, const std::byte* weights,
-               std::span<const QuantizedVector* const> inputs,
-               std::span<QuantizedVector* const> outputs,
-               const std::byte* next_weights) {
-  HWY_DYNAMIC_DISPATCH(RunExpert)
-  (shape, weights, inputs, outputs, next_weights);
+void RunExperts(ExpertShape shape,
+                std::span<const ExpertInvocation> invocations) {
+  HWY_DYNAMIC_DISPATCH(RunExperts)(shape, invocations);
 }
 
 void CombineExpertOutputs(int hidden_size,

@@ -37,13 +37,25 @@ void PackExpert(ExpertShape shape, const int8_t* values, const float* scales,
 void UnpackExpert(ExpertShape shape, const std::byte* packed, int8_t* values,
                   float* scales);
 
-// Stores the SwiGLU expert's output for inputs[i] in outputs[i]. A result never
-// depends on the other inputs. `next_weights`, if not null, is the expert that
-// this thread runs next; its start is only prefetched, so it may be unmapped.
-void RunExpert(ExpertShape shape, const std::byte* weights,
-               std::span<const QuantizedVector* const> inputs,
-               std::span<QuantizedVector* const> outputs,
-               const std::byte* next_weights = nullptr);
+// One expert and its rows.
+struct ExpertInvocation {
+  const std::byte* weights;
+  std::span<const QuantizedVector* const> inputs;
+  std::span<QuantizedVector* const> outputs;  // One for each input.
+};
+
+// Stores the SwiGLU expert's output for each input. A result never depends on
+// the other inputs. The weights of invocations with few rows are read while
+// those with many compute, so a call is fastest with both kinds.
+void RunExperts(ExpertShape shape,
+                std::span<const ExpertInvocation> invocations);
+
+inline void RunExpert(ExpertShape shape, const std::byte* weights,
+                      std::span<const QuantizedVector* const> inputs,
+                      std::span<QuantizedVector* const> outputs) {
+  const ExpertInvocation invocation = {weights, inputs, outputs};
+  RunExperts(shape, std::span(&invocation, 1));
+}
 
 // Quantizes the sum of gates[i] * outputs[i], added in the given order, which
 // is ascending expert order. `combined` may be one of `outputs`.

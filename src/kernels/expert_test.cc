@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <vector>
 
 #include "gtest/gtest.h"
@@ -46,8 +47,7 @@ class ExpertTest : public testing::TestWithParam<ExpertShape> {
           const size_t size = std::min(batch_size, row_count - begin);
           RunExpert(shape_, packed_.data(),
                     std::span(inputs.rows()).subspan(begin, size),
-                    std::span(actual.rows()).subspan(begin, size),
-                    packed_.data());
+                    std::span(actual.rows()).subspan(begin, size));
         }
         EXPECT_TRUE(actual == expected) << "batch size " << batch_size;
       }
@@ -84,6 +84,38 @@ TEST_P(ExpertTest, MatchesScalarBitsAtEveryBatchSize) {
 
   ExpectScalarBits(random_.GenerateBatch(row_count, shape_.hidden_size),
                    {1, 2, 3, 5, 7, 24, row_count});
+}
+
+TEST_P(ExpertTest, InterleavedInvocationsMatchSeparateOnes) {
+  const std::vector<int> row_counts = {3, 0, 100, 1, 26, 7, 2};
+  std::vector<MappedMemory> weights;
+  for (int expert = 0; expert < 3; ++expert) {
+    weights.push_back(AllocateMemory(shape_.GetPackedByteSize()));
+    PackExpert(shape_, random_.GenerateValues(3 * matrix_size_).data(),
+               scales_.data(), weights.back().data());
+  }
+  const int row_count = std::reduce(row_counts.begin(), row_counts.end());
+  const QuantizedBatch inputs =
+      random_.GenerateBatch(row_count, shape_.hidden_size);
+  const auto make_invocations = [&](const QuantizedBatch& outputs) {
+    std::vector<ExpertInvocation> invocations;
+    for (int begin = 0; const int count : row_counts) {
+      invocations.push_back({weights[invocations.size() % 3].data(),
+                             std::span(inputs.rows()).subspan(begin, count),
+                             std::span(outputs.rows()).subspan(begin, count)});
+      begin += count;
+    }
+    return invocations;
+  };
+  const QuantizedBatch expected(row_count, shape_.hidden_size);
+  for (const ExpertInvocation& invocation : make_invocations(expected))
+    RunExperts(shape_, std::span(&invocation, 1));
+
+  ForEachInstructionSet([&] {
+    const QuantizedBatch actual(row_count, shape_.hidden_size);
+    RunExperts(shape_, make_invocations(actual));
+    EXPECT_TRUE(actual == expected);
+  });
 }
 
 TEST_P(ExpertTest, MatchesScalarBitsOnExtremeValues) {

@@ -57,10 +57,9 @@ void BenchmarkExpert(benchmark::State& state, ExpertShape shape) {
   const QuantizedBatch inputs =
       random.GenerateBatch(state.range(0), shape.hidden_size);
   const QuantizedBatch outputs(state.range(0), shape.hidden_size);
-  for (size_t i = 0; state.KeepRunning(); ++i) {
-    RunExpert(shape, experts[i % experts.size()], inputs.rows(), outputs.rows(),
-              experts[(i + 1) % experts.size()]);
-  }
+  for (size_t i = 0; state.KeepRunning(); ++i)
+    RunExpert(shape, experts[i % experts.size()], inputs.rows(),
+              outputs.rows());
   ReportRate(state, "MAC", weight_count * state.range(0));
   ReportRate(state, "bytes", shape.GetPackedByteSize());
 }

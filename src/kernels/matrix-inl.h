@@ -1,4 +1,5 @@
-// The loop over the panels of a packed matrix, with a caller's epilogue.
+// The product of a batch and one panel of a packed matrix, with a caller's
+// epilogue. A pass multiplies a few rows with the whole panel, tile by tile.
 
 // Highway includes this file once per target.
 #if defined(MOESERVE_KERNELS_MATRIX_INL_H_) == defined(HWY_TARGET_TOGGLE)
@@ -8,159 +9,292 @@
 #define MOESERVE_KERNELS_MATRIX_INL_H_
 #endif
 
-#include <algorithm>
-#include <array>
 #include <cstddef>
 #include <cstring>
-#include <span>
 
 #include "base/mapped_memory.h"
+#include "kernels/input_batch-inl.h"
 #include "kernels/layout.h"
-#include "kernels/prefetcher.h"
-#include "kernels/quantized_vector.h"
-#include "kernels/scratch_array.h"
-#include "kernels/tile-inl.h"
+#include "kernels/panel_schedule.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace moeserve::HWY_NAMESPACE {
 
-// Larger calls are split into batches, which bounds the scratch memory.
-inline constexpr int kMaxBatchSize = 96;
+// The sums of a tile fill three quarters of the registers. The oldest targets
+// have small tiles, which compile faster.
+inline constexpr int kPanelTileVectorCount = HWY_TARGET <= HWY_AVX3 ? 4 : 2;
+inline constexpr int kMaxPassRowCount = HWY_TARGET <= HWY_AVX2 ? 6 : 3;
+inline constexpr int kPanelTileWidth = kPanelTileVectorCount * kLaneCount;
 
-// Returns the size of the fewest, most even parts of at most `max_part_size`.
-constexpr int GetPartSize(int size, int max_part_size) {
-  return DivideRoundingUp(size, DivideRoundingUp(size, max_part_size));
+// Returns the first panel row of a tile's `vector`, relative to the tile's
+// index. A tile takes half of its vectors from each half of the panel, which
+// pairs an expert's gate and up rows.
+constexpr int GetVectorOffset(int vector) {
+  constexpr int kHalfCount = kPanelTileVectorCount / 2;
+  return vector / kHalfCount * kPanelGateCount +
+         vector % kHalfCount * kLaneCount;
 }
 
-// The inputs of one product. A thread has at most one at a time.
-class InputBatch {
+// Prefetches for one group of columns of a tile. It has no branch, because one
+// makes GCC 12 spill the tile.
+HWY_INLINE void PrefetchStep(PrefetchRange& range) {
+#pragma GCC unroll 4
+  for (int i = 0; i < kPanelTileWidth * kGroupSize; i += kCacheLineSize)
+    __builtin_prefetch(range.address + i);
+  range.address += range.step_size;
+}
+
+HWY_INLINE Integers BroadcastGroup(const int8_t* values) {
+  int32_t group = 0;
+  std::memcpy(&group, values, kGroupSize);
+  return hn::Set(kIntegers, group);
+}
+
+#if MOESERVE_HAS_WORD_SUMS
+
+using Words = hn::Vec<hn::Repartition<int16_t, decltype(kIntegers)>>;
+
+// Returns the dot products of pairs of bytes, which must not overflow.
+HWY_INLINE Words MultiplyPairs(Integers weights, Integers values) {
+#if HWY_TARGET == HWY_AVX3
+  return {_mm512_maddubs_epi16(weights.raw, values.raw)};
+#elif HWY_TARGET == HWY_AVX2
+  return {_mm256_maddubs_epi16(weights.raw, values.raw)};
+#else
+  return {_mm_maddubs_epi16(weights.raw, values.raw)};
+#endif
+}
+
+HWY_INLINE Integers AddWordPairs(Words words, Integers sums) {
+  Integers remainder = hn::Zero(kIntegers);
+  sums = hn::ReorderWidenMulAccumulate(
+      kIntegers, words, hn::Set(hn::DFromV<Words>(), 1), sums, remainder);
+  return hn::RearrangeToOddPlusEven(sums, remainder);
+}
+
+HWY_INLINE void AddProducts(Integers weights, Integers values, Integers& sums) {
+  sums = AddWordPairs(MultiplyPairs(weights, values), sums);
+  // Keeps GCC from reordering the additions, which spills the tile.
+  asm("" : "+v"(sums.raw));
+}
+
+#else
+
+HWY_INLINE void AddProducts(Integers weights, Integers values, Integers& sums) {
+  AddDotProducts(MakeOperand<uint8_t>(weights), MakeOperand<int8_t>(values),
+                 sums);
+}
+
+#endif
+
+// The dot products of kRowCount rows of a batch with a panel.
+template <int kRowCount>
+class PanelPass {
  public:
-  // Copies at most kMaxBatchSize `inputs`.
-  HWY_INLINE InputBatch(std::span<const QuantizedVector* const> inputs,
-                        int column_count)
-      : row_count_(inputs.size()) {
-    Fill(column_count, [&](int row, int8_t* values) HWY_ATTR {
-      const int8_t* source = inputs[row]->values();
-      for (int i = 0; i < column_count; i += kDimensionMultiple) {
-        std::memcpy(values + i, source + i, kDimensionMultiple);
+  using TileSums = Integers[kRowCount][kPanelTileVectorCount];
+
+  HWY_INLINE PanelPass(const std::byte* panel, int column_count,
+                       const InputBatch& batch, int first_row)
+      : panel_(panel),
+        column_count_(column_count),
+        values_(batch.GetRow(first_row)),
+        row_stride_(batch.row_stride()),
+        bias_corrections_(batch.bias_corrections() + first_row) {}
+
+#if MOESERVE_HAS_WORD_SUMS
+  // Stores the bias corrections plus the products of `outliers` in `sums`.
+  HWY_INLINE void InitializeSums(std::span<const Outlier> outliers,
+                                 int first_row, int32_t* sums) const {
+    for (int row = 0; row < kRowCount; ++row) {
+#pragma GCC unroll 16
+      for (int i = 0; i < kPanelRowCount; i += kLaneCount) {
+        hn::Store(hn::Set(kIntegers, bias_corrections_[row]), kIntegers,
+                  sums + row * kPanelRowCount + i);
       }
-      return inputs[row]->scale;
-    });
-  }
-
-  // Replaces each row by fill_row(row, values), which returns its scale.
-  template <typename Function>
-  HWY_INLINE void Fill(int column_count, const Function& fill_row) {
-    const int size = row_count_ * column_count;
-    int8_t* const values = ReserveScratch(size * (1 + kPlaneCount));
-    for (int row = 0; row < row_count_; ++row)
-      scales_[row] = fill_row(row, values + row * column_count);
-    for (int row = 0; row < row_count_; ++row) {
-      bias_corrections_[row] =
-          ComputeBiasCorrection(values + row * column_count, column_count);
     }
-    rows_ = BroadcastRows(values, row_count_, column_count, values + size);
+    for (const Outlier outlier : outliers) {
+      const Integers values = hn::Set(kIntegers, outlier.group);
+      const std::byte* weights = panel_ + outlier.column * kPanelRowCount;
+      int32_t* row_sums = sums + (outlier.row - first_row) * kPanelRowCount;
+#pragma GCC unroll 16
+      for (int i = 0; i < kPanelRowCount; i += kLaneCount) {
+        AddToMemory(MultiplyPairs(LoadGroups(weights + i * kGroupSize), values),
+                    row_sums + i);
+      }
+    }
   }
 
-  int row_count() const { return row_count_; }
-  const BroadcastRows<int8_t>& rows() const { return rows_; }
-  const float* scales() const { return scales_.data(); }
-  const int32_t* bias_corrections() const { return bias_corrections_.data(); }
+  // Adds the tile at `index` to `sums`, which has kPanelRowCount per row.
+  HWY_INLINE void AccumulateLongRuns(int index, PrefetchRange& prefetches,
+                                     int32_t* sums) const {
+    static_assert(kLongRunLength * kRunStride == kDimensionMultiple);
+    for (int column = 0; column < column_count_;) {
+      Words words[kRowCount][kPanelTileVectorCount];
+#pragma GCC unroll 4
+      for (int step = 0; step < kLongRunLength; ++step) {
+        VisitGroup(
+            index, column + step * kRunStride, prefetches,
+            [&](int row, int i, Integers weights, Integers values) HWY_ATTR {
+              const Words products = MultiplyPairs(weights, values);
+              words[row][i] = step == 0 ? products : words[row][i] + products;
+              asm volatile("" : "+v"(words[row][i].raw));
+            });
+      }
+#pragma GCC unroll 8
+      for (int row = 0; row < kRowCount; ++row) {
+#pragma GCC unroll 4
+        for (int i = 0; i < kPanelTileVectorCount; ++i) {
+          AddToMemory(words[row][i],
+                      sums + row * kPanelRowCount + index + GetVectorOffset(i));
+        }
+      }
+      column += kGroupSize;
+      if (column % kRunStride == 0) column += kDimensionMultiple - kRunStride;
+    }
+  }
+#endif
+
+  // Adds the tile at `index` to `sums`.
+  HWY_INLINE void Accumulate(int index, PrefetchRange& prefetches,
+                             TileSums& sums) const {
+    PanelPass pass = *this;
+    const int8_t* const values_end = values_ + column_count_;
+    do {
+      pass.VisitGroup(
+          index, 0, prefetches,
+          [&](int row, int i, Integers weights, Integers values)
+              HWY_ATTR { AddProducts(weights, values, sums[row][i]); });
+      pass.panel_ += kPanelRowCount * kGroupSize;
+      pass.values_ += kGroupSize;
+    } while (pass.values_ != values_end);
+  }
 
  private:
-  static int8_t* ReserveScratch(size_t size) {
-    thread_local ScratchArray<int8_t> scratch;
-    return scratch.Reserve(size);
+#if MOESERVE_HAS_WORD_SUMS
+  static HWY_INLINE void AddToMemory(Words words, int32_t* sums) {
+    hn::Store(AddWordPairs(words, hn::Load(kIntegers, sums)), kIntegers, sums);
   }
+#endif
 
-  int row_count_;
-  BroadcastRows<int8_t> rows_;
-  std::array<float, kMaxBatchSize> scales_;
-  std::array<int32_t, kMaxBatchSize> bias_corrections_;
-};
-
-using PanelTile = Tile<1, kPanelRowCount>;
-using PanelPrefetcher = RangePrefetcher<PanelTile::kVectorCount * kPackSize>;
-
-// Returns how often a product reads each panel.
-constexpr int CountPasses(int row_count) {
-  return DivideRoundingUp(row_count, kMaxTileRowCount);
-}
-
-// Returns the prefetcher steps of one pass over `packed_size` bytes.
-constexpr size_t CountPrefetchSteps(size_t packed_size) {
-  return packed_size / (kPanelRowCount * kGroupSize) * PanelTile::kTileCount;
-}
-
-// Plans to prefetch `distance` bytes ahead of the reads of `weights`, and on
-// into `next_weights`. For a panel to arrive before its first pass, `distance`
-// must be at least its size.
-HWY_INLINE WeightPrefetchPlan PlanPrefetches(std::span<const std::byte> weights,
-                                             const std::byte* next_weights,
-                                             size_t distance, int row_count) {
-  return {weights, next_weights, distance,
-          CountPrefetchSteps(weights.size()) * CountPasses(row_count)};
-}
-
-// Multiplies kRowCount inputs, starting at `first_row`, with one panel.
-template <int kRowCount, typename Epilogue>
-HWY_NOINLINE void MultiplyPanel(const std::byte* panel, int column_count,
-                                int first_output, const InputBatch& batch,
-                                int first_row, PanelPrefetcher prefetcher,
-                                Epilogue epilogue) {
-  const auto* scales =
-      reinterpret_cast<const float*>(panel + kPanelRowCount * column_count);
-  for (int index = 0; index < kPanelRowCount / 2; index += PanelTile::kStep) {
-    Tile<kRowCount, kPanelRowCount> tile(batch.bias_corrections() + first_row);
-    tile.Accumulate(reinterpret_cast<const uint8_t*>(panel), index,
-                    batch.rows().Skip(first_row, 0), column_count, prefetcher);
-    prefetcher.Step();  // For the scales.
+  // Calls multiply(row, vector, weights, values) for each sum of a tile.
+  template <typename Function>
+  HWY_INLINE void VisitGroup(int index, ptrdiff_t column,
+                             PrefetchRange& prefetches,
+                             const Function& multiply) const {
+    Integers weights[kPanelTileVectorCount];
+#pragma GCC unroll 4
+    for (int i = 0; i < kPanelTileVectorCount; ++i) {
+      weights[i] =
+          LoadGroups(panel_ + column * kPanelRowCount + index * kGroupSize +
+                     GetVectorOffset(i) * kGroupSize);
+    }
+    PrefetchStep(prefetches);
 #pragma GCC unroll 8
     for (int row = 0; row < kRowCount; ++row) {
-      FloatVectors<PanelTile::kVectorCount> products;
+      const Integers values =
+          BroadcastGroup(values_ + row * row_stride_ + column);
 #pragma GCC unroll 4
-      for (int i = 0; i < PanelTile::kVectorCount; ++i) {
-        products[i] = tile.GetSums(row, i) *
-                      LoadFloats(scales + index + PanelTile::GetOffset(i));
+      for (int i = 0; i < kPanelTileVectorCount; ++i)
+        multiply(row, i, weights[i], values);
+    }
+  }
+
+  const std::byte* panel_;
+  int column_count_;
+  const int8_t* values_;
+  ptrdiff_t row_stride_;
+  [[maybe_unused]] const int32_t* bias_corrections_;
+};
+
+template <int kRowCount, int kRunLength, typename Epilogue>
+HWY_NOINLINE void RunPass(const std::byte* panel, int column_count,
+                          const InputBatch& batch, int first_row,
+                          PrefetchRange prefetches, Epilogue epilogue) {
+  const auto* scales =
+      reinterpret_cast<const float*>(panel + kPanelRowCount * column_count);
+  const PanelPass<kRowCount> pass(panel, column_count, batch, first_row);
+#if MOESERVE_HAS_WORD_SUMS
+  HWY_ALIGN int32_t stored_sums[kRowCount * kPanelRowCount];
+  pass.InitializeSums(batch.GetOutliers(first_row, kRowCount), first_row,
+                      stored_sums);
+#endif
+  for (int index = 0; index < kPanelGateCount; index += kPanelTileWidth / 2) {
+    typename PanelPass<kRowCount>::TileSums sums;
+#if MOESERVE_HAS_WORD_SUMS
+    if constexpr (kRunLength > 1)
+      pass.AccumulateLongRuns(index, prefetches, stored_sums);
+#endif
+#pragma GCC unroll 8
+    for (int row = 0; row < kRowCount; ++row) {
+#pragma GCC unroll 4
+      for (int i = 0; i < kPanelTileVectorCount; ++i) {
+#if MOESERVE_HAS_WORD_SUMS
+        sums[row][i] = hn::Load(kIntegers, stored_sums + row * kPanelRowCount +
+                                               index + GetVectorOffset(i));
+#else
+        sums[row][i] =
+            hn::Set(kIntegers, batch.bias_corrections()[first_row + row]);
+#endif
       }
-      epilogue(first_row + row, first_output, index, products);
+    }
+    if constexpr (kRunLength == 1) pass.Accumulate(index, prefetches, sums);
+    PrefetchStep(prefetches);  // For the scales.
+#pragma GCC unroll 8
+    for (int row = 0; row < kRowCount; ++row) {
+      FloatVectors<kPanelTileVectorCount> products;
+#pragma GCC unroll 4
+      for (int i = 0; i < kPanelTileVectorCount; ++i) {
+        products[i] = hn::ConvertTo(kFloats, sums[row][i]) *
+                      LoadFloats(scales + index + GetVectorOffset(i));
+      }
+      epilogue(first_row + row, index, products);
     }
   }
 }
 
-// Calls MultiplyPanel<row_count>().
-template <int kRowCount = kMaxTileRowCount, typename... Arguments>
-HWY_INLINE void DispatchPanel(int row_count, const Arguments&... arguments) {
+// Computes product() of docs/model.md for `row_count` rows of `batch`, which
+// were completed for kRunLength. Passes it in parts to epilogue(row, index,
+// products), where products[i] starts at panel row index + GetVectorOffset(i).
+template <int kRunLength, int kRowCount = kMaxPassRowCount,
+          typename... Arguments>
+HWY_INLINE void DispatchPass(int row_count, const Arguments&... arguments) {
   if constexpr (kRowCount > 1) {
     if (row_count < kRowCount)
-      return DispatchPanel<kRowCount - 1>(row_count, arguments...);
+      return DispatchPass<kRunLength, kRowCount - 1>(row_count, arguments...);
   }
-  MultiplyPanel<kRowCount>(arguments...);
+  RunPass<kRowCount, kRunLength>(arguments...);
 }
 
-// Computes product() of docs/model.md for each row of `batch`, and passes it in
-// parts to epilogue(row, first_output, index, products), where products[i]
-// starts at element first_output + index + PanelTile::GetOffset(i).
-template <typename Epilogue>
-HWY_INLINE void MultiplyBatch(MatrixShape shape, const std::byte* packed,
-                              const InputBatch& batch, WeightPrefetchPlan& plan,
-                              const Epilogue& epilogue) {
-  const size_t panel_size = GetPanelByteSize(shape.column_count);
-  const int pass_count = CountPasses(batch.row_count());
-  const int min_row_count = batch.row_count() / pass_count;
-  const int larger_pass_count = batch.row_count() % pass_count;
-  for (int output = 0; output < shape.row_count; output += kPanelRowCount) {
-    for (int pass = 0, row = 0; pass < pass_count; ++pass) {
-      const int row_count = min_row_count + (pass < larger_pass_count ? 1 : 0);
-      DispatchPanel(
-          row_count, packed, shape.column_count, output, batch, row,
-          plan.TakeSteps<PanelPrefetcher>(CountPrefetchSteps(panel_size)),
-          epilogue);
+// Returns the PrefetchStep() calls of one pass.
+constexpr int CountPassSteps(int column_count) {
+  return (column_count / kGroupSize + 1) * (kPanelRowCount / kPanelTileWidth);
+}
+
+// The division of a batch into the fewest, most even passes.
+class PassPlan {
+ public:
+  explicit PassPlan(int row_count = 1)
+      : pass_count_(DivideRoundingUp(row_count, kMaxPassRowCount)),
+        min_row_count_(row_count / pass_count_),
+        larger_pass_count_(row_count % pass_count_) {}
+
+  int pass_count() const { return pass_count_; }
+
+  // Calls run_pass(first_row, row_count) for each pass.
+  template <typename Function>
+  HWY_INLINE void ForEachPass(const Function& run_pass) const {
+    for (int pass = 0, row = 0; pass < pass_count_; ++pass) {
+      const int row_count = min_row_count_ + (pass < larger_pass_count_);
+      run_pass(row, row_count);
       row += row_count;
     }
-    packed += panel_size;
   }
-}
+
+ private:
+  int pass_count_;
+  int min_row_count_;
+  int larger_pass_count_;
+};
 
 }  // namespace moeserve::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

@@ -12,13 +12,12 @@ namespace {
 
 template <bool kAdd>
 struct OutputEpilogue {
-  HWY_INLINE void operator()(int row, int first_output, int index,
-                             const Floats* products) const {
+  HWY_INLINE void operator()(int row, int index, const Floats* products) const {
     float* const output = outputs[row] + first_output + index;
     const Floats scale = Splat(input_scales[row]);
 #pragma GCC unroll 4
-    for (int i = 0; i < PanelTile::kVectorCount; ++i) {
-      float* destination = output + PanelTile::GetOffset(i);
+    for (int i = 0; i < kPanelTileVectorCount; ++i) {
+      float* destination = output + GetVectorOffset(i);
       const Floats result = products[i] * scale;
       StoreFloats(kAdd ? LoadFloats(destination) + result : result,
                   destination);
@@ -27,26 +26,46 @@ struct OutputEpilogue {
 
   const float* input_scales;
   float* const* outputs;
+  int first_output;
 };
+
+// The passes over a panel prefetch the next one. After the last, that is the
+// start of the matrix that the decoder uses next.
+template <bool kAdd>
+HWY_INLINE void MultiplyBatch(MatrixShape shape, const std::byte* panel,
+                              const InputBatch& batch, float* const* outputs) {
+  const size_t panel_size = GetPanelByteSize(shape.column_count);
+  const PassPlan passes(batch.row_count());
+  const int step_count = CountPassSteps(shape.column_count);
+  const size_t step_size =
+      DivideRoundingUp(panel_size, passes.pass_count() * step_count);
+  for (int output = 0; output < shape.row_count; output += kPanelRowCount) {
+    PrefetchRange prefetches = {panel + panel_size, step_size};
+    passes.ForEachPass([&](int first_row, int row_count) HWY_ATTR {
+      DispatchPass<kShortRunLength>(
+          row_count, panel, shape.column_count, batch, first_row, prefetches,
+          OutputEpilogue<kAdd>{batch.scales(), outputs, output});
+      prefetches.address += step_count * step_size;
+    });
+    panel += panel_size;
+  }
+}
 
 void Multiply(MatrixShape shape, const std::byte* packed,
               std::span<const QuantizedVector* const> inputs,
               std::span<float* const> outputs, bool add) {
-  for (size_t begin = 0; begin < inputs.size();) {
-    const int row_count = GetPartSize(inputs.size() - begin, kMaxBatchSize);
-    const InputBatch batch(inputs.subspan(begin, row_count),
-                           shape.column_count);
-    WeightPrefetchPlan plan =
-        PlanPrefetches({packed, shape.GetPackedByteSize()}, packed,
-                       GetPanelByteSize(shape.column_count), row_count);
+  thread_local InputBatch thread_batch;
+  InputBatch& batch = thread_batch;
+  for (size_t begin = 0; begin < inputs.size(); begin += batch.row_count()) {
+    batch.Reset(GetPartSize(inputs.size() - begin, kMaxBatchSize),
+                shape.column_count);
+    for (int row = 0; row < batch.row_count(); ++row)
+      batch.CopyRow(row, shape.column_count, *inputs[begin + row]);
     if (add) {
-      MultiplyBatch(shape, packed, batch, plan,
-                    OutputEpilogue<true>{batch.scales(), &outputs[begin]});
+      MultiplyBatch<true>(shape, packed, batch, &outputs[begin]);
     } else {
-      MultiplyBatch(shape, packed, batch, plan,
-                    OutputEpilogue<false>{batch.scales(), &outputs[begin]});
+      MultiplyBatch<false>(shape, packed, batch, &outputs[begin]);
     }
-    begin += row_count;
   }
 }
 

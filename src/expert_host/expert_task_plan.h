@@ -1,0 +1,37 @@
+#ifndef MOESERVE_EXPERT_HOST_EXPERT_TASK_PLAN_H_
+#define MOESERVE_EXPERT_HOST_EXPERT_TASK_PLAN_H_
+
+#include <span>
+#include <vector>
+
+namespace moeserve {
+
+// The times of one expert on one core.
+struct ExpertCost {
+  double row_seconds;      // The arithmetic for one row.
+  double weights_seconds;  // Reading the weights from DRAM.
+};
+
+// The division of a layer's expert calls into tasks of similar length. Each
+// task has invocations with many rows and with few, because RunExperts()
+// overlaps the arithmetic of the former with the weight reads of the latter.
+struct ExpertTaskPlan {
+  // One expert on a range of the calls, which are sorted by expert.
+  struct Invocation {
+    int expert;
+    int begin;
+    int row_count;
+  };
+
+  std::vector<Invocation> invocations;  // Sorted by task.
+  // The first invocation of each task, and then the number of invocations.
+  std::vector<int> task_begins;
+};
+
+// `call_counts` has an element for each expert.
+ExpertTaskPlan PlanExpertTasks(std::span<const int> call_counts,
+                               ExpertCost cost, int thread_count);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_EXPERT_HOST_EXPERT_TASK_PLAN_H_

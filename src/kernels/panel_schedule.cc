@@ -1,0 +1,71 @@
+#include "kernels/panel_schedule.h"
+
+#include "kernels/layout.h"
+
+namespace moeserve {
+
+void PanelSchedule::Plan(ExpertShape shape,
+                         std::span<const ExpertInvocation> invocations) {
+  for (auto& queue : queues_) queue.clear();
+  panels_.clear();
+  ranges_.clear();
+  int64_t row_count = 0;
+  int64_t batch_count = 0;
+  for (const ExpertInvocation& invocation : invocations) {
+    row_count += invocation.inputs.size();
+    batch_count += DivideRoundingUp(invocation.inputs.size(), kMaxBatchSize);
+  }
+  // In units of 1 / batch_count rows.
+  const auto count_rows_above_mean = [&](const ExpertInvocation& batch) {
+    return std::ssize(batch.inputs) * batch_count - row_count;
+  };
+  for (auto [weights, inputs, outputs] : invocations) {
+    while (!inputs.empty()) {
+      const size_t size = GetPartSize(inputs.size(), kMaxBatchSize);
+      const ExpertInvocation batch = {weights, inputs.first(size),
+                                      outputs.first(size)};
+      queues_[count_rows_above_mean(batch) < 0].push_back(batch);
+      inputs = inputs.subspan(size);
+      outputs = outputs.subspan(size);
+    }
+  }
+
+  const int gate_up_panel_count = shape.intermediate_size / kPanelGateCount;
+  const int panel_count =
+      gate_up_panel_count + shape.hidden_size / kPanelRowCount;
+  const size_t min_distance =
+      GetPanelByteSize(std::max(shape.hidden_size, shape.intermediate_size));
+  const double distance_per_excess = 1.0 / std::max<int64_t>(row_count, 1);
+  struct Cursor {
+    size_t batch = 0;
+    uint16_t index = 0;
+    size_t offset = 0;
+  };
+  std::array<Cursor, kQueueCount> cursors;
+  // The arithmetic so far beyond the mean for the same weights. It ends at 0,
+  // so the queue that it selects is never exhausted.
+  int64_t excess = 0;
+  panels_.resize(batch_count * panel_count);
+  for (Panel& panel : panels_) {
+    const uint16_t queue = excess > 0 || cursors[0].batch == queues_[0].size();
+    Cursor& cursor = cursors[queue];
+    const ExpertInvocation& batch = queues_[queue][cursor.batch];
+    const uint32_t size = GetPanelByteSize(cursor.index < gate_up_panel_count
+                                               ? shape.hidden_size
+                                               : shape.intermediate_size);
+    excess += count_rows_above_mean(batch) * size;
+    const size_t distance = std::max<int64_t>(excess, 0) * distance_per_excess;
+    panel = {batch.weights + cursor.offset, size, cursor.index, queue,
+             min_distance + std::min(distance, kMaxPrefetchDistance)};
+    if (!ranges_.empty() &&
+        std::to_address(ranges_.back().end()) == panel.weights) {
+      ranges_.back() = {ranges_.back().data(), ranges_.back().size() + size};
+    } else {
+      ranges_.emplace_back(panel.weights, size);
+    }
+    cursor.offset += size;
+    if (++cursor.index == panel_count) cursor = {.batch = cursor.batch + 1};
+  }
+}
+
+}  // namespace moeserve
