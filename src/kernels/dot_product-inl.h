@@ -45,7 +45,10 @@ HWY_INLINE void AddDotProducts(const Operand& unsigned_groups,
   const auto right = signed_groups.planes[0].raw;
 #if HWY_TARGET == HWY_AVX3_DL
   // Highway checks the CPU for AVX-512 VNNI but does not enable its intrinsic.
-  asm("vpdpbusd %2, %1, %0" : "+v"(sums.raw) : "v"(left), "v"(right));
+  // An asm operand that is a member would keep the whole tile in memory.
+  auto result = sums.raw;
+  asm("vpdpbusd %2, %1, %0" : "+v"(result) : "v"(left), "v"(right));
+  sums.raw = result;
 #else
 #pragma GCC unroll 4
   for (int shift = 0; shift < 32; shift += 8) {
