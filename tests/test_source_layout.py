@@ -1,4 +1,4 @@
-"""The modules of src/ depend on each other in one direction only."""
+"""The modules of src/ depend on each other in one direction only, and share no class name."""
 
 import collections
 import graphlib
@@ -34,3 +34,19 @@ def test_role_depends_on_no_other_role(dependencies, role):
         return dependencies[module].union(*map(list_reachable_modules, dependencies[module]))
 
     assert list_reachable_modules(role) & ROLES == set()
+
+
+def test_no_class_is_defined_twice():
+    """The linker would silently merge the inline methods of two classes with the same name."""
+    paths_by_name = collections.defaultdict(list)
+    for path in (REPOSITORY_ROOT / "src").glob("*/*"):
+        if path.suffix not in (".h", ".cc"):
+            continue
+        text = re.sub(r"^namespace \{$.*?^\}  // namespace$", "", path.read_text(),
+                      flags=re.MULTILINE | re.DOTALL)
+        namespaces = tuple(sorted(set(re.findall(r"^namespace ([\w:]+) \{", text, re.MULTILINE))))
+        for name in re.findall(r"^(?:class|struct) (\w+)\s+[:{]", text, re.MULTILINE):
+            paths_by_name[namespaces, name].append(path)
+
+    assert paths_by_name
+    assert {name: paths for name, paths in paths_by_name.items() if len(paths) > 1} == {}

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/status_macros.h"
-#include "reference/sequence.h"
+#include "reference/reference_sequence.h"
 #include "text/output_decoder.h"
 
 namespace moeserve {
@@ -42,8 +42,9 @@ absl::StatusOr<ReferenceOutput> RunReference(const ReferenceModel& model,
                                              const Tokenizer* tokenizer) {
   RETURN_IF_ERROR(ValidateRequest(request, tokenizer));
   std::span<const TokenId> inputs = request.prompt;
-  ASSIGN_OR_RETURN(Sequence sequence,
-                   Sequence::Create(model, inputs.size() + request.max_tokens));
+  ASSIGN_OR_RETURN(
+      ReferenceSequence sequence,
+      ReferenceSequence::Create(model, inputs.size() + request.max_tokens));
   std::optional<OutputDecoder> text_decoder;
   if (tokenizer != nullptr) text_decoder.emplace(*tokenizer, request);
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/status_macros.h"
-#include "reference/sequence.h"
+#include "reference/reference_sequence.h"
 
 namespace moeserve {
 namespace {
@@ -52,8 +52,9 @@ absl::StatusOr<std::optional<Mismatch>> VerifyTokens(
     // An id outside the vocabulary is a mismatch, so later logits are unused.
     inputs.push_back(std::clamp(token, 0, vocabulary_size - 1));
   }
-  ASSIGN_OR_RETURN(Sequence sequence,
-                   Sequence::Create(model, prompt.size() + tokens.size()));
+  ASSIGN_OR_RETURN(
+      ReferenceSequence sequence,
+      ReferenceSequence::Create(model, prompt.size() + tokens.size()));
   RETURN_IF_ERROR(sequence.Append(inputs, tokens.size()));
 
   SamplingOptions options = sampling;

@@ -1,4 +1,4 @@
-#include "reference/sequence.h"
+#include "reference/reference_sequence.h"
 
 #include <algorithm>
 
@@ -14,7 +14,8 @@ namespace {
 std::vector<uint64_t> RunInChunks(const ReferenceModel& model,
                                   std::span<const TokenId> tokens,
                                   size_t chunk_size) {
-  Sequence sequence = Sequence::Create(model, tokens.size()).value();
+  ReferenceSequence sequence =
+      ReferenceSequence::Create(model, tokens.size()).value();
   std::vector<uint64_t> checksums;
   while (!tokens.empty()) {
     const size_t count = std::min(chunk_size, tokens.size());
@@ -39,17 +40,18 @@ void ExpectBitExactLogits(const ReferenceModel& model, int token_count) {
       [&] { EXPECT_EQ(RunInChunks(model, tokens, 37), expected); });
 }
 
-TEST(SequenceTest, TinyIsBitExactAcrossChunkSizesAndInstructionSets) {
+TEST(ReferenceSequenceTest, TinyIsBitExactAcrossChunkSizesAndInstructionSets) {
   ExpectBitExactLogits(GetTinyReferenceModel(), 600);
 }
 
-TEST(SequenceTest, StandardIsBitExactAcrossChunkSizesAndInstructionSets) {
+TEST(ReferenceSequenceTest,
+     StandardIsBitExactAcrossChunkSizesAndInstructionSets) {
   ExpectBitExactLogits(GenerateReferenceModel("standard"), 70);
 }
 
-TEST(SequenceTest, RejectsTokensBeyondCapacity) {
-  ASSERT_OK_AND_ASSIGN(Sequence sequence,
-                       Sequence::Create(GetTinyReferenceModel(), 2));
+TEST(ReferenceSequenceTest, RejectsTokensBeyondCapacity) {
+  ASSERT_OK_AND_ASSIGN(ReferenceSequence sequence,
+                       ReferenceSequence::Create(GetTinyReferenceModel(), 2));
 
   EXPECT_THAT(sequence.Append(std::vector<TokenId>{7, 8, 9}, 1),
               HasError(absl::StatusCode::kOutOfRange, "2 tokens; got 3"));

@@ -1,5 +1,5 @@
-#ifndef MOESERVE_REFERENCE_SEQUENCE_H_
-#define MOESERVE_REFERENCE_SEQUENCE_H_
+#ifndef MOESERVE_REFERENCE_REFERENCE_SEQUENCE_H_
+#define MOESERVE_REFERENCE_REFERENCE_SEQUENCE_H_
 
 #include <cstddef>
 #include <cstdint>
@@ -13,11 +13,11 @@
 namespace moeserve {
 
 // One token sequence and its KV cache, computed on the calling thread.
-class Sequence {
+class ReferenceSequence {
  public:
   // `model` must outlive the sequence, which can hold `capacity` tokens.
-  static absl::StatusOr<Sequence> Create(const ReferenceModel& model,
-                                         size_t capacity);
+  static absl::StatusOr<ReferenceSequence> Create(const ReferenceModel& model,
+                                                  size_t capacity);
 
   // Runs `tokens` through the layers as one batch. Only the last `output_count`
   // of them visit the experts of the last layer, and so have logits.
@@ -30,7 +30,8 @@ class Sequence {
   int64_t expert_call_count() const { return expert_call_count_; }
 
  private:
-  Sequence(const ReferenceModel& model, size_t capacity, MappedMemory memory);
+  ReferenceSequence(const ReferenceModel& model, size_t capacity,
+                    MappedMemory memory);
 
   // Adds the experts of `layer` to `rows`, whose inputs are `expert_inputs_`.
   absl::Status RunExperts(int layer, std::span<const TokenRow> rows);
@@ -57,4 +58,4 @@ class Sequence {
 
 }  // namespace moeserve
 
-#endif  // MOESERVE_REFERENCE_SEQUENCE_H_
+#endif  // MOESERVE_REFERENCE_REFERENCE_SEQUENCE_H_

@@ -1,4 +1,4 @@
-#include "reference/sequence.h"
+#include "reference/reference_sequence.h"
 
 #include <fmt/format.h>
 
@@ -21,8 +21,8 @@ absl::Status ValidateTokens(std::span<const TokenId> tokens,
 
 }  // namespace
 
-absl::StatusOr<Sequence> Sequence::Create(const ReferenceModel& model,
-                                          size_t capacity) {
+absl::StatusOr<ReferenceSequence> ReferenceSequence::Create(
+    const ReferenceModel& model, size_t capacity) {
   const int context_length = model.config().context_length;
   if (capacity < 1 || capacity > context_length) {
     return absl::InvalidArgumentError(fmt::format(
@@ -35,11 +35,11 @@ absl::StatusOr<Sequence> Sequence::Create(const ReferenceModel& model,
   ASSIGN_OR_RETURN(
       MappedMemory memory,
       MappedMemory::Reserve(byte_size, MappedMemory::PageSize::kHuge));
-  return Sequence(model, capacity, std::move(memory));
+  return ReferenceSequence(model, capacity, std::move(memory));
 }
 
-Sequence::Sequence(const ReferenceModel& model, size_t capacity,
-                   MappedMemory memory)
+ReferenceSequence::ReferenceSequence(const ReferenceModel& model,
+                                     size_t capacity, MappedMemory memory)
     : model_(&model), capacity_(capacity), memory_(std::move(memory)) {
   std::byte* address = memory_.data();
   while (kv_pages_.size() * kKvPagePositionCount < capacity) {
@@ -49,8 +49,8 @@ Sequence::Sequence(const ReferenceModel& model, size_t capacity,
   queries_ = address;
 }
 
-absl::Status Sequence::Append(std::span<const TokenId> tokens,
-                              size_t output_count) {
+absl::Status ReferenceSequence::Append(std::span<const TokenId> tokens,
+                                       size_t output_count) {
   const Decoder& decoder = *model_->decoder;
   const ModelConfig& config = decoder.config();
   RETURN_IF_ERROR(ValidateTokens(tokens, config.vocabulary_size));
@@ -84,15 +84,16 @@ absl::Status Sequence::Append(std::span<const TokenId> tokens,
   return absl::OkStatus();
 }
 
-std::span<const float> Sequence::ComputeLogits(size_t first_output,
-                                               size_t count) {
+std::span<const float> ReferenceSequence::ComputeLogits(size_t first_output,
+                                                        size_t count) {
   logits_.resize(count * model_->config().vocabulary_size);
   model_->decoder->ComputeLogits(output_rows_.subspan(first_output, count),
                                  logits_.data());
   return logits_;
 }
 
-absl::Status Sequence::RunExperts(int layer, std::span<const TokenRow> rows) {
+absl::Status ReferenceSequence::RunExperts(int layer,
+                                           std::span<const TokenRow> rows) {
   struct ExpertBatch {
     std::vector<const QuantizedVector*> inputs;
     std::vector<QuantizedVector*> outputs;
@@ -121,12 +122,12 @@ absl::Status Sequence::RunExperts(int layer, std::span<const TokenRow> rows) {
   return absl::OkStatus();
 }
 
-const ExpertInput& Sequence::GetExpertInput(size_t row) const {
+const ExpertInput& ReferenceSequence::GetExpertInput(size_t row) const {
   const size_t stride = ExpertInput::GetByteSize(model_->config().hidden_size);
   return *reinterpret_cast<const ExpertInput*>(&expert_inputs_[row * stride]);
 }
 
-QuantizedVector* Sequence::GetExpertOutput(size_t row, int slot) {
+QuantizedVector* ReferenceSequence::GetExpertOutput(size_t row, int slot) {
   const size_t stride =
       QuantizedVector::GetByteSize(model_->config().hidden_size);
   return reinterpret_cast<QuantizedVector*>(
