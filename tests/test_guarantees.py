@@ -22,3 +22,15 @@ def test_promises_hold_under_faults(name, tmp_path):
     assert history.counts["resume 200 complete"] > 0
     for fault in history.run["faults"]:
         assert fault.get("packet_count") != 0, f"the fault matched no packet: {fault}"
+
+
+def test_promises_hold_under_overload(tmp_path):
+    """Slow expert calls and little KV memory overload a machine of any speed."""
+    history = run_harness(
+        tmp_path, "--rate=100", "--duration=6", "--nodes=2", "--orchestrator-flag=--kv-memory=7MiB",
+        "--expert-host-flag=--fault-delay-fraction=1", "--expert-host-flag=--fault-delay=0.002",
+        "--faults", "orchestrator:kill")
+
+    assert history.counts["post 503 overloaded"] > 0
+    assert history.counts["post 429 rate_limit_exceeded"] > 0
+    assert history.counts["ledger completed"] > 0

@@ -128,8 +128,40 @@ def test_catches_token_that_only_a_superseded_connection_delivered(history):
     history.record["exchanges"].append(history.log | {
         "kind": "resume", "start_time": history.log["end_time"], "events": history.events[:2]})
     history.row["usage"]["completion_tokens"] = 2
-    rules = find_violated_rules(history)
-    assert "underbilled (superseded)" in rules and "underbilled" not in rules
+    assert "underbilled" in find_violated_rules(history)
+
+
+def add_gateway_fault(history, kind):
+    history.run["faults"] = [{"role": "gateway", "nodes": [f"gateway-{history.log['gateway']}"],
+                              "kind": kind, "start_time": history.log["start_time"],
+                              "end_time": history.log["end_time"]}]
+
+
+@pytest.mark.parametrize("kind, is_excused", [("kill", True), ("drop_inbound", True),
+                                              ("freeze", False), ("drain", False),
+                                              ("drop_outbound", False)])
+def test_only_a_gateway_that_dies_or_gets_no_acknowledgement_may_underbill(
+        history, kind, is_excused):
+    del history.events[4:]
+    history.log["ending"] = "timeout"
+    history.row["usage"]["completion_tokens"] = 2
+    add_gateway_fault(history, kind)
+    assert ("underbilled" in find_violated_rules(history)) != is_excused
+
+
+@pytest.mark.parametrize("status, is_frozen, call_difference, is_excused", [
+    ("cancelled", True, -96, True), ("cancelled", True, 96, False),
+    ("cancelled", False, -96, False), ("completed", True, -96, False)])
+def test_only_a_faulty_gateway_may_raise_the_bill_of_a_cancelled_request(
+        history, status, is_frozen, call_difference, is_excused):
+    history.row["status"] = status
+    report = copy.deepcopy(history.row)
+    report["usage"]["expert_calls"] += call_difference
+    history.record["exchanges"].append(
+        history.log | {"kind": "cancel", "events": [], "content": json.dumps(report)})
+    if is_frozen:
+        add_gateway_fault(history, "freeze")
+    assert ("outcome_changed" in find_violated_rules(history)) != is_excused
 
 
 def test_catches_memory_that_is_never_released(history):

@@ -177,9 +177,9 @@ def test_standby_leads_within_five_seconds(election_time, expected_rules):
 
 
 def test_catches_late_release_of_memory():
-    run = {"session_release_seconds": {"cancel": 1.3, "disconnect": 1.2}, "end_time": 100,
-           "idle_timeout": 60, "release_time": 161.1}
-    assert [rule for rule, _ in time_checks.check_release_times(TimeBounds(None), run)] == [
+    run = {"session_release_seconds": {"cancel": 1.3, "disconnect": 1.2}, "idle_timeout": 60,
+           "release_time": 161.1}
+    assert [rule for rule, _ in time_checks.check_release_times(TimeBounds(None), run, 100)] == [
         "KV release after cancel", "release of idle memory"]
 
 

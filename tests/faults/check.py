@@ -35,7 +35,7 @@ class Checker:
                 self._rows[index, row["seed"]].append(row)
         self.violations = collections.defaultdict(list)
         self.counts = collections.Counter()
-        self._last_arrival_time = 0
+        self._last_arrival_time = self._last_response_time = 0
 
     def _add_violations(self, violations, prefix=""):
         for rule, message in violations:
@@ -52,12 +52,14 @@ class Checker:
             stream_checks.check_endings(request, self._fault_log),
             stream_checks.check_statuses(request),
             ledger_checks.check_rows(request, self._fault_log),
-            ledger_checks.check_reports(request),
+            ledger_checks.check_reports(request, self._fault_log),
             time_checks.check_request_times(self._bounds, request) if self._bounds else ()),
             f"request {request.index} ({request.behavior}): ")
 
     def _count_request(self, request):
         self._last_arrival_time = max(self._last_arrival_time, request.attempts[0].start_time)
+        self._last_response_time = max(self._last_response_time,
+                                       *(attempt.end_time for attempt in request.attempts))
         self.counts.update(requests=1, accepted=bool(request.request_id),
                            tokens=request.received_count)
         for response in request.attempts:
@@ -90,7 +92,8 @@ class Checker:
             self._add_violations(ledger_checks.check_executed_calls(run))
         if self._bounds:
             self._add_violations(time_checks.check_elections(self._bounds, run["leaders"]))
-            self._add_violations(time_checks.check_release_times(self._bounds, run))
+            self._add_violations(
+                time_checks.check_release_times(self._bounds, run, self._last_response_time))
             self._add_violations(self._stream_quota_check.check(run["gateway_count"]))
 
     def make_report(self):

@@ -7,6 +7,8 @@ import json
 # A gateway settles within 1 s, and needs a moment to reconnect after a fault.
 SETTLEMENT_SECONDS = 3
 LEDGER_RECOVERY_SECONDS = 15
+# Above Linux's longest delay of an acknowledgement.
+ACKNOWLEDGEMENT_SECONDS = 0.3
 
 Token = collections.namedtuple("Token", "position token_id text logprobs time")
 
@@ -94,19 +96,21 @@ class FaultLog:
         return [fault for fault in self.find_faults(response.start_time, end_time, 1)
                 if f"gateway-{response.gateway}" in fault["nodes"]]
 
-    def is_owner_silent(self, response, cancel):
-        """Whether the response's gateway alone was frozen or without a ledger during the cancel."""
-        return any(f"gateway-{response.gateway}" in fault["nodes"]
-                   and (fault["kind"] == "freeze" or fault.get("peer_role") == "postgres")
-                   for fault in self.find_faults(cancel.start_time, cancel.end_time))
-
-    def may_lose_settlement(self, response):
-        """Whether the gateway may have died or lost acknowledgements before it could settle."""
+    def may_die_before_settling(self, response):
+        """Whether the response's gateway may have been killed before it reached the ledger."""
         end_time = response.end_time + SETTLEMENT_SECONDS
         for fault in sorted(self.faults, key=lambda fault: fault["start_time"]):
             if fault["start_time"] <= end_time and affects_ledger(
                     fault, f"gateway-{response.gateway}"):
                 end_time = max(end_time, fault["end_time"] + LEDGER_RECOVERY_SECONDS)
-        return not self.is_known or any(
-            fault["kind"] not in ("cut_link", "freeze")
-            for fault in self.find_gateway_faults(response, end_time))
+        return not self.is_known or any(fault["kind"] in ("kill", "kill_all", "crash")
+                                        for fault in self.find_gateway_faults(response, end_time))
+
+    def may_lose_acknowledgements(self, response):
+        """Whether the gateway may never have learned that the client received the last tokens."""
+        # A close with unread data acknowledges nothing while the gateway retransmits.
+        kinds = ["partition", "drop_inbound"] + ["drop_outbound"] * (response.ending == "closed")
+        receive_time = response.events[-1][0] if response.events else response.end_time
+        return any(fault["kind"] in kinds and f"gateway-{response.gateway}" in fault["nodes"]
+                   for fault in self.find_faults(
+                       receive_time, receive_time + ACKNOWLEDGEMENT_SECONDS, SETTLEMENT_SECONDS))

@@ -20,25 +20,11 @@ def get_delivery_bounds(request, attempts, fault_log):
     least = 0
     for response in generations:
         least = max(least, response.starting_after + 1)
-        # A takeover raises the epoch, after which the previous owner can settle nothing. So does
-        # a cancel that the owner does not answer. check_bill reports those under their own rule.
-        is_superseded = any(
-            response.start_time < other.start_time < response.end_time + SETTLEMENT_SECONDS
-            for other in generations) or any(
-            other.kind == "cancel" and fault_log.is_owner_silent(response, other)
-            for other in request.responses)
-        if response.is_done or not (is_superseded or fault_log.may_lose_settlement(response)):
+        # A gateway that was superseded, frozen or drained still bills what it delivered.
+        if response.is_done or not (fault_log.may_die_before_settling(response)
+                                    or fault_log.may_lose_acknowledgements(response)):
             least = max(least, response.received_count)
     return least, len(request.reference["token_ids"]) if may_have_unread_tokens else most
-
-
-def count_tokens_from_live_gateways(attempts, fault_log):
-    """Returns the most tokens read from a gateway that neither died nor froze before settling."""
-    return max([
-        response.received_count for response in attempts
-        if response.is_generation and not fault_log.may_lose_settlement(response)
-        and all(fault["kind"] != "freeze" for fault in fault_log.find_gateway_faults(
-            response, response.end_time + SETTLEMENT_SECONDS))], default=0)
 
 
 def check_bill(request, row, attempts, fault_log):
@@ -58,9 +44,6 @@ def check_bill(request, row, attempts, fault_log):
     if not least <= billed_count <= most:
         yield ("overbilled" if billed_count > most else "underbilled",
                f"expected {least} to {most} tokens; got {billed_count}, status {row['status']}")
-    elif billed_count < (read_count := count_tokens_from_live_gateways(attempts, fault_log)):
-        yield ("underbilled (superseded)",
-               f"expected at least {read_count} tokens; got {billed_count}, status {row['status']}")
     if row["status"] == "completed" and billed_count != token_count:
         yield "wrong_status", f"completed with {billed_count} of {token_count} tokens"
     if row["status"] == "running" or (row["status"] == "failed" and not row["error"]["retryable"]):
@@ -84,7 +67,7 @@ def check_rows(request, fault_log):
         response for response in request.attempts if response.kind == "post" and (
             (response.status is None and response.ending != "unconnected")
             or (response.status == 503 and (response.request_id
-                                            or fault_log.may_lose_settlement(response))))]
+                                            or fault_log.may_die_before_settling(response))))]
     other_rows = [row for row in request.rows if row is not request.row]
     if len(other_rows) > len(unknown_attempts):
         yield "refused_but_recorded", f"no attempt explains the rows {other_rows}"
@@ -92,16 +75,33 @@ def check_rows(request, fault_log):
         yield from check_bill(request, row, unknown_attempts, fault_log)
 
 
-def check_reports(request):
+def may_bill_after_cancel(request, fault_log):
+    """Whether a gateway was superseded or faulty, and may report its tokens after the cancel."""
+    return request.row["status"] == "cancelled" and any(
+        not fault_log.is_known
+        or fault_log.find_gateway_faults(response, response.end_time + SETTLEMENT_SECONDS)
+        or any(other is not response and other.may_be_accepted
+               and response.start_time < other.start_time < response.end_time + SETTLEMENT_SECONDS
+               for other in request.attempts)
+        for response in request.generations)
+
+
+def check_reports(request, fault_log):
     """A terminal event follows its commit, and no outcome or bill is ever undone."""
     if not (row := request.row):
         return
+    may_grow = may_bill_after_cancel(request, fault_log)
+
+    def is_final_usage(usage):
+        return usage == row["usage"] or (
+            may_grow and usage["expert_calls"] < row["usage"]["expert_calls"])
+
     commit_time = float("inf")
     for response in request.generations:
         # A response that is not streamed is billed only after its last byte.
         is_billed = (response.is_done and "stream" in request.body) or (
             response.whole_choice and row["status"] == "completed")
-        if is_billed and response.usage != row["usage"]:
+        if is_billed and not is_final_usage(response.usage):
             yield "wrong_bill", f"the client got {response.usage}; the ledger has {row['usage']}"
         if response.is_done:
             commit_time = min(commit_time, response.end_time)
@@ -114,7 +114,7 @@ def check_reports(request):
         report = response.json
         is_final = response.start_time > commit_time or report["status"] in (
             "completed", "cancelled")
-        if (is_final and (report["status"], report["usage"]) != (row["status"], row["usage"])
+        if (is_final and not (report["status"] == row["status"] and is_final_usage(report["usage"]))
                 or report["usage"]["expert_calls"] > row["usage"]["expert_calls"]):
             yield "outcome_changed", f"{response.kind} reported {report}; the ledger has {row}"
 

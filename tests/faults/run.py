@@ -39,7 +39,8 @@ def parse_arguments():
     parser.add_argument("--threads", type=int, default=1, help="compute threads per node")
     parser.add_argument("--idle-timeout", type=float, default=60,
                         help="seconds after which blocks and cached prefixes are released")
-    parser.add_argument("--orchestrator-flag", action="append", default=[])
+    for flag in ("--orchestrator-flag", "--expert-host-flag"):
+        parser.add_argument(flag, action="append", default=[], help="as for `moeserve up`")
     arguments = parser.parse_args()
     arguments.fault_types = [
         fault_type for fault_type in ALL_FAULTS
@@ -85,7 +86,8 @@ def main():
         idle_flag = f"--idle-timeout={arguments.idle_timeout}"
         with run_nodes(directory, arguments.threads, gateways=arguments.nodes,
                        orchestrators=arguments.nodes, expert_hosts=arguments.nodes, controllers=2,
-                       model_dir=model_directory, expert_host_flag=[idle_flag],
+                       model_dir=model_directory,
+                       expert_host_flag=[idle_flag, *arguments.expert_host_flag],
                        orchestrator_flag=[idle_flag, *arguments.orchestrator_flag],
                        controller_flag=["--spares=under-load", "--loaded-streams=1",
                                         f"--min-expert-hosts={arguments.nodes}"]

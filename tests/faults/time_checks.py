@@ -103,10 +103,11 @@ def check_elections(bounds, leaders):
                                           ELECTION_LIMIT_SECONDS, faults)
 
 
-def check_release_times(bounds, run):
+def check_release_times(bounds, run, last_response_time):
     """A session ends soon after its client has left, and all weights go after the idle timeout."""
     for ending, seconds in run["session_release_seconds"].items():
         yield from bounds.check_bound(f"KV release after {ending}", seconds,
                                       OUTCOME_LIMIT_SECONDS + HEARTBEAT_SECONDS)
-    yield from bounds.check_bound("release of idle memory", run["release_time"] - run["end_time"],
+    yield from bounds.check_bound("release of idle memory",
+                                  run["release_time"] - last_response_time,
                                   run["idle_timeout"] + RELEASE_DELAY_SECONDS)
