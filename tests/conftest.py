@@ -9,7 +9,6 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
-from harness.load import NO_ADMISSION_LIMITS  # noqa: E402
 
 
 @contextlib.contextmanager
@@ -21,11 +20,9 @@ def create_temporary_directory():
 
 
 @contextlib.contextmanager
-def run_cluster(orchestrator_flag=(), **options):
-    """Turns overload admission off, unless orchestrator_flag sets its limits."""
-    flags = {flag.partition("=")[0]: flag for flag in [*NO_ADMISSION_LIMITS, *orchestrator_flag]}
+def run_cluster(**options):
     with create_temporary_directory() as directory:
-        cluster = Cluster(directory, orchestrator_flag=list(flags.values()), **options)
+        cluster = Cluster(directory, **options)
         try:
             yield cluster.start()
         finally:

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from harness.expectations import assert_stream_matches, assert_usage
+from harness.load import NO_ADMISSION_LIMITS
 
 MESSAGES = [{"role": "system", "content": "Be brief."},
             {"role": "user", "content": "Où est 東京? 🙂"}]
@@ -33,7 +34,8 @@ def test_stream_matches_reference(cluster, client, body, parameters):
 
 
 @pytest.mark.sanitizer
-def test_concurrent_streams_match_reference(cluster):
+def test_concurrent_streams_match_reference(start_cluster):
+    cluster = start_cluster(gateways=2, orchestrator_flag=NO_ADMISSION_LIMITS)
     bodies = [SAMPLING | {"prompt": [1] + [300 + 256 * index + offset % 200
                                            for offset in range(1 + 17 * index)], "seed": index}
               for index in range(16)]

@@ -3,6 +3,7 @@
 import pytest
 
 from harness.expectations import assert_stream_matches
+from harness.load import NO_ADMISSION_LIMITS
 
 # Prompts from one token to several prefill chunks, on different topics.
 BODIES = [{"prompt": [300 + 700 * index + offset % 200 for offset in range(length)],
@@ -18,7 +19,7 @@ def test_cluster_matches_reference(start_cluster, block_size, expert_hosts, orch
     threads_flag = f"--threads={thread_count}"
     cluster = start_cluster(block_size=block_size, expert_hosts=expert_hosts,
                             orchestrators=orchestrators, expert_host_flag=threads_flag,
-                            orchestrator_flag=[threads_flag])
+                            orchestrator_flag=[threads_flag, *NO_ADMISSION_LIMITS])
     client = cluster.make_client()
 
     streams = [client.open_stream(body) for body in BODIES]
