@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "gateway/request_errors.h"
@@ -10,6 +11,9 @@ namespace moeserve {
 namespace {
 
 constexpr Duration kOwnerPollInterval = std::chrono::milliseconds(200);
+constexpr Duration kRereadInterval = std::chrono::seconds(1);
+// Decoding fewer tokens is faster than another replay.
+constexpr int kMinSkippedTokenCount = 16;
 
 Settlement MakeFailedSettlement(const ApiError& error) {
   return {RequestStatus::kFailed, {error.code, error.message}};
@@ -28,7 +32,8 @@ RequestRunner::RequestRunner(RequestContext& context, const Tenant& tenant)
 }
 
 RequestRunner::~RequestRunner() {
-  if (ownership_) Disown();  // The process is exiting; the lease will expire.
+  if (ownership_)
+    ReleaseOwnership();  // The process is exiting; the lease will expire.
   context_.metrics.streams.Decrement();
   tenant_report_.set_stream_count(tenant_report_.stream_count() - 1);
 }
@@ -84,6 +89,32 @@ void RequestRunner::ResumeRecord(const RequestRecord& record) {
   is_recorded_ = true;
   phase_ = Phase::kPreparing;
   error_.reset();  // Of a duplicate generation that lost to this record.
+  source_.StartFromRecord(record.tokens, record.cached_token_count,
+                          start_position_);
+  if (source_.tokens().size() < start_position_) ScheduleReread();
+  UpdatePreparation();
+}
+
+// The previous owner may still commit the tokens that are being regenerated.
+void RequestRunner::ScheduleReread() {
+  ScheduleLookup(
+      kRereadInterval, [weak_self = weak_from_this()](const auto& record) {
+        const auto self = weak_self.lock();
+        if (!self || self->phase_ != Phase::kPreparing || self->error_) return;
+        if (record.ok()) self->SkipRecordedTokens(*record);
+        if (self->phase_ == Phase::kPreparing) self->ScheduleReread();
+        self->on_change_();
+      });
+}
+
+void RequestRunner::SkipRecordedTokens(const RequestRecord& record) {
+  if (auto error = FindResumeError(record, context_.config.fingerprint)) {
+    return Fail(*std::move(error));
+  }
+  if (std::min<size_t>(record.tokens.size(), start_position_) <
+      source_.tokens().size() + kMinSkippedTokenCount) {
+    return;
+  }
   source_.StartFromRecord(record.tokens, record.cached_token_count,
                           start_position_);
   UpdatePreparation();
@@ -143,15 +174,15 @@ void RequestRunner::HandleAcceptance(const Claim& claim) {
   context_.metrics.accepted_requests.Increment();
   tenant_report_.set_accepted_requests_total(
       tenant_report_.accepted_requests_total() + 1);
-  Own(*claim.ownership);
-  BecomeReady();
+  TakeOwnership(*claim.ownership);
+  MarkReady();
 }
 
 void RequestRunner::HandleTakeover(const Claim& claim) {
   usage_ = ConvertUsage(claim.record.usage);
   if (claim.ownership) {
     context_.metrics.resumed_requests.Increment();
-    Own(*claim.ownership);
+    TakeOwnership(*claim.ownership);
     Checkpoint(start_position_);
   } else if (auto error =
                  FindResumeError(claim.record, context_.config.fingerprint)) {
@@ -159,15 +190,15 @@ void RequestRunner::HandleTakeover(const Claim& claim) {
   } else if (claim.record.status != RequestStatus::kCompleted) {
     return Fail(MakeSupersededError());
   }
-  BecomeReady();
+  MarkReady();
 }
 
-void RequestRunner::BecomeReady() {
+void RequestRunner::MarkReady() {
   if (phase_ == Phase::kSettling) return SendSettlement();
   phase_ = Phase::kReady;
 }
 
-void RequestRunner::Own(const Ownership& ownership) {
+void RequestRunner::TakeOwnership(const Ownership& ownership) {
   spdlog::debug("claimed request_id={} epoch={}", ownership.request_id,
                 ownership.epoch);
   SettleSupersededOwnership(checkpoint_count_);
@@ -176,7 +207,7 @@ void RequestRunner::Own(const Ownership& ownership) {
   context_.owners[std::pair(ownership.request_id, ownership.epoch)] = this;
 }
 
-Ownership RequestRunner::Disown() {
+Ownership RequestRunner::ReleaseOwnership() {
   context_.owners.erase(std::pair(ownership_->request_id, ownership_->epoch));
   return *std::exchange(ownership_, std::nullopt);
 }
@@ -195,7 +226,7 @@ void RequestRunner::HandleNotice(OwnerNotice notice) {
   } else if (idempotency_key_.key.empty() || is_cancel_requested_) {
     Fail(MakeSupersededError());
   } else {
-    superseded_ownership_ = Disown();
+    superseded_ownership_ = ReleaseOwnership();
     phase_ = Phase::kClaiming;
     WaitForOtherOwner();
   }
@@ -205,14 +236,22 @@ void RequestRunner::HandleNotice(OwnerNotice notice) {
 // Concurrent repeats of an idempotency key would supersede each other
 // indefinitely. Instead, the superseded one continues when the other has ended.
 void RequestRunner::WaitForOtherOwner() {
-  poll_timer_.expires_after(kOwnerPollInterval);
-  poll_timer_.async_wait([weak_self = weak_from_this()](auto /*error*/) {
-    const auto self = weak_self.lock();
-    if (!self) return;
-    self->context_.ledger.FindRequest(
-        {.tenant_id = self->tenant_id_, .id = self->content_.header.id},
-        self->MakeRecordCallback(&RequestRunner::ClaimIfEnded));
-  });
+  ScheduleLookup(kOwnerPollInterval,
+                 MakeRecordCallback(&RequestRunner::ClaimIfEnded));
+}
+
+void RequestRunner::ScheduleLookup(Duration delay,
+                                   Ledger::Callback<RequestRecord> callback) {
+  poll_timer_.expires_after(delay);
+  poll_timer_.async_wait(
+      [weak_self = weak_from_this(),
+       callback = std::move(callback)](boost::system::error_code error) {
+        const auto self = weak_self.lock();
+        if (!self || error) return;
+        self->context_.ledger.FindRequest(
+            {.tenant_id = self->tenant_id_, .id = self->content_.header.id},
+            callback);
+      });
 }
 
 void RequestRunner::ClaimIfEnded(const RequestRecord& record) {
@@ -232,6 +271,14 @@ void RequestRunner::Checkpoint(int delivered_count) {
 void RequestRunner::Settle(int delivered_count,
                            const std::optional<ApiError>& error) {
   const bool is_claiming = phase_ == Phase::kClaiming && !error_;
+  // The client has resumed past these tokens, and its retry can skip them.
+  if (is_recorded_ && phase_ < Phase::kReady && start_position_ > 0 && error &&
+      error->code == MakeDisconnectError().code) {
+    const std::span tokens(source_.tokens());
+    context_.ledger.RaisePosition(
+        content_.header.id,
+        tokens.first(std::min<size_t>(tokens.size(), start_position_)));
+  }
   phase_ = Phase::kSettling;
   delivered_count_ = delivered_count;
   error_ = error;
@@ -255,7 +302,7 @@ void RequestRunner::SendSettlement() {
     settlement.status = RequestStatus::kCancelled;
   }
   context_.ledger.Settle(
-      Disown(), std::span(source_.tokens()).first(delivered_count_),
+      ReleaseOwnership(), std::span(source_.tokens()).first(delivered_count_),
       std::move(settlement),
       [weak_self = weak_from_this()](const absl::StatusOr<Outcome>& outcome) {
         if (const auto self = weak_self.lock()) {

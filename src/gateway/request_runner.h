@@ -86,17 +86,22 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   Ledger::Callback<Claim> MakeClaimCallback(
       void (RequestRunner::*handler)(const Claim&));
 
+  // Reads the record after `delay`, unless the runner is gone by then.
+  void ScheduleLookup(Duration delay, Ledger::Callback<RequestRecord> callback);
+
   void ResumeRecord(const RequestRecord& record);
   void UpdatePreparation();
+  void ScheduleReread();
+  void SkipRecordedTokens(const RequestRecord& record);
   void HandleSourceChange();
   void HandleAcceptance(const Claim& claim);
   void HandleTakeover(const Claim& claim);
-  void Own(const Ownership& ownership);
-  Ownership Disown();
+  void TakeOwnership(const Ownership& ownership);
+  Ownership ReleaseOwnership();
   void SettleSupersededOwnership(int delivered_count);
   void WaitForOtherOwner();
   void ClaimIfEnded(const RequestRecord& record);
-  void BecomeReady();
+  void MarkReady();
   void SendSettlement();
   void HandleSettlement(const absl::StatusOr<Outcome>& outcome);
   void Fail(ApiError error);

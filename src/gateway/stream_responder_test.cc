@@ -187,6 +187,38 @@ TEST_F(StreamTest, PausedRepeatBillsTokensAcknowledgedDuringItsPause) {
   ExpectRecord(id_, "failed", CountCalls(6));
 }
 
+TEST_F(StreamTest, RetryOfAbandonedResumeSkipsRegeneratedTokens) {
+  Disconnect(StartPartialStream(1));
+  orchestrator_->SetTokenLimit(5);
+  FakeExchange& abandoned = Resume(id_, 7);
+  WaitUntil([this] { return metrics_.completion_tokens.Value() == 6 + 4; });
+  ASSERT_FALSE(abandoned.has_response());
+
+  Disconnect(abandoned);
+
+  ExpectRecord(id_, "failed", CountCalls(5));
+  EXPECT_THAT(WaitForEnd(Resume(id_, 7)).GetPositions(), ElementsAre(8, 9));
+  EXPECT_EQ(orchestrator_->starts.back().known_tokens_size(), 5);
+}
+
+TEST_F(StreamTest, ResumeSkipsTokensThatThePreviousOwnerCommitsLate) {
+  orchestrator_->SetTokenLimit(50);
+  FakeExchange& original = StartStream(100);
+  original.SetAcknowledgementLimit(0);
+  WaitForEvents(original, 50);
+  orchestrator_->SetTokenLimit(0);
+  FakeExchange& client = Resume(original.GetHeader("x-request-id"), 49);
+  WaitUntil([this] { return orchestrator_->starts.size() == 2; });
+  EXPECT_EQ(orchestrator_->starts[1].unpaced_token_count(), 30);
+
+  original.SetAcknowledgementLimit(50);
+
+  WaitUntil([&] { return client.has_response(); });
+  EXPECT_EQ(client.response().status, 200);
+  orchestrator_->SetTokenLimit(100);
+  EXPECT_EQ(WaitForEnd(client).GetPositions().front(), 50);
+}
+
 TEST_F(StreamTest, CancelEndsStreamWithUsageAndForbidsResume) {
   FakeExchange& client = StartPartialStream();
 

@@ -58,6 +58,7 @@ void TokenSource::StartFromRecord(std::span<const TokenId> recorded_tokens,
   failure_ = absl::OkStatus();
   quota_->SetUnusedCalls(0);
   cached_token_count_ = cached_token_count;
+  start_position_ = start_position;
   const bool has_logprobs =
       content_.generation.sampling.top_logprob_count.has_value();
   OutputDecoder decoder(context_.tokenizer, content_.generation);
@@ -89,7 +90,8 @@ void TokenSource::StartGeneration(bool is_recovery) {
                                        .tenant_weight = tenant_weight_,
                                        .request = &content_.generation,
                                        .known_tokens = tokens_,
-                                       .is_recovery = is_recovery},
+                                       .is_recovery = is_recovery,
+                                       .client_token_count = start_position_},
                       static_cast<Generation::Observer&>(*this));
 }
 

@@ -74,6 +74,7 @@ class TokenSource : private Generation::Observer {
   std::vector<TokenId> tokens_;
   // By position. Empty unless the request has logprobs.
   std::vector<SampledToken> sampled_tokens_;
+  int start_position_ = 0;
   bool is_complete_ = false;
   std::optional<int> cached_token_count_;
   absl::Status failure_;

@@ -133,7 +133,7 @@ class Ledger {
                           std::span<const TokenId> delivered_tokens) = 0;
 
   // Raises the delivered position to the end of `tokens`, without an ownership
-  // and without retries.
+  // and without retries. A cancelled request stays unchanged.
   virtual void RaisePosition(const std::string& request_id,
                              std::span<const TokenId> tokens) = 0;
 

@@ -118,6 +118,20 @@ TEST_F(LedgerTest, SupersededOwnerNeverLowersTheBill) {
   EXPECT_EQ(GetUsage(gateway), GetExpectedUsage(9));
 }
 
+TEST_F(LedgerTest, RaisesThePositionWithoutAnOwnerUnlessCancelled) {
+  Gateway& gateway = AddGateway();
+  const Ownership ownership = Accept(gateway);
+  const std::string& id = ownership.request_id;
+  ASSERT_OK(Settle(gateway, ownership, 1, kFailed));
+
+  gateway.ledger->RaisePosition(id, MakeTokens(4));
+  ASSERT_OK(Call<RequestRecord>(gateway, &Ledger::Cancel, tenant_id_, id));
+  gateway.ledger->RaisePosition(id, MakeTokens(8));
+
+  EXPECT_EQ(Find(gateway, id)->usage, GetExpectedUsage(4));
+  EXPECT_EQ(GetUsage(gateway), GetExpectedUsage(4));
+}
+
 TEST_F(LedgerTest, ResumesBillOnlyNewPositions) {
   Gateway& gateway = AddGateway();
   Ownership ownership = Accept(gateway);

@@ -9,7 +9,6 @@
 
 #include "base/status_macros.h"
 #include "session_rpc/conversion.h"
-#include "text/output_decoder.h"
 
 namespace moeserve {
 namespace {
@@ -49,12 +48,6 @@ GatewayLink::GatewayLink(const Dependencies& dependencies,
                          std::shared_ptr<Connection> connection)
     : dependencies_(dependencies), connection_(std::move(connection)) {}
 
-GatewayLink::~GatewayLink() {
-  for (const auto& [session_id, sequence] : sessions_) {
-    dependencies_.scheduler.StopSequence(*sequence);
-  }
-}
-
 absl::Status GatewayLink::HandleFrame(const Frame& frame) {
   if (frame.type != MessageType::kSessionCommands) return absl::OkStatus();
   wire::SessionCommands message;
@@ -65,10 +58,9 @@ absl::Status GatewayLink::HandleFrame(const Frame& frame) {
     } else if (command.has_publish()) {
       const auto session = sessions_.find(command.publish().session_id());
       if (session == sessions_.end()) continue;
-      dependencies_.scheduler.PublishPrefix(*session->second);
+      dependencies_.scheduler.PublishPrefix(session->second->sequence());
     } else if (command.has_close()) {
-      const auto session = sessions_.extract(command.close().session_id());
-      if (session) dependencies_.scheduler.StopSequence(*session.mapped());
+      sessions_.erase(command.close().session_id());
     }
   }
   return absl::OkStatus();
@@ -79,31 +71,55 @@ void GatewayLink::SendLoad(const wire::OrchestratorLoad& load) {
   *GetPendingEvents().mutable_load() = load;
 }
 
+std::vector<std::string> GatewayLink::DetachSessions() {
+  std::vector<std::string> request_ids;
+  for (auto& [session_id, session] : std::exchange(sessions_, {})) {
+    std::string request_id = session->request_id();
+    if (dependencies_.detached_sessions.Add(std::move(session), Clock::now())) {
+      request_ids.push_back(std::move(request_id));
+    }
+  }
+  return request_ids;
+}
+
+void GatewayLink::SendDetachedRequestIds(
+    const std::vector<std::string>& request_ids) {
+  for (const std::string& request_id : request_ids) {
+    GetPendingEvents().add_detached_request_ids(request_id);
+  }
+}
+
 void GatewayLink::StartSession(const wire::StartSession& start) {
-  absl::StatusOr<std::shared_ptr<Sequence>> sequence = StartSequence(start);
-  if (!sequence.ok()) {
+  absl::StatusOr<std::unique_ptr<Session>> session = AcquireSession(start);
+  if (!session.ok()) {
     wire::SessionRefused& refused = *GetPendingEvents().add_refused();
     refused.set_session_id(start.session_id());
-    refused.set_reason(std::string(sequence.status().message()));
+    refused.set_reason(std::string(session.status().message()));
     spdlog::log(
-        absl::IsInvalidArgument(sequence.status()) ? spdlog::level::err
-                                                   : spdlog::level::debug,
+        absl::IsInvalidArgument(session.status()) ? spdlog::level::err
+                                                  : spdlog::level::debug,
         "refused request_id={}: {}", start.request_id(), refused.reason());
     return;
   }
   wire::SessionAdmitted& admitted = *GetPendingEvents().add_admitted();
   admitted.set_session_id(start.session_id());
-  admitted.set_cached_token_count((*sequence)->cached_token_count);
-  sessions_.emplace(start.session_id(), *std::move(sequence));
+  admitted.set_cached_token_count((*session)->sequence().cached_token_count);
+  (*session)->Attach(start.known_tokens_size(),
+                     MakeReceiver(start.session_id()));
+  sessions_.emplace(start.session_id(), *std::move(session));
 }
 
-absl::StatusOr<std::shared_ptr<Sequence>> GatewayLink::StartSequence(
+absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
     const wire::StartSession& start) {
-  const uint64_t session_id = start.session_id();
   if (is_draining_) return absl::UnavailableError("orchestrator is draining");
-  if (sessions_.contains(session_id)) {
+  if (sessions_.contains(start.session_id())) {
     return absl::InvalidArgumentError(
-        fmt::format("session_id {} is in use", session_id));
+        fmt::format("session_id {} is in use", start.session_id()));
+  }
+  DetachedSessions& detached_sessions = dependencies_.detached_sessions;
+  if (auto session = detached_sessions.Take(
+          start.request_id(), start.tenant_id(), start.known_tokens_size())) {
+    return session;
   }
   SequenceRequest request{.tenant = start.tenant_id(),
                           .tenant_weight = start.tenant_weight(),
@@ -111,37 +127,37 @@ absl::StatusOr<std::shared_ptr<Sequence>> GatewayLink::StartSequence(
                           .known_tokens = {start.known_tokens().begin(),
                                            start.known_tokens().end()},
                           .is_recovery = start.is_recovery(),
-                          .has_alternative = start.has_alternative()};
+                          .has_alternative = start.has_alternative(),
+                          .stall_time = FromSeconds(start.stall_seconds()),
+                          .can_wait = start.can_wait(),
+                          .unpaced_token_count = start.unpaced_token_count()};
   RETURN_IF_ERROR(ValidateRequest(request, dependencies_.config));
+  detached_sessions.Evict(request.GetMaxPositionCount(), Clock::now());
+  return Session::Start(dependencies_.scheduler, dependencies_.tokenizer,
+                        start.request_id(), std::move(request));
+}
 
-  auto output_decoder = std::make_shared<OutputDecoder>(dependencies_.tokenizer,
-                                                        request.generation);
-  for (const TokenId token : request.known_tokens) {
-    if (output_decoder->DecodeToken(token).finish_reason !=
-        FinishReason::kNone) {
-      return absl::InvalidArgumentError("known_tokens includes the last token");
-    }
-  }
-  request.on_token = [this, session_id, output_decoder](
-                         int position, const SampledToken& token) {
-    const FinishReason reason =
-        output_decoder->DecodeToken(token.token).finish_reason;
-    wire::GeneratedToken& message = *GetPendingEvents().add_tokens();
-    message.set_session_id(session_id);
-    message.set_position(position);
-    message.set_finish_reason(ConvertToWire(reason));
-    SetSampledToken(token, message);
-    return reason == FinishReason::kNone;
-  };
-  request.on_failure = [this, session_id, request_id = start.request_id()](
-                           const absl::Status& status) {
-    wire::SessionFailed& failed = *GetPendingEvents().add_failed();
-    failed.set_session_id(session_id);
-    failed.set_reason(std::string(status.message()));
-    spdlog::warn("failed request_id={}: {}", request_id, failed.reason());
-    sessions_.erase(session_id);
-  };
-  return dependencies_.scheduler.StartSequence(std::move(request));
+Session::Receiver GatewayLink::MakeReceiver(uint64_t session_id) {
+  return {.on_token =
+              [this, session_id](int position, const SampledToken& token,
+                                 FinishReason reason) {
+                wire::GeneratedToken& message =
+                    *GetPendingEvents().add_tokens();
+                message.set_session_id(session_id);
+                message.set_position(position);
+                message.set_finish_reason(ConvertToWire(reason));
+                SetSampledToken(token, message);
+              },
+          .on_failure =
+              [this, session_id](const absl::Status& status) {
+                wire::SessionFailed& failed = *GetPendingEvents().add_failed();
+                failed.set_session_id(session_id);
+                failed.set_reason(std::string(status.message()));
+                spdlog::warn("failed request_id={}: {}",
+                             sessions_.at(session_id)->request_id(),
+                             failed.reason());
+                sessions_.erase(session_id);
+              }};
 }
 
 wire::SessionEvents& GatewayLink::GetPendingEvents() {

@@ -3,9 +3,11 @@
 
 #include <cstdint>
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "absl/container/flat_hash_map.h"
-#include "orchestrator/scheduler.h"
+#include "orchestrator/detached_sessions.h"
 #include "rpc/connection.h"
 #include "session_rpc/session.pb.h"
 #include "text/tokenizer.h"
@@ -22,11 +24,11 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
     const ModelConfig& config;
     const Tokenizer& tokenizer;
     Scheduler& scheduler;
+    DetachedSessions& detached_sessions;
   };
 
   GatewayLink(const Dependencies& dependencies,
               std::shared_ptr<Connection> connection);
-  ~GatewayLink();
 
   absl::Status HandleFrame(const Frame& frame);
 
@@ -34,19 +36,25 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
   // refused.
   void SendLoad(const wire::OrchestratorLoad& load);
 
+  // Moves the sessions to `detached_sessions`, and returns the request ids of
+  // those that it keeps.
+  std::vector<std::string> DetachSessions();
+  void SendDetachedRequestIds(const std::vector<std::string>& request_ids);
+
   int GetSessionCount() const { return static_cast<int>(sessions_.size()); }
 
  private:
-  absl::StatusOr<std::shared_ptr<Sequence>> StartSequence(
+  absl::StatusOr<std::unique_ptr<Session>> AcquireSession(
       const wire::StartSession& start);
   void StartSession(const wire::StartSession& start);
+  Session::Receiver MakeReceiver(uint64_t session_id);
   // Returns the message that is sent after the current handler, so that all
   // tokens of a cohort share one frame.
   wire::SessionEvents& GetPendingEvents();
 
   const Dependencies dependencies_;
   const std::shared_ptr<Connection> connection_;
-  absl::flat_hash_map<uint64_t, std::shared_ptr<Sequence>> sessions_;
+  absl::flat_hash_map<uint64_t, std::unique_ptr<Session>> sessions_;
   wire::SessionEvents pending_events_;
   bool is_send_scheduled_ = false;
   bool is_draining_ = false;

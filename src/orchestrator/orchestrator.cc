@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/heap.h"
 #include "base/status_macros.h"
@@ -41,7 +42,7 @@ class Orchestrator {
         scheduler_(runtime.event_loop(), decoder, kv_cache_, expert_client_,
                    options.scheduler),
         link_dependencies_{runtime.event_loop(), decoder.config(), tokenizer,
-                           scheduler_},
+                           scheduler_, detached_sessions_},
         load_timer_(runtime.event_loop(), kLoadReportInterval,
                     [this] { ReportLoad(); }) {}
 
@@ -54,7 +55,7 @@ class Orchestrator {
             },
         .on_close =
             [this](Connection& connection, const absl::Status& /*reason*/) {
-              links_.erase(&connection);
+              RemoveLink(connection);
             }};
     ASSIGN_OR_RETURN(
         server_,
@@ -92,7 +93,16 @@ class Orchestrator {
     auto link = std::make_shared<GatewayLink>(link_dependencies_,
                                               connection.shared_from_this());
     link->SendLoad(GetLoad());
+    link->SendDetachedRequestIds(detached_sessions_.ListRequestIds());
     links_.emplace(&connection, std::move(link));
+  }
+
+  void RemoveLink(Connection& connection) {
+    const std::vector<std::string> request_ids =
+        links_.extract(&connection).mapped()->DetachSessions();
+    for (const auto& [other_connection, link] : links_) {
+      link->SendDetachedRequestIds(request_ids);
+    }
   }
 
   wire::OrchestratorLoad GetLoad() const {
@@ -109,6 +119,7 @@ class Orchestrator {
   }
 
   void ReportLoad() {
+    detached_sessions_.Evict(0, Clock::now());
     if (expert_client_.HasConnectedHost()) last_connected_time_ = Clock::now();
     const wire::OrchestratorLoad load = GetLoad();
     const std::string serialized_load = load.SerializeAsString();
@@ -208,6 +219,7 @@ class Orchestrator {
   KvCache kv_cache_;
   ClusterExpertClient expert_client_;
   Scheduler scheduler_;
+  DetachedSessions detached_sessions_{kv_cache_};
   const GatewayLink::Dependencies link_dependencies_;
   absl::flat_hash_map<Connection*, std::shared_ptr<GatewayLink>> links_;
   std::unique_ptr<RpcServer> server_;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/heap.h"
+#include "session_rpc/limits.h"
 
 namespace moeserve {
 namespace {
@@ -71,7 +72,8 @@ absl::StatusOr<std::shared_ptr<Sequence>> Scheduler::StartSequence(
       std::max<int>(0, prompt.size() - kPromptTokensWithinLimit);
   const TimePoint deadline =
       now + (request.is_recovery
-                 ? std::min(kRecoveryDeadline, options_.first_token_limit)
+                 ? std::min(kRecoveryDeadline, options_.first_token_limit) -
+                       request.stall_time
                  : options_.first_token_limit +
                        extra_token_count * kDelayPerExtraPromptToken);
   if (absl::Status status =
@@ -102,6 +104,9 @@ absl::Status Scheduler::CheckAdmission(const SequenceRequest& request,
   ResourcePressure pressure{.kv_memory = kv_cache_.GetReservedFraction(
                                 request.GetMaxPositionCount())};
   if (request.is_recovery) {
+    if (request.can_wait && GetPrefillDelay() > kMaxReplayQueueDelay) {
+      return absl::ResourceExhaustedError("the prefill queue is full");
+    }
     return pressure.kv_memory <= 1
                ? absl::OkStatus()
                : absl::ResourceExhaustedError("KV memory is full");
@@ -143,6 +148,15 @@ void Scheduler::StopSequence(Sequence& sequence) {
   last_activity_time_ = Clock::now();
 }
 
+void Scheduler::ContinueSequence(const std::shared_ptr<Sequence>& sequence) {
+  sequence->is_stopped = false;
+  sequence->decode_cost = 0;
+  sequence->pacing_time = Clock::now();
+  ++statistics_.running_sequence_count;
+  EnqueueDecode(sequence);
+  LaunchCohorts();
+}
+
 void Scheduler::PublishPrefix(const Sequence& sequence) {
   const GenerationRequest& request = sequence.request.generation;
   if (sequence.request.is_recovery ||
@@ -176,8 +190,7 @@ SchedulerStatistics Scheduler::GetStatistics() const {
       (pacing_policy_.IsNearGapLimit() ||
        std::max(decode_cost_ / GetDecodeCapacity(),
                 kv_cache_.GetReservedFraction()) > kFullPressure);
-  statistics.prefill_delay = FromSeconds(prefill_queue_.GetTotalCost() /
-                                         pacing_policy_.GetPrefillRate());
+  statistics.prefill_delay = GetPrefillDelay();
   return statistics;
 }
 
@@ -286,13 +299,11 @@ void Scheduler::CompletePass(Priority priority, const SegmentList& segments) {
       StopSequence(sequence);
       continue;
     }
-    UpdateDecodeCost(sequence);
     if (!is_decode) sequence.pacing_time = now;
-    decode_queue_.insert(
-        std::ranges::upper_bound(
-            decode_queue_, sequence.pacing_time, {},
-            [](const auto& queued) { return queued->sequence->pacing_time; }),
-        std::make_unique<Segment>(segment->sequence, decoder_, cost_model_));
+    if (output_position + 1 < sequence.request.unpaced_token_count) {
+      sequence.pacing_time = TimePoint();
+    }
+    EnqueueDecode(segment->sequence);
   }
   pacing_policy_.RecordPass(
       priority, cohort_cost,
@@ -300,6 +311,20 @@ void Scheduler::CompletePass(Priority priority, const SegmentList& segments) {
                 : cohort_cost + pipelines_.background.in_flight_cost(),
       total_pass_time / segments.size());
   LaunchCohorts();
+}
+
+void Scheduler::EnqueueDecode(const std::shared_ptr<Sequence>& sequence) {
+  UpdateDecodeCost(*sequence);
+  decode_queue_.insert(
+      std::ranges::upper_bound(
+          decode_queue_, sequence->pacing_time, {},
+          [](const auto& queued) { return queued->sequence->pacing_time; }),
+      std::make_unique<Segment>(sequence, decoder_, cost_model_));
+}
+
+Duration Scheduler::GetPrefillDelay() const {
+  return FromSeconds(prefill_queue_.GetTotalCost() /
+                     pacing_policy_.GetPrefillRate());
 }
 
 double Scheduler::GetDecodeCapacity() const {

@@ -51,6 +51,9 @@ class Scheduler {
   // Idempotent. The KV memory is freed with the last reference to `sequence`.
   void StopSequence(Sequence& sequence);
 
+  // Decodes further tokens of a sequence whose `on_token` has returned false.
+  void ContinueSequence(const std::shared_ptr<Sequence>& sequence);
+
   // Adds the prompt of a sequence that has produced a token to the prefix
   // cache.
   void PublishPrefix(const Sequence& sequence);
@@ -72,6 +75,8 @@ class Scheduler {
   SegmentList FormPrefillCohort();
   bool CanLaunchCohort(Priority priority, int cohort_count) const;
   void CompletePass(Priority priority, const SegmentList& segments);
+  void EnqueueDecode(const std::shared_ptr<Sequence>& sequence);
+  Duration GetPrefillDelay() const;
   double GetDecodeCapacity() const;
   void UpdateDecodeCost(Sequence& sequence);
   void ReleaseUnusedMemory();

@@ -55,6 +55,8 @@ class SchedulerTest : public testing::Test {
     SequenceRequest sequence_request{
         .generation = request,
         .is_recovery = !known.empty(),
+        .stall_time = stall_time_,
+        .can_wait = can_wait_,
         .on_token =
             [&stream](int position, const SampledToken& token) {
               EXPECT_EQ(position, stream.tokens.size());
@@ -122,6 +124,8 @@ class SchedulerTest : public testing::Test {
 
   Duration gap_limit_ = 1h;
   Duration first_token_limit_ = 1000h;
+  Duration stall_time_{};  // Of the next streams.
+  bool can_wait_ = false;
   std::mt19937 random_{1};
   boost::asio::io_context event_loop_;
   const ReferenceModel model_ = *ReferenceModel::Load(GetTinyModelDirectory());
@@ -273,6 +277,27 @@ TEST_F(SchedulerTest, ReplayPrecedesLaterRequest) {
   RunUntil([&] { return later->sequence->scheduled_count > 0; });
 
   EXPECT_GT(replay->sequence->scheduled_count, 500);
+}
+
+TEST_F(SchedulerTest, BoundsReplayQueueAndServesLongestStallFirst) {
+  CreateScheduler(1, 1, /*kv_memory_bytes=*/size_t{4} << 30);
+  can_wait_ = true;
+  const std::vector<SampledToken> known = {{.token = 9}};
+  const Stream* last = nullptr;
+  absl::StatusOr<Stream*> started;
+  while ((started = StartStream(MakeRequest(500, 5), known)).ok()) {
+    last = *started;
+  }
+  EXPECT_THAT(started,
+              HasError(absl::StatusCode::kResourceExhausted, "prefill queue"));
+
+  can_wait_ = false;
+  stall_time_ = 1h;
+  ASSERT_OK_AND_ASSIGN(const Stream* oldest,
+                       StartStream(MakeRequest(500, 5), known));
+  RunUntil([&] { return oldest->sequence->scheduled_count > 0; });
+
+  EXPECT_EQ(last->sequence->scheduled_count, 0);
 }
 
 TEST_F(SchedulerTest, FullPrefillQueueRefusesNewRequestButNotRecovery) {

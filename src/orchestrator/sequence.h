@@ -23,6 +23,10 @@ struct SequenceRequest {
   std::vector<TokenId> known_tokens;  // Output that is replayed as prefill.
   bool is_recovery = false;
   bool has_alternative = false;  // Another orchestrator may still take it.
+  // As in wire::StartSession.
+  Duration stall_time{};
+  bool can_wait = false;
+  int unpaced_token_count = 0;
   // Receives each new token and returns whether to generate another.
   std::function<bool(int output_position, const SampledToken&)> on_token;
   std::function<void(const absl::Status&)> on_failure;

@@ -42,6 +42,23 @@ void FakeOrchestrator::SetDraining() {
   SetTokenLimit(token_limit_);
 }
 
+void FakeOrchestrator::SetPrefillDelay(double seconds) {
+  prefill_delay_seconds_ = seconds;
+  SetTokenLimit(token_limit_);
+}
+
+void FakeOrchestrator::SendDetachedRequestId(const std::string& request_id) {
+  wire::SessionEvents events;
+  events.add_detached_request_ids(request_id);
+  for (Connection* connection : connections_) SendEvents(*connection, events);
+}
+
+void FakeOrchestrator::CloseConnections() {
+  for (Connection* connection : connections_) {
+    connection->Close(absl::DataLossError("damaged frame"));
+  }
+}
+
 void FakeOrchestrator::FailSessions(const std::string& reason) {
   for (const auto& [key, session] : std::exchange(sessions_, {})) {
     wire::SessionEvents events;
@@ -98,6 +115,7 @@ void FakeOrchestrator::SendEvents(Connection& connection,
   }
   events.mutable_load()->set_thread_count(1);
   events.mutable_load()->set_session_count(sessions_.size());
+  events.mutable_load()->set_prefill_delay_seconds(prefill_delay_seconds_);
   events.mutable_load()->set_is_draining(is_draining_);
   connection.Send(MessageType::kSessionEvents, events);
 }

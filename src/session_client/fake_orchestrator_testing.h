@@ -26,6 +26,9 @@ class FakeOrchestrator {
   // Sessions generate up to `token_count` tokens, and then wait.
   void SetTokenLimit(int token_count);
   void SetDraining();
+  void SetPrefillDelay(double seconds);
+  void SendDetachedRequestId(const std::string& request_id);
+  void CloseConnections();
   void FailSessions(const std::string& reason);
 
   size_t session_count() const { return sessions_.size(); }
@@ -47,6 +50,7 @@ class FakeOrchestrator {
   void SendEvents(Connection& connection, wire::SessionEvents events = {});
 
   int token_limit_ = std::numeric_limits<int>::max();
+  double prefill_delay_seconds_ = 0;
   bool is_draining_ = false;
   absl::flat_hash_set<Connection*> connections_;
   std::map<std::pair<Connection*, uint64_t>, Session> sessions_;

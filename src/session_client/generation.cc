@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "session_rpc/conversion.h"
+#include "session_rpc/limits.h"
 
 namespace moeserve {
 namespace {
@@ -13,6 +14,12 @@ namespace {
 // Bounds the cost of a refusal when every orchestrator is overloaded.
 constexpr size_t kMaxAttemptCount = 3;
 constexpr Duration kRecoveryRetryDelay = std::chrono::milliseconds(200);
+// After this stall a recovery joins any queue, at the front by its age, which
+// leaves time for its prefill within the limit of 5 s.
+constexpr Duration kMaxWaitingStall = std::chrono::seconds(3);
+// Unpaced decoding takes time from prefill, so the last second of the tokens
+// that the client already has stays paced.
+constexpr int kPacedCatchUpTokenCount = 20;
 
 }  // namespace
 
@@ -27,12 +34,30 @@ Generation::Generation(OrchestratorPool& pool, const GenerationOptions& options,
   StartSession();
 }
 
+OrchestratorLink* Generation::SelectLink(bool can_wait, TimePoint now) {
+  if (tried_addresses_.size() >= kMaxAttemptCount) return nullptr;
+  if (task_.is_recovery) {
+    if (OrchestratorLink* link = pool_.TakeDetachedSession(task_.request_id)) {
+      return link;
+    }
+  }
+  OrchestratorLink* link = pool_.SelectLink(affinity_key_, tried_addresses_);
+  if (link == nullptr || !can_wait) return link;
+  const bool is_last_resort =
+      !tried_addresses_.empty() && link->HasRecentlyFailed(now);
+  return is_last_resort || link->GetPrefillDelay() > kMaxReplayQueueDelay
+             ? nullptr
+             : link;
+}
+
 void Generation::StartSession() {
   is_admitted_ = false;
-  link_ = tried_addresses_.size() < kMaxAttemptCount
-              ? pool_.SelectLink(affinity_key_, tried_addresses_)
-              : nullptr;
-  const Duration remaining_time = recovery_deadline_ - Clock::now();
+  const TimePoint now = Clock::now();
+  const Duration stall_time = now - last_token_time_;
+  const Duration remaining_time = recovery_deadline_ - now;
+  const bool can_wait = task_.is_recovery && stall_time < kMaxWaitingStall &&
+                        remaining_time > 2 * kRecoveryRetryDelay;
+  link_ = SelectLink(can_wait, now);
   if (link_ == nullptr) {
     if (task_.is_recovery && remaining_time > Duration::zero()) {
       tried_addresses_.clear();
@@ -53,9 +78,12 @@ void Generation::StartSession() {
   command.mutable_known_tokens()->Add(task_.known_tokens.begin(),
                                       task_.known_tokens.end());
   command.set_is_recovery(task_.is_recovery);
-  command.set_has_alternative(
-      tried_addresses_.size() < kMaxAttemptCount &&
-      pool_.SelectLink(affinity_key_, tried_addresses_) != nullptr);
+  command.set_has_alternative(tried_addresses_.size() < kMaxAttemptCount &&
+                              pool_.HasAvailableLink(tried_addresses_));
+  command.set_stall_seconds(ToSeconds(stall_time));
+  command.set_can_wait(can_wait);
+  command.set_unpaced_token_count(
+      std::max(0, task_.client_token_count - kPacedCatchUpTokenCount));
   can_publish_ = !task_.is_recovery;
   session_id_ = link_->StartSession(std::move(command), *this);
   ScheduleFailure(remaining_time,
@@ -97,6 +125,7 @@ absl::Status Generation::HandleToken(const wire::GeneratedToken& token) {
         token.token(), token.position(), task_.known_tokens.size(),
         task_.request_id));
   }
+  last_token_time_ = Clock::now();
   task_.known_tokens.push_back(token.token());
   is_finished_ = token.finish_reason() != wire::FINISH_REASON_NONE;
   if (is_finished_) {
@@ -119,7 +148,7 @@ void Generation::HandleFailure(const std::string& reason) {
   // delay if all are.
   const size_t position = task_.known_tokens.size();
   if (std::exchange(failure_position_, position) != position &&
-      pool_.SelectLink(affinity_key_, {&address, 1}) != nullptr) {
+      pool_.HasAvailableLink({&address, 1})) {
     tried_addresses_ = {address};
     return HandleLoss();
   }

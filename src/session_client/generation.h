@@ -47,6 +47,8 @@ class Generation : private SessionObserver {
     std::vector<TokenId> known_tokens;
     // The request was accepted earlier, so it waits instead of being refused.
     bool is_recovery = false;
+    // The client already has this many tokens, which may exceed the known ones.
+    int client_token_count = 0;
   };
 
   // `pool`, `options` and `observer` must outlive the generation.
@@ -60,6 +62,7 @@ class Generation : private SessionObserver {
   void PublishPrefix();
 
  private:
+  OrchestratorLink* SelectLink(bool can_wait, TimePoint now);
   void StartSession();
   void CloseSession();
   void ScheduleFailure(Duration delay, std::string message);
@@ -86,7 +89,8 @@ class Generation : private SessionObserver {
 
   std::vector<std::string> tried_addresses_;
   std::string refusal_reason_;
-  std::optional<size_t> failure_position_;  // Of the last SessionFailed.
+  std::optional<size_t> failure_position_;    // Of the last SessionFailed.
+  TimePoint last_token_time_ = Clock::now();  // At first, the creation.
   TimePoint recovery_deadline_;
   // Shared, so that a handler that is already queued can detect destruction.
   std::shared_ptr<boost::asio::steady_timer> timer_;

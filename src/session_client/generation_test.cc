@@ -1,5 +1,6 @@
 #include "session_client/generation.h"
 
+#include <array>
 #include <optional>
 
 #include "base/status_testing.h"
@@ -14,9 +15,10 @@ constexpr auto kUnavailable = absl::StatusCode::kUnavailable;
 class GenerationTest : public testing::Test, protected Generation::Observer {
  protected:
   void Start() {
-    generation_.emplace(fleet_.pool(), options_,
-                        Generation::Task{.request = &request_},
-                        static_cast<Generation::Observer&>(*this));
+    generation_.emplace(
+        fleet_.pool(), options_,
+        Generation::Task{.request_id = "id", .request = &request_},
+        static_cast<Generation::Observer&>(*this));
   }
 
   void WaitForTokens(size_t token_count) {
@@ -149,6 +151,64 @@ TEST_F(GenerationTest, LeavesConnectedOrchestratorThatDoesNotAnswer) {
 
   WaitForTokens(kMaxTokens);
   EXPECT_EQ(second->starts.size(), 1);
+}
+
+TEST_F(GenerationTest, ReplayWaitsForAQueueWithRoom) {
+  StartPartialGeneration();
+  const auto busy = fleet_.AddOrchestrator();
+  OrchestratorLink* link =
+      fleet_.pool().SelectLink(0, std::array{first_->GetAddress()});
+  busy->SetPrefillDelay(2);
+  ASSERT_TRUE(RunUntil(event_loop_,
+                       [&] { return link->GetPrefillDelay() > Duration(); }));
+  first_.reset();
+  ASSERT_TRUE(RunUntil(event_loop_, [this] { return failover_count_ == 1; }));
+
+  // No queue gets room, so only the length of its stall ends the wait.
+  WaitForTokens(kMaxTokens);
+
+  ASSERT_EQ(busy->starts.size(), 1);
+  EXPECT_FALSE(busy->starts[0].can_wait());
+  EXPECT_GE(busy->starts[0].stall_seconds(), 3);
+}
+
+TEST_F(GenerationTest, ReplayPrefersOrchestratorWithDetachedSession) {
+  StartPartialGeneration();
+  const auto busy = fleet_.AddOrchestrator();
+  busy->SendDetachedRequestId("id");
+  busy->SetPrefillDelay(2);
+  OrchestratorLink* link =
+      fleet_.pool().SelectLink(0, std::array{first_->GetAddress()});
+  const auto idle = fleet_.AddOrchestrator();
+  ASSERT_TRUE(RunUntil(event_loop_,
+                       [&] { return link->GetPrefillDelay() > Duration(); }));
+
+  first_.reset();
+
+  WaitForTokens(kMaxTokens);
+  EXPECT_EQ(busy->starts.size(), 1);
+}
+
+TEST_F(GenerationTest, AvoidsLinkThatHasRecentlyFailed) {
+  OrchestratorLink* link = fleet_.pool().SelectLink(0);
+  const auto second = fleet_.AddOrchestrator();
+  const TimePoint close_time = Clock::now();
+  first_->CloseConnections();
+  ASSERT_TRUE(RunUntil(event_loop_, [&] { return !link->is_connected(); }));
+  ASSERT_TRUE(RunUntil(event_loop_, [&] {
+    return link->GetCandidate(Clock::now()).has_value();
+  }));
+
+  int selection_count = 0;
+  for (uint64_t key = 0; key < 100; ++key) {
+    selection_count += fleet_.pool().SelectLink(key) == link ? 1 : 0;
+  }
+
+  // On a stalled machine the penalty may have ended by now.
+  EXPECT_TRUE(selection_count == 0 || !link->HasRecentlyFailed(Clock::now()));
+  EXPECT_TRUE(link->HasRecentlyFailed(close_time));
+  EXPECT_EQ(fleet_.pool().SelectLink(0, std::array{second->GetAddress()}),
+            link);
 }
 
 TEST_F(GenerationTest, FailsAtRecoveryTimeout) {

@@ -9,12 +9,14 @@
 #include <vector>
 
 #include "base/status_macros.h"
+#include "session_rpc/limits.h"
 
 namespace moeserve {
 namespace {
 
 // Keeps a frame of full-context prompts below kMaxFramePayloadSize.
 constexpr int kMaxCommandsPerFrame = 128;
+constexpr Duration kFailedLinkPenalty = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -85,6 +87,16 @@ void OrchestratorLink::EvictSessions(size_t count) {
   }
 }
 
+void OrchestratorLink::ExpireDetachedSessions(TimePoint now) {
+  absl::erase_if(detachment_times_, [now](const auto& entry) {
+    return now - entry.second > kDetachedSessionLifetime;
+  });
+}
+
+bool OrchestratorLink::HasRecentlyFailed(TimePoint now) const {
+  return failure_time_ && now - *failure_time_ < kFailedLinkPenalty;
+}
+
 void OrchestratorLink::CheckResponsiveness(Duration interval) {
   Connection* connection = client_.GetConnection();
   if (connection == nullptr || answered_session_id_ >= awaited_session_id_) {
@@ -151,6 +163,9 @@ absl::Status OrchestratorLink::HandleFrame(const Frame& frame) {
       observer->HandleFailure(event.reason());
     }
   }
+  for (const std::string& request_id : events_.detached_request_ids()) {
+    detachment_times_[request_id] = Clock::now();
+  }
   if (events_.has_load()) {
     load_ = events_.load();
     foreign_session_count_ = std::max(
@@ -164,7 +179,9 @@ void OrchestratorLink::HandleClose(const absl::Status& reason) {
     spdlog::warn("lost orchestrator {} with {} sessions: {}", address_,
                  sessions_.size(), reason.ToString());
   }
+  if (!is_draining()) failure_time_ = Clock::now();
   load_.reset();
+  detachment_times_.clear();
   answered_session_id_ = next_session_id_ - 1;
   EvictSessions(sessions_.size());
   commands_.Clear();

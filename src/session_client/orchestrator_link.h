@@ -48,9 +48,24 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   // Returns the load, unless the orchestrator cannot take a session.
   std::optional<OrchestratorCandidate> GetCandidate(TimePoint now) const;
 
+  // Returns true, once, if the orchestrator has recently detached a session of
+  // the request.
+  bool TakeDetachedSession(const std::string& request_id) {
+    return detachment_times_.erase(request_id) > 0;
+  }
+  void ExpireDetachedSessions(TimePoint now);
+
+  // Returns true for a few seconds after the connection was lost. A link that
+  // damages frames reconnects at once, and would lose its new sessions too.
+  bool HasRecentlyFailed(TimePoint now) const;
+
   const std::string& address() const { return address_; }
   bool is_connected() const { return client_.GetConnection() != nullptr; }
   bool is_draining() const { return load_ && load_->is_draining(); }
+  // As last reported.
+  Duration GetPrefillDelay() const {
+    return FromSeconds(load_ ? load_->prefill_delay_seconds() : 0);
+  }
   size_t session_count() const { return sessions_.size(); }
 
   // Closes the connection if StartSession commands stay unanswered, as on a
@@ -83,6 +98,8 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   std::optional<wire::OrchestratorLoad> load_;
   // Sessions of other gateways, as of `load_`.
   int foreign_session_count_ = 0;
+  absl::flat_hash_map<std::string, TimePoint> detachment_times_;
+  std::optional<TimePoint> failure_time_;
   RpcClient client_;
 };
 

@@ -13,6 +13,15 @@ constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(200);
 // Spreads the replays of a drain over 3 s.
 constexpr size_t kEvictionBatchCount = 15;
 
+std::optional<OrchestratorCandidate> GetCandidateUnlessExcluded(
+    const OrchestratorLink& link,
+    std::span<const std::string> excluded_addresses, TimePoint now) {
+  if (std::ranges::count(excluded_addresses, link.address()) > 0) {
+    return std::nullopt;
+  }
+  return link.GetCandidate(now);
+}
+
 }  // namespace
 
 OrchestratorPool::OrchestratorPool(boost::asio::io_context& event_loop,
@@ -40,16 +49,41 @@ OrchestratorLink* OrchestratorPool::SelectLink(
   const TimePoint now = Clock::now();
   std::vector<OrchestratorCandidate> candidates;
   std::vector<OrchestratorLink*> links;
-  for (const auto& [address, entry] : entries_) {
-    const auto candidate = entry.link->GetCandidate(now);
-    if (candidate &&
-        std::ranges::count(excluded_addresses, entry.link->address()) == 0) {
-      candidates.push_back(*candidate);
-      links.push_back(entry.link.get());
+  for (const bool has_failed : {false, true}) {
+    for (const auto& [address, entry] : entries_) {
+      if (entry.link->HasRecentlyFailed(now) != has_failed) continue;
+      if (const auto candidate = GetCandidateUnlessExcluded(
+              *entry.link, excluded_addresses, now)) {
+        candidates.push_back(*candidate);
+        links.push_back(entry.link.get());
+      }
+    }
+    if (!links.empty()) {
+      return links[SelectOrchestrator(candidates, affinity_key)];
     }
   }
-  if (links.empty()) return nullptr;
-  return links[SelectOrchestrator(candidates, affinity_key)];
+  return nullptr;
+}
+
+bool OrchestratorPool::HasAvailableLink(
+    std::span<const std::string> excluded_addresses) const {
+  const TimePoint now = Clock::now();
+  return std::ranges::any_of(entries_, [&](const auto& item) {
+    return GetCandidateUnlessExcluded(*item.second.link, excluded_addresses,
+                                      now)
+        .has_value();
+  });
+}
+
+OrchestratorLink* OrchestratorPool::TakeDetachedSession(
+    const std::string& request_id) {
+  for (auto& [address, entry] : entries_) {
+    if (entry.link->TakeDetachedSession(request_id) &&
+        entry.link->GetCandidate(Clock::now())) {
+      return entry.link.get();
+    }
+  }
+  return nullptr;
 }
 
 void OrchestratorPool::MaintainLinks() {
@@ -59,6 +93,7 @@ void OrchestratorPool::MaintainLinks() {
            entry.link->session_count() == 0;
   });
   for (auto& [address, entry] : entries_) {
+    entry.link->ExpireDetachedSessions(Clock::now());
     entry.link->CheckResponsiveness(kMaintenanceInterval);
     if (!entry.link->is_draining()) {
       entry.eviction_batch_size = 0;

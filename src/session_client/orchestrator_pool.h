@@ -24,12 +24,19 @@ class OrchestratorPool {
   void SetMembers(const wire::ClusterTable& table);
 
   // Returns the link for a new session, or null if none but those of
-  // `excluded_addresses` can take one.
+  // `excluded_addresses` can take one. Links that have recently failed come
+  // last.
   OrchestratorLink* SelectLink(
       uint64_t affinity_key,
       std::span<const std::string> excluded_addresses = {}) const;
 
-  bool HasAvailableLink() const { return SelectLink(0) != nullptr; }
+  // Returns true if SelectLink() would return a link.
+  bool HasAvailableLink(
+      std::span<const std::string> excluded_addresses = {}) const;
+
+  // Returns, once, an available link to an orchestrator that has a detached
+  // session of the request, or null.
+  OrchestratorLink* TakeDetachedSession(const std::string& request_id);
 
   boost::asio::io_context& event_loop() const { return event_loop_; }
 

@@ -52,6 +52,10 @@ BEGIN
       WHERE id = item.id AND epoch = item.epoch AND lease_id IS NOT NULL
       RETURNING * INTO stream;
     IF NOT FOUND THEN
+      -- Epoch 0 is a resume that delivered nothing itself, and so must not
+      -- change the bill that a cancel has reported.
+      CONTINUE WHEN item.epoch = 0 AND EXISTS (
+        SELECT FROM streams WHERE id = item.id AND is_cancel_requested);
       PERFORM raise_position(item.id, item.start_position, item.suffix);
       CONTINUE WHEN NOT EXISTS (SELECT FROM streams
                                 WHERE id = item.id AND epoch = item.epoch);

@@ -1,0 +1,58 @@
+#include "orchestrator/detached_sessions.h"
+
+#include "session_rpc/limits.h"
+
+namespace moeserve {
+namespace {
+
+// Below the fractions at which admission refuses a request or reports "full".
+constexpr double kMaxReservedFractionWithDetached = 0.88;
+
+}  // namespace
+
+bool DetachedSessions::Add(std::unique_ptr<Session> session, TimePoint now) {
+  if (!session->has_generated_token()) return false;
+  session->Detach();
+  const auto& [expiry_time, request_id] = expiry_queue_.emplace_back(
+      now + kDetachedSessionLifetime, session->request_id());
+  entries_[request_id] = {std::move(session), expiry_time};
+  return true;
+}
+
+std::unique_ptr<Session> DetachedSessions::Take(const std::string& request_id,
+                                                TenantId tenant, int position) {
+  auto entry = entries_.extract(request_id);
+  if (!entry) return nullptr;
+  std::unique_ptr<Session> session = std::move(entry.mapped().session);
+  if (session->sequence().request.tenant != tenant ||
+      !session->CanAttach(position)) {
+    return nullptr;
+  }
+  return session;
+}
+
+void DetachedSessions::Evict(int position_count, TimePoint now) {
+  for (; !expiry_queue_.empty(); expiry_queue_.pop_front()) {
+    const auto& [expiry_time, request_id] = expiry_queue_.front();
+    if (expiry_time > now && kv_cache_.GetReservedFraction(position_count) <=
+                                 kMaxReservedFractionWithDetached) {
+      return;
+    }
+    // The session may have been taken, and detached again.
+    const auto entry = entries_.find(request_id);
+    if (entry != entries_.end() && entry->second.expiry_time == expiry_time) {
+      entries_.erase(entry);
+    }
+  }
+}
+
+std::vector<std::string> DetachedSessions::ListRequestIds() const {
+  std::vector<std::string> request_ids;
+  request_ids.reserve(entries_.size());
+  for (const auto& [request_id, entry] : entries_) {
+    request_ids.push_back(request_id);
+  }
+  return request_ids;
+}
+
+}  // namespace moeserve

@@ -1,0 +1,49 @@
+#ifndef MOESERVE_ORCHESTRATOR_DETACHED_SESSIONS_H_
+#define MOESERVE_ORCHESTRATOR_DETACHED_SESSIONS_H_
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "orchestrator/session.h"
+
+namespace moeserve {
+
+// The paused sessions of lost gateways. A resume continues one instead of
+// replaying its prompt and output. See journal/resume-latency.md.
+class DetachedSessions {
+ public:
+  // `kv_cache` must outlive this object.
+  explicit DetachedSessions(const KvCache& kv_cache) : kv_cache_(kv_cache) {}
+
+  // Keeps `session`, and returns true, if it has finished its prefill.
+  bool Add(std::unique_ptr<Session> session, TimePoint now);
+
+  // Removes the session of a request. Returns it if it belongs to `tenant` and
+  // can be attached at `position`, and otherwise null.
+  std::unique_ptr<Session> Take(const std::string& request_id, TenantId tenant,
+                                int position);
+
+  // Frees sessions, oldest first, that have expired or that leave too little KV
+  // memory for a sequence of `position_count` positions.
+  void Evict(int position_count, TimePoint now);
+
+  std::vector<std::string> ListRequestIds() const;
+
+ private:
+  struct Entry {
+    std::unique_ptr<Session> session;
+    TimePoint expiry_time;
+  };
+
+  const KvCache& kv_cache_;
+  absl::flat_hash_map<std::string, Entry> entries_;  // By request id.
+  std::deque<std::pair<TimePoint, std::string>> expiry_queue_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_ORCHESTRATOR_DETACHED_SESSIONS_H_

@@ -1,0 +1,80 @@
+#include "orchestrator/session.h"
+
+#include <utility>
+
+#include "base/status_macros.h"
+
+namespace moeserve {
+
+absl::StatusOr<std::unique_ptr<Session>> Session::Start(
+    Scheduler& scheduler, const Tokenizer& tokenizer, std::string request_id,
+    SequenceRequest request) {
+  OutputDecoder decoder(tokenizer, request.generation);
+  for (const TokenId token : request.known_tokens) {
+    if (decoder.DecodeToken(token).finish_reason != FinishReason::kNone) {
+      return absl::InvalidArgumentError("known_tokens includes the last token");
+    }
+  }
+  std::unique_ptr<Session> session(
+      new Session(scheduler, std::move(request_id), std::move(decoder)));
+  request.on_token = [self = session.get()](int /*position*/,
+                                            const SampledToken& token) {
+    return self->HandleToken(token);
+  };
+  request.on_failure = std::bind_front(&Session::HandleFailure, session.get());
+  ASSIGN_OR_RETURN(session->sequence_,
+                   scheduler.StartSequence(std::move(request)));
+  return session;
+}
+
+Session::Session(Scheduler& scheduler, std::string request_id,
+                 OutputDecoder decoder)
+    : scheduler_(scheduler),
+      request_id_(std::move(request_id)),
+      decoder_(std::move(decoder)),
+      first_position_(decoder_.token_count()) {}
+
+Session::~Session() {
+  if (sequence_) scheduler_.StopSequence(*sequence_);
+}
+
+bool Session::CanAttach(int position) const {
+  const bool has_next_token = decoder_.finish_reason() == FinishReason::kNone;
+  return !has_failed_ && position >= first_position_ &&
+         position < decoder_.token_count() + (has_next_token ? 1 : 0);
+}
+
+void Session::Attach(int position, Receiver receiver) {
+  receiver_ = std::move(receiver);
+  for (size_t index = position - first_position_; index < tokens_.size();
+       ++index) {
+    SendToken(index);
+  }
+  if (sequence_->is_stopped &&
+      decoder_.finish_reason() == FinishReason::kNone) {
+    scheduler_.ContinueSequence(sequence_);
+  }
+}
+
+bool Session::HandleToken(const SampledToken& token) {
+  decoder_.DecodeToken(token.token);
+  tokens_.push_back(token);
+  if (!receiver_.on_token) return false;
+  SendToken(tokens_.size() - 1);
+  return decoder_.finish_reason() == FinishReason::kNone;
+}
+
+void Session::HandleFailure(const absl::Status& status) {
+  has_failed_ = true;
+  if (const auto on_failure = std::move(receiver_.on_failure)) {
+    on_failure(status);
+  }
+}
+
+void Session::SendToken(size_t index) const {
+  receiver_.on_token(first_position_ + index, tokens_[index],
+                     index + 1 == tokens_.size() ? decoder_.finish_reason()
+                                                 : FinishReason::kNone);
+}
+
+}  // namespace moeserve

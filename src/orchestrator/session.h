@@ -1,0 +1,67 @@
+#ifndef MOESERVE_ORCHESTRATOR_SESSION_H_
+#define MOESERVE_ORCHESTRATOR_SESSION_H_
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "orchestrator/scheduler.h"
+#include "text/output_decoder.h"
+
+namespace moeserve {
+
+// The sequence of one request and its stop conditions. It can be detached from
+// one gateway and attached to another. Destroying it stops the sequence. Use it
+// only on the event loop.
+class Session {
+ public:
+  // `on_failure` may destroy the session.
+  struct Receiver {
+    std::function<void(int position, const SampledToken&, FinishReason)>
+        on_token;
+    std::function<void(const absl::Status&)> on_failure;
+  };
+
+  // Sets the handlers of `request`, and fails as Scheduler::StartSequence()
+  // does. The session is detached. The references must outlive it.
+  static absl::StatusOr<std::unique_ptr<Session>> Start(
+      Scheduler& scheduler, const Tokenizer& tokenizer, std::string request_id,
+      SequenceRequest request);
+  ~Session();
+
+  // Returns true if `position` is that of a token that the session has
+  // generated, or of its next one.
+  bool CanAttach(int position) const;
+
+  // Passes the tokens from `position` on, those that exist before it returns.
+  // Requires CanAttach(position).
+  void Attach(int position, Receiver receiver);
+
+  // The sequence pauses after its next token, and keeps its KV memory.
+  void Detach() { receiver_ = {}; }
+
+  bool has_generated_token() const { return !tokens_.empty(); }
+  const std::string& request_id() const { return request_id_; }
+  const Sequence& sequence() const { return *sequence_; }
+
+ private:
+  Session(Scheduler& scheduler, std::string request_id, OutputDecoder decoder);
+
+  bool HandleToken(const SampledToken& token);
+  void HandleFailure(const absl::Status& status);
+  void SendToken(size_t index) const;
+
+  Scheduler& scheduler_;
+  const std::string request_id_;
+  OutputDecoder decoder_;
+  const int first_position_;
+  std::vector<SampledToken> tokens_;  // From `first_position_` on.
+  Receiver receiver_;
+  bool has_failed_ = false;
+  std::shared_ptr<Sequence> sequence_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_ORCHESTRATOR_SESSION_H_

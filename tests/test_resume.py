@@ -1,0 +1,62 @@
+"""What a resume costs and bills when the previous gateway is lost or has no ledger."""
+
+import pytest
+
+from harness.expectations import assert_error, assert_stream_matches
+from harness.load import LONG_BODY, freeze_processes, kill_processes, wait_for_record
+from harness.program import wait_until
+
+
+def get_orchestrator_report(cluster, gateway):
+    nodes = cluster.make_admin_client(gateway).get_json("/admin/status")["nodes"]
+    return next(node["orchestrator"] for node in nodes if "orchestrator" in node)
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("logprobs", [None, 2])
+def test_resume_continues_the_session_of_a_lost_gateway(start_cluster, logprobs):
+    cluster = start_cluster(gateways=2, no_restart=True)
+    body = LONG_BODY | {"prompt": list(range(300, 500)), "max_tokens": 1500, "logprobs": logprobs}
+    stream = cluster.make_client().open_stream(body).read_tokens(20)
+
+    with freeze_processes(cluster.get_pids("expert-host")):
+        kill_processes(cluster.get_pids("gateway")[:1])
+    wait_until(lambda: (report := get_orchestrator_report(cluster, 1))["kv_bytes"]
+               and not report["session_count"], "a paused session")
+    rest = cluster.make_client(gateway=1).resume_stream(stream.request_id, 19).read_to_end()
+
+    rest.events[:0] = stream.events
+    assert_stream_matches(rest, *cluster.run_reference([body]))
+    report = wait_until(
+        lambda: (report := get_orchestrator_report(cluster, 1))["generated_tokens_total"]
+        >= body["max_tokens"] and report, "the report of the last token")
+    assert report["generated_tokens_total"] == body["max_tokens"]
+    assert report["prefilled_tokens_total"] == len(body["prompt"])
+
+
+def test_session_that_nobody_resumes_releases_its_memory(start_cluster):
+    cluster = start_cluster(gateways=2, no_restart=True)
+    cluster.make_client().open_stream(LONG_BODY).read_tokens(1)
+    wait_until(lambda: get_orchestrator_report(cluster, 1)["kv_bytes"], "a session")
+
+    kill_processes(cluster.get_pids("gateway")[:1])
+
+    wait_until(lambda: not get_orchestrator_report(cluster, 1)["kv_bytes"], "no KV memory")
+
+
+def test_resume_past_a_stop_string_bills_nothing(start_cluster):
+    cluster = start_cluster()
+    client = cluster.make_client()
+    body = LONG_BODY | {"max_tokens": 400}
+    body["stop"] = cluster.run_reference([body])[0]["text"][-60:-30]
+    token_count = len(cluster.run_reference([body])[0]["token_ids"])
+    with freeze_processes(cluster.get_pids("expert-host")):
+        stream = client.open_stream(body)
+        stream.close()
+        record = wait_for_record(client, stream.request_id, "failed")
+
+    path = f"/v1/requests/{stream.request_id}"
+    response = client.request("GET", f"{path}/stream?starting_after={token_count}")
+
+    assert_error(response, 400, "starting_after")
+    assert client.get_json(path) == record and record["usage"]["expert_calls"] == 0
