@@ -28,9 +28,10 @@ CLUSTER_SETTINGS = {
             "max_connections": "800",
             "shared_buffers": "1GB",
             "max_wal_size": "4GB",
-            "autovacuum_naptime": "15s",
             "log_error_verbosity": "terse",  # The details of an error may quote a prompt.
             "wal_sender_timeout": "5s",
+            # A standby may reach a new primary before its replication slot exists.
+            "wal_retrieve_retry_interval": "500ms",
             "max_slot_wal_keep_size": "8GB"}}}
 
 # Without these, pg_rewind and pg_basebackup wait 15 minutes or more for a source that is lost.

@@ -157,6 +157,8 @@ ProcessResult StartEtcd(const Topology& topology, const Member& member) {
 json::object BuildClusterSettings() {
   auto parameters = json::value_from(GetPostgresSettings()).as_object();
   parameters["wal_sender_timeout"] = "5s";  // Replaces a frozen standby.
+  // A standby may reach a new primary before its replication slot exists.
+  parameters["wal_retrieve_retry_interval"] = "500ms";
   parameters["max_slot_wal_keep_size"] = "8GB";
   return {{"ttl", 12},
           {"loop_wait", 1},
