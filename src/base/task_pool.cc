@@ -61,6 +61,8 @@ TaskPool::~TaskPool() {
   ++submission_count_;
   CallFutex(submission_count_, FUTEX_WAKE_PRIVATE, thread_count());
   for (std::thread& thread : threads_) thread.join();
+  while (TryRunTask()) {
+  }  // Those of a pool without threads.
 }
 
 void TaskPool::Submit(Job job) { Enqueue(std::move(job), false); }
@@ -105,7 +107,8 @@ bool TaskPool::TryRunTask() {
   if (count == exhausted_submission_counts_[lowest_priority]) return false;
   const auto job = FindJob(lowest_priority);
   if (job == nullptr) exhausted_submission_counts_[lowest_priority] = count;
-  return job != nullptr && !job->job.may_block && RunNextTask(*job);
+  return job != nullptr && (!job->job.may_block || threads_.empty()) &&
+         RunNextTask(*job);
 }
 
 void TaskPool::YieldToUrgentJobs() {

@@ -46,7 +46,8 @@ class TaskPool {
     // Runs on the thread that finishes the last task. May be empty.
     std::function<void()> on_complete;
     Priority priority = Priority::kUrgent;
-    // A task can take milliseconds, so TryRunTask() leaves it to the threads.
+    // A task can take milliseconds, so TryRunTask() leaves it to the threads,
+    // if there are any.
     bool may_block = false;
   };
 

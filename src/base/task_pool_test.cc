@@ -65,15 +65,10 @@ TEST(TaskPoolTest, UrgentJobInterruptsBackgroundTask) {
   EXPECT_TRUE(finished.get_future().get());
 }
 
-TEST(TaskPoolTest, CallerRunsUrgentTasksFirstAndNoneThatMayBlock) {
+TEST(TaskPoolTest, CallerRunsUrgentTasksFirst) {
   std::vector<int> order;
   TaskPool pool(0, "test");
   pool.Submit({1, [&](int) { order.push_back(2); }, {}, Priority::kBackground});
-  pool.Submit({1,
-               [&](int) { order.push_back(3); },
-               {},
-               Priority::kBackground,
-               /*may_block=*/true});
   pool.Submit({2, [&](int index) { order.push_back(index); }});
 
   while (pool.TryRunTask()) {
@@ -92,6 +87,25 @@ TEST(TaskPoolTest, CallerStartsNoBackgroundTaskDuringUrgentJob) {
                }});
   started.get_future().wait();
   pool.Submit({1, [](int) {}, {}, Priority::kBackground});
+
+  EXPECT_FALSE(pool.TryRunTask());
+
+  released.set_value();
+}
+
+TEST(TaskPoolTest, CallerLeavesBlockingTaskToThreads) {
+  std::promise<void> started;
+  std::promise<void> released;
+  TaskPool pool(1, "test");
+  pool.Submit({.task_count = 1,
+               .run_task =
+                   [&](int) {
+                     started.set_value();
+                     released.get_future().wait();
+                   },
+               .priority = Priority::kBackground});
+  started.get_future().wait();
+  pool.Submit({.task_count = 1, .run_task = [](int) {}, .may_block = true});
 
   EXPECT_FALSE(pool.TryRunTask());
 

@@ -13,6 +13,27 @@ namespace {
 // About the longest time between two steps of a busy process.
 constexpr Duration kDefaultPollTime = std::chrono::milliseconds(20);
 
+void ValidateThreadOptions(const ThreadOptions& options) {
+  const CoreSet allowed_cores = GetAffinity(0);
+  const std::string requirement =
+      "must be among the cores " + absl::StrJoin(allowed_cores, ",");
+  if (!std::ranges::includes(allowed_cores, options.cores))
+    throw CLI::ValidationError("--cores", requirement);
+  if (options.GetWorkerCount() == 0)
+    throw CLI::ValidationError("--threads", "0 needs --event-loop-core");
+  if (!options.event_loop_core) return;
+  const int core = *options.event_loop_core;
+  if (!allowed_cores.contains(core) || options.cores.contains(core)) {
+    throw CLI::ValidationError(
+        "--event-loop-core",
+        fmt::format("{} and not in --cores; got {}", requirement, core));
+  }
+  // Unpinned threads would inherit the event loop's core.
+  if (options.count > 0 && options.cores.empty())
+    throw CLI::ValidationError("--event-loop-core",
+                               "needs --cores or --threads 0");
+}
+
 }  // namespace
 
 void AddNodeFlags(CLI::App& app, NodeOptions& options) {
@@ -55,38 +76,23 @@ void AddThreadFlags(CLI::App& app, ThreadOptions& options) {
       app.add_option(
              "--threads", options.count,
              "Compute threads; with --cores, the default is one per core")
-          ->transform(RequireRange(1, 1024));
-  CLI::Option* cores_flag = AddCoresFlag(
-      app, "--cores", options.cores,
-      "Pin the compute threads to these cores, such as 1-7, and keep "
-      "the event loop on the others");
+          ->transform(RequireRange(0, 1024));
+  AddCoresFlag(app, "--cores", options.cores,
+               "Pin the compute threads to these cores, such as 1-7, and keep "
+               "the event loop on the others");
   // Off by default, because it needs a core on which nothing else runs. It
   // halves the time of a layer on one large machine, where `up` sets it. Leave
   // it off if a tunnel or interrupts need that core. See
   // journal/polling-event-loops.md.
   app.add_option("--event-loop-core", options.event_loop_core,
                  "Pin the event loop to this core, where it polls and computes "
-                 "instead of sleeping")
-      ->needs(cores_flag);
+                 "instead of sleeping; needs --cores or --threads 0");
   AddSecondsFlag(app, "--poll-time", options.poll_time,
                  "How long an idle compute thread polls before it sleeps");
   app.parse_complete_callback([threads_flag, &options] {
-    if (options.cores.empty()) return;
-    const CoreSet allowed_cores = GetAffinity(0);
-    if (!std::ranges::includes(allowed_cores, options.cores)) {
-      throw CLI::ValidationError(
-          "--cores",
-          "must be among the cores " + absl::StrJoin(allowed_cores, ","));
-    }
-    if (const auto core = options.event_loop_core;
-        core &&
-        (!allowed_cores.contains(*core) || options.cores.contains(*core))) {
-      throw CLI::ValidationError(
-          "--event-loop-core",
-          fmt::format("must be among the cores {} and not in --cores; got {}",
-                      fmt::join(allowed_cores, ","), *core));
-    }
-    if (threads_flag->count() == 0) options.count = options.cores.size();
+    if (!options.cores.empty() && threads_flag->count() == 0)
+      options.count = options.cores.size();
+    ValidateThreadOptions(options);
   });
 }
 

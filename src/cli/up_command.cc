@@ -46,9 +46,14 @@ void AddClusterFlags(CLI::App& app, ClusterOptions& options) {
   app.add_option("--block-size", options.block_size,
                  "Experts per block (default: the controller's)")
       ->transform(RequireRange(1, kMaxExpertCount));
-  app.add_flag("--no-pinning", options.is_pinning_disabled,
-               "Let the kernel place the compute threads, for loads on which "
-               "gateways need many cores");
+  CLI::Option* no_pinning_flag =
+      app.add_flag("--no-pinning", options.is_pinning_disabled,
+                   "Let the kernel place all threads, for a machine whose "
+                   "cores other programs use too");
+  app.add_flag("--single-threaded", options.is_single_threaded,
+               "Run each orchestrator and expert host on one core of its own, "
+               "for many streams of a small model")
+      ->excludes(no_pinning_flag);
   app.add_flag("--no-restart", options.is_restart_disabled,
                "Do not restart processes that exit");
   app.add_flag("--demo", options.should_run_demo,

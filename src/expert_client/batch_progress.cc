@@ -6,9 +6,12 @@
 #include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "base/prefetch.h"
 
 namespace moeserve {
 namespace {
+
+constexpr int kPrefetchRowCount = 16;
 
 bool IsWholeRow(const RowRequest& request) {
   return std::popcount(request.experts) == kExpertsPerToken;
@@ -24,6 +27,10 @@ BatchProgress::BatchProgress(std::shared_ptr<ExpertBatch> batch,
       incomplete_row_count_(batch_->row_count) {
   batch_->results.assign(batch_->row_count, {});
   for (int row_index = 0; row_index < batch_->row_count; ++row_index) {
+    // Other cores wrote the rows, and the checksum reads all of them next.
+    Prefetch(&GetInput(std::min(row_index + kPrefetchRowCount,
+                                batch_->row_count - 1)),
+             ExpertInput::GetByteSize(hidden_size));
     missing_experts_[row_index] = GetInputExperts(GetInput(row_index));
   }
 }

@@ -74,7 +74,7 @@ absl::Status ExpertHost::Listen() {
   address_ = runtime_.GetAdvertisedAddress(server_->GetPort());
   agent_.emplace(runtime_,
                  ClusterAgent::Identity{wire::ROLE_EXPERT_HOST, address_,
-                                        options_.threads.count},
+                                        options_.threads.GetWorkerCount()},
                  ClusterAgent::Handlers{
                      .fill_heartbeat =
                          [this](wire::Heartbeat& heartbeat) {
@@ -85,7 +85,7 @@ absl::Status ExpertHost::Listen() {
                            ApplyDirective(directive);
                          }});
   spdlog::info("serving experts on {} with {} threads", address_,
-               options_.threads.count);
+               options_.threads.GetWorkerCount());
   return absl::OkStatus();
 }
 

@@ -30,8 +30,11 @@ struct ClusterOptions {
   RoleOptions expert_hosts;
   RoleOptions controllers;
   bool is_restart_disabled = false;
-  // Pinning keeps an expert's weights in one core's cache, but reserves only a
-  // few cores for the other roles. See journal/many-streams.md.
+  // A row never changes cores, which saves a third of the CPU time on `tiny`.
+  // Off by default, because larger models need the batches and the latency of
+  // many threads. See journal/polling-event-loops.md.
+  bool is_single_threaded = false;
+  // For a machine whose cores other programs use too.
   bool is_pinning_disabled = false;
   bool should_run_demo = false;
 };

@@ -48,12 +48,29 @@ absl::StatusOr<std::vector<std::string>> ReserveAddresses(
   return addresses;
 }
 
+absl::StatusOr<CoreLayout> ChooseCoreLayout(const ClusterOptions& options) {
+  const CoreSet cores = GetAffinity(0);
+  const int orchestrator_count = options.orchestrators.count;
+  const int host_count = options.expert_hosts.count;
+  if (!options.is_single_threaded)
+    return PlanCoreLayout(cores, orchestrator_count, host_count);
+  if (cores.size() <= orchestrator_count + host_count) {
+    return absl::InvalidArgumentError(
+        fmt::format("--single-threaded needs more cores than the {} "
+                    "orchestrators and expert hosts; got {}",
+                    orchestrator_count + host_count, cores.size()));
+  }
+  return PlanSingleThreadedLayout(cores, orchestrator_count, host_count);
+}
+
 Flags GetThreadFlags(const Role& role, int index, bool is_pinning_disabled) {
   const ThreadOptions& threads = role.threads[index];
   if (is_pinning_disabled) {
     return {{"--threads", std::to_string(threads.GetWorkerCount())}};
   }
-  Flags flags = {{"--cores", fmt::format("{}", fmt::join(threads.cores, ","))}};
+  Flags flags = {{"--threads", "0"}};
+  if (threads.count > 0)
+    flags = {{"--cores", fmt::format("{}", fmt::join(threads.cores, ","))}};
   // The user's --cores may include the event loop's core.
   if (threads.event_loop_core &&
       std::ranges::none_of(role.options.flags, [](const std::string& flag) {
@@ -115,8 +132,7 @@ absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
     return absl::InvalidArgumentError(
         "--demo cannot be combined with --gateway-flag=--tls-certificate-file");
   }
-  const CoreLayout layout = PlanCoreLayout(
-      GetAffinity(0), options.orchestrators.count, options.expert_hosts.count);
+  ASSIGN_OR_RETURN(const CoreLayout layout, ChooseCoreLayout(options));
   std::vector<Role> roles = DescribeRoles(options, directory, layout);
   // The gateways go first, so that no free port is picked from theirs.
   for (auto role = roles.rbegin(); role != roles.rend(); ++role) {

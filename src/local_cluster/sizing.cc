@@ -48,4 +48,17 @@ CoreLayout PlanCoreLayout(const CoreSet& cores, int orchestrator_count,
           {compute_cores.begin(), compute_cores.end()}};
 }
 
+CoreLayout PlanSingleThreadedLayout(const CoreSet& cores,
+                                    int orchestrator_count,
+                                    int expert_host_count) {
+  CoreLayout layout{.other_cores = cores};
+  for (int index = 0; index < orchestrator_count + expert_host_count; ++index) {
+    const int core =
+        layout.other_cores.extract(layout.other_cores.begin()).value();
+    (index < orchestrator_count ? layout.orchestrators : layout.expert_hosts)
+        .push_back({.count = 0, .event_loop_core = core});
+  }
+  return layout;
+}
+
 }  // namespace moeserve

@@ -22,6 +22,12 @@ struct CoreLayout {
 CoreLayout PlanCoreLayout(const CoreSet& cores, int orchestrator_count,
                           int expert_host_count);
 
+// Each orchestrator and expert host is only an event loop, on a core of its
+// own. `cores` must have at least one more.
+CoreLayout PlanSingleThreadedLayout(const CoreSet& cores,
+                                    int orchestrator_count,
+                                    int expert_host_count);
+
 }  // namespace moeserve
 
 #endif  // MOESERVE_LOCAL_CLUSTER_SIZING_H_

@@ -27,5 +27,14 @@ TEST(SizingTest, SharesAllCoresOfASmallMachine) {
   EXPECT_THAT(layout.other_cores, ElementsAre(0, 1));
 }
 
+TEST(SizingTest, GivesSingleThreadedProcessesOneCoreEach) {
+  const CoreLayout layout = PlanSingleThreadedLayout({0, 2, 4, 6, 8}, 2, 1);
+
+  EXPECT_EQ(layout.orchestrators[1].event_loop_core, 2);
+  EXPECT_EQ(layout.expert_hosts[0].event_loop_core, 4);
+  EXPECT_EQ(layout.expert_hosts[0].GetWorkerCount(), 1);
+  EXPECT_THAT(layout.other_cores, ElementsAre(6, 8));
+}
+
 }  // namespace
 }  // namespace moeserve

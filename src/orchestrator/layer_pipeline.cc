@@ -59,8 +59,9 @@ void LayerPipeline::StartStep(int layer) {
   if (segments.empty()) return;
   layers_[layer].is_computing = true;
   const auto& cohort = cohorts_.emplace_back(std::make_shared<Cohort>());
-  cohort->step = std::make_unique<LayerStep>(
-      decoder_, layer, std::move(segments), priority_, pool_.thread_count());
+  cohort->step =
+      std::make_unique<LayerStep>(decoder_, layer, std::move(segments),
+                                  priority_, std::max(1, pool_.thread_count()));
 
   LayerStep* step = cohort->step.get();
   TaskPool::Job job{
@@ -81,6 +82,12 @@ void LayerPipeline::StartStep(int layer) {
 SegmentList LayerPipeline::TakeRunnableSegments(int layer) {
   SegmentList& ready = layers_[layer].ready_segments;
   const bool is_head = layer + 1 == layers_.size();
+  // A sequence has one decode segment at most, so there is no order to check.
+  // Reading each sequence would cost a cache miss on the critical path.
+  if (priority_ == Priority::kUrgent && layer > 0 &&
+      ready.size() <= max_row_count_) {
+    return std::exchange(ready, {});
+  }
   SegmentList runnable;
   runnable.reserve(ready.size());
   int row_count = 0;
@@ -91,12 +98,12 @@ SegmentList LayerPipeline::TakeRunnableSegments(int layer) {
       DropIfStopped(segment);
       if (!segment) continue;
       if (!is_head) {
-        int& projected_count = segment->sequence->projected_counts[layer];
-        if (projected_count != segment->begin ||
-            row_count + segment->row_count() > max_row_count_) {
-          continue;
+        if (row_count + segment->row_count() > max_row_count_) continue;
+        if (priority_ == Priority::kBackground) {
+          int& projected_count = segment->sequence->projected_counts[layer];
+          if (projected_count != segment->begin) continue;
+          projected_count = segment->end;
         }
-        projected_count = segment->end;
         row_count += segment->row_count();
       }
       runnable.push_back(std::move(segment));
@@ -156,6 +163,8 @@ void LayerPipeline::ForwardCompleteSegments(
   const bool is_complete =
       cohort->complete_row_count == step.batch()->row_count;
   const auto first_row = cohort->is_row_complete.begin();
+  SegmentList& ready = layers_[step.layer() + 1].ready_segments;
+  ready.reserve(ready.size() + step.segments().size());
   bool has_pending_segment = false;
   for (int index = 0; index < step.segments().size(); ++index) {
     std::unique_ptr<Segment>& segment = step.segments()[index];
@@ -169,7 +178,7 @@ void LayerPipeline::ForwardCompleteSegments(
     }
     segment->batch = step.batch();
     segment->batch_row_index = step.GetBatchRowIndex(index);
-    layers_[step.layer() + 1].ready_segments.push_back(std::move(segment));
+    ready.push_back(std::move(segment));
   }
   cohort->first_result_time.reset();
   if (!has_pending_segment) std::erase(cohorts_, cohort);

@@ -44,7 +44,8 @@ class LayerPipeline {
                 Handlers handlers);
 
   // Segments of one sequence must be launched in position order. Those of
-  // stopped sequences are dropped at the next layer.
+  // stopped sequences are dropped at the next layer, except that a decode
+  // segment finishes its pass unless it stalls.
   void Launch(SegmentList segments);
 
   // Cohorts stop merging once they have `row_count` rows.

@@ -44,7 +44,8 @@ struct Sequence {
 
   // No further token is computed and no further handler runs.
   bool is_stopped = false;
-  // For each layer, the positions that are cached or have started that layer.
+  // For each layer, the positions that are cached or whose prefill has started
+  // that layer.
   std::vector<int> projected_counts;
 
   const SequenceRequest request;
