@@ -103,7 +103,8 @@ absl::Status CheckReadiness(const std::vector<std::string>& gateway_urls,
 absl::Status RestrictAffinityToCpuQuota() {
   const CoreSet allowed_cores = GetAffinity(0);
   std::vector<int> cores(allowed_cores.begin(), allowed_cores.end());
-  std::ranges::rotate(cores, std::ranges::lower_bound(cores, sched_getcpu()));
+  std::rotate(cores.begin(), std::ranges::lower_bound(cores, sched_getcpu()),
+              cores.end());
   return SetAffinity({cores.begin(), cores.begin() + GetCoreCount()});
 }
 
