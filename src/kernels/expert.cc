@@ -252,6 +252,7 @@ void CombineExpertOutputs(int hidden_size,
   thread_local ScratchArray<float> scratch;
   float* const sums = scratch.Reserve(hidden_size);
   constexpr int kVectorCount = 4;
+  Floats magnitudes = Splat(kMinMagnitude);
   for (int begin = 0; begin < hidden_size; begin += kVectorCount * kLaneCount) {
     FloatVectors<kVectorCount> vectors;
 #pragma GCC unroll 4
@@ -266,10 +267,13 @@ void CombineExpertOutputs(int hidden_size,
       }
     }
 #pragma GCC unroll 4
-    for (int i = 0; i < kVectorCount; ++i)
+    for (int i = 0; i < kVectorCount; ++i) {
+      magnitudes = UpdateMagnitudes(magnitudes, vectors[i]);
       StoreFloats(vectors[i], sums + begin + i * kLaneCount);
+    }
   }
-  combined->scale = Quantize(sums, hidden_size, combined->values());
+  combined->scale =
+      Quantize(sums, hidden_size, ReduceMax(magnitudes), combined->values());
 }
 
 }  // namespace

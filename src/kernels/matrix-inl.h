@@ -74,8 +74,7 @@ HWY_INLINE Integers AddWordPairs(Words words, Integers sums) {
 
 HWY_INLINE void AddProducts(Integers weights, Integers values, Integers& sums) {
   sums = AddWordPairs(MultiplyPairs(weights, values), sums);
-  // Keeps GCC from reordering the additions, which spills the tile.
-  asm("" : "+v"(sums.raw));
+  KeepOrder(sums);
 }
 
 #else
@@ -137,7 +136,7 @@ class PanelPass {
             [&](int row, int i, Integers weights, Integers values) HWY_ATTR {
               const Words products = MultiplyPairs(weights, values);
               words[row][i] = step == 0 ? products : words[row][i] + products;
-              asm volatile("" : "+v"(words[row][i].raw));
+              KeepOrder(words[row][i]);
             });
       }
 #pragma GCC unroll 8

@@ -1,5 +1,7 @@
 #include "kernels/matrix.h"
 
+#include "base/prefetch.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "kernels/matrix.cc"
 #include "hwy/foreach_target.h"
@@ -29,6 +31,11 @@ struct OutputEpilogue {
   int first_output;
 };
 
+// The sums of a product that adds were often last written by another core.
+HWY_INLINE void PrefetchPanelOutputs(const float* outputs) {
+  PrefetchForWriting(outputs, kPanelRowCount * sizeof(float));
+}
+
 // The passes over a panel prefetch the next one. After the last, that is the
 // start of the matrix that the decoder uses next.
 template <bool kAdd>
@@ -42,6 +49,10 @@ HWY_INLINE void MultiplyBatch(MatrixShape shape, const std::byte* panel,
   for (int output = 0; output < shape.row_count; output += kPanelRowCount) {
     PrefetchRange prefetches = {panel + panel_size, step_size};
     passes.ForEachPass([&](int first_row, int row_count) HWY_ATTR {
+      if (kAdd && output + kPanelRowCount < shape.row_count) {
+        for (int row = first_row; row < first_row + row_count; ++row)
+          PrefetchPanelOutputs(outputs[row] + output + kPanelRowCount);
+      }
       DispatchPass<kShortRunLength>(
           row_count, panel, shape.column_count, batch, first_row, prefetches,
           OutputEpilogue<kAdd>{batch.scales(), outputs, output});
@@ -59,8 +70,10 @@ void Multiply(MatrixShape shape, const std::byte* packed,
   for (size_t begin = 0; begin < inputs.size(); begin += batch.row_count()) {
     batch.Reset(GetPartSize(inputs.size() - begin, kMaxBatchSize),
                 shape.column_count);
-    for (int row = 0; row < batch.row_count(); ++row)
+    for (int row = 0; row < batch.row_count(); ++row) {
+      if (add) PrefetchPanelOutputs(outputs[begin + row]);
       batch.CopyRow(row, shape.column_count, *inputs[begin + row]);
+    }
     if (add) {
       MultiplyBatch<true>(shape, packed, batch, &outputs[begin]);
     } else {

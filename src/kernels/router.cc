@@ -25,42 +25,71 @@ HWY_INLINE uint64_t GetMaskBits(hn::Mask<decltype(kFloats)> mask) {
   return bits;
 }
 
-// Returns the set of the `count` largest logits. Has no branch that depends on
-// them, because such branches are mispredicted.
-HWY_INLINE uint64_t SelectLargest(const float* logits, uint64_t candidates,
-                                  size_t count) {
-  FloatVectors<kVectorCount> vectors;
-#pragma GCC unroll 8
-  for (int i = 0; i < kVectorCount; ++i)
-    vectors[i] = LoadFloats(logits + i * kLaneCount);
-  uint64_t selected = 0;
-  while (count-- > 0) {
-    Floats maximum = Splat(kLowest);
-#pragma GCC unroll 8
-    for (const Floats& vector : vectors) maximum = hn::Max(vector, maximum);
-    maximum = hn::MaxOfLanes(kFloats, maximum);
-    uint64_t largest = 0;
-#pragma GCC unroll 8
-    for (int i = 0; i < kVectorCount; ++i)
-      largest |= GetMaskBits(vectors[i] == maximum) << (i * kLaneCount);
-    largest &= candidates;
-    // Only NaN equals no maximum.
-    const int index = std::countr_zero(largest != 0 ? largest : candidates);
-    selected |= uint64_t{1} << index;
-    candidates &= ~selected;
-#pragma GCC unroll 8
-    for (int i = 0; i < kVectorCount; ++i) {
-      const auto is_selected =
-          hn::Iota(kIntegers, i * kLaneCount) == hn::Set(kIntegers, index);
-      vectors[i] = hn::IfThenElse(hn::RebindMask(kFloats, is_selected),
-                                  Splat(kLowest), vectors[i]);
-    }
+// The largest values so far of each lane, in descending order.
+using Largest = FloatVectors<kSelectedExpertCount>;
+
+HWY_INLINE void SortPair(Floats& larger, Floats& smaller) {
+  const Floats maximum = hn::Max(larger, smaller);
+  smaller = hn::Min(larger, smaller);
+  larger = maximum;
+}
+
+// Returns the largest logits in every lane, from a sorting network.
+HWY_INLINE void FindLargest(const float* logits, Largest& largest) {
+  static_assert(kSelectedExpertCount == 4);
+#pragma GCC unroll 16
+  for (int vector = 0; vector < kVectorCount; ++vector) {
+    Floats values = LoadFloats(logits + vector * kLaneCount);
+#pragma GCC unroll 4
+    for (int rank = 0; rank < std::min(vector, kSelectedExpertCount); ++rank)
+      SortPair(largest[rank], values);
+    if (vector < kSelectedExpertCount) largest[vector] = values;
+  }
+#pragma GCC unroll 4
+  for (int distance = 1; distance < kLaneCount; distance *= 2) {
+    const auto partners = hn::IndicesFromVec(
+        kFloats, hn::Iota(kIntegers, 0) ^ hn::Set(kIntegers, distance));
+    Largest reversed;
+#pragma GCC unroll 4
+    for (int rank = 0; rank < 4; ++rank)
+      reversed[rank] = hn::TableLookupLanes(largest[3 - rank], partners);
+#pragma GCC unroll 4
+    for (int rank = 0; rank < 4; ++rank)
+      largest[rank] = hn::Max(largest[rank], reversed[rank]);
+    // That is a bitonic sequence.
+    SortPair(largest[0], largest[2]);
+    SortPair(largest[1], largest[3]);
+    SortPair(largest[0], largest[1]);
+    SortPair(largest[2], largest[3]);
+  }
+}
+
+// Returns the set of the selected logits, given the smallest of them.
+HWY_INLINE uint64_t SelectLogits(const float* logits, int logit_count,
+                                 Floats threshold) {
+  uint64_t larger = 0;
+  uint64_t equal = 0;
+#pragma GCC unroll 16
+  for (int begin = 0; begin < kMaxRouterLogitCount; begin += kLaneCount) {
+    const Floats values = LoadFloats(logits + begin);
+    larger |= GetMaskBits(values > threshold) << begin;
+    equal |= GetMaskBits(values == threshold) << begin;
+  }
+  equal &= ~uint64_t{0} >> (kMaxRouterLogitCount - logit_count);
+  uint64_t selected = larger;
+  // This repeats only after a tie, and runs out of equal logits only with NaN.
+  for (int count = std::popcount(larger); count < kSelectedExpertCount;
+       ++count) {
+    const uint64_t candidates = equal != 0 ? equal : ~selected;
+    selected |= candidates & -candidates;
+    equal &= ~selected;
   }
   return selected;
 }
 
-void SelectExperts(std::span<const float> logits, std::span<uint8_t> experts,
-                   std::span<float> gates) {
+void SelectExperts(std::span<const float> logits,
+                   std::span<uint8_t, kSelectedExpertCount> experts,
+                   std::span<float, kSelectedExpertCount> gates) {
   std::array<float, kMaxRouterLogitCount> padded;
   const float* values = logits.data();
   if (logits.size() < padded.size()) {
@@ -68,22 +97,29 @@ void SelectExperts(std::span<const float> logits, std::span<uint8_t> experts,
               kLowest);
     values = padded.data();
   }
-  uint64_t selected = SelectLargest(
-      values, ~uint64_t{0} >> (kMaxRouterLogitCount - logits.size()),
-      experts.size());
-  float max_logit = kLowest;
-  for (uint8_t& expert : experts) {
-    expert = std::countr_zero(selected);
-    selected &= selected - 1;
-    max_logit = std::max(max_logit, values[expert]);
+  Largest largest;
+  FindLargest(values, largest);
+  uint64_t selected =
+      SelectLogits(values, logits.size(), largest[kSelectedExpertCount - 1]);
+  std::array<float, std::max(kLaneCount, kSelectedExpertCount)> exponentials;
+  for (int begin = 0; begin < kSelectedExpertCount; begin += kLaneCount) {
+    Floats selected_logits = largest[0];
+#pragma GCC unroll 4
+    for (int lane = 0; lane < std::min(kLaneCount, kSelectedExpertCount);
+         ++lane) {
+      const int expert = std::countr_zero(selected);
+      selected &= selected - 1;
+      experts[begin + lane] = expert;
+      selected_logits = hn::IfThenElse(hn::FirstN(kFloats, lane),
+                                       selected_logits, Splat(values[expert]));
+    }
+    StoreFloats(Exp2((selected_logits - largest[0]) * Splat(kLog2E)),
+                &exponentials[begin]);
   }
-  float sum = 0;
-  for (size_t slot = 0; slot < experts.size(); ++slot) {
-    gates[slot] =
-        hn::GetLane(Exp2(Splat((values[experts[slot]] - max_logit) * kLog2E)));
-    sum += gates[slot];
-  }
-  for (float& gate : gates) gate /= sum;
+  const float sum =
+      exponentials[0] + exponentials[1] + exponentials[2] + exponentials[3];
+  for (int slot = 0; slot < kSelectedExpertCount; ++slot)
+    gates[slot] = exponentials[slot] / sum;
 }
 
 }  // namespace
@@ -95,8 +131,9 @@ namespace moeserve {
 
 HWY_EXPORT(SelectExperts);
 
-void SelectExperts(std::span<const float> logits, std::span<uint8_t> experts,
-                   std::span<float> gates) {
+void SelectExperts(std::span<const float> logits,
+                   std::span<uint8_t, kSelectedExpertCount> experts,
+                   std::span<float, kSelectedExpertCount> gates) {
   HWY_DYNAMIC_DISPATCH(SelectExperts)(logits, experts, gates);
 }
 

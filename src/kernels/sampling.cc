@@ -84,12 +84,27 @@ uint64_t ComputeSamplingWeights(std::span<const float> logits, float max_logit,
   const Floats factor =
       Splat(std::min(kLog2E / temperature, std::numeric_limits<float>::max()));
   WeightSum sum;
-  for (size_t i = 0; i < logits.size(); i += kLaneCount) {
-    const Integers vector = hn::NearestInt(
-        Exp2((LoadFloats(&logits[i]) - Splat(max_logit)) * factor) *
-        Splat(kMaxSamplingWeight));
-    sum.Add(vector);
-    StoreWeights(vector, &weights[i]);
+  // Independent vectors hide the latency of Exp2().
+  constexpr int kVectorCount = 4;
+  for (size_t begin = 0; begin < logits.size();
+       begin += kVectorCount * kLaneCount) {
+    FloatVectors<kVectorCount> vectors;
+#pragma GCC unroll 4
+    for (int i = 0; i < kVectorCount; ++i) {
+      vectors[i] =
+          (LoadFloats(&logits[begin + i * kLaneCount]) - Splat(max_logit)) *
+          factor;
+    }
+    Exp2InPlace(vectors);
+    Integers block_sums = hn::Zero(kIntegers);
+#pragma GCC unroll 4
+    for (int i = 0; i < kVectorCount; ++i) {
+      const Integers vector =
+          RoundToIntegers(vectors[i] * Splat(kMaxSamplingWeight));
+      block_sums += vector;
+      StoreWeights(vector, &weights[begin + i * kLaneCount]);
+    }
+    sum.Add(block_sums);
   }
   return sum.GetTotal();
 }

@@ -44,6 +44,28 @@ HWY_INLINE void StoreFloats(Floats vector, float* values) {
   hn::StoreU(vector, kFloats, values);
 }
 
+// Computes `vector` here. GCC otherwise moves each operation next to its use,
+// which serializes independent chains or spills registers.
+template <typename Vector>
+HWY_INLINE void KeepOrder([[maybe_unused]] Vector& vector) {
+#if HWY_TARGET <= HWY_SSE4
+  auto raw = vector.raw;
+  asm volatile("" : "+v"(raw));
+  vector.raw = raw;
+#endif
+}
+
+// Rounds each lane, which is in the range of int32_t.
+HWY_INLINE Integers RoundToIntegers(Floats vector) {
+#if HWY_TARGET <= HWY_AVX3
+  return {_mm512_cvtps_epi32(vector.raw)};
+#elif HWY_TARGET == HWY_AVX2
+  return {_mm256_cvtps_epi32(vector.raw)};
+#else
+  return hn::NearestInt(vector);
+#endif
+}
+
 // Loads kLaneCount bytes, one per lane.
 HWY_INLINE Floats LoadQuantized(const int8_t* values) {
   const hn::Rebind<int8_t, decltype(kIntegers)> bytes;
@@ -84,6 +106,16 @@ HWY_INLINE void StoreRounded(const FloatVectors<kPackVectorCount>& vectors,
   const auto order =
       _mm512_setr_epi32(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15);
   _mm512_storeu_si512(values, _mm512_permutexvar_epi32(order, bytes));
+#elif HWY_TARGET == HWY_AVX2
+  const auto low = _mm256_packs_epi32(RoundToIntegers(vectors[0]).raw,
+                                      RoundToIntegers(vectors[1]).raw);
+  const auto high = _mm256_packs_epi32(RoundToIntegers(vectors[2]).raw,
+                                       RoundToIntegers(vectors[3]).raw);
+  const auto bytes = std::is_signed_v<Byte> ? _mm256_packs_epi16(low, high)
+                                            : _mm256_packus_epi16(low, high);
+  const auto order = _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7);
+  _mm256_storeu_si256(reinterpret_cast<__m256i*>(values),
+                      _mm256_permutevar8x32_epi32(bytes, order));
 #else
 #pragma GCC unroll 4
   for (int i = 0; i < kPackVectorCount; ++i)
@@ -112,6 +144,8 @@ HWY_INLINE float ReducePartialSums(const float* sums) {
 // Splits an exponent, which it clamps from below, into rint(x) and the rest.
 class SplitExponent {
  public:
+  SplitExponent() = default;
+
   // Requires x <= kMaxExponent.
   HWY_INLINE explicit SplitExponent(Floats x) {
     x = hn::Max(x, Splat(-kMaxExponent));
@@ -134,15 +168,34 @@ class SplitExponent {
   Floats fraction_;
 };
 
+// Requires x <= 0. Alternates between the vectors, which hides the latency of
+// each operation.
+template <int kCount>
+HWY_INLINE void Exp2InPlace(FloatVectors<kCount>& vectors) {
+  SplitExponent exponents[kCount];
+#pragma GCC unroll 8
+  for (int i = 0; i < kCount; ++i) {
+    exponents[i] = SplitExponent(vectors[i]);
+    vectors[i] = Splat(kExp2Coefficients[0]);
+  }
+#pragma GCC unroll 8
+  for (size_t degree = 1; degree < kExp2Coefficients.size(); ++degree) {
+#pragma GCC unroll 8
+    for (int i = 0; i < kCount; ++i) {
+      vectors[i] = vectors[i] * exponents[i].fraction() +
+                   Splat(kExp2Coefficients[degree]);
+      KeepOrder(vectors[i]);
+    }
+  }
+#pragma GCC unroll 8
+  for (int i = 0; i < kCount; ++i) vectors[i] = exponents[i].Scale(vectors[i]);
+}
+
 // Requires x <= 0.
 HWY_INLINE Floats Exp2(Floats x) {
-  const SplitExponent exponent(x);
-  Floats sum = Splat(kExp2Coefficients[0]);
-#pragma GCC unroll 8
-  for (size_t i = 1; i < kExp2Coefficients.size(); ++i) {
-    sum = sum * exponent.fraction() + Splat(kExp2Coefficients[i]);
-  }
-  return exponent.Scale(sum);
+  FloatVectors<1> vectors = {x};
+  Exp2InPlace(vectors);
+  return vectors[0];
 }
 
 // Requires x <= kMaxExponent.
@@ -155,7 +208,12 @@ HWY_INLINE Floats CoarseExp2(Floats x) {
 
 // Returns max(magnitudes, |values|).
 HWY_INLINE Floats UpdateMagnitudes(Floats magnitudes, Floats values) {
+#if HWY_TARGET <= HWY_AVX3
+  constexpr int kLargerMagnitude = 0b1011;
+  return {_mm512_range_ps(values.raw, magnitudes.raw, kLargerMagnitude)};
+#else
   return hn::Max(hn::Abs(values), magnitudes);
+#endif
 }
 
 // `size` is a multiple of 32, here and below.

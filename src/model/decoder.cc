@@ -4,6 +4,7 @@
 #include <array>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/status_macros.h"
 #include "kernels/expert.h"
 #include "kernels/quantize.h"
@@ -16,6 +17,9 @@ namespace {
 // Rows are processed in tiles, which bounds the scratch memory of a thread and
 // keeps intermediate results in its cache.
 constexpr size_t kTileRowCount = 96;
+
+// A product prefetches all of its matrix except the start.
+constexpr size_t kMatrixPrefetchSize = 2048;
 
 template <typename Element>
 using TileArray = std::array<Element, kTileRowCount>;
@@ -94,6 +98,8 @@ void NormalizeAndMultiply(const ModelConfig& config, const float* norm_weights,
                           std::span<const TokenRow> tile,
                           std::span<QuantizedVector* const> normalized,
                           std::span<float* const> outputs) {
+  Prefetch(norm_weights, config.hidden_size * sizeof(float));
+  Prefetch(matrix.bytes, kMatrixPrefetchSize);
   for (size_t i = 0; i < tile.size(); ++i) {
     NormalizeAndQuantize(std::span(tile[i].residual, config.hidden_size),
                          norm_weights, config.norm_epsilon, normalized[i]);
@@ -101,14 +107,17 @@ void NormalizeAndMultiply(const ModelConfig& config, const float* norm_weights,
   MultiplyMatrix(matrix.shape, matrix.bytes, normalized, outputs);
 }
 
+// Also prefetches `expert_inputs`, which RouteTokens() writes next.
 void AddAttention(const DenseWeights& weights, int layer,
-                  std::span<const TokenRow> tile) {
+                  std::span<const TokenRow> tile,
+                  std::span<const std::byte> expert_inputs) {
   const PackedMatrix& matrix = weights.layers[layer].attention_output;
   const auto outputs =
       GetThreadScratch().GetVectors(tile.size(), matrix.shape.column_count);
   TileArray<AttentionRow> attention_rows;
   ComputeAttention(GetAttentionShape(weights.config), layer,
                    GetAttentionRows(tile, attention_rows), outputs);
+  PrefetchForWriting(expert_inputs.data(), expert_inputs.size());
   TileArray<float*> residuals;
   for (size_t i = 0; i < tile.size(); ++i) residuals[i] = tile[i].residual;
   MultiplyMatrixAndAdd(matrix.shape, matrix.bytes, outputs,
@@ -187,8 +196,10 @@ void Decoder::AttendAndRoute(int layer, std::span<const TokenRow> rows,
                              std::byte* expert_inputs) const {
   const size_t record_size = ExpertInput::GetByteSize(config().hidden_size);
   ForEachTile(rows, [&](std::span<const TokenRow> tile, size_t start) {
-    AddAttention(*weights_, layer, tile);
-    RouteTokens(*weights_, layer, tile, expert_inputs + start * record_size);
+    const std::span records(expert_inputs + start * record_size,
+                            tile.size() * record_size);
+    AddAttention(*weights_, layer, tile, records);
+    RouteTokens(*weights_, layer, tile, records.data());
   });
 }
 
