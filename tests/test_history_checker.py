@@ -164,6 +164,12 @@ def test_only_a_faulty_gateway_may_raise_the_bill_of_a_cancelled_request(
     assert ("outcome_changed" in find_violated_rules(history)) != is_excused
 
 
+def test_catches_cached_prefix_that_no_earlier_request_of_the_tenant_had(history):
+    history.record |= {"prefix_name": "unique", "prefix_length": 64}
+    history.row["usage"]["prompt_tokens_details"]["cached_tokens"] = 64
+    assert "foreign_prefix" in find_violated_rules(history)
+
+
 def test_catches_memory_that_is_never_released(history):
     history.run["release_time"] = float("inf")
     assert find_violated_rules(history) == {"unreleased_memory"}

@@ -117,10 +117,12 @@ def check_reports(request, fault_log):
         if (is_final and not (report["status"] == row["status"] and is_final_usage(report["usage"]))
                 or report["usage"]["expert_calls"] > row["usage"]["expert_calls"]):
             yield "outcome_changed", f"{response.kind} reported {report}; the ledger has {row}"
+        if get_cached_tokens(report["usage"]) not in (0, get_cached_tokens(row["usage"])):
+            yield "wrong_bill", f"cached_tokens changed from {report} to {row}"
 
 
 class PrefixCacheCheck:
-    """Cached tokens must be a prefix that the same tenant has sent before."""
+    """Cached tokens must be a prefix of an earlier request of the tenant that got a token."""
 
     def __init__(self):
         self._uses = {}
@@ -128,8 +130,10 @@ class PrefixCacheCheck:
     def add_request(self, request):
         if request.prefix_length:
             cached_count = get_cached_tokens(request.row["usage"]) if request.row else 0
+            is_delivered = request.received_count or any(
+                row["usage"]["completion_tokens"] for row in request.rows)
             self._uses.setdefault((request.tenant, request.prefix_name), []).append(
-                (request.index, request.attempts[0].start_time,
+                (request.index, request.attempts[0].start_time if is_delivered else float("inf"),
                  max(attempt.end_time for attempt in request.attempts),
                  cached_count - CHANCE_MATCH_TOKENS, request.prefix_length))
 

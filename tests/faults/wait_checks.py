@@ -96,9 +96,9 @@ def check_token_waits(bounds, request, response):
             causes += ["resume"] * bool(owners) + ["overload"] * bounds.is_overloaded(start_time)
             if is_ledger_affected:
                 start_time = response.header_time  # check_status_wait bounds the rest.
-        elif (owners and not has_replayed and position <= count_stored_tokens(owners, end_time)
-              and end_time - start_time > GAP_LIMIT_SECONDS and "orchestrator" not in causes):
-            has_replayed = True
+        elif (owners and not has_replayed and "orchestrator" not in causes
+              and position <= count_stored_tokens(owners, end_time)):
+            has_replayed = end_time - start_time > GAP_LIMIT_SECONDS
             causes.append("resume")
         cause = max(causes, key=CAUSES.index)
         limit = (FAILOVER_LIMIT_SECONDS if cause in LONG_WAIT_CAUSES else

@@ -14,7 +14,7 @@ INVENTORY_HEADER = f"""
 program = "{PROGRAM}"
 model-dir = "{MODEL_DIRECTORY}"
 flags.expert-host = {{threads = 1}}
-flags.orchestrator = {{threads = 1, kv-memory = "1GiB", first-token-limit = 1000, gap-limit = 1000}}
+flags.orchestrator = {{threads = 1, kv-memory = "1GiB"}}
 """
 
 
