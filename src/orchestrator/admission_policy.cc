@@ -7,66 +7,142 @@ namespace moeserve {
 namespace {
 
 constexpr auto kDecayInterval = std::chrono::milliseconds(100);
-constexpr double kUsageTimeConstantSeconds = 3;
-constexpr double kNegligibleUsageFraction = 1e-4;
-// The refused fraction of recent work that counts as sustained overload.
-constexpr double kOverloadRefusedFraction = 0.05;
-// Leaves room for the cost of a typical prompt.
-constexpr double kMaxOverloadBacklog = 0.8;
-// The part of each limit that the heaviest tenant cannot use under overload.
-constexpr double kPrefillHeadroom = 0.5;
-constexpr double kStreamHeadroom = 0.1;
+constexpr double kOverloadTimeConstantSeconds = 5;
+constexpr double kLeadTimeConstantSeconds = 60;
+constexpr double kReplayTimeConstantSeconds = 30;
+// A tenant's state is deleted once both of its values are below this.
+constexpr double kNegligibleValue = 1e-3;
+// The overload level rises from 0 to 1 between these refused fractions of work.
+constexpr double kMinOverloadRefusedFraction = 0.02;
+constexpr double kFullOverloadRefusedFraction = 0.06;
+// Five full contexts, so that a small tenant's burst is little of it.
+constexpr double kMaxLeadCallCount = 2e6;
+// Under overload the queue stays at its limit, so predictions need a margin.
+constexpr double kOverloadPrefillMargin = 0.2;
+// The part of each limit that a tenant at its maximum lead cannot use.
+constexpr double kPrefillHeadroom = 0.4;
+constexpr double kStreamHeadroom = 0.15;
+// The backlog limit of such a tenant; it is inversely proportional to the lead.
+constexpr double kMinBacklogLimit = 0.35;
+// The prefill time of recent replays beyond which a tenant's replays wait for a
+// prefill delay below kMaxExcessReplayDelay.
+constexpr double kReplayAllowanceSeconds = 5;
+constexpr Duration kMaxExcessReplayDelay = std::chrono::milliseconds(300);
+
+constexpr const char* kPrefillQueueIsFull = "the prefill queue is full";
 
 }  // namespace
 
 absl::Status AdmissionPolicy::AdmitRequest(const Request& request,
                                            const ResourcePressure& pressure,
                                            TimePoint now) {
-  DecayUsage(now);
-  double& usage = weighted_usage_by_tenant_[request.tenant];
-  const bool is_overloaded =
-      refused_work_ > kOverloadRefusedFraction * offered_work_;
-  // Steep near the heaviest tenant, so that competing tenants equalize.
+  DecayState(now);
+  const double overload_level = GetOverloadLevel();
   const double penalty =
-      is_overloaded && usage > 0 ? std::pow(usage / max_weighted_usage_, 3) : 0;
-  const double prefill_pressure =
-      is_overloaded
-          ? std::max(pressure.prefill, pressure.backlog / kMaxOverloadBacklog)
-          : pressure.prefill;
+      overload_level *
+      std::min(1.0, (GetLead(request) + request.work) / GetMaxLead(request));
+  const double stream_limit = 1 - kStreamHeadroom * penalty;
+  const double prefill_limit =
+      1 - kOverloadPrefillMargin * overload_level - kPrefillHeadroom * penalty;
 
   const char* exhausted_resource = nullptr;
-  if (pressure.kv_memory > 1 - kStreamHeadroom * penalty) {
+  if (pressure.kv_memory > stream_limit) {
     exhausted_resource = "KV memory is full";
-  } else if (pressure.decode > 1 - kStreamHeadroom * penalty) {
+  } else if (pressure.decode > stream_limit) {
     exhausted_resource = "decode capacity is exhausted";
-  } else if (prefill_pressure > 1 - kPrefillHeadroom * penalty) {
-    exhausted_resource = "the prefill queue is full";
+  } else if (pressure.prefill > prefill_limit ||
+             pressure.backlog * penalty > kMinBacklogLimit) {
+    exhausted_resource = kPrefillQueueIsFull;
   }
-  const double counted_work =
-      exhausted_resource != nullptr && request.has_alternative ? 0
-                                                               : request.work;
-  offered_work_ += counted_work;
-  if (exhausted_resource != nullptr) {
-    refused_work_ += counted_work;
-    return absl::ResourceExhaustedError(exhausted_resource);
-  }
-  usage += request.work / request.weight;
-  max_weighted_usage_ = std::max(max_weighted_usage_, usage);
-  return absl::OkStatus();
+  return RecordDecision(request, exhausted_resource);
 }
 
-void AdmissionPolicy::DecayUsage(TimePoint now) {
+absl::Status AdmissionPolicy::AdmitReplay(const Request& request,
+                                          Duration prefill_time,
+                                          Duration prefill_delay,
+                                          TimePoint now) {
+  DecayState(now);
+  double& replay_seconds = tenants_[request.tenant].replay_seconds;
+  if (replay_seconds > kReplayAllowanceSeconds &&
+      prefill_delay > kMaxExcessReplayDelay) {
+    return RecordDecision(request, kPrefillQueueIsFull);
+  }
+  replay_seconds += ToSeconds(prefill_time);
+  return RecordDecision(request, nullptr);
+}
+
+void AdmissionPolicy::CorrectWork(const Request& request, double actual_work) {
+  AddWork(request, actual_work - request.work);
+}
+
+double AdmissionPolicy::GetOverloadLevel() const {
+  // The 1 keeps the fraction defined, and lets it decay while nothing arrives.
+  const double refused_fraction = refused_work_ / (offered_work_ + 1);
+  return std::clamp(
+      (refused_fraction - kMinOverloadRefusedFraction) /
+          (kFullOverloadRefusedFraction - kMinOverloadRefusedFraction),
+      0.0, 1.0);
+}
+
+double AdmissionPolicy::GetLead(const Request& request) const {
+  const auto entry = tenants_.find(request.tenant);
+  if (entry == tenants_.end()) return 0;
+  return std::max(0.0, entry->second.finish_time - virtual_time_) *
+         request.weight;
+}
+
+// One request of a competitor with a lower weight advances the virtual time by
+// several of this tenant's, so its lead needs a range that much larger.
+double AdmissionPolicy::GetMaxLead(const Request& request) const {
+  const double relative_weight =
+      request.weight * refused_work_per_weight_ / (refused_work_ + 1);
+  return kMaxLeadCallCount * std::max(1.0, relative_weight);
+}
+
+absl::Status AdmissionPolicy::RecordDecision(const Request& request,
+                                             const char* exhausted_resource) {
+  if (exhausted_resource == nullptr) {
+    offered_work_ += request.work;
+    AddWork(request, request.work);
+    return absl::OkStatus();
+  }
+  if (!request.has_alternative) {
+    offered_work_ += request.work;
+    refused_work_ += request.work;
+    refused_work_per_weight_ += request.work / request.weight;
+  }
+  return absl::ResourceExhaustedError(exhausted_resource);
+}
+
+void AdmissionPolicy::AddWork(const Request& request, double work) {
+  const double finish_time =
+      virtual_time_ + (GetLead(request) + work) / request.weight;
+  tenants_[request.tenant].finish_time = finish_time;
+  virtual_time_ = std::max(virtual_time_,
+                           finish_time - GetMaxLead(request) / request.weight);
+}
+
+void AdmissionPolicy::DecayState(TimePoint now) {
   if (now - last_decay_time_ < kDecayInterval) return;
-  const double factor =
-      std::exp(-ToSeconds(now - last_decay_time_) / kUsageTimeConstantSeconds);
+  const double seconds = ToSeconds(now - last_decay_time_);
   last_decay_time_ = now;
-  absl::erase_if(weighted_usage_by_tenant_, [&](const auto& entry) {
-    return entry.second <= kNegligibleUsageFraction * max_weighted_usage_;
+  const double overload_factor =
+      std::exp(-seconds / kOverloadTimeConstantSeconds);
+  offered_work_ *= overload_factor;
+  refused_work_ *= overload_factor;
+  refused_work_per_weight_ *= overload_factor;
+
+  const double lead_factor = std::exp(-seconds / kLeadTimeConstantSeconds);
+  const double replay_factor = std::exp(-seconds / kReplayTimeConstantSeconds);
+  for (auto& [tenant, state] : tenants_) {
+    state.finish_time = (state.finish_time - virtual_time_) * lead_factor;
+    state.replay_seconds *= replay_factor;
+  }
+  virtual_time_ = 0;
+  absl::erase_if(tenants_, [](const auto& entry) {
+    return std::max(entry.second.finish_time, entry.second.replay_seconds) <
+           kNegligibleValue;
   });
-  for (auto& [tenant, usage] : weighted_usage_by_tenant_) usage *= factor;
-  max_weighted_usage_ *= factor;
-  offered_work_ *= factor;
-  refused_work_ *= factor;
 }
 
 }  // namespace moeserve

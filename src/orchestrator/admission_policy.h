@@ -20,18 +20,20 @@ struct ResourcePressure {
   double backlog = 0;
 };
 
-// Decides which new requests an orchestrator takes.
+// Decides which requests an orchestrator takes.
 //
-// A request is admitted if no resource would pass its limit. Under sustained
-// overload the limits shrink for the tenants with the most recent work per unit
-// of weight. They then take turns at the lower limits, which shares capacity by
-// weight, and the headroom above admits everyone else. Not thread-safe.
+// A request is admitted if no resource would pass its limit. As in fair
+// queueing, a virtual time advances with the busiest tenants' work per unit of
+// weight. Under overload, a tenant's limits shrink with the work by which it
+// leads the virtual time. Competing tenants then take turns at low limits,
+// which shares capacity by weight, and the headroom above admits everyone else.
+// See journal/admission.md. Not thread-safe.
 class AdmissionPolicy {
  public:
   struct Request {
     int64_t tenant = 0;
     double weight = 1;  // Positive.
-    double work = 0;    // In expert calls.
+    double work = 0;    // The most expert calls that it can make.
     // Its refusal only moves it to another orchestrator, and is not counted.
     bool has_alternative = false;
   };
@@ -40,14 +42,38 @@ class AdmissionPolicy {
   absl::Status AdmitRequest(const Request& request,
                             const ResourcePressure& pressure, TimePoint now);
 
- private:
-  void DecayUsage(TimePoint now);
+  // For a request that was accepted earlier and takes `prefill_time` to replay.
+  // Refuses it only if its tenant has replayed more than a failover explains,
+  // and `prefill_delay` leaves no headroom for other tenants.
+  absl::Status AdmitReplay(const Request& request, Duration prefill_time,
+                           Duration prefill_delay, TimePoint now);
 
-  // All sums decay exponentially.
-  absl::flat_hash_map<int64_t, double> weighted_usage_by_tenant_;
-  double max_weighted_usage_ = 0;
+  // Replaces the `work` of an admitted request with its `actual_work`.
+  void CorrectWork(const Request& request, double actual_work);
+
+ private:
+  struct TenantState {
+    double finish_time = 0;  // The virtual time at which its work is served.
+    double replay_seconds = 0;
+  };
+
+  // Returns 0 below capacity, and 1 under sustained overload.
+  double GetOverloadLevel() const;
+  // In expert calls. A tenant at its maximum lead has the lowest limits.
+  double GetLead(const Request& request) const;
+  double GetMaxLead(const Request& request) const;
+  absl::Status RecordDecision(const Request& request,
+                              const char* exhausted_resource);
+  void AddWork(const Request& request, double work);
+  void DecayState(TimePoint now);
+
+  // In expert calls per unit of weight. DecayState() shifts it back to 0.
+  double virtual_time_ = 0;
+  absl::flat_hash_map<int64_t, TenantState> tenants_;
+  // These sums decay exponentially.
   double offered_work_ = 0;
   double refused_work_ = 0;
+  double refused_work_per_weight_ = 0;
   TimePoint last_decay_time_;
 };
 
