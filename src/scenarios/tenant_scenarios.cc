@@ -14,6 +14,9 @@ namespace {
 // What one load generator process offers beside the ordinary load.
 constexpr double kMaxOffenderRate = 5000;
 constexpr double kRecoverySeconds = 10;
+// Each pair runs one trace with the offender at and over its quota. The p99 of
+// a single run rests on about five requests, so the pairs are pooled.
+constexpr int kNoisyPairCount = 4;
 
 struct RequestCost {
   double output_tokens = 0;
@@ -42,10 +45,11 @@ absl::StatusOr<RequestCost> EstimateCost(const ScenarioRunner& runner,
 
 // Adds the traffic of a tenant beyond those of the workload.
 void AddTenant(const ScenarioRunner& runner, WorkloadOptions options,
-               int tenant, double rate, Case& run_case) {
+               int tenant, double rate, Case& run_case, int trace_index = 0) {
   options.tenant_count = 1;
-  Trace trace = Workload(options, runner.options().run.settings.seed + tenant)
-                    .GenerateTrace(rate, run_case.trace.back().arrival_s);
+  Trace trace =
+      Workload(options, runner.options().run.settings.seed + tenant)
+          .GenerateTrace(rate, run_case.trace.back().arrival_s, trace_index);
   for (TraceRequest& request : trace) request.tenant = tenant;
   MergeTraces(run_case.trace, std::move(trace), 0);
 }
@@ -64,68 +68,110 @@ absl::Status UpdateTenant(const Deployment& deployment, int tenant,
 }
 
 Case BuildSteadyCase(const ScenarioRunner& runner, const std::string& name,
-                     const ClusterSpec& cluster, double rate) {
+                     const ClusterSpec& cluster, double rate,
+                     int trace_index = 0) {
+  const WorkloadOptions& options = runner.options().workload;
   const Window window = runner.GetWindow();
+  const double duration_s =
+      runner.GenerateSteadyTrace(options, rate, window).back().arrival_s;
   return {name, cluster,
-          runner.GenerateSteadyTrace(runner.options().workload, rate, window),
+          runner.CreateWorkload(options).GenerateTrace(rate, duration_s,
+                                                       trace_index),
           window};
+}
+
+// A tenant beside the ordinary load of 60% of `capacity`.
+struct Offender {
+  double capacity = 0;  // Of the cluster, in requests/s.
+  WorkloadOptions workload;
+  double quota = 0;  // In expert calls per second.
+  double rate = 0;   // Offered, in requests/s.
+  bool is_quota_enforced = true;
+};
+
+absl::StatusOr<RunTotals> RunNoisyCase(ScenarioRunner& runner,
+                                       const std::string& name,
+                                       const Offender& offender,
+                                       int trace_index) {
+  const int tenant = runner.options().workload.tenant_count;
+  Case noisy = BuildSteadyCase(runner, name, {.extra_tenant_count = 1},
+                               0.6 * offender.capacity, trace_index);
+  AddTenant(runner, offender.workload, tenant, offender.rate, noisy,
+            trace_index);
+  if (offender.is_quota_enforced) {
+    noisy.prepare = [&](ScenarioCluster& cluster) {
+      return UpdateTenant(cluster.deployment(), tenant,
+                          {{"expert_calls_per_second", offender.quota}});
+    };
+  }
+  ASSIGN_OR_RETURN(const CaseResult result, runner.RunCase(std::move(noisy)));
+  const RunTotals& totals = result.output.result.totals;
+  const RequestTotals others = totals.SumTenants(0, tenant);
+  runner.AddFigure(
+      name, json::object{
+                {"received_over_quota",
+                 totals.SumTenants(tenant).usage.expert_calls /
+                     runner.GetWindow().GetSeconds() / offender.quota},
+                {"others_good_fraction", others.GetGoodFraction()},
+                {"others_ttft_p99_ms", others.first_token.GetPercentileMs(99)},
+                {"others_gap_p99_ms", others.gap.GetPercentileMs(99)}});
+  return totals;
 }
 
 absl::Status RunNoisyCases(ScenarioRunner& runner, double capacity,
                            const std::string& name,
                            const WorkloadOptions& workload) {
   if (!runner.IsSelected(name)) return absl::OkStatus();
-  const int offender = runner.options().workload.tenant_count;
   ASSIGN_OR_RETURN(const RequestCost ordinary_cost,
                    EstimateCost(runner, runner.options().workload));
   ASSIGN_OR_RETURN(const RequestCost cost, EstimateCost(runner, workload));
   const double quota = std::ceil(0.1 * capacity * ordinary_cost.expert_calls);
-  const double quota_rate = quota / cost.expert_calls;
-  const double excess_rate = std::min(100 * quota_rate, kMaxOffenderRate);
-  const auto run = [&](const char* variant, double rate,
-                       bool has_quota) -> absl::StatusOr<RunTotals> {
-    Case noisy = BuildSteadyCase(runner, fmt::format("{}, {}", name, variant),
-                                 {.extra_tenant_count = 1}, 0.6 * capacity);
-    AddTenant(runner, workload, offender, rate, noisy);
-    noisy.prepare = [&](ScenarioCluster& cluster) {
-      return has_quota ? UpdateTenant(cluster.deployment(), offender,
-                                      {{"expert_calls_per_second", quota}})
-                       : absl::OkStatus();
-    };
-    ASSIGN_OR_RETURN(const CaseResult result, runner.RunCase(std::move(noisy)));
-    const RunTotals& totals = result.output.result.totals;
-    const RequestTotals others = totals.SumTenants(0, offender);
-    runner.AddFigure(
-        fmt::format("{}, {}", name, variant),
-        json::object{
-            {"offered_over_quota", rate / quota_rate},
-            {"others_good_fraction", others.GetGoodFraction()},
-            {"others_ttft_p99_ms", others.first_token.GetPercentileMs(99)},
-            {"others_gap_p99_ms", others.gap.GetPercentileMs(99)}});
-    return totals;
-  };
-  ASSIGN_OR_RETURN(const RunTotals at_quota, run("at quota", quota_rate, true));
-  ASSIGN_OR_RETURN(const RunTotals over_quota,
-                   run("defense on", excess_rate, true));
-  // Shows how far the percentiles differ between two equal runs.
-  RETURN_IF_ERROR(run("at quota again", quota_rate, true).status());
-  RETURN_IF_ERROR(run("defense off", excess_rate, false).status());
+  const Offender compliant{capacity, workload, quota,
+                           quota / cost.expert_calls};
+  Offender flooding = compliant;
+  flooding.rate = std::min(100 * compliant.rate, kMaxOffenderRate);
+  runner.AddFigure(name + ": offered over quota",
+                   flooding.rate / compliant.rate);
 
-  const auto get_p99_ratio = [&](Histogram RequestTotals::*histogram) {
-    return (over_quota.SumTenants(0, offender).*histogram).GetPercentileMs(99) /
-           (at_quota.SumTenants(0, offender).*histogram).GetPercentileMs(99);
-  };
-  const RequestTotals offense = over_quota.SumTenants(offender);
+  RunTotals at_quota;
+  RunTotals over_quota;
+  for (int index = 0; index < 2 * kNoisyPairCount; ++index) {
+    // The order A B B A cancels a linear drift of the machine's speed.
+    const bool is_flooding = index % 4 == 1 || index % 4 == 2;
+    const int pair_index = index / 2;
+    ASSIGN_OR_RETURN(
+        const RunTotals totals,
+        RunNoisyCase(runner,
+                     fmt::format("{}, {}, trace {}", name,
+                                 is_flooding ? "defense on" : "at quota",
+                                 pair_index + 1),
+                     is_flooding ? flooding : compliant, pair_index));
+    AddTotals(is_flooding ? over_quota : at_quota, totals);
+  }
+  flooding.is_quota_enforced = false;
+  RETURN_IF_ERROR(
+      RunNoisyCase(runner, name + ", defense off", flooding, 0).status());
+
+  const int tenant = runner.options().workload.tenant_count;
+  const RequestTotals baseline = at_quota.SumTenants(0, tenant);
+  const RequestTotals others = over_quota.SumTenants(0, tenant);
+  const RequestTotals offense = over_quota.SumTenants(tenant);
   runner.ExpectAtMost(name + ": others' p99 TTFT ratio",
-                      get_p99_ratio(&RequestTotals::first_token), 1.1);
-  runner.ExpectAtMost(name + ": others' p99 gap ratio",
-                      get_p99_ratio(&RequestTotals::gap), 1.1);
+                      others.first_token.GetPercentileMs(99) /
+                          baseline.first_token.GetPercentileMs(99),
+                      1.1);
+  runner.ExpectAtMost(
+      name + ": others' p99 gap ratio",
+      others.gap.GetPercentileMs(99) / baseline.gap.GetPercentileMs(99), 1.1);
+  // A refused request has no latency, so refusals would lower both ratios.
+  runner.ExpectAtLeast(name + ": others' good fraction",
+                       others.GetGoodFraction(), kMinGoodFraction);
   runner.ExpectAtMost(name + ": p99 time to refusal, ms",
                       offense.refusal.GetPercentileMs(99), 100);
-  runner.ExpectAtLeast(
-      name + ": received over quota",
-      offense.usage.expert_calls / runner.GetWindow().GetSeconds() / quota,
-      0.9);
+  runner.ExpectAtLeast(name + ": received over quota",
+                       offense.usage.expert_calls / quota /
+                           (kNoisyPairCount * runner.GetWindow().GetSeconds()),
+                       0.9);
   return absl::OkStatus();
 }
 
