@@ -35,6 +35,7 @@ def test_every_command_has_help():
     ("expert-host --idle-timeout nan", "--idle-timeout: must be a number"),
     ("expert-host --memory-budget -1", "--memory-budget: must be a size"),
     ("expert-host --memory-budget 2apples", "--memory-budget: must be a size"),
+    ("gateway --model-dir / --cluster-secret-file /proc/version", "--controllers is required"),
     ("status", "--cluster or --url is required"),
 ])
 def test_flag_error_names_the_flag(arguments, expected_error):
@@ -47,8 +48,14 @@ def test_sizes_take_fractions_and_units(cluster, size, byte_count):
     result = run_moeserve(
         "expert-host", "--model-dir", cluster.read_description()["model_dir"], "--memory-budget",
         size, "--cluster-secret-file", cluster.data_directory / "secrets/cluster-secret",
-        check=False)
+        "--controllers=127.0.0.1:1", check=False)
     assert result.stderr.endswith(f"got {byte_count}\n")
+
+
+def test_json_error_names_the_file_and_the_offset(tmp_path):
+    (tmp_path / "cluster.json").write_text('{"pid": 1,}')
+    result = run_moeserve("status", "--cluster", tmp_path / "cluster.json", check=False)
+    assert "cluster.json: invalid JSON: syntax error at byte 10" in result.stderr
 
 
 def test_secret_and_cluster_files_may_have_a_byte_order_mark(cluster, tmp_path):

@@ -80,6 +80,8 @@ const CommandRegistration kControllerCommand(
      [](CLI::App& app) -> CommandAction {
        auto flags = std::make_shared<ControllerFlags>();
        AddNodeFlags(app, flags->node);
+       // Accepted, so that all roles can share their flags, but unused.
+       app.get_option("--controllers")->required(false);
        AddSecretFileFlag(app, "--ledger-url-file", flags->controller.ledger_url,
                          "File with the PostgreSQL connection string")
            ->required();

@@ -61,7 +61,8 @@ void AddNodeFlags(CLI::App& app, NodeOptions& options) {
          },
          "Addresses of all controllers, separated by commas")
       ->delimiter(',')
-      ->type_name("HOST:PORT");
+      ->type_name("HOST:PORT")
+      ->required();
   CLI::Option* password_flag = AddSecretFileFlag(
       app, "--metrics-password-file", options.metrics_password,
       "File with the HTTP basic password of /metrics");

@@ -7,11 +7,11 @@ namespace moeserve {
 
 absl::StatusOr<json::value> ParseJson(std::string_view text) {
   json::error_code error;
-  json::value value = json::parse(text, error);
-  if (error) {
-    return absl::InvalidArgumentError("invalid JSON: " + error.message());
-  }
-  return value;
+  json::parser parser;
+  const size_t error_offset = parser.write(text, error);
+  if (!error) return parser.release();
+  return absl::InvalidArgumentError(absl::StrCat(
+      "invalid JSON: ", error.message(), " at byte ", error_offset));
 }
 
 absl::StatusOr<json::object> ParseJsonObject(std::string_view text) {
