@@ -10,6 +10,9 @@
 
 namespace moeserve {
 
+// Streaming an expert's weights from DRAM takes as long as this many rows.
+inline constexpr double kWeightStreamingRowCount = 22;
+
 bool IsNewerVersion(const wire::TableVersion& version,
                     const wire::TableVersion& other);
 

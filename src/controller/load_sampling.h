@@ -10,9 +10,6 @@
 
 namespace moeserve {
 
-// Streaming an expert's weights from DRAM takes as long as this many rows.
-inline constexpr double kWeightStreamingRowCount = 22;
-
 // Summarizes the connected nodes' reports for the autoscaler.
 LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
                       const ExpertTracker& tracker, TimePoint now);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/heap.h"
@@ -53,9 +54,11 @@ ExpertHost::ExpertHost(NodeRuntime& runtime, const ExpertStore& store,
       arena_(std::move(arena)),
       metrics_(runtime.metrics()),
       processor_(runtime.event_loop(), store, arena_, options, metrics_),
+      requested_expert_counts_(config_.layer_count),
       poster_(runtime.event_loop()),
-      idle_timer_(runtime.event_loop(), kIdleCheckInterval,
-                  [this] { ReleaseIdleMemory(); }) {}
+      idle_timer_(
+          runtime.event_loop(), kIdleCheckInterval,
+          [this] { ReleaseIdleMemory(); }, PeriodicTimer::Phase::kAligned) {}
 
 absl::Status ExpertHost::Listen() {
   ConnectionHandlers handlers{
@@ -107,6 +110,7 @@ absl::Status ExpertHost::HandleCall(Connection& connection,
                    ParseExpertCall(std::move(payload), config_));
   auto call = std::make_shared<ReceivedCall>(
       std::move(parsed), connection.shared_from_this(), metrics_.queued_bytes);
+  requested_expert_counts_[call->header.layer] += std::popcount(call->experts);
   last_call_time_ = call->start_time;
   is_heap_in_use_ = true;
   if (std::bernoulli_distribution(options_.faults.delay_fraction)(
@@ -203,6 +207,7 @@ wire::ExpertHostReport ExpertHost::MakeReport() {
     layer_report.set_layer(layer);
     layer_report.set_resident_mask(residency.GetWarmExperts(layer));
     layer_report.set_loading_mask(residency.GetLoadingExperts(layer));
+    layer_report.set_requested_experts_total(requested_expert_counts_[layer]);
     const auto& counts = processor_.scheduler().GetExpertCallCounts(layer);
     if (std::ranges::max(counts) == 0) continue;
     layer_report.mutable_expert_call_counts()->Add(

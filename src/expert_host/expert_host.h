@@ -8,6 +8,7 @@
 #include <optional>
 #include <random>
 #include <string>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "cluster/cluster_agent.h"
@@ -69,6 +70,7 @@ class ExpertHost {
   CallProcessor processor_;
   std::mt19937_64 fault_random_{std::random_device()()};
   std::list<DelayedCall> delayed_calls_;
+  std::vector<uint64_t> requested_expert_counts_;  // By layer.
   TimePoint last_call_time_;
   bool is_heap_in_use_ = true;
   std::string address_;

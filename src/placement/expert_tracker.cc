@@ -9,7 +9,7 @@ namespace {
 
 // Time constants of the exponential moving averages.
 constexpr double kCallRateSeconds = 2;
-constexpr double kSlowCallRateSeconds = 15;
+constexpr double kWorkRateSeconds = 15;
 // Priors, in calls per second, that decide the loads when calls are rare.
 constexpr double kPriorExpertRate = 0.1;
 constexpr double kPriorLayerRate = 500;
@@ -83,8 +83,15 @@ void ExpertTracker::RecordReport(const std::string& address,
       called_experts |= ExpertMask{1} << expert;
       layers_[layer].call_rates[expert] +=
           (count - previous) / kCallRateSeconds;
-      layers_[layer].slow_call_rate +=
-          (count - previous) / kSlowCallRateSeconds;
+      layers_[layer].work_rate += (count - previous) / kWorkRateSeconds;
+    }
+    const uint64_t requested_count = layer_report.requested_experts_total();
+    const uint64_t previous_count =
+        std::exchange(state.requested_expert_count, requested_count);
+    if (host.has_baseline && requested_count > previous_count) {
+      layers_[layer].work_rate += kWeightStreamingRowCount *
+                                  (requested_count - previous_count) /
+                                  kWorkRateSeconds;
     }
     state.call_times.Record(called_experts, now);
     layers_[layer].call_times.Record(called_experts, now);
@@ -101,17 +108,17 @@ void ExpertTracker::AdvanceTime(TimePoint now) {
     // Flushing small rates to zero avoids denormal arithmetic.
     for (double& rate : layer.call_rates)
       rate = rate > 1e-3 ? rate * factor : 0;
-    layer.slow_call_rate *= std::exp(-seconds / kSlowCallRateSeconds);
+    layer.work_rate *= std::exp(-seconds / kWorkRateSeconds);
   }
 }
 
 std::vector<ExpertValues> ExpertTracker::EstimateExpertLoads() const {
   double other_layers_rate = 0;
   for (size_t layer = 0; layer + 1 < layers_.size(); ++layer) {
-    other_layers_rate += layers_[layer].slow_call_rate / (layers_.size() - 1);
+    other_layers_rate += layers_[layer].work_rate / (layers_.size() - 1);
   }
   const double last_layer_load = std::clamp(
-      (layers_.back().slow_call_rate + kPriorLastLayerLoad * kPriorLayerRate) /
+      (layers_.back().work_rate + kPriorLastLayerLoad * kPriorLayerRate) /
           (other_layers_rate + kPriorLayerRate),
       kMinLastLayerLoad, 1.0);
 

@@ -34,6 +34,7 @@ class ExpertTracker {
     ExpertMask resident = 0;
     ExpertMask loading = 0;
     std::array<uint64_t, kMaxExpertCount> call_counts{};
+    uint64_t requested_expert_count = 0;
     ExpertTimes call_times;
     ExpertTimes load_times;  // When each became resident, at the latest.
   };
@@ -53,7 +54,9 @@ class ExpertTracker {
 
   struct Layer {
     ExpertValues call_rates{};  // Calls per second, over a few seconds.
-    double slow_call_rate = 0;  // Of the whole layer, over a longer time.
+    // Of the whole layer, over a longer time. A call counts as 1, and a read of
+    // an expert's weights as kWeightStreamingRowCount.
+    double work_rate = 0;
     ExpertTimes call_times;
   };
 

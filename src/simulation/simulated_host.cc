@@ -1,8 +1,9 @@
 #include "simulation/simulated_host.h"
 
 #include <algorithm>
+#include <cmath>
 
-#include "controller/load_sampling.h"
+#include "cluster/cluster_table.h"
 
 namespace moeserve {
 
@@ -33,7 +34,10 @@ bool SimulatedHost::CallExpert(int layer, int expert, uint64_t call_count,
   counts[expert] += call_count;
   report_.set_expert_calls_total(report_.expert_calls_total() + call_count);
   step_call_count_ += call_count;
-  step_invocation_count_ += std::clamp<double>(message_count, 1, call_count);
+  const double request_count = std::clamp<double>(message_count, 1, call_count);
+  layer_report.set_requested_experts_total(
+      layer_report.requested_experts_total() + std::llround(request_count));
+  step_invocation_count_ += request_count;
   return true;
 }
 
