@@ -31,6 +31,10 @@ void AddPlacementFlags(CLI::App& app, PlacementOptions& options) {
                  {"none", Replication::kNone}},
                 "What a layer's additional replicas hold; none stripes blocks "
                 "over all hosts and ignores load");
+  app.add_option("--min-replicas", options.min_replica_count,
+                 "Serving replicas of each layer under load; more let hosts "
+                 "read a batch's weights in parallel")
+      ->transform(RequireRange(1, kMaxExpertCount));
   AddDisablingFlag(app, "--ignore-host-speed",
                    options.should_measure_host_speed,
                    "Divide calls by thread count alone, not by measured speed");
@@ -44,6 +48,12 @@ void AddPlacementFlags(CLI::App& app, PlacementOptions& options) {
   AddSecondsFlag(app, "--max-reload-time", scaling.max_reload_time,
                  "Time to reload one host's blocks above which --spares=auto "
                  "adds spares");
+  AddSecondsFlag(app, "--max-early-reload-time", scaling.max_early_reload_time,
+                 "Time to reload all resident blocks below which a lightly "
+                 "loaded cluster releases them ahead of the idle timeout");
+  AddDisablingFlag(
+      app, "--no-early-release", scaling.enable_early_release,
+      "Keep every block in use for the whole idle timeout after its last call");
   app.add_option("--loaded-streams", scaling.loaded_stream_count,
                  "Concurrent streams from which layers get replicas and spares")
       ->transform(RequireRange(0.0, 1e9));

@@ -20,6 +20,9 @@ void AddExpertClientFlags(CLI::App& app, ExpertClientOptions& options) {
                  "Tokens per second through a layer above which every replica "
                  "gets real calls")
       ->transform(RequireRange(0.0, 1e9));
+  AddSecondsFlag(app, "--split-threshold", options.split_threshold,
+                 "Time for one host to read a batch's weights above which its "
+                 "experts are divided among the replicas");
   AddSecondsFlag(app, "--slow-load-threshold", options.slow_load_threshold,
                  "Wait on a load after which all layers start loading");
 
@@ -30,6 +33,8 @@ void AddExpertClientFlags(CLI::App& app, ExpertClientOptions& options) {
                    "Keep calling hosts that are slow or that stall");
   AddDisablingFlag(app, "--no-load-balancing", options.enable_load_balancing,
                    "Choose replicas by the table's weights alone");
+  AddDisablingFlag(app, "--no-splitting", options.enable_splitting,
+                   "Send each batch to one replica, however long it takes");
   AddDisablingFlag(app, "--no-keep-warm", options.enable_keep_warm,
                    "Let spare replicas go cold");
   AddDisablingFlag(app, "--no-load-awareness", options.enable_load_awareness,

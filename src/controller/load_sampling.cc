@@ -50,6 +50,9 @@ LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
       sample.available_host_count +=
           node.member.state() == wire::MEMBER_STATE_ACTIVE;
       thread_count += threads;
+      sample.resident_copy_count +=
+          static_cast<double>(node.heartbeat.expert_host().resident_bytes()) /
+          layout.GetModelBytes();
       sample.busy_host_count += threads * node.rates.busy_seconds;
       sample.efficient_host_count +=
           threads * EstimateEfficientBusyTime(node.rates);

@@ -1,5 +1,7 @@
 #include "controller/placement_manager.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "controller/load_sampling.h"
@@ -14,6 +16,24 @@ constexpr Duration kPlanInterval = std::chrono::seconds(1);
 constexpr Duration kObservationTime = std::chrono::seconds(10);
 // The time for orchestrators to report that they reach an unreachable host.
 constexpr Duration kConfirmationTime = std::chrono::milliseconds(750);
+
+void LogNewReplicas(const PlacementProblem& problem, const Placement& current,
+                    const Placement& target) {
+  int new_count = 0;
+  for (size_t layer = 0; layer < target.size(); ++layer) {
+    for (const Replica& replica : target[layer]) {
+      new_count += FindReplica(current[layer], replica.host) == nullptr;
+    }
+  }
+  if (new_count == 0) return;
+  const auto [slowest, fastest] =
+      std::ranges::minmax_element(problem.hosts, {}, &PlacementHost::speed);
+  spdlog::info(
+      "planned {} new replicas: hosts={} under_load={} spares={} "
+      "speeds={:.2f}..{:.2f}",
+      new_count, problem.hosts.size(), problem.may_replicate,
+      problem.needs_spares, slowest->speed, fastest->speed);
+}
 
 }  // namespace
 
@@ -31,6 +51,7 @@ void PlacementManager::UpdateScaling(TimePoint now) {
       SampleLoad(options_.layout, membership_, tracker_, now);
   has_calls_ = sample.has_calls;
   scaling_ = autoscaler_.Update(sample, now);
+  rollout_.set_releases_early(autoscaler_.ShouldReleaseEarly(sample, now));
   if (scaling_.may_replicate && options_.should_measure_host_speed) {
     host_speeds_.Update(SampleHostThroughputs(membership_));
   } else {
@@ -41,8 +62,10 @@ void PlacementManager::UpdateScaling(TimePoint now) {
 Rollout::Directives PlacementManager::UpdatePlacement(TimePoint now) {
   const HostSets hosts = ClassifyHosts(now);
   if (ShouldPlan(hosts, now)) {
-    rollout_.SetTarget(PlanPlacement(MakeProblem(hosts), rollout_.target()),
-                       now);
+    const PlacementProblem problem = MakeProblem(hosts);
+    const Placement target = PlanPlacement(problem, rollout_.target());
+    LogNewReplicas(problem, rollout_.target(), target);
+    rollout_.SetTarget(target, now);
     next_plan_time_ = now + kPlanInterval;
     planned_scaling_ = scaling_;
     planned_hosts_ = hosts.eligible;
@@ -134,10 +157,13 @@ PlacementProblem PlacementManager::MakeProblem(const HostSets& hosts) const {
       }
     }
   }
-  const int host_count = options_.replication == Replication::kNone
-                             ? candidates.size()
-                             : scaling_.active_host_count;
-  const int copy_count = scaling_.needs_spares ? 2 : 1;
+  const int replica_count =
+      scaling_.may_replicate ? options_.min_replica_count : 1;
+  const int host_count =
+      options_.replication == Replication::kNone
+          ? candidates.size()
+          : std::max(scaling_.active_host_count, replica_count);
+  const int copy_count = std::max(scaling_.needs_spares ? 2 : 1, replica_count);
   return {
       .layout = options_.layout,
       .hosts = SelectHosts(std::move(candidates), rollout_.target(), host_count,
@@ -145,6 +171,7 @@ PlacementProblem PlacementManager::MakeProblem(const HostSets& hosts) const {
       .expert_loads = tracker_.EstimateExpertLoads(),
       .replication = options_.replication,
       .may_replicate = scaling_.may_replicate,
+      .min_replica_count = options_.min_replica_count,
       .needs_spares = scaling_.needs_spares};
 }
 

@@ -16,6 +16,9 @@ constexpr Duration kTimerInterval = std::chrono::milliseconds(1);
 constexpr Duration kMaxCountedInterval = std::chrono::milliseconds(10);
 constexpr Duration kStallThreshold = std::chrono::milliseconds(50);
 constexpr int kMaxHedgeCount = 2;
+// Rows that pile up during a load then pass through all layers, and drain in
+// this multiple of its time at a utilization of 75%.
+constexpr int kBacklogTimePerWaitTime = 3;
 constexpr Duration kMinPrefetchInterval = std::chrono::seconds(1);
 
 }  // namespace
@@ -47,7 +50,8 @@ void ClusterExpertClient::HandleTimer() {
 void ClusterExpertClient::CountStall(Call& call, TimePoint now) {
   const Duration excess_time = now - call.send_time - kStallThreshold;
   if (excess_time < Duration::zero() || call.is_stalled ||
-      call.priority != Priority::kUrgent || call.is_waiting_for_load)
+      call.priority != Priority::kUrgent || call.is_waiting_for_load ||
+      now < load_backlog_deadline_)
     return;
   const auto latency =
       hedge_policies_.urgent.GetExpectedLatency(call.requests.size());
@@ -58,11 +62,23 @@ void ClusterExpertClient::CountStall(Call& call, TimePoint now) {
 void ClusterExpertClient::CheckCall(Call& call, TimePoint now) {
   if (call.host->liveness.IsSuspected()) return MoveCall(call, now);
   if (call.is_waiting_for_load) {
-    if (now - call.send_time >= options_.slow_load_threshold) {
-      PrefetchAllLayers(now);
-    }
-  } else if (now >= call.hedge_time) {
+    CheckWaitingCall(call, now);
+  } else if (now >= call.hedge_time && now >= load_backlog_deadline_) {
     HedgeCall(call, now);
+  }
+}
+
+void ClusterExpertClient::CheckWaitingCall(const Call& call, TimePoint now) {
+  const ExpertMask cold_experts =
+      GetRequestedExperts(call.requests) &
+      ~call.host->residency[call.layer].warm_experts;
+  const Duration wait_time = now - call.send_time;
+  const bool is_slow = wait_time >= options_.slow_load_threshold;
+  if (is_slow || router_.IsMostOfLayer(cold_experts))
+    PrefetchAllLayers(cold_experts, now);
+  if (is_slow) {
+    load_backlog_deadline_ = std::max(
+        load_backlog_deadline_, now + kBacklogTimePerWaitTime * wait_time);
   }
 }
 
@@ -108,11 +124,13 @@ void ClusterExpertClient::HedgeCall(Call& call, TimePoint now) {
   SendRows(call.batch_id, std::move(missing), {*target}, CallKind::kHedge);
 }
 
-void ClusterExpertClient::PrefetchAllLayers(TimePoint now) {
+void ClusterExpertClient::PrefetchAllLayers(ExpertMask waiting_experts,
+                                            TimePoint now) {
   if (!options_.enable_cold_prefetch || now < next_prefetch_time_) return;
   next_prefetch_time_ = now + kMinPrefetchInterval;
   for (int layer = 0; layer < config_.layer_count; ++layer) {
-    for (const CallTarget& target : router_.RoutePrefetch(layer, now)) {
+    for (const CallTarget& target :
+         router_.RoutePrefetch(layer, waiting_experts, now)) {
       HostConnections::SendControl(
           *target.host,
           {.kind = ExpertControl::Kind::kPrefetch,

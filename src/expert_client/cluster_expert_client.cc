@@ -57,7 +57,7 @@ void ClusterExpertClient::CallExperts(std::shared_ptr<ExpertBatch> batch,
   RowRequests requests = pending.progress.ListAllRows();
   batches_.emplace(batch_id, std::move(pending));
   const std::vector<CallTarget> targets = router_.RouteBatch(
-      layer, GetRequestedExperts(requests), requests.size(), now);
+      layer, GetRequestedExperts(requests), requests.size(), priority, now);
   SendRows(batch_id, std::move(requests), targets, CallKind::kFirst);
   StartTimer();
 }

@@ -102,9 +102,10 @@ class ClusterExpertClient : public ExpertClient {
   void HandleTimer();
   void CountStall(Call& call, TimePoint now);
   void CheckCall(Call& call, TimePoint now);
+  void CheckWaitingCall(const Call& call, TimePoint now);
   void MoveCall(Call& call, TimePoint now);
   void HedgeCall(Call& call, TimePoint now);
-  void PrefetchAllLayers(TimePoint now);
+  void PrefetchAllLayers(ExpertMask waiting_experts, TimePoint now);
   void CheckBatches(TimePoint now);
 
   boost::asio::io_context& event_loop_;
@@ -122,6 +123,8 @@ class ClusterExpertClient : public ExpertClient {
   ByPriority<Duration> network_round_trip_times_{};  // Zero until measured.
   TimePoint last_timer_time_;
   TimePoint next_prefetch_time_;
+  // Until then, calls queue behind the rows that a slow load has held up.
+  TimePoint load_backlog_deadline_;
   std::optional<PeriodicTimer> timer_;  // Runs while anything is pending.
   HostConnections hosts_;
 };

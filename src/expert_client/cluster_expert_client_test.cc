@@ -304,8 +304,8 @@ TEST_F(ClusterExpertClientTest, KeepsSpareWarmWithoutExtraExecutions) {
 
 class SlowLoadTest : public ClusterExpertClientTest {
  protected:
-  // Makes three hosts on which a block takes 0.6 s, and calls one block.
-  void CallColdBlock() {
+  // Makes three hosts on which a block takes 0.6 s, and calls `experts`.
+  void CallColdBlock(ExpertMask experts = 0xf) {
     ExpertHostOptions slow;
     slow.faults.load_bandwidth = 20 * store_.GetExpertByteSize() / 3;
     table_.AddReplicaToAllLayers(AddHost(slow), 1);
@@ -313,7 +313,8 @@ class SlowLoadTest : public ClusterExpertClientTest {
     AddHost(slow);
     options_.enable_hedging = true;
     StartClient();
-    const std::array batches = {StartBatch(0, 9, 0xf), StartBatch(0, 9, 0xf)};
+    const std::array batches = {StartBatch(0, 9, experts),
+                                StartBatch(0, 9, experts)};
     for (const auto& batch : batches) EXPECT_OK(WaitForBatch(batch));
   }
 
@@ -338,10 +339,17 @@ TEST_F(SlowLoadTest, WaitingStartsMoreLoadsWithoutLoadAwareness) {
 
 TEST_F(SlowLoadTest, WaitingStartsAllLayersOnTheirReplicasOnly) {
   options_.enable_cold_prefetch = true;
+  CallColdBlock(kAllExperts);
+
+  WaitUntil([&] { return CountLoads(0) == 24 * 16; });
+  EXPECT_EQ(CountLoads(1) + CountLoads(2), 0);
+}
+
+TEST_F(SlowLoadTest, WaitingForFewBlocksStartsNoLayerWithoutHistory) {
+  options_.enable_cold_prefetch = true;
   CallColdBlock();
 
-  WaitUntil([&] { return CountLoads(0) == 1 + 23 * 16; });
-  EXPECT_EQ(CountLoads(1) + CountLoads(2), 0);
+  EXPECT_EQ(CountLoads(0), 1);
 }
 
 }  // namespace

@@ -24,6 +24,11 @@ struct ExpertClientOptions {
   // Adjusts the table's weights by observed latency and outstanding calls.
   bool enable_load_balancing = true;
 
+  // Divides a batch's experts among its layer's replicas if one host would need
+  // longer than `split_threshold` to read their weights from memory.
+  bool enable_splitting = true;
+  Duration split_threshold = std::chrono::milliseconds(1);
+
   bool enable_keep_warm = true;
   // Rows per second of a layer above which all of its replicas get real calls.
   double keep_warm_rate = 50;

@@ -38,6 +38,7 @@ void HostConnections::UpdateTable(const wire::ClusterTable& table) {
     Host& host = entry->second;
     host.address = member.address();
     host.machine = member.machine();
+    host.thread_count = std::max(member.thread_count(), 1);
     host.member_state = member.state();
     if (is_new) Connect(host);
     member_hosts.push_back(&host);

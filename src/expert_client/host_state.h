@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/priority.h"
 #include "expert_client/ejection_policy.h"
 #include "expert_client/liveness_monitor.h"
 #include "expert_rpc/expert_messages.h"
@@ -34,6 +35,7 @@ struct HostState {
 
   std::string address;
   std::string machine;
+  int thread_count = 1;
   bool is_connected = false;
   // Until then, rows wait for the first connection instead of waking the same
   // blocks on another host.
@@ -45,7 +47,7 @@ struct HostState {
   // By layer: the blocks called in the layer's current LayerActivity period.
   std::vector<ExpertMask> called_blocks;
   // By layer: the rows that its weight has earned it, less those that it got.
-  std::vector<double> row_deficits;
+  std::vector<ByPriority<double>> row_deficits;
 };
 
 }  // namespace moeserve

@@ -6,7 +6,8 @@
 #include <cstdint>
 
 #include "base/clock.h"
-#include "expert_rpc/expert_mask.h"
+#include "base/priority.h"
+#include "model/config.h"
 
 namespace moeserve {
 
@@ -15,7 +16,8 @@ class LayerActivity {
  public:
   static constexpr Duration kPeriod = std::chrono::seconds(10);
 
-  void RecordBatch(int row_count, ExpertMask experts, TimePoint now) {
+  void RecordBatch(int row_count, ExpertMask experts, Priority priority,
+                   TimePoint now) {
     if (now - start_time_ >= kPeriod) {
       previous_ = current_;
       if (now - start_time_ >= 2 * kPeriod) previous_.row_count = 0;
@@ -24,6 +26,7 @@ class LayerActivity {
     }
     current_.row_count += row_count;
     current_.experts |= experts;
+    current_.has_background_batch |= priority == Priority::kBackground;
   }
 
   // Returns rows per second, as of the last RecordBatch().
@@ -32,11 +35,15 @@ class LayerActivity {
            ToSeconds(kPeriod);
   }
 
+  // Covers the last two periods that had calls.
+  bool HasBackgroundBatches() const {
+    return current_.has_background_batch || previous_.has_background_batch;
+  }
+
   // Returns the experts of the last two periods that had calls, however long
-  // ago; all experts if there were none.
-  ExpertMask GetLikelyExperts() const {
-    const ExpertMask experts = current_.experts | previous_.experts;
-    return experts != 0 ? experts : kAllExperts;
+  // ago.
+  ExpertMask GetRecentExperts() const {
+    return current_.experts | previous_.experts;
   }
 
   TimePoint period_start_time() const { return start_time_; }
@@ -45,6 +52,7 @@ class LayerActivity {
   struct Period {
     int64_t row_count = 0;
     ExpertMask experts = 0;
+    bool has_background_batch = false;
   };
 
   TimePoint start_time_;

@@ -1,10 +1,15 @@
 #include "expert_client/replica_router.h"
 
 #include <algorithm>
+#include <bit>
+#include <cmath>
+#include <numbers>
 #include <tuple>
 #include <utility>
 
 #include "cluster/cluster_table.h"
+#include "kernels/instruction_set.h"
+#include "model/tensor_specs.h"
 
 namespace moeserve {
 namespace {
@@ -25,6 +30,8 @@ bool IsUsable(const HostState& host, TimePoint now) {
 ReplicaRouter::ReplicaRouter(const ModelConfig& config,
                              const ExpertClientOptions& options)
     : expert_count_(config.expert_count),
+      expert_streaming_seconds_(GetExpertTensorByteSize(config) /
+                                kNominalMemoryBytesPerSecond),
       options_(options),
       activity_(config.layer_count) {}
 
@@ -36,20 +43,37 @@ void ReplicaRouter::UpdateTable(const wire::ClusterTable& table,
 
 std::vector<CallTarget> ReplicaRouter::RouteBatch(int layer, ExpertMask experts,
                                                   int row_count,
+                                                  Priority priority,
                                                   TimePoint now) {
   LayerActivity& activity = activity_[layer];
   const TimePoint period_start_time = activity.period_start_time();
-  activity.RecordBatch(row_count, experts, now);
+  activity.RecordBatch(row_count, experts, priority, now);
   if (activity.period_start_time() != period_start_time) {
     for (HostState* host : hosts_) {
       if (host != nullptr) host->called_blocks[layer] = 0;
     }
   }
-  std::vector<CallTarget> targets = RouteRetry(layer, experts, now);
-  UpdateRowDeficits(layer, row_count, now);
-  if (options_.enable_keep_warm &&
-      activity.GetRowRate() >= options_.keep_warm_rate) {
-    AddKeepWarmTargets(layer, targets, now);
+  const std::vector<Candidate> replicas = ListReplicas(layer, now, priority);
+  std::vector<CallTarget> targets =
+      AssignExperts(layer, experts, replicas, now);
+  if (replicas.size() > 1) {
+    std::vector<Candidate> serving = replicas;
+    std::erase_if(serving, [&](const Candidate& replica) {
+      return replica.weight == 0 || IsDegraded(*replica.host, now);
+    });
+    if (serving.size() > 1 && targets.size() == 1 &&
+        ShouldSplit(targets[0], row_count)) {
+      targets = SplitTarget(layer, targets[0], serving);
+    } else {
+      UpdateRowDeficits(layer, row_count, priority, serving);
+    }
+    // A second message delays a batch, so decoding pays only without prefill.
+    if (options_.enable_keep_warm &&
+        activity.GetRowRate() >= options_.keep_warm_rate &&
+        (priority == Priority::kBackground ||
+         !activity.HasBackgroundBatches())) {
+      AddKeepWarmTarget(layer, replicas, targets, now);
+    }
   }
   for (const CallTarget& target : targets) {
     target.host->called_blocks[layer] |=
@@ -60,6 +84,12 @@ std::vector<CallTarget> ReplicaRouter::RouteBatch(int layer, ExpertMask experts,
 
 std::vector<CallTarget> ReplicaRouter::RouteRetry(int layer, ExpertMask experts,
                                                   TimePoint now) const {
+  return AssignExperts(layer, experts, ListReplicas(layer, now), now);
+}
+
+std::vector<CallTarget> ReplicaRouter::AssignExperts(
+    int layer, ExpertMask experts, const std::vector<Candidate>& replicas,
+    TimePoint now) const {
   std::vector<CallTarget> targets;
   const auto assign = [&](const std::vector<Candidate>& candidates) {
     for (const Candidate& candidate : candidates) {
@@ -77,7 +107,7 @@ std::vector<CallTarget> ReplicaRouter::RouteRetry(int layer, ExpertMask experts,
                                        : ColdPolicy::kLoadAndWait});
     }
   };
-  assign(ListReplicas(layer, now));
+  assign(replicas);
   if (experts != 0) assign(ListFallbacks(layer, now));
   return targets;
 }
@@ -134,10 +164,17 @@ std::vector<CallTarget> ReplicaRouter::RouteHedge(
   return targets;
 }
 
+bool ReplicaRouter::IsMostOfLayer(ExpertMask experts) const {
+  return 2 * std::popcount(experts) > expert_count_;
+}
+
 std::vector<CallTarget> ReplicaRouter::RoutePrefetch(int layer,
+                                                     ExpertMask waiting_experts,
                                                      TimePoint now) const {
-  const ExpertMask likely =
-      activity_[layer].GetLikelyExperts() & MakeLayerMask(expert_count_);
+  const ExpertMask likely = IsMostOfLayer(ExpandToBlocks(
+                                waiting_experts, block_size(), expert_count_))
+                                ? MakeLayerMask(expert_count_)
+                                : activity_[layer].GetRecentExperts();
   std::vector<CallTarget> targets;
   ExpertMask remaining = likely;
   for (const auto& [host, experts, weight] : ListReplicas(layer, now)) {
@@ -151,7 +188,7 @@ std::vector<CallTarget> ReplicaRouter::RoutePrefetch(int layer,
 }
 
 std::vector<ReplicaRouter::Candidate> ReplicaRouter::ListReplicas(
-    int layer, TimePoint now) const {
+    int layer, TimePoint now, Priority priority) const {
   std::vector<Candidate> replicas;
   if (layer >= table_.layers_size()) return replicas;
   for (const wire::Replica& replica : table_.layers(layer).replicas()) {
@@ -171,7 +208,7 @@ std::vector<ReplicaRouter::Candidate> ReplicaRouter::ListReplicas(
     return std::tuple(IsDegraded(host, now), is_spare,
                       is_spare ? 0
                                : call_penalty * host.outstanding_call_count -
-                                     host.row_deficits[layer]);
+                                     host.row_deficits[layer][priority]);
   });
   return replicas;
 }
@@ -209,25 +246,72 @@ double ReplicaRouter::GetEffectiveWeight(const Candidate& replica) const {
 
 // Weighted round robin, counted in rows. A replica competes with those that
 // hold all of its experts, so a replica of hot blocks gets its share of those.
-void ReplicaRouter::UpdateRowDeficits(int layer, int row_count, TimePoint now) {
-  std::vector<Candidate> replicas = ListReplicas(layer, now);
-  std::erase_if(replicas, [&](const Candidate& replica) {
-    return replica.weight == 0 || IsDegraded(*replica.host, now);
-  });
-  for (const Candidate& replica : replicas) {
+// A decode row costs several prefill rows, so each priority has its own count.
+void ReplicaRouter::UpdateRowDeficits(int layer, int row_count,
+                                      Priority priority,
+                                      const std::vector<Candidate>& serving) {
+  for (const Candidate& replica : serving) {
     double total_weight = 0;
     const HostState* chosen_host = nullptr;
-    for (const Candidate& competitor : replicas) {
+    for (const Candidate& competitor : serving) {
       if (!IsSubset(replica.experts, competitor.experts)) continue;
       total_weight += GetEffectiveWeight(competitor);
       if (chosen_host == nullptr) chosen_host = competitor.host;
     }
     const double share = GetEffectiveWeight(replica) / total_weight;
-    double& deficit = replica.host->row_deficits[layer];
+    double& deficit = replica.host->row_deficits[layer][priority];
     deficit = std::clamp(
         deficit + row_count * (share - (chosen_host == replica.host)),
         -kMaxRowDeficit, kMaxRowDeficit);
   }
+}
+
+// A batch whose rows cost more than its weights is not split: the additional
+// bytes grow with the rows.
+bool ReplicaRouter::ShouldSplit(const CallTarget& target, int row_count) const {
+  const int expert_count = std::popcount(target.experts);
+  return options_.enable_splitting &&
+         row_count * kExpertsPerToken <
+             kWeightStreamingRowCount * expert_count &&
+         expert_count * expert_streaming_seconds_ / target.host->thread_count >
+             ToSeconds(options_.split_threshold);
+}
+
+// Gives each expert to a replica on which it is warm, in proportion to their
+// weights. Steps of the golden ratio divide each batch evenly, and do not tie
+// an expert, which may be a hot one, to a replica.
+std::vector<CallTarget> ReplicaRouter::SplitTarget(
+    int layer, const CallTarget& target,
+    const std::vector<Candidate>& serving) {
+  std::vector<CallTarget> targets;
+  for (const Candidate& replica : serving)
+    targets.push_back({replica.host, 0, ColdPolicy::kLoadAndRefuse});
+  ForEachExpert(target.experts, [&](int expert) {
+    const ExpertMask mask = MakeExpertMask(expert);
+    const auto get_weight = [&](const Candidate& replica) {
+      const bool is_eligible =
+          replica.host == target.host ||
+          (replica.experts & replica.host->residency[layer].warm_experts &
+           mask) != 0;
+      return is_eligible ? GetEffectiveWeight(replica) : 0;
+    };
+    double total_weight = 0;
+    for (const Candidate& replica : serving)
+      total_weight += get_weight(replica);
+    split_phase_ = std::fmod(split_phase_ + std::numbers::phi, 1);
+    double position = split_phase_ * total_weight;
+    size_t index = 0;
+    while (index + 1 < serving.size() &&
+           (position -= get_weight(serving[index])) >= 0)
+      ++index;
+    targets[index].experts |= mask;
+  });
+  for (CallTarget& part : targets) {
+    if (part.host == target.host) part.cold_policy = target.cold_policy;
+  }
+  std::erase_if(targets,
+                [](const CallTarget& part) { return part.experts == 0; });
+  return targets;
 }
 
 ExpertMask ReplicaRouter::GetWarmExpertsOnOtherHosts(
@@ -240,17 +324,23 @@ ExpertMask ReplicaRouter::GetWarmExpertsOnOtherHosts(
   return warm;
 }
 
-// Moves warm experts to the replicas that have had no call for their blocks in
+// Moves warm experts to one replica that has had no call for their blocks in
 // this period. A replica that has gone cold reloads and refuses, so the rows
 // lose a round trip but never wait on the load.
-void ReplicaRouter::AddKeepWarmTargets(int layer,
-                                       std::vector<CallTarget>& targets,
-                                       TimePoint now) const {
-  const size_t owner_count = targets.size();
-  for (const auto& [host, experts, weight] : ListReplicas(layer, now)) {
-    if (!host->IsResponsive() || IsDegraded(*host, now)) continue;
+void ReplicaRouter::AddKeepWarmTarget(int layer,
+                                      const std::vector<Candidate>& replicas,
+                                      std::vector<CallTarget>& targets,
+                                      TimePoint now) const {
+  double total_weight = 0;
+  for (const Candidate& replica : replicas) total_weight += replica.weight;
+  for (const auto& [host, experts, weight] : replicas) {
+    const bool has_enough_calls =
+        weight > 0 && weight * activity_[layer].GetRowRate() >=
+                          total_weight * options_.keep_warm_rate;
+    if (has_enough_calls || !host->IsResponsive() || IsDegraded(*host, now))
+      continue;
     ExpertMask moved = 0;
-    for (CallTarget& owner : std::span(targets).first(owner_count)) {
+    for (CallTarget& owner : targets) {
       if (owner.host == host) continue;
       const ExpertMask uncalled = owner.experts & experts &
                                   owner.host->residency[layer].warm_experts &
@@ -258,11 +348,12 @@ void ReplicaRouter::AddKeepWarmTargets(int layer,
       owner.experts &= ~uncalled;
       moved |= uncalled;
     }
-    if (moved != 0)
-      targets.push_back({host, moved, ColdPolicy::kLoadAndRefuse});
+    if (moved == 0) continue;
+    std::erase_if(targets,
+                  [](const CallTarget& target) { return target.experts == 0; });
+    targets.push_back({host, moved, ColdPolicy::kLoadAndRefuse});
+    return;
   }
-  std::erase_if(targets,
-                [](const CallTarget& target) { return target.experts == 0; });
 }
 
 }  // namespace moeserve

@@ -32,9 +32,11 @@ class ReplicaRouter {
                    std::vector<HostState*> hosts);
   int block_size() const { return table_.block_size(); }
 
-  // Routes a new batch: like RouteRetry(), but it also keeps replicas warm.
+  // Routes a new batch: like RouteRetry(), but it also keeps replicas warm, and
+  // divides the experts among the replicas if one would stream them too slowly.
   std::vector<CallTarget> RouteBatch(int layer, ExpertMask experts,
-                                     int row_count, TimePoint now);
+                                     int row_count, Priority priority,
+                                     TimePoint now);
 
   // Gives each expert to one host: the replica that is furthest behind its
   // weight, else a spare, else an ejected or stalled replica, else a fallback
@@ -53,8 +55,14 @@ class ReplicaRouter {
       int layer, std::span<const HostState* const> tried_hosts,
       TimePoint now) const;
 
-  // Returns the likely experts of `layer` on the hosts that would get them.
-  std::vector<CallTarget> RoutePrefetch(int layer, TimePoint now) const;
+  // Returns whether `experts` are more than half of a layer. Other layers then
+  // need most of theirs too.
+  bool IsMostOfLayer(ExpertMask experts) const;
+
+  // Returns the likely experts of `layer` on the hosts that would get them,
+  // given that a call of another layer waits for `waiting_experts`.
+  std::vector<CallTarget> RoutePrefetch(int layer, ExpertMask waiting_experts,
+                                        TimePoint now) const;
 
  private:
   struct Candidate {
@@ -64,21 +72,32 @@ class ReplicaRouter {
   };
 
   // Both list usable hosts in order of preference.
-  std::vector<Candidate> ListReplicas(int layer, TimePoint now) const;
+  std::vector<Candidate> ListReplicas(
+      int layer, TimePoint now, Priority priority = Priority::kUrgent) const;
   std::vector<Candidate> ListFallbacks(int layer, TimePoint now) const;
   bool IsDegraded(const HostState& host, TimePoint now) const;
   double GetEffectiveWeight(const Candidate& replica) const;
-  void UpdateRowDeficits(int layer, int row_count, TimePoint now);
+  std::vector<CallTarget> AssignExperts(int layer, ExpertMask experts,
+                                        const std::vector<Candidate>& replicas,
+                                        TimePoint now) const;
+  // `serving` are the replicas of positive weight that are not degraded.
+  void UpdateRowDeficits(int layer, int row_count, Priority priority,
+                         const std::vector<Candidate>& serving);
+  bool ShouldSplit(const CallTarget& target, int row_count) const;
+  std::vector<CallTarget> SplitTarget(int layer, const CallTarget& target,
+                                      const std::vector<Candidate>& serving);
   ExpertMask GetWarmExpertsOnOtherHosts(int layer,
                                         const HostState* excluded) const;
-  void AddKeepWarmTargets(int layer, std::vector<CallTarget>& targets,
-                          TimePoint now) const;
+  void AddKeepWarmTarget(int layer, const std::vector<Candidate>& replicas,
+                         std::vector<CallTarget>& targets, TimePoint now) const;
 
   const int expert_count_;
+  const double expert_streaming_seconds_;  // With one thread.
   const ExpertClientOptions options_;
   wire::ClusterTable table_;
   std::vector<HostState*> hosts_;        // By member index.
   std::vector<LayerActivity> activity_;  // By layer.
+  double split_phase_ = 0;               // In [0, 1).
 };
 
 }  // namespace moeserve

@@ -19,7 +19,7 @@ struct FaultInjectionOptions {
 
 struct ExpertHostOptions {
   ThreadOptions threads;
-  int load_thread_count = 8;
+  int load_thread_count = 24;
   Duration idle_timeout = std::chrono::seconds(60);
   size_t memory_budget = 0;  // Bytes of expert weights; 0 is no limit.
   // Bytes of unanswered calls. Those that wait on loads may use half.

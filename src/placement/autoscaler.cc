@@ -91,6 +91,14 @@ ScalingDecision Autoscaler::Update(const LoadSample& sample, TimePoint now) {
   return decision;
 }
 
+bool Autoscaler::ShouldReleaseEarly(const LoadSample& sample,
+                                    TimePoint now) const {
+  return options_.enable_early_release && now >= load_deadline_ &&
+         sample.model_load_time > Duration::zero() &&
+         sample.resident_copy_count * sample.model_load_time <=
+             options_.max_early_reload_time;
+}
+
 void Autoscaler::Adopt(const ScalingDecision& decision, TimePoint now) {
   const TimePoint deadline = now + options_.scale_down_delay;
   adopted_host_count_ = decision.active_host_count;

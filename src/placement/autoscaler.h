@@ -31,6 +31,11 @@ struct AutoscalerOptions {
   // more hosts, if that makes the reload of one host's blocks fast enough.
   Duration max_reload_time = std::chrono::milliseconds(300);
   double max_stalled_call_fraction = 0.0002;  // Stalls 0.5% of tokens.
+  // Unless the cluster is under load, blocks are released ahead of their idle
+  // timeout if one host could reload all resident ones in this time. See
+  // journal/early-release.md.
+  bool enable_early_release = true;
+  Duration max_early_reload_time = std::chrono::seconds(1);
 };
 
 // Recent averages over the whole cluster.
@@ -48,6 +53,7 @@ struct LoadSample {
   int available_host_count = 0;
   // The time that one host needs to load all experts; zero if unknown.
   Duration model_load_time{};
+  double resident_copy_count = 0;  // Of all experts.
 };
 
 struct ScalingDecision {
@@ -85,6 +91,9 @@ class Autoscaler {
   Autoscaler(const AutoscalerOptions& options, int layer_count);
 
   ScalingDecision Update(const LoadSample& sample, TimePoint now);
+
+  // Returns whether idle blocks are cheaper to reload than to keep.
+  bool ShouldReleaseEarly(const LoadSample& sample, TimePoint now) const;
 
   // Scales no lower than `decision` for the scale-down delay. A new leader
   // calls this with what its predecessor's placement implies.

@@ -74,6 +74,21 @@ TEST_F(AutoscalerTest, PrefersMoreHostsToSparesWhenReloadsAreSlow) {
   EXPECT_TRUE(Advance(1s, sample).needs_spares);
 }
 
+TEST_F(AutoscalerTest, ReleasesEarlyOnlyWithoutLoadAndIfReloadsAreFast) {
+  LoadSample sample{.model_load_time = 4s, .resident_copy_count = 0.2};
+  EXPECT_TRUE(autoscaler_.ShouldReleaseEarly(sample, now_));
+  Advance(1s, MakeSample(0.5, 0.1));
+  Advance(70s, sample);
+  EXPECT_FALSE(autoscaler_.ShouldReleaseEarly(sample, now_));
+  Advance(10s, sample);
+  EXPECT_TRUE(autoscaler_.ShouldReleaseEarly(sample, now_));
+
+  sample.resident_copy_count = 0.3;
+  EXPECT_FALSE(autoscaler_.ShouldReleaseEarly(sample, now_));
+  sample.model_load_time = {};
+  EXPECT_FALSE(autoscaler_.ShouldReleaseEarly(sample, now_));
+}
+
 TEST_F(AutoscalerTest, SettlesUnderNoise) {
   std::mt19937 random(1);
   const auto advance_with_noise = [&] {

@@ -45,6 +45,7 @@ class LayerAssigner {
   };
 
   std::vector<ExistingReplica> ListExistingReplicas(const Placement& current);
+  double GetAssignableLoad(int layer, int host) const;
   int SelectHost(int layer) const;
   bool CanSplitLayer() const;
   void Assign(int layer, int host, double load);
@@ -118,7 +119,7 @@ void LayerAssigner::KeepExistingReplicas(const Placement& current) {
     for (const bool may_split : {false, true}) {
       for (const auto& [layer, host, priority] : replicas) {
         const HostState& state = hosts_[host];
-        const double load = unassigned_loads_[layer];
+        const double load = GetAssignableLoad(layer, host);
         if ((priority > 0) != is_serving || load == 0 ||
             state.used_slot_count >= state.slot_count) {
           continue;
@@ -144,15 +145,28 @@ void LayerAssigner::AssignRemainingLoad() {
     const int layer = largest - unassigned_loads_.begin();
     const int host = SelectHost(layer);
     const HostState& state = hosts_[host];
+    const double load = GetAssignableLoad(layer, host);
     // A host that is nearly full takes as much as the tolerance allows.
     const double tolerance = kOverloadTolerance * state.fair_share;
     const double free_capacity = state.GetFreeCapacity();
     const double part =
         free_capacity > tolerance ? free_capacity : free_capacity + tolerance;
     const bool should_split =
-        !state.CanFit(*largest) && CanSplitLayer() && part > tolerance / 2;
-    Assign(layer, host, should_split ? part : *largest);
+        !state.CanFit(load) && CanSplitLayer() && part > tolerance / 2;
+    Assign(layer, host, should_split ? part : load);
   }
+}
+
+// Returns the unassigned load, limited so that the layer gets its minimum
+// number of replicas.
+double LayerAssigner::GetAssignableLoad(int layer, int host) const {
+  const int missing_count =
+      std::min<int>(problem_.min_replica_count, hosts_.size()) -
+      placement_[layer].size();
+  if (missing_count <= 0 || !problem_.may_replicate)
+    return unassigned_loads_[layer];
+  if (FindReplica(placement_[layer], problem_.hosts[host].address)) return 0;
+  return unassigned_loads_[layer] / (CanSplitLayer() ? missing_count : 1);
 }
 
 // Prefers a host with memory for the layer, then the least loaded. Ties go to
@@ -171,7 +185,8 @@ int LayerAssigner::SelectHost(int layer) const {
         CanSplitLayer()
             ? -state.GetFreeCapacity()
             : (state.load + unassigned_loads_[layer]) / state.fair_share;
-    return std::tuple(memory_pressure, std::round(load_cost * 1e6),
+    return std::tuple(GetAssignableLoad(layer, host) == 0, memory_pressure,
+                      std::round(load_cost * 1e6),
                       GetFallbackRank(description.address, layer));
   };
   int best_host = 0;
@@ -197,11 +212,12 @@ void LayerAssigner::Assign(int layer, int host, double load) {
     replicas.push_back({address, problem_.layout.GetLayerMask(), 0});
     replica = replicas.end() - 1;
     ++hosts_[host].used_slot_count;
+    --surplus_slot_count_;
   }
   replica->weight += load / layer_loads_[layer];
   hosts_[host].load += load;
   unassigned_loads_[layer] -= load;
-  if (unassigned_loads_[layer] > 0) --surplus_slot_count_;
+  if (unassigned_loads_[layer] == 0) ++surplus_slot_count_;
 }
 
 Placement LayerAssigner::TakePlacement() {

@@ -160,6 +160,9 @@ bool IsClearlyBetter(const PlacementProblem& problem,
   if (candidate.over_budget_bytes != current.over_budget_bytes) {
     return candidate.over_budget_bytes < current.over_budget_bytes;
   }
+  if (candidate.missing_replica_count != current.missing_replica_count) {
+    return candidate.missing_replica_count < current.missing_replica_count;
+  }
   if (!problem.may_replicate &&
       candidate.serving_bytes < current.serving_bytes) {
     return true;
@@ -242,6 +245,12 @@ PlacementQuality EvaluatePlacement(const PlacementProblem& problem,
     for (const Replica& replica : replicas) {
       quality.is_complete &=
           replica.is_spare() || usage.Find(replica.host) != nullptr;
+    }
+    if (problem.may_replicate) {
+      quality.missing_replica_count += std::max<int>(
+          problem.min_replica_count -
+              std::ranges::count_if(replicas, std::not_fn(&Replica::is_spare)),
+          0);
     }
   }
   double total_load = 0;

@@ -68,6 +68,30 @@ TEST(PlacementPlannerTest, BalancesEveryHostCountWithFewReplicas) {
   }
 }
 
+TEST(PlacementPlannerTest, GivesEachLayerMinimumReplicaCountOnlyUnderLoad) {
+  for (const int min_replica_count : {2, 3}) {
+    for (int host_count = 1; host_count <= 60; ++host_count) {
+      SCOPED_TRACE(host_count);
+      PlacementProblem problem = MakeProblem(host_count);
+      const Placement before = PlanPlacement(problem, kEmptyPlacement);
+      problem.min_replica_count = min_replica_count;
+
+      const Placement placement = PlanPlacement(problem, before);
+
+      for (const LayerReplicas& replicas : placement) {
+        EXPECT_GE(replicas.size(), std::min(min_replica_count, host_count));
+      }
+      EXPECT_LE(EvaluatePlacement(problem, placement).imbalance, 1.08);
+      EXPECT_LT(CountReplicas(placement),
+                min_replica_count * kLayout.layer_count + host_count);
+      EXPECT_EQ(PlanPlacement(problem, placement), placement);
+      problem.may_replicate = false;
+      EXPECT_EQ(CountReplicas(PlanPlacement(problem, placement)),
+                kLayout.layer_count);
+    }
+  }
+}
+
 TEST(PlacementPlannerTest, StaysBalancedAndSettlesUnderRandomHostChanges) {
   std::mt19937 random(2);
   Placement placement = kEmptyPlacement;

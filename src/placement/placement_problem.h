@@ -46,6 +46,9 @@ struct PlacementProblem {
   // If false, each block gets one serving replica, even if hosts then differ in
   // load.
   bool may_replicate = false;
+  // If `may_replicate`, each layer's load is divided among at least this many
+  // hosts, as far as they exist and have memory.
+  int min_replica_count = 1;
   // Every layer gets a full copy on a second machine, or else a second host.
   bool needs_spares = false;
 };

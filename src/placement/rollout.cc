@@ -142,7 +142,8 @@ void Rollout::AddReleases(int layer, TimePoint now,
     const ExpertTracker::HostLayer& state = host.layers[layer];
     if (state.resident == 0) continue;
     const Replica* replica = FindReplica(published_[layer], address);
-    const ExpertMask listed = replica == nullptr ? 0 : replica->experts;
+    const ExpertMask listed =
+        replica == nullptr || releases_early_ ? 0 : replica->experts;
     if ((state.resident & ~listed) == 0) continue;
     const ExpertMask kept = layout_.GetBlocksOf(
         listed | state.loading |

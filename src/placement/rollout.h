@@ -29,6 +29,12 @@ class Rollout {
   // Publishes `placement` without a transition.
   void Adopt(const Placement& placement, TimePoint now);
 
+  // While set, blocks of listed replicas are released like those of unlisted
+  // copies: a few seconds after their last call, not an idle timeout.
+  void set_releases_early(bool releases_early) {
+    releases_early_ = releases_early;
+  }
+
   // Switches the layers that are ready, and those that the hosts in
   // `live_hosts` cannot serve otherwise.
   Directives Advance(const absl::flat_hash_set<std::string>& live_hosts,
@@ -51,6 +57,7 @@ class Rollout {
 
   BlockLayout layout_;
   const ExpertTracker& tracker_;
+  bool releases_early_ = false;
   Placement published_;
   Placement target_;
   std::vector<TimePoint> change_times_;  // Of each layer's target or replicas.

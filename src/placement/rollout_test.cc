@@ -111,5 +111,16 @@ TEST_F(RolloutTest, ReleasesUnlistedBlocksUnlessRecentlyLoadedOrCalled) {
   EXPECT_EQ(directive.release(0).experts(), 0xff & ~kFirstBlock);
 }
 
+TEST_F(RolloutTest, ReleasesListedBlocksEarlyOnlyAnIdleTimeoutAfterTheirLoad) {
+  rollout_.set_releases_early(true);
+  EXPECT_TRUE(Advance(59s).empty());
+  Report("old", 0xff, /*call_count=*/2);
+
+  EXPECT_EQ(Advance(1s).at("old").release(0).experts(), 0xff & ~kFirstBlock);
+  EXPECT_EQ(Advance(1s).at("old").release(0).experts(), 0xff);
+  rollout_.set_releases_early(false);
+  EXPECT_TRUE(Advance(1s).empty());
+}
+
 }  // namespace
 }  // namespace moeserve

@@ -87,25 +87,22 @@ absl::Status RunColdStampede(ScenarioRunner& runner) {
 }
 
 absl::Status RunColdStart(ScenarioRunner& runner) {
-  const auto measure =
-      [&](const std::string& name,
-          const ClusterSpec& cluster) -> absl::StatusOr<double> {
+  const std::vector<std::tuple<std::string, ClusterSpec, double>> variants = {
+      {"standard", {.preset = "standard"}, 1},
+      {"slow loads, defense off",
+       kSlowLoadCluster.With({"--orchestrator-flag=--no-cold-prefetch"}), 5},
+      {"slow loads, defense on", kSlowLoadCluster, 5}};
+  for (const auto& [name, cluster, limit_s] : variants) {
+    if (!runner.IsSelected(name)) continue;
     ASSIGN_OR_RETURN(const CaseResult result,
                      runner.RunCase(BuildColdStartCase(runner, name, cluster)));
-    return GetFirstTokenSeconds(result);
-  };
-  ASSIGN_OR_RETURN(const double standard_s,
-                   measure("standard", {.preset = "standard"}));
-  ASSIGN_OR_RETURN(const double undefended_s,
-                   measure("slow loads, defense off",
-                           kSlowLoadCluster.With(
-                               {"--orchestrator-flag=--no-cold-prefetch"})));
-  ASSIGN_OR_RETURN(const double defended_s,
-                   measure("slow loads, defense on", kSlowLoadCluster));
-  runner.ExpectAtMost("first token on standard, s", standard_s, 1);
-  runner.ExpectAtLeast("first token with slow loads, defense off, s",
-                       undefended_s, 5);
-  runner.ExpectAtMost("first token with slow loads, s", defended_s, 5);
+    const std::string target = name + ": first token, s";
+    if (name.ends_with("off")) {
+      runner.ExpectAtLeast(target, GetFirstTokenSeconds(result), limit_s);
+    } else {
+      runner.ExpectAtMost(target, GetFirstTokenSeconds(result), limit_s);
+    }
+  }
   return absl::OkStatus();
 }
 
