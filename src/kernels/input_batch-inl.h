@@ -38,9 +38,8 @@ inline constexpr int kRunStride = 16;
 // Values that were removed from a row, because a 16-bit sum could overflow with
 // them. A tile adds their products separately.
 struct Outlier {
-  int32_t group;  // Only one byte of each pair is not 0.
-  uint16_t row;
-  uint16_t column;
+  uint32_t group;  // Only one byte of each pair is not 0.
+  int32_t column;
 };
 
 class InputBatch {
@@ -75,9 +74,9 @@ class InputBatch {
   }
 
   int8_t* GetRow(int row) const { return values_ + row * row_stride_; }
-  std::span<const Outlier> GetOutliers(int first_row, int row_count) const {
-    return {outliers_ + outlier_begins_[first_row],
-            outliers_ + outlier_begins_[first_row + row_count]};
+  std::span<const Outlier> GetOutliers(int row) const {
+    return {outliers_ + outlier_begins_[row],
+            outliers_ + outlier_begins_[row + 1]};
   }
 
   int row_count() const { return row_count_; }
@@ -125,20 +124,16 @@ class InputBatch {
         const int column = begin + std::countr_zero(lanes) * kGroupSize;
         uint32_t group = 0;
         std::memcpy(&group, values + column, kGroupSize);
-        *outlier++ = MakeOutlier(group & kOddBytes, row, column);
+        *outlier++ = {group & kOddBytes, column};
         group &= ~kOddBytes;
         if constexpr (kRunLength > 1) {
-          *outlier++ = MakeOutlier(group, row, column);
+          *outlier++ = {group, column};
           group = 0;
         }
         std::memcpy(values + column, &group, kGroupSize);
       }
     }
     outlier_begins_[row + 1] = outlier - outliers_;
-  }
-
-  static Outlier MakeOutlier(int32_t group, uint16_t row, uint16_t column) {
-    return {group, row, column};
   }
 #endif
 

@@ -74,9 +74,9 @@ double GetNominalMacsPerSecond() {
     case HWY_AVX3_DL:
       return 255e9;
     case HWY_AVX3:
-      return 100e9;
+      return 125e9;
     case HWY_AVX2:
-      return 50e9;
+      return 65e9;
     default:
       return 25e9;
   }

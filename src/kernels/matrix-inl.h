@@ -20,10 +20,12 @@
 HWY_BEFORE_NAMESPACE();
 namespace moeserve::HWY_NAMESPACE {
 
-// The sums of a tile fill three quarters of the registers. The oldest targets
+// The sums of a tile fill most registers. The oldest targets
 // have small tiles, which compile faster.
 inline constexpr int kPanelTileVectorCount = HWY_TARGET <= HWY_AVX3 ? 4 : 2;
-inline constexpr int kMaxPassRowCount = HWY_TARGET <= HWY_AVX2 ? 6 : 3;
+inline constexpr int kMaxPassRowCount = HWY_TARGET <= HWY_AVX3   ? 6
+                                        : HWY_TARGET == HWY_AVX2 ? 5
+                                                                 : 3;
 inline constexpr int kPanelTileWidth = kPanelTileVectorCount * kLaneCount;
 
 // Returns the first panel row of a tile's `vector`, relative to the tile's
@@ -42,6 +44,13 @@ HWY_INLINE void PrefetchStep(PrefetchRange& range) {
   for (int i = 0; i < kPanelTileWidth * kGroupSize; i += kCacheLineSize)
     __builtin_prefetch(range.address + i);
   range.address += range.step_size;
+}
+
+// Keeps GCC from splitting `pointer` into parts that it adds for each access.
+template <typename T>
+HWY_INLINE T* KeepInRegister(T* pointer) {
+  asm("" : "+r"(pointer));
+  return pointer;
 }
 
 HWY_INLINE Integers BroadcastGroup(const int8_t* values) {
@@ -73,8 +82,18 @@ HWY_INLINE Integers AddWordPairs(Words words, Integers sums) {
 }
 
 HWY_INLINE void AddProducts(Integers weights, Integers values, Integers& sums) {
+#if HWY_TARGET == HWY_SSE4
   sums = AddWordPairs(MultiplyPairs(weights, values), sums);
   KeepOrder(sums);
+#else
+  // With intrinsics, GCC 12 copies each sum in each step.
+  auto products = MultiplyPairs(weights, values).raw;
+  auto result = sums.raw;
+  asm("vpmaddwd %2, %1, %1; vpaddd %1, %0, %0"
+      : "+v"(result), "+v"(products)
+      : "v"(hn::Set(hn::DFromV<Words>(), 1).raw));
+  sums.raw = result;
+#endif
 }
 
 #else
@@ -97,29 +116,30 @@ class PanelPass {
       : panel_(panel),
         column_count_(column_count),
         values_(batch.GetRow(first_row)),
-        row_stride_(batch.row_stride()),
-        bias_corrections_(batch.bias_corrections() + first_row) {}
+        row_stride_(batch.row_stride()) {}
 
 #if MOESERVE_HAS_WORD_SUMS
-  // Stores the bias corrections plus the products of `outliers` in `sums`.
-  HWY_INLINE void InitializeSums(std::span<const Outlier> outliers,
-                                 int first_row, int32_t* sums) const {
-    for (int row = 0; row < kRowCount; ++row) {
+  // Stores the bias corrections plus the products of the outliers in `sums`.
+  HWY_INLINE void InitializeSums(const InputBatch& batch, int first_row,
+                                 int32_t* sums) const {
+    constexpr int kVectorCount = kPanelRowCount / kLaneCount;
+    for (int row = first_row; row < first_row + kRowCount; ++row) {
+      Integers vectors[kVectorCount];
 #pragma GCC unroll 16
-      for (int i = 0; i < kPanelRowCount; i += kLaneCount) {
-        hn::Store(hn::Set(kIntegers, bias_corrections_[row]), kIntegers,
-                  sums + row * kPanelRowCount + i);
-      }
-    }
-    for (const Outlier outlier : outliers) {
-      const Integers values = hn::Set(kIntegers, outlier.group);
-      const std::byte* weights = panel_ + outlier.column * kPanelRowCount;
-      int32_t* row_sums = sums + (outlier.row - first_row) * kPanelRowCount;
+      for (Integers& vector : vectors)
+        vector = hn::Set(kIntegers, batch.bias_corrections()[row]);
+      for (const Outlier& outlier : batch.GetOutliers(row)) {
+        const Integers values = hn::Set(kIntegers, outlier.group);
+        const std::byte* weights =
+            KeepInRegister(panel_ + outlier.column * kPanelRowCount);
 #pragma GCC unroll 16
-      for (int i = 0; i < kPanelRowCount; i += kLaneCount) {
-        AddToMemory(MultiplyPairs(LoadGroups(weights + i * kGroupSize), values),
-                    row_sums + i);
+        for (int i = 0; i < kVectorCount; ++i)
+          AddProducts(LoadGroups(weights + i * kPackSize), values, vectors[i]);
       }
+#pragma GCC unroll 16
+      for (int i = 0; i < kVectorCount; ++i)
+        hn::Store(vectors[i], kIntegers, sums + i * kLaneCount);
+      sums += kPanelRowCount;
     }
   }
 
@@ -127,12 +147,20 @@ class PanelPass {
   HWY_INLINE void AccumulateLongRuns(int index, PrefetchRange& prefetches,
                                      int32_t* sums) const {
     static_assert(kLongRunLength * kRunStride == kDimensionMultiple);
+    sums = KeepInRegister(sums + index);
     for (int column = 0; column < column_count_;) {
       Words words[kRowCount][kPanelTileVectorCount];
+      const std::byte* const panel =
+          KeepInRegister(panel_ + column * kPanelRowCount + index * kGroupSize);
+      const int8_t* rows[kRowCount];
+#pragma GCC unroll 8
+      for (int row = 0; row < kRowCount; ++row)
+        rows[row] = KeepInRegister(row == 0 ? values_ + column
+                                            : rows[row - 1] + row_stride_);
 #pragma GCC unroll 4
       for (int step = 0; step < kLongRunLength; ++step) {
         VisitGroup(
-            index, column + step * kRunStride, prefetches,
+            panel, rows, step * kRunStride, prefetches,
             [&](int row, int i, Integers weights, Integers values) HWY_ATTR {
               const Words products = MultiplyPairs(weights, values);
               words[row][i] = step == 0 ? products : words[row][i] + products;
@@ -144,7 +172,7 @@ class PanelPass {
 #pragma GCC unroll 4
         for (int i = 0; i < kPanelTileVectorCount; ++i) {
           AddToMemory(words[row][i],
-                      sums + row * kPanelRowCount + index + GetVectorOffset(i));
+                      sums + row * kPanelRowCount + GetVectorOffset(i));
         }
       }
       column += kGroupSize;
@@ -156,16 +184,20 @@ class PanelPass {
   // Adds the tile at `index` to `sums`.
   HWY_INLINE void Accumulate(int index, PrefetchRange& prefetches,
                              TileSums& sums) const {
-    PanelPass pass = *this;
+    const std::byte* panel = panel_ + index * kGroupSize;
     const int8_t* const values_end = values_ + column_count_;
+    const int8_t* first_row = values_;
     do {
-      pass.VisitGroup(
-          index, 0, prefetches,
-          [&](int row, int i, Integers weights, Integers values)
-              HWY_ATTR { AddProducts(weights, values, sums[row][i]); });
-      pass.panel_ += kPanelRowCount * kGroupSize;
-      pass.values_ += kGroupSize;
-    } while (pass.values_ != values_end);
+      const int8_t* rows[kRowCount];
+#pragma GCC unroll 8
+      for (int row = 0; row < kRowCount; ++row)
+        rows[row] = first_row + row * row_stride_;
+      VisitGroup(panel, rows, 0, prefetches,
+                 [&](int row, int i, Integers weights, Integers values)
+                     HWY_ATTR { AddProducts(weights, values, sums[row][i]); });
+      panel += kPanelRowCount * kGroupSize;
+      first_row += kGroupSize;
+    } while (first_row != values_end);
   }
 
  private:
@@ -177,21 +209,20 @@ class PanelPass {
 
   // Calls multiply(row, vector, weights, values) for each sum of a tile.
   template <typename Function>
-  HWY_INLINE void VisitGroup(int index, ptrdiff_t column,
-                             PrefetchRange& prefetches,
-                             const Function& multiply) const {
+  static HWY_INLINE void VisitGroup(const std::byte* panel,
+                                    const int8_t* const* rows, int column,
+                                    PrefetchRange& prefetches,
+                                    const Function& multiply) {
     Integers weights[kPanelTileVectorCount];
 #pragma GCC unroll 4
     for (int i = 0; i < kPanelTileVectorCount; ++i) {
-      weights[i] =
-          LoadGroups(panel_ + column * kPanelRowCount + index * kGroupSize +
-                     GetVectorOffset(i) * kGroupSize);
+      weights[i] = LoadGroups(panel + column * kPanelRowCount +
+                              GetVectorOffset(i) * kGroupSize);
     }
     PrefetchStep(prefetches);
 #pragma GCC unroll 8
     for (int row = 0; row < kRowCount; ++row) {
-      const Integers values =
-          BroadcastGroup(values_ + row * row_stride_ + column);
+      const Integers values = BroadcastGroup(rows[row] + column);
 #pragma GCC unroll 4
       for (int i = 0; i < kPanelTileVectorCount; ++i)
         multiply(row, i, weights[i], values);
@@ -202,7 +233,6 @@ class PanelPass {
   int column_count_;
   const int8_t* values_;
   ptrdiff_t row_stride_;
-  [[maybe_unused]] const int32_t* bias_corrections_;
 };
 
 template <int kRowCount, int kRunLength, typename Epilogue>
@@ -214,8 +244,7 @@ HWY_NOINLINE void RunPass(const std::byte* panel, int column_count,
   const PanelPass<kRowCount> pass(panel, column_count, batch, first_row);
 #if MOESERVE_HAS_WORD_SUMS
   HWY_ALIGN int32_t stored_sums[kRowCount * kPanelRowCount];
-  pass.InitializeSums(batch.GetOutliers(first_row, kRowCount), first_row,
-                      stored_sums);
+  pass.InitializeSums(batch, first_row, stored_sums);
 #endif
   for (int index = 0; index < kPanelGateCount; index += kPanelTileWidth / 2) {
     typename PanelPass<kRowCount>::TileSums sums;
