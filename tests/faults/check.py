@@ -91,6 +91,10 @@ class Checker:
         if run["faults"] == [] and run["is_uninterrupted"]:
             self._add_violations(ledger_checks.check_executed_calls(run))
         if self._bounds:
+            # It counts against the cluster, so a run with long stalls needs more client processes.
+            self._bounds.maximums["stall of a client process"] = max(
+                [round(seconds, 3) for stalls in run["client_stalls"] for _, seconds in stalls],
+                default=0)
             self._add_violations(time_checks.check_elections(self._bounds, run["leaders"]))
             self._add_violations(
                 time_checks.check_release_times(self._bounds, run, self._last_response_time))

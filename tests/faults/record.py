@@ -7,6 +7,7 @@ import argparse
 import asyncio
 import collections
 import concurrent.futures
+import gc
 import gzip
 import http.client
 import json
@@ -28,6 +29,7 @@ from harness.program import wait_until
 LOAD_FRACTION = 0.7
 STATUS_INTERVAL_SECONDS = 0.25
 SETTLEMENT_TIMEOUT_SECONDS = 90
+CLIENT_STALL_SECONDS = 0.05
 # Heartbeats carry the counters, and an outcome other than [DONE] may take 1 s to be billed.
 COUNTER_DELAY_SECONDS = 2
 
@@ -91,9 +93,19 @@ def read_settled_ledger(cluster, api_keys):
             return tenants
 
 
+async def record_stalls(stalls):
+    """Appends (start_time, seconds) whenever this process's event loop is late."""
+    while True:
+        wake_time = time.time() + CLIENT_STALL_SECONDS
+        await asyncio.sleep(CLIENT_STALL_SECONDS)
+        if (seconds := time.time() - wake_time) > CLIENT_STALL_SECONDS:
+            stalls.append((wake_time, seconds))
+
+
 async def send_shard(arguments, cluster, api_keys, shard, start_time):
-    """Returns the number of POSTs that were sent in each second, retries included."""
-    post_counts = collections.Counter()
+    """Returns the number of POSTs that were sent in each second, and the client's stalls."""
+    post_counts, stalls = collections.Counter(), []
+    monitor = asyncio.create_task(record_stalls(stalls))
     arrivals = random.Random(f"arrivals {arguments.seed} {shard}")
     path = arguments.output_directory / f"requests-{shard}.jsonl.gz"
 
@@ -112,12 +124,14 @@ async def send_shard(arguments, cluster, api_keys, shard, start_time):
                 arrival_time += arrivals.expovariate(arguments.rate / arguments.client_processes)
                 await asyncio.sleep(arrival_time - time.time())
                 tasks.create_task(send_request(index))
-    return post_counts
+    monitor.cancel()
+    return post_counts, stalls
 
 
 def run_shard(*arguments):
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    gc.set_threshold(100000)  # Frequent collections would stall the reading of streams.
     return asyncio.run(send_shard(*arguments))
 
 
@@ -158,7 +172,8 @@ def record_history(arguments, cluster, inject_faults=lambda: None):
                   for shard in range(arguments.client_processes)]
         leaders = threads.submit(asyncio.run, sample_leaders(cluster, shards))
         run["faults"] = inject_faults()
-        post_counts = sum((shard.result() for shard in shards), collections.Counter())
+        shard_post_counts, run["client_stalls"] = zip(*(shard.result() for shard in shards))
+        post_counts = sum(shard_post_counts, collections.Counter())
         run["overloaded_seconds"] = [second for second, count in post_counts.items()
                                      if count > arguments.rate / LOAD_FRACTION]
         run |= {"leaders": leaders.result(), "end_time": time.time()}
