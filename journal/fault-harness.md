@@ -142,3 +142,68 @@ Proposed fix for both: let a settlement with an old epoch raise the delivered po
 else. The position only grows, so that cannot bill twice. It would change the bill of a cancelled
 request after the cancel call has reported it, which `outcome_changed` and the design's rule for
 frozen gateways forbid today, so it needs a decision on which promise comes first.
+
+## Second audit
+
+It was made from the design and the documentation, without the source. The sections above describe
+the first; its proposed fixes are now in the product and in the checker.
+
+### Review of the checker
+
+| Weakness | Now |
+|---|---|
+| Any other attempt with the same key, even a refused one, excused every gap of both connections | A gap is a pause only if another accepted connection received something within it, or lost its gateway. The wait after that is limited to 5 s |
+| The replay allowance went to the first gap of 0.1 s | It goes to one gap over 0.5 s, at a position that a checkpoint can have reached by then. The first version counted tokens that the other connection received later; a falsified history showed that |
+| No wait for a status or a first token was measured, and `no_response` had lost the requests that are not streamed | Rules `status` and `first token` |
+| An orchestrator's fault allowed 5 s to every stream | Streams that start 2 s after its loss must be good. The others cannot be told apart from outside |
+| `kill_all` of a role, or any ledger fault, excused every error event | Only the error that the fault explains. No fault lasts as long as the deadlines of 20 and 30 s |
+| A drain, or any network fault near the end of a stream, excused any underbilling | Only a kill, or lost acknowledgements of the last tokens |
+| The checkpoint's age was checked only after a kill, on the last connection | For every unbilled token |
+| Any earlier request justified a cached prefix | Only one that received or was billed a token |
+| P5, `max_streams`, overload and the release of KV memory were not checked under faults | Probes before and after the load, two rules and an overload schedule |
+| One time rule had a falsified history | All have, in `test_time_checks.py` |
+
+The rule `underbilled (superseded)` was right, except that it excused frozen gateways. It is now part of
+`underbilled`, and fails CI.
+
+**The new billing rule.** A write with an old epoch raises the delivered position and nothing else.
+That departs from the design's "a frozen gateway that wakes changes nothing", but that sentence is a
+means and P6 is the promise; a late write can neither bill twice nor undo an outcome. Its price is that
+the usage of a cancelled request can grow after the cancel call has reported it. The checker allows
+that only if one of the request's gateways was faulty or superseded, and only up to what was received.
+
+**Other test changes.** Counting a Patroni member only on the latest timeline removes members from what
+the deployment tests wait for, so it is stricter. The check that a request is `running` after its expert
+host's fault is stricter too: without it, prewarming alone could satisfy the takeover assertion.
+
+**Overload admission in tests.** The fixtures had turned it off. With the defaults, 181 cluster tests passed
+on two shared cores. With limits of 1 and 2 ms, which imitate a far slower machine, one of 223
+failed, a burst of 16 streams. It and the burst of `test_determinism.py` now turn admission off themselves.
+
+### Capacity
+
+Two nodes of each role with one thread each, no faults, 20 s at each rate, on a VM with 8 vCPUs that
+also ran the clients: 350 and 500 requests/s had no 503, 650 had 8,425 and 800 had 20,839 (retries
+included). So the runs on that VM offer 350.
+
+### Runs
+
+Every run with time bounds, in order. The VM runs had three client processes.
+
+| Seed | Commit | Machine, rate | Faults | Requests | Violations |
+|---|---|---|---|---|---|
+| 11 | a954e42 | VM, 300 | 60 | 48,533 | 0 by the old rules; 805 `first token (expert-host)` by the first version of the new ones |
+| 12 | f35e440 | VM, 350 | 50 | 42,585 | 1 `underbilled (superseded)`, before its fix: 85 of 231 tokens |
+| 13 | 49e20b4 | VM, 350 | 60 | 57,793 | 0 |
+| 14 | 30cc56a | VM, 350 | 88 | 82,056 | 8 `gap (expert-host)`, of 0.50 to 0.55 s |
+
+**Seed 11.** All expert hosts had been down for 14 s, and the refused clients returned at about 900
+requests/s, above the capacity, when another host was killed. First tokens took up to 1.6 s. P4 lets
+overload delay new requests, so the new rule was stricter than the design. It now allows 5 s while the
+recorded POSTs exceed the rate divided by 0.7. Gaps get no such allowance.
+
+**Seed 14.** The first suspect was the gateways, which released 2 s of accepted requests when PostgreSQL
+woke. But all eight requests belong to the same one of three client processes, on two gateways, and their
+equal gaps start at different times, as in one long iteration of that client's event loop. The rule is
+unchanged and the eight count. Clients now collect garbage less often and report their own stalls,
+which excuse nothing.
