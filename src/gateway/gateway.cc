@@ -56,8 +56,8 @@ Gateway::Gateway(NodeRuntime& runtime, GatewayOptions options)
     : runtime_(runtime),
       options_(std::move(options)),
       metrics_(runtime.metrics()),
-      quotas_(options_.quota_burst),
       orchestrators_(runtime.event_loop(), runtime.connection_options()),
+      quotas_(options_.quota_burst),
       worker_(runtime.event_loop()) {}
 
 absl::Status Gateway::CreateRequestServices(const ModelConfig& config,
@@ -140,10 +140,10 @@ absl::Status Gateway::StartListening() {
   ASSIGN_OR_RETURN(peers_,
                    PeerMesh::Listen(runtime_.event_loop(), options_.peer_listen,
                                     runtime_.connection_options()));
-  gossip_.emplace(*peers_, quotas_);
   ledger_relay_.emplace(
       *peers_, std::bind_front(&Ledger::ServeRelayedCall, ledger_.get()));
   peer_address_ = runtime_.GetAdvertisedAddress(peers_->GetPort());
+  gossip_.emplace(*peers_, quotas_, peer_address_);
   const std::string address = runtime_.GetAdvertisedAddress(GetPort());
   agent_.emplace(
       runtime_,

@@ -65,9 +65,9 @@ class Gateway {
   NodeRuntime& runtime_;
   const GatewayOptions options_;
   GatewayMetrics metrics_;
-  QuotaTracker quotas_;
   OrchestratorPool orchestrators_;
   std::unique_ptr<HttpServer> server_;  // Outlives every holder of an exchange.
+  QuotaTracker quotas_;
   std::unique_ptr<Ledger> ledger_;
   std::optional<RequestContext> context_;
   std::optional<ResponderSet> responders_;

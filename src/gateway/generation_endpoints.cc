@@ -66,7 +66,7 @@ absl::Status GenerationEndpoints::HandleGeneration(RequestKind kind,
         fmt::format("Idempotency-Key must be at most {} bytes; got {}",
                     kMaxIdempotencyKeySize, key_size));
   }
-  if (!Admit(call, 1)) return absl::OkStatus();
+  if (!CheckLimits(call, 1)) return absl::OkStatus();
   const auto pending = std::make_shared<PendingRequest>(
       PendingRequest{std::move(call), Clock::now(), ParsedRequest()});
   const bool is_submitted = worker_.Submit(
@@ -76,26 +76,21 @@ absl::Status GenerationEndpoints::HandleGeneration(RequestKind kind,
             ParseGenerationRequest(pending->call.request.body, kind,
                                    context_.config, context_.tokenizer);
       },
-      [this, pending] { StartGeneration(*pending); });
+      [this, pending] { HandleParsedRequest(pending); });
   if (!is_submitted) {
     Refuse(pending->call, MakeErrorResponse(MakeParserQueueError()));
   }
   return absl::OkStatus();
 }
 
-void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
-  HttpCall& call = pending.call;
-  if (!call.exchange->IsConnected()) return;
-  // The tenants may have changed while the body waited.
-  if (const auto error =
-          FindAccessError(*context_.ledger.tenants(), call.key_hash)) {
-    return call.SendError(*error);
+void GenerationEndpoints::HandleParsedRequest(
+    const std::shared_ptr<PendingRequest>& pending) {
+  const HttpCall& call = pending->call;
+  if (!pending->parsed.ok()) {
+    return Refuse(call,
+                  MakeErrorResponse(ToApiError(pending->parsed.status())));
   }
-  if (!pending.parsed.ok()) {
-    return Refuse(call, MakeErrorResponse(ToApiError(pending.parsed.status())));
-  }
-  ParsedRequest& parsed = *pending.parsed;
-  const int prompt_count = parsed.generations.size();
+  const int prompt_count = pending->parsed->generations.size();
   if (call.tenant.max_streams > 0 && prompt_count > call.tenant.max_streams) {
     return Refuse(
         call,
@@ -104,8 +99,13 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
                                   "{} entries; got {}",
                                   call.tenant.max_streams, prompt_count))));
   }
-  if (!Admit(call, prompt_count)) return;
+  Admit(call, prompt_count, [this, pending] { StartGeneration(*pending); });
+}
 
+void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
+  HttpCall& call = pending.call;
+  ParsedRequest& parsed = *pending.parsed;
+  const int prompt_count = parsed.generations.size();
   const std::string key(call.request.GetHeader("idempotency-key"));
   const std::string body_hash = key.empty() ? "" : HashRequest(parsed);
   const uint64_t seed = parsed.has_seed
@@ -140,15 +140,38 @@ absl::Status GenerationEndpoints::HandleResume(HttpCall& call) {
           event_id.empty() ? call.target.GetParameter("starting_after")
                            : event_id,
           -1, context_.config.context_length));
-  if (Admit(call, 1)) {
-    AddResponder(call, 1, /*is_stream=*/true)
+  const auto pending = std::make_shared<HttpCall>(std::move(call));
+  Admit(*pending, 1, [this, pending, last_position] {
+    AddResponder(*pending, 1, /*is_stream=*/true)
         .front()
-        ->StartResume(call.path_arguments[0], last_position.value_or(-1) + 1);
-  }
+        ->StartResume(pending->path_arguments[0],
+                      last_position.value_or(-1) + 1);
+  });
   return absl::OkStatus();
 }
 
-bool GenerationEndpoints::Admit(const HttpCall& call, int stream_count) {
+void GenerationEndpoints::Admit(const HttpCall& call, int stream_count,
+                                std::function<void()> on_admission,
+                                TimePoint sync_deadline) {
+  if (!call.exchange->IsConnected()) return;
+  // The tenants may have changed while the request waited.
+  if (const auto error =
+          FindAccessError(*context_.ledger.tenants(), call.key_hash)) {
+    return call.SendError(*error);
+  }
+  if (!CheckLimits(call, stream_count)) return;
+  const TimePoint now = Clock::now();
+  if (now >= sync_deadline ||
+      !context_.quotas.GetState(call.tenant.id, stream_count, now).needs_sync) {
+    return on_admission();
+  }
+  context_.quotas.WaitForSync([this, &call, stream_count, sync_deadline,
+                               on_admission = std::move(on_admission)] {
+    Admit(call, stream_count, on_admission, sync_deadline);
+  });
+}
+
+bool GenerationEndpoints::CheckLimits(const HttpCall& call, int stream_count) {
   const QuotaState state =
       context_.quotas.GetState(call.tenant.id, stream_count, Clock::now());
   if (state.excess != QuotaState::Excess::kNone) {

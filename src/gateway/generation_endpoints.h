@@ -30,9 +30,16 @@ class GenerationEndpoints {
 
   absl::Status HandleGeneration(RequestKind kind, HttpCall& call);
   absl::Status HandleResume(HttpCall& call);
+  void HandleParsedRequest(const std::shared_ptr<PendingRequest>& pending);
   void StartGeneration(PendingRequest& pending);
   // Returns true, or else sends a refusal.
-  bool Admit(const HttpCall& call, int stream_count);
+  bool CheckLimits(const HttpCall& call, int stream_count);
+  // Runs `on_admission`, which must own `call`, or else sends a refusal. Until
+  // `sync_deadline`, it may first wait for the other gateways' use of the
+  // quota.
+  void Admit(const HttpCall& call, int stream_count,
+             std::function<void()> on_admission,
+             TimePoint sync_deadline = Clock::now() + kQuotaSyncTimeout);
   void Refuse(const HttpCall& call, const HttpResponse& response);
   std::vector<std::shared_ptr<RequestRunner>> AddResponder(HttpCall& call,
                                                            int runner_count,

@@ -137,6 +137,24 @@ TEST_F(GenerationEndpointsTest, RefusesOverQuotaBeforeParsing) {
   EXPECT_EQ(WaitForEnd(StartStream(2)).response().status, 200);
 }
 
+TEST_F(GenerationEndpointsTest, WaitsForPeersBeyondItsShareOfTheQuota) {
+  SetQuota(4, kUnlimited);
+  quotas_.set_gateway_count(4);
+  FakeExchange& within_share = StartStream(2);
+  FakeExchange& admitted = StartStream(2);
+  FakeExchange& refused = Resume("cmpl-unknown", 0);
+  ASSERT_THAT(quotas_.ListStreamCounts(),
+              testing::ElementsAre(QuotaReport{tenant_.tenant.id, 1, 0}));
+
+  quotas_.StartSync();
+  quotas_.ApplyReport(1, {tenant_.tenant.id, 2, 0}, Clock::now());
+  quotas_.FinishSync();
+
+  EXPECT_EQ(WaitForEnd(within_share).response().status, 200);
+  EXPECT_EQ(WaitForEnd(admitted).response().status, 200);
+  EXPECT_EQ(WaitForEnd(refused).response().status, 429);
+}
+
 TEST_F(GenerationEndpointsTest, ChargesQuotaOnlyForWorkThatWasDone) {
   orchestrator_->SetTokenLimit(4);
   orchestrator_->cached_token_count = 2;

@@ -34,6 +34,13 @@ void QuotaTracker::Charge(Account& account, int64_t call_count,
       capacity, std::min(capacity, account.balance + refill) - call_count);
 }
 
+bool QuotaTracker::ExceedsShare(const UnsyncedUse& use, int64_t addition,
+                                int64_t remaining) const {
+  const int64_t total = use.GetTotal();
+  return gateway_count_ > 1 && total > 0 &&
+         total + addition > (total + remaining) / gateway_count_;
+}
+
 QuotaState QuotaTracker::GetState(int64_t tenant_id, int stream_count,
                                   TimePoint now) {
   Account& account = accounts_[tenant_id];
@@ -45,6 +52,8 @@ QuotaState QuotaTracker::GetState(int64_t tenant_id, int stream_count,
     if (state.remaining_streams < stream_count) {
       state.excess = QuotaState::Excess::kStreams;
     }
+    state.needs_sync = ExceedsShare(account.unsynced_streams, stream_count,
+                                    state.remaining_streams);
   }
   if (const auto rate = account.limits.expert_calls_per_second) {
     Charge(account, 0, now);
@@ -55,7 +64,10 @@ QuotaState QuotaTracker::GetState(int64_t tenant_id, int stream_count,
           *rate > 0 ? std::min(-account.balance / *rate, kMaxRefillSeconds)
                     : kMaxRefillSeconds);
     }
+    state.needs_sync |=
+        ExceedsShare(account.unsynced_calls, 1, state.remaining_expert_calls);
   }
+  state.needs_sync &= state.excess == QuotaState::Excess::kNone;
   return state;
 }
 
@@ -64,6 +76,8 @@ void QuotaTracker::AddUsage(int64_t tenant_id, int stream_delta,
   Account& account = accounts_[tenant_id];
   account.local_stream_count += stream_delta;
   account.unreported_call_count += expert_call_delta;
+  account.unsynced_streams.Add(stream_delta);
+  account.unsynced_calls.Add(expert_call_delta);
   Charge(account, expert_call_delta, now);
   changed_tenants_.insert(tenant_id);
   if (on_urgent_report_ &&
@@ -106,6 +120,26 @@ void QuotaTracker::RemovePeer(PeerId peer) {
     accounts_[tenant_id].remote_stream_count -= stream_count;
   }
   peer_stream_counts_.erase(peer);
+}
+
+void QuotaTracker::WaitForSync(std::function<void()> callback) {
+  sync_callbacks_.push_back(std::move(callback));
+  if (on_sync_needed_) on_sync_needed_();
+}
+
+void QuotaTracker::StartSync() {
+  for (auto& [tenant_id, account] : accounts_) {
+    account.unsynced_streams.StartSync();
+    account.unsynced_calls.StartSync();
+  }
+}
+
+void QuotaTracker::FinishSync() {
+  for (auto& [tenant_id, account] : accounts_) {
+    account.unsynced_streams.before_sync = 0;
+    account.unsynced_calls.before_sync = 0;
+  }
+  for (const auto& callback : std::exchange(sync_callbacks_, {})) callback();
 }
 
 }  // namespace moeserve

@@ -1,6 +1,7 @@
 #ifndef MOESERVE_QUOTA_QUOTA_TRACKER_H_
 #define MOESERVE_QUOTA_QUOTA_TRACKER_H_
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -19,6 +20,10 @@ struct QuotaLimits {
   std::optional<double> expert_calls_per_second;
 };
 
+// Limits one exchange of reports with all peers. A request starts no further
+// wait once it has waited this long.
+inline constexpr Duration kQuotaSyncTimeout = std::chrono::milliseconds(50);
+
 struct QuotaState {
   enum class Excess { kNone, kStreams, kExpertCalls };
 
@@ -28,6 +33,8 @@ struct QuotaState {
   int64_t remaining_streams = 0;
   int64_t remaining_expert_calls = 0;
   Duration refill_delay{};  // Until the expert-call balance is positive.
+  // The request fits the quota, but not this gateway's share of what is left.
+  bool needs_sync = false;
 };
 
 // One gateway's use of one tenant's quota.
@@ -43,7 +50,12 @@ struct QuotaReport {
 // and a token bucket of expert calls, which every gateway charges with its own
 // work and with the reports of its peers. A request is admitted while the
 // balance is positive and may overdraw it, so no request is too large for its
-// quota. Performs no I/O. Not thread-safe.
+// quota.
+//
+// Between two syncs, in which it exchanges reports with all peers, a gateway
+// uses only an equal share of the remaining quota, or one request. So a burst
+// on all gateways exceeds the quota by at most one request per gateway.
+// Performs no I/O. Not thread-safe.
 class QuotaTracker {
  public:
   using PeerId = uintptr_t;
@@ -56,6 +68,14 @@ class QuotaTracker {
   void set_on_urgent_report(std::function<void()> on_urgent_report) {
     on_urgent_report_ = std::move(on_urgent_report);
   }
+
+  // `on_sync_needed` runs when WaitForSync() is called.
+  void set_on_sync_needed(std::function<void()> on_sync_needed) {
+    on_sync_needed_ = std::move(on_sync_needed);
+  }
+
+  // Includes this gateway.
+  void set_gateway_count(int gateway_count) { gateway_count_ = gateway_count; }
 
   // A new or changed rate starts with a full bucket.
   void SetLimits(int64_t tenant_id, const QuotaLimits& limits, TimePoint now);
@@ -76,7 +96,27 @@ class QuotaTracker {
   // Releases the streams of `peer`.
   void RemovePeer(PeerId peer);
 
+  // `callback` runs in the next FinishSync().
+  void WaitForSync(std::function<void()> callback);
+  // Call it when all reports so far are sent to the peers.
+  void StartSync();
+  // Call it when every peer has received those, and its own reports up to then
+  // are applied.
+  void FinishSync();
+
  private:
+  // The use that peers may not know of.
+  struct UnsyncedUse {
+    int64_t GetTotal() const { return before_sync + since_sync; }
+    void Add(int64_t delta) {
+      since_sync = std::max<int64_t>(0, since_sync + delta);
+    }
+    void StartSync() { before_sync += std::exchange(since_sync, 0); }
+
+    int64_t before_sync = 0;  // Covered by the sync in progress.
+    int64_t since_sync = 0;
+  };
+
   struct Account {
     QuotaLimits limits;
     int64_t local_stream_count = 0;
@@ -84,14 +124,21 @@ class QuotaTracker {
     double balance = 0;
     TimePoint refill_time;
     int64_t unreported_call_count = 0;
+    UnsyncedUse unsynced_streams;
+    UnsyncedUse unsynced_calls;
   };
 
   void Charge(Account& account, int64_t call_count, TimePoint now) const;
+  bool ExceedsShare(const UnsyncedUse& use, int64_t addition,
+                    int64_t remaining) const;
 
   double burst_seconds_;
+  int gateway_count_ = 1;
   absl::flat_hash_map<int64_t, Account> accounts_;
   absl::flat_hash_set<int64_t> changed_tenants_;
   std::function<void()> on_urgent_report_;
+  std::function<void()> on_sync_needed_;
+  std::vector<std::function<void()>> sync_callbacks_;
   // By peer, then by tenant.
   absl::flat_hash_map<PeerId, absl::flat_hash_map<int64_t, int64_t>>
       peer_stream_counts_;
