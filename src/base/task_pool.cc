@@ -42,7 +42,7 @@ struct TaskPool::QueuedJob {
 };
 
 TaskPool::TaskPool(const ThreadOptions& options, const std::string& thread_name)
-    : poll_time_(options.poll_time) {
+    : worker_count_(options.GetWorkerCount()), poll_time_(options.poll_time) {
   const std::vector<int> cores(options.cores.begin(), options.cores.end());
   threads_.reserve(options.count);
   for (int index = 0; index < options.count; ++index) {

@@ -83,6 +83,7 @@ class TaskPool {
   static void YieldToUrgentJobs();
 
   int thread_count() const { return static_cast<int>(threads_.size()); }
+  int worker_count() const { return worker_count_; }  // See ThreadOptions.
 
   // Returns the total time that all threads have spent in tasks.
   Duration GetBusyTime() const { return Duration(busy_ticks_.load()); }
@@ -100,6 +101,7 @@ class TaskPool {
   bool RunNextTask(QueuedJob& job);
   std::unique_lock<std::mutex> LockQueue();
 
+  const int worker_count_;
   const Duration poll_time_;
   std::mutex mutex_;
   ByPriority<std::deque<std::shared_ptr<QueuedJob>>> jobs_;

@@ -59,9 +59,8 @@ void LayerPipeline::StartStep(int layer) {
   if (segments.empty()) return;
   layers_[layer].is_computing = true;
   const auto& cohort = cohorts_.emplace_back(std::make_shared<Cohort>());
-  cohort->step =
-      std::make_unique<LayerStep>(decoder_, layer, std::move(segments),
-                                  priority_, std::max(1, pool_.thread_count()));
+  cohort->step = std::make_unique<LayerStep>(
+      decoder_, layer, std::move(segments), priority_, pool_.worker_count());
 
   LayerStep* step = cohort->step.get();
   TaskPool::Job job{

@@ -6,17 +6,20 @@
 #include <utility>
 
 #include "base/prefetch.h"
+#include "base/task_pool.h"
 
 namespace moeserve {
 namespace {
 
 // More tasks balance the threads better; larger ones reuse weights and KV more.
 constexpr int kTasksPerThread = 4;
-constexpr double kMinTaskCost = 30e-6;
+constexpr double kDecodeTasksPerThread = 1.5;  // Of the remaining work.
+constexpr double kMinTaskCost = 40e-6;
 // Also the longest time that an urgent step waits for a background task.
 constexpr double kMaxTaskCost = 150e-6;
 constexpr int kMaxDecodeRowsPerTask = 24;
 constexpr int kMinPrefillRowsPerTask = 16;
+constexpr int kPrefetchRowCount = 3;
 constexpr int kMinSampleRowsPerTask = 4;
 constexpr int kMaxSampleRowsPerTask = 24;
 // The output head and sampling of one row, in the unit of CostModel.
@@ -46,24 +49,29 @@ LayerStep::LayerStep(const Decoder& decoder, int layer, SegmentList segments,
   batch_->layer = layer;
   batch_->priority = priority;
   batch_->inputs = SharedBuffer(batch_->row_count * input_size_);
-  const double task_cost =
-      std::clamp(local_cost_ / (kTasksPerThread * thread_count), kMinTaskCost,
-                 kMaxTaskCost);
   if (priority == Priority::kUrgent) {
-    PlanDecodeTasks(task_cost);
+    PlanDecodeTasks(thread_count);
   } else {
-    PlanPrefillTasks(task_cost);
+    PlanPrefillTasks(std::clamp(local_cost_ / (kTasksPerThread * thread_count),
+                                kMinTaskCost, kMaxTaskCost));
   }
 }
 
-void LayerStep::PlanDecodeTasks(double task_cost) {
+// Each task reads the layer's dense weights, so the first ones are large. They
+// shrink towards the end, so that the threads finish together.
+void LayerStep::PlanDecodeTasks(int thread_count) {
+  double remaining_cost = local_cost_;
   for (int index = 0; index < segments_.size();) {
+    const double task_cost = std::max(
+        kMinTaskCost, remaining_cost / (kDecodeTasksPerThread * thread_count));
     const int begin = index;
-    for (double cost = 0; cost < task_cost && index < segments_.size() &&
-                          index - begin < kMaxDecodeRowsPerTask;
+    double cost = 0;
+    for (; cost < task_cost && index < segments_.size() &&
+           index - begin < kMaxDecodeRowsPerTask;
          ++index) {
       cost += segments_[index]->local_cost;
     }
+    remaining_cost -= cost;
     tasks_.push_back({TaskKind::kDecode, begin, index});
   }
 }
@@ -129,35 +137,37 @@ void LayerStep::PrepareResiduals(const Segment& segment) const {
     }
     return;
   }
-  int batch_row = segment.batch_row_index;
-  for (const TokenRow& row :
-       std::span(segment.rows)
-           .last(segment.GetRoutedRowCount(layer_ ==
-                                           decoder_.config().layer_count))) {
+  const auto rows = std::span(segment.rows)
+                        .last(segment.GetRoutedRowCount(
+                            layer_ == decoder_.config().layer_count));
+  for (int row = 0; row < rows.size(); ++row) {
+    if (row + kPrefetchRowCount < rows.size())
+      PrefetchRow(segment, row + kPrefetchRowCount);
+    const int batch_row = segment.batch_row_index + row;
     const auto* input = reinterpret_cast<const ExpertInput*>(
         segment.batch->inputs.data() + batch_row * input_size_);
     decoder_.AddExpertResult(*input, segment.batch->results[batch_row],
-                             row.residual);
-    ++batch_row;
+                             rows[row].residual);
   }
 }
 
-// Overlaps the cache misses of the rows: each was last touched by another core.
-void LayerStep::PrefetchDecodeRows(const Task& task) const {
+// A row's residual and expert result were last touched by other cores.
+void LayerStep::PrefetchRow(const Segment& segment, int row) const {
   const int hidden_size = decoder_.config().hidden_size;
-  for (int index = task.begin; index < task.end; ++index) {
-    Prefetch(segments_[index].get(), sizeof(Segment));
-  }
-  for (int index = task.begin; index < task.end; ++index) {
-    const Segment& segment = *segments_[index];
-    Prefetch(segment.rows[0].residual, hidden_size * sizeof(float));
-    if (layer_ == 0) continue;
-    const ExpertResult& result =
-        segment.batch->results[segment.batch_row_index];
-    if (result.combined != nullptr) {
-      Prefetch(result.combined, QuantizedVector::GetByteSize(hidden_size));
-    }
-  }
+  PrefetchForWriting(segment.rows[row].residual, hidden_size * sizeof(float));
+  if (layer_ == 0) return;
+  const ExpertResult& result =
+      segment.batch->results[segment.batch_row_index + row];
+  if (result.combined != nullptr)
+    Prefetch(result.combined, QuantizedVector::GetByteSize(hidden_size));
+}
+
+// Overlaps the cache misses of all rows, one level of pointers at a time.
+void LayerStep::PrefetchDecodeRows(const Task& task) const {
+  const auto segments =
+      std::span(segments_).subspan(task.begin, task.end - task.begin);
+  for (const auto& segment : segments) Prefetch(segment.get(), sizeof(Segment));
+  for (const auto& segment : segments) PrefetchRow(*segment, 0);
 }
 
 void LayerStep::RunDecodeTask(const Task& task) const {
@@ -181,13 +191,16 @@ void LayerStep::RunProjectTask(const Task& task) {
 }
 
 void LayerStep::RunAttendTask(const Task& task) const {
-  // Those projection tasks have started, so this wait is short.
+  const Segment& segment = *segments_[task.segment_index];
+  // Those projection tasks have started, so the wait is short unless one of
+  // their threads is preempted.
   for (int index = 0; index <= task.segment_index; ++index) {
-    while (!is_projected_[index].load(std::memory_order_acquire)) {
+    while (!is_projected_[index].load(std::memory_order_acquire) &&
+           segments_[index]->sequence == segment.sequence) {
+      TaskPool::YieldToUrgentJobs();
       std::this_thread::yield();
     }
   }
-  const Segment& segment = *segments_[task.segment_index];
   decoder_.AttendAndRoute(
       layer_,
       std::span(segment.rows).subspan(task.begin, task.end - task.begin),

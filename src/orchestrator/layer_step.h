@@ -45,10 +45,11 @@ class LayerStep {
     int segment_index = 0;
   };
 
-  void PlanDecodeTasks(double task_cost);
+  void PlanDecodeTasks(int thread_count);
   void PlanPrefillTasks(double task_cost);
   void PlanSampleTasks(int thread_count);
   void PrepareResiduals(const Segment& segment) const;
+  void PrefetchRow(const Segment& segment, int row) const;
   void PrefetchDecodeRows(const Task& task) const;
   void RunDecodeTask(const Task& task) const;
   void RunProjectTask(const Task& task);

@@ -13,8 +13,8 @@
 #include "cluster/cluster_agent.h"
 #include "expert_client/cluster_expert_client.h"
 #include "kernels/instruction_set.h"
-#include "node/metrics.h"
 #include "orchestrator/gateway_link.h"
+#include "orchestrator/orchestrator_metrics.h"
 #include "rpc/rpc_server.h"
 #include "text/tokenizer.h"
 
@@ -153,68 +153,12 @@ class Orchestrator {
     report.set_prefix_cache_bytes(kv_cache_.prefix_cache().GetPageCount() *
                                   pool.page_size());
     expert_client_.FillReport(report);
-    ExportMetrics(report, statistics);
-  }
-
-  void ExportMetrics(const wire::OrchestratorReport& report,
-                     const SchedulerStatistics& statistics) {
-    const auto set_counter = [this](const char* name, const char* help,
-                                    double value,
-                                    const prometheus::Labels& labels = {}) {
-      prometheus::Counter& counter =
-          AddCounter(runtime_.metrics(), std::string("orchestrator_") + name,
-                     help, labels);
-      counter.Increment(value - counter.Value());
-    };
-    const auto set_gauge = [this](const char* name, const char* help,
-                                  double value) {
-      AddGauge(runtime_.metrics(), std::string("orchestrator_") + name, help)
-          .Set(value);
-    };
-    set_counter("generated_tokens_total", "Tokens sampled.",
-                report.generated_tokens_total());
-    set_counter("prefilled_tokens_total", "Prompt and replay tokens computed.",
-                report.prefilled_tokens_total());
-    set_counter("cached_tokens_total", "Prompt tokens from the prefix cache.",
-                report.cached_tokens_total());
-    set_counter("admitted_sessions_total", "Sessions admitted.",
-                report.admitted_sessions_total());
-    set_counter("refused_sessions_total", "Sessions refused for overload.",
-                report.refused_sessions_total());
-    set_counter("cohorts_total", "Cohorts launched.", statistics.cohort_count);
-    set_counter("busy_seconds_total", "Compute time, averaged over threads.",
-                report.busy_seconds_total());
-    for (const Priority priority : kPriorities) {
-      const PipelineStatistics& pipeline = statistics.pipelines[priority];
-      const prometheus::Labels labels = {
-          {"phase", priority == Priority::kUrgent ? "decode" : "prefill"}};
-      set_counter("steps_total", "Layer steps of cohorts.", pipeline.step_count,
-                  labels);
-      set_counter("step_seconds_total",
-                  "Time that cohorts spent in layer steps.",
-                  ToSeconds(pipeline.step_time), labels);
-      set_counter("call_seconds_total", "Time that cohorts waited for experts.",
-                  ToSeconds(pipeline.call_time), labels);
-    }
-    set_gauge("round_trip_seconds", "Network time of an expert call.",
-              ToSeconds(expert_client_.GetNetworkRoundTripTime()));
-    set_gauge("sessions", "Sessions that are generating.",
-              report.session_count());
-    set_gauge("kv_reserved_bytes", "KV memory reserved by sessions.",
-              report.kv_bytes());
-    set_gauge("kv_resident_bytes", "KV memory not yet returned to the OS.",
-              kv_cache_.pool().GetResidentBytes());
-    set_gauge("kv_budget_bytes", "Limit on KV memory.",
-              report.kv_budget_bytes());
-    set_gauge("prefix_cache_bytes", "KV memory held by the prefix cache.",
-              report.prefix_cache_bytes());
-    set_gauge("prefill_delay_seconds", "Predicted wait of a new prompt.",
-              ToSeconds(statistics.prefill_delay));
-    set_gauge("utilization_ratio", "Work in flight over measured capacity.",
-              statistics.utilization);
+    metrics_.Update(report, statistics, pool.GetResidentBytes(),
+                    expert_client_.GetNetworkRoundTripTime());
   }
 
   NodeRuntime& runtime_;
+  OrchestratorMetrics metrics_{runtime_.metrics()};
   const int thread_count_;
   KvCache kv_cache_;
   ClusterExpertClient expert_client_;

@@ -45,10 +45,18 @@ constexpr int kMaxLocalPrefillRowCount = 2048;
 constexpr int kMaxRemotePrefillRowCount = 384;
 constexpr auto kMinRemoteRoundTripTime = std::chrono::microseconds(600);
 // The time of a decode pass beyond its round trips, over its nominal cost.
-constexpr double kLocalDecodeFactor = 1.5;
+constexpr double kLocalDecodeFactor = 2;
 constexpr double kRemoteDecodeFactor = 5;
-// The event loops handle the rows of a cohort serially, at about 1.5 us each.
-constexpr int kMaxLocalDecodeRowCount = 400;
+// The event loops handle the rows of a cohort serially. Per row and layer, with
+// the waits behind prefill messages.
+constexpr double kSerialRowSeconds = 2.2e-6;
+// If decoding nears the gap limit while prefill keeps up, cores are idle during
+// that serial work, and one more cohort uses them. Smaller cohorts have little
+// serial work, and a split would only add a read of all experts.
+constexpr int kMinSplitRowCount = 256;
+constexpr auto kExtraCohortTime = std::chrono::seconds(5);
+constexpr int kMaxLocalDecodeCohortCount = 3;
+constexpr int kMaxRemoteDecodeCohortCount = 12;
 constexpr int kTypicalPosition = 1000;
 
 double GetLocalPrefillSeconds(const ModelConfig& config) {
@@ -67,7 +75,6 @@ PacingPolicy::PacingPolicy(const ModelConfig& config,
       prefill_row_cost_(CostModel(config).GetTotalCost(kTypicalPosition,
                                                        kTypicalPosition + 2) /
                         2),
-      decode_row_cost_(CostModel(config).GetDecodeCost(kTypicalPosition)),
       local_prefill_seconds_(GetLocalPrefillSeconds(config)),
       windows_{
           .urgent = {options.threads.GetWorkerCount() *
@@ -94,6 +101,10 @@ void PacingPolicy::Update(Duration round_trip_time, double prefill_cost,
   smoothed_prefill_cost_ +=
       (std::exchange(prefill_cost_, prefill_cost) - smoothed_prefill_cost_) *
       std::min(1.0, elapsed_seconds / kPrefillTimeConstantSeconds);
+  if (IsNearGapLimit() &&
+      smoothed_prefill_cost_ < GetWindow(Priority::kBackground)) {
+    extra_cohort_end_time_ = now + kExtraCohortTime;
+  }
 }
 
 void PacingPolicy::RecordPass(Priority priority, double cohort_cost,
@@ -163,22 +174,25 @@ Duration PacingPolicy::GetDecodePeriod() const {
 
 // As few as fit the gap limit: one cohort computes on one side at a time, and
 // on a network its messages also take time in proportion to their size.
-int PacingPolicy::GetDecodeCohortCount(double decode_cost) const {
+int PacingPolicy::GetDecodeCohortCount(double decode_cost,
+                                       int row_count) const {
   if (options_.cohort_count > 0) return options_.cohort_count;
   const double compute_seconds =
       layer_count_ * decode_cost / options_.threads.GetWorkerCount();
   const double available_seconds =
       std::max(ToSeconds(GetTargetPassTime(Priority::kUrgent) - network_time_),
                kMinComputeGapFraction * ToSeconds(options_.gap_limit));
-  const double load = compute_seconds / available_seconds;
   if (IsRemote()) {
-    return std::clamp<double>(std::ceil(kRemoteDecodeFactor * load), 1, 12);
+    return std::clamp<double>(
+        std::ceil(kRemoteDecodeFactor * compute_seconds / available_seconds), 1,
+        kMaxRemoteDecodeCohortCount);
   }
-  const double row_count = decode_cost / decode_row_cost_;
-  return std::clamp<double>(
-      std::ceil(std::max(kLocalDecodeFactor * load,
-                         row_count / kMaxLocalDecodeRowCount)),
-      1, 3);
+  const double pass_seconds = kLocalDecodeFactor * compute_seconds +
+                              layer_count_ * row_count * kSerialRowSeconds;
+  const int count = std::max(1.0, std::ceil(pass_seconds / available_seconds));
+  const bool has_extra_cohort = update_time_ < extra_cohort_end_time_ &&
+                                row_count >= count * kMinSplitRowCount;
+  return std::min(count + has_extra_cohort, kMaxLocalDecodeCohortCount);
 }
 
 int PacingPolicy::GetPrefillCohortCount() const {

@@ -42,8 +42,8 @@ class PacingPolicy {
   // faster.
   Duration GetDecodePeriod() const;
 
-  // `decode_cost` is that of one token of every running sequence.
-  int GetDecodeCohortCount(double decode_cost) const;
+  // `decode_cost` is that of one token of each of `row_count` sequences.
+  int GetDecodeCohortCount(double decode_cost, int row_count) const;
 
   int GetPrefillCohortCount() const;
   int GetMaxPrefillRowCount() const;
@@ -55,7 +55,6 @@ class PacingPolicy {
   const int layer_count_;
   const SchedulerOptions options_;
   const double prefill_row_cost_;  // Of a typical row.
-  const double decode_row_cost_;
   const double local_prefill_seconds_;
   // The round trips of one pass: at present, and without congestion.
   Duration network_time_{};
@@ -65,6 +64,7 @@ class PacingPolicy {
   double prefill_cost_ = 0;
   double smoothed_prefill_cost_ = 0;
   TimePoint update_time_;
+  TimePoint extra_cohort_end_time_;
   ByPriority<CostWindow> windows_;
 };
 

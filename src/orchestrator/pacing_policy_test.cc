@@ -78,12 +78,34 @@ TEST_F(PacingPolicyTest, OccasionalLatePassThrottlesNothing) {
 TEST_F(PacingPolicyTest, SplitsDecodingAsLoadAndRoundTripGrow) {
   constexpr double kDecodeCost = 0.01;  // About 500 streams.
   RunFor(1s, 100us, 0);
-  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost / 2), 1);
-  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost), 2);  // Over 400 rows.
-  EXPECT_EQ(policy_.GetDecodeCohortCount(4 * kDecodeCost), 3);
+  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost / 2, 250), 1);
+  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost, 500), 2);
+  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost / 10, 1000), 2);
+  EXPECT_EQ(policy_.GetDecodeCohortCount(4 * kDecodeCost, 2000), 3);
 
   RunFor(300s, 2500us, 0);
-  EXPECT_GT(policy_.GetDecodeCohortCount(kDecodeCost), 2);
+  EXPECT_GT(policy_.GetDecodeCohortCount(kDecodeCost, 500), 2);
+}
+
+TEST_F(PacingPolicyTest, AddsCohortWhileSlowDecodingLeavesCoresIdle) {
+  constexpr double kDecodeCost = 0.005;
+  const auto record_passes = [&](Duration pass_time) {
+    for (int pass = 0; pass < 50; ++pass)
+      policy_.RecordPass(Priority::kUrgent, kDecodeCost, kDecodeCost,
+                         pass_time);
+  };
+  RunFor(10s, 100us, 100 * policy_.GetWindow(Priority::kBackground));
+  record_passes(120ms * 9 / 10);
+  RunFor(1s, 100us, 100 * policy_.GetWindow(Priority::kBackground));
+  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost, 300), 1);
+
+  RunFor(10s, 100us, 0);
+  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost, 300), 2);
+  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost, 200), 1);
+
+  record_passes(120ms / 2);
+  RunFor(10s, 100us, 0);
+  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost, 300), 1);
 }
 
 }  // namespace

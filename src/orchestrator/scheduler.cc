@@ -213,7 +213,8 @@ void Scheduler::LaunchCohorts() {
 }
 
 void Scheduler::LaunchDecodeCohorts() {
-  const int cohort_count = pacing_policy_.GetDecodeCohortCount(decode_cost_);
+  const int cohort_count = pacing_policy_.GetDecodeCohortCount(
+      decode_cost_, statistics_.running_sequence_count);
   while (!decode_queue_.empty() &&
          CanLaunchCohort(Priority::kUrgent, cohort_count)) {
     const TimePoint now = Clock::now();

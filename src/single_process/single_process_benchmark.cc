@@ -20,7 +20,8 @@ namespace {
 
 struct Options {
   std::filesystem::path model_directory;
-  SchedulerOptions scheduler{.first_token_limit = std::chrono::hours(1)};
+  SchedulerOptions scheduler{.has_local_experts = true,
+                             .first_token_limit = std::chrono::hours(1)};
   double gap_limit_seconds = 0.05;
   int concurrency = 30 * GetCoreCount();
   double warm_up_seconds = 30;
@@ -86,10 +87,20 @@ absl::Status RunBenchmark(const Options& options) {
                       options.scheduler);
   const ClosedLoop closed_loop(event_loop, scheduler, options.concurrency);
 
-  event_loop.run_for(FromSeconds(options.warm_up_seconds));
+  RETURN_IF_ERROR(SetAffinity({*options.scheduler.threads.event_loop_core}));
+  const auto run_for = [&](double seconds) {
+    for (const TimePoint end_time = Clock::now() + FromSeconds(seconds);
+         Clock::now() < end_time;) {
+      event_loop.poll();
+      scheduler.RunIdleTask();
+      event_loop.poll();
+      experts->TryRunTask();
+    }
+  };
+  run_for(options.warm_up_seconds);
   const SchedulerStatistics start = scheduler.GetStatistics();
   const Duration expert_start_time = experts->GetBusyTime();
-  event_loop.run_for(FromSeconds(options.duration_seconds));
+  run_for(options.duration_seconds);
   const SchedulerStatistics end = scheduler.GetStatistics();
 
   const double token_count =
@@ -99,7 +110,7 @@ absl::Status RunBenchmark(const Options& options) {
       "{:.0f} output tokens/s, {:.0f} per core; per output token: {:.2f} "
       "prefill tokens, {:.0f} us attention, {:.0f} us experts; {:.1f} "
       "cohorts/s; {:.1f} rows per expert invocation\n",
-      rate, rate / GetCoreCount(),
+      rate, rate / options.scheduler.threads.GetWorkerCount(),
       (end.prefilled_token_count - start.prefilled_token_count) / token_count,
       1e6 * ToSeconds(end.busy_time - start.busy_time) / token_count,
       1e6 * ToSeconds(experts->GetBusyTime() - expert_start_time) / token_count,
@@ -116,10 +127,6 @@ int main(int argc, char** argv) {
   CLI::App app("Throughput of the batched kernels in one process");
   app.option_defaults()->always_capture_default();
   app.add_option("--model-dir", options.model_directory)->required();
-  int loop_core_count = 0;
-  app.add_option("--loop-cores", loop_core_count,
-                 "Cores without compute threads")
-      ->check(CLI::Range(0, moeserve::GetCoreCount() - 1));
   app.add_option("--cohorts", options.scheduler.cohort_count);
   app.add_option("--gap-limit", options.gap_limit_seconds, "Seconds");
   app.add_option("--concurrency", options.concurrency);
@@ -127,9 +134,9 @@ int main(int argc, char** argv) {
   app.add_option("--duration", options.duration_seconds, "Seconds");
   CLI11_PARSE(app, argc, argv);
   moeserve::CoreSet cores = moeserve::GetAffinity(0);
-  cores.erase(cores.begin(), std::next(cores.begin(), loop_core_count));
+  const int event_loop_core = cores.extract(cores.begin()).value();
   options.scheduler.threads = {static_cast<int>(cores.size()), cores,
-                               std::chrono::milliseconds(20)};
+                               std::chrono::milliseconds(20), event_loop_core};
   options.scheduler.gap_limit =
       moeserve::FromSeconds(options.gap_limit_seconds);
   const absl::Status status = moeserve::RunBenchmark(options);

@@ -1,0 +1,88 @@
+#include "orchestrator/orchestrator_metrics.h"
+
+namespace moeserve {
+namespace {
+
+void SetCounter(prometheus::Counter& counter, double total) {
+  counter.Increment(total - counter.Value());
+}
+
+}  // namespace
+
+OrchestratorMetrics::PipelineCounters::PipelineCounters(
+    prometheus::Registry& registry, const std::string& phase)
+    : steps(AddCounter(registry, "orchestrator_steps_total",
+                       "Layer steps of cohorts.", {{"phase", phase}})),
+      step_seconds(AddCounter(registry, "orchestrator_step_seconds_total",
+                              "Time that cohorts spent in layer steps.",
+                              {{"phase", phase}})),
+      call_seconds(AddCounter(registry, "orchestrator_call_seconds_total",
+                              "Time that cohorts waited for experts.",
+                              {{"phase", phase}})) {}
+
+OrchestratorMetrics::OrchestratorMetrics(prometheus::Registry& registry)
+    : generated_tokens_(AddCounter(
+          registry, "orchestrator_generated_tokens_total", "Tokens sampled.")),
+      prefilled_tokens_(AddCounter(registry,
+                                   "orchestrator_prefilled_tokens_total",
+                                   "Prompt and replay tokens computed.")),
+      cached_tokens_(AddCounter(registry, "orchestrator_cached_tokens_total",
+                                "Prompt tokens from the prefix cache.")),
+      admitted_sessions_(AddCounter(registry,
+                                    "orchestrator_admitted_sessions_total",
+                                    "Sessions admitted.")),
+      refused_sessions_(AddCounter(registry,
+                                   "orchestrator_refused_sessions_total",
+                                   "Sessions refused for overload.")),
+      cohorts_(AddCounter(registry, "orchestrator_cohorts_total",
+                          "Cohorts launched.")),
+      busy_seconds_(AddCounter(registry, "orchestrator_busy_seconds_total",
+                               "Compute time, averaged over threads.")),
+      round_trip_seconds_(AddGauge(registry, "orchestrator_round_trip_seconds",
+                                   "Network time of an expert call.")),
+      sessions_(AddGauge(registry, "orchestrator_sessions",
+                         "Sessions that are generating.")),
+      kv_reserved_bytes_(AddGauge(registry, "orchestrator_kv_reserved_bytes",
+                                  "KV memory reserved by sessions.")),
+      kv_resident_bytes_(AddGauge(registry, "orchestrator_kv_resident_bytes",
+                                  "KV memory not yet returned to the OS.")),
+      kv_budget_bytes_(AddGauge(registry, "orchestrator_kv_budget_bytes",
+                                "Limit on KV memory.")),
+      prefix_cache_bytes_(AddGauge(registry, "orchestrator_prefix_cache_bytes",
+                                   "KV memory held by the prefix cache.")),
+      prefill_delay_seconds_(AddGauge(registry,
+                                      "orchestrator_prefill_delay_seconds",
+                                      "Predicted wait of a new prompt.")),
+      utilization_ratio_(AddGauge(registry, "orchestrator_utilization_ratio",
+                                  "Work in flight over measured capacity.")),
+      pipelines_{{registry, "decode"}, {registry, "prefill"}} {}
+
+void OrchestratorMetrics::Update(const wire::OrchestratorReport& report,
+                                 const SchedulerStatistics& statistics,
+                                 size_t kv_resident_bytes,
+                                 Duration round_trip_time) {
+  SetCounter(generated_tokens_, report.generated_tokens_total());
+  SetCounter(prefilled_tokens_, report.prefilled_tokens_total());
+  SetCounter(cached_tokens_, report.cached_tokens_total());
+  SetCounter(admitted_sessions_, report.admitted_sessions_total());
+  SetCounter(refused_sessions_, report.refused_sessions_total());
+  SetCounter(cohorts_, statistics.cohort_count);
+  SetCounter(busy_seconds_, report.busy_seconds_total());
+  round_trip_seconds_.Set(ToSeconds(round_trip_time));
+  sessions_.Set(report.session_count());
+  kv_reserved_bytes_.Set(report.kv_bytes());
+  kv_resident_bytes_.Set(kv_resident_bytes);
+  kv_budget_bytes_.Set(report.kv_budget_bytes());
+  prefix_cache_bytes_.Set(report.prefix_cache_bytes());
+  prefill_delay_seconds_.Set(ToSeconds(statistics.prefill_delay));
+  utilization_ratio_.Set(statistics.utilization);
+  for (const Priority priority : kPriorities) {
+    const PipelineStatistics& pipeline = statistics.pipelines[priority];
+    const PipelineCounters& counters = pipelines_[priority];
+    SetCounter(counters.steps, pipeline.step_count);
+    SetCounter(counters.step_seconds, ToSeconds(pipeline.step_time));
+    SetCounter(counters.call_seconds, ToSeconds(pipeline.call_time));
+  }
+}
+
+}  // namespace moeserve

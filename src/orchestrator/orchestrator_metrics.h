@@ -1,0 +1,48 @@
+#ifndef MOESERVE_ORCHESTRATOR_ORCHESTRATOR_METRICS_H_
+#define MOESERVE_ORCHESTRATOR_ORCHESTRATOR_METRICS_H_
+
+#include "cluster/cluster.pb.h"
+#include "node/metrics.h"
+#include "orchestrator/scheduler.h"
+
+namespace moeserve {
+
+// The Prometheus series of an orchestrator's scheduler and KV cache.
+class OrchestratorMetrics {
+ public:
+  explicit OrchestratorMetrics(prometheus::Registry& registry);
+
+  void Update(const wire::OrchestratorReport& report,
+              const SchedulerStatistics& statistics, size_t kv_resident_bytes,
+              Duration round_trip_time);
+
+ private:
+  struct PipelineCounters {
+    PipelineCounters(prometheus::Registry& registry, const std::string& phase);
+
+    prometheus::Counter& steps;
+    prometheus::Counter& step_seconds;
+    prometheus::Counter& call_seconds;
+  };
+
+  prometheus::Counter& generated_tokens_;
+  prometheus::Counter& prefilled_tokens_;
+  prometheus::Counter& cached_tokens_;
+  prometheus::Counter& admitted_sessions_;
+  prometheus::Counter& refused_sessions_;
+  prometheus::Counter& cohorts_;
+  prometheus::Counter& busy_seconds_;
+  prometheus::Gauge& round_trip_seconds_;
+  prometheus::Gauge& sessions_;
+  prometheus::Gauge& kv_reserved_bytes_;
+  prometheus::Gauge& kv_resident_bytes_;
+  prometheus::Gauge& kv_budget_bytes_;
+  prometheus::Gauge& prefix_cache_bytes_;
+  prometheus::Gauge& prefill_delay_seconds_;
+  prometheus::Gauge& utilization_ratio_;
+  ByPriority<PipelineCounters> pipelines_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_ORCHESTRATOR_ORCHESTRATOR_METRICS_H_
