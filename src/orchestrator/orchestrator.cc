@@ -111,6 +111,7 @@ class Orchestrator {
     load.set_thread_count(thread_count_);
     load.set_session_count(statistics.running_sequence_count);
     load.set_prefill_delay_seconds(ToSeconds(statistics.prefill_delay));
+    load.set_prefill_seconds_per_token(statistics.prefill_seconds_per_token);
     load.set_is_full(statistics.is_full);
     load.set_is_draining(drain_deadline_.has_value() ||
                          Clock::now() - last_connected_time_ >

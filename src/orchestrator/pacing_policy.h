@@ -37,6 +37,7 @@ class PacingPolicy {
 
   // Returns the prefill cost that is completed per second.
   double GetPrefillRate() const;
+  double prefill_row_cost() const { return prefill_row_cost_; }
 
   // Returns the time from one pass of a stream to the next, if passes are
   // faster.

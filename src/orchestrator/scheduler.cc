@@ -191,6 +191,8 @@ SchedulerStatistics Scheduler::GetStatistics() const {
        std::max(decode_cost_ / GetDecodeCapacity(),
                 kv_cache_.GetReservedFraction()) > kFullPressure);
   statistics.prefill_delay = GetPrefillDelay();
+  statistics.prefill_seconds_per_token =
+      pacing_policy_.prefill_row_cost() / pacing_policy_.GetPrefillRate();
   return statistics;
 }
 

@@ -27,6 +27,7 @@ struct SchedulerStatistics {
   Duration busy_time{};  // Of all threads.
   // The predicted wait of a new prompt before its prefill starts.
   Duration prefill_delay{};
+  double prefill_seconds_per_token = 0;
   // Another stream would probably be refused, or miss the gap limit.
   bool is_full = false;
   // The fraction of the measured capacity that is in use.

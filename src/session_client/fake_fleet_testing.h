@@ -27,7 +27,7 @@ class FakeFleet {
     member.set_address(orchestrator->GetAddress());
     pool_.SetMembers(table);
     EXPECT_TRUE(RunUntil(pool_.event_loop(), [this] {
-      return pool_.SelectLink(0, addresses_) != nullptr;
+      return pool_.SelectLink({}, addresses_) != nullptr;
     }));
     addresses_.push_back(member.address());
     return orchestrator;

@@ -29,7 +29,7 @@ Generation::Generation(OrchestratorPool& pool, const GenerationOptions& options,
       options_(options),
       task_(std::move(task)),
       observer_(observer),
-      affinity_key_(ComputeAffinityKey(task_.tenant_id, task_.request->prompt)),
+      affinity_(ComputeAffinity(task_.tenant_id, task_.request->prompt)),
       recovery_deadline_(Clock::now() + options.recovery_timeout) {
   StartSession();
 }
@@ -41,7 +41,7 @@ OrchestratorLink* Generation::SelectLink(bool can_wait, TimePoint now) {
       return link;
     }
   }
-  OrchestratorLink* link = pool_.SelectLink(affinity_key_, tried_addresses_);
+  OrchestratorLink* link = pool_.SelectLink(affinity_, tried_addresses_);
   if (link == nullptr || !can_wait) return link;
   const bool is_last_resort =
       !tried_addresses_.empty() && link->HasRecentlyFailed(now);

@@ -79,7 +79,7 @@ class Generation : private SessionObserver {
   const GenerationOptions& options_;
   Task task_;  // `known_tokens` grows; `is_recovery` is set by the admission.
   Observer& observer_;
-  const uint64_t affinity_key_;
+  const PromptAffinity affinity_;
 
   OrchestratorLink* link_ = nullptr;  // Null without a session.
   uint64_t session_id_ = 0;

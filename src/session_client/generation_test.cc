@@ -141,7 +141,7 @@ TEST_F(GenerationTest, FailsOverInsteadOfAcceptingPositionGap) {
 
 TEST_F(GenerationTest, LeavesConnectedOrchestratorThatDoesNotAnswer) {
   first_->is_ignoring_commands = true;
-  OrchestratorLink* link = fleet_.pool().SelectLink(0, {});
+  OrchestratorLink* link = fleet_.pool().SelectLink({}, {});
   Start();
   const auto second = fleet_.AddOrchestrator();
 
@@ -157,7 +157,7 @@ TEST_F(GenerationTest, ReplayWaitsForAQueueWithRoom) {
   StartPartialGeneration();
   const auto busy = fleet_.AddOrchestrator();
   OrchestratorLink* link =
-      fleet_.pool().SelectLink(0, std::array{first_->GetAddress()});
+      fleet_.pool().SelectLink({}, std::array{first_->GetAddress()});
   busy->SetPrefillDelay(2);
   ASSERT_TRUE(RunUntil(event_loop_,
                        [&] { return link->GetPrefillDelay() > Duration(); }));
@@ -178,7 +178,7 @@ TEST_F(GenerationTest, ReplayPrefersOrchestratorWithDetachedSession) {
   busy->SendDetachedRequestId("id");
   busy->SetPrefillDelay(2);
   OrchestratorLink* link =
-      fleet_.pool().SelectLink(0, std::array{first_->GetAddress()});
+      fleet_.pool().SelectLink({}, std::array{first_->GetAddress()});
   const auto idle = fleet_.AddOrchestrator();
   ASSERT_TRUE(RunUntil(event_loop_,
                        [&] { return link->GetPrefillDelay() > Duration(); }));
@@ -190,7 +190,7 @@ TEST_F(GenerationTest, ReplayPrefersOrchestratorWithDetachedSession) {
 }
 
 TEST_F(GenerationTest, AvoidsLinkThatHasRecentlyFailed) {
-  OrchestratorLink* link = fleet_.pool().SelectLink(0);
+  OrchestratorLink* link = fleet_.pool().SelectLink({});
   const auto second = fleet_.AddOrchestrator();
   const TimePoint close_time = Clock::now();
   first_->CloseConnections();
@@ -201,13 +201,13 @@ TEST_F(GenerationTest, AvoidsLinkThatHasRecentlyFailed) {
 
   int selection_count = 0;
   for (uint64_t key = 0; key < 100; ++key) {
-    selection_count += fleet_.pool().SelectLink(key) == link ? 1 : 0;
+    selection_count += fleet_.pool().SelectLink({key}) == link ? 1 : 0;
   }
 
   // On a stalled machine the penalty may have ended by now.
   EXPECT_TRUE(selection_count == 0 || !link->HasRecentlyFailed(Clock::now()));
   EXPECT_TRUE(link->HasRecentlyFailed(close_time));
-  EXPECT_EQ(fleet_.pool().SelectLink(0, std::array{second->GetAddress()}),
+  EXPECT_EQ(fleet_.pool().SelectLink({}, std::array{second->GetAddress()}),
             link);
 }
 

@@ -16,6 +16,8 @@ namespace {
 
 // Keeps a frame of full-context prompts below kMaxFramePayloadSize.
 constexpr int kMaxCommandsPerFrame = 128;
+// No report for this long means that the load has not changed.
+constexpr Duration kMaxLoadReportDelay = std::chrono::milliseconds(200);
 constexpr Duration kFailedLinkPenalty = std::chrono::seconds(3);
 
 }  // namespace
@@ -51,11 +53,18 @@ std::optional<OrchestratorCandidate> OrchestratorLink::GetCandidate(
       .session_count =
           foreign_session_count_ + static_cast<int>(sessions_.size()),
       .prefill_delay_seconds = load_->prefill_delay_seconds(),
+      .prefill_seconds_per_token = load_->prefill_seconds_per_token(),
+      .unreported_token_count = GetUnreportedTokenCount(now),
       .is_full = load_->is_full()};
 }
 
 uint64_t OrchestratorLink::StartSession(wire::StartSession command,
                                         SessionObserver& observer) {
+  const TimePoint now = Clock::now();
+  unreported_token_count_ = GetUnreportedTokenCount(now);
+  if (unreported_token_count_ == 0) first_unreported_time_ = now;
+  unreported_token_count_ +=
+      command.request().prompt_size() + command.known_tokens_size();
   const uint64_t session_id = next_session_id_++;
   sessions_.emplace(session_id, &observer);
   command.set_session_id(session_id);
@@ -127,6 +136,12 @@ void OrchestratorLink::FlushCommands() {
   commands_.Clear();
 }
 
+int64_t OrchestratorLink::GetUnreportedTokenCount(TimePoint now) const {
+  return sessions_.empty() || now - first_unreported_time_ > kMaxLoadReportDelay
+             ? 0
+             : unreported_token_count_;
+}
+
 SessionObserver* OrchestratorLink::FindSession(uint64_t session_id) const {
   const auto entry = sessions_.find(session_id);
   return entry == sessions_.end() ? nullptr : entry->second;
@@ -168,6 +183,7 @@ absl::Status OrchestratorLink::HandleFrame(const Frame& frame) {
   }
   if (events_.has_load()) {
     load_ = events_.load();
+    unreported_token_count_ = 0;
     foreign_session_count_ = std::max(
         0, load_->session_count() - static_cast<int>(sessions_.size()));
   }

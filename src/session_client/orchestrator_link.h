@@ -75,6 +75,7 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
  private:
   absl::Status HandleFrame(const Frame& frame);
   void HandleClose(const absl::Status& reason);
+  int64_t GetUnreportedTokenCount(TimePoint now) const;
   SessionObserver* FindSession(uint64_t session_id) const;
   SessionObserver* RemoveSession(uint64_t session_id);
   wire::SessionCommand& AddCommand();
@@ -98,6 +99,9 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   std::optional<wire::OrchestratorLoad> load_;
   // Sessions of other gateways, as of `load_`.
   int foreign_session_count_ = 0;
+  // The tokens of the sessions that were started since `load_`.
+  int64_t unreported_token_count_ = 0;
+  TimePoint first_unreported_time_;
   absl::flat_hash_map<std::string, TimePoint> detachment_times_;
   std::optional<TimePoint> failure_time_;
   RpcClient client_;

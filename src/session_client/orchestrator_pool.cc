@@ -44,7 +44,7 @@ void OrchestratorPool::SetMembers(const wire::ClusterTable& table) {
 }
 
 OrchestratorLink* OrchestratorPool::SelectLink(
-    uint64_t affinity_key,
+    const PromptAffinity& affinity,
     std::span<const std::string> excluded_addresses) const {
   const TimePoint now = Clock::now();
   std::vector<OrchestratorCandidate> candidates;
@@ -59,7 +59,7 @@ OrchestratorLink* OrchestratorPool::SelectLink(
       }
     }
     if (!links.empty()) {
-      return links[SelectOrchestrator(candidates, affinity_key)];
+      return links[SelectOrchestrator(candidates, affinity)];
     }
   }
   return nullptr;

@@ -27,7 +27,7 @@ class OrchestratorPool {
   // `excluded_addresses` can take one. Links that have recently failed come
   // last.
   OrchestratorLink* SelectLink(
-      uint64_t affinity_key,
+      const PromptAffinity& affinity,
       std::span<const std::string> excluded_addresses = {}) const;
 
   // Returns true if SelectLink() would return a link.
