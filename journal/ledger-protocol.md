@@ -54,6 +54,35 @@ Review found a third hole: a request whose lease had expired was cancelled at on
 had reconnected and was still streaming. Such a cancel now makes the request `running` again and asks
 the owner.
 
+## Owners that are superseded or cut off
+
+The audit left two cases of underbilling ([fault-harness.md](fault-harness.md)). The epoch rejected
+the settlement of a live owner after a resume. And a cancel took an owner that alone was cut off from
+PostgreSQL for dead, while it kept streaming.
+
+For the first, the fence was wider than its purpose. It must protect the status and the owner, but
+tokens are deterministic, so any gateway's prefix of them is true. A write with an old epoch now
+appends the tokens that the row lacks, and bills them if the request has ended. The price is that a
+gateway that wakes after a forced cancel raises a usage that the cancel has reported. The alternative,
+a final but wrong bill, breaks P6. A keyed connection that pauses for another owner keeps its old
+ownership until it ends, because its client can acknowledge tokens during the pause.
+
+That alone would bill the second case correctly, but late, and the owner would stream on after the
+cancel. The options:
+
+| Option | Verdict |
+|---|---|
+| The cancel waits for the lease, 12 s | Still wrong after 12 s, and the stream does not stop |
+| The cancelling gateway asks all others directly, and writes the owner's answer | Needs messages and states for cancels, for takeovers and for the owner's terminal event. Checkpoints still age, and the lease still expires |
+| The owner sends all its statements through a peer while its own connection stalls | Chosen. The protocol is unchanged, and cancels, takeovers, checkpoints and `[DONE]` all work |
+
+Checkpoints, settlements and polls are idempotent and harmless when late, so both paths may run one.
+Accepts and takeovers are not: their undo relies on ending the previous server process. So a cut-off
+gateway still refuses requests. One cost remains: a claim whose outcome was unknown when the link
+failed stays `running` until the link returns, because the relayed lease no longer expires.
+
+A peer refuses while its own connection is stalled, so an overloaded PostgreSQL gets few duplicates.
+
 ## The grace period
 
 An outage has to be told from a dead gateway, including outages without a restart (a frozen server,
