@@ -64,6 +64,9 @@ def test_usage_sums_requests_within_the_period(client):
     assert get_totals(client, f"?start_time={now + 2}") == sum_usage()
     assert get_totals(client, f"?end_time={now - 900}") == sum_usage()
     assert_error(client.request("GET", "/v1/usage?start_time=yesterday"), 400, "start_time")
+    assert_error(client.request("GET", "/v1/usage?start_time=2&end_time=1"), 400, "start_time")
+    for path in ("/v1/usage", "/v1/requests"):
+        assert_error(client.request("GET", f"{path}?starttime=1"), 400, "starttime")
 
 
 def test_cached_prefix_lowers_the_bill_and_changes_no_token(cluster, client):
@@ -196,3 +199,4 @@ def test_tenant_key_is_returned_only_on_creation(cluster):
     assert admin.request("PUT", path, {"max_streams": 2}).parse_json(201)["api_key"]
     assert "api_key" not in admin.request("PUT", path, {"weight": 2}).parse_json(200)
     assert_error(admin.request("PUT", path, {"max_streams": -1}), 400, "max_streams")
+    assert_error(admin.request("PUT", path, {"max_stream": 1}), 400, "max_stream")

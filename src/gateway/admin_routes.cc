@@ -44,9 +44,10 @@ absl::Status ApplyField(std::string_view name, const json::value& value,
     if (!update.is_suspended && !value.is_null())
       return MakeValueError(name, "a boolean", value);
   } else if (name != "name" || value != json::string(update.name)) {
-    return MakeValueError(
-        "field", "max_streams, expert_calls_per_second, weight or suspended",
-        json::string(name));
+    return MakeValueError(name.substr(0, kMaxQuotedValueSize),
+                          "omitted; the settings are max_streams, "
+                          "expert_calls_per_second, weight and suspended",
+                          value);
   }
   return absl::OkStatus();
 }

@@ -16,7 +16,6 @@ namespace {
 namespace json = boost::json;
 
 constexpr int64_t kMaxUnixTime = 253402300799;  // The end of the year 9999.
-constexpr int kMaxPageSize = 1000;
 // Keeps one tenant's reads from filling the ledger's queues.
 constexpr int kMaxPendingCallsPerTenant = 256;
 
@@ -70,10 +69,17 @@ absl::StatusOr<Period> ParsePeriod(const RequestTarget& target) {
   Period period;
   ASSIGN_OR_RETURN(period.start_time, parse_time("start_time"));
   ASSIGN_OR_RETURN(period.end_time, parse_time("end_time"));
+  if (period.end_time && period.start_time > period.end_time) {
+    return MakeParameterError(
+        "start_time",
+        absl::StrCat("start_time must be at most end_time = ", *period.end_time,
+                     "; got ", *period.start_time));
+  }
   return period;
 }
 
 absl::Status HandleUsage(Ledger& ledger, const HttpCall& call) {
+  RETURN_IF_ERROR(call.RejectOtherParameters({"start_time", "end_time"}));
   ASSIGN_OR_RETURN(const Period period, ParsePeriod(call.target));
   ledger.GetUsage(call.tenant.id, period,
                   MakeLedgerCallback(call, MakeUsageResponse));
@@ -81,13 +87,15 @@ absl::Status HandleUsage(Ledger& ledger, const HttpCall& call) {
 }
 
 absl::Status HandleList(Ledger& ledger, const HttpCall& call) {
+  RETURN_IF_ERROR(
+      call.RejectOtherParameters({"start_time", "end_time", "after", "limit"}));
   RequestListQuery query{.tenant_id = call.tenant.id,
                          .after_id = call.target.GetParameter("after")};
   ASSIGN_OR_RETURN(query.period, ParsePeriod(call.target));
   ASSIGN_OR_RETURN(
       const std::optional<int64_t> limit,
       ParseIntegerParameter("limit", call.target.GetParameter("limit"), 1,
-                            kMaxPageSize));
+                            RequestListQuery::kMaxLimit));
   query.limit = limit.value_or(query.limit);
   ledger.ListRequests(std::move(query),
                       MakeLedgerCallback(call, MakePageResponse));

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "absl/strings/ascii.h"
@@ -16,11 +17,13 @@
 namespace moeserve {
 namespace {
 
-constexpr size_t kMaxQuotedSize = 100;
-
 // Returns `text` as a short ASCII string for an error message.
+std::string EscapeText(const std::string& text) {
+  return absl::CHexEscape(text.substr(0, kMaxQuotedValueSize));
+}
+
 std::string QuoteText(const std::string& text) {
-  return '"' + absl::CHexEscape(text.substr(0, kMaxQuotedSize)) + '"';
+  return '"' + EscapeText(text) + '"';
 }
 
 std::string GetBearerKey(const HttpRequest& request) {
@@ -43,6 +46,19 @@ ApiError MakeKeyError(const std::string& key, const char* description) {
 
 void HttpCall::SendError(const ApiError& error) const {
   exchange->SendResponse(MakeErrorResponse(error));
+}
+
+absl::Status HttpCall::RejectOtherParameters(
+    const std::vector<std::string>& names) const {
+  for (const auto& [name, value] : target.parameters) {
+    if (std::ranges::count(names, name) > 0) continue;
+    return MakeParameterError(
+        EscapeText(name),
+        fmt::format("a query parameter must be one of {}; got {}",
+                    absl::StrJoin(names, ", "), QuoteText(name)),
+        "unsupported_parameter");
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<std::optional<int64_t>> ParseIntegerParameter(

@@ -19,6 +19,11 @@ namespace moeserve {
 struct HttpCall {
   void SendError(const ApiError& error) const;
 
+  // Returns an error for a query parameter that is not in `names`, because a
+  // misspelled one would silently change the result.
+  absl::Status RejectOtherParameters(
+      const std::vector<std::string>& names) const;
+
   HttpRequest request;
   RequestTarget target;
   std::vector<std::string> path_arguments;

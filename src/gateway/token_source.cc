@@ -19,6 +19,7 @@ TokenSource::TokenSource(RequestContext& context, const Tenant& tenant,
                          const RequestContent& content,
                          std::function<void()> on_change)
     : context_(context),
+      calls_per_token_(kExpertsPerToken * context.config.layer_count),
       tenant_id_(tenant.id),
       tenant_weight_(tenant.weight),
       content_(content),
@@ -26,12 +27,11 @@ TokenSource::TokenSource(RequestContext& context, const Tenant& tenant,
       quota_(std::in_place, context.quotas, tenant.id) {}
 
 int64_t TokenSource::CountPrefillCalls(int cached_token_count) const {
-  const int layer_count = context_.config.layer_count;
   // The last position belongs to the token that it samples.
-  return CountExpertCalls(layer_count,
+  return CountExpertCalls(context_.config.layer_count,
                           content_.generation.prompt.size() + tokens_.size(),
                           cached_token_count, 1) -
-         kExpertsPerToken * layer_count;
+         calls_per_token_;
 }
 
 int64_t TokenSource::EstimateDecodeCalls() const {
@@ -40,7 +40,7 @@ int64_t TokenSource::EstimateDecodeCalls() const {
   if (!request.ignore_eos) {
     token_count = std::min<int64_t>(token_count, kMaxReservedTokenCount);
   }
-  return token_count * kExpertsPerToken * context_.config.layer_count;
+  return token_count * calls_per_token_;
 }
 
 void TokenSource::ReserveQuota() {
@@ -124,7 +124,7 @@ void TokenSource::HandleToken(SampledToken token, bool is_last) {
         .Observe(ToSeconds(now - *previous_time));
   }
   metrics.completion_tokens.Increment();
-  quota_->UseCalls(kExpertsPerToken * context_.config.layer_count);
+  quota_->UseCalls(calls_per_token_);
   tokens_.push_back(token.token);
   if (content_.generation.sampling.top_logprob_count) {
     sampled_tokens_.push_back(std::move(token));

@@ -65,6 +65,7 @@ class TokenSource : private Generation::Observer {
   void HandleFailover() override { context_.metrics.failovers.Increment(); }
 
   RequestContext& context_;
+  const int calls_per_token_;
   const TenantId tenant_id_;
   const double tenant_weight_;
   const RequestContent& content_;

@@ -99,10 +99,12 @@ struct RequestQuery {
 
 // Selects a page of a tenant's requests, newest first.
 struct RequestListQuery {
+  static constexpr int kMaxLimit = 1000;
+
   TenantId tenant_id = 0;
   Period period;
   std::string after_id;  // The last id of the previous page, or empty.
-  int limit = 100;       // In [1, 1000].
+  int limit = 100;       // In [1, kMaxLimit].
 };
 
 struct RequestPage {

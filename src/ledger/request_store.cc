@@ -18,7 +18,6 @@ using postgres::Parameters;
 using postgres::Result;
 using postgres::RowReader;
 
-constexpr int kMaxPageSize = 1000;
 constexpr int64_t kMaxTime = int64_t{1} << 62;
 
 // Maps client input that cannot be an id to valid text that matches nothing.
@@ -285,9 +284,10 @@ absl::StatusOr<bool> RunMaintenance(Connection& connection,
 
 absl::StatusOr<RequestPage> ReadRequestPage(Connection& connection,
                                             const RequestListQuery& query) {
-  if (query.limit < 1 || query.limit > kMaxPageSize) {
-    return absl::InvalidArgumentError(fmt::format(
-        "limit must be in [1, {}]; got {}", kMaxPageSize, query.limit));
+  if (query.limit < 1 || query.limit > RequestListQuery::kMaxLimit) {
+    return absl::InvalidArgumentError(
+        fmt::format("limit must be in [1, {}]; got {}",
+                    RequestListQuery::kMaxLimit, query.limit));
   }
   int64_t cursor_time = kMaxTime;
   if (!query.after_id.empty()) {
