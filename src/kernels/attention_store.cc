@@ -59,8 +59,8 @@ HWY_INLINE void StoreKeyValue(const float* key_head, const float* value_head,
   alignas(kCacheLineSize) std::array<int8_t, kHeadSize> key;
   alignas(kCacheLineSize) std::array<int8_t, kHeadSize> value;
   RotateHead(key_head, rotations, kHeadSize, rotated.data());
-  block.key_scales()[slot] = QuantizeKv(rotated.data(), kHeadSize, key.data());
-  block.value_scales()[slot] = QuantizeKv(value_head, kHeadSize, value.data());
+  block.scales()[slot].key = QuantizeKv(rotated.data(), kHeadSize, key.data());
+  block.scales()[slot].value = QuantizeKv(value_head, kHeadSize, value.data());
   uint8_t* const keys =
       block.keys() + GetInterleavedOffset(kKvPagePositionCount, slot, 0);
   int8_t* const values =
@@ -76,8 +76,7 @@ HWY_INLINE void StoreKeyValue(const float* key_head, const float* value_head,
 // The stores of one position touch many cache lines of its page.
 template <int kHeadSize>
 HWY_INLINE void PrefetchPosition(KvBlock block, int slot) {
-  __builtin_prefetch(&block.key_scales()[slot], /*rw=*/1);
-  __builtin_prefetch(&block.value_scales()[slot], /*rw=*/1);
+  __builtin_prefetch(&block.scales()[slot].key, /*rw=*/1);
   for (int i = 0; i < kHeadSize; i += kGroupSize) {
     __builtin_prefetch(
         block.keys() + GetInterleavedOffset(kKvPagePositionCount, slot, i),

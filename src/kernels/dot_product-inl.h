@@ -85,7 +85,9 @@ HWY_INLINE void AddDotProducts(const Operand& unsigned_groups,
     sums = hn::RearrangeToOddPlusEven(sums, remainder);
 #if HWY_TARGET <= HWY_SSE4
     // Keeps GCC from reordering the additions, which spills the tile.
-    asm("" : "+v"(sums.raw));
+    auto result = sums.raw;
+    asm("" : "+v"(result));
+    sums.raw = result;
 #endif
   }
 }
@@ -100,61 +102,6 @@ HWY_INLINE Operand MakeOperand(Integers groups) {
     operand.planes[plane] = GetPlane<Byte>(groups, plane);
   return operand;
 }
-
-// Rows of bytes whose groups are broadcast to all lanes. Converts each group to
-// an operand once, although many tiles read it.
-template <typename Byte>
-class BroadcastRows {
- public:
-  BroadcastRows() = default;
-
-  // `row_size` is a multiple of 32. `scratch` holds kPlaneCount * row_count *
-  // row_size bytes. Both arrays must outlive this object.
-  HWY_INLINE BroadcastRows(const Byte* bytes, int row_count, int row_size,
-                           Byte* scratch)
-      : bytes_(kPlaneCount == 1 ? bytes : scratch),
-        row_size_(row_size),
-        plane_size_(row_count * row_size) {
-    if constexpr (kPlaneCount == 1) return;
-    const hn::CappedTag<int32_t, 8> integers;
-    for (ptrdiff_t i = 0; i < plane_size_;
-         i += hn::Lanes(integers) * kGroupSize) {
-      const auto groups =
-          hn::LoadU(integers, reinterpret_cast<const int32_t*>(bytes + i));
-#pragma GCC unroll 2
-      for (int plane = 0; plane < kPlaneCount; ++plane) {
-        hn::StoreU(
-            GetPlane<Byte>(groups, plane), integers,
-            reinterpret_cast<int32_t*>(scratch + plane * plane_size_ + i));
-      }
-    }
-  }
-
-  // Returns the rows with the origin moved to `row` and `column`.
-  HWY_INLINE BroadcastRows Skip(int row, int column) const {
-    BroadcastRows rows = *this;
-    rows.bytes_ += row * row_size_ + column;
-    return rows;
-  }
-
-  // Returns the first group of `row` in all lanes.
-  HWY_INLINE Operand Broadcast(int row) const {
-    Operand operand;
-#pragma GCC unroll 2
-    for (int plane = 0; plane < kPlaneCount; ++plane) {
-      int32_t group = 0;
-      std::memcpy(&group, bytes_ + plane * plane_size_ + row * row_size_,
-                  kGroupSize);
-      operand.planes[plane] = hn::Set(kIntegers, group);
-    }
-    return operand;
-  }
-
- private:
-  const Byte* bytes_;
-  ptrdiff_t row_size_;
-  ptrdiff_t plane_size_;
-};
 
 // Returns -kUnsignedBias times the sum of `values`. A dot product with biased
 // bytes that starts from this equals the dot product with the unbiased bytes.

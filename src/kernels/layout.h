@@ -64,33 +64,45 @@ constexpr int GetGateRow(int index) {
   return index / kPanelGateCount * kPanelRowCount + index % kPanelGateCount;
 }
 
+// The upper 16 bits of the two float scales of a position.
+struct KvScales {
+  uint16_t key;
+  uint16_t value;
+};
+
 // One KV head of one layer in one page, in the order in which attention reads
-// it. Scales are the upper 16 bits of a float.
+// it.
 class KvBlock {
  public:
   static constexpr size_t GetByteSize(int head_size) {
-    return 2 * kKvPagePositionCount * (head_size + sizeof(uint16_t));
+    return kKvPagePositionCount * (sizeof(KvScales) + 2 * head_size);
   }
 
+  // Returns the offset of a block in its page.
+  static constexpr size_t GetOffset(AttentionShape shape, int layer,
+                                    int kv_head) {
+    return layer * shape.GetKvLayerByteSize() +
+           kv_head * GetByteSize(shape.head_size);
+  }
+
+  KvBlock(std::byte* data, int head_size)
+      : data_(data), head_size_(head_size) {}
   KvBlock(AttentionShape shape, std::byte* page, int layer, int kv_head)
-      : keys_(page + layer * shape.GetKvLayerByteSize() +
-              kv_head * GetByteSize(shape.head_size)),
-        head_size_(shape.head_size) {}
+      : KvBlock(page + GetOffset(shape, layer, kv_head), shape.head_size) {}
 
+  KvScales* scales() const { return reinterpret_cast<KvScales*>(data_); }
   // Interleaved, with a row per position.
-  uint8_t* keys() const { return reinterpret_cast<uint8_t*>(keys_); }
-  uint16_t* key_scales() const {
-    return reinterpret_cast<uint16_t*>(keys_ +
-                                       kKvPagePositionCount * head_size_);
+  uint8_t* keys() const {
+    return reinterpret_cast<uint8_t*>(scales() + kKvPagePositionCount);
   }
-  uint16_t* value_scales() const { return key_scales() + kKvPagePositionCount; }
   // Interleaved, with a column per position.
   int8_t* values() const {
-    return reinterpret_cast<int8_t*>(value_scales() + kKvPagePositionCount);
+    return reinterpret_cast<int8_t*>(keys() +
+                                     kKvPagePositionCount * head_size_);
   }
 
  private:
-  std::byte* keys_;
+  std::byte* data_;
   int head_size_;
 };
 

@@ -68,46 +68,6 @@ class WeightPrefetchPlan {
   size_t step_size_;
 };
 
-// Prefetches several scattered KV blocks in parallel, which DRAM serves faster
-// than one after the other.
-class KvPrefetcher {
- public:
-  static constexpr int kBlockCount = 4;
-
-  // Prefetches `size` bytes of each of kBlockCount `blocks` in `step_count`
-  // steps, if that many suffice.
-  KvPrefetcher(const KvBlock* blocks, size_t size, size_t step_count)
-      : size_(size),
-        rate_(std::min<uint64_t>((size / kCacheLineSize << 32) / step_count,
-                                 UINT32_MAX)) {
-    for (const uint8_t*& address : addresses_) address = blocks++->keys();
-  }
-
-  void Step() {
-    if (__builtin_add_overflow(phase_, rate_, &phase_)) PrefetchLines();
-  }
-
-  // Prefetches what the steps have left.
-  void Finish() {
-    while (offset_ < size_) PrefetchLines();
-  }
-
- private:
-  void PrefetchLines() {
-#pragma GCC unroll 4
-    for (const uint8_t* address : addresses_)
-      __builtin_prefetch(address + offset_);
-    offset_ += kCacheLineSize;
-  }
-
-  std::array<const uint8_t*, kBlockCount> addresses_;
-  size_t size_;
-  size_t offset_ = 0;
-  // The fraction of steps that prefetch, and its running sum, times 2^32.
-  uint32_t rate_;
-  uint32_t phase_ = UINT32_MAX;
-};
-
 }  // namespace moeserve
 
 #endif  // MOESERVE_KERNELS_PREFETCHER_H_

@@ -110,8 +110,8 @@ CachedPosition ReadPosition(AttentionShape shape, int layer,
     values[i] = block.values()[GetInterleavedOffset(shape.head_size, i, slot)];
   }
   return {.score = static_cast<float>(dot_product) *
-                   DecodeKvScale(block.key_scales()[slot]),
-          .value_scale = DecodeKvScale(block.value_scales()[slot]),
+                   DecodeKvScale(block.scales()[slot].key),
+          .value_scale = DecodeKvScale(block.scales()[slot].value),
           .values = std::move(values)};
 }
 
@@ -249,9 +249,9 @@ void StoreQueryKeyValue(AttentionShape shape, const RopeTable& rope_table,
         shape, row.kv_pages[row.position / kKvPagePositionCount], layer, h);
     std::vector<int8_t> key(head_size);
     std::vector<int8_t> value(head_size);
-    block.key_scales()[slot] =
+    block.scales()[slot].key =
         QuantizeKv(Rotate(head, rotations, head_size), key.data());
-    block.value_scales()[slot] = QuantizeKv(
+    block.scales()[slot].value = QuantizeKv(
         {head + shape.kv_head_count * head_size, value.size()}, value.data());
     for (int i = 0; i < head_size; ++i) {
       block.keys()[GetInterleavedOffset(kKvPagePositionCount, slot, i)] =

@@ -1,0 +1,306 @@
+// The softmax of a group of query heads over one span of positions.
+
+// Highway includes this file once per target.
+#if defined(MOESERVE_KERNELS_ATTENTION_SOFTMAX_INL_H_) == \
+    defined(HWY_TARGET_TOGGLE)
+#ifdef MOESERVE_KERNELS_ATTENTION_SOFTMAX_INL_H_
+#undef MOESERVE_KERNELS_ATTENTION_SOFTMAX_INL_H_
+#else
+#define MOESERVE_KERNELS_ATTENTION_SOFTMAX_INL_H_
+#endif
+
+#include <algorithm>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+
+#include "base/mapped_memory.h"
+#include "kernels/attention_prefetcher.h"
+#include "kernels/attention_tile-inl.h"
+#include "kernels/layout.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace moeserve::HWY_NAMESPACE {
+
+inline constexpr float kLowestScore = -std::numeric_limits<float>::infinity();
+
+// The heads of a group, whose weights fill a vector of bytes.
+inline constexpr int kMaxHeadCount = kPackVectorCount;
+// An array with an element per head, padded to a whole vector.
+using HeadFloats = float[std::max(kLaneCount, kMaxHeadCount)];
+
+// Stores the maximum of vectors[head % kHeadCount] in maxima[head].
+template <int kHeadCount>
+HWY_INLINE void ReduceMaxima(const FloatVectors<kHeadCount>& vectors,
+                             HeadFloats& maxima) {
+#if HWY_TARGET == HWY_SCALAR
+  for (int head = 0; head < kMaxHeadCount; ++head)
+    maxima[head] = hn::GetLane(vectors[head % kHeadCount]);
+#else
+  const hn::Repartition<double, decltype(kFloats)> doubles;
+  hn::Vec<decltype(doubles)> pairs[2];
+#pragma GCC unroll 2
+  for (int i = 0; i < 2; ++i) {
+    const Floats even = vectors[2 * i % kHeadCount];
+    const Floats odd = vectors[(2 * i + 1) % kHeadCount];
+    pairs[i] =
+        hn::BitCast(doubles, hn::Max(hn::InterleaveLower(kFloats, even, odd),
+                                     hn::InterleaveUpper(kFloats, even, odd)));
+  }
+  Floats result = hn::Max(
+      hn::BitCast(kFloats, hn::InterleaveLower(doubles, pairs[0], pairs[1])),
+      hn::BitCast(kFloats, hn::InterleaveUpper(doubles, pairs[0], pairs[1])));
+  if constexpr (kLaneCount >= 8)
+    result = hn::Max(result, hn::SwapAdjacentBlocks(result));
+  if constexpr (kLaneCount >= 16)
+    result = hn::Max(result, hn::ConcatLowerUpper(kFloats, result, result));
+  StoreFloats(result, maxima);
+#endif
+}
+
+#if HWY_TARGET != HWY_SCALAR
+// Narrows 16-bit words to unsigned bytes with saturation, per 128-bit block.
+HWY_INLINE Integers PackWords(Integers low, Integers high) {
+#if HWY_TARGET <= HWY_AVX3
+  return {_mm512_packus_epi16(low.raw, high.raw)};
+#elif HWY_TARGET == HWY_AVX2
+  return {_mm256_packus_epi16(low.raw, high.raw)};
+#else
+  return {_mm_packus_epi16(low.raw, high.raw)};
+#endif
+}
+#endif
+
+// The softmax of a group of query heads over the spans so far.
+template <int kHeadCount>
+struct SoftmaxState {
+  float denominators[kHeadCount][kPartialSumCount];
+  HeadFloats max_scores;
+};
+
+// Turns dot products with keys into the 8-bit weights of the values. It takes
+// fewer instructions than docs/model.md shows, and gives the same bits: it
+// fuses only products that are exact, and scales only by powers of two.
+template <int kHeadCount>
+class SpanSoftmax {
+  static constexpr int kStepsPerBlock = std::max(kHeadCount / 2, 1);
+
+ public:
+  static constexpr int kPrefetchStepsPerPage =
+      kKvPagePositionCount / kPartialSumCount * kStepsPerBlock;
+
+  // With FMA, a dot product that starts from kDotProductBias has the bits of a
+  // float, and needs no conversion.
+  static constexpr float kFloatBias = HWY_NATIVE_FMA ? kRoundingBias : 0;
+  static constexpr int32_t kDotProductBias = std::bit_cast<int32_t>(kFloatBias);
+
+  // Decodes the scales of the pages of a span, of which the first
+  // `position_count` >= 1 positions are visible. `block_offset` is that of the
+  // KvBlock in each page.
+  HWY_NOINLINE void DecodeScales(std::byte* const* pages, size_t block_offset,
+                                 int position_count) {
+    Floats maxima = hn::Zero(kFloats);
+    for (int begin = 0; begin < position_count; begin += kKvPagePositionCount) {
+      const KvScales* const scales =
+          KvBlock(*pages++ + block_offset, 0).scales();
+#pragma GCC unroll 4
+      for (int slot = 0; slot < kKvPagePositionCount; slot += kLaneCount) {
+        const int position = begin + slot;
+        const auto visible = hn::RebindMask(
+            kFloats, hn::Iota(kIntegers, 0) <
+                         hn::Set(kIntegers, position_count - position));
+        const Integers pairs = LoadGroups(scales + slot);
+        const Floats key_scales = hn::IfThenElseZero(
+            visible, hn::BitCast(kFloats, hn::ShiftLeft<16>(pairs)));
+        const Floats value_scales = hn::IfThenElseZero(
+            visible, hn::BitCast(kFloats, pairs & hn::Set(kIntegers, ~0xffff)));
+        StoreFloats(key_scales, &key_scales_[position]);
+        StoreFloats(hn::IfThenElse(visible, key_scales * Splat(-kFloatBias),
+                                   Splat(kLowestScore)),
+                    &score_offsets_[position]);
+        StoreFloats(
+            hn::IfThenElse(visible, Splat(-kMaxExponent), Splat(-kPowerBias)),
+            &min_exponents_[position]);
+        StoreFloats(value_scales, &value_scales_[position]);
+        maxima = hn::Max(maxima, value_scales);
+      }
+    }
+    const float max_value_scale = ReduceMax(maxima);
+    weight_factor_ = kProbabilityFactor / max_value_scale * -kPowerCorrection;
+    weight_scale_ = max_value_scale / kProbabilityFactor;
+  }
+
+  // Stores the scores of the positions of `tile`, which start at `begin`, and
+  // updates `maxima`. The sums started from kDotProductBias.
+  template <typename Tile>
+  HWY_INLINE void StoreScores(const Tile& tile, size_t begin,
+                              FloatVectors<kHeadCount>& maxima) {
+#pragma GCC unroll 4
+    for (int i = 0; i < Tile::kVectorCount; ++i) {
+      const size_t position = begin + i * kLaneCount;
+      const Floats scales = LoadFloats(&key_scales_[position]);
+      const Floats offsets = LoadFloats(&score_offsets_[position]);
+#pragma GCC unroll 4
+      for (int head = 0; head < kHeadCount; ++head) {
+        const Floats sums = kDotProductBias != 0
+                                ? hn::BitCast(kFloats, tile.sums[head][i])
+                                : tile.GetSums(head, i);
+        const Floats scores = hn::MulAdd(sums, scales, offsets);
+        maxima[head] = hn::Max(maxima[head], scores);
+        StoreFloats(scores, &scores_[head][position]);
+      }
+    }
+  }
+
+  HWY_INLINE void SetQueryScales(const float* scales) {
+#pragma GCC unroll 4
+    for (int head = 0; head < kMaxHeadCount; ++head)
+      query_scales_[head] = scales[head % kHeadCount];
+  }
+
+  HWY_INLINE void SetMaxScores(const FloatVectors<kHeadCount>& maxima) {
+    ReduceMaxima<kHeadCount>(maxima, max_scores_);
+  }
+
+  // Computes the weights and the factors, and adds the span to `state`.
+  HWY_NOINLINE void ComputeWeights(int position_count,
+                                   SoftmaxState<kHeadCount>& state,
+                                   KvPrefetcher::Pace& shared_pace) {
+    MergeMaxScores(state);
+    KvPrefetcher::Pace pace = shared_pace;  // Stays in registers.
+    Floats sums[kHeadCount][kPartialSumVectorCount];
+#pragma GCC unroll 4
+    for (int head = 0; head < kHeadCount; ++head) {
+#pragma GCC unroll 4
+      for (int i = 0; i < kPartialSumVectorCount; ++i)
+        sums[head][i] = hn::Zero(kFloats);
+    }
+    for (ptrdiff_t begin = 0; begin < position_count;
+         begin += kPartialSumCount) {
+#pragma GCC unroll 2
+      for (int step = 0; step < kStepsPerBlock; ++step) pace.Step();
+#pragma GCC unroll 2
+      for (int i = 0; i < kPartialSumVectorCount; ++i) {
+        const ptrdiff_t position = begin + i * kLaneCount;
+        FloatVectors<kHeadCount> weights;
+#pragma GCC unroll 4
+        for (int head = 0; head < kHeadCount; ++head)
+          weights[head] = ComputeBiasedWeights(head, position, sums[head][i]);
+        StoreWeights(weights, position);
+      }
+    }
+    shared_pace = pace;
+#pragma GCC unroll 4
+    for (int head = 0; head < kHeadCount; ++head) {
+#pragma GCC unroll 4
+      for (int i = 0; i < kPartialSumVectorCount; ++i) {
+        float* const denominators = &state.denominators[head][i * kLaneCount];
+        StoreFloats(LoadFloats(denominators) * Splat(old_factors_[head]) +
+                        sums[head][i] * Splat(kPowerCorrection) *
+                            Splat(span_factors_[head]),
+                    denominators);
+      }
+    }
+  }
+
+  // Returns a row per head, which is 0 up to the next multiple of
+  // kPartialSumCount after the visible positions.
+  HWY_INLINE BroadcastRows<uint8_t> GetWeights() const {
+    return {weights_[0], kGroupSize, kMaxHeadCount * kGroupSize,
+            sizeof(weights_[0])};
+  }
+  // The factors of the numerators so far and of the products with the weights.
+  HWY_INLINE float GetOldFactor(int head) const { return old_factors_[head]; }
+  HWY_INLINE float GetProductFactor(int head) const {
+    return span_factors_[head] * weight_scale_;
+  }
+
+ private:
+  // A float whose exponent field is n + kPowerBias equals 2^n /
+  // kPowerCorrection, or 0 if that field is 0. An odd bias would round ties to
+  // odd.
+  static constexpr float kPowerBias = 128;
+  static constexpr float kPowerCorrection = 0.5F;
+
+  HWY_INLINE void MergeMaxScores(SoftmaxState<kHeadCount>& state) {
+    for (int head = 0; head < kHeadCount; head += kLaneCount) {
+      // The side with the larger maximum has the factor exp2(0) = 1.
+      const Floats old_max = LoadFloats(&state.max_scores[head]);
+      const Floats span_max = LoadFloats(&max_scores_[head]);
+      const Floats decay = Exp2(hn::Neg(hn::Abs(old_max - span_max)) *
+                                hn::LoadDup128(kFloats, &query_scales_[head]));
+      StoreFloats(hn::IfThenElse(old_max < span_max, decay, Splat(1)),
+                  &old_factors_[head]);
+      StoreFloats(hn::IfThenElse(old_max < span_max, Splat(1), decay),
+                  &span_factors_[head]);
+      StoreFloats(hn::Max(old_max, span_max), &state.max_scores[head]);
+    }
+  }
+
+  // Returns -(kRoundingBias + weight), whose low byte is the weight. Adds the
+  // exponentials, divided by kPowerCorrection, to `sums`.
+  HWY_INLINE Floats ComputeBiasedWeights(int head, ptrdiff_t position,
+                                         Floats& sums) const {
+    const Floats exponents = hn::Max(
+        (LoadFloats(&scores_[head][position]) - Splat(max_scores_[head])) *
+            Splat(query_scales_[head]),
+        LoadFloats(&min_exponents_[position]));
+    const Floats bias = Splat(kRoundingBias + kPowerBias);
+    const Floats biased = exponents + bias;
+    const Floats fractions = exponents - (biased - bias);
+    const Floats mantissas =
+        (fractions + Splat(kCoarseExp2Linear)) * fractions +
+        Splat(kCoarseExp2Constant);
+    const Floats powers =
+        hn::BitCast(kFloats, hn::ShiftLeft<23>(hn::BitCast(kIntegers, biased)));
+    sums = hn::MulAdd(mantissas, powers, sums);
+    const Floats factors =
+        LoadFloats(&value_scales_[position]) * Splat(weight_factor_);
+    return hn::MulAdd(mantissas * factors, powers, Splat(-kRoundingBias));
+  }
+
+  HWY_INLINE void StoreWeights(const FloatVectors<kHeadCount>& biased_weights,
+                               ptrdiff_t position) {
+    Integers bits[kMaxHeadCount];
+#pragma GCC unroll 4
+    for (int head = 0; head < kMaxHeadCount; ++head)
+      bits[head] = hn::BitCast(kIntegers, biased_weights[head % kHeadCount]);
+#if HWY_TARGET == HWY_SCALAR
+    for (int head = 0; head < kHeadCount; ++head)
+      weights_[0][GetInterleavedOffset(kMaxHeadCount, head, position)] =
+          hn::GetLane(bits[head]);
+#else
+    // The upper word of each lane is negative, so it saturates to 0.
+    const Integers groups =
+        PackWords(PackWords(bits[0], bits[1]), PackWords(bits[2], bits[3]));
+#pragma GCC unroll 2
+    for (int plane = 0; plane < kPlaneCount; ++plane) {
+      hn::StoreU(GetPlane<uint8_t>(groups, plane), kIntegers,
+                 reinterpret_cast<int32_t*>(
+                     &weights_[plane][position * kMaxHeadCount]));
+    }
+#endif
+  }
+
+  alignas(kCacheLineSize) float scores_[kHeadCount][kSpanPositionCount];
+  // These make the score of an invisible position -infinity, and its
+  // exponential and weight 0.
+  float key_scales_[kSpanPositionCount];
+  float score_offsets_[kSpanPositionCount];
+  float min_exponents_[kSpanPositionCount];
+  float value_scales_[kSpanPositionCount];
+  // Interleaved, with a row per head and a column per position.
+  uint8_t weights_[kPlaneCount][kMaxHeadCount * kSpanPositionCount];
+  HeadFloats max_scores_;
+  HeadFloats old_factors_;
+  HeadFloats span_factors_;
+  alignas(16) float query_scales_[kMaxHeadCount];
+  float weight_factor_;
+  float weight_scale_;
+};
+
+}  // namespace moeserve::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif  // MOESERVE_KERNELS_ATTENTION_SOFTMAX_INL_H_
