@@ -79,8 +79,8 @@ TEST_F(PacingPolicyTest, SplitsDecodingAsLoadAndRoundTripGrow) {
   constexpr double kDecodeCost = 0.01;  // About 500 streams.
   RunFor(1s, 100us, 0);
   EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost / 2, 250), 1);
-  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost, 500), 2);
-  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost / 10, 1000), 2);
+  EXPECT_EQ(policy_.GetDecodeCohortCount(2 * kDecodeCost, 1000), 2);
+  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost / 10, 3000), 2);
   EXPECT_EQ(policy_.GetDecodeCohortCount(4 * kDecodeCost, 2000), 3);
 
   RunFor(300s, 2500us, 0);
