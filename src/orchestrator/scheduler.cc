@@ -76,14 +76,19 @@ absl::StatusOr<std::shared_ptr<Sequence>> Scheduler::StartSequence(
                        request.stall_time
                  : options_.first_token_limit +
                        extra_token_count * kDelayPerExtraPromptToken);
+  const AdmissionPolicy::Request charge{
+      request.tenant, request.tenant_weight,
+      GetWork(match.token_count, request.GetMaxPositionCount()),
+      request.has_alternative};
   if (absl::Status status =
-          CheckAdmission(request, match.token_count, deadline, now);
+          CheckAdmission(request, charge, match.token_count, deadline, now);
       !status.ok()) {
     ++statistics_.refused_request_count;
     return status;
   }
 
   auto sequence = std::make_shared<Sequence>(std::move(request), kv_cache_);
+  sequence->charge = charge;
   sequence->cached_token_count = match.token_count;
   sequence->scheduled_count = match.token_count;
   sequence->projected_counts.assign(decoder_.config().layer_count,
@@ -99,19 +104,26 @@ absl::StatusOr<std::shared_ptr<Sequence>> Scheduler::StartSequence(
 }
 
 absl::Status Scheduler::CheckAdmission(const SequenceRequest& request,
+                                       const AdmissionPolicy::Request& charge,
                                        int cached_token_count,
                                        TimePoint deadline, TimePoint now) {
   ResourcePressure pressure{.kv_memory = kv_cache_.GetReservedFraction(
                                 request.GetMaxPositionCount())};
+  const int prompt_size =
+      request.generation.prompt.size() + request.known_tokens.size();
+  const double prefill_cost =
+      cost_model_.GetTotalCost(cached_token_count, prompt_size);
   if (request.is_recovery) {
     if (request.can_wait && GetPrefillDelay() > kMaxReplayQueueDelay) {
       return absl::ResourceExhaustedError("the prefill queue is full");
     }
-    return pressure.kv_memory <= 1
-               ? absl::OkStatus()
-               : absl::ResourceExhaustedError("KV memory is full");
+    if (pressure.kv_memory > 1) {
+      return absl::ResourceExhaustedError("KV memory is full");
+    }
+    return admission_policy_.AdmitReplay(
+        charge, FromSeconds(prefill_cost / pacing_policy_.GetPrefillRate()),
+        GetPrefillDelay(), now);
   }
-  const int prompt_size = request.generation.prompt.size();
   // Nothing would be gained by refusing a request that has no competition.
   if (statistics_.running_sequence_count > 0) {
     pressure.decode = (decode_cost_ + cost_model_.GetDecodeCost(prompt_size)) /
@@ -125,22 +137,23 @@ absl::Status Scheduler::CheckAdmission(const SequenceRequest& request,
     pressure.backlog = prefill_queue_.GetTotalCost() /
                        pacing_policy_.GetPrefillRate() /
                        ToSeconds(options_.first_token_limit - pass_time);
-    pressure.prefill =
-        prefill_queue_.GetRequiredRate(
-            cost_model_.GetTotalCost(cached_token_count, prompt_size),
-            deadline - pass_time, now) /
-        pacing_policy_.GetPrefillRate();
+    pressure.prefill = prefill_queue_.GetRequiredRate(
+                           prefill_cost, deadline - pass_time, now) /
+                       pacing_policy_.GetPrefillRate();
   }
-  const double work =
-      CountExpertCalls(decoder_.config().layer_count, prompt_size,
-                       cached_token_count, request.generation.max_tokens);
-  return admission_policy_.AdmitRequest(
-      {request.tenant, request.tenant_weight, work, request.has_alternative},
-      pressure, now);
+  return admission_policy_.AdmitRequest(charge, pressure, now);
+}
+
+double Scheduler::GetWork(int begin, int end) const {
+  return kExpertsPerToken * decoder_.config().layer_count * (end - begin);
 }
 
 void Scheduler::StopSequence(Sequence& sequence) {
   if (std::exchange(sequence.is_stopped, true)) return;
+  const double work =
+      GetWork(sequence.cached_token_count, sequence.scheduled_count);
+  admission_policy_.CorrectWork(sequence.charge, work);
+  sequence.charge.work = work;
   // Resetting to zero discards the accumulated rounding error.
   decode_cost_ = --statistics_.running_sequence_count == 0
                      ? 0

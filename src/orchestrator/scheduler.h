@@ -69,8 +69,11 @@ class Scheduler {
   LayerPipeline CreatePipeline(boost::asio::io_context& event_loop,
                                Priority priority);
   absl::Status CheckAdmission(const SequenceRequest& request,
+                              const AdmissionPolicy::Request& charge,
                               int cached_token_count, TimePoint deadline,
                               TimePoint now);
+  // Returns about the expert calls of positions [begin, end).
+  double GetWork(int begin, int end) const;
   void LaunchCohorts();
   void LaunchDecodeCohorts();
   SegmentList FormPrefillCohort();

@@ -6,6 +6,7 @@
 
 #include "absl/status/status.h"
 #include "model/generation_request.h"
+#include "orchestrator/admission_policy.h"
 #include "orchestrator/kv_cache.h"
 
 namespace moeserve {
@@ -51,6 +52,7 @@ struct Sequence {
   const SequenceRequest request;
   std::vector<TokenId> tokens;  // The prompt and the output so far.
   KvCache::PageTable page_table;
+  AdmissionPolicy::Request charge;  // What its tenant is charged so far.
   int cached_token_count = 0;
   int scheduled_count = 0;  // Positions that are cached or have had a segment.
   // The next decode pass is due one decode period after this time.
