@@ -17,10 +17,11 @@ constexpr double kMinOverloadRefusedFraction = 0.02;
 constexpr double kFullOverloadRefusedFraction = 0.06;
 // Five full contexts, so that a small tenant's burst is little of it.
 constexpr double kMaxLeadCallCount = 2e6;
-// Under overload the queue stays at its limit, so predictions need a margin.
-constexpr double kOverloadPrefillMargin = 0.2;
+// Predictions err, so a queue must not stay near its limit. Under overload the
+// limit falls by this fraction of the mean pressure.
+constexpr double kSustainedPrefillMargin = 0.7;
 // The part of each limit that a tenant at its maximum lead cannot use.
-constexpr double kPrefillHeadroom = 0.4;
+constexpr double kPrefillHeadroom = 0.5;
 constexpr double kStreamHeadroom = 0.15;
 // The backlog limit of such a tenant; it is inversely proportional to the lead.
 constexpr double kMinBacklogLimit = 0.35;
@@ -37,13 +38,15 @@ absl::Status AdmissionPolicy::AdmitRequest(const Request& request,
                                            const ResourcePressure& pressure,
                                            TimePoint now) {
   DecayState(now);
+  last_prefill_pressure_ = std::min(1.0, pressure.prefill);
   const double overload_level = GetOverloadLevel();
   const double penalty =
       overload_level *
       std::min(1.0, (GetLead(request) + request.work) / GetMaxLead(request));
   const double stream_limit = 1 - kStreamHeadroom * penalty;
   const double prefill_limit =
-      1 - kOverloadPrefillMargin * overload_level - kPrefillHeadroom * penalty;
+      (1 - kSustainedPrefillMargin * overload_level * mean_prefill_pressure_) *
+      (1 - kPrefillHeadroom * penalty);
 
   const char* exhausted_resource = nullptr;
   if (pressure.kv_memory > stream_limit) {
@@ -131,6 +134,8 @@ void AdmissionPolicy::DecayState(TimePoint now) {
   offered_work_ *= overload_factor;
   refused_work_ *= overload_factor;
   refused_work_per_weight_ *= overload_factor;
+  mean_prefill_pressure_ = std::lerp(last_prefill_pressure_,
+                                     mean_prefill_pressure_, overload_factor);
 
   const double lead_factor = std::exp(-seconds / kLeadTimeConstantSeconds);
   const double replay_factor = std::exp(-seconds / kReplayTimeConstantSeconds);

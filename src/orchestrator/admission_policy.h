@@ -74,6 +74,8 @@ class AdmissionPolicy {
   double offered_work_ = 0;
   double refused_work_ = 0;
   double refused_work_per_weight_ = 0;
+  double last_prefill_pressure_ = 0;
+  double mean_prefill_pressure_ = 0;  // Over the recent time.
   TimePoint last_decay_time_;
 };
 

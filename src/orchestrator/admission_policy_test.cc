@@ -1,6 +1,7 @@
 #include "orchestrator/admission_policy.h"
 
 #include <cmath>
+#include <random>
 #include <span>
 #include <vector>
 
@@ -12,6 +13,42 @@ namespace {
 
 constexpr int kSmallTenantCount = 400;
 constexpr double kRequestWork = 75'000;
+
+constexpr double kCapacity = 100;  // Requests per second.
+
+struct QueueTenant {
+  double offered_rate;
+  double weight = 1;
+  int admitted_count = 0;
+  int refused_count = 0;
+};
+
+// Offers Poisson arrivals of equal requests for 60 s to a queue that may hold 1
+// s of work.
+void SimulateQueue(std::vector<QueueTenant>& tenants) {
+  constexpr double kStepSeconds = 0.0005;
+  AdmissionPolicy policy;
+  std::mt19937 random(1);
+  double backlog_seconds = 0;
+  for (int step = 0; step < 60 / kStepSeconds; ++step) {
+    backlog_seconds = std::max(0.0, backlog_seconds - kStepSeconds);
+    for (int index = 0; index < tenants.size(); ++index) {
+      QueueTenant& tenant = tenants[index];
+      if (!std::bernoulli_distribution(tenant.offered_rate *
+                                       kStepSeconds)(random)) {
+        continue;
+      }
+      const bool is_admitted =
+          policy
+              .AdmitRequest({index, tenant.weight, kRequestWork},
+                            {.prefill = backlog_seconds + 1 / kCapacity},
+                            TimePoint(FromSeconds(step * kStepSeconds)))
+              .ok();
+      ++(is_admitted ? tenant.admitted_count : tenant.refused_count);
+      if (is_admitted) backlog_seconds += 1 / kCapacity;
+    }
+  }
+}
 
 // Returns tenants with the Zipf(1.1) sizes of `peak` that offer `load` in all.
 std::vector<SimulatedTenant> MakeZipfTenants(double load) {
@@ -110,7 +147,35 @@ TEST(AdmissionPolicyTest, LimitsReplaysOfOneTenantBeyondItsAllowance) {
   EXPECT_TRUE(admit_replay(1, 4, 15));
 }
 
-TEST(AdmissionPolicyTest, RefusesAlmostNothingBelowCapacity) {
+TEST(AdmissionPolicyTest, RefusesNothingBelowCapacity) {
+  std::vector<QueueTenant> tenants = {{85}, {5}};
+
+  SimulateQueue(tenants);
+
+  EXPECT_EQ(tenants[0].refused_count + tenants[1].refused_count, 0);
+}
+
+TEST(AdmissionPolicyTest, ProtectsSmallTenantFromFlood) {
+  std::vector<QueueTenant> tenants = {{1000}, {10}};
+
+  SimulateQueue(tenants);
+
+  EXPECT_LE(tenants[1].refused_count, 3);
+  EXPECT_GT(tenants[0].admitted_count + tenants[1].admitted_count,
+            0.99 * 60 * kCapacity);
+}
+
+TEST(AdmissionPolicyTest, SharesByWeightRegardlessOfOfferedRate) {
+  std::vector<QueueTenant> tenants = {{1000, /*weight=*/1},
+                                      {200, /*weight=*/3}};
+
+  SimulateQueue(tenants);
+
+  EXPECT_NEAR(1.0 * tenants[1].admitted_count / tenants[0].admitted_count, 3,
+              0.4);
+}
+
+TEST(AdmissionPolicyTest, RefusesFewBurstyArrivalsBelowCapacity) {
   std::vector<SimulatedTenant> tenants = MakeZipfTenants(0.75);
 
   SimulateAdmission({}, tenants);
@@ -118,7 +183,7 @@ TEST(AdmissionPolicyTest, RefusesAlmostNothingBelowCapacity) {
   EXPECT_GE(GetAdmittedFraction(tenants), 0.995);
 }
 
-TEST(AdmissionPolicyTest, KeepsThroughputUnderOverloadByManyTenants) {
+TEST(AdmissionPolicyTest, KeepsThroughputAndMarginUnderOverloadByManyTenants) {
   for (const double load : {2, 5}) {
     std::vector<SimulatedTenant> tenants = MakeZipfTenants(load);
 
@@ -126,6 +191,8 @@ TEST(AdmissionPolicyTest, KeepsThroughputUnderOverloadByManyTenants) {
 
     EXPECT_GE(SumOverTenants(tenants, &SimulatedTenant::admitted_count),
               0.95 * 300 * kSimulatedCapacity);
+    EXPECT_LE(SumOverTenants(tenants, &SimulatedTenant::tight_count),
+              0.01 * 300 * kSimulatedCapacity);
     EXPECT_GT(tenants.front().admitted_count, 0);
   }
 }

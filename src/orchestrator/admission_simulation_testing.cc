@@ -60,10 +60,10 @@ class SimulatedMachine {
     const double deadline_s =
         now_s_ + kSimulatedQueueLimitSeconds + std::max(0, length - 1000) / 1e3;
     const auto entry = queue_.emplace(deadline_s, job);
+    const ResourcePressure pressure = GetPressure(deadline_s, job);
     const bool is_admitted =
         policy_
-            .AdmitRequest(job.request, GetPressure(deadline_s, job),
-                          TimePoint(FromSeconds(now_s_)))
+            .AdmitRequest(job.request, pressure, TimePoint(FromSeconds(now_s_)))
             .ok();
     if (is_admitted) {
       cached_length = std::max(cached_length, prefix_length);
@@ -74,6 +74,7 @@ class SimulatedMachine {
     ++tenant.offered_count;
     if (!is_admitted) return;
     ++tenant.admitted_count;
+    tenant.tight_count += pressure.prefill > 0.7 ? 1 : 0;
     tenant.expert_call_count += job.work;
     tenant.output_token_count += output_length;
   }

@@ -20,6 +20,8 @@ struct SimulatedTenant {
   // Results, without the warm-up.
   int offered_count = 0;
   int admitted_count = 0;
+  // Admitted with a prefill pressure above 0.7, which leaves little margin.
+  int tight_count = 0;
   double expert_call_count = 0;
   double output_token_count = 0;
 };
