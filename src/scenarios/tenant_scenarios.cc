@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 #include <thread>
 
 #include "base/status_macros.h"
@@ -121,7 +122,6 @@ absl::StatusOr<RunTotals> RunNoisyCase(ScenarioRunner& runner,
 absl::Status RunNoisyCases(ScenarioRunner& runner, double capacity,
                            const std::string& name,
                            const WorkloadOptions& workload) {
-  if (!runner.IsSelected(name)) return absl::OkStatus();
   ASSIGN_OR_RETURN(const RequestCost ordinary_cost,
                    EstimateCost(runner, runner.options().workload));
   ASSIGN_OR_RETURN(const RequestCost cost, EstimateCost(runner, workload));
@@ -130,32 +130,45 @@ absl::Status RunNoisyCases(ScenarioRunner& runner, double capacity,
                            quota / cost.expert_calls};
   Offender flooding = compliant;
   flooding.rate = std::min(100 * compliant.rate, kMaxOffenderRate);
-  runner.AddFigure(name + ": offered over quota",
-                   flooding.rate / compliant.rate);
 
-  RunTotals at_quota;
-  RunTotals over_quota;
+  const int tenant = runner.options().workload.tenant_count;
+  RequestTotals baseline;
+  RequestTotals others;
+  double max_refusal_p99_ms = 0;
+  double min_received_calls = std::numeric_limits<double>::infinity();
   for (int index = 0; index < 2 * kNoisyPairCount; ++index) {
     // The order A B B A cancels a linear drift of the machine's speed.
     const bool is_flooding = index % 4 == 1 || index % 4 == 2;
-    const int pair_index = index / 2;
+    const std::string pair_name =
+        fmt::format("{}, trace {}", name, index / 2 + 1);
+    if (!runner.IsSelected(pair_name)) continue;
     ASSIGN_OR_RETURN(
         const RunTotals totals,
         RunNoisyCase(runner,
-                     fmt::format("{}, {}, trace {}", name,
-                                 is_flooding ? "defense on" : "at quota",
-                                 pair_index + 1),
-                     is_flooding ? flooding : compliant, pair_index));
-    AddTotals(is_flooding ? over_quota : at_quota, totals);
+                     pair_name + (is_flooding ? ", defense on" : ", at quota"),
+                     is_flooding ? flooding : compliant, index / 2));
+    AddTotals(is_flooding ? others : baseline, totals.SumTenants(0, tenant));
+    if (!is_flooding) continue;
+    const RequestTotals offense = totals.SumTenants(tenant);
+    max_refusal_p99_ms =
+        std::max(max_refusal_p99_ms, offense.refusal.GetPercentileMs(99));
+    min_received_calls =
+        std::min<double>(min_received_calls, offense.usage.expert_calls);
   }
-  flooding.is_quota_enforced = false;
-  RETURN_IF_ERROR(
-      RunNoisyCase(runner, name + ", defense off", flooding, 0).status());
+  if (const std::string off_name = name + ", defense off";
+      runner.IsSelected(off_name)) {
+    flooding.is_quota_enforced = false;
+    RETURN_IF_ERROR(RunNoisyCase(runner, off_name, flooding, 0).status());
+  }
+  if (others.request_count == 0) return absl::OkStatus();
 
-  const int tenant = runner.options().workload.tenant_count;
-  const RequestTotals baseline = at_quota.SumTenants(0, tenant);
-  const RequestTotals others = over_quota.SumTenants(0, tenant);
-  const RequestTotals offense = over_quota.SumTenants(tenant);
+  runner.AddFigure(
+      name + ": pooled",
+      json::object{
+          {"offered_over_quota", flooding.rate / compliant.rate},
+          {"others_requests", others.request_count},
+          {"baseline_ttft_p99_ms", baseline.first_token.GetPercentileMs(99)},
+          {"baseline_gap_p99_ms", baseline.gap.GetPercentileMs(99)}});
   runner.ExpectAtMost(name + ": others' p99 TTFT ratio",
                       others.first_token.GetPercentileMs(99) /
                           baseline.first_token.GetPercentileMs(99),
@@ -166,12 +179,11 @@ absl::Status RunNoisyCases(ScenarioRunner& runner, double capacity,
   // A refused request has no latency, so refusals would lower both ratios.
   runner.ExpectAtLeast(name + ": others' good fraction",
                        others.GetGoodFraction(), kMinGoodFraction);
-  runner.ExpectAtMost(name + ": p99 time to refusal, ms",
-                      offense.refusal.GetPercentileMs(99), 100);
-  runner.ExpectAtLeast(name + ": received over quota",
-                       offense.usage.expert_calls / quota /
-                           (kNoisyPairCount * runner.GetWindow().GetSeconds()),
-                       0.9);
+  runner.ExpectAtMost(name + ": highest p99 time to refusal, ms",
+                      max_refusal_p99_ms, 100);
+  runner.ExpectAtLeast(
+      name + ": lowest received over quota",
+      min_received_calls / runner.GetWindow().GetSeconds() / quota, 0.9);
   return absl::OkStatus();
 }
 
