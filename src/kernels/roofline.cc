@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/functional/function_ref.h"
+#include "base/clock.h"
 #include "base/mapped_memory.h"
 #include "base/status_macros.h"
 #include "kernels/layout.h"
@@ -22,11 +23,11 @@ constexpr size_t kReadSize = size_t{4} << 20;
 // Returns the calls of `step` per second.
 double MeasureRate(std::chrono::milliseconds duration,
                    absl::FunctionRef<void()> step) {
-  const auto start_time = std::chrono::steady_clock::now();
+  const auto start_time = Clock::now();
   for (int64_t count = 1;; ++count) {
     step();
     const std::chrono::duration<double> elapsed =
-        std::chrono::steady_clock::now() - start_time;
+        Clock::now() - start_time;
     if (elapsed >= duration) return count / elapsed.count();
   }
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "base/text_file.h"
 #include "json/json_fields.h"
 #include "kernels/matrix.h"
 #include "model/checksum.h"
@@ -174,6 +175,8 @@ absl::StatusOr<ModelManifest> ParseManifest(std::string_view text) {
   ASSIGN_OR_RETURN(manifest.config, ParseDimensions(root));
   ASSIGN_OR_RETURN(manifest.config.name,
                    GetJsonField<std::string>(root, "name"));
+  if (manifest.config.name.empty())
+    return absl::InvalidArgumentError("name must not be empty");
   ASSIGN_OR_RETURN(manifest.origin, GetJsonField<std::string>(root, "origin"));
   for (const ChecksumField& field : kChecksumFields) {
     ASSIGN_OR_RETURN(manifest.*field.member, GetChecksumField(root, field.key));
@@ -190,7 +193,7 @@ absl::StatusOr<ModelManifest> ParseManifest(std::string_view text) {
 absl::StatusOr<ModelManifest> LoadManifest(
     const std::filesystem::path& model_directory) {
   const std::filesystem::path path = model_directory / kConfigFileName;
-  const absl::StatusOr<std::string> text = ReadFile(path);
+  const absl::StatusOr<std::string> text = ReadTextFile(path);
   if (absl::IsNotFound(text.status())) {
     return absl::NotFoundError(fmt::format(
         "{} does not exist; create the model with `moeserve model generate`",

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "absl/strings/str_replace.h"
+#include "base/file.h"
 #include "base/status_testing.h"
 #include "base/temporary_directory_testing.h"
 #include "model/config_file.h"
@@ -86,11 +87,22 @@ TEST(ManifestTest, NamesInvalidFieldAndValue) {
       {"eos_token_id\": 2", "eos_token_id\": 8192", "less than 8192"},
       {": 10000,", ": 0,", "rope_theta must be in"},
       {"ffffffffffffffff", "xyz", "hexadecimal digits; got xyz"},
+      {"moe-large", "", "name must not be empty"},
       {"}", "", "invalid JSON"}};
   for (const auto& [old_text, new_text, message] : cases) {
     EXPECT_THAT(ParseEdited(old_text, new_text),
                 HasError(StatusCode::kInvalidArgument, message));
   }
+}
+
+TEST(ManifestTest, LoadsFileWithByteOrderMark) {
+  const TemporaryDirectory directory;
+  ASSERT_OK(WriteFileAtomically(directory.path() / kConfigFileName,
+                                "\xef\xbb\xbf" + SerializeManifest(MakeManifest())));
+
+  ASSERT_OK_AND_ASSIGN(const auto config, LoadModelConfig(directory.path()));
+
+  EXPECT_EQ(config.name, "moe-large");
 }
 
 TEST(ManifestTest, ReportsMissingModel) {
