@@ -69,8 +69,7 @@ struct SwiGluEpilogue {
 #pragma GCC unroll 2
     for (int i = 0; i < kGateCount; ++i) {
       const Floats gate = products[i];
-      const Floats exponential =
-          CoarseExp2(hn::Min(gate * exponent_factor, Splat(kMaxExponent)));
+      const Floats exponential = ClampedCoarseExp2(gate * exponent_factor);
       activations[i] = gate * products[kGateCount + i] /
                        (exponential + Splat(kCoarseExp2Factor));
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <iterator>
 #include <numeric>
 #include <vector>
 
@@ -123,6 +124,19 @@ TEST_P(ExpertTest, MatchesScalarBitsOnExtremeValues) {
                                      shape_.hidden_size));
 
   ExpectScalarBits(random_.GenerateExtremeBatch(35, shape_.hidden_size), {35});
+}
+
+// Without VNNI, several of these products are added in 16 bits.
+TEST_P(ExpertTest, MatchesScalarBitsWithExtremeDownWeights) {
+  std::vector<int8_t> values = random_.GenerateValues(2 * matrix_size_);
+  std::ranges::copy(random_.GenerateExtremeValues(shape_.hidden_size,
+                                                  shape_.intermediate_size),
+                    std::back_inserter(values));
+  Pack(std::move(values));
+  const size_t row_count = shape_.hidden_size > 256 ? 5 : 60;
+
+  ExpectScalarBits(random_.GenerateBatch(row_count, shape_.hidden_size),
+                   {row_count});
 }
 
 TEST_P(ExpertTest, ApproximatesExactSwiGlu) {

@@ -7,7 +7,6 @@ namespace moeserve {
 void PanelSchedule::Plan(ExpertShape shape,
                          std::span<const ExpertInvocation> invocations) {
   for (auto& queue : queues_) queue.clear();
-  panels_.clear();
   ranges_.clear();
   int64_t row_count = 0;
   int64_t batch_count = 0;

@@ -206,6 +206,20 @@ HWY_INLINE Floats CoarseExp2(Floats x) {
                         Splat(kCoarseExp2Constant));
 }
 
+// Like CoarseExp2(), but for any x.
+HWY_INLINE Floats ClampedCoarseExp2(Floats x) {
+#if HWY_TARGET <= HWY_AVX3
+  constexpr int kSmallerMagnitude = 0b0010;  // With the sign of x.
+  x.raw = _mm512_range_ps(x.raw, Splat(kMaxExponent).raw, kSmallerMagnitude);
+  const Floats fraction = {_mm512_reduce_ps(x.raw, _MM_FROUND_NO_EXC)};
+  const Floats value = (fraction + Splat(kCoarseExp2Linear)) * fraction +
+                       Splat(kCoarseExp2Constant);
+  return {_mm512_scalef_ps(value.raw, (x - fraction).raw)};
+#else
+  return CoarseExp2(hn::Min(x, Splat(kMaxExponent)));
+#endif
+}
+
 // Returns max(magnitudes, |values|).
 HWY_INLINE Floats UpdateMagnitudes(Floats magnitudes, Floats values) {
 #if HWY_TARGET <= HWY_AVX3
