@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstring>
 #include <iostream>
+#include <numeric>
 #include <random>
 #include <vector>
 
@@ -40,28 +41,79 @@ std::vector<std::byte*> Replicate(const MappedMemory& memory, size_t size) {
   return copies;
 }
 
+// Copies of one random expert, which are visited in turn.
+class ExpertPool {
+ public:
+  // Holds one expert if `megabytes` is 0.
+  ExpertPool(ExpertShape shape, int64_t megabytes)
+      : weight_count_(3 * shape.hidden_size * shape.intermediate_size),
+        memory_(AllocateMemory(shape.GetPackedByteSize() + (megabytes << 20))) {
+    RandomInputs random;
+    PackExpert(shape, random.GenerateValues(weight_count_).data(),
+               random
+                   .GenerateScales(weight_count_ / 32,
+                                   1 / std::sqrt(shape.hidden_size))
+                   .data(),
+               memory_.data());
+    experts_ = Replicate(memory_, shape.GetPackedByteSize());
+    if (megabytes == 0) experts_.resize(1);
+  }
+
+  const std::byte* TakeWeights() { return experts_[next_++ % experts_.size()]; }
+  size_t weight_count() const { return weight_count_; }
+
+ private:
+  size_t weight_count_;
+  MappedMemory memory_;
+  std::vector<std::byte*> experts_;
+  size_t next_ = 0;
+};
+
+// Returns rows with the distribution of normalized activations.
+QuantizedBatch GenerateActivations(int row_count, int hidden_size) {
+  RandomInputs random;
+  QuantizedBatch batch(row_count, hidden_size);
+  for (QuantizedVector* row : batch.rows())
+    QuantizeVector(random.GenerateFloats(hidden_size, 1), row);
+  return batch;
+}
+
+// Runs one invocation for each of `row_counts` in each call.
+void RunExpertBenchmark(benchmark::State& state, ExpertShape shape,
+                        int64_t megabytes, const std::vector<int>& row_counts) {
+  ExpertPool pool(shape, megabytes);
+  const int row_count = std::reduce(row_counts.begin(), row_counts.end());
+  const QuantizedBatch inputs =
+      GenerateActivations(row_count, shape.hidden_size);
+  const QuantizedBatch outputs(row_count, shape.hidden_size);
+  std::vector<ExpertInvocation> invocations;
+  for (int begin = 0; const int count : row_counts) {
+    invocations.push_back({nullptr,
+                           std::span(inputs.rows()).subspan(begin, count),
+                           std::span(outputs.rows()).subspan(begin, count)});
+    begin += count;
+  }
+  while (state.KeepRunning()) {
+    for (ExpertInvocation& invocation : invocations)
+      invocation.weights = pool.TakeWeights();
+    RunExperts(shape, invocations);
+  }
+  ReportRate(state, "MAC", pool.weight_count() * row_count);
+  ReportRate(state, "bytes", shape.GetPackedByteSize() * row_counts.size());
+}
+
 // Arguments: batch size; working set in MB, or 0 for one expert.
 void BenchmarkExpert(benchmark::State& state, ExpertShape shape) {
-  RandomInputs random;
-  const size_t weight_count = 3 * shape.hidden_size * shape.intermediate_size;
-  const MappedMemory memory =
-      AllocateMemory(shape.GetPackedByteSize() + (state.range(1) << 20));
-  PackExpert(
-      shape, random.GenerateValues(weight_count).data(),
-      random.GenerateScales(weight_count / 32, 1 / std::sqrt(shape.hidden_size))
-          .data(),
-      memory.data());
-  std::vector<std::byte*> experts =
-      Replicate(memory, shape.GetPackedByteSize());
-  if (state.range(1) == 0) experts.resize(1);
-  const QuantizedBatch inputs =
-      random.GenerateBatch(state.range(0), shape.hidden_size);
-  const QuantizedBatch outputs(state.range(0), shape.hidden_size);
-  for (size_t i = 0; state.KeepRunning(); ++i)
-    RunExpert(shape, experts[i % experts.size()], inputs.rows(),
-              outputs.rows());
-  ReportRate(state, "MAC", weight_count * state.range(0));
-  ReportRate(state, "bytes", shape.GetPackedByteSize());
+  RunExpertBenchmark(state, shape, state.range(1),
+                     std::vector<int>(1, state.range(0)));
+}
+
+// A task of an expert host, with weights in DRAM. Arguments: the rows of its
+// large invocation; the number of small ones; the rows of each.
+void BenchmarkExpertTask(benchmark::State& state) {
+  std::vector<int> row_counts(1 + state.range(1), state.range(2));
+  row_counts[0] = state.range(0);
+  RunExpertBenchmark(state, kStandardExpert, kDramMegabytes, row_counts);
 }
 
 // Arguments: row count; column count; batch size.
@@ -74,7 +126,7 @@ void BenchmarkMatrix(benchmark::State& state) {
   PackMatrix(shape, random.GenerateValues(weight_count).data(),
              random.GenerateScales(shape.row_count, 1).data(), packed.data());
   const QuantizedBatch inputs =
-      random.GenerateBatch(state.range(2), shape.column_count);
+      GenerateActivations(state.range(2), shape.column_count);
   const MappedMemory results =
       AllocateMemory(state.range(2) * shape.row_count * sizeof(float));
   std::vector<float*> outputs(state.range(2));
@@ -234,6 +286,10 @@ BENCHMARK_CAPTURE(BenchmarkExpert, large, kLargeExpert)
     ->ArgsProduct({{1, 24, 96}, {0, kDramMegabytes}});
 BENCHMARK_CAPTURE(BenchmarkExpert, tiny, kTinyExpert)
     ->ArgsProduct({{1, 24}, {0}});
+BENCHMARK(BenchmarkExpertTask)
+    ->Args({30, 3, 1})
+    ->Args({72, 4, 4})
+    ->Args({84, 1, 12});
 BENCHMARK(BenchmarkMatrix)->ArgsProduct({{64, 384, 8192}, {256}, {1, 8, 64}});
 BENCHMARK_CAPTURE(BenchmarkAttention, standard, kStandardAttention)
     ->ArgsProduct({{1}, {16, 64}, {400, 1000, 4000}, {0, kDramMegabytes}})
