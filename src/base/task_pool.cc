@@ -18,6 +18,27 @@ constexpr int kLockSpinCount = 200;
 // A yield costs two context switches if another thread polls on the same core.
 constexpr auto kMinYieldInterval = std::chrono::microseconds(50);
 
+// A thread that does not yield in turn, such as a compiler's, keeps the core
+// for a whole time slice. Yielding to it after every task would leave this
+// thread 3% of the core, and a polling thread would react a slice late.
+constexpr auto kMinTimeSlice = std::chrono::milliseconds(2);
+// Shorter than kMinTimeSlice, so that two pools do not keep each other in this
+// state.
+constexpr auto kContendedYieldInterval = std::chrono::microseconds(1500);
+constexpr auto kContendedSleepTime = std::chrono::milliseconds(20);
+
+// When this thread last regained its core after such a time slice.
+thread_local TimePoint contention_time;
+
+// Returns the time at which the thread has its core again.
+TimePoint YieldCore() {
+  const TimePoint start_time = Clock::now();
+  std::this_thread::yield();
+  const TimePoint now = Clock::now();
+  if (now - start_time >= kMinTimeSlice) contention_time = now;
+  return now;
+}
+
 // The state of a pool thread while it runs a background job.
 struct BackgroundState {
   TaskPool* pool = nullptr;
@@ -119,7 +140,7 @@ void TaskPool::YieldToUrgentJobs() {
   if (start_time - state.last_yield_time >= kMinYieldInterval) {
     // Urgent jobs of this pool go first, and again after the core returns.
     pool.RunUrgentJobs(state.observed_submission_count);
-    std::this_thread::yield();
+    if (start_time - contention_time >= kContendedYieldInterval) YieldCore();
     pool.RunUrgentJobs(state.observed_submission_count);
     state.last_yield_time = Clock::now();
     state.yielded_time += state.last_yield_time - start_time;
@@ -166,8 +187,10 @@ std::shared_ptr<TaskPool::QueuedJob> TaskPool::FindJob(
 }
 
 void TaskPool::WaitForSubmission(uint32_t observed_count) {
-  for (const TimePoint deadline = Clock::now() + poll_time_;
-       Clock::now() < deadline; std::this_thread::yield()) {
+  const TimePoint start_time = Clock::now();
+  for (TimePoint now = start_time; now - start_time < poll_time_ &&
+                                   now - contention_time >= kContendedSleepTime;
+       now = YieldCore()) {
     if (submission_count_.load() != observed_count) return;
   }
   ++sleeping_thread_count_;

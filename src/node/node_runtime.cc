@@ -6,6 +6,7 @@
 #include <csignal>
 #include <utility>
 
+#include "base/contention_monitor.h"
 #include "base/crypto.h"
 #include "base/machine.h"
 
@@ -64,9 +65,15 @@ void NodeRuntime::Run(const std::function<void()>& start_drain,
     signals.async_wait([this](auto /*error*/, int /*signal*/) { Stop(); });
     start_drain();
   });
+  ContentionMonitor monitor;
   while (threads.event_loop_core && !event_loop_.stopped()) {
     event_loop_.poll();
-    if (!run_idle_task()) event_loop_.run_one();
+    // Without other threads, the event loop must run the tasks in any case.
+    if ((threads.count == 0 || monitor.ShouldPoll(Clock::now())) &&
+        run_idle_task())
+      continue;
+    monitor.RecordSleep();
+    event_loop_.run_one();
   }
   event_loop_.run();
 }

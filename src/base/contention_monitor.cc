@@ -1,0 +1,36 @@
+#include "base/contention_monitor.h"
+
+#include <algorithm>
+
+namespace moeserve {
+namespace {
+
+constexpr Duration kContentionWindow = std::chrono::milliseconds(20);
+constexpr double kMinCpuFraction = 0.65;
+// Doubles with each consecutive contended window.
+constexpr Duration kMinPollBackoff = std::chrono::milliseconds(20);
+constexpr Duration kMaxPollBackoff = std::chrono::seconds(1);
+
+}  // namespace
+
+bool ContentionMonitor::ShouldPoll(TimePoint now) {
+  if (now < resume_time_) return false;
+  if (window_start_time_ && now - *window_start_time_ < kContentionWindow)
+    return true;
+  const Duration cpu_time = get_cpu_time_();
+  if (window_start_time_) {
+    if (cpu_time - window_start_cpu_time_ <
+        kMinCpuFraction * (now - *window_start_time_)) {
+      backoff_ = std::clamp(2 * backoff_, kMinPollBackoff, kMaxPollBackoff);
+      resume_time_ = now + backoff_;
+      window_start_time_.reset();
+      return false;
+    }
+    backoff_ = {};
+  }
+  window_start_time_ = now;
+  window_start_cpu_time_ = cpu_time;
+  return true;
+}
+
+}  // namespace moeserve
