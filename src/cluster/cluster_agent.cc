@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <random>
 #include <utility>
 
+#include "base/crypto.h"
 #include "base/status_macros.h"
 #include "cluster/cluster_table.h"
 
@@ -14,17 +14,12 @@ namespace {
 
 constexpr Duration kStatusTimeout = std::chrono::milliseconds(1750);
 
-uint64_t GenerateProcessId() {
-  std::random_device device;
-  return std::uniform_int_distribution<uint64_t>(1)(device);
-}
-
 }  // namespace
 
 ClusterAgent::ClusterAgent(NodeRuntime& runtime, const Identity& identity,
                            Handlers handlers)
     : handlers_(std::move(handlers)),
-      process_id_(GenerateProcessId()),
+      process_id_(GenerateRandomUint64()),
       start_time_(Clock::now()),
       links_(runtime.options().controllers.size()),
       timer_(

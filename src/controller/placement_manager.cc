@@ -14,6 +14,9 @@ namespace {
 constexpr Duration kPlanInterval = std::chrono::seconds(1);
 // A new leader observes the load for this long before it optimizes.
 constexpr Duration kObservationTime = std::chrono::seconds(10);
+// Loads take cores from calls, so a host looks slow for this long after them.
+// Moving its layers would start more loads.
+constexpr Duration kLoadDisturbanceTime = std::chrono::seconds(5);
 // The time for orchestrators to report that they reach an unreachable host.
 constexpr Duration kConfirmationTime = std::chrono::milliseconds(750);
 
@@ -52,10 +55,10 @@ void PlacementManager::UpdateScaling(TimePoint now) {
   has_calls_ = sample.has_calls;
   scaling_ = autoscaler_.Update(sample, now);
   rollout_.set_releases_early(autoscaler_.ShouldReleaseEarly(sample, now));
-  if (scaling_.may_replicate && options_.should_measure_host_speed) {
-    host_speeds_.Update(SampleHostThroughputs(membership_));
-  } else {
+  if (!scaling_.may_replicate || !options_.should_measure_host_speed) {
     host_speeds_.Clear();
+  } else if (tracker_.last_loading_time() <= now - kLoadDisturbanceTime) {
+    host_speeds_.Update(SampleHostThroughputs(membership_));
   }
 }
 

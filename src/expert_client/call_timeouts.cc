@@ -36,12 +36,12 @@ void ClusterExpertClient::HandleTimer() {
   hosts_.CheckHosts(std::min(elapsed, kMaxCountedInterval), now);
   // After a pause, replies may be waiting in the socket; the time of the pause
   // counts against the calls only from the next expiry.
-  const TimePoint judged_time =
+  const TimePoint evaluation_time =
       elapsed > kMaxCountedInterval ? now - elapsed : now;
   for (auto& [call_id, call] : calls_) {
-    CountStall(call, judged_time);
+    CountStall(call, evaluation_time);
     if (call.owns_rows && FindBatch(call.batch_id) != nullptr) {
-      CheckCall(call, judged_time);
+      CheckCall(call, evaluation_time);
     }
   }
   CheckBatches(now);

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <cstdlib>
 #include <ctime>
-#include <deque>
 #include <iostream>
 #include <set>
 
@@ -22,19 +21,12 @@ namespace {
 
 class TestCluster {
  public:
-  // Each layer gets a replica on the first host and a spare on the second.
-  TestCluster(int host_count, const ExpertHostOptions& host_options,
-              int client_count, const ExpertClientOptions& client_options) {
+  explicit TestCluster(int thread_count)
+      : host_({.threads = {thread_count}}, GetModelDirectory()) {
     TableBuilder table(config_.layer_count, kMaxExpertCount);
-    for (int index = 0; index < host_count; ++index) {
-      hosts_.emplace_back(host_options, GetModelDirectory());
-      table.AddMember(wire::ROLE_EXPERT_HOST, hosts_.back().address());
-      if (index < 2) table.AddReplicaToAllLayers(index, index == 0 ? 1 : 0);
-    }
-    for (int index = 0; index < client_count; ++index) {
-      clients_.emplace_back(*runtime_, config_, client_options)
-          .UpdateTable(table.table());
-    }
+    table.AddReplicaToAllLayers(
+        table.AddMember(wire::ROLE_EXPERT_HOST, host_.address()), 1);
+    client_.UpdateTable(table.table());
   }
 
   // Returns inputs in which 5 experts take about 60% of the calls.
@@ -58,44 +50,34 @@ class TestCluster {
     return inputs;
   }
 
-  void StartBatch(int client_index, int layer, const SharedBuffer& inputs,
+  void StartBatch(int layer, const SharedBuffer& inputs,
                   const std::function<void()>& on_complete) {
     const int row_count =
         inputs.size() / ExpertInput::GetByteSize(config_.hidden_size);
-    clients_[client_index].CallExperts(
-        std::make_shared<ExpertBatch>(
-            ExpertBatch{layer, Priority::kUrgent, row_count, inputs}),
-        {[on_complete,
-          remaining = row_count](std::span<const int> rows) mutable {
-           if ((remaining -= rows.size()) == 0) on_complete();
-         },
-         [](const absl::Status& error) {
-           std::cerr << error << "\n";
-           std::abort();
-         }});
+    client_.CallExperts(std::make_shared<ExpertBatch>(ExpertBatch{
+                            layer, Priority::kUrgent, row_count, inputs}),
+                        {[on_complete, remaining = row_count](
+                             std::span<const int> rows) mutable {
+                           if ((remaining -= rows.size()) == 0) on_complete();
+                         },
+                         [](const absl::Status& error) {
+                           std::cerr << error << "\n";
+                           std::abort();
+                         }});
   }
 
   void WaitUntil(const std::function<bool()>& condition) {
     while (!condition()) runtime_->event_loop().run_one();
   }
 
-  // Returns the latency in milliseconds.
-  double RunBatch(int layer, const SharedBuffer& inputs) {
-    const TimePoint start_time = Clock::now();
+  void RunBatch(int layer, const SharedBuffer& inputs) {
     bool is_complete = false;
-    StartBatch(0, layer, inputs, [&] { is_complete = true; });
+    StartBatch(layer, inputs, [&] { is_complete = true; });
     WaitUntil([&] { return is_complete; });
-    return ToMilliseconds(Clock::now() - start_time);
-  }
-
-  uint64_t CountBlockLoads() {
-    uint64_t count = 0;
-    for (auto& host : hosts_) count += host.GetReport().block_loads_total();
-    return count;
   }
 
   const ModelConfig& config() const { return config_; }
-  const ClusterExpertClient& first_client() const { return clients_[0]; }
+  const ClusterExpertClient& client() const { return client_; }
 
  private:
   static std::filesystem::path GetModelDirectory() {
@@ -106,14 +88,9 @@ class TestCluster {
   const ModelConfig config_ = LoadModelConfig(GetModelDirectory()).value();
   const std::unique_ptr<NodeRuntime> runtime_ = CreateTestRuntime(config_);
   std::mt19937_64 random_{1};
-  std::deque<TestExpertHost> hosts_;
-  std::deque<ClusterExpertClient> clients_;
+  TestExpertHost host_;
+  ClusterExpertClient client_{*runtime_, config_, {}};
 };
-
-double GetQuantile(std::vector<double> values, double quantile) {
-  std::ranges::sort(values);
-  return values[static_cast<size_t>(quantile * (values.size() - 1))];
-}
 
 void ConfigureProcess(const benchmark::State& /*state*/) {
   RetainFreedHeapMemory();
@@ -125,8 +102,7 @@ void ConfigureProcess(const benchmark::State& /*state*/) {
 void BenchmarkWarmCalls(benchmark::State& state) {
   const int row_count = state.range(0);
   const int cohort_count = state.range(2);
-  TestCluster cluster(1, {.threads = {static_cast<int>(state.range(1))}}, 1,
-                      {});
+  TestCluster cluster(state.range(1));
   const ModelConfig& config = cluster.config();
   std::vector<SharedBuffer> inputs(101);
   std::ranges::generate(inputs,
@@ -139,7 +115,7 @@ void BenchmarkWarmCalls(benchmark::State& state) {
   const std::clock_t start_cpu_time = std::clock();
   for ([[maybe_unused]] const auto iteration : state) {
     ++active_count;
-    cluster.StartBatch(0, started_count % config.layer_count,
+    cluster.StartBatch(started_count % config.layer_count,
                        inputs[started_count % inputs.size()],
                        [&] { --active_count; });
     ++started_count;
@@ -153,7 +129,7 @@ void BenchmarkWarmCalls(benchmark::State& state) {
   state.counters["gmac_per_cpu_second"] = gigamacs / cpu_seconds;
   state.counters["gmac_per_second"] = {gigamacs, benchmark::Counter::kIsRate};
   state.counters["round_trip_us"] =
-      1e3 * ToMilliseconds(cluster.first_client().GetNetworkRoundTripTime());
+      1e3 * ToMilliseconds(cluster.client().GetNetworkRoundTripTime());
 }
 
 BENCHMARK(BenchmarkWarmCalls)
@@ -163,50 +139,6 @@ BENCHMARK(BenchmarkWarmCalls)
     ->ArgsProduct({{8, 64, 256, 1024}, {1, 4}, {1, 3}})
     ->UseRealTime()
     ->Unit(benchmark::kMicrosecond);
-
-// Five clients pile 5,000 tokens onto one cold block that loads at 150 MB/s,
-// while single rows keep calling a warm block of the same host. Use the `large`
-// model.
-void BenchmarkStampede(benchmark::State& state) {
-  constexpr int kClientCount = 5;
-  constexpr int kBatchCount = 50;
-  TestCluster cluster(
-      4, {.threads = {4}, .faults = {.load_bandwidth = 150'000'000}},
-      kClientCount,
-      {.enable_keep_warm = false,
-       .enable_load_awareness = state.range(0) != 0,
-       .enable_cold_prefetch = false});
-  const SharedBuffer warm_inputs = cluster.MakeSkewedInputs(1);
-  cluster.RunBatch(0, cluster.MakeSkewedInputs(1000));
-  std::vector<double> idle_latencies(500);
-  std::ranges::generate(idle_latencies,
-                        [&] { return cluster.RunBatch(0, warm_inputs); });
-  const uint64_t initial_load_count = cluster.CountBlockLoads();
-  std::vector<double> latencies;
-  for ([[maybe_unused]] const auto iteration : state) {
-    int active_count = kBatchCount;
-    for (int index = 0; index < kBatchCount; ++index) {
-      cluster.StartBatch(index % kClientCount, 1,
-                         cluster.MakeSkewedInputs(5000 / kBatchCount),
-                         [&] { --active_count; });
-    }
-    while (active_count > 0)
-      latencies.push_back(cluster.RunBatch(0, warm_inputs));
-  }
-  state.counters["loads"] = cluster.CountBlockLoads() - initial_load_count;
-  state.counters["warm_p50_before_ms"] = GetQuantile(idle_latencies, 0.5);
-  state.counters["warm_p50_ms"] = GetQuantile(latencies, 0.5);
-  state.counters["warm_p99_ms"] = GetQuantile(latencies, 0.99);
-  state.counters["warm_max_ms"] = GetQuantile(latencies, 1);
-}
-
-BENCHMARK(BenchmarkStampede)
-    ->Setup(ConfigureProcess)
-    ->ArgName("load_awareness")
-    ->DenseRange(0, 1)
-    ->Iterations(1)
-    ->UseRealTime()
-    ->Unit(benchmark::kMillisecond);
 
 }  // namespace
 }  // namespace moeserve

@@ -199,6 +199,7 @@ wire::ExpertHostReport ExpertHost::MakeReport() {
   report.set_resident_byte_seconds_total(
       metrics_.resident_byte_seconds.Value());
   report.set_resident_bytes(metrics_.resident_bytes.Value());
+  report.set_queued_bytes(metrics_.queued_bytes.Value());
   report.set_memory_budget_bytes(options_.memory_budget);
   report.set_idle_timeout_seconds(ToSeconds(options_.idle_timeout));
   const ResidencyPolicy& residency = processor_.cache().residency();

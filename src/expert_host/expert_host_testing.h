@@ -5,12 +5,12 @@
 #include <functional>
 #include <future>
 #include <memory>
-#include <random>
 #include <string>
 #include <thread>
 #include <vector>
 
 #include "expert_host/expert_host.h"
+#include "expert_rpc/random_inputs.h"
 #include "model/model_testing.h"
 
 namespace moeserve {
@@ -47,10 +47,6 @@ class TestExpertHost {
   std::promise<void> resume_promise_;
   std::thread thread_;
 };
-
-// Returns `row_count` ExpertInput records with random experts from `experts`.
-SharedBuffer MakeRandomInputs(const ModelConfig& config, int row_count,
-                              ExpertMask experts, std::mt19937_64& random);
 
 // Returns the QuantizedVector records that answer `input` in the tiny model,
 // computed one expert at a time. Not thread-safe.

@@ -5,10 +5,10 @@
 namespace moeserve {
 namespace {
 
-// The fraction of a layer's calls that a new hot set takes, and the fraction
+// The fraction of a layer's load that a new hot set takes, and the fraction
 // below which an existing one is replaced.
-constexpr double kHotCallFraction = 0.6;
-constexpr double kMinHotCallFraction = 0.5;
+constexpr double kHotLoadFraction = 0.6;
+constexpr double kMinHotLoadFraction = 0.5;
 // Whole-layer replicas keep at least a tenth of the hot blocks' calls.
 constexpr double kMaxOffloadedFraction = 0.9;
 
@@ -19,14 +19,14 @@ ExpertMask SelectHotBlocks(const BlockLayout& layout,
   for (const Replica& replica : current) {
     if (replica.experts != layout.GetLayerMask() &&
         SumValues(expert_loads, replica.experts) >=
-            kMinHotCallFraction * total_load) {
+            kMinHotLoadFraction * total_load) {
       return replica.experts;
     }
   }
   ExpertMask hot_blocks = 0;
   for (const ExpertMask block : SortBlocksByLoad(layout, expert_loads)) {
     hot_blocks |= block;
-    if (SumValues(expert_loads, hot_blocks) >= kHotCallFraction * total_load) {
+    if (SumValues(expert_loads, hot_blocks) >= kHotLoadFraction * total_load) {
       break;
     }
   }
@@ -52,7 +52,7 @@ void ShrinkToHotBlocks(const BlockLayout& layout,
   const double hot_fraction = SumValues(expert_loads, hot_blocks) /
                               SumValues(expert_loads, layout.GetLayerMask());
   size_t whole_count = replicas.size();
-  double offloaded = 0;  // The fraction of all calls on hot-block replicas.
+  double offloaded = 0;  // The fraction of the load on hot-block replicas.
   while (whole_count > 1 && offloaded + replicas[whole_count - 1].weight <=
                                 kMaxOffloadedFraction * hot_fraction) {
     Replica& replica = replicas[--whole_count];

@@ -167,7 +167,8 @@ bool IsClearlyBetter(const PlacementProblem& problem,
       candidate.serving_bytes < current.serving_bytes) {
     return true;
   }
-  if (current.imbalance > kMaxImbalance) {
+  if (current.imbalance > kMaxImbalance ||
+      candidate.unused_host_count < current.unused_host_count) {
     return candidate.imbalance < current.imbalance - kMinImbalanceGain;
   }
   return candidate.imbalance <= kMaxImbalance &&
@@ -258,6 +259,7 @@ PlacementQuality EvaluatePlacement(const PlacementProblem& problem,
   double max_relative_load = 0;
   for (const HostUsage::Entry& entry : usage.entries()) {
     total_load += entry.load;
+    quality.unused_host_count += entry.load == 0;
     capacity += entry.host->GetCapacity();
     max_relative_load =
         std::max(max_relative_load, entry.load / entry.host->GetCapacity());

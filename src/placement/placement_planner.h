@@ -10,7 +10,8 @@ struct PlacementQuality {
   bool is_complete = false;
   // The busiest host's load per capacity divided by the mean.
   double imbalance = 0;
-  int missing_replica_count = 0;   // Below the minimum, summed over layers.
+  int missing_replica_count = 0;  // Below the minimum, summed over layers.
+  int unused_host_count = 0;
   uint64_t serving_bytes = 0;      // If all serving replicas were resident.
   uint64_t over_budget_bytes = 0;  // Of serving replicas, summed over hosts.
 };

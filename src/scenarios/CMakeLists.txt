@@ -1,1 +1,1 @@
-add_module(scenarios DEPENDS bench model_generator supervisor)
+add_module(scenarios DEPENDS bench expert_client model_generator supervisor)

@@ -21,7 +21,7 @@ constexpr std::array<double, 24> kHourlyLoads = {
     0,   0,   0, 0, 0,   0.03, 0.03, 0.2,  0.5,  0.8,  0.9,  0.9,
     0.6, 0.8, 1, 1, 0.9, 0.7,  0.5,  0.35, 0.25, 0.15, 0.08, 0.03};
 
-// Two tenants take turns, each on its own topic and with no token off it.
+// Two tenants alternate, each on its own topic and with no token off it.
 Trace GenerateNightTrace(const ScenarioRunner& runner, double duration_s) {
   WorkloadOptions options = runner.options().workload;
   options.tenant_count = options.topic_count = 2;

@@ -8,6 +8,7 @@
 
 #include "base/file.h"
 #include "base/status_macros.h"
+#include "model/tensor_specs.h"
 #include "model_generator/presets.h"
 #include "scenarios/scenarios.h"
 
@@ -52,8 +53,9 @@ absl::StatusOr<double> MeasurePageCache(
     std::vector<unsigned char> pages((size + page_size - 1) / page_size);
     const bool has_failed =
         mapping == MAP_FAILED || mincore(mapping, size, pages.data()) != 0;
-    if (has_failed) return absl::ErrnoToStatus(errno, entry.path().string());
+    const int error = errno;
     munmap(mapping, size);
+    if (has_failed) return absl::ErrnoToStatus(error, entry.path().string());
     page_count +=
         std::ranges::count_if(pages, [](int page) { return page & 1; });
   }
@@ -177,9 +179,8 @@ absl::Status RunCyclesCase(ScenarioRunner& runner) {
 absl::Status RunMemoryBudgetCase(ScenarioRunner& runner) {
   ASSIGN_OR_RETURN(const ModelConfig config,
                    GetPresetConfig(runner.options().preset));
-  const int64_t model_bytes = int64_t{3} * config.hidden_size *
-                              config.intermediate_size * config.expert_count *
-                              config.layer_count;
+  const int64_t model_bytes = GetExpertTensorByteSize(config) *
+                              config.expert_count * config.layer_count;
   const int64_t budget_bytes = model_bytes / 4;
   double max_resident_bytes = 0;
   const auto on_snapshot = [&](const ServerSnapshot& snapshot) {

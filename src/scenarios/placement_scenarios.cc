@@ -1,9 +1,10 @@
 #include <fmt/format.h>
 
+#include <array>
 #include <cmath>
-#include <optional>
 
 #include "base/status_macros.h"
+#include "scenarios/host_balance.h"
 #include "scenarios/replica_tracker.h"
 #include "scenarios/scenarios.h"
 
@@ -13,6 +14,8 @@ namespace {
 constexpr double kLoadFraction = 0.6;
 constexpr double kMaxHostImbalance = 1.15;
 constexpr double kAdaptationSeconds = 10;
+// With few hosts, the 24 layers of static striping average out any one topic.
+constexpr int kCollapseHostCount = 16;
 
 const ClusterSpec kPackingCluster = {.flags = {"--expert-hosts=5"}};
 const ClusterSpec kCluster = ClusterSpec::WithHosts(5);
@@ -24,15 +27,63 @@ struct TrafficPattern {
   double period_s;
 };
 
-void ExpectBalance(ScenarioRunner& runner, const std::string& name,
-                   const json::value& server) {
-  for (const char* measure : {"calls", "time"}) {
-    runner.ExpectAtMost(
-        fmt::format("{}: busiest host's {} over mean", name, measure),
-        GetJsonNumber(server,
-                      fmt::format("/busiest_host_{}_over_mean", measure)),
-        kMaxHostImbalance);
+struct PlacementVariant {
+  const char* name;
+  const char* flag;
+  bool is_defended = true;
+  // A call of a hot block shares its weight read with more rows, so a host of
+  // hot blocks needs more calls for the same load.
+  bool has_equal_call_costs = true;
+};
+
+constexpr std::array<PlacementVariant, 3> kPlacementVariants = {
+    {{"defense off", kStaticPlacementFlag, false},
+     {"whole layers", "--controller-flag=--replication=whole-layer"},
+     {"hot blocks", "--controller-flag=--replication=hot-blocks", true,
+      false}}};
+
+// Runs `run_case` under `variant`, and checks the balance during `window`.
+absl::StatusOr<CaseResult> RunBalanceCase(ScenarioRunner& runner, Case run_case,
+                                          const PlacementVariant& variant,
+                                          Window window) {
+  const std::string name = run_case.name;
+  const Deployment* deployment = nullptr;
+  HostBalance balance(window);
+  run_case.cluster = run_case.cluster.With({variant.flag});
+  run_case.prepare = [&](ScenarioCluster& cluster) {
+    deployment = &cluster.deployment();
+    return absl::OkStatus();
+  };
+  run_case.on_snapshot =
+      [&, on_snapshot = run_case.on_snapshot](const ServerSnapshot& snapshot) {
+        balance.AddSnapshot(*deployment, snapshot);
+        if (on_snapshot) on_snapshot(snapshot);
+      };
+  ASSIGN_OR_RETURN(CaseResult result, runner.RunCase(std::move(run_case)));
+  runner.AddFigure(
+      name,
+      json::object{
+          {"busiest_host_time_over_mean", balance.GetBusyTimeRatio()},
+          {"resident_copies", result.Get("/server/resident_bytes") /
+                                  result.Get("/server/model_expert_bytes")},
+          {"bytes_per_token", result.Get("/server/bytes_per_token")},
+          {"call_messages_per_token",
+           result.Get("/server/call_messages_per_token")},
+          {"hot_8_percent_share", result.Get("/server/hot_8_percent_share")}});
+  const std::string calls = name + ": busiest host's calls over mean";
+  const std::string cpu_time = name + ": busiest host's CPU time over mean";
+  if (variant.is_defended) {
+    if (variant.has_equal_call_costs) {
+      runner.ExpectAtMost(calls, balance.GetCallRatio(), kMaxHostImbalance);
+    } else {
+      runner.AddFigure(calls, balance.GetCallRatio());
+    }
+    runner.ExpectAtMost(cpu_time, balance.GetCpuTimeRatio(), kMaxHostImbalance);
+  } else {
+    runner.ExpectAtLeast(calls, balance.GetCallRatio(), kMaxHostImbalance);
+    runner.AddFigure(cpu_time, balance.GetCpuTimeRatio());
   }
+  return result;
 }
 
 absl::Status RunStabilityCase(ScenarioRunner& runner, double rate,
@@ -51,18 +102,18 @@ absl::Status RunStabilityCase(ScenarioRunner& runner, double rate,
   ReplicaTracker tracker;
   RETURN_IF_ERROR(
       runner
-          .RunCase({.name = name,
-                    .cluster =
-                        is_defended
-                            ? kPackingCluster
-                            : kPackingCluster.With(
-                                  {"--controller-flag=--scale-down-delay=0.1"}),
-                    .trace = std::move(trace),
-                    .window = window,
-                    .on_snapshot =
-                        [&](const ServerSnapshot& snapshot) {
-                          tracker.AddSnapshot(snapshot);
-                        }})
+          .RunCase(
+              {.name = name,
+               .cluster = is_defended
+                              ? kPackingCluster
+                              : kPackingCluster.With(
+                                    {"--controller-flag=--scale-down-delay=1"}),
+               .trace = std::move(trace),
+               .window = window,
+               .on_snapshot =
+                   [&](const ServerSnapshot& snapshot) {
+                     tracker.AddSnapshot(snapshot);
+                   }})
           .status());
   const ReplicaStats& stats = tracker.stats();
   double late_change_count = 0;
@@ -71,7 +122,8 @@ absl::Status RunStabilityCase(ScenarioRunner& runner, double rate,
   }
   const double moves_per_block = Divide(late_change_count, stats.block_count);
   if (!is_defended) {
-    runner.AddFigure(name + ": moves per block", moves_per_block);
+    runner.ExpectAtLeast(name + ": moves per block in the second half",
+                         moves_per_block, 1);
     return absl::OkStatus();
   }
   runner.ExpectAtMost(
@@ -88,38 +140,29 @@ absl::Status RunSkewCases(ScenarioRunner& runner, int host_count) {
   if (!runner.IsSelected(fmt::format("{} hosts", host_count)))
     return absl::OkStatus();
 
-  const ClusterSpec cluster = ClusterSpec::WithHosts(host_count);
+  const ClusterSpec cluster =
+      MakeEqualHostCluster(host_count, runner.server_cores().size());
   ASSIGN_OR_RETURN(const double capacity, runner.GetCapacity(cluster));
   const Window window = runner.GetWindow();
   const Trace trace = runner.GenerateSteadyTrace(
       runner.options().workload, kLoadFraction * capacity, window);
-  const std::vector<std::pair<std::string, ClusterSpec>> variants = {
-      {"defense off", cluster.With({kStaticPlacementFlag})},
-      {"whole layers",
-       cluster.With({"--controller-flag=--replication=whole-layer"})},
-      {"hot blocks",
-       cluster.With({"--controller-flag=--replication=hot-blocks"})}};
-  for (const auto& [variant, variant_cluster] : variants) {
-    const std::string name = fmt::format("{} hosts, {}", host_count, variant);
-    ASSIGN_OR_RETURN(const CaseResult result,
-                     runner.RunCase({name, variant_cluster, trace, window}));
-    const double imbalance = result.Get("/server/busiest_host_time_over_mean");
-    runner.AddFigure(
-        name, json::object{{"busiest_host_time_over_mean", imbalance},
-                           {"busiest_host_calls_over_mean",
-                            result.Get("/server/busiest_host_calls_over_mean")},
-                           {"call_messages_per_token",
-                            result.Get("/server/call_messages_per_token")},
-                           {"hot_8_percent_share",
-                            result.Get("/server/hot_8_percent_share")}});
-    if (variant == variants.front().first) continue;
-    ExpectBalance(runner, name, result.report.at("server"));
+  for (const PlacementVariant& variant : kPlacementVariants) {
+    RETURN_IF_ERROR(
+        RunBalanceCase(
+            runner,
+            {.name = fmt::format("{} hosts, {}", host_count, variant.name),
+             .cluster = cluster,
+             .trace = trace,
+             .window = window,
+             .snapshot_interval_s = window.GetSeconds()},
+            variant, window)
+            .status());
   }
   return absl::OkStatus();
 }
 
-absl::Status RunCollapseCase(ScenarioRunner& runner, double rate,
-                             bool is_defended) {
+absl::Status RunCollapseCase(ScenarioRunner& runner, const ClusterSpec& cluster,
+                             double rate, const PlacementVariant& variant) {
   const Window window = runner.GetWindow();  // Starts with the collapse.
   WorkloadOptions one_topic = runner.options().workload;
   one_topic.topic_count = 1;
@@ -134,36 +177,25 @@ absl::Status RunCollapseCase(ScenarioRunner& runner, double rate,
   const double adapted_s =
       window.start_s + std::min(kAdaptationSeconds, window.GetSeconds() / 2);
   ReplicaTracker tracker;
-  std::optional<ServerSnapshot> adapted;
-  json::value balance;
-  const auto on_snapshot = [&](const ServerSnapshot& snapshot) {
-    tracker.AddSnapshot(snapshot);
-    if (snapshot.time_s < adapted_s) return;
-    if (!adapted) adapted = snapshot;
-    if (snapshot.time_s <= adapted_s + kAdaptationSeconds) {
-      balance = SummarizeServer(*adapted, snapshot);
-    }
-  };
   ASSIGN_OR_RETURN(
       const CaseResult result,
-      runner.RunCase({.name = is_defended ? "defense on" : "defense off",
-                      .cluster = is_defended
-                                     ? kCluster
-                                     : kCluster.With({kStaticPlacementFlag}),
+      RunBalanceCase(runner,
+                     {.name = variant.name,
+                      .cluster = cluster,
                       .trace = std::move(trace),
                       .window = window,
-                      .on_snapshot = on_snapshot,
-                      .snapshot_interval_s = 0.5}));
-  const double imbalance =
-      GetJsonNumber(balance, "/busiest_host_time_over_mean");
-  if (!is_defended) {
-    runner.AddFigure("busiest host, defense off", imbalance);
-    return absl::OkStatus();
-  }
-  ExpectBalance(runner, "after 10 s", balance);
-  runner.ExpectAtMost("replicas that took calls while loading",
-                      tracker.stats().premature_replica_count, 0);
-  runner.ExpectAtLeast("good fraction", result.Get("/good_fraction"), 0.95);
+                      .on_snapshot =
+                          [&](const ServerSnapshot& snapshot) {
+                            tracker.AddSnapshot(snapshot);
+                          },
+                      .snapshot_interval_s = 0.5},
+                     variant, {adapted_s, adapted_s + kAdaptationSeconds}));
+  if (!variant.is_defended) return absl::OkStatus();
+  runner.ExpectAtMost(
+      fmt::format("{}: replicas that took calls while loading", variant.name),
+      tracker.stats().premature_replica_count, 0);
+  runner.ExpectAtLeast(fmt::format("{}: good fraction", variant.name),
+                       result.Get("/good_fraction"), 0.95);
   return absl::OkStatus();
 }
 
@@ -191,9 +223,14 @@ absl::Status RunSkew(ScenarioRunner& runner) {
 }
 
 absl::Status RunTopicCollapse(ScenarioRunner& runner) {
-  ASSIGN_OR_RETURN(const double capacity, runner.GetCapacity(kCluster));
-  RETURN_IF_ERROR(RunCollapseCase(runner, kLoadFraction * capacity, false));
-  return RunCollapseCase(runner, kLoadFraction * capacity, true);
+  const ClusterSpec cluster =
+      MakeEqualHostCluster(kCollapseHostCount, runner.server_cores().size());
+  ASSIGN_OR_RETURN(const double capacity, runner.GetCapacity(cluster));
+  for (const PlacementVariant& variant : kPlacementVariants) {
+    RETURN_IF_ERROR(
+        RunCollapseCase(runner, cluster, kLoadFraction * capacity, variant));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace moeserve::bench

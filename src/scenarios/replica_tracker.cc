@@ -6,6 +6,7 @@ namespace moeserve::bench {
 
 void ReplicaTracker::AddSnapshot(const ServerSnapshot& snapshot) {
   if (snapshot.status.is_null()) return;
+  stats_.loading_server_count = 0;
   for (const json::value& block : GetJsonArray(snapshot.status, "/blocks")) {
     AddBlock(block, snapshot.time_s);
   }
@@ -33,6 +34,7 @@ void ReplicaTracker::AddBlock(const json::value& status, double time_s) {
     const auto [entry, is_first_load] =
         block.copies.try_emplace(host, Copy{time_s});
     Copy& copy = entry->second;
+    stats_.copy_count += is_first_load;
     if (!is_first_load && copy.last_snapshot_index != snapshot_index_ - 1) {
       stats_.min_reload_interval_s =
           std::min(stats_.min_reload_interval_s, time_s - copy.load_time_s);
@@ -41,6 +43,7 @@ void ReplicaTracker::AddBlock(const json::value& status, double time_s) {
     copy.last_snapshot_index = snapshot_index_;
   }
   stats_.max_copy_count = std::max(stats_.max_copy_count, copy_count);
+  stats_.loading_server_count += loading_server_count;
   if (has_warm_copy) stats_.premature_replica_count += loading_server_count;
   if (snapshot_index_ > 0 && serving_hosts != block.serving_hosts) {
     ++stats_.placement_change_counts[time_s];

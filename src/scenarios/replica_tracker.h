@@ -15,12 +15,15 @@ struct ReplicaStats {
   int max_copy_count = 0;  // Of one block, warm or loading.
   // The shortest time between two loads of one block on one host.
   double min_reload_interval_s = INFINITY;
-  // Sightings of a replica that takes calls while it loads, although its block
-  // has a warm one.
+  // Observations of a replica that takes calls while it loads, although its
+  // block has a warm one.
   int premature_replica_count = 0;
   // Changes to the set of hosts that take a block's calls, by snapshot time.
   std::map<double, int> placement_change_counts;
+  // Replicas that take calls and are loading, in the latest snapshot.
+  int loading_server_count = 0;
   int block_count = 0;
+  int copy_count = 0;  // Distinct pairs of a block and a host that has held it.
 };
 
 class ReplicaTracker {

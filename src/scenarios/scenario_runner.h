@@ -20,7 +20,7 @@ struct ScenarioOptions {
   std::string selection;  // Empty selects all parts.
   std::vector<std::string> up_flags;
   std::filesystem::path work_directory;  // Empty selects a temporary one.
-  // Multiplies all durations and the idle timeout, for a rehearsal.
+  // Multiplies all durations and the idle timeout, for a short trial run.
   double time_scale = 1;
   std::vector<int> block_sizes = {1, 2, 4, 8, 16, 32, 64};
   WorkloadOptions workload;

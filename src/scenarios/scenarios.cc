@@ -1,5 +1,6 @@
 #include "scenarios/scenarios.h"
 
+#include "absl/strings/str_cat.h"
 #include "base/status_macros.h"
 #include "scenarios/work_directory.h"
 
@@ -12,15 +13,15 @@ const std::map<std::string, Scenario>& GetScenarios() {
       {"tail-latency", {RunTailLatency}},
       {"slow-host", {RunSlowHost}},
       {"freezing-host", {RunFreezingHost}},
-      {"cold-stampede", {RunColdStampede, "large"}},
-      {"cold-start", {RunColdStart, "large"}},
-      {"replica-stability", {RunReplicaStability}},
-      {"skew", {RunSkew}},
+      {"cold-stampede", {RunColdStampede, "large", true}},
+      {"cold-start", {RunColdStart, "large", true}},
+      {"replica-stability", {.run = RunReplicaStability, .has_parts = true}},
+      {"skew", {.run = RunSkew, .has_parts = true}},
       {"topic-collapse", {RunTopicCollapse}},
       {"scale-to-zero", {RunScaleToZero}},
-      {"quiet-night", {RunQuietNight}},
-      {"office-day", {RunOfficeDay}},
-      {"noisy-tenant", {RunNoisyTenant}},
+      {"quiet-night", {.run = RunQuietNight, .has_parts = true}},
+      {"office-day", {.run = RunOfficeDay, .has_parts = true}},
+      {"noisy-tenant", {.run = RunNoisyTenant, .has_parts = true}},
       {"fairness", {RunFairness}},
       {"overload", {RunOverload}},
   };
@@ -29,6 +30,11 @@ const std::map<std::string, Scenario>& GetScenarios() {
 
 absl::StatusOr<json::object> RunScenario(ScenarioOptions options) {
   const Scenario& scenario = GetScenarios().at(options.name);
+  if (!options.selection.empty() && !scenario.has_parts) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        "--select must be omitted for ", options.name,
+        ", whose cases depend on each other; got ", options.selection));
+  }
   if (options.preset.empty()) options.preset = scenario.preset;
   std::unique_ptr<WorkDirectory> temporary_directory;
   if (options.work_directory.empty()) {

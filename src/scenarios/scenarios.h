@@ -11,6 +11,7 @@ namespace moeserve::bench {
 struct Scenario {
   absl::Status (*run)(ScenarioRunner& runner);
   std::string preset = "standard";
+  bool has_parts = false;  // That --select can choose from.
 };
 
 const std::map<std::string, Scenario>& GetScenarios();

@@ -105,7 +105,7 @@ void ClusterSimulator::GrantLease(int index, uint64_t epoch) {
 }
 
 void ClusterSimulator::Run(Duration duration, const Traffic& traffic) {
-  run_call_counts_.clear();
+  run_loads_.clear();
   const std::vector<ExpertValues> probabilities =
       MakeExpertProbabilities(traffic.topic_count);
   for (const TimePoint end = now_ + duration; now_ < end;) {
@@ -184,7 +184,7 @@ void ClusterSimulator::CallLayer(int layer,
   const ExpertValues total_weights = SumWeights(replicas);
   for (const Replica& replica : replicas) {
     SimulatedHost& host = *nodes_.at(replica.host).host;
-    uint64_t& host_call_count = run_call_counts_[replica.host];
+    double& host_load = run_loads_[replica.host];
     ForEachExpert(replica.experts, [&](int expert) {
       const double share = replica.weight / total_weights[expert];
       // Rounds at random, so that rare experts get occasional calls.
@@ -193,7 +193,9 @@ void ClusterSimulator::CallLayer(int layer,
           std::uniform_real_distribution<double>()(random_));
       if (count == 0) return;
       stats_.call_count += count;
-      host_call_count += count;
+      host_load +=
+          count + kWeightStreamingRowCount *
+                      std::clamp<double>(message_count * share, 1, count);
       if (!host.CallExpert(layer, expert, count, message_count * share, now_)) {
         stats_.cold_call_count += count;
       }
@@ -299,9 +301,9 @@ Placement ClusterSimulator::GetRoutedPlacement() const {
 double ClusterSimulator::GetImbalance(bool only_used_hosts) const {
   double total = 0;
   double maximum = 0;
-  for (const auto& [address, count] : run_call_counts_) {
-    total += count;
-    maximum = std::max<double>(maximum, count);
+  for (const auto& [address, load] : run_loads_) {
+    total += load;
+    maximum = std::max(maximum, load);
   }
   const int host_count =
       only_used_hosts ? CountServingHosts()

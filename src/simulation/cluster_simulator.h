@@ -76,8 +76,9 @@ class ClusterSimulator {
 
   // Returns the placement by which the first orchestrator routes.
   Placement GetRoutedPlacement() const;
-  // Returns the busiest host's calls in the last Run() divided by the mean of
-  // the live hosts; with `only_used_hosts`, of those that serve in the table.
+  // Returns the busiest host's calls and weight reads in the last Run() divided
+  // by the mean of the live hosts; with `only_used_hosts`, of those that serve
+  // in the table.
   double GetImbalance(bool only_used_hosts = false) const;
   int CountServingHosts() const;
   // Return memory in copies of the model's experts.
@@ -108,7 +109,7 @@ class ClusterSimulator {
   std::vector<std::unique_ptr<ControlPlane>> controllers_;
   std::map<std::string, SimulatedNode> nodes_;
   const SimulatedNode* first_orchestrator_ = nullptr;
-  std::map<std::string, uint64_t> run_call_counts_;  // By host.
+  std::map<std::string, double> run_loads_;  // By host.
   SimulationStats stats_;
 };
 
