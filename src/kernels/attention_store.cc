@@ -11,66 +11,130 @@
 #define HWY_TARGET_INCLUDE "kernels/attention_store.cc"
 #include "hwy/foreach_target.h"
 // Per-target headers must follow foreach_target.h.
-#include "kernels/dot_product-inl.h"
+#include "kernels/vector-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace moeserve::HWY_NAMESPACE {
 namespace {
 
-HWY_INLINE void RotateHead(const float* head, const float* rotations,
-                           int head_size, float* rotated) {
-  const int half = head_size / 2;
-  for (int i = 0; i < half; i += kLaneCount) {
-    const Floats cosines = LoadFloats(rotations + i);
-    const Floats sines = LoadFloats(rotations + half + i);
-    const Floats first = LoadFloats(head + i);
-    const Floats second = LoadFloats(head + half + i);
-    StoreFloats(first * cosines - second * sines, rotated + i);
-    StoreFloats(second * cosines + first * sines, rotated + half + i);
-  }
-}
+// The floats of one head, in registers if they fit.
+template <int kHeadSize>
+class HeadVectors {
+  static constexpr int kVectorCount = kHeadSize / kLaneCount;
 
-// Returns the encoded scale.
-HWY_INLINE uint16_t QuantizeKv(const float* head, int head_size,
-                               int8_t* values) {
-  const uint16_t scale =
-      EncodeKvScale(ComputeMagnitude(head, head_size) / kMaxQuantizedValue);
-  ScaleAndRound(head, head_size, 1 / DecodeKvScale(scale), values);
-  return scale;
+ public:
+  HWY_INLINE explicit HeadVectors(const float* head) {
+#pragma GCC unroll 8
+    for (int i = 0; i < kVectorCount; ++i)
+      vectors_[i] = LoadFloats(head + i * kLaneCount);
+  }
+
+  HWY_INLINE void Rotate(const float* rotations) {
+    constexpr int kHalf = kVectorCount / 2;
+#pragma GCC unroll 4
+    for (int i = 0; i < kHalf; ++i) {
+      const Floats cosines = LoadFloats(rotations + i * kLaneCount);
+      const Floats sines = LoadFloats(rotations + (kHalf + i) * kLaneCount);
+      const Floats first = vectors_[i];
+      const Floats second = vectors_[kHalf + i];
+      vectors_[i] = first * cosines - second * sines;
+      vectors_[kHalf + i] = second * cosines + first * sines;
+    }
+  }
+
+  HWY_INLINE float ComputeMagnitude() const {
+    Floats magnitudes = Splat(kMinMagnitude);
+#pragma GCC unroll 8
+    for (int i = 0; i < kVectorCount; ++i)
+      magnitudes = UpdateMagnitudes(magnitudes, vectors_[i]);
+    return ReduceMax(magnitudes);
+  }
+
+  // Returns rint(factor * the lanes that start at `index`).
+  HWY_INLINE Integers Quantize(int index, float factor) const {
+    const Floats scaled = vectors_[index / kLaneCount] * Splat(factor);
+    return hn::BitCast(kIntegers, scaled + Splat(kRoundingBias)) -
+           hn::BitCast(kIntegers, Splat(kRoundingBias));
+  }
+
+  HWY_INLINE uint16_t ComputeKvScale() const {
+    return EncodeKvScale(ComputeMagnitude() / kMaxQuantizedValue);
+  }
+
+ private:
+  FloatVectors<kVectorCount> vectors_;
+};
+
+// Stores lanes that are in the range of Byte.
+template <typename Byte>
+HWY_INLINE void StoreBytes(Integers lanes, Byte* bytes) {
+  const hn::Rebind<Byte, decltype(kIntegers)> narrow;
+  hn::StoreU(hn::DemoteTo(narrow, lanes), narrow, bytes);
 }
 
 template <int kHeadSize>
-HWY_INLINE void StoreQuery(AttentionShape shape, const float* heads,
-                           const float* rotations, QueryView query) {
-  const float exponent_factor = kLog2E / std::sqrt(float{kHeadSize});
-  for (int head = 0; head < shape.head_count; ++head) {
-    alignas(kCacheLineSize) std::array<float, kHeadSize> rotated;
-    RotateHead(heads + head * kHeadSize, rotations, kHeadSize, rotated.data());
-    query.scales()[head] =
-        Quantize(rotated.data(), kHeadSize, query.values(head)) *
-        exponent_factor;
+HWY_INLINE void StoreQuery(const float* projection, const float* rotations,
+                           QueryView query, int head) {
+  HeadVectors<kHeadSize> vectors(projection);
+  vectors.Rotate(rotations);
+  const float magnitude = vectors.ComputeMagnitude();
+  int8_t* const values = query.values(head);
+  Integers sums = hn::Zero(kIntegers);
+#pragma GCC unroll 8
+  for (int i = 0; i < kHeadSize; i += kLaneCount) {
+    const Integers lanes = vectors.Quantize(i, kMaxQuantizedValue / magnitude);
+    sums += lanes;
+    StoreBytes(lanes, values + i);
   }
+  query.scales()[head] =
+      magnitude / kMaxQuantizedValue * (kLog2E / std::sqrt(float{kHeadSize}));
+  query.bias_corrections()[head] = -kUnsignedBias * ReduceSum(sums);
 }
 
 template <int kHeadSize>
-HWY_INLINE void StoreKeyValue(const float* key_head, const float* value_head,
-                              const float* rotations, KvBlock block, int slot) {
-  alignas(kCacheLineSize) std::array<float, kHeadSize> rotated;
-  alignas(kCacheLineSize) std::array<int8_t, kHeadSize> key;
-  alignas(kCacheLineSize) std::array<int8_t, kHeadSize> value;
-  RotateHead(key_head, rotations, kHeadSize, rotated.data());
-  block.scales()[slot].key = QuantizeKv(rotated.data(), kHeadSize, key.data());
-  block.scales()[slot].value = QuantizeKv(value_head, kHeadSize, value.data());
+HWY_INLINE void StoreKey(const float* projection, const float* rotations,
+                         KvBlock block, int slot) {
+  HeadVectors<kHeadSize> vectors(projection);
+  vectors.Rotate(rotations);
+  const uint16_t scale = vectors.ComputeKvScale();
+  block.scales()[slot].key = scale;
+  alignas(kCacheLineSize) std::array<uint8_t, kHeadSize> key;
+#pragma GCC unroll 8
+  for (int i = 0; i < kHeadSize; i += kLaneCount) {
+    StoreBytes(vectors.Quantize(i, 1 / DecodeKvScale(scale)) +
+                   hn::Set(kIntegers, kUnsignedBias),
+               &key[i]);
+  }
   uint8_t* const keys =
       block.keys() + GetInterleavedOffset(kKvPagePositionCount, slot, 0);
-  int8_t* const values =
-      block.values() + GetInterleavedOffset(kHeadSize, 0, slot);
 #pragma GCC unroll 16
-  for (int i = 0; i < kHeadSize; i += kGroupSize) {
-    CopyGroupTogglingBias(&key[i], keys + i * kKvPagePositionCount);
+  for (int i = 0; i < kHeadSize; i += kGroupSize)
+    std::memcpy(keys + i * kKvPagePositionCount, &key[i], kGroupSize);
+}
+
+template <int kHeadSize>
+HWY_INLINE void StoreValue(const float* projection, KvBlock block, int slot) {
+  const HeadVectors<kHeadSize> vectors(projection);
+  const uint16_t scale = vectors.ComputeKvScale();
+  block.scales()[slot].value = scale;
+  const int byte_index = slot % kGroupSize;
+  int8_t* const groups =
+      block.values() + GetInterleavedOffset(kHeadSize, 0, slot - byte_index);
+#pragma GCC unroll 8
+  for (int i = 0; i < kHeadSize; i += kLaneCount) {
+    const Integers lanes = vectors.Quantize(i, 1 / DecodeKvScale(scale));
+#if HWY_TARGET <= HWY_AVX3
+    _mm512_mask_storeu_epi8(groups + i * kGroupSize,
+                            0x1111111111111111U << byte_index,
+                            hn::ShiftLeftSame(lanes, 8 * byte_index).raw);
+#else
+    std::array<int8_t, kLaneCount> bytes;
+    StoreBytes(lanes, bytes.data());
+#pragma GCC unroll 8
+    for (int lane = 0; lane < kLaneCount; ++lane)
+      groups[(i + lane) * kGroupSize + byte_index] = bytes[lane];
+#endif
   }
-#pragma GCC unroll 16
-  for (int i = 0; i < kHeadSize; ++i) values[i * kGroupSize] = value[i];
 }
 
 // The stores of one position touch many cache lines of its page.
@@ -109,18 +173,16 @@ void StoreRows(AttentionShape shape, const RopeTable& rope_table, int layer,
     const AttentionRow& row = rows[i];
     const float* rotations = rope_table.GetRow(row.position);
     const QueryView query(shape, row.query);
-    StoreQuery<kHeadSize>(shape, projections[i], rotations, query);
-    for (int kv_head = 0; kv_head < shape.kv_head_count; ++kv_head) {
-      const float* key_head =
-          projections[i] + (shape.head_count + kv_head) * kHeadSize;
-      StoreKeyValue<kHeadSize>(key_head,
-                               key_head + shape.kv_head_count * kHeadSize,
-                               rotations, GetBlock(shape, row, layer, kv_head),
-                               row.position % kKvPagePositionCount);
-    }
-    for (int head = 0; head < shape.head_count; ++head) {
-      query.bias_corrections()[head] =
-          ComputeBiasCorrection(query.values(head), kHeadSize);
+    const int slot = row.position % kKvPagePositionCount;
+    const float* projection = projections[i];
+    for (int head = 0; head < shape.head_count; ++head, projection += kHeadSize)
+      StoreQuery<kHeadSize>(projection, rotations, query, head);
+    for (int kv_head = 0; kv_head < shape.kv_head_count;
+         ++kv_head, projection += kHeadSize) {
+      const KvBlock block = GetBlock(shape, row, layer, kv_head);
+      StoreKey<kHeadSize>(projection, rotations, block, slot);
+      StoreValue<kHeadSize>(projection + shape.kv_head_count * kHeadSize, block,
+                            slot);
     }
   }
 }
