@@ -79,6 +79,7 @@ void AttendRun(AttentionShape shape, int layer, const AttentionRun& run,
               states[(row * shape.head_count + head) / kHeadCount]);
         }
       }
+      attention.Finish();
     }
   }
 }

@@ -213,7 +213,7 @@ class SpanSoftmax {
   // The factors of the numerators so far and of the products with the weights.
   HWY_INLINE float GetOldFactor(int head) const { return old_factors_[head]; }
   HWY_INLINE float GetProductFactor(int head) const {
-    return span_factors_[head] * weight_scale_;
+    return product_factors_[head];
   }
 
  private:
@@ -232,8 +232,10 @@ class SpanSoftmax {
                                 hn::LoadDup128(kFloats, &query_scales_[head]));
       StoreFloats(hn::IfThenElse(old_max < span_max, decay, Splat(1)),
                   &old_factors_[head]);
-      StoreFloats(hn::IfThenElse(old_max < span_max, Splat(1), decay),
-                  &span_factors_[head]);
+      const Floats span_factors =
+          hn::IfThenElse(old_max < span_max, Splat(1), decay);
+      StoreFloats(span_factors, &span_factors_[head]);
+      StoreFloats(span_factors * Splat(weight_scale_), &product_factors_[head]);
       StoreFloats(hn::Max(old_max, span_max), &state.max_scores[head]);
     }
   }
@@ -295,6 +297,7 @@ class SpanSoftmax {
   HeadFloats max_scores_;
   HeadFloats old_factors_;
   HeadFloats span_factors_;
+  HeadFloats product_factors_;
   alignas(16) float query_scales_[kMaxHeadCount];
   float weight_factor_;
   float weight_scale_;

@@ -62,7 +62,8 @@ class SpanAttention {
       : pages_(pages), block_offset_(block_offset), pace_(pace) {}
 
   // Adds the first `position_count` >= 1 positions to `state`, that of heads
-  // [first_head, first_head + kHeadCount).
+  // [first_head, first_head + kHeadCount). `state` is complete after the next
+  // call of this or Finish().
   HWY_INLINE void Attend(int position_count, QueryView query, int first_head,
                          State& state) {
     softmax_.SetQueryScales(query.scales() + first_head);
@@ -72,10 +73,21 @@ class SpanAttention {
     }
     ComputeScores(query.values(first_head),
                   query.bias_corrections() + first_head);
+    // The previous values hide the latency of these scores' maxima, and the
+    // next scores hide that of the weights.
+    Finish();
     softmax_.ComputeWeights(position_count, state.softmax, pace_);
+    pending_state_ = &state;
+    pending_position_count_ = position_count;
+  }
+
+  // Adds the values of the last Attend() to its state.
+  HWY_INLINE void Finish() {
+    if (pending_state_ == nullptr) return;
 #pragma GCC unroll 1
     for (int index = 0; index < kHeadSize; index += ValueTile::kSize)
-      AccumulateValues(index, state);
+      AccumulateValues(index, *pending_state_);
+    pending_state_ = nullptr;
   }
 
  private:
@@ -112,7 +124,7 @@ class SpanAttention {
   HWY_NOINLINE void AccumulateValues(size_t index, State& state) {
     KvPrefetcher::Pace pace = pace_;
     constexpr std::array<int32_t, kHeadCount> kZeros{};
-    const int position_count = position_count_;
+    const int position_count = pending_position_count_;
     ValueTile tile(kZeros.data());
     BroadcastRows weights = softmax_.GetWeights();
     int begin = 0;
@@ -142,6 +154,8 @@ class SpanAttention {
   std::byte* const* pages_;
   size_t block_offset_;
   KvPrefetcher::Pace pace_;
+  State* pending_state_ = nullptr;
+  int pending_position_count_ = 0;
   int position_count_ = 0;  // For which `softmax_` has decoded the scales.
 };
 
