@@ -48,8 +48,8 @@ void StoreQueryKeyValue(AttentionShape shape, const RopeTable& rope_table,
 // Stores the causal attention of rows[i], head_count * head_size elements, in
 // outputs[i]. StoreQueryKeyValue() must have run at `layer` for all positions
 // up to the row's. Adjacent rows with the same `kv_pages` pointer share the
-// reads of the KV cache; otherwise the next row's pages are prefetched. A
-// result never depends on the other rows.
+// reads of the KV cache, and adjacent rows with the same leading pages read
+// those from memory once. A result never depends on the other rows.
 void ComputeAttention(AttentionShape shape, int layer,
                       std::span<const AttentionRow> rows,
                       std::span<QuantizedVector* const> outputs);

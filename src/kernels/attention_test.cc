@@ -8,6 +8,7 @@
 
 #include "gtest/gtest.h"
 #include "kernels/instruction_set_testing.h"
+#include "kernels/layout.h"
 #include "kernels/random_inputs_testing.h"
 #include "kernels/scalar_kernels_testing.h"
 
@@ -98,6 +99,18 @@ class AttentionTest : public testing::TestWithParam<AttentionShape> {
     });
   }
 
+  // Attends to the stored `rows` in one call.
+  void ExpectScalarOutputs(std::span<const AttentionRow> rows) const {
+    const QuantizedBatch expected(rows.size(), output_size_);
+    for (size_t i = 0; i < rows.size(); ++i)
+      scalar::ComputeAttention(shape_, kLayer, rows[i], &expected[i]);
+    ForEachInstructionSet([&] {
+      const QuantizedBatch actual(rows.size(), output_size_);
+      ComputeAttention(shape_, kLayer, rows, actual.rows());
+      EXPECT_TRUE(actual == expected);
+    });
+  }
+
   // Returns the rotated `head` of `position`, computed with libm.
   std::vector<double> RotateExactly(const std::vector<float>& projections,
                                     int position, int head) const {
@@ -174,15 +187,53 @@ TEST_P(AttentionTest, ResultDoesNotDependOnOtherSequences) {
   for (const int position : {599, 0, 256, 255, 3, 63, 64, 511, 512, 17, 400}) {
     rows.push_back(sequences[position % 2].rows()[position]);
   }
-  const QuantizedBatch expected(rows.size(), output_size_);
-  for (size_t i = 0; i < rows.size(); ++i)
-    scalar::ComputeAttention(shape_, kLayer, rows[i], &expected[i]);
 
-  ForEachInstructionSet([&] {
-    const QuantizedBatch actual(rows.size(), output_size_);
-    ComputeAttention(shape_, kLayer, rows, actual.rows());
-    EXPECT_TRUE(actual == expected);
-  });
+  ExpectScalarOutputs(rows);
+}
+
+TEST_P(AttentionTest, MatchesScalarBitsWithSharedPrefixPages) {
+  const std::array sequences = {Sequence(shape_), Sequence(shape_)};
+  for (const Sequence& sequence : sequences) {
+    std::vector<float> projections = GenerateProjections({1});
+    Store(sequence, projections);
+  }
+  std::vector<AttentionRow> rows;
+  std::vector<std::vector<std::byte*>> page_tables;
+  for (const int shared_page_count : {kPageCount, 5, 4, 1, 0}) {
+    // At 63 and 255, a row may read nothing but shared pages.
+    for (const int position : {599, 63, 300, 255}) {
+      AttentionRow row = sequences[1].rows()[position];
+      auto& pages = page_tables.emplace_back(
+          row.kv_pages, row.kv_pages + position / kKvPagePositionCount + 1);
+      std::copy_n(sequences[0].rows()[0].kv_pages,
+                  std::min<size_t>(shared_page_count, pages.size()),
+                  pages.begin());
+      row.kv_pages = pages.data();
+      rows.push_back(row);
+    }
+  }
+
+  ExpectScalarOutputs(rows);
+}
+
+TEST_P(AttentionTest, RoundsExponentTiesToEven) {
+  const Sequence sequence(shape_);
+  std::vector<float> projections = GenerateProjections({1});
+  Store(sequence, projections);
+  // Exponents become multiples of 2^-11, so some lie halfway between integers.
+  for (const AttentionRow& row : sequence.rows()) {
+    std::fill_n(QueryView(shape_, row.query).scales(), shape_.head_count,
+                0x1p-11F);
+    for (int kv_head = 0; kv_head < shape_.kv_head_count; ++kv_head) {
+      const KvBlock block(shape_,
+                          row.kv_pages[row.position / kKvPagePositionCount],
+                          kLayer, kv_head);
+      block.scales()[row.position % kKvPagePositionCount].key =
+          EncodeKvScale(1);
+    }
+  }
+
+  ExpectScalarOutputs(sequence.rows());
 }
 
 TEST_P(AttentionTest, ApproximatesExactAttention) {
