@@ -7,7 +7,8 @@ import pytest
 
 from harness.client import Client
 from harness.expectations import assert_stream_matches
-from harness.program import REPOSITORY_ROOT
+from harness.load import wait_for_status
+from harness.program import REPOSITORY_ROOT, run_moeserve
 from harness.release import (CHAT_BODY, IDEMPOTENCY_HEADERS, LONG_BODY, RETENTION_FLAGS,
                              hash_files, read_account, read_tenants)
 
@@ -66,3 +67,23 @@ def test_released_data_opens_whole(release_directory, start_cluster, tmp_path):
         account = read_account(owner)
         assert account["usage"]["expert_calls"] == sum(
             request["usage"]["expert_calls"] for request in account["requests"])
+
+
+@pytest.mark.parametrize("release_directory", RELEASE_DIRECTORIES, ids=lambda path: path.name)
+def test_released_backup_replaces_a_newer_ledger(release_directory, start_cluster, tmp_path):
+    """Runs the restore commands of docs/ledger.md."""
+    expected = json.loads((release_directory / "expected.json").read_text())
+    cluster = start_cluster(gateway_flag=RETENTION_FLAGS)
+
+    subprocess.run(["pg_restore", "--no-owner", "--file", tmp_path / "ledger.sql",
+                    release_directory / "ledger.dump"], check=True)
+    subprocess.run(["psql", cluster.read_description()["ledger_url"], "--single-transaction",
+                    "--set", "ON_ERROR_STOP=1",
+                    "--command", "DROP SCHEMA public CASCADE; CREATE SCHEMA public",
+                    "--file", tmp_path / "ledger.sql"], check=True)
+
+    usage = run_moeserve("usage", "--cluster", cluster.data_directory / "cluster.json", "--json",
+                         "--tenant=acme")
+    assert json.loads(usage.stdout)[0]["expert_calls"] == \
+        expected["account"]["usage"]["expert_calls"]
+    wait_for_status(Client(cluster.make_client().base_url, expected["api_key"]), CHAT_BODY, 200)

@@ -207,9 +207,9 @@ void AddScenarioFlags(CLI::App& app, ScenarioOptions& options) {
                  "Directory that keeps the models and the last cluster's logs "
                  "(default: a temporary one)")
       ->needs(scenario);
-  app.add_option(
-         "--time-scale", options.time_scale,
-         "Factor on all durations and on the idle timeout, for a rehearsal")
+  app.add_option("--time-scale", options.time_scale,
+                 "Factor on all durations and on the idle timeout, for a short "
+                 "trial run")
       ->transform(RequireRange<double>(0.01, 100))
       ->needs(scenario);
   app.add_option(
