@@ -91,19 +91,17 @@ class InputBatch {
   // this.
   static constexpr int kMaxValueSum = 128;
 
+  // Returns a bit for each group of a block of kDimensionMultiple `values`,
+  // which is set if the group does not fit into its run.
   template <int kRunLength>
-  HWY_INLINE void RemoveOutliers(int row, int column_count) {
-    // A short run fits without its odd bytes.
-    constexpr uint32_t kOddBytes = 0xff00ff00;
+  static HWY_INLINE uint32_t FindOutliers(const int8_t* values) {
     const __m128i zero = _mm_setzero_si128();
     const __m128i ones = _mm_set1_epi8(1);
-    int8_t* const values = GetRow(row);
-    Outlier* outlier = outliers_ + outlier_begins_[row];
     __m128i positive_sums = zero;
     __m128i negative_sums = zero;
-    for (int begin = 0; begin < column_count; begin += kRunStride) {
-      if (begin % (kRunLength * kRunStride) == 0)
-        positive_sums = negative_sums = zero;
+    uint32_t fitting_groups = 0;
+#pragma GCC unroll 4
+    for (int begin = 0; begin < kDimensionMultiple; begin += kRunStride) {
       const __m128i bytes =
           _mm_load_si128(reinterpret_cast<const __m128i*>(values + begin));
       const __m128i positives =
@@ -115,13 +113,28 @@ class InputBatch {
                         _mm_sub_epi16(negative_sums, negatives));
       const __m128i fits = _mm_cmpeq_epi32(
           _mm_cmpgt_epi16(largest_sums, _mm_set1_epi16(kMaxValueSum)), zero);
-      positive_sums =
-          _mm_add_epi16(positive_sums, _mm_and_si128(positives, fits));
-      negative_sums =
-          _mm_sub_epi16(negative_sums, _mm_and_si128(negatives, fits));
-      for (unsigned lanes = _mm_movemask_ps(_mm_castsi128_ps(fits)) ^ 0xf;
-           lanes != 0; lanes &= lanes - 1) {
-        const int column = begin + std::countr_zero(lanes) * kGroupSize;
+      if constexpr (kRunLength > 1) {
+        positive_sums =
+            _mm_add_epi16(positive_sums, _mm_and_si128(positives, fits));
+        negative_sums =
+            _mm_sub_epi16(negative_sums, _mm_and_si128(negatives, fits));
+      }
+      fitting_groups |= _mm_movemask_ps(_mm_castsi128_ps(fits))
+                        << begin / kGroupSize;
+    }
+    return fitting_groups ^ 0xffff;
+  }
+
+  template <int kRunLength>
+  HWY_INLINE void RemoveOutliers(int row, int column_count) {
+    // A short run fits without its odd bytes.
+    constexpr uint32_t kOddBytes = 0xff00ff00;
+    int8_t* const values = GetRow(row);
+    Outlier* outlier = outliers_ + outlier_begins_[row];
+    for (int begin = 0; begin < column_count; begin += kDimensionMultiple) {
+      for (uint32_t groups = FindOutliers<kRunLength>(values + begin);
+           groups != 0; groups &= groups - 1) {
+        const int column = begin + std::countr_zero(groups) * kGroupSize;
         uint32_t group = 0;
         std::memcpy(&group, values + column, kGroupSize);
         *outlier++ = {group & kOddBytes, column};
