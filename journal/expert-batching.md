@@ -47,9 +47,20 @@ Shares of the compute threads' samples at 1,024 rows, two runs each:
 I expected the second to recover the 3.7% that the profile showed on those loads
 and stores. It only moved the misses into the prefetch loop.
 
-## Not tried
+## Tasks that mix large and small invocations
 
 Below about 500 rows per call the cold experts are bound by DRAM while the hot
-ones are bound by arithmetic. Alternating the two in one thread, with a whole
-cold expert prefetched into L2 during a hot invocation, would overlap them. The
-kernel prefetches only one panel ahead, so this needs a kernel change.
+ones are bound by arithmetic. The kernel overlaps the two within a task
+([expert-kernel.md](expert-kernel.md), which has the measurements). Tasks used to
+follow the order of size and shrink towards the end, so each had only one kind.
+
+My first planner cut hot experts to a fixed size and gave each part to the
+shortest task. When there were a few more parts than tasks, some tasks got two
+and no small invocation. `PlanExpertTasks()` instead fills each task to the mean
+row count from the largest remaining expert, and to the mean number of experts
+from the smallest. Parts of 48 rows instead of 96 gained less (×1.07 against
+×1.17 at 128 rows per call), because every part reads all weights.
+
+Tasks are equal, at most 160 µs, and a multiple of the thread count. Fewer and
+longer tasks would save another 5% of the CPU time at 290 rows on 27 threads, but
+would lengthen the call. For `large` the limit is two reads of an expert, 820 µs.
