@@ -67,7 +67,12 @@ HWY_INLINE Integers PackWords(Integers low, Integers high) {
 #elif HWY_TARGET == HWY_AVX2
   return {_mm256_packus_epi16(low.raw, high.raw)};
 #else
-  return {_mm_packus_epi16(low.raw, high.raw)};
+  const hn::Repartition<int16_t, decltype(kIntegers)> words;
+  const hn::Rebind<uint8_t, decltype(words)> half;
+  return hn::BitCast(kIntegers,
+                     hn::Combine(hn::Twice<decltype(half)>(),
+                                 hn::DemoteTo(half, hn::BitCast(words, high)),
+                                 hn::DemoteTo(half, hn::BitCast(words, low))));
 #endif
 }
 #endif
