@@ -37,6 +37,13 @@ class KvPrefetcher {
         prefetcher_->PrefetchLines();
     }
 
+    [[gnu::always_inline]] void TakeSteps(uint64_t step_count) {
+      const uint64_t phase = phase_ + step_count * rate_;
+      phase_ = static_cast<uint32_t>(phase);
+      for (uint64_t count = phase >> 32; count > 0; --count)
+        [[unlikely]] prefetcher_->PrefetchLines();
+    }
+
    private:
     KvPrefetcher* prefetcher_;
     uint32_t rate_;

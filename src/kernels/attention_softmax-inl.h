@@ -15,8 +15,6 @@
 #include <cstdint>
 #include <limits>
 
-#include "base/mapped_memory.h"
-#include "kernels/attention_prefetcher.h"
 #include "kernels/attention_tile-inl.h"
 #include "kernels/layout.h"
 
@@ -89,11 +87,20 @@ struct SoftmaxState {
 // fuses only products that are exact, and scales only by powers of two.
 template <int kHeadCount>
 class SpanSoftmax {
-  static constexpr int kStepsPerBlock = std::max(kHeadCount / 2, 1);
-
  public:
-  static constexpr int kPrefetchStepsPerPage =
-      kKvPagePositionCount / kPartialSumCount * kStepsPerBlock;
+  // The partial sums of the exponentials of each head.
+  struct ExponentialSums {
+    HWY_INLINE ExponentialSums() {
+#pragma GCC unroll 4
+      for (int head = 0; head < kHeadCount; ++head) {
+#pragma GCC unroll 4
+        for (int i = 0; i < kPartialSumVectorCount; ++i)
+          vectors[head][i] = hn::Zero(kFloats);
+      }
+    }
+
+    Floats vectors[kHeadCount][kPartialSumVectorCount];
+  };
 
   // With FMA, a dot product that starts from kDotProductBias has the bits of a
   // float, and needs no conversion.
@@ -168,41 +175,63 @@ class SpanSoftmax {
     ReduceMaxima<kHeadCount>(maxima, max_scores_);
   }
 
-  // Computes the weights and the factors, and adds the span to `state`.
-  HWY_NOINLINE void ComputeWeights(int position_count,
-                                   SoftmaxState<kHeadCount>& state,
-                                   KvPrefetcher::Pace& shared_pace) {
+  // Returns -(kRoundingBias + weight), whose low byte is the weight. Adds the
+  // exponentials, divided by kPowerCorrection, to `sums`.
+  HWY_INLINE Floats ComputeBiasedWeights(int head, ptrdiff_t position,
+                                         Floats& sums) const {
+    const Floats exponents = hn::Max(
+        (LoadFloats(&scores_[head][position]) - Splat(max_scores_[head])) *
+            Splat(query_scales_[head]),
+        LoadFloats(&min_exponents_[position]));
+    const Floats bias = Splat(kRoundingBias + kPowerBias);
+    const Floats biased = exponents + bias;
+    const Floats fractions = exponents - (biased - bias);
+    const Floats mantissas =
+        (fractions + Splat(kCoarseExp2Linear)) * fractions +
+        Splat(kCoarseExp2Constant);
+    const Floats powers =
+        hn::BitCast(kFloats, hn::ShiftLeft<23>(hn::BitCast(kIntegers, biased)));
+    sums = hn::MulAdd(mantissas, powers, sums);
+    const Floats factors =
+        LoadFloats(&value_scales_[position]) * Splat(weight_factor_);
+    return hn::MulAdd(mantissas * factors, powers, Splat(-kRoundingBias));
+  }
+
+  // Stores the results of ComputeBiasedWeights() of all heads.
+  HWY_INLINE void StoreWeights(const FloatVectors<kHeadCount>& biased_weights,
+                               ptrdiff_t position) {
+    Integers bits[kMaxHeadCount];
+#pragma GCC unroll 4
+    for (int head = 0; head < kMaxHeadCount; ++head)
+      bits[head] = hn::BitCast(kIntegers, biased_weights[head % kHeadCount]);
+#if HWY_TARGET == HWY_SCALAR
+    for (int head = 0; head < kHeadCount; ++head)
+      weights_[0][GetInterleavedOffset(kMaxHeadCount, head, position)] =
+          hn::GetLane(bits[head]);
+#else
+    // The upper word of each lane is negative, so it saturates to 0.
+    const Integers groups =
+        PackWords(PackWords(bits[0], bits[1]), PackWords(bits[2], bits[3]));
+#pragma GCC unroll 2
+    for (int plane = 0; plane < kPlaneCount; ++plane) {
+      hn::StoreU(GetPlane<uint8_t>(groups, plane), kIntegers,
+                 reinterpret_cast<int32_t*>(
+                     &weights_[plane][position * kMaxHeadCount]));
+    }
+#endif
+  }
+
+  // Adds the span to `state`, and computes the factors of the numerators.
+  HWY_INLINE void Merge(const ExponentialSums& sums,
+                        SoftmaxState<kHeadCount>& state) {
     MergeMaxScores(state);
-    KvPrefetcher::Pace pace = shared_pace;  // Stays in registers.
-    Floats sums[kHeadCount][kPartialSumVectorCount];
-#pragma GCC unroll 4
-    for (int head = 0; head < kHeadCount; ++head) {
-#pragma GCC unroll 4
-      for (int i = 0; i < kPartialSumVectorCount; ++i)
-        sums[head][i] = hn::Zero(kFloats);
-    }
-    for (ptrdiff_t begin = 0; begin < position_count;
-         begin += kPartialSumCount) {
-#pragma GCC unroll 2
-      for (int step = 0; step < kStepsPerBlock; ++step) pace.Step();
-#pragma GCC unroll 2
-      for (int i = 0; i < kPartialSumVectorCount; ++i) {
-        const ptrdiff_t position = begin + i * kLaneCount;
-        FloatVectors<kHeadCount> weights;
-#pragma GCC unroll 4
-        for (int head = 0; head < kHeadCount; ++head)
-          weights[head] = ComputeBiasedWeights(head, position, sums[head][i]);
-        StoreWeights(weights, position);
-      }
-    }
-    shared_pace = pace;
 #pragma GCC unroll 4
     for (int head = 0; head < kHeadCount; ++head) {
 #pragma GCC unroll 4
       for (int i = 0; i < kPartialSumVectorCount; ++i) {
         float* const denominators = &state.denominators[head][i * kLaneCount];
         StoreFloats(LoadFloats(denominators) * Splat(old_factors_[head]) +
-                        sums[head][i] * Splat(kPowerCorrection) *
+                        sums.vectors[head][i] * Splat(kPowerCorrection) *
                             Splat(span_factors_[head]),
                     denominators);
       }
@@ -243,51 +272,6 @@ class SpanSoftmax {
       StoreFloats(span_factors * Splat(weight_scale_), &product_factors_[head]);
       StoreFloats(hn::Max(old_max, span_max), &state.max_scores[head]);
     }
-  }
-
-  // Returns -(kRoundingBias + weight), whose low byte is the weight. Adds the
-  // exponentials, divided by kPowerCorrection, to `sums`.
-  HWY_INLINE Floats ComputeBiasedWeights(int head, ptrdiff_t position,
-                                         Floats& sums) const {
-    const Floats exponents = hn::Max(
-        (LoadFloats(&scores_[head][position]) - Splat(max_scores_[head])) *
-            Splat(query_scales_[head]),
-        LoadFloats(&min_exponents_[position]));
-    const Floats bias = Splat(kRoundingBias + kPowerBias);
-    const Floats biased = exponents + bias;
-    const Floats fractions = exponents - (biased - bias);
-    const Floats mantissas =
-        (fractions + Splat(kCoarseExp2Linear)) * fractions +
-        Splat(kCoarseExp2Constant);
-    const Floats powers =
-        hn::BitCast(kFloats, hn::ShiftLeft<23>(hn::BitCast(kIntegers, biased)));
-    sums = hn::MulAdd(mantissas, powers, sums);
-    const Floats factors =
-        LoadFloats(&value_scales_[position]) * Splat(weight_factor_);
-    return hn::MulAdd(mantissas * factors, powers, Splat(-kRoundingBias));
-  }
-
-  HWY_INLINE void StoreWeights(const FloatVectors<kHeadCount>& biased_weights,
-                               ptrdiff_t position) {
-    Integers bits[kMaxHeadCount];
-#pragma GCC unroll 4
-    for (int head = 0; head < kMaxHeadCount; ++head)
-      bits[head] = hn::BitCast(kIntegers, biased_weights[head % kHeadCount]);
-#if HWY_TARGET == HWY_SCALAR
-    for (int head = 0; head < kHeadCount; ++head)
-      weights_[0][GetInterleavedOffset(kMaxHeadCount, head, position)] =
-          hn::GetLane(bits[head]);
-#else
-    // The upper word of each lane is negative, so it saturates to 0.
-    const Integers groups =
-        PackWords(PackWords(bits[0], bits[1]), PackWords(bits[2], bits[3]));
-#pragma GCC unroll 2
-    for (int plane = 0; plane < kPlaneCount; ++plane) {
-      hn::StoreU(GetPlane<uint8_t>(groups, plane), kIntegers,
-                 reinterpret_cast<int32_t*>(
-                     &weights_[plane][position * kMaxHeadCount]));
-    }
-#endif
   }
 
   alignas(kCacheLineSize) float scores_[kHeadCount][kSpanPositionCount];

@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/mapped_memory.h"
 #include "kernels/attention_prefetcher.h"
 #include "kernels/attention_softmax-inl.h"
 #include "kernels/attention_tile-inl.h"
@@ -48,12 +49,18 @@ class SpanAttention {
   using Softmax = SpanSoftmax<kHeadCount>;
   using State = AttentionState<kHeadSize, kHeadCount>;
 
+  // The softmax computes the weights of this many positions at a time, which
+  // lasts as long as kSoftmaxStepCount steps of a tile.
+  static constexpr int kSliceSize = kPartialSumCount;
+  static constexpr int kSoftmaxStepCount = std::max(kHeadCount / 2, 1);
+  static constexpr std::array<int32_t, kHeadCount> kZeros{};
+
  public:
   static constexpr int kPrefetchStepsPerPage =
       (KeyTile::kTileCount * kHeadSize +
        ValueTile::kTileCount * kKvPagePositionCount) /
           kGroupSize +
-      Softmax::kPrefetchStepsPerPage;
+      kKvPagePositionCount / kSliceSize * kSoftmaxStepCount;
 
   // `pages` starts at the span's first page, and `block_offset` is that of the
   // KvBlock in each page.
@@ -73,10 +80,11 @@ class SpanAttention {
     }
     ComputeScores(query.values(first_head),
                   query.bias_corrections() + first_head);
-    // The previous values hide the latency of these scores' maxima, and the
-    // next scores hide that of the weights.
-    Finish();
-    softmax_.ComputeWeights(position_count, state.softmax, pace_);
+    // The values of the previous call hide the latencies of this softmax.
+    if (!TryInterleavedWeights(state)) {
+      Finish();
+      ComputeWeights(state);
+    }
     pending_state_ = &state;
     pending_position_count_ = position_count;
   }
@@ -84,9 +92,7 @@ class SpanAttention {
   // Adds the values of the last Attend() to its state.
   HWY_INLINE void Finish() {
     if (pending_state_ == nullptr) return;
-#pragma GCC unroll 1
-    for (int index = 0; index < kHeadSize; index += ValueTile::kSize)
-      AccumulateValues(index, *pending_state_);
+    AccumulateValues(kHeadSize);
     pending_state_ = nullptr;
   }
 
@@ -109,7 +115,7 @@ class SpanAttention {
       maxima[head] = Splat(kLowestScore);
       initial_sums[head] = bias_corrections[head] + Softmax::kDotProductBias;
     }
-    const size_t end = RoundUp(position_count_, kPartialSumCount);
+    const size_t end = RoundUp(position_count_, kSliceSize);
     for (size_t begin = 0; begin < end; begin += KeyTile::kSize) {
       KeyTile tile(initial_sums);
       BroadcastRows rows = query_rows;
@@ -121,9 +127,83 @@ class SpanAttention {
     pace_ = pace;
   }
 
-  HWY_NOINLINE void AccumulateValues(size_t index, State& state) {
+  HWY_NOINLINE void ComputeWeights(State& state) {
     KvPrefetcher::Pace pace = pace_;
-    constexpr std::array<int32_t, kHeadCount> kZeros{};
+    typename Softmax::ExponentialSums sums;
+    const ptrdiff_t position_count = position_count_;
+    for (ptrdiff_t begin = 0; begin < position_count; begin += kSliceSize) {
+#pragma GCC unroll 2
+      for (int step = 0; step < kSoftmaxStepCount; ++step) pace.Step();
+#pragma GCC unroll 2
+      for (int i = 0; i < kPartialSumVectorCount; ++i) {
+        const ptrdiff_t position = begin + i * kLaneCount;
+        FloatVectors<kHeadCount> weights;
+#pragma GCC unroll 4
+        for (int head = 0; head < kHeadCount; ++head)
+          weights[head] = softmax_.ComputeBiasedWeights(head, position,
+                                                        sums.vectors[head][i]);
+        softmax_.StoreWeights(weights, position);
+      }
+    }
+    softmax_.Merge(sums, state.softmax);
+    pace_ = pace;
+  }
+
+  // Does the work of Finish() and ComputeWeights(), if they can share a loop.
+  HWY_INLINE bool TryInterleavedWeights(State& state) {
+    // The other targets lack the registers, or the idle adders.
+    if constexpr (HWY_TARGET == HWY_AVX3_DL) {
+      if (pending_state_ != nullptr &&
+          DivideRoundingUp(pending_position_count_, kSliceSize) ==
+              DivideRoundingUp(position_count_, kSliceSize)) {
+        AccumulateValues(kHeadSize - ValueTile::kSize);
+        ComputeWeightsWithLastValueTile(state);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  // The tile keeps the multipliers busy and the softmax the adders. The new
+  // weights of a slice replace the pending ones after their last use.
+  HWY_NOINLINE void ComputeWeightsWithLastValueTile(State& state) {
+    constexpr int kIndex = kHeadSize - ValueTile::kSize;
+    constexpr int kGroupCount = kSliceSize / kGroupSize;
+    static_assert(kSliceSize == kLaneCount && kGroupCount >= kHeadCount);
+    KvPrefetcher::Pace pace = pace_;
+    typename Softmax::ExponentialSums sums;
+    ValueTile tile(kZeros.data());
+    BroadcastRows pending_weights = softmax_.GetWeights();
+    const size_t position_count = position_count_;
+    for (size_t begin = 0; begin < position_count; begin += kSliceSize) {
+      pace.TakeSteps(kGroupCount + kSoftmaxStepCount);
+      const int8_t* values = GetBlock(begin).values() +
+                             begin % kKvPagePositionCount * kHeadSize +
+                             kIndex * kGroupSize;
+      FloatVectors<kHeadCount> weights;
+#pragma GCC unroll 4
+      for (int i = 0; i < kGroupCount; ++i) {
+        if (i < kHeadCount)
+          weights[i] =
+              softmax_.ComputeBiasedWeights(i, begin, sums.vectors[i][0]);
+        tile.AccumulateGroup(values, pending_weights);
+      }
+      softmax_.StoreWeights(weights, begin);
+    }
+    AddToNumerators(tile, kIndex);
+    softmax_.Merge(sums, state.softmax);
+    pace_ = pace;
+  }
+
+  // Adds elements [0, end) of the values to the pending state.
+  HWY_INLINE void AccumulateValues(int end) {
+#pragma GCC unroll 1
+    for (int index = 0; index < end; index += ValueTile::kSize)
+      AccumulateValueTile(index);
+  }
+
+  HWY_NOINLINE void AccumulateValueTile(size_t index) {
+    KvPrefetcher::Pace pace = pace_;
     const int position_count = pending_position_count_;
     ValueTile tile(kZeros.data());
     BroadcastRows weights = softmax_.GetWeights();
@@ -134,6 +214,12 @@ class SpanAttention {
                       pace);
       begin += kKvPagePositionCount;
     } while (begin < position_count);
+    AddToNumerators(tile, index);
+    pace_ = pace;
+  }
+
+  HWY_INLINE void AddToNumerators(const ValueTile& tile, size_t index) {
+    State& state = *pending_state_;
 #pragma GCC unroll 4
     for (int head = 0; head < kHeadCount; ++head) {
       const Floats old_factor = Splat(softmax_.GetOldFactor(head));
@@ -147,7 +233,6 @@ class SpanAttention {
                     numerators);
       }
     }
-    pace_ = pace;
   }
 
   Softmax softmax_;

@@ -94,32 +94,40 @@ struct AttentionTile {
   HWY_INLINE void Accumulate(const ArrayByte* array, size_t index,
                              BroadcastRows<RowByte>& rows, int column_count,
                              KvPrefetcher::Pace& pace) {
-    static_assert(std::is_signed_v<ArrayByte> != std::is_signed_v<RowByte>);
     array += index * kGroupSize;
     const ArrayByte* const array_end = array + column_count * kWidth;
 #pragma GCC unroll 1
     do {
       pace.Step();
-      Operand vectors[kVectorCount];
+      AccumulateGroup(array, rows);
+    } while (array < array_end);
+  }
+
+  // Adds the products over one group of columns, and moves `array` and `rows`
+  // to the next.
+  template <typename ArrayByte, typename RowByte>
+  HWY_INLINE void AccumulateGroup(const ArrayByte*& array,
+                                  BroadcastRows<RowByte>& rows) {
+    static_assert(std::is_signed_v<ArrayByte> != std::is_signed_v<RowByte>);
+    Operand vectors[kVectorCount];
 #pragma GCC unroll 4
-      for (int i = 0; i < kVectorCount; ++i)
-        vectors[i] = MakeOperand<ArrayByte>(
-            LoadGroups(array + i * kLaneCount * kGroupSize));
+    for (int i = 0; i < kVectorCount; ++i)
+      vectors[i] = MakeOperand<ArrayByte>(
+          LoadGroups(array + i * kLaneCount * kGroupSize));
 #pragma GCC unroll 4
-      for (int row = 0; row < kRowCount; ++row) {
-        const Operand broadcast = rows.Broadcast(row);
+    for (int row = 0; row < kRowCount; ++row) {
+      const Operand broadcast = rows.Broadcast(row);
 #pragma GCC unroll 4
-        for (int i = 0; i < kVectorCount; ++i) {
-          if constexpr (std::is_signed_v<RowByte>) {
-            AddDotProducts(vectors[i], broadcast, sums[row][i]);
-          } else {
-            AddDotProducts(broadcast, vectors[i], sums[row][i]);
-          }
+      for (int i = 0; i < kVectorCount; ++i) {
+        if constexpr (std::is_signed_v<RowByte>) {
+          AddDotProducts(vectors[i], broadcast, sums[row][i]);
+        } else {
+          AddDotProducts(broadcast, vectors[i], sums[row][i]);
         }
       }
-      array += kWidth * kGroupSize;
-      rows.bytes += rows.group_stride;
-    } while (array < array_end);
+    }
+    array += kWidth * kGroupSize;
+    rows.bytes += rows.group_stride;
   }
 
   HWY_INLINE Floats GetSums(int row, int vector) const {
