@@ -12,6 +12,10 @@
 namespace moeserve {
 namespace {
 
+// A read spends most of its time on page faults and its checksum, so more would
+// take the cores from the calls that the host is serving.
+constexpr int kMaxBackgroundReadCount = 2;
+
 ResidencyPolicy::Options MakeResidencyOptions(
     const ExpertStore& store, const ExpertHostOptions& options) {
   const ModelConfig& config = store.config();
@@ -46,7 +50,8 @@ BlockCache::BlockCache(boost::asio::io_context& event_loop,
       poster_(event_loop),
       read_pool_(options.load_thread_count, "load") {}
 
-bool BlockCache::StartLoads(const ResidencyPolicy::LoadRequest& request) {
+bool BlockCache::StartLoads(const ResidencyPolicy::LoadRequest& request,
+                            Priority priority) {
   const TimePoint now = Clock::now();
   const auto plan = residency_.StartLoads(request, now);
   if (!plan) return false;
@@ -60,7 +65,7 @@ bool BlockCache::StartLoads(const ResidencyPolicy::LoadRequest& request) {
         plan->loads & (MakeLayerMask(request.block_size) << first);
     if (block == 0) continue;
     spdlog::debug("loading layer={} experts={:016x}", request.layer, block);
-    load_queue_.AddBlock(request.layer, block, now);
+    load_queue_.AddBlock(request.layer, block, now, priority);
     metrics_.block_loads.Increment();
   }
   // Deferred, so that the caller can prioritize experts first.
@@ -85,9 +90,13 @@ void BlockCache::SubmitReads() {
   const TimePoint now = Clock::now();
   load_seconds_.SetValue(active_read_count_ > 0 || !load_queue_.empty(), now);
   while (active_read_count_ < read_pool_.thread_count()) {
-    const std::optional<LoadQueue::Load> load = load_queue_.TakeNextLoad(now);
+    const Priority lowest_priority =
+        active_read_count_ < kMaxBackgroundReadCount ? Priority::kBackground
+                                                     : Priority::kUrgent;
+    const std::optional<LoadQueue::Load> load =
+        load_queue_.TakeNextLoad(now, lowest_priority);
     if (!load) {
-      if (const auto time = load_queue_.GetNextLoadTime()) {
+      if (const auto time = load_queue_.GetNextLoadTime(lowest_priority)) {
         bandwidth_timer_.expires_at(*time);
         bandwidth_timer_.async_wait(poster_.GuardHandler([this](auto error) {
           if (!error) SubmitReads();

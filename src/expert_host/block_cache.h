@@ -37,7 +37,8 @@ class BlockCache {
 
   // Queues the absent experts of the request. Returns false, and does nothing,
   // if they do not fit in the memory budget.
-  bool StartLoads(const ResidencyPolicy::LoadRequest& request);
+  bool StartLoads(const ResidencyPolicy::LoadRequest& request,
+                  Priority priority = Priority::kUrgent);
   // Reads a queued expert before those that no row waits for.
   void PrioritizeLoad(int layer, int expert) {
     load_queue_.Prioritize({layer, expert});

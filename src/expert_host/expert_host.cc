@@ -144,7 +144,8 @@ absl::Status ExpertHost::HandleControl(Connection& connection,
         MessageType::kExpertControl,
         {SerializeRecord(ExpertControl{ExpertControl::Kind::kPong})});
   } else if (control.kind == ExpertControl::Kind::kPrefetch) {
-    PrewarmBlocks(control.layer, control.experts, control.block_size, {});
+    PrewarmBlocks(control.layer, control.experts, control.block_size, {},
+                  Priority::kUrgent);
   }
   return absl::OkStatus();
 }
@@ -170,18 +171,19 @@ void ExpertHost::ApplyDirective(const wire::HostDirective& directive) {
       continue;
     }
     PrewarmBlocks(blocks.layer(), blocks.experts(), directive.block_size(),
-                  FromSeconds(idle_seconds));
+                  FromSeconds(idle_seconds), Priority::kBackground);
   }
 }
 
 void ExpertHost::PrewarmBlocks(int layer, ExpertMask experts, int block_size,
-                               Duration idle_time) {
+                               Duration idle_time, Priority priority) {
   processor_.cache().StartLoads(
       {.layer = layer,
        .blocks = ExpandToBlocks(experts, block_size, config_.expert_count),
        .block_size = block_size,
        .may_evict = false,
-       .idle_time = idle_time});
+       .idle_time = idle_time},
+      priority);
 }
 
 wire::ExpertHostReport ExpertHost::MakeReport() {

@@ -58,7 +58,7 @@ class ExpertHost {
   absl::Status HandleControl(Connection& connection,
                              const SharedBuffer& payload);
   void PrewarmBlocks(int layer, ExpertMask experts, int block_size,
-                     Duration idle_time);
+                     Duration idle_time, Priority priority);
   void ReleaseIdleMemory();
   void WaitUntilCallsStop(std::function<void()> on_drained);
 

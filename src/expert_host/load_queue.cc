@@ -6,10 +6,11 @@
 
 namespace moeserve {
 
-void LoadQueue::AddBlock(int layer, ExpertMask experts, TimePoint now) {
+void LoadQueue::AddBlock(int layer, ExpertMask experts, TimePoint now,
+                         Priority priority) {
   const auto ready_time = std::make_shared<TimePoint>(now + read_interval_);
   ForEachExpert(experts, [&](int expert) {
-    entries_.push_back({{layer, expert}, ready_time});
+    entries_.push_back({{layer, expert}, ready_time, priority});
   });
 }
 
@@ -18,13 +19,16 @@ void LoadQueue::Prioritize(Load load) {
   const auto entry =
       std::ranges::find(boundary, entries_.end(), load, &Entry::load);
   if (entry == entries_.end()) return;
+  entry->priority = Priority::kUrgent;
   std::rotate(boundary, entry, entry + 1);
   ++prioritized_count_;
 }
 
-std::optional<LoadQueue::Load> LoadQueue::TakeNextLoad(TimePoint now) {
-  const auto entry = std::ranges::find_if(
-      entries_, [now](const Entry& each) { return *each.ready_time <= now; });
+std::optional<LoadQueue::Load> LoadQueue::TakeNextLoad(
+    TimePoint now, Priority lowest_priority) {
+  const auto entry = std::ranges::find_if(entries_, [=](const Entry& each) {
+    return each.priority <= lowest_priority && *each.ready_time <= now;
+  });
   if (entry == entries_.end()) return std::nullopt;
   const Load load = entry->load;
   *entry->ready_time += read_interval_;
@@ -33,10 +37,13 @@ std::optional<LoadQueue::Load> LoadQueue::TakeNextLoad(TimePoint now) {
   return load;
 }
 
-std::optional<TimePoint> LoadQueue::GetNextLoadTime() const {
-  if (entries_.empty()) return std::nullopt;
-  TimePoint time = TimePoint::max();
-  for (const Entry& entry : entries_) time = std::min(time, *entry.ready_time);
+std::optional<TimePoint> LoadQueue::GetNextLoadTime(
+    Priority lowest_priority) const {
+  std::optional<TimePoint> time;
+  for (const Entry& entry : entries_) {
+    if (entry.priority > lowest_priority) continue;
+    time = std::min(time.value_or(TimePoint::max()), *entry.ready_time);
+  }
   return time;
 }
 

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/clock.h"
+#include "base/priority.h"
 #include "model/config.h"
 
 namespace moeserve {
@@ -24,16 +25,21 @@ class LoadQueue {
   // Each block yields one expert per `read_interval`; zero is no limit.
   explicit LoadQueue(Duration read_interval) : read_interval_(read_interval) {}
 
-  void AddBlock(int layer, ExpertMask experts, TimePoint now);
+  // No call is expected to wait for a block of Priority::kBackground.
+  void AddBlock(int layer, ExpertMask experts, TimePoint now,
+                Priority priority = Priority::kUrgent);
 
-  // Moves an expert ahead of those that no row waits for, if it is one of them.
+  // Moves an expert ahead of those that no row waits for, if it is one of them,
+  // and makes it urgent.
   void Prioritize(Load load);
 
-  std::optional<Load> TakeNextLoad(TimePoint now);
+  // Skips loads below `lowest_priority`.
+  std::optional<Load> TakeNextLoad(
+      TimePoint now, Priority lowest_priority = Priority::kBackground);
 
-  // Returns when TakeNextLoad() next succeeds, or nothing if the queue is
-  // empty.
-  std::optional<TimePoint> GetNextLoadTime() const;
+  // Returns when TakeNextLoad() next succeeds, or nothing if it has no load.
+  std::optional<TimePoint> GetNextLoadTime(
+      Priority lowest_priority = Priority::kBackground) const;
 
   bool empty() const { return entries_.empty(); }
 
@@ -41,6 +47,7 @@ class LoadQueue {
   struct Entry {
     Load load;
     std::shared_ptr<TimePoint> ready_time;  // Shared by a block's entries.
+    Priority priority;
   };
 
   const Duration read_interval_;

@@ -45,5 +45,20 @@ TEST(LoadQueueTest, LimitsBandwidthOfEachBlockSeparately) {
   EXPECT_EQ(queue.GetNextLoadTime(), kQueueStart + 20ms);
 }
 
+TEST(LoadQueueTest, SkipsBackgroundLoadsUntilRowsWaitForThem) {
+  LoadQueue queue({});
+  queue.AddBlock(0, 0x3, {}, Priority::kBackground);
+  queue.AddBlock(1, 0x1, {}, Priority::kUrgent);
+  EXPECT_EQ(queue.TakeNextLoad({}, Priority::kUrgent), (LoadQueue::Load{1, 0}));
+  EXPECT_EQ(queue.TakeNextLoad({}, Priority::kUrgent), std::nullopt);
+  EXPECT_EQ(queue.GetNextLoadTime(Priority::kUrgent), std::nullopt);
+
+  queue.Prioritize({0, 1});
+
+  EXPECT_EQ(queue.TakeNextLoad({}, Priority::kUrgent), (LoadQueue::Load{0, 1}));
+  EXPECT_EQ(queue.TakeNextLoad({}, Priority::kBackground),
+            (LoadQueue::Load{0, 0}));
+}
+
 }  // namespace
 }  // namespace moeserve

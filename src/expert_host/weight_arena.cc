@@ -59,6 +59,9 @@ void WeightArena::SetCommitted(int layer, ExpertMask experts,
 
 void WeightArena::SetRangeCommitted(size_t begin, size_t end,
                                     bool is_committed) {
+  // The huge pages that become complete, or stop being so, are contiguous.
+  size_t huge_begin = end;
+  size_t huge_end = 0;
   for (size_t offset = begin - begin % kHugePageSize; offset < end;
        offset += kHugePageSize) {
     const size_t overlap =
@@ -66,10 +69,15 @@ void WeightArena::SetRangeCommitted(size_t begin, size_t end,
     size_t& byte_count = committed_byte_counts_[offset / kHugePageSize];
     if (is_committed) byte_count += overlap;
     if (byte_count == kHugePageSize) {
-      madvise(memory_.data() + offset, kHugePageSize,
-              is_committed ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+      huge_begin = std::min(huge_begin, offset);
+      huge_end = offset + kHugePageSize;
     }
     if (!is_committed) byte_count -= overlap;
+  }
+  // One call, because each waits for the page faults of all reads in progress.
+  if (huge_end != 0) {
+    madvise(memory_.data() + huge_begin, huge_end - huge_begin,
+            is_committed ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
   }
   if (!is_committed) memory_.Release(begin, end - begin);
 }
