@@ -96,8 +96,9 @@ Neither half gains without the other. With the host's real planners, three runs
 | Planned for 27 threads; the old plan for 27 gave ×0.97-1.01 | ×1.02, 1.03, 1.06 | ×1.10, 1.10, 1.12 | ×1.07, 1.09, 1.06 | ×1.03, 1.03, 1.05 |
 | Bound: all weights in cache | ×1.53-1.59 | ×1.29-1.31 | ×1.13-1.19 | ×1.05-1.07 |
 
-The cost is 1-2% with everything in cache, and 8% for `tiny` at 24 rows, from planning and from work per
-pass. Whole layers of `tiny` gained ×1.01-1.04 at 500 rows (×1.15 in one earlier run). `large` is unchanged
+The cost is 1-2% with everything in cache, and 8-15% for `tiny` at 24 rows, from planning and from
+prefetching rows. Layers of `tiny` from DRAM gained ×1.15, 1.22, 1.16 and 1.22 at 500 rows with the real
+planners, and ×1.01-1.04 with other task sizes at another time. `large` is unchanged
 (×0.99-1.01 at 1 to 96 rows; ×1.04 for a layer of 200 rows).
 
 Two findings on the way:
@@ -119,6 +120,8 @@ is 10% faster, and without quantization 4%.
 | Broadcasts as memory operands, for 2, 3 or 6 of the 6 rows | ×1.00, ×0.98, ×0.72 |
 | SiLU breadth-first over 2, 3 or 6 rows | At most ×1.01 |
 | Software pipelining: a tile's SiLU inside the next tile's loop | ×0.97-1.01 |
+| Reduce the magnitudes and sums of a pass's rows together, with one vector division | ×1.00; `tiny` ×0.95-1.05 |
+| Copy and quantize rows one pass, or a whole batch, ahead | ×0.99-1.01 |
 | `vrangeps`, `vreduceps` and `vscalefps` in SiLU | ×1.00-1.01; kept, because it is five lines |
 
 I expected 5% from pipelining. Six of the operations of SiLU need the multiply pipes, and when another
