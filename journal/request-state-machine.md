@@ -41,6 +41,9 @@ the ledger, and "resumed past it" is billed only for tokens that exist.
 
 The last was built. The waiting connection ends up re-reading a completed request, or taking over a
 failed one, so every client gets the whole response and the bill is the highest delivered position.
+If the other gateway dies, that wait would last until its lease expires, 12 s. So a recorded position
+that stands still for 2 s also ends it. Two stalled connections then alternate every 2 s, which costs
+nothing, because each keeps its session.
 
 ## Holding a connection for its bill
 

@@ -78,6 +78,23 @@ void GatewayMetrics::RecordRefusal(wire::TenantReport& tenant,
   }
 }
 
+void GatewayMetrics::RecordAcceptance(wire::TenantReport& tenant) {
+  accepted_requests.Increment();
+  tenant.set_accepted_requests_total(tenant.accepted_requests_total() + 1);
+}
+
+void GatewayMetrics::RecordSettlement(wire::TenantReport& tenant,
+                                      RequestStatus status, int64_t token_count,
+                                      int64_t expert_call_count,
+                                      Duration request_duration) {
+  tenant.set_completion_tokens_total(tenant.completion_tokens_total() +
+                                     token_count);
+  tenant.set_expert_calls_total(tenant.expert_calls_total() +
+                                expert_call_count);
+  outcomes_.at(status)->Increment();
+  request_seconds.Observe(ToSeconds(request_duration));
+}
+
 void GatewayMetrics::FillReport(wire::GatewayReport& report) const {
   report.set_stream_count(streams.Value());
   report.set_accepted_requests_total(accepted_requests.Value());

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/clock.h"
 #include "cluster/cluster.pb.h"
 #include "ledger/request_record.h"
 #include "node/metrics.h"
@@ -19,9 +20,11 @@ class GatewayMetrics {
 
   // Counts a request that was not accepted, by the status of its response.
   void RecordRefusal(wire::TenantReport& tenant, int http_status);
-  void RecordOutcome(RequestStatus status) {
-    outcomes_.at(status)->Increment();
-  }
+  void RecordAcceptance(wire::TenantReport& tenant);
+  // The counts are those that the settlement added to the request's bill.
+  void RecordSettlement(wire::TenantReport& tenant, RequestStatus status,
+                        int64_t token_count, int64_t expert_call_count,
+                        Duration request_duration);
 
   void FillReport(wire::GatewayReport& report) const;
 

@@ -11,6 +11,8 @@ namespace moeserve {
 namespace {
 
 constexpr Duration kOwnerPollInterval = std::chrono::milliseconds(200);
+// Over two checkpoint intervals, and far below the lease of a dead gateway.
+constexpr Duration kOwnerStallTimeout = std::chrono::seconds(2);
 constexpr Duration kRereadInterval = std::chrono::seconds(1);
 // Decoding fewer tokens is faster than another replay.
 constexpr int kMinSkippedTokenCount = 16;
@@ -171,9 +173,7 @@ void RequestRunner::StartClaim() {
 void RequestRunner::HandleAcceptance(const Claim& claim) {
   if (!claim.ownership) return ResumeRecord(claim.record);
   is_recorded_ = true;
-  context_.metrics.accepted_requests.Increment();
-  tenant_report_.set_accepted_requests_total(
-      tenant_report_.accepted_requests_total() + 1);
+  context_.metrics.RecordAcceptance(tenant_report_);
   TakeOwnership(*claim.ownership);
   MarkReady();
 }
@@ -234,10 +234,16 @@ void RequestRunner::HandleNotice(OwnerNotice notice) {
 }
 
 // Concurrent repeats of an idempotency key would supersede each other
-// indefinitely. Instead, the superseded one continues when the other has ended.
+// indefinitely. Instead, the superseded one continues when the other has ended
+// or delivers nothing.
 void RequestRunner::WaitForOtherOwner() {
+  other_owner_progress_time_ = Clock::now();
+  PollOtherOwner();
+}
+
+void RequestRunner::PollOtherOwner() {
   ScheduleLookup(kOwnerPollInterval,
-                 MakeRecordCallback(&RequestRunner::ClaimIfEnded));
+                 MakeRecordCallback(&RequestRunner::ClaimIfEndedOrStalled));
 }
 
 void RequestRunner::ScheduleLookup(Duration delay,
@@ -254,8 +260,15 @@ void RequestRunner::ScheduleLookup(Duration delay,
       });
 }
 
-void RequestRunner::ClaimIfEnded(const RequestRecord& record) {
-  if (record.status == RequestStatus::kRunning) return WaitForOtherOwner();
+void RequestRunner::ClaimIfEndedOrStalled(const RequestRecord& record) {
+  if (std::exchange(other_owner_position_, record.tokens.size()) !=
+      record.tokens.size()) {
+    other_owner_progress_time_ = Clock::now();
+  }
+  if (record.status == RequestStatus::kRunning &&
+      Clock::now() - other_owner_progress_time_ < kOwnerStallTimeout) {
+    return PollOtherOwner();
+  }
   context_.ledger.TakeOver(tenant_id_, record.id,
                            MakeClaimCallback(&RequestRunner::HandleTakeover));
 }
@@ -329,15 +342,11 @@ void RequestRunner::HandleSettlement(const absl::StatusOr<Outcome>& outcome) {
   if (outcome->status == RequestStatus::kCancelled) error_.reset();
   const TokenUsage previous_usage =
       std::exchange(usage_, ConvertUsage(outcome->usage));
-  tenant_report_.set_completion_tokens_total(
-      tenant_report_.completion_tokens_total() + usage_.completion_tokens -
-      previous_usage.completion_tokens);
-  tenant_report_.set_expert_calls_total(tenant_report_.expert_calls_total() +
-                                        usage_.expert_calls -
-                                        previous_usage.expert_calls);
-  context_.metrics.RecordOutcome(outcome->status);
-  context_.metrics.request_seconds.Observe(
-      ToSeconds(Clock::now() - arrival_time_));
+  context_.metrics.RecordSettlement(
+      tenant_report_, outcome->status,
+      usage_.completion_tokens - previous_usage.completion_tokens,
+      usage_.expert_calls - previous_usage.expert_calls,
+      Clock::now() - arrival_time_);
 }
 
 Ledger::Callback<RequestRecord> RequestRunner::MakeRecordCallback(

@@ -100,7 +100,8 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   Ownership ReleaseOwnership();
   void SettleSupersededOwnership(int delivered_count);
   void WaitForOtherOwner();
-  void ClaimIfEnded(const RequestRecord& record);
+  void PollOtherOwner();
+  void ClaimIfEndedOrStalled(const RequestRecord& record);
   void MarkReady();
   void SendSettlement();
   void HandleSettlement(const absl::StatusOr<Outcome>& outcome);
@@ -126,6 +127,9 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   // Kept while the runner waits for another owner, because the client may still
   // acknowledge tokens.
   std::optional<Ownership> superseded_ownership_;
+  // The other owner's last recorded position, and when it was first seen.
+  size_t other_owner_position_ = 0;
+  TimePoint other_owner_progress_time_;
   int checkpoint_count_ = 0;
   int delivered_count_ = 0;  // The argument of Settle().
   TokenUsage usage_;         // As last seen in the ledger.

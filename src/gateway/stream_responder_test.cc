@@ -219,6 +219,23 @@ TEST_F(StreamTest, ResumeSkipsTokensThatThePreviousOwnerCommitsLate) {
   EXPECT_EQ(WaitForEnd(client).GetPositions().front(), 50);
 }
 
+TEST_F(StreamTest, PausedRepeatTakesOverFromAnOwnerThatDeliversNothing) {
+  orchestrator_->SetTokenLimit(6);
+  FakeExchange& original = StartStream(10, {{"idempotency-key", "key"}});
+  WaitForEvents(original, 6);
+  FakeExchange& stalled = StartStream(10, {{"idempotency-key", "key"}});
+  stalled.SetWriteLimit(0);
+  WaitUntil(
+      [&] { return stalled.has_response() && context_->owners.size() == 1; });
+
+  orchestrator_->SetTokenLimit(10);
+
+  EXPECT_THAT(WaitForEnd(original).terminal_events(), EndsWith("[DONE]\n\n"));
+  ExpectRecord(original.GetHeader("x-request-id"), "completed", CountCalls(10));
+  stalled.SetWriteLimit(FakeExchange::kNoLimit);
+  EXPECT_EQ(WaitForEnd(stalled).events(), original.events());
+}
+
 TEST_F(StreamTest, CancelEndsStreamWithUsageAndForbidsResume) {
   FakeExchange& client = StartPartialStream();
 
