@@ -14,6 +14,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
+#include <span>
 
 #include "kernels/attention_tile-inl.h"
 #include "kernels/layout.h"
@@ -23,8 +24,6 @@ namespace moeserve::HWY_NAMESPACE {
 
 inline constexpr float kLowestScore = -std::numeric_limits<float>::infinity();
 
-// The heads of a group, whose weights fill a vector of bytes.
-inline constexpr int kMaxHeadCount = kPackVectorCount;
 // An array with an element per head, padded to a whole vector.
 using HeadFloats = float[std::max(kLaneCount, kMaxHeadCount)];
 
@@ -80,6 +79,17 @@ template <int kHeadCount>
 struct SoftmaxState {
   float denominators[kHeadCount][kPartialSumCount];
   HeadFloats max_scores;
+};
+
+// The odd ones of the weights of kLaneCount positions, in which a pair exceeds
+// WeightRows::kMaxPairSum. That is rare, unless attention is nearly uniform.
+struct OutlierWeights {
+  HWY_INLINE WeightRows GetRows() const {
+    return {reinterpret_cast<const int8_t*>(groups)};
+  }
+
+  int32_t groups[kLaneCount];
+  int position;
 };
 
 // Turns dot products with keys into the 8-bit weights of the values. It takes
@@ -197,7 +207,8 @@ class SpanSoftmax {
     return hn::MulAdd(mantissas * factors, powers, Splat(-kRoundingBias));
   }
 
-  // Stores the results of ComputeBiasedWeights() of all heads.
+  // Stores the results of ComputeBiasedWeights() of all heads. Call it for
+  // ascending positions from 0.
   HWY_INLINE void StoreWeights(const FloatVectors<kHeadCount>& biased_weights,
                                ptrdiff_t position) {
     Integers bits[kMaxHeadCount];
@@ -206,18 +217,28 @@ class SpanSoftmax {
       bits[head] = hn::BitCast(kIntegers, biased_weights[head % kHeadCount]);
 #if HWY_TARGET == HWY_SCALAR
     for (int head = 0; head < kHeadCount; ++head)
-      weights_[0][GetInterleavedOffset(kMaxHeadCount, head, position)] =
+      weights_[GetInterleavedOffset(kMaxHeadCount, head, position)] =
           hn::GetLane(bits[head]);
 #else
     // The upper word of each lane is negative, so it saturates to 0.
-    const Integers groups =
+    Integers groups =
         PackWords(PackWords(bits[0], bits[1]), PackWords(bits[2], bits[3]));
-#pragma GCC unroll 2
-    for (int plane = 0; plane < kPlaneCount; ++plane) {
-      hn::StoreU(GetPlane<uint8_t>(groups, plane), kIntegers,
-                 reinterpret_cast<int32_t*>(
-                     &weights_[plane][position * kMaxHeadCount]));
+#if MOESERVE_HAS_WORD_SUMS
+    if (position == 0) outlier_count_ = 0;
+    const hn::DFromV<Words> words;
+    const Words pair_sums =
+        MultiplyPairs(groups, hn::Set(kIntegers, 0x01010101));
+    if (HWY_UNLIKELY(!hn::AllFalse(
+            words, pair_sums > hn::Set(words, WeightRows::kMaxPairSum)))) {
+      const Integers even_bytes = hn::Set(kIntegers, 0x00ff00ff);
+      OutlierWeights& outlier = outliers_[outlier_count_++];
+      hn::StoreU(hn::AndNot(even_bytes, groups), kIntegers, outlier.groups);
+      outlier.position = position;
+      groups &= even_bytes;
     }
+#endif
+    hn::StoreU(groups, kIntegers,
+               reinterpret_cast<int32_t*>(&weights_[position * kMaxHeadCount]));
 #endif
   }
 
@@ -240,9 +261,10 @@ class SpanSoftmax {
 
   // Returns a row per head, which is 0 up to the next multiple of
   // kPartialSumCount after the visible positions.
-  HWY_INLINE BroadcastRows<uint8_t> GetWeights() const {
-    return {weights_[0], kGroupSize, kMaxHeadCount * kGroupSize,
-            sizeof(weights_[0])};
+  HWY_INLINE WeightRows GetWeights() const { return {weights_}; }
+  // Returns the weights that GetWeights() omits.
+  HWY_INLINE std::span<const OutlierWeights> GetOutliers() const {
+    return {outliers_, MOESERVE_HAS_WORD_SUMS ? outlier_count_ : 0};
   }
   // The factors of the numerators so far and of the products with the weights.
   HWY_INLINE float GetOldFactor(int head) const { return old_factors_[head]; }
@@ -282,7 +304,7 @@ class SpanSoftmax {
   float min_exponents_[kSpanPositionCount];
   float value_scales_[kSpanPositionCount];
   // Interleaved, with a row per head and a column per position.
-  uint8_t weights_[kPlaneCount][kMaxHeadCount * kSpanPositionCount];
+  int8_t weights_[kMaxHeadCount * kSpanPositionCount];
   HeadFloats max_scores_;
   HeadFloats old_factors_;
   HeadFloats span_factors_;
@@ -290,6 +312,8 @@ class SpanSoftmax {
   alignas(16) float query_scales_[kMaxHeadCount];
   float weight_factor_;
   float weight_scale_;
+  size_t outlier_count_ = 0;
+  OutlierWeights outliers_[kSpanPositionCount / kLaneCount];
 };
 
 }  // namespace moeserve::HWY_NAMESPACE

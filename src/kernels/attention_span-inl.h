@@ -101,13 +101,19 @@ class SpanAttention {
     return {pages_[position / kKvPagePositionCount] + block_offset_, kHeadSize};
   }
 
+  // `position` is a multiple of kGroupSize.
+  HWY_INLINE const int8_t* GetValues(size_t position, size_t index) const {
+    return GetBlock(position).values() +
+           position % kKvPagePositionCount * kHeadSize + index * kGroupSize;
+  }
+
   // Not inlined, or else the compiler hoists loads and spills the tile.
   HWY_NOINLINE void ComputeScores(const int8_t* query,
                                   const int32_t* bias_corrections) {
     KvPrefetcher::Pace pace = pace_;  // Stays in registers.
     int8_t scratch[kPlaneCount * kHeadCount * kHeadSize];
-    const BroadcastRows query_rows =
-        MakeBroadcastRows(query, kHeadCount, kHeadSize, scratch);
+    const QueryRows query_rows =
+        MakeQueryRows(query, kHeadCount, kHeadSize, scratch);
     FloatVectors<kHeadCount> maxima;
     int32_t initial_sums[kHeadCount];
 #pragma GCC unroll 4
@@ -118,7 +124,7 @@ class SpanAttention {
     const size_t end = RoundUp(position_count_, kSliceSize);
     for (size_t begin = 0; begin < end; begin += KeyTile::kSize) {
       KeyTile tile(initial_sums);
-      BroadcastRows rows = query_rows;
+      QueryRows rows = query_rows;
       tile.Accumulate(GetBlock(begin).keys(), begin % kKvPagePositionCount,
                       rows, kHeadSize, pace);
       softmax_.StoreScores(tile, begin, maxima);
@@ -173,13 +179,11 @@ class SpanAttention {
     KvPrefetcher::Pace pace = pace_;
     typename Softmax::ExponentialSums sums;
     ValueTile tile(kZeros.data());
-    BroadcastRows pending_weights = softmax_.GetWeights();
+    WeightRows pending_weights = softmax_.GetWeights();
     const size_t position_count = position_count_;
     for (size_t begin = 0; begin < position_count; begin += kSliceSize) {
       pace.TakeSteps(kGroupCount + kSoftmaxStepCount);
-      const int8_t* values = GetBlock(begin).values() +
-                             begin % kKvPagePositionCount * kHeadSize +
-                             kIndex * kGroupSize;
+      const int8_t* values = GetValues(begin, kIndex);
       FloatVectors<kHeadCount> weights;
 #pragma GCC unroll 4
       for (int i = 0; i < kGroupCount; ++i) {
@@ -206,7 +210,7 @@ class SpanAttention {
     KvPrefetcher::Pace pace = pace_;
     const int position_count = pending_position_count_;
     ValueTile tile(kZeros.data());
-    BroadcastRows weights = softmax_.GetWeights();
+    WeightRows weights = softmax_.GetWeights();
     int begin = 0;
     do {
       tile.Accumulate(GetBlock(begin).values(), index, weights,
@@ -214,6 +218,12 @@ class SpanAttention {
                       pace);
       begin += kKvPagePositionCount;
     } while (begin < position_count);
+    for (const OutlierWeights& outlier : softmax_.GetOutliers()) {
+      const int8_t* values = GetValues(outlier.position, index);
+      WeightRows rows = outlier.GetRows();
+      for (int i = 0; i < kLaneCount; i += kGroupSize)
+        tile.AccumulateGroup(values, rows);
+    }
     AddToNumerators(tile, index);
     pace_ = pace;
   }

@@ -12,47 +12,67 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
-#include <cstring>
-#include <type_traits>
 
 #include "kernels/attention_prefetcher.h"
 #include "kernels/dot_product-inl.h"
 #include "kernels/layout.h"
+#include "kernels/panel_pass-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace moeserve::HWY_NAMESPACE {
 
-// Rows of bytes whose groups are broadcast to all lanes. The groups are stored
-// as the planes of an Operand, because many tiles read them.
-template <typename Byte>
-struct BroadcastRows {
-  // Returns the first group of `row` in all lanes.
-  HWY_INLINE Operand Broadcast(int row) const {
-    Operand operand;
-#pragma GCC unroll 2
-    for (int plane = 0; plane < kPlaneCount; ++plane) {
-      int32_t group = 0;
-      std::memcpy(&group, bytes + plane * plane_stride + row * row_stride,
-                  kGroupSize);
-      operand.planes[plane] = hn::Set(kIntegers, group);
-    }
-    return operand;
-  }
+// The heads of a group, whose weights fill a vector of bytes.
+inline constexpr int kMaxHeadCount = kPackVectorCount;
 
-  const Byte* bytes;
-  ptrdiff_t row_stride;
-  ptrdiff_t group_stride;
-  ptrdiff_t plane_stride;
+// The query heads of a group. They are stored as the planes of an Operand,
+// because many tiles read them.
+struct QueryRows {
+  // Adds the products of the first group of `row` with `keys` to `sums`.
+  template <int kCount>
+  HWY_INLINE void Multiply(int row, const Integers (&keys)[kCount],
+                           Integers (&sums)[kCount]) const {
+    Operand query;
+#pragma GCC unroll 2
+    for (int plane = 0; plane < kPlaneCount; ++plane)
+      query.planes[plane] =
+          BroadcastGroup(bytes + plane * plane_size + row * row_size);
+#pragma GCC unroll 4
+    for (int i = 0; i < kCount; ++i)
+      AddDotProducts(MakeOperand<uint8_t>(keys[i]), query, sums[i]);
+  }
+  HWY_INLINE void SkipGroup() { bytes += kGroupSize; }
+
+  const int8_t* bytes;
+  ptrdiff_t row_size;
+  ptrdiff_t plane_size;
+};
+
+// The unsigned weights of the values, interleaved with kMaxHeadCount rows.
+struct WeightRows {
+  // The products of a pair of weights with values in [-127, 127] fit the 16-bit
+  // sums of AddProducts() if the weights add up to at most this.
+  static constexpr int kMaxPairSum = INT16_MAX / INT8_MAX;
+
+  // Adds the products of the first group of `row` with `values` to `sums`.
+  template <int kCount>
+  HWY_INLINE void Multiply(int row, const Integers (&values)[kCount],
+                           Integers (&sums)[kCount]) const {
+    const Integers weights = BroadcastGroup(bytes + row * kGroupSize);
+#pragma GCC unroll 4
+    for (int i = 0; i < kCount; ++i) AddProducts(weights, values[i], sums[i]);
+  }
+  HWY_INLINE void SkipGroup() { bytes += kMaxHeadCount * kGroupSize; }
+
+  const int8_t* bytes;
 };
 
 // Returns the rows of the row-major array `bytes`. `row_size` is a multiple of
 // 32. `scratch` holds kPlaneCount * row_count * row_size bytes. Both arrays
 // must outlive the result.
-HWY_INLINE BroadcastRows<int8_t> MakeBroadcastRows(const int8_t* bytes,
-                                                   int row_count, int row_size,
-                                                   int8_t* scratch) {
+HWY_INLINE QueryRows MakeQueryRows(const int8_t* bytes, int row_count,
+                                   int row_size, int8_t* scratch) {
   const ptrdiff_t size = row_count * row_size;
-  if constexpr (kPlaneCount == 1) return {bytes, row_size, kGroupSize, size};
+  if constexpr (kPlaneCount == 1) return {bytes, row_size, size};
   const hn::CappedTag<int32_t, 8> integers;
   for (ptrdiff_t i = 0; i < size; i += hn::Lanes(integers) * kGroupSize) {
     const auto groups =
@@ -63,7 +83,7 @@ HWY_INLINE BroadcastRows<int8_t> MakeBroadcastRows(const int8_t* bytes,
                  reinterpret_cast<int32_t*>(scratch + plane * size + i));
     }
   }
-  return {scratch, row_size, kGroupSize, size};
+  return {scratch, row_size, size};
 }
 
 // The dot products of kRowCount <= 4 rows of bytes with kSize of the kWidth
@@ -87,13 +107,11 @@ struct AttentionTile {
   }
 
   // Adds the products with the array rows from `index` on, over `column_count`
-  // >= 1 columns, and moves `rows` past those columns. One of ArrayByte and
-  // RowByte is int8_t and the other is uint8_t. Takes one step of `pace` per
-  // group of columns.
-  template <typename ArrayByte, typename RowByte>
-  HWY_INLINE void Accumulate(const ArrayByte* array, size_t index,
-                             BroadcastRows<RowByte>& rows, int column_count,
-                             KvPrefetcher::Pace& pace) {
+  // >= 1 columns, and moves `rows` past those columns. Takes one step of `pace`
+  // per group of columns.
+  template <typename ArrayByte, typename Rows>
+  HWY_INLINE void Accumulate(const ArrayByte* array, size_t index, Rows& rows,
+                             int column_count, KvPrefetcher::Pace& pace) {
     array += index * kGroupSize;
     const ArrayByte* const array_end = array + column_count * kWidth;
 #pragma GCC unroll 1
@@ -105,29 +123,17 @@ struct AttentionTile {
 
   // Adds the products over one group of columns, and moves `array` and `rows`
   // to the next.
-  template <typename ArrayByte, typename RowByte>
-  HWY_INLINE void AccumulateGroup(const ArrayByte*& array,
-                                  BroadcastRows<RowByte>& rows) {
-    static_assert(std::is_signed_v<ArrayByte> != std::is_signed_v<RowByte>);
-    Operand vectors[kVectorCount];
+  template <typename ArrayByte, typename Rows>
+  HWY_INLINE void AccumulateGroup(const ArrayByte*& array, Rows& rows) {
+    Integers vectors[kVectorCount];
 #pragma GCC unroll 4
     for (int i = 0; i < kVectorCount; ++i)
-      vectors[i] = MakeOperand<ArrayByte>(
-          LoadGroups(array + i * kLaneCount * kGroupSize));
+      vectors[i] = LoadGroups(array + i * kLaneCount * kGroupSize);
 #pragma GCC unroll 4
-    for (int row = 0; row < kRowCount; ++row) {
-      const Operand broadcast = rows.Broadcast(row);
-#pragma GCC unroll 4
-      for (int i = 0; i < kVectorCount; ++i) {
-        if constexpr (std::is_signed_v<RowByte>) {
-          AddDotProducts(vectors[i], broadcast, sums[row][i]);
-        } else {
-          AddDotProducts(broadcast, vectors[i], sums[row][i]);
-        }
-      }
-    }
+    for (int row = 0; row < kRowCount; ++row)
+      rows.Multiply(row, vectors, sums[row]);
     array += kWidth * kGroupSize;
-    rows.bytes += rows.group_stride;
+    rows.SkipGroup();
   }
 
   HWY_INLINE Floats GetSums(int row, int vector) const {
