@@ -41,8 +41,7 @@ class Node:
             self.command = replace_flag(self.command, "--peer-listen",
                                         f"127.0.0.1:{self.internal_port}")
         elif self.role in ("orchestrator", "expert-host"):
-            self.command = replace_flag(replace_flag(self.command, "--cores"), "--threads",
-                                        thread_count)
+            self.command = replace_flag(self.command, "--threads", thread_count)
 
     def start(self, model_directory=None):
         command = self.command
@@ -81,7 +80,7 @@ class Node:
 @contextlib.contextmanager
 def run_nodes(directory, thread_count, **options):
     """Yields cluster.json and the Nodes of a cluster that `moeserve up` has provisioned."""
-    cluster = Cluster(directory, **options).start()
+    cluster = Cluster(directory, no_pinning=True, **options).start()
     description = cluster.read_description()
     cluster.stop()
     for path in (cluster.data_directory, cluster.data_directory / "postgres"):

@@ -50,8 +50,10 @@ def parse_arguments():
     return arguments
 
 
-def wait_until_healthy(cluster):
+def wait_until_healthy(cluster, nodes):
     def is_healthy(url):
+        for node in nodes:
+            assert node.process.poll() is None, f"{node.name} exited; see its log in the history"
         try:
             return Client(url, None).request("GET", "/health").status == 200
         except OSError:
@@ -95,7 +97,7 @@ def main():
             try:
                 network.mark_connections(nodes)
                 create_faulty_models(model_directory, directory)
-                wait_until_healthy(cluster)
+                wait_until_healthy(cluster, nodes)
                 injector = Injector(cluster, nodes, directory)
                 record_run(arguments, cluster, lambda: injector.run_schedule(schedule))
             finally:
