@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <utility>
 
 namespace moeserve {
@@ -30,28 +29,6 @@ void UpdateLoadRate(const wire::ExpertHostReport& report,
       std::max(host.load_bytes_per_second, bytes / seconds);
   host.burst_start_bytes = report.loaded_bytes_total();
   host.burst_start_seconds = report.load_seconds_total();
-}
-
-// Hosts count reads only by layer. An expert is read at most once per call and
-// once per batch, so this divides the reads evenly up to each one's calls.
-ExpertValues EstimateWorkRates(const ExpertTracker::Layer& layer,
-                               int expert_count) {
-  std::vector<int> experts(expert_count);
-  std::iota(experts.begin(), experts.end(), 0);
-  std::ranges::sort(experts, {},
-                    [&](int expert) { return layer.call_rates[expert]; });
-  ExpertValues rates{};
-  double remaining_read_rate = layer.read_rate;
-  int remaining_count = expert_count;
-  for (const int expert : experts) {
-    const double call_rate = layer.call_rates[expert];
-    const double read_rate =
-        std::min(call_rate, remaining_read_rate / remaining_count--);
-    remaining_read_rate -= read_rate;
-    rates[expert] =
-        kPriorExpertRate + call_rate + kWeightStreamingRowCount * read_rate;
-  }
-  return rates;
 }
 
 }  // namespace
@@ -113,8 +90,6 @@ void ExpertTracker::RecordReport(const std::string& address,
     const uint64_t previous_count =
         std::exchange(state.requested_expert_count, requested_count);
     if (host.has_baseline && requested_count > previous_count) {
-      layers_[layer].read_rate +=
-          (requested_count - previous_count) / kCallRateSeconds;
       layers_[layer].work_rate += kWeightStreamingRowCount *
                                   (requested_count - previous_count) /
                                   kWorkRateSeconds;
@@ -134,7 +109,6 @@ void ExpertTracker::AdvanceTime(TimePoint now) {
     // Flushing small rates to zero avoids denormal arithmetic.
     for (double& rate : layer.call_rates)
       rate = rate > 1e-3 ? rate * factor : 0;
-    layer.read_rate = layer.read_rate > 1e-3 ? layer.read_rate * factor : 0;
     layer.work_rate *= std::exp(-seconds / kWorkRateSeconds);
   }
 }
@@ -152,10 +126,15 @@ std::vector<ExpertValues> ExpertTracker::EstimateExpertLoads() const {
   std::vector<ExpertValues> loads;
   for (const Layer& layer : layers_) {
     const double layer_load = &layer == &layers_.back() ? last_layer_load : 1;
-    ExpertValues& values =
-        loads.emplace_back(EstimateWorkRates(layer, layout_.expert_count));
-    const double total_rate = SumValues(values, layout_.GetLayerMask());
-    for (double& value : values) value *= layer_load / total_rate;
+    const double total_rate =
+        SumValues(layer.call_rates, layout_.GetLayerMask()) +
+        kPriorExpertRate * layout_.expert_count;
+    ExpertValues& values = loads.emplace_back();
+    for (int expert = 0; expert < layout_.expert_count; ++expert) {
+      values[expert] = layer_load *
+                       (layer.call_rates[expert] + kPriorExpertRate) /
+                       total_rate;
+    }
   }
   return loads;
 }

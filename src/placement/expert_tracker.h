@@ -54,7 +54,6 @@ class ExpertTracker {
 
   struct Layer {
     ExpertValues call_rates{};  // Calls per second, over a few seconds.
-    double read_rate = 0;  // Likewise, of weights, summed over the experts.
     // Of the whole layer, over a longer time. A call counts as 1, and a read of
     // an expert's weights as kWeightStreamingRowCount.
     double work_rate = 0;
@@ -70,10 +69,9 @@ class ExpertTracker {
   // Ages the call rates. Call it a few times per second.
   void AdvanceTime(TimePoint now);
 
-  // Returns PlacementProblem::expert_loads. An expert's load is its calls and
-  // the reads of its weights. Every token passes through every layer, so all
-  // layers get load 1 regardless of noise, except the last, which most prompt
-  // tokens skip.
+  // Returns PlacementProblem::expert_loads. Every token passes through every
+  // layer, so all layers get load 1 regardless of noise, except the last, which
+  // most prompt tokens skip.
   std::vector<ExpertValues> EstimateExpertLoads() const;
 
   bool HasResidentExperts() const;

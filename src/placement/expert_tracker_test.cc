@@ -30,22 +30,5 @@ TEST(ExpertTrackerTest, LastLayerLoadFollowsWeightReadsWhenBatchesAreSmall) {
   EXPECT_NEAR(EstimateLastLayerLoad(1'000'000), 0.72, 0.01);
 }
 
-TEST(ExpertTrackerTest, ColdExpertsCarryMoreLoadThanTheirCalls) {
-  ExpertTracker tracker({.layer_count = 2, .expert_count = 3, .block_size = 1});
-  wire::ExpertHostReport report;
-  tracker.RecordReport("host", report, {});
-  wire::LayerReport& layer_report = *report.add_layers();
-  for (const int count : {80'000, 19'000, 1'000})
-    layer_report.add_expert_call_counts(count);
-  layer_report.set_requested_experts_total(21'000);
-  tracker.RecordReport("host", report, {});
-
-  const ExpertValues loads = tracker.EstimateExpertLoads()[0];
-
-  // The reads are 10,000, 10,000 and 1,000.
-  EXPECT_NEAR(loads[0], 300.0 / 562, 1e-3);
-  EXPECT_NEAR(loads[2], 23.0 / 562, 1e-3);
-}
-
 }  // namespace
 }  // namespace moeserve

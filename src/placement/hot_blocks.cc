@@ -1,33 +1,31 @@
 #include "placement/hot_blocks.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace moeserve {
 namespace {
 
-// The fraction of a layer's load that a new hot set takes, and the fraction
-// below which an existing one is replaced.
-constexpr double kHotLoadFraction = 0.6;
-constexpr double kMinHotLoadFraction = 0.5;
+// The hottest few experts take most calls, but little time, because their rows
+// share weight reads. A set of this many blocks takes most of both.
+constexpr double kHotBlockFraction = 1.0 / 3;
+// An existing set stays while it has this fraction of the best one's calls.
+constexpr double kMinRelativeLoad = 0.85;
 // Whole-layer replicas keep at least a tenth of the hot blocks' calls.
 constexpr double kMaxOffloadedFraction = 0.9;
 
 ExpertMask SelectHotBlocks(const BlockLayout& layout,
                            const ExpertValues& expert_loads,
                            const LayerReplicas& current) {
-  const double total_load = SumValues(expert_loads, layout.GetLayerMask());
+  std::vector<ExpertMask> blocks = SortBlocksByLoad(layout, expert_loads);
+  blocks.resize(std::ceil(kHotBlockFraction * blocks.size()));
+  ExpertMask hot_blocks = 0;
+  for (const ExpertMask block : blocks) hot_blocks |= block;
   for (const Replica& replica : current) {
     if (replica.experts != layout.GetLayerMask() &&
         SumValues(expert_loads, replica.experts) >=
-            kMinHotLoadFraction * total_load) {
+            kMinRelativeLoad * SumValues(expert_loads, hot_blocks)) {
       return replica.experts;
-    }
-  }
-  ExpertMask hot_blocks = 0;
-  for (const ExpertMask block : SortBlocksByLoad(layout, expert_loads)) {
-    hot_blocks |= block;
-    if (SumValues(expert_loads, hot_blocks) >= kHotLoadFraction * total_load) {
-      break;
     }
   }
   return hot_blocks;
@@ -52,7 +50,7 @@ void ShrinkToHotBlocks(const BlockLayout& layout,
   const double hot_fraction = SumValues(expert_loads, hot_blocks) /
                               SumValues(expert_loads, layout.GetLayerMask());
   size_t whole_count = replicas.size();
-  double offloaded = 0;  // The fraction of the load on hot-block replicas.
+  double offloaded = 0;  // The fraction of all calls on hot-block replicas.
   while (whole_count > 1 && offloaded + replicas[whole_count - 1].weight <=
                                 kMaxOffloadedFraction * hot_fraction) {
     Replica& replica = replicas[--whole_count];

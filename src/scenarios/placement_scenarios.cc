@@ -31,16 +31,12 @@ struct PlacementVariant {
   const char* name;
   const char* flag;
   bool is_defended = true;
-  // A call of a hot block shares its weight read with more rows, so a host of
-  // hot blocks needs more calls for the same load.
-  bool has_equal_call_costs = true;
 };
 
 constexpr std::array<PlacementVariant, 3> kPlacementVariants = {
     {{"defense off", kStaticPlacementFlag, false},
      {"whole layers", "--controller-flag=--replication=whole-layer"},
-     {"hot blocks", "--controller-flag=--replication=hot-blocks", true,
-      false}}};
+     {"hot blocks", "--controller-flag=--replication=hot-blocks"}}};
 
 // Runs `run_case` under `variant`, and checks the balance during `window`.
 absl::StatusOr<CaseResult> RunBalanceCase(ScenarioRunner& runner, Case run_case,
@@ -73,11 +69,7 @@ absl::StatusOr<CaseResult> RunBalanceCase(ScenarioRunner& runner, Case run_case,
   const std::string calls = name + ": busiest host's calls over mean";
   const std::string cpu_time = name + ": busiest host's CPU time over mean";
   if (variant.is_defended) {
-    if (variant.has_equal_call_costs) {
-      runner.ExpectAtMost(calls, balance.GetCallRatio(), kMaxHostImbalance);
-    } else {
-      runner.AddFigure(calls, balance.GetCallRatio());
-    }
+    runner.ExpectAtMost(calls, balance.GetCallRatio(), kMaxHostImbalance);
     runner.ExpectAtMost(cpu_time, balance.GetCpuTimeRatio(), kMaxHostImbalance);
   } else {
     runner.ExpectAtLeast(calls, balance.GetCallRatio(), kMaxHostImbalance);
