@@ -176,4 +176,5 @@ and I did not measure it separately.
 
 - Several threads on one invocation of `large`. It needs a barrier between the two matrices, and helps
   only while a layer has fewer invocations than the host has threads.
-- A better first pivot for `top_p`, which takes 12 to 14 µs per token, under 1% of a token on `standard`.
+- A faster `top_p`, which takes 12 to 14 µs per token, under 1% of a token on `standard`. The largest of
+  3 or 6 samples as the pivot gave 10 to 14 µs, within the noise, and was not kept.
