@@ -17,6 +17,8 @@ HWY_BEFORE_NAMESPACE();
 namespace moeserve::HWY_NAMESPACE {
 namespace {
 
+constexpr size_t kPrefetchRowDistance = 2;
+
 // The floats of one head, in registers if they fit.
 template <int kHeadSize>
 class HeadVectors {
@@ -140,7 +142,7 @@ HWY_INLINE void StoreValue(const float* projection, KvBlock block, int slot) {
 // The stores of one position touch many cache lines of its page.
 template <int kHeadSize>
 HWY_INLINE void PrefetchPosition(KvBlock block, int slot) {
-  __builtin_prefetch(&block.scales()[slot].key, /*rw=*/1);
+  __builtin_prefetch(&block.scales()[slot], /*rw=*/1);
   for (int i = 0; i < kHeadSize; i += kGroupSize) {
     __builtin_prefetch(
         block.keys() + GetInterleavedOffset(kKvPagePositionCount, slot, i),
@@ -158,18 +160,31 @@ HWY_INLINE KvBlock GetBlock(AttentionShape shape, const AttentionRow& row,
           kv_head};
 }
 
+// Prefetches for rows[index], if it exists and starts another sequence.
+template <int kHeadSize>
+HWY_INLINE void PrefetchRow(AttentionShape shape, int layer,
+                            std::span<const AttentionRow> rows, size_t index) {
+  if (index >= rows.size()) return;
+  const AttentionRow& row = rows[index];
+  if (index > 0 && row.kv_pages == rows[index - 1].kv_pages) return;
+  for (int kv_head = 0; kv_head < shape.kv_head_count; ++kv_head) {
+    PrefetchPosition<kHeadSize>(GetBlock(shape, row, layer, kv_head),
+                                row.position % kKvPagePositionCount);
+  }
+}
+
 template <int kHeadSize>
 void StoreRows(AttentionShape shape, const RopeTable& rope_table, int layer,
                std::span<const AttentionRow> rows,
                std::span<const float* const> projections) {
+  // This loop is short, so the misses of all page tables and TLB entries
+  // overlap. The lines of all rows would overflow the CPU's miss queue.
+  for (const AttentionRow& row : rows)
+    __builtin_prefetch(GetBlock(shape, row, layer, 0).scales(), /*rw=*/1);
+  for (size_t i = 0; i < kPrefetchRowDistance; ++i)
+    PrefetchRow<kHeadSize>(shape, layer, rows, i);
   for (size_t i = 0; i < rows.size(); ++i) {
-    if (i > 0 && rows[i].kv_pages == rows[i - 1].kv_pages) continue;
-    for (int kv_head = 0; kv_head < shape.kv_head_count; ++kv_head) {
-      PrefetchPosition<kHeadSize>(GetBlock(shape, rows[i], layer, kv_head),
-                                  rows[i].position % kKvPagePositionCount);
-    }
-  }
-  for (size_t i = 0; i < rows.size(); ++i) {
+    PrefetchRow<kHeadSize>(shape, layer, rows, i + kPrefetchRowDistance);
     const AttentionRow& row = rows[i];
     const float* rotations = rope_table.GetRow(row.position);
     const QueryView query(shape, row.query);
