@@ -188,7 +188,7 @@ included). So the runs on that VM offer 350.
 
 ### Runs
 
-Every run with time bounds, in order. The VM runs had three client processes.
+Every run with time bounds, in order. Seeds 11 to 15 had three client processes.
 
 | Seed | Commit | Machine, rate | Faults | Requests | Violations |
 |---|---|---|---|---|---|
@@ -196,6 +196,7 @@ Every run with time bounds, in order. The VM runs had three client processes.
 | 12 | f35e440 | VM, 350 | 50 | 42,585 | 1 `underbilled (superseded)`, before its fix: 85 of 231 tokens |
 | 13 | 49e20b4 | VM, 350 | 60 | 57,793 | 0 |
 | 14 | 30cc56a | VM, 350 | 88 | 82,056 | 8 `gap (expert-host)`, of 0.50 to 0.55 s |
+| 15 | 30cc56a | VM, 350 | 88 | 91,349 | 678 `gap (expert-host)` of up to 0.73 s; 1 `end after cancel` of 1.06 s |
 
 **Seed 11.** All expert hosts had been down for 14 s, and the refused clients returned at about 900
 requests/s, above the capacity, when another host was killed. First tokens took up to 1.6 s. P4 lets
@@ -207,3 +208,9 @@ woke. But all eight requests belong to the same one of three client processes, o
 equal gaps start at different times, as in one long iteration of that client's event loop. The rule is
 unchanged and the eight count. Clients now collect garbage less often and report their own stalls,
 which excuse nothing.
+
+**Seed 15.** Both episodes follow a 15 s outage of the whole cluster, during which 5,000 clients reconnected
+every 0.2 s, and then returned at once. Of the 679, 670 belong to one client process, whose p90 gap in the
+worst second was 0.53 s while another's was 0.21 s, against the same gateways. The other nine are in a
+second with the same signs of a saturated client, but that is not proven. A backoff in the
+clients would soften the workload, so later runs have more client processes instead.
