@@ -330,6 +330,22 @@ TEST_F(SlowLoadTest, WaitingStartsNoOtherLoad) {
   EXPECT_EQ(CountLoads(1) + CountLoads(2), 0);
 }
 
+TEST_F(SlowLoadTest, CallsBehindTheBacklogOfALoadAreNotLate) {
+  ExpertHostOptions slow;
+  // Each call takes longer than the first hedge delay, and a block takes 2 s.
+  slow.faults = {.delay_fraction = 1,
+                 .delay = 400ms,
+                 .load_bandwidth = 2 * store_.GetExpertByteSize()};
+  table_.AddReplicaToAllLayers(AddHost(slow), 1);
+  StartClient();
+  RunBatch(0, 9, 0xf);
+  const uint64_t late_call_count = GetClientReport().late_calls_total();
+
+  RunBatch(0, 9, 0xf);
+
+  EXPECT_EQ(GetClientReport().late_calls_total(), late_call_count);
+}
+
 TEST_F(SlowLoadTest, WaitingStartsMoreLoadsWithoutLoadAwareness) {
   options_.enable_load_awareness = false;
   CallColdBlock();

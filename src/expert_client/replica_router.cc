@@ -62,6 +62,7 @@ std::vector<CallTarget> ReplicaRouter::RouteBatch(int layer, ExpertMask experts,
       return replica.weight == 0 || IsDegraded(*replica.host, now);
     });
     if (serving.size() > 1 && targets.size() == 1 &&
+        targets[0].host == serving[0].host &&
         ShouldSplit(targets[0], row_count)) {
       targets = SplitTarget(layer, targets[0], serving);
     } else {
@@ -284,8 +285,10 @@ std::vector<CallTarget> ReplicaRouter::SplitTarget(
     int layer, const CallTarget& target,
     const std::vector<Candidate>& serving) {
   std::vector<CallTarget> targets;
-  for (const Candidate& replica : serving)
+  targets.reserve(serving.size());
+  for (const Candidate& replica : serving) {
     targets.push_back({replica.host, 0, ColdPolicy::kLoadAndRefuse});
+  }
   ForEachExpert(target.experts, [&](int expert) {
     const ExpertMask mask = MakeExpertMask(expert);
     const auto get_weight = [&](const Candidate& replica) {

@@ -30,6 +30,8 @@ TEST(ReplicaTrackerTest, DetectsReloadsChangesAndPrematureReplicas) {
   EXPECT_EQ(tracker.stats().min_reload_interval_s, 8);
   EXPECT_EQ(tracker.stats().premature_replica_count, 1);
   EXPECT_EQ(tracker.stats().max_copy_count, 2);
+  EXPECT_EQ(tracker.stats().copy_count, 2);
+  EXPECT_EQ(tracker.stats().loading_server_count, 1);
   EXPECT_THAT(tracker.stats().placement_change_counts,
               testing::ElementsAre(testing::Pair(2, 1)));
 }
