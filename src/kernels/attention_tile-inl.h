@@ -16,7 +16,6 @@
 #include "kernels/attention_prefetcher.h"
 #include "kernels/dot_product-inl.h"
 #include "kernels/layout.h"
-#include "kernels/panel_pass-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace moeserve::HWY_NAMESPACE {

@@ -17,6 +17,11 @@
 #include "kernels/layout.h"
 #include "kernels/vector-inl.h"
 
+// Whether the target multiplies bytes with vpmaddubsw, whose sums have 16 bits.
+#undef MOESERVE_HAS_WORD_SUMS
+#define MOESERVE_HAS_WORD_SUMS \
+  (HWY_TARGET == HWY_AVX3 || HWY_TARGET == HWY_AVX2 || HWY_TARGET == HWY_SSE4)
+
 HWY_BEFORE_NAMESPACE();
 namespace moeserve::HWY_NAMESPACE {
 
@@ -102,6 +107,63 @@ HWY_INLINE Operand MakeOperand(Integers groups) {
     operand.planes[plane] = GetPlane<Byte>(groups, plane);
   return operand;
 }
+
+HWY_INLINE Integers BroadcastGroup(const int8_t* values) {
+  int32_t group = 0;
+  std::memcpy(&group, values, kGroupSize);
+  return hn::Set(kIntegers, group);
+}
+
+#if MOESERVE_HAS_WORD_SUMS
+
+using Words = hn::Vec<hn::Repartition<int16_t, decltype(kIntegers)>>;
+
+// Returns the dot products of pairs of bytes, which must not overflow.
+HWY_INLINE Words MultiplyPairs(Integers unsigned_groups,
+                               Integers signed_groups) {
+#if HWY_TARGET == HWY_AVX3
+  return {_mm512_maddubs_epi16(unsigned_groups.raw, signed_groups.raw)};
+#elif HWY_TARGET == HWY_AVX2
+  return {_mm256_maddubs_epi16(unsigned_groups.raw, signed_groups.raw)};
+#else
+  return {_mm_maddubs_epi16(unsigned_groups.raw, signed_groups.raw)};
+#endif
+}
+
+HWY_INLINE Integers AddWordPairs(Words words, Integers sums) {
+  Integers remainder = hn::Zero(kIntegers);
+  sums = hn::ReorderWidenMulAccumulate(
+      kIntegers, words, hn::Set(hn::DFromV<Words>(), 1), sums, remainder);
+  return hn::RearrangeToOddPlusEven(sums, remainder);
+}
+
+// AddDotProducts() without widening. The dot product of each pair of bytes must
+// fit 16 bits.
+HWY_INLINE void AddProducts(Integers unsigned_groups, Integers signed_groups,
+                            Integers& sums) {
+#if HWY_TARGET == HWY_SSE4
+  sums = AddWordPairs(MultiplyPairs(unsigned_groups, signed_groups), sums);
+  KeepOrder(sums);
+#else
+  // With intrinsics, GCC 12 copies each sum in each step.
+  auto products = MultiplyPairs(unsigned_groups, signed_groups).raw;
+  auto result = sums.raw;
+  asm("vpmaddwd %2, %1, %1; vpaddd %1, %0, %0"
+      : "+v"(result), "+v"(products)
+      : "v"(hn::Set(hn::DFromV<Words>(), 1).raw));
+  sums.raw = result;
+#endif
+}
+
+#else
+
+HWY_INLINE void AddProducts(Integers unsigned_groups, Integers signed_groups,
+                            Integers& sums) {
+  AddDotProducts(MakeOperand<uint8_t>(unsigned_groups),
+                 MakeOperand<int8_t>(signed_groups), sums);
+}
+
+#endif
 
 // Returns -kUnsignedBias times the sum of `values`. A dot product with biased
 // bytes that starts from this equals the dot product with the unbiased bytes.

@@ -20,11 +20,6 @@
 #include "kernels/quantized_vector.h"
 #include "kernels/scratch_array.h"
 
-// Whether the target multiplies bytes with vpmaddubsw, whose sums have 16 bits.
-#undef MOESERVE_HAS_WORD_SUMS
-#define MOESERVE_HAS_WORD_SUMS \
-  (HWY_TARGET == HWY_AVX3 || HWY_TARGET == HWY_AVX2 || HWY_TARGET == HWY_SSE4)
-
 HWY_BEFORE_NAMESPACE();
 namespace moeserve::HWY_NAMESPACE {
 

@@ -299,6 +299,7 @@ BENCHMARK_CAPTURE(BenchmarkAttention, large, kLargeAttention)
     ->Args({8, 1, 1150, kDramMegabytes});
 BENCHMARK_CAPTURE(BenchmarkAttention, tiny, kTinyAttention)
     ->Args({1, 64, 1000, 0})
+    ->Args({24, 1, 40, kDramMegabytes})
     ->Args({8, 1, 1150, kDramMegabytes});
 BENCHMARK(BenchmarkKvStore)->Args({1, 64})->Args({8, 1});
 BENCHMARK(BenchmarkNormalize);

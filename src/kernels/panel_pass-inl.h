@@ -9,7 +9,6 @@
 #endif
 
 #include <cstddef>
-#include <cstring>
 #include <span>
 
 #include "kernels/input_batch-inl.h"
@@ -50,58 +49,6 @@ HWY_INLINE T* KeepInRegister(T* pointer) {
   asm("" : "+r"(pointer));
   return pointer;
 }
-
-HWY_INLINE Integers BroadcastGroup(const int8_t* values) {
-  int32_t group = 0;
-  std::memcpy(&group, values, kGroupSize);
-  return hn::Set(kIntegers, group);
-}
-
-#if MOESERVE_HAS_WORD_SUMS
-
-using Words = hn::Vec<hn::Repartition<int16_t, decltype(kIntegers)>>;
-
-// Returns the dot products of pairs of bytes, which must not overflow.
-HWY_INLINE Words MultiplyPairs(Integers weights, Integers values) {
-#if HWY_TARGET == HWY_AVX3
-  return {_mm512_maddubs_epi16(weights.raw, values.raw)};
-#elif HWY_TARGET == HWY_AVX2
-  return {_mm256_maddubs_epi16(weights.raw, values.raw)};
-#else
-  return {_mm_maddubs_epi16(weights.raw, values.raw)};
-#endif
-}
-
-HWY_INLINE Integers AddWordPairs(Words words, Integers sums) {
-  Integers remainder = hn::Zero(kIntegers);
-  sums = hn::ReorderWidenMulAccumulate(
-      kIntegers, words, hn::Set(hn::DFromV<Words>(), 1), sums, remainder);
-  return hn::RearrangeToOddPlusEven(sums, remainder);
-}
-
-HWY_INLINE void AddProducts(Integers weights, Integers values, Integers& sums) {
-#if HWY_TARGET == HWY_SSE4
-  sums = AddWordPairs(MultiplyPairs(weights, values), sums);
-  KeepOrder(sums);
-#else
-  // With intrinsics, GCC 12 copies each sum in each step.
-  auto products = MultiplyPairs(weights, values).raw;
-  auto result = sums.raw;
-  asm("vpmaddwd %2, %1, %1; vpaddd %1, %0, %0"
-      : "+v"(result), "+v"(products)
-      : "v"(hn::Set(hn::DFromV<Words>(), 1).raw));
-  sums.raw = result;
-#endif
-}
-
-#else
-
-HWY_INLINE void AddProducts(Integers weights, Integers values, Integers& sums) {
-  AddDotProducts(MakeOperand<uint8_t>(weights), MakeOperand<int8_t>(values),
-                 sums);
-}
-
-#endif
 
 template <int kRowCount>
 using TileSums = Integers[kRowCount][kPanelTileVectorCount];
