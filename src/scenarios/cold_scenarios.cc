@@ -151,14 +151,14 @@ absl::Status RunColdClusterCase(ScenarioRunner& runner, bool is_defended) {
   const std::string name =
       is_defended ? "all blocks, defense on" : "all blocks, defense off";
   if (!runner.IsSelected(name)) return absl::OkStatus();
-  // Admission would otherwise refuse most of the burst. Without the defense,
-  // every host would load the whole model, which is 30 GB in all.
+  // Admission would otherwise refuse most of the burst.
   ClusterSpec cluster =
       kSlowLoadCluster.With({"--orchestrators=3", "--expert-hosts=4",
-                             "--expert-host-flag=--memory-budget=5GB",
                              "--orchestrator-flag=--first-token-limit=1000"});
   if (!is_defended) {
-    cluster = cluster.With({"--orchestrator-flag=--no-load-awareness"});
+    // Every host would otherwise load the whole model, which is 30 GB in all.
+    cluster = cluster.With({"--orchestrator-flag=--no-load-awareness",
+                            "--expert-host-flag=--memory-budget=5GB"});
   }
   ReplicaTracker tracker;
   // Up to the snapshot after the last one in which calls wait for a load.

@@ -22,6 +22,7 @@ class HostBalance {
   void AddSnapshot(const Deployment& deployment,
                    const ServerSnapshot& snapshot);
 
+  int GetHostCount() const { return last_.cpu_seconds.size(); }
   // Both are NaN, which meets no target, if nothing was measured.
   double GetCallRatio() const;
   double GetCpuTimeRatio() const;

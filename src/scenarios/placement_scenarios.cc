@@ -14,8 +14,9 @@ namespace {
 constexpr double kLoadFraction = 0.6;
 constexpr double kMaxHostImbalance = 1.15;
 constexpr double kAdaptationSeconds = 10;
-// With few hosts, the 24 layers of static striping average out any one topic.
-constexpr int kCollapseHostCount = 16;
+// With fewer hosts, static striping gives each so many hot experts that they
+// may average out.
+constexpr int kMinSkewedHostCount = 16;
 
 const ClusterSpec kPackingCluster = {.flags = {"--expert-hosts=5"}};
 const ClusterSpec kCluster = ClusterSpec::WithHosts(5);
@@ -66,14 +67,18 @@ absl::StatusOr<CaseResult> RunBalanceCase(ScenarioRunner& runner, Case run_case,
           {"call_messages_per_token",
            result.Get("/server/call_messages_per_token")},
           {"hot_8_percent_share", result.Get("/server/hot_8_percent_share")}});
-  const std::string calls = name + ": busiest host's calls over mean";
-  const std::string cpu_time = name + ": busiest host's CPU time over mean";
-  if (variant.is_defended) {
-    runner.ExpectAtMost(calls, balance.GetCallRatio(), kMaxHostImbalance);
-    runner.ExpectAtMost(cpu_time, balance.GetCpuTimeRatio(), kMaxHostImbalance);
-  } else {
-    runner.ExpectAtLeast(calls, balance.GetCallRatio(), kMaxHostImbalance);
-    runner.AddFigure(cpu_time, balance.GetCpuTimeRatio());
+  for (const auto& [measure, ratio] :
+       {std::pair("calls", balance.GetCallRatio()),
+        std::pair("CPU time", balance.GetCpuTimeRatio())}) {
+    const std::string target =
+        fmt::format("{}: busiest host's {} over mean", name, measure);
+    if (variant.is_defended) {
+      runner.ExpectAtMost(target, ratio, kMaxHostImbalance);
+    } else if (balance.GetHostCount() >= kMinSkewedHostCount) {
+      runner.ExpectAtLeast(target, ratio, kMaxHostImbalance);
+    } else {
+      runner.AddFigure(target, ratio);
+    }
   }
   return result;
 }
@@ -153,8 +158,9 @@ absl::Status RunSkewCases(ScenarioRunner& runner, int host_count) {
   return absl::OkStatus();
 }
 
-absl::Status RunCollapseCase(ScenarioRunner& runner, const ClusterSpec& cluster,
-                             double rate, const PlacementVariant& variant) {
+absl::Status RunCollapseCase(ScenarioRunner& runner, const std::string& name,
+                             const ClusterSpec& cluster, double rate,
+                             const PlacementVariant& variant) {
   const Window window = runner.GetWindow();  // Starts with the collapse.
   WorkloadOptions one_topic = runner.options().workload;
   one_topic.topic_count = 1;
@@ -172,7 +178,7 @@ absl::Status RunCollapseCase(ScenarioRunner& runner, const ClusterSpec& cluster,
   ASSIGN_OR_RETURN(
       const CaseResult result,
       RunBalanceCase(runner,
-                     {.name = variant.name,
+                     {.name = name,
                       .cluster = cluster,
                       .trace = std::move(trace),
                       .window = window,
@@ -184,9 +190,9 @@ absl::Status RunCollapseCase(ScenarioRunner& runner, const ClusterSpec& cluster,
                      variant, {adapted_s, adapted_s + kAdaptationSeconds}));
   if (!variant.is_defended) return absl::OkStatus();
   runner.ExpectAtMost(
-      fmt::format("{}: replicas that took calls while loading", variant.name),
+      fmt::format("{}: replicas that took calls while loading", name),
       tracker.stats().premature_replica_count, 0);
-  runner.ExpectAtLeast(fmt::format("{}: good fraction", variant.name),
+  runner.ExpectAtLeast(fmt::format("{}: good fraction", name),
                        result.Get("/good_fraction"), 0.95);
   return absl::OkStatus();
 }
@@ -215,12 +221,16 @@ absl::Status RunSkew(ScenarioRunner& runner) {
 }
 
 absl::Status RunTopicCollapse(ScenarioRunner& runner) {
-  const ClusterSpec cluster =
-      MakeEqualHostCluster(kCollapseHostCount, runner.server_cores().size());
-  ASSIGN_OR_RETURN(const double capacity, runner.GetCapacity(cluster));
-  for (const PlacementVariant& variant : kPlacementVariants) {
-    RETURN_IF_ERROR(
-        RunCollapseCase(runner, cluster, kLoadFraction * capacity, variant));
+  for (const int host_count : {5, kMinSkewedHostCount}) {
+    if (!runner.IsSelected(fmt::format("{} hosts", host_count))) continue;
+    const ClusterSpec cluster =
+        MakeEqualHostCluster(host_count, runner.server_cores().size());
+    ASSIGN_OR_RETURN(const double capacity, runner.GetCapacity(cluster));
+    for (const PlacementVariant& variant : kPlacementVariants) {
+      RETURN_IF_ERROR(RunCollapseCase(
+          runner, fmt::format("{} hosts, {}", host_count, variant.name),
+          cluster, kLoadFraction * capacity, variant));
+    }
   }
   return absl::OkStatus();
 }

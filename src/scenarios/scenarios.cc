@@ -17,7 +17,7 @@ const std::map<std::string, Scenario>& GetScenarios() {
       {"cold-start", {RunColdStart, "large", true}},
       {"replica-stability", {.run = RunReplicaStability, .has_parts = true}},
       {"skew", {.run = RunSkew, .has_parts = true}},
-      {"topic-collapse", {RunTopicCollapse}},
+      {"topic-collapse", {.run = RunTopicCollapse, .has_parts = true}},
       {"scale-to-zero", {RunScaleToZero}},
       {"quiet-night", {.run = RunQuietNight, .has_parts = true}},
       {"office-day", {.run = RunOfficeDay, .has_parts = true}},
