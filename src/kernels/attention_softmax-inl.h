@@ -81,7 +81,7 @@ struct SoftmaxState {
   HeadFloats max_scores;
 };
 
-// The odd ones of the weights of kLaneCount positions, in which a pair exceeds
+// The weights at odd positions, of kLaneCount positions in which a pair exceeds
 // WeightRows::kMaxPairSum. That is rare, unless attention is nearly uniform.
 struct OutlierWeights {
   HWY_INLINE WeightRows GetRows() const {
@@ -113,7 +113,8 @@ class SpanSoftmax {
   };
 
   // With FMA, a dot product that starts from kDotProductBias has the bits of a
-  // float, and needs no conversion.
+  // float, and needs no conversion. The product of kFloatBias and a key scale
+  // is exact for keys of magnitude below 1e33.
   static constexpr float kFloatBias = HWY_NATIVE_FMA ? kRoundingBias : 0;
   static constexpr int32_t kDotProductBias = std::bit_cast<int32_t>(kFloatBias);
 
@@ -273,9 +274,8 @@ class SpanSoftmax {
   }
 
  private:
-  // A float whose exponent field is n + kPowerBias equals 2^n /
-  // kPowerCorrection, or 0 if that field is 0. An odd bias would round ties to
-  // odd.
+  // The exponent field n + kPowerBias encodes 2^n / kPowerCorrection, and the
+  // field 0 encodes 0. With the odd bias 127, ties would round to an odd n.
   static constexpr float kPowerBias = 128;
   static constexpr float kPowerCorrection = 0.5F;
 
