@@ -28,6 +28,7 @@ CLUSTER_SETTINGS = {
             "max_connections": "800",
             "shared_buffers": "1GB",
             "max_wal_size": "4GB",
+            "wal_compression": "lz4",  # Of the page images that follow each checkpoint.
             "log_error_verbosity": "terse",  # The details of an error may quote a prompt.
             "wal_sender_timeout": "5s",
             # A standby may reach a new primary before its replication slot exists.

@@ -1,0 +1,84 @@
+#include <set>
+#include <thread>
+
+#include "ledger/ledger_fixture_testing.h"
+#include "ledger/request_store.h"
+#include "ledger/schema.h"
+
+namespace moeserve {
+namespace {
+
+class CheckpointTest : public LedgerTest {
+ protected:
+  // Writes the tokens [start, end) as a checkpoint.
+  static void WriteTokens(postgres::Connection& connection,
+                          const Ownership& ownership, int start, int end) {
+    const std::vector<TokenId> tokens = MakeTokens(end);
+    wire::RequestProgress item;
+    item.set_request_id(ownership.request_id);
+    item.set_epoch(ownership.epoch);
+    item.set_start_position(start);
+    item.mutable_tokens()->Add(tokens.begin() + start, tokens.end());
+    ASSERT_OK(RecordProgress(connection, {&item, 1}));
+  }
+};
+
+TEST_F(CheckpointTest, OverlappingAndRepeatedCheckpointsKeepEveryTokenOnce) {
+  Gateway& gateway = AddGateway();
+  const Ownership ownership = Accept(gateway);
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+
+  for (int end = 20; end <= 200; end += 9) {
+    WriteTokens(connection, ownership, end - 20, end);
+    WriteTokens(connection, ownership, 0, end - 5);
+    WriteTokens(connection, ownership, end + 1, end + 3);  // Leaves a gap.
+    ASSERT_EQ(Find(gateway, ownership.request_id)->tokens, MakeTokens(end));
+  }
+  WriteTokens(connection, {ownership.request_id, /*epoch=*/0}, 190, 203);
+
+  ASSERT_OK(Settle(gateway, ownership, 100));
+  EXPECT_EQ(GetUsage(gateway), GetExpectedUsage(203));
+}
+
+TEST_F(CheckpointTest, MostCheckpointsDoNotRewriteEarlierTokens) {
+  Gateway& gateway = AddGateway();
+  const Ownership ownership = Accept(gateway);
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+
+  std::set<int64_t> merged_lengths;
+  for (int end = 8; end <= 400; end += 8) {
+    WriteTokens(connection, ownership, end - 8, end);
+    merged_lengths.insert(QueryInteger("SELECT length(tokens) FROM streams"));
+    ASSERT_LT(QueryInteger("SELECT length(recent_tokens) FROM streams"), 256);
+  }
+
+  EXPECT_LE(merged_lengths.size(), 10);
+}
+
+TEST_F(CheckpointTest, CheckpointThatWaitsForAnotherWriterIsRecorded) {
+  Gateway& gateway = AddGateway();
+  const Ownership ownership = Accept(gateway);
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  ASSERT_OK_AND_ASSIGN(auto other_connection, OpenLedger(options_.url));
+  // Updates the row, and commits once another transaction waits for it.
+  const std::jthread other_writer([&] {
+    EXPECT_OK(other_connection.ExecuteScript(R"(
+      UPDATE streams SET claim_id = claim_id;
+      SELECT pg_advisory_xact_lock(4242);
+      DO $$ BEGIN
+        WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted) LOOP
+          PERFORM pg_sleep(0.01);
+        END LOOP;
+      END $$)"));
+  });
+  EXPECT_TRUE(RunUntil([&] {
+    return QueryInteger("SELECT count(*) FROM pg_locks WHERE objid = 4242") > 0;
+  }));
+
+  WriteTokens(connection, ownership, 0, 5);
+
+  EXPECT_EQ(Find(gateway, ownership.request_id)->tokens, MakeTokens(5));
+}
+
+}  // namespace
+}  // namespace moeserve
