@@ -2,11 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <mutex>
 #include <thread>
 
+#include "base/parallel_tasks.h"
 #include "base/status_macros.h"
-#include "base/task_pool.h"
 #include "bench/response_parser.h"
 #include "model/generation_request.h"
 
@@ -23,17 +22,8 @@ constexpr std::chrono::milliseconds kUsagePollInterval(200);
 absl::Status FetchInParallel(size_t count,
                              const std::function<absl::Status(int)>& fetch) {
   if (count == 0) return absl::OkStatus();
-  std::mutex mutex;
-  absl::Status status;
-  TaskPool(kConnectionCount, "fetch").RunAndWait(count, [&](int index) {
-    std::unique_lock lock(mutex);
-    if (!status.ok()) return;
-    lock.unlock();
-    const absl::Status fetch_status = fetch(index);
-    lock.lock();
-    status.Update(fetch_status);
-  });
-  return status;
+  TaskPool pool(kConnectionCount, "fetch");
+  return RunTasks(pool, static_cast<int>(count), fetch);
 }
 
 absl::Status FetchRequestUsage(const Deployment& deployment, TimePoint deadline,

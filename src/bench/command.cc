@@ -22,10 +22,7 @@ absl::StatusOr<json::object> MergeFiles(const CommandOptions& options) {
   for (const std::filesystem::path& path : options.merge_files) {
     ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
     absl::StatusOr<RunResult> shard = ParseRunResult(text);
-    if (!shard.ok()) {
-      return absl::InvalidArgumentError(
-          absl::StrCat(path.string(), ": ", shard.status().message()));
-    }
+    if (!shard.ok()) return AddPathToError(path, shard.status());
     shards.push_back(*std::move(shard));
   }
   ASSIGN_OR_RETURN(RunResult merged, MergeRunResults(std::move(shards)));

@@ -16,9 +16,10 @@ constexpr std::chrono::milliseconds kScanInterval(200);
 constexpr double kFailureBackoffSeconds = 0.1;
 // A thread that waits in epoll is woken for every token, which on loopback
 // costs the gateway too. With many streams it reads in batches instead, and
-// times events late by up to this interval. See journal/many-streams.md.
-constexpr std::chrono::microseconds kReadBatchInterval(500);
+// times events late by up to one interval. See journal/many-streams.md.
 constexpr size_t kMinBatchedStreamCount = 500;
+constexpr std::chrono::microseconds kReadIntervalPerStream(1);
+constexpr Duration kMaxReadInterval = std::chrono::milliseconds(2);
 
 }  // namespace
 
@@ -70,7 +71,8 @@ class LoadGenerator::Worker {
     while (event_loop_.run_one() > 0) {
       event_loop_.poll();
       if (active_.size() >= kMinBatchedStreamCount) {
-        std::this_thread::sleep_for(kReadBatchInterval);
+        std::this_thread::sleep_for(std::min<Duration>(
+            kMaxReadInterval, kReadIntervalPerStream * active_.size()));
       }
     }
   }
@@ -122,7 +124,7 @@ class LoadGenerator::Worker {
   void HandleFinish(ActiveIterator entry) {
     const RequestRecord& record = entry->stream->record();
     const Verdict verdict =
-        JudgeRequest(record, owner_.options_.mean_gap_limit_s);
+        ClassifyRequest(record, owner_.options_.mean_gap_limit_s);
     UpdateProgress(
         *entry, verdict != Verdict::kGood && verdict != Verdict::kUnfinished);
     owner_.selector_.ReleaseServer(entry->server_index);

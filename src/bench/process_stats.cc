@@ -28,9 +28,11 @@ std::string ReadProcFile(pid_t pid, const std::string& name) {
 std::vector<pid_t> ListThreads(pid_t pid) {
   std::vector<pid_t> thread_ids;
   std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator(
-           fmt::format("/proc/{}/task", pid), error)) {
-    thread_ids.push_back(std::stoi(entry.path().filename()));
+  // operator++ would throw if the process exits meanwhile.
+  for (std::filesystem::directory_iterator entry(
+           fmt::format("/proc/{}/task", pid), error);
+       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    thread_ids.push_back(std::stoi(entry->path().filename()));
   }
   return thread_ids;
 }

@@ -93,7 +93,7 @@ RunTotals SummarizeRecords(const std::vector<RequestRecord>& records,
                            Window window, double mean_gap_limit_s) {
   RunTotals totals;
   for (const RequestRecord& record : records) {
-    const Verdict verdict = JudgeRequest(record, mean_gap_limit_s);
+    const Verdict verdict = ClassifyRequest(record, mean_gap_limit_s);
     TenantTotals& tenant = GetOrAppend(totals.tenants, record.request.tenant);
     if (window.Contains(record.request.arrival_s)) {
       AddMeasuredRequest(record, verdict, tenant.measured);

@@ -9,10 +9,10 @@ namespace {
 
 constexpr int kPromptLengthAllowance = 1000;
 
-// Judges the latency of a request that has, or will have, `token_count` tokens.
-// If `is_open`, another token is still awaited at `now_s`.
-Verdict JudgeLatency(const RequestRecord& record, double mean_gap_limit_s,
-                     int64_t token_count, bool is_open, double now_s) {
+// Classifies the latency of a request that has, or will have, `token_count`
+// tokens. If `is_open`, another token is still awaited at `now_s`.
+Verdict ClassifyLatency(const RequestRecord& record, double mean_gap_limit_s,
+                        int64_t token_count, bool is_open, double now_s) {
   const std::vector<double>& times = record.token_times_s;
   const double first_token_deadline_s =
       record.request.arrival_s +
@@ -65,7 +65,7 @@ double GetMaxGapSeconds(const RequestRecord& record) {
   return max_gap_s;
 }
 
-Verdict JudgeRequest(const RequestRecord& record, double mean_gap_limit_s) {
+Verdict ClassifyRequest(const RequestRecord& record, double mean_gap_limit_s) {
   if (!record.violation.empty()) return Verdict::kViolation;
   switch (record.outcome) {
     case Outcome::kThrottled:
@@ -78,27 +78,27 @@ Verdict JudgeRequest(const RequestRecord& record, double mean_gap_limit_s) {
       return Verdict::kDisconnected;
     case Outcome::kCompleted:
     case Outcome::kCancelled:
-      return JudgeLatency(record, mean_gap_limit_s,
-                          record.GetOutputTokenCount(), /*is_open=*/false,
-                          record.end_time_s);
+      return ClassifyLatency(record, mean_gap_limit_s,
+                             record.GetOutputTokenCount(), /*is_open=*/false,
+                             record.end_time_s);
     case Outcome::kPending:
     case Outcome::kUnfinished:
       break;
   }
-  // The mean gap so far stands in for the final one.
+  // The mean gap so far is the estimate of the final one.
   const bool is_open = IsAwaitingToken(record);
   const int64_t token_count = record.is_streaming
                                   ? record.GetOutputTokenCount() + 1
                                   : record.request.max_tokens;
-  const Verdict verdict = JudgeLatency(record, mean_gap_limit_s, token_count,
-                                       is_open, record.end_time_s);
+  const Verdict verdict = ClassifyLatency(record, mean_gap_limit_s, token_count,
+                                          is_open, record.end_time_s);
   return verdict == Verdict::kGood ? Verdict::kUnfinished : verdict;
 }
 
 bool HasMissedDeadline(const RequestRecord& record, double mean_gap_limit_s,
                        double now_s) {
-  return JudgeLatency(record, mean_gap_limit_s, record.request.max_tokens,
-                      IsAwaitingToken(record), now_s) != Verdict::kGood;
+  return ClassifyLatency(record, mean_gap_limit_s, record.request.max_tokens,
+                         IsAwaitingToken(record), now_s) != Verdict::kGood;
 }
 
 }  // namespace moeserve::bench

@@ -50,7 +50,7 @@ double GetMaxGapSeconds(const RequestRecord& record);
 
 // Judges a request that has ended. The gaps of a request with `read_delay_ms`
 // are the client's own, and are not judged.
-Verdict JudgeRequest(const RequestRecord& record, double mean_gap_limit_s);
+Verdict ClassifyRequest(const RequestRecord& record, double mean_gap_limit_s);
 
 // Returns true if a running request can no longer be good at `now_s`.
 bool HasMissedDeadline(const RequestRecord& record, double mean_gap_limit_s,

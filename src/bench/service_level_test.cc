@@ -10,7 +10,7 @@ namespace {
 constexpr double kGapLimit = 0.05;
 
 Verdict Judge(const RequestRecord& record) {
-  return JudgeRequest(record, kGapLimit);
+  return ClassifyRequest(record, kGapLimit);
 }
 
 TEST(ServiceLevelTest, FirstTokenCountsFromScheduledArrival) {
@@ -32,7 +32,7 @@ TEST(ServiceLevelTest, LongPromptAddsOneMillisecondPerToken) {
 TEST(ServiceLevelTest, LimitsMeanGap) {
   EXPECT_EQ(Judge(BuildRecord(0, 0.1, 0.049)), Verdict::kGood);
   EXPECT_EQ(Judge(BuildRecord(0, 0.1, 0.051)), Verdict::kMeanGap);
-  EXPECT_EQ(JudgeRequest(BuildRecord(0, 0.1, 0.051), 0.12), Verdict::kGood);
+  EXPECT_EQ(ClassifyRequest(BuildRecord(0, 0.1, 0.051), 0.12), Verdict::kGood);
   EXPECT_EQ(Judge(BuildRecord(0, 0.1, 9, /*token_count=*/1)), Verdict::kGood);
 }
 

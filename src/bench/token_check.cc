@@ -7,8 +7,8 @@
 
 #include "base/crypto.h"
 #include "base/machine.h"
+#include "base/parallel_tasks.h"
 #include "base/status_macros.h"
-#include "base/task_pool.h"
 #include "bench/progress.h"
 #include "bench/service_level.h"
 #include "reference/verifier.h"
@@ -46,7 +46,7 @@ absl::Status VerifyRecord(const ReferenceModel& model, RequestRecord& record) {
 
 }  // namespace
 
-bool HasMetFault(const RequestRecord& record) {
+bool WasAffectedByFault(const RequestRecord& record) {
   return record.resume_count > 0 || record.outcome == Outcome::kError ||
          record.outcome == Outcome::kDisconnected ||
          GetMaxGapSeconds(record) > kMaxGapSeconds;
@@ -58,27 +58,26 @@ absl::Status VerifyRecords(const ReferenceModel& model, double fraction,
   std::bernoulli_distribution is_sampled(fraction);
   std::vector<RequestRecord*> selected;
   for (RequestRecord& record : records) {
-    if (!record.tokens.empty() && (is_sampled(random) || HasMetFault(record))) {
+    if (!record.tokens.empty() &&
+        (is_sampled(random) || WasAffectedByFault(record))) {
       selected.push_back(&record);
     }
   }
   if (selected.empty()) return absl::OkStatus();
 
   std::mutex mutex;
-  absl::Status status;
   size_t verified_count = 0;
   ProgressTimer timer;
   TaskPool pool(GetCoreCount(), "verify");
-  pool.RunAndWait(static_cast<int>(selected.size()), [&](int index) {
-    const absl::Status record_status = VerifyRecord(model, *selected[index]);
+  return RunTasks(pool, static_cast<int>(selected.size()), [&](int index) {
+    absl::Status status = VerifyRecord(model, *selected[index]);
     const std::lock_guard lock(mutex);
-    status.Update(record_status);
     if (++verified_count == selected.size() || timer.IsDue(Clock::now())) {
       PrintProgress("verified {} of {} requests", verified_count,
                     selected.size());
     }
+    return status;
   });
-  return status;
 }
 
 }  // namespace moeserve::bench

@@ -9,7 +9,7 @@
 namespace moeserve::bench {
 
 // Returns true if a request stalled, resumed or failed after it had a token.
-bool HasMetFault(const RequestRecord& record);
+bool WasAffectedByFault(const RequestRecord& record);
 
 // Compares tokens and logprobs bit for bit with the reference, on all cores of
 // the calling thread. Verifies `fraction` of the records, and all that met a

@@ -168,7 +168,7 @@ void AddReportFlags(CLI::App& app, BenchFlags& flags) {
       ->transform(RequireRange<double>(0.01, 1e4));
   app.add_option("--verify-fraction", options.run.verify_fraction,
                  "Part of the streams to compare with the reference, besides "
-                 "all that met a fault")
+                 "all that were affected by a fault")
       ->transform(RequireRange<double>(0, 1));
   app.add_option("--write-trace", options.trace_output_file,
                  "Write the workload as a trace, and send nothing")
