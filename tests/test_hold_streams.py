@@ -12,7 +12,7 @@ def test_shards_divide_the_clients_of_a_closed_loop():
     result = subprocess.run(
         [sys.executable, REPOSITORY_ROOT / "tools/hold_streams.py", f"--program={BINARY}",
          "--streams=5", "--shards=2", "--gateways=2", "--orchestrators=2", "--expert-hosts=1",
-         "--tenants=3", "--output-mean=4",
+         "--threads=1", "--tenants=3", "--output-mean=4",
          "--warm-up=1", "--duration=2", "--verify-fraction=1", "--json",
          *(f"--up-flag=--orchestrator-flag={flag}" for flag in NO_ADMISSION_LIMITS)],
         capture_output=True, text=True, timeout=TIMEOUT_SECONDS)

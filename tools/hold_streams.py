@@ -7,6 +7,7 @@ One process cannot open enough connections, so the clients are divided among sha
 
 import argparse
 import contextlib
+import os
 import secrets
 import signal
 import subprocess
@@ -31,9 +32,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--prompt-mean", type=float, default=8, help="mean prompt tokens")
     parser.add_argument("--output-mean", type=float, default=60, help="mean output tokens")
     parser.add_argument("--gateways", type=int, default=8, help="gateway processes")
-    parser.add_argument("--orchestrators", type=int, default=10, help="orchestrator processes")
+    parser.add_argument("--orchestrators", type=int, default=14, help="orchestrator processes")
     parser.add_argument("--expert-hosts", type=int, default=4, help="expert host processes")
-    parser.add_argument("--threads", type=int, default=3, help="compute threads of each of those")
+    parser.add_argument("--threads", type=int, default=0,
+                        help="unpinned compute threads of each of those; with 0, each is one "
+                             "thread on a core of its own")
     parser.add_argument("--shards", type=int, default=2, help="load generator processes")
     parser.add_argument("--warm-up", type=float, default=30, help="seconds before the window")
     parser.add_argument("--duration", type=float, default=60, help="measured seconds")
@@ -61,16 +64,19 @@ def run_process(command: list[str]) -> Iterator["subprocess.Popen[bytes]"]:
 
 
 def build_up_command(arguments: argparse.Namespace, directory: Path) -> list[str]:
-    flags = [f"--data-dir={directory}", "--preset=tiny", "--port=0", "--no-restart", "--no-pinning",
+    flags = [f"--data-dir={directory}", "--preset=tiny", "--port=0", "--no-restart",
              f"--tenants={arguments.tenants}", f"--gateways={arguments.gateways}",
              f"--orchestrators={arguments.orchestrators}",
              f"--expert-hosts={arguments.expert_hosts}",
              f"--controller-flag=--min-expert-hosts={arguments.expert_hosts}",
-             f"--orchestrator-flag=--gap-limit={GAP_LIMIT_SECONDS}",
-             f"--orchestrator-flag=--threads={arguments.threads}",
-             f"--expert-host-flag=--threads={arguments.threads}",
-             # A polling thread would take the time of a gateway or a shard.
-             "--orchestrator-flag=--poll-time=1e-6", "--expert-host-flag=--poll-time=1e-6"]
+             f"--orchestrator-flag=--gap-limit={GAP_LIMIT_SECONDS}"]
+    if arguments.threads == 0:
+        flags.append("--single-threaded")
+    else:
+        flags.append("--no-pinning")
+        # A polling thread would take the time of a gateway or a shard.
+        flags += [f"--{role}-flag=--{flag}" for role in ("orchestrator", "expert-host")
+                  for flag in (f"threads={arguments.threads}", "poll-time=1e-6")]
     last_flags = {flag.rsplit("=", 1)[0]: flag for flag in flags + arguments.up_flag}
     return [str(arguments.program), "up", *last_flags.values()]
 
@@ -85,6 +91,9 @@ def run_shards(arguments: argparse.Namespace, cluster_file: Path) -> list[Path]:
                f"--duration={arguments.duration}", f"--verify-fraction={arguments.verify_fraction}",
                f"--seed={secrets.randbits(32)}",
                f"--start-time={time.time() + START_DELAY_SECONDS}"]
+    if arguments.threads == 0:  # `up` gives the lowest cores to the processes that poll.
+        reserved_core_count = arguments.orchestrators + arguments.expert_hosts
+        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[reserved_core_count:])
     result_files = [cluster_file.with_name(f"shard-{index}.json")
                     for index in range(arguments.shards)]
     with contextlib.ExitStack() as stack:
