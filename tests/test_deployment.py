@@ -222,8 +222,13 @@ def test_replacing_the_primary_host_loses_no_request(deployment, client):
     streams = [client.open_stream(SHORT_BODY).read_to_end()]
     lost_host = deployment.hosts[wait_for_replication(deployment.hosts["control-1"])]
     survivor = deployment.hosts[next(name for name in LEDGER_HOSTS if name != lost_host.name)]
+    # A lookup opens a ledger connection that is then idle during the failover.
+    gateway = Client(f"http://{deployment.hosts['worker-1'].address}:8000", client.api_key)
+    record_path = f"/v1/requests/{streams[0].request_id}"
+    gateway.get_json(record_path)
     lost_host.destroy()
     streams.append(stream_after_failover(survivor, lost_host, client))
+    assert gateway.get_json(record_path)["status"] == "completed"
 
     def run_etcdctl(*arguments):
         return survivor.run("sh", "/etc/moeserve/etcdctl.sh", *arguments).stdout
