@@ -104,10 +104,10 @@ dot products alone.
 | 16 instead of 18 arithmetic instructions per score vector; sums in registers; scales decoded once per span; one `exp2` for four heads | ×1.06-1.11, not measured separately | Yes |
 | Scores of the next row before the values of this one | ×1.03 | Yes |
 | Softmax of a row inside the value loop of the previous row | ×1.05-1.08; `tiny` ×1.12 | Yes |
-| Softmax inside the value loop of the same row, two slices ahead | ×0.99-1.03 | No |
+| Softmax inside the value loop of the same row, two slices ahead | ×0.97-1.03 | No |
 | Unrolled loops without prefetch steps after the first eight rows | ×1.01; `large` ×0.98 | No |
 | One addition moved to the FMA pipes | ×1.00 | No |
-| Prefetch steps without a branch, which repeat lines | ×0.90-0.96 against no prefetch | No |
+| Prefetch steps without a branch, which repeat lines | ×0.86-0.96 against no prefetch | No |
 | Without VNNI: values by `vpmaddubsw`, with pairs of weights above 258 split | AVX2 ×1.09-1.12 | Yes |
 
 On `standard` with a 2,000-token prompt, the split pairs take 0.6% of the value product. The key product
