@@ -22,7 +22,7 @@ constexpr double kMaxLeadCallCount = 2e6;
 constexpr double kSustainedPrefillMargin = 0.7;
 // The part of each limit that a tenant at its maximum lead cannot use.
 constexpr double kPrefillHeadroom = 0.5;
-constexpr double kStreamHeadroom = 0.15;
+constexpr double kStreamHeadroom = 0.1;
 // The backlog limit of such a tenant; it is inversely proportional to the lead.
 constexpr double kMinBacklogLimit = 0.35;
 // The prefill time of recent replays beyond which a tenant's replays wait for a

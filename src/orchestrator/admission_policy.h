@@ -25,7 +25,7 @@ struct ResourcePressure {
 // A request is admitted if no resource would pass its limit. As in fair
 // queueing, a virtual time advances with the busiest tenants' work per unit of
 // weight. Under overload, a tenant's limits shrink with the work by which it
-// leads the virtual time. Competing tenants then take turns at low limits,
+// leads the virtual time. Competing tenants then alternate at low limits,
 // which shares capacity by weight, and the headroom above admits everyone else.
 // See journal/admission.md. Not thread-safe.
 class AdmissionPolicy {

@@ -178,7 +178,7 @@ TEST(AdmissionPolicyTest, SharesByWeightRegardlessOfOfferedRate) {
 TEST(AdmissionPolicyTest, RefusesFewBurstyArrivalsBelowCapacity) {
   std::vector<SimulatedTenant> tenants = MakeZipfTenants(0.75);
 
-  SimulateAdmission({}, tenants);
+  SimulateOrchestrator({}, tenants);
 
   EXPECT_GE(GetAdmittedFraction(tenants), 0.995);
 }
@@ -187,7 +187,7 @@ TEST(AdmissionPolicyTest, KeepsThroughputAndMarginUnderOverloadByManyTenants) {
   for (const double load : {2, 5}) {
     std::vector<SimulatedTenant> tenants = MakeZipfTenants(load);
 
-    SimulateAdmission({.measured_s = 300}, tenants);
+    SimulateOrchestrator({.measured_s = 300}, tenants);
 
     EXPECT_GE(SumOverTenants(tenants, &SimulatedTenant::admitted_count),
               0.95 * 300 * kSimulatedCapacity);
@@ -211,8 +211,8 @@ TEST_P(AdmissionFairnessTest, SharesWorkByWeightAndAdmitsSmallTenants) {
   std::vector<SimulatedTenant> tenants = MakeZipfTenants(0.2);
   tenants.insert(tenants.end(), {competition.first, competition.second});
 
-  SimulateAdmission({.max_stream_count = competition.max_stream_count},
-                    tenants);
+  SimulateOrchestrator({.max_stream_count = competition.max_stream_count},
+                       tenants);
 
   const SimulatedTenant& first = tenants[kSmallTenantCount];
   const SimulatedTenant& second = tenants.back();

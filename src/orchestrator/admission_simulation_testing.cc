@@ -22,7 +22,7 @@ double GetSimulatedPrefillSeconds(double begin, double end) {
 
 class SimulatedMachine {
  public:
-  explicit SimulatedMachine(const AdmissionSimulationOptions& options)
+  explicit SimulatedMachine(const OrchestratorSimulationOptions& options)
       : options_(options), random_(options.seed) {}
 
   // Returns a gamma interval with a coefficient of variation of 1.5.
@@ -127,7 +127,7 @@ class SimulatedMachine {
     return pressure;
   }
 
-  const AdmissionSimulationOptions options_;
+  const OrchestratorSimulationOptions options_;
   std::mt19937_64 random_;
   AdmissionPolicy policy_;
   double now_s_ = 0;
@@ -138,8 +138,8 @@ class SimulatedMachine {
 
 }  // namespace
 
-void SimulateAdmission(const AdmissionSimulationOptions& options,
-                       std::vector<SimulatedTenant>& tenants) {
+void SimulateOrchestrator(const OrchestratorSimulationOptions& options,
+                          std::vector<SimulatedTenant>& tenants) {
   SimulatedMachine machine(options);
   std::multimap<double, int> arrivals;
   for (int index = 0; index < tenants.size(); ++index) {

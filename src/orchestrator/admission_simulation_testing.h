@@ -26,7 +26,7 @@ struct SimulatedTenant {
   double output_token_count = 0;
 };
 
-struct AdmissionSimulationOptions {
+struct OrchestratorSimulationOptions {
   uint64_t seed = 1;
   double warm_up_s = 30;
   double measured_s = 300;
@@ -36,8 +36,8 @@ struct AdmissionSimulationOptions {
 // Offers the bursty arrivals, lengths and shared prefixes of `peak` to an
 // AdmissionPolicy. Its machine decodes every stream at a fixed gap, and
 // prefills in the remaining time, earliest deadline first.
-void SimulateAdmission(const AdmissionSimulationOptions& options,
-                       std::vector<SimulatedTenant>& tenants);
+void SimulateOrchestrator(const OrchestratorSimulationOptions& options,
+                          std::vector<SimulatedTenant>& tenants);
 
 }  // namespace moeserve
 

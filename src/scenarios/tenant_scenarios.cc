@@ -13,10 +13,10 @@ namespace moeserve::bench {
 namespace {
 
 // What one load generator process offers beside the ordinary load.
-constexpr double kMaxOffenderRate = 5000;
+constexpr double kMaxNoisyTenantRate = 5000;
 constexpr double kRecoverySeconds = 10;
-// Each pair runs one trace with the offender at and over its quota. The p99 of
-// a single run rests on about five requests, so the pairs are pooled.
+// Each pair runs one trace with the noisy tenant at and over its quota. The p99
+// of a single run rests on about five requests, so the pairs are pooled.
 constexpr int kNoisyPairCount = 4;
 
 struct RequestCost {
@@ -82,7 +82,7 @@ Case BuildSteadyCase(const ScenarioRunner& runner, const std::string& name,
 }
 
 // A tenant beside the ordinary load of 60% of `capacity`.
-struct Offender {
+struct NoisyTenant {
   double capacity = 0;  // Of the cluster, in requests/s.
   WorkloadOptions workload;
   double quota = 0;  // In expert calls per second.
@@ -92,17 +92,17 @@ struct Offender {
 
 absl::StatusOr<RunTotals> RunNoisyCase(ScenarioRunner& runner,
                                        const std::string& name,
-                                       const Offender& offender,
+                                       const NoisyTenant& noisy_tenant,
                                        int trace_index) {
   const int tenant = runner.options().workload.tenant_count;
   Case noisy = BuildSteadyCase(runner, name, {.extra_tenant_count = 1},
-                               0.6 * offender.capacity, trace_index);
-  AddTenant(runner, offender.workload, tenant, offender.rate, noisy,
+                               0.6 * noisy_tenant.capacity, trace_index);
+  AddTenant(runner, noisy_tenant.workload, tenant, noisy_tenant.rate, noisy,
             trace_index);
-  if (offender.is_quota_enforced) {
+  if (noisy_tenant.is_quota_enforced) {
     noisy.prepare = [&](ScenarioCluster& cluster) {
       return UpdateTenant(cluster.deployment(), tenant,
-                          {{"expert_calls_per_second", offender.quota}});
+                          {{"expert_calls_per_second", noisy_tenant.quota}});
     };
   }
   ASSIGN_OR_RETURN(const CaseResult result, runner.RunCase(std::move(noisy)));
@@ -112,7 +112,7 @@ absl::StatusOr<RunTotals> RunNoisyCase(ScenarioRunner& runner,
       name, json::object{
                 {"received_over_quota",
                  totals.SumTenants(tenant).usage.expert_calls /
-                     runner.GetWindow().GetSeconds() / offender.quota},
+                     runner.GetWindow().GetSeconds() / noisy_tenant.quota},
                 {"others_good_fraction", others.GetGoodFraction()},
                 {"others_ttft_p99_ms", others.first_token.GetPercentileMs(99)},
                 {"others_gap_p99_ms", others.gap.GetPercentileMs(99)}});
@@ -126,10 +126,10 @@ absl::Status RunNoisyCases(ScenarioRunner& runner, double capacity,
                    EstimateCost(runner, runner.options().workload));
   ASSIGN_OR_RETURN(const RequestCost cost, EstimateCost(runner, workload));
   const double quota = std::ceil(0.1 * capacity * ordinary_cost.expert_calls);
-  const Offender compliant{capacity, workload, quota,
-                           quota / cost.expert_calls};
-  Offender flooding = compliant;
-  flooding.rate = std::min(100 * compliant.rate, kMaxOffenderRate);
+  const NoisyTenant compliant{capacity, workload, quota,
+                              quota / cost.expert_calls};
+  NoisyTenant flooding = compliant;
+  flooding.rate = std::min(100 * compliant.rate, kMaxNoisyTenantRate);
 
   const int tenant = runner.options().workload.tenant_count;
   RequestTotals baseline;
@@ -149,11 +149,11 @@ absl::Status RunNoisyCases(ScenarioRunner& runner, double capacity,
                      is_flooding ? flooding : compliant, index / 2));
     AddTotals(is_flooding ? others : baseline, totals.SumTenants(0, tenant));
     if (!is_flooding) continue;
-    const RequestTotals offense = totals.SumTenants(tenant);
+    const RequestTotals excess = totals.SumTenants(tenant);
     max_refusal_p99_ms =
-        std::max(max_refusal_p99_ms, offense.refusal.GetPercentileMs(99));
+        std::max(max_refusal_p99_ms, excess.refusal.GetPercentileMs(99));
     min_received_calls =
-        std::min<double>(min_received_calls, offense.usage.expert_calls);
+        std::min<double>(min_received_calls, excess.usage.expert_calls);
   }
   if (const std::string off_name = name + ", defense off";
       runner.IsSelected(off_name)) {

@@ -16,6 +16,8 @@ constexpr int kTenantCount = 400;  // The flooding tenant has this index.
 constexpr double kZipfExponent = 1.1;
 constexpr double kMeanStreamSeconds = 10;
 constexpr double kStreamSigma = 0.8;
+// 20 output tokens, each with three prompt tokens.
+constexpr double kExpertCallsPerStreamSecond = 20 * (96 + 3 * 92);
 
 std::discrete_distribution<int> MakeTenantDistribution(
     const AdmissionScenario& scenario) {
@@ -58,8 +60,9 @@ AdmissionResult SimulateAdmission(const AdmissionScenario& scenario) {
       --stream_counts[ends.top().second];
     }
     const double seconds = stream_seconds(random);
-    const AdmissionPolicy::Request request{.tenant = tenants(random),
-                                           .work = seconds};
+    const AdmissionPolicy::Request request{
+        .tenant = tenants(random),
+        .work = seconds * kExpertCallsPerStreamSecond};
     std::array candidates = {orchestrators(random), orchestrators(random)};
     if (stream_counts[candidates[1]] < stream_counts[candidates[0]]) {
       std::swap(candidates[0], candidates[1]);
