@@ -29,6 +29,7 @@ The obvious order is to take over and then generate. But a position past an earl
 token is only known to be invalid after regenerating, and by then the takeover would have ended a
 healthy stream. So a resume regenerates up to the client's position first. A 400 changes nothing in
 the ledger, and "resumed past it" is billed only for tokens that exist.
+[resume-latency.md](resume-latency.md) covers the time that this takes.
 
 ## Concurrent repeats of an idempotency key
 
