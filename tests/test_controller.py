@@ -174,7 +174,7 @@ def test_status_command_prints_table_and_json(cluster, client, temporary_directo
     assert len(status["nodes"]) == 5
     for node in status["nodes"]:
         assert re.search(rf"^{node['role']} +{node['address']} .* active", table, re.MULTILINE)
-    key_file.write_text("wrong")
+    key_file.write_text("the-key-of-another-cluster")
     result = run_moeserve("status", "--url", description["gateways"][0], "--admin-key-file",
                           key_file, check=False)
     assert result.returncode == 1 and "401" in result.stderr
