@@ -112,3 +112,39 @@ Both layouts of 16 machines missed. With 7 orchestrators and 6 hosts at 4 reques
 requests missed, with batches of 6. With 2 and 11 at 2.5 requests/s, 90% missed with a median mean
 gap of 127 ms. Each layer reads tens of 4.7 MB experts from DRAM on one host, about 1.5 ms on top of
 the round trip. Splitting a layer over several hosts would shorten that; I did not try it.
+
+## A second round of tuning
+
+Twelve 4-core workers, with outputs of σ 0.4 so that a 30 s window is steady after 28 s. Each row is one run; rows of
+one group ran on the same VMs, one after another. All but the last group had `--no-keep-warm`, except where stated.
+
+| Orchestrators + hosts; requests/s | Change | Tokens/s | Missed |
+|---|---|---|---|
+| 6 + 6; 58 | None | 10,500 | 19% |
+| | Threads poll for 0.1 ms instead of 20 | 8,900 | 31% |
+| | Four unpinned threads that sleep | 9,700 | 28% |
+| | Half as many decode cohorts | 10,900 | 23%, a third of them by mean gap |
+| | Paced at 115 ms instead of 108 | 9,300 | 32%, a quarter of them by mean gap |
+| 5 + 7; 54 | CUBIC instead of BBR | 10,100 | 20% |
+| | That, and `--event-loop-core 1 --cores 2-3` | 10,800 | 0.6% |
+| | CUBIC, prefill cohorts of 704 rows | 10,400 | 25% |
+| | BBR, with keep-warm calls | 10,100 | 28% |
+| 6 + 6; 60, with `--event-loop-core` | None | 9,600 | 29% |
+| | CUBIC | 9,600 | 24% |
+| | Prefill passes 100 ms longer | 9,900 | 26% |
+| | That, 30% fewer decode cohorts, and full at 88% of the gap limit | 11,000 | 26% |
+| | Longer prefill passes of 256 rows | 10,300 | 34% |
+| | 5 + 7 | 10,000 | 24% |
+| 5 + 7; 54, with `--event-loop-core` | The previous routing rule | 11,000 | 2.4% |
+| | Routing by one cost | 10,700 | 16% |
+| | That, and 40% fewer decode cohorts | 7,800 | 37% |
+
+I took the 0.6% for a large gain, and it did not repeat. Steal time on single VMs moved between 0 and 0.3 cores from one
+minute to the next, and that outweighed every setting, so I changed no pacing constant. Pacing nearer the limit leaves
+no time to catch up after a stall. With six hosts, an expert ran on 16 rows at a time, and by the kernel's rates
+reading weights took half of a host's time.
+
+Two things did change. Gateways now choose orchestrators by one cost ([session-routing.md](session-routing.md)). And the
+10 s period of the p99 gap is the period of keep-warm calls: every orchestrator split its decode batches over all
+replicas of a layer until each replica had run every expert. I found that by reading the code; replicas that
+have enough calls of their own no longer get such calls.

@@ -70,3 +70,12 @@ refused request is offered up to three times.
 One stream of 300 tokens, alternately direct and through HAProxy, had median gaps of 6.7, 4.1, 4.9 and
 4.5 ms, so the proxy's delay is below the noise. A client that stopped reading was billed for 111 KiB of events
 (about 455 tokens) beyond its own receive queue, in both of two streams; directly, for none.
+
+## The units under a live systemd
+
+The tests run the units' commands without systemd, because booting it needs a writable cgroup hierarchy.
+I ran `tests/test_deployment.py` once with systemd 252 as process 1 of each host, on a copy-on-write root
+in its own cgroup namespace, with `systemctl start`, `stop` and `reload` in place of the harness's commands.
+All eight tests passed with no change to the units, so `ProtectSystem=strict` and the stop signals suit
+every role. So did an extra one: a killed expert host restarted, and `disable --now` and `enable --now` of
+the target stopped and started all units. Booting a machine with the target enabled was not tested.

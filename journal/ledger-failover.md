@@ -34,7 +34,32 @@ The time until a request succeeds; the second run had a load average near 130.
 | The synchronous standby is gone | 0.5 s | 0.4 s |
 | The synchronous standby freezes | 6.1 s | 6.0 s |
 
-A frozen server costs more than a dead one because libpq waits 2 s for it on every connection attempt.
+A frozen server cost more than a dead one because libpq waited 2 s for it on every connection attempt.
+
+## A lost machine took 30 s
+
+On VMs, requests were good again 32 s after the primary's machine was destroyed. One machine had not
+shown that, because a dead process refuses connections and a lost machine is silent. Hosts made of
+network namespaces reproduced it. Three runs of each row, in seconds since the loss; the first three
+rows ran at the same time, at a load average of about 40:
+
+| Change, each on top of the last | New leader | First accepted request | The next lookup of a request |
+|---|---|---|---|
+| `ttl` 15, `retry_timeout` 7 | 17.6, 16.8, 17.8 | 29.8, 29.5, 29.9 | 503 after 5 s |
+| Connect to all hosts at once; keepalives close a silent connection after 6 s | 17.0, 18.1, 17.1 | 22.2, 19.5, 17.5 | 200 within 50 ms |
+| `ttl` 12, `retry_timeout` 5 | 14.3, 14.3, 15.0 | 19.5, 20.1, 20.2 | The same |
+| `wal_retrieve_retry_interval` 500 ms | 13.9, 14.5, 14.4 | 16.4, 16.8, 16.6 | 200 within 60 ms |
+
+I expected Patroni's lease to be the main cost, but the clients added 12 s. A gateway has six
+connections. Each idle one learned of the loss only when its next statement timed out after 5 s, and
+each new one waited 2 s for the lost host.
+
+The shorter lease gained nothing by itself. The remaining standby reached the new primary before Patroni
+had created its replication slot, and retried after 5 s; until then no commit could finish.
+
+Patroni requires `loop_wait + 2 × retry_timeout ≤ ttl`. A shorter `retry_timeout` would demote a healthy
+primary while etcd elects a leader, so I stopped at 5 s. The attempts use threads, not libpq's
+asynchronous API, which ignores `connect_timeout` and would hang on the first address of a name that has several.
 
 ## Running PostgreSQL under a private directory
 

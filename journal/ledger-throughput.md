@@ -26,6 +26,34 @@ first. It was not built: a stream-second costs tens of milliseconds of inference
 checkpoint. For the same reason the functions loop over rows instead of joining, which keeps the
 lock order explicit and the plans independent of statistics.
 
+### The WAL of a checkpoint
+
+At 640 requests/s the primary's VM appeared to move 108 MB/s. That figure summed the interfaces of a
+tunnel, which count every transmitted byte three times. The real traffic was about 15 MB/s of WAL to each
+of two standbys, still 23 kB per request.
+
+`pg_waldump --stats` under `peak` showed two causes. Page images were two thirds of a sample taken during
+a vacuum, so `deploy/` now compresses them; I did not measure that change alone. Most of the rest was
+checkpoints. I had assumed that an append logs only the new bytes, but the unchanged prefix of a row ends
+at the length word of the column that grew, so each checkpoint logged all earlier tokens again.
+
+| Option | Verdict |
+|---|---|
+| Prepend, so that the old tokens are an unchanged suffix | Not built. It changes the format that released gateways send and read |
+| Pad the column to a multiple of 64 tokens | Not built. Every reader would search for the end |
+| A second, short column that is merged at 192 bytes | Chosen |
+
+With 1,000 streams that grow to 350 tokens, 7 at a time in batches of 250, three alternated runs on an 8-core VM:
+
+| | WAL per checkpoint | µs per checkpoint |
+|---|---|---|
+| One column, one statement per row | 839 B | 19.7, 20.3, 14.8 |
+| Two columns, one statement per batch | 378 B | 14.8, 11.5, 17.2 |
+
+The single statement locks its rows in the order of ids and then updates them by `ctid`, so its plan does
+not depend on statistics either. PostgreSQL's CPU time per token in `tools/hold_streams.py` did not change
+measurably; see [many-streams.md](many-streams.md).
+
 ## Usage
 
 Updating a tenant's usage row in the settlement would hold its lock through fsync and replication,

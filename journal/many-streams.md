@@ -65,3 +65,38 @@ I had guessed that single-threaded processes would do best without pinning, beca
 a preempted thread. They were the worst, with the smallest batches, so the default is three threads.
 The other runs gave 4,800 to 5,600 tokens/s per core, against the 7,800 that 30,000 streams on 32 cores need.
 The cores were 80 to 90% busy, and the orchestrator was the largest cost.
+
+## A quarter of the load on a quiet VM
+
+The shared machine could not resolve small changes, so I moved to an 8-core VM: 6,000 streams, 2 gateways,
+one shard, and 3 orchestrators and 1 expert host that are each one polling thread on a core of their own.
+Windows were 10 s. The two polling roles are charged their whole cores, so their time is only the inverse of the
+token rate.
+
+| Alternated runs | Tokens/s | Gateway, us | Load generator | PostgreSQL |
+|---|---|---|---|---|
+| glibc's allocator | 51,900, 52,800, 56,900 | 24.6, 23.5, 24.1 | 23.9, 21.7, 21.1 | 11.6, 10.3, 10.6 |
+| mimalloc 2.0.9 preloaded | 51,600, 58,300, 50,700 | 23.7, 22.7, 23.9 | 21.7, 21.0, 20.6 | 12.0, 10.5, 11.8 |
+| Before the next row | 49,800, 56,900 | 24.4, 23.8 | 21.5, 21.8 | 11.4, 10.1 |
+| Reads every 1.5 ms; checkpoints in one statement | 57,100, 54,100, 56,200 | 24.0, 24.6, 24.1 | 19.4, 21.4, 21.2 | 11.2, 10.4, 10.9 |
+
+mimalloc saves about 1 us in the gateway and 1 in the load generator, and the token rate did not change. In the one
+pair that I sampled, it added 6 to 8 MB to each gateway and to the expert host. It also ignores the `malloc_trim` with which
+idle hosts return memory, so it would need release code of its own. Not adopted; I did not measure its idle memory.
+
+My own two changes are within the noise too. The profiles explain why:
+
+| Process | Kernel | The rest |
+|---|---|---|
+| Gateway | 63%, almost all of it one `send()` per token | No function of ours has over 2% |
+| Load generator | 55%: `recv()`, its acknowledgement and `epoll` | JSON parsing is 12% |
+| PostgreSQL | 23% | No function has over 4%; 385 transactions/s of a few rows each start with cold caches |
+
+Sending two tokens in one segment would halve the kernel's share, and the mean gap would not show it. I rejected that,
+because it doubles the gap that a reader sees.
+
+The orchestrator's largest item was cache misses while storing keys and values, 15% of its time; see
+[attention-kernel.md](attention-kernel.md).
+
+With 7,500 streams, a quarter of the target, the VM refused nothing and held a mean gap of 115 ms at
+57,900 tokens/s. The median first token took 1.0 s, because decoding has priority over prefill.
