@@ -50,3 +50,11 @@ Resident copies during a quiet night (two tenants on their own topics, a request
 | 4 | 0.95-0.98 |
 
 My first default of 4 saved nothing, so it is now 1. Even that does not reliably stay under half a copy: the five night hours of the two replays, with other seeds, averaged 0.61 and 0.58. What remains is the model's locality and the idle timeout, not placement. At block size 2 a slow cold start prefetched 0.8 copies, which stayed for an idle timeout.
+
+## Reproducing oscillation
+
+The undefended case of `replica-stability` set `--scale-down-delay=0.1` and hardly moved anything. That is shorter than the controller's round of 250 ms, so every round looked like the first after silence, and the cluster stayed spread. With on/off traffic at 0.4 of the time scale, moves per block in the second half were 0.42 with that delay, 5.5 with 1 s, and 0 with the scaled default.
+
+## The idle controller
+
+With 33 nodes, an idle controller used 3.35% of a core on a loaded machine. A profile showed no hot function: it woke 206 times a second, at about 160 µs each, for every heartbeat and every connection's liveness timer. Those timers now expire on multiples of their interval on the system clock. That gave 29 wake-ups and 0.89%, and an idle orchestrator fell from 1.26% to 0.57%. A third of the rest is sending keepalives.

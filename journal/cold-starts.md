@@ -66,3 +66,39 @@ the same time may each clear one.
   so waiting calls cannot deadlock. The price is a minimum budget of one layer.
   Eviction takes the most recently used block, because least-recently-used
   eviction misses every time on a cycle of layers.
+
+## Hedges behind the backlog
+
+The stampede on a wholly cold cluster had 14 and 32 hedges in two runs. No waiting call was hedged,
+but the rows that a load holds up then queue at the next hosts, and those calls looked late. They also
+counted as stalls, which add spares. After a wait of T over 100 ms, a dispatcher now hedges nothing
+and counts no stall for 3 T. That left 16 hedges, and a third copy of one block: hosts that were
+loading looked slow (speeds of 0.79 to 1.20), and the controller moved a layer. With speed measurement
+paused during loads, the next run had two copies, no hedge during the loads, and one after them.
+
+Every request passes through every layer, so requests cannot show whether calls to warm blocks
+suffer. The scenario now also joins the cluster with dispatchers of its own, which replaced the
+stampede of `expert_call_benchmark`.
+
+## A host that stalled while it loaded
+
+Under `skew` on `large`, the controller dropped one of seven hosts for 7 s while spares were loading,
+and one run ended with 3.1 copies. Committing a layer of 302 MB made 150 `madvise` calls on the event
+loop. Each takes the address space's write lock, so I infer that each waited for the page faults of
+the reads in progress, which take about 5 s per GB in these VMs. It is now one call. Prewarms also
+had all load threads beside one compute thread; they now get two. I changed both at once. The next
+six runs ended with 2.00 to 2.08 copies.
+
+## The first token on `standard`
+
+A `peak` prompt loads about 0.5 GB, which at that rate is 2.5 s of CPU time, so the
+first token is bound by how well the loads keep seven cores busy. Alternating runs on one VM, in s:
+
+| Version | Seed 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Layer by layer, 8 load threads | 0.63 | 0.81 | 0.80 | 0.90 |
+| A call that lacks over half of a layer starts all layers | 0.75 | 0.64 | 0.70 | 0.70 |
+| The same with 24 load threads | 0.62 | 0.55 | 0.64 | 0.63 |
+
+The breadth of the waiting call now also decides what is prefetched. Before, one slow load with no
+history loaded the whole model, even for a prompt that needed a quarter of it.

@@ -68,3 +68,24 @@ Simulated with speeds from 0.4 to 1.2, the busiest host was 82%, 67% and 67% bus
 
 At first, speeds were frozen whenever no host was half busy. In one run on the shared machine, one host, presumably rated fastest in a burst, then kept twice the calls of another while it was the busiest (45% against 21%). Measurement now continues once it has started.
 In the next run, with a busy loop sharing the core of one of four hosts, calls ranged from 49,000 to 106,000 per second and busy time from 27% to 34%. The table changed 8 times in 15 s on that noisy machine.
+
+## Balance in time, not in calls
+
+On 8-vCPU VMs, `topic-collapse` left the busiest host with 1.5 to 1.7 times the mean calls, and `skew` had balanced calls but up to 1.6 times the mean busy time. There were four causes.
+
+1. **The hosts were not equal.** `moeserve up` divides 7 cores among 5 hosts as 1, 1, 2, 1 and 2, and the planner rightly gives a host of two threads 2 / 1.4 = 1.43 times the mean. With equal hosts the same scenario gave 1.08. The scenarios now use equal hosts, and judge CPU time, since busy time includes waiting for a core.
+2. **The last layer was weighed by its calls.** It gets a third of the other layers' calls, but all of their decode batches, whose time goes into reading weights. It is now weighed by its calls plus 22 per expert of each message. With 30 hosts its host then had 0.54 of the mean calls, 1.23 of the invocations and 1.10 of the CPU time.
+3. **Decode and prefill rows shared one round robin**, although a decode row costs several times more. Each priority now has its own. I did not measure this change alone.
+4. **A hot set of five experts takes 60% of the calls but few weight reads.** Busiest host over the mean with `hot-blocks` and 30 hosts, one run each:
+
+| Hot set | Weights from | Calls | Time | Copies |
+|---|---|---|---|---|
+| 60% of the calls | Calls | 1.11 | 1.39 (busy) | not recorded |
+| 60% of the estimated work, 23 experts | Estimated work | 1.69; 1.47 | 1.48; 1.36 (CPU) | 1.27 |
+| The hottest third | Calls | 1.03 | 1.07 (CPU) | 1.42 |
+
+The second row, from two runs, was my first fix (e8112cc). It divided each layer's reads among its experts, and overloaded the hosts of hot blocks, whose calls also cost separate outputs and more messages. Weighting a wide set by calls errs the other way, and a few underloaded hosts cost the rest little.
+
+## Keep-warm calls
+
+Every 10 s, each orchestrator split the decode batches of all layers over all replicas until each had had every expert. On many machines the p99 gap had that period. A replica with enough calls of its own is now skipped, a batch serves one replica at most, and prefill batches carry the calls where there are any.

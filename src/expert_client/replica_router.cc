@@ -19,6 +19,7 @@ constexpr Duration kMaxResidencyAge = std::chrono::seconds(1);
 // Smaller differences between hosts are noise, or the controller's to correct.
 constexpr double kToleratedLatencyRatio = 1.5;
 constexpr int kOutstandingCallRowCount = 64;
+constexpr double kMaxSplitShare = 0.7;
 constexpr double kMaxRowDeficit = 8192;
 
 bool IsUsable(const HostState& host, TimePoint now) {
@@ -61,9 +62,7 @@ std::vector<CallTarget> ReplicaRouter::RouteBatch(int layer, ExpertMask experts,
     std::erase_if(serving, [&](const Candidate& replica) {
       return replica.weight == 0 || IsDegraded(*replica.host, now);
     });
-    if (serving.size() > 1 && targets.size() == 1 &&
-        targets[0].host == serving[0].host &&
-        ShouldSplit(targets[0], row_count)) {
+    if (targets.size() == 1 && ShouldSplit(targets[0], row_count, serving)) {
       targets = SplitTarget(layer, targets[0], serving);
     } else {
       UpdateRowDeficits(layer, row_count, priority, serving);
@@ -267,11 +266,20 @@ void ReplicaRouter::UpdateRowDeficits(int layer, int row_count,
   }
 }
 
-// A batch whose rows cost more than its weights is not split: the additional
-// bytes grow with the rows.
-bool ReplicaRouter::ShouldSplit(const CallTarget& target, int row_count) const {
+// A split costs a message per replica and bytes per row. It does not pay if the
+// rows cost more than the weights, or if one replica would keep most experts.
+bool ReplicaRouter::ShouldSplit(const CallTarget& target, int row_count,
+                                const std::vector<Candidate>& serving) const {
+  if (serving.empty() || serving[0].host != target.host) return false;
+  double total_weight = 0;
+  float max_weight = 0;
+  for (const Candidate& replica : serving) {
+    total_weight += replica.weight;
+    max_weight = std::max(max_weight, replica.weight);
+  }
   const int expert_count = std::popcount(target.experts);
   return options_.enable_splitting &&
+         max_weight <= kMaxSplitShare * total_weight &&
          row_count * kExpertsPerToken <
              kWeightStreamingRowCount * expert_count &&
          expert_count * expert_streaming_seconds_ / target.host->thread_count >

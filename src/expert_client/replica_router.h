@@ -83,7 +83,8 @@ class ReplicaRouter {
   // `serving` are the replicas of positive weight that are not degraded.
   void UpdateRowDeficits(int layer, int row_count, Priority priority,
                          const std::vector<Candidate>& serving);
-  bool ShouldSplit(const CallTarget& target, int row_count) const;
+  bool ShouldSplit(const CallTarget& target, int row_count,
+                   const std::vector<Candidate>& serving) const;
   std::vector<CallTarget> SplitTarget(int layer, const CallTarget& target,
                                       const std::vector<Candidate>& serving);
   ExpertMask GetWarmExpertsOnOtherHosts(int layer,

@@ -250,6 +250,15 @@ TEST_F(ReplicaRouterTest, SplitsOnlyBatchesThatWaitLongForWeights) {
   EXPECT_EQ(count_targets(kLayer, 8), 1);
 }
 
+TEST_F(ReplicaRouterTest, DoesNotSplitIfOneReplicaWouldKeepMostExperts) {
+  AddReplica(0, 4);
+  AddReplica(1, 1);
+  for (const int index : {0, 1}) SetWarmExperts(index, kLayer);
+
+  EXPECT_THAT(large_router_.RouteBatch(0, kLayer, 8, kUrgent, kRoutingTime),
+              ElementsAre(IsTarget(0, kLayer)));
+}
+
 TEST_F(ReplicaRouterTest, PrefetchesRecentExpertsOrAllWithoutSpares) {
   AddReplica(0, 1);
   AddReplica(1, 0);
