@@ -58,7 +58,7 @@ void PlacementManager::UpdateScaling(TimePoint now) {
   if (!scaling_.may_replicate || !options_.should_measure_host_speed) {
     host_speeds_.Clear();
   } else if (tracker_.last_loading_time() <= now - kLoadDisturbanceTime) {
-    host_speeds_.Update(SampleHostThroughputs(membership_));
+    host_speeds_.Update(SampleHostThroughputs(membership_), now);
   }
 }
 
@@ -68,7 +68,7 @@ Rollout::Directives PlacementManager::UpdatePlacement(TimePoint now) {
     const PlacementProblem problem = MakeProblem(hosts);
     const Placement target = PlanPlacement(problem, rollout_.target());
     LogNewReplicas(problem, rollout_.target(), target);
-    rollout_.SetTarget(target, now);
+    rollout_.SetTarget(target, now, /*is_urgent=*/NeedsRepair(hosts));
     next_plan_time_ = now + kPlanInterval;
     planned_scaling_ = scaling_;
     planned_hosts_ = hosts.eligible;
@@ -122,14 +122,19 @@ PlacementManager::HostSets PlacementManager::ClassifyHosts(
   return hosts;
 }
 
-bool PlacementManager::ShouldPlan(const HostSets& hosts, TimePoint now) const {
-  if (hosts.eligible.empty()) return false;
+bool PlacementManager::NeedsRepair(const HostSets& hosts) const {
   for (const LayerReplicas& replicas : rollout_.target()) {
     if (replicas.empty()) return true;
     for (const Replica& replica : replicas) {
       if (!hosts.eligible.contains(replica.host)) return true;
     }
   }
+  return false;
+}
+
+bool PlacementManager::ShouldPlan(const HostSets& hosts, TimePoint now) const {
+  if (hosts.eligible.empty()) return false;
+  if (NeedsRepair(hosts)) return true;
   // Replicas that are still loading count as capacity.
   if (rollout_.is_in_progress() || hosts.has_unobserved_host ||
       now < adoption_deadline_) {

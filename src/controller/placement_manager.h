@@ -54,6 +54,8 @@ class PlacementManager {
   };
 
   HostSets ClassifyHosts(TimePoint now) const;
+  // Returns whether a layer has no replica, or one on a host that is leaving.
+  bool NeedsRepair(const HostSets& hosts) const;
   bool ShouldPlan(const HostSets& hosts, TimePoint now) const;
   PlacementProblem MakeProblem(const HostSets& hosts) const;
 

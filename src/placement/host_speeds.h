@@ -5,6 +5,7 @@
 #include <string>
 
 #include "absl/container/flat_hash_map.h"
+#include "base/clock.h"
 
 namespace moeserve {
 
@@ -20,16 +21,22 @@ struct HostThroughput {
 class HostSpeeds {
  public:
   // Starts when a host is half busy, and then continues until Clear(), so that
-  // the speeds of one burst do not persist. Ignores small changes, and forgets
-  // hosts that are not in `hosts`.
-  void Update(std::span<const HostThroughput> hosts);
+  // the speeds of one burst do not persist. Averages each speed over 20 s,
+  // ignores small changes, and forgets hosts that are not in `hosts`.
+  void Update(std::span<const HostThroughput> hosts, TimePoint now);
   void Clear() { speeds_.clear(); }
 
   // Returns 1 for a host that has not been measured.
   double GetSpeed(const std::string& address) const;
 
  private:
-  absl::flat_hash_map<std::string, double> speeds_;
+  struct Speed {
+    double average = 1;
+    double published = 1;
+  };
+
+  absl::flat_hash_map<std::string, Speed> speeds_;
+  TimePoint update_time_;
 };
 
 }  // namespace moeserve

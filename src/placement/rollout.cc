@@ -14,6 +14,9 @@ constexpr Duration kPrewarmTimeout = 30s;
 // time, which is also the resolution of BlockSet.idle_seconds.
 constexpr Duration kRecentCallAge = 500ms;
 constexpr Duration kMaxPrewarmAge = 300s;
+// A move that is not urgent waits until each block that was called within this
+// time has been called again, and so prewarmed.
+constexpr Duration kMaxAwaitedCallAge = 5s;
 // An unlisted copy is released when orchestrators have had the table, and the
 // copy has had no call, for this long.
 constexpr Duration kReleaseDelay = 2s;
@@ -35,7 +38,9 @@ Rollout::Rollout(const BlockLayout& layout, const ExpertTracker& tracker)
       target_(layout.layer_count),
       change_times_(layout.layer_count) {}
 
-void Rollout::SetTarget(const Placement& target, TimePoint now) {
+void Rollout::SetTarget(const Placement& target, TimePoint now,
+                        bool is_urgent) {
+  is_urgent_ = is_urgent;
   for (int layer = 0; layer < layout_.layer_count; ++layer) {
     if (target[layer] != target_[layer]) change_times_[layer] = now;
   }
@@ -82,9 +87,10 @@ ExpertMask Rollout::GetMissingBlocks(int layer, const Replica& replica,
 TimePoint Rollout::GetActivityHorizon(const Replica& replica,
                                       TimePoint now) const {
   const ExpertTracker::Host* host = tracker_.FindHost(replica.host);
-  return now - (host == nullptr
-                    ? Duration{}
-                    : std::min(host->idle_timeout / 2, kMaxPrewarmAge));
+  return now - (host == nullptr ? Duration{}
+                                : std::min(host->idle_timeout / 2,
+                                           is_urgent_ ? kMaxPrewarmAge
+                                                      : kMaxAwaitedCallAge));
 }
 
 void Rollout::SwitchLayer(int layer,
@@ -100,7 +106,12 @@ void Rollout::SwitchLayer(int layer,
     replicas.back().weight = 1;
   }
   const auto is_loading = [&](const Replica& replica) {
-    return now - change_times_[layer] < kPrewarmTimeout &&
+    const ExpertTracker::Host* host = tracker_.FindHost(replica.host);
+    if (host == nullptr || now - change_times_[layer] >= kPrewarmTimeout)
+      return false;
+    // A slow load can outlast kMaxAwaitedCallAge.
+    return (!is_urgent_ &&
+            (host->layers[layer].loading & replica.experts) != 0) ||
            GetMissingBlocks(layer, replica, GetActivityHorizon(replica, now),
                             now) != 0;
   };
@@ -117,12 +128,12 @@ void Rollout::SwitchLayer(int layer,
 
 void Rollout::AddPrewarms(int layer, TimePoint now,
                           Directives& directives) const {
-  const bool is_switching = published_[layer] != target_[layer];
+  const bool is_evacuating = is_urgent_ && published_[layer] != target_[layer];
   for (const Replica& replica : target_[layer]) {
     const ExpertTracker::Host* host = tracker_.FindHost(replica.host);
     if (host == nullptr) continue;
     const TimePoint horizon =
-        is_switching ? GetActivityHorizon(replica, now) : now - kRecentCallAge;
+        is_evacuating ? GetActivityHorizon(replica, now) : now - kRecentCallAge;
     ExpertMask remaining = GetMissingBlocks(layer, replica, horizon, now) &
                            ~host->layers[layer].loading;
     for (Duration age = kRecentCallAge; remaining != 0; age += kRecentCallAge) {
@@ -130,7 +141,8 @@ void Rollout::AddPrewarms(int layer, TimePoint now,
           remaining & GetMissingBlocks(layer, replica, now - age, now);
       if (blocks == 0) continue;
       AddBlockSet(*directives[replica.host].mutable_prewarm(), layer,
-                  layout_.GetBlocksOf(blocks), age);
+                  layout_.GetBlocksOf(blocks),
+                  is_evacuating ? age : Duration{});
       remaining &= ~blocks;
     }
   }

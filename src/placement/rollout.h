@@ -18,6 +18,9 @@ namespace moeserve {
 //
 // A block is neither prewarmed nor released within an idle timeout of its last
 // load on that host, so directives never make a host load a block repeatedly.
+// Unless the move is urgent, a block is prewarmed only just after a call. An
+// older one would have to inherit its idle time, and could then expire and be
+// loaded again within an idle timeout.
 class Rollout {
  public:
   using Directives = std::map<std::string, wire::HostDirective>;  // By host.
@@ -25,7 +28,9 @@ class Rollout {
   // `tracker` must outlive the rollout.
   Rollout(const BlockLayout& layout, const ExpertTracker& tracker);
 
-  void SetTarget(const Placement& target, TimePoint now);
+  // `is_urgent` means that a host is leaving, so its copies are about to go.
+  void SetTarget(const Placement& target, TimePoint now,
+                 bool is_urgent = false);
   // Publishes `placement` without a transition.
   void Adopt(const Placement& placement, TimePoint now);
 
@@ -58,6 +63,7 @@ class Rollout {
   BlockLayout layout_;
   const ExpertTracker& tracker_;
   bool releases_early_ = false;
+  bool is_urgent_ = false;
   Placement published_;
   Placement target_;
   std::vector<TimePoint> change_times_;  // Of each layer's target or replicas.

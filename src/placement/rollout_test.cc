@@ -45,7 +45,7 @@ class RolloutTest : public testing::Test {
 };
 
 TEST_F(RolloutTest, PrewarmsCalledBlocksWithTheirIdleTimeBeforeSwitching) {
-  rollout_.SetTarget(kOnNewHost, now_);
+  rollout_.SetTarget(kOnNewHost, now_, /*is_urgent=*/true);
 
   const wire::HostDirective directive = Advance(10s).at("new");
 
@@ -59,8 +59,33 @@ TEST_F(RolloutTest, PrewarmsCalledBlocksWithTheirIdleTimeBeforeSwitching) {
   EXPECT_EQ(rollout_.published(), kOnNewHost);
 }
 
-TEST_F(RolloutTest, SwitchesWhenAPrewarmTimesOut) {
+TEST_F(RolloutTest, OptionalMovePrewarmsOnlyAfterACallAndWithoutIdleTime) {
   rollout_.SetTarget(kOnNewHost, now_);
+  EXPECT_TRUE(Advance(3s).empty());
+  EXPECT_EQ(rollout_.published(), kOnOldHost);
+  Report("old", 0xff, /*call_count=*/2);
+
+  const wire::HostDirective directive = Advance(0s).at("new");
+
+  ASSERT_EQ(directive.prewarm_size(), 1);
+  EXPECT_EQ(directive.prewarm(0).experts(), kFirstBlock);
+  EXPECT_EQ(directive.prewarm(0).idle_seconds(), 0);
+}
+
+TEST_F(RolloutTest, OptionalMoveWaitsForABlockThatIsStillLoading) {
+  rollout_.SetTarget(kOnNewHost, now_);
+  wire::ExpertHostReport report;
+  report.set_idle_timeout_seconds(60);
+  report.add_layers()->set_loading_mask(kFirstBlock);
+  tracker_.RecordReport("new", report, now_);
+
+  Advance(10s);
+
+  EXPECT_EQ(rollout_.published(), kOnOldHost);
+}
+
+TEST_F(RolloutTest, SwitchesWhenAPrewarmTimesOut) {
+  rollout_.SetTarget(kOnNewHost, now_, /*is_urgent=*/true);
   Advance(29s);
   Report("old", 0xff, /*call_count=*/2);
   EXPECT_TRUE(rollout_.is_in_progress());
