@@ -14,7 +14,7 @@ LONG_WAIT_CAUSES = ("overload", "resume", "orchestrator")
 # A peer that is silent for 1.5 s is disconnected, and then gets no new stream.
 DETECTION_SECONDS = 2
 MEASURED_WAIT_SECONDS = 0.1
-# Tokens that may have reached the socket of a client that closed it without reading them.
+# Tokens that a gateway may count beyond those read by a client that closed its connection.
 UNREAD_TOKEN_COUNT = 32
 
 
@@ -40,7 +40,8 @@ def find_other_owners(request, response, end_time):
 
 def count_stored_tokens(owners, time):
     """Returns the most tokens that the checkpoints of these attempts can hold at that time."""
-    return max(owner.starting_after + 1 + UNREAD_TOKEN_COUNT * (owner.ending == "closed")
+    return max(owner.starting_after + 1
+               + UNREAD_TOKEN_COUNT * (owner.ending in ("closed", "timeout"))
                + sum(token.time <= time or owner.is_paused for token in owner.tokens)
                for owner in owners)
 
