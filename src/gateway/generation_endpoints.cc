@@ -175,6 +175,7 @@ bool GenerationEndpoints::CheckLimits(const HttpCall& call, int stream_count) {
   const QuotaState state =
       context_.quotas.GetState(call.tenant.id, stream_count, Clock::now());
   if (state.excess != QuotaState::Excess::kNone) {
+    context_.quotas.RecordRefusal(call.tenant.id, Clock::now());
     Refuse(call,
            MakeQuotaRefusal(call.tenant, state, context_.config.layer_count));
     return false;

@@ -155,6 +155,19 @@ TEST_F(GenerationEndpointsTest, WaitsForPeersBeyondItsShareOfTheQuota) {
   EXPECT_EQ(WaitForEnd(refused).response().status, 429);
 }
 
+TEST_F(GenerationEndpointsTest, MarksRequestsOfFloodingTenant) {
+  SetQuota(1, kUnlimited);
+  FakeExchange& running = StartStream(2);
+  for (int index = 0; index < 100; ++index) StartStream(2);
+  WaitForEnd(running);
+
+  WaitForEnd(StartStream(2));
+
+  ASSERT_EQ(orchestrator_->starts.size(), 2);
+  EXPECT_FALSE(orchestrator_->starts[0].is_tenant_flooding());
+  EXPECT_TRUE(orchestrator_->starts[1].is_tenant_flooding());
+}
+
 TEST_F(GenerationEndpointsTest, ChargesQuotaOnlyForWorkThatWasDone) {
   orchestrator_->SetTokenLimit(4);
   orchestrator_->cached_token_count = 2;

@@ -84,15 +84,18 @@ void TokenSource::Continue() {
 }
 
 void TokenSource::StartGeneration(bool is_recovery) {
-  generation_.emplace(context_.orchestrators, context_.generation_options,
-                      Generation::Task{.request_id = content_.header.id,
-                                       .tenant_id = tenant_id_,
-                                       .tenant_weight = tenant_weight_,
-                                       .request = &content_.generation,
-                                       .known_tokens = tokens_,
-                                       .is_recovery = is_recovery,
-                                       .client_token_count = start_position_},
-                      static_cast<Generation::Observer&>(*this));
+  generation_.emplace(
+      context_.orchestrators, context_.generation_options,
+      Generation::Task{.request_id = content_.header.id,
+                       .tenant_id = tenant_id_,
+                       .tenant_weight = tenant_weight_,
+                       .request = &content_.generation,
+                       .known_tokens = tokens_,
+                       .is_recovery = is_recovery,
+                       .client_token_count = start_position_,
+                       .is_tenant_flooding = context_.quotas.IsFlooding(
+                           tenant_id_, Clock::now())},
+      static_cast<Generation::Observer&>(*this));
 }
 
 void TokenSource::Release() {

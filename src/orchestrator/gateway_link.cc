@@ -130,7 +130,8 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
                           .has_alternative = start.has_alternative(),
                           .stall_time = FromSeconds(start.stall_seconds()),
                           .can_wait = start.can_wait(),
-                          .unpaced_token_count = start.unpaced_token_count()};
+                          .unpaced_token_count = start.unpaced_token_count(),
+                          .is_tenant_flooding = start.is_tenant_flooding()};
   RETURN_IF_ERROR(ValidateRequest(request, dependencies_.config));
   detached_sessions.Evict(request.GetMaxPositionCount(), Clock::now());
   return Session::Start(dependencies_.scheduler, dependencies_.tokenizer,

@@ -68,8 +68,11 @@ absl::StatusOr<std::shared_ptr<Sequence>> Scheduler::StartSequence(
   // The last prompt token is always computed, to get its logits.
   PrefixCache::Match match = kv_cache_.prefix_cache().FindPrefix(
       request.tenant, prompt.first(prompt.size() - 1), now);
+  // A flooding tenant's deadline follows that of the longest prompt.
   const int extra_token_count =
-      std::max<int>(0, prompt.size() - kPromptTokensWithinLimit);
+      request.is_tenant_flooding
+          ? decoder_.config().context_length
+          : std::max<int>(0, prompt.size() - kPromptTokensWithinLimit);
   const TimePoint deadline =
       now + (request.is_recovery
                  ? std::min(kRecoveryDeadline, options_.first_token_limit) -

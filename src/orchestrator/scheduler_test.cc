@@ -57,6 +57,7 @@ class SchedulerTest : public testing::Test {
         .is_recovery = !known.empty(),
         .stall_time = stall_time_,
         .can_wait = can_wait_,
+        .is_tenant_flooding = is_tenant_flooding_,
         .on_token =
             [&stream](int position, const SampledToken& token) {
               EXPECT_EQ(position, stream.tokens.size());
@@ -126,6 +127,7 @@ class SchedulerTest : public testing::Test {
   Duration first_token_limit_ = 1000h;
   Duration stall_time_{};  // Of the next streams.
   bool can_wait_ = false;
+  bool is_tenant_flooding_ = false;
   std::mt19937 random_{1};
   boost::asio::io_context event_loop_;
   const ReferenceModel model_ = *ReferenceModel::Load(GetTinyModelDirectory());
@@ -277,6 +279,20 @@ TEST_F(SchedulerTest, ReplayPrecedesLaterRequest) {
   RunUntil([&] { return later->sequence->scheduled_count > 0; });
 
   EXPECT_GT(replay->sequence->scheduled_count, 500);
+}
+
+TEST_F(SchedulerTest, LongPromptPrecedesLaterRequestOfFloodingTenant) {
+  first_token_limit_ = 1h;
+  CreateScheduler(1, 1);
+  ASSERT_OK_AND_ASSIGN(const Stream* long_prompt,
+                       StartStream(MakeRequest(3000, 2)));
+  ASSERT_LT(long_prompt->sequence->scheduled_count, 3000);
+  is_tenant_flooding_ = true;
+  ASSERT_OK_AND_ASSIGN(const Stream* later, StartStream(MakeRequest(500, 2)));
+
+  RunUntil([&] { return later->sequence->scheduled_count > 0; });
+
+  EXPECT_GE(long_prompt->sequence->scheduled_count, 3000);
 }
 
 TEST_F(SchedulerTest, BoundsReplayQueueAndServesLongestStallFirst) {

@@ -28,6 +28,7 @@ struct SequenceRequest {
   Duration stall_time{};
   bool can_wait = false;
   int unpaced_token_count = 0;
+  bool is_tenant_flooding = false;
   // Receives each new token and returns whether to generate another.
   std::function<bool(int output_position, const SampledToken&)> on_token;
   std::function<void(const absl::Status&)> on_failure;

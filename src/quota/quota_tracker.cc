@@ -10,6 +10,12 @@ namespace {
 constexpr double kMaxBalance = 1e18;
 constexpr double kMaxRefillSeconds = 1e6;
 
+// More refusals than a client with retries and backoff causes.
+constexpr int kFloodRefusalsPerAdmission = 10;
+constexpr int kMinFloodScore = 50;
+constexpr int kMaxFloodScore = 100;
+constexpr Duration kFloodTimeout = std::chrono::seconds(5);
+
 }  // namespace
 
 void QuotaTracker::SetLimits(int64_t tenant_id, const QuotaLimits& limits,
@@ -76,6 +82,10 @@ void QuotaTracker::AddUsage(int64_t tenant_id, int stream_delta,
   Account& account = accounts_[tenant_id];
   account.local_stream_count += stream_delta;
   account.unreported_call_count += expert_call_delta;
+  if (stream_delta > 0) {
+    account.flood_score =
+        std::max(0, account.flood_score - kFloodRefusalsPerAdmission);
+  }
   account.unsynced_streams.Add(stream_delta);
   account.unsynced_calls.Add(expert_call_delta);
   Charge(account, expert_call_delta, now);
@@ -84,6 +94,19 @@ void QuotaTracker::AddUsage(int64_t tenant_id, int stream_delta,
       (account.limits.max_streams || account.limits.expert_calls_per_second)) {
     on_urgent_report_();
   }
+}
+
+void QuotaTracker::RecordRefusal(int64_t tenant_id, TimePoint now) {
+  Account& account = accounts_[tenant_id];
+  if (now - account.refusal_time > kFloodTimeout) account.flood_score = 0;
+  account.flood_score = std::min(account.flood_score + 1, kMaxFloodScore);
+  account.refusal_time = now;
+}
+
+bool QuotaTracker::IsFlooding(int64_t tenant_id, TimePoint now) {
+  const Account& account = accounts_[tenant_id];
+  return account.flood_score >= kMinFloodScore &&
+         now - account.refusal_time <= kFloodTimeout;
 }
 
 std::vector<QuotaReport> QuotaTracker::TakeReports() {

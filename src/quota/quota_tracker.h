@@ -87,6 +87,12 @@ class QuotaTracker {
   void AddUsage(int64_t tenant_id, int stream_delta, int64_t expert_call_delta,
                 TimePoint now);
 
+  // Records that this gateway refused a request for exceeding the quota.
+  void RecordRefusal(int64_t tenant_id, TimePoint now);
+  // Returns true if this gateway has recently refused over ten times as many of
+  // the tenant's requests as it has admitted.
+  bool IsFlooding(int64_t tenant_id, TimePoint now);
+
   // Returns the tenants whose use has changed since the last call.
   std::vector<QuotaReport> TakeReports();
   // Returns all non-zero stream counts, for a peer that has just connected.
@@ -126,6 +132,9 @@ class QuotaTracker {
     int64_t unreported_call_count = 0;
     UnsyncedUse unsynced_streams;
     UnsyncedUse unsynced_calls;
+    // Refusals raise it and admissions lower it.
+    int flood_score = 0;
+    TimePoint refusal_time;
   };
 
   void Charge(Account& account, int64_t call_count, TimePoint now) const;

@@ -81,6 +81,25 @@ TEST(QuotaTrackerTest, ReplicasShareOneRate) {
   EXPECT_NEAR(admitted_call_count, kRate * (kSeconds + 2), kRate);
 }
 
+TEST(QuotaTrackerTest, DistinguishesFloodFromRetries) {
+  QuotaTracker tracker(seconds(2));
+  const auto offer_requests = [&](int refusals_per_admission) {
+    for (int index = 0; index < 100; ++index) {
+      for (int count = 0; count < refusals_per_admission; ++count) {
+        tracker.RecordRefusal(kTenant, kStart);
+      }
+      tracker.AddUsage(kTenant, 1, 0, kStart);
+    }
+  };
+
+  offer_requests(20);
+  EXPECT_TRUE(tracker.IsFlooding(kTenant, kStart));
+  EXPECT_FALSE(tracker.IsFlooding(kTenant + 1, kStart));
+  EXPECT_FALSE(tracker.IsFlooding(kTenant, kStart + seconds(6)));
+  offer_requests(5);
+  EXPECT_FALSE(tracker.IsFlooding(kTenant, kStart));
+}
+
 TEST(QuotaReservationTest, ChargesOnlyUsedCallsAfterRelease) {
   QuotaTracker tracker(seconds(2));
   {

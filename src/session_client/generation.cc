@@ -82,6 +82,7 @@ void Generation::StartSession() {
                               pool_.HasAvailableLink(tried_addresses_));
   command.set_stall_seconds(ToSeconds(stall_time));
   command.set_can_wait(can_wait);
+  command.set_is_tenant_flooding(task_.is_tenant_flooding);
   command.set_unpaced_token_count(
       std::max(0, task_.client_token_count - kPacedCatchUpTokenCount));
   can_publish_ = !task_.is_recovery;

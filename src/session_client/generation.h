@@ -49,6 +49,7 @@ class Generation : private SessionObserver {
     bool is_recovery = false;
     // The client already has this many tokens, which may exceed the known ones.
     int client_token_count = 0;
+    bool is_tenant_flooding = false;  // As in wire::StartSession.
   };
 
   // `pool`, `options` and `observer` must outlive the generation.
