@@ -63,8 +63,9 @@ core, but the loop's state would move between cores at 370 ns per line.
 A decode cohort costs 1.95 ms of CPU per layer for reading the experts, which is one core at 20
 passes/s. The cohort count now follows the sum of a pass's parallel and serial time. A fixed formula
 had a trap: on a busy host, one cohort reached the gap limit below the size at which it would split,
-and admission then kept it there. So one more cohort is added while decoding is near the limit and
-prefill is not waiting.
+and admission then kept it there. So a single cohort is also split while decoding is near the limit and
+prefill is not waiting. A third cohort shortened a layer by 7% on 28 cores, for 9% more CPU time, so that
+rule adds none.
 
 ## Sharing cores with other programs
 

@@ -13,8 +13,11 @@ namespace {
 
 constexpr int kPrefetchRowCount = 16;
 
+// std::popcount is a library call in a build for every x86-64 CPU.
 bool IsWholeRow(const RowRequest& request) {
-  return std::popcount(request.experts) == kExpertsPerToken;
+  ExpertMask experts = request.experts;
+  for (int slot = 1; slot < kExpertsPerToken; ++slot) experts &= experts - 1;
+  return experts != 0;
 }
 
 }  // namespace

@@ -36,10 +36,11 @@ CoreLayout PlanCoreLayout(const CoreSet& cores, int orchestrator_count,
   const int process_count = orchestrator_count + expert_host_count;
   const bool has_event_loop_cores =
       cores.size() >= kMinCoresPerEventLoopCore * process_count;
+  // The last ones, because the first take most interrupts.
   const auto event_loop_cores =
-      std::span(core_list).first(has_event_loop_cores ? process_count : 0);
+      std::span(core_list).last(has_event_loop_cores ? process_count : 0);
   const auto compute_cores =
-      std::span(core_list).subspan(event_loop_cores.size());
+      std::span(core_list).first(core_list.size() - event_loop_cores.size());
   const int split_index = has_event_loop_cores ? orchestrator_count : 0;
   return {DivideCores(compute_cores, event_loop_cores.first(split_index),
                       orchestrator_count),

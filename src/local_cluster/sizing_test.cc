@@ -10,9 +10,9 @@ using ::testing::ElementsAre;
 TEST(SizingTest, GivesEachEventLoopACoreOfItsOwn) {
   const CoreLayout layout = PlanCoreLayout({2, 3, 4, 5, 6, 7, 8, 9}, 1, 1);
 
-  EXPECT_EQ(layout.orchestrators[0].event_loop_core, 2);
-  EXPECT_EQ(layout.expert_hosts[0].event_loop_core, 3);
-  EXPECT_THAT(layout.other_cores, ElementsAre(4, 5, 6, 7, 8, 9));
+  EXPECT_EQ(layout.orchestrators[0].event_loop_core, 8);
+  EXPECT_EQ(layout.expert_hosts[0].event_loop_core, 9);
+  EXPECT_THAT(layout.other_cores, ElementsAre(2, 3, 4, 5, 6, 7));
   EXPECT_EQ(layout.orchestrators[0].cores, layout.other_cores);
   EXPECT_EQ(layout.expert_hosts[0].cores, layout.other_cores);
 }

@@ -5,6 +5,8 @@
 #include <iterator>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace moeserve {
 namespace {
 
@@ -164,6 +166,12 @@ void LayerPipeline::ForwardCompleteSegments(
   const auto first_row = cohort->is_row_complete.begin();
   SegmentList& ready = layers_[step.layer() + 1].ready_segments;
   ready.reserve(ready.size() + step.segments().size());
+  // Other cores have read the segments, so each store below would miss.
+  for (const auto& segment : step.segments()) {
+    if (segment)
+      PrefetchForWriting(&segment->batch, sizeof segment->batch +
+                                              sizeof segment->batch_row_index);
+  }
   bool has_pending_segment = false;
   for (int index = 0; index < step.segments().size(); ++index) {
     std::unique_ptr<Segment>& segment = step.segments()[index];

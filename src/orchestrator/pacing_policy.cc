@@ -51,10 +51,10 @@ constexpr double kRemoteDecodeFactor = 5;
 // the waits behind prefill messages.
 constexpr double kSerialRowSeconds = 2.2e-6;
 // If decoding nears the gap limit while prefill keeps up, cores are idle during
-// that serial work, and one more cohort uses them. Smaller cohorts have little
+// that serial work, and a second cohort uses them. Smaller cohorts have little
 // serial work, and a split would only add a read of all experts.
 constexpr int kMinSplitRowCount = 256;
-constexpr auto kExtraCohortTime = std::chrono::seconds(5);
+constexpr auto kSplitTime = std::chrono::seconds(5);
 constexpr int kMaxLocalDecodeCohortCount = 3;
 constexpr int kMaxRemoteDecodeCohortCount = 12;
 constexpr int kTypicalPosition = 1000;
@@ -103,7 +103,7 @@ void PacingPolicy::Update(Duration round_trip_time, double prefill_cost,
       std::min(1.0, elapsed_seconds / kPrefillTimeConstantSeconds);
   if (IsNearGapLimit() &&
       smoothed_prefill_cost_ < GetWindow(Priority::kBackground)) {
-    extra_cohort_end_time_ = now + kExtraCohortTime;
+    split_end_time_ = now + kSplitTime;
   }
 }
 
@@ -189,10 +189,10 @@ int PacingPolicy::GetDecodeCohortCount(double decode_cost,
   }
   const double pass_seconds = kLocalDecodeFactor * compute_seconds +
                               layer_count_ * row_count * kSerialRowSeconds;
-  const int count = std::max(1.0, std::ceil(pass_seconds / available_seconds));
-  const bool has_extra_cohort = update_time_ < extra_cohort_end_time_ &&
-                                row_count >= count * kMinSplitRowCount;
-  return std::min(count + has_extra_cohort, kMaxLocalDecodeCohortCount);
+  const bool needs_split =
+      update_time_ < split_end_time_ && row_count >= kMinSplitRowCount;
+  return std::clamp<double>(std::ceil(pass_seconds / available_seconds),
+                            needs_split ? 2 : 1, kMaxLocalDecodeCohortCount);
 }
 
 int PacingPolicy::GetPrefillCohortCount() const {

@@ -65,7 +65,7 @@ class PacingPolicy {
   double prefill_cost_ = 0;
   double smoothed_prefill_cost_ = 0;
   TimePoint update_time_;
-  TimePoint extra_cohort_end_time_;
+  TimePoint split_end_time_;  // Of a split that slow passes caused.
   ByPriority<CostWindow> windows_;
 };
 
