@@ -14,9 +14,9 @@ namespace {
 constexpr Duration kPlanInterval = std::chrono::seconds(1);
 // A new leader observes the load for this long before it optimizes.
 constexpr Duration kObservationTime = std::chrono::seconds(10);
-// Loads take cores from calls, so a host looks slow for this long after them.
-// Moving its layers would start more loads.
-constexpr Duration kLoadDisturbanceTime = std::chrono::seconds(5);
+// Loads take cores from calls and leave a backlog, which stay in the hosts'
+// smoothed rates for this long. Moving layers then would start more loads.
+constexpr Duration kLoadDisturbanceTime = std::chrono::seconds(15);
 // The time for orchestrators to report that they reach an unreachable host.
 constexpr Duration kConfirmationTime = std::chrono::milliseconds(750);
 
