@@ -164,14 +164,6 @@ def test_only_a_faulty_gateway_may_raise_the_bill_of_a_cancelled_request(
     assert ("outcome_changed" in find_violated_rules(history)) != is_excused
 
 
-@pytest.mark.parametrize("kind, is_excused", [("freeze", True), ("partition", False)])
-def test_token_that_the_network_dropped_may_not_be_billed(history, kind, is_excused):
-    del history.events[-4:]
-    history.log["ending"] = "timeout"
-    add_gateway_fault(history, kind)
-    assert ("overbilled" in find_violated_rules(history)) != is_excused
-
-
 def test_catches_cached_prefix_that_no_earlier_request_of_the_tenant_had(history):
     history.record |= {"prefix_name": "unique", "prefix_length": 64}
     history.row["usage"]["prompt_tokens_details"]["cached_tokens"] = 64

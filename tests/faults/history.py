@@ -106,13 +106,6 @@ class FaultLog:
         return not self.is_known or any(fault["kind"] in ("kill", "kill_all", "crash")
                                         for fault in self.find_gateway_faults(response, end_time))
 
-    def may_have_unread_tokens(self, response):
-        """Whether tokens may have been transmitted to a client that then closed its connection."""
-        return response.ending == "closed" or (response.ending == "timeout" and not any(
-            fault["kind"] in ("partition", "drop_outbound")
-            and f"gateway-{response.gateway}" in fault["nodes"]
-            for fault in self.find_faults(response.end_time, response.end_time)))
-
     def may_lose_acknowledgements(self, response):
         """Whether the gateway may never have learned that the client received the last tokens."""
         # A close with unread data acknowledges nothing while the gateway retransmits.

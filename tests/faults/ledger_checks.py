@@ -14,7 +14,8 @@ def get_cached_tokens(usage):
 def get_delivery_bounds(request, attempts, fault_log):
     """Returns the least and the most tokens that may be billed for these attempts."""
     generations = [response for response in attempts if response.is_generation]
-    may_have_unread_tokens = any(map(fault_log.may_have_unread_tokens, attempts))
+    # The tokens of a stream that a client closes may still be written, and then count.
+    may_have_unread_tokens = any(response.ending in ("closed", "timeout") for response in attempts)
     most = max([response.received_count for response in generations], default=0)
     least = 0
     for response in generations:

@@ -1,0 +1,43 @@
+"""The bill of a client that closes its connection during a partition."""
+
+import contextlib
+import os
+import subprocess
+
+import pytest
+
+from faults import network
+from harness.deployment import CLIENT_ADDRESS
+from harness.load import LONG_BODY, wait_for_record
+from harness.namespaces import enter_private_network
+from harness.program import wait_until
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and nftables need root")
+
+# A token takes at least 96 ms, so the stream outlasts the test.
+SLOW_CALL_FLAGS = ["--fault-delay-fraction=1", "--fault-delay=0.004"]
+
+
+def get_gateway_socket_state(client_port):
+    return subprocess.check_output(
+        ["ss", "--tcp", "--info", "dport", f":{client_port}"], text=True)
+
+
+def test_tokens_that_are_being_retransmitted_are_not_billed(start_cluster):
+    with enter_private_network(CLIENT_ADDRESS):
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        client = start_cluster(expert_host_flag=SLOW_CALL_FLAGS).make_client()
+        stream = client.open_stream(LONG_BODY).read_tokens(5)
+        port = stream.connection.sock.getsockname()[1]
+        network.add_table("partition", "input",
+                          [f"tcp sport {port} drop", f"tcp dport {port} drop"])
+        wait_until(lambda: "backoff" in get_gateway_socket_state(port), "a retransmission")
+        stream.connection.sock.settimeout(0.1)
+        with contextlib.suppress(TimeoutError):
+            stream.read_to_end()
+        stream.close()
+
+        network.run_nft("flush", "ruleset")
+
+        record = wait_for_record(client, stream.request_id, "failed")
+        assert record["usage"]["completion_tokens"] <= len(stream.positions)
