@@ -37,13 +37,8 @@ endforeach()
 
 # Highway includes each kernel's file once per instruction set.
 set_target_properties(kernels PROPERTIES UNITY_BUILD OFF)
-# Fully instrumented, one unrolled kernel takes over 10 minutes to compile. The
-# kernels keep their bounds checks, except for fuzzers, which never call them.
-if(MOESERVE_BUILD_FUZZERS)
-  target_compile_options(kernels PRIVATE -fno-sanitize=all)
-elseif(MOESERVE_SANITIZER MATCHES address)
-  target_compile_options(kernels PRIVATE -fno-sanitize=undefined
-                         -fno-sanitize-address-use-after-scope)
+if(MOESERVE_SANITIZER)
+  include(cmake/Sanitizers.cmake)
 endif()
 
 include(cmake/Packaging.cmake)

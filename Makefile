@@ -14,8 +14,8 @@ JOBS := $(JOBS)
 TEST_JOBS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
 # Each build ends with a few slow files, so large machines overlap the builds.
 BUILD_PHASE_FLAGS := $(shell [ $(JOBS) -lt 16 ] || \
-  echo --jobs 5 JOBS=$$(($(JOBS) / 3)))
-FUZZ_SECONDS ?= 3
+  echo --jobs 4 JOBS=$$(($(JOBS) / 3)))
+FUZZ_SECONDS ?= 10
 DATA_DIRECTORY ?= data
 UP_FLAGS ?=
 PYTEST_FLAGS ?=
@@ -24,29 +24,28 @@ PYTHON := /usr/bin/python3
 PYTEST := $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) $(PYTEST_FLAGS)
 CTEST := ctest --parallel $(JOBS) --output-on-failure --timeout 900
 NINJA := ninja -j $(JOBS)
+# The sanitizers of clang 14 cannot map their shadow memory under the address
+# randomization of recent kernels.
+NO_ASLR := setarch --addr-no-randomize
 INSTALL := tools/install_packages.sh
 
 CXX_FILES = $(shell find src -name '*.cc' -o -name '*.h')
 TYPED_PYTHON_FILES = $(shell find deploy tools examples -name '*.py')
-FUZZERS = $(basename $(notdir $(wildcard src/*/*_fuzz.cc)))
 
-# This build type has no -DNDEBUG, so assertions are checked. A unity build
-# parses the libraries' headers once per module, not once per file; it requires
-# the file-local names of a module to be distinct.
+# A unity build parses the libraries' headers once per module, not once per
+# file; it requires the file-local names of a module to be distinct.
+UNITY_FLAGS := -DCMAKE_UNITY_BUILD=ON -DCMAKE_UNITY_BUILD_BATCH_SIZE=0
+# This build type has no -DNDEBUG, so assertions are checked.
 SANITIZER_FLAGS := -DCMAKE_BUILD_TYPE=Sanitizer \
   -DCMAKE_CXX_FLAGS_SANITIZER='-O1 -g1' \
-  -DCMAKE_UNITY_BUILD=ON -DCMAKE_UNITY_BUILD_BATCH_SIZE=0
+  -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++
 CMAKE_FLAGS_build/asan := $(SANITIZER_FLAGS) \
-  -DMOESERVE_SANITIZER=address,undefined
+  -DMOESERVE_SANITIZER=address,undefined -DMOESERVE_BUILD_FUZZERS=ON
 CMAKE_FLAGS_build/tsan := $(SANITIZER_FLAGS) -DMOESERVE_SANITIZER=thread \
-  -DMOESERVE_BUILD_TESTS=OFF -DCMAKE_CXX_FLAGS=-Wno-tsan
-CMAKE_FLAGS_build/fuzz := $(CMAKE_FLAGS_build/asan) \
-  -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ \
-  -DMOESERVE_BUILD_FUZZERS=ON -DMOESERVE_BUILD_TESTS=OFF
+  -DMOESERVE_BUILD_TESTS=OFF
 
 .PHONY: build run package test test-unit test-cluster test-sanitizers fuzz \
-  lint format clean build-tests build-asan build-tsan build-fuzz \
-  generated-headers
+  lint format clean build-tests build-asan build-tsan generated-headers
 
 build: build/build.ninja packages-build
 	$(NINJA) -C build moeserve
@@ -59,8 +58,8 @@ package: packages-package build
 	cpack --config build/CPackConfig.cmake
 	rm -r build/dist/_CPack_Packages
 
-test: packages-build packages-run packages-test packages-lint packages-fuzz
-	$(MAKE) $(BUILD_PHASE_FLAGS) lint build-tests build-asan build-tsan build-fuzz
+test: packages-build packages-run packages-test packages-lint packages-sanitizers
+	$(MAKE) $(BUILD_PHASE_FLAGS) lint build-tests build-asan build-tsan
 	$(MAKE) test-unit test-cluster test-sanitizers fuzz
 
 test-unit: packages-run build-tests
@@ -69,19 +68,15 @@ test-unit: packages-run build-tests
 test-cluster: packages-run packages-test package tests/node/node_modules
 	$(PYTEST)
 
-# ThreadSanitizer cannot map its shadow memory under the address randomization
-# of recent kernels.
 test-sanitizers: packages-run packages-test build-asan build-tsan \
   tests/node/node_modules
-	$(CTEST) --test-dir build/asan
-	MOESERVE_BINARY=build/asan/moeserve $(PYTEST) -m sanitizer
-	MOESERVE_BINARY=build/tsan/moeserve \
-	  setarch --addr-no-randomize $(PYTEST) -m sanitizer
+	$(NO_ASLR) $(CTEST) --test-dir build/asan
+	MOESERVE_BINARY=build/asan/moeserve $(NO_ASLR) $(PYTEST) -m sanitizer
+	MOESERVE_BINARY=build/tsan/moeserve $(NO_ASLR) $(PYTEST) -m sanitizer
 
-fuzz: build-fuzz
-	setarch --addr-no-randomize tools/run_fuzzers.sh build/fuzz $(FUZZ_SECONDS)
+fuzz: build-asan
+	$(NO_ASLR) tools/run_fuzzers.sh build/asan $(FUZZ_SECONDS) $(JOBS)
 
-# clang-tidy checks the unity build, for the same saving.
 lint: packages-lint packages-test generated-headers
 	@clang-format --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m flake8
@@ -110,16 +105,13 @@ build-asan: generated-headers
 build-tsan: build/tsan/build.ninja packages-build
 	$(NINJA) -C build/tsan moeserve
 
-build-fuzz: build/fuzz/build.ninja packages-build
-	$(NINJA) -C build/fuzz $(FUZZERS)
-
-build/fuzz/build.ninja: | packages-fuzz
+build/asan/build.ninja build/tsan/build.ninja: Makefile | packages-sanitizers
 
 packages-%:
 	@$(INSTALL) $*
 
 %/build.ninja: | packages-build
-	cmake -S . -B $* -G Ninja $(CMAKE_FLAGS_$*)
+	cmake --fresh -S . -B $* -G Ninja $(UNITY_FLAGS) $(CMAKE_FLAGS_$*)
 
 tests/node/node_modules: tests/node/package-lock.json | packages-test
 	cd tests/node && npm ci --no-audit --no-fund

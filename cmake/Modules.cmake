@@ -40,7 +40,7 @@ function(add_module name)
   target_include_directories(${name} SYSTEM PUBLIC ${generated_directory})
   target_link_libraries(${name} PUBLIC ${ARG_DEPENDS})
 
-  if(MOESERVE_BUILD_FUZZERS)
+  if(fuzz_sources AND MOESERVE_BUILD_FUZZERS)
     target_compile_options(${name} PRIVATE -fsanitize=fuzzer-no-link)
     foreach(source ${fuzz_sources})
       get_filename_component(program ${source} NAME_WE)
@@ -50,7 +50,7 @@ function(add_module name)
       target_link_libraries(${program} PRIVATE ${name})
     endforeach()
   elseif(fuzz_sources AND MOESERVE_BUILD_TESTS)
-    # Compiled without libFuzzer, so that every build and lint run covers them.
+    # Compiled without libFuzzer, so that every build covers them.
     add_library(${name}_fuzz_objects OBJECT ${fuzz_sources})
     target_link_libraries(${name}_fuzz_objects PRIVATE ${name})
   endif()

@@ -6,10 +6,9 @@ install(RUNTIME_DEPENDENCY_SET libraries
         DESTINATION lib/moeserve COMPONENT libraries
         PRE_EXCLUDE_REGEXES "^ld-linux" "^lib(c|dl|m|pthread|resolv|rt)\\.so")
 install(SCRIPT cmake/InstallLibraryLicenses.cmake COMPONENT libraries)
-file(GLOB documents README.md)
-file(GLOB document_directories deploy docs examples)
-install(FILES ${documents} DESTINATION share/doc/moeserve COMPONENT program)
-install(DIRECTORY ${document_directories} DESTINATION share/doc/moeserve
+install(FILES CHANGELOG.md README.md DESTINATION share/doc/moeserve
+        COMPONENT program)
+install(DIRECTORY deploy docs examples DESTINATION share/doc/moeserve
         USE_SOURCE_PERMISSIONS COMPONENT program PATTERN __pycache__ EXCLUDE)
 
 # Unlike DT_RUNPATH, DT_RPATH also applies to the libraries' own dependencies.
