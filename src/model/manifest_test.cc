@@ -97,8 +97,9 @@ TEST(ManifestTest, NamesInvalidFieldAndValue) {
 
 TEST(ManifestTest, LoadsFileWithByteOrderMark) {
   const TemporaryDirectory directory;
-  ASSERT_OK(WriteFileAtomically(directory.path() / kConfigFileName,
-                                "\xef\xbb\xbf" + SerializeManifest(MakeManifest())));
+  ASSERT_OK(
+      WriteFileAtomically(directory.path() / kConfigFileName,
+                          "\xef\xbb\xbf" + SerializeManifest(MakeManifest())));
 
   ASSERT_OK_AND_ASSIGN(const auto config, LoadModelConfig(directory.path()));
 
