@@ -74,7 +74,8 @@ bool BlockCache::StartLoads(const ResidencyPolicy::LoadRequest& request,
 }
 
 void BlockCache::ReleaseBlocks(int layer, ExpertMask blocks) {
-  ReleaseMemory(layer, residency_.ReleaseExperts(layer, blocks));
+  ReleaseMemory(layer,
+                residency_.ReleaseExpertsEarly(layer, blocks, Clock::now()));
 }
 
 void BlockCache::ReleaseIdleBlocks() {

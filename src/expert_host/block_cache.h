@@ -44,7 +44,8 @@ class BlockCache {
     load_queue_.Prioritize({layer, expert});
   }
 
-  // Releases those of `blocks` that are warm and unpinned.
+  // Releases those of `blocks` that are warm, unpinned, and were loaded at
+  // least an idle timeout ago.
   void ReleaseBlocks(int layer, ExpertMask blocks);
   // Call it periodically. Also brings the metrics up to date.
   void ReleaseIdleBlocks();

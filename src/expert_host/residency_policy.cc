@@ -62,6 +62,7 @@ std::optional<ResidencyPolicy::LoadPlan> ResidencyPolicy::StartLoads(
   occupied_count_ += std::popcount(plan.loads);
   ForEachExpert(plan.loads, [&](int expert) {
     state.last_use_times[expert] = now - request.idle_time;
+    state.load_times[expert] = now;
   });
   return plan;
 }
@@ -95,6 +96,15 @@ ExpertMask ResidencyPolicy::ReleaseIdleExperts(int layer, TimePoint now) {
     }
   });
   return ReleaseExperts(layer, idle_experts);
+}
+
+ExpertMask ResidencyPolicy::ReleaseExpertsEarly(int layer, ExpertMask experts,
+                                                TimePoint now) {
+  ForEachExpert(experts & layers_[layer].warm, [&](int expert) {
+    if (now - layers_[layer].load_times[expert] < options_.idle_timeout)
+      experts &= ~MakeExpertMask(expert);
+  });
+  return ReleaseExperts(layer, experts);
 }
 
 // Tokens visit the layers in a cycle, so the most recently used block is the

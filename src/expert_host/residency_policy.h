@@ -59,9 +59,12 @@ class ResidencyPolicy {
   std::optional<LoadPlan> StartLoads(const LoadRequest& request, TimePoint now);
   void FinishLoad(int layer, int expert, bool is_valid, TimePoint now);
 
-  // Both mark warm, unpinned experts as absent and return them.
+  // All three mark warm, unpinned experts as absent and return them.
   ExpertMask ReleaseExperts(int layer, ExpertMask experts);
   ExpertMask ReleaseIdleExperts(int layer, TimePoint now);
+  // Keeps those whose load started within the idle timeout, so that none is
+  // loaded twice within it.
+  ExpertMask ReleaseExpertsEarly(int layer, ExpertMask experts, TimePoint now);
 
  private:
   struct Layer {
@@ -72,6 +75,7 @@ class ResidencyPolicy {
     TimePoint failure_time;
     std::array<int, kMaxExpertCount> pin_counts{};
     std::array<TimePoint, kMaxExpertCount> last_use_times{};
+    std::array<TimePoint, kMaxExpertCount> load_times{};
   };
 
   std::vector<LayerExperts> ListEvictableBlocks(const LoadRequest& request,

@@ -96,5 +96,21 @@ TEST_F(ResidencyPolicyTest, RetriesFailedExpertAfterTimeout) {
   EXPECT_EQ(policy_.StartLoads({0, 1, 1}, later)->loads, 1);
 }
 
+TEST(EarlyReleaseTest, KeepsExpertsForAnIdleTimeoutAfterTheirLoad) {
+  ResidencyPolicy policy({.layer_count = 1,
+                          .expert_count = 2,
+                          .capacity = 2,
+                          .idle_timeout = 60s});
+  for (const int expert : {0, 1}) {
+    const TimePoint load_time(expert * 10s);
+    policy.StartLoads({.blocks = ExpertMask{1} << expert}, load_time);
+    policy.FinishLoad(0, expert, /*is_valid=*/true, load_time);
+  }
+
+  EXPECT_EQ(policy.ReleaseExpertsEarly(0, 0x3, TimePoint(59s)), 0);
+  EXPECT_EQ(policy.ReleaseExpertsEarly(0, 0x3, TimePoint(60s)), 0x1);
+  EXPECT_EQ(policy.GetWarmExperts(0), 0x2);
+}
+
 }  // namespace
 }  // namespace moeserve

@@ -215,6 +215,7 @@ TEST(ScalingTest, OfficeDayNeedsAtMostSixtyPercentOfTwoCopies) {
   ClusterSimulator simulator(options);
 
   EXPECT_LE(RunOfficeDay(simulator, 400), 0.6 * 2);
+  EXPECT_EQ(simulator.CountRepeatedLoads(), 0);
 }
 
 }  // namespace

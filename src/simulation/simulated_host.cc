@@ -52,7 +52,10 @@ void SimulatedHost::ApplyDirective(const wire::HostDirective& directive,
   }
   for (const wire::BlockSet& set : directive.release()) {
     for (const Block& block : blocks_[set.layer()]) {
-      if ((block.experts & set.experts()) != 0) Release(block);
+      if ((block.experts & set.experts()) != 0 &&
+          block.load_time <= now - options_.idle_timeout) {
+        Release(block);
+      }
     }
   }
 }
