@@ -197,6 +197,7 @@ Every run with time bounds, in order. Seeds 11 to 15 had three client processes.
 | 13 | 49e20b4 | VM, 350 | 60 | 57,793 | 0 |
 | 14 | 30cc56a | VM, 350 | 88 | 82,056 | 8 `gap (expert-host)`, of 0.50 to 0.55 s |
 | 15 | 30cc56a | VM, 350 | 88 | 91,349 | 678 `gap (expert-host)` of up to 0.73 s; 1 `end after cancel` of 1.06 s |
+| 22 | f457e89 | VM, 350 | 205 | 172,975 | 6 `gap (expert-host)` of up to 1.46 s |
 
 **Seed 11.** All expert hosts had been down for 14 s, and the refused clients returned at about 900
 requests/s, above the capacity, when another host was killed. First tokens took up to 1.6 s. P4 lets
@@ -214,3 +215,31 @@ every 0.2 s, and then returned at once. Of the 679, 670 belong to one client pro
 worst second was 0.53 s while another's was 0.21 s, against the same gateways. The other nine are in a
 second with the same signs of a saturated client, but that is not proven. A backoff in the
 clients would soften the workload, so later runs have more client processes instead.
+
+**Seed 22.** With five client processes, none stalled for more than 0.19 s. All six gaps are the replay of a
+resume, one position after the allowance: the checkpoint held one token more than the client had read
+before it timed out behind a partition. Of 43 such clients that never returned, 11 were billed one token
+more than they read, and a paused one eight. That looked like overbilling, and got a rule.
+
+| Guess | Test | Result |
+|---|---|---|
+| A reset credits tokens that are being retransmitted | Drop both directions, close, heal; 13 timings. Also a harness run with one long partition (seed 16, no time bounds) | Never billed |
+| The late FIN acknowledges some data, which clears the retransmission state | Drop the acknowledgements first; 18 timings | Never overbilled; one or two tokens too few if the reset precedes the FIN |
+| Nothing is in flight. After the partition, a new token is written to the closed socket before its lost FIN is sent again | Freeze the orchestrator first | One token too many, in 12 of 12 |
+
+The gateway cannot tell that reset from a close with unread data, and the design promises only
+read ≤ billed ≤ written after a disconnect. So the new rule was wrong and is removed, and the replay
+allowance now covers unread tokens after a timeout, as it did after a close. This change to the gap
+rule had no second reviewer. The eight tokens were not reproduced. Not crediting the last token after
+a reset would remove the common case, since a reset means that something was not read; it was not tried.
+
+Two attempts to run on the 32-core machine never became healthy, because the harness removed `--cores`
+and left the new `--event-loop-core`. It now starts `up` without pinning.
+
+### `standard` and the loss of an orchestrator
+
+The harness's prompts are short, so its replays are cheap. Four runs of `peak` (commit f457e89; capacity
+searched on 30cc56a) are in the guarantees. Their misses were 10, 10, 14 and 15 long gaps, 4, 0, 4 and 7 late
+first tokens, and 2, 3, 0 and 5 refusals. In the last, the orchestrator held 22 sessions, so the long gaps
+fit its own streams, but the refusals show that new requests do notice. Another load ran on the VM during
+the last 30 s of that run, after its measured arrivals.
