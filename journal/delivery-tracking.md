@@ -46,6 +46,13 @@ had read were then missing from the bill. 40 clients that read 1 to 5 tokens and
 Bytes that a closed receive window kept in our kernel are still not billed. The cost is that a token
 which crosses the RST on the wire is billed; it was written, so read <= billed <= written holds.
 
+The fault harness later found that rule too wide. A client closed during a partition, so its FIN was
+lost. The first token after the partition reached a closed socket, which answered with RST, and was
+billed. The first guess was that a reset clears the kernel's retransmission counter. A probe showed
+that it does not: the stream had stalled too, so nothing was ever retransmitted. The transmitted offset
+now counts only if the client's last acknowledgement came less than 400 ms before the last transmission.
+Comparing with the present time instead would underbill whenever the gateway was frozen.
+
 ## Clients that stop reading
 
 `TCP_NOTSENT_LOWAT` bounds kernel memory without limiting the bytes in flight. Tokens then wait as
