@@ -26,8 +26,7 @@ double MeasureRate(std::chrono::milliseconds duration,
   const auto start_time = Clock::now();
   for (int64_t count = 1;; ++count) {
     step();
-    const std::chrono::duration<double> elapsed =
-        Clock::now() - start_time;
+    const std::chrono::duration<double> elapsed = Clock::now() - start_time;
     if (elapsed >= duration) return count / elapsed.count();
   }
 }
