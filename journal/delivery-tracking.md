@@ -46,12 +46,12 @@ had read were then missing from the bill. 40 clients that read 1 to 5 tokens and
 Bytes that a closed receive window kept in our kernel are still not billed. The cost is that a token
 which crosses the RST on the wire is billed; it was written, so read <= billed <= written holds.
 
-The fault harness later found that rule too wide. A client closed during a partition, so its FIN was
-lost. The first token after the partition reached a closed socket, which answered with RST, and was
-billed. The first guess was that a reset clears the kernel's retransmission counter. A probe showed
-that it does not: the stream had stalled too, so nothing was ever retransmitted. The transmitted offset
-now counts only if the client's last acknowledgement came less than 400 ms before the last transmission.
-Comparing with the present time instead would underbill whenever the gateway was frozen.
+The same holds if a client's FIN is lost in a partition: the first token after it reaches a closed
+socket, provokes an RST, and is billed (2 requests in one fault run). Commit cab4316 credited bytes only
+if the client's last acknowledgement came within 400 ms of the last transmission, and that run then had
+none. But a slow response on a reused connection looks the same, and what its client had read went
+unbilled in 6 of 6 trials. That breaks read <= billed, whereas the extra token is within billed <=
+written, so the commit was reverted.
 
 ## Clients that stop reading
 

@@ -105,18 +105,12 @@ size_t ClientSocket::SendToKernel(std::string_view data) {
 
 // A client that closes with unread data sends RST instead of FIN. The kernel
 // ignores the acknowledgement number of an RST, so bytes that the client has
-// read can still look unacknowledged. The transmitted bytes are the ones that
-// had arrived, unless they were retransmitted or followed a silence of the
-// client: the RST may then be the answer of a socket that was already closed.
-// See journal/delivery-tracking.md.
+// read can still look unacknowledged. Unless segments were being retransmitted,
+// the transmitted bytes are the ones that had arrived. See
+// journal/delivery-tracking.md.
 void ClientSocket::RecordError(int error_number) {
-  if (error_number != ECONNRESET) return;
-  const tcp_info info = GetTcpInfo(socket_.native_handle());
-  // Both times are ages, so their difference does not depend on when this runs.
-  const bool was_acknowledging =
-      info.tcpi_last_ack_recv <
-      info.tcpi_last_data_sent + kAcknowledgementTimeoutMs;
-  if (info.tcpi_retransmits == 0 && was_acknowledging) {
+  if (error_number == ECONNRESET &&
+      GetTcpInfo(socket_.native_handle()).tcpi_retransmits == 0) {
     delivered_offset_ =
         std::max(delivered_offset_, GetOffsetBeforeQueue(SIOCOUTQNSD));
   }

@@ -1,6 +1,5 @@
 #include "http/http_server.h"
 
-#include <linux/filter.h>
 #include <netinet/tcp.h>
 
 #include <boost/asio/write.hpp>
@@ -180,6 +179,8 @@ TEST_F(HttpServerTest, CountsBytesReadBeforeResetAsDelivered) {
   Read(client, "first");
   boost::asio::write(client, boost::asio::buffer(std::string(kRequest)));
   const auto exchange = TakeExchange();
+  // A slow response: the age of the last acknowledgement must not matter.
+  event_loop_.run_for(std::chrono::milliseconds(500));
   exchange->StartStream({});
   const uint64_t read_offset = exchange->WriteStream("read", false);
   const uint64_t written_offset = exchange->WriteStream("unread", false);
@@ -196,32 +197,6 @@ TEST_F(HttpServerTest, CountsBytesReadBeforeResetAsDelivered) {
   EXPECT_LE(exchange->GetDeliveredOffset(), written_offset + 2);  // CRLF.
   EXPECT_GT(exchange->WriteStream("late", false),
             exchange->GetDeliveredOffset());
-}
-
-TEST_F(HttpServerTest, DoesNotCountBytesSentToASilentClientThatResets) {
-  StartServer();
-  tcp::socket client = Connect(kRequest);
-  const auto exchange = TakeExchange();
-  exchange->StartStream({});
-  const uint64_t read_offset = exchange->WriteStream("read", false);
-  Read(client, "read\r\n");
-  ASSERT_TRUE(RunUntil(event_loop_, [&] {
-    return exchange->GetDeliveredOffset() >= read_offset;
-  }));
-  sock_filter drop_packet = BPF_STMT(BPF_RET | BPF_K, 0);
-  const sock_fprog program{.len = 1, .filter = &drop_packet};
-  ASSERT_EQ(setsockopt(client.native_handle(), SOL_SOCKET, SO_ATTACH_FILTER,
-                       &program, sizeof program),
-            0);
-  // The age of the last acknowledgement is on the kernel's clock.
-  event_loop_.run_for(std::chrono::milliseconds(500));
-  const uint64_t lost_offset = exchange->WriteStream("lost", false);
-
-  client.set_option(tcp::socket::linger(true, 0));
-  client.close();
-
-  ASSERT_TRUE(RunUntil(event_loop_, [this] { return is_disconnected_; }));
-  EXPECT_LT(exchange->GetDeliveredOffset(), lost_offset);
 }
 
 TEST_F(HttpServerTest, CountsBytesInFlightAtHalfCloseAsDelivered) {
