@@ -74,7 +74,8 @@ but the rows that a load holds up then queue at the next hosts, and those calls 
 counted as stalls, which add spares. After a wait of T over 100 ms, a dispatcher now hedges nothing
 and counts no stall for 3 T. That left 16 hedges, and a third copy of one block: hosts that were
 loading looked slow (speeds of 0.79 to 1.20), and the controller moved a layer. With speed measurement
-paused during loads, the next run had two copies, no hedge during the loads, and one after them.
+paused during loads and for 5 s after them, no run had a hedge during the loads, but three of five
+still had a third copy, since the backlog outlasted the pause. The pause is now 15 s.
 
 Every request passes through every layer, so requests cannot show whether calls to warm blocks
 suffer. The scenario now also joins the cluster with dispatchers of its own, which replaced the

@@ -38,3 +38,7 @@ In the host, the rule would also apply under load. Traffic that is on for 30 s a
 lose every block just as it returns. The controller already knows whether the cluster is under load
 and how fast hosts load, and it already released moved copies by exactly this rule, so early release
 only treats listed replicas like unlisted ones. Without a controller the 60 s timeout still holds.
+
+At first only the controller checked the time of a block's load. It cannot see a release and a reload
+between two heartbeats, so it released such a block again, and a simulated day had 18 to 25 repeated
+loads. Hosts now check it themselves, and the same days have none.

@@ -29,9 +29,21 @@ With one cohort in flight, splitting gained 21 to 63%. With the default it gaine
 striping gained little, probably because the cohorts already keep several hosts busy and all hosts of
 one VM share its memory bus. So `--min-replicas` stays 1 by default.
 
+Between machines, with 3 orchestrators and 12 hosts on 8-core VMs, a round trip of 2.7 ms and 2
+requests/s, alternating runs of 30 s gave these medians:
+
+| | Mean gap, ms | First token, ms | Bytes per token |
+|---|---|---|---|
+| 1 replica and a spare | 134, 130 | 647, 549 | 0.3 MB |
+| 2 replicas, `--split-threshold 0.0005` | 123, 118 | 721, 737 | 0.6 MB |
+| Striped | 123 | | 1.1 MB |
+
+Splitting gains about 11 ms per token there and costs about 130 ms of the first token. Half of the
+gap is round trips, which no placement shortens.
+
 ## A wrong first rule
 
 At first any layer with two serving replicas was split. With 30 hosts the weights are about 0.8 and
 0.2, which gains a fifth of the time at best, and a host with four such fragments got a message for
 every batch of four layers. The busiest host had 1.31 and 1.32 times the mean CPU time with calls
-within 1.04. A layer is now split only if no replica has over 70% of its weight.
+within 1.04. A layer is now split only if no replica has over 70% of its weight. The next run gave 1.08.

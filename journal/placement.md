@@ -89,3 +89,11 @@ The second row, from two runs, was my first fix (e8112cc). It divided each layer
 ## Keep-warm calls
 
 Every 10 s, each orchestrator split the decode batches of all layers over all replicas until each had had every expert. On many machines the p99 gap had that period. A replica with enough calls of its own is now skipped, a batch serves one replica at most, and prefill batches carry the calls where there are any.
+
+## Prewarmed blocks that expired
+
+With bursts every 65 s, one host loaded a block twice in 53 s. A new replica had inherited the idle time of blocks that were last called early in a burst, so they expired before the next one. A fresh timer would break the promise of release after 60 s. So a move that can wait now prewarms a block only just after its next call, when a fresh timer is late by less than a second, and only a host that is leaving hands over old blocks. The next run's shortest interval was 61 s, and the simulated days, which had 1 to 3 repeated loads, have none.
+
+## Speeds that followed noise
+
+During a capacity search on a VM, four hosts had speeds between 0.82 and 1.29 that changed within seconds, and the controller moved a replica about every 10 s. Speeds are now averaged over 20 s. I did not measure what that gains in goodput.
