@@ -123,6 +123,15 @@ def test_keyed_connection_may_pause_only_while_another_owns_the_request(
     assert find_violated_rules(make_stream({3: pause_seconds}), repeat) == expected_rules
 
 
+@pytest.mark.parametrize("takeover_time, pause_seconds, expected_rules", [
+    (100.35, 3, set()), (100.35, 5.1, {"gap (after pause)"}), (100.1, 3, {"gap (no fault)"})])
+def test_pause_may_start_just_after_a_takeover_that_delivers_nothing(
+        takeover_time, pause_seconds, expected_rules):
+    silent_owner = make_exchange("post", takeover_time, end_time=106)
+    assert find_violated_rules(make_stream({0: 0.4, 1: pause_seconds}),
+                               silent_owner) == expected_rules
+
+
 def test_owner_is_not_excused_by_a_paused_connection():
     paused = make_stream({1: 3})
     owner = make_exchange("post", 100.02, range(TOKEN_COUNT), {5: 2})

@@ -13,6 +13,8 @@ CAUSES = ["no fault", "controller", "postgres", "gateway", "other orchestrator",
 LONG_WAIT_CAUSES = ("overload", "resume", "orchestrator")
 # A peer that is silent for 1.5 s is disconnected, and then gets no new stream.
 DETECTION_SECONDS = 2
+# A connection may get tokens for this long after another has taken its request over.
+NOTICE_SECONDS = 0.25
 MEASURED_WAIT_SECONDS = 0.1
 # Tokens that a gateway may count beyond those read by a client that closed its connection.
 UNREAD_TOKEN_COUNT = 32
@@ -46,7 +48,7 @@ def count_stored_tokens(owners, time):
                for owner in owners)
 
 
-def find_pause_end(bounds, owners, start_time, end_time):
+def find_pause_end(bounds, response, owners, start_time, end_time):
     """Returns when another connection last owned the request within this wait, or None.
 
     An owner receives a status or events, unless a fault has interrupted it.
@@ -55,6 +57,9 @@ def find_pause_end(bounds, owners, start_time, end_time):
     for owner in owners:
         if owner.end_time > start_time and bounds.is_interrupted(owner, start_time, end_time):
             return end_time
+        if max(response.header_time, start_time - NOTICE_SECONDS) < (
+                owner.header_time or 0) <= start_time:
+            times.append(start_time)
         times += [time for time in [owner.header_time, *(time for time, _ in owner.events)]
                   if time and start_time < time <= end_time]
     return max(times, default=None)
@@ -85,7 +90,7 @@ def check_token_waits(bounds, request, response):
         is_first = position == response.starting_after + 1
         is_ledger_affected = bounds.is_ledger_affected(response, start_time, end_time)
         if response.kind == "post" and (
-                pause_end := find_pause_end(bounds, owners, start_time, end_time)):
+                pause_end := find_pause_end(bounds, response, owners, start_time, end_time)):
             has_replayed = False
             # The request passes from one connection to the other through the ledger.
             if not is_ledger_affected and not any(
