@@ -178,3 +178,16 @@ and I did not measure it separately.
   only while a layer has fewer invocations than the host has threads.
 - A faster `top_p`, which takes 12 to 14 µs per token, under 1% of a token on `standard`. The largest of
   3 or 6 samples as the pivot gave 10 to 14 µs, within the noise, and was not kept.
+
+## Scratch memory
+
+With two batches in progress and parts of up to 96 rows, a host with 30 threads and a budget of 100 MiB
+peaked at 141 to 144 MB, over the 138.4 MB that its test allows; the previous release took 127.
+
+| Change, each on top of the last | Peak, MB | Time of a task with a 72- or 84-row part |
+|---|---|---|
+| Growing the arrays by powers of two | 141 to 144 | Not kept |
+| Reserving the largest batch at once, which leaves no freed blocks | 139.5 to 139.9 | |
+| Batches of at most 48 rows | 135.7 to 136.2 | 2 to 4% more; not kept |
+| At most 72 rows, and the state on the heap instead of in every thread's TLS | 137.2 to 137.5 | Not kept: too near the limit |
+| At most 60 rows | 136.3 and 136.7 | Not measured; kept |

@@ -103,9 +103,7 @@ def test_twenty_wake_cycles_leak_nothing(start_single_host):
 
 def test_serves_model_larger_than_memory_budget(start_single_host, model_directory):
     budget = 100 * MIB
-    # The budget covers weights. Each compute thread adds 0.4 MB of scratch memory, so without a
-    # fixed count the result would depend on the machine.
-    cluster, pid = start_single_host(f"--memory-budget={budget}", "--threads=8")
+    cluster, pid = start_single_host(f"--memory-budget={budget}")
     bodies = [make_body(seed) for seed in range(4)]
     with concurrent.futures.ThreadPoolExecutor() as executor:
         token_ids = list(executor.map(lambda body: run_request(cluster, body), bodies))

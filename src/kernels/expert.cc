@@ -1,5 +1,7 @@
 #include "kernels/expert.h"
 
+#include <memory>
+
 #include "base/prefetch.h"
 #include "kernels/panel_schedule.h"
 #include "kernels/scratch_array.h"
@@ -128,8 +130,9 @@ class BatchRunner {
     const int max_column_count =
         std::max(shape_.hidden_size, shape_.intermediate_size);
     inputs_.Reset(row_count, max_column_count);
+    // Growing it would leave freed blocks resident; unused rows are not.
     results_ = {float_storage_.Reserve(
-                    row_count * FloatBatch::GetRowSize(max_column_count)),
+                    kMaxBatchSize * FloatBatch::GetRowSize(max_column_count)),
                 max_column_count};
     passes_ = PassPlan(row_count);
   }
@@ -229,8 +232,9 @@ void RunExperts(ExpertShape shape,
     PanelSchedule schedule;
     std::array<BatchRunner, PanelSchedule::kQueueCount> runners;
   };
-  thread_local State state;
-  auto& [schedule, runners] = state;
+  // On the heap, or every thread would have one for each instruction set.
+  thread_local const auto state = std::make_unique<State>();
+  auto& [schedule, runners] = *state;
   for (const ExpertInvocation& invocation : invocations) {
     Prefetch(invocation.inputs.data(), invocation.inputs.size_bytes());
     Prefetch(invocation.outputs.data(), invocation.outputs.size_bytes());

@@ -43,9 +43,9 @@ class InputBatch {
   void Reset(int row_count, int max_column_count) {
     row_count_ = row_count;
     row_stride_ = max_column_count;
-    values_ = value_storage_.Reserve(row_count * row_stride_);
+    values_ = value_storage_.Reserve(kMaxBatchSize * row_stride_);
     if (MOESERVE_HAS_WORD_SUMS)
-      outliers_ = outlier_storage_.Reserve(row_count * row_stride_ / 2);
+      outliers_ = outlier_storage_.Reserve(kMaxBatchSize * row_stride_ / 2);
   }
 
   // Completes `row`, whose values the caller has written. Rows are completed in

@@ -15,7 +15,7 @@
 namespace moeserve {
 
 // Larger calls are split into batches, which bounds the scratch memory.
-inline constexpr int kMaxBatchSize = 96;
+inline constexpr int kMaxBatchSize = 60;
 
 // Returns the size of the fewest, most even parts of at most `max_part_size`.
 constexpr int GetPartSize(int size, int max_part_size) {
