@@ -88,3 +88,10 @@ Without other programs, the three made no measurable difference.
 On `tiny`, a row's arithmetic is shorter than moving its residual to another core. An orchestrator that
 is only an event loop (`--threads 0`) took 41 µs per token and its host 14, against 53 to 70 and 17 to 23
 with three threads. `up --single-threaded` uses that for many streams.
+
+## Short outputs
+
+Near capacity, about 1% of the requests missed the mean gap by under 1 ms. A new stream waits for the
+next cohort, and at a period of 47.5 ms each token recovers only 2.5 ms of that. A shorter period would
+cost every stream more passes. Instead, a stream that would miss the limit at `max_tokens` makes its
+cohort due earlier. I did not measure this change by itself.

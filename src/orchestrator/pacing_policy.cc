@@ -25,6 +25,8 @@ constexpr double kMinComputeGapFraction = 0.2;
 // The base round trip falls at once, and rises with this time constant.
 constexpr double kBaseNetworkTimeConstantSeconds = 60;
 constexpr double kPrefillTimeConstantSeconds = 1;
+// The time planned for the last pass of a stream, over the mean.
+constexpr double kLastPassFactor = 1.5;
 constexpr double kAveragedPassCount = 6;
 // The time of a prefill pass without its round trips. A longer pass has more
 // rows per expert, but leaves less of the first-token limit for queueing. On
@@ -170,6 +172,17 @@ Duration PacingPolicy::GetDecodePeriod() const {
                    ToSeconds(options_.gap_limit));
   return FromSeconds(std::min(1.0, delay_seconds / kFullPacingDelaySeconds) *
                      full_period_seconds);
+}
+
+TimePoint PacingPolicy::GetLatestPacingTime(int token_count, TimePoint deadline,
+                                            TimePoint now) const {
+  const Duration pass_time = FromSeconds(mean_decode_seconds_);
+  if (now + token_count * pass_time > deadline) return TimePoint::max();
+  const Duration period = GetDecodePeriod();
+  const Duration last_pass_time =
+      FromSeconds(kLastPassFactor * mean_decode_seconds_);
+  return std::max(now - period,
+                  deadline - last_pass_time - token_count * period);
 }
 
 // As few as fit the gap limit: one cohort computes on one side at a time, and

@@ -43,6 +43,13 @@ class PacingPolicy {
   // faster.
   Duration GetDecodePeriod() const;
 
+  // Returns the latest time from which a stream may wait one decode period, if
+  // its `token_count` remaining tokens are to meet `deadline`. Returns the
+  // maximum if they cannot meet it at all. A short output needs this, because
+  // it has few gaps over which to spread its wait for a cohort or a late pass.
+  TimePoint GetLatestPacingTime(int token_count, TimePoint deadline,
+                                TimePoint now) const;
+
   // `decode_cost` is that of one token of each of `row_count` sequences.
   int GetDecodeCohortCount(double decode_cost, int row_count) const;
 

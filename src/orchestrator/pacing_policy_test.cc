@@ -108,5 +108,19 @@ TEST_F(PacingPolicyTest, AddsCohortWhileSlowDecodingLeavesCoresIdle) {
   EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost, 300), 1);
 }
 
+TEST_F(PacingPolicyTest, AdvancesOnlyStreamsThatNeedItToMeetTheirMeanGap) {
+  RunFor(10s, 100us, 100 * policy_.GetWindow(Priority::kBackground));
+  policy_.RecordPass(Priority::kUrgent, 1, 1, 80ms);
+  const auto get_pacing_time = [&](int token_count, Duration lateness) {
+    return policy_.GetLatestPacingTime(
+        token_count, now_ + token_count * 120ms - lateness, now_);
+  };
+
+  EXPECT_GT(get_pacing_time(200, 100ms), now_);
+  EXPECT_LT(get_pacing_time(10, 0ms), now_ - 50ms);
+  EXPECT_EQ(get_pacing_time(10, 300ms), now_ - policy_.GetDecodePeriod());
+  EXPECT_EQ(get_pacing_time(10, 500ms), TimePoint::max());
+}
+
 }  // namespace
 }  // namespace moeserve

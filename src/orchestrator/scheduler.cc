@@ -318,7 +318,16 @@ void Scheduler::CompletePass(Priority priority, const SegmentList& segments) {
       StopSequence(sequence);
       continue;
     }
-    if (!is_decode) sequence.pacing_time = now;
+    const int remaining_count =
+        sequence.request.generation.max_tokens - output_position - 1;
+    if (!is_decode) {
+      sequence.pacing_time = now;
+      sequence.last_token_deadline = now + remaining_count * options_.gap_limit;
+    }
+    sequence.pacing_time =
+        std::min(sequence.pacing_time,
+                 pacing_policy_.GetLatestPacingTime(
+                     remaining_count, sequence.last_token_deadline, now));
     if (output_position + 1 < sequence.request.unpaced_token_count) {
       sequence.pacing_time = TimePoint();
     }

@@ -58,6 +58,8 @@ struct Sequence {
   int scheduled_count = 0;  // Positions that are cached or have had a segment.
   // The next decode pass is due one decode period after this time.
   TimePoint pacing_time;
+  // Its mean gap is within the limit if all `max_tokens` are sampled by then.
+  TimePoint last_token_deadline;
   double decode_cost = 0;  // Its share of the scheduler's decode cost.
 };
 
