@@ -12,6 +12,13 @@ def get_orchestrator_report(cluster, gateway):
     return next(node["orchestrator"] for node in nodes if "orchestrator" in node)
 
 
+def kill_first_gateway_and_wait_for_pause(cluster):
+    with freeze_processes(cluster.get_pids("expert-host")):
+        kill_processes(cluster.get_pids("gateway")[:1])
+    wait_until(lambda: (report := get_orchestrator_report(cluster, 1))["kv_bytes"]
+               and not report["session_count"], "a paused session")
+
+
 @pytest.mark.sanitizer
 @pytest.mark.parametrize("logprobs", [None, 2])
 def test_resume_continues_the_session_of_a_lost_gateway(start_cluster, logprobs):
@@ -19,10 +26,7 @@ def test_resume_continues_the_session_of_a_lost_gateway(start_cluster, logprobs)
     body = LONG_BODY | {"prompt": list(range(300, 500)), "max_tokens": 1500, "logprobs": logprobs}
     stream = cluster.make_client().open_stream(body).read_tokens(20)
 
-    with freeze_processes(cluster.get_pids("expert-host")):
-        kill_processes(cluster.get_pids("gateway")[:1])
-    wait_until(lambda: (report := get_orchestrator_report(cluster, 1))["kv_bytes"]
-               and not report["session_count"], "a paused session")
+    kill_first_gateway_and_wait_for_pause(cluster)
     rest = cluster.make_client(gateway=1).resume_stream(stream.request_id, 19).read_to_end()
 
     rest.events[:0] = stream.events
@@ -36,10 +40,10 @@ def test_resume_continues_the_session_of_a_lost_gateway(start_cluster, logprobs)
 
 def test_session_that_nobody_resumes_releases_its_memory(start_cluster):
     cluster = start_cluster(gateways=2, no_restart=True)
-    cluster.make_client().open_stream(LONG_BODY).read_tokens(1)
-    wait_until(lambda: get_orchestrator_report(cluster, 1)["kv_bytes"], "a session")
+    stream = cluster.make_client().open_stream(LONG_BODY).read_tokens(1)
 
-    kill_processes(cluster.get_pids("gateway")[:1])
+    kill_first_gateway_and_wait_for_pause(cluster)
+    stream.close()
 
     wait_until(lambda: not get_orchestrator_report(cluster, 1)["kv_bytes"], "no KV memory")
 
