@@ -29,8 +29,8 @@ lock order explicit and the plans independent of statistics.
 ### The WAL of a checkpoint
 
 At 640 requests/s the primary's VM appeared to move 108 MB/s. That figure summed the interfaces of a
-tunnel, which count every transmitted byte three times. The real traffic was about 15 MB/s of WAL to each
-of two standbys, still 23 kB per request.
+tunnel, which count every transmitted byte three times. From the standbys' figures I estimate 15 MB/s of
+WAL to each of the two, still 23 kB per request.
 
 `pg_waldump --stats` under `peak` showed two causes. Page images were two thirds of a sample taken during
 a vacuum, so `deploy/` now compresses them; I did not measure that change alone. Most of the rest was
@@ -53,6 +53,11 @@ With 1,000 streams that grow to 350 tokens, 7 at a time in batches of 250, three
 The single statement locks its rows in the order of ids and then updates them by `ctid`, so its plan does
 not depend on statistics either. PostgreSQL's CPU time per token in `tools/hold_streams.py` did not change
 measurably; see [many-streams.md](many-streams.md).
+
+On 64 machines at 260 requests/s, the primary then wrote 4.5 MB/s of WAL, or 17 kB per request, and moved
+12 MB/s. That is a smaller gain than the table suggests. In a 5 s sample, a checkpoint's update averaged 231 bytes
+and all of them were 44% of the WAL. Inserts were 21%, page pruning 11%, page images 4%, and the row locks
+that the single statement adds 12%.
 
 ## Usage
 
