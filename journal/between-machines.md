@@ -148,3 +148,29 @@ Two things did change. Gateways now choose orchestrators by one cost ([session-r
 10 s period of the p99 gap is the period of keep-warm calls: every orchestrator split its decode batches over all
 replicas of a layer until each replica had run every expert. I found that by reading the code; replicas that
 have enough calls of their own no longer get such calls.
+
+## The result
+
+At commit c755f18, which also has faster kernels, 16 and 64 machines both gave 198 tokens/s per core. I cannot
+divide that gain among the changes, but two effects are visible at 64 machines. Prefill fell to 3.07 tokens per output token,
+with 37.8% of prompt tokens cached, as the routing simulation had predicted. And the p99 gap of each second stayed between 135 and
+174 ms, with no period.
+
+My short probes misled me. With outputs of σ 0.4 and a 20 s window, 78 requests/s on 16 machines missed nothing, and the full
+run missed 8%.
+
+A run at 63 requests/s then failed in a single moment. An orchestrator logged that one host was silent for 200 ms, which
+is TCP's shortest retransmission timeout, and about 220 requests missed, as many as it had streams. With 7 hosts and no spares, a
+late call has no warm replica. I suspect that the fallback host's load took the gap past 500 ms, but did not confirm it.
+The passing runs have `--spares under-load`.
+
+For `large`, dividing each batch between two replicas shortened the median mean gap, in alternated 30 s runs with 3
+orchestrators and 12 hosts at 2 requests/s:
+
+| Placement | Mean gap, ms | First token p50, ms | MB per output token |
+|---|---|---|---|
+| One replica | 134, 130 | 647, 549 | 0.3 |
+| Two replicas, split above 0.5 ms | 123, 118 | 721, 737 | 0.6 |
+| Experts striped over all hosts | 123, with a p90 of 155 | 655 | 1.1 |
+
+At 1 request/s every gap was within its limit, and only first tokens missed.

@@ -71,3 +71,6 @@ server process is alive, and a stale `postmaster.pid` can be deleted.
 
 `PR_SET_PDEATHSIG` reaches only a direct child. PostgreSQL's children call `setsid`, and a stopped
 one never notices its parent's death. A subreaper process between `up` and the server kills them.
+
+On 64 VMs at 260 requests/s, the first request was good 14 s after the primary's machine was destroyed, but only a few percent
+were until 20 s, and 99% after 24 s. I did not find out why some gateways took 6 s longer than others.
