@@ -65,10 +65,26 @@ Updating a tenant's usage row in the settlement would hold its lock through fsyn
 so all gateways would queue on the busiest tenant. Settlements append deltas instead. One gateway at
 a time rolls them up every second, and a read adds the deltas that are left.
 
-Rollups by second make any period exact, and rollups by 15 minutes bound a month's read to about
-2,900 rows plus at most 1,800 for the two edges. That bound is the 7 ms above. It does not depend on
-the number of requests, but it is far from the 0.1 ms of an empty ledger; a level of daily rollups
-would narrow the gap, and was not built.
+Rollups by second make any period exact. With rollups by 15 minutes as the only other span, a month was
+about 2,900 rows plus up to 1,800 for the two edges, which is the 7 ms above.
+
+| Option | Verdict |
+|---|---|
+| Running totals, so that a period is a difference of two rows | Not built. A request is billed in the second of its creation, so each settlement would rewrite all later rows, and the migration would rewrite every row |
+| **Spans of 1 s, 30 s, 15 min, 3 h and a day, with each bound rounded to the nearest multiple** | Built. A month is at most 111 rows; rounding down would be 183 |
+
+The migration must finish within a minute, so it derives only the two long spans, from the 15-minute
+rows. Bounds before it use up to 450 one-second rows instead of the 30-second ones, until the retention
+period has passed.
+
+One run on an 8-vCPU VM, at 4,000 requests/s. The usage is the median of 1,001 reads with random bounds:
+
+| Request rows | A month, any bounds (ms) | Bounds at midnight (ms) | Accept p50 / p99 (ms) | Settle p50 / p99 (ms) |
+|---|---|---|---|---|
+| 0 | 0.17 | 0.19 | 2.6 / 95 | 5.9 / 159 |
+| 10 million | 0.40 | 0.24 | 2.6 / 10 | 5.6 / 21 |
+
+The old schema was not run again on that VM. `usage_rollups_test.cc` counts the rows that a month reads.
 
 ## The fixed cost of a transaction
 

@@ -16,6 +16,31 @@ gateway's slots free themselves. Because the bucket may go negative, overshoot i
 test, four replicas that are each offered 30 times the rate for 100 s admit the rate plus the burst
 to within one second's worth.
 
+## A burst on all gateways
+
+With gossip alone, each of G gateways could admit the whole quota before any report arrived.
+
+| Option | Verdict |
+|---|---|
+| Refuse beyond 1/G of the remaining quota | Not built. A client with one gateway would get 429 below its quota |
+| Announce every request, and decide when all peers have answered | Not built. It adds a round trip to every request, and a simultaneous burst needs a tie-break |
+| **Wait for one exchange with all peers beyond 1/G of the remaining quota** | Built. One exchange serves all tenants, and a request within the share never waits |
+
+An answer follows the peer's own reports on the same connection, so after an exchange the gateway knows
+everything that peers admitted without knowing of its use. A silent peer costs 50 ms, after which the
+gateway decides as before: availability comes first. The same limit bounds the queue of a tenant whose
+balance stays just above zero.
+
+Four gateways were stopped, sent 200 requests and continued together. Nine bursts for each version,
+on alternately started clusters, on shared cores at a load average of about 50:
+
+| Quota | Admitted, gossip only | With the exchange | Last 429, before and after |
+|---|---|---|---|
+| `max_streams` = 32 | 128 | 32 | 5 to 20 ms; 7 to 26 ms |
+| A bucket of 20 requests | 80 to 84 | 21 to 23 | 7 to 21 ms; 10 to 25 ms |
+
+A burst of 50 on one gateway got its 32 streams in both versions.
+
 ## What to charge at admission
 
 | Option | Problem |
