@@ -3,8 +3,8 @@
 ## Problem
 
 The scenarios take several hours in sequence, so they ran in parallel on 14 VMs with 8 vCPUs each.
-`docs/scenarios.md` has the figures. This entry holds the superseded runs and what the method could
-not show.
+This entry holds the superseded runs and what the method could not show. `docs/scenarios.md` has the
+figures of the second series, which is described last.
 
 | Commit | Runs |
 |---|---|
@@ -42,9 +42,23 @@ Fairness did not improve: it met the ratio before and missed it after.
   and 819 ms. A 10% target needs a dedicated machine, or many alternating runs. The scenario now
   repeats its baseline, so that a report shows this.
 
-## Open
+## The second series
 
-- `topic-collapse` left the busiest host with 1.5 to 1.7 times the mean calls, although steady `skew`
-  runs stay within 1.07. The cause was not investigated.
-- `quiet-night` holds what was called in the last 60 s, which is about half of the experts for this
-  model. At block size 1 only a shorter idle timeout can lower it.
+It ran on three such VMs while the fixes of `placement.md`, `cold-starts.md` and `early-release.md`
+were made, so its runs span several commits.
+
+| Commit | Runs |
+|---|---|
+| About e8112cc | `replica-stability` with the defense off |
+| 9db3521 | `quiet-night`, `office-day` with locality, `skew` on `large` with 7 hosts |
+| 5890b7b | `scale-to-zero`, the first `cold-start` |
+| 53bd0c9 | `skew` on `standard`, `topic-collapse`, on/off and periodic `replica-stability` |
+| d543016 | The tail scenarios, `cold-stampede`, the second `cold-start`, steady `replica-stability`, `skew` on `large` with 30 hosts, `office-day` without locality |
+
+- The office day's misses were not VM noise alone. A day at 0.4 of the time scale, with 0.2% steal
+  time, was 88.9% good. Its short search had found 11.9 requests/s, and all misses were mean gaps in
+  bursts of about 80 to 135 streams. The full day was 100% good, but its search had found only 5.4, so it
+  does not show that a day at a true 80% of capacity would be. Nothing in placement was fixed for it.
+- Steal time does not show a slow VM. One VM's capacity fell from 11.9 to 5.4 requests/s with under
+  2% of it, although the code also changed in between.
+- The block-size sweep was not repeated, and still has windows of 18 s.
