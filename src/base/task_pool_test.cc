@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <future>
+#include <memory>
 #include <vector>
 
 #include "gmock/gmock.h"
@@ -11,6 +12,21 @@ namespace {
 
 using ::testing::Each;
 using ::testing::ElementsAre;
+
+// Occupies one thread of `pool` until the returned promise is set or destroyed.
+std::promise<void> OccupyThread(TaskPool& pool, Priority priority) {
+  const auto started = std::make_shared<std::promise<void>>();
+  std::promise<void> released;
+  pool.Submit({.task_count = 1,
+               .run_task =
+                   [started, release = released.get_future().share()](int) {
+                     started->set_value();
+                     release.wait();
+                   },
+               .priority = priority});
+  started->get_future().wait();
+  return released;
+}
 
 TEST(TaskPoolTest, RunsEveryTaskOnce) {
   TaskPool pool(4, "test");
@@ -25,18 +41,11 @@ TEST(TaskPoolTest, RunsEveryTaskOnce) {
 
 TEST(TaskPoolTest, SubmitFirstOvertakesQueuedJobs) {
   std::vector<int> order;
-  std::promise<void> started;
-  std::promise<void> released;
   {
     TaskPool pool(1, "test");
-    pool.Submit({1, [&](int) {
-                   started.set_value();
-                   released.get_future().wait();
-                 }});
-    started.get_future().wait();
+    const auto released = OccupyThread(pool, Priority::kUrgent);
     pool.Submit({1, [&](int) { order.push_back(2); }});
     pool.SubmitFirst({1, [&](int) { order.push_back(1); }});
-    released.set_value();
   }
 
   EXPECT_THAT(order, ElementsAre(1, 2));
@@ -78,38 +87,19 @@ TEST(TaskPoolTest, CallerRunsUrgentTasksFirst) {
 }
 
 TEST(TaskPoolTest, CallerStartsNoBackgroundTaskDuringUrgentJob) {
-  std::promise<void> started;
-  std::promise<void> released;
   TaskPool pool(1, "test");
-  pool.Submit({1, [&](int) {
-                 started.set_value();
-                 released.get_future().wait();
-               }});
-  started.get_future().wait();
+  const auto released = OccupyThread(pool, Priority::kUrgent);
   pool.Submit({1, [](int) {}, {}, Priority::kBackground});
 
   EXPECT_FALSE(pool.TryRunTask());
-
-  released.set_value();
 }
 
 TEST(TaskPoolTest, CallerLeavesBlockingTaskToThreads) {
-  std::promise<void> started;
-  std::promise<void> released;
   TaskPool pool(1, "test");
-  pool.Submit({.task_count = 1,
-               .run_task =
-                   [&](int) {
-                     started.set_value();
-                     released.get_future().wait();
-                   },
-               .priority = Priority::kBackground});
-  started.get_future().wait();
+  const auto released = OccupyThread(pool, Priority::kBackground);
   pool.Submit({.task_count = 1, .run_task = [](int) {}, .may_block = true});
 
   EXPECT_FALSE(pool.TryRunTask());
-
-  released.set_value();
 }
 
 TEST(TaskPoolTest, CompletesAfterLastTask) {
