@@ -15,6 +15,10 @@ namespace {
 
 constexpr int kLockSpinCount = 200;
 
+// Beside more threads, an event loop's background tasks add under 2% of
+// throughput and lengthen a layer by 15%. See journal/polling-event-loops.md.
+constexpr int kMaxThreadCountForSharedBackground = 16;
+
 // A yield costs two context switches if another thread polls on the same core.
 constexpr auto kMinYieldInterval = std::chrono::microseconds(50);
 
@@ -121,9 +125,11 @@ void TaskPool::Enqueue(Job job, bool is_first) {
 }
 
 bool TaskPool::TryRunTask() {
-  const Priority lowest_priority = unfinished_urgent_job_count_ > 0
-                                       ? Priority::kUrgent
-                                       : Priority::kBackground;
+  const bool is_urgent_only =
+      unfinished_urgent_job_count_ > 0 ||
+      thread_count() > kMaxThreadCountForSharedBackground;
+  const Priority lowest_priority =
+      is_urgent_only ? Priority::kUrgent : Priority::kBackground;
   const uint32_t count = submission_count_.load();
   if (count == exhausted_submission_counts_[lowest_priority]) return false;
   const auto job = FindJob(lowest_priority);

@@ -73,8 +73,9 @@ class TaskPool {
   static void RunInline(const Job& job);
 
   // Runs one queued task on the calling thread, which must always be the same
-  // one. Returns false if there is none. While an urgent job is unfinished it
-  // starts no background task, so that the caller can respond to its end.
+  // one. Returns false if there is none. So that the caller stays responsive,
+  // it starts no background task while an urgent job is unfinished, or if the
+  // pool is large.
   bool TryRunTask();
 
   // In a background task, runs this pool's urgent jobs and offers the core to
