@@ -199,6 +199,7 @@ Every run with time bounds, in order. Seeds 11 to 15 had three client processes.
 | 15 | 30cc56a | VM, 350 | 88 | 91,349 | 678 `gap (expert-host)` of up to 0.73 s; 1 `end after cancel` of 1.06 s |
 | 22 | f457e89 | VM, 350 | 205 | 172,975 | 6 `gap (expert-host)` of up to 1.46 s |
 | 24 | 1fcaf62 | VM, 350 | 132 | 120,044 | 1 `gap (expert-host)` of 2.5 s |
+| 22 | f7fedd3 | 32 vCPUs, 560 | 205 | 276,761 | 0 |
 
 **Seed 11.** All expert hosts had been down for 14 s, and the refused clients returned at about 900
 requests/s, above the capacity, when another host was killed. First tokens took up to 1.6 s. P4 lets
@@ -230,14 +231,22 @@ more than they read, and a paused one eight. That looked like overbilling, and g
 
 The gateway cannot tell that reset from a close with unread data, and the design promises only
 read ≤ billed ≤ written after a disconnect. So the new rule was wrong and is removed, and the replay
-allowance now covers unread tokens after a timeout, as it did after a close. This change to the gap
-rule had no second reviewer. The eight tokens were not reproduced. A product change that credited a reset only after a
+allowance now covers unread tokens after a timeout, as it did after a close.
+The eight tokens were not reproduced. A product change that credited a reset only after a
 recent acknowledgement (cab4316) removed the excess, but underbilled a slow response, and was reverted.
 
 **Seed 24.** A repeat took a request over, and the first connection paused 68 ms later, when its gateway
 polled. The repeat's replay took over 2 s, so the first connection took the request back. That is a
 pause, within 5 s, but the new owner had received nothing during it. The rule now also accepts a takeover
 within 0.25 s before the gap, and limits the gap to 5 s.
+
+Both changes to the gap rule were reviewed by someone who did not write them, and found as strict as the
+design. Checked again with them, the histories of seeds 22 and 24 have no violation.
+
+**The final run** repeats seed 22, with twelve client processes, none of which stalled. Its capacity runs,
+of 12 s each, had no 503 at 500, 650 and 800 requests/s; no higher rate was tried, so 560 may be well
+below 70%. Each of the three reported one `release of idle memory`, with `--idle-timeout 1`: the
+harness first looks about 2.4 s after the load, once it has read the ledger, so that rule needs a longer timeout.
 
 Two attempts to run on the 32-core machine never became healthy, because the harness removed `--cores`
 and left the new `--event-loop-core`. It now starts `up` without pinning.
