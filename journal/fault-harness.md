@@ -258,3 +258,6 @@ searched on 30cc56a) are in the guarantees. Their misses were 10, 10, 14 and 15 
 first tokens, and 2, 3, 0 and 5 refusals. In the last, the orchestrator held 22 sessions, so the long gaps
 fit its own streams, but the refusals show that new requests do notice. Another load ran on the VM during
 the last 30 s of that run, after its measured arrivals.
+
+The allowance for a first token under overload (49e20b4) was reviewed separately afterwards, and stands: P4 lets
+overload delay or refuse a new request, the wait stays within 5 s, and no gap is exempt.

@@ -76,6 +76,8 @@ steal time, 63 was 98.9% good.
 
 ## What remains
 
+The second item was a wrong diagnosis; see `polling-event-loops.md`.
+
 - When the hypervisor takes CPU time from the VM, a descheduled vCPU stalls the step whose task it
   holds. On the Zen 3 VM, runs with 0.1-0.3%, 3% and 8% of steal time gave about 3,500, 2,300 and 340
   on 28 cores (the last also had cold memory). Re-executing a straggler's task would fix that, but tasks

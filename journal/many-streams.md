@@ -100,3 +100,10 @@ The orchestrator's largest item was cache misses while storing keys and values, 
 
 With 7,500 streams, a quarter of the target, the VM refused nothing and held a mean gap of 115 ms at
 57,900 tokens/s. The median first token took 1.0 s, because decoding has priority over prefill.
+
+## The full size
+
+With single-threaded roles, 8-core VMs held 7,500, 7,307 and 7,444 streams at 69,800, 59,200 and 60,800 tokens/s,
+with 81%, 64% and 68% good requests. The idle 32-core VM then held 29,594 streams at 237,000 tokens/s, against
+11,120 before. Of 243,586 requests, 74,352 had a late first token, 6,218 were refused, 2,069 had a gap over 500 ms
+and 482 missed the mean gap.

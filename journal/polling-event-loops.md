@@ -48,6 +48,23 @@ wait for each other on the three reserved cores.
 I did not build a design in which any idle compute thread runs the event loop. It needs no reserved
 core, but the loop's state would move between cores at 370 ns per line.
 
+On 28 idle cores, alternated within a run, the loops' tasks gave 14,118 equivalent tokens/s against 13,871, and a
+layer of 1,619 µs against 1,401. I first kept them. An open-loop run at 66 requests/s was then only 82% good:
+admission refused at 517 streams, with passes of 41.5 ms and no prefill queue (0.9% steal time). So the loop of a
+pool with over 16 threads takes only decode tasks. The next run, at 64 requests/s, was 99.6% good and held up to
+689 streams (0.1% steal time). Rate and steal time differ too, so the pair does not isolate the change.
+
+On two 8-vCPU VMs, overloaded, three alternations each, in equivalent tokens/s:
+
+| | VM 1 | VM 2 |
+|---|---|---|
+| The previous release | 3,803 / 4,238 / 3,685 | 3,911 / 3,915 / 3,310 |
+| All changes, with sleeping loops on shared cores | 3,949 / 4,227 / 4,009 | 4,210 / 4,459 / 4,933 |
+| All changes, with polling loops | 4,302 / 4,294 / 4,175 | 4,469 / 4,380 / 4,815 |
+
+Five 28-core runs were void, because compilers or another benchmark ran on the same cores. With 3 to 7 cores
+taken, the cluster lost far more than their share, since a step waits for its preempted thread.
+
 ## Other changes, each alternated within a run on 15 cores
 
 | Change | CPU per row | Kept |
@@ -56,7 +73,7 @@ core, but the loop's state would move between cores at 370 ns per line.
 | Only 7 of 12, or 9 of 14, threads take decode tasks, so that memory-bound and compute-bound work overlap | Decode 6 to 8% less, in total 3%; the layer is 18 to 38% longer | No |
 | Tasks of 300 to 400 µs instead of 120 to 150 | No change | No |
 | Prefill cohorts of up to 3,000 rows | No change | No |
-| Prefill cohorts of up to 1,024 rows (28 cores) | Experts 8% more | No |
+| Prefill cohorts of up to 1,024 rows (28 cores, with other load) | Experts 5 to 8% more | No |
 | Decode tasks that shrink towards the end of a step | No change; the step is 5% shorter | Yes |
 | Prefetching a decode row's query, page table and output | No change | No |
 
@@ -65,7 +82,7 @@ passes/s. The cohort count now follows the sum of a pass's parallel and serial t
 had a trap: on a busy host, one cohort reached the gap limit below the size at which it would split,
 and admission then kept it there. So a single cohort is also split while decoding is near the limit and
 prefill is not waiting. A third cohort shortened a layer by 7% on 28 cores, for 9% more CPU time, so that
-rule adds none.
+rule adds none. These two figures are from a run with other load on some cores.
 
 ## Sharing cores with other programs
 
