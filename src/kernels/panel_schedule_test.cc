@@ -33,7 +33,7 @@ class PanelScheduleTest : public testing::Test {
 };
 
 TEST_F(PanelScheduleTest, AlternatesLargeAndSmallBatches) {
-  Plan({2, 62, 2, 2});
+  Plan({2, kMaxBatchSize, 2, 2});
 
   // The large batch is spread over the whole schedule.
   const auto first_half = schedule_.panels().first(40);
@@ -50,7 +50,7 @@ TEST_F(PanelScheduleTest, PrefetchesMostWeightsDuringPasses) {
   for (int trial = 0; trial < 100; ++trial) {
     std::vector<size_t> row_counts(1 + trial % kMaxExpertCount);
     for (size_t& count : row_counts)
-      count = 1 + (generator() % 96 >> trial % 5);
+      count = 1 + (generator() % kMaxBatchSize >> trial % 5);
     Plan(row_counts);
     WeightPrefetcher prefetcher(schedule_);
     size_t scheduled_size = 0;
