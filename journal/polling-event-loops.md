@@ -62,7 +62,7 @@ On two 8-vCPU VMs, overloaded, three alternations each, in equivalent tokens/s:
 | All changes, with sleeping loops on shared cores | 3,949 / 4,227 / 4,009 | 4,210 / 4,459 / 4,933 |
 | All changes, with polling loops | 4,302 / 4,294 / 4,175 | 4,469 / 4,380 / 4,815 |
 
-Five 28-core runs were void, because compilers or another benchmark ran on the same cores. With 3 to 7 cores
+Most of my 28-core runs were void, because compilers or another benchmark ran on the same cores. With 3 to 7 cores
 taken, the cluster lost far more than their share, since a step waits for its preempted thread.
 
 ## Other changes, each alternated within a run on 15 cores
