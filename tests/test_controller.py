@@ -53,9 +53,13 @@ def find_node(status, address):
     return next((node for node in status["nodes"] if node["address"] == address), None)
 
 
-def get_leader_pid(cluster, status):
-    return next(process["pid"] for process in cluster.get_processes("controller")
+def get_leader_process(cluster, status):
+    return next(process for process in cluster.get_processes("controller")
                 if process["address"] == status["controller"]["address"])
+
+
+def get_leader_pid(cluster, status):
+    return get_leader_process(cluster, status)["pid"]
 
 
 @pytest.mark.parametrize("signal_number", [
@@ -83,6 +87,29 @@ def test_frozen_leader_stands_by_when_it_wakes(start_cluster):
     assert after["controller"]["address"] == successor["controller"]["address"]
     assert get_epoch(after) == get_epoch(successor)
     assert get_serving_hosts(after) == get_serving_hosts(before)
+
+
+def test_superseded_leader_stands_by_without_a_ledger_and_can_lead_again(start_cluster, tmp_path):
+    ledger_cluster = start_cluster(expert_hosts=1, no_restart=True)
+    kill_processes(ledger_cluster.get_pids("controller"), signal.SIGTERM)  # Releases the lease.
+    # A connection attempt on the event loop would outlast the test.
+    url_file = tmp_path / "url"
+    url_file.write_text(ledger_cluster.read_description()["ledger_url"] + "&connect_timeout=3600")
+    cluster = start_cluster(controllers=2, no_restart=True,
+                            controller_flag=f"--ledger-url-file={url_file}")
+    before = wait_for_leader(cluster)
+    old_leader = get_leader_process(cluster, before)
+    kill_processes([old_leader["pid"]], signal.SIGSTOP)
+    successor = wait_for_leader(cluster, after_epoch=get_epoch(before))
+
+    with freeze_processes(ledger_cluster.list_postgres_pids()):
+        kill_processes([old_leader["pid"]], signal.SIGCONT)
+        wait_until(lambda: "moeserve_controller_is_leader 0" in cluster.fetch_metrics(old_leader),
+                   "the old leader to stand by", timeout=60)
+
+    kill_processes([get_leader_pid(cluster, successor)])
+    after = wait_for_leader(cluster, after_epoch=get_epoch(successor))
+    assert after["controller"]["address"] == old_leader["address"]
 
 
 def test_restarted_controller_keeps_placement(start_cluster):

@@ -34,7 +34,12 @@ absl::StatusOr<std::unique_ptr<ControllerServer>> ControllerServer::Start(
       RpcServer::Listen(runtime.event_loop(), runtime.options().listen,
                         runtime.connection_options(), std::move(handlers)));
   controller->address_ = runtime.GetAdvertisedAddress(controller->GetPort());
-  RETURN_IF_ERROR(controller->CompeteForLease());
+  ASSIGN_OR_RETURN(
+      controller->lease_,
+      LeaderLease::Create(
+          runtime.event_loop(),
+          {.url = options.ledger_url, .address = controller->address_},
+          std::bind_front(&ControllerServer::HandleLeadership, &*controller)));
   controller->ScheduleUpdate(kHeartbeatInterval);
   spdlog::info("listening on {}", controller->address_);
   return controller;
@@ -52,15 +57,6 @@ void ControllerServer::Resign(std::function<void()> on_done) {
   has_resigned_ = true;
   control_plane_.StopLeading();
   lease_->Resign(std::move(on_done));
-}
-
-absl::Status ControllerServer::CompeteForLease() {
-  ASSIGN_OR_RETURN(
-      lease_, LeaderLease::Create(
-                  runtime_.event_loop(),
-                  {.url = options_.ledger_url, .address = address_},
-                  std::bind_front(&ControllerServer::HandleLeadership, this)));
-  return absl::OkStatus();
 }
 
 void ControllerServer::HandleLeadership(const Leadership& leadership) {
@@ -129,7 +125,7 @@ absl::Status ControllerServer::HandleHeartbeat(
     spdlog::warn("standing by: {} has seen epoch {}", address,
                  heartbeat.highest_epoch());
     // If the ledger still names this controller, it leads with a new epoch.
-    return CompeteForLease();
+    lease_->RestartCandidacy();
   }
   return absl::OkStatus();
 }

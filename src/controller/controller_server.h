@@ -36,7 +36,6 @@ class ControllerServer {
  private:
   ControllerServer(NodeRuntime& runtime, const ControllerOptions& options);
 
-  absl::Status CompeteForLease();
   void HandleLeadership(const Leadership& leadership);
   absl::Status HandleFrame(Connection& connection, const Frame& frame);
   absl::Status HandleHeartbeat(Connection& connection,

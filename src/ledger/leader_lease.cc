@@ -51,6 +51,11 @@ class PostgresLeaderLease : public LeaderLease {
     Compete();
   }
 
+  void RestartCandidacy() override {
+    candidate_id_ = static_cast<int64_t>(GenerateRandomUint64());
+    leadership_ = {};
+  }
+
   void Resign(std::function<void()> on_done) override {
     on_change_ = nullptr;
     on_resigned_ = std::move(on_done);
@@ -70,9 +75,13 @@ class PostgresLeaderLease : public LeaderLease {
     if (std::exchange(is_competing_, true)) return;
     worker_.Submit<Leadership>(
         std::bind_front(ClaimLeadership, options_, candidate_id_),
-        [this](const absl::StatusOr<Leadership>& leadership) {
+        [this, candidate_id = candidate_id_](
+            const absl::StatusOr<Leadership>& leadership) {
           is_competing_ = false;
-          if (!leadership.ok() || *leadership == leadership_) return;
+          if (candidate_id != candidate_id_ || !leadership.ok() ||
+              *leadership == leadership_) {
+            return;
+          }
           leadership_ = *leadership;
           if (on_change_) on_change_(leadership_);
         });
@@ -85,7 +94,7 @@ class PostgresLeaderLease : public LeaderLease {
 
   boost::asio::io_context& event_loop_;
   const LeaderLeaseOptions options_;
-  const int64_t candidate_id_ = static_cast<int64_t>(GenerateRandomUint64());
+  int64_t candidate_id_ = static_cast<int64_t>(GenerateRandomUint64());
   std::function<void(const Leadership&)> on_change_;
   std::function<void()> on_resigned_;
   Leadership leadership_;

@@ -35,12 +35,17 @@ struct Leadership {
 class LeaderLease {
  public:
   // `on_change` runs on the loop, first when the ledger first answers, and
-  // never after destruction. Errors are those of Ledger::Create().
+  // never after destruction. Blocks, and fails, like Ledger::Create().
   static absl::StatusOr<std::unique_ptr<LeaderLease>> Create(
       boost::asio::io_context& event_loop, const LeaderLeaseOptions& options,
       std::function<void(const Leadership&)> on_change);
 
   virtual ~LeaderLease() = default;
+
+  // Competes as a new candidate at the same address, without blocking.
+  // `on_change` runs when the ledger next answers, with a new epoch if this
+  // candidate leads.
+  virtual void RestartCandidacy() = 0;
 
   // Stops competing and lets a standby lead at once. `on_done` runs within 1 s.
   virtual void Resign(std::function<void()> on_done) = 0;

@@ -44,6 +44,18 @@ TEST_F(LeaderLeaseTest, AStandbySucceedsAFrozenLeaderWhichThenStepsDown) {
   EXPECT_EQ(first.leadership.leader_address, "b:1");
 }
 
+TEST_F(LeaderLeaseTest, ARestartedCandidacyLeadsWithANewEpoch) {
+  Candidate candidate;
+  Start(AddGateway(), "a:1", std::chrono::seconds(3), candidate);
+  const int64_t first_epoch = candidate.leadership.epoch;
+
+  candidate.lease->RestartCandidacy();
+
+  ASSERT_TRUE(
+      RunUntil([&] { return candidate.leadership.epoch > first_epoch; }));
+  EXPECT_TRUE(candidate.leadership.is_leader);
+}
+
 TEST_F(LeaderLeaseTest, ARestartOrAResignationNeedsNoExpiry) {
   constexpr Duration kDuration = std::chrono::hours(1);
   Gateway& host = AddGateway();

@@ -1,5 +1,6 @@
 """A blocking HTTP client that checks the framing of server-sent events."""
 
+import base64
 import http.client
 import json
 import urllib.parse
@@ -150,3 +151,12 @@ class Client:
         query = "" if starting_after is None else f"?starting_after={starting_after}"
         return Stream(
             self.send_request("GET", f"/v1/requests/{request_id}/stream{query}", None, headers))
+
+
+def fetch_metrics(url, password):
+    """Returns the text of /metrics of the server in url."""
+    credentials = base64.b64encode(f"prometheus:{password}".encode()).decode()
+    response = Client(url, None).request("GET", "/metrics",
+                                         headers={"Authorization": f"Basic {credentials}"})
+    assert response.status == 200, f"status {response.status}"
+    return response.content.decode()

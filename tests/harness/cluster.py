@@ -6,7 +6,7 @@ import subprocess
 import uuid
 from pathlib import Path
 
-from harness.client import Client
+from harness.client import Client, fetch_metrics
 from harness.program import BINARY, TIMEOUT_SECONDS, run_reference, wait_until
 
 DEFAULT_OPTIONS = {"preset": "tiny", "port": 0, "tenants": 2, "gateways": 1, "orchestrators": 1,
@@ -93,6 +93,9 @@ class Cluster:
             probe = Client(url, client.api_key)
             wait_until(lambda: probe.request("GET", "/v1/usage").status == 200, "the new key")
         return client
+
+    def fetch_metrics(self, process):
+        return fetch_metrics(process["metrics_url"], self.read_description()["metrics_password"])
 
     def run_reference(self, bodies):
         return run_reference(self.read_description()["model_dir"], bodies)
