@@ -47,8 +47,7 @@ absl::StatusOr<std::unique_ptr<ControllerServer>> ControllerServer::Start(
 
 ControllerServer::ControllerServer(NodeRuntime& runtime,
                                    const ControllerOptions& options)
-    : runtime_(runtime),
-      options_(options),
+    : options_(options),
       control_plane_(options.placement),
       metrics_(runtime.metrics()),
       update_timer_(runtime.event_loop()) {}

@@ -47,7 +47,6 @@ class ControllerServer {
   void ScheduleEarlyUpdate();
   void Update();
 
-  NodeRuntime& runtime_;
   const ControllerOptions options_;
   std::string address_;
   ControlPlane control_plane_;
