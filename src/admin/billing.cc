@@ -66,7 +66,9 @@ absl::StatusOr<int64_t> ParseUnixTime(const std::string& text) {
       (seconds == 0 || (seconds >= kMinUnixTime && seconds <= kMaxUnixTime))) {
     return seconds;
   }
-  for (const char* format : {"%Y-%m-%d", absl::RFC3339_full}) {
+  // %Y would read 27-01-31 as a date in the year 27.
+  for (const char* format : {"%E4Y-%m-%d", "%E4Y-%m-%d%ET%H:%M:%E*S%Ez",
+                             "%E4Y-%m-%d %H:%M:%E*S%Ez"}) {
     absl::Time time;
     if (absl::ParseTime(format, text, &time, nullptr)) {
       return absl::ToUnixSeconds(time);

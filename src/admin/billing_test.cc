@@ -20,11 +20,12 @@ TEST(BillingTest, ParsesPricesExactly) {
 
 TEST(BillingTest, ParsesTimesAndMonths) {
   for (const char* text :
-       {"1798761600", "2027-01-01", "2027-01-01T01:00:00+01:00"}) {
+       {"1798761600", "2027-01-01", "2027-01-01T01:00:00+01:00",
+        "2027-01-01t00:00:00.0z", "2027-01-01 00:00:00+00:00"}) {
     EXPECT_EQ(ParseUnixTime(text).value(), 1798761600) << text;
   }
-  for (const char* text :
-       {"2027", "20270101", "1798761600000", "2027-02-30", "yesterday"}) {
+  for (const char* text : {"2027", "20270101", "1798761600000", "2027-02-30",
+                           "27-01-31", "27-01-31T00:00:00Z", "yesterday"}) {
     EXPECT_THAT(ParseUnixTime(text),
                 HasError(StatusCode::kInvalidArgument, text));
   }
