@@ -11,7 +11,6 @@ SimulatedHost::SimulatedHost(const BlockLayout& layout,
                              const SimulatedHostOptions& options)
     : layout_(layout), options_(options), blocks_(layout.layer_count) {
   report_.set_idle_timeout_seconds(ToSeconds(options.idle_timeout));
-  report_.set_memory_budget_bytes(options.memory_budget_bytes);
   for (int layer = 0; layer < layout.layer_count; ++layer) {
     report_.add_layers()->set_layer(layer);
     for (const ExpertMask experts : layout.ListBlocks()) {

@@ -15,7 +15,6 @@ struct SimulatedHostOptions {
   double call_seconds = 1.54e-6;  // Of one thread, with weights in cache.
   double load_bytes_per_second = 2.4e9;
   Duration idle_timeout = std::chrono::seconds(60);
-  uint64_t memory_budget_bytes = 0;  // Reported, not enforced.
 };
 
 // A fluid model of an expert host: its blocks, loads and busy time.
