@@ -2,10 +2,11 @@
 
 import json
 import re
+import subprocess
 
 import pytest
 
-from harness.program import run_moeserve
+from harness.program import BINARY, TIMEOUT_SECONDS, run_moeserve
 
 ROLES = ["gateway", "orchestrator", "expert-host", "controller"]
 
@@ -50,6 +51,27 @@ def test_sizes_take_fractions_and_units(cluster, size, byte_count):
         size, "--cluster-secret-file", cluster.data_directory / "secrets/cluster-secret",
         "--controllers=127.0.0.1:1", check=False)
     assert result.stderr.endswith(f"got {byte_count}\n")
+
+
+def test_list_elements_may_have_spaces(cluster):
+    error = run_moeserve("gateway", "--controllers", "a:1, b", check=False).stderr
+    assert "got 'b'" in error
+
+    usage = run_moeserve("usage", "--cluster", cluster.data_directory / "cluster.json", "--json",
+                         "--tenant", "tenant-0, tenant-1").stdout
+    assert [row["tenant"] for row in json.loads(usage)] == ["tenant-0", "tenant-1"]
+
+
+@pytest.mark.parametrize("arguments", [
+    "usage --cluster cluster.json", "tenant add-key tenant-0 --cluster cluster.json",
+    "status --json --cluster cluster.json", "model check --model-dir model",
+    "reference --model-dir model"])
+def test_full_disk_fails_the_command(cluster, arguments):
+    with open("/dev/full", "w") as output:
+        result = subprocess.run([BINARY, *arguments.split()], cwd=cluster.data_directory,
+                                input='{"prompt": ""}', stdout=output, stderr=subprocess.PIPE,
+                                text=True, timeout=TIMEOUT_SECONDS)
+    assert result.returncode == 1 and "cannot write standard output" in result.stderr
 
 
 def test_json_error_names_the_file_and_the_offset(tmp_path):

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <vector>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/str_join.h"
 #include "base/status_macros.h"
 #include "base/text_file.h"
@@ -49,6 +50,10 @@ absl::StatusOr<size_t> ParseByteSize(const std::string& text) {
 }
 
 }  // namespace
+
+std::string TrimListElement(const std::string& text) {
+  return std::string(absl::StripAsciiWhitespace(text));
+}
 
 CLI::Option* AddDisablingFlag(CLI::App& app, const std::string& name,
                               bool& is_enabled, const std::string& help) {

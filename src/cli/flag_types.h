@@ -42,6 +42,9 @@ CLI::Validator RequireRange(Number min, Number max) {
   return {validate, ""};
 }
 
+// A transform for the elements of a list such as "a, b".
+std::string TrimListElement(const std::string& text);
+
 // Declares a flag whose text `parse` converts to a StatusOr.
 template <typename Value, typename Parser>
 CLI::Option* AddParsedFlag(CLI::App& app, const std::string& name, Value& value,

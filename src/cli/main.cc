@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdio>
 #include <iostream>
 
 #include "absl/strings/str_replace.h"
@@ -51,6 +52,9 @@ int RunCommand(const std::string& name, const Command& command, int argc,
   InitializeLogging(name);
   absl::Status status = SelectInstructionSetFromEnvironment();
   if (status.ok()) status = action();
+  if (!std::cout.flush() || std::fflush(stdout) != 0) {
+    status.Update(absl::DataLossError("cannot write standard output"));
+  }
   if (!status.ok()) std::cerr << "error: " << status.message() << "\n";
   return status.ok() ? 0 : 1;
 }

@@ -61,6 +61,7 @@ void AddNodeFlags(CLI::App& app, NodeOptions& options) {
          },
          "Addresses of all controllers, separated by commas")
       ->delimiter(',')
+      ->transform(TrimListElement)
       ->type_name("HOST:PORT")
       ->required();
   CLI::Option* password_flag = AddSecretFileFlag(

@@ -13,7 +13,8 @@ namespace moeserve {
 // the default of --listen.
 void AddNodeFlags(CLI::App& app, NodeOptions& options);
 
-// Declares --threads, --cores and --poll-time, and sets their defaults.
+// Declares --threads, --cores, --event-loop-core and --poll-time, and sets
+// their defaults.
 void AddThreadFlags(CLI::App& app, ThreadOptions& options);
 
 }  // namespace moeserve

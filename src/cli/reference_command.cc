@@ -37,7 +37,6 @@ absl::Status RunReferenceCommand(const ReferenceFlags& flags) {
                    return std::move(result.json);
                  });
   if (std::cin.bad()) return absl::DataLossError("cannot read standard input");
-  if (!std::cout) return absl::DataLossError("cannot write standard output");
   if (failure_count == 0) return absl::OkStatus();
   return absl::InvalidArgumentError(
       fmt::format("{} input line(s) failed; the output names each cause",

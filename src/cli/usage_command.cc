@@ -53,6 +53,7 @@ void AddUsageFlags(CLI::App& app, UsageFlags& flags) {
                  "Only these tenants, separated by commas")
       ->type_name("NAME")
       ->delimiter(',')
+      ->transform(TrimListElement)
       ->default_str("");
   CLI::Option* start_flag =
       AddParsedFlag(app, "--start", flags.period.start_time, ParseUnixTime,
