@@ -28,6 +28,7 @@ class LayerAssigner {
  private:
   struct HostState {
     double GetFreeCapacity() const { return fair_share - load; }
+    bool HasFreeSlot() const { return used_slot_count < slot_count; }
     bool CanFit(double added_load) const {
       return load + added_load <= fair_share * (1 + kOverloadTolerance);
     }
@@ -45,6 +46,7 @@ class LayerAssigner {
   };
 
   std::vector<ExistingReplica> ListExistingReplicas(const Placement& current);
+  int CountMissingReplicas(int layer) const;
   double GetAssignableLoad(int layer, int host) const;
   int SelectHost(int layer) const;
   bool CanSplitLayer() const;
@@ -120,8 +122,7 @@ void LayerAssigner::KeepExistingReplicas(const Placement& current) {
       for (const auto& [layer, host, priority] : replicas) {
         const HostState& state = hosts_[host];
         const double load = GetAssignableLoad(layer, host);
-        if ((priority > 0) != is_serving || load == 0 ||
-            state.used_slot_count >= state.slot_count) {
+        if ((priority > 0) != is_serving || load == 0 || !state.HasFreeSlot()) {
           continue;
         }
         const double min_load = kMinReplicaFraction *
@@ -157,14 +158,26 @@ void LayerAssigner::AssignRemainingLoad() {
   }
 }
 
+// Returns the replicas that the layer lacks for its minimum, as far as other
+// hosts have the memory for them.
+int LayerAssigner::CountMissingReplicas(int layer) const {
+  if (!problem_.may_replicate) return 0;
+  const int max_count =
+      problem_.min_replica_count - std::ssize(placement_[layer]);
+  int count = 0;
+  for (int host = 0; host < hosts_.size() && count < max_count; ++host) {
+    count +=
+        hosts_[host].HasFreeSlot() &&
+        FindReplica(placement_[layer], problem_.hosts[host].address) == nullptr;
+  }
+  return count;
+}
+
 // Returns the unassigned load, limited so that the layer gets its minimum
 // number of replicas.
 double LayerAssigner::GetAssignableLoad(int layer, int host) const {
-  const int missing_count =
-      std::min<int>(problem_.min_replica_count, hosts_.size()) -
-      placement_[layer].size();
-  if (missing_count <= 0 || !problem_.may_replicate)
-    return unassigned_loads_[layer];
+  const int missing_count = CountMissingReplicas(layer);
+  if (missing_count == 0) return unassigned_loads_[layer];
   if (FindReplica(placement_[layer], problem_.hosts[host].address)) return 0;
   return unassigned_loads_[layer] / (CanSplitLayer() ? missing_count : 1);
 }
@@ -176,7 +189,7 @@ int LayerAssigner::SelectHost(int layer) const {
     const HostState& state = hosts_[host];
     const PlacementHost& description = problem_.hosts[host];
     double memory_pressure = 0;
-    if (state.used_slot_count >= state.slot_count &&
+    if (!state.HasFreeSlot() &&
         !FindReplica(placement_[layer], description.address)) {
       memory_pressure =
           (state.used_slot_count + 1.0) / description.memory_budget_bytes;

@@ -181,6 +181,24 @@ TEST(PlacementPlannerTest, RespectsMemoryBudgetsThatHoldTheModel) {
   }
 }
 
+TEST(PlacementPlannerTest, MemoryBudgetsOutrankTheMinimumReplicaCount) {
+  std::mt19937 random(3);
+  Placement placement = kEmptyPlacement;
+  for (int round = 0; round < 300; ++round) {
+    PlacementProblem problem = MakeProblem(3 + random() % 3);
+    problem.min_replica_count = 2 + random() % 2;
+    for (PlacementHost& host : problem.hosts) {
+      host.thread_count = 1 + random() % 8;
+      host.memory_budget_bytes = (8 + random() % 17) * kLayout.GetLayerBytes();
+    }
+
+    placement = PlanPlacement(problem, placement);
+
+    ASSERT_EQ(EvaluatePlacement(problem, placement).over_budget_bytes, 0)
+        << round;
+  }
+}
+
 TEST(PlacementPlannerTest, SpreadsAModelThatExceedsAllBudgetsEvenly) {
   PlacementProblem problem = MakeProblem(4);
   for (PlacementHost& host : problem.hosts) {
