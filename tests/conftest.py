@@ -1,22 +1,13 @@
 """Fixtures shared by the cluster tests. MOESERVE_BINARY selects the program under test."""
 
 import contextlib
-import tempfile
-from pathlib import Path
 
 import pytest
 
 pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
-
-
-@contextlib.contextmanager
-def create_temporary_directory():
-    """Unlike pytest's tmp_path, PostgreSQL's user can traverse it when tests run as root."""
-    with tempfile.TemporaryDirectory(prefix="moeserve-") as directory:
-        Path(directory).chmod(0o755)
-        yield Path(directory)
+from harness.files import create_temporary_directory  # noqa: E402
 
 
 @contextlib.contextmanager

@@ -15,8 +15,7 @@ BODY = {"prompt": "Hello", "max_tokens": 4, "seed": 1}
 
 
 def run_admin(cluster, *arguments, check=True):
-    return run_moeserve(*arguments, "--cluster", cluster.data_directory / "cluster.json",
-                        check=check)
+    return run_moeserve(*arguments, "--cluster", cluster.description_file, check=check)
 
 
 def run_admin_json(cluster, *arguments):

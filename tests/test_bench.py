@@ -19,7 +19,7 @@ def run_bench(*arguments):
 
 
 def get_cluster_flag(cluster):
-    return f"--cluster={cluster.data_directory / 'cluster.json'}"
+    return f"--cluster={cluster.description_file}"
 
 
 def write_trace(directory, *requests):
@@ -76,13 +76,11 @@ def test_tokens_of_another_model_fail_the_run(cluster, temporary_directory):
 def test_resumes_on_another_gateway(start_cluster, temporary_directory):
     cluster = start_cluster(gateways=2, no_restart=True)
     trace = write_trace(temporary_directory, *[{"max_tokens": 2000}] * 2)
-    admin = cluster.make_admin_client()
 
     with ThreadPoolExecutor() as executor:
         run = executor.submit(run_bench, get_cluster_flag(cluster), trace, "--resume")
-        wait_until(lambda: run.done() or 2 == sum(
-            node.get("gateway", {}).get("stream_count", 0)
-            for node in admin.get_json("/admin/status")["nodes"]), "both streams")
+        wait_until(lambda: run.done() or cluster.sum_counter("gateway", "stream_count") == 2,
+                   "both streams")
         os.kill(cluster.get_pids("gateway")[1], signal.SIGKILL)
     report = run.result()
 

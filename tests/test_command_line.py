@@ -57,7 +57,7 @@ def test_list_elements_may_have_spaces(cluster):
     error = run_moeserve("gateway", "--controllers", "a:1, b", check=False).stderr
     assert "got 'b'" in error
 
-    usage = run_moeserve("usage", "--cluster", cluster.data_directory / "cluster.json", "--json",
+    usage = run_moeserve("usage", "--cluster", cluster.description_file, "--json",
                          "--tenant", "tenant-0, tenant-1").stdout
     assert [row["tenant"] for row in json.loads(usage)] == ["tenant-0", "tenant-1"]
 

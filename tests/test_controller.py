@@ -1,6 +1,5 @@
-"""Controller failover, joining and draining nodes, placement, and `moeserve status`."""
+"""Controller failover, joining and draining nodes, and placement."""
 
-import json
 import re
 import signal
 import subprocess
@@ -10,8 +9,8 @@ import pytest
 
 from harness.background_load import make_verified_load
 from harness.expectations import assert_stream_matches
-from harness.load import SHORT_BODY, freeze_processes, kill_processes
-from harness.program import TIMEOUT_SECONDS, run_moeserve, wait_until
+from harness.load import freeze_processes, kill_processes
+from harness.program import TIMEOUT_SECONDS, wait_until
 
 BODY = {"prompt": "The harbor at night", "max_tokens": 60, "ignore_eos": True, "seed": 11}
 # Replicates under the light load of a test, and never packs it onto fewer hosts.
@@ -185,23 +184,3 @@ def test_blocks_get_warm_spares_under_load_and_release_memory_in_silence(start_c
         status = wait_for_cluster_status(cluster, has_warm_spares, "two copies of each block")
     assert status["resident_bytes"] == 2 * status["model_expert_bytes"]
     wait_for_cluster_status(cluster, lambda status: status["resident_bytes"] == 0, "no weights")
-
-
-def test_status_command_prints_table_and_json(cluster, client, temporary_directory):
-    client.complete(SHORT_BODY).parse_json()
-    description = cluster.read_description()
-    key_file = temporary_directory / "admin-key"
-    key_file.write_text(description["admin_key"] + "\r\n")
-
-    table = run_moeserve("status", "--cluster", cluster.data_directory / "cluster.json").stdout
-    status = json.loads(run_moeserve("status", "--url", description["gateways"][1],
-                                     "--admin-key-file", key_file, "--json").stdout)
-
-    assert status["model"] == description["model"]
-    assert len(status["nodes"]) == 5
-    for node in status["nodes"]:
-        assert re.search(rf"^{node['role']} +{node['address']} .* active", table, re.MULTILINE)
-    key_file.write_text("the-key-of-another-cluster")
-    result = run_moeserve("status", "--url", description["gateways"][0], "--admin-key-file",
-                          key_file, check=False)
-    assert result.returncode == 1 and "401" in result.stderr

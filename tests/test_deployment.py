@@ -1,16 +1,15 @@
 """Follows docs/deployment.md on hosts made of namespaces."""
 
-import base64
 import contextlib
 import re
 import signal
 
 import pytest
 
-from conftest import create_temporary_directory
 from harness.background_load import make_verified_load
-from harness.client import Client
+from harness.client import Client, fetch_metrics
 from harness.deployment import CLIENT_ADDRESS, Deployment, try_get_json
+from harness.files import create_temporary_directory
 from harness.load import LONG_BODY, SHORT_BODY, wait_for_record
 from harness.namespaces import can_create_hosts, enter_private_network
 from harness.program import wait_until
@@ -60,9 +59,7 @@ def wait_for_worker(admin, host):
 
 def count_accepted_requests(deployment, host):
     password = (deployment.directory / "output/secrets/metrics-password").read_text()
-    credentials = base64.b64encode(f"user:{password}".encode()).decode()
-    metrics = Client(f"http://{host.address}:10000", None).request(
-        "GET", "/metrics", headers={"Authorization": f"Basic {credentials}"}).content.decode()
+    metrics = fetch_metrics(f"http://{host.address}:10000", password)
     return sum(float(line.split()[-1]) for line in metrics.splitlines()
                if line.startswith("moeserve_gateway_accepted_requests_total"))
 

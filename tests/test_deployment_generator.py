@@ -7,6 +7,7 @@ import tomllib
 import pytest
 
 from harness.deployment import run_generator
+from harness.files import generate_certificate
 from harness.program import REPOSITORY_ROOT
 
 EXAMPLE = (REPOSITORY_ROOT / "deploy/inventory.toml").read_text()
@@ -57,10 +58,7 @@ def test_removing_a_worker_changes_no_other_host(tmp_path):
 
 
 def test_haproxy_accepts_a_tls_endpoint(tmp_path):
-    certificate_file = tmp_path / "endpoint.pem"
-    subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=test",
-                    "-keyout", f"{certificate_file}.key", "-out", certificate_file],
-                   check=True, capture_output=True)
+    certificate_file, _ = generate_certificate(tmp_path)
     files = generate_files(f'endpoint.certificate-file = "{certificate_file}"\n' + EXAMPLE,
                            tmp_path)
     config = files["edge-1", "etc/moeserve/haproxy.cfg"]

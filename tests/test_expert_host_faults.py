@@ -9,30 +9,21 @@ import subprocess
 
 import pytest
 
+from harness.expectations import LAYER_COUNT
 from harness.program import BINARY, run_moeserve, wait_until
 
 BODY = {"prompt": list(range(300, 340)), "max_tokens": 400, "temperature": 1, "seed": 1,
         "ignore_eos": True}
 # Makes a stream last seconds, so that a fault falls within it.
 SLOW_CALL_FLAGS = ["--fault-delay-fraction=1", "--fault-delay=0.0005"]
-LAYER_COUNT = 24
-
-
-def get_reports(cluster, role):
-    nodes = cluster.make_admin_client().get_json("/admin/status")["nodes"]
-    return [node[role] for node in nodes if role in node]
-
-
-def sum_counter(cluster, role, name):
-    return sum(report[name] for report in get_reports(cluster, role))
 
 
 def find_serving_host(cluster):
     """Returns the pid of a host that has executed calls."""
     def find_address():
-        nodes = cluster.make_admin_client().get_json("/admin/status")["nodes"]
-        return next((node["address"] for node in nodes
-                     if node.get("expert_host", {}).get("expert_calls_total")), None)
+        return next((address for address, report in cluster.fetch_reports("expert_host").items()
+                     if report["expert_calls_total"]), None)
+
     address = wait_until(find_address, "a host with calls")
     return next(process["pid"] for process in cluster.get_processes("expert-host")
                 if process["address"] == address)
@@ -86,7 +77,7 @@ def test_stream_continues_on_other_host(start_cluster, fault):
         wait_until(lambda: count_layers_on_other_hosts(cluster, pid) == LAYER_COUNT,
                    "the other host to hold every layer")
     if fault == signal.SIGSTOP:
-        wait_until(lambda: sum_counter(cluster, "orchestrator", "retries_total"), "a retry")
+        wait_until(lambda: cluster.sum_counter("orchestrator", "retries_total"), "a retry")
 
 
 def test_stream_continues_when_only_host_returns(start_cluster):
@@ -117,9 +108,9 @@ def test_hosts_execute_exactly_the_billed_calls(start_cluster):
     assert_matches_reference(cluster, stream)
 
     billed_count = stream.usage["expert_calls"]
-    wait_until(lambda: sum_counter(cluster, "expert_host", "expert_calls_total") >= billed_count,
+    wait_until(lambda: cluster.sum_counter("expert_host", "expert_calls_total") >= billed_count,
                "the last heartbeats")
-    assert sum_counter(cluster, "expert_host", "expert_calls_total") == billed_count
+    assert cluster.sum_counter("expert_host", "expert_calls_total") == billed_count
 
 
 def test_corrupt_weights_fail_until_intact_host_joins(start_cluster, temporary_directory):
@@ -142,7 +133,7 @@ def test_corrupt_weights_fail_until_intact_host_joins(start_cluster, temporary_d
         command += [flag, process["command"][process["command"].index(flag) + 1]]
     with subprocess.Popen(command) as intact_host:
         try:
-            wait_until(lambda: len(get_reports(cluster, "expert_host")) == 2, "the second host")
+            wait_until(lambda: len(cluster.fetch_reports("expert_host")) == 2, "the second host")
             assert_matches_reference(cluster, cluster.make_client().open_stream(BODY).read_to_end())
         finally:
             intact_host.kill()

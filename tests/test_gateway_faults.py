@@ -36,9 +36,8 @@ def test_streams_continue_after_orchestrator_failure(start_cluster, signal_numbe
         assert_stream_matches(stream.read_to_end(), reference)
     if signal_number == signal.SIGSTOP:
         kill_processes(failed_pids)
-    wait_until(lambda: any(node.get("gateway", {}).get("failovers_total") for node in
-                           cluster.make_admin_client().get_json("/admin/status")["nodes"]),
-               "a counted failover", timeout=30)
+    wait_until(lambda: cluster.sum_counter("gateway", "failovers_total"), "a counted failover",
+               timeout=30)
 
 
 def test_stream_fails_at_recovery_timeout_and_resumes_later(start_cluster):

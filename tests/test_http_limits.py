@@ -6,12 +6,12 @@ import json
 import resource
 import socket
 import ssl
-import subprocess
 import urllib.parse
 
 import pytest
 
 from harness.client import Response, Stream
+from harness.files import generate_certificate
 from harness.load import LONG_BODY, SHORT_BODY
 from harness.program import TIMEOUT_SECONDS, wait_until
 
@@ -101,9 +101,7 @@ def test_gateway_serves_at_its_open_file_limit(start_cluster):
 
 @pytest.mark.sanitizer
 def test_tls_stream_is_delivered_and_billed(start_cluster, temporary_directory):
-    certificate, key = temporary_directory / "certificate.pem", temporary_directory / "key.pem"
-    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj",
-                    "/CN=localhost", "-out", certificate, "-keyout", key], check=True)
+    certificate, key = generate_certificate(temporary_directory)
     description = start_cluster(gateway_flag=[f"--tls-certificate-file={certificate}",
                                               f"--tls-key-file={key}"]).read_description()
     url = urllib.parse.urlsplit(description["gateways"][0])
@@ -111,7 +109,7 @@ def test_tls_stream_is_delivered_and_billed(start_cluster, temporary_directory):
 
     def send_request(method, path, body=None):
         connection = http.client.HTTPSConnection(
-            "localhost", url.port, timeout=TIMEOUT_SECONDS,
+            url.hostname, url.port, timeout=TIMEOUT_SECONDS,
             context=ssl.create_default_context(cafile=certificate))
         connection.request(method, path, body, headers)
         return connection

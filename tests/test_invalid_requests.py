@@ -52,8 +52,8 @@ def test_missing_or_wrong_key_is_unauthorized(client, api_key):
 
 
 def test_admin_endpoints_need_the_admin_key(cluster, client):
-    assert client.request("GET", "/admin/status").status in (401, 403)
-    assert client.request("PUT", "/admin/tenants/intruder", {}).status in (401, 403)
+    assert_error(client.request("GET", "/admin/status"), 401)
+    assert_error(client.request("PUT", "/admin/tenants/intruder", {}), 401)
     assert cluster.make_admin_client().get_json("/admin/status")["nodes"]
 
 

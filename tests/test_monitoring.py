@@ -1,14 +1,11 @@
 """The /metrics of every role, and the alert rules."""
 
-import base64
 import re
 import subprocess
-import urllib.error
-import urllib.request
-from pathlib import Path
 
 import pytest
 
+from harness.client import fetch_metrics
 from harness.load import SHORT_BODY
 from harness.program import REPOSITORY_ROOT, TIMEOUT_SECONDS
 
@@ -22,21 +19,10 @@ def run_promtool(*arguments, stdin=""):
     assert result.returncode == 0, result.stdout + result.stderr
 
 
-def fetch_metrics(process, password=None):
-    password_file = re.search(r"--metrics-password-file[=\0]([^\0]+)",
-                              "\0".join(process["command"]))[1]
-    credentials = f"prometheus:{password or Path(password_file).read_text().strip()}"
-    request = urllib.request.Request(process["metrics_url"], headers={
-        "Authorization": "Basic " + base64.b64encode(credentials.encode()).decode()})
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(request, timeout=TIMEOUT_SECONDS) as response:
-        return response.read().decode()
-
-
 @pytest.fixture(scope="module")
 def metrics_by_role(cluster):
     cluster.make_client().complete(SHORT_BODY).parse_json()
-    return {role: fetch_metrics(cluster.get_processes(role)[0]) for role in ROLES}
+    return {role: cluster.fetch_metrics(cluster.get_processes(role)[0]) for role in ROLES}
 
 
 @pytest.mark.parametrize("role", ROLES)
@@ -47,8 +33,8 @@ def test_metrics_follow_prometheus_conventions(metrics_by_role, role):
 
 @pytest.mark.parametrize("role", ROLES)
 def test_metrics_need_the_password(cluster, role):
-    with pytest.raises(urllib.error.HTTPError, match="401"):
-        fetch_metrics(cluster.get_processes(role)[0], password="wrong")
+    with pytest.raises(AssertionError, match="status 401"):
+        fetch_metrics(cluster.get_processes(role)[0]["metrics_url"], password="wrong")
 
 
 @pytest.mark.parametrize("path", ["deploy/prometheus/alerts.yml", "docs/monitoring.md"])

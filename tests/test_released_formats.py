@@ -82,8 +82,7 @@ def test_released_backup_replaces_a_newer_ledger(release_directory, start_cluste
                     "--command", "DROP SCHEMA public CASCADE; CREATE SCHEMA public",
                     "--file", tmp_path / "ledger.sql"], check=True)
 
-    usage = run_moeserve("usage", "--cluster", cluster.data_directory / "cluster.json", "--json",
-                         "--tenant=acme")
+    usage = run_moeserve("usage", "--cluster", cluster.description_file, "--json", "--tenant=acme")
     assert json.loads(usage.stdout)[0]["expert_calls"] == \
         expected["account"]["usage"]["expert_calls"]
     wait_for_status(Client(cluster.make_client().base_url, expected["api_key"]), CHAT_BODY, 200)

@@ -1,4 +1,4 @@
-"""Request status, resume, cancel, idempotency, usage and tenant administration."""
+"""Request status, resume, cancel, idempotency and usage."""
 
 import time
 
@@ -151,13 +151,13 @@ def test_cancel_ends_the_stream_with_its_usage(request, client, canceller):
     assert get_totals(client) == sum_usage(stream.usage)
     assert client.get_json(path)["status"] == "cancelled"
     assert canceller.post_json(path + "/cancel")["status"] == "cancelled"
-    assert 400 <= client.request("GET", path + "/stream").status < 500
+    assert assert_error(client.request("GET", path + "/stream"), 409)["code"] == "request_cancelled"
 
 
 def test_cancel_leaves_a_completed_request_unchanged(client):
     request_id = client.open_stream(BODY).read_to_end().request_id
     record = get_record(client, request_id)
-    client.request("POST", f"/v1/requests/{request_id}/cancel")
+    assert client.post_json(f"/v1/requests/{request_id}/cancel") == record
     assert get_record(client, request_id) == record
 
 
@@ -178,7 +178,7 @@ def test_idempotency_key_makes_a_repeat_the_same_request(cluster, client, peer):
     assert repeat.events == first.events
     assert repeat.headers["x-seed"] == first.headers["x-seed"]
     assert get_totals(client) == sum_usage(first.usage)
-    assert 400 <= client.complete(body | {"prompt": "Other"}, headers).status < 500
+    assert_error(client.complete(body | {"prompt": "Other"}, headers), 409)
     other_stream = cluster.create_tenant().open_stream(body, headers).read_to_end()
     assert other_stream.request_id != first.request_id
 
@@ -190,13 +190,3 @@ def test_idempotency_key_covers_a_non_streaming_array_of_prompts(client, peer):
     assert peer.complete(body, headers).parse_json() == result
     wait_until(lambda: get_totals(client)["expert_calls"] == result["usage"]["expert_calls"],
                "the settlement", timeout=30)
-
-
-def test_tenant_key_is_returned_only_on_creation(cluster):
-    admin = cluster.make_admin_client()
-    path = "/admin/tenants/acme"
-
-    assert admin.request("PUT", path, {"max_streams": 2}).parse_json(201)["api_key"]
-    assert "api_key" not in admin.request("PUT", path, {"weight": 2}).parse_json(200)
-    assert_error(admin.request("PUT", path, {"max_streams": -1}), 400, "max_streams")
-    assert_error(admin.request("PUT", path, {"max_stream": 1}), 400, "max_stream")

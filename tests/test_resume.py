@@ -8,8 +8,8 @@ from harness.program import wait_until
 
 
 def get_orchestrator_report(cluster, gateway):
-    nodes = cluster.make_admin_client(gateway).get_json("/admin/status")["nodes"]
-    return next(node["orchestrator"] for node in nodes if "orchestrator" in node)
+    [report] = cluster.fetch_reports("orchestrator", gateway).values()
+    return report
 
 
 def kill_first_gateway_and_wait_for_pause(cluster):

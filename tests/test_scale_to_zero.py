@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from conftest import create_temporary_directory
+from harness.files import create_temporary_directory
 from harness.program import run_moeserve, wait_until
 
 MIB = 1 << 20

@@ -1,10 +1,14 @@
-"""`moeserve status` against a gateway that serves TLS."""
+"""`moeserve status`: its output, and gateways that serve TLS."""
 
+import json
 import os
+import re
 import subprocess
 
 import pytest
 
+from harness.files import generate_certificate
+from harness.load import SHORT_BODY
 from harness.program import BINARY, TIMEOUT_SECONDS, run_moeserve
 
 # Not a loopback address, so that the client checks the certificate.
@@ -12,24 +16,37 @@ ADDRESS = "192.0.2.1"
 # Runs in a network namespace of its own. The server answers with a page that is not JSON.
 NAMESPACE_SCRIPT = f"""
 ip link set lo up && ip address add {ADDRESS}/32 dev lo
-openssl s_server -quiet -www -accept {ADDRESS}:443 -cert certificate.pem -key key.pem &
+openssl s_server -quiet -www -accept {ADDRESS}:443 -cert certificate.pem -key certificate.pem.key &
 until ss --listening --tcp --numeric | grep -q :443; do sleep 0.1; done
 "$0" status --url https://{ADDRESS} --admin-key-file admin-key
 kill $!
 """
 
 
-def generate_certificate(directory, address):
-    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/O=test",
-                    "-addext", f"subjectAltName=IP:{address}", "-out", "certificate.pem",
-                    "-keyout", "key.pem"], cwd=directory, check=True)
+def test_status_command_prints_table_and_json(cluster, client, temporary_directory):
+    client.complete(SHORT_BODY).parse_json()
+    description = cluster.read_description()
+    key_file = temporary_directory / "admin-key"
+    key_file.write_text(description["admin_key"] + "\r\n")
+
+    table = run_moeserve("status", "--cluster", cluster.description_file).stdout
+    status = json.loads(run_moeserve("status", "--url", description["gateways"][1],
+                                     "--admin-key-file", key_file, "--json").stdout)
+
+    assert status["model"] == description["model"]
+    assert len(status["nodes"]) == 5
+    for node in status["nodes"]:
+        assert re.search(rf"^{node['role']} +{node['address']} .* active", table, re.MULTILINE)
+    key_file.write_text("the-key-of-another-cluster")
+    result = run_moeserve("status", "--url", description["gateways"][0], "--admin-key-file",
+                          key_file, check=False)
+    assert result.returncode == 1 and "401" in result.stderr
 
 
 def test_reads_a_local_cluster_that_serves_tls(start_cluster, tmp_path):
-    generate_certificate(tmp_path, ADDRESS)
-    cluster = start_cluster(gateway_flag=[f"--tls-certificate-file={tmp_path}/certificate.pem",
-                                          f"--tls-key-file={tmp_path}/key.pem"])
-    cluster_file = cluster.data_directory / "cluster.json"
+    certificate, key = generate_certificate(tmp_path, ADDRESS)
+    cluster_file = start_cluster(gateway_flag=[f"--tls-certificate-file={certificate}",
+                                               f"--tls-key-file={key}"]).description_file
 
     assert "moe-tiny" in run_moeserve("status", "--cluster", cluster_file).stdout
     assert "only http URLs" in run_moeserve("bench", "--cluster", cluster_file, check=False).stderr

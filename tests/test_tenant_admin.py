@@ -13,6 +13,14 @@ def admin(cluster):
     return cluster.make_admin_client(gateway=1)
 
 
+def test_key_is_returned_only_on_creation(admin):
+    path = "/admin/tenants/acme"
+    assert admin.request("PUT", path, {"max_streams": 2}).parse_json(201)["api_key"]
+    assert "api_key" not in admin.request("PUT", path, {"weight": 2}).parse_json(200)
+    assert_error(admin.request("PUT", path, {"max_streams": -1}), 400, "max_streams")
+    assert_error(admin.request("PUT", path, {"max_stream": 1}), 400, "max_stream")
+
+
 @pytest.mark.sanitizer
 def test_keys_can_be_added_rotated_and_revoked(cluster, admin):
     original = cluster.create_tenant("rotating")

@@ -42,15 +42,14 @@ def wait_until_serving(cluster):
 
 def test_restart_keeps_tenants_keys_requests_and_usage(start_cluster):
     cluster = start_cluster()
-    cluster_file = cluster.data_directory / "cluster.json"
-    assert stat.S_IMODE(cluster_file.stat().st_mode) == 0o600
+    assert stat.S_IMODE(cluster.description_file.stat().st_mode) == 0o600
     description = cluster.read_description()
     request_id = cluster.make_client().complete(BODY).parse_json()["id"]
     descendants = list_descendants(cluster)
 
     cluster.stop()
     assert cluster.process.returncode == 0
-    assert not cluster_file.exists()
+    assert not cluster.description_file.exists()
     assert not any(map(is_alive, descendants))
 
     cluster.start()

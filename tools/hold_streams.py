@@ -14,8 +14,8 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Iterator
 
 GAP_LIMIT_SECONDS = 0.12
 OUTPUT_SIGMA = 0.3  # The load continues until the longest measured request has ended.

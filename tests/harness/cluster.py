@@ -30,18 +30,19 @@ class Cluster:
     def __init__(self, directory, command=(BINARY,), **options):
         self.directory = Path(directory)
         self.data_directory = self.directory / "data"
+        self.description_file = self.data_directory / "cluster.json"
         self.command = [*command, "up", "--data-dir", self.data_directory,
                         *format_flags(DEFAULT_OPTIONS | options)]
         self.process = None
 
     def start(self):
         """Waits until the cluster is ready. May be called again after stop()."""
-        cluster_file = self.data_directory / "cluster.json"
-        cluster_file.unlink(missing_ok=True)
+        self.description_file.unlink(missing_ok=True)
         with open(self.directory / "up.log", "a") as log:
             self.process = subprocess.Popen(self.command, stdin=subprocess.DEVNULL, stdout=log,
                                             stderr=log, cwd=self.directory)
-        wait_until(lambda: cluster_file.exists() or self.process.poll() is not None, cluster_file)
+        wait_until(lambda: self.description_file.exists() or self.process.poll() is not None,
+                   self.description_file)
         assert self.process.poll() is None, self.read_logs()
         return self
 
@@ -62,7 +63,7 @@ class Cluster:
 
     def read_description(self):
         """Returns the current cluster.json."""
-        return json.loads((self.data_directory / "cluster.json").read_text())
+        return json.loads(self.description_file.read_text())
 
     def get_processes(self, role):
         return [process for process in self.read_description()["processes"]
@@ -93,6 +94,14 @@ class Cluster:
             probe = Client(url, client.api_key)
             wait_until(lambda: probe.request("GET", "/v1/usage").status == 200, "the new key")
         return client
+
+    def fetch_reports(self, field, gateway=0):
+        """Returns a role's field of /admin/status, such as "expert_host", by node address."""
+        nodes = self.make_admin_client(gateway).get_json("/admin/status")["nodes"]
+        return {node["address"]: node[field] for node in nodes if field in node}
+
+    def sum_counter(self, field, name):
+        return sum(report[name] for report in self.fetch_reports(field).values())
 
     def fetch_metrics(self, process):
         return fetch_metrics(process["metrics_url"], self.read_description()["metrics_password"])

@@ -1,0 +1,23 @@
+"""Directories and certificates for servers under test."""
+
+import contextlib
+import subprocess
+import tempfile
+from pathlib import Path
+
+
+@contextlib.contextmanager
+def create_temporary_directory():
+    """Unlike pytest's tmp_path, PostgreSQL's user can traverse it when tests run as root."""
+    with tempfile.TemporaryDirectory(prefix="moeserve-") as directory:
+        Path(directory).chmod(0o755)
+        yield Path(directory)
+
+
+def generate_certificate(directory, address="127.0.0.1"):
+    """Returns the paths of a self-signed certificate for the IP address, and of its key."""
+    certificate, key = directory / "certificate.pem", directory / "certificate.pem.key"
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test",
+                    "-addext", f"subjectAltName=IP:{address}", "-out", certificate, "-keyout", key],
+                   check=True)
+    return certificate, key
