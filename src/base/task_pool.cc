@@ -61,12 +61,6 @@ void CallFutex(std::atomic<uint32_t>& word, int operation, uint32_t value) {
 struct TaskPool::QueuedJob {
   explicit QueuedJob(Job submitted_job) : job(std::move(submitted_job)) {}
 
-  bool OffersNextTask() const {
-    if (!job.pairing) return false;
-    const int index = next_task_index.load();
-    return index >= job.pairing->first_task_index && index < job.task_count;
-  }
-
   Job job;
   alignas(64) std::atomic<int> next_task_index = 0;
   alignas(64) std::atomic<int> finished_task_count = 0;
@@ -88,7 +82,6 @@ TaskPool::TaskPool(const ThreadOptions& options, const std::string& thread_name)
 }
 
 TaskPool::~TaskPool() {
-  reservation_end_time_ = TimePoint();
   is_stopping_ = true;
   ++submission_count_;
   CallFutex(submission_count_, FUTEX_WAKE_PRIVATE, thread_count());
@@ -121,8 +114,6 @@ void TaskPool::Enqueue(Job job, bool is_first) {
   auto queued_job = std::make_shared<QueuedJob>(std::move(job));
   {
     const auto lock = LockQueue();
-    if (const auto& pairing = queued_job->job.pairing)
-      reservation_end_time_ = pairing->reservation_end_time;
     auto& jobs = jobs_[queued_job->job.priority];
     jobs.insert(is_first ? jobs.begin() : jobs.end(), std::move(queued_job));
   }
@@ -145,29 +136,6 @@ bool TaskPool::TryRunTask() {
   if (job == nullptr) exhausted_submission_counts_[lowest_priority] = count;
   return job != nullptr && (!job->job.may_block || threads_.empty()) &&
          RunNextTask(*job);
-}
-
-bool TaskPool::TryRunPairedTask(
-    absl::FunctionRef<void(const std::any&, int)> run_pair) {
-  std::shared_ptr<QueuedJob> job;
-  {
-    const auto lock = LockQueue();
-    const auto entry =
-        std::ranges::find_if(jobs_.background, &QueuedJob::OffersNextTask);
-    if (entry == jobs_.background.end()) return false;
-    job = *entry;
-  }
-  const int index = job->next_task_index++;
-  if (index >= job->job.task_count) return false;
-  run_pair(job->job.pairing->context, index);
-  FinishTask(*job);
-  return true;
-}
-
-bool TaskPool::IsReserved(const QueuedJob& job) const {
-  const TimePoint end_time = reservation_end_time_;
-  return job.job.pairing && job.job.pairing->reservation_end_time == end_time &&
-         Clock::now() < end_time && job.OffersNextTask();
 }
 
 void TaskPool::YieldToUrgentJobs() {
@@ -196,7 +164,6 @@ void TaskPool::RunWorker() {
   while (true) {
     const uint32_t observed_count = submission_count_.load();
     const bool is_stopping = is_stopping_;
-    const TimePoint start_time = Clock::now();
     if (const auto job = FindJob(Priority::kBackground)) {
       if (job->job.priority == Priority::kBackground) {
         background_state = {this, observed_count,
@@ -207,7 +174,7 @@ void TaskPool::RunWorker() {
     } else if (is_stopping) {
       return;
     } else {
-      WaitForTask(observed_count, start_time);
+      WaitForSubmission(observed_count);
     }
   }
 }
@@ -218,7 +185,6 @@ std::shared_ptr<TaskPool::QueuedJob> TaskPool::FindJob(
   for (const Priority priority : kPriorities) {
     for (auto& jobs = jobs_[priority]; !jobs.empty(); jobs.pop_front()) {
       const std::shared_ptr<QueuedJob>& job = jobs.front();
-      if (IsReserved(*job)) break;
       if (job->next_task_index.load() < job->job.task_count) return job;
     }
     if (priority == lowest_priority) break;
@@ -226,13 +192,8 @@ std::shared_ptr<TaskPool::QueuedJob> TaskPool::FindJob(
   return nullptr;
 }
 
-void TaskPool::WaitForTask(uint32_t observed_count, TimePoint start_time) {
-  if (const TimePoint end_time = reservation_end_time_; start_time < end_time) {
-    while (submission_count_.load() == observed_count &&
-           YieldCore() < end_time) {
-    }
-    return;
-  }
+void TaskPool::WaitForSubmission(uint32_t observed_count) {
+  const TimePoint start_time = Clock::now();
   for (TimePoint now = start_time; now - start_time < poll_time_ &&
                                    now - contention_time >= kContendedSleepTime;
        now = YieldCore()) {
@@ -256,27 +217,24 @@ std::unique_lock<std::mutex> TaskPool::LockQueue() {
 void TaskPool::RunTasks(QueuedJob& job) {
   do {
     YieldToUrgentJobs();
-  } while (!IsReserved(job) && RunNextTask(job));
+  } while (RunNextTask(job));
 }
 
 bool TaskPool::RunNextTask(QueuedJob& job) {
+  const int task_count = job.job.task_count;
   const int index = job.next_task_index++;
-  if (index >= job.job.task_count) return false;
+  if (index >= task_count) return false;
   const TimePoint start_time = Clock::now() - background_state.yielded_time;
   job.job.run_task(index);
   busy_ticks_ +=
       (Clock::now() - background_state.yielded_time - start_time).count();
-  FinishTask(job);
-  return true;
-}
-
-void TaskPool::FinishTask(QueuedJob& job) {
-  if (++job.finished_task_count < job.job.task_count) return;
+  if (++job.finished_task_count < task_count) return true;
   // Moved out so that its captures are destroyed now, not with the queue entry.
   const std::function<void()> on_complete = std::move(job.job.on_complete);
   job.job.run_task = nullptr;
   if (on_complete) on_complete();
   if (job.job.priority == Priority::kUrgent) --unfinished_urgent_job_count_;
+  return true;
 }
 
 }  // namespace moeserve

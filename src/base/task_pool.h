@@ -1,7 +1,6 @@
 #ifndef MOESERVE_BASE_TASK_POOL_H_
 #define MOESERVE_BASE_TASK_POOL_H_
 
-#include <any>
 #include <atomic>
 #include <cstdint>
 #include <deque>
@@ -13,7 +12,6 @@
 #include <thread>
 #include <vector>
 
-#include "absl/functional/function_ref.h"
 #include "base/clock.h"
 #include "base/machine.h"
 #include "base/priority.h"
@@ -42,15 +40,6 @@ struct ThreadOptions {
 // next. Thread-safe.
 class TaskPool {
  public:
-  // Offers the tasks of a background job to TryRunPairedTask().
-  struct Pairing {
-    std::any context;
-    int first_task_index = 0;  // Earlier tasks are not offered.
-    // Until then, or until the next job with a Pairing is submitted, the
-    // offered tasks run in no other way.
-    TimePoint reservation_end_time;
-  };
-
   struct Job {
     int task_count = 0;  // At least 1.
     std::function<void(int task_index)> run_task;
@@ -60,7 +49,6 @@ class TaskPool {
     // A task can take milliseconds, so TryRunTask() leaves it to the threads,
     // if there are any.
     bool may_block = false;
-    std::optional<Pairing> pairing;
   };
 
   TaskPool(const ThreadOptions& options, const std::string& thread_name);
@@ -90,13 +78,6 @@ class TaskPool {
   // pool is large.
   bool TryRunTask();
 
-  // Lets an urgent task that is bound by memory interleave its work with a
-  // background task that is bound by arithmetic. If a job offers a task, calls
-  // `run_pair` instead of its `run_task`; otherwise returns false.
-  bool TryRunPairedTask(
-      absl::FunctionRef<void(const std::any& context, int task_index)>
-          run_pair);
-
   // In a background task, runs this pool's urgent jobs and offers the core to
   // other processes; elsewhere it does nothing. It is called between tasks, and
   // a long task should call it about every 100 us.
@@ -115,12 +96,10 @@ class TaskPool {
   void RunWorker();
   void RunUrgentJobs(uint32_t& observed_count);
   std::shared_ptr<QueuedJob> FindJob(Priority lowest_priority);
-  void WaitForTask(uint32_t observed_count, TimePoint start_time);
+  void WaitForSubmission(uint32_t observed_count);
   void RunTasks(QueuedJob& job);
   // Returns false if `job` has no unclaimed task.
   bool RunNextTask(QueuedJob& job);
-  void FinishTask(QueuedJob& job);
-  bool IsReserved(const QueuedJob& job) const;
   std::unique_lock<std::mutex> LockQueue();
 
   const int worker_count_;
@@ -130,7 +109,6 @@ class TaskPool {
   std::atomic<bool> is_stopping_ = false;
   // Incremented by every submission. Idle threads sleep on it as a futex.
   alignas(64) std::atomic<uint32_t> submission_count_ = 0;
-  std::atomic<TimePoint> reservation_end_time_{};  // Of the last Pairing.
   alignas(64) std::atomic<int> sleeping_thread_count_ = 0;
   alignas(64) std::atomic<Duration::rep> busy_ticks_ = 0;
   alignas(64) std::atomic<int> unfinished_urgent_job_count_ = 0;

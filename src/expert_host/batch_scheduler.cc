@@ -127,21 +127,13 @@ void BatchScheduler::SubmitBatch(BatchIterator batch) {
   if (!pool_) pool_.emplace(threads_, "expert");
   pool_->Submit({batch->computation->GetExpertTaskCount(),
                  [this, batch](int index) { RunExperts(*batch, index); },
-                 [this, batch] { CombineOutputs(batch); }, batch->priority,
-                 false,
-                 batch->priority == Priority::kUrgent
-                     ? std::nullopt
-                     : std::optional(TaskPool::Pairing{&*batch->computation})});
+                 [this, batch] { CombineOutputs(batch); }, batch->priority});
 }
 
-void BatchScheduler::RunExperts(const RunningBatch& batch, int task_index) {
+void BatchScheduler::RunExperts(const RunningBatch& batch,
+                                int task_index) const {
   const TimePoint start_time = Clock::now();
-  const auto run_pair = [&](const std::any& context, int other_task_index) {
-    batch.computation->RunExperts(
-        task_index, *std::any_cast<LayerBatch*>(context), other_task_index);
-  };
-  if (batch.priority != Priority::kUrgent || !pool_->TryRunPairedTask(run_pair))
-    batch.computation->RunExperts(task_index);
+  batch.computation->RunExperts(task_index);
   if (slowdown_ == 1) return;
   std::this_thread::sleep_for((Clock::now() - start_time) * (slowdown_ - 1));
 }

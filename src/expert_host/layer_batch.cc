@@ -75,28 +75,13 @@ void LayerBatch::PlanTasks(const WeightArena& arena, int layer,
   task_begins_ = std::move(plan.task_begins);
 }
 
-std::span<const ExpertInvocation> LayerBatch::GetInvocations(
-    int task_index) const {
-  return {invocations_.begin() + task_begins_[task_index],
-          invocations_.begin() + task_begins_[task_index + 1]};
-}
-
-void LayerBatch::RunExperts(int task_index) const {
-  moeserve::RunExperts(shape_, GetInvocations(task_index));
-}
-
-void LayerBatch::RunExperts(int task_index, const LayerBatch& other,
-                            int other_task_index) const {
-  thread_local std::vector<ExpertInvocation> invocations;
-  invocations.clear();
-  for (const auto part :
-       {GetInvocations(task_index), other.GetInvocations(other_task_index)})
-    invocations.insert(invocations.end(), part.begin(), part.end());
-  moeserve::RunExperts(shape_, invocations);
+void LayerBatch::RunInvocations(int begin, int end) const {
+  moeserve::RunExperts(shape_,
+                       std::span(invocations_).subspan(begin, end - begin));
 }
 
 void LayerBatch::RunInline() const {
-  moeserve::RunExperts(shape_, invocations_);
+  RunInvocations(0, GetInvocationCount());
   for (int index = 0; index < GetCombineTaskCount(); ++index) {
     CombineOutputs(index);
   }

@@ -30,10 +30,9 @@ class LayerBatch {
 
   // The first stage. Tasks may run in parallel.
   int GetExpertTaskCount() const { return task_begins_.size() - 1; }
-  void RunExperts(int task_index) const;
-  // Also runs a task of `other`, interleaved.
-  void RunExperts(int task_index, const LayerBatch& other,
-                  int other_task_index) const;
+  void RunExperts(int task_index) const {
+    RunInvocations(task_begins_[task_index], task_begins_[task_index + 1]);
+  }
 
   // The second stage. Tasks may run in parallel.
   int GetCombineTaskCount() const;
@@ -55,7 +54,7 @@ class LayerBatch {
  private:
   void GroupRowsByExpert();
   void PlanTasks(const WeightArena& arena, int layer, int thread_count);
-  std::span<const ExpertInvocation> GetInvocations(int task_index) const;
+  void RunInvocations(int begin, int end) const;
   void PrefetchSummands(size_t row_index) const;
 
   const ExpertShape shape_;

@@ -1,7 +1,7 @@
 #include "kernels/attention.h"
 
 #include <algorithm>
-#include <array>
+#include <vector>
 
 #include "kernels/attention_prefetcher.h"
 #include "kernels/layout.h"
@@ -17,32 +17,71 @@ HWY_BEFORE_NAMESPACE();
 namespace moeserve::HWY_NAMESPACE {
 namespace {
 
-// Adds the span of `visit` to `states`, which are those of its run.
+// Bounds the scratch memory of a run.
+constexpr size_t kMaxRunRowCount = 64;
+
+// Returns the count of leading positions that both runs read from the same
+// full pages.
+int CountSharedPositions(const AttentionRun& first,
+                         const AttentionRun& second) {
+  const std::span pages(first.rows[0].kv_pages,
+                        std::min(first.position_count, second.position_count) /
+                            kKvPagePositionCount);
+  return (std::mismatch(pages.begin(), pages.end(), second.rows[0].kv_pages)
+              .first -
+          pages.begin()) *
+         kKvPagePositionCount;
+}
+
+void SplitIntoRuns(std::span<const AttentionRow> rows,
+                   std::vector<AttentionRun>& runs) {
+  runs.clear();
+  while (!rows.empty()) {
+    AttentionRun run;
+    size_t size = 0;
+    while (size < std::min(rows.size(), kMaxRunRowCount) &&
+           rows[size].kv_pages == rows[0].kv_pages) {
+      run.position_count =
+          std::max(run.position_count, rows[size++].position + 1);
+    }
+    run.rows = rows.first(size);
+    if (!runs.empty())
+      run.cached_position_count = CountSharedPositions(run, runs.back());
+    runs.push_back(run);
+    rows = rows.subspan(size);
+  }
+}
+
+// Adds all spans to the states of the rows of `run`.
 template <int kHeadSize, int kHeadCount>
-void AttendSpan(AttentionShape shape, int layer,
-                const AttentionSchedule::Visit& visit, KvPrefetcher& prefetcher,
-                AttentionState<kHeadSize, kHeadCount>* states) {
+void AttendRun(AttentionShape shape, int layer, const AttentionRun& run,
+               KvPrefetcher& prefetcher,
+               AttentionState<kHeadSize, kHeadCount>* states) {
   using Attention = SpanAttention<kHeadSize, kHeadCount>;
   const int group_size = shape.head_count / shape.kv_head_count;
-  const int first_head = visit.kv_head * group_size;
-  const int begin = visit.first_page * kKvPagePositionCount;
-  Attention attention(
-      visit.run[0].kv_pages + visit.first_page,
-      KvBlock::GetOffset(shape, layer, visit.kv_head),
-      prefetcher.StartVisit(
-          visit, group_size / kHeadCount * Attention::kPrefetchStepsPerPage));
-  for (int row = visit.first_row; row < visit.end_row; ++row) {
-    const int position_count =
-        std::min(visit.run[row].position + 1 - begin, kSpanPositionCount);
-    if (position_count <= 0) continue;
-    for (int head = first_head; head < first_head + group_size;
-         head += kHeadCount) {
-      attention.Attend(position_count, QueryView(shape, visit.run[row].query),
-                       head,
-                       states[(row * shape.head_count + head) / kHeadCount]);
+  for (int kv_head = 0; kv_head < shape.kv_head_count; ++kv_head) {
+    for (int begin = 0; begin < run.position_count;
+         begin += kSpanPositionCount) {
+      Attention attention(
+          run.rows[0].kv_pages + begin / kKvPagePositionCount,
+          KvBlock::GetOffset(shape, layer, kv_head),
+          prefetcher.StartSpan(
+              run, begin,
+              group_size / kHeadCount * Attention::kPrefetchStepsPerPage));
+      for (size_t row = 0; row < run.rows.size(); ++row) {
+        const int position_count =
+            std::min(run.rows[row].position + 1 - begin, kSpanPositionCount);
+        if (position_count <= 0) continue;
+        for (int head = kv_head * group_size; head < (kv_head + 1) * group_size;
+             head += kHeadCount) {
+          attention.Attend(
+              position_count, QueryView(shape, run.rows[row].query), head,
+              states[(row * shape.head_count + head) / kHeadCount]);
+        }
+      }
+      attention.Finish();
     }
   }
-  attention.Finish();
 }
 
 template <int kHeadSize, int kHeadCount>
@@ -64,49 +103,45 @@ void StoreOutput(int head_count,
 }
 
 template <int kHeadSize, int kHeadCount>
-void RunSchedule(AttentionShape shape, std::span<const AttentionBatch> batches,
-                 const AttentionSchedule& schedule) {
+void AttendRuns(AttentionShape shape, int layer,
+                std::span<const AttentionRun> runs, KvPrefetcher& prefetcher,
+                QuantizedVector* const* outputs) {
   using State = AttentionState<kHeadSize, kHeadCount>;
-  thread_local std::array<ScratchArray<State>, kMaxAttentionBatchCount> scratch;
-  std::array<std::span<State>, kMaxAttentionBatchCount> run_states;
+  thread_local ScratchArray<State> scratch;
   const size_t states_per_row = shape.head_count / kHeadCount;
-  KvPrefetcher prefetcher(schedule, kHeadSize);
-  for (const AttentionSchedule::Visit& visit : schedule.visits()) {
-    const AttentionBatch& batch = batches[visit.batch_index];
-    std::span<State>& states = run_states[visit.batch_index];
-    if (visit.starts_run) {
-      const size_t state_count = visit.run.size() * states_per_row;
-      states = {scratch[visit.batch_index].Reserve(state_count), state_count};
-      for (State& state : states) state.Reset();
-    }
-    AttendSpan(shape, batch.layer, visit, prefetcher, states.data());
-    if (!visit.ends_run) continue;
-    const size_t first_row = visit.run.data() - batch.rows.data();
-    for (size_t row = 0; row < visit.run.size(); ++row) {
-      StoreOutput(shape.head_count, &states[row * states_per_row],
-                  batch.outputs[first_row + row]);
+  for (const AttentionRun& run : runs) {
+    const size_t state_count = run.rows.size() * states_per_row;
+    State* const states = scratch.Reserve(state_count);
+    for (State& state : std::span(states, state_count)) state.Reset();
+    AttendRun(shape, layer, run, prefetcher, states);
+    for (size_t i = 0; i < state_count; i += states_per_row) {
+      StoreOutput(shape.head_count, &states[i], *outputs++);
     }
   }
 }
 
 template <int kHeadSize>
 auto SelectKernel(int group_size) {
-  return group_size % 4 == 0   ? RunSchedule<kHeadSize, 4>
-         : group_size % 2 == 0 ? RunSchedule<kHeadSize, 2>
-                               : RunSchedule<kHeadSize, 1>;
+  return group_size % 4 == 0   ? AttendRuns<kHeadSize, 4>
+         : group_size % 2 == 0 ? AttendRuns<kHeadSize, 2>
+                               : AttendRuns<kHeadSize, 1>;
 }
 
-void ComputeAttention(AttentionShape shape,
-                      std::span<const AttentionBatch> batches) {
-  thread_local AttentionSchedule schedule;
-  schedule.Plan(shape, batches);
-  if (schedule.visits().empty()) return;
-  const int group_size = shape.head_count / shape.kv_head_count;
-  const auto run_schedule = shape.head_size == 32 ? SelectKernel<32>(group_size)
-                            : shape.head_size == 64
-                                ? SelectKernel<64>(group_size)
-                                : SelectKernel<128>(group_size);
-  run_schedule(shape, batches, schedule);
+void ComputeAttention(AttentionShape shape, int layer,
+                      std::span<const AttentionRow> rows,
+                      std::span<QuantizedVector* const> outputs) {
+  if (rows.empty()) return;
+  thread_local std::vector<AttentionRun> runs;
+  thread_local KvPrefetcher prefetcher;
+  SplitIntoRuns(rows, runs);
+  prefetcher.Reset(shape, layer, runs);
+  const auto attend_runs =
+      shape.head_size == 32
+          ? SelectKernel<32>(shape.head_count / shape.kv_head_count)
+      : shape.head_size == 64
+          ? SelectKernel<64>(shape.head_count / shape.kv_head_count)
+          : SelectKernel<128>(shape.head_count / shape.kv_head_count);
+  attend_runs(shape, layer, runs, prefetcher, outputs.data());
 }
 
 }  // namespace
@@ -118,9 +153,10 @@ namespace moeserve {
 
 HWY_EXPORT(ComputeAttention);
 
-void ComputeAttention(AttentionShape shape,
-                      std::span<const AttentionBatch> batches) {
-  HWY_DYNAMIC_DISPATCH(ComputeAttention)(shape, batches);
+void ComputeAttention(AttentionShape shape, int layer,
+                      std::span<const AttentionRow> rows,
+                      std::span<QuantizedVector* const> outputs) {
+  HWY_DYNAMIC_DISPATCH(ComputeAttention)(shape, layer, rows, outputs);
 }
 
 }  // namespace moeserve

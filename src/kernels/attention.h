@@ -45,24 +45,14 @@ void StoreQueryKeyValue(AttentionShape shape, const RopeTable& rope_table,
                         int layer, std::span<const AttentionRow> rows,
                         std::span<const float* const> projections);
 
-// StoreQueryKeyValue() must have run at `layer` for all positions up to each
-// row's. Adjacent rows with the same `kv_pages` pointer share the reads of the
-// KV cache, and adjacent rows with the same leading pages read those from
-// memory once.
-struct AttentionBatch {
-  int layer;
-  std::span<const AttentionRow> rows;
-  // Each receives the head_count * head_size elements of its row.
-  std::span<QuantizedVector* const> outputs;
-};
-
-inline constexpr int kMaxAttentionBatchCount = 2;
-
-// Computes causal attention. Two batches are interleaved, so that the
-// arithmetic of prefill rows hides the memory reads of decode rows. A result
-// never depends on the other rows.
-void ComputeAttention(AttentionShape shape,
-                      std::span<const AttentionBatch> batches);
+// Stores the causal attention of rows[i], head_count * head_size elements, in
+// outputs[i]. StoreQueryKeyValue() must have run at `layer` for all positions
+// up to the row's. Adjacent rows with the same `kv_pages` pointer share the
+// reads of the KV cache, and adjacent rows with the same leading pages read
+// those from memory once. A result never depends on the other rows.
+void ComputeAttention(AttentionShape shape, int layer,
+                      std::span<const AttentionRow> rows,
+                      std::span<QuantizedVector* const> outputs);
 
 }  // namespace moeserve
 

@@ -4,15 +4,24 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <vector>
 
-#include "kernels/attention_schedule.h"
+#include "kernels/attention.h"
 #include "kernels/layout.h"
 
 namespace moeserve {
 
-// Prefetches the KV blocks of a schedule in the order of their use,
-// across spans, KV heads and sequences. The pace is even over its arithmetic,
-// so memory works ahead while the kernel computes on cached blocks.
+// Adjacent rows of one sequence. All of them visit a span while it is in cache.
+struct AttentionRun {
+  std::span<const AttentionRow> rows;
+  int position_count = 0;  // Of the longest row.
+  // The leading positions, in whole pages, that an earlier run has read.
+  int cached_position_count = 0;
+};
+
+// Prefetches the KV blocks of one attention call in the order of their use,
+// across spans, KV heads and sequences. The pace is even over the call, so
+// memory works ahead while the kernel computes on cached blocks.
 class KvPrefetcher {
  public:
   // Prefetches in a fraction of the steps of the kernel's inner loops, which
@@ -41,17 +50,19 @@ class KvPrefetcher {
     uint32_t phase_ = UINT32_MAX;
   };
 
-  // Loads the first blocks. `schedule` has a visit, and outlives this object.
-  KvPrefetcher(const AttentionSchedule& schedule, int head_size);
+  // Starts a call with at least one run, and loads its first span.
+  void Reset(AttentionShape shape, int layer,
+             std::span<const AttentionRun> runs);
 
-  // Returns the pace for the next visit of the schedule. Each row must take at
-  // most `steps_per_page` steps per page.
-  Pace StartVisit(const AttentionSchedule::Visit& visit, int steps_per_page);
+  // Returns the pace for the span of `run` that starts at position `begin`.
+  // Call it for each run, KV head and span, in that order. Each row must take
+  // at most `steps_per_page` steps per page.
+  Pace StartSpan(const AttentionRun& run, int begin, int steps_per_page);
 
  private:
   // This many blocks form a group and are prefetched in parallel,
   // because DRAM serves several scattered streams faster than one.
-  static constexpr int kStreamCount = AttentionSchedule::kBlockGroupSize;
+  static constexpr int kStreamCount = 4;
 
   [[gnu::always_inline]] void PrefetchLines() {
 #pragma GCC unroll 4
@@ -64,12 +75,14 @@ class KvPrefetcher {
     }
   }
 
-  const std::span<const std::byte* const> blocks_;
-  const size_t block_size_;
-  size_t used_block_count_ = 0;  // By the visits that have started.
-  uint64_t remaining_work_;      // Of the other visits.
+  // The uncached blocks, padded to whole groups.
+  std::vector<const std::byte*> blocks_;
+  size_t block_size_ = 0;
+  size_t used_block_count_ = 0;  // By the spans that have started.
+  // The sum, over the spans that have not started, of rows times pages.
+  uint64_t remaining_work_ = 0;
   // The next lines to prefetch are at `offset_` in the blocks of `group_`.
-  const std::byte* const* group_;
+  const std::byte* const* group_ = nullptr;
   size_t offset_ = 0;
 };
 

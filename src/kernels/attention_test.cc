@@ -89,10 +89,8 @@ class AttentionTest : public testing::TestWithParam<AttentionShape> {
           const auto rows = sequence.rows().subspan(begin, size);
           StoreQueryKeyValue(shape_, rope_table_, kLayer, rows,
                              std::span(inputs).subspan(begin, size));
-          ComputeAttention(shape_,
-                           std::array{AttentionBatch{
-                               kLayer, rows,
-                               std::span(actual.rows()).subspan(begin, size)}});
+          ComputeAttention(shape_, kLayer, rows,
+                           std::span(actual.rows()).subspan(begin, size));
         }
         EXPECT_TRUE(sequence == expected_sequence)
             << "chunk size " << chunk_size;
@@ -108,8 +106,7 @@ class AttentionTest : public testing::TestWithParam<AttentionShape> {
       scalar::ComputeAttention(shape_, kLayer, rows[i], &expected[i]);
     ForEachInstructionSet([&] {
       const QuantizedBatch actual(rows.size(), output_size_);
-      ComputeAttention(shape_,
-                       std::array{AttentionBatch{kLayer, rows, actual.rows()}});
+      ComputeAttention(shape_, kLayer, rows, actual.rows());
       EXPECT_TRUE(actual == expected);
     });
   }
@@ -246,8 +243,7 @@ TEST_P(AttentionTest, ApproximatesExactAttention) {
   const QuantizedBatch outputs(kPositionCount, output_size_);
   Store(sequence, projections);
 
-  ComputeAttention(shape_, std::array{AttentionBatch{kLayer, sequence.rows(),
-                                                     outputs.rows()}});
+  ComputeAttention(shape_, kLayer, sequence.rows(), outputs.rows());
 
   for (const int position : {0, 9, 255, 256, 599}) {
     EXPECT_LT(ComputeRelativeError(outputs.Dequantize(position),

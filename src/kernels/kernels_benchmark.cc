@@ -215,8 +215,7 @@ void BenchmarkAttention(benchmark::State& state, AttentionShape shape) {
   const QuantizedBatch outputs(row_count, shape.head_count * shape.head_size);
   while (state.KeepRunning()) {
     const auto rows = cache.SelectNextRows(run_size, position_count);
-    ComputeAttention(shape, std::array{AttentionBatch{cache.GetLayer(), rows,
-                                                      outputs.rows()}});
+    ComputeAttention(shape, cache.GetLayer(), rows, outputs.rows());
   }
   ReportRate(state, "MAC",
              2.0 * shape.head_count * shape.head_size * row_count *

@@ -72,9 +72,9 @@ void ForEachTile(std::span<const TokenRow> rows, Function run_tile) {
   }
 }
 
-Scratch& GetThreadScratch(int batch_index = 0) {
-  thread_local std::array<Scratch, kMaxAttentionBatchCount> scratch;
-  return scratch[batch_index];
+Scratch& GetThreadScratch() {
+  thread_local Scratch scratch;
+  return scratch;
 }
 
 AttentionShape GetAttentionShape(const ModelConfig& config) {
@@ -107,18 +107,21 @@ void NormalizeAndMultiply(const ModelConfig& config, const float* norm_weights,
   MultiplyMatrix(matrix.shape, matrix.bytes, normalized, outputs);
 }
 
-// Also prefetches the expert inputs, which RouteTokens() writes next.
-void AddAttention(const DenseWeights& weights, const LayerRows& tile,
-                  std::span<QuantizedVector* const> outputs) {
-  const PackedMatrix& matrix = weights.layers[tile.layer].attention_output;
-  const size_t row_count = tile.rows.size();
-  PrefetchForWriting(
-      tile.expert_inputs,
-      row_count * ExpertInput::GetByteSize(weights.config.hidden_size));
+// Also prefetches `expert_inputs`, which RouteTokens() writes next.
+void AddAttention(const DenseWeights& weights, int layer,
+                  std::span<const TokenRow> tile,
+                  std::span<const std::byte> expert_inputs) {
+  const PackedMatrix& matrix = weights.layers[layer].attention_output;
+  const auto outputs =
+      GetThreadScratch().GetVectors(tile.size(), matrix.shape.column_count);
+  TileArray<AttentionRow> attention_rows;
+  ComputeAttention(GetAttentionShape(weights.config), layer,
+                   GetAttentionRows(tile, attention_rows), outputs);
+  PrefetchForWriting(expert_inputs.data(), expert_inputs.size());
   TileArray<float*> residuals;
-  for (size_t i = 0; i < row_count; ++i) residuals[i] = tile.rows[i].residual;
+  for (size_t i = 0; i < tile.size(); ++i) residuals[i] = tile[i].residual;
   MultiplyMatrixAndAdd(matrix.shape, matrix.bytes, outputs,
-                       std::span(residuals).first(row_count));
+                       std::span(residuals).first(tile.size()));
 }
 
 void RouteTokens(const DenseWeights& weights, int layer,
@@ -139,24 +142,6 @@ void RouteTokens(const DenseWeights& weights, int layer,
   for (size_t i = 0; i < tile.size(); ++i) {
     SelectExperts(std::span(logits[i], config.expert_count), inputs[i]->experts,
                   inputs[i]->gates);
-  }
-}
-
-void AttendAndRouteTiles(const DenseWeights& weights,
-                         std::span<const LayerRows> tiles) {
-  const AttentionShape shape = GetAttentionShape(weights.config);
-  std::array<TileArray<AttentionRow>, kMaxAttentionBatchCount> attention_rows;
-  std::array<AttentionBatch, kMaxAttentionBatchCount> batches;
-  for (size_t i = 0; i < tiles.size(); ++i) {
-    batches[i] = {
-        tiles[i].layer, GetAttentionRows(tiles[i].rows, attention_rows[i]),
-        GetThreadScratch(i).GetVectors(tiles[i].rows.size(),
-                                       shape.head_count * shape.head_size)};
-  }
-  ComputeAttention(shape, std::span(batches).first(tiles.size()));
-  for (size_t i = 0; i < tiles.size(); ++i) {
-    AddAttention(weights, tiles[i], batches[i].outputs);
-    RouteTokens(weights, tiles[i].layer, tiles[i].rows, tiles[i].expert_inputs);
   }
 }
 
@@ -207,21 +192,15 @@ void Decoder::ProjectQkv(int layer, std::span<const TokenRow> rows) const {
   });
 }
 
-void Decoder::AttendAndRoute(LayerRows rows, LayerRows interleaved) const {
+void Decoder::AttendAndRoute(int layer, std::span<const TokenRow> rows,
+                             std::byte* expert_inputs) const {
   const size_t record_size = ExpertInput::GetByteSize(config().hidden_size);
-  while (!rows.rows.empty() || !interleaved.rows.empty()) {
-    std::array<LayerRows, kMaxAttentionBatchCount> tiles;
-    size_t tile_count = 0;
-    for (LayerRows* rest : {&rows, &interleaved}) {
-      const size_t size = std::min(kTileRowCount, rest->rows.size());
-      if (size == 0) continue;
-      tiles[tile_count++] = {rest->layer, rest->rows.first(size),
-                             rest->expert_inputs};
-      rest->rows = rest->rows.subspan(size);
-      rest->expert_inputs += size * record_size;
-    }
-    AttendAndRouteTiles(*weights_, std::span(tiles).first(tile_count));
-  }
+  ForEachTile(rows, [&](std::span<const TokenRow> tile, size_t start) {
+    const std::span records(expert_inputs + start * record_size,
+                            tile.size() * record_size);
+    AddAttention(*weights_, layer, tile, records);
+    RouteTokens(*weights_, layer, tile, records.data());
+  });
 }
 
 void Decoder::AddExpertResult(const ExpertInput& input,

@@ -25,13 +25,6 @@ struct TokenRow {
   int position;
 };
 
-// Rows at one layer, and where their ExpertInput records go, contiguously.
-struct LayerRows {
-  int layer;
-  std::span<const TokenRow> rows;
-  std::byte* expert_inputs;
-};
-
 // Every part of the model except the experts. A result never depends on which
 // rows share a call. Thread-safe.
 class Decoder {
@@ -50,11 +43,12 @@ class Decoder {
   // Writes each row's query, and its key and value into the KV page.
   void ProjectQkv(int layer, std::span<const TokenRow> rows) const;
 
-  // Adds attention to each residual and writes its ExpertInput record.
-  // ProjectQkv() must have run at the layer for all positions up to the row's.
-  // Adjacent rows with the same `kv_pages` pointer share the reads of the KV
-  // cache. Decode rows finish sooner if `interleaved` has prefill rows.
-  void AttendAndRoute(LayerRows rows, LayerRows interleaved = {}) const;
+  // Adds attention to each residual and writes one ExpertInput record per row,
+  // contiguously, to `expert_inputs`. ProjectQkv() must have run at `layer`
+  // for all positions up to the row's. Adjacent rows with the same `kv_pages`
+  // pointer share the reads of the KV cache.
+  void AttendAndRoute(int layer, std::span<const TokenRow> rows,
+                      std::byte* expert_inputs) const;
 
   // Completes a layer: adds the gated sum of the experts to `residual`.
   void AddExpertResult(const ExpertInput& input, const ExpertResult& result,

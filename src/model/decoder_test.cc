@@ -52,8 +52,8 @@ LayerOutput RunLayer(const Decoder& decoder, int batch_size, int fill_byte) {
     const auto batch =
         std::span(rows).subspan(start, std::min(batch_size, kRowCount - start));
     decoder.ProjectQkv(0, batch);
-    decoder.AttendAndRoute(
-        {0, batch, &output.expert_inputs[start * kRecordSize]});
+    decoder.AttendAndRoute(0, batch,
+                           &output.expert_inputs[start * kRecordSize]);
     decoder.ComputeLogits(batch, &output.logits[start * vocabulary_size]);
   }
   return output;

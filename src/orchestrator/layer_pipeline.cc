@@ -62,7 +62,7 @@ void LayerPipeline::StartStep(int layer) {
   layers_[layer].is_computing = true;
   const auto& cohort = cohorts_.emplace_back(std::make_shared<Cohort>());
   cohort->step = std::make_unique<LayerStep>(
-      decoder_, layer, std::move(segments), priority_, pool_);
+      decoder_, layer, std::move(segments), priority_, pool_.worker_count());
 
   LayerStep* step = cohort->step.get();
   TaskPool::Job job{
@@ -74,10 +74,6 @@ void LayerPipeline::StartStep(int layer) {
         });
       },
       priority_};
-  job.pairing = step->GetPairing(cohorts_.size() >= 3
-                                     ? cohort->start_time +
-                                           std::chrono::microseconds(2500)
-                                     : TimePoint());
   if (step->local_cost() > kMaxInlineCost) return pool_.Submit(std::move(job));
   TaskPool::RunInline(job);
   statistics_.inline_time += Clock::now() - cohort->start_time;

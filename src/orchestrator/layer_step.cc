@@ -28,15 +28,13 @@ constexpr double kSampleCost = 15e-6;
 }  // namespace
 
 LayerStep::LayerStep(const Decoder& decoder, int layer, SegmentList segments,
-                     Priority priority, TaskPool& pool)
+                     Priority priority, int thread_count)
     : decoder_(decoder),
-      pool_(pool),
       layer_(layer),
       is_last_layer_(layer == decoder.config().layer_count - 1),
       input_size_(ExpertInput::GetByteSize(decoder.config().hidden_size)),
       segments_(std::move(segments)),
       batch_(std::make_shared<ExpertBatch>()) {
-  const int thread_count = pool.worker_count();
   if (layer == decoder.config().layer_count) {
     PlanSampleTasks(thread_count);
     return;
@@ -117,12 +115,6 @@ void LayerStep::PlanSampleTasks(int thread_count) {
   local_cost_ = row_count * kSampleCost;
 }
 
-std::optional<TaskPool::Pairing> LayerStep::GetPairing(
-    TimePoint reservation_end_time) const {
-  if (is_projected_.empty()) return std::nullopt;
-  return {{this, static_cast<int>(is_projected_.size()), reservation_end_time}};
-}
-
 void LayerStep::RunTask(int task_index) {
   const Task& task = tasks_[task_index];
   switch (task.kind) {
@@ -131,7 +123,7 @@ void LayerStep::RunTask(int task_index) {
     case TaskKind::kProject:
       return RunProjectTask(task);
     case TaskKind::kAttend:
-      return decoder_.AttendAndRoute(WaitForProjections(task));
+      return RunAttendTask(task);
     case TaskKind::kSample:
       return RunSampleTask(task);
   }
@@ -187,15 +179,8 @@ void LayerStep::RunDecodeTask(const Task& task) const {
     rows[index - task.begin] = segments_[index]->rows[0];
   }
   decoder_.ProjectQkv(layer_, rows);
-  const LayerRows decode_rows = {
-      layer_, rows, GetExpertInput(batch_row_indices_[task.begin])};
-  const auto run_pair = [&](const std::any& context, int task_index) {
-    const LayerStep& prefill = *std::any_cast<const LayerStep*>(context);
-    decoder_.AttendAndRoute(
-        decode_rows, prefill.WaitForProjections(prefill.tasks_[task_index]));
-  };
-  if (rows.size() < 3 || !pool_.TryRunPairedTask(run_pair))
-    decoder_.AttendAndRoute(decode_rows);
+  decoder_.AttendAndRoute(layer_, rows,
+                          GetExpertInput(batch_row_indices_[task.begin]));
 }
 
 void LayerStep::RunProjectTask(const Task& task) {
@@ -205,7 +190,7 @@ void LayerStep::RunProjectTask(const Task& task) {
   is_projected_[task.segment_index].store(true, std::memory_order_release);
 }
 
-LayerRows LayerStep::WaitForProjections(const Task& task) const {
+void LayerStep::RunAttendTask(const Task& task) const {
   const Segment& segment = *segments_[task.segment_index];
   // Those projection tasks have started, so the wait is short unless one of
   // their threads is preempted.
@@ -216,10 +201,11 @@ LayerRows LayerStep::WaitForProjections(const Task& task) const {
       std::this_thread::yield();
     }
   }
-  return {layer_,
-          std::span(segment.rows).subspan(task.begin, task.end - task.begin),
-          GetExpertInput(batch_row_indices_[task.segment_index + 1] -
-                         (segment.row_count() - task.begin))};
+  decoder_.AttendAndRoute(
+      layer_,
+      std::span(segment.rows).subspan(task.begin, task.end - task.begin),
+      GetExpertInput(batch_row_indices_[task.segment_index + 1] -
+                     (segment.row_count() - task.begin)));
 }
 
 void LayerStep::RunSampleTask(const Task& task) const {

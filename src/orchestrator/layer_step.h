@@ -5,7 +5,6 @@
 #include <memory>
 #include <vector>
 
-#include "base/task_pool.h"
 #include "orchestrator/segment.h"
 
 namespace moeserve {
@@ -18,16 +17,12 @@ class LayerStep {
   // Segments of one sequence must be in position order. Urgent segments must be
   // single sampled rows whose earlier positions have passed this layer.
   LayerStep(const Decoder& decoder, int layer, SegmentList segments,
-            Priority priority, TaskPool& pool);
+            Priority priority, int thread_count);
 
   int task_count() const { return static_cast<int>(tasks_.size()); }
 
   // Tasks may run concurrently, but must start in index order.
   void RunTask(int task_index);
-
-  // Offers prefill attention to the decode tasks of other steps.
-  std::optional<TaskPool::Pairing> GetPairing(
-      TimePoint reservation_end_time) const;
 
   int layer() const { return layer_; }
   double local_cost() const { return local_cost_; }
@@ -58,13 +53,11 @@ class LayerStep {
   void PrefetchDecodeRows(const Task& task) const;
   void RunDecodeTask(const Task& task) const;
   void RunProjectTask(const Task& task);
-  // Waits until the rows of a kAttend task can attend, and returns them.
-  LayerRows WaitForProjections(const Task& task) const;
+  void RunAttendTask(const Task& task) const;
   void RunSampleTask(const Task& task) const;
   std::byte* GetExpertInput(int batch_row_index) const;
 
   const Decoder& decoder_;
-  TaskPool& pool_;
   const int layer_;
   const bool is_last_layer_;
   const size_t input_size_;

@@ -78,7 +78,7 @@ absl::Status ReferenceSequence::Append(std::span<const TokenId> tokens,
     decoder.ProjectQkv(layer, rows_);
     const std::span<const TokenRow> rows =
         layer == config.layer_count - 1 ? output_rows_ : rows_;
-    decoder.AttendAndRoute({layer, rows, expert_inputs_.data()});
+    decoder.AttendAndRoute(layer, rows, expert_inputs_.data());
     RETURN_IF_ERROR(RunExperts(layer, rows));
   }
   return absl::OkStatus();
