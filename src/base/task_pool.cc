@@ -15,9 +15,9 @@ namespace {
 
 constexpr int kLockSpinCount = 200;
 
-// Beside more threads, an event loop's background tasks add under 2% of
-// throughput and lengthen a layer by 15%. See journal/polling-event-loops.md.
-constexpr int kMaxThreadCountForSharedBackground = 16;
+// An event loop in a background task delays the next urgent job for all
+// threads, so the margin that it keeps free grows with their number.
+constexpr Duration kUrgentMarginPerThread = std::chrono::microseconds(10);
 
 // A yield costs two context switches if another thread polls on the same core.
 constexpr auto kMinYieldInterval = std::chrono::microseconds(50);
@@ -67,7 +67,9 @@ struct TaskPool::QueuedJob {
 };
 
 TaskPool::TaskPool(const ThreadOptions& options, const std::string& thread_name)
-    : worker_count_(options.GetWorkerCount()), poll_time_(options.poll_time) {
+    : worker_count_(options.GetWorkerCount()),
+      poll_time_(options.poll_time),
+      predictor_(options.count * kUrgentMarginPerThread) {
   const std::vector<int> cores(options.cores.begin(), options.cores.end());
   threads_.reserve(options.count);
   for (int index = 0; index < options.count; ++index) {
@@ -126,8 +128,7 @@ void TaskPool::Enqueue(Job job, bool is_first) {
 
 bool TaskPool::TryRunTask() {
   const bool is_urgent_only =
-      unfinished_urgent_job_count_ > 0 ||
-      thread_count() > kMaxThreadCountForSharedBackground;
+      predictor_.IsRunningOrDue(unfinished_urgent_job_count_ > 0, Clock::now());
   const Priority lowest_priority =
       is_urgent_only ? Priority::kUrgent : Priority::kBackground;
   const uint32_t count = submission_count_.load();

@@ -15,6 +15,7 @@
 #include "base/clock.h"
 #include "base/machine.h"
 #include "base/priority.h"
+#include "base/urgent_job_predictor.h"
 
 namespace moeserve {
 
@@ -74,14 +75,23 @@ class TaskPool {
 
   // Runs one queued task on the calling thread, which must always be the same
   // one. Returns false if there is none. So that the caller stays responsive,
-  // it starts no background task while an urgent job is unfinished, or if the
-  // pool is large.
+  // it starts no background task while an urgent job is unfinished or due.
   bool TryRunTask();
 
   // In a background task, runs this pool's urgent jobs and offers the core to
   // other processes; elsewhere it does nothing. It is called between tasks, and
   // a long task should call it about every 100 us.
   static void YieldToUrgentJobs();
+
+  // Waits in a task for an earlier task of its job. That one has started, so
+  // the wait is short unless its thread is preempted.
+  template <typename Predicate>
+  static void WaitUntil(const Predicate& is_finished) {
+    while (!is_finished()) {
+      YieldToUrgentJobs();
+      std::this_thread::yield();
+    }
+  }
 
   int thread_count() const { return static_cast<int>(threads_.size()); }
   int worker_count() const { return worker_count_; }  // See ThreadOptions.
@@ -115,6 +125,7 @@ class TaskPool {
   // The submission count at which TryRunTask() last found no task of at least
   // that priority.
   alignas(64) ByPriority<uint32_t> exhausted_submission_counts_{};
+  UrgentJobPredictor predictor_;  // For TryRunTask().
   std::vector<std::thread> threads_;
 };
 

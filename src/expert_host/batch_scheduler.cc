@@ -130,8 +130,7 @@ void BatchScheduler::SubmitBatch(BatchIterator batch) {
                  [this, batch] { CombineOutputs(batch); }, batch->priority});
 }
 
-void BatchScheduler::RunExperts(const RunningBatch& batch,
-                                int task_index) const {
+void BatchScheduler::RunExperts(RunningBatch& batch, int task_index) const {
   const TimePoint start_time = Clock::now();
   batch.computation->RunExperts(task_index);
   if (slowdown_ == 1) return;

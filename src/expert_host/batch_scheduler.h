@@ -76,7 +76,7 @@ class BatchScheduler {
   ExpertReply AllocateReply(const CallPart& part,
                             std::vector<BatchRow>& rows) const;
   void SubmitBatch(BatchIterator batch);
-  void RunExperts(const RunningBatch& batch, int task_index) const;
+  void RunExperts(RunningBatch& batch, int task_index) const;
   void CombineOutputs(BatchIterator batch);
   void FinishBatch(BatchIterator batch);
 

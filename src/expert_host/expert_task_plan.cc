@@ -13,11 +13,15 @@ using Invocation = ExpertTaskPlan::Invocation;
 
 // An urgent batch waits for one task of a background batch.
 constexpr double kMaxTaskSeconds = 160e-6;
-// Each part of an expert's calls reads all weights, so it has at least this
+// Each range of an expert's calls reads all weights, so it has at least this
 // many rows, and leaves at least half as many.
-constexpr int kMinPartRowCount = 24;
+constexpr int kMinRangeRowCount = 24;
 // The kernel's passes have this many rows.
 constexpr int kRowMultiple = 6;
+// For invocations that run as parts. The second limit bounds the memory of
+// their activations.
+constexpr int kMaxRowCountWithParts = 60;
+constexpr int kMaxCallCountWithParts = 4096;
 
 // Moves about `row_count` rows from `experts`, which are sorted by descending
 // row count, to `task`, and exhausts about `expert_count` of them. Returns the
@@ -29,17 +33,17 @@ int FillTask(std::span<Invocation>& experts, int row_count, int expert_count,
     Invocation& largest = experts.front();
     const int row_limit =
         free_row_count - (expert_count - 1) * experts.back().row_count;
-    const int part_size =
-        RoundUp(std::max(row_limit, kMinPartRowCount), kRowMultiple);
+    const int range_size =
+        RoundUp(std::max(row_limit, kMinRangeRowCount), kRowMultiple);
     if (free_row_count < row_count &&
-        row_limit < std::min(largest.row_count, kMinPartRowCount)) {
+        row_limit < std::min(largest.row_count, kMinRangeRowCount)) {
       break;
     }
-    if (largest.row_count >= part_size + kMinPartRowCount / 2) {
-      task.push_back({largest.expert, largest.begin, part_size});
-      largest.begin += part_size;
-      largest.row_count -= part_size;
-      free_row_count -= part_size;
+    if (largest.row_count >= range_size + kMinRangeRowCount / 2) {
+      task.push_back({largest.expert, largest.begin, range_size});
+      largest.begin += range_size;
+      largest.row_count -= range_size;
+      free_row_count -= range_size;
       break;
     }
     task.push_back(largest);
@@ -47,14 +51,29 @@ int FillTask(std::span<Invocation>& experts, int row_count, int expert_count,
     experts = experts.subspan(1);
     --expert_count;
   }
-  for (; expert_count > 0 && experts.back().row_count <
-                                 std::max(free_row_count, 0) + kMinPartRowCount;
+  for (;
+       expert_count > 0 && experts.back().row_count <
+                               std::max(free_row_count, 0) + kMinRangeRowCount;
        --expert_count) {
     task.push_back(experts.back());
     free_row_count -= experts.back().row_count;
     experts = experts.first(experts.size() - 1);
   }
   return row_count - free_row_count;
+}
+
+ExpertTaskPlan PlanParts(std::span<const Invocation> experts) {
+  ExpertTaskPlan plan = {.has_parts = true};
+  for (const auto& [expert, begin, row_count] : experts) {
+    const int range_count = DivideRoundingUp(row_count, kMaxRowCountWithParts);
+    for (int index = 0; index < range_count; ++index) {
+      const int first_row = row_count * index / range_count;
+      plan.invocations.push_back(
+          {expert, begin + first_row,
+           row_count * (index + 1) / range_count - first_row});
+    }
+  }
+  return plan;
 }
 
 }  // namespace
@@ -72,6 +91,9 @@ ExpertTaskPlan PlanExpertTasks(std::span<const int> call_counts,
   std::ranges::sort(called_experts, {}, [](const Invocation& invocation) {
     return std::pair(-invocation.row_count, invocation.expert);
   });
+  if (cost.weights_seconds > kMaxTaskSeconds &&
+      row_count <= kMaxCallCountWithParts)
+    return PlanParts(called_experts);
   const double seconds = std::max(row_count * cost.row_seconds,
                                   called_experts.size() * cost.weights_seconds);
   const double max_task_seconds =

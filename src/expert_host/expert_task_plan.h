@@ -26,6 +26,9 @@ struct ExpertTaskPlan {
   std::vector<Invocation> invocations;  // Sorted by task.
   // The first invocation of each task, and then the number of invocations.
   std::vector<int> task_begins;
+  // If set, `task_begins` is unused, and each part of an invocation is a task,
+  // because a whole one would take too long. See RunExpertPart().
+  bool has_parts = false;
 };
 
 // `call_counts` has an element for each expert.

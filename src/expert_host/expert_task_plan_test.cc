@@ -61,6 +61,14 @@ TEST(ExpertTaskPlanTest, PutsLargeAndSmallInvocationsInEachTask) {
   }
 }
 
+TEST(ExpertTaskPlanTest, RunsLargeExpertsAsPartsUnlessThereAreManyCalls) {
+  constexpr ExpertCost kCost = {.row_seconds = 19e-6,
+                                .weights_seconds = 430e-6};
+
+  EXPECT_TRUE(PlanExpertTasks(std::vector{1, 300}, kCost, 8).has_parts);
+  EXPECT_FALSE(PlanExpertTasks(std::vector{1, 8000}, kCost, 8).has_parts);
+}
+
 TEST(ExpertTaskPlanTest, SpreadsOneRowOverThreads) {
   const std::vector<int> call_counts = {1, 0, 1, 1, 0, 1};
 

@@ -7,6 +7,7 @@
 
 #include "base/mapped_memory.h"
 #include "base/prefetch.h"
+#include "base/task_pool.h"
 #include "kernels/instruction_set.h"
 
 namespace moeserve {
@@ -73,15 +74,44 @@ void LayerBatch::PlanTasks(const WeightArena& arena, int layer,
                             std::span(outputs_).subspan(begin, row_count)});
   }
   task_begins_ = std::move(plan.task_begins);
+  if (!plan.has_parts) return;
+  activations_ = std::make_unique_for_overwrite<float[]>(
+      inputs_.size() * shape_.intermediate_size);
+  finished_part_counts_ = std::vector<std::atomic<int>>(invocations_.size());
 }
 
-void LayerBatch::RunInvocations(int begin, int end) const {
+int LayerBatch::GetExpertTaskCount() const {
+  return activations_ ? kExpertPartCount * invocations_.size()
+                      : task_begins_.size() - 1;
+}
+
+void LayerBatch::RunExperts(int task_index) {
+  if (activations_) return RunPart(task_index);
   moeserve::RunExperts(shape_,
-                       std::span(invocations_).subspan(begin, end - begin));
+                       {invocations_.begin() + task_begins_[task_index],
+                        invocations_.begin() + task_begins_[task_index + 1]});
 }
 
-void LayerBatch::RunInline() const {
-  RunInvocations(0, GetInvocationCount());
+// The down projections are the last tasks, so that few of them wait.
+void LayerBatch::RunPart(int task_index) {
+  const int down_index =
+      task_index - kActivationPartCount * GetInvocationCount();
+  const bool is_down = down_index >= 0;
+  const int index = is_down ? down_index : task_index / kActivationPartCount;
+  std::atomic<int>& finished_count = finished_part_counts_[index];
+  if (is_down)
+    TaskPool::WaitUntil([&] { return finished_count == kActivationPartCount; });
+  const ExpertInvocation& invocation = invocations_[index];
+  const size_t first_call = invocation.inputs.data() - inputs_.data();
+  RunExpertPart(
+      shape_, invocation,
+      is_down ? kActivationPartCount : task_index % kActivationPartCount,
+      &activations_[first_call * shape_.intermediate_size]);
+  ++finished_count;
+}
+
+void LayerBatch::RunInline() {
+  moeserve::RunExperts(shape_, invocations_);
   for (int index = 0; index < GetCombineTaskCount(); ++index) {
     CombineOutputs(index);
   }

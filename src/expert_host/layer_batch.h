@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstddef>
+#include <memory>
 #include <vector>
 
 #include "base/buffer.h"
@@ -28,18 +30,16 @@ class LayerBatch {
   LayerBatch(ExpertShape shape, const WeightArena& arena, int layer,
              std::vector<BatchRow> rows, int thread_count);
 
-  // The first stage. Tasks may run in parallel.
-  int GetExpertTaskCount() const { return task_begins_.size() - 1; }
-  void RunExperts(int task_index) const {
-    RunInvocations(task_begins_[task_index], task_begins_[task_index + 1]);
-  }
+  // The first stage. Tasks may run in parallel, but must start in index order.
+  int GetExpertTaskCount() const;
+  void RunExperts(int task_index);
 
   // The second stage. Tasks may run in parallel.
   int GetCombineTaskCount() const;
   void CombineOutputs(int task_index) const;
 
   // Runs both stages on the calling thread.
-  void RunInline() const;
+  void RunInline();
 
   int GetInvocationCount() const { return invocations_.size(); }
   int GetExpertCallCount() const { return inputs_.size(); }
@@ -54,7 +54,7 @@ class LayerBatch {
  private:
   void GroupRowsByExpert();
   void PlanTasks(const WeightArena& arena, int layer, int thread_count);
-  void RunInvocations(int begin, int end) const;
+  void RunPart(int task_index);
   void PrefetchSummands(size_t row_index) const;
 
   const ExpertShape shape_;
@@ -70,6 +70,10 @@ class LayerBatch {
   std::vector<ExpertInvocation> invocations_;
   // The first invocation of each task, and then the number of invocations.
   std::vector<int> task_begins_;
+  // If the invocations run as parts: the activations of each expert call, and
+  // the finished parts of each invocation.
+  std::unique_ptr<float[]> activations_;
+  std::vector<std::atomic<int>> finished_part_counts_;
 };
 
 }  // namespace moeserve

@@ -49,6 +49,17 @@ class FloatBatch {
     StoreFloats(magnitudes, destination);
   }
 
+  HWY_INLINE void LoadRow(int row, const float* values, int count) const {
+    float* const destination = GetMagnitudes(row);
+    Floats magnitudes = Splat(kMinMagnitude);
+    for (int column = 0; column < count; column += kLaneCount) {
+      const Floats vector = hn::LoadU(kFloats, values + column);
+      magnitudes = UpdateMagnitudes(magnitudes, vector);
+      StoreFloats(vector, destination + kLaneCount + column);
+    }
+    StoreFloats(magnitudes, destination);
+  }
+
   HWY_INLINE float GetMagnitude(int row) const {
     return ReduceMax(LoadFloats(GetMagnitudes(row)));
   }
@@ -97,8 +108,13 @@ struct DownEpilogue {
 // so that their cache misses overlap the other passes.
 class BatchRunner {
  public:
+  // `activations` is null if `range` has all panels. Otherwise there is at most
+  // one batch; see RunExpertPart().
   HWY_INLINE void Start(ExpertShape shape,
-                        std::span<const ExpertInvocation> batches) {
+                        std::span<const ExpertInvocation> batches,
+                        PanelRange range, float* activations) {
+    range_ = range;
+    activations_ = activations;
     shape_ = shape;
     batches_ = batches;
     if (!batches.empty()) PrefetchInputs(batches[0], 0, kInputPrefetchRowCount);
@@ -106,15 +122,19 @@ class BatchRunner {
 
   HWY_INLINE void RunPanel(const PanelSchedule::Panel& panel,
                            WeightPrefetcher& prefetcher) {
-    if (panel.index == 0) StartBatch();
     const int gate_up_panel_count = shape_.intermediate_size / kPanelGateCount;
     const bool is_gate_up = panel.index < gate_up_panel_count;
+    if (panel.index == range_.begin) {
+      StartBatch();
+      if (!is_gate_up) LoadActivations();
+    }
     prefetcher.StartPanel(panel, passes_.pass_count(),
                           CountPassSteps(is_gate_up ? shape_.hidden_size
                                                     : shape_.intermediate_size),
                           kPanelTileWidth * kGroupSize);
     if (is_gate_up) {
       RunGateUpPanel(panel.weights, panel.index * kPanelGateCount, prefetcher);
+      if (panel.index + 1 == range_.end) StoreActivations();
     } else {
       RunDownPanel(panel.weights,
                    (panel.index - gate_up_panel_count) * kPanelRowCount,
@@ -140,7 +160,8 @@ class BatchRunner {
   HWY_INLINE void RunGateUpPanel(const std::byte* panel, int first_output,
                                  WeightPrefetcher& prefetcher) {
     passes_.ForEachPass([&](int first_row, int row_count) HWY_ATTR {
-      if (first_output == 0) CopyInputs(first_row, row_count);
+      if (first_output == range_.begin * kPanelGateCount)
+        CopyInputs(first_row, row_count);
       if (first_output + kPanelGateCount == shape_.intermediate_size) {
         for (const auto* output : batch_.outputs.subspan(first_row, row_count))
           PrefetchForWriting(output, GetVectorByteSize());
@@ -183,6 +204,24 @@ class BatchRunner {
     }
   }
 
+  HWY_NOINLINE void StoreActivations() {
+    const int begin = range_.begin * kPanelGateCount;
+    const int end = range_.end * kPanelGateCount;
+    for (int row = 0; row < batch_.inputs.size(); ++row) {
+      const float* const values = results_.GetValues(row);
+      std::copy(values + begin, values + end, activations_ + begin);
+      activations_ += shape_.intermediate_size;
+    }
+  }
+
+  HWY_NOINLINE void LoadActivations() {
+    CopyInputs(0, batch_.inputs.size());  // For their scales.
+    for (int row = 0; row < batch_.inputs.size(); ++row) {
+      results_.LoadRow(row, activations_, shape_.intermediate_size);
+      activations_ += shape_.intermediate_size;
+    }
+  }
+
   // Replaces the inputs of these rows.
   HWY_INLINE void QuantizeActivations(int first_row, int row_count) {
     std::array<float, kMaxPassRowCount> magnitudes;
@@ -217,6 +256,8 @@ class BatchRunner {
   }
 
   ExpertShape shape_;
+  PanelRange range_{};
+  float* activations_ = nullptr;
   std::span<const ExpertInvocation> batches_;  // Those after `batch_`.
   ExpertInvocation batch_{};
   PassPlan passes_;
@@ -226,8 +267,8 @@ class BatchRunner {
   std::array<float, kMaxBatchSize> exponent_factors_;
 };
 
-void RunExperts(ExpertShape shape,
-                std::span<const ExpertInvocation> invocations) {
+void RunPanels(ExpertShape shape, std::span<const ExpertInvocation> invocations,
+               PanelRange range, float* activations) {
   struct State {
     PanelSchedule schedule;
     std::array<BatchRunner, PanelSchedule::kQueueCount> runners;
@@ -239,10 +280,10 @@ void RunExperts(ExpertShape shape,
     Prefetch(invocation.inputs.data(), invocation.inputs.size_bytes());
     Prefetch(invocation.outputs.data(), invocation.outputs.size_bytes());
   }
-  schedule.Plan(shape, invocations);
+  schedule.Plan(shape, invocations, range);
   if (schedule.panels().empty()) return;
   for (int queue = 0; queue < PanelSchedule::kQueueCount; ++queue)
-    runners[queue].Start(shape, schedule.GetBatches(queue));
+    runners[queue].Start(shape, schedule.GetBatches(queue), range, activations);
   WeightPrefetcher prefetcher(schedule);
   for (const PanelSchedule::Panel& panel : schedule.panels())
     runners[panel.queue].RunPanel(panel, prefetcher);
@@ -286,12 +327,27 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace moeserve {
 
-HWY_EXPORT(RunExperts);
+HWY_EXPORT(RunPanels);
 HWY_EXPORT(CombineExpertOutputs);
 
 void RunExperts(ExpertShape shape,
                 std::span<const ExpertInvocation> invocations) {
-  HWY_DYNAMIC_DISPATCH(RunExperts)(shape, invocations);
+  HWY_DYNAMIC_DISPATCH(RunPanels)
+  (shape, invocations, PanelRange::GetAll(shape), nullptr);
+}
+
+void RunExpertPart(ExpertShape shape, const ExpertInvocation& invocation,
+                   int part, float* activations) {
+  const size_t row_count = invocation.inputs.size();
+  for (size_t row = 0; row < row_count; row += kMaxBatchSize) {
+    const size_t size = std::min<size_t>(kMaxBatchSize, row_count - row);
+    const ExpertInvocation batch = {invocation.weights,
+                                    invocation.inputs.subspan(row, size),
+                                    invocation.outputs.subspan(row, size)};
+    HWY_DYNAMIC_DISPATCH(RunPanels)
+    (shape, std::span(&batch, 1), PanelRange::GetPart(shape, part),
+     activations + row * shape.intermediate_size);
+  }
 }
 
 void CombineExpertOutputs(int hidden_size,

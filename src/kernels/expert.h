@@ -34,8 +34,6 @@ struct ExpertShape {
 // aligned.
 void PackExpert(ExpertShape shape, const int8_t* values, const float* scales,
                 std::byte* packed);
-void UnpackExpert(ExpertShape shape, const std::byte* packed, int8_t* values,
-                  float* scales);
 
 // One expert and its rows.
 struct ExpertInvocation {
@@ -56,6 +54,17 @@ inline void RunExpert(ExpertShape shape, const std::byte* weights,
   const ExpertInvocation invocation = {weights, inputs, outputs};
   RunExperts(shape, std::span(&invocation, 1));
 }
+
+// An invocation can run as parts that each read a third of the weights: two
+// that compute half of the activations, and then the down projection.
+inline constexpr int kActivationPartCount = 2;
+inline constexpr int kExpertPartCount = kActivationPartCount + 1;
+
+// Together, the parts give the result of RunExperts(). They share
+// `activations`, which has `intermediate_size` elements per input. The
+// activation parts may run in parallel.
+void RunExpertPart(ExpertShape shape, const ExpertInvocation& invocation,
+                   int part, float* activations);
 
 // Quantizes the sum of gates[i] * outputs[i], added in the given order, which
 // is ascending expert order. `combined` may be one of `outputs`.

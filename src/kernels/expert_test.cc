@@ -8,6 +8,7 @@
 
 #include "gtest/gtest.h"
 #include "kernels/instruction_set_testing.h"
+#include "kernels/panel_schedule.h"
 #include "kernels/random_inputs_testing.h"
 #include "kernels/scalar_kernels_testing.h"
 
@@ -65,17 +66,6 @@ class ExpertTest : public testing::TestWithParam<ExpertShape> {
   const MappedMemory packed_ = AllocateMemory(shape_.GetPackedByteSize());
 };
 
-TEST_P(ExpertTest, UnpackInvertsPack) {
-  Pack(random_.GenerateValues(3 * matrix_size_));
-  std::vector<int8_t> values(values_.size());
-  std::vector<float> scales(scales_.size());
-
-  UnpackExpert(shape_, packed_.data(), values.data(), scales.data());
-
-  EXPECT_TRUE(values == values_);
-  EXPECT_EQ(scales, scales_);
-}
-
 TEST_P(ExpertTest, MatchesScalarBitsAtEveryBatchSize) {
   Pack(random_.GenerateValues(3 * matrix_size_));
   // Enough rows for several internal batches, unless that takes seconds.
@@ -115,6 +105,25 @@ TEST_P(ExpertTest, InterleavedInvocationsMatchSeparateOnes) {
   ForEachInstructionSet([&] {
     const QuantizedBatch actual(row_count, shape_.hidden_size);
     RunExperts(shape_, make_invocations(actual));
+    EXPECT_TRUE(actual == expected);
+  });
+}
+
+TEST_P(ExpertTest, PartsMatchWholeInvocation) {
+  constexpr int kRowCount = kMaxBatchSize + 7;
+  Pack(random_.GenerateValues(3 * matrix_size_));
+  const QuantizedBatch inputs =
+      random_.GenerateExtremeBatch(kRowCount, shape_.hidden_size);
+  const QuantizedBatch expected(kRowCount, shape_.hidden_size);
+  RunExpert(shape_, packed_.data(), inputs.rows(), expected.rows());
+
+  ForEachInstructionSet([&] {
+    const QuantizedBatch actual(kRowCount, shape_.hidden_size);
+    std::vector<float> activations(kRowCount * shape_.intermediate_size);
+    for (const int part : {1, 0, 2}) {
+      RunExpertPart(shape_, {packed_.data(), inputs.rows(), actual.rows()},
+                    part, activations.data());
+    }
     EXPECT_TRUE(actual == expected);
   });
 }

@@ -33,8 +33,6 @@ struct MatrixShape {
 // aligned.
 void PackMatrix(MatrixShape shape, const int8_t* values, const float* scales,
                 std::byte* packed);
-void UnpackMatrix(MatrixShape shape, const std::byte* packed, int8_t* values,
-                  float* scales);
 
 // Stores the product of the matrix and inputs[i] in outputs[i].
 void MultiplyMatrix(MatrixShape shape, const std::byte* packed,

@@ -26,16 +26,6 @@ class MatrixTest : public testing::TestWithParam<MatrixShape> {
   const MappedMemory packed_ = AllocateMemory(shape_.GetPackedByteSize());
 };
 
-TEST_P(MatrixTest, UnpackInvertsPack) {
-  std::vector<int8_t> values(values_.size());
-  std::vector<float> scales(scales_.size());
-
-  UnpackMatrix(shape_, packed_.data(), values.data(), scales.data());
-
-  EXPECT_TRUE(values == values_);
-  EXPECT_EQ(scales, scales_);
-}
-
 TEST_P(MatrixTest, ComputesExactProductsAtEveryBatchSize) {
   for (const int batch_size : {0, 1, 2, 3, 4, 5, 6, 13}) {
     const QuantizedBatch inputs =

@@ -1,4 +1,4 @@
-// Converts matrices and experts between the row-major and the packed layout.
+// Converts matrices and experts from the row-major to the packed layout.
 
 #include <cstring>
 
@@ -48,18 +48,6 @@ const int8_t* PackRow(RowLocation location, const int8_t* values, float scale,
   return values + location.column_count;
 }
 
-// Returns the end of the row in `values`.
-int8_t* UnpackRow(RowLocation location, const std::byte* packed, int8_t* values,
-                  float* scale) {
-  for (int column = 0; column < location.column_count; column += kGroupSize) {
-    CopyGroupTogglingBias(
-        packed + location.value_offset + column * kPanelRowCount,
-        values + column);
-  }
-  std::memcpy(scale, packed + location.scale_offset, sizeof(float));
-  return values + location.column_count;
-}
-
 int CountExpertRows(ExpertShape shape) {
   return shape.GetGateUpShape().row_count + shape.GetDownShape().row_count;
 }
@@ -73,26 +61,10 @@ void PackMatrix(MatrixShape shape, const int8_t* values, const float* scales,
   }
 }
 
-void UnpackMatrix(MatrixShape shape, const std::byte* packed, int8_t* values,
-                  float* scales) {
-  for (int row = 0; row < shape.row_count; ++row) {
-    values =
-        UnpackRow(LocateMatrixRow(shape, row), packed, values, &scales[row]);
-  }
-}
-
 void PackExpert(ExpertShape shape, const int8_t* values, const float* scales,
                 std::byte* packed) {
   for (int row = 0; row < CountExpertRows(shape); ++row) {
     values = PackRow(LocateExpertRow(shape, row), values, scales[row], packed);
-  }
-}
-
-void UnpackExpert(ExpertShape shape, const std::byte* packed, int8_t* values,
-                  float* scales) {
-  for (int row = 0; row < CountExpertRows(shape); ++row) {
-    values =
-        UnpackRow(LocateExpertRow(shape, row), packed, values, &scales[row]);
   }
 }
 

@@ -4,8 +4,21 @@
 
 namespace moeserve {
 
+PanelRange PanelRange::GetAll(ExpertShape shape) {
+  return {0, GetPart(shape, kActivationPartCount).end};
+}
+
+PanelRange PanelRange::GetPart(ExpertShape shape, int part) {
+  const int gate_up_count = shape.intermediate_size / kPanelGateCount;
+  if (part == kActivationPartCount)
+    return {gate_up_count, gate_up_count + shape.hidden_size / kPanelRowCount};
+  return {gate_up_count * part / kActivationPartCount,
+          gate_up_count * (part + 1) / kActivationPartCount};
+}
+
 void PanelSchedule::Plan(ExpertShape shape,
-                         std::span<const ExpertInvocation> invocations) {
+                         std::span<const ExpertInvocation> invocations,
+                         PanelRange range) {
   for (auto& queue : queues_) queue.clear();
   ranges_.clear();
   int64_t row_count = 0;
@@ -30,21 +43,23 @@ void PanelSchedule::Plan(ExpertShape shape,
   }
 
   const int gate_up_panel_count = shape.intermediate_size / kPanelGateCount;
-  const int panel_count =
-      gate_up_panel_count + shape.hidden_size / kPanelRowCount;
   const size_t min_distance =
       GetPanelByteSize(std::max(shape.hidden_size, shape.intermediate_size));
   const double distance_per_excess = 1.0 / std::max<int64_t>(row_count, 1);
   struct Cursor {
-    size_t batch = 0;
-    uint16_t index = 0;
-    size_t offset = 0;
+    size_t batch;
+    uint16_t index;
+    size_t offset;
   };
-  std::array<Cursor, kQueueCount> cursors;
+  const auto start_batch = [&](size_t batch) {
+    return Cursor{batch, static_cast<uint16_t>(range.begin),
+                  range.begin * GetPanelByteSize(shape.hidden_size)};
+  };
+  std::array<Cursor, kQueueCount> cursors = {start_batch(0), start_batch(0)};
   // The arithmetic so far beyond the mean for the same weights. It ends at 0,
   // so the queue that it selects is never exhausted.
   int64_t excess = 0;
-  panels_.resize(batch_count * panel_count);
+  panels_.resize(batch_count * (range.end - range.begin));
   for (Panel& panel : panels_) {
     const uint16_t queue = excess > 0 || cursors[0].batch == queues_[0].size();
     Cursor& cursor = cursors[queue];
@@ -63,7 +78,7 @@ void PanelSchedule::Plan(ExpertShape shape,
       ranges_.emplace_back(panel.weights, size);
     }
     cursor.offset += size;
-    if (++cursor.index == panel_count) cursor = {.batch = cursor.batch + 1};
+    if (++cursor.index == range.end) cursor = start_batch(cursor.batch + 1);
   }
 }
 

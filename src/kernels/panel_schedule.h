@@ -29,6 +29,16 @@ struct PrefetchRange {
   size_t step_size;
 };
 
+// Panels [begin, end) of an expert. They count through the gate and up matrix,
+// and then the down matrix.
+struct PanelRange {
+  static PanelRange GetAll(ExpertShape shape);
+  static PanelRange GetPart(ExpertShape shape, int part);
+
+  int begin;
+  int end;
+};
+
 // The order in which RunExperts() multiplies panels.
 //
 // A batch with few rows is bound by DRAM, and one with many by arithmetic. The
@@ -44,14 +54,15 @@ class PanelSchedule {
   struct Panel {
     const std::byte* weights;
     uint32_t size;
-    uint16_t index;  // Counts through the gate and up, and the down matrix.
+    uint16_t index;  // See PanelRange.
     uint16_t queue;
     // How many bytes after this panel should be prefetched when it ends.
     size_t prefetch_distance;
   };
 
   // Replaces the schedule.
-  void Plan(ExpertShape shape, std::span<const ExpertInvocation> invocations);
+  void Plan(ExpertShape shape, std::span<const ExpertInvocation> invocations,
+            PanelRange range);
 
   // Each batch has 1 to kMaxBatchSize rows. Its panels are in ascending order
   // and follow those of the previous batch of `queue`.

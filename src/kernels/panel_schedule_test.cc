@@ -23,7 +23,8 @@ class PanelScheduleTest : public testing::Test {
       invocations.push_back(
           {weights_.data() + invocations.size() * kExpertSize, rows, rows});
     }
-    schedule_.Plan(kStandardExpert, invocations);
+    schedule_.Plan(kStandardExpert, invocations,
+                   PanelRange::GetAll(kStandardExpert));
   }
 
   const MappedMemory weights_ = AllocateMemory(kMaxExpertCount * kExpertSize);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <thread>
 #include <utility>
 
 #include "base/prefetch.h"
@@ -192,14 +191,11 @@ void LayerStep::RunProjectTask(const Task& task) {
 
 void LayerStep::RunAttendTask(const Task& task) const {
   const Segment& segment = *segments_[task.segment_index];
-  // Those projection tasks have started, so the wait is short unless one of
-  // their threads is preempted.
   for (int index = 0; index <= task.segment_index; ++index) {
-    while (!is_projected_[index].load(std::memory_order_acquire) &&
-           segments_[index]->sequence == segment.sequence) {
-      TaskPool::YieldToUrgentJobs();
-      std::this_thread::yield();
-    }
+    TaskPool::WaitUntil([&] {
+      return is_projected_[index].load(std::memory_order_acquire) ||
+             segments_[index]->sequence != segment.sequence;
+    });
   }
   decoder_.AttendAndRoute(
       layer_,
