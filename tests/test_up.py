@@ -40,6 +40,13 @@ def wait_until_serving(cluster):
     wait_until(is_serving, "a completion")
 
 
+def test_only_roles_without_compute_threads_have_batch_policy(cluster):
+    for role, expected_policy in [("gateway", os.SCHED_BATCH), ("postgres", os.SCHED_BATCH),
+                                  ("orchestrator", os.sched_getscheduler(0)),
+                                  ("expert-host", os.sched_getscheduler(0))]:
+        assert os.sched_getscheduler(cluster.get_pids(role)[0]) == expected_policy, role
+
+
 def test_restart_keeps_tenants_keys_requests_and_usage(start_cluster):
     cluster = start_cluster()
     assert stat.S_IMODE(cluster.description_file.stat().st_mode) == 0o600

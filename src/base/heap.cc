@@ -7,6 +7,8 @@ namespace moeserve {
 void RetainFreedHeapMemory() {
   mallopt(M_MMAP_THRESHOLD, 32 << 20);  // The largest value that glibc accepts.
   mallopt(M_TRIM_THRESHOLD, 256 << 20);
+  // Growing the heap waits for the page faults of all other threads.
+  mallopt(M_TOP_PAD, 32 << 20);
 }
 
 void UseSingleHeapArena() { mallopt(M_ARENA_MAX, 1); }

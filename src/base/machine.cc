@@ -1,6 +1,7 @@
 #include "base/machine.h"
 
 #include <fmt/format.h>
+#include <pthread.h>
 #include <sched.h>
 #include <unistd.h>
 
@@ -51,6 +52,16 @@ absl::Status SetAffinity(const CoreSet& cores) {
   if (sched_setaffinity(0, sizeof mask, &mask) == 0) return absl::OkStatus();
   return absl::ErrnoToStatus(
       errno, "cannot run on cores " + absl::StrJoin(cores, ","));
+}
+
+BatchPolicyGuard::BatchPolicyGuard() {
+  pthread_getschedparam(pthread_self(), &policy_, &parameters_);
+  const sched_param batch_parameters{};
+  pthread_setschedparam(pthread_self(), SCHED_BATCH, &batch_parameters);
+}
+
+BatchPolicyGuard::~BatchPolicyGuard() {
+  pthread_setschedparam(pthread_self(), policy_, &parameters_);
 }
 
 int GetCoreCount() {

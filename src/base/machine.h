@@ -1,6 +1,7 @@
 #ifndef MOESERVE_BASE_MACHINE_H_
 #define MOESERVE_BASE_MACHINE_H_
 
+#include <sched.h>
 #include <sys/types.h>
 
 #include <cstddef>
@@ -32,6 +33,21 @@ class AffinityGuard {
 
  private:
   CoreSet cores_ = GetAffinity(0);
+};
+
+// While it exists, the calling thread has the policy SCHED_BATCH, which the
+// processes that it starts keep. Such a thread gets its usual share of a core,
+// but preempts no other thread when it wakes.
+class BatchPolicyGuard {
+ public:
+  BatchPolicyGuard();
+  BatchPolicyGuard(const BatchPolicyGuard&) = delete;
+  BatchPolicyGuard& operator=(const BatchPolicyGuard&) = delete;
+  ~BatchPolicyGuard();
+
+ private:
+  int policy_ = SCHED_OTHER;
+  sched_param parameters_{};
 };
 
 // Returns the number of cores in the CPU affinity mask of this thread, or its

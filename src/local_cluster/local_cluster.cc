@@ -174,15 +174,19 @@ class LocalCluster {
     return absl::OkStatus();
   }
 
-  // A service without compute threads inherits the affinity `other_cores`.
+  // A service without compute threads inherits the affinity `other_cores`. It
+  // starts between their tasks, since preempting a task would stall a cohort.
   absl::Status StartServices(const std::vector<Service>& services,
                              const CoreSet& other_cores) {
     for (Service service : services) {
-      if (service.role != "orchestrator" && service.role != "expert-host") {
+      if (!options_.is_pinning_disabled && service.role != "orchestrator" &&
+          service.role != "expert-host") {
         service.start =
-            [start = service.start,
+            [this, start = service.start,
              other_cores]() -> absl::StatusOr<std::unique_ptr<ChildProcess>> {
-          const AffinityGuard guard;
+          const AffinityGuard affinity_guard;
+          std::optional<BatchPolicyGuard> policy_guard;
+          if (!options_.is_single_threaded) policy_guard.emplace();
           RETURN_IF_ERROR(SetAffinity(other_cores));
           return start();
         };
