@@ -136,7 +136,8 @@ TEST(EndpointTest, ParsesAndFormats) {
     ASSERT_OK_AND_ASSIGN(const Endpoint endpoint, Endpoint::Parse(text));
     EXPECT_EQ(endpoint.ToString(), text);
   }
-  for (const std::string text : {"host", ":80", "host:", "host:65536"}) {
+  for (const std::string text :
+       {"host", ":80", "host:", "a b:80", "host:65536"}) {
     EXPECT_THAT(Endpoint::Parse(text),
                 HasError(absl::StatusCode::kInvalidArgument, text));
   }

@@ -10,7 +10,7 @@ absl::StatusOr<Endpoint> Endpoint::Parse(const std::string& text) {
   const size_t colon_index = text.rfind(':');
   uint32_t port = 0;
   if (colon_index == std::string::npos || colon_index == 0 ||
-      absl::StrContains(text, '/') ||
+      text.find_first_of("/ ") < colon_index ||
       !absl::SimpleAtoi(text.substr(colon_index + 1), &port) ||
       port > UINT16_MAX) {
     return absl::InvalidArgumentError(absl::StrCat(
