@@ -12,6 +12,7 @@ namespace {
 // Decode passes aim below the gap limit because their times vary.
 constexpr double kTargetGapFraction = 0.95;
 constexpr double kNearLimitGapFraction = 0.83;
+constexpr double kEarlySplitGapFraction = 0.8;
 // Leaves time to catch up after the stalls of a network.
 constexpr double kRemotePeriodFraction = 0.9;
 // Longer periods would save little more.
@@ -40,8 +41,6 @@ constexpr double kPrefillNetworkFactor = 3;
 // Decoding is fully paced once prefill is this far behind.
 constexpr double kFullPacingDelaySeconds = 0.1;
 constexpr int kMinPrefillCohortCount = 2;
-// More cohorts would be smaller, and would delay decoding on the event loops.
-constexpr int kMaxLocalPrefillCohortCount = 4;
 // A decode call may wait behind one prefill message on the same connection.
 constexpr int kMaxLocalPrefillRowCount = 2048;
 constexpr int kMaxRemotePrefillRowCount = 384;
@@ -52,20 +51,19 @@ constexpr double kRemoteDecodeFactor = 5;
 // The event loops handle the rows of a cohort serially. Per row and layer, with
 // the waits behind prefill messages.
 constexpr double kSerialRowSeconds = 2.2e-6;
-// If decoding nears the gap limit while prefill keeps up, cores are idle during
-// that serial work, and a second cohort uses them. Smaller cohorts have little
-// serial work, and a split would only add a read of all experts.
-constexpr int kMinSplitRowCount = 256;
-constexpr auto kSplitTime = std::chrono::seconds(5);
+// A second cohort uses the cores during that serial work. It shortens a pass by
+// at least this factor, if both cohorts need at most this part of the CPU time.
+constexpr double kMinSplitSpeedup = 1.25;
+constexpr double kMaxSplitCpuFraction = 0.5;
+// A smaller cohort is left from a split, or many streams are still in prefill.
+constexpr double kMinSingleCohortShare = 0.65;
 constexpr int kMaxLocalDecodeCohortCount = 3;
 constexpr int kMaxRemoteDecodeCohortCount = 12;
 constexpr int kTypicalPosition = 1000;
 
-double GetLocalPrefillSeconds(const ModelConfig& config) {
-  const double expert_bytes = 3.0 * config.layer_count * config.expert_count *
-                              config.hidden_size * config.intermediate_size;
-  return std::clamp(expert_bytes / kNominalMemoryBytesPerSecond,
-                    kMinLocalPrefillSeconds, kMaxLocalPrefillSeconds);
+double GetExpertReadSeconds(const ModelConfig& config) {
+  return 3.0 * config.layer_count * config.expert_count * config.hidden_size *
+         config.intermediate_size / kNominalMemoryBytesPerSecond;
 }
 
 }  // namespace
@@ -77,7 +75,10 @@ PacingPolicy::PacingPolicy(const ModelConfig& config,
       prefill_row_cost_(CostModel(config).GetTotalCost(kTypicalPosition,
                                                        kTypicalPosition + 2) /
                         2),
-      local_prefill_seconds_(GetLocalPrefillSeconds(config)),
+      expert_read_seconds_(GetExpertReadSeconds(config)),
+      local_prefill_seconds_(std::clamp(expert_read_seconds_,
+                                        kMinLocalPrefillSeconds,
+                                        kMaxLocalPrefillSeconds)),
       windows_{
           .urgent = {options.threads.GetWorkerCount() *
                          ToSeconds(options.gap_limit) / layer_count_,
@@ -103,10 +104,8 @@ void PacingPolicy::Update(Duration round_trip_time, double prefill_cost,
   smoothed_prefill_cost_ +=
       (std::exchange(prefill_cost_, prefill_cost) - smoothed_prefill_cost_) *
       std::min(1.0, elapsed_seconds / kPrefillTimeConstantSeconds);
-  if (IsNearGapLimit() &&
-      smoothed_prefill_cost_ < GetWindow(Priority::kBackground)) {
-    split_end_time_ = now + kSplitTime;
-  }
+  if (FromSeconds(kMinSplitSpeedup * mean_decode_seconds_) < GetSplitPassTime())
+    single_cohort_limit_.AdvanceTime(decode_cost_, elapsed_seconds);
 }
 
 void PacingPolicy::RecordPass(Priority priority, double cohort_cost,
@@ -119,11 +118,20 @@ void PacingPolicy::RecordPass(Priority priority, double cohort_cost,
                                    2 * ToSeconds(GetTargetPassTime(priority)));
     mean_decode_seconds_ += (sample - mean_decode_seconds_) *
                             (mean_decode_seconds_ == 0 ? 1 : weight);
+    const bool is_single = decode_cohort_count_ == 1 &&
+                           cohort_cost > kMinSingleCohortShare * in_flight_cost;
+    if (is_single)
+      single_cohort_limit_.RecordPass(in_flight_cost, pass_time,
+                                      GetSplitPassTime());
+    const bool can_split = is_single && HasCoresForSplit();
+    mean_split_seconds_ +=
+        (sample / (can_split ? kMinSplitSpeedup : 1) - mean_split_seconds_) *
+        (mean_split_seconds_ == 0 ? 1 : weight);
     mean_decode_cost_ += (in_flight_cost - mean_decode_cost_) *
                          (mean_decode_cost_ == 0 ? 1 : weight);
     cohort_cost *= mean_decode_cost_ / in_flight_cost;
     in_flight_cost = mean_decode_cost_;
-    pass_time = FromSeconds(mean_decode_seconds_);
+    pass_time = FromSeconds(mean_split_seconds_);
   }
   // Only the rest of a pass grows with the load.
   const Duration fixed_time = std::min(base_network_time_, pass_time * 9 / 10);
@@ -155,7 +163,7 @@ Duration PacingPolicy::GetTargetPassTime(Priority priority) const {
 }
 
 bool PacingPolicy::IsNearGapLimit() const {
-  return mean_decode_seconds_ >
+  return mean_split_seconds_ >
          kNearLimitGapFraction * ToSeconds(options_.gap_limit);
 }
 
@@ -185,13 +193,34 @@ TimePoint PacingPolicy::GetLatestPacingTime(int token_count, TimePoint deadline,
                   deadline - last_pass_time - token_count * period);
 }
 
+int PacingPolicy::ChooseDecodeCohortCount(double decode_cost, int row_count) {
+  decode_cost_ = decode_cost;
+  return decode_cohort_count_ = GetDecodeCohortCount(row_count);
+}
+
+double PacingPolicy::GetDecodeComputeSeconds() const {
+  return layer_count_ * decode_cost_ / options_.threads.GetWorkerCount();
+}
+
+bool PacingPolicy::HasCoresForSplit() const {
+  return !IsRemote() && options_.cohort_count == 0 &&
+         GetDecodeComputeSeconds() +
+                 2 * expert_read_seconds_ / options_.threads.GetWorkerCount() <
+             kMaxSplitCpuFraction * ToSeconds(options_.gap_limit);
+}
+
+// Unless admission counts on the speedup, the split must precede its refusals.
+Duration PacingPolicy::GetSplitPassTime() const {
+  return FromSeconds(
+      (HasCoresForSplit() ? kTargetGapFraction : kEarlySplitGapFraction) *
+      ToSeconds(options_.gap_limit));
+}
+
 // As few as fit the gap limit: one cohort computes on one side at a time, and
 // on a network its messages also take time in proportion to their size.
-int PacingPolicy::GetDecodeCohortCount(double decode_cost,
-                                       int row_count) const {
+int PacingPolicy::GetDecodeCohortCount(int row_count) const {
   if (options_.cohort_count > 0) return options_.cohort_count;
-  const double compute_seconds =
-      layer_count_ * decode_cost / options_.threads.GetWorkerCount();
+  const double compute_seconds = GetDecodeComputeSeconds();
   const double available_seconds =
       std::max(ToSeconds(GetTargetPassTime(Priority::kUrgent) - network_time_),
                kMinComputeGapFraction * ToSeconds(options_.gap_limit));
@@ -200,19 +229,18 @@ int PacingPolicy::GetDecodeCohortCount(double decode_cost,
         std::ceil(kRemoteDecodeFactor * compute_seconds / available_seconds), 1,
         kMaxRemoteDecodeCohortCount);
   }
+  if (decode_cost_ <= single_cohort_limit_.max_cost()) return 1;
   const double pass_seconds = kLocalDecodeFactor * compute_seconds +
                               layer_count_ * row_count * kSerialRowSeconds;
-  const bool needs_split =
-      update_time_ < split_end_time_ && row_count >= kMinSplitRowCount;
   return std::clamp<double>(std::ceil(pass_seconds / available_seconds),
-                            needs_split ? 2 : 1, kMaxLocalDecodeCohortCount);
+                            HasCoresForSplit() ? 2 : 1,
+                            kMaxLocalDecodeCohortCount);
 }
 
 int PacingPolicy::GetPrefillCohortCount() const {
-  const int count = kMinPrefillCohortCount +
-                    GetWindow(Priority::kBackground) /
-                        (GetMaxPrefillRowCount() * prefill_row_cost_);
-  return IsRemote() ? count : std::min(count, kMaxLocalPrefillCohortCount);
+  return kMinPrefillCohortCount +
+         GetWindow(Priority::kBackground) /
+             (GetMaxPrefillRowCount() * prefill_row_cost_);
 }
 
 int PacingPolicy::GetMaxPrefillRowCount() const {

@@ -5,6 +5,7 @@
 #include "model/config.h"
 #include "orchestrator/cost_window.h"
 #include "orchestrator/scheduler_options.h"
+#include "orchestrator/single_cohort_limit.h"
 
 namespace moeserve {
 
@@ -51,7 +52,7 @@ class PacingPolicy {
                                 TimePoint now) const;
 
   // `decode_cost` is that of one token of each of `row_count` sequences.
-  int GetDecodeCohortCount(double decode_cost, int row_count) const;
+  int ChooseDecodeCohortCount(double decode_cost, int row_count);
 
   int GetPrefillCohortCount() const;
   int GetMaxPrefillRowCount() const;
@@ -59,10 +60,18 @@ class PacingPolicy {
  private:
   // Returns true if round trips are too long for loopback or a fast network.
   bool IsRemote() const;
+  // Returns the nominal time that the threads compute in one decode pass.
+  double GetDecodeComputeSeconds() const;
+  // Returns true if a second decode cohort would certainly shorten a pass.
+  bool HasCoresForSplit() const;
+  // Returns the pass time above which a single decode cohort is split.
+  Duration GetSplitPassTime() const;
+  int GetDecodeCohortCount(int row_count) const;
 
   const int layer_count_;
   const SchedulerOptions options_;
-  const double prefill_row_cost_;  // Of a typical row.
+  const double prefill_row_cost_;     // Of a typical row.
+  const double expert_read_seconds_;  // Of all experts, on one core.
   const double local_prefill_seconds_;
   // The round trips of one pass: at present, and without congestion.
   Duration network_time_{};
@@ -72,7 +81,12 @@ class PacingPolicy {
   double prefill_cost_ = 0;
   double smoothed_prefill_cost_ = 0;
   TimePoint update_time_;
-  TimePoint split_end_time_;  // Of a split that slow passes caused.
+  // What a split would leave of `mean_decode_seconds_`.
+  double mean_split_seconds_ = 0;
+  SingleCohortLimit single_cohort_limit_;
+  // The cost and the result of the last ChooseDecodeCohortCount().
+  double decode_cost_ = 0;
+  int decode_cohort_count_ = 1;
   ByPriority<CostWindow> windows_;
 };
 

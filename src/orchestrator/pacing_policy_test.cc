@@ -19,6 +19,18 @@ class PacingPolicyTest : public testing::Test {
     }
   }
 
+  // Returns the cohort count of the next pass.
+  int RunDecodePasses(int pass_count, double cost, Duration pass_time) {
+    constexpr int kRowCount = 500;
+    for (int pass = 0; pass < pass_count; ++pass) {
+      const int count = policy_.ChooseDecodeCohortCount(cost, kRowCount);
+      RunFor(pass_time, 100us, 0);
+      for (int cohort = 0; cohort < count; ++cohort)
+        policy_.RecordPass(Priority::kUrgent, cost / count, cost, pass_time);
+    }
+    return policy_.ChooseDecodeCohortCount(cost, kRowCount);
+  }
+
   TimePoint now_ = TimePoint(100s);
   PacingPolicy policy_{{.layer_count = 24,
                         .expert_count = 64,
@@ -77,35 +89,35 @@ TEST_F(PacingPolicyTest, OccasionalLatePassThrottlesNothing) {
 
 TEST_F(PacingPolicyTest, SplitsDecodingAsLoadAndRoundTripGrow) {
   constexpr double kDecodeCost = 0.01;  // About 500 streams.
-  RunFor(1s, 100us, 0);
-  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost / 2, 250), 1);
-  EXPECT_EQ(policy_.GetDecodeCohortCount(2 * kDecodeCost, 1000), 2);
-  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost / 10, 3000), 2);
-  EXPECT_EQ(policy_.GetDecodeCohortCount(4 * kDecodeCost, 2000), 3);
+  RunDecodePasses(2, kDecodeCost / 10, 130ms);
+  EXPECT_EQ(policy_.ChooseDecodeCohortCount(kDecodeCost / 20, 25), 1);
+  EXPECT_EQ(policy_.ChooseDecodeCohortCount(2 * kDecodeCost, 1000), 2);
+  EXPECT_EQ(policy_.ChooseDecodeCohortCount(kDecodeCost / 10, 3000), 2);
+  EXPECT_EQ(policy_.ChooseDecodeCohortCount(4 * kDecodeCost, 2000), 3);
 
   RunFor(300s, 2500us, 0);
-  EXPECT_GT(policy_.GetDecodeCohortCount(kDecodeCost, 500), 2);
+  EXPECT_GT(policy_.ChooseDecodeCohortCount(kDecodeCost, 500), 2);
 }
 
-TEST_F(PacingPolicyTest, AddsCohortWhileSlowDecodingLeavesCoresIdle) {
-  constexpr double kDecodeCost = 0.005;
-  const auto record_passes = [&](Duration pass_time) {
-    for (int pass = 0; pass < 50; ++pass)
-      policy_.RecordPass(Priority::kUrgent, kDecodeCost, kDecodeCost,
-                         pass_time);
-  };
-  RunFor(10s, 100us, 100 * policy_.GetWindow(Priority::kBackground));
-  record_passes(120ms * 9 / 10);
-  RunFor(1s, 100us, 100 * policy_.GetWindow(Priority::kBackground));
-  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost, 300), 1);
+TEST_F(PacingPolicyTest, SplitsDecodingOnlyWhileOneCohortIsLate) {
+  constexpr double kDecodeCost = 0.01;
+  EXPECT_EQ(RunDecodePasses(50, kDecodeCost, 110ms), 1);
+  EXPECT_FALSE(policy_.IsNearGapLimit());
+  EXPECT_EQ(RunDecodePasses(1, kDecodeCost, 500ms), 1);
+  EXPECT_EQ(RunDecodePasses(1, kDecodeCost, 110ms), 1);
 
-  RunFor(10s, 100us, 0);
-  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost, 300), 2);
-  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost, 200), 1);
+  EXPECT_EQ(RunDecodePasses(2, kDecodeCost, 130ms), 2);
+  EXPECT_EQ(RunDecodePasses(200, kDecodeCost, 100ms), 2);
 
-  record_passes(120ms / 2);
-  RunFor(10s, 100us, 0);
-  EXPECT_EQ(policy_.GetDecodeCohortCount(kDecodeCost, 300), 1);
+  EXPECT_EQ(RunDecodePasses(10, kDecodeCost, 70ms), 2);
+  EXPECT_EQ(RunDecodePasses(50, kDecodeCost, 70ms), 1);
+}
+
+TEST_F(PacingPolicyTest, ExpectsNoSpeedupFromSplitIfCoresAreBusy) {
+  constexpr double kDecodeCost = 0.03;
+  EXPECT_EQ(RunDecodePasses(1, kDecodeCost, 105ms), 1);
+  EXPECT_TRUE(policy_.IsNearGapLimit());
+  EXPECT_EQ(RunDecodePasses(1, kDecodeCost, 105ms), 2);
 }
 
 TEST_F(PacingPolicyTest, AdvancesOnlyStreamsThatNeedItToMeetTheirMeanGap) {

@@ -231,7 +231,7 @@ void Scheduler::LaunchCohorts() {
 }
 
 void Scheduler::LaunchDecodeCohorts() {
-  const int cohort_count = pacing_policy_.GetDecodeCohortCount(
+  const int cohort_count = pacing_policy_.ChooseDecodeCohortCount(
       decode_cost_, statistics_.running_sequence_count);
   while (!decode_queue_.empty() &&
          CanLaunchCohort(Priority::kUrgent, cohort_count)) {
@@ -258,8 +258,10 @@ void Scheduler::LaunchDecodeCohorts() {
       segment.sequence->pacing_time = std::max(due_time, now - 2 * period);
     }
     // Sequences with a common prefix become adjacent and share its cache lines.
+    // The longest is first, so that each finds all of its prefix in cache.
     std::ranges::sort(segments, {}, [](const auto& segment) {
-      return segment->rows[0].kv_pages[0];
+      return std::pair(segment->rows[0].kv_pages[0],
+                       -segment->sequence->cached_token_count);
     });
     ++statistics_.cohort_count;
     pipelines_.urgent.Launch(std::move(segments));
