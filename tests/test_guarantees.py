@@ -1,8 +1,11 @@
 """Short fault schedules under load. They check the safety promises, but no time bound."""
 
+import os
+
 import pytest
 
 from faults.testing import run_harness
+from harness.load import NO_ADMISSION_LIMITS
 
 SCHEDULES = {
     "gateways_and_ledger": ["gateway:*", "postgres:*"],
@@ -33,4 +36,17 @@ def test_promises_hold_under_overload(tmp_path):
 
     assert history.counts["post 503 overloaded"] > 0
     assert history.counts["post 429 rate_limit_exceeded"] > 0
+    assert history.counts["ledger completed"] > 0
+
+
+def test_promises_hold_with_pinned_threads_long_prompts_and_little_kv_memory(tmp_path):
+    cores = sorted(os.sched_getaffinity(0))[-4:]
+    history = run_harness(
+        tmp_path, "--prompts=long", "--rate=8", "--duration=10", "--nodes=2",
+        f"--server-cores={cores[0]}-{cores[-1]}", "--orchestrator-flag=--kv-memory=16MiB",
+        "--orchestrator-flag=--prefix-cache-fraction=0.75", "--fault-interval=2",
+        *(f"--orchestrator-flag={flag}" for flag in NO_ADMISSION_LIMITS),
+        "--faults", "orchestrator:kill", "gateway:kill", "expert-host:freeze")
+
+    assert history.counts["cached tokens"] > 0
     assert history.counts["ledger completed"] > 0

@@ -9,6 +9,7 @@ import pytest
 from faults.check import Checker, add_references
 from faults.client import is_successful
 from faults.history import read_requests
+from faults.probes import find_logged_secrets
 from faults.testing import run_harness
 
 
@@ -164,10 +165,117 @@ def test_only_a_faulty_gateway_may_raise_the_bill_of_a_cancelled_request(
     assert ("outcome_changed" in find_violated_rules(history)) != is_excused
 
 
-def test_catches_cached_prefix_that_no_earlier_request_of_the_tenant_had(history):
-    history.record |= {"prefix_name": "unique", "prefix_length": 64}
+@pytest.mark.parametrize("source_fields, is_excused", [
+    ({}, True), ({"shared_count": 63}, False), ({"tenant_offset": 1}, False),
+    ({"cached_count": 64}, False), ({"billed_count": 0}, False), ({"delay": 1000}, False)])
+def test_cached_prefix_needs_an_earlier_request_of_the_tenant_that_paid_for_it(
+        history, source_fields, is_excused):
+    def add_source(shared_count=64, tenant_offset=0, cached_count=0, billed_count=1, delay=-1):
+        row = copy.deepcopy(history.row) | {"seed": -1}
+        row["usage"] |= {"completion_tokens": billed_count,
+                         "prompt_tokens_details": {"cached_tokens": cached_count}}
+        tenant = (history.record["tenant"] + tenant_offset) % len(history.run["tenants"])
+        history.run["tenants"][tenant]["rows"].append(row)
+        log = history.log | {"status": None, "events": [],
+                             "start_time": history.log["start_time"] + delay}
+        history.requests.append((history.record | {
+            "index": -1, "tenant": tenant, "body": {"prompt": [7] * shared_count + [8]},
+            "exchanges": [log]}, history.requests[0][1]))
+
+    add_source(**source_fields)
+    history.record["body"]["prompt"] = [7] * 65
     history.row["usage"]["prompt_tokens_details"]["cached_tokens"] = 64
-    assert "foreign_prefix" in find_violated_rules(history)
+    assert ("foreign_prefix" in find_violated_rules(history)) != is_excused
+
+
+def test_catches_usage_that_omits_a_finished_stream(history):
+    assert history.run["usage_samples"]
+    history.run["usage_samples"].append((history.record["tenant"], history.run["end_time"], 0))
+    assert find_violated_rules(history) == {"stale_usage"}
+
+
+def test_catches_resume_of_a_cancelled_request(history):
+    history.record["exchanges"].append(history.log | {
+        "kind": "cancel", "events": [], "end_time": history.log["start_time"] - 1,
+        "content": json.dumps(history.row | {"status": "cancelled"})})
+    assert "resumed_after_cancel" in find_violated_rules(history)
+
+
+def test_catches_wrong_logprobs(history):
+    replace_choice_field(history.events[2], "logprobs", {"token_logprobs": [0]})
+    assert find_violated_rules(history) == {"wrong_logprobs"}
+
+
+def test_catches_token_after_the_finish_reason(history):
+    history.events[-4], history.events[-3] = history.events[-3], history.events[-4]
+    assert find_violated_rules(history) == {"token_after_end"}
+
+
+def test_catches_chunk_of_another_request(history):
+    history.events[2][1] = json.dumps(json.loads(history.events[2][1]) | {"id": "cmpl-other"})
+    assert find_violated_rules(history) == {"request_id"}
+
+
+def test_catches_client_that_never_reads_the_end(history):
+    del history.events[4:]
+    history.log["ending"] = "timeout"
+    assert "never_completed" in find_violated_rules(history)
+
+
+def test_catches_status_that_contradicts_the_stream(history):
+    history.row["status"] = "cancelled"
+    assert "wrong_status" in find_violated_rules(history)
+
+
+def test_catches_idempotency_key_with_two_rows(history):
+    history.record["idempotency_key"] = "key"
+    history.tenant["rows"].append(history.row | {"id": "cmpl-other"})
+    assert "duplicate_request" in find_violated_rules(history)
+
+
+def test_catches_row_that_no_client_sent(history):
+    history.tenant["rows"].append(history.row | {"seed": -1})
+    assert "unknown_row" in find_violated_rules(history)
+
+
+@pytest.mark.parametrize("kind, status, expected_rule", [
+    ("foreign_call", 200, "unexpected_status"), ("post", 429, "throttled_without_quota")])
+def test_catches_wrong_http_status(history, kind, status, expected_rule):
+    record = next(record for record, _ in history.requests if record["tenant"] == 0)
+    record["exchanges"].append(history.log | {"kind": kind, "status": status, "events": []})
+    assert find_violated_rules(history) == {expected_rule}
+
+
+@pytest.mark.parametrize("fields, expected_rule", [
+    ({"exit_status": -11}, "crash"), ({"is_reported": False}, "unreported_damage")])
+def test_catches_node_that_mishandles_a_fault(history, fields, expected_rule):
+    add_gateway_fault(history, "drain")
+    history.run["faults"][0] |= fields
+    assert find_violated_rules(history) == {expected_rule}
+
+
+def test_catches_node_that_never_rejoins(history):
+    history.run["status_after"]["nodes"][0]["state"] = "unreachable"
+    assert "lost_node" in find_violated_rules(history)
+
+
+@pytest.mark.parametrize("index, excess", [(0, 1), (1, 2 << 20)], ids=["reserved", "resident"])
+def test_catches_kv_memory_above_its_budget(history, index, excess):
+    sample = history.run["kv_samples"][0]
+    sample[index] = sample[-1] + excess
+    assert find_violated_rules(history) == {"kv_memory_exceeded"}
+
+
+@pytest.mark.parametrize("secret", ["tenant-key", "ledger-password", "東京"])
+def test_catches_secret_in_a_log(history, tmp_path, secret):
+    log_file = tmp_path / "gateway.log"
+    log_file.write_text(f"level=info\nlevel=error detail={secret}\n", encoding="utf-8")
+    history.run["logged_secrets"] = list(find_logged_secrets(
+        {"admin_key": "admin-key", "metrics_password": "metrics-password",
+         "ledger_url": "postgresql://moeserve:ledger-password@127.0.0.1/moeserve",
+         "processes": [{"name": "gateway-0", "log_file": log_file}]}, ["tenant-key"]))
+    assert history.run["logged_secrets"] == ["gateway-0:2"]
+    assert find_violated_rules(history) == {"logged_secret"}
 
 
 def test_catches_memory_that_is_never_released(history):

@@ -66,6 +66,13 @@ def test_limit_of_a_wait_depends_on_the_fault(node, waits, expected_rules):
     assert find_violated_rules(make_stream(waits), faults=faults) == expected_rules
 
 
+@pytest.mark.parametrize("seconds, expected_rules", [(2.9, set()),
+                                                     (3.1, {"first token (no fault)"})])
+def test_first_token_limit_grows_with_the_prompt(seconds, expected_rules):
+    assert find_violated_rules(make_stream({0: seconds}),
+                               body={"stream": True, "prompt": [7] * 3000}) == expected_rules
+
+
 def test_stream_that_starts_after_the_loss_of_an_orchestrator_must_be_good():
     assert find_violated_rules(
         make_stream({3: 0.55}), faults=[make_fault("orchestrator-0", "kill", 97, 110)]) == {
@@ -146,6 +153,11 @@ def test_refusal_needs_a_cause_and_is_prompt(seconds, node, expected_rules):
     refusal = make_exchange("post", 100, status=503, header_time=100 + seconds)
     assert find_violated_rules(
         refusal, faults=[make_fault(node, "freeze", 99, 110)]) == expected_rules
+
+
+def test_catches_late_acceptance_without_a_ledger():
+    assert find_violated_rules(make_exchange("post", 100, header_time=111.1), faults=[
+        make_fault("postgres", "freeze", 99, 110)]) == {"status without ledger"}
 
 
 @pytest.mark.parametrize("node, kind, error_code, expected_rules", [

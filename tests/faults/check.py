@@ -5,17 +5,21 @@
 
 import argparse
 import collections
+import concurrent.futures
+import gc
 import itertools
 import json
 import sys
 from pathlib import Path
 
-from faults import ledger_checks, quota_checks, stream_checks, time_checks
+from faults import ledger_checks, node_checks, quota_checks, stream_checks, time_checks
 from faults.history import FaultLog, Request, read_requests
+from faults.prefix_checks import PrefixCacheCheck
 from faults.time_bounds import TimeBounds
 from harness.program import run_reference
 
-REFERENCE_BATCH_SIZE = 2000
+# Of the JSON bodies: about 2,000 short requests, or 130 long ones.
+REFERENCE_BATCH_BYTES = 700000
 EXAMPLES_PER_RULE = 3
 
 
@@ -27,7 +31,8 @@ class Checker:
         self._fault_log = FaultLog(run["faults"])
         self._bounds = (TimeBounds(self._fault_log, run["overloaded_seconds"]) if has_time_bounds
                         else None)
-        self._prefix_check = ledger_checks.PrefixCacheCheck()
+        self._prefix_check = PrefixCacheCheck()
+        self._usage_delay_check = ledger_checks.UsageDelayCheck()
         self._stream_quota_check = quota_checks.StreamQuotaCheck(self._fault_log)
         self._rows = collections.defaultdict(list)
         for index, tenant in enumerate(run["tenants"]):
@@ -45,12 +50,13 @@ class Checker:
         request = Request(record, reference,
                           self._rows.pop((record["tenant"], record["index"]), []))
         self._prefix_check.add_request(request)
+        self._usage_delay_check.add_request(request)
         self._stream_quota_check.add_request(request)
         self._count_request(request)
         self._add_violations(itertools.chain(
             stream_checks.check_order(request), stream_checks.check_tokens(request),
             stream_checks.check_endings(request, self._fault_log),
-            stream_checks.check_statuses(request),
+            stream_checks.check_statuses(request), stream_checks.check_cancellation(request),
             ledger_checks.check_rows(request, self._fault_log),
             ledger_checks.check_reports(request, self._fault_log),
             time_checks.check_request_times(self._bounds, request) if self._bounds else ()),
@@ -78,8 +84,12 @@ class Checker:
             self._fault_log.find_faults(run["start_time"], self._last_arrival_time))
         self.counts["hedges since the last restart"] = ledger_checks.sum_counter(
             run["status_after"], "orchestrator", "hedges_total")
+        self.counts["highest percent of KV memory"] = max(
+            [100 * resident_bytes // budget_bytes
+             for _, resident_bytes, budget_bytes in run["kv_samples"] if budget_bytes], default=0)
         self._add_violations(ledger_checks.check_usage(run))
-        self._add_violations(ledger_checks.check_nodes(run))
+        self._add_violations(self._usage_delay_check.check(run["usage_samples"]))
+        self._add_violations(node_checks.check_nodes(run))
         self._add_violations(self._prefix_check.check())
         self._add_violations(("unknown_row", f"no client sent {rows}")
                              for rows in self._rows.values())
@@ -106,14 +116,31 @@ class Checker:
                 "violations": self.violations}
 
 
+def split_into_batches(records):
+    batch, byte_count = [], 0
+    for record in records:
+        batch.append(record)
+        byte_count += len(json.dumps(record["body"]))
+        if byte_count >= REFERENCE_BATCH_BYTES:
+            yield batch
+            batch, byte_count = [], 0
+    yield batch
+
+
 def add_references(records, model_directory):
-    """Yields each record with the result of `moeserve reference` for its body."""
-    while batch := list(itertools.islice(records, REFERENCE_BATCH_SIZE)):
-        yield from zip(batch, run_reference(model_directory, [record["body"] for record in batch]))
+    """Yields each record with the result of `moeserve reference`, which runs one batch ahead."""
+    def run_batch(batch):
+        return zip(batch, run_reference(model_directory, [record["body"] for record in batch]))
+
+    with concurrent.futures.ThreadPoolExecutor() as threads:
+        futures = (threads.submit(run_batch, batch) for batch in split_into_batches(records))
+        for future, _ in itertools.pairwise(itertools.chain(futures, [None])):
+            yield from future.result()
 
 
 def check_directory(directory, model_directory, has_time_bounds):
     """Writes report.json, prints a summary, and returns the exit status."""
+    gc.set_threshold(1000000)  # The history has millions of objects, and no reference cycles.
     run = json.loads((directory / "run.json").read_text())
     if has_time_bounds and run["faults"] is None:
         sys.exit("--time-bounds needs the fault log that faults.run records")

@@ -42,18 +42,27 @@ class RequestDriver:
         self._is_triggered = True
         if self._behavior == "reread":
             await self._resume(self._random.randint(-1, self._position))
+        elif self._behavior == "cancel" and self._has_read_end():
+            await self._resume(self._position)
         if self._behavior in NON_RESUMING_BEHAVIORS and not self._has_read_end():
             await self._wait_for_outcome()
         elif self._random.random() < LOOKUP_FRACTION:
             await self._look_up()
-            await self._send("foreign_lookup", "GET", f"/v1/requests/{self._request_id}")
+            await self._call_as_other_tenant()
 
     async def _send(self, kind, method, path, body=None, starting_after=-1):
         gateway = self._random.randrange(len(self._gateway_urls))
         exchange = Exchange(kind, gateway, self._gateway_urls[gateway], starting_after)
         self._request["exchanges"].append(exchange.log)
-        tenant = self._request["tenant"] - (kind == "foreign_lookup")
+        tenant = self._request["tenant"]
+        if kind == "foreign_call":
+            tenant = 1 if tenant == 0 else 0  # These have no quota, whose 429 would precede a 404.
         headers = {"Authorization": f"Bearer {self._api_keys[tenant]}"}
+        if starting_after >= 0:
+            if self._random.random() < 0.5:
+                path += f"?starting_after={starting_after}"
+            else:
+                headers["Last-Event-ID"] = starting_after
         if kind == "post":
             headers["Content-Type"] = "application/json"
             if self._request["idempotency_key"]:
@@ -70,12 +79,15 @@ class RequestDriver:
         return await self._send("post", "POST", get_generation_path(body), body)
 
     async def _resume(self, position):
-        query = f"?starting_after={position}" if position >= 0 else ""
-        return await self._send("resume", "GET", f"/v1/requests/{self._request_id}/stream{query}",
+        return await self._send("resume", "GET", f"/v1/requests/{self._request_id}/stream",
                                 starting_after=position)
 
     async def _look_up(self):
         return await self._send("lookup", "GET", f"/v1/requests/{self._request_id}")
+
+    async def _call_as_other_tenant(self):
+        method, suffix = self._random.choice([("GET", ""), ("GET", "/stream"), ("POST", "/cancel")])
+        await self._send("foreign_call", method, f"/v1/requests/{self._request_id}{suffix}")
 
     async def _cancel(self):
         while time.time() < self._deadline:
@@ -126,6 +138,7 @@ class RequestDriver:
         self._is_triggered = True
         if self._random.random() < LOOKUP_FRACTION:
             self._tasks.create_task(self._look_up())
+            self._tasks.create_task(self._call_as_other_tenant())
         if self._behavior.startswith("pause"):
             exchange.log["is_paused"] = True
             await asyncio.sleep(self._random.uniform(0.5, 3))

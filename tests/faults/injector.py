@@ -25,9 +25,9 @@ DAMAGED_BYTE_COUNT = 400
 DAMAGED_PACKET_PERCENT = 5
 
 
-def create_faulty_models(model_directory, output_directory):
+def create_faulty_models(preset, model_directory, output_directory):
     """Writes one model directory for each of MODEL_KINDS."""
-    run_moeserve("model", "generate", "--preset", "tiny", "--seed", 2, "--model-dir",
+    run_moeserve("model", "generate", "--preset", preset, "--seed", 2, "--model-dir",
                  output_directory / "other_model")
     for kind in ("corrupt_weights", "truncated_weights"):
         shutil.copytree(model_directory, output_directory / kind)

@@ -1,10 +1,11 @@
 """Checks of the ledger against what clients received. Each yields (rule, message)."""
 
+import bisect
+import collections
+import itertools
+
 from faults.history import SETTLEMENT_SECONDS
 from harness.expectations import count_expert_calls
-
-# Random suffixes, and the chat template, can extend a match by a few tokens.
-CHANCE_MATCH_TOKENS = 3
 
 
 def get_cached_tokens(usage):
@@ -121,28 +122,27 @@ def check_reports(request, fault_log):
             yield "wrong_bill", f"cached_tokens changed from {report} to {row}"
 
 
-class PrefixCacheCheck:
-    """Cached tokens must be a prefix of an earlier request of the tenant that got a token."""
+class UsageDelayCheck:
+    """GET /v1/usage includes every stream that has sent [DONE]."""
 
     def __init__(self):
-        self._uses = {}
+        self._bills_by_tenant = collections.defaultdict(list)
 
     def add_request(self, request):
-        if request.prefix_length:
-            cached_count = get_cached_tokens(request.row["usage"]) if request.row else 0
-            is_delivered = request.received_count or any(
-                row["usage"]["completion_tokens"] for row in request.rows)
-            self._uses.setdefault((request.tenant, request.prefix_name), []).append(
-                (request.index, request.attempts[0].start_time if is_delivered else float("inf"),
-                 max(attempt.end_time for attempt in request.attempts),
-                 cached_count - CHANCE_MATCH_TOKENS, request.prefix_length))
+        bills = [(response.end_time, response.usage["expert_calls"])
+                 for response in request.generations if response.is_done and response.usage]
+        if bills:
+            self._bills_by_tenant[request.tenant].append(min(bills))
 
-    def check(self):
-        for uses in self._uses.values():
-            for index, _, end_time, cached_count, prefix_length in uses:
-                has_source = any(other[0] != index and other[1] < end_time for other in uses)
-                if cached_count > prefix_length * has_source:
-                    yield "foreign_prefix", f"request {index} has a prefix that nobody paid for"
+    def check(self, usage_samples):
+        for tenant, bills in self._bills_by_tenant.items():
+            end_times, call_counts = zip(*sorted(bills))
+            totals = list(itertools.accumulate(call_counts, initial=0))
+            for sample_tenant, query_time, billed_calls in usage_samples:
+                expected_calls = totals[bisect.bisect_left(end_times, query_time)]
+                if sample_tenant == tenant and billed_calls < expected_calls:
+                    yield "stale_usage", (f"tenant {tenant}: expected at least {expected_calls} "
+                                          f"expert calls at {query_time}; got {billed_calls}")
 
 
 def check_usage(run):
@@ -170,20 +170,3 @@ def check_executed_calls(run):
     executed_calls = get_increase("expert_host", "expert_calls_total")
     if billed_calls != executed_calls:
         yield "billed_differs_from_executed", f"billed {billed_calls}; executed {executed_calls}"
-
-
-def check_nodes(run):
-    for fault in run["faults"] or []:
-        if fault["kind"] == "crash" or fault.get("exit_status"):
-            yield "crash", f"{fault['nodes']} exited with status {fault['exit_status']}"
-        if not fault.get("is_reported", True):
-            yield "unreported_damage", f"no log reports {fault}"
-    for role, name in (("gateway", "stream_count"), ("orchestrator", "session_count"),
-                       ("orchestrator", "kv_bytes")):
-        if count := sum_counter(run["status_after"], role, name):
-            yield "leaked_stream", f"{name} of the {role}s is {count} after the last request"
-    # faults.record sends load to a cluster that may have other clients, and measures neither.
-    if float("inf") in run.get("session_release_seconds", {}).values():
-        yield "leaked_stream", f"a session outlived its client: {run['session_release_seconds']}"
-    if run.get("release_time") == float("inf"):
-        yield "unreleased_memory", "weights or cached prefixes outlived the idle timeout"

@@ -9,12 +9,13 @@ import subprocess
 import urllib.parse
 
 from harness.cluster import Cluster
-from harness.program import TIMEOUT_SECONDS
+from harness.program import BINARY, TIMEOUT_SECONDS
 
 # Each node has its own group id, by which packet filters recognize its outgoing connections.
 FIRST_GROUP_ID = 50000
 # The namespace is private, so these ports are free.
 FIRST_PEER_PORT = 900
+COMPUTE_ROLES = ("orchestrator", "expert-host")
 
 
 def replace_flag(command, flag, value=None):
@@ -26,7 +27,7 @@ def replace_flag(command, flag, value=None):
 class Node:
     """One entry of `processes` in cluster.json. Signals reach PostgreSQL's children too."""
 
-    def __init__(self, description, index, thread_count):
+    def __init__(self, description, index):
         self.name = description["name"]
         self.role = description["role"]
         self.address = description["address"]
@@ -40,8 +41,6 @@ class Node:
             self.internal_port = FIRST_PEER_PORT + index
             self.command = replace_flag(self.command, "--peer-listen",
                                         f"127.0.0.1:{self.internal_port}")
-        elif self.role in ("orchestrator", "expert-host"):
-            self.command = replace_flag(self.command, "--threads", thread_count)
 
     def start(self, model_directory=None):
         command = self.command
@@ -77,16 +76,38 @@ class Node:
         return self.process.wait(TIMEOUT_SECONDS)
 
 
+def pin_command(command, cores):
+    return ["taskset", "--cpu-list", ",".join(map(str, cores)), *command]
+
+
+def set_placement(process, thread_count, server_cores):
+    """Rewrites the command of a running entry of `processes`; see run_nodes()."""
+    is_compute_role = process["role"] in COMPUTE_ROLES
+    if server_cores:
+        # Compute roles pin their own threads. `up` sets the affinity of the other roles.
+        cores = server_cores if is_compute_role else os.sched_getaffinity(process["pid"])
+        process["command"] = pin_command(process["command"], cores)
+    elif is_compute_role:
+        process["command"] = replace_flag(process["command"], "--threads", thread_count)
+
+
 @contextlib.contextmanager
-def run_nodes(directory, thread_count, **options):
-    """Yields cluster.json and the Nodes of a cluster that `moeserve up` has provisioned."""
-    cluster = Cluster(directory, no_pinning=True, **options).start()
+def run_nodes(directory, thread_count, server_cores, **options):
+    """Yields cluster.json and the Nodes of a cluster that `moeserve up` has provisioned.
+
+    With server_cores, threads are sized and pinned as `up` does by default on those cores.
+    Otherwise each compute role has thread_count threads, which the kernel places.
+    """
+    options |= ({"command": pin_command([BINARY], server_cores)} if server_cores else
+                {"no_pinning": True})
+    cluster = Cluster(directory, **options).start()
     description = cluster.read_description()
+    for process in description["processes"]:
+        set_placement(process, thread_count, server_cores)
     cluster.stop()
     for path in (cluster.data_directory, cluster.data_directory / "postgres"):
         path.chmod(0o755)
-    nodes = list(map(Node, description["processes"], itertools.count(),
-                     itertools.repeat(thread_count)))
+    nodes = list(map(Node, description["processes"], itertools.count()))
     with contextlib.ExitStack() as stack:
         stack.callback(shutil.rmtree, cluster.data_directory / "postgres")
         for node in sorted(nodes, key=lambda node: node.role != "postgres"):

@@ -1,9 +1,11 @@
-"""Measures how soon a cluster without other load releases its memory."""
+"""Measures how soon a cluster without other load releases its memory, and searches its logs."""
 
 import time
+import urllib.parse
 
 from faults.ledger_checks import sum_counter
 from faults.record import get_status
+from faults.workload import WORDS
 from harness.client import Client
 from harness.load import LONG_BODY, wait_for_status
 
@@ -11,6 +13,7 @@ POLL_INTERVAL_SECONDS = 0.05
 RELEASE_TIMEOUT_SECONDS = 30
 SESSION_COUNTERS = [("orchestrator", "session_count"), ("orchestrator", "kv_bytes")]
 IDLE_COUNTERS = [("expert_host", "resident_bytes"), ("orchestrator", "prefix_cache_bytes")]
+PROMPT_WORDS = ["harbor", *(word for word in WORDS if not word.isascii())]
 
 
 def wait_until_zero(cluster, counters, timeout):
@@ -44,3 +47,14 @@ def measure_session_release(cluster, ending):
 def wait_for_idle_release(cluster, idle_timeout):
     """Returns the time at which no weights or cached prefixes are resident, or infinity."""
     return wait_until_zero(cluster, IDLE_COUNTERS, idle_timeout + RELEASE_TIMEOUT_SECONDS)
+
+
+def find_logged_secrets(cluster, api_keys):
+    """Yields NAME:LINE of each log line with a key, a password or a word of a prompt."""
+    secrets = [*api_keys, *PROMPT_WORDS, cluster["admin_key"], cluster["metrics_password"],
+               urllib.parse.urlsplit(cluster["ledger_url"]).password]
+    for process in cluster["processes"]:
+        with open(process["log_file"], encoding="utf-8", errors="replace") as lines:
+            for line_number, line in enumerate(lines, 1):
+                if any(secret in line for secret in secrets):
+                    yield f"{process['name']}:{line_number}"

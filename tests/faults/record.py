@@ -20,15 +20,17 @@ import uuid
 from pathlib import Path
 
 from faults.client import RequestDriver
-from faults.exchange import Exchange
-from faults.workload import BEHAVIOR_WEIGHTS, TENANT_LIMITS, UNINTERRUPTED_BEHAVIORS, make_request
+from faults.node_checks import list_active_nodes
+from faults.samples import Sampler
+from faults.workload import (BEHAVIOR_WEIGHTS, PROMPT_WEIGHTS, TENANT_LIMITS,
+                             UNINTERRUPTED_BEHAVIORS, make_request)
 from harness.client import Client
 from harness.program import wait_until
 
 # --rate is this fraction of the capacity. The retries after an outage can exceed the capacity.
 LOAD_FRACTION = 0.7
-STATUS_INTERVAL_SECONDS = 0.25
 SETTLEMENT_TIMEOUT_SECONDS = 90
+REJOIN_TIMEOUT_SECONDS = 30
 CLIENT_STALL_SECONDS = 0.05
 # Heartbeats carry the counters, and an outcome other than [DONE] may take 1 s to be billed.
 COUNTER_DELAY_SECONDS = 2
@@ -43,6 +45,8 @@ def add_load_arguments(parser):
     parser.add_argument("--client-processes", type=int, default=1)
     parser.add_argument("--behaviors", nargs="+", choices=BEHAVIOR_WEIGHTS,
                         default=list(BEHAVIOR_WEIGHTS), help="what clients do; default: all")
+    parser.add_argument("--prompts", choices=PROMPT_WEIGHTS, default="short",
+                        help="long prompts share nested prefixes, and some fill the context")
 
 
 def call_any_gateway(cluster, api_key, method, path, body=None):
@@ -93,6 +97,16 @@ def read_settled_ledger(cluster, api_keys):
             return tenants
 
 
+def read_recovered_status(cluster, status_before):
+    """Waits for nodes to rejoin. The checker reports those that do not."""
+    deadline = time.time() + REJOIN_TIMEOUT_SECONDS
+    while True:
+        status = get_status(cluster)
+        if time.time() > deadline or list_active_nodes(status) == list_active_nodes(status_before):
+            return status
+        time.sleep(COUNTER_DELAY_SECONDS)
+
+
 async def record_stalls(stalls):
     """Appends (start_time, seconds) whenever this process's event loop is late."""
     while True:
@@ -110,7 +124,7 @@ async def send_shard(arguments, cluster, api_keys, shard, start_time):
     path = arguments.output_directory / f"requests-{shard}.jsonl.gz"
 
     async def send_request(index):
-        request = make_request(arguments.seed, index, arguments.behaviors)
+        request = make_request(arguments.seed, index, arguments.behaviors, arguments.prompts)
         await RequestDriver(request, cluster["gateways"], api_keys).run()
         history_file.write(json.dumps(request) + "\n")
         post_counts.update(int(log["start_time"]) for log in request["exchanges"]
@@ -135,31 +149,11 @@ def run_shard(*arguments):
     return asyncio.run(send_shard(*arguments))
 
 
-async def sample_leaders(cluster, futures):
-    """Returns (time, address) of the leading controller, as gateways report it during the load."""
-    samples = []
-
-    async def sample_leader(gateway):
-        log = await Exchange("status", gateway, cluster["gateways"][gateway]).run(
-            "GET", "/admin/status", {"Authorization": f"Bearer {cluster['admin_key']}"})
-        if log["status"] == 200 and log["content"]:
-            controller = json.loads(log["content"])["controller"]
-            if controller["is_leader"]:
-                samples.append((log["header_time"], controller["address"]))
-
-    async with asyncio.TaskGroup() as tasks:
-        while not all(future.done() for future in futures):
-            tasks.create_task(sample_leader(random.randrange(len(cluster["gateways"]))))
-            await asyncio.sleep(STATUS_INTERVAL_SECONDS)
-    return sorted(samples)
-
-
-def record_history(arguments, cluster, inject_faults=lambda: None):
+def record_history(arguments, cluster, api_keys, inject_faults=lambda: None):
     """Writes the requests' history, and returns the content of run.json.
 
     inject_faults() runs during the load, and returns the fault log.
     """
-    api_keys = create_tenants(cluster)
     run = {"gateway_count": len(cluster["gateways"]), "status_before": get_status(cluster),
            "is_uninterrupted": set(arguments.behaviors) <= UNINTERRUPTED_BEHAVIORS,
            "start_time": time.time() + 1,
@@ -170,15 +164,17 @@ def record_history(arguments, cluster, inject_faults=lambda: None):
         shards = [processes.submit(run_shard, arguments, cluster, api_keys, shard,
                                    run["start_time"])
                   for shard in range(arguments.client_processes)]
-        leaders = threads.submit(asyncio.run, sample_leaders(cluster, shards))
+        samples = threads.submit(asyncio.run, Sampler(cluster, api_keys).run(
+            lambda: all(shard.done() for shard in shards)))
         run["faults"] = inject_faults()
         shard_post_counts, run["client_stalls"] = zip(*(shard.result() for shard in shards))
         post_counts = sum(shard_post_counts, collections.Counter())
         run["overloaded_seconds"] = [second for second, count in post_counts.items()
                                      if count > arguments.rate / LOAD_FRACTION]
-        run |= {"leaders": leaders.result(), "end_time": time.time()}
+        run |= samples.result() | {"end_time": time.time()}
     print("The load has ended; reading the ledger", file=sys.stderr)
-    run |= {"tenants": read_settled_ledger(cluster, api_keys), "status_after": get_status(cluster)}
+    run |= {"tenants": read_settled_ledger(cluster, api_keys),
+            "status_after": read_recovered_status(cluster, run["status_before"])}
     return run
 
 
@@ -189,7 +185,8 @@ def main():
     add_load_arguments(parser)
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True)
-    run = record_history(arguments, json.loads(arguments.cluster.read_text()))
+    cluster = json.loads(arguments.cluster.read_text())
+    run = record_history(arguments, cluster, create_tenants(cluster))
     (arguments.output_directory / "run.json").write_text(json.dumps(run))
 
 

@@ -4,8 +4,10 @@
 """
 
 import argparse
+import contextlib
 import fnmatch
 import json
+import os
 import shutil
 import sys
 import tempfile
@@ -14,14 +16,22 @@ from pathlib import Path
 from faults import network
 from faults.check import add_check_arguments, check_directory
 from faults.injector import Injector, create_faulty_models
+from faults.node_checks import list_active_nodes
 from faults.nodes import run_nodes
-from faults.probes import measure_session_release, wait_for_idle_release
-from faults.record import add_load_arguments, record_history
+from faults.probes import find_logged_secrets, measure_session_release, wait_for_idle_release
+from faults.record import add_load_arguments, create_tenants, get_status, record_history
 from faults.schedule import ALL_FAULTS, draw_schedule
 from harness.client import Client
 from harness.program import wait_until
 
 COOL_DOWN_SECONDS = 3
+
+
+def parse_core_range(text):
+    first_core, last_core = map(int, text.split("-"))
+    if last_core < first_core:
+        raise ValueError(text)
+    return range(first_core, last_core + 1)
 
 
 def parse_arguments():
@@ -36,7 +46,14 @@ def parse_arguments():
                         help="mean seconds between the starts of faults")
     parser.add_argument("--nodes", type=int, default=3,
                         help="number of gateways, of orchestrators and of expert hosts")
-    parser.add_argument("--threads", type=int, default=1, help="compute threads per node")
+    parser.add_argument("--preset", default="tiny", help="as for `moeserve up`")
+    placement = parser.add_mutually_exclusive_group()
+    placement.add_argument("--threads", type=int, default=1,
+                           help="compute threads per node, without pinning")
+    placement.add_argument("--server-cores", type=parse_core_range, default=(),
+                           metavar="FIRST-LAST",
+                           help="size and pin threads as `moeserve up` does on these cores; "
+                           "clients use the others")
     parser.add_argument("--idle-timeout", type=float, default=60,
                         help="seconds after which blocks and cached prefixes are released")
     for flag in ("--orchestrator-flag", "--expert-host-flag"):
@@ -59,16 +76,31 @@ def wait_until_healthy(cluster, nodes):
         except OSError:
             return False
     wait_until(lambda: all(map(is_healthy, cluster["gateways"])), "healthy gateways")
+    wait_until(lambda: len(list_active_nodes(get_status(cluster)))
+               == sum(node.role not in ("controller", "postgres") for node in nodes),
+               "every node to join")
+
+
+@contextlib.contextmanager
+def avoid_cores(cores):
+    """Keeps this thread, and what it starts, off those cores if it has others."""
+    affinity = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, affinity.difference(cores) or affinity)
+    yield
+    os.sched_setaffinity(0, affinity)
 
 
 def record_run(arguments, cluster, inject_faults):
     """Writes the history, with the times at which memory is released before and after the load."""
     session_release_seconds = {ending: measure_session_release(cluster, ending)
                                for ending in ("disconnect", "cancel")}
-    run = record_history(arguments, cluster, inject_faults)
+    api_keys = create_tenants(cluster)
+    run = record_history(arguments, cluster, api_keys, inject_faults)
     run |= {"session_release_seconds": session_release_seconds,
             "idle_timeout": arguments.idle_timeout,
-            "release_time": wait_for_idle_release(cluster, arguments.idle_timeout)}
+            "release_time": wait_for_idle_release(cluster, arguments.idle_timeout),
+            "logged_secrets": list(find_logged_secrets(cluster, api_keys)),
+            "commands": [process["command"] for process in cluster["processes"]]}
     (arguments.output_directory / "run.json").write_text(json.dumps(run))
 
 
@@ -81,12 +113,14 @@ def main():
         fault["offset"] + fault["duration"] + COOL_DOWN_SECONDS for fault in schedule])
     arguments.output_directory.mkdir(parents=True)
     network.set_up_namespace()
-    with tempfile.TemporaryDirectory(prefix="moeserve-") as name:
+    with tempfile.TemporaryDirectory(prefix="moeserve-") as name, \
+            avoid_cores(arguments.server_cores):
         directory = Path(name)
         directory.chmod(0o755)
         model_directory = arguments.output_directory.resolve() / "model"
         idle_flag = f"--idle-timeout={arguments.idle_timeout}"
-        with run_nodes(directory, arguments.threads, gateways=arguments.nodes,
+        with run_nodes(directory, arguments.threads, arguments.server_cores,
+                       preset=arguments.preset, gateways=arguments.nodes,
                        orchestrators=arguments.nodes, expert_hosts=arguments.nodes, controllers=2,
                        model_dir=model_directory,
                        expert_host_flag=[idle_flag, *arguments.expert_host_flag],
@@ -96,7 +130,7 @@ def main():
                        ) as (cluster, nodes):
             try:
                 network.mark_connections(nodes)
-                create_faulty_models(model_directory, directory)
+                create_faulty_models(arguments.preset, model_directory, directory)
                 wait_until_healthy(cluster, nodes)
                 injector = Injector(cluster, nodes, directory)
                 record_run(arguments, cluster, lambda: injector.run_schedule(schedule))

@@ -6,7 +6,7 @@ from faults.workload import TENANT_LIMITS, UNLIMITED
 
 MAX_RETRY_AFTER_SECONDS = 60
 EXPECTED_STATUSES = {"post": (200, 409, 429, 503), "resume": (200, 409, 429, 503),
-                     "cancel": (200, 503), "lookup": (200, 503), "foreign_lookup": (404, 503)}
+                     "cancel": (200, 503), "lookup": (200, 503), "foreign_call": (404, 503)}
 
 
 def slice_logprobs(logprobs, position):
@@ -89,7 +89,7 @@ def check_statuses(request):
         if response.status is None:
             continue
         description = f"{response.kind} got {response.status}: {response.content}"
-        if response.status == 404 and response.kind != "foreign_lookup":
+        if response.status == 404 and response.kind != "foreign_call":
             yield "lost_request", description
         elif (response.status not in EXPECTED_STATUSES[response.kind]
               or (response.status == 409 and not is_cancelled)):
@@ -100,3 +100,13 @@ def check_statuses(request):
             retry_after = int(response.headers.get("retry-after", -1))
             if not response.error["retryable"] or not 0 <= retry_after <= MAX_RETRY_AFTER_SECONDS:
                 yield "no_retry_hint", f"{description}, Retry-After {retry_after}"
+
+
+def check_cancellation(request):
+    """No connection is accepted once a response has reported the request as cancelled."""
+    cancel_time = min([response.end_time for response in request.responses
+                       if "cancelled" in (response.finish_reason, response.json.get("status"))],
+                      default=float("inf"))
+    for response in request.generations:
+        if response.start_time > cancel_time:
+            yield "resumed_after_cancel", f"expected 409; a {response.kind} got 200"

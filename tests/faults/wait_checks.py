@@ -32,6 +32,11 @@ def get_cause(fault, response, end_time):
     return "orchestrator"
 
 
+def get_first_token_limit(request):
+    """Each prompt token beyond 1,000 adds 1 ms. Only prompts of token ids are that long."""
+    return FIRST_TOKEN_LIMIT_SECONDS + max(0, len(request.body.get("prompt", "")) - 1000) / 1000
+
+
 def find_other_owners(request, response, end_time):
     """Returns the other attempts that may have owned the request before end_time."""
     if response.kind == "post" and not request.idempotency_key:
@@ -108,7 +113,7 @@ def check_token_waits(bounds, request, response):
             causes.append("resume")
         cause = max(causes, key=CAUSES.index)
         limit = (FAILOVER_LIMIT_SECONDS if cause in LONG_WAIT_CAUSES else
-                 FIRST_TOKEN_LIMIT_SECONDS if is_first else GAP_LIMIT_SECONDS)
+                 get_first_token_limit(request) if is_first else GAP_LIMIT_SECONDS)
         yield from bounds.check_bound(f"{'first token' if is_first else 'gap'} ({cause})",
                                       end_time - start_time, limit, faults)
 

@@ -4,6 +4,7 @@ import random
 
 VOCABULARY_SIZE = 8192
 FIRST_TEXT_TOKEN = 6
+CONTEXT_LENGTH = 4096
 # Settings of PUT /admin/tenants/{name}. The last two tenants exceed their quotas.
 UNLIMITED = {"max_streams": None, "expert_calls_per_second": None}
 TENANT_LIMITS = [UNLIMITED] * 8 + [UNLIMITED | {"max_streams": 2},
@@ -28,37 +29,55 @@ NON_STREAMING_BEHAVIORS = ("read", "abandon", "reread", "repeat")
 WORDS = "the harbor river café night 東京 stone light über market 🙂 winter road".split()
 # Short enough to occur, and most of them span two tokens.
 STOP_STRINGS = ["n t", "e s", "r b", "s a", "t m", "ing ", "l d", "a k", "é"]
+PROMPT_WEIGHTS = {"short": {"chat": 25, "text": 20, "tokens": 43, "prefix": 12},
+                  "long": {"chat": 10, "tree": 87, "full_context": 3}}
+# Branches of the prefix tree diverge within KV pages of 64 positions, and at their boundaries.
+SEGMENT_LENGTHS = [1, 63, 64, 65, 128, 256, 300, 512, 700]
+MAX_TREE_DEPTH = 8
 
 
 def draw_tokens(generator, count):
     return [generator.randrange(FIRST_TEXT_TOKEN, VOCABULARY_SIZE) for _ in range(count)]
 
 
-def draw_prompt(generator, prefix_name):
-    """Returns the prompt's fields of a body, and the length of its shared prefix."""
+def draw_tree_path(generator, name):
+    """Returns the tokens from the root of the binary tree `name` to a random node."""
+    tokens = []
+    for _ in range(generator.randint(1, MAX_TREE_DEPTH)):
+        segment_generator = random.Random(name)
+        tokens += draw_tokens(segment_generator, segment_generator.choice(SEGMENT_LENGTHS))
+        name += generator.choice("0001")
+    return tokens
+
+
+def draw_prompt(generator, kind_weights, prefix_name, max_length):
+    """Returns the prompt's fields of a body."""
     text = " ".join(generator.choices(WORDS, k=generator.randint(1, 5)))
-    kind = generator.choices(["chat", "text", "tokens", "prefix"], [25, 20, 43, 12])[0]
+    kind, = generator.choices(list(kind_weights), kind_weights.values())
     if kind == "chat":
-        return {"messages": [{"role": "user", "content": text}]}, 0
+        return {"messages": [{"role": "user", "content": text}]}
     if kind == "text":
-        return {"prompt": text}, 0
-    prefix = []
+        return {"prompt": text}
+    prefix, suffix_length = [], generator.randint(1, 16)
     if kind == "prefix":
         prefix_generator = random.Random(prefix_name)
         prefix = draw_tokens(prefix_generator, prefix_generator.randint(64, 140))
-    return {"prompt": prefix + draw_tokens(generator, generator.randint(1, 16))}, len(prefix)
+    elif kind != "tokens":
+        prefix = draw_tree_path(generator, prefix_name)
+        suffix_length = generator.choice([0, suffix_length, 300]) if kind == "tree" else max_length
+    return {"prompt": (prefix + draw_tokens(generator, suffix_length))[:max_length]}
 
 
-def make_request(run_seed, index, behaviors):
+def make_request(run_seed, index, behaviors, prompts):
     """Returns request `index` of a run. Its `seed` is `index`, which identifies its ledger row."""
     generator = random.Random(f"request {run_seed} {index}")
     behavior = generator.choices(behaviors, [BEHAVIOR_WEIGHTS[name] for name in behaviors])[0]
     # All tenants use the same prefixes, so a cache that is shared between them would show.
     prefix_name = f"prefix {run_seed} {index // 1000} {generator.randrange(2)}"
-    body, prefix_length = draw_prompt(generator, prefix_name)
     is_long = behavior.startswith("pause") or generator.random() < 0.04
-    body |= {"max_tokens": generator.randint(60, 260) if is_long else generator.randint(1, 30),
-             "seed": index, "temperature": generator.choice([0, 0.7, 1]),
+    max_tokens = generator.randint(60, 260) if is_long else generator.randint(1, 30)
+    body = draw_prompt(generator, PROMPT_WEIGHTS[prompts], prefix_name, CONTEXT_LENGTH - max_tokens)
+    body |= {"max_tokens": max_tokens, "seed": index, "temperature": generator.choice([0, 0.7, 1]),
              "ignore_eos": generator.random() < 0.5, "return_token_ids": True}
     if generator.random() < 0.2:
         body |= {"top_p": 0.9, "top_k": 40}
@@ -72,6 +91,5 @@ def make_request(run_seed, index, behaviors):
     return {"index": index, "behavior": behavior, "body": body,
             "tenant": generator.choices(range(len(TENANT_LIMITS)), TENANT_WEIGHTS)[0],
             "idempotency_key": f"key-{index}" if has_key else None,
-            "prefix_name": prefix_name, "prefix_length": prefix_length,
             "trigger_position": generator.randrange(max(1, body["max_tokens"] // 2)),
             "exchanges": []}
