@@ -66,6 +66,20 @@ double GetExpertReadSeconds(const ModelConfig& config) {
          config.intermediate_size / kNominalMemoryBytesPerSecond;
 }
 
+// Must be near the capacity, because a CostWindow ignores late passes that fill
+// little of it. CostModel omits the reads of the experts, which local experts
+// make on the same cores. Few streams read only some experts, hence the floor.
+double GetInitialDecodeWindow(const ModelConfig& config,
+                              const SchedulerOptions& options) {
+  constexpr double kMinRowCpuFraction = 0.3;
+  const double cpu_seconds =
+      options.threads.GetWorkerCount() * ToSeconds(options.gap_limit);
+  if (!options.has_local_experts) return cpu_seconds / config.layer_count;
+  return std::max(cpu_seconds - GetExpertReadSeconds(config),
+                  kMinRowCpuFraction * cpu_seconds) /
+         kLocalDecodeFactor / config.layer_count;
+}
+
 }  // namespace
 
 PacingPolicy::PacingPolicy(const ModelConfig& config,
@@ -80,8 +94,7 @@ PacingPolicy::PacingPolicy(const ModelConfig& config,
                                         kMinLocalPrefillSeconds,
                                         kMaxLocalPrefillSeconds)),
       windows_{
-          .urgent = {options.threads.GetWorkerCount() *
-                         ToSeconds(options.gap_limit) / layer_count_,
+          .urgent = {GetInitialDecodeWindow(config, options),
                      CostModel(config).GetDecodeCost(config.context_length)},
           .background = {0.7 * options.threads.GetWorkerCount() *
                              kRemotePrefillSeconds / layer_count_,

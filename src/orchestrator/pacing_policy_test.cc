@@ -1,6 +1,7 @@
 #include "orchestrator/pacing_policy.h"
 
 #include "gmock/gmock.h"
+#include "model_generator/presets.h"
 
 namespace moeserve {
 namespace {
@@ -118,6 +119,18 @@ TEST_F(PacingPolicyTest, ExpectsNoSpeedupFromSplitIfCoresAreBusy) {
   EXPECT_EQ(RunDecodePasses(1, kDecodeCost, 105ms), 1);
   EXPECT_TRUE(policy_.IsNearGapLimit());
   EXPECT_EQ(RunDecodePasses(1, kDecodeCost, 105ms), 2);
+}
+
+TEST_F(PacingPolicyTest, LimitsStreamsThatAreLateFromReadingLargeExperts) {
+  constexpr double kDecodeCost = 0.006;  // About 45 streams.
+  PacingPolicy policy(*GetPresetConfig("large"),
+                      {.threads = {27}, .has_local_experts = true});
+  EXPECT_GT(policy.GetWindow(Priority::kUrgent), kDecodeCost);
+
+  for (int pass = 0; pass < 40; ++pass)
+    policy.RecordPass(Priority::kUrgent, kDecodeCost, kDecodeCost, 60ms);
+
+  EXPECT_LT(policy.GetWindow(Priority::kUrgent), kDecodeCost);
 }
 
 TEST_F(PacingPolicyTest, AdvancesOnlyStreamsThatNeedItToMeetTheirMeanGap) {
