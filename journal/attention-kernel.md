@@ -146,7 +146,7 @@ Not built:
   row 2.0, against 9 from DRAM, so adjacent rows already get nine tenths of the gain.
 - Decode rows and prefill rows in one task, so that arithmetic hides the reads. Two thirds of a decode row's
   time is waiting, so this is the largest remaining gain. The prefetcher can pace such a call, but urgent
-  steps would wait for background work.
+  steps would wait for background work. Built later, it gained 1%; see [task-pairing.md](task-pairing.md).
 
 ## Cost
 

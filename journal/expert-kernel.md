@@ -174,8 +174,7 @@ and I did not measure it separately.
 
 ## Not built
 
-- Several threads on one invocation of `large`. It needs a barrier between the two matrices, and helps
-  only while a layer has fewer invocations than the host has threads.
+- Several threads on one invocation of `large` were built later; see [cohort-counts.md](cohort-counts.md).
 - A faster `top_p`, which takes 12 to 14 µs per token, under 1% of a token on `standard`. The largest of
   3 or 6 samples as the pivot gave 10 to 14 µs, within the noise, and was not kept.
 
