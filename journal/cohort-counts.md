@@ -54,7 +54,7 @@ speedup of 1.25; elsewhere the split comes at 80% of the gap limit.
 
 ## Admission near capacity
 
-After a burst, the overload level refused 114 requests in 12 s and drained the queue, which looked like an
+After a burst, the overload level refused 117 requests in 12 s and drained the queue, which looked like an
 overreaction. In the admission simulation at 77 requests/s, the share of 60 s runs with under 1% refusals was:
 
 | Load over nominal capacity | 1.01 | 1.05 | Small tenants refused at 1.2 |

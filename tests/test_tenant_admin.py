@@ -83,7 +83,9 @@ def test_suspension_refuses_requests_and_keeps_other_settings(cluster, admin):
 def test_invalid_setting_is_named_and_creates_nothing(admin, name, value):
     response = admin.request("PUT", "/admin/tenants/invalid", {name: value})
 
-    assert name in assert_error(response, 400)["message"]
+    error = assert_error(response, 400)
+    assert name in error["message"]
+    assert error["param"] == name
     assert admin.request("GET", "/admin/tenants/invalid").status == 404
 
 
@@ -93,6 +95,12 @@ def test_invalid_setting_is_named_and_creates_nothing(admin, name, value):
     ("/v1/usage?start_time=1e99", 400), ("/v1/completions", 405), ("/v1/%zz", 400)])
 def test_invalid_path_gets_a_valid_json_error(client, path, status):
     assert_error(client.request("GET", path), status)
+
+
+def test_unknown_listing_cursor_is_named(client):
+    error = assert_error(client.request("GET", "/v1/requests?after=unknown"), 400)
+
+    assert (error["param"], error["code"]) == ("after", "invalid_value")
 
 
 def test_listed_requests_sum_to_the_usage(cluster):

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "api/error.h"
 #include "base/crypto.h"
 #include "base/status_macros.h"
 #include "model/generation_request.h"
@@ -295,8 +296,8 @@ absl::StatusOr<RequestPage> ReadRequestPage(Connection& connection,
     ASSIGN_OR_RETURN(const auto cursor,
                      FindRequests(connection, {&cursor_query, 1}));
     if (!cursor[0].has_value()) {
-      return absl::InvalidArgumentError(
-          "after must be the id of one of the tenant's requests");
+      return MakeParameterError(
+          "after", "after must be the id of one of the tenant's requests");
     }
     cursor_time = cursor[0]->record.created_time;
   }

@@ -6,6 +6,7 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/escaping.h"
+#include "api/error.h"
 #include "base/crypto.h"
 #include "base/status_macros.h"
 
@@ -19,8 +20,8 @@ constexpr double kMaxWeight = 1e6;
 absl::Status ValidateQuota(std::string_view field,
                            std::optional<int64_t> quota) {
   if (quota.value_or(0) >= kUnlimited) return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      fmt::format("{} must be at least 0; got {}", field, *quota));
+  return MakeParameterError(
+      field, fmt::format("{} must be at least 0; got {}", field, *quota));
 }
 
 }  // namespace
@@ -34,11 +35,14 @@ absl::Status ValidateTenantName(std::string_view name) {
       absl::ascii_isalnum(name[0]) && std::ranges::all_of(name, is_allowed)) {
     return absl::OkStatus();
   }
-  return absl::InvalidArgumentError(fmt::format(
-      "name must be 1 to {} ASCII letters, digits, '-', '_' or '.', and start "
-      "with a letter or digit; got \"{}\"",
-      kMaxNameLength,
-      absl::CHexEscape(std::string(name.substr(0, 2 * kMaxNameLength)))));
+  return MakeParameterError(
+      "name",
+      fmt::format(
+          "name must be 1 to {} ASCII letters, digits, '-', '_' or '.', and "
+          "start "
+          "with a letter or digit; got \"{}\"",
+          kMaxNameLength,
+          absl::CHexEscape(std::string(name.substr(0, 2 * kMaxNameLength)))));
 }
 
 absl::Status ValidateTenantUpdate(const TenantUpdate& update) {
@@ -48,8 +52,9 @@ absl::Status ValidateTenantUpdate(const TenantUpdate& update) {
       ValidateQuota("expert_calls_per_second", update.expert_calls_per_second));
   const double weight = update.weight.value_or(1);
   if (weight >= kMinWeight && weight <= kMaxWeight) return absl::OkStatus();
-  return absl::InvalidArgumentError(fmt::format(
-      "weight must be in [{}, {}]; got {}", kMinWeight, kMaxWeight, weight));
+  return MakeParameterError(
+      "weight", fmt::format("weight must be in [{}, {}]; got {}", kMinWeight,
+                            kMaxWeight, weight));
 }
 
 std::string GenerateApiKey() { return "sk-" + GenerateRandomHex(24); }
