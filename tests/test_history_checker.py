@@ -233,6 +233,11 @@ def test_catches_idempotency_key_with_two_rows(history):
     assert "duplicate_request" in find_violated_rules(history)
 
 
+def test_catches_history_that_lacks_a_request(history):
+    history.run["request_count"] += 1
+    assert find_violated_rules(history) == {"incomplete_history"}
+
+
 def test_catches_row_that_no_client_sent(history):
     history.tenant["rows"].append(history.row | {"seed": -1})
     assert "unknown_row" in find_violated_rules(history)

@@ -56,7 +56,7 @@ def parse_arguments():
                            "clients use the others")
     parser.add_argument("--idle-timeout", type=float, default=60,
                         help="seconds after which blocks and cached prefixes are released")
-    for flag in ("--orchestrator-flag", "--expert-host-flag"):
+    for flag in ("--orchestrator-flag", "--expert-host-flag", "--controller-flag"):
         parser.add_argument(flag, action="append", default=[], help="as for `moeserve up`")
     arguments = parser.parse_args()
     arguments.fault_types = [
@@ -126,7 +126,8 @@ def main():
                        expert_host_flag=[idle_flag, *arguments.expert_host_flag],
                        orchestrator_flag=[idle_flag, *arguments.orchestrator_flag],
                        controller_flag=["--spares=under-load", "--loaded-streams=1",
-                                        f"--min-expert-hosts={arguments.nodes}"]
+                                        f"--min-expert-hosts={arguments.nodes}",
+                                        *arguments.controller_flag]
                        ) as (cluster, nodes):
             try:
                 network.mark_connections(nodes)
