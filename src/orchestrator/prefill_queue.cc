@@ -6,32 +6,36 @@
 namespace moeserve {
 
 void PrefillQueue::Add(std::shared_ptr<Sequence> sequence, TimePoint deadline) {
-  const int token_count = sequence->tokens.size();
-  entries_by_deadline_.emplace(deadline,
-                               Entry{std::move(sequence), token_count});
+  const Sequence* const key = sequence.get();
+  const double cost = GetRemainingCost(*sequence);
+  total_cost_ += cost;
+  entries_by_sequence_[key] =
+      entries_by_deadline_.emplace(deadline, Entry{std::move(sequence), cost});
 }
 
-std::shared_ptr<Sequence> PrefillQueue::GetNext() {
-  while (!entries_by_deadline_.empty()) {
-    const Entry& entry = entries_by_deadline_.begin()->second;
-    if (GetRemainingCost(entry) > 0) return entry.sequence;
-    entries_by_deadline_.erase(entries_by_deadline_.begin());
+void PrefillQueue::Update(const Sequence& sequence) {
+  const auto found = entries_by_sequence_.find(&sequence);
+  if (found == entries_by_sequence_.end()) return;
+  const EntryMap::iterator item = found->second;
+  if (sequence.is_stopped ||
+      sequence.scheduled_count == sequence.tokens.size()) {
+    return Erase(item);
   }
-  return nullptr;
+  const double cost = GetRemainingCost(sequence);
+  total_cost_ += cost - std::exchange(item->second.cost, cost);
 }
 
-void PrefillQueue::RemoveStopped() {
-  std::erase_if(entries_by_deadline_, [this](const auto& item) {
-    return GetRemainingCost(item.second) == 0;
-  });
-}
-
-double PrefillQueue::GetTotalCost() const {
-  double cost = 0;
-  for (const auto& [deadline, entry] : entries_by_deadline_) {
-    cost += GetRemainingCost(entry);
+void PrefillQueue::MoveSequences(TimePoint max_deadline,
+                                 PrefillQueue& destination) {
+  while (!empty() && entries_by_deadline_.begin()->first <= max_deadline) {
+    const auto item = entries_by_deadline_.begin();
+    destination.Add(item->second.sequence, item->first);
+    Erase(item);
   }
-  return cost;
+}
+
+std::shared_ptr<Sequence> PrefillQueue::GetNext() const {
+  return empty() ? nullptr : entries_by_deadline_.begin()->second.sequence;
 }
 
 double PrefillQueue::GetRequiredRate(double cost, TimePoint deadline,
@@ -39,22 +43,27 @@ double PrefillQueue::GetRequiredRate(double cost, TimePoint deadline,
   auto item = entries_by_deadline_.begin();
   for (; item != entries_by_deadline_.end() && item->first <= deadline;
        ++item) {
-    cost += GetRemainingCost(item->second);
+    cost += item->second.cost;
   }
   double rate = cost / ToSeconds(deadline - now);
   for (; item != entries_by_deadline_.end(); ++item) {
-    cost += GetRemainingCost(item->second);
+    cost += item->second.cost;
     rate = std::max(rate, cost / ToSeconds(item->first - now));
   }
   return rate;
 }
 
-double PrefillQueue::GetRemainingCost(const Entry& entry) const {
-  const Sequence& sequence = *entry.sequence;
-  if (sequence.is_stopped || sequence.scheduled_count >= entry.token_count) {
-    return 0;
-  }
-  return cost_model_.GetTotalCost(sequence.scheduled_count, entry.token_count);
+double PrefillQueue::GetRemainingCost(const Sequence& sequence) const {
+  return cost_model_.GetTotalCost(sequence.scheduled_count,
+                                  sequence.tokens.size());
+}
+
+void PrefillQueue::Erase(EntryMap::iterator item) {
+  total_cost_ -= item->second.cost;
+  entries_by_sequence_.erase(item->second.sequence.get());
+  entries_by_deadline_.erase(item);
+  // Resetting to zero discards the accumulated rounding error.
+  if (empty()) total_cost_ = 0;
 }
 
 }  // namespace moeserve

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "absl/container/flat_hash_map.h"
 #include "base/clock.h"
 #include "orchestrator/cost_model.h"
 #include "orchestrator/sequence.h"
@@ -19,13 +20,18 @@ class PrefillQueue {
 
   void Add(std::shared_ptr<Sequence> sequence, TimePoint deadline);
 
-  // Returns the sequence to prefill next, or null. Removes sequences from the
-  // front that are stopped or fully scheduled.
-  std::shared_ptr<Sequence> GetNext();
+  // Call it after `sequence` has stopped or its `scheduled_count` has grown.
+  // Removes it if it has nothing left to schedule; ignores it if not queued.
+  void Update(const Sequence& sequence);
 
-  void RemoveStopped();
+  // Moves the sequences with a deadline up to `max_deadline` to `destination`.
+  void MoveSequences(TimePoint max_deadline, PrefillQueue& destination);
 
-  double GetTotalCost() const;
+  // Returns the sequence to prefill next, or null.
+  std::shared_ptr<Sequence> GetNext() const;
+
+  bool empty() const { return entries_by_deadline_.empty(); }
+  double total_cost() const { return total_cost_; }
 
   // Returns the lowest rate, in cost per second, at which a new prompt of
   // `cost` and all that it would delay meet their deadlines.
@@ -34,13 +40,17 @@ class PrefillQueue {
  private:
   struct Entry {
     std::shared_ptr<Sequence> sequence;
-    int token_count;  // At admission; decoding appends more.
+    double cost;  // Of its unscheduled positions.
   };
+  using EntryMap = std::multimap<TimePoint, Entry>;
 
-  double GetRemainingCost(const Entry& entry) const;
+  double GetRemainingCost(const Sequence& sequence) const;
+  void Erase(EntryMap::iterator item);
 
   const CostModel cost_model_;
-  std::multimap<TimePoint, Entry> entries_by_deadline_;
+  EntryMap entries_by_deadline_;
+  absl::flat_hash_map<const Sequence*, EntryMap::iterator> entries_by_sequence_;
+  double total_cost_ = 0;
 };
 
 }  // namespace moeserve

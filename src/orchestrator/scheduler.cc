@@ -132,12 +132,12 @@ absl::Status Scheduler::CheckAdmission(const SequenceRequest& request,
     pressure.decode = (decode_cost_ + cost_model_.GetDecodeCost(prompt_size)) /
                       GetDecodeCapacity();
   }
-  if (prefill_queue_.GetNext() != nullptr) {
+  if (!prefill_queue_.empty()) {
     // The last chunk needs a pass of its own after it is launched.
     const Duration pass_time =
         std::min(pacing_policy_.GetTargetPassTime(Priority::kBackground),
                  options_.first_token_limit / 2);
-    pressure.backlog = prefill_queue_.GetTotalCost() /
+    pressure.backlog = prefill_queue_.total_cost() /
                        pacing_policy_.GetPrefillRate() /
                        ToSeconds(options_.first_token_limit - pass_time);
     pressure.prefill = prefill_queue_.GetRequiredRate(
@@ -162,6 +162,7 @@ void Scheduler::StopSequence(Sequence& sequence) {
                      ? 0
                      : decode_cost_ - sequence.decode_cost;
   last_activity_time_ = Clock::now();
+  prefill_queue_.Update(sequence);
 }
 
 void Scheduler::ContinueSequence(const std::shared_ptr<Sequence>& sequence) {
@@ -215,7 +216,7 @@ SchedulerStatistics Scheduler::GetStatistics() const {
 void Scheduler::LaunchCohorts() {
   pacing_policy_.Update(
       expert_client_.GetNetworkRoundTripTime(),
-      prefill_queue_.GetTotalCost() + pipelines_.background.in_flight_cost(),
+      prefill_queue_.total_cost() + pipelines_.background.in_flight_cost(),
       Clock::now());
   pipelines_.background.set_max_row_count(
       pacing_policy_.GetMaxPrefillRowCount() + kKvPagePositionCount);
@@ -285,10 +286,11 @@ SegmentList Scheduler::FormPrefillCohort() {
     }
     // A small remainder of the window is not worth a cohort of its own.
     if (segments.empty() && max_cost < window / 8 &&
-        prefill_queue_.GetTotalCost() > max_cost)
+        prefill_queue_.total_cost() > max_cost)
       break;
     segments.push_back(
         std::make_unique<Segment>(std::move(sequence), decoder_, cost_model_));
+    prefill_queue_.Update(*segments.back()->sequence);
     cost += segment_cost;
     row_count += segments.back()->row_count();
   }
@@ -353,7 +355,7 @@ void Scheduler::EnqueueDecode(const std::shared_ptr<Sequence>& sequence) {
 }
 
 Duration Scheduler::GetPrefillDelay() const {
-  return FromSeconds(prefill_queue_.GetTotalCost() /
+  return FromSeconds(prefill_queue_.total_cost() /
                      pacing_policy_.GetPrefillRate());
 }
 
@@ -371,7 +373,6 @@ void Scheduler::ReleaseUnusedMemory() {
   const bool is_idle = statistics_.running_sequence_count == 0 &&
                        now - last_activity_time_ >=
                            options_.idle_timeout - 2 * kMemoryCheckInterval;
-  prefill_queue_.RemoveStopped();
   kv_cache_.prefix_cache().EvictPagesUnusedSince(
       is_idle ? now : now - kPrefixLifetime);
   const size_t resident_bytes = kv_cache_.pool().GetResidentBytes();
