@@ -29,6 +29,13 @@ constexpr double kPrefillTimeConstantSeconds = 1;
 // The time planned for the last pass of a stream, over the mean.
 constexpr double kLastPassFactor = 1.5;
 constexpr double kAveragedPassCount = 6;
+// Bounds one sample of the mean pass time, relative to the target.
+constexpr double kMaxPassSampleFactor = 2;
+// The largest part of a pass that is attributed to its round trips.
+constexpr double kMaxFixedPassFraction = 0.9;
+// The part of the workers' time that the first prefill window assumes.
+constexpr double kInitialPrefillFraction = 0.7;
+constexpr int kMinPrefillWindowRowCount = 64;
 // The time of a prefill pass without its round trips. A longer pass has more
 // rows per expert, but leaves less of the first-token limit for queueing. On
 // one machine it is the time that one core takes to read all experts, within
@@ -60,10 +67,14 @@ constexpr double kMinSingleCohortShare = 0.65;
 constexpr int kMaxLocalDecodeCohortCount = 3;
 constexpr int kMaxRemoteDecodeCohortCount = 12;
 constexpr int kTypicalPosition = 1000;
+// CostModel takes a single row for decoding.
+constexpr int kMinPrefillRowCount = 2;
+constexpr double kMatricesPerExpert = 3;
 
 double GetExpertReadSeconds(const ModelConfig& config) {
-  return 3.0 * config.layer_count * config.expert_count * config.hidden_size *
-         config.intermediate_size / kNominalMemoryBytesPerSecond;
+  return kMatricesPerExpert * config.layer_count * config.expert_count *
+         config.hidden_size * config.intermediate_size /
+         kNominalMemoryBytesPerSecond;
 }
 
 // Must be near the capacity, because a CostWindow ignores late passes that fill
@@ -86,9 +97,10 @@ PacingPolicy::PacingPolicy(const ModelConfig& config,
                            const SchedulerOptions& options)
     : layer_count_(config.layer_count),
       options_(options),
-      prefill_row_cost_(CostModel(config).GetTotalCost(kTypicalPosition,
-                                                       kTypicalPosition + 2) /
-                        2),
+      prefill_row_cost_(
+          CostModel(config).GetTotalCost(
+              kTypicalPosition, kTypicalPosition + kMinPrefillRowCount) /
+          kMinPrefillRowCount),
       expert_read_seconds_(GetExpertReadSeconds(config)),
       local_prefill_seconds_(std::clamp(expert_read_seconds_,
                                         kMinLocalPrefillSeconds,
@@ -96,9 +108,10 @@ PacingPolicy::PacingPolicy(const ModelConfig& config,
       windows_{
           .urgent = {GetInitialDecodeWindow(config, options),
                      CostModel(config).GetDecodeCost(config.context_length)},
-          .background = {0.7 * options.threads.GetWorkerCount() *
+          .background = {kInitialPrefillFraction *
+                             options.threads.GetWorkerCount() *
                              kRemotePrefillSeconds / layer_count_,
-                         64 * prefill_row_cost_}} {}
+                         kMinPrefillWindowRowCount * prefill_row_cost_}} {}
 
 void PacingPolicy::Update(Duration round_trip_time, double prefill_cost,
                           TimePoint now) {
@@ -127,8 +140,9 @@ void PacingPolicy::RecordPass(Priority priority, double cohort_cost,
     // The limit is on the mean gap, so single slow passes are no overload.
     const double weight =
         std::min(1.0, cohort_cost / in_flight_cost) / kAveragedPassCount;
-    const double sample = std::min(ToSeconds(pass_time),
-                                   2 * ToSeconds(GetTargetPassTime(priority)));
+    const double sample =
+        std::min(ToSeconds(pass_time),
+                 kMaxPassSampleFactor * ToSeconds(GetTargetPassTime(priority)));
     mean_decode_seconds_ += (sample - mean_decode_seconds_) *
                             (mean_decode_seconds_ == 0 ? 1 : weight);
     const bool is_single = decode_cohort_count_ == 1 &&
@@ -147,7 +161,9 @@ void PacingPolicy::RecordPass(Priority priority, double cohort_cost,
     pass_time = FromSeconds(mean_split_seconds_);
   }
   // Only the rest of a pass grows with the load.
-  const Duration fixed_time = std::min(base_network_time_, pass_time * 9 / 10);
+  const Duration fixed_time =
+      std::min(base_network_time_,
+               FromSeconds(kMaxFixedPassFraction * ToSeconds(pass_time)));
   const Duration variable_time = pass_time - fixed_time;
   const Duration target_time = GetTargetPassTime(priority) - fixed_time;
   windows_[priority].RecordPass(cohort_cost, in_flight_cost, variable_time,
