@@ -17,6 +17,15 @@ using std::chrono_literals::operator""min;
 constexpr double kMaxCohortShare = 1.25;
 // The part of its window that decoding may fill, which leaves time for prefill.
 constexpr double kMaxDecodeFraction = 0.9;
+// The cost of a prefill cohort, as parts of the window.
+constexpr double kMinPrefillCohortFraction = 0.125;
+constexpr double kMaxPrefillCohortFraction = 0.5;
+// Another tenant's prompt competes with at most this much deferred work. See
+// journal/noisy-tenant.md.
+constexpr double kMaxDeferredCohortFraction = 0.25;
+// A deferred prompt joins the others when it has this much more time left than
+// a new, short prompt.
+constexpr Duration kPromotionMargin = 1000ms;
 constexpr double kFullPressure = 0.95;
 constexpr int kPromptTokensWithinLimit = 1000;
 constexpr Duration kDelayPerExtraPromptToken = 1ms;
@@ -39,6 +48,7 @@ Scheduler::Scheduler(boost::asio::io_context& event_loop,
       cost_model_(decoder.config()),
       pacing_policy_(decoder.config(), options),
       prefill_queue_(cost_model_),
+      deferred_queue_(cost_model_),
       decode_timer_(event_loop),
       memory_timer_(event_loop, kMemoryCheckInterval,
                     [this] { ReleaseUnusedMemory(); }),
@@ -101,7 +111,9 @@ absl::StatusOr<std::shared_ptr<Sequence>> Scheduler::StartSequence(
   ++statistics_.admitted_request_count;
   ++statistics_.running_sequence_count;
   UpdateDecodeCost(*sequence);
-  prefill_queue_.Add(sequence, deadline);
+  const bool is_deferred =
+      sequence->request.is_tenant_flooding && !sequence->request.is_recovery;
+  (is_deferred ? deferred_queue_ : prefill_queue_).Add(sequence, deadline);
   LaunchCohorts();
   return sequence;
 }
@@ -132,17 +144,21 @@ absl::Status Scheduler::CheckAdmission(const SequenceRequest& request,
     pressure.decode = (decode_cost_ + cost_model_.GetDecodeCost(prompt_size)) /
                       GetDecodeCapacity();
   }
-  if (!prefill_queue_.empty()) {
+  // Only a deferred request waits for the other deferred ones.
+  const double deferred_cost =
+      request.is_tenant_flooding ? deferred_queue_.total_cost() : 0;
+  const double queued_cost = prefill_queue_.total_cost() + deferred_cost;
+  if (queued_cost > 0) {
     // The last chunk needs a pass of its own after it is launched.
     const Duration pass_time =
         std::min(pacing_policy_.GetTargetPassTime(Priority::kBackground),
                  options_.first_token_limit / 2);
-    pressure.backlog = prefill_queue_.total_cost() /
-                       pacing_policy_.GetPrefillRate() /
+    pressure.backlog = queued_cost / pacing_policy_.GetPrefillRate() /
                        ToSeconds(options_.first_token_limit - pass_time);
-    pressure.prefill = prefill_queue_.GetRequiredRate(
-                           prefill_cost, deadline - pass_time, now) /
-                       pacing_policy_.GetPrefillRate();
+    pressure.prefill =
+        prefill_queue_.GetRequiredRate(prefill_cost + deferred_cost,
+                                       deadline - pass_time, now) /
+        pacing_policy_.GetPrefillRate();
   }
   return admission_policy_.AdmitRequest(charge, pressure, now);
 }
@@ -163,6 +179,7 @@ void Scheduler::StopSequence(Sequence& sequence) {
                      : decode_cost_ - sequence.decode_cost;
   last_activity_time_ = Clock::now();
   prefill_queue_.Update(sequence);
+  deferred_queue_.Update(sequence);
 }
 
 void Scheduler::ContinueSequence(const std::shared_ptr<Sequence>& sequence) {
@@ -214,10 +231,13 @@ SchedulerStatistics Scheduler::GetStatistics() const {
 }
 
 void Scheduler::LaunchCohorts() {
+  const TimePoint now = Clock::now();
+  deferred_queue_.MoveSequences(
+      now + options_.first_token_limit + kPromotionMargin, prefill_queue_);
   pacing_policy_.Update(
       expert_client_.GetNetworkRoundTripTime(),
       prefill_queue_.total_cost() + pipelines_.background.in_flight_cost(),
-      Clock::now());
+      now);
   pipelines_.background.set_max_row_count(
       pacing_policy_.GetMaxPrefillRowCount() + kKvPagePositionCount);
   LaunchDecodeCohorts();
@@ -272,11 +292,16 @@ void Scheduler::LaunchDecodeCohorts() {
 SegmentList Scheduler::FormPrefillCohort() {
   const double window = pacing_policy_.GetWindow(Priority::kBackground);
   const double in_flight_cost = pipelines_.background.in_flight_cost();
-  const double max_cost = std::min(window / 2, window - in_flight_cost);
+  const bool is_deferred = prefill_queue_.empty() && in_flight_cost == 0;
+  PrefillQueue& queue = is_deferred ? deferred_queue_ : prefill_queue_;
+  const double max_cost =
+      std::min(window * (is_deferred ? kMaxDeferredCohortFraction
+                                     : kMaxPrefillCohortFraction),
+               window - in_flight_cost);
   SegmentList segments;
   double cost = 0;
   int row_count = 0;
-  while (std::shared_ptr<Sequence> sequence = prefill_queue_.GetNext()) {
+  while (std::shared_ptr<Sequence> sequence = queue.GetNext()) {
     const double segment_cost = cost_model_.GetTotalCost(
         sequence->scheduled_count, Segment::GetNextEnd(*sequence));
     // Rounds to the nearest segment. One is always allowed to be in flight.
@@ -285,12 +310,12 @@ SegmentList Scheduler::FormPrefillCohort() {
       break;
     }
     // A small remainder of the window is not worth a cohort of its own.
-    if (segments.empty() && max_cost < window / 8 &&
-        prefill_queue_.total_cost() > max_cost)
+    if (segments.empty() && max_cost < kMinPrefillCohortFraction * window &&
+        queue.total_cost() > max_cost)
       break;
     segments.push_back(
         std::make_unique<Segment>(std::move(sequence), decoder_, cost_model_));
-    prefill_queue_.Update(*segments.back()->sequence);
+    queue.Update(*segments.back()->sequence);
     cost += segment_cost;
     row_count += segments.back()->row_count();
   }

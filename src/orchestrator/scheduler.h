@@ -93,6 +93,9 @@ class Scheduler {
   PacingPolicy pacing_policy_;
   AdmissionPolicy admission_policy_;
   PrefillQueue prefill_queue_;
+  // The prompts of flooding tenants. They start only while no other prefill is
+  // queued or in flight, and move to `prefill_queue_` as their deadlines near.
+  PrefillQueue deferred_queue_;
   std::deque<std::unique_ptr<Segment>> decode_queue_;  // By pacing time.
   double decode_cost_ = 0;  // Of one token of every running sequence.
   TimePoint last_activity_time_;

@@ -295,6 +295,64 @@ TEST_F(SchedulerTest, LongPromptPrecedesLaterRequestOfFloodingTenant) {
   EXPECT_GE(long_prompt->sequence->scheduled_count, 3000);
 }
 
+TEST_F(SchedulerTest, FloodingTenantLeavesWindowToLaterRequest) {
+  CreateScheduler(1, 1);
+  is_tenant_flooding_ = true;
+  ASSERT_OK(StartStream(MakeRequest(2500, 2)));
+  EXPECT_EQ(scheduler_->GetStatistics().cohort_count, 1);
+
+  is_tenant_flooding_ = false;
+  ASSERT_OK_AND_ASSIGN(const Stream* later, StartStream(MakeRequest(50, 2)));
+  EXPECT_EQ(later->sequence->scheduled_count, 50);
+
+  RunUntilIdle();
+  for (const Stream& stream : streams_) ExpectReferenceTokens(stream);
+}
+
+TEST_F(SchedulerTest, FloodingTenantWaitsForOtherPrefillButDoesNotStarve) {
+  CreateScheduler(1, 1);
+  ASSERT_OK(StartStream(MakeRequest(10, 2)));
+  const LocalExpertClient::Call unanswered_call = WaitForCall();
+  is_tenant_flooding_ = true;
+  ASSERT_OK_AND_ASSIGN(const Stream* deferred, StartStream(MakeRequest(10, 2)));
+  EXPECT_EQ(deferred->sequence->scheduled_count, 0);
+
+  RunUntil([&] { return deferred->tokens.size() == 2; });
+
+  ExpectReferenceTokens(*deferred);
+}
+
+TEST_F(SchedulerTest, DeferredPromptsRefuseOnlyFloodingTenants) {
+  first_token_limit_ = 1000ms;
+  CreateScheduler(1, 1, /*kv_memory_bytes=*/size_t{4} << 30);
+  is_tenant_flooding_ = true;
+  absl::Status status;
+  while (status.ok()) status = StartStream(MakeRequest(500, 2)).status();
+  EXPECT_THAT(status,
+              HasError(absl::StatusCode::kResourceExhausted, "prefill queue"));
+
+  is_tenant_flooding_ = false;
+  EXPECT_OK(StartStream(MakeRequest(500, 2)));
+}
+
+TEST_F(SchedulerTest, StopRemovesQueuedPromptFromPrefillDelay) {
+  CreateScheduler(1, 1);
+  const auto get_delay = [this] {
+    return ToSeconds(scheduler_->GetStatistics().prefill_delay);
+  };
+  while (get_delay() == 0) ASSERT_OK(StartStream(MakeRequest(3000, 2)));
+  const double initial_delay = get_delay();
+  ASSERT_OK_AND_ASSIGN(const Stream* last, StartStream(MakeRequest(3000, 2)));
+  ASSERT_GT(get_delay(), initial_delay);
+
+  scheduler_->StopSequence(*last->sequence);
+  EXPECT_NEAR(get_delay(), initial_delay, 1e-6);
+
+  for (const Stream& stream : streams_)
+    scheduler_->StopSequence(*stream.sequence);
+  EXPECT_EQ(get_delay(), 0);
+}
+
 TEST_F(SchedulerTest, BoundsReplayQueueAndServesLongestStallFirst) {
   CreateScheduler(1, 1, /*kv_memory_bytes=*/size_t{4} << 30);
   can_wait_ = true;
