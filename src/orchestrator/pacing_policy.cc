@@ -25,7 +25,6 @@ constexpr double kTargetOverNetworkTime = 2.5;
 constexpr double kMinComputeGapFraction = 0.2;
 // The base round trip falls at once, and rises with this time constant.
 constexpr double kBaseNetworkTimeConstantSeconds = 60;
-constexpr double kPrefillTimeConstantSeconds = 1;
 // The time planned for the last pass of a stream, over the mean.
 constexpr double kLastPassFactor = 1.5;
 constexpr double kAveragedPassCount = 6;
@@ -127,9 +126,7 @@ void PacingPolicy::Update(Duration round_trip_time, double prefill_cost,
           FromSeconds(ToSeconds(network_time_ - base_network_time_) *
                       std::min(1.0, elapsed_seconds /
                                         kBaseNetworkTimeConstantSeconds)));
-  smoothed_prefill_cost_ +=
-      (std::exchange(prefill_cost_, prefill_cost) - smoothed_prefill_cost_) *
-      std::min(1.0, elapsed_seconds / kPrefillTimeConstantSeconds);
+  prefill_cost_ = prefill_cost;
   if (FromSeconds(kMinSplitSpeedup * mean_decode_seconds_) < GetSplitPassTime())
     single_cohort_limit_.AdvanceTime(decode_cost_, elapsed_seconds);
 }
@@ -202,7 +199,7 @@ double PacingPolicy::GetPrefillRate() const {
 }
 
 Duration PacingPolicy::GetDecodePeriod() const {
-  const double delay_seconds = smoothed_prefill_cost_ / GetPrefillRate();
+  const double delay_seconds = prefill_cost_ / GetPrefillRate();
   const double full_period_seconds =
       std::min(kMaxDecodePeriodSeconds,
                (IsRemote() ? kRemotePeriodFraction : kTargetGapFraction) *

@@ -79,7 +79,6 @@ class PacingPolicy {
   double mean_decode_seconds_ = 0;
   double mean_decode_cost_ = 0;
   double prefill_cost_ = 0;
-  double smoothed_prefill_cost_ = 0;
   TimePoint update_time_;
   // What a split would leave of `mean_decode_seconds_`.
   double mean_split_seconds_ = 0;

@@ -48,12 +48,12 @@ TEST_F(PacingPolicyTest, PacesDecodingOnlyWhilePrefillWaits) {
   RunFor(5s, 100us, 0);
   EXPECT_EQ(policy_.GetDecodePeriod(), 0ms);
 
-  RunFor(5s, 100us, policy_.GetPrefillRate());
+  policy_.Update(100us, policy_.GetPrefillRate(), now_);
   EXPECT_GT(policy_.GetDecodePeriod(), 100ms);
   EXPECT_LT(policy_.GetDecodePeriod(), 120ms);
 
-  RunFor(10s, 100us, 0);
-  EXPECT_LT(policy_.GetDecodePeriod(), 1ms);
+  policy_.Update(100us, 0, now_);
+  EXPECT_EQ(policy_.GetDecodePeriod(), 0ms);
 }
 
 TEST_F(PacingPolicyTest, RelaxesTargetForSlowNetworkButNotForCongestion) {
