@@ -23,6 +23,7 @@ constexpr double kMaxPrefillCohortFraction = 0.5;
 // Another tenant's prompt competes with at most this much deferred work. See
 // journal/noisy-tenant.md.
 constexpr double kMaxDeferredCohortFraction = 0.25;
+constexpr Duration kPartialDeferredCohortInterval = 300ms;
 // A deferred prompt joins the others when it has this much more time left than
 // a new, short prompt.
 constexpr Duration kPromotionMargin = 1000ms;
@@ -292,7 +293,8 @@ void Scheduler::LaunchDecodeCohorts() {
 SegmentList Scheduler::FormPrefillCohort() {
   const double window = pacing_policy_.GetWindow(Priority::kBackground);
   const double in_flight_cost = pipelines_.background.in_flight_cost();
-  const bool is_deferred = prefill_queue_.empty() && in_flight_cost == 0;
+  const bool is_deferred = CanLaunchDeferredCohort();
+  if (is_deferred) deferred_launch_time_ = Clock::now();
   PrefillQueue& queue = is_deferred ? deferred_queue_ : prefill_queue_;
   const double max_cost =
       std::min(window * (is_deferred ? kMaxDeferredCohortFraction
@@ -327,6 +329,22 @@ SegmentList Scheduler::FormPrefillCohort() {
 bool Scheduler::CanLaunchCohort(Priority priority, int cohort_count) const {
   return pipelines_[priority].GetActiveCohortCount(
              pacing_policy_.GetTargetPassTime(priority) / 2) < cohort_count;
+}
+
+bool Scheduler::CanLaunchDeferredCohort() const {
+  if (deferred_queue_.empty() || !prefill_queue_.empty() ||
+      pipelines_.background.in_flight_cost() > 0) {
+    return false;
+  }
+  // Short prompts wait to share one read of the experts, but only while a
+  // decode pass is certain to repeat this check.
+  const bool is_decoding =
+      !decode_queue_.empty() || pipelines_.urgent.in_flight_cost() > 0;
+  return !is_decoding ||
+         deferred_queue_.total_cost() >=
+             kMaxDeferredCohortFraction *
+                 pacing_policy_.GetWindow(Priority::kBackground) ||
+         Clock::now() - deferred_launch_time_ >= kPartialDeferredCohortInterval;
 }
 
 void Scheduler::CompletePass(Priority priority, const SegmentList& segments) {

@@ -78,6 +78,7 @@ class Scheduler {
   void LaunchDecodeCohorts();
   SegmentList FormPrefillCohort();
   bool CanLaunchCohort(Priority priority, int cohort_count) const;
+  bool CanLaunchDeferredCohort() const;
   void CompletePass(Priority priority, const SegmentList& segments);
   void EnqueueDecode(const std::shared_ptr<Sequence>& sequence);
   Duration GetPrefillDelay() const;
@@ -96,6 +97,7 @@ class Scheduler {
   // The prompts of flooding tenants. They start only while no other prefill is
   // queued or in flight, and move to `prefill_queue_` as their deadlines near.
   PrefillQueue deferred_queue_;
+  TimePoint deferred_launch_time_;  // Of the last deferred cohort.
   std::deque<std::unique_ptr<Segment>> decode_queue_;  // By pacing time.
   double decode_cost_ = 0;  // Of one token of every running sequence.
   TimePoint last_activity_time_;

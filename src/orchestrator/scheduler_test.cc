@@ -322,6 +322,19 @@ TEST_F(SchedulerTest, FloodingTenantWaitsForOtherPrefillButDoesNotStarve) {
   ExpectReferenceTokens(*deferred);
 }
 
+TEST_F(SchedulerTest, ShortDeferredPromptsStartWhenDecodingEnds) {
+  CreateScheduler(1, 1);
+  is_tenant_flooding_ = true;
+  ASSERT_OK_AND_ASSIGN(const Stream* decoding, StartStream(MakeRequest(5, 3)));
+  RunUntil([&] { return !decoding->tokens.empty(); });
+  ASSERT_OK(StartStream(MakeRequest(5, 2)));
+  ASSERT_OK(StartStream(MakeRequest(5, 2)));
+
+  RunUntilIdle();
+
+  for (const Stream& stream : streams_) ExpectReferenceTokens(stream);
+}
+
 TEST_F(SchedulerTest, DeferredPromptsRefuseOnlyFloodingTenants) {
   first_token_limit_ = 1000ms;
   CreateScheduler(1, 1, /*kv_memory_bytes=*/size_t{4} << 30);
