@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "bench/server_stats.h"
+
 namespace moeserve::bench {
 
 namespace {
@@ -78,6 +80,11 @@ double RequestTotals::GetGoodFraction() const {
   return static_cast<double>(GetCount(Verdict::kGood) +
                              GetCount(Verdict::kUnfinished)) /
          request_count;
+}
+
+double RequestTotals::GetAdmittedGoodFraction() const {
+  return Divide(GetCount(Verdict::kGood),
+                request_count - GetCount(Verdict::kOverloaded));
 }
 
 RequestTotals RunTotals::SumTenants(size_t first_tenant,

@@ -24,6 +24,8 @@ struct RequestTotals {
 
   // Unfinished requests, which only a search probe has, are not misses.
   double GetGoodFraction() const;
+  // Excludes the requests that got a 503.
+  double GetAdmittedGoodFraction() const;
 
   int64_t request_count = 0;
   std::map<std::string, int64_t> verdict_counts;

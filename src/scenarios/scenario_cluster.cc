@@ -98,15 +98,29 @@ ScenarioCluster::~ScenarioCluster() {
   children_.front()->WaitForExit();
 }
 
-absl::Status ScenarioCluster::RestartProcess(const std::string& role,
-                                             const std::string& flag) {
-  ServerProcess& process =
-      *std::ranges::find(deployment_.processes, role, &ServerProcess::role);
-  kill(process.pid, SIGTERM);
-  while (IsRunning(process.pid)) std::this_thread::sleep_for(kPollInterval);
-  process.command.push_back(flag);
+ServerProcess& ScenarioCluster::FindNode(const std::string& role) {
+  return *std::ranges::find(deployment_.processes, role, &ServerProcess::role);
+}
+
+void ScenarioCluster::StopNode(const std::string& role, int signal_number) {
+  const pid_t pid = FindNode(role).pid;
+  kill(pid, signal_number);
+  while (IsRunning(pid)) std::this_thread::sleep_for(kPollInterval);
+}
+
+absl::StatusOr<ChildProcess*> ScenarioCluster::StartNode(
+    const std::string& role) {
+  ServerProcess& process = FindNode(role);
   ASSIGN_OR_RETURN(ChildProcess* const child, StartProcess(process.command));
   process.pid = child->pid();
+  return child;
+}
+
+absl::Status ScenarioCluster::RestartProcess(const std::string& role,
+                                             const std::string& flag) {
+  StopNode(role, SIGTERM);
+  FindNode(role).command.push_back(flag);
+  ASSIGN_OR_RETURN(ChildProcess* const child, StartNode(role));
   std::this_thread::sleep_for(kRejoinDelay);
   return child->PollExitCode() ? child->DescribeExit() : absl::OkStatus();
 }

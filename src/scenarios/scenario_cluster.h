@@ -44,6 +44,12 @@ class ScenarioCluster {
 
   const Deployment& deployment() const { return deployment_; }
 
+  // Signals the first process of `role`, and waits until it has exited.
+  void StopNode(const std::string& role, int signal_number);
+
+  // Starts the process that StopNode() ended, without waiting for it to join.
+  absl::StatusOr<ChildProcess*> StartNode(const std::string& role);
+
   // Restarts the first process of `role` with one more flag.
   absl::Status RestartProcess(const std::string& role, const std::string& flag);
 
@@ -51,6 +57,7 @@ class ScenarioCluster {
   absl::Status CheckProcesses() const;
 
  private:
+  ServerProcess& FindNode(const std::string& role);
   absl::StatusOr<ChildProcess*> StartProcess(std::vector<std::string> command);
 
   CoreSet cores_;

@@ -24,6 +24,7 @@ const std::map<std::string, Scenario>& GetScenarios() {
       {"noisy-tenant", {.run = RunNoisyTenant, .has_parts = true}},
       {"fairness", {RunFairness}},
       {"overload", {RunOverload}},
+      {"membership", {.run = RunMembership, .has_parts = true}},
   };
   return kScenarios;
 }

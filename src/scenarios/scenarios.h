@@ -56,6 +56,9 @@ absl::Status RunNoisyTenant(ScenarioRunner& runner);
 absl::Status RunFairness(ScenarioRunner& runner);
 absl::Status RunOverload(ScenarioRunner& runner);
 
+// membership_scenarios.cc
+absl::Status RunMembership(ScenarioRunner& runner);
+
 }  // namespace moeserve::bench
 
 #endif  // MOESERVE_SCENARIOS_SCENARIOS_H_

@@ -222,11 +222,8 @@ absl::Status RunOverloadCase(ScenarioRunner& runner, double capacity,
     return record.outcome == Outcome::kOverloaded &&
            (record.retry_after_s < 0 || record.retry_after_s > 60);
   };
-  runner.ExpectAtLeast(
-      name + ": good fraction of admitted",
-      Divide(totals.GetCount(Verdict::kGood),
-             totals.request_count - totals.GetCount(Verdict::kOverloaded)),
-      kMinGoodFraction);
+  runner.ExpectAtLeast(name + ": good fraction of admitted",
+                       totals.GetAdmittedGoodFraction(), kMinGoodFraction);
   runner.ExpectAtLeast(name + ": goodput over peak",
                        totals.good_token_count / overload.GetSeconds() /
                            (capacity * cost.output_tokens),
