@@ -1,5 +1,8 @@
 """Promises about slow readers, late resumes and quotas that the fault harness does not reach."""
 
+import concurrent.futures
+
+from harness.cluster import format_flags
 from harness.expectations import assert_error, assert_stream_matches
 from harness.load import (LONG_BODY, SHORT_BODY, freeze_processes, wait_for_record,
                           wait_for_status)
@@ -61,3 +64,32 @@ def test_resume_after_the_window_is_refused_and_the_bill_remains(start_cluster):
 
     assert_error(client.request("GET", f"{path}/stream"), 410)
     assert client.get_json(path)["usage"] == result["usage"]
+
+
+def test_replay_limit_refuses_only_the_tenant_that_exceeds_it(start_cluster):
+    cluster = start_cluster()
+    # The ledger holds no logprobs, so every resume of this request is a replay.
+    body = SHORT_BODY | {"prompt": [900] * 2000, "logprobs": 0}
+    request_ids = [cluster.make_client(tenant).complete(body).parse_json()["id"]
+                   for tenant in (0, 1)]
+    # No expert call returns, so an admitted replay ends at the stall timeout, and a refused one
+    # at the earlier recovery timeout.
+    cluster.stop()
+    cluster.command += format_flags({
+        "expert_host_flag": ["--fault-delay-fraction=1", "--fault-delay=30"],
+        "orchestrator_flag": "--threads=1",
+        "gateway_flag": ["--recovery-timeout=5", "--stall-timeout=8"]})
+    cluster.start()
+
+    def read_resume_error(tenant):
+        return cluster.make_client(tenant).resume_stream(request_ids[tenant]).read_to_end().error
+
+    flood_size = 200
+    with concurrent.futures.ThreadPoolExecutor(flood_size) as executor:
+        flood_errors = executor.map(read_resume_error, [0] * flood_size)
+        other_error = read_resume_error(1)
+
+    assert "stall timeout" in other_error["message"]
+    refusals = [error for error in flood_errors if "stall timeout" not in error["message"]]
+    assert flood_size / 2 < len(refusals) < flood_size
+    assert all(error["retryable"] for error in refusals)
