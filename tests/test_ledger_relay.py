@@ -46,9 +46,14 @@ def is_healthy(client):
 
 
 @pytest.fixture
-def gateways(start_cluster):
+def two_gateway_cluster(start_cluster):
+    return start_cluster(gateways=2, no_restart=True)
+
+
+@pytest.fixture
+def gateways(two_gateway_cluster):
     """A client of a gateway whose ledger is behind a proxy, one of its peer, and the proxy."""
-    cluster = start_cluster(gateways=2, no_restart=True)
+    cluster = two_gateway_cluster
     description = cluster.read_description()
     port = urllib.parse.urlsplit(description["ledger_url"]).port
     gateway = cluster.get_processes("gateway")[0]
@@ -96,3 +101,15 @@ def test_stream_completes_but_new_requests_are_refused(gateways):
     assert stream.read_to_end().is_done
     assert peer.get_json("/v1/usage")["completion_tokens"] == LONG_BODY["max_tokens"]
     assert "Retry-After" in wait_for_status(client, SHORT_BODY, 503).headers
+
+
+def test_key_rotation_reaches_a_gateway_without_a_ledger(two_gateway_cluster, gateways):
+    client, _, proxy = gateways
+    admin = two_gateway_cluster.make_admin_client(gateway=1)
+    proxy.is_forwarding.clear()
+
+    response = admin.request("POST", "/admin/tenants/tenant-0/keys", {"revoke_others": True})
+
+    wait_until(lambda: client.request("GET", "/v1/models").status == 401, "the revocation")
+    gateway_url = two_gateway_cluster.read_description()["gateways"][0]
+    assert Client(gateway_url, response.parse_json(201)["api_key"]).get_json("/v1/models")["data"]

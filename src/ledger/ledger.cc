@@ -54,7 +54,7 @@ class PostgresLedger : public Ledger {
             "Time to commit an accept or a takeover",
             {0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 5})),
         tenant_watcher_(event_loop, options, tenants,
-                        std::move(listener.on_tenants_changed)),
+                        std::move(listener.on_tenants_changed), listener.relay),
         owner_channel_(event_loop, options, std::move(listener.relay)),
         owner_(owner_channel_, options, lease_id,
                std::move(listener.on_owner_notice)),
@@ -123,6 +123,9 @@ class PostgresLedger : public Ledger {
 
   void ServeRelayedCall(wire::OwnerCall call,
                         Callback<wire::OwnerReply> callback) override {
+    if (call.has_known_tenant_version() && owner_channel_.CanServeRelayedCall())
+      return tenant_watcher_.ServePoll(call.known_tenant_version(),
+                                       std::move(callback));
     owner_channel_.ServeRelayedCall(std::move(call), std::move(callback));
   }
 

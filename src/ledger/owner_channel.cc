@@ -27,8 +27,12 @@ void OwnerChannel::Call(std::shared_ptr<const wire::OwnerCall> call,
   Advance(Clock::now());
 }
 
+bool OwnerChannel::CanServeRelayedCall() const {
+  return renewal_time_ && !IsStalled(Clock::now());
+}
+
 void OwnerChannel::ServeRelayedCall(wire::OwnerCall call, Callback callback) {
-  if (!renewal_time_ || IsStalled(Clock::now())) {
+  if (!CanServeRelayedCall()) {
     return Post(
         std::bind_front(std::move(callback),
                         absl::UnavailableError("the ledger is unavailable")));

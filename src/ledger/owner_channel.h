@@ -27,6 +27,7 @@ class OwnerChannel {
 
   // Executes another gateway's call, unless this one's connection is in doubt.
   void ServeRelayedCall(wire::OwnerCall call, Callback callback);
+  bool CanServeRelayedCall() const;
 
   // Starts the attempts that are due. Call it every 100 ms.
   void Advance(TimePoint now);

@@ -84,6 +84,13 @@ void TenantDirectory::AddTenant(Tenant tenant,
   tenants_.push_back(std::move(tenant));
 }
 
+std::vector<std::vector<std::string>> TenantDirectory::ListKeyHashes() const {
+  std::vector<std::vector<std::string>> key_hashes(tenants_.size());
+  for (const auto& [key_hash, index] : index_by_key_hash_)
+    key_hashes[index].push_back(key_hash);
+  return key_hashes;
+}
+
 const Tenant* TenantDirectory::FindByApiKey(std::string_view api_key) const {
   return FindByKeyHash(ComputeSha256(api_key));
 }

@@ -75,6 +75,8 @@ class TenantDirectory {
 
   // In the order of AddTenant().
   const std::vector<Tenant>& tenants() const { return tenants_; }
+  // Has an element for each of tenants().
+  std::vector<std::vector<std::string>> ListKeyHashes() const;
 
  private:
   std::vector<Tenant> tenants_;

@@ -12,7 +12,8 @@
 namespace moeserve {
 
 // The part of Ledger that keeps a copy of the tenants. It polls a one-row table
-// and reloads the tenants only when that row changes.
+// and reloads the tenants only when that row changes. While its own polls fail
+// or stall, it also polls through another gateway.
 class TenantWatcher {
  public:
   struct Snapshot {
@@ -24,10 +25,10 @@ class TenantWatcher {
   static absl::StatusOr<Snapshot> ReadSnapshot(postgres::Connection& connection,
                                                const Snapshot& previous);
 
-  // `on_change` may be empty.
+  // `on_change` and `relay` may be empty.
   TenantWatcher(boost::asio::io_context& event_loop,
                 const LedgerOptions& options, Snapshot snapshot,
-                std::function<void()> on_change);
+                std::function<void()> on_change, Ledger::Relay relay);
 
   // Runs `job`, and updates tenants() before `callback`.
   template <typename Value>
@@ -41,6 +42,10 @@ class TenantWatcher {
         });
   }
 
+  // Answers the relayed poll of another gateway.
+  void ServePoll(std::string known_version,
+                 Ledger::Callback<wire::OwnerReply> callback);
+
   const std::shared_ptr<const TenantDirectory>& tenants() const {
     return snapshot_.tenants;
   }
@@ -48,10 +53,16 @@ class TenantWatcher {
  private:
   void Refresh(std::function<void()> on_done);
   void Poll();
+  void RelayPoll();
+  void SetSnapshot(Snapshot snapshot);
 
   Snapshot snapshot_;
   std::function<void()> on_change_;
+  Ledger::Relay relay_;
+  absl::Status refresh_status_;  // Of the last Refresh().
   bool is_polling_ = false;
+  bool is_relaying_ = false;
+  int64_t relayed_snapshot_count_ = 0;
   postgres::Worker worker_;
   PeriodicTimer timer_;
 };
