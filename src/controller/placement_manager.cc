@@ -68,7 +68,8 @@ Rollout::Directives PlacementManager::UpdatePlacement(TimePoint now) {
     const PlacementProblem problem = MakeProblem(hosts);
     const Placement target = PlanPlacement(problem, rollout_.target());
     LogNewReplicas(problem, rollout_.target(), target);
-    rollout_.SetTarget(target, now, /*is_urgent=*/NeedsRepair(hosts));
+    rollout_.SetTarget(target, now, /*is_urgent=*/NeedsRepair(hosts) ||
+                                        rollout_.is_in_progress());
     next_plan_time_ = now + kPlanInterval;
     planned_scaling_ = scaling_;
     planned_hosts_ = hosts.eligible;
@@ -135,11 +136,11 @@ bool PlacementManager::NeedsRepair(const HostSets& hosts) const {
 bool PlacementManager::ShouldPlan(const HostSets& hosts, TimePoint now) const {
   if (hosts.eligible.empty()) return false;
   if (NeedsRepair(hosts)) return true;
-  // Replicas that are still loading count as capacity.
-  if (rollout_.is_in_progress() || hosts.has_unobserved_host ||
-      now < adoption_deadline_) {
-    return false;
-  }
+  if (hosts.has_unobserved_host || now < adoption_deadline_) return false;
+  // Replicas that are still loading count as capacity. But hosts that restart
+  // together connect one by one, and the plan for the first is soon obsolete.
+  if (rollout_.is_in_progress())
+    return hosts.eligible != planned_hosts_ && now < next_plan_time_;
   // A block that is prewarmed in a pause may expire before its next call, and
   // would then be loaded twice.
   if (!has_calls_ && tracker_.HasResidentExperts()) return false;

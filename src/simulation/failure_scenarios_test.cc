@@ -127,5 +127,18 @@ TEST_F(FailureTest, GivesLoadToHostsThatJoin) {
   EXPECT_EQ(CountColdCalls(), 0);
 }
 
+TEST(JoinTest, HostThatJoinsJustAfterAnotherDoesNotWaitForItsLoads) {
+  ClusterSimulator simulator(
+      {.host = {.load_bytes_per_second = 60e6}, .host_count = 1});
+  simulator.Run(40s, kTraffic);
+
+  simulator.AddNode(wire::ROLE_EXPERT_HOST);
+  simulator.Run(2 * ClusterSimulator::kStep, kTraffic);
+  simulator.AddNode(wire::ROLE_EXPERT_HOST);
+  simulator.Run(8s, kTraffic);
+
+  EXPECT_EQ(simulator.CountServingHosts(), 3);
+}
+
 }  // namespace
 }  // namespace moeserve
