@@ -144,8 +144,11 @@ void PacingPolicy::RecordPass(Priority priority, double cohort_cost,
                             (mean_decode_seconds_ == 0 ? 1 : weight);
     const bool is_single = decode_cohort_count_ == 1 &&
                            cohort_cost > kMinSingleCohortShare * in_flight_cost;
-    if (is_single)
-      single_cohort_limit_.RecordPass(in_flight_cost, pass_time,
+    // Merged cohorts take at most as long as they would one after the other.
+    const Duration single_time = decode_cohort_count_ * pass_time;
+    if (is_single ||
+        (decode_cohort_count_ > 1 && single_time < GetSplitPassTime()))
+      single_cohort_limit_.RecordPass(in_flight_cost, single_time,
                                       GetSplitPassTime());
     const bool can_split = is_single && HasCoresForSplit();
     mean_split_seconds_ +=

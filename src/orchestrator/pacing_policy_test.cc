@@ -112,6 +112,9 @@ TEST_F(PacingPolicyTest, SplitsDecodingOnlyWhileOneCohortIsLate) {
 
   EXPECT_EQ(RunDecodePasses(10, kDecodeCost, 70ms), 2);
   EXPECT_EQ(RunDecodePasses(50, kDecodeCost, 70ms), 1);
+
+  EXPECT_EQ(RunDecodePasses(2, kDecodeCost / 10, 130ms), 2);
+  EXPECT_EQ(RunDecodePasses(1, kDecodeCost, 50ms), 1);
 }
 
 TEST_F(PacingPolicyTest, ExpectsNoSpeedupFromSplitIfCoresAreBusy) {

@@ -39,16 +39,16 @@ std::shared_ptr<Sequence> PrefillQueue::GetNext() const {
 }
 
 double PrefillQueue::GetRequiredRate(double cost, TimePoint deadline,
-                                     TimePoint now) const {
+                                     TimePoint start_time) const {
   auto item = entries_by_deadline_.begin();
   for (; item != entries_by_deadline_.end() && item->first <= deadline;
        ++item) {
     cost += item->second.cost;
   }
-  double rate = cost / ToSeconds(deadline - now);
+  double rate = cost / ToSeconds(deadline - start_time);
   for (; item != entries_by_deadline_.end(); ++item) {
     cost += item->second.cost;
-    rate = std::max(rate, cost / ToSeconds(item->first - now));
+    rate = std::max(rate, cost / ToSeconds(item->first - start_time));
   }
   return rate;
 }

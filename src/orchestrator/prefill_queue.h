@@ -34,8 +34,10 @@ class PrefillQueue {
   double total_cost() const { return total_cost_; }
 
   // Returns the lowest rate, in cost per second, at which a new prompt of
-  // `cost` and all that it would delay meet their deadlines.
-  double GetRequiredRate(double cost, TimePoint deadline, TimePoint now) const;
+  // `cost` and all that it would delay meet their deadlines, if the work begins
+  // at `start_time`.
+  double GetRequiredRate(double cost, TimePoint deadline,
+                         TimePoint start_time) const;
 
  private:
   struct Entry {

@@ -157,8 +157,8 @@ absl::Status Scheduler::CheckAdmission(const SequenceRequest& request,
     pressure.backlog = queued_cost / pacing_policy_.GetPrefillRate() /
                        ToSeconds(options_.first_token_limit - pass_time);
     pressure.prefill =
-        prefill_queue_.GetRequiredRate(prefill_cost + deferred_cost,
-                                       deadline - pass_time, now) /
+        prefill_queue_.GetRequiredRate(prefill_cost + deferred_cost, deadline,
+                                       now + pass_time) /
         pacing_policy_.GetPrefillRate();
   }
   return admission_policy_.AdmitRequest(charge, pressure, now);

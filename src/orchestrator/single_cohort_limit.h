@@ -12,7 +12,7 @@ namespace moeserve {
 // thread-safe.
 class SingleCohortLimit {
  public:
-  // For a pass of a cohort that had all streams.
+  // `pass_time` is that of one cohort with all streams.
   void RecordPass(double cost, Duration pass_time, Duration target_pass_time);
 
   // Raises the limit slowly while `cost` exceeds it, because there are no
