@@ -92,7 +92,30 @@ windows and refused requests just after them, so it was probably above the capac
 
 Replays bypass these limits, so a tenant without a quota could take all prefill by resuming in a loop.
 A failover cannot meet its 5 s bound with more than 5 s of replay anyway, so beyond that a tenant's
-replays wait for a short queue. This has a unit test, but was not measured on a cluster.
+replays wait for a short queue. `test_stream_limits.py` checks this on a cluster whose expert hosts never
+answer; in one run, 169 of 200 resumes were refused and another tenant's was admitted. Freezing the hosts instead
+does not work, because the orchestrator then reports itself as draining.
+
+## A node dies and joins
+
+`membership` on 8-vCPU VMs; admitted tokens/s, and the good fraction of the admitted requests:
+
+| Node | Build, seed | Two nodes | One node | 10 s from the start | Two nodes again |
+|---|---|---|---|---|---|
+| Expert host | 0.2.0 scheduler, 4 | 3,908 | 3,254; **98.98%** | 2,717; 100% | 3,413 (**87%** of the first); 100% |
+| | New pacing, 6 | 3,062; 93.8% | 3,375; **96.1%** | 2,583; 97.7% | 3,801; 100% |
+| | a9c3422, 6 | 2,742 | 3,008; **93.3%** | 1,710; 99.0% | 3,057; 100% |
+| Orchestrator | 0.2.0 scheduler, 4 | 3,910 | 3,317; 100% | 3,843; 97.6% | 3,756; 100% |
+| | a9c3422, 6 | 3,237 | 3,235; 100% | 2,597; 83.8% | 3,827; 100% |
+
+After 10 s, admission uses a joining node and all that it admits is good. Two things are not fixed, and their
+causes were not found: mean gaps over the limit with one expert host, and late first tokens just after an orchestrator
+joins. For the second I suspect its initial prefill window, which is nominal, not measured. The seeds and VMs differ, so
+the rows do not show whether the new pacing made either worse.
+
+On a VM with a third of the usual speed, the 0.2.0 scheduler kept 133 streams at passes of 78 ms. That load was
+probably under the quarter of the decode window below which slow passes are ignored. 88a9492 starts the window
+lower; that VM was not measured again.
 
 ## Replays
 

@@ -24,12 +24,12 @@ are comparable. Pooled, the second row is 1.31×: **still a miss**.
 On ab9ab52, one pair with full contexts gave 1.20×, also a miss; at its quota that tenant received only
 58%. Two pairs with short requests gave 0.81× and 0.67×, with 28 and 11 s of steal time. There the baseline
 already receives 94% to 100% of its quota and the flood causes 3,500 refusals/s, which points to the
-extra work, not the refusals, as the cause.
+extra work, not the refusals, as the cause. (That was wrong too; see below.)
 
 Eight more pairs before the change, on AVX2 cores that served only 3.5 requests/s, gave 0.57× to 1.26×.
 Their 40 s windows had about 80 requests each, so they show nothing.
 
-## Causes
+## Causes, as first understood
 
 | Cause | Evidence | Action |
 |---|---|---|
@@ -41,9 +41,87 @@ Their 40 s windows had about 80 requests each, so they show nothing.
 A tenant at its quota gets one 429 per two to four admitted requests, and a client with two retries cannot
 reach ten, so neither is deferred.
 
+## Separating the causes
+
+Sequential runs could not do it. A log of every pass showed that the time of a decode pass with a given number of
+rows moves between 80% and 150% of its mean on these VMs, often in a step in the middle of a run and without steal
+time. Three traces on three VMs, with 12 s of warm-up, pooled:
+
+| Build | Others' p99 first token, at quota → flooding (ms) | Mean for prompts over 2,000 tokens | p99 gap |
+|---|---|---|---|
+| 0.2.0 | 428 → 476 | 238 → 265 | 50.6 → 55.7 |
+| 0.2.0 with a quota of 0, so only refusals | 340 → 377 | 187 → 225 | 41.7 → 50.0 |
+| Pace by the larger of the smoothed and the present backlog | 350 → 377 | 189 → 192 | 50.6 → 51.4 |
+| Deferred prefill | 428 → 367 | 238 → 212 | 50.6 → 45.9 |
+| Both | 350 → 402 | 189 → 188 | 50.6 → 50.2 |
+
+A second round of 24 runs lost one VM to steal time, and 24 runs with full contexts on AVX2 cores had p99s from 0.9
+to 4 s in any build. Neither ranked the designs. The load generator is not a cause: its p99 send lag was 2 to 3 ms
+with and without the flood. Two other methods worked.
+
+**Switching the flood within one run.** With a quota of 0, the flood ran in every other half second, and the
+logarithm of the decode pass time was regressed on that and on the cohort's cost:
+
+| Longer decode passes during | Default policy | Gateway under `SCHED_BATCH` |
+|---|---|---|
+| 160 refusals/s | 2.5%, 2.9%, 3.0%, 3.0% | 0.8% |
+| The same on overloaded VMs | 5.7%, −0.3% | 0.9% |
+| 3,500 refusals/s | 14% | 6% |
+| The same on an overloaded VM | 8% | 0.4% |
+
+At 160/s a refusal costs 250 µs, which is only 0.6% of seven cores. But the gateway preempts a pinned thread within
+a task, and the other threads wait at the join. `up` now starts it under `SCHED_BATCH` (5769ed4).
+
+**A queueing simulation**, not kept: a decode pass of 6 ms + 0.2 ms per row, prefill at a quarter of its speed during
+one, the real pacing, window and token bucket, and 100 traces. Its baseline has a p50 of 99 ms and a p99 of 466 ms,
+against 82 and 428 measured. Refusals slow everything by 3% unless noted, which overstates them for full contexts.
+
+| Simulated design | Baseline p99, ordinary (ms) | Ratio: ordinary | Full context |
+|---|---|---|---|
+| 0.2.0 | 466 | 1.15 | 1.22 |
+| 0.2.0 on a 12% slower machine | 777 | 1.22 | 1.28 |
+| 0.2.0 with free refusals | 466 | 1.03 | 1.09 |
+| Deferred prefill alone, in cohorts of 1/4 of the window | 466 | 1.07 | 1.04 |
+| Pace by the larger backlog alone | 416 | 1.19 | 1.28 |
+| The same, with deferred cohorts of 1/2, 1/4, 1/8 | 416 | 1.09, 1.08, 1.07 | 1.08, 1.05, 1.02 |
+| Pace by the present backlog alone | 343 | 1.14 | 1.16 |
+| The same, with deferred cohorts of 1/4 | 343 | 1.08 | 1.06 |
+| That, fully paced from a backlog of 30 ms instead of 100 | 350 | 1.10 | 1.08 |
+| That at 100 ms, and the flooding tenant's streams skip passes while others' prefill waits | 343 | 1.04 | 1.06 |
+| **Present backlog, cohorts of 1/4, refusals at 0.8%** | 343 | 1.01 | 1.00 |
+| The same on a 12% slower machine | 541 | 1.01 | 1.06 |
+
+So with ordinary requests the refusals are most of the rise: 3% less speed is 12% more p99, since slower passes also
+keep more streams running. With full contexts the prefill in flight matters as much.
+
+## What was chosen
+
+- **Pacing by the present backlog.** I expected the late start of pacing to be the problem. Its late end costs more:
+  streams were held back on idle cores, and were still running when the next prompt came. It lowers both p99s
+  and hardly changes their ratio. At 16.8 requests/s on two VMs, with `SCHED_BATCH`, the median gap fell from 44 and
+  46 ms to 22 and 24, and the p99 first token from 575 and 865 ms to 526 and 640. Pacing by the larger backlog
+  gave 45 and 47 ms, and 541 and 937 ms.
+- **Deferred prefill**, one cohort of a quarter of the window at a time. An eighth gains at most 0.04, and raises
+  the flooding tenant's own p99 by up to 80%.
+- **A partial deferred cohort starts at most every 300 ms** while streams decode. Without this, two pairs with short
+  requests gave 1.11× and 1.26×. Its own gain was not measured.
+- Not the skipped passes: a quota is documented never to slow a stream. Four real runs showed no gain beyond the noise.
+
+The final twelve pairs are in `docs/tenant-scenarios.md`. Their first-token ratios range from 0.46 to 1.66, with
+geometric means of 0.81, 0.83 and 1.02. Both extremes are from one VM, whose median gap moved between 10 and 22 ms.
+
+| Near the peak, before → after | Good requests | Goodput (tokens/s) |
+|---|---|---|
+| 7 cores at 20 requests/s, a fast VM | 100% → 100% | 3,825 → 3,825 |
+| The same, a slow VM | 74.2% → 74.8% | 3,057 → 3,042 |
+| 28 AVX2 cores at 24 requests/s, 30 s windows, seed 1 | 80.8% → 84.0% | 3,856 → 4,076 |
+| Seed 2 | 86.1% → 94.6% | 4,444 → 4,936 |
+| Seed 3 | 100% → 100% | 4,445 → 4,445 |
+
+With seeds 1 and 2, refusals fell from 138 and 101 to 106 and 30, but late first tokens rose from 1 and 5 to 10 and 11.
+
 ## Open
 
-The remaining rise was not split between the extra work and the refusals; a flood at 3× the quota would
-do that. Decoding is urgent, and at this load it runs at a median gap of 30 to 37 ms although 47 ms is
-allowed, so a long prompt gets only what is left. Pacing decoding as soon as a long prompt waits, instead
-of over a second, might make the p99 less sensitive to load. It was not tried.
+- Four pooled pairs on one quiet machine, and the new pacing between machines.
+- 3,500 refusals/s still take 0.35 cores of a cluster that shares them with its gateway, so short requests have the
+  least margin. `TCP_DEFER_ACCEPT` could save one wakeup per connection; it was not tried.
