@@ -215,7 +215,7 @@ void AddScenarioFlags(CLI::App& app, ScenarioOptions& options) {
   app.add_option(
          "--select", options.selection,
          "Run only the parts of office-day, quiet-night, replica-stability, "
-         "skew or noisy-tenant whose names contain this text")
+         "skew, noisy-tenant or membership whose names contain this text")
       ->needs(scenario);
   app.add_option("--block-sizes", options.block_sizes,
                  "Block sizes of block-size and quiet-night")
