@@ -16,6 +16,17 @@ behind both standbys, and the requests accepted since the backup were gone.
 | Delay the restart until the key expires | Not built. Safe, but every crash then costs the whole `ttl` |
 | Delete the member's own key before Patroni starts | Chosen. The lock on its directory proves that the old processes are dead. The test passes, and the standby leads at once |
 
+### It could still win the election
+
+The test later hung once, with the old disk as the primary. 33 repetitions on busy cores passed, but on idle
+cores the old disk was promoted in 3 of 17. Patroni runs crash recovery before the election, and that ends
+in a new WAL segment: the old disk reported 0/70000A0, and the standbys 0/6006C20. So the election was a race between
+a restart of 1.3 s and the standby's loop of 1 s, and the WAL position protected nothing.
+
+The start script now also waits while etcd names this member as the leader of a synchronous standby. A new test
+freezes the standby's Patroni for 7 s, with which the old disk won at the first attempt. The wait ends after 30 s, because otherwise
+an intact primary could not return after the loss of its standby.
+
 ## The etcd3 client overwrites the leader key
 
 A partition test in network namespaces ([deployment.md](deployment.md)) lost a commit: the former

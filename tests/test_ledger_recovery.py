@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import psutil
@@ -13,6 +14,7 @@ import pytest
 from harness.background_load import BackgroundLoad
 from harness.client import Client
 from harness.cluster import Cluster
+from harness.load import freeze_processes
 from harness.program import wait_until
 
 BODY = {"prompt": "Hello", "max_tokens": 8, "seed": 1, "ignore_eos": True}
@@ -105,6 +107,22 @@ def test_nothing_accepted_is_lost_with_the_primary_and_its_disk(start_cluster, d
         wait_until(lambda: get_replicas_by_role(cluster).get("leader", primary)["name"]
                    != primary["name"], "another leader")
         replace_disk(cluster, wait_for_replication(cluster)["leader"])
+        load.wait_for_progress()
+    load.check_ledger(cluster.make_client())
+
+
+def test_a_primary_with_an_old_disk_waits_for_a_slow_standby(start_cluster):
+    cluster = start_cluster(ledger_replicas=3)
+    with Load(cluster.make_client()) as load:
+        replicas = wait_for_replication(cluster)
+        old_copy = copy_disk(replicas["leader"], cluster.directory / "copy")
+        load.wait_for_progress()
+
+        with freeze_processes([replicas["sync_standby"]["pid"]]):
+            replace_disk(cluster, replicas["leader"], old_copy)
+            time.sleep(7)  # Enough for the primary to restart and hold an election.
+
+        assert wait_for_replication(cluster)["leader"]["name"] == replicas["sync_standby"]["name"]
         load.wait_for_progress()
     load.check_ledger(cluster.make_client())
 

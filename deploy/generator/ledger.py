@@ -50,6 +50,15 @@ START_SCRIPT_TEMPLATE = """\
 until output=$(sh {etcdctl_script} rm --with-value {name} /service/moeserve/leader 2>&1) ||
   echo "$output" | grep -E '^Error: +10[01]:' > /dev/null
 do echo "waiting for etcd: $output"; sleep 1; done
+# Crash recovery starts a new WAL segment, so an old disk can also win the election by WAL position.
+# The synchronous standby gets 30 s to win it first.
+for _ in $(seq 30); do
+  case $(sh {etcdctl_script} get --quorum /service/moeserve/sync 2>&1) in
+    *'"leader":"{name}","sync_standby":"'*) ;;
+    *'"leader":'* | 'Error:  100:'*) break ;;
+  esac
+  echo "waiting for the synchronous standby to lead"; sleep 1
+done
 export PGSERVICEFILE={service_file} PGSERVICE=timeouts
 exec /usr/bin/patroni {config_file}
 """

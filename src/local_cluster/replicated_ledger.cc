@@ -29,12 +29,22 @@ constexpr const char* kKey = "etcd.key";
 // Takes the configuration file and the member's name.
 constexpr const char* kPatroniScript = R"sh(
 # Patroni would promote this member if it still held the leader key, even with
-# an old disk. Without the key, it must win an election by WAL position.
+# an old disk.
 # The errors 100 and 101 mean that the key is absent or has another value.
 export ETCDCTL_API=2
 until output=$(etcdctl rm --with-value "$2" /service/moeserve/leader 2>&1) ||
   echo "$output" | grep -qE '^Error: +10[01]:'
 do echo "waiting for etcd: $output"; sleep 1; done
+
+# Crash recovery starts a new WAL segment, so an old disk can also win the
+# election by WAL position. The synchronous standby gets 30 s to win it first.
+for _ in $(seq 30); do
+  case $(etcdctl get --quorum /service/moeserve/sync 2>&1) in
+    *\"leader\":\"$2\",\"sync_standby\":\"*) ;;
+    *\"leader\":* | 'Error:  100:'*) break ;;
+  esac
+  echo "waiting for the synchronous standby to lead"; sleep 1
+done
 
 # Patroni's children do not inherit its descriptors.
 case $1 in /proc/self/*)
