@@ -183,6 +183,8 @@ def test_checkpoint_is_at_most_one_second_old(kind, start_time, expected_rules):
 def test_request_without_a_client_ends(lookup_time, faults, expected_rules):
     lookup = make_exchange("lookup", lookup_time, content='{"status": "running"}')
     assert find_violated_rules(make_stream(), lookup, faults=faults) == expected_rules
+    refusal = make_exchange("resume", lookup_time - 1.05, status=409, gateway=1)
+    assert find_violated_rules(make_stream(), refusal, lookup, faults=faults) == expected_rules
 
 
 def test_catches_stream_that_outlives_its_cancel():

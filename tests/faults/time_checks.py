@@ -53,7 +53,9 @@ def check_cancel_time(bounds, request):
 
 def check_outcome_time(bounds, request):
     """Bounds the time for which a request stays `running` after its client has left."""
-    last = max(request.attempts, key=lambda attempt: attempt.end_time)
+    # An attempt that got 409 never owned the request.
+    last = max((attempt for attempt in request.attempts if attempt.status != 409),
+               key=lambda attempt: attempt.end_time)
     end_time = last.half_close_time or last.end_time
     for lookup in request.responses:
         if (lookup.kind != "lookup" or lookup.json.get("status") != "running"
