@@ -261,3 +261,56 @@ the last 30 s of that run, after its measured arrivals.
 
 The allowance for a first token under overload (49e20b4) was reviewed separately afterwards, and stands: P4 lets
 overload delay or refuse a new request, the wait stays within 5 s, and no gap is exempt.
+
+## Third audit
+
+It too was made from the design and the documentation, without the source.
+
+| Not covered | Now |
+|---|---|
+| The default mode of `up`, with pinned threads and polling event loops | `--server-cores` |
+| Large batches, long prompts, nested prefixes and eviction | `--preset` and `--prompts long` |
+| Usage includes every stream that sent `[DONE]`; it was read only at the end | `stale_usage`, from four queries a second |
+| A cancelled request cannot be resumed; `Last-Event-ID`; another tenant's resume and cancel | Clients try them; `resumed_after_cancel` |
+| A node that never rejoined was left out of every sum | `lost_node` |
+| `--kv-memory`; no key or prompt in a log | `kv_memory_exceeded`, `logged_secret` |
+| Two requests could justify each other's cached prefix, with three tokens of tolerance | The exact tokens are compared, and the source must have paid for the last cached position |
+| Thirteen rules had no falsified history | They have one |
+
+### Wrong guesses
+
+- `kv_bytes` plus `prefix_cache_bytes` reached 158% of the budget. They overlap, because a session reserves
+  its shared pages too. The rule now reads the metric of resident bytes. That exceeded a budget of 7 MiB by
+  1 MiB, so the rule allows the rounding to a huge page. A side effect of the reservation: of 30 requests with
+  one cached prefix of 3,000 tokens, 128 MiB admitted 13, while the whole process had 45 MB of anonymous memory.
+- Another tenant's resume got 429 instead of 404 when that tenant was over its quota. The client now uses one without a quota.
+- The capacity was expected below 1,600 requests/s, so the search bisected 400 to 1,600. Every rate passed: 1,000,
+  1,300, 1,450, and 1,650 during the long run's idle wait. The longest first token grew from 0.45 s at 1,300 to 0.72 s.
+  The long run had started at 70% of 1,450, so its rate is again 70% of a lower bound. Start the next search at 2,000.
+
+### Findings
+
+| Finding | Outcome |
+|---|---|
+| A gateway that alone is cut off from the ledger kept accepting a revoked key, and finished its stream | Tenant changes are relayed (caa04f4) |
+| After all expert hosts restarted, the controller planned for the first one alone, and again only after 8.4 s | It plans again (ccd4867) |
+| With a dead owner after an outage, a cancel call answers 200 with `running` after 5 s, while a resume already gets 409 | Open |
+
+### Runs
+
+| Seed | Setup | Faults | Requests | Violations |
+|---|---|---|---|---|
+| 31, 32, 34 | `standard`, pinned, long prompts, six shared cores; 34 with split layers, blocks of 4 and memory budgets | 44 each | 2,317 | 0 |
+| 33 | `tiny`, six shared cores. Time rules, run only to time the checker, fired 629 times there | 44 | About 17,000 | 0 |
+| 41 | 956ba00, 1,015 requests/s, time rules | 205 | 509,576 | 3 |
+| 42 | 956ba00, `standard`, pinned on 16 cores | 44 | 3,027 | 0 |
+| 43 | 956ba00, seven VMs | 9 | 25,200 | 0 |
+
+**Two late first tokens**, of 1.5 and 2.8 s, belong to the tenant with `max_streams` 2, which sends 3% of the
+requests. They were sent 0.7 s after PostgreSQL returned, and 0.4 s before the first overloaded second. No other
+tenant's request broke the rule, so the expert host that was cut off is an unlikely cause. The documented delay of a
+tenant with over ten 429s per admission fits, but that ratio was not counted. The rule is unchanged, and both count.
+
+**One `outcome after disconnect`**, of 1.1 s, was an error of the rule. The request's gateway had been killed, so its limit
+was 30 s, but the rule took a resume that got 409 for the last connection. It now ignores such attempts, which
+can only start the clock earlier. That request passes; the whole history was not checked again.
