@@ -120,6 +120,14 @@ geometric means of 0.81, 0.83 and 1.02. Both extremes are from one VM, whose med
 
 With seeds 1 and 2, refusals fell from 138 and 101 to 106 and 30, but late first tokens rose from 1 and 5 to 10 and 11.
 
+## Pooled runs of the final design
+
+One pair per kind on each of four VMs gave geometric means of 0.81×, 0.83× and 1.02× for the p99 first token. Four
+pooled pairs on one busy VM then gave 1.01×, **1.51×** and 0.70×. There the full-context pairs were 2.40×, 0.98×, 1.36× and
+1.86×, and the ordinary ones, which ran beside them in the same order, 1.77×, 0.67×, 1.11× and 1.22×. That
+correlation points to the host, but full contexts are worse in every pair, so I count it as a real miss. Running a
+baseline and its flood at the same time on two core sets would remove the host's drift.
+
 ## Open
 
 - Four pooled pairs on one quiet machine, and the new pacing between machines.
