@@ -50,7 +50,7 @@ def draw_tree_path(generator, name):
     return tokens
 
 
-def draw_prompt(generator, kind_weights, prefix_name, max_length):
+def draw_prompt(generator, kind_weights, prefix_name):
     """Returns the prompt's fields of a body."""
     text = " ".join(generator.choices(WORDS, k=generator.randint(1, 5)))
     kind, = generator.choices(list(kind_weights), kind_weights.values())
@@ -64,8 +64,9 @@ def draw_prompt(generator, kind_weights, prefix_name, max_length):
         prefix = draw_tokens(prefix_generator, prefix_generator.randint(64, 140))
     elif kind != "tokens":
         prefix = draw_tree_path(generator, prefix_name)
-        suffix_length = generator.choice([0, suffix_length, 300]) if kind == "tree" else max_length
-    return {"prompt": (prefix + draw_tokens(generator, suffix_length))[:max_length]}
+        suffix_length = (generator.choice([0, suffix_length, 300]) if kind == "tree"
+                         else CONTEXT_LENGTH)
+    return {"prompt": prefix + draw_tokens(generator, suffix_length)}
 
 
 def make_request(run_seed, index, behaviors, prompts):
@@ -74,9 +75,11 @@ def make_request(run_seed, index, behaviors, prompts):
     behavior = generator.choices(behaviors, [BEHAVIOR_WEIGHTS[name] for name in behaviors])[0]
     # All tenants use the same prefixes, so a cache that is shared between them would show.
     prefix_name = f"prefix {run_seed} {index // 1000} {generator.randrange(2)}"
+    body = draw_prompt(generator, PROMPT_WEIGHTS[prompts], prefix_name)
     is_long = behavior.startswith("pause") or generator.random() < 0.04
     max_tokens = generator.randint(60, 260) if is_long else generator.randint(1, 30)
-    body = draw_prompt(generator, PROMPT_WEIGHTS[prompts], prefix_name, CONTEXT_LENGTH - max_tokens)
+    if "prompt" in body:
+        body["prompt"] = body["prompt"][:CONTEXT_LENGTH - max_tokens]
     body |= {"max_tokens": max_tokens, "seed": index, "temperature": generator.choice([0, 0.7, 1]),
              "ignore_eos": generator.random() < 0.5, "return_token_ids": True}
     if generator.random() < 0.2:
