@@ -86,17 +86,20 @@ def test_twenty_wake_cycles_leak_nothing(start_single_host):
     cluster, pid = start_single_host("--idle-timeout=0.3")
     bodies = [make_body(seed, prompt_length=30) for seed in range(20)]
     token_ids = []
-    usage = []
-    for body in bodies:
-        token_ids.append(run_request(cluster, body))
-        wait_until_released(pid)
-        usage.append({name: len(os.listdir(f"/proc/{pid}/{name}")) for name in ["fd", "task"]})
-        if len(usage) == 3:
-            time.sleep(2)  # The heap is trimmed after 1 s without calls.
-            early_bytes = read_memory_bytes(pid, "RssAnon")
 
+    def run_cycles(cycle_bodies):
+        """Returns the numbers of descriptors and threads once the host is idle."""
+        for body in cycle_bodies:
+            token_ids.append(run_request(cluster, body))
+            wait_until_released(pid)
+        time.sleep(2)  # After 1 s without calls, the compute threads stop and the heap is trimmed.
+        return {name: len(os.listdir(f"/proc/{pid}/{name}")) for name in ["fd", "task"]}
+
+    early_counts = run_cycles(bodies[:3])
+    early_bytes = read_memory_bytes(pid, "RssAnon")
+
+    assert run_cycles(bodies[3:]) == early_counts
     assert token_ids == [result["token_ids"] for result in cluster.run_reference(bodies)]
-    assert usage[-1] == usage[2]
     wait_until(lambda: read_memory_bytes(pid, "RssAnon") < early_bytes + 2 * MIB, "the heap",
                timeout=10)
 
