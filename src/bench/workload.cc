@@ -6,6 +6,9 @@
 #include <numeric>
 #include <utility>
 
+#include "base/machine.h"
+#include "base/task_pool.h"
+
 namespace moeserve::bench {
 
 namespace {
@@ -13,6 +16,7 @@ namespace {
 constexpr std::array<double, 3> kTemperatures = {0, 0.7, 1};
 // The context that the chat template and retokenization may add to a prompt.
 constexpr int kChatContextReserve = 512;
+constexpr size_t kMinRequestsPerThread = 1000;
 
 std::vector<double> ComputeZipfShares(int count, double exponent) {
   std::vector<double> shares(count);
@@ -87,11 +91,18 @@ Trace Workload::GenerateTrace(double rate, double duration_s, int trace_index,
   }
   std::sort(arrivals.begin(), arrivals.end());
 
-  Trace trace;
-  for (size_t i = shard.index; i < arrivals.size(); i += shard.count) {
-    trace.push_back(GenerateTenantRequest(arrivals[i].second, first_index + i));
-    trace.back().arrival_s = arrivals[i].first;
-  }
+  Trace trace((arrivals.size() + shard.count - 1 - shard.index) / shard.count);
+  const size_t thread_count = std::min<size_t>(
+      GetCoreCount(), 1 + trace.size() / kMinRequestsPerThread);
+  const auto generate_requests = [&](size_t thread_index) {
+    for (size_t i = thread_index; i < trace.size(); i += thread_count) {
+      const size_t arrival_index = i * shard.count + shard.index;
+      const auto [time_s, tenant] = arrivals[arrival_index];
+      trace[i] = GenerateTenantRequest(tenant, first_index + arrival_index);
+      trace[i].arrival_s = time_s;
+    }
+  };
+  TaskPool(thread_count, "trace").RunAndWait(thread_count, generate_requests);
   return trace;
 }
 
