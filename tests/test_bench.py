@@ -140,6 +140,32 @@ def test_scenario_reports_targets_and_leaves_no_cluster(temporary_directory):
     assert not list(temporary_directory.rglob("cluster.json"))
 
 
+NOISY_PAIR = ["--scenario=noisy-tenant", "--select=ordinary, trace 2", "--preset=tiny",
+              "--time-scale=0.02", "--rate=20", "--seed=1", "--prompt-mean=20", "--output-mean=4",
+              "--tenants=2"]
+
+
+def test_noisy_tenant_reports_the_ratios_of_a_pair(temporary_directory):
+    report = run_bench(*NOISY_PAIR, f"--work-dir={temporary_directory}")
+
+    assert_all_tokens_verified(report)
+    baseline, flood = "ordinary, trace 2, at quota", "ordinary, trace 2, defense on"
+    assert [case["case"] for case in report["cases"]] == [flood, baseline]
+    assert report["reports"][flood]["requests"] > 5 * report["reports"][baseline]["requests"]
+    figures = report["figures"]
+    expected_ratio = figures[flood]["others_ttft_p99_ms"] / figures[baseline]["others_ttft_p99_ms"]
+    assert figures["ordinary, trace 2, ratios"]["others_ttft_p99"] == pytest.approx(expected_ratio)
+    assert report["targets"][0]["measured"] == pytest.approx(expected_ratio)
+    assert not list(temporary_directory.rglob("cluster.json"))
+
+
+def test_noisy_tenant_reports_a_cluster_that_cannot_start():
+    result = run_moeserve("bench", *NOISY_PAIR, "--up-flag=--no-such-flag", check=False)
+
+    assert result.returncode == 1
+    assert "--no-such-flag" in result.stderr
+
+
 @pytest.mark.parametrize("flag, message", [("--workload=busy", "--workload"),
                                            ("--rate=-1", "--rate"),
                                            ("--cores=3-1", "--cores"),

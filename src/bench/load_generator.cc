@@ -39,7 +39,10 @@ class LoadGenerator::Worker {
 
   void Start() {
     SendDueRequests();
-    thread_ = std::thread([this] { RunEventLoop(); });
+    thread_ = std::thread([this] {
+      RunEventLoop();
+      owner_.cpu_seconds_ += ToSeconds(GetThreadCpuTime());
+    });
   }
 
   bool IsIdle() const { return is_idle_; }

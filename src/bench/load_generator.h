@@ -60,6 +60,9 @@ class LoadGenerator {
   // sent. Call it once.
   std::vector<RequestRecord> Finish();
 
+  // The CPU time of this generator's threads. Valid after Finish().
+  double cpu_seconds() const { return cpu_seconds_; }
+
  private:
   class Worker;
 
@@ -71,6 +74,7 @@ class LoadGenerator {
   LoadProgress progress_;
   std::atomic<uint64_t> next_request_index_ = 0;
   std::atomic<bool> is_arrival_stopped_ = false;
+  std::atomic<double> cpu_seconds_ = 0;
   std::vector<std::unique_ptr<Worker>> workers_;
 };
 

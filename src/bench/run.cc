@@ -1,7 +1,5 @@
 #include "bench/run.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <optional>
 #include <thread>
@@ -42,6 +40,7 @@ class Run {
 
   absl::StatusOr<RunOutput> Execute(Load load) {
     RETURN_IF_ERROR(Prepare(load));
+    if (options_.wait_for_start) RETURN_IF_ERROR(options_.wait_for_start());
     RETURN_IF_ERROR(SendLoad(std::move(load)));
     if (tokenizer_) {
       for (RequestRecord& record : output_.records) {
@@ -117,13 +116,11 @@ class Run {
     if (tokenizer_) load_options.client.tokenizer = &*tokenizer_;
     ASSIGN_OR_RETURN(start_time_, ChooseStartTime());
 
-    const double cpu_seconds = ReadProcessUsage(getpid(), false).cpu_seconds;
     LoadGenerator generator(deployment_, std::move(load), load_options,
                             start_time_);
     while (MonitorLoad(generator)) std::this_thread::sleep_for(kPollInterval);
     output_.records = generator.Finish();
-    result_.client_cpu_seconds =
-        ReadProcessUsage(getpid(), false).cpu_seconds - cpu_seconds;
+    result_.client_cpu_seconds = generator.cpu_seconds();
     return absl::OkStatus();
   }
 

@@ -36,6 +36,8 @@ struct RunOptions {
   CoreSet client_cores;     // Empty keeps the affinity of the calling thread.
   double server_cores = 0;  // 0 reads the affinity of the server processes.
   double verify_fraction = 1;
+  // If set, is called when the load is ready, which starts once it returns.
+  std::function<absl::Status()> wait_for_start;
   // If set, receives a snapshot at this interval throughout the window.
   std::function<void(const ServerSnapshot&)> on_snapshot;
   double snapshot_interval_s = 1;

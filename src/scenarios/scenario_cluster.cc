@@ -54,7 +54,7 @@ ClusterSpec ClusterSpec::With(
 
 absl::StatusOr<std::unique_ptr<ScenarioCluster>> ScenarioCluster::Start(
     const ClusterSpec& spec, int tenant_count, const CoreSet& cores,
-    const std::filesystem::path& work_directory) {
+    const std::filesystem::path& work_directory, int cluster_index) {
   const std::filesystem::path model_directory =
       work_directory /
       (spec.preset + (spec.has_locality ? "" : "-no-locality"));
@@ -64,7 +64,8 @@ absl::StatusOr<std::unique_ptr<ScenarioCluster>> ScenarioCluster::Start(
 
   auto cluster = std::make_unique<ScenarioCluster>();
   cluster->cores_ = cores;
-  cluster->directory_ = work_directory / "moeserve-cluster";
+  cluster->directory_ =
+      work_directory / fmt::format("moeserve-cluster-{}", cluster_index);
   std::error_code error;
   std::filesystem::remove_all(cluster->directory_, error);
   if (!error) std::filesystem::create_directory(cluster->directory_, error);

@@ -35,10 +35,10 @@ struct ClusterSpec {
 class ScenarioCluster {
  public:
   // Keeps generated models under `work_directory` for later clusters, and
-  // replaces its subdirectory `moeserve-cluster`.
+  // replaces its subdirectory `moeserve-cluster-<cluster_index>`.
   static absl::StatusOr<std::unique_ptr<ScenarioCluster>> Start(
       const ClusterSpec& spec, int tenant_count, const CoreSet& cores,
-      const std::filesystem::path& work_directory);
+      const std::filesystem::path& work_directory, int cluster_index);
 
   ~ScenarioCluster();
 

@@ -1,6 +1,9 @@
 #include "scenarios/scenario_runner.h"
 
 #include <algorithm>
+#include <atomic>
+#include <barrier>
+#include <cmath>
 #include <thread>
 
 #include "base/status_macros.h"
@@ -10,27 +13,17 @@
 
 namespace moeserve::bench {
 
-namespace {
+json::value ToJsonIfFinite(double number) {
+  return std::isfinite(number) ? json::value(number) : json::value();
+}
 
-// By default the load generator takes one core in this many.
-constexpr size_t kCoresPerClientCore = 8;
-
-}  // namespace
-
-ScenarioRunner::ScenarioRunner(ScenarioOptions options)
-    : options_(std::move(options)), server_cores_(GetAffinity(0)) {
-  CoreSet& client_cores = options_.run.client_cores;
-  if (client_cores.empty()) {
-    std::copy_n(server_cores_.rbegin(),
-                std::max<size_t>(server_cores_.size() / kCoresPerClientCore, 1),
-                std::inserter(client_cores, client_cores.end()));
-  }
-  for (const int core : client_cores) server_cores_.erase(core);
-  if (server_cores_.empty()) {
+ScenarioRunner::ScenarioRunner(ScenarioOptions options, int partition_count)
+    : options_(std::move(options)),
+      partitions_(PartitionCores(GetAffinity(0), options_.run.client_cores,
+                                 partition_count)) {
+  if (partitions_.front().client_cores.contains(*server_cores().begin())) {
     PrintProgress("warning: the load generator shares cores with the server");
-    server_cores_ = GetAffinity(0);
   }
-  options_.run.server_cores = static_cast<double>(server_cores_.size());
 }
 
 Trace ScenarioRunner::GenerateSteadyTrace(const WorkloadOptions& workload,
@@ -42,11 +35,69 @@ Trace ScenarioRunner::GenerateSteadyTrace(const WorkloadOptions& workload,
 }
 
 absl::StatusOr<CaseResult> ScenarioRunner::RunCase(Case run_case) {
-  ASSIGN_OR_RETURN(const auto cluster,
-                   StartCluster(run_case.name, run_case.cluster));
+  ASSIGN_OR_RETURN(CaseResult result,
+                   ExecuteCase(run_case, /*partition_index=*/0, nullptr));
+  AddCase(run_case.name, result.report);
+  return result;
+}
+
+absl::StatusOr<std::vector<CaseResult>> ScenarioRunner::RunConcurrentCases(
+    std::vector<Case> cases) {
+  std::barrier start_barrier(std::ssize(cases));
+  std::atomic<int> first_failed_index = -1;
+  const auto wait_for_start = [&] {
+    start_barrier.arrive_and_wait();
+    return first_failed_index < 0
+               ? absl::OkStatus()
+               : absl::CancelledError("a concurrent case failed");
+  };
+  const auto execute_case = [&](int index) -> absl::StatusOr<CaseResult> {
+    // Keeps verification off the cores of a case that is still running.
+    CoreSet cores = partitions_.at(index).server_cores;
+    cores.merge(CoreSet(partitions_[index].client_cores));
+    RETURN_IF_ERROR(SetAffinity(cores));
+    return ExecuteCase(cases[index], index, wait_for_start);
+  };
+  std::vector<absl::StatusOr<CaseResult>> outcomes(cases.size());
+  {
+    std::vector<std::jthread> threads(cases.size());
+    for (int index = 0; index < std::ssize(cases); ++index) {
+      threads[index] = std::jthread([&, index] {
+        outcomes[index] = execute_case(index);
+        if (int unset_index = -1; !outcomes[index].ok()) {
+          first_failed_index.compare_exchange_strong(unset_index, index);
+        }
+        start_barrier.arrive_and_drop();
+      });
+    }
+  }
+  if (first_failed_index >= 0) return outcomes[first_failed_index].status();
+  std::vector<CaseResult> results;
+  for (size_t index = 0; index < cases.size(); ++index) {
+    AddCase(cases[index].name, outcomes[index]->report);
+    results.push_back(*std::move(outcomes[index]));
+  }
+  return results;
+}
+
+RunOptions ScenarioRunner::GetRunOptions(int partition_index) const {
+  const CorePartition& partition = partitions_[partition_index];
+  RunOptions run = options_.run;
+  run.client_cores = partition.client_cores;
+  run.server_cores = static_cast<double>(partition.server_cores.size());
+  return run;
+}
+
+absl::StatusOr<CaseResult> ScenarioRunner::ExecuteCase(
+    Case& run_case, int partition_index,
+    std::function<absl::Status()> wait_for_start) const {
+  ASSIGN_OR_RETURN(
+      const auto cluster,
+      StartCluster(run_case.name, run_case.cluster, partition_index));
   if (run_case.prepare) RETURN_IF_ERROR(run_case.prepare(*cluster));
   const Deployment& deployment = cluster->deployment();
-  RunOptions run = options_.run;
+  RunOptions run = GetRunOptions(partition_index);
+  run.wait_for_start = std::move(wait_for_start);
   run.settings.rate = 0;
   run.settings.window = run_case.window;
   run.client.format = options_.workload.format;
@@ -66,15 +117,15 @@ absl::StatusOr<CaseResult> ScenarioRunner::RunCase(Case run_case) {
   if (run_case.inspect) RETURN_IF_ERROR(run_case.inspect(deployment));
   RETURN_IF_ERROR(cluster->CheckProcesses());
   result.report = bench::BuildReport(result.output.result);
-  AddCase(run_case.name, result.report);
   return result;
 }
 
 absl::StatusOr<json::value> ScenarioRunner::SearchCase(const std::string& name,
                                                        const ClusterSpec& spec,
                                                        double initial_rate) {
-  ASSIGN_OR_RETURN(const auto cluster, StartCluster(name, spec));
-  RunOptions run = options_.run;
+  ASSIGN_OR_RETURN(const auto cluster,
+                   StartCluster(name, spec, /*partition_index=*/0));
+  RunOptions run = GetRunOptions(/*partition_index=*/0);
   run.settings.rate = initial_rate;
   run.settings.window = GetWindow();
   ASSIGN_OR_RETURN(const SearchOutput search,
@@ -128,7 +179,7 @@ json::object ScenarioRunner::BuildReport() const {
       {"scenario", options_.name},
       {"passed", are_targets_met_ && violation_count == 0},
       {"preset", options_.preset},
-      {"server_cores", server_cores_.size()},
+      {"server_cores", server_cores().size()},
       {"time_scale", options_.time_scale},
       {"seed", options_.run.settings.seed},
       {"cases", cases_},
@@ -143,7 +194,7 @@ json::object ScenarioRunner::BuildReport() const {
 }
 
 absl::StatusOr<std::unique_ptr<ScenarioCluster>> ScenarioRunner::StartCluster(
-    const std::string& case_name, ClusterSpec spec) const {
+    const std::string& case_name, ClusterSpec spec, int partition_index) const {
   PrintProgress("{}: starting a cluster for the case \"{}\"", options_.name,
                 case_name);
   if (spec.preset.empty()) spec.preset = options_.preset;
@@ -151,8 +202,9 @@ absl::StatusOr<std::unique_ptr<ScenarioCluster>> ScenarioRunner::StartCluster(
     spec.idle_timeout_s = GetIdleTimeout();
   }
   return ScenarioCluster::Start(spec.With(options_.up_flags),
-                                options_.workload.tenant_count, server_cores_,
-                                options_.work_directory);
+                                options_.workload.tenant_count,
+                                partitions_[partition_index].server_cores,
+                                options_.work_directory, partition_index);
 }
 
 void ScenarioRunner::AddCase(const std::string& name,
@@ -173,13 +225,11 @@ void ScenarioRunner::AddCase(const std::string& name,
 void ScenarioRunner::AddTarget(const std::string& name, double measured,
                                const std::string& limit, bool is_met) {
   are_targets_met_ &= is_met;
-  // JSON has no infinity, which stands for an event that never happened.
-  targets_.push_back(
-      json::object{{"target", name},
-                   {"limit", limit},
-                   {"measured", std::isfinite(measured) ? json::value(measured)
-                                                        : json::value()},
-                   {"met", is_met}});
+  // An infinite `measured` stands for an event that never happened.
+  targets_.push_back(json::object{{"target", name},
+                                  {"limit", limit},
+                                  {"measured", ToJsonIfFinite(measured)},
+                                  {"met", is_met}});
 }
 
 }  // namespace moeserve::bench

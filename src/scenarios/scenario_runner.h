@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "bench/run.h"
+#include "scenarios/core_partition.h"
 #include "scenarios/scenario_cluster.h"
 
 namespace moeserve::bench {
@@ -65,14 +66,21 @@ struct CaseResult {
   json::value report;
 };
 
+// Returns null for an infinity or NaN, which JSON cannot represent.
+json::value ToJsonIfFinite(double number);
+
 // Starts clusters, runs cases on them, and collects a scenario's report.
 class ScenarioRunner {
  public:
-  // `options.preset` and `options.work_directory` must be set.
-  explicit ScenarioRunner(ScenarioOptions options);
+  // `options.preset` and `options.work_directory` must be set. The cores are
+  // divided into `partition_count` equal partitions, and every case gets one of
+  // them.
+  ScenarioRunner(ScenarioOptions options, int partition_count);
 
   const ScenarioOptions& options() const { return options_; }
-  const CoreSet& server_cores() const { return server_cores_; }
+  const CoreSet& server_cores() const {
+    return partitions_.front().server_cores;
+  }
 
   // Returns whether to run a part of the scenario that others do not need.
   bool IsSelected(const std::string& part_name) const {
@@ -97,6 +105,11 @@ class ScenarioRunner {
 
   absl::StatusOr<CaseResult> RunCase(Case run_case);
 
+  // Runs each case on the partition with its index. All traces start at the
+  // same time.
+  absl::StatusOr<std::vector<CaseResult>> RunConcurrentCases(
+      std::vector<Case> cases);
+
   // Searches for the highest passing rate, starting at `initial_rate` unless
   // that is 0, and reports the final run as a case.
   absl::StatusOr<json::value> SearchCase(const std::string& name,
@@ -115,13 +128,19 @@ class ScenarioRunner {
 
  private:
   absl::StatusOr<std::unique_ptr<ScenarioCluster>> StartCluster(
-      const std::string& case_name, ClusterSpec spec) const;
+      const std::string& case_name, ClusterSpec spec,
+      int partition_index) const;
+  RunOptions GetRunOptions(int partition_index) const;
+  // Consumes `run_case.trace`. Thread-safe for different partitions.
+  absl::StatusOr<CaseResult> ExecuteCase(
+      Case& run_case, int partition_index,
+      std::function<absl::Status()> wait_for_start) const;
   void AddCase(const std::string& name, const json::value& report);
   void AddTarget(const std::string& name, double measured,
                  const std::string& limit, bool is_met);
 
   ScenarioOptions options_;
-  CoreSet server_cores_;
+  std::vector<CorePartition> partitions_;
   json::array targets_;
   json::object figures_;
   json::array cases_;

@@ -21,7 +21,8 @@ const std::map<std::string, Scenario>& GetScenarios() {
       {"scale-to-zero", {RunScaleToZero}},
       {"quiet-night", {.run = RunQuietNight, .has_parts = true}},
       {"office-day", {.run = RunOfficeDay, .has_parts = true}},
-      {"noisy-tenant", {.run = RunNoisyTenant, .has_parts = true}},
+      {"noisy-tenant",
+       {.run = RunNoisyTenant, .has_parts = true, .concurrent_case_count = 2}},
       {"fairness", {RunFairness}},
       {"overload", {RunOverload}},
       {"membership", {.run = RunMembership, .has_parts = true}},
@@ -42,7 +43,7 @@ absl::StatusOr<json::object> RunScenario(ScenarioOptions options) {
     ASSIGN_OR_RETURN(temporary_directory, WorkDirectory::Create());
     options.work_directory = temporary_directory->path();
   }
-  ScenarioRunner runner(std::move(options));
+  ScenarioRunner runner(std::move(options), scenario.concurrent_case_count);
   RETURN_IF_ERROR(scenario.run(runner));
   json::object report = runner.BuildReport();
   if (GetJsonArray(report.at("cases"), "").empty()) {

@@ -12,6 +12,7 @@ struct Scenario {
   absl::Status (*run)(ScenarioRunner& runner);
   std::string preset = "standard";
   bool has_parts = false;  // That --select can choose from.
+  int concurrent_case_count = 1;
 };
 
 const std::map<std::string, Scenario>& GetScenarios();
@@ -51,8 +52,10 @@ absl::Status RunOfficeDay(ScenarioRunner& runner);
 Case BuildQuietNightCase(const ScenarioRunner& runner, const std::string& name,
                          const ClusterSpec& cluster);
 
-// tenant_scenarios.cc
+// noisy_tenant_scenario.cc
 absl::Status RunNoisyTenant(ScenarioRunner& runner);
+
+// tenant_scenarios.cc
 absl::Status RunFairness(ScenarioRunner& runner);
 absl::Status RunOverload(ScenarioRunner& runner);
 
