@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from harness.program import BINARY, TIMEOUT_SECONDS, run_moeserve
+from harness.release import hash_files
 
 ROLES = ["gateway", "orchestrator", "expert-host", "controller"]
 
@@ -33,6 +34,10 @@ def test_every_command_has_help():
     ("tenant creat acme", "creat"),
     ("up --port 99999", '--port: must be an integer in [0, 65535]; got "99999"'),
     ("up --tenants 1.5", '--tenants: must be an integer in [1, 100000]; got "1.5"'),
+    ("up --seed -1", "--seed: must be a decimal integer"),
+    (f"model inspect --seed {2**64}", "--seed: must be a decimal integer"),
+    ("bench --shard 010/09", "got 10/9"),
+    ("expert-host --event-loop-core 01024", "--event-loop-core: must be an integer in [0, 1023]"),
     ("expert-host --idle-timeout nan", "--idle-timeout: must be a number"),
     ("expert-host --memory-budget -1", "--memory-budget: must be a size"),
     ("expert-host --memory-budget 2apples", "--memory-budget: must be a size"),
@@ -42,6 +47,22 @@ def test_every_command_has_help():
 def test_flag_error_names_the_flag(arguments, expected_error):
     result = run_moeserve(*arguments.split(), check=False)
     assert result.returncode != 0 and expected_error in result.stderr
+
+
+def test_seed_with_leading_zeros_is_decimal_and_keeps_all_bits(tmp_path):
+    def generate_trace(seed):
+        run_moeserve("bench", f"--seed={seed}", "--rate=10", "--duration=1", "--write-trace",
+                     tmp_path / "trace.jsonl")
+        return (tmp_path / "trace.jsonl").read_text()
+
+    def generate_model(seed):
+        run_moeserve("model", "generate", "--preset=tiny", f"--seed={seed}", "--model-dir",
+                     tmp_path / seed)
+        return hash_files(tmp_path / seed)
+
+    assert generate_model("010") == generate_model("10")
+    assert generate_trace("010") == generate_trace(10) != generate_trace(8)
+    assert generate_trace(f"0{2**64 - 1}") != generate_trace(2**64 - 2)
 
 
 @pytest.mark.parametrize("size, byte_count", [("010", 10), ("1.5kB", 1500), ("0.5 mib", 524288)])
@@ -106,6 +127,12 @@ def test_secret_and_cluster_files_may_have_a_byte_order_mark(cluster, tmp_path):
 ])
 def test_config_error_names_the_key(tmp_path, role, text, expected_error):
     assert expected_error in run_with_config(role, text, tmp_path)
+
+
+@pytest.mark.parametrize("value, expected_error", [
+    ('"01024"', "must be an integer in [0, 1023]"), ("010", "leading zeroes are prohibited")])
+def test_config_integer_is_never_octal(tmp_path, value, expected_error):
+    assert expected_error in run_with_config("expert-host", f"event-loop-core = {value}", tmp_path)
 
 
 def test_config_may_have_a_byte_order_mark_crlf_and_comments(tmp_path):

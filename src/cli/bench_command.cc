@@ -87,6 +87,7 @@ void AddWorkloadFlags(CLI::App& app, CommandOptions& options) {
   options.run.settings.seed = GenerateRandomUint64() >> 11;
   app.add_option("--seed", options.run.settings.seed,
                  "Seed of the workload (default: random)")
+      ->transform(RequireUint64())
       ->default_str("");
 }
 
@@ -149,6 +150,7 @@ void AddShardFlags(CLI::App& app, CommandOptions& options) {
          },
          "Send every COUNT-th request, starting at INDEX")
       ->delimiter('/')
+      ->transform(RequireRange(0, INT_MAX))
       ->expected(2)
       ->type_name("INDEX/COUNT")
       ->needs(start_time, "--seed");

@@ -51,6 +51,19 @@ absl::StatusOr<size_t> ParseByteSize(const std::string& text) {
 
 }  // namespace
 
+CLI::Validator RequireUint64() {
+  const auto validate = [](std::string& text) {
+    uint64_t value = 0;
+    if (!absl::SimpleAtoi(text, &value)) {
+      return fmt::format("must be a decimal integer in [0, {}]; got \"{}\"",
+                         UINT64_MAX, text);
+    }
+    text = fmt::to_string(value);
+    return std::string();
+  };
+  return {validate, ""};
+}
+
 std::string TrimListElement(const std::string& text) {
   return std::string(absl::StripAsciiWhitespace(text));
 }

@@ -42,6 +42,10 @@ CLI::Validator RequireRange(Number min, Number max) {
   return {validate, ""};
 }
 
+// A transform that accepts any decimal uint64_t, which RequireRange() would
+// round to a double.
+CLI::Validator RequireUint64();
+
 // A transform for the elements of a list such as "a, b".
 std::string TrimListElement(const std::string& text);
 

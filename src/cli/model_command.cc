@@ -87,7 +87,8 @@ CLI::App& AddSubcommand(CLI::App& app, const std::string& name,
 void AddGenerateOptions(CLI::App& command, GeneratorOptions& options) {
   command.add_option("--preset", options.preset, "Model size")
       ->check(CLI::IsMember(GetPresetNames(), CLI::ignore_case));
-  command.add_option("--seed", options.seed, "Seed of the weights");
+  command.add_option("--seed", options.seed, "Seed of the weights")
+      ->transform(RequireUint64());
   command.add_option(
       "--locality", options.locality,
       "How strongly a token's topic selects its experts, from 0 to 1");
@@ -96,7 +97,8 @@ void AddGenerateOptions(CLI::App& command, GeneratorOptions& options) {
 void AddInspectOptions(CLI::App& command, ModelFlags& flags) {
   command.add_option("--requests", flags.request_count, "Request count")
       ->transform(RequireRange(1, 100000));
-  command.add_option("--seed", flags.workload_seed, "Seed of the workload");
+  command.add_option("--seed", flags.workload_seed, "Seed of the workload")
+      ->transform(RequireUint64());
   command
       .add_option("--off-topic-fraction", flags.workload.off_topic_fraction,
                   "Fraction of prompt tokens from another topic")

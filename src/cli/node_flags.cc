@@ -88,7 +88,8 @@ void AddThreadFlags(CLI::App& app, ThreadOptions& options) {
   // journal/polling-event-loops.md.
   app.add_option("--event-loop-core", options.event_loop_core,
                  "Pin the event loop to this core, where it polls and computes "
-                 "instead of sleeping; needs --cores or --threads 0");
+                 "instead of sleeping; needs --cores or --threads 0")
+      ->transform(RequireRange(0, CPU_SETSIZE - 1));
   AddSecondsFlag(app, "--poll-time", options.poll_time,
                  "How long an idle compute thread polls before it sleeps");
   app.parse_complete_callback([threads_flag, &options] {

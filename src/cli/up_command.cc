@@ -31,7 +31,8 @@ void AddClusterFlags(CLI::App& app, ClusterOptions& options) {
   app.add_option("--preset", options.preset,
                  "Model size (default: the existing model, or standard)")
       ->transform(CLI::IsMember(GetPresetNames(), CLI::ignore_case));
-  app.add_option("--seed", options.seed, "Seed of the weights (default: 1)");
+  app.add_option("--seed", options.seed, "Seed of the weights (default: 1)")
+      ->transform(RequireUint64());
   app.add_option("--model-dir", options.model_directory,
                  "Serve the model in this directory, generating it only if "
                  "there is none (default: model/ in --data-dir)")
