@@ -5,8 +5,11 @@
 #include <algorithm>
 #include <boost/asio/connect.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <optional>
 #include <string>
 #include <utility>
+
+#include "rpc/name_lookup.h"
 
 namespace moeserve {
 namespace {
@@ -27,23 +30,21 @@ class RpcClient::Connector : public std::enable_shared_from_this<Connector> {
         endpoint_(std::move(endpoint)),
         options_(std::move(options)),
         handlers_(std::move(handlers)),
-        resolver_(event_loop),
         socket_(event_loop),
         timer_(event_loop) {}
 
   void Resolve() {
-    resolver_.async_resolve(
-        endpoint_.host, std::to_string(endpoint_.port),
-        tcp::resolver::numeric_service,
-        [self = shared_from_this()](error_code error, const auto& addresses) {
-          if (self->is_stopped_) return;
-          if (error) return self->ScheduleRetry(error.message());
-          self->Connect(addresses);
+    lookup_.emplace(
+        event_loop_, endpoint_,
+        [this](error_code error, const NameLookup::Addresses& addresses) {
+          if (error) return ScheduleRetry(error.message());
+          Connect(addresses);
         });
   }
 
   void Stop() {
     is_stopped_ = true;
+    lookup_.reset();
     timer_.cancel();
     CloseSocket();
     if (connection_) connection_->Abandon();
@@ -54,7 +55,7 @@ class RpcClient::Connector : public std::enable_shared_from_this<Connector> {
   }
 
  private:
-  void Connect(const tcp::resolver::results_type& addresses) {
+  void Connect(const NameLookup::Addresses& addresses) {
     timer_.expires_after(options_.liveness_timeout);
     timer_.async_wait([self = shared_from_this()](error_code error) {
       if (!error) self->CloseSocket();
@@ -114,7 +115,7 @@ class RpcClient::Connector : public std::enable_shared_from_this<Connector> {
   const Endpoint endpoint_;
   const ConnectionOptions options_;
   const ConnectionHandlers handlers_;
-  tcp::resolver resolver_;
+  std::optional<NameLookup> lookup_;
   tcp::socket socket_;
   boost::asio::steady_timer timer_;  // The connect timeout or the retry delay.
   std::shared_ptr<Connection> connection_;
