@@ -125,7 +125,7 @@ ExpertReply BatchScheduler::AllocateReply(const CallPart& part,
 
 void BatchScheduler::SubmitBatch(BatchIterator batch) {
   if (!pool_) pool_.emplace(threads_, "expert");
-  pool_->Submit({batch->computation->GetExpertTaskCount(),
+  pool_->Submit({batch->computation->PrepareExpertTasks(),
                  [this, batch](int index) { RunExperts(*batch, index); },
                  [this, batch] { CombineOutputs(batch); }, batch->priority});
 }

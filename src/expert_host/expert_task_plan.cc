@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/mapped_memory.h"
+#include "kernels/panel_schedule.h"
 
 namespace moeserve {
 namespace {
@@ -18,9 +19,7 @@ constexpr double kMaxTaskSeconds = 160e-6;
 constexpr int kMinRangeRowCount = 24;
 // The kernel's passes have this many rows.
 constexpr int kRowMultiple = 6;
-// For invocations that run as parts. The second limit bounds the memory of
-// their activations.
-constexpr int kMaxRowCountWithParts = 60;
+// Bounds the memory for the activations of invocations that run as parts.
 constexpr int kMaxCallCountWithParts = 4096;
 
 // Moves about `row_count` rows from `experts`, which are sorted by descending
@@ -65,7 +64,7 @@ int FillTask(std::span<Invocation>& experts, int row_count, int expert_count,
 ExpertTaskPlan PlanParts(std::span<const Invocation> experts) {
   ExpertTaskPlan plan = {.has_parts = true};
   for (const auto& [expert, begin, row_count] : experts) {
-    const int range_count = DivideRoundingUp(row_count, kMaxRowCountWithParts);
+    const int range_count = DivideRoundingUp(row_count, kMaxBatchSize);
     for (int index = 0; index < range_count; ++index) {
       const int first_row = row_count * index / range_count;
       plan.invocations.push_back(

@@ -74,19 +74,19 @@ void LayerBatch::PlanTasks(const WeightArena& arena, int layer,
                             std::span(outputs_).subspan(begin, row_count)});
   }
   task_begins_ = std::move(plan.task_begins);
-  if (!plan.has_parts) return;
+  has_parts_ = plan.has_parts;
+}
+
+int LayerBatch::PrepareExpertTasks() {
+  if (!has_parts_) return task_begins_.size() - 1;
   activations_ = std::make_unique_for_overwrite<float[]>(
       inputs_.size() * shape_.intermediate_size);
   finished_part_counts_ = std::vector<std::atomic<int>>(invocations_.size());
-}
-
-int LayerBatch::GetExpertTaskCount() const {
-  return activations_ ? kExpertPartCount * invocations_.size()
-                      : task_begins_.size() - 1;
+  return kExpertPartCount * invocations_.size();
 }
 
 void LayerBatch::RunExperts(int task_index) {
-  if (activations_) return RunPart(task_index);
+  if (has_parts_) return RunPart(task_index);
   moeserve::RunExperts(shape_,
                        {invocations_.begin() + task_begins_[task_index],
                         invocations_.begin() + task_begins_[task_index + 1]});

@@ -31,7 +31,8 @@ class LayerBatch {
              std::vector<BatchRow> rows, int thread_count);
 
   // The first stage. Tasks may run in parallel, but must start in index order.
-  int GetExpertTaskCount() const;
+  // PrepareExpertTasks() allocates their buffers and returns their count.
+  int PrepareExpertTasks();
   void RunExperts(int task_index);
 
   // The second stage. Tasks may run in parallel.
@@ -70,6 +71,7 @@ class LayerBatch {
   std::vector<ExpertInvocation> invocations_;
   // The first invocation of each task, and then the number of invocations.
   std::vector<int> task_begins_;
+  bool has_parts_ = false;
   // If the invocations run as parts: the activations of each expert call, and
   // the finished parts of each invocation.
   std::unique_ptr<float[]> activations_;

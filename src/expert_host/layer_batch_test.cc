@@ -53,13 +53,12 @@ TEST(LayerBatchTest, PartsOnSeveralThreadsMatchInlineRun) {
 
   TaskPool pool(4, "test");
   LayerBatch batch(kShape, *arena, 0, parallel_rows, pool.thread_count());
-  pool.RunAndWait(batch.GetExpertTaskCount(),
-                  [&](int index) { batch.RunExperts(index); });
+  const int task_count = batch.PrepareExpertTasks();
+  pool.RunAndWait(task_count, [&](int index) { batch.RunExperts(index); });
   pool.RunAndWait(batch.GetCombineTaskCount(),
                   [&](int index) { batch.CombineOutputs(index); });
 
-  EXPECT_EQ(batch.GetExpertTaskCount(),
-            kExpertPartCount * batch.GetInvocationCount());
+  EXPECT_EQ(task_count, kExpertPartCount * batch.GetInvocationCount());
   EXPECT_TRUE(actual == expected);
 }
 

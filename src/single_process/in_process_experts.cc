@@ -75,7 +75,7 @@ void InProcessExperts::CallExperts(std::shared_ptr<ExpertBatch> batch,
          [this, report_rows] { boost::asio::post(event_loop_, report_rows); },
          priority});
   };
-  pool_.Submit({computation->GetExpertTaskCount(),
+  pool_.Submit({computation->PrepareExpertTasks(),
                 [computation](int index) { computation->RunExperts(index); },
                 combine_outputs, batch->priority});
 }
