@@ -33,16 +33,4 @@ double ComputeLog(double x) {
   return exponent * std::numbers::ln2 + 2 * ratio * sum;
 }
 
-float ComputeExp2(float x) {
-  x = x > -kMaxExponent ? x : -kMaxExponent;
-  const float biased = x + kRoundingBias;
-  const float fraction = x - (biased - kRoundingBias);
-  float sum = 0;
-  for (const float coefficient : kExp2Coefficients) {
-    sum = sum * fraction + coefficient;
-  }
-  return std::bit_cast<float>(std::bit_cast<uint32_t>(sum) +
-                              (std::bit_cast<uint32_t>(biased) << 23));
-}
-
 }  // namespace moeserve

@@ -28,9 +28,6 @@ inline constexpr float kRoundingBias = 0x1.8p23F;
 inline constexpr std::array<float, 6> kExp2Coefficients = {
     0.0013264727F, 0.009671513F, 0.055507336F, 0.24022242F, 0.693147F, 1.0F};
 
-// Returns 2^x for x <= 0, with a relative error below 3e-7.
-float ComputeExp2(float x);
-
 }  // namespace moeserve
 
 #endif  // MOESERVE_KERNELS_PORTABLE_MATH_H_

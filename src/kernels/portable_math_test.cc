@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "gtest/gtest.h"
+#include "kernels/scalar_kernels_testing.h"
 
 namespace moeserve {
 namespace {
@@ -18,13 +19,14 @@ TEST(PortableMathTest, ExpAndLogAreCloseToLibm) {
 TEST(PortableMathTest, Exp2IsWithinItsErrorBound) {
   for (int step = 0; step <= 400000; ++step) {
     const float x = step / -10000.0F;
-    ASSERT_NEAR(ComputeExp2(x) / std::exp2(double{x}), 1, 3e-7) << "x " << x;
+    ASSERT_NEAR(scalar::ComputeExp2(x) / std::exp2(double{x}), 1, 3e-7)
+        << "x " << x;
   }
 }
 
 TEST(PortableMathTest, Exp2IsExactAtZeroAndClampsItsArgument) {
-  EXPECT_EQ(ComputeExp2(0), 1);
-  EXPECT_EQ(ComputeExp2(-INFINITY), 0x1p-40F);
+  EXPECT_EQ(scalar::ComputeExp2(0), 1);
+  EXPECT_EQ(scalar::ComputeExp2(-INFINITY), 0x1p-40F);
 }
 
 }  // namespace

@@ -13,6 +13,7 @@
 #include "kernels/instruction_set_testing.h"
 #include "kernels/portable_math.h"
 #include "kernels/random_inputs_testing.h"
+#include "kernels/scalar_kernels_testing.h"
 
 namespace moeserve {
 namespace {
@@ -43,7 +44,8 @@ Selection SelectBySorting(const std::vector<float>& logits) {
   std::ranges::sort(selection.experts);
   std::ranges::transform(
       selection.experts, selection.gates.begin(), [&](int expert) {
-        return ComputeExp2((logits[expert] - logits[ranking[0]]) * kLog2E);
+        return scalar::ComputeExp2((logits[expert] - logits[ranking[0]]) *
+                                   kLog2E);
       });
   const float sum =
       std::accumulate(selection.gates.begin(), selection.gates.end(), 0.0F);

@@ -164,6 +164,18 @@ void AttendHead(AttentionShape shape, int layer, const AttentionRow& row,
 
 }  // namespace
 
+float ComputeExp2(float x) {
+  x = x > -kMaxExponent ? x : -kMaxExponent;
+  const float biased = x + kRoundingBias;
+  const float fraction = x - (biased - kRoundingBias);
+  float sum = 0;
+  for (const float coefficient : kExp2Coefficients) {
+    sum = sum * fraction + coefficient;
+  }
+  return std::bit_cast<float>(std::bit_cast<uint32_t>(sum) +
+                              (std::bit_cast<uint32_t>(biased) << 23));
+}
+
 void QuantizeVector(std::span<const float> input, QuantizedVector* output) {
   output->scale = Quantize(input, output->values());
 }

@@ -12,6 +12,9 @@
 // as the function of the same name here.
 namespace moeserve::scalar {
 
+// Returns 2^x for x <= 0, with a relative error below 3e-7.
+float ComputeExp2(float x);
+
 void QuantizeVector(std::span<const float> input, QuantizedVector* output);
 void NormalizeAndQuantize(std::span<const float> input, const float* weights,
                           float epsilon, QuantizedVector* output);

@@ -12,6 +12,7 @@
 #include "kernels/instruction_set_testing.h"
 #include "kernels/portable_math.h"
 #include "kernels/random.h"
+#include "kernels/scalar_kernels_testing.h"
 
 namespace moeserve {
 namespace {
@@ -27,8 +28,9 @@ std::vector<uint64_t> ComputeWeights(std::span<const float> logits,
       std::min(kLog2E / temperature, std::numeric_limits<float>::max());
   std::vector<uint64_t> weights;
   for (const float logit : logits) {
-    weights.push_back(std::lrint(ComputeExp2((logit - max_logit) * factor) *
-                                 kMaxSamplingWeight));
+    weights.push_back(
+        std::lrint(scalar::ComputeExp2((logit - max_logit) * factor) *
+                   kMaxSamplingWeight));
   }
   return weights;
 }
