@@ -1,6 +1,7 @@
 """Configures etcd and Patroni for strict synchronous replication; see docs/ledger.md."""
 
 import json
+from pathlib import Path
 
 from host_files import HostFiles
 from inventory import Host, Inventory
@@ -45,20 +46,7 @@ tcp_user_timeout=10000
 """
 
 START_SCRIPT_TEMPLATE = """\
-# Patroni would promote this member if it still held the leader key, even with an old disk.
-# The errors 100 and 101 mean that the key is absent or has another value.
-until output=$(sh {etcdctl_script} rm --with-value {name} /service/moeserve/leader 2>&1) ||
-  echo "$output" | grep -E '^Error: +10[01]:' > /dev/null
-do echo "waiting for etcd: $output"; sleep 1; done
-# Crash recovery starts a new WAL segment, so an old disk can also win the election by WAL position.
-# The synchronous standby gets 30 s to win it first.
-for _ in $(seq 30); do
-  case $(sh {etcdctl_script} get --quorum /service/moeserve/sync 2>&1) in
-    *'"leader":"{name}","sync_standby":"'*) ;;
-    *'"leader":'* | 'Error:  100:'*) break ;;
-  esac
-  echo "waiting for the synchronous standby to lead"; sleep 1
-done
+sh {preparation_script} {name} sh {etcdctl_script} || exit
 export PGSERVICEFILE={service_file} PGSERVICE=timeouts
 exec /usr/bin/patroni {config_file}
 """
@@ -145,8 +133,11 @@ def add_patroni(host: Host, members: list[Host], tls_files: dict[str, str], secr
         f"ETCDCTL_API=2 exec /usr/bin/etcdctl --endpoints={endpoints} "
         f"--ca-file={tls_files['cacert']} --cert-file={tls_files['cert']} "
         f"--key-file={tls_files['key']} \"$@\"\n")
+    preparation_script = files.add_config(
+        "prepare-patroni.sh", Path(__file__).with_name("prepare_patroni.sh").read_text())
     start_script = files.add_config("start-patroni.sh", START_SCRIPT_TEMPLATE.format(
-        name=host.name, etcdctl_script=etcdctl_script, config_file=config_file,
+        name=host.name, preparation_script=preparation_script,
+        etcdctl_script=etcdctl_script, config_file=config_file,
         service_file=files.add_config("pg_service.conf", CONNECTION_SERVICE)))
     files.add_service("ledger", f"/bin/sh {start_script}", [
         "User=postgres", "StateDirectory=moeserve-ledger", "Environment=LC_ALL=C.UTF-8"])

@@ -26,25 +26,13 @@ constexpr const char* kOpensslProgram = "/usr/bin/openssl";
 constexpr const char* kCertificate = "etcd.crt";
 constexpr const char* kKey = "etcd.key";
 
-// Takes the configuration file and the member's name.
-constexpr const char* kPatroniScript = R"sh(
-# Patroni would promote this member if it still held the leader key, even with
-# an old disk.
-# The errors 100 and 101 mean that the key is absent or has another value.
-export ETCDCTL_API=2
-until output=$(etcdctl rm --with-value "$2" /service/moeserve/leader 2>&1) ||
-  echo "$output" | grep -qE '^Error: +10[01]:'
-do echo "waiting for etcd: $output"; sleep 1; done
+constexpr const char* kPreparationScript =
+#include "local_cluster/prepare_patroni.inc"
+    ;
 
-# Crash recovery starts a new WAL segment, so an old disk can also win the
-# election by WAL position. The synchronous standby gets 30 s to win it first.
-for _ in $(seq 30); do
-  case $(etcdctl get --quorum /service/moeserve/sync 2>&1) in
-    *\"leader\":\"$2\",\"sync_standby\":\"*) ;;
-    *\"leader\":* | 'Error:  100:'*) break ;;
-  esac
-  echo "waiting for the synchronous standby to lead"; sleep 1
-done
+// Takes the configuration file, the preparation script and the member's name.
+constexpr const char* kPatroniScript = R"sh(
+ETCDCTL_API=2 sh "$2" "$3" etcdctl || exit
 
 # Patroni's children do not inherit its descriptors.
 case $1 in /proc/self/*)
@@ -246,10 +234,12 @@ ProcessResult StartPatroni(const Topology& topology, const Member& member) {
       directory.WriteFile("patroni.yml",  // JSON is valid YAML.
                           json::serialize(BuildPatroniConfig(
                               topology, member, directory, programs))));
+  RETURN_IF_ERROR(directory.WriteFile("prepare.sh", kPreparationScript));
   RETURN_IF_ERROR(directory.WriteFile("start.sh", kPatroniScript));
   ProcessOptions options = directory.GetProcessOptions(
       {"/bin/sh", directory.GetServerPath("start.sh"),
-       directory.GetServerPath("patroni.yml"), member.name},
+       directory.GetServerPath("patroni.yml"),
+       directory.GetServerPath("prepare.sh"), member.name},
       member.log_file);
   options.environment->insert(
       options.environment->end(),
