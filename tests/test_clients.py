@@ -9,7 +9,7 @@ import sys
 
 import pytest
 
-from harness.program import REPOSITORY_ROOT, TIMEOUT_SECONDS
+from harness.program import REPOSITORY_ROOT, TIMEOUT_SECONDS, wait_until
 
 SAMPLING = {"model": "moe-tiny", "max_tokens": 20, "seed": 11, "ignore_eos": True}
 BODY = SAMPLING | {"prompt": "Once upon a time"}
@@ -76,7 +76,7 @@ def test_sdk_stream_continues_when_its_orchestrator_is_killed(start_cluster):
         os.kill(orchestrator_pid, signal.SIGKILL)  # `up` starts a replacement.
         chunks += [record["chunk"] for record in records if record != {"result": None}]
 
-    assert cluster.get_pids("orchestrator") != [orchestrator_pid]
+    wait_until(lambda: cluster.get_pids("orchestrator") != [orchestrator_pid], "the new pid")
     assert [chunk.get("position") for chunk in chunks] == [*range(1000), None]
     text = "".join(chunk["choices"][0]["text"] for chunk in chunks)
     assert text == cluster.run_reference([body])[0]["text"]

@@ -32,9 +32,11 @@ def wait_for_cluster_status(cluster, predicate, description):
 
 def wait_for_leader(cluster, after_epoch=0):
     """Returns the status from a leader that has published a table and heard from all nodes."""
+    expected_addresses = {process["address"] for role in ("orchestrator", "expert-host")
+                          for process in cluster.get_processes(role)}
     return wait_for_cluster_status(cluster, lambda status: (
         status["controller"]["is_leader"] and get_epoch(status) > after_epoch
-        and {node["role"] for node in status["nodes"]} >= {"orchestrator", "expert-host"}
+        and {node["address"] for node in status["nodes"]} >= expected_addresses
         and all(node["uptime_seconds"] > 0 for node in status["nodes"])), "a leader")
 
 

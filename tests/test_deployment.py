@@ -37,12 +37,17 @@ def get_ledger_roles(host):
             if member["timeline"] == max(other["timeline"] for other in members)}
 
 
+def wait_for_ledger_members(host):
+    """Returns the member name for each Patroni role, once all members run."""
+    def get_names():
+        names = {role: name for name, role in get_ledger_roles(host).items()}
+        return set(names) == {"leader", "sync_standby", "replica"} and names
+    return wait_until(get_names, "a primary and two standbys")
+
+
 def wait_for_replication(host):
     """Returns the name of the primary once all members run."""
-    def find_primary():
-        names = {role: name for name, role in get_ledger_roles(host).items()}
-        return set(names) == {"leader", "sync_standby", "replica"} and names["leader"]
-    return wait_until(find_primary, "a primary and two standbys")
+    return wait_for_ledger_members(host)["leader"]
 
 
 def get_active_roles(admin, machine):
@@ -192,15 +197,16 @@ def test_primary_that_was_cut_off_returns_as_a_standby(deployment, client):
 
 def test_standby_that_starts_without_a_leader_follows_the_next_one(deployment, client):
     streams = [client.open_stream(SHORT_BODY).read_to_end()]
-    primary = deployment.hosts[wait_for_replication(deployment.hosts["control-1"])]
-    others = {role: deployment.hosts[name] for name, role in get_ledger_roles(primary).items()}
-    standby = others.pop("replica")
+    names = wait_for_ledger_members(deployment.hosts["control-1"])
+    hosts = {role: deployment.hosts[name] for role, name in names.items()}
+    primary = hosts["leader"]
+    standby = hosts.pop("replica")
     password = (deployment.directory / "output/secrets/replicator-password").read_text()
     # Without its WAL, the copy accepts no connection until it has streamed from a primary.
     standby.run("runuser", "-u", "postgres", "--", "pg_basebackup", "--wal-method=none",
                 "--checkpoint=fast", "--pgdata=/var/lib/moeserve-ledger/copy",
                 f"--dbname=postgresql://replicator:{password}@{standby.address}")
-    for host in (standby, others["sync_standby"], primary):
+    for host in (standby, hosts["sync_standby"], primary):
         host.stop_unit(PATRONI_UNIT)
     standby.run("sh", "-ec", "cd /var/lib/moeserve-ledger; rm -r data; mv copy data")
     log_file = standby.get_log_file(PATRONI_UNIT)
@@ -208,7 +214,7 @@ def test_standby_that_starts_without_a_leader_follows_the_next_one(deployment, c
     standby.start_unit(PATRONI_UNIT)
     wait_until(lambda: "waiting for WAL" in log_file.read_text(), "the standby to need WAL")
 
-    for host in others.values():
+    for host in hosts.values():
         host.start_unit(PATRONI_UNIT)
 
     wait_for_replication(primary)

@@ -3,6 +3,7 @@
 import concurrent.futures
 import signal
 
+import psutil
 import pytest
 
 from harness.expectations import assert_stream_matches, assert_usage
@@ -19,9 +20,19 @@ def assert_billed_once(client, stream, token_count):
     assert client.get_json("/v1/usage")["expert_calls"] == record["usage"]["expert_calls"]
 
 
+def wait_for_orchestrator_connections(cluster):
+    """A gateway is already healthy with one of them."""
+    gateway = psutil.Process(cluster.get_pids("gateway")[0])
+    expected_addresses = {process["address"] for process in cluster.get_processes("orchestrator")}
+    wait_until(lambda: expected_addresses <= {
+        "{}:{}".format(*connection.raddr) for connection in gateway.connections("tcp")
+        if connection.status == psutil.CONN_ESTABLISHED}, "a connection to each orchestrator")
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
 def test_streams_continue_after_orchestrator_failure(start_cluster, signal_number):
     cluster = start_cluster(orchestrators=2, no_restart=True)
+    wait_for_orchestrator_connections(cluster)
     bodies = [BODY | {"prompt": [1, 900 + index], "max_tokens": 500} for index in range(8)]
     failed_pids = cluster.get_pids("orchestrator")[:1]
     # The load bound puts some of these on each orchestrator.

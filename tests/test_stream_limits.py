@@ -1,6 +1,7 @@
 """Promises about slow readers, late resumes and quotas that the fault harness does not reach."""
 
 import concurrent.futures
+import time
 
 from harness.cluster import format_flags
 from harness.expectations import assert_error, assert_stream_matches
@@ -9,13 +10,28 @@ from harness.load import (LONG_BODY, SHORT_BODY, freeze_processes, wait_for_reco
 from harness.program import wait_until
 
 
-def get_orchestrator_report(cluster):
+def get_orchestrator_node(cluster):
     nodes = cluster.make_admin_client().get_json("/admin/status")["nodes"]
-    return next(node["orchestrator"] for node in nodes if "orchestrator" in node)
+    return next(node for node in nodes if "orchestrator" in node)
+
+
+def get_orchestrator_report(cluster):
+    return get_orchestrator_node(cluster)["orchestrator"]
+
+
+def count_generated_tokens(cluster):
+    """Waits for a heartbeat from after this call, which includes the tokens of earlier tests."""
+    start_time = time.monotonic()
+
+    def get_fresh_report():
+        elapsed_seconds = time.monotonic() - start_time
+        node = get_orchestrator_node(cluster)
+        return node["heartbeat_age_seconds"] < elapsed_seconds and node["orchestrator"]
+    return wait_until(get_fresh_report, "a heartbeat")["generated_tokens_total"]
 
 
 def test_stream_that_is_not_read_frees_its_kv_memory_and_continues_later(cluster, client):
-    initial_count = get_orchestrator_report(cluster)["generated_tokens_total"]
+    initial_count = count_generated_tokens(cluster)
     stream = client.open_stream(LONG_BODY)
 
     def count_tokens_until_release():
@@ -30,7 +46,7 @@ def test_stream_that_is_not_read_frees_its_kv_memory_and_continues_later(cluster
 def test_prefix_of_a_request_that_delivered_no_token_is_not_cached(cluster):
     client = cluster.create_tenant()
     body = LONG_BODY | {"prompt": list(range(300, 500))}
-    initial_count = get_orchestrator_report(cluster)["generated_tokens_total"]
+    initial_count = count_generated_tokens(cluster)
     connection = client.send_request("POST", "/v1/completions", body)
     wait_until(lambda: get_orchestrator_report(cluster)["generated_tokens_total"] > initial_count,
                "the prefill")
