@@ -6,7 +6,6 @@ namespace moeserve {
 namespace {
 
 constexpr Duration kContentionWindow = std::chrono::milliseconds(20);
-constexpr double kMinCpuFraction = 0.65;
 // Doubles with each consecutive contended window.
 constexpr Duration kMinPollBackoff = std::chrono::milliseconds(20);
 constexpr Duration kMaxPollBackoff = std::chrono::seconds(1);
@@ -17,10 +16,10 @@ bool ContentionMonitor::ShouldPoll(TimePoint now) {
   if (now < resume_time_) return false;
   if (window_start_time_ && now - *window_start_time_ < kContentionWindow)
     return true;
-  const Duration cpu_time = get_cpu_time_();
+  const Duration wait_time = get_wait_time_();
   if (window_start_time_) {
-    if (cpu_time - window_start_cpu_time_ <
-        kMinCpuFraction * (now - *window_start_time_)) {
+    if (wait_time - window_start_wait_time_ >
+        max_wait_fraction_ * (now - *window_start_time_)) {
       backoff_ = std::clamp(2 * backoff_, kMinPollBackoff, kMaxPollBackoff);
       resume_time_ = now + backoff_;
       window_start_time_.reset();
@@ -29,7 +28,7 @@ bool ContentionMonitor::ShouldPoll(TimePoint now) {
     backoff_ = {};
   }
   window_start_time_ = now;
-  window_start_cpu_time_ = cpu_time;
+  window_start_wait_time_ = wait_time;
   return true;
 }
 

@@ -11,23 +11,24 @@ namespace moeserve {
 
 // Decides whether a thread should poll. If another program uses its core, a
 // polling thread waits for whole time slices, but a sleeping one preempts that
-// program when it wakes.
+// program when it wakes. See journal/contention-detection.md.
 class ContentionMonitor {
  public:
-  explicit ContentionMonitor(
-      std::function<Duration()> get_cpu_time = GetThreadCpuTime)
-      : get_cpu_time_(std::move(get_cpu_time)) {}
+  // `get_wait_time` returns the total time that the thread has waited for its
+  // core, which is contended above `max_wait_fraction` of the time.
+  ContentionMonitor(double max_wait_fraction,
+                    std::function<Duration()> get_wait_time)
+      : max_wait_fraction_(max_wait_fraction),
+        get_wait_time_(std::move(get_wait_time)) {}
 
   // Call it between polls.
   bool ShouldPoll(TimePoint now);
 
-  // Call it when the thread sleeps, which is not contention.
-  void RecordSleep() { window_start_time_.reset(); }
-
  private:
-  const std::function<Duration()> get_cpu_time_;
+  const double max_wait_fraction_;
+  const std::function<Duration()> get_wait_time_;
   std::optional<TimePoint> window_start_time_;
-  Duration window_start_cpu_time_{};
+  Duration window_start_wait_time_{};
   Duration backoff_{};
   TimePoint resume_time_;
 };

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <fstream>
 #include <vector>
 
 #include "absl/strings/numbers.h"
@@ -73,6 +74,14 @@ size_t GetPhysicalMemoryBytes() {
   return std::min(
       static_cast<size_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE),
       ReadCgroupLimits().memory_bytes.value_or(SIZE_MAX));
+}
+
+Duration ReadRunQueueTime() {
+  int64_t cpu_nanoseconds = 0;
+  int64_t wait_nanoseconds = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> cpu_nanoseconds >>
+      wait_nanoseconds;
+  return std::chrono::nanoseconds(wait_nanoseconds);
 }
 
 std::string GetHostName() {

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "absl/status/statusor.h"
+#include "base/clock.h"
 
 namespace moeserve {
 
@@ -56,6 +57,10 @@ int GetCoreCount();
 
 // Returns the machine's memory, or the cgroup's limit if that is lower.
 size_t GetPhysicalMemoryBytes();
+
+// Returns the total time that the calling thread has been runnable while other
+// threads had its core. Time that a hypervisor takes from it is not included.
+Duration ReadRunQueueTime();
 
 std::string GetHostName();
 

@@ -10,6 +10,8 @@
 #include <future>
 #include <utility>
 
+#include "base/contention_monitor.h"
+
 namespace moeserve {
 namespace {
 
@@ -29,17 +31,28 @@ constexpr auto kMinTimeSlice = std::chrono::milliseconds(2);
 // Shorter than kMinTimeSlice, so that two pools do not keep each other in this
 // state.
 constexpr auto kContendedYieldInterval = std::chrono::microseconds(1500);
-constexpr auto kContendedSleepTime = std::chrono::milliseconds(20);
+
+// A page fault or a gateway takes a time slice too, but only now and then. A
+// thread that slept after each of those would preempt the other pool's tasks
+// when it wakes.
+constexpr double kMaxContendedFraction = 0.7;
 
 // When this thread last regained its core after such a time slice.
 thread_local TimePoint contention_time;
+thread_local Duration total_contended_time;
+thread_local ContentionMonitor contention_monitor(kMaxContendedFraction, [] {
+  return total_contended_time;
+});
 
 // Returns the time at which the thread has its core again.
 TimePoint YieldCore() {
   const TimePoint start_time = Clock::now();
   std::this_thread::yield();
   const TimePoint now = Clock::now();
-  if (now - start_time >= kMinTimeSlice) contention_time = now;
+  if (now - start_time >= kMinTimeSlice) {
+    contention_time = now;
+    total_contended_time += now - start_time;
+  }
   return now;
 }
 
@@ -147,7 +160,10 @@ void TaskPool::YieldToUrgentJobs() {
   if (start_time - state.last_yield_time >= kMinYieldInterval) {
     // Urgent jobs of this pool go first, and again after the core returns.
     pool.RunUrgentJobs(state.observed_submission_count);
-    if (start_time - contention_time >= kContendedYieldInterval) YieldCore();
+    if (contention_monitor.ShouldPoll(start_time) ||
+        start_time - contention_time >= kContendedYieldInterval) {
+      YieldCore();
+    }
     pool.RunUrgentJobs(state.observed_submission_count);
     state.last_yield_time = Clock::now();
     state.yielded_time += state.last_yield_time - start_time;
@@ -195,8 +211,8 @@ std::shared_ptr<TaskPool::QueuedJob> TaskPool::FindJob(
 
 void TaskPool::WaitForSubmission(uint32_t observed_count) {
   const TimePoint start_time = Clock::now();
-  for (TimePoint now = start_time; now - start_time < poll_time_ &&
-                                   now - contention_time >= kContendedSleepTime;
+  for (TimePoint now = start_time;
+       now - start_time < poll_time_ && contention_monitor.ShouldPoll(now);
        now = YieldCore()) {
     if (submission_count_.load() != observed_count) return;
   }

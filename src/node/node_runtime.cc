@@ -65,14 +65,14 @@ void NodeRuntime::Run(const std::function<void()>& start_drain,
     signals.async_wait([this](auto /*error*/, int /*signal*/) { Stop(); });
     start_drain();
   });
-  ContentionMonitor monitor;
+  // Beside a busy program, a thread that never yields waits half of the time.
+  ContentionMonitor monitor(/*max_wait_fraction=*/0.35, ReadRunQueueTime);
   while (threads.event_loop_core && !event_loop_.stopped()) {
     event_loop_.poll();
     // Without other threads, the event loop must run the tasks in any case.
     if ((threads.count == 0 || monitor.ShouldPoll(Clock::now())) &&
         run_idle_task())
       continue;
-    monitor.RecordSleep();
     event_loop_.run_one();
   }
   event_loop_.run();
