@@ -17,13 +17,6 @@ using std::chrono_literals::operator""min;
 constexpr double kMaxCohortShare = 1.25;
 // The part of its window that decoding may fill, which leaves time for prefill.
 constexpr double kMaxDecodeFraction = 0.9;
-// The cost of a prefill cohort, as parts of the window.
-constexpr double kMinPrefillCohortFraction = 0.125;
-constexpr double kMaxPrefillCohortFraction = 0.5;
-// Another tenant's prompt competes with at most this much deferred work. See
-// journal/noisy-tenant.md.
-constexpr double kMaxDeferredCohortFraction = 0.25;
-constexpr Duration kPartialDeferredCohortInterval = 300ms;
 // A deferred prompt joins the others when it has this much more time left than
 // a new, short prompt.
 constexpr Duration kPromotionMargin = 1000ms;
@@ -48,8 +41,7 @@ Scheduler::Scheduler(boost::asio::io_context& event_loop,
       options_(options),
       cost_model_(decoder.config()),
       pacing_policy_(decoder.config(), options),
-      prefill_queue_(cost_model_),
-      deferred_queue_(cost_model_),
+      prefill_planner_(decoder, pacing_policy_),
       decode_timer_(event_loop),
       memory_timer_(event_loop, kMemoryCheckInterval,
                     [this] { ReleaseUnusedMemory(); }),
@@ -112,9 +104,7 @@ absl::StatusOr<std::shared_ptr<Sequence>> Scheduler::StartSequence(
   ++statistics_.admitted_request_count;
   ++statistics_.running_sequence_count;
   UpdateDecodeCost(*sequence);
-  const bool is_deferred =
-      sequence->request.is_tenant_flooding && !sequence->request.is_recovery;
-  (is_deferred ? deferred_queue_ : prefill_queue_).Add(sequence, deadline);
+  prefill_planner_.AddSequence(sequence, deadline);
   LaunchCohorts();
   return sequence;
 }
@@ -147,8 +137,9 @@ absl::Status Scheduler::CheckAdmission(const SequenceRequest& request,
   }
   // Only a deferred request waits for the other deferred ones.
   const double deferred_cost =
-      request.is_tenant_flooding ? deferred_queue_.total_cost() : 0;
-  const double queued_cost = prefill_queue_.total_cost() + deferred_cost;
+      request.is_tenant_flooding ? prefill_planner_.deferred_cost() : 0;
+  const double queued_cost =
+      prefill_planner_.queue().total_cost() + deferred_cost;
   if (queued_cost > 0) {
     // The last chunk needs a pass of its own after it is launched.
     const Duration pass_time =
@@ -157,8 +148,8 @@ absl::Status Scheduler::CheckAdmission(const SequenceRequest& request,
     pressure.backlog = queued_cost / pacing_policy_.GetPrefillRate() /
                        ToSeconds(options_.first_token_limit - pass_time);
     pressure.prefill =
-        prefill_queue_.GetRequiredRate(prefill_cost + deferred_cost, deadline,
-                                       now + pass_time) /
+        prefill_planner_.queue().GetRequiredRate(prefill_cost + deferred_cost,
+                                                 deadline, now + pass_time) /
         pacing_policy_.GetPrefillRate();
   }
   return admission_policy_.AdmitRequest(charge, pressure, now);
@@ -179,8 +170,7 @@ void Scheduler::StopSequence(Sequence& sequence) {
                      ? 0
                      : decode_cost_ - sequence.decode_cost;
   last_activity_time_ = Clock::now();
-  prefill_queue_.Update(sequence);
-  deferred_queue_.Update(sequence);
+  prefill_planner_.RemoveSequence(sequence);
 }
 
 void Scheduler::ContinueSequence(const std::shared_ptr<Sequence>& sequence) {
@@ -233,23 +223,14 @@ SchedulerStatistics Scheduler::GetStatistics() const {
 
 void Scheduler::LaunchCohorts() {
   const TimePoint now = Clock::now();
-  deferred_queue_.MoveSequences(
-      now + options_.first_token_limit + kPromotionMargin, prefill_queue_);
-  pacing_policy_.Update(
-      expert_client_.GetNetworkRoundTripTime(),
-      prefill_queue_.total_cost() + pipelines_.background.in_flight_cost(),
-      now);
-  pipelines_.background.set_max_row_count(
-      pacing_policy_.GetMaxPrefillRowCount() + kKvPagePositionCount);
+  prefill_planner_.PromoteSequences(now + options_.first_token_limit +
+                                    kPromotionMargin);
+  pacing_policy_.Update(expert_client_.GetNetworkRoundTripTime(),
+                        prefill_planner_.queue().total_cost() +
+                            pipelines_.background.in_flight_cost(),
+                        now);
   LaunchDecodeCohorts();
-  while (CanLaunchCohort(Priority::kBackground,
-                         pacing_policy_.GetPrefillCohortCount())) {
-    SegmentList segments = FormPrefillCohort();
-    if (segments.empty()) return;
-    ++statistics_.cohort_count;
-    pipelines_.background.Launch(std::move(segments));
-    kv_cache_.pool().PrefaultSlabs(pool_);
-  }
+  LaunchPrefillCohorts();
 }
 
 void Scheduler::LaunchDecodeCohorts() {
@@ -290,61 +271,29 @@ void Scheduler::LaunchDecodeCohorts() {
   }
 }
 
-SegmentList Scheduler::FormPrefillCohort() {
-  const double window = pacing_policy_.GetWindow(Priority::kBackground);
-  const double in_flight_cost = pipelines_.background.in_flight_cost();
-  const bool is_deferred = CanLaunchDeferredCohort();
-  if (is_deferred) deferred_launch_time_ = Clock::now();
-  PrefillQueue& queue = is_deferred ? deferred_queue_ : prefill_queue_;
-  const double max_cost =
-      std::min(window * (is_deferred ? kMaxDeferredCohortFraction
-                                     : kMaxPrefillCohortFraction),
-               window - in_flight_cost);
-  SegmentList segments;
-  double cost = 0;
-  int row_count = 0;
-  while (std::shared_ptr<Sequence> sequence = queue.GetNext()) {
-    const double segment_cost = cost_model_.GetTotalCost(
-        sequence->scheduled_count, Segment::GetNextEnd(*sequence));
-    // Rounds to the nearest segment. One is always allowed to be in flight.
-    if (row_count >= pacing_policy_.GetMaxPrefillRowCount() ||
-        (cost + segment_cost / 2 > max_cost && cost + in_flight_cost > 0)) {
-      break;
-    }
-    // A small remainder of the window is not worth a cohort of its own.
-    if (segments.empty() && max_cost < kMinPrefillCohortFraction * window &&
-        queue.total_cost() > max_cost)
-      break;
-    segments.push_back(
-        std::make_unique<Segment>(std::move(sequence), decoder_, cost_model_));
-    queue.Update(*segments.back()->sequence);
-    cost += segment_cost;
-    row_count += segments.back()->row_count();
+void Scheduler::LaunchPrefillCohorts() {
+  // A cohort can exceed its limit by one segment and the deferred share.
+  pipelines_.background.set_max_row_count(
+      pacing_policy_.GetMaxPrefillRowCount() + 3 * kKvPagePositionCount);
+  const bool is_decoding =
+      !decode_queue_.empty() || pipelines_.urgent.in_flight_cost() > 0;
+  while (CanLaunchCohort(Priority::kBackground,
+                         pacing_policy_.GetPrefillCohortCount())) {
+    SegmentList segments = prefill_planner_.FormCohort(
+        pipelines_.background.in_flight_cost(), is_decoding, Clock::now());
+    if (segments.empty()) return;
+    ++statistics_.cohort_count;
+    for (const auto& segment : segments)
+      statistics_.prefilled_token_count += segment->row_count();
+    pipelines_.background.Launch(std::move(segments));
+    kv_cache_.pool().PrefaultSlabs(pool_);
   }
-  statistics_.prefilled_token_count += row_count;
-  return segments;
 }
 
 // A cohort that has stalled on one call does not keep others from starting.
 bool Scheduler::CanLaunchCohort(Priority priority, int cohort_count) const {
   return pipelines_[priority].GetActiveCohortCount(
              pacing_policy_.GetTargetPassTime(priority) / 2) < cohort_count;
-}
-
-bool Scheduler::CanLaunchDeferredCohort() const {
-  if (deferred_queue_.empty() || !prefill_queue_.empty() ||
-      pipelines_.background.in_flight_cost() > 0) {
-    return false;
-  }
-  // Short prompts wait to share one read of the experts, but only while a
-  // decode pass is certain to repeat this check.
-  const bool is_decoding =
-      !decode_queue_.empty() || pipelines_.urgent.in_flight_cost() > 0;
-  return !is_decoding ||
-         deferred_queue_.total_cost() >=
-             kMaxDeferredCohortFraction *
-                 pacing_policy_.GetWindow(Priority::kBackground) ||
-         Clock::now() - deferred_launch_time_ >= kPartialDeferredCohortInterval;
 }
 
 void Scheduler::CompletePass(Priority priority, const SegmentList& segments) {
@@ -398,7 +347,7 @@ void Scheduler::EnqueueDecode(const std::shared_ptr<Sequence>& sequence) {
 }
 
 Duration Scheduler::GetPrefillDelay() const {
-  return FromSeconds(prefill_queue_.total_cost() /
+  return FromSeconds(prefill_planner_.queue().total_cost() /
                      pacing_policy_.GetPrefillRate());
 }
 

@@ -10,7 +10,7 @@
 #include "orchestrator/kv_cache.h"
 #include "orchestrator/layer_pipeline.h"
 #include "orchestrator/pacing_policy.h"
-#include "orchestrator/prefill_queue.h"
+#include "orchestrator/prefill_planner.h"
 #include "orchestrator/scheduler_options.h"
 
 namespace moeserve {
@@ -76,9 +76,8 @@ class Scheduler {
   double GetWork(int begin, int end) const;
   void LaunchCohorts();
   void LaunchDecodeCohorts();
-  SegmentList FormPrefillCohort();
+  void LaunchPrefillCohorts();
   bool CanLaunchCohort(Priority priority, int cohort_count) const;
-  bool CanLaunchDeferredCohort() const;
   void CompletePass(Priority priority, const SegmentList& segments);
   void EnqueueDecode(const std::shared_ptr<Sequence>& sequence);
   Duration GetPrefillDelay() const;
@@ -93,11 +92,7 @@ class Scheduler {
   const CostModel cost_model_;
   PacingPolicy pacing_policy_;
   AdmissionPolicy admission_policy_;
-  PrefillQueue prefill_queue_;
-  // The prompts of flooding tenants. They start only while no other prefill is
-  // queued or in flight, and move to `prefill_queue_` as their deadlines near.
-  PrefillQueue deferred_queue_;
-  TimePoint deferred_launch_time_;  // Of the last deferred cohort.
+  PrefillPlanner prefill_planner_;
   std::deque<std::unique_ptr<Segment>> decode_queue_;  // By pacing time.
   double decode_cost_ = 0;  // Of one token of every running sequence.
   TimePoint last_activity_time_;

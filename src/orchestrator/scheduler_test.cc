@@ -281,20 +281,6 @@ TEST_F(SchedulerTest, ReplayPrecedesLaterRequest) {
   EXPECT_GT(replay->sequence->scheduled_count, 500);
 }
 
-TEST_F(SchedulerTest, LongPromptPrecedesLaterRequestOfFloodingTenant) {
-  first_token_limit_ = 1h;
-  CreateScheduler(1, 1);
-  ASSERT_OK_AND_ASSIGN(const Stream* long_prompt,
-                       StartStream(MakeRequest(3000, 2)));
-  ASSERT_LT(long_prompt->sequence->scheduled_count, 3000);
-  is_tenant_flooding_ = true;
-  ASSERT_OK_AND_ASSIGN(const Stream* later, StartStream(MakeRequest(500, 2)));
-
-  RunUntil([&] { return later->sequence->scheduled_count > 0; });
-
-  EXPECT_GE(long_prompt->sequence->scheduled_count, 3000);
-}
-
 TEST_F(SchedulerTest, FloodingTenantLeavesWindowToLaterRequest) {
   CreateScheduler(1, 1);
   is_tenant_flooding_ = true;
@@ -320,6 +306,23 @@ TEST_F(SchedulerTest, FloodingTenantWaitsForOtherPrefillButDoesNotStarve) {
   RunUntil([&] { return deferred->tokens.size() == 2; });
 
   ExpectReferenceTokens(*deferred);
+}
+
+TEST_F(SchedulerTest, FloodingTenantGetsSmallShareOfOrdinaryCohorts) {
+  CreateScheduler(1, 1);
+  ASSERT_OK_AND_ASSIGN(const Stream* ordinary,
+                       StartStream(MakeRequest(3000, 2)));
+  ASSERT_LT(ordinary->sequence->scheduled_count, 3000);
+  is_tenant_flooding_ = true;
+  ASSERT_OK_AND_ASSIGN(const Stream* first, StartStream(MakeRequest(10, 2)));
+  ASSERT_OK_AND_ASSIGN(const Stream* second, StartStream(MakeRequest(500, 2)));
+
+  RunUntil([&] { return ordinary->sequence->scheduled_count >= 3000; });
+
+  EXPECT_GE(first->sequence->scheduled_count, 10);
+  EXPECT_LT(second->sequence->scheduled_count, 500);
+  RunUntilIdle();
+  for (const Stream& stream : streams_) ExpectReferenceTokens(stream);
 }
 
 TEST_F(SchedulerTest, ShortDeferredPromptsStartWhenDecodingEnds) {
