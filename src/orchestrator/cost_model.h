@@ -8,6 +8,14 @@
 
 namespace moeserve {
 
+// Returns the time that one nominal core takes to read all experts.
+inline double GetExpertReadSeconds(const ModelConfig& config) {
+  constexpr double kMatricesPerExpert = 3;
+  return kMatricesPerExpert * config.layer_count * config.expert_count *
+         config.hidden_size * config.intermediate_size /
+         kNominalMemoryBytesPerSecond;
+}
+
 // Estimates work in core-seconds per layer on a nominal core. Only the ratios
 // between estimates matter, because CostWindow measures the real capacity.
 class CostModel {

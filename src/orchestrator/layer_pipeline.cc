@@ -45,6 +45,15 @@ void LayerPipeline::Launch(SegmentList segments) {
   StartStep(0);
 }
 
+void LayerPipeline::PauseUntil(TimePoint resume_time) {
+  // CheckStragglers() ends a pause that expires.
+  if (resume_time < std::exchange(resume_time_, resume_time)) StartSteps();
+}
+
+void LayerPipeline::StartSteps() {
+  for (int layer = layers_.size() - 1; layer >= 0; --layer) StartStep(layer);
+}
+
 int LayerPipeline::GetActiveCohortCount(Duration stall_time) const {
   const TimePoint now = Clock::now();
   return !layers_[0].ready_segments.empty() +
@@ -56,7 +65,7 @@ int LayerPipeline::GetActiveCohortCount(Duration stall_time) const {
 // One step at a time computes at each layer, so a segment can rely on the keys
 // and values of every step that started before its own.
 void LayerPipeline::StartStep(int layer) {
-  if (layers_[layer].is_computing) return;
+  if (layers_[layer].is_computing || Clock::now() < resume_time_) return;
   SegmentList segments = TakeRunnableSegments(layer);
   if (segments.empty()) return;
   layers_[layer].is_computing = true;
@@ -231,7 +240,7 @@ void LayerPipeline::CheckStragglers() {
     for (auto& segment : cohort->step->segments()) DropIfStopped(segment);
     ForwardCompleteSegments(cohort);
   }
-  for (int layer = 0; layer < layers_.size(); ++layer) StartStep(layer);
+  StartSteps();
   if (in_flight_segment_count_ == 0) straggler_timer_.reset();
   handlers_.on_capacity_available();
 }

@@ -48,6 +48,9 @@ class LayerPipeline {
   // segment finishes its pass unless it stalls.
   void Launch(SegmentList segments);
 
+  // Starts no step before `resume_time`, which replaces any earlier value.
+  void PauseUntil(TimePoint resume_time);
+
   // Cohorts stop merging once they have `row_count` rows.
   void set_max_row_count(int row_count) { max_row_count_ = row_count; }
 
@@ -74,6 +77,7 @@ class LayerPipeline {
     bool is_computing = false;
   };
 
+  void StartSteps();
   void StartStep(int layer);
   SegmentList TakeRunnableSegments(int layer);
   void FinishStep(const std::shared_ptr<Cohort>& cohort);
@@ -96,7 +100,8 @@ class LayerPipeline {
   int max_row_count_ = kMaxExpertBatchRowCount;
   int in_flight_segment_count_ = 0;
   double in_flight_cost_ = 0;
-  TimePoint last_step_time_;  // When it finished.
+  TimePoint last_step_time_;
+  TimePoint resume_time_;  // When it finished.
   PipelineStatistics statistics_;
   std::optional<PeriodicTimer> straggler_timer_;
 };

@@ -12,7 +12,6 @@ namespace {
 // Decode passes aim below the gap limit because their times vary.
 constexpr double kTargetGapFraction = 0.95;
 constexpr double kNearLimitGapFraction = 0.83;
-constexpr double kEarlySplitGapFraction = 0.8;
 // Leaves time to catch up after the stalls of a network.
 constexpr double kRemotePeriodFraction = 0.9;
 // Longer periods would save little more.
@@ -21,8 +20,6 @@ constexpr double kMaxDecodePeriodSeconds = 0.12;
 // target is then a multiple of them, so that requests are still served.
 constexpr double kMaxNetworkFraction = 0.65;
 constexpr double kTargetOverNetworkTime = 2.5;
-// The part of the gap limit that a decode pass is always planned to compute.
-constexpr double kMinComputeGapFraction = 0.2;
 // The base round trip falls at once, and rises with this time constant.
 constexpr double kBaseNetworkTimeConstantSeconds = 60;
 // The time planned for the last pass of a stream, over the mean.
@@ -51,30 +48,12 @@ constexpr int kMinPrefillCohortCount = 2;
 constexpr int kMaxLocalPrefillRowCount = 2048;
 constexpr int kMaxRemotePrefillRowCount = 384;
 constexpr auto kMinRemoteRoundTripTime = std::chrono::microseconds(600);
-// The time of a decode pass beyond its round trips, over its nominal cost.
-constexpr double kLocalDecodeFactor = 2;
-constexpr double kRemoteDecodeFactor = 5;
-// The event loops handle the rows of a cohort serially. Per row and layer, with
-// the waits behind prefill messages.
-constexpr double kSerialRowSeconds = 2.2e-6;
-// A second cohort uses the cores during that serial work. It shortens a pass by
-// at least this factor, if both cohorts need at most this part of the CPU time.
-constexpr double kMinSplitSpeedup = 1.25;
-constexpr double kMaxSplitCpuFraction = 0.5;
-// A smaller cohort is left from a split, or many streams are still in prefill.
-constexpr double kMinSingleCohortShare = 0.65;
-constexpr int kMaxLocalDecodeCohortCount = 3;
-constexpr int kMaxRemoteDecodeCohortCount = 12;
+// Admission counts on this much of what PrefillPause can gain. The rest absorbs
+// changes of speed.
+constexpr double kSustainedPauseSpeedup = 1.12;
 constexpr int kTypicalPosition = 1000;
 // CostModel takes a single row for decoding.
 constexpr int kMinPrefillRowCount = 2;
-constexpr double kMatricesPerExpert = 3;
-
-double GetExpertReadSeconds(const ModelConfig& config) {
-  return kMatricesPerExpert * config.layer_count * config.expert_count *
-         config.hidden_size * config.intermediate_size /
-         kNominalMemoryBytesPerSecond;
-}
 
 // Must be near the capacity, because a CostWindow ignores late passes that fill
 // little of it. CostModel omits the reads of the experts, which local experts
@@ -100,10 +79,10 @@ PacingPolicy::PacingPolicy(const ModelConfig& config,
           CostModel(config).GetTotalCost(
               kTypicalPosition, kTypicalPosition + kMinPrefillRowCount) /
           kMinPrefillRowCount),
-      expert_read_seconds_(GetExpertReadSeconds(config)),
-      local_prefill_seconds_(std::clamp(expert_read_seconds_,
+      local_prefill_seconds_(std::clamp(GetExpertReadSeconds(config),
                                         kMinLocalPrefillSeconds,
                                         kMaxLocalPrefillSeconds)),
+      split_policy_(config, options),
       windows_{
           .urgent = {GetInitialDecodeWindow(config, options),
                      CostModel(config).GetDecodeCost(config.context_length)},
@@ -127,38 +106,18 @@ void PacingPolicy::Update(Duration round_trip_time, double prefill_cost,
                       std::min(1.0, elapsed_seconds /
                                         kBaseNetworkTimeConstantSeconds)));
   prefill_cost_ = prefill_cost;
-  if (FromSeconds(kMinSplitSpeedup * mean_decode_seconds_) < GetSplitPassTime())
-    single_cohort_limit_.AdvanceTime(decode_cost_, elapsed_seconds);
+  split_policy_.AdvanceTime(elapsed_seconds, FromSeconds(mean_decode_seconds_));
 }
 
 void PacingPolicy::RecordPass(Priority priority, double cohort_cost,
-                              double in_flight_cost, Duration pass_time) {
+                              double in_flight_cost, Duration pass_time,
+                              TimePoint now) {
   if (priority == Priority::kUrgent) {
-    // The limit is on the mean gap, so single slow passes are no overload.
-    const double weight =
-        std::min(1.0, cohort_cost / in_flight_cost) / kAveragedPassCount;
-    const double sample =
-        std::min(ToSeconds(pass_time),
-                 kMaxPassSampleFactor * ToSeconds(GetTargetPassTime(priority)));
-    mean_decode_seconds_ += (sample - mean_decode_seconds_) *
-                            (mean_decode_seconds_ == 0 ? 1 : weight);
-    const bool is_single = decode_cohort_count_ == 1 &&
-                           cohort_cost > kMinSingleCohortShare * in_flight_cost;
-    // Merged cohorts take at most as long as they would one after the other.
-    const Duration single_time = decode_cohort_count_ * pass_time;
-    if (is_single ||
-        (decode_cohort_count_ > 1 && single_time < GetSplitPassTime()))
-      single_cohort_limit_.RecordPass(in_flight_cost, single_time,
-                                      GetSplitPassTime());
-    const bool can_split = is_single && HasCoresForSplit();
-    mean_split_seconds_ +=
-        (sample / (can_split ? kMinSplitSpeedup : 1) - mean_split_seconds_) *
-        (mean_split_seconds_ == 0 ? 1 : weight);
-    mean_decode_cost_ += (in_flight_cost - mean_decode_cost_) *
-                         (mean_decode_cost_ == 0 ? 1 : weight);
+    RecordDecodePass(std::min(1.0, cohort_cost / in_flight_cost),
+                     in_flight_cost, pass_time, now);
     cohort_cost *= mean_decode_cost_ / in_flight_cost;
     in_flight_cost = mean_decode_cost_;
-    pass_time = FromSeconds(mean_split_seconds_);
+    pass_time = FromSeconds(mean_attainable_seconds_);
   }
   // Only the rest of a pass grows with the load.
   const Duration fixed_time =
@@ -178,6 +137,29 @@ void PacingPolicy::RecordPass(Priority priority, double cohort_cost,
   }
 }
 
+void PacingPolicy::RecordDecodePass(double share, double in_flight_cost,
+                                    Duration pass_time, TimePoint now) {
+  const Duration target_time = GetTargetPassTime(Priority::kUrgent);
+  const Duration unpaused_time =
+      prefill_pause_.EstimateUnpausedTime(pass_time, now);
+  const bool can_pause = !IsRemote() && prefill_cost_ > 0;
+  prefill_pause_.RecordPass(
+      share, can_pause ? pass_time - target_time : -target_time, now);
+  split_policy_.RecordPass(share, in_flight_cost, unpaused_time);
+
+  // The limit is on the mean gap, so single slow passes are no overload.
+  const auto add_sample = [share](double& mean, double sample) {
+    mean += (sample - mean) * (mean == 0 ? 1 : share / kAveragedPassCount);
+  };
+  const double max_seconds = kMaxPassSampleFactor * ToSeconds(target_time);
+  const double speedup = split_policy_.GetSplitSpeedup(share) *
+                         (can_pause ? kSustainedPauseSpeedup : 1);
+  add_sample(mean_decode_seconds_, std::min(ToSeconds(pass_time), max_seconds));
+  add_sample(mean_attainable_seconds_,
+             std::min(ToSeconds(unpaused_time), max_seconds) / speedup);
+  add_sample(mean_decode_cost_, in_flight_cost);
+}
+
 Duration PacingPolicy::GetTargetPassTime(Priority priority) const {
   if (priority == Priority::kBackground) {
     return FromSeconds(
@@ -192,7 +174,7 @@ Duration PacingPolicy::GetTargetPassTime(Priority priority) const {
 }
 
 bool PacingPolicy::IsNearGapLimit() const {
-  return mean_split_seconds_ >
+  return mean_attainable_seconds_ >
          kNearLimitGapFraction * ToSeconds(options_.gap_limit);
 }
 
@@ -223,47 +205,9 @@ TimePoint PacingPolicy::GetLatestPacingTime(int token_count, TimePoint deadline,
 }
 
 int PacingPolicy::ChooseDecodeCohortCount(double decode_cost, int row_count) {
-  decode_cost_ = decode_cost;
-  return decode_cohort_count_ = GetDecodeCohortCount(row_count);
-}
-
-double PacingPolicy::GetDecodeComputeSeconds() const {
-  return layer_count_ * decode_cost_ / options_.threads.GetWorkerCount();
-}
-
-bool PacingPolicy::HasCoresForSplit() const {
-  return !IsRemote() && options_.cohort_count == 0 &&
-         GetDecodeComputeSeconds() +
-                 2 * expert_read_seconds_ / options_.threads.GetWorkerCount() <
-             kMaxSplitCpuFraction * ToSeconds(options_.gap_limit);
-}
-
-// Unless admission counts on the speedup, the split must precede its refusals.
-Duration PacingPolicy::GetSplitPassTime() const {
-  return FromSeconds(
-      (HasCoresForSplit() ? kTargetGapFraction : kEarlySplitGapFraction) *
-      ToSeconds(options_.gap_limit));
-}
-
-// As few as fit the gap limit: one cohort computes on one side at a time, and
-// on a network its messages also take time in proportion to their size.
-int PacingPolicy::GetDecodeCohortCount(int row_count) const {
-  if (options_.cohort_count > 0) return options_.cohort_count;
-  const double compute_seconds = GetDecodeComputeSeconds();
-  const double available_seconds =
-      std::max(ToSeconds(GetTargetPassTime(Priority::kUrgent) - network_time_),
-               kMinComputeGapFraction * ToSeconds(options_.gap_limit));
-  if (IsRemote()) {
-    return std::clamp<double>(
-        std::ceil(kRemoteDecodeFactor * compute_seconds / available_seconds), 1,
-        kMaxRemoteDecodeCohortCount);
-  }
-  if (decode_cost_ <= single_cohort_limit_.max_cost()) return 1;
-  const double pass_seconds = kLocalDecodeFactor * compute_seconds +
-                              layer_count_ * row_count * kSerialRowSeconds;
-  return std::clamp<double>(std::ceil(pass_seconds / available_seconds),
-                            HasCoresForSplit() ? 2 : 1,
-                            kMaxLocalDecodeCohortCount);
+  return split_policy_.ChooseCohortCount(
+      decode_cost, row_count,
+      GetTargetPassTime(Priority::kUrgent) - network_time_, IsRemote());
 }
 
 int PacingPolicy::GetPrefillCohortCount() const {

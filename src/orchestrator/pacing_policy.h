@@ -4,8 +4,9 @@
 #include "base/priority.h"
 #include "model/config.h"
 #include "orchestrator/cost_window.h"
+#include "orchestrator/decode_split_policy.h"
+#include "orchestrator/prefill_pause.h"
 #include "orchestrator/scheduler_options.h"
-#include "orchestrator/single_cohort_limit.h"
 
 namespace moeserve {
 
@@ -23,7 +24,7 @@ class PacingPolicy {
 
   // See CostWindow::RecordPass().
   void RecordPass(Priority priority, double cohort_cost, double in_flight_cost,
-                  Duration pass_time);
+                  Duration pass_time, TimePoint now);
 
   // Returns the time that a pass of a cohort should stay within.
   Duration GetTargetPassTime(Priority priority) const;
@@ -54,24 +55,22 @@ class PacingPolicy {
   // `decode_cost` is that of one token of each of `row_count` sequences.
   int ChooseDecodeCohortCount(double decode_cost, int row_count);
 
+  // No prefill step may start before this time.
+  TimePoint GetPrefillResumeTime() const { return prefill_pause_.end_time(); }
+
   int GetPrefillCohortCount() const;
   int GetMaxPrefillRowCount() const;
 
  private:
+  // Updates the mean times and costs, the cohort limit and the pause.
+  void RecordDecodePass(double share, double in_flight_cost, Duration pass_time,
+                        TimePoint now);
   // Returns true if round trips are too long for loopback or a fast network.
   bool IsRemote() const;
-  // Returns the nominal time that the threads compute in one decode pass.
-  double GetDecodeComputeSeconds() const;
-  // Returns true if a second decode cohort would certainly shorten a pass.
-  bool HasCoresForSplit() const;
-  // Returns the pass time above which a single decode cohort is split.
-  Duration GetSplitPassTime() const;
-  int GetDecodeCohortCount(int row_count) const;
 
   const int layer_count_;
   const SchedulerOptions options_;
-  const double prefill_row_cost_;     // Of a typical row.
-  const double expert_read_seconds_;  // Of all experts, on one core.
+  const double prefill_row_cost_;  // Of a typical row.
   const double local_prefill_seconds_;
   // The round trips of one pass: at present, and without congestion.
   Duration network_time_{};
@@ -80,12 +79,11 @@ class PacingPolicy {
   double mean_decode_cost_ = 0;
   double prefill_cost_ = 0;
   TimePoint update_time_;
-  // What a split would leave of `mean_decode_seconds_`.
-  double mean_split_seconds_ = 0;
-  SingleCohortLimit single_cohort_limit_;
-  // The cost and the result of the last ChooseDecodeCohortCount().
-  double decode_cost_ = 0;
-  int decode_cohort_count_ = 1;
+  // What a split and a sustainable share of pauses would make of
+  // `mean_decode_seconds_`.
+  double mean_attainable_seconds_ = 0;
+  PrefillPause prefill_pause_;
+  DecodeSplitPolicy split_policy_;
   ByPriority<CostWindow> windows_;
 };
 

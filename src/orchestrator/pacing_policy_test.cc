@@ -27,7 +27,8 @@ class PacingPolicyTest : public testing::Test {
       const int count = policy_.ChooseDecodeCohortCount(cost, kRowCount);
       RunFor(pass_time, 100us, 0);
       for (int cohort = 0; cohort < count; ++cohort)
-        policy_.RecordPass(Priority::kUrgent, cost / count, cost, pass_time);
+        policy_.RecordPass(Priority::kUrgent, cost / count, cost, pass_time,
+                           now_);
     }
     return policy_.ChooseDecodeCohortCount(cost, kRowCount);
   }
@@ -68,13 +69,22 @@ TEST_F(PacingPolicyTest, RelaxesTargetForSlowNetworkButNotForCongestion) {
 TEST_F(PacingPolicyTest, LateDecodePassThrottlesPrefillOnlyOverNetwork) {
   const double window = policy_.GetWindow(Priority::kBackground);
   RunFor(1s, 2ms, window);
-  policy_.RecordPass(Priority::kUrgent, 1, 1, 150ms);
+  policy_.RecordPass(Priority::kUrgent, 1, 1, 150ms, now_);
   const double throttled_window = policy_.GetWindow(Priority::kBackground);
   EXPECT_LT(throttled_window, window);
 
   RunFor(1s, 100us, window);
-  policy_.RecordPass(Priority::kUrgent, 1, 1, 150ms);
+  policy_.RecordPass(Priority::kUrgent, 1, 1, 150ms, now_);
   EXPECT_EQ(policy_.GetWindow(Priority::kBackground), throttled_window);
+}
+
+TEST_F(PacingPolicyTest, LateLocalDecodePassPausesOnlyExistingPrefill) {
+  RunDecodePasses(1, 0.01, 150ms);
+  EXPECT_LE(policy_.GetPrefillResumeTime(), now_);
+
+  RunFor(150ms, 100us, 1);
+  policy_.RecordPass(Priority::kUrgent, 0.01, 0.01, 150ms, now_);
+  EXPECT_GT(policy_.GetPrefillResumeTime(), now_);
 }
 
 TEST_F(PacingPolicyTest, OccasionalLatePassThrottlesNothing) {
@@ -82,7 +92,8 @@ TEST_F(PacingPolicyTest, OccasionalLatePassThrottlesNothing) {
   RunFor(1s, 2ms, window);
 
   for (int pass = 1; pass <= 50; ++pass) {
-    policy_.RecordPass(Priority::kUrgent, 1, 1, pass % 5 == 0 ? 150ms : 85ms);
+    policy_.RecordPass(Priority::kUrgent, 1, 1, pass % 5 == 0 ? 150ms : 85ms,
+                       now_);
   }
 
   EXPECT_EQ(policy_.GetWindow(Priority::kBackground), window);
@@ -131,14 +142,14 @@ TEST_F(PacingPolicyTest, LimitsStreamsThatAreLateFromReadingLargeExperts) {
   EXPECT_GT(policy.GetWindow(Priority::kUrgent), kDecodeCost);
 
   for (int pass = 0; pass < 40; ++pass)
-    policy.RecordPass(Priority::kUrgent, kDecodeCost, kDecodeCost, 60ms);
+    policy.RecordPass(Priority::kUrgent, kDecodeCost, kDecodeCost, 60ms, now_);
 
   EXPECT_LT(policy.GetWindow(Priority::kUrgent), kDecodeCost);
 }
 
 TEST_F(PacingPolicyTest, AdvancesOnlyStreamsThatNeedItToMeetTheirMeanGap) {
   RunFor(10s, 100us, 100 * policy_.GetWindow(Priority::kBackground));
-  policy_.RecordPass(Priority::kUrgent, 1, 1, 80ms);
+  policy_.RecordPass(Priority::kUrgent, 1, 1, 80ms, now_);
   const auto get_pacing_time = [&](int token_count, Duration lateness) {
     return policy_.GetLatestPacingTime(
         token_count, now_ + token_count * 120ms - lateness, now_);

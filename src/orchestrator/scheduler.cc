@@ -333,7 +333,8 @@ void Scheduler::CompletePass(Priority priority, const SegmentList& segments) {
       priority, cohort_cost,
       is_decode ? std::max(cohort_cost, decode_cost_)
                 : cohort_cost + pipelines_.background.in_flight_cost(),
-      total_pass_time / segments.size());
+      total_pass_time / segments.size(), now);
+  pipelines_.background.PauseUntil(pacing_policy_.GetPrefillResumeTime());
   LaunchCohorts();
 }
 
