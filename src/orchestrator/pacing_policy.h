@@ -57,6 +57,7 @@ class PacingPolicy {
 
   // No prefill step may start before this time.
   TimePoint GetPrefillResumeTime() const { return prefill_pause_.end_time(); }
+  void EndPrefillPause(TimePoint now) { prefill_pause_.End(now); }
 
   int GetPrefillCohortCount() const;
   int GetMaxPrefillRowCount() const;

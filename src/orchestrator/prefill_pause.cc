@@ -26,10 +26,7 @@ void PrefillPause::RecordPass(double share, Duration lateness, TimePoint now) {
       std::max(Duration::zero(),
                spent_budget_ + GetPausedTime(record_time_, now) - refill);
   record_time_ = now;
-  if (lag_ < kMinPauseLag || spent_budget_ > kPauseBudget) {
-    end_time_ = std::min(end_time_, now);
-    return;
-  }
+  if (lag_ < kMinPauseLag || spent_budget_ > kPauseBudget) return End(now);
   if (end_time_ < now) start_time_ = now;
   end_time_ = now + kPauseTimeout;
 }

@@ -1,6 +1,8 @@
 #ifndef MOESERVE_ORCHESTRATOR_PREFILL_PAUSE_H_
 #define MOESERVE_ORCHESTRATOR_PREFILL_PAUSE_H_
 
+#include <algorithm>
+
 #include "base/clock.h"
 
 namespace moeserve {
@@ -14,6 +16,9 @@ class PrefillPause {
   // Records a decode pass that had `share` of all streams and ended at `now`,
   // `lateness` after its target time. Starts, extends or ends the pause.
   void RecordPass(double share, Duration lateness, TimePoint now);
+
+  // The next pass may start another pause.
+  void End(TimePoint now) { end_time_ = std::min(end_time_, now); }
 
   // Returns about the time that a pass that ends at `now` would have taken
   // without the latest pause.

@@ -53,6 +53,16 @@ double PrefillQueue::GetRequiredRate(double cost, TimePoint deadline,
   return rate;
 }
 
+TimePoint PrefillQueue::GetLatestStartTime(double rate) const {
+  TimePoint start_time = TimePoint::max();
+  double cost = 0;
+  for (const auto& [deadline, entry] : entries_by_deadline_) {
+    cost += entry.cost;
+    start_time = std::min(start_time, deadline - FromSeconds(cost / rate));
+  }
+  return start_time;
+}
+
 double PrefillQueue::GetRemainingCost(const Sequence& sequence) const {
   return cost_model_.GetTotalCost(sequence.scheduled_count,
                                   sequence.tokens.size());

@@ -39,6 +39,10 @@ class PrefillQueue {
   double GetRequiredRate(double cost, TimePoint deadline,
                          TimePoint start_time) const;
 
+  // Returns the latest time at which work at `rate` can begin, if all prompts
+  // are to meet their deadlines.
+  TimePoint GetLatestStartTime(double rate) const;
+
  private:
   struct Entry {
     std::shared_ptr<Sequence> sequence;

@@ -20,6 +20,8 @@ constexpr double kMaxDecodeFraction = 0.9;
 // A deferred prompt joins the others when it has this much more time left than
 // a new, short prompt.
 constexpr Duration kPromotionMargin = 1000ms;
+// Prefill pauses only if this part of its rate would still meet all deadlines.
+constexpr double kPausedPrefillRateFraction = 0.75;
 constexpr double kFullPressure = 0.95;
 constexpr int kPromptTokensWithinLimit = 1000;
 constexpr Duration kDelayPerExtraPromptToken = 1ms;
@@ -334,8 +336,20 @@ void Scheduler::CompletePass(Priority priority, const SegmentList& segments) {
       is_decode ? std::max(cohort_cost, decode_cost_)
                 : cohort_cost + pipelines_.background.in_flight_cost(),
       total_pass_time / segments.size(), now);
-  pipelines_.background.PauseUntil(pacing_policy_.GetPrefillResumeTime());
+  if (is_decode) UpdatePrefillPause(now);
   LaunchCohorts();
+}
+
+// A stream can make up for a late pass, but a prompt has only one deadline.
+void Scheduler::UpdatePrefillPause(TimePoint now) {
+  const TimePoint resume_time = pacing_policy_.GetPrefillResumeTime();
+  if (resume_time > now &&
+      resume_time + pacing_policy_.GetTargetPassTime(Priority::kBackground) >
+          prefill_planner_.queue().GetLatestStartTime(
+              kPausedPrefillRateFraction * pacing_policy_.GetPrefillRate())) {
+    pacing_policy_.EndPrefillPause(now);
+  }
+  pipelines_.background.PauseUntil(pacing_policy_.GetPrefillResumeTime());
 }
 
 void Scheduler::EnqueueDecode(const std::shared_ptr<Sequence>& sequence) {

@@ -79,6 +79,7 @@ class Scheduler {
   void LaunchPrefillCohorts();
   bool CanLaunchCohort(Priority priority, int cohort_count) const;
   void CompletePass(Priority priority, const SegmentList& segments);
+  void UpdatePrefillPause(TimePoint now);
   void EnqueueDecode(const std::shared_ptr<Sequence>& sequence);
   Duration GetPrefillDelay() const;
   double GetDecodeCapacity() const;
