@@ -2,6 +2,7 @@
 #define MOESERVE_BASE_CLOCK_H_
 
 #include <chrono>
+#include <ctime>
 
 namespace moeserve {
 
@@ -21,6 +22,13 @@ constexpr double ToMilliseconds(Duration duration) {
 constexpr Duration FromSeconds(double seconds) {
   return std::chrono::duration_cast<Duration>(
       std::chrono::duration<double>(seconds));
+}
+
+inline Duration GetThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) +
+         std::chrono::nanoseconds(time.tv_nsec);
 }
 
 }  // namespace moeserve
