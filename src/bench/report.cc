@@ -131,6 +131,7 @@ json::object BuildReport(const RunResult& result) {
   report["concurrent_streams"] = DescribeStreams(result);
   report["conditions"] = DescribeConditions(conditions);
   report["checks"] = DescribeChecks(result, conditions.violation_count);
+  report["refusal_ms"] = DescribePercentiles(totals.SumTenants().refusal);
   report["server"] = result.server;
   report["load_generator"] = {
       {"send_lag_ms", DescribePercentiles(totals.send_lag)},
