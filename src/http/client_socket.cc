@@ -14,9 +14,6 @@
 namespace moeserve {
 namespace {
 
-// Bounds the kernel memory of a client that stops reading, without limiting
-// the bytes in flight as SO_SNDBUF would.
-constexpr int kMaxKernelUnsentBytes = 16 << 10;
 constexpr size_t kReadSize = size_t{64} << 10;
 // Above the longest delay of an acknowledgement (200 ms) plus a round trip.
 constexpr uint32_t kAcknowledgementTimeoutMs = 400;
@@ -41,11 +38,6 @@ ClientSocket::ClientSocket(boost::asio::ip::tcp::socket socket,
                            const TlsContext& tls_context)
     : socket_(std::move(socket)) {
   if (tls_context) tls_.emplace(tls_context);
-  // If one of these calls fails, the first read reports the error.
-  boost::system::error_code ignored_error;
-  socket_.set_option(boost::asio::ip::tcp::no_delay(true), ignored_error);
-  setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT,
-             &kMaxKernelUnsentBytes, sizeof kMaxKernelUnsentBytes);
 }
 
 bool ClientSocket::Read(std::string& data) {
@@ -66,14 +58,15 @@ bool ClientSocket::Read(std::string& data) {
   return is_open;
 }
 
-uint64_t ClientSocket::Write(std::string_view data) {
+uint64_t ClientSocket::Write(std::string_view data, bool is_last) {
   const bool was_blocked = !unsent_.empty();
   if (tls_) {
     tls_->Encrypt(data, unsent_);
     if (!was_blocked) Flush();
   } else {
-    unsent_.append(data.substr(was_blocked ? 0 : SendToKernel(data)));
+    unsent_.append(data.substr(was_blocked ? 0 : SendToKernel(data, is_last)));
   }
+  if (is_last && unsent_.empty()) ShutdownWrite();
   return written_offset();
 }
 
@@ -85,10 +78,12 @@ void ClientSocket::Flush() {
   }
 }
 
-size_t ClientSocket::SendToKernel(std::string_view data) {
+size_t ClientSocket::SendToKernel(std::string_view data, bool is_last) {
   if (!has_failed() && is_open()) {
-    const ssize_t size = send(socket_.native_handle(), data.data(), data.size(),
-                              MSG_DONTWAIT | MSG_NOSIGNAL);
+    // MSG_MORE lets the FIN share the last segment.
+    const ssize_t size =
+        send(socket_.native_handle(), data.data(), data.size(),
+             MSG_DONTWAIT | MSG_NOSIGNAL | (is_last ? MSG_MORE : 0));
     if (size >= 0) {
       kernel_offset_ += size;
       return size;
@@ -132,6 +127,7 @@ uint64_t ClientSocket::GetDeliveredOffset() {
 }
 
 void ClientSocket::ShutdownWrite() {
+  if (std::exchange(is_write_shut_down_, true)) return;
   if (tls_) {
     std::string alert;
     tls_->Shutdown(alert);
@@ -174,7 +170,6 @@ bool ClientSocket::TryStopTransmission() {
 }
 
 void ClientSocket::Close(bool should_reset) {
-  GetDeliveredOffset();
   boost::system::error_code ignored_error;
   if (should_reset) {
     socket_.set_option(boost::asio::socket_base::linger(true, 0),

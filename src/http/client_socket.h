@@ -11,6 +11,10 @@
 
 namespace moeserve {
 
+// As TCP_NOTSENT_LOWAT, bounds the kernel memory of a client that stops
+// reading, without limiting the bytes in flight as SO_SNDBUF would.
+inline constexpr int kMaxKernelUnsentBytes = 16 << 10;
+
 // A non-blocking socket to a client, with optional TLS and a send buffer. It
 // tracks how much of the stream the client has received. Offsets count TCP
 // payload bytes.
@@ -25,13 +29,14 @@ class ClientSocket {
   bool Read(std::string& data);
 
   // Sends what the kernel takes and buffers the rest. Returns the end offset.
-  // A failure shows in the next Read().
-  uint64_t Write(std::string_view data);
+  // A failure shows in the next Read(). With `is_last`, also calls
+  // ShutdownWrite() unless bytes remain buffered.
+  uint64_t Write(std::string_view data, bool is_last);
 
   // Sends buffered bytes.
   void Flush();
 
-  // Sends end-of-stream. Requires an empty send buffer.
+  // Sends end-of-stream, once. Requires an empty send buffer.
   void ShutdownWrite();
 
   // Discards the send buffer and all later writes.
@@ -45,7 +50,8 @@ class ClientSocket {
   // Discards all unsent bytes if `should_reset`.
   void Close(bool should_reset);
 
-  // Returns the offset that the client has acknowledged.
+  // Returns the offset that the client has acknowledged. After Close(), returns
+  // the last result.
   uint64_t GetDeliveredOffset();
 
   uint64_t written_offset() const {
@@ -59,7 +65,7 @@ class ClientSocket {
 
  private:
   // Returns the number of bytes consumed.
-  size_t SendToKernel(std::string_view data);
+  size_t SendToKernel(std::string_view data, bool is_last = false);
   void RecordError(int error_number);
   bool IsAcknowledgementExpected();
   uint64_t GetOffsetBeforeQueue(int ioctl_request);
@@ -72,6 +78,7 @@ class ClientSocket {
   // Bytes after a failed write must never count as delivered.
   uint64_t discarded_byte_count_ = 0;
   bool is_discarding_ = false;
+  bool is_write_shut_down_ = false;
 };
 
 }  // namespace moeserve

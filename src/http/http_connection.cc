@@ -133,10 +133,12 @@ void HttpConnection::HandleReadable() {
 void HttpConnection::ParseRequest() {
   RequestReader::Result result = reader_.Parse();
   UpdateBufferedByteCount();
-  WaitUntilReadable();
   if (auto* complete = std::get_if<RequestReader::Complete>(&result)) {
-    return Dispatch(std::move(*complete));
+    // In this order, an immediate close saves the wait's system call.
+    Dispatch(std::move(*complete));
+    return WaitUntilReadable();
   }
+  WaitUntilReadable();
   if (const auto* invalid = std::get_if<RequestReader::Invalid>(&result)) {
     return Refuse(invalid->status, invalid->message);
   }
@@ -152,6 +154,7 @@ void HttpConnection::Dispatch(RequestReader::Complete complete) {
   SetState(State::kResponding);
   supports_chunks_ = complete.supports_chunks;
   is_keep_alive_ = complete.is_keep_alive;
+  has_client_requested_close_ = !complete.is_keep_alive;
   is_head_request_ = complete.request.method == "HEAD";
   is_response_complete_ = false;
   server_.handlers_.on_request(
@@ -174,11 +177,15 @@ void HttpConnection::ReleaseExchange() {
 void HttpConnection::FinishResponse() {
   if (IsWriteBlocked()) return SetState(State::kFlushing);
   if (!is_keep_alive_) {
+    socket_.ShutdownWrite();
+    SetState(State::kLingering);
+    // Such a client sends no further request (RFC 9112, section 9.6).
+    if (has_client_requested_close_ && reader_.GetBufferedByteCount() == 0) {
+      return Close(/*should_reset=*/false);
+    }
     reader_.Reset();
     UpdateBufferedByteCount();
-    WaitUntilReadable();
-    socket_.ShutdownWrite();
-    return SetState(State::kLingering);
+    return WaitUntilReadable();
   }
   SetState(State::kIdle);
   if (reader_.GetBufferedByteCount() == 0) return;
@@ -223,7 +230,8 @@ uint64_t HttpConnection::SendResponse(const HttpResponse& response) {
   if (!IsConnected()) return Write(kLineEnd);
   std::string bytes = FormatHead(response, response.body.size());
   if (!is_head_request_) bytes.append(response.body);
-  return Write(bytes);
+  // A FIN would distort the delivered offset, which an observer reads.
+  return Write(bytes, /*is_last=*/!is_keep_alive_ && observer_ == nullptr);
 }
 
 void HttpConnection::StartStream(const HttpResponse& head) {
@@ -257,11 +265,11 @@ void HttpConnection::EndStream(std::string_view data) {
   }
 }
 
-uint64_t HttpConnection::Write(std::string_view data) {
-  const uint64_t end_offset = socket_.Write(data);
+uint64_t HttpConnection::Write(std::string_view data, bool is_last) {
+  const uint64_t end_offset = socket_.Write(data, is_last);
   UpdateBufferedByteCount();
   WaitUntilWritable();
-  WaitUntilReadable();
+  if (socket_.has_failed()) WaitUntilReadable();
   return end_offset;
 }
 
@@ -337,6 +345,9 @@ void HttpConnection::Abort() {
 void HttpConnection::Close(bool should_reset) {
   if (!IsConnected()) return;
   const std::shared_ptr<HttpConnection> self = shared_from_this();
+  if (state_ == State::kResponding || state_ == State::kAborting) {
+    socket_.GetDeliveredOffset();  // The exchange can outlive the socket.
+  }
   SetState(State::kClosed);
   socket_.Close(should_reset);
   reader_.Reset();

@@ -78,7 +78,7 @@ class HttpConnection
   void FinishResponse();
   std::string FormatHead(const HttpResponse& response,
                          std::optional<size_t> content_length);
-  uint64_t Write(std::string_view data);
+  uint64_t Write(std::string_view data, bool is_last = false);
   void WaitUntilWritable();
   void PollDelivery(Duration delay);
   bool NotifyIfDelivered();
@@ -96,6 +96,7 @@ class HttpConnection
   Observer* observer_ = nullptr;
   bool supports_chunks_ = true;
   bool is_keep_alive_ = true;
+  bool has_client_requested_close_ = false;
   bool is_head_request_ = false;
   bool is_response_complete_ = false;
   std::optional<uint64_t> watched_offset_;

@@ -1,5 +1,6 @@
 #include "http/http_server.h"
 
+#include <netinet/tcp.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -9,6 +10,10 @@
 
 namespace moeserve {
 namespace {
+
+// The kernel holds a connection until its first byte arrives, which saves a
+// wake-up, but for no longer than this. See journal/refusal-cost.md.
+constexpr int kMaxAcceptDelaySeconds = 1;
 
 Duration GetTimeoutCheckInterval(const HttpLimits& limits) {
   constexpr Duration kMaxInterval = std::chrono::seconds(1);
@@ -26,7 +31,10 @@ absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Listen(
   ASSIGN_OR_RETURN(
       server->listener_,
       Listener::Listen(event_loop, endpoint,
-                       std::bind_front(&HttpServer::Accept, server.get())));
+                       std::bind_front(&HttpServer::Accept, server.get()),
+                       {{TCP_NODELAY, 1},
+                        {TCP_NOTSENT_LOWAT, kMaxKernelUnsentBytes},
+                        {TCP_DEFER_ACCEPT, kMaxAcceptDelaySeconds}}));
   return server;
 }
 

@@ -18,6 +18,8 @@ using testing::HasSubstr;
 using testing::StartsWith;
 
 constexpr char kRequest[] = "GET / HTTP/1.1\r\n\r\n";
+constexpr char kClosingRequest[] =
+    "GET / HTTP/1.1\r\nConnection: close\r\n\r\n";
 constexpr Duration kShortTimeout = std::chrono::milliseconds(40);
 
 class HttpServerTest : public testing::Test, protected HttpExchange::Observer {
@@ -153,6 +155,37 @@ TEST_F(HttpServerTest, EndsHttp10StreamByClosing) {
   EXPECT_THAT(Read(client), EndsWith("Connection: close\r\n\r\nab"));
 }
 
+TEST_F(HttpServerTest, ClosesWithoutLingeringIfClientRequestsClose) {
+  StartServer();
+  // The kernel takes only the first of these bodies in one write.
+  for (const size_t body_size : {10, 200'000}) {
+    tcp::socket client = Connect(kClosingRequest);
+    const std::string body(body_size, 'x');
+    {
+      const auto exchange = TakeExchange();
+      exchange->SetObserver(nullptr);
+      exchange->SendResponse({.body = body});
+    }
+
+    EXPECT_THAT(Read(client), EndsWith("\r\n\r\n" + body));
+    EXPECT_EQ(server_->connection_count(), 0);
+  }
+}
+
+TEST_F(HttpServerTest, LingersIfMoreInputCanArrive) {
+  StartServer();
+  server_->StartDrain();
+  tcp::socket keep_alive_client = Connect(kRequest);
+  tcp::socket pipelining_client = Connect(std::string(kClosingRequest) + "GET");
+
+  TakeExchange()->SendResponse({.body = "end"});
+  TakeExchange()->SendResponse({.body = "end"});
+
+  EXPECT_THAT(Read(keep_alive_client), EndsWith("end"));
+  EXPECT_THAT(Read(pipelining_client), EndsWith("end"));
+  EXPECT_EQ(server_->connection_count(), 2);
+}
+
 TEST_F(HttpServerTest, ReportsDeliveryOnlyAfterClientReads) {
   StartServer();
   tcp::socket client = Connect(kRequest);
@@ -253,7 +286,7 @@ TEST_F(HttpServerTest, EvictsOnlyIdleConnectionsAtLimit) {
   StartServer({.max_connection_count = 2});
   tcp::socket busy_client = Connect(kRequest);
   const auto first_exchange = TakeExchange();
-  tcp::socket idle_client = Connect("");
+  tcp::socket idle_client = Connect("\r\n");
   tcp::socket new_client = Connect(kRequest);
   const auto second_exchange = TakeExchange();
   tcp::socket excess_client = Connect(kRequest);

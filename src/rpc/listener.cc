@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cerrno>
+#include <cstring>
 #include <string>
 #include <utility>
 
@@ -20,13 +22,23 @@ constexpr int kBacklog = 65535;
 
 absl::StatusOr<std::shared_ptr<Listener>> Listener::Listen(
     boost::asio::io_context& event_loop, const Endpoint& endpoint,
-    AcceptHandler on_accept) {
+    AcceptHandler on_accept, const std::vector<TcpOption>& options) {
   try {
-    tcp::acceptor acceptor(
-        event_loop, *tcp::resolver(event_loop)
-                         .resolve(endpoint.host, std::to_string(endpoint.port),
-                                  tcp::resolver::passive)
-                         .begin());
+    const tcp::endpoint address =
+        *tcp::resolver(event_loop)
+             .resolve(endpoint.host, std::to_string(endpoint.port),
+                      tcp::resolver::passive)
+             .begin();
+    tcp::acceptor acceptor(event_loop, address.protocol());
+    acceptor.set_option(tcp::acceptor::reuse_address(true));
+    for (const TcpOption& option : options) {
+      if (setsockopt(acceptor.native_handle(), IPPROTO_TCP, option.name,
+                     &option.value, sizeof option.value) != 0) {
+        spdlog::warn("cannot set TCP option {} to {}: {}", option.name,
+                     option.value, std::strerror(errno));
+      }
+    }
+    acceptor.bind(address);
     acceptor.listen(kBacklog);
     auto listener =
         std::make_shared<Listener>(std::move(acceptor), std::move(on_accept));

@@ -6,11 +6,18 @@
 #include <boost/asio/steady_timer.hpp>
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "rpc/endpoint.h"
 
 namespace moeserve {
+
+// A socket option of level IPPROTO_TCP.
+struct TcpOption {
+  int name = 0;
+  int value = 0;
+};
 
 // Accepts TCP connections until it is destroyed. When the process is out of
 // file descriptors it pauses, and connections wait in the kernel's backlog.
@@ -18,9 +25,10 @@ class Listener : public std::enable_shared_from_this<Listener> {
  public:
   using AcceptHandler = std::function<void(boost::asio::ip::tcp::socket)>;
 
+  // Accepted sockets inherit `options`.
   static absl::StatusOr<std::shared_ptr<Listener>> Listen(
       boost::asio::io_context& event_loop, const Endpoint& endpoint,
-      AcceptHandler on_accept);
+      AcceptHandler on_accept, const std::vector<TcpOption>& options = {});
 
   // Use Listen().
   Listener(boost::asio::ip::tcp::acceptor acceptor, AcceptHandler on_accept);
