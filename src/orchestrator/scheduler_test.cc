@@ -390,6 +390,38 @@ TEST_F(SchedulerTest, BoundsReplayQueueAndServesLongestStallFirst) {
   EXPECT_EQ(last->sequence->scheduled_count, 0);
 }
 
+TEST_F(SchedulerTest, PrefillFinishesBesideDecodingThatIsAlwaysLate) {
+  gap_limit_ = std::chrono::microseconds(1);
+  CreateScheduler(1, 1);
+  ASSERT_OK(StartStream(MakeRequest(5, 200)));
+  const GenerationRequest request = MakeRequest(2000, 3);
+  // A replay, because a new request would be refused.
+  ASSERT_OK_AND_ASSIGN(const Stream* replay,
+                       StartStream(request, {{.token = 9}}));
+
+  RunUntilIdle();
+
+  ExpectReferenceTokens(streams_.front());
+  EXPECT_EQ(replay->tokens.size(), 3);
+}
+
+TEST_F(SchedulerTest, LatestPrefillStartMeetsEveryDeadline) {
+  CreateScheduler(1, 1);
+  const CostModel cost_model(model_.config());
+  const double prompt_cost = cost_model.GetTotalCost(0, 100);
+  PrefillQueue queue(cost_model);
+  EXPECT_EQ(queue.GetLatestStartTime(prompt_cost), TimePoint::max());
+  for (const Duration deadline : {10000ms, 11500ms}) {
+    queue.Add(
+        std::make_shared<Sequence>(
+            SequenceRequest{.generation = MakeRequest(100, 2)}, *kv_cache_),
+        TimePoint(deadline));
+  }
+
+  EXPECT_EQ(queue.GetLatestStartTime(prompt_cost), TimePoint(9000ms));
+  EXPECT_EQ(queue.GetLatestStartTime(prompt_cost / 2), TimePoint(7500ms));
+}
+
 TEST_F(SchedulerTest, FullPrefillQueueRefusesNewRequestButNotRecovery) {
   gap_limit_ = 50ms;
   first_token_limit_ = 1ms;
