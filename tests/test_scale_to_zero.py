@@ -88,12 +88,13 @@ def test_twenty_wake_cycles_leak_nothing(start_single_host):
     token_ids = []
 
     def run_cycles(cycle_bodies):
-        """Returns the numbers of descriptors and threads once the host is idle."""
+        """Returns the numbers of descriptors, and of threads once the host is idle."""
         for body in cycle_bodies:
             token_ids.append(run_request(cluster, body))
             wait_until_released(pid)
+        descriptor_count = len(os.listdir(f"/proc/{pid}/fd"))
         time.sleep(2)  # After 1 s without calls, the compute threads stop and the heap is trimmed.
-        return {name: len(os.listdir(f"/proc/{pid}/{name}")) for name in ["fd", "task"]}
+        return descriptor_count, len(os.listdir(f"/proc/{pid}/task"))
 
     early_counts = run_cycles(bodies[:3])
     early_bytes = read_memory_bytes(pid, "RssAnon")
