@@ -1,11 +1,13 @@
-"""Short fault schedules under load. They check the safety promises, but no time bound."""
+"""Safety promises, mostly under short fault schedules and load. No time bound is checked."""
 
 import os
 
 import pytest
 
 from faults.testing import run_harness
-from harness.load import NO_ADMISSION_LIMITS
+from harness.cluster import format_flags
+from harness.load import LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, wait_for_record
+from harness.program import wait_until
 
 SCHEDULES = {
     "gateways_and_ledger": ["gateway:*", "postgres:*"],
@@ -50,3 +52,35 @@ def test_promises_hold_with_pinned_threads_long_prompts_and_little_kv_memory(tmp
 
     assert history.counts["cached tokens"] > 0
     assert history.counts["ledger completed"] > 0
+
+
+def restart_cluster(cluster, **added_options):
+    """Returns a client of the restarted cluster."""
+    cluster.stop()
+    cluster.command += format_flags(added_options)
+    return cluster.start().make_client()
+
+
+def test_request_does_not_continue_on_another_model(start_cluster):
+    cluster = start_cluster()
+    client = cluster.make_client()
+    stream = client.open_stream(LONG_BODY).read_tokens(5)
+    stream.close()
+    record = wait_for_record(client, stream.request_id, "failed")
+    path = f"/v1/requests/{stream.request_id}"
+
+    client = restart_cluster(cluster, seed=2, model_dir=cluster.directory / "other-model")
+    response = client.request("GET", f"{path}/stream?starting_after=4")
+
+    assert response.parse_json(409)["error"]["code"] == "model_changed"
+    assert client.get_json(path) == record
+
+
+def test_usage_outlasts_the_retention_of_its_requests(start_cluster):
+    cluster = start_cluster()
+    usage = cluster.make_client().open_stream(SHORT_BODY).read_to_end().usage
+
+    client = restart_cluster(cluster, gateway_flag=["--resume-window=1", "--retention=2"])
+    wait_until(lambda: not client.get_json("/v1/requests")["data"], "the deletion of the request")
+
+    assert client.get_json("/v1/usage")["expert_calls"] == usage["expert_calls"] > 0
