@@ -314,3 +314,55 @@ tenant with over ten 429s per admission fits, but that ratio was not counted. Th
 **One `outcome after disconnect`**, of 1.1 s, was an error of the rule. The request's gateway had been killed, so its limit
 was 30 s, but the rule took a resume that got 409 for the last connection. It now ignores such attempts, which
 can only start the clock earlier. That request passes; the whole history was not checked again.
+
+## Fourth audit
+
+Of commit 984b763, again without the source. No rule, limit or random draw was changed for it.
+
+### Probes
+
+None found a bug. They ran on 2dc6566, whose program is the same.
+
+| Not covered by a rule | Result |
+|---|---|
+| A tenant with nine 429s per admitted request, with long prompts, cancels and a killed orchestrator | 1,597 streams of it and another tenant matched the reference, and the billed tokens equal those read. That ratio is just under the ten that defer prompts, so deferral may not have been exercised |
+| An array of prompts: over `max_streams`, disconnected and repeated, or with one prompt cancelled | A 400; billed once; billed as delivered |
+| A resume after `--send-timeout` | 351 tokens read and billed, and the rest matched |
+| A resume or repeat after the model changed; usage after `--retention` | 409; unchanged. The resume and the usage now have tests |
+| `--keep-alive-timeout`, `--min-drain-time` | As documented |
+
+### Review of test changes
+
+| Change | Verdict |
+|---|---|
+| d1cfd28, waits instead of single samples | At least as strict. The wait for all nodes and the fresh heartbeat are stricter |
+| 8e7dbb9, descriptors and threads counted after 2 s without calls | Right for threads, of which there were 27 or 30 after a cycle. Weaker for descriptors, which were 13 in all 20 cycles; 984b763 restores that check. Threads that accumulate but all stop when idle would still pass |
+| `test_http_limits.py`, each of 300 idle connections sends CRLF | As strict: with a deferred accept, silent connections would take no descriptor during the test. Connections that stay silent for over 1 s at the limit are no longer covered there |
+
+### Runs
+
+Every attempt, in order.
+
+| Seed | Setup | Requests/s | Mean steal time | Violations |
+|---|---|---|---|---|
+| 40 | Capacity, `tiny` | 1,600 | 0.8% | 336 first tokens of up to 1.45 s; 41 refusals |
+| 40 | The same | 1,200 | 1.5% | 0 |
+| 40 | The same | 1,400 | 1.1% | 0 |
+| 40 | The same | 1,500 | 11% | 3,575 refusals. With retries there were 38,638, and 11,321 of 18,000 requests were accepted |
+| 41 | 205 faults, time rules | 980 | 1.4% | 0 |
+| 42 | `standard`, 44 faults, 192 MiB of KV memory | 25 | 3.2% | 0 |
+| 40 | Capacity, `standard` on 8 cores | 15 | 0.4% | 17 refusals |
+| 40 | The same | 10 | 0.2% | 0, but one 503 and a first token of 3.2 s had the allowance for overload |
+| 44 | `standard`, 44 faults, time rules | 7 | 0.2% | 0 |
+
+- **The two late first tokens did not recur.** That does not prove that the 2% share of prefill (2bed3c4) fixed them.
+  They were 2 in 509,576, the rate was 3% lower, and since 9565bfe seed 41 draws other requests under the same faults.
+  `docs/limits.md` still allows such a tenant 4 s more than the rule does.
+- **1,600 requests/s failed without steal time, where 1,650 had passed on 956ba00.** The commits were not timed
+  alternately, so either the host or the program may be slower.
+- **Seed 42 accepted 2,062 requests, against 2,617 on 956ba00**, with 4,301 refusals for overload against 1,628.
+  Candidates are the new pauses of prefill, the other requests, 38 seconds with over 5% steal time, and a second,
+  parallel check of the long history that ran on the checker's 12 vCPUs. They were not separated.
+- **The allowance for overload is too wide at low rates.** At 7 requests/s its threshold is 10 in a second, which
+  Poisson arrivals alone exceed in a tenth of all seconds. It covered 61% of seed 44, although the longest first token
+  that had it took 1.3 s. Gaps never get it. A stricter rule would count over a longer window.
