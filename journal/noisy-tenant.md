@@ -128,8 +128,26 @@ pooled pairs on one busy VM then gave 1.01×, **1.51×** and 0.70×. There the f
 correlation points to the host, but full contexts are worse in every pair, so I count it as a real miss. Running a
 baseline and its flood at the same time on two core sets would remove the host's drift.
 
+## Pairs at the same time
+
+The scenario now runs a baseline and its flood together, on two halves of the cores that swap with each trace. With 14
+cores each, on 984b763, the first-token ratios were 1.02, 0.80, 1.01 and 1.02 (ordinary), 0.82, 0.75, 1.03 and 0.88
+(full context), and 0.90, 0.83, 1.18 and 1.17 (short). One earlier pair with full contexts on 12 cores gave 0.88.
+So the miss above did not repeat. The clusters are twice as large and have the changes of
+[prefill-pauses.md](prefill-pauses.md), so this does not prove that it was noise. A functional trial on `tiny` with two
+cores per cluster gave 8.7, before the changes of [refusal-cost.md](refusal-cost.md).
+
+## A share for deferred prompts
+
+The fault audit saw first tokens of 1.5 and 2.8 s for a tenant with two streams and prompts of under 160 tokens. On
+a busy orchestrator some prefill is always in flight, so a deferred prompt waits for its promotion, however little it costs.
+Deferred segments now join ordinary cohorts, at 2% of their cost. I did not choose 5%, because the others' p99 rises about
+as much as the work in a busy period. Promotion at the ordinary deadline would add the tenant's whole load to just the
+periods that make the p99. The next audit had no late first token, but with other requests, so only the unit test shows the fix.
+
 ## Open
 
-- Four pooled pairs on one quiet machine, and the new pacing between machines.
-- 3,500 refusals/s still take 0.35 cores of a cluster that shares them with its gateway, so short requests have the
-  least margin. `TCP_DEFER_ACCEPT` could save one wakeup per connection; it was not tried.
+- At 5,000 refusals/s the p99 of a 429 is 36 to 281 ms, while the generator's send lag stays under 16 ms. A core for the
+  gateway, or a second gateway, was not tried.
+- On a slow host, small tenants were 90.5% good in `fairness`. In a later pair at the same time, 956ba00 had 82.6% and
+  984b763 100%. I suspect the decode window: once it falls below the running streams, every tenant is refused.

@@ -53,6 +53,17 @@ Both this table and the last include the change of [contention-detection.md](con
 The host became quieter throughout, which favors the later run of each pair. The closest comparison is 108 at 131 s
 against 38 at 107 s. With 15% or more of steal time, passes of 100 ms remain, and no pause helps.
 
+The audit suspected a loss with small KV memory and on `tiny`. Three alternations showed none, in tokens/s per core:
+
+| | Old | New |
+|---|---|---|
+| Two of each node on 16 AVX2 cores, 192 MiB of KV memory | 106, 155, 134 | 151, 151, 154 |
+| `tiny`, 1,200 clients of `short` | 838, 953, 941 | 898, 1,046, 1,027 |
+| 8 cores, 200 clients; one pair at the same time | 432 | 486 |
+| 2 cores, 40 clients; one pair at the same time | 270 | 240 |
+
+The last row may be a real loss: decoding already has both cores there, so a pause gains less. It was not repeated.
+
 ## Between machines
 
 Two orchestrators and two expert hosts on VMs of 4 cores, 20 requests/s, a gap limit of 120 ms, one trace, 30 s windows:
