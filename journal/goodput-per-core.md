@@ -74,6 +74,17 @@ The pacing policy had read the loops' queueing delay as network latency, and rel
 last change did not by itself make 58 requests/s pass while 1-2% of the CPU time was stolen. Without
 steal time, 63 was 98.9% good.
 
+## Runs of commit 984b763
+
+In order: a search on 28 cores ended at 42.8 requests/s (305 per core), because its probes failed suddenly, probably in
+bursts of steal time. Two minutes later 74 requests/s passed (515). Then 82 failed, and a run at 79 was void because the
+previous load generator was still running. An hour later 80 failed. On 8 cores, 23 and 20 failed twice each, a run at 18 with
+13 misses lost its report, and 19 passed (441). `overload --rate 74` on 28 cores was stopped before its report; at twice that
+rate it delivered only 9,100 to 10,800 tokens/s, and still missed about 10% of the requests afterwards.
+
+A profile at saturation showed no cost over 2.5% outside the matrix and attention kernels. Shared prefixes already save
+14% of the KV reads, of an estimated 16% possible. The largest remaining loss is the sensitivity to a descheduled vCPU.
+
 ## What remains
 
 The second item was a wrong diagnosis; see `polling-event-loops.md`.
