@@ -26,7 +26,7 @@ times: for the handshake, the request and the client's FIN. In user space, `mall
 | Change | CPU µs per refusal, in turn: median (range) | Wake-ups | CPU µs, three 6 s runs | Kept |
 |---|---|---|---|---|
 | None | 96 (80 to 101) | 0.52 | 94, 100, 86, 94, 89, 102 | |
-| A: `TCP_DEFER_ACCEPT` | 87 (74 to 100) | 0.56 | 91, 95, 101 | Yes |
+| A: `TCP_DEFER_ACCEPT` | 87 (74 to 100) | 0.56 | 91, 95, 101 | No; see below |
 | B: `TCP_NODELAY` and `TCP_NOTSENT_LOWAT` inherited from the listener | 91 (85 to 104) | 0.92 | 92, 106, 103 | Yes |
 | C: `MSG_MORE`, so that the FIN shares the response's segment | 78 (76 to 89) | 0.83 | 78, 94, 87 | Yes |
 | D: no lingering if the client sent `Connection: close` | 80 (78 to 98) | 0.59 | 97, 98, 94 | Yes |
@@ -47,7 +47,7 @@ most 6 s runs had 1.0 to 1.2.
 F gains another 10%, but raised the median time to a response from 0.4 to 1.7 ms, which every tenant's new connections
 would pay.
 
-The final code, alternated with the old in 6 s runs:
+A to E, alternated with the old in 6 s runs:
 
 | | Old | New |
 |---|---|---|
@@ -60,15 +60,16 @@ gateway's heartbeats and the benchmark's status queries, and their ranges overla
 
 ## What the changes cost
 
-- A silent connection reaches the gateway 1 s late, and its timeout starts then. Two tests that filled the gateway with
-  silent connections now send an empty line on each.
+- With A, a silent connection reaches the gateway 1 s late, which failed the test of the descriptor limit. That test
+  was first changed to send an empty line. It is restored and A is removed; commit 984b763 still has it.
 - A client that sends `Connection: close`, and more bytes in a later segment than its request, gets a reset after the
   response. After an invalid request, during a drain, or with further bytes already read, the gateway still lingers.
 - C and D do nothing for a client that omits `Connection: close` and then disconnects.
 
 ## Was the 161 ms the load generator's?
 
-Probably; that run was not repeated. The load generator needs 110 to 170 µs per refusal, more than the gateway, and 77% of
+Not only: the scenario later had up to 281 ms with a send lag under 16 ms ([noisy-tenant.md](noisy-tenant.md)).
+The load generator needs 110 to 170 µs per refusal, more than the gateway, and 77% of
 it is in the kernel: `connect` 25%, `close` 24% and `sendmsg` 10%. At 5,000/s that is most of a core. Every run here with
 a p99 over 100 ms, in any variant, had a p99 send lag of at least 32 ms. The p99 was 2 to 5.5 times the lag, since
 a request passes through the late event loop again to write and to read.

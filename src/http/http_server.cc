@@ -11,10 +11,6 @@
 namespace moeserve {
 namespace {
 
-// The kernel holds a connection until its first byte arrives, which saves a
-// wake-up, but for no longer than this. See journal/refusal-cost.md.
-constexpr int kMaxAcceptDelaySeconds = 1;
-
 Duration GetTimeoutCheckInterval(const HttpLimits& limits) {
   constexpr Duration kMaxInterval = std::chrono::seconds(1);
   return std::min({kMaxInterval, limits.idle_timeout / 4,
@@ -30,11 +26,10 @@ absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Listen(
       event_loop, limits, std::move(tls_context), std::move(handlers)));
   ASSIGN_OR_RETURN(
       server->listener_,
-      Listener::Listen(event_loop, endpoint,
-                       std::bind_front(&HttpServer::Accept, server.get()),
-                       {{TCP_NODELAY, 1},
-                        {TCP_NOTSENT_LOWAT, kMaxKernelUnsentBytes},
-                        {TCP_DEFER_ACCEPT, kMaxAcceptDelaySeconds}}));
+      Listener::Listen(
+          event_loop, endpoint,
+          std::bind_front(&HttpServer::Accept, server.get()),
+          {{TCP_NODELAY, 1}, {TCP_NOTSENT_LOWAT, kMaxKernelUnsentBytes}}));
   return server;
 }
 

@@ -286,7 +286,7 @@ TEST_F(HttpServerTest, EvictsOnlyIdleConnectionsAtLimit) {
   StartServer({.max_connection_count = 2});
   tcp::socket busy_client = Connect(kRequest);
   const auto first_exchange = TakeExchange();
-  tcp::socket idle_client = Connect("\r\n");
+  tcp::socket idle_client = Connect("");
   tcp::socket new_client = Connect(kRequest);
   const auto second_exchange = TakeExchange();
   tcp::socket excess_client = Connect(kRequest);
