@@ -6,6 +6,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/status/status.h"
 #include "base/clock.h"
+#include "orchestrator/overload_meter.h"
 
 namespace moeserve {
 
@@ -18,6 +19,8 @@ struct ResourcePressure {
   // It counts only under overload. Long prompts have later deadlines, so they
   // would otherwise take all of the queue.
   double backlog = 0;
+  // Decode cost over the sustainable cost. It counts only under overload.
+  double sustained_decode = 0;
 };
 
 // Decides which requests an orchestrator takes.
@@ -27,6 +30,10 @@ struct ResourcePressure {
 // weight. Under overload, a tenant's limits shrink with the work by which it
 // leads the virtual time. Competing tenants then alternate at low limits,
 // which shares capacity by weight, and the headroom above admits everyone else.
+//
+// A burst may use all of the measured capacity. A severe overload would hold
+// the load there, and every slowdown would then break the latency limits of
+// admitted requests, so the requests in excess get limits that leave a margin.
 // See journal/admission.md. Not thread-safe.
 class AdmissionPolicy {
  public:
@@ -36,6 +43,7 @@ class AdmissionPolicy {
     double work = 0;    // The most expert calls that it can make.
     // Its refusal only moves it to another orchestrator, and is not counted.
     bool has_alternative = false;
+    double gateway_refused_fraction = 0;  // As in wire::StartSession.
   };
 
   // Returns ResourceExhausted, naming the resource, to refuse the request.
@@ -51,17 +59,20 @@ class AdmissionPolicy {
   // Replaces the `work` of an admitted request with its `actual_work`.
   void CorrectWork(const Request& request, double actual_work);
 
+  double GetOverloadSeverity() const { return overload_meter_.GetSeverity(); }
+
  private:
   struct TenantState {
     double finish_time = 0;  // The virtual time at which its work is served.
     double replay_seconds = 0;
+    double demand = 0;
   };
 
-  // Returns 0 below capacity, and 1 under sustained overload.
-  double GetOverloadLevel() const;
   // In expert calls. A tenant at its maximum lead has the lowest limits.
   double GetLead(const Request& request) const;
   double GetMaxLead(const Request& request) const;
+  // Returns the recently offered work of the tenant, with that of `request`.
+  double GetDemand(const Request& request) const;
   absl::Status RecordDecision(const Request& request,
                               const char* exhausted_resource);
   void AddWork(const Request& request, double work);
@@ -70,10 +81,7 @@ class AdmissionPolicy {
   // In expert calls per unit of weight. DecayState() shifts it back to 0.
   double virtual_time_ = 0;
   absl::flat_hash_map<int64_t, TenantState> tenants_;
-  // These sums decay exponentially.
-  double offered_work_ = 0;
-  double refused_work_ = 0;
-  double refused_work_per_weight_ = 0;
+  OverloadMeter overload_meter_;
   double last_prefill_pressure_ = 0;
   double mean_prefill_pressure_ = 0;  // Over the recent time.
   TimePoint last_decay_time_;

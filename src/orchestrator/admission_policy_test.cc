@@ -124,6 +124,54 @@ TEST(AdmissionPolicyTest, LongPromptOfHeavyTenantDoesNotBlockSmallTenant) {
   EXPECT_OK(policy.AdmitRequest({2, 1, kRequestWork}, pressure, TimePoint()));
 }
 
+TEST(AdmissionPolicyTest, OnlyBurstsAndSmallTenantsPassSustainableDecodeCost) {
+  const ResourcePressure pressure{.decode = 0.7, .sustained_decode = 1.1};
+  EXPECT_OK(AdmissionPolicy().AdmitRequest({1, 1, kRequestWork}, pressure,
+                                           TimePoint()));
+
+  AdmissionPolicy policy = MakeOverloadedPolicy();
+
+  EXPECT_THAT(policy.AdmitRequest({1, 1, kRequestWork}, pressure, TimePoint()),
+              HasError(absl::StatusCode::kResourceExhausted, "decode"));
+  EXPECT_OK(policy.AdmitRequest({2, 1, kRequestWork}, pressure, TimePoint()));
+}
+
+TEST(AdmissionPolicyTest, SlowdownUnderOverloadDoesNotBlockSmallTenant) {
+  AdmissionPolicy policy = MakeOverloadedPolicy();
+  const AdmissionPolicy::Request request{2, 1, kRequestWork};
+
+  EXPECT_OK(policy.AdmitRequest(request, {.decode = 1.1}, TimePoint()));
+  EXPECT_FALSE(policy.AdmitRequest(request, {.decode = 1.2}, TimePoint()).ok());
+  EXPECT_FALSE(
+      policy.AdmitRequest(request, {.kv_memory = 1.01}, TimePoint()).ok());
+}
+
+TEST(AdmissionPolicyTest, LimitsBacklogOfManyTenantsWithoutLead) {
+  AdmissionPolicy policy;
+  for (int tenant = 0; tenant < 100; ++tenant) {
+    policy
+        .AdmitRequest({tenant, 1, kRequestWork},
+                      {.prefill = 2.0 * (tenant % 2)}, TimePoint())
+        .IgnoreError();
+  }
+  const AdmissionPolicy::Request request{100, 1, kRequestWork};
+
+  EXPECT_FALSE(
+      policy.AdmitRequest(request, {.backlog = 0.5}, TimePoint()).ok());
+  EXPECT_OK(policy.AdmitRequest(request, {.backlog = 0.1}, TimePoint()));
+}
+
+TEST(AdmissionPolicyTest, LearnsOfOverloadFromGateway) {
+  AdmissionPolicy policy;
+  AdmissionPolicy::Request request{1, 1, kRequestWork};
+  EXPECT_OK(policy.AdmitRequest(request, {.backlog = 1}, TimePoint()));
+  EXPECT_OK(policy.AdmitRequest(request, {.backlog = 1}, TimePoint()));
+
+  request.gateway_refused_fraction = 0.5;
+
+  EXPECT_FALSE(policy.AdmitRequest(request, {.backlog = 1}, TimePoint()).ok());
+}
+
 TEST(AdmissionPolicyTest, OverloadEndsWhileIdle) {
   AdmissionPolicy policy = MakeOverloadedPolicy();
 

@@ -20,6 +20,9 @@ class CostWindow {
 
   double size() const { return size_; }
 
+  // A slow pass with less than this in flight is not caused by load.
+  double GetMinCongestedCost() const;
+
  private:
   double size_;
   double min_size_;

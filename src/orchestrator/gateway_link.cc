@@ -121,17 +121,19 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
           start.request_id(), start.tenant_id(), start.known_tokens_size())) {
     return session;
   }
-  SequenceRequest request{.tenant = start.tenant_id(),
-                          .tenant_weight = start.tenant_weight(),
-                          .generation = ConvertFromWire(start.request()),
-                          .known_tokens = {start.known_tokens().begin(),
-                                           start.known_tokens().end()},
-                          .is_recovery = start.is_recovery(),
-                          .has_alternative = start.has_alternative(),
-                          .stall_time = FromSeconds(start.stall_seconds()),
-                          .can_wait = start.can_wait(),
-                          .unpaced_token_count = start.unpaced_token_count(),
-                          .is_tenant_flooding = start.is_tenant_flooding()};
+  SequenceRequest request{
+      .tenant = start.tenant_id(),
+      .tenant_weight = start.tenant_weight(),
+      .generation = ConvertFromWire(start.request()),
+      .known_tokens = {start.known_tokens().begin(),
+                       start.known_tokens().end()},
+      .is_recovery = start.is_recovery(),
+      .has_alternative = start.has_alternative(),
+      .stall_time = FromSeconds(start.stall_seconds()),
+      .can_wait = start.can_wait(),
+      .unpaced_token_count = start.unpaced_token_count(),
+      .is_tenant_flooding = start.is_tenant_flooding(),
+      .gateway_refused_fraction = start.gateway_refused_fraction()};
   RETURN_IF_ERROR(ValidateRequest(request, dependencies_.config));
   detached_sessions.Evict(request.GetMaxPositionCount(), Clock::now());
   return Session::Start(dependencies_.scheduler, dependencies_.tokenizer,

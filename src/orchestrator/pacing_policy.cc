@@ -51,6 +51,14 @@ constexpr auto kMinRemoteRoundTripTime = std::chrono::microseconds(600);
 // Admission counts on this much of what PrefillPause can gain. The rest absorbs
 // changes of speed.
 constexpr double kSustainedPauseSpeedup = 1.12;
+// The decode period under severe overload, and the part of the target time that
+// passes then take on average.
+constexpr double kOverloadPeriodFraction = 0.83;
+constexpr double kSustainablePassFraction = 0.72;
+constexpr double kLongTermPassCount = 60;
+// The weight of one pass of all prefill cohorts in their mean time.
+constexpr double kPrefillTimeGain = 0.7;
+constexpr double kMaxPrefillSlowdown = 2.5;
 constexpr int kTypicalPosition = 1000;
 // CostModel takes a single row for decoding.
 constexpr int kMinPrefillRowCount = 2;
@@ -109,12 +117,18 @@ void PacingPolicy::Update(Duration round_trip_time, double prefill_cost,
   split_policy_.AdvanceTime(elapsed_seconds, FromSeconds(mean_decode_seconds_));
 }
 
+void PacingPolicy::SetOverloadSeverity(double severity) {
+  overload_severity_ = severity;
+  prefill_pause_.set_max_credit(
+      FromSeconds(severity * ToSeconds(options_.gap_limit)));
+}
+
 void PacingPolicy::RecordPass(Priority priority, double cohort_cost,
                               double in_flight_cost, Duration pass_time,
                               TimePoint now) {
+  const double share = std::min(1.0, cohort_cost / in_flight_cost);
   if (priority == Priority::kUrgent) {
-    RecordDecodePass(std::min(1.0, cohort_cost / in_flight_cost),
-                     in_flight_cost, pass_time, now);
+    RecordDecodePass(share, in_flight_cost, pass_time, now);
     cohort_cost *= mean_decode_cost_ / in_flight_cost;
     in_flight_cost = mean_decode_cost_;
     pass_time = FromSeconds(mean_attainable_seconds_);
@@ -127,6 +141,8 @@ void PacingPolicy::RecordPass(Priority priority, double cohort_cost,
   const Duration target_time = GetTargetPassTime(priority) - fixed_time;
   windows_[priority].RecordPass(cohort_cost, in_flight_cost, variable_time,
                                 target_time);
+  RecordRelativeTime(priority, share, in_flight_cost,
+                     ToSeconds(variable_time) / ToSeconds(target_time));
   // The network has no priorities, so there prefill can delay decoding.
   if (priority == Priority::kUrgent && IsRemote() &&
       variable_time > target_time && prefill_cost_ > 0) {
@@ -160,6 +176,25 @@ void PacingPolicy::RecordDecodePass(double share, double in_flight_cost,
   add_sample(mean_decode_cost_, in_flight_cost);
 }
 
+void PacingPolicy::RecordRelativeTime(Priority priority, double share,
+                                      double in_flight_cost,
+                                      double relative_time) {
+  if (priority == Priority::kUrgent) {
+    const double weight = share / kLongTermPassCount;
+    long_term_decode_cost_ =
+        std::lerp(long_term_decode_cost_, in_flight_cost, weight);
+    long_term_relative_time_ =
+        std::lerp(long_term_relative_time_, relative_time, weight);
+    return;
+  }
+  const bool is_loaded =
+      in_flight_cost > windows_.background.GetMinCongestedCost();
+  prefill_relative_time_ =
+      std::lerp(prefill_relative_time_,
+                is_loaded ? std::min(relative_time, kMaxPrefillSlowdown) : 1,
+                kPrefillTimeGain * share);
+}
+
 Duration PacingPolicy::GetTargetPassTime(Priority priority) const {
   if (priority == Priority::kBackground) {
     return FromSeconds(
@@ -173,6 +208,13 @@ Duration PacingPolicy::GetTargetPassTime(Priority priority) const {
                          : kTargetGapFraction * gap_limit);
 }
 
+double PacingPolicy::GetSustainableDecodeCost() const {
+  if (long_term_relative_time_ == 0) return windows_.urgent.size();
+  return std::max(windows_.urgent.GetMinCongestedCost(),
+                  kSustainablePassFraction * long_term_decode_cost_ /
+                      long_term_relative_time_);
+}
+
 bool PacingPolicy::IsNearGapLimit() const {
   return mean_attainable_seconds_ >
          kNearLimitGapFraction * ToSeconds(options_.gap_limit);
@@ -183,12 +225,17 @@ double PacingPolicy::GetPrefillRate() const {
          ToSeconds(GetTargetPassTime(Priority::kBackground));
 }
 
+double PacingPolicy::GetPrefillSlowdown() const {
+  return std::max(1.0, prefill_relative_time_);
+}
+
 Duration PacingPolicy::GetDecodePeriod() const {
   const double delay_seconds = prefill_cost_ / GetPrefillRate();
-  const double full_period_seconds =
-      std::min(kMaxDecodePeriodSeconds,
-               (IsRemote() ? kRemotePeriodFraction : kTargetGapFraction) *
-                   ToSeconds(options_.gap_limit));
+  const double period_fraction =
+      std::lerp(IsRemote() ? kRemotePeriodFraction : kTargetGapFraction,
+                kOverloadPeriodFraction, overload_severity_);
+  const double full_period_seconds = std::min(
+      kMaxDecodePeriodSeconds, period_fraction * ToSeconds(options_.gap_limit));
   return FromSeconds(std::min(1.0, delay_seconds / kFullPacingDelaySeconds) *
                      full_period_seconds);
 }

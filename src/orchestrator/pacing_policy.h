@@ -22,6 +22,10 @@ class PacingPolicy {
   // `prefill_cost` is the prefill that is queued or in flight.
   void Update(Duration round_trip_time, double prefill_cost, TimePoint now);
 
+  // From 0 to 1. Under overload, streams run ahead of the gap limit, so that
+  // they have time left for a slowdown.
+  void SetOverloadSeverity(double severity);
+
   // See CostWindow::RecordPass().
   void RecordPass(Priority priority, double cohort_cost, double in_flight_cost,
                   Duration pass_time, TimePoint now);
@@ -34,12 +38,20 @@ class PacingPolicy {
     return windows_[priority].size();
   }
 
+  // Returns the decode cost that leaves a margin at the mean speed of the last
+  // seconds.
+  double GetSustainableDecodeCost() const;
+
   // Returns true if recent decode passes left little of the gap limit unused.
   bool IsNearGapLimit() const;
 
   // Returns the prefill cost that is completed per second.
   double GetPrefillRate() const;
   double prefill_row_cost() const { return prefill_row_cost_; }
+
+  // Returns the time of the last prefill passes over their target; at least 1.
+  // After a slowdown, the window and the rate need several passes to follow.
+  double GetPrefillSlowdown() const;
 
   // Returns the time from one pass of a stream to the next, if passes are
   // faster.
@@ -66,6 +78,9 @@ class PacingPolicy {
   // Updates the mean times and costs, the cohort limit and the pause.
   void RecordDecodePass(double share, double in_flight_cost, Duration pass_time,
                         TimePoint now);
+  // `relative_time` is the variable part of a pass over its target.
+  void RecordRelativeTime(Priority priority, double share,
+                          double in_flight_cost, double relative_time);
   // Returns true if round trips are too long for loopback or a fast network.
   bool IsRemote() const;
 
@@ -83,6 +98,11 @@ class PacingPolicy {
   // What a split and a sustainable share of pauses would make of
   // `mean_decode_seconds_`.
   double mean_attainable_seconds_ = 0;
+  // Means over several seconds of decode passes.
+  double long_term_decode_cost_ = 0;
+  double long_term_relative_time_ = 0;
+  double prefill_relative_time_ = 1;
+  double overload_severity_ = 0;
   PrefillPause prefill_pause_;
   DecodeSplitPolicy split_policy_;
   ByPriority<CostWindow> windows_;

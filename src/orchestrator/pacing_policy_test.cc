@@ -57,6 +57,40 @@ TEST_F(PacingPolicyTest, PacesDecodingOnlyWhilePrefillWaits) {
   EXPECT_EQ(policy_.GetDecodePeriod(), 0ms);
 }
 
+TEST_F(PacingPolicyTest, ShortensDecodePeriodUnderOverload) {
+  policy_.Update(100us, policy_.GetPrefillRate(), now_);
+  const Duration period = policy_.GetDecodePeriod();
+
+  policy_.SetOverloadSeverity(1);
+
+  EXPECT_LT(policy_.GetDecodePeriod(), period - 10ms);
+}
+
+TEST_F(PacingPolicyTest, SustainableDecodeCostIgnoresBriefSpeedup) {
+  const double cost = policy_.GetWindow(Priority::kUrgent) / 2;
+  RunDecodePasses(200, cost, 105ms);
+  EXPECT_GT(policy_.GetWindow(Priority::kUrgent), cost);
+
+  RunDecodePasses(10, cost, 50ms);
+  EXPECT_LT(policy_.GetSustainableDecodeCost(), cost);
+
+  RunDecodePasses(100, cost, 50ms);
+  EXPECT_GT(policy_.GetSustainableDecodeCost(), cost);
+}
+
+TEST_F(PacingPolicyTest, OneLoadedPrefillPassRevealsSlowdown) {
+  const double window = policy_.GetWindow(Priority::kBackground);
+  const Duration pass_time =
+      2 * policy_.GetTargetPassTime(Priority::kBackground);
+  policy_.RecordPass(Priority::kBackground, window / 10, window / 10, pass_time,
+                     now_);
+  EXPECT_EQ(policy_.GetPrefillSlowdown(), 1);
+
+  policy_.RecordPass(Priority::kBackground, window, window, pass_time, now_);
+
+  EXPECT_GT(policy_.GetPrefillSlowdown(), 1.5);
+}
+
 TEST_F(PacingPolicyTest, RelaxesTargetForSlowNetworkButNotForCongestion) {
   RunFor(1s, 2ms, 0);
   RunFor(5s, 6ms, 0);

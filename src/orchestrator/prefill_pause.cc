@@ -19,7 +19,7 @@ constexpr double kPauseSpeedup = 1.45;
 
 void PrefillPause::RecordPass(double share, Duration lateness, TimePoint now) {
   lag_ = std::clamp(lag_ + FromSeconds(share * ToSeconds(lateness)),
-                    Duration::zero(), kMaxRecoveredLag);
+                    -max_credit_, kMaxRecoveredLag);
   const Duration refill =
       FromSeconds(kMaxPausedFraction * ToSeconds(now - record_time_));
   spent_budget_ =

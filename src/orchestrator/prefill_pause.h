@@ -17,6 +17,9 @@ class PrefillPause {
   // `lateness` after its target time. Starts, extends or ends the pause.
   void RecordPass(double share, Duration lateness, TimePoint now);
 
+  // Early passes offset up to this much later lateness.
+  void set_max_credit(Duration credit) { max_credit_ = credit; }
+
   // The next pass may start another pause.
   void End(TimePoint now) { end_time_ = std::min(end_time_, now); }
 
@@ -30,6 +33,7 @@ class PrefillPause {
  private:
   Duration GetPausedTime(TimePoint begin, TimePoint end) const;
 
+  Duration max_credit_{};
   Duration lag_{};
   Duration spent_budget_{};
   TimePoint record_time_;

@@ -40,6 +40,16 @@ TEST_F(PrefillPauseTest, IgnoresLatenessThatNextPassRecovers) {
   }
 }
 
+TEST_F(PrefillPauseTest, SpendsCreditOfEarlyPassesBeforePausing) {
+  pause_.set_max_credit(50ms);
+  RunPasses(100, 40ms, 40ms);
+
+  RunPasses(5, 57ms, 57ms);
+  EXPECT_FALSE(IsPaused());
+  RunPasses(1, 57ms, 57ms);
+  EXPECT_TRUE(IsPaused());
+}
+
 TEST_F(PrefillPauseTest, HoldsMeanPassTimeAtTarget) {
   const TimePoint start_time = now_;
 

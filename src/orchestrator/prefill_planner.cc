@@ -14,6 +14,8 @@ constexpr double kMaxDeferredCohortFraction = 0.25;
 constexpr auto kPartialDeferredCohortInterval = std::chrono::milliseconds(300);
 // Deferred cost over ordinary cost, while both kinds are queued.
 constexpr double kDeferredShare = 0.02;
+// Prefill pauses only if this part of its rate would still meet all deadlines.
+constexpr double kPausedPrefillRateFraction = 0.75;
 
 }  // namespace
 
@@ -55,6 +57,26 @@ SegmentList PrefillPlanner::FormCohort(double in_flight_cost, bool is_decoding,
   }
   deferred_launch_time_ = now;
   return TakeSegments(deferred_queue_, kMaxDeferredCohortFraction, 0);
+}
+
+// A cohort can exceed its limit by one segment and the deferred share.
+int PrefillPlanner::GetMaxCohortRowCount() const {
+  return pacing_policy_.GetMaxPrefillRowCount() + 3 * kKvPagePositionCount;
+}
+
+Duration PrefillPlanner::PredictPassTime() const {
+  return FromSeconds(
+      pacing_policy_.GetPrefillSlowdown() *
+      ToSeconds(pacing_policy_.GetTargetPassTime(Priority::kBackground)));
+}
+
+double PrefillPlanner::PredictRate() const {
+  return pacing_policy_.GetPrefillRate() / pacing_policy_.GetPrefillSlowdown();
+}
+
+TimePoint PrefillPlanner::GetLatestResumeTime() const {
+  return queue_.GetLatestStartTime(kPausedPrefillRateFraction * PredictRate()) -
+         PredictPassTime();
 }
 
 SegmentList PrefillPlanner::TakeSegments(PrefillQueue& queue,

@@ -34,6 +34,17 @@ class PrefillPlanner {
   SegmentList FormCohort(double in_flight_cost, bool is_decoding,
                          TimePoint now);
 
+  int GetMaxCohortRowCount() const;
+
+  // These two assume the speed of the last passes. The rate is in cost per
+  // second.
+  Duration PredictPassTime() const;
+  double PredictRate() const;
+
+  // Returns the latest end of a pause after which all queued prompts still meet
+  // their deadlines.
+  TimePoint GetLatestResumeTime() const;
+
   const PrefillQueue& queue() const { return queue_; }
   double deferred_cost() const { return deferred_queue_.total_cost(); }
 

@@ -20,8 +20,6 @@ constexpr double kMaxDecodeFraction = 0.9;
 // A deferred prompt joins the others when it has this much more time left than
 // a new, short prompt.
 constexpr Duration kPromotionMargin = 1000ms;
-// Prefill pauses only if this part of its rate would still meet all deadlines.
-constexpr double kPausedPrefillRateFraction = 0.75;
 constexpr double kFullPressure = 0.95;
 constexpr int kPromptTokensWithinLimit = 1000;
 constexpr Duration kDelayPerExtraPromptToken = 1ms;
@@ -87,7 +85,7 @@ absl::StatusOr<std::shared_ptr<Sequence>> Scheduler::StartSequence(
   const AdmissionPolicy::Request charge{
       request.tenant, request.tenant_weight,
       GetWork(match.token_count, request.GetMaxPositionCount()),
-      request.has_alternative};
+      request.has_alternative, request.gateway_refused_fraction};
   if (absl::Status status =
           CheckAdmission(request, charge, match.token_count, deadline, now);
       !status.ok()) {
@@ -134,8 +132,11 @@ absl::Status Scheduler::CheckAdmission(const SequenceRequest& request,
   }
   // Nothing would be gained by refusing a request that has no competition.
   if (statistics_.running_sequence_count > 0) {
-    pressure.decode = (decode_cost_ + cost_model_.GetDecodeCost(prompt_size)) /
-                      GetDecodeCapacity();
+    const double decode_cost =
+        decode_cost_ + cost_model_.GetDecodeCost(prompt_size);
+    pressure.decode = decode_cost / GetDecodeCapacity();
+    pressure.sustained_decode =
+        decode_cost / pacing_policy_.GetSustainableDecodeCost();
   }
   // Only a deferred request waits for the other deferred ones.
   const double deferred_cost =
@@ -144,15 +145,15 @@ absl::Status Scheduler::CheckAdmission(const SequenceRequest& request,
       prefill_planner_.queue().total_cost() + deferred_cost;
   if (queued_cost > 0) {
     // The last chunk needs a pass of its own after it is launched.
-    const Duration pass_time =
-        std::min(pacing_policy_.GetTargetPassTime(Priority::kBackground),
-                 options_.first_token_limit / 2);
-    pressure.backlog = queued_cost / pacing_policy_.GetPrefillRate() /
-                       ToSeconds(options_.first_token_limit - pass_time);
+    const Duration pass_time = std::min(prefill_planner_.PredictPassTime(),
+                                        options_.first_token_limit / 2);
+    const double rate = prefill_planner_.PredictRate();
+    pressure.backlog =
+        queued_cost / rate / ToSeconds(options_.first_token_limit - pass_time);
     pressure.prefill =
         prefill_planner_.queue().GetRequiredRate(prefill_cost + deferred_cost,
                                                  deadline, now + pass_time) /
-        pacing_policy_.GetPrefillRate();
+        rate;
   }
   return admission_policy_.AdmitRequest(charge, pressure, now);
 }
@@ -231,6 +232,7 @@ void Scheduler::LaunchCohorts() {
                         prefill_planner_.queue().total_cost() +
                             pipelines_.background.in_flight_cost(),
                         now);
+  pacing_policy_.SetOverloadSeverity(admission_policy_.GetOverloadSeverity());
   LaunchDecodeCohorts();
   LaunchPrefillCohorts();
 }
@@ -274,9 +276,8 @@ void Scheduler::LaunchDecodeCohorts() {
 }
 
 void Scheduler::LaunchPrefillCohorts() {
-  // A cohort can exceed its limit by one segment and the deferred share.
   pipelines_.background.set_max_row_count(
-      pacing_policy_.GetMaxPrefillRowCount() + 3 * kKvPagePositionCount);
+      prefill_planner_.GetMaxCohortRowCount());
   const bool is_decoding =
       !decode_queue_.empty() || pipelines_.urgent.in_flight_cost() > 0;
   while (CanLaunchCohort(Priority::kBackground,
@@ -344,9 +345,7 @@ void Scheduler::CompletePass(Priority priority, const SegmentList& segments) {
 void Scheduler::UpdatePrefillPause(TimePoint now) {
   const TimePoint resume_time = pacing_policy_.GetPrefillResumeTime();
   if (resume_time > now &&
-      resume_time + pacing_policy_.GetTargetPassTime(Priority::kBackground) >
-          prefill_planner_.queue().GetLatestStartTime(
-              kPausedPrefillRateFraction * pacing_policy_.GetPrefillRate())) {
+      resume_time > prefill_planner_.GetLatestResumeTime()) {
     pacing_policy_.EndPrefillPause(now);
   }
   pipelines_.background.PauseUntil(pacing_policy_.GetPrefillResumeTime());

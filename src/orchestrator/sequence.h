@@ -29,6 +29,7 @@ struct SequenceRequest {
   bool can_wait = false;
   int unpaced_token_count = 0;
   bool is_tenant_flooding = false;
+  double gateway_refused_fraction = 0;
   // Receives each new token and returns whether to generate another.
   std::function<bool(int output_position, const SampledToken&)> on_token;
   std::function<void(const absl::Status&)> on_failure;

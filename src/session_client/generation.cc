@@ -63,6 +63,7 @@ void Generation::StartSession() {
       tried_addresses_.clear();
       return Schedule(kRecoveryRetryDelay, [this] { StartSession(); });
     }
+    if (!refusal_reason_.empty()) pool_.RecordRequest(/*is_refused=*/true);
     return ScheduleFailure(
         Duration::zero(),
         refusal_reason_.empty()
@@ -83,6 +84,7 @@ void Generation::StartSession() {
   command.set_stall_seconds(ToSeconds(stall_time));
   command.set_can_wait(can_wait);
   command.set_is_tenant_flooding(task_.is_tenant_flooding);
+  command.set_gateway_refused_fraction(pool_.GetRefusedFraction(now));
   command.set_unpaced_token_count(
       std::max(0, task_.client_token_count - kPacedCatchUpTokenCount));
   can_publish_ = !task_.is_recovery;
@@ -109,6 +111,7 @@ void Generation::HandleAdmission(int cached_token_count) {
   refusal_reason_.clear();
   ScheduleStallCheck();
   if (std::exchange(task_.is_recovery, true)) return;
+  pool_.RecordRequest(/*is_refused=*/false);
   observer_.HandleAdmission(
       std::clamp<int>(cached_token_count, 0, task_.request->prompt.size() - 1));
 }

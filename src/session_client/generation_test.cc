@@ -99,6 +99,19 @@ TEST_F(GenerationTest, TriesEachOrchestratorOnceBeforeRefusing) {
   EXPECT_EQ(second->starts.size(), 1);
 }
 
+TEST_F(GenerationTest, ReportsFinalRefusalsToOrchestratorThatJoins) {
+  first_->is_refusing = true;
+  Start();
+  ASSERT_THAT(WaitForFailure(), HasError(kUnavailable, "no capacity"));
+  const auto second = fleet_.AddOrchestrator();
+
+  Start();
+
+  WaitForTokens(kMaxTokens);
+  EXPECT_EQ(first_->starts.at(0).gateway_refused_fraction(), 0);
+  EXPECT_GT(second->starts.at(0).gateway_refused_fraction(), 0);
+}
+
 TEST_F(GenerationTest, WaitsForNewOrchestratorAndReplaysKnownTokens) {
   first_->cached_token_count = 2;
   StartPartialGeneration();

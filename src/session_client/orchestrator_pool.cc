@@ -86,6 +86,15 @@ OrchestratorLink* OrchestratorPool::TakeDetachedSession(
   return nullptr;
 }
 
+void OrchestratorPool::RecordRequest(bool is_refused) {
+  refusal_meter_.RecordOffer(1, is_refused);
+}
+
+double OrchestratorPool::GetRefusedFraction(TimePoint now) {
+  refusal_meter_.AdvanceTime(now);
+  return refusal_meter_.GetRefusedFraction();
+}
+
 void OrchestratorPool::MaintainLinks() {
   std::erase_if(entries_, [](const auto& item) {
     const Entry& entry = item.second;

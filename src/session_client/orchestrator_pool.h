@@ -10,6 +10,7 @@
 #include "cluster/cluster.pb.h"
 #include "rpc/periodic_timer.h"
 #include "session_client/orchestrator_link.h"
+#include "session_rpc/refusal_meter.h"
 
 namespace moeserve {
 
@@ -38,6 +39,10 @@ class OrchestratorPool {
   // session of the request, or null.
   OrchestratorLink* TakeDetachedSession(const std::string& request_id);
 
+  // Records that a request was admitted, or refused by all that were tried.
+  void RecordRequest(bool is_refused);
+  double GetRefusedFraction(TimePoint now);
+
   boost::asio::io_context& event_loop() const { return event_loop_; }
 
  private:
@@ -52,6 +57,7 @@ class OrchestratorPool {
   boost::asio::io_context& event_loop_;
   const ConnectionOptions options_;
   std::map<std::string, Entry> entries_;  // By address.
+  RefusalMeter refusal_meter_;
   PeriodicTimer timer_;
 };
 
