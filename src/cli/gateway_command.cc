@@ -1,5 +1,7 @@
 #include <memory>
+#include <optional>
 
+#include "base/machine.h"
 #include "base/status_macros.h"
 #include "cli/command.h"
 #include "cli/flag_types.h"
@@ -14,6 +16,7 @@ namespace {
 struct GatewayFlags {
   NodeOptions node{.listen = {"127.0.0.1", 8000}};
   GatewayOptions gateway;
+  std::optional<int> event_loop_core;
 };
 
 absl::Status RunGateway(const GatewayFlags& flags) {
@@ -24,6 +27,9 @@ absl::Status RunGateway(const GatewayFlags& flags) {
                    NodeRuntime::Create(flags.node, config.fingerprint));
   ASSIGN_OR_RETURN(const auto gateway,
                    Gateway::Create(*runtime, config, tokenizer, flags.gateway));
+  // The other threads have started, so they keep all cores.
+  if (flags.event_loop_core)
+    RETURN_IF_ERROR(SetAffinity({*flags.event_loop_core}));
   runtime->Run([&gateway] { gateway->StartDrain(); });
   return absl::OkStatus();
 }
@@ -68,6 +74,17 @@ CommandAction ConfigureGateway(CLI::App& app) {
   AddEndpointFlag(app, "--peer-listen", options.peer_listen,
                   "Address on which other gateways share quota use (default: a "
                   "free port on the host of --listen)");
+  // Off by default, because it only helps beside pinned compute threads, where
+  // `up` sets it. It then keeps a flood's refusals under 100 ms. See
+  // journal/refusal-cost.md.
+  app.add_option(
+         "--event-loop-core", flags->event_loop_core,
+         "Pin the event loop to this core, which no compute thread should use")
+      ->transform(RequireRange(0, CPU_SETSIZE - 1));
+  app.parse_complete_callback([flags] {
+    if (flags->event_loop_core)
+      RequireAllowedCores("--event-loop-core", {*flags->event_loop_core});
+  });
   AddHttpFlags(app, options);
   AddSecondsFlag(
       app, "--quota-burst", options.quota_burst,

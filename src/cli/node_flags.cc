@@ -14,19 +14,16 @@ namespace {
 constexpr Duration kDefaultPollTime = std::chrono::milliseconds(20);
 
 void ValidateThreadOptions(const ThreadOptions& options) {
-  const CoreSet allowed_cores = GetAffinity(0);
-  const std::string requirement =
-      "must be among the cores " + absl::StrJoin(allowed_cores, ",");
-  if (!std::ranges::includes(allowed_cores, options.cores))
-    throw CLI::ValidationError("--cores", requirement);
+  RequireAllowedCores("--cores", options.cores);
   if (options.GetWorkerCount() == 0)
     throw CLI::ValidationError("--threads", "0 needs --event-loop-core");
   if (!options.event_loop_core) return;
   const int core = *options.event_loop_core;
-  if (!allowed_cores.contains(core) || options.cores.contains(core)) {
+  RequireAllowedCores("--event-loop-core", {core});
+  if (options.cores.contains(core)) {
     throw CLI::ValidationError(
         "--event-loop-core",
-        fmt::format("{} and not in --cores; got {}", requirement, core));
+        fmt::format("must not be in --cores; got {}", core));
   }
   // Unpinned threads would inherit the event loop's core.
   if (options.count > 0 && options.cores.empty())
@@ -35,6 +32,15 @@ void ValidateThreadOptions(const ThreadOptions& options) {
 }
 
 }  // namespace
+
+void RequireAllowedCores(const std::string& flag_name, const CoreSet& cores) {
+  const CoreSet allowed_cores = GetAffinity(0);
+  if (std::ranges::includes(allowed_cores, cores)) return;
+  throw CLI::ValidationError(flag_name,
+                             fmt::format("must be among the cores {}; got {}",
+                                         absl::StrJoin(allowed_cores, ","),
+                                         absl::StrJoin(cores, ",")));
+}
 
 void AddNodeFlags(CLI::App& app, NodeOptions& options) {
   AddConfigFileFlag(app);

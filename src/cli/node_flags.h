@@ -9,6 +9,9 @@
 
 namespace moeserve {
 
+// Throws CLI::ValidationError unless this process may run on all `cores`.
+void RequireAllowedCores(const std::string& flag_name, const CoreSet& cores);
+
 // Declares --config and the flags that all roles share. `options.listen` is
 // the default of --listen.
 void AddNodeFlags(CLI::App& app, NodeOptions& options);

@@ -53,7 +53,8 @@ absl::StatusOr<CoreLayout> ChooseCoreLayout(const ClusterOptions& options) {
   const int orchestrator_count = options.orchestrators.count;
   const int host_count = options.expert_hosts.count;
   if (!options.is_single_threaded)
-    return PlanCoreLayout(cores, orchestrator_count, host_count);
+    return PlanCoreLayout(cores, orchestrator_count, host_count,
+                          options.gateways.count);
   if (cores.size() <= orchestrator_count + host_count) {
     return absl::InvalidArgumentError(
         fmt::format("--single-threaded needs more cores than the {} "
@@ -61,6 +62,13 @@ absl::StatusOr<CoreLayout> ChooseCoreLayout(const ClusterOptions& options) {
                     orchestrator_count + host_count, cores.size()));
   }
   return PlanSingleThreadedLayout(cores, orchestrator_count, host_count);
+}
+
+// The user's --cores may include the core of an event loop.
+bool HasUserCores(const RoleOptions& options) {
+  return std::ranges::any_of(options.flags, [](const std::string& flag) {
+    return flag.starts_with("--cores");
+  });
 }
 
 Flags GetThreadFlags(const Role& role, int index, bool is_pinning_disabled) {
@@ -71,11 +79,7 @@ Flags GetThreadFlags(const Role& role, int index, bool is_pinning_disabled) {
   Flags flags = {{"--threads", "0"}};
   if (threads.count > 0)
     flags = {{"--cores", fmt::format("{}", fmt::join(threads.cores, ","))}};
-  // The user's --cores may include the event loop's core.
-  if (threads.event_loop_core &&
-      std::ranges::none_of(role.options.flags, [](const std::string& flag) {
-        return flag.starts_with("--cores");
-      })) {
+  if (threads.event_loop_core && !HasUserCores(role.options)) {
     flags["--event-loop-core"] = std::to_string(*threads.event_loop_core);
   }
   return flags;
@@ -146,6 +150,10 @@ absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
       {"--metrics-password-file", directory.GetSecretFile(kMetricsPassword)},
       {"--controllers", fmt::format("{}", fmt::join(roles[0].addresses, ","))}};
 
+  const bool should_pin_gateways = !layout.gateway_cores.empty() &&
+                                   !options.is_pinning_disabled &&
+                                   !HasUserCores(options.orchestrators) &&
+                                   !HasUserCores(options.expert_hosts);
   NodeServices nodes{.other_cores = options.is_pinning_disabled
                                         ? GetAffinity(0)
                                         : layout.other_cores};
@@ -161,6 +169,9 @@ absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
       if (!role.threads.empty()) {
         process_flags.merge(
             GetThreadFlags(role, index, options.is_pinning_disabled));
+      } else if (role.name == "gateway" && should_pin_gateways) {
+        process_flags["--event-loop-core"] =
+            std::to_string(layout.gateway_cores[index]);
       }
       service.start = std::bind_front(
           ChildProcess::Start,

@@ -12,15 +12,19 @@ struct CoreLayout {
   // The `count` of each is that of its `cores`.
   std::vector<ThreadOptions> orchestrators;
   std::vector<ThreadOptions> expert_hosts;
-  // For gateways, controllers and PostgreSQL: all but the event loops' cores.
+  // For gateways, controllers and PostgreSQL: all but the cores of those roles'
+  // event loops.
   CoreSet other_cores;
+  // Empty, or one of `other_cores` for each gateway, without compute threads.
+  std::vector<int> gateway_cores;
 };
 
 // Orchestrators divide the compute cores among themselves, and so do expert
 // hosts, so that neither role idles while the other is the bottleneck. If there
-// are enough `cores`, each of their event loops gets one of its own.
+// are enough `cores`, each of their event loops gets one of its own, and with
+// more, so does each gateway's.
 CoreLayout PlanCoreLayout(const CoreSet& cores, int orchestrator_count,
-                          int expert_host_count);
+                          int expert_host_count, int gateway_count);
 
 // Each orchestrator and expert host is only an event loop, on a core of its
 // own. `cores` must have at least one more.

@@ -8,7 +8,7 @@ namespace {
 using ::testing::ElementsAre;
 
 TEST(SizingTest, GivesEachEventLoopACoreOfItsOwn) {
-  const CoreLayout layout = PlanCoreLayout({2, 3, 4, 5, 6, 7, 8, 9}, 1, 1);
+  const CoreLayout layout = PlanCoreLayout({2, 3, 4, 5, 6, 7, 8, 9}, 1, 1, 1);
 
   EXPECT_EQ(layout.orchestrators[0].event_loop_core, 8);
   EXPECT_EQ(layout.expert_hosts[0].event_loop_core, 9);
@@ -17,8 +17,20 @@ TEST(SizingTest, GivesEachEventLoopACoreOfItsOwn) {
   EXPECT_EQ(layout.expert_hosts[0].cores, layout.other_cores);
 }
 
+TEST(SizingTest, KeepsComputeThreadsOffGatewayCoreOfLargeMachine) {
+  const CoreSet cores = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
+
+  const CoreLayout layout = PlanCoreLayout(cores, 1, 1, 1);
+
+  EXPECT_THAT(layout.gateway_cores, ElementsAre(9));
+  EXPECT_EQ(*layout.other_cores.rbegin(), 9);
+  EXPECT_EQ(*layout.orchestrators[0].cores.rbegin(), 8);
+  EXPECT_EQ(layout.expert_hosts[0].cores, layout.orchestrators[0].cores);
+  EXPECT_THAT(PlanCoreLayout(cores, 1, 1, 2).gateway_cores, ElementsAre());
+}
+
 TEST(SizingTest, SharesAllCoresOfASmallMachine) {
-  const CoreLayout layout = PlanCoreLayout({0, 1}, 1, 3);
+  const CoreLayout layout = PlanCoreLayout({0, 1}, 1, 3, 1);
 
   EXPECT_EQ(layout.orchestrators[0].event_loop_core, std::nullopt);
   EXPECT_THAT(layout.orchestrators[0].cores, ElementsAre(0, 1));
