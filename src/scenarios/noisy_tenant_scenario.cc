@@ -11,8 +11,6 @@
 namespace moeserve::bench {
 namespace {
 
-// What one load generator offers beside the ordinary load.
-constexpr double kMaxNoisyTenantRate = 5000;
 // Each pair runs one trace with the noisy tenant at and over its quota. The p99
 // of a single run rests on about five requests, so the pairs are pooled.
 constexpr int kNoisyPairCount = 4;
@@ -123,7 +121,7 @@ absl::Status RunNoisyCases(ScenarioRunner& runner, double capacity,
   const NoisyTenant compliant{capacity, workload, quota,
                               quota / cost.expert_calls};
   NoisyTenant flooding = compliant;
-  flooding.rate = std::min(100 * compliant.rate, kMaxNoisyTenantRate);
+  flooding.rate = 100 * compliant.rate;
 
   RequestTotals baseline;
   RequestTotals others;
