@@ -47,6 +47,17 @@ def test_only_roles_without_compute_threads_have_batch_policy(cluster):
         assert os.sched_getscheduler(cluster.get_pids(role)[0]) == expected_policy, role
 
 
+def test_pinned_gateway_keeps_all_cores_for_its_parser_threads(start_cluster):
+    cores = os.sched_getaffinity(0)
+    cluster = start_cluster(no_pinning=True, gateway_flag=[f"--event-loop-core={min(cores)}"])
+    wait_until_serving(cluster)
+    pid = cluster.get_pids("gateway")[0]
+
+    assert os.sched_getaffinity(pid) == {min(cores)}
+    assert [os.sched_getaffinity(thread.id) for thread in psutil.Process(pid).threads()
+            if psutil.Process(thread.id).name() == "parser"] == [cores, cores]
+
+
 def test_restart_keeps_tenants_keys_requests_and_usage(start_cluster):
     cluster = start_cluster()
     assert stat.S_IMODE(cluster.description_file.stat().st_mode) == 0o600

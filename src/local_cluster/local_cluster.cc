@@ -143,7 +143,7 @@ class LocalCluster {
     ASSIGN_OR_RETURN(
         const LedgerServices ledger,
         PlanLedgerServices(options_.ledger_replica_count, directory_, ports_));
-    RETURN_IF_ERROR(StartServices(ledger.services, nodes.other_cores));
+    RETURN_IF_ERROR(StartServices(ledger.services, nodes));
     ASSIGN_OR_RETURN(const ModelConfig model,
                      PrepareModel(options_, model_directory));
     ASSIGN_OR_RETURN(const json::array tenants, PrepareLedger(ledger));
@@ -151,7 +151,7 @@ class LocalCluster {
     ASSIGN_OR_RETURN(const auto admin_key, directory_.ReadSecret(kAdminKey));
     ASSIGN_OR_RETURN(const auto metrics_password,
                      directory_.ReadSecret(kMetricsPassword));
-    RETURN_IF_ERROR(StartServices(nodes.services, nodes.other_cores));
+    RETURN_IF_ERROR(StartServices(nodes.services, nodes));
     const int node_count = nodes.services.size() - options_.controllers.count;
     RETURN_IF_ERROR(supervisor_.WaitUntil(
         std::bind_front(CheckReadiness, nodes.gateway_urls, admin_key,
@@ -174,20 +174,22 @@ class LocalCluster {
     return absl::OkStatus();
   }
 
-  // A service without compute threads inherits the affinity `other_cores`. It
+  // A service without compute threads inherits its affinity from `nodes`. It
   // starts between their tasks, since preempting a task would stall a cohort.
   absl::Status StartServices(const std::vector<Service>& services,
-                             const CoreSet& other_cores) {
+                             const NodeServices& nodes) {
     for (Service service : services) {
       if (!options_.is_pinning_disabled && service.role != "orchestrator" &&
           service.role != "expert-host") {
+        const CoreSet cores =
+            service.role == "gateway" ? nodes.gateway_cores : nodes.other_cores;
         service.start =
             [this, start = service.start,
-             other_cores]() -> absl::StatusOr<std::unique_ptr<ChildProcess>> {
+             cores]() -> absl::StatusOr<std::unique_ptr<ChildProcess>> {
           const AffinityGuard affinity_guard;
           std::optional<BatchPolicyGuard> policy_guard;
           if (!options_.is_single_threaded) policy_guard.emplace();
-          RETURN_IF_ERROR(SetAffinity(other_cores));
+          RETURN_IF_ERROR(SetAffinity(cores));
           return start();
         };
       }

@@ -157,6 +157,9 @@ absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
   NodeServices nodes{.other_cores = options.is_pinning_disabled
                                         ? GetAffinity(0)
                                         : layout.other_cores};
+  nodes.gateway_cores = nodes.other_cores;
+  nodes.gateway_cores.insert(layout.gateway_cores.begin(),
+                             layout.gateway_cores.end());
   for (const Role& role : roles) {
     ASSIGN_OR_RETURN(const auto metrics_addresses,
                      ReserveAddresses(role.options.count, 0, ports));

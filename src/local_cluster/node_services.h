@@ -17,6 +17,7 @@ struct NodeServices {
   std::vector<std::string> gateway_urls;
   // For the processes without compute threads, PostgreSQL included.
   CoreSet other_cores;
+  CoreSet gateway_cores;  // Also has those of their event loops.
 };
 
 // Reserves the ports and builds the command line of every moeserve process.

@@ -39,21 +39,21 @@ CoreLayout PlanCoreLayout(const CoreSet& cores, int orchestrator_count,
   // The last ones, because the first take most interrupts.
   const auto event_loop_cores =
       std::span(core_list).last(has_event_loop_cores ? process_count : 0);
-  const auto other_cores =
+  const auto remaining_cores =
       std::span(core_list).first(core_list.size() - event_loop_cores.size());
   const bool has_gateway_cores =
       cores.size() >=
       kMinCoresPerEventLoopCore * (process_count + gateway_count);
   const auto gateway_cores =
-      other_cores.last(has_gateway_cores ? gateway_count : 0);
+      remaining_cores.last(has_gateway_cores ? gateway_count : 0);
   const auto compute_cores =
-      other_cores.first(other_cores.size() - gateway_cores.size());
+      remaining_cores.first(remaining_cores.size() - gateway_cores.size());
   const int split_index = has_event_loop_cores ? orchestrator_count : 0;
   return {DivideCores(compute_cores, event_loop_cores.first(split_index),
                       orchestrator_count),
           DivideCores(compute_cores, event_loop_cores.subspan(split_index),
                       expert_host_count),
-          {other_cores.begin(), other_cores.end()},
+          {compute_cores.begin(), compute_cores.end()},
           {gateway_cores.begin(), gateway_cores.end()}};
 }
 

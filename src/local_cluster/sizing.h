@@ -12,10 +12,9 @@ struct CoreLayout {
   // The `count` of each is that of its `cores`.
   std::vector<ThreadOptions> orchestrators;
   std::vector<ThreadOptions> expert_hosts;
-  // For gateways, controllers and PostgreSQL: all but the cores of those roles'
-  // event loops.
+  // For gateways, controllers and PostgreSQL: all but the event loops' cores.
   CoreSet other_cores;
-  // Empty, or one of `other_cores` for each gateway, without compute threads.
+  // Empty, or the core of each gateway's event loop.
   std::vector<int> gateway_cores;
 };
 

@@ -17,15 +17,15 @@ TEST(SizingTest, GivesEachEventLoopACoreOfItsOwn) {
   EXPECT_EQ(layout.expert_hosts[0].cores, layout.other_cores);
 }
 
-TEST(SizingTest, KeepsComputeThreadsOffGatewayCoreOfLargeMachine) {
+TEST(SizingTest, GivesGatewayACoreOfItsOwnOnLargeMachine) {
   const CoreSet cores = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
 
   const CoreLayout layout = PlanCoreLayout(cores, 1, 1, 1);
 
   EXPECT_THAT(layout.gateway_cores, ElementsAre(9));
-  EXPECT_EQ(*layout.other_cores.rbegin(), 9);
-  EXPECT_EQ(*layout.orchestrators[0].cores.rbegin(), 8);
-  EXPECT_EQ(layout.expert_hosts[0].cores, layout.orchestrators[0].cores);
+  EXPECT_EQ(*layout.other_cores.rbegin(), 8);
+  EXPECT_EQ(layout.orchestrators[0].cores, layout.other_cores);
+  EXPECT_EQ(layout.expert_hosts[0].cores, layout.other_cores);
   EXPECT_THAT(PlanCoreLayout(cores, 1, 1, 2).gateway_cores, ElementsAre());
 }
 
