@@ -56,6 +56,11 @@ constexpr double kSustainedPauseSpeedup = 1.12;
 constexpr double kOverloadPeriodFraction = 0.83;
 constexpr double kSustainablePassFraction = 0.72;
 constexpr double kLongTermPassCount = 60;
+// A longer mean pass limits even a load that fills little of the window, whose
+// initial size can be several times the capacity.
+constexpr double kMaxUncongestedPassFraction = 0.85;
+// Some streams are admitted even if a single one would be too slow.
+constexpr double kCongestedMinCostFactor = 0.25;
 // The weight of one pass of all prefill cohorts in their mean time.
 constexpr double kPrefillTimeGain = 0.7;
 constexpr double kMaxPrefillSlowdown = 2.5;
@@ -185,6 +190,9 @@ void PacingPolicy::RecordRelativeTime(Priority priority, double share,
         std::lerp(long_term_decode_cost_, in_flight_cost, weight);
     long_term_relative_time_ =
         std::lerp(long_term_relative_time_, relative_time, weight);
+    is_decode_congested_ =
+        long_term_relative_time_ > kMaxUncongestedPassFraction ||
+        (is_decode_congested_ && overload_severity_ > 0);
     return;
   }
   const bool is_loaded =
@@ -210,9 +218,10 @@ Duration PacingPolicy::GetTargetPassTime(Priority priority) const {
 
 double PacingPolicy::GetSustainableDecodeCost() const {
   if (long_term_relative_time_ == 0) return windows_.urgent.size();
-  return std::max(windows_.urgent.GetMinCongestedCost(),
-                  kSustainablePassFraction * long_term_decode_cost_ /
-                      long_term_relative_time_);
+  const double min_cost = windows_.urgent.GetMinCongestedCost() *
+                          (is_decode_congested_ ? kCongestedMinCostFactor : 1);
+  return std::max(min_cost, kSustainablePassFraction * long_term_decode_cost_ /
+                                long_term_relative_time_);
 }
 
 bool PacingPolicy::IsNearGapLimit() const {

@@ -101,6 +101,7 @@ class PacingPolicy {
   // Means over several seconds of decode passes.
   double long_term_decode_cost_ = 0;
   double long_term_relative_time_ = 0;
+  bool is_decode_congested_ = false;  // At some time in this overload.
   double prefill_relative_time_ = 1;
   double overload_severity_ = 0;
   PrefillPause prefill_pause_;

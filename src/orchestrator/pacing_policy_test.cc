@@ -78,6 +78,16 @@ TEST_F(PacingPolicyTest, SustainableDecodeCostIgnoresBriefSpeedup) {
   EXPECT_GT(policy_.GetSustainableDecodeCost(), cost);
 }
 
+TEST_F(PacingPolicyTest, OnlyLastingLatenessLimitsSmallDecodeCost) {
+  const double cost = policy_.GetWindow(Priority::kUrgent) / 10;
+  RunDecodePasses(10, cost, 130ms);
+  EXPECT_GT(policy_.GetSustainableDecodeCost(), cost);
+
+  RunDecodePasses(100, cost, 130ms);
+
+  EXPECT_LT(policy_.GetSustainableDecodeCost(), cost);
+}
+
 TEST_F(PacingPolicyTest, OneLoadedPrefillPassRevealsSlowdown) {
   const double window = policy_.GetWindow(Priority::kBackground);
   const Duration pass_time =
