@@ -111,7 +111,7 @@ does not work, because the orchestrator then reports itself as draining.
 After 10 s, admission uses a joining node and all that it admits is good. Two things are not fixed, and their
 causes were not found: mean gaps over the limit with one expert host, and late first tokens just after an orchestrator
 joins. For the second I suspect its initial prefill window, which is nominal, not measured. The seeds and VMs differ, so
-the rows do not show whether the new pacing made either worse.
+the rows do not show whether the new pacing made either worse. [overload-margin.md](overload-margin.md) later found the causes.
 
 On a VM with a third of the usual speed, the 0.2.0 scheduler kept 133 streams at passes of 78 ms. That load was
 probably under the quarter of the decode window below which slow passes are ignored. 88a9492 starts the window

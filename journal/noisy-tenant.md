@@ -145,9 +145,11 @@ Deferred segments now join ordinary cohorts, at 2% of their cost. I did not choo
 as much as the work in a busy period. Promotion at the ordinary deadline would add the tenant's whole load to just the
 periods that make the p99. The next audit had no late first token, but with other requests, so only the unit test shows the fix.
 
-## Open
+## Left open in 0.3.0
 
 - At 5,000 refusals/s the p99 of a 429 is 36 to 281 ms, while the generator's send lag stays under 16 ms. A core for the
   gateway, or a second gateway, was not tried.
 - On a slow host, small tenants were 90.5% good in `fairness`. In a later pair at the same time, 956ba00 had 82.6% and
   984b763 100%. I suspect the decode window: once it falls below the running streams, every tenant is refused.
+
+Both were taken up in [refusal-cost.md](refusal-cost.md#a-core-for-the-gateway) and [overload-margin.md](overload-margin.md).

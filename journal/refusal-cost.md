@@ -81,6 +81,22 @@ a request passes through the late event loop again to write and to read.
 
 The flood is unchanged, and the time still counts from the scheduled arrival. The scenario now reports the send lag beside it.
 
+## A core for the gateway
+
+At 7,000 refusals/s on 14 cores, the gateway ran 53% of the time and waited for its core 35% of it. One 60 s run each:
+
+| Layout | Waiting | p99 time to a 429, ms |
+|---|---|---|
+| On the compute cores | 35%; 28% | 108; 313 |
+| One core without compute threads, and nothing pinned to it | 20% | 20 |
+| The gateway pinned to it, and PostgreSQL free to use it (8847e0d) | 19% | 29; 33. In the scenario: 8, 24, 28, 39 and 113 |
+| **The gateway alone on it** | 4% | 20 |
+
+The first two rows' 313 and 20 ms came from simultaneous runs whose output was interleaved, so they may be swapped. I suspected the
+expiry of `TIME_WAIT` sockets, but timers took under 1% of the core. The profile is flat: sending 12%, `shutdown` 11%,
+`accept` 5%, and PostgreSQL 19%. The core costs up to 6% of the saturated throughput of 14 cores
+([overload-margin.md](overload-margin.md#cost)), so machines with under 12 do not get it.
+
 ## Not tried
 
 - Reading before the socket is registered with epoll: Asio registers it in `accept`.
