@@ -1,6 +1,7 @@
 """Per-tenant quotas, across gateways."""
 
 import concurrent.futures
+import signal
 import time
 
 import pytest
@@ -38,6 +39,32 @@ def test_stream_quota_spans_gateways_without_a_controller(cluster):
     assert response.headers["x-ratelimit-limit-requests"] == "2"
     assert response.headers["x-ratelimit-remaining-requests"] == "0"
     assert cluster.make_client().complete(SHORT_BODY).status == 200
+
+
+def test_expert_call_quota_refuses_without_controller_and_ledger(cluster):
+    client = cluster.create_tenant(expert_calls_per_second=1)
+    assert client.complete(SHORT_BODY).status == 200
+    kill_processes(cluster.get_pids("controller"))
+    postgres_pids = cluster.list_postgres_pids()
+
+    kill_processes(postgres_pids, signal.SIGSTOP)
+    try:
+        response = client.complete(SHORT_BODY)
+    finally:
+        kill_processes(postgres_pids, signal.SIGCONT)
+
+    assert response.status == 429
+    assert response.headers["x-ratelimit-limit-expert-calls"] == "1"
+    assert response.headers["x-ratelimit-remaining-expert-calls"] == "0"
+    assert response.headers["x-ratelimit-remaining-tokens"] == "0"
+
+
+def test_retry_hints_are_jittered(cluster):
+    client = cluster.create_tenant(max_streams=0)
+
+    delays_ms = [int(client.complete(SHORT_BODY).headers["retry-after-ms"]) for _ in range(20)]
+
+    assert max(delays_ms) - min(delays_ms) > 50
 
 
 def test_dead_gateway_releases_its_streams(cluster):

@@ -58,6 +58,15 @@ def test_pinned_gateway_keeps_all_cores_for_its_parser_threads(start_cluster):
             if psutil.Process(thread.id).name() == "parser"] == [cores, cores]
 
 
+def test_ledger_holds_no_api_key(cluster):
+    api_key = cluster.create_tenant("dumped").api_key
+
+    dump = subprocess.check_output(["pg_dump", cluster.read_description()["ledger_url"]], text=True)
+
+    assert "dumped" in dump
+    assert api_key[-20:] not in dump and api_key[-20:].encode().hex() not in dump
+
+
 def test_restart_keeps_tenants_keys_requests_and_usage(start_cluster):
     cluster = start_cluster()
     assert stat.S_IMODE(cluster.description_file.stat().st_mode) == 0o600

@@ -79,7 +79,7 @@ CommandAction ConfigureGateway(CLI::App& app) {
   // journal/refusal-cost.md.
   app.add_option(
          "--event-loop-core", flags->event_loop_core,
-         "Pin the event loop to this core, which no other thread should use")
+         "Pin the event loop to this core, which no compute thread should use")
       ->transform(RequireRange(0, CPU_SETSIZE - 1));
   app.parse_complete_callback([flags] {
     if (flags->event_loop_core)
