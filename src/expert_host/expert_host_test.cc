@@ -25,6 +25,7 @@ class ExpertHostTest : public testing::Test {
     int layer;
     SharedBuffer inputs;
     std::vector<std::optional<RowOutcome>> outcomes;  // The last of each row.
+    std::vector<int> cold_row_indices;  // Those that ever waited for a load.
   };
 
   void StartHost(const ExpertHostOptions& options = {.threads = {3}},
@@ -75,6 +76,8 @@ class ExpertHostTest : public testing::Test {
       std::optional<RowOutcome>& outcome = call.outcomes.at(row_index);
       EXPECT_TRUE(!outcome || outcome == RowOutcome::kWaitingForLoad);
       outcome = reply.header->outcome;
+      if (outcome == RowOutcome::kWaitingForLoad)
+        call.cold_row_indices.push_back(row_index);
       if (outcome != RowOutcome::kComputed) continue;
       expected +=
           ComputeExpectedOutput(call.layer, GetInput(call.inputs, row_index));
@@ -175,11 +178,9 @@ TEST_F(ExpertHostTest, AnswersWarmRowsWhileOthersWait) {
   GetInput(inputs, 0).experts[3] = 9;
 
   const SentCall& call = SendCall(0, inputs);
-  WaitUntil([&] { return call.outcomes[0].has_value(); });
-  EXPECT_EQ(call.outcomes[0], RowOutcome::kWaitingForLoad);
-  WaitUntil([&] { return call.outcomes[1].has_value(); });
-  EXPECT_EQ(call.outcomes[1], RowOutcome::kComputed);
   WaitForOutcome(call);
+
+  EXPECT_EQ(call.cold_row_indices, std::vector{0});
 }
 
 TEST_F(ExpertHostTest, RefusesColdRowsAndLoadsOnlyOnRequest) {
