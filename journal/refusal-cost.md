@@ -90,7 +90,7 @@ At 7,000 refusals/s on 14 cores, the gateway ran 53% of the time and waited for 
 | On the compute cores | 35%; 28% | 108; 313 |
 | One core without compute threads, and nothing pinned to it | 20% | 20 |
 | The gateway pinned to it, and PostgreSQL free to use it (8847e0d) | 19% | 29; 33. In the scenario: 8, 24, 28, 39 and 113 |
-| **The gateway alone on it** | 4% | 20 |
+| **The gateway alone on it** | 4% | 20. In the scenario, on a quiet host: 2, 3, 4 and 6 |
 
 The first two rows' 313 and 20 ms came from simultaneous runs whose output was interleaved, so they may be swapped. I suspected the
 expiry of `TIME_WAIT` sockets, but timers took under 1% of the core. The profile is flat: sending 12%, `shutdown` 11%,
