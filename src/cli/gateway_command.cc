@@ -71,6 +71,8 @@ CommandAction ConfigureGateway(CLI::App& app) {
   AddSecretFileFlag(app, "--admin-key-file", options.admin_key,
                     "File with the key of the /admin endpoints")
       ->required();
+  app.add_option("--spool-dir", options.ledger.spool_directory,
+                 "Directory for deliveries that the ledger has yet to commit");
   AddEndpointFlag(app, "--peer-listen", options.peer_listen,
                   "Address on which other gateways share quota use (default: a "
                   "free port on the host of --listen)");

@@ -4,6 +4,7 @@
 #include <prometheus/registry.h>
 
 #include <boost/asio/io_context.hpp>
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <span>
@@ -22,6 +23,8 @@ struct LedgerOptions {
   // A libpq connection string or URI. It may list several hosts; the client
   // selects the one that accepts writes.
   std::string url;
+  // Holds the deliveries that are known but not yet committed.
+  std::filesystem::path spool_directory;
   // Every callback runs within about this time, even if PostgreSQL is frozen.
   Duration timeout = std::chrono::seconds(5);
   // The same for Settle(), which retries and so outlasts a short outage.
