@@ -15,6 +15,7 @@ absl::StatusOr<DataDirectory> DataDirectory::Open(const fs::path& path) {
   DataDirectory directory(std::move(lock));
   fs::remove(directory.GetClusterFile());
   fs::create_directory(path / "logs");
+  fs::create_directory(path / "spool");
   fs::create_directory(path / "secrets");
   fs::permissions(path / "secrets", fs::perms::owner_all);
   for (const char* name : {kAdminKey, kClusterSecret, kMetricsPassword,

@@ -31,6 +31,10 @@ class DataDirectory {
   std::filesystem::path GetLogFile(const std::string& service_name) const {
     return path() / "logs" / (service_name + ".log");
   }
+  std::filesystem::path GetSpoolDirectory(
+      const std::string& service_name) const {
+    return path() / "spool" / service_name;
+  }
   std::filesystem::path GetClusterFile() const {
     return path() / "cluster.json";
   }

@@ -176,6 +176,10 @@ absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
         process_flags["--event-loop-core"] =
             std::to_string(layout.gateway_cores[index]);
       }
+      if (role.name == "gateway") {
+        process_flags["--spool-dir"] =
+            directory.GetSpoolDirectory(service.name);
+      }
       service.start = std::bind_front(
           ChildProcess::Start,
           ProcessOptions{.command = BuildCommand(role, process_flags),
