@@ -68,8 +68,8 @@ class RequestDriver:
             if self._request["idempotency_key"]:
                 headers["Idempotency-Key"] = self._request["idempotency_key"]
             if self._behavior.startswith("pause"):
-                exchange.shrink_receive_buffer()
-        log = await exchange.run(method, path, headers, body, self._handle_token)
+                exchange.connection.shrink_receive_buffer()
+        log = await exchange.run(method, path, headers, body, self._handle_progress)
         if kind == "post" and log["status"] == 200:
             self._request_id = log["headers"]["x-request-id"]
         return log
@@ -130,7 +130,9 @@ class RequestDriver:
             if log["ending"] != "closed":
                 await asyncio.sleep(float(log["headers"].get("retry-after", RETRY_DELAY_SECONDS)))
 
-    async def _handle_token(self, exchange, position):
+    async def _handle_progress(self, exchange, position):
+        if position is None:
+            return False
         self._request_id = exchange.log["headers"]["x-request-id"]
         self._position = max(self._position, position)
         if self._is_triggered or position < self._request["trigger_position"]:

@@ -2,16 +2,17 @@
 
 import asyncio
 import json
-import socket
 import time
 import urllib.parse
 
+from faults.connection import Connection
+from faults.response_parser import ResponseParser
+
 CONNECT_TIMEOUT_SECONDS = 2
-# Above the longest promised stall and the gateway's settlement timeout.
+# Above the longest promised stall and the gateway's settlement timeout. Comments do not restart it.
 READ_TIMEOUT_SECONDS = 12
 # A response that is not streamed is silent for all of its generation.
 NON_STREAMING_TIMEOUT_SECONDS = 60
-SMALL_RECEIVE_BUFFER_BYTES = 2048
 
 
 class Exchange:
@@ -22,6 +23,8 @@ class Exchange:
     dropped      the gateway's side closed or reset the connection
     timeout      the client closed it after a read timeout
     closed       the client closed it on purpose
+
+    `unread` has the fields of what the client's TCP stack had received beyond that.
     """
 
     def __init__(self, kind, gateway, url, starting_after=-1):
@@ -29,88 +32,59 @@ class Exchange:
                     "start_time": time.time(), "status": None, "headers": {}, "events": [],
                     "content": None, "ending": None}
         self._url = urllib.parse.urlsplit(url)
-        self._socket = socket.socket()
-        self._socket.setblocking(False)
-        self._buffer = b""
-        self._receive_time = None
+        self.connection = Connection(self._url)
+        self._parser = ResponseParser()
         self._read_timeout = READ_TIMEOUT_SECONDS
-
-    def shrink_receive_buffer(self):
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, SMALL_RECEIVE_BUFFER_BYTES)
 
     def close_sending_side(self):
         self.log["half_close_time"] = time.time()
-        try:
-            self._socket.shutdown(socket.SHUT_WR)
-        except OSError:
-            pass  # Already reset; the next read reports it.
+        self.connection.close_sending_side()
 
-    async def run(self, method, path, headers, body=None, handle_token=None):
-        """Fills `log`. Awaits handle_token(self, position), and closes if that returns True."""
+    async def run(self, method, path, headers, body=None, handle_progress=None):
+        """Fills `log`. Closes once handle_progress(self, position) returns True.
+
+        It is awaited for each token, and with the position None once the request has been sent.
+        """
         if body and not body.get("stream"):
             self._read_timeout = NON_STREAMING_TIMEOUT_SECONDS
         ending = "unconnected"
         try:
-            loop = asyncio.get_running_loop()
             async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-                await loop.sock_connect(self._socket, (self._url.hostname, self._url.port))
+                await self.connection.connect()
             ending = "dropped"
             content = b"" if body is None else json.dumps(body).encode()
             headers = headers | {"Host": self._url.netloc, "Content-Length": len(content)}
             head = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
-            await loop.sock_sendall(
-                self._socket, f"{method} {path} HTTP/1.1\r\n{head}\r\n".encode() + content)
-            ending = await self._read_response(handle_token)
+            await self.connection.send(f"{method} {path} HTTP/1.1\r\n{head}\r\n".encode() + content)
+            ending = ("closed" if handle_progress and await handle_progress(self, None)
+                      else await self._read_response(handle_progress))
         except TimeoutError:
             ending = "timeout" if ending == "dropped" else ending
         except OSError:
             pass
-        finally:
-            self._socket.close()
-        self.log |= {"ending": ending, "end_time": time.time()}
+        self._close(ending)
         return self.log
 
-    async def _receive(self):
-        async with asyncio.timeout(self._read_timeout):
-            data = await asyncio.get_running_loop().sock_recv(self._socket, 65536)
-        if not data:
-            raise ConnectionError("end of file")
-        self._receive_time = time.time()
-        self._buffer += data
+    def _close(self, ending):
+        parser, log = self._parser, self.log
+        end_time = time.time()
+        parser.feed(self.connection.close(), end_time)
+        log |= {"ending": ending, "end_time": end_time, "is_aborted": self.connection.is_aborted}
+        events = parser.events[len(log["events"]):]
+        if events or parser.content != log["content"]:
+            log["unread"] = parser.head | {"events": events, "content": parser.content}
 
-    async def _read_until(self, delimiter):
-        while delimiter not in self._buffer:
-            await self._receive()
-        data, self._buffer = self._buffer.split(delimiter, 1)
-        return data
-
-    async def _read_response(self, handle_token):
-        status_line, *lines = (await self._read_until(b"\r\n\r\n")).decode().split("\r\n")
-        headers = {name.lower(): value for name, value in (line.split(": ", 1) for line in lines)}
-        self.log |= {"status": int(status_line.split()[1]), "headers": headers,
-                     "header_time": self._receive_time}
-        if "content-length" not in headers:
-            return await self._read_events(handle_token)
-        while len(self._buffer) < int(headers["content-length"]):
-            await self._receive()
-        self.log["content"] = self._buffer.decode()
-        return "complete"
-
-    async def _read_events(self, handle_token):
-        """Logs each event as soon as its last byte arrives, even within an incomplete chunk."""
-        text = b""
-        while remaining_size := int(await self._read_until(b"\r\n"), 16):
-            while remaining_size:
-                if not self._buffer:
-                    await self._receive()
-                data, self._buffer = self._buffer[:remaining_size], self._buffer[remaining_size:]
-                remaining_size -= len(data)
-                *events, text = (text + data).split(b"\n\n")
-                for event in events:
-                    payload = event.removeprefix(b"data: ").decode()
-                    self.log["events"].append((self._receive_time, payload))
-                    position = None if payload == "[DONE]" else json.loads(payload).get("position")
-                    if position is not None and await handle_token(self, position):
-                        return "closed"
-            await self._read_until(b"\r\n")
+    async def _read_response(self, handle_progress):
+        parser, events = self._parser, self.log["events"]
+        while not parser.is_complete:
+            async with asyncio.timeout(self._read_timeout):
+                while (parser.head.get("status") == self.log["status"]
+                       and len(parser.events) == len(events) and not parser.is_complete):
+                    parser.feed(await self.connection.receive(), time.time())
+            self.log |= parser.head | {"content": parser.content}
+            for receive_time, data in parser.events[len(events):]:
+                events.append((receive_time, data))
+                position = None if data == "[DONE]" else json.loads(data).get("position")
+                if position is not None and await handle_progress(self, position):
+                    return "closed"
         return "complete"

@@ -14,6 +14,13 @@ def slice_logprobs(logprobs, position):
                          for name, values in logprobs.items()}
 
 
+def is_role_chunk(chunk):
+    """Whether it has the form of a chat stream's first chunk: a role, and no output."""
+    choice, *_ = chunk.get("choices") or [{}]
+    return (choice.get("delta") == {"role": "assistant", "content": ""}
+            and not any(map(choice.get, ("finish_reason", "logprobs", "token_ids"))))
+
+
 def check_order(request):
     for response in request.generations:
         for expected, token in enumerate(response.tokens, response.starting_after + 1):
@@ -21,7 +28,8 @@ def check_order(request):
                 rule = "duplicate_position" if token.position < expected else "gap"
                 yield rule, f"expected position {expected}; got {token.position}"
                 break
-        has_token = ["position" in chunk for chunk in response.chunks]
+        has_token = ["position" in chunk for index, chunk in enumerate(response.chunks)
+                     if index or not is_role_chunk(chunk)]
         if has_token != sorted(has_token, reverse=True):
             yield "token_after_end", "a token follows a terminal event"
         request_ids = {response.request_id} | {

@@ -1,0 +1,54 @@
+"""An incremental parser of one HTTP response, with a Content-Length or with server-sent events."""
+
+
+class ResponseParser:
+    """An event is in `events` once its last byte has been fed, even within an incomplete chunk."""
+
+    def __init__(self):
+        self.head = {}  # `status`, `headers` and `header_time`.
+        self.events = []  # (receive_time, data). Comments are omitted.
+        self.content = None
+        self.is_complete = False
+        self._buffer = b""
+        self._receive_time = None
+        self._steps = self._parse_response()
+
+    def feed(self, data, receive_time):
+        self._buffer += data
+        self._receive_time = receive_time
+        next(self._steps, None)
+
+    # These generators yield when they need more input.
+
+    def _parse_until(self, delimiter):
+        while delimiter not in self._buffer:
+            yield
+        data, self._buffer = self._buffer.split(delimiter, 1)
+        return data
+
+    def _parse_response(self):
+        status_line, *lines = (yield from self._parse_until(b"\r\n\r\n")).decode().split("\r\n")
+        headers = {name.lower(): value for name, value in (line.split(": ", 1) for line in lines)}
+        self.head = {"status": int(status_line.split()[1]), "headers": headers,
+                     "header_time": self._receive_time}
+        if "content-length" in headers:
+            while len(self._buffer) < int(headers["content-length"]):
+                yield
+            self.content = self._buffer.decode()
+        else:
+            yield from self._parse_events()
+        self.is_complete = True
+
+    def _parse_events(self):
+        text = b""
+        while remaining_size := int((yield from self._parse_until(b"\r\n")), 16):
+            while remaining_size:
+                while not self._buffer:
+                    yield
+                data, self._buffer = self._buffer[:remaining_size], self._buffer[remaining_size:]
+                remaining_size -= len(data)
+                *events, text = (text + data).split(b"\n\n")
+                self.events += [(self._receive_time, line.removeprefix(b"data: ").decode())
+                                for event in events for line in event.split(b"\n")
+                                if not line.startswith(b":")]
+            yield from self._parse_until(b"\r\n")
