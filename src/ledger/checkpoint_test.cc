@@ -80,5 +80,54 @@ TEST_F(CheckpointTest, CheckpointThatWaitsForAnotherWriterIsRecorded) {
   EXPECT_EQ(Find(gateway, ownership.request_id)->tokens, MakeTokens(5));
 }
 
+TEST_F(CheckpointTest, CheckpointsOfEveryTokenArePaced) {
+  Gateway& gateway = AddGateway();
+  const Ownership ownership = Accept(gateway);
+  const TimePoint start_time = Clock::now();
+
+  std::set<size_t> recorded_counts = {0};
+  for (int token_count = 1; token_count <= 200; ++token_count) {
+    gateway.ledger->Checkpoint(ownership, MakeTokens(token_count));
+    ASSERT_OK(Settle(gateway, Accept(gateway), 1));  // Sends a batch.
+    recorded_counts.insert(Find(gateway, ownership.request_id)->tokens.size());
+  }
+
+  EXPECT_TRUE(recorded_counts.contains(1));
+  EXPECT_LE(recorded_counts.size(),
+            2 + (Clock::now() - start_time) / std::chrono::milliseconds(800));
+  EXPECT_TRUE(RunUntil([&] { return !gateway.ledger->HasPendingWrites(); }));
+  EXPECT_EQ(Find(gateway, ownership.request_id)->tokens, MakeTokens(200));
+}
+
+TEST_F(CheckpointTest, CommitCallbackRunsOnlyAfterItsTokensAreCommitted) {
+  Gateway& gateway = AddGateway();
+  const Ownership ownership = Accept(gateway);
+  std::vector<int> confirmed_counts;
+  const auto send_checkpoint = [&](int token_count) {
+    gateway.ledger->Checkpoint(
+        ownership, MakeTokens(token_count), [&, token_count] {
+          EXPECT_GE(
+              QueryInteger(
+                  "SELECT length(tokens || recent_tokens) / 4 FROM streams"),
+              token_count);
+          confirmed_counts.push_back(token_count);
+        });
+  };
+
+  postgres_->Kill();
+  send_checkpoint(1);
+  send_checkpoint(2);
+  EXPECT_TRUE(RunUntil([&] { return !gateway.ledger->IsAvailable(); }));
+  EXPECT_THAT(confirmed_counts, testing::IsEmpty());
+  ASSERT_OK(postgres_->Restart());
+  ASSERT_TRUE(RunUntil([&] { return confirmed_counts.size() == 2; }));
+
+  send_checkpoint(2);  // Already committed.
+  send_checkpoint(3);
+  send_checkpoint(4);  // Replaced by the settlement.
+  ASSERT_OK(Settle(gateway, ownership, 5));
+  EXPECT_THAT(confirmed_counts, testing::ElementsAre(1, 2, 2, 3, 4));
+}
+
 }  // namespace
 }  // namespace moeserve

@@ -103,8 +103,9 @@ class PostgresLedger : public Ledger {
   }
 
   void Checkpoint(const Ownership& ownership,
-                  std::span<const TokenId> delivered_tokens) override {
-    owner_.Checkpoint(ownership, delivered_tokens);
+                  std::span<const TokenId> delivered_tokens,
+                  std::function<void()> on_commit) override {
+    owner_.Checkpoint(ownership, delivered_tokens, std::move(on_commit));
   }
 
   void RaisePosition(const std::string& request_id,

@@ -130,10 +130,18 @@ class Ledger {
                         Callback<Claim> callback) = 0;
 
   // Records that `delivered_tokens`, from position 0, have reached the client.
-  // Only the new suffix is copied, and is sent within 100 ms, so call it every
-  // 800 ms or so. The recorded position never shrinks.
+  // Only the new suffix is copied, so call it for every acknowledgement. The
+  // recorded position never shrinks. An ownership's first checkpoint, and one
+  // with `on_commit`, is sent at once; others 800 ms after the previous one.
+  // `on_commit` runs once a checkpoint or the settlement with at least these
+  // tokens is confirmed as committed, before the callback of Settle().
   virtual void Checkpoint(const Ownership& ownership,
-                          std::span<const TokenId> delivered_tokens) = 0;
+                          std::span<const TokenId> delivered_tokens,
+                          std::function<void()> on_commit) = 0;
+  void Checkpoint(const Ownership& ownership,
+                  std::span<const TokenId> delivered_tokens) {
+    Checkpoint(ownership, delivered_tokens, nullptr);
+  }
 
   // Raises the delivered position to the end of `tokens`, without an ownership
   // and without retries. A cancelled request stays unchanged.

@@ -8,14 +8,19 @@ namespace {
 
 // Bounds the time that a settlement waits behind checkpoints.
 constexpr int kMaxBatchSize = 1024;
+constexpr Duration kMinCheckpointInterval = std::chrono::milliseconds(800);
 constexpr Duration kMaxRenewalInterval = std::chrono::seconds(1);
 // A renewal that is this late marks the ledger as unavailable.
 constexpr Duration kMaxRenewalDelay = std::chrono::seconds(2);
 
+int GetEndPosition(const wire::RequestProgress& item) {
+  return item.start_position() + item.tokens_size();
+}
+
 // Returns true if `delivered` has tokens that `item` lacked.
 bool AppendNewTokens(std::span<const TokenId> delivered,
                      wire::RequestProgress& item) {
-  const size_t known_count = item.start_position() + item.tokens_size();
+  const size_t known_count = GetEndPosition(item);
   if (delivered.size() <= known_count) return false;
   item.mutable_tokens()->Add(delivered.begin() + known_count, delivered.end());
   return true;
@@ -68,10 +73,22 @@ RequestOwner::OwnedRequest* RequestOwner::FindUnsettled(const Key& key) {
 }
 
 void RequestOwner::Checkpoint(const Ownership& ownership,
-                              std::span<const TokenId> tokens) {
+                              std::span<const TokenId> tokens,
+                              std::function<void()> on_commit) {
   OwnedRequest* request = FindUnsettled(GetKey(ownership));
-  if (request != nullptr && AppendNewTokens(tokens, request->unconfirmed)) {
-    Enqueue(*request);
+  if (request == nullptr) return;
+  const bool has_new_tokens = AppendNewTokens(tokens, request->unconfirmed);
+  const int token_count = tokens.size();
+  if (token_count <= request->unconfirmed.start_position()) {
+    if (on_commit) channel_.Post(std::move(on_commit));
+  } else if (on_commit) {
+    request->commit_callbacks.push_back({token_count, std::move(on_commit)});
+    // Otherwise the batch in flight has these tokens.
+    if (has_new_tokens || request->is_checkpoint_queued)
+      EnqueueUrgently(*request);
+  } else if (has_new_tokens) {
+    request->checkpoint_time == TimePoint() ? EnqueueUrgently(*request)
+                                            : Enqueue(*request);
   }
 }
 
@@ -94,8 +111,7 @@ void RequestOwner::Settle(const Ownership& ownership,
   request->on_settled = std::move(callback);
   settlement_deadlines_.emplace_back(Clock::now() + settlement_timeout_,
                                      GetKey(ownership));
-  Enqueue(*request);
-  if (!has_write_failed_) WriteBatch();
+  EnqueueUrgently(*request);
 }
 
 void RequestOwner::Tick(TimePoint now) {
@@ -113,29 +129,45 @@ void RequestOwner::Enqueue(OwnedRequest& request) {
   if (request.unconfirmed.has_status()) {
     settlement_queue_.push_back(GetKey(request.unconfirmed));
   } else if (!std::exchange(request.is_checkpoint_queued, true)) {
-    checkpoint_queue_.push_back(GetKey(request.unconfirmed));
+    checkpoint_queue_.emplace(request.checkpoint_time,
+                              GetKey(request.unconfirmed));
   }
 }
 
-wire::OwnerCall RequestOwner::TakeBatch() {
+void RequestOwner::EnqueueUrgently(OwnedRequest& request) {
+  if (std::exchange(request.is_checkpoint_queued, false)) {
+    checkpoint_queue_.erase(
+        {request.checkpoint_time, GetKey(request.unconfirmed)});
+  }
+  request.checkpoint_time = TimePoint();
+  Enqueue(request);
+  has_urgent_write_ = true;
+  if (!has_write_failed_) WriteBatch();
+}
+
+wire::OwnerCall RequestOwner::TakeBatch(TimePoint now) {
   wire::OwnerCall batch;
   for (; !settlement_queue_.empty() && batch.progress_size() < kMaxBatchSize;
        settlement_queue_.pop_front()) {
     *batch.add_progress() = requests_.at(settlement_queue_.front()).unconfirmed;
   }
-  for (; !checkpoint_queue_.empty() && batch.progress_size() < kMaxBatchSize;
-       checkpoint_queue_.pop_front()) {
-    if (OwnedRequest* request = FindUnsettled(checkpoint_queue_.front())) {
-      request->is_checkpoint_queued = false;
-      *batch.add_progress() = request->unconfirmed;
-    }
+  while (!checkpoint_queue_.empty() &&
+         checkpoint_queue_.begin()->first <= now &&
+         batch.progress_size() < kMaxBatchSize) {
+    OwnedRequest& request = requests_.at(checkpoint_queue_.begin()->second);
+    checkpoint_queue_.erase(checkpoint_queue_.begin());
+    request.is_checkpoint_queued = false;
+    request.checkpoint_time = now + kMinCheckpointInterval;
+    *batch.add_progress() = request.unconfirmed;
   }
+  has_urgent_write_ = false;
   return batch;
 }
 
 void RequestOwner::WriteBatch() {
   if (is_writing_) return;
-  const auto batch = std::make_shared<const wire::OwnerCall>(TakeBatch());
+  const auto batch =
+      std::make_shared<const wire::OwnerCall>(TakeBatch(Clock::now()));
   if (batch->progress().empty()) return;
   is_writing_ = true;
   channel_.Call(
@@ -147,30 +179,48 @@ void RequestOwner::FinishBatch(const wire::OwnerCall& batch,
   has_write_failed_ = !reply.ok();
   for (int index = 0; index < batch.progress_size(); ++index) {
     const wire::RequestProgress& item = batch.progress(index);
-    const auto entry = requests_.find(GetKey(item));
-    wire::RequestProgress& unconfirmed = entry->second.unconfirmed;
-    if (!reply.ok()) {
-      // A settlement that followed this checkpoint is already queued.
-      if (item.has_status() || !unconfirmed.has_status()) {
-        Enqueue(entry->second);
-      }
-    } else if (!item.has_status()) {
-      unconfirmed.set_start_position(item.start_position() +
-                                     item.tokens_size());
-      unconfirmed.mutable_tokens()->ExtractSubrange(0, item.tokens_size(),
-                                                    nullptr);
-    } else if (const auto callback =
-                   std::move(requests_.extract(entry).mapped().on_settled)) {
+    if (reply.ok()) {
       const auto settled = reply->settled().find(index);
-      settled == reply->settled().end()
-          ? callback(MakeSupersededError())
-          : callback(ConvertOutcome(settled->second));
+      ConfirmProgress(
+          item, settled == reply->settled().end() ? nullptr : &settled->second);
+      continue;
+    }
+    // A settlement that followed this checkpoint is already queued.
+    OwnedRequest& request = requests_.at(GetKey(item));
+    if (item.has_status() || !request.unconfirmed.has_status()) {
+      EnqueueUrgently(request);
     }
   }
   is_writing_ = false;
   // Other checkpoints, and retries, wait for the next tick.
   const bool has_backlog = batch.progress_size() == kMaxBatchSize;
-  if (reply.ok() && (has_backlog || !settlement_queue_.empty())) WriteBatch();
+  if (reply.ok() && (has_backlog || has_urgent_write_)) WriteBatch();
+}
+
+// The callbacks run last, because they may change `requests_`.
+void RequestOwner::ConfirmProgress(const wire::RequestProgress& item,
+                                   const wire::SettledRequest* settled) {
+  const auto entry = requests_.find(GetKey(item));
+  OwnedRequest& request = entry->second;
+  std::vector<CommitCallback> due_callbacks;
+  for (CommitCallback& callback : std::exchange(request.commit_callbacks, {})) {
+    (callback.token_count <= GetEndPosition(item) ? due_callbacks
+                                                  : request.commit_callbacks)
+        .push_back(std::move(callback));
+  }
+  Ledger::Callback<Outcome> on_settled;
+  if (item.has_status()) {
+    on_settled = std::move(request.on_settled);
+    requests_.erase(entry);
+  } else {
+    request.unconfirmed.set_start_position(GetEndPosition(item));
+    request.unconfirmed.mutable_tokens()->ExtractSubrange(0, item.tokens_size(),
+                                                          nullptr);
+  }
+  for (const CommitCallback& callback : due_callbacks) callback.on_commit();
+  if (!on_settled) return;
+  settled == nullptr ? on_settled(MakeSupersededError())
+                     : on_settled(ConvertOutcome(*settled));
 }
 
 void RequestOwner::Poll(TimePoint now) {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <utility>
@@ -33,7 +34,8 @@ class RequestOwner {
   void EndClaim(const std::string& request_id, const Claim* claim);
 
   // As in Ledger.
-  void Checkpoint(const Ownership& ownership, std::span<const TokenId> tokens);
+  void Checkpoint(const Ownership& ownership, std::span<const TokenId> tokens,
+                  std::function<void()> on_commit);
   void Settle(const Ownership& ownership, std::span<const TokenId> tokens,
               const Settlement& settlement, Ledger::Callback<Outcome> callback);
 
@@ -51,9 +53,16 @@ class RequestOwner {
  private:
   using Key = std::pair<std::string, int>;  // Request id and epoch.
 
+  struct CommitCallback {
+    int token_count = 0;
+    std::function<void()> on_commit;
+  };
+
   struct OwnedRequest {
     wire::RequestProgress unconfirmed;  // What the ledger is not known to have.
     bool is_checkpoint_queued = false;
+    TimePoint checkpoint_time;  // The earliest time of the next checkpoint.
+    std::vector<CommitCallback> commit_callbacks;
     std::optional<OwnerNotice> last_notice;
     Ledger::Callback<Outcome> on_settled;
   };
@@ -68,10 +77,13 @@ class RequestOwner {
 
   OwnedRequest* FindUnsettled(const Key& key);
   void Enqueue(OwnedRequest& request);
-  wire::OwnerCall TakeBatch();
+  void EnqueueUrgently(OwnedRequest& request);
+  wire::OwnerCall TakeBatch(TimePoint now);
   void WriteBatch();
   void FinishBatch(const wire::OwnerCall& batch,
                    const absl::StatusOr<wire::OwnerReply>& reply);
+  void ConfirmProgress(const wire::RequestProgress& item,
+                       const wire::SettledRequest* settled);
   void Poll(TimePoint now);
   void HandleNotice(const wire::LedgerNotice& notice);
   void ExpireSettlementCallbacks(TimePoint now);
@@ -84,10 +96,11 @@ class RequestOwner {
   absl::flat_hash_map<Key, OwnedRequest> requests_;
   absl::flat_hash_map<std::string, int> open_claim_counts_;
   std::deque<Key> settlement_queue_;
-  std::deque<Key> checkpoint_queue_;
+  std::set<std::pair<TimePoint, Key>> checkpoint_queue_;  // By checkpoint_time.
   std::deque<std::pair<TimePoint, Key>> settlement_deadlines_;
   std::vector<int64_t> handled_notice_ids_;
   bool is_writing_ = false;
+  bool has_urgent_write_ = false;
   bool is_polling_ = false;
   bool has_write_failed_ = false;
 };
