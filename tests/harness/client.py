@@ -3,9 +3,12 @@
 import base64
 import http.client
 import json
+import time
 import urllib.parse
 
 from harness.program import TIMEOUT_SECONDS
+
+KEEP_ALIVE_LINE = b": keep-alive\n"
 
 
 def get_generation_path(body):
@@ -36,10 +39,15 @@ class Stream:
         self.request_id = self.headers["x-request-id"]
         self.events = []  # Parsed JSON; excludes [DONE].
         self.is_done = False  # [DONE] was read.
+        self.keep_alive_count = 0
 
     def read_event(self):
         """Returns the next event, or None at [DONE] or the end of the response."""
-        line = self._response.readline()
+        deadline = time.monotonic() + self.connection.timeout
+        while (line := self._response.readline()) == KEEP_ALIVE_LINE:
+            assert self._response.readline() == b"\n"
+            self.keep_alive_count += 1
+            assert time.monotonic() < deadline, f"no event for {self.connection.timeout} s"
         if not line:
             return None
         assert line.startswith(b"data: ") and self._response.readline() == b"\n", line
@@ -113,8 +121,10 @@ class Client:
 
     def send_request(self, method, path, body=None, headers=None):
         """Returns the connection without waiting for the response. body is JSON or bytes."""
-        connection = http.client.HTTPConnection(urllib.parse.urlsplit(self.base_url).netloc,
-                                                timeout=self.timeout)
+        url = urllib.parse.urlsplit(self.base_url)
+        connection_type = (http.client.HTTPSConnection if url.scheme == "https"
+                           else http.client.HTTPConnection)
+        connection = connection_type(url.netloc, timeout=self.timeout)
         all_headers = {"Content-Type": "application/json"}
         if self.api_key is not None:
             all_headers["Authorization"] = f"Bearer {self.api_key}"
