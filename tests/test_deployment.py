@@ -2,16 +2,14 @@
 
 import contextlib
 import re
-import signal
 
 import pytest
 
 from harness.background_load import make_verified_load
-from harness.client import Client, fetch_metrics
-from harness.deployment import CLIENT_ADDRESS, Deployment, try_get_json
-from harness.files import create_temporary_directory
-from harness.load import LONG_BODY, SHORT_BODY, wait_for_record
-from harness.namespaces import can_create_hosts, enter_private_network
+from harness.client import Client
+from harness.deployment import run_deployment, try_get_json
+from harness.load import SHORT_BODY
+from harness.namespaces import can_create_hosts
 from harness.program import wait_until
 
 pytestmark = pytest.mark.skipif(not can_create_hosts(), reason="needs root and namespaces")
@@ -20,8 +18,7 @@ HOST_ROLES = {"control-1": ["ledger", "controller"],
               "control-2": ["ledger", "controller"],
               "control-3": ["ledger"],
               "worker-1": ["gateway", "orchestrator", "expert-host"],
-              "worker-2": ["gateway", "orchestrator", "expert-host"],
-              "proxy": ["load-balancer"]}
+              "worker-2": ["gateway", "gateway", "orchestrator", "expert-host"]}
 LEDGER_HOSTS = ["control-1", "control-2", "control-3"]
 PATRONI_UNIT = "moeserve-ledger.service"
 LEDGER_UNITS = {"moeserve-etcd.service", PATRONI_UNIT}
@@ -56,23 +53,21 @@ def get_active_roles(admin, machine):
                   if node["machine"] == machine and node["state"] == "active")
 
 
-def wait_for_worker(admin, host):
-    wait_until(lambda: get_active_roles(admin, host.name) == WORKER_ROLES, f"{host.name} to join")
-    gateway = Client(f"http://{host.address}:8000", None)
-    wait_until(lambda: try_get_json(gateway, "/health") is not None, f"{host.name} to be healthy")
-
-
-def count_accepted_requests(deployment, host):
-    password = (deployment.directory / "output/secrets/metrics-password").read_text()
-    metrics = fetch_metrics(f"http://{host.address}:10000", password)
-    return sum(float(line.split()[-1]) for line in metrics.splitlines()
-               if line.startswith("moeserve_gateway_accepted_requests_total"))
+def wait_for_worker(deployment, host):
+    admin = deployment.make_admin_client()
+    expected_roles = sorted(HOST_ROLES.get(host.name, WORKER_ROLES))
+    wait_until(lambda: get_active_roles(admin, host.name) == expected_roles, f"{host.name} to join")
+    for index in range(deployment.gateway_counts[host.name]):
+        deployment.wait_for_gateway(host, index)
 
 
 def wait_for_traffic(deployment, host):
-    initial_count = count_accepted_requests(deployment, host)
-    wait_until(lambda: count_accepted_requests(deployment, host) > initial_count,
-               f"HAProxy to use {host.name}")
+    for index in range(deployment.gateway_counts[host.name]):
+        def count_requests():
+            return deployment.fetch_gateway_metric(host, index, "accepted_requests_total")
+        initial_count = count_requests()
+        wait_until(lambda: count_requests() > initial_count,
+                   f"a request on gateway {index} of {host.name}")
 
 
 def stream_after_failover(survivor, old_primary, client):
@@ -96,33 +91,17 @@ def assert_billed_once(client, streams):
 
 @pytest.fixture(scope="module")
 def deployment():
-    with create_temporary_directory() as directory, enter_private_network(CLIENT_ADDRESS):
-        deployment = Deployment(directory)
-        try:
-            deployment.add_hosts(HOST_ROLES)
-            wait_for_replication(deployment.hosts["control-1"])
-            yield deployment
-        finally:
-            deployment.destroy()
+    with run_deployment(HOST_ROLES) as deployment:
+        wait_for_replication(deployment.hosts["control-1"])
+        yield deployment
 
 
 @pytest.fixture
-def admin(deployment):
-    admin = deployment.make_admin_client(f"http://{deployment.hosts['proxy'].address}")
+def client(deployment, request):
+    """A new tenant's client of the endpoint."""
     for name in ("worker-1", "worker-2"):
-        wait_for_worker(admin, deployment.hosts[name])
-    return admin
-
-
-@pytest.fixture
-def client(deployment, admin, request):
-    """A new tenant's client of the HAProxy endpoint."""
-    key = admin.request("PUT", f"/admin/tenants/{request.node.name[:64]}",
-                        {"expert_calls_per_second": None}).parse_json(201)["api_key"]
-    for name in ("worker-1", "worker-2"):
-        gateway = Client(f"http://{deployment.hosts[name].address}:8000", key)
-        wait_until(lambda: try_get_json(gateway, "/v1/usage"), "the new key")
-    return Client(admin.base_url, key)
+        wait_for_worker(deployment, deployment.hosts[name])
+    return deployment.create_tenant(request.node.name[:64])
 
 
 def test_systemd_accepts_the_units(deployment):
@@ -141,16 +120,7 @@ def test_secrets_are_readable_only_by_their_service(deployment):
     assert can_read("postgres", "etcd.key") and not can_read("moeserve", "etcd.key")
 
 
-def test_disconnect_reaches_the_gateway_through_haproxy(client):
-    stream = client.open_stream(LONG_BODY).read_tokens(3)
-    assert client.get_json(f"/v1/requests/{stream.request_id}")["status"] == "running"
-    stream.close()
-
-    record = wait_for_record(client, stream.request_id, "failed")
-    assert 3 <= record["usage"]["completion_tokens"] < LONG_BODY["max_tokens"]
-
-
-def test_rolling_restart_fails_no_request(deployment, admin, client):
+def test_rolling_restart_fails_no_request(deployment, client):
     with make_verified_load(client, deployment.model_directory) as load:
         for name in ("control-1", "control-2", "worker-1", "worker-2"):
             host = deployment.hosts[name]
@@ -159,23 +129,24 @@ def test_rolling_restart_fails_no_request(deployment, admin, client):
                 assert host.stop_unit(unit) == 0
                 host.start_unit(unit)
                 if name.startswith("worker"):
-                    wait_for_worker(admin, host)
+                    wait_for_worker(deployment, host)
                     wait_for_traffic(deployment, host)
         load.wait_for_progress()
 
     assert_billed_once(client, load.streams)
 
 
-def test_adding_and_draining_a_host_fails_no_request(deployment, admin, client):
+def test_adding_and_draining_a_host_fails_no_request(deployment, client):
     with make_verified_load(client, deployment.model_directory) as load:
         deployment.add_hosts({"worker-3": WORKER_ROLES})
         host = deployment.hosts["worker-3"]
-        wait_for_worker(admin, host)
-        deployment.hosts["proxy"].signal_unit("moeserve-load-balancer.service", signal.SIGUSR2)
+        wait_for_worker(deployment, host)
         wait_for_traffic(deployment, host)
 
         for unit in reversed(host.list_units()):
             assert host.stop_unit(unit) == 0
+        del deployment.gateway_counts[host.name]
+        admin = deployment.make_admin_client()
         wait_until(lambda: not get_active_roles(admin, host.name), "worker-3 to leave")
         load.wait_for_progress()
 
@@ -226,7 +197,7 @@ def test_replacing_the_primary_host_loses_no_request(deployment, client):
     lost_host = deployment.hosts[wait_for_replication(deployment.hosts["control-1"])]
     survivor = deployment.hosts[next(name for name in LEDGER_HOSTS if name != lost_host.name)]
     # A lookup opens a ledger connection that is then idle during the failover.
-    gateway = Client(f"http://{deployment.hosts['worker-1'].address}:8000", client.api_key)
+    gateway = deployment.make_gateway_client(deployment.hosts["worker-1"], 0, client.api_key)
     record_path = f"/v1/requests/{streams[0].request_id}"
     gateway.get_json(record_path)
     lost_host.destroy()

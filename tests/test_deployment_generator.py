@@ -1,16 +1,17 @@
 """Tests deploy/generator without starting its output; see also test_deployment.py."""
 
-import subprocess
 import tarfile
 import tomllib
 
 import pytest
 
 from harness.deployment import run_generator
-from harness.files import generate_certificate
 from harness.program import REPOSITORY_ROOT
 
 EXAMPLE = (REPOSITORY_ROOT / "deploy/inventory.toml").read_text()
+TLS_SETTINGS = """certificate-file = "/etc/moeserve/endpoint.crt"
+key-file = "/etc/moeserve/endpoint.key"
+"""
 
 
 def generate_files(inventory_text, directory):
@@ -57,17 +58,22 @@ def test_removing_a_worker_changes_no_other_host(tmp_path):
     assert new_files == {key: text for key, text in old_files.items() if key[0] != "experts-2"}
 
 
-def test_haproxy_accepts_a_tls_endpoint(tmp_path):
-    certificate_file, _ = generate_certificate(tmp_path)
-    files = generate_files(f'endpoint.certificate-file = "{certificate_file}"\n' + EXAMPLE,
-                           tmp_path)
-    config = files["edge-1", "etc/moeserve/haproxy.cfg"]
+@pytest.mark.parametrize("settings, expected_flags", [
+    (TLS_SETTINGS, ("0.0.0.0:443", "/etc/moeserve/endpoint.crt", "/etc/moeserve/endpoint.key")),
+    ('certificate-file = "/both.pem"\nport = 8443\n', ("0.0.0.0:8443", "/both.pem", "/both.pem")),
+    ("plain-http = true\n", ("0.0.0.0:80", None, None)),
+])
+def test_gateways_share_the_endpoint_but_no_spool(tmp_path, settings, expected_flags):
+    files = generate_files(EXAMPLE.replace(TLS_SETTINGS, settings), tmp_path)
 
-    result = subprocess.run(["/usr/sbin/haproxy", "-c", "-dW", "-f", "/dev/stdin"], input=config,
-                            capture_output=True, text=True)
-
-    assert result.returncode == 0, result.stderr
-    assert ":443 ssl" in config and config.count("    server edge-") == 4
+    for index in range(2):
+        flags = tomllib.loads(files["edge-1", f"etc/moeserve/gateway-{index}.toml"])
+        assert (flags["shared-listen"], flags.get("tls-certificate-file"),
+                flags.get("tls-key-file")) == expected_flags
+        assert flags["listen"] == f"10.0.0.21:{8000 + index}"
+        assert flags["spool-dir"] == f"/var/lib/moeserve-gateway-{index}"
+        unit = files["edge-1", f"etc/systemd/system/moeserve-gateway-{index}.service"]
+        assert f"StateDirectory=moeserve-gateway-{index}\n" in unit
 
 
 @pytest.mark.parametrize("old_text, new_text, expected_error", [
@@ -79,7 +85,12 @@ def test_haproxy_accepts_a_tls_endpoint(tmp_path):
     ("gateway-count = 2", "gateways = 2", "unknown key hosts.edge-1.gateways"),
     ("gap-limit = 0.12", 'listen = "a:1"', "flags.orchestrator.listen is derived"),
     ("hosts.experts-2", 'hosts."../x"', "a host name must have 1 to 63"),
-    ("gap-limit = 0.12", "gap-limit 0.12", "line 5"),
+    ("gap-limit = 0.12", "gap-limit 0.12", "line 10"),
+    ('["gateway"]', '["gateway", "load-balancer"]', "Remove that role, point the endpoint's DNS"),
+    (TLS_SETTINGS, "", "set endpoint.plain-http = true"),
+    (TLS_SETTINGS, "plain-http = false\n", "endpoint.certificate-file is required"),
+    ("[endpoint]", "[endpoint]\nplain-http = true", "endpoint.certificate-file must be absent"),
+    ("[endpoint]", "[endpoint]\nport = 8001", "must differ from the listen port of gateway-1"),
 ])
 def test_invalid_inventory_gets_an_error_that_names_the_key(tmp_path, old_text, new_text,
                                                             expected_error):

@@ -9,7 +9,6 @@ from pathlib import Path
 from host_files import HostFiles
 from inventory import Host, Inventory, InventoryError, load_inventory
 from ledger import add_ledger
-from load_balancer import add_load_balancer
 from nodes import METRICS_PORT_OFFSET, add_node, list_nodes
 from secret_store import SecretStore
 
@@ -20,8 +19,6 @@ def build_host_files(host: Host, inventory: Inventory, secrets: SecretStore) -> 
         add_ledger(host, inventory, secrets, files)
     for node in list_nodes([host]):
         add_node(node, inventory, secrets, files)
-    if "load-balancer" in host.roles:
-        add_load_balancer(inventory, files)
     return files
 
 

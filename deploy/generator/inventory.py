@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any, Collection, TypeVar
 
 NODE_ROLES = ("controller", "expert-host", "orchestrator", "gateway")
-ROLES = ("ledger", *NODE_ROLES, "load-balancer")
+ROLES = ("ledger", *NODE_ROLES)
 MAX_GATEWAY_COUNT = 64
 MIN_LEDGER_HOST_COUNT = 3
 
@@ -31,12 +31,18 @@ class Host:
 
 
 @dataclasses.dataclass(frozen=True)
+class Endpoint:
+    port: int
+    certificate_file: str  # Both are empty for plain HTTP.
+    key_file: str
+
+
+@dataclasses.dataclass(frozen=True)
 class Inventory:
     hosts: list[Host]
     program: str
     model_directory: str
-    endpoint_port: int
-    endpoint_certificate_file: str  # Empty for plain HTTP.
+    endpoint: Endpoint
 
     def get_hosts(self, role: str) -> list[Host]:
         return [host for host in self.hosts if role in host.roles]
@@ -71,7 +77,7 @@ class Table:
         return value
 
     def get_path(self, key: str, default: str) -> str:
-        """The result needs no quoting in a unit or in haproxy.cfg."""
+        """The result needs no quoting in a unit."""
         value = self.get_value(key, default)
         self.check_value(value == default or bool(re.fullmatch(r"/[\w./+-]+", value)), key,
                          "an absolute path of letters, digits and . _ + -")
@@ -104,11 +110,30 @@ def parse_host(name: str, table: Table, cluster_flags: dict[str, Flags]) -> Host
     except ValueError as error:
         raise InventoryError(f"{table.prefix}address must be an IPv4 address: {error}") from error
     roles: list[str] = table.get_value("roles", [])
+    if "load-balancer" in roles:
+        raise InventoryError(
+            f"{table.prefix}roles has load-balancer, but since 0.5.0 the gateways serve the "
+            "endpoint. Remove that role, point the endpoint's DNS name at the gateway hosts, and "
+            "run `systemctl stop moeserve-load-balancer` before install_host.sh; see "
+            "\"Upgrading from HAProxy\" in docs/deployment.md")
     table.check_value(bool(roles) and all(role in ROLES for role in roles), "roles",
                       f"one or more of {', '.join(ROLES)}")
     flags = parse_flags(table)
     return Host(name, address, roles, table.get_integer("gateway-count", 1, MAX_GATEWAY_COUNT),
                 {role: cluster_flags[role] | flags[role] for role in NODE_ROLES})
+
+
+def parse_endpoint(table: Table) -> Endpoint:
+    table.check_keys(("port", "certificate-file", "key-file", "plain-http"))
+    certificate_file = table.get_path("certificate-file", "")
+    if table.get_value("plain-http", False):
+        for key in ("certificate-file", "key-file"):
+            table.check_value(key not in table.values, key, "absent with plain-http = true")
+    elif not certificate_file:
+        raise InventoryError("endpoint.certificate-file is required; to send API keys and prompts "
+                             "unencrypted instead, set endpoint.plain-http = true")
+    return Endpoint(table.get_integer("port", 443 if certificate_file else 80, 65535),
+                    certificate_file, table.get_path("key-file", certificate_file))
 
 
 def check_topology(inventory: Inventory) -> None:
@@ -127,16 +152,12 @@ def check_topology(inventory: Inventory) -> None:
 def load_inventory(path: Path) -> Inventory:
     table = Table(tomllib.loads(path.read_text(encoding="utf-8-sig")))
     table.check_keys(("program", "model-dir", "endpoint", "flags", "hosts"))
-    endpoint = table.get_table("endpoint")
-    endpoint.check_keys(("port", "certificate-file"))
-    certificate_file = endpoint.get_path("certificate-file", "")
     hosts = table.get_table("hosts")
     cluster_flags = parse_flags(table)
     inventory = Inventory(
         hosts=[parse_host(name, hosts.get_table(name), cluster_flags) for name in hosts.values],
         program=table.get_path("program", "/usr/bin/moeserve"),
         model_directory=table.get_path("model-dir", "/var/lib/moeserve/model"),
-        endpoint_port=endpoint.get_integer("port", 443 if certificate_file else 80, 65535),
-        endpoint_certificate_file=certificate_file)
+        endpoint=parse_endpoint(table.get_table("endpoint")))
     check_topology(inventory)
     return inventory

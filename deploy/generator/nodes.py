@@ -5,7 +5,7 @@ import json
 import math
 
 from host_files import HostFiles
-from inventory import NODE_ROLES, Flags, Host, Inventory, InventoryError
+from inventory import NODE_ROLES, Endpoint, Flags, Host, Inventory, InventoryError
 from ledger import format_ledger_url
 from secret_store import SecretStore
 
@@ -14,7 +14,7 @@ PORTS = {"controller": 7400, "expert-host": 7200, "orchestrator": 7100, "gateway
 METRICS_PORT_OFFSET = 2000
 GATEWAY_PEER_PORT_OFFSET = 100
 DEFAULT_DRAIN_TIMEOUT_SECONDS = 30
-MIN_DRAIN_TIME_SECONDS = 2  # HAProxy's health check fails within 1 s.
+MIN_DRAIN_TIME_SECONDS = 2  # For the health check of an operator's load balancer.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -36,6 +36,21 @@ def list_nodes(hosts: list[Host], roles: tuple[str, ...] = NODE_ROLES) -> list[N
             for index in range(host.gateway_count if role == "gateway" else 1)]
 
 
+def get_endpoint_flags(endpoint: Endpoint) -> Flags:
+    flags: Flags = {"shared-listen": f"0.0.0.0:{endpoint.port}"}
+    if endpoint.certificate_file:
+        flags["tls-certificate-file"] = endpoint.certificate_file
+        flags["tls-key-file"] = endpoint.key_file
+    return flags
+
+
+def check_endpoint_port(node: Node, flags: Flags, port: int) -> None:
+    for name, value in flags.items():
+        if "gateway" in node.host.roles and value == f"{node.host.address}:{port}":
+            raise InventoryError(f"endpoint.port must differ from the {name} port of {node.name} "
+                                 f"on {node.host.name}; got {port}")
+
+
 def add_node(node: Node, inventory: Inventory, secrets: SecretStore, files: HostFiles) -> None:
     secret_values = {name: secrets.get_password(name)
                      for name in ("cluster-secret", "metrics-password")}
@@ -46,11 +61,19 @@ def add_node(node: Node, inventory: Inventory, secrets: SecretStore, files: Host
         "metrics-listen": node.format_address(METRICS_PORT_OFFSET),
         "controllers": [controller.format_address()
                         for controller in list_nodes(inventory.hosts, ("controller",))]}
+    settings = ["User=moeserve"]
     if node.role in ("controller", "gateway"):
         secret_values["ledger-url"] = format_ledger_url(inventory, secrets)
     if node.role == "gateway":
         secret_values["admin-key"] = secrets.get_password("admin-key")
         flags["peer-listen"] = node.format_address(GATEWAY_PEER_PORT_OFFSET)
+        flags["spool-dir"] = f"/var/lib/moeserve-{node.name}"
+        flags |= get_endpoint_flags(inventory.endpoint)
+        settings += [f"StateDirectory=moeserve-{node.name}", "StateDirectoryMode=0700",
+                     "AmbientCapabilities=CAP_NET_BIND_SERVICE"]
+        if inventory.endpoint.certificate_file:
+            settings.append("ExecReload=/bin/kill -HUP $MAINPID")
+    check_endpoint_port(node, flags, inventory.endpoint.port)
     for name, value in secret_values.items():
         flags[f"{name}-file"] = files.add_config(name, value, group="moeserve")
 
@@ -70,4 +93,4 @@ def add_node(node: Node, inventory: Inventory, secrets: SecretStore, files: Host
         raise InventoryError(
             f"flags.{node.role}.drain-timeout must be a number; got {drain_timeout!r}")
     files.add_service(node.name, f"{inventory.program} {node.role} --config {config_file}",
-                      ["User=moeserve"], stop_timeout_seconds=math.ceil(drain_timeout) + 30)
+                      settings, stop_timeout_seconds=math.ceil(drain_timeout) + 30)

@@ -18,6 +18,9 @@ struct ApiError {
   std::string code;   // Such as "rate_limit_exceeded"; null if empty.
   std::string param;  // Null if empty.
   bool retryable = false;
+  // Another connection may complete the request, so repeating it without an
+  // idempotency key could be billed twice.
+  bool may_continue_elsewhere = false;
 };
 
 // Returns an InvalidArgument status that keeps `param` and `code` for

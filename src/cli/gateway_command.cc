@@ -31,13 +31,14 @@ absl::Status RunGateway(const GatewayFlags& flags) {
   if (flags.event_loop_core)
     RETURN_IF_ERROR(SetAffinity({*flags.event_loop_core}));
   runtime->Run([&gateway] { gateway->StartDrain(); });
-  return absl::OkStatus();
+  return gateway->exit_status();
 }
 
 void AddHttpFlags(CLI::App& app, GatewayOptions& options) {
   CLI::Option* certificate_flag =
       app.add_option("--tls-certificate-file", options.tls_certificate_path,
-                     "PEM certificate chain; serves HTTPS instead of HTTP")
+                     "PEM certificate chain; serves HTTPS instead of HTTP. "
+                     "SIGHUP reloads it and the key")
           ->check(CLI::ExistingFile);
   CLI::Option* key_flag =
       app.add_option("--tls-key-file", options.tls_key_path, "PEM private key")
@@ -73,6 +74,9 @@ CommandAction ConfigureGateway(CLI::App& app) {
       ->required();
   app.add_option("--spool-dir", options.ledger.spool_directory,
                  "Directory for deliveries that the ledger has yet to commit");
+  AddEndpointFlag(app, "--shared-listen", options.shared_listen,
+                  "A second address for clients, whose connections the kernel "
+                  "divides among this user's gateways on this machine");
   AddEndpointFlag(app, "--peer-listen", options.peer_listen,
                   "Address on which other gateways share quota use (default: a "
                   "free port on the host of --listen)");
@@ -98,8 +102,8 @@ CommandAction ConfigureGateway(CLI::App& app) {
   AddSecondsFlag(app, "--drain-timeout", options.drain_timeout,
                  "Time that streams may continue after SIGTERM");
   AddSecondsFlag(app, "--min-drain-time", options.min_drain_time,
-                 "Time for which 503 is answered after SIGTERM, even if no "
-                 "stream is left, so that load balancers notice");
+                 "Time for which connections are accepted after SIGTERM while "
+                 "/health fails, so that load balancers notice");
   AddSecondsFlag(app, "--ledger-timeout", options.ledger.timeout,
                  "Time that a request waits for PostgreSQL");
   AddSecondsFlag(app, "--settlement-timeout", options.ledger.settlement_timeout,

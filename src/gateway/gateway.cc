@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <csignal>
 #include <utility>
 
 #include "base/mapped_memory.h"
@@ -18,7 +19,14 @@
 namespace moeserve {
 namespace {
 
+constexpr Duration kGaugeUpdateInterval = std::chrono::milliseconds(500);
+constexpr Duration kReadinessPollInterval = std::chrono::milliseconds(20);
+// After this, an unhealthy gateway opens the shared port too, so that clients
+// get an explicit error and /admin/status during an outage.
+constexpr Duration kReadinessTimeout = std::chrono::seconds(5);
 constexpr Duration kDrainPollInterval = std::chrono::milliseconds(20);
+// The OpenAI SDKs reuse a connection that has been idle for up to 5 s.
+constexpr Duration kDrainIdleTimeout = std::chrono::seconds(6);
 // For the settlements of the streams that a drain interrupts.
 constexpr Duration kDrainSettlementTimeout = std::chrono::seconds(6);
 // Their clients wait less, so that they get the error before the process exits.
@@ -57,8 +65,12 @@ Gateway::Gateway(NodeRuntime& runtime, GatewayOptions options)
       options_(std::move(options)),
       metrics_(runtime.metrics()),
       orchestrators_(runtime.event_loop(), runtime.connection_options()),
+      reload_signals_(runtime.event_loop()),
       quotas_(options_.quota_burst),
-      worker_(runtime.event_loop()) {}
+      worker_(runtime.event_loop()),
+      gauge_timer_(
+          runtime.event_loop(), kGaugeUpdateInterval,
+          [this] { UpdateGauges(); }, PeriodicTimer::Phase::kAligned) {}
 
 absl::Status Gateway::CreateRequestServices(const ModelConfig& config,
                                             const Tokenizer& tokenizer) {
@@ -105,12 +117,14 @@ void Gateway::AddNodeRoutes() {
                       });
   }
   for (const char* method : {"GET", "HEAD"}) {
-    router_->AddRoute(
-        method, "/health", Router::Access::kPublic, [this](HttpCall& call) {
-          call.exchange->SendResponse({.status = IsHealthy() ? 200 : 503,
-                                       .content_type = "text/plain"});
-          return absl::OkStatus();
-        });
+    router_->AddRoute(method, "/health", Router::Access::kPublic,
+                      [this](HttpCall& call) {
+                        const std::optional<ApiError> error = CheckHealth();
+                        call.exchange->SendResponse(
+                            error ? MakeErrorResponse(*error)
+                                  : HttpResponse{.content_type = "text/plain"});
+                        return absl::OkStatus();
+                      });
   }
   router_->AddRoute(
       "GET", "/admin/status", Router::Access::kAdmin, [this](HttpCall& call) {
@@ -127,6 +141,8 @@ absl::Status Gateway::StartListening() {
   if (!options_.tls_certificate_path.empty()) {
     ASSIGN_OR_RETURN(tls_context, LoadTlsContext(options_.tls_certificate_path,
                                                  options_.tls_key_path));
+    reload_signals_.add(SIGHUP);
+    ReloadCertificateOnSignal();
   }
   HttpHandlers handlers{
       .on_request = std::bind_front(&Router::Dispatch, &*router_),
@@ -137,6 +153,7 @@ absl::Status Gateway::StartListening() {
       server_,
       HttpServer::Listen(runtime_.event_loop(), runtime_.options().listen,
                          options_.http, tls_context, std::move(handlers)));
+  if (!options_.shared_listen.host.empty()) RETURN_IF_ERROR(BindSharedPort());
   ASSIGN_OR_RETURN(peers_,
                    PeerMesh::Listen(runtime_.event_loop(), options_.peer_listen,
                                     runtime_.connection_options()));
@@ -151,10 +168,46 @@ absl::Status Gateway::StartListening() {
                              .address = address,
                              .peer_address = peer_address_},
       ClusterAgent::Handlers{
-          .fill_heartbeat = std::bind_front(&Gateway::FillHeartbeat, this),
+          .fill_heartbeat =
+              [this](wire::Heartbeat& heartbeat) {
+                metrics_.FillReport(*heartbeat.mutable_gateway());
+              },
           .on_table = [this](const auto& table) { HandleTable(*table); }});
   spdlog::info("listening on {}://{}", tls_context ? "https" : "http", address);
   return absl::OkStatus();
+}
+
+absl::Status Gateway::BindSharedPort() {
+  ASSIGN_OR_RETURN(
+      shared_listener_,
+      server_->BindSharedPort(runtime_.event_loop(), options_.shared_listen));
+  readiness_timer_.emplace(runtime_.event_loop(), kReadinessPollInterval,
+                           [this, deadline = Clock::now() + kReadinessTimeout] {
+                             if (CheckDependencies() && Clock::now() < deadline)
+                               return;
+                             exit_status_ = shared_listener_->Start();
+                             if (!exit_status_.ok()) return runtime_.Stop();
+                             spdlog::info("sharing {}",
+                                          options_.shared_listen.ToString());
+                             readiness_timer_.reset();
+                           });
+  return absl::OkStatus();
+}
+
+void Gateway::ReloadCertificateOnSignal() {
+  reload_signals_.async_wait([this](boost::system::error_code error,
+                                    int /*signal*/) {
+    if (error) return;
+    ReloadCertificateOnSignal();
+    absl::StatusOr<TlsContext> context =
+        LoadTlsContext(options_.tls_certificate_path, options_.tls_key_path);
+    if (!context.ok()) {
+      return spdlog::error("{}; keeping the previous certificate",
+                           std::string(context.status().message()));
+    }
+    server_->SetTlsContext(*std::move(context));
+    spdlog::info("reloaded {}", options_.tls_certificate_path.string());
+  });
 }
 
 void Gateway::HandleTable(const wire::ClusterTable& table) {
@@ -173,15 +226,15 @@ void Gateway::UpdateQuotaLimits() {
   }
 }
 
-void Gateway::FillHeartbeat(wire::Heartbeat& heartbeat) {
+void Gateway::UpdateGauges() {
   metrics_.connections.Set(server_->connection_count());
   metrics_.buffered_bytes.Set(server_->buffered_byte_count());
-  metrics_.health.Set(IsHealthy());
-  metrics_.FillReport(*heartbeat.mutable_gateway());
+  metrics_.health.Set(CheckHealth() ? 0 : 1);
 }
 
 std::optional<ApiError> Gateway::CheckAvailability() const {
-  if (drain_timer_) return MakeDrainError();
+  if (drain_timer_ && Clock::now() >= refusal_start_time_)
+    return MakeDrainError();
   if (!ledger_->IsAvailable()) return MakeLedgerUnavailableError();
   const size_t connection_limit = server_->connection_limit();
   const size_t stream_limit =
@@ -195,18 +248,33 @@ std::optional<ApiError> Gateway::CheckAvailability() const {
   return std::nullopt;
 }
 
-bool Gateway::IsHealthy() const {
-  return !drain_timer_ && ledger_->IsAvailable() && ledger_->tenants() &&
-         has_expert_host_ && orchestrators_.HasAvailableLink();
+std::optional<ApiError> Gateway::CheckDependencies() const {
+  if (!ledger_->IsAvailable() || !ledger_->tenants()) {
+    return MakeLedgerUnavailableError();
+  }
+  if (has_expert_host_ && orchestrators_.HasAvailableLink())
+    return std::nullopt;
+  return MakeUnavailableError("unavailable",
+                              has_expert_host_ ? "no orchestrator is available"
+                                               : "no expert host is available");
+}
+
+std::optional<ApiError> Gateway::CheckHealth() const {
+  if (drain_timer_) return MakeDrainError();
+  if (auto error = CheckDependencies()) return error;
+  if (!readiness_timer_) return std::nullopt;
+  return MakeUnavailableError("unavailable", "the shared port is not open yet");
 }
 
 void Gateway::StartDrain() {
   spdlog::info("draining {} streams", responders_->size());
+  const TimePoint now = Clock::now();
+  refusal_start_time_ = shared_listener_ ? now + options_.drain_timeout : now;
+  readiness_timer_.reset();
   server_->StartDrain();
   agent_->StartDrain(options_.drain_timeout, [] {});
-  drain_timer_.emplace(
-      runtime_.event_loop(), kDrainPollInterval,
-      [this, start_time = Clock::now()] { ContinueDrain(start_time); });
+  drain_timer_.emplace(runtime_.event_loop(), kDrainPollInterval,
+                       [this, now] { ContinueDrain(now); });
 }
 
 void Gateway::ContinueDrain(TimePoint start_time) {
@@ -219,8 +287,16 @@ void Gateway::ContinueDrain(TimePoint start_time) {
             now < deadline + kDrainResponseTimeout);
   }
   if (now < start_time + options_.min_drain_time) return;
-  if ((responders_->size() == 0 && !server_->HasRequestInProgress() &&
-       !ledger_->HasPendingWrites()) ||
+  if (shared_listener_) shared_listener_->StartClose();
+  const bool is_busy = responders_->size() > 0 ||
+                       server_->HasRequestInProgress() ||
+                       (shared_listener_ && shared_listener_->is_open());
+  if (is_busy) last_busy_time_ = now;
+  // Closing an idle connection would fail a request that is on its way.
+  const bool is_request_expected = shared_listener_ &&
+                                   server_->connection_count() > 0 &&
+                                   now < last_busy_time_ + kDrainIdleTimeout;
+  if ((!is_busy && !is_request_expected && !ledger_->HasPendingWrites()) ||
       now >= deadline + kDrainSettlementTimeout) {
     runtime_.Stop();
   }

@@ -1,6 +1,7 @@
 #ifndef MOESERVE_GATEWAY_GATEWAY_H_
 #define MOESERVE_GATEWAY_GATEWAY_H_
 
+#include <boost/asio/signal_set.hpp>
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -19,14 +20,16 @@ struct GatewayOptions {
   std::string admin_key;
   // For other gateways. An empty host means that of NodeOptions::listen.
   Endpoint peer_listen;
-  // Both empty for plaintext.
+  // A second address for clients, common to the gateways of this machine. An
+  // empty host disables it.
+  Endpoint shared_listen;
+  // Both empty for plaintext. SIGHUP reads them again.
   std::filesystem::path tls_certificate_path;
   std::filesystem::path tls_key_path;
   Duration quota_burst = std::chrono::seconds(2);
   Duration drain_timeout = std::chrono::seconds(30);
-  // A request that arrives as the process exits gets no response.
   // Behind a load balancer, set it above the time in which the health check
-  // fails. See journal/deployment.md.
+  // fails. See journal/client-endpoint.md.
   Duration min_drain_time = std::chrono::milliseconds(20);
   LedgerOptions ledger;
   HttpLimits http;
@@ -42,11 +45,15 @@ class Gateway {
       NodeRuntime& runtime, const ModelConfig& config,
       const Tokenizer& tokenizer, GatewayOptions options);
 
-  // Refuses new generation requests, and stops the runtime when the others have
-  // ended. At the drain timeout they get a retryable error.
+  // Stops the runtime when all requests have ended. At the drain timeout they
+  // get a retryable error. Meanwhile, a gateway with a shared port leaves it
+  // and serves the connections that it has; any other refuses generation
+  // requests.
   void StartDrain();
 
   uint16_t GetPort() const { return server_->GetPort(); }
+  // The error for which the gateway has stopped the runtime, if any.
+  const absl::Status& exit_status() const { return exit_status_; }
 
  private:
   Gateway(NodeRuntime& runtime, GatewayOptions options);
@@ -55,11 +62,14 @@ class Gateway {
                                      const Tokenizer& tokenizer);
   void AddNodeRoutes();
   absl::Status StartListening();
+  absl::Status BindSharedPort();
+  void ReloadCertificateOnSignal();
   void HandleTable(const wire::ClusterTable& table);
   void UpdateQuotaLimits();
-  void FillHeartbeat(wire::Heartbeat& heartbeat);
+  void UpdateGauges();
   std::optional<ApiError> CheckAvailability() const;
-  bool IsHealthy() const;
+  std::optional<ApiError> CheckDependencies() const;
+  std::optional<ApiError> CheckHealth() const;
   void ContinueDrain(TimePoint start_time);
 
   NodeRuntime& runtime_;
@@ -67,6 +77,9 @@ class Gateway {
   GatewayMetrics metrics_;
   OrchestratorPool orchestrators_;
   std::unique_ptr<HttpServer> server_;  // Outlives every holder of an exchange.
+  std::shared_ptr<Listener> shared_listener_;
+  std::optional<PeriodicTimer> readiness_timer_;  // Until that has started.
+  boost::asio::signal_set reload_signals_;
   QuotaTracker quotas_;
   std::unique_ptr<Ledger> ledger_;
   std::optional<RequestContext> context_;
@@ -81,6 +94,10 @@ class Gateway {
   std::optional<ClusterAgent> agent_;
   bool has_expert_host_ = false;
   std::optional<PeriodicTimer> drain_timer_;  // Set while draining.
+  TimePoint refusal_start_time_;              // Of the drain, like the next.
+  TimePoint last_busy_time_;
+  absl::Status exit_status_;
+  PeriodicTimer gauge_timer_;
 };
 
 }  // namespace moeserve

@@ -36,8 +36,10 @@ HttpResponse MakeErrorResponse(const ApiError& error, HttpHeaders headers,
     headers.emplace_back(
         "retry-after-ms",
         std::to_string(ceil<std::chrono::milliseconds>(delay).count()));
-  } else {
-    headers.emplace_back("x-should-retry", "false");  // SDKs retry every 409.
+  }
+  // Without this header, SDKs repeat a request after every 409 and 5xx.
+  if (!error.retryable || error.may_continue_elsewhere) {
+    headers.emplace_back("x-should-retry", "false");
   }
   if (error.http_status == 401)
     headers.emplace_back("WWW-Authenticate", "Bearer");

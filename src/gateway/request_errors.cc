@@ -19,9 +19,11 @@ ApiError MakeDisconnectError() {
 }
 
 ApiError MakeSupersededError() {
-  return MakeUnavailableError(
+  ApiError error = MakeUnavailableError(
       "request_superseded",
       "the request was resumed or cancelled on another connection");
+  error.may_continue_elsewhere = true;
+  return error;
 }
 
 ApiError MakeLedgerUnavailableError() {

@@ -17,6 +17,10 @@ Duration GetTimeoutCheckInterval(const HttpLimits& limits) {
                    limits.request_timeout / 4, limits.send_timeout / 4});
 }
 
+std::vector<TcpOption> GetClientTcpOptions() {
+  return {{TCP_NODELAY, 1}, {TCP_NOTSENT_LOWAT, kMaxKernelUnsentBytes}};
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Listen(
@@ -26,11 +30,17 @@ absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Listen(
       event_loop, limits, std::move(tls_context), std::move(handlers)));
   ASSIGN_OR_RETURN(
       server->listener_,
-      Listener::Listen(
-          event_loop, endpoint,
-          std::bind_front(&HttpServer::Accept, server.get()),
-          {{TCP_NODELAY, 1}, {TCP_NOTSENT_LOWAT, kMaxKernelUnsentBytes}}));
+      Listener::Listen(event_loop, endpoint,
+                       std::bind_front(&HttpServer::Accept, server.get()),
+                       GetClientTcpOptions()));
   return server;
+}
+
+absl::StatusOr<std::shared_ptr<Listener>> HttpServer::BindSharedPort(
+    boost::asio::io_context& event_loop, const Endpoint& endpoint) {
+  return Listener::Bind(event_loop, endpoint,
+                        std::bind_front(&HttpServer::Accept, this),
+                        GetClientTcpOptions(), /*is_port_shared=*/true);
 }
 
 HttpServer::HttpServer(boost::asio::io_context& event_loop,

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_set.h"
@@ -35,6 +36,14 @@ class HttpServer {
   // Closes all connections without notifying observers.
   ~HttpServer();
 
+  // Returns a further listener for this server, on a port that other processes
+  // share. The caller starts it, and destroys it before the server.
+  absl::StatusOr<std::shared_ptr<Listener>> BindSharedPort(
+      boost::asio::io_context& event_loop, const Endpoint& endpoint);
+
+  // Open connections keep their certificate.
+  void SetTlsContext(TlsContext context) { tls_context_ = std::move(context); }
+
   // Makes every further response close its connection.
   void StartDrain() { is_draining_ = true; }
 
@@ -63,7 +72,7 @@ class HttpServer {
   std::vector<std::shared_ptr<HttpConnection>> ListConnections() const;
 
   const HttpLimits limits_;
-  const TlsContext tls_context_;
+  TlsContext tls_context_;
   const HttpHandlers handlers_;
   std::shared_ptr<Listener> listener_;
   absl::flat_hash_set<std::shared_ptr<HttpConnection>> connections_;

@@ -119,12 +119,15 @@ class Client:
         self.api_key = api_key
         self.timeout = timeout
 
-    def send_request(self, method, path, body=None, headers=None):
-        """Returns the connection without waiting for the response. body is JSON or bytes."""
+    def create_connection(self):
         url = urllib.parse.urlsplit(self.base_url)
         connection_type = (http.client.HTTPSConnection if url.scheme == "https"
                            else http.client.HTTPConnection)
-        connection = connection_type(url.netloc, timeout=self.timeout)
+        return connection_type(url.netloc, timeout=self.timeout)
+
+    def send_request(self, method, path, body=None, headers=None):
+        """Returns the connection without waiting for the response. body is JSON or bytes."""
+        connection = self.create_connection()
         all_headers = {"Content-Type": "application/json"}
         if self.api_key is not None:
             all_headers["Authorization"] = f"Bearer {self.api_key}"

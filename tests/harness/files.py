@@ -14,10 +14,11 @@ def create_temporary_directory():
         yield Path(directory)
 
 
-def generate_certificate(directory, address="127.0.0.1"):
-    """Returns the paths of a self-signed certificate for the IP address, and of its key."""
+def generate_certificate(directory, host="127.0.0.1"):
+    """Returns the paths of a self-signed certificate for an IPv4 address or name, and its key."""
     certificate, key = directory / "certificate.pem", directory / "certificate.pem.key"
+    name_type = "IP" if host[0].isdigit() else "DNS"
     subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test",
-                    "-addext", f"subjectAltName=IP:{address}", "-out", certificate, "-keyout", key],
-                   check=True)
+                    "-addext", f"subjectAltName={name_type}:{host}", "-out", certificate,
+                    "-keyout", key], check=True)
     return certificate, key

@@ -85,6 +85,10 @@ class NamespaceHost:
         assert not check or result.returncode == 0, result.stdout + result.stderr
         return result
 
+    def start_process(self, *command):
+        """Returns a Popen whose stdout is a text pipe. It ends with the host at the latest."""
+        return subprocess.Popen([*self._enter_command, *command], stdout=subprocess.PIPE, text=True)
+
     def install(self, archive):
         self.run(REPOSITORY_ROOT / "deploy/install_host.sh", archive)
 
@@ -100,15 +104,18 @@ class NamespaceHost:
         return self.directory.parent / f"{self.name}-{unit}.log"
 
     def start_unit(self, unit):
-        """Runs ExecStart as User, with Environment and StateDirectory. Does not restart it."""
+        """Runs ExecStart as User, with Environment, StateDirectory and AmbientCapabilities.
+        Does not restart it."""
         settings = self.read_unit(unit)
         user = settings.get("User", "root")
         if "StateDirectory" in settings:
             self.run("install", "-d", "-o", user, f"/var/lib/{settings['StateDirectory']}")
+        capabilities = settings.get("AmbientCapabilities", "-all").lower().replace("cap_", "+")
         with open(self.get_log_file(unit), "a") as log:
             self._services[unit] = subprocess.Popen(
                 [*self._enter_command, *settings.get("Environment", "").split(), "setpriv",
                  f"--reuid={user}", f"--regid={user}", "--init-groups",
+                 f"--inh-caps={capabilities}", f"--ambient-caps={capabilities}",
                  *settings["ExecStart"].split()], stdout=log, stderr=log)
 
     def signal_unit(self, unit, signal_number):
@@ -119,6 +126,10 @@ class NamespaceHost:
         settings = self.read_unit(unit)
         self.signal_unit(unit, signal.Signals[settings.get("KillSignal", "SIGTERM")])
         return self._services.pop(unit).wait(int(settings["TimeoutStopSec"]))
+
+    def kill_unit(self, unit):
+        self.signal_unit(unit, signal.SIGKILL)
+        self._services.pop(unit).wait(TIMEOUT_SECONDS)
 
     @contextlib.contextmanager
     def cut_link(self):
