@@ -27,7 +27,7 @@ int64_t GetUnixTime(absl::CivilSecond time) {
   return time - absl::CivilSecond(1970);
 }
 
-boost::json::object BuildRow(const std::string& name, const Usage& usage,
+boost::json::object BuildRow(const std::string& name, const PeriodUsage& usage,
                              std::optional<Amount> amount) {
   boost::json::object row = {{"tenant", name},
                              {"requests", usage.requests},
@@ -39,6 +39,8 @@ boost::json::object BuildRow(const std::string& name, const Usage& usage,
     row["amount"] =
         fmt::format("{}.{:06}", *amount / kMillion, *amount % kMillion);
   }
+  row["adjustment_expert_calls"] = usage.adjustment_expert_calls;
+  row["period_status"] = usage.GetStatusName();
   return row;
 }
 
@@ -95,7 +97,7 @@ boost::json::array BuildUsageRows(const std::vector<TenantUsage>& tenants,
                                   std::optional<int64_t> price_millionths,
                                   bool should_add_total) {
   boost::json::array rows;
-  Usage total;
+  PeriodUsage total{.is_final = !tenants.empty()};
   std::optional<Amount> total_amount;
   for (const auto& [name, usage] : tenants) {
     std::optional<Amount> amount;
@@ -106,6 +108,8 @@ boost::json::array BuildUsageRows(const std::vector<TenantUsage>& tenants,
     }
     rows.push_back(BuildRow(name, usage, amount));
     total += usage;
+    total.adjustment_expert_calls += usage.adjustment_expert_calls;
+    total.is_final = total.is_final && usage.is_final;
   }
   if (should_add_total)
     rows.push_back(BuildRow("(total)", total, total_amount));

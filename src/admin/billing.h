@@ -14,7 +14,7 @@ namespace moeserve {
 
 struct TenantUsage {
   std::string name;
-  Usage usage;
+  PeriodUsage usage;
 };
 
 // Parses a decimal such as "0.25" into millionths of the currency unit.

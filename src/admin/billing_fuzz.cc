@@ -10,7 +10,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   moeserve::ParseMonth(text).IgnoreError();
   if (const auto price = moeserve::ParsePrice(text); price.ok()) {
     moeserve::BuildUsageRows(
-        {{"a", {.expert_calls = std::numeric_limits<int64_t>::max()}}}, *price,
+        {{"a", {{.expert_calls = std::numeric_limits<int64_t>::max()}}}},
+        *price,
         /*should_add_total=*/true);
   }
   return 0;

@@ -37,8 +37,8 @@ TEST(BillingTest, ParsesTimesAndMonths) {
 
 TEST(BillingTest, AmountsAreExactBeyondDoublePrecisionAndSumToTheTotal) {
   const auto rows =
-      BuildUsageRows({{"a", {.expert_calls = 9'007'199'254'740'993}},
-                      {"b", {.expert_calls = 1}}},
+      BuildUsageRows({{"a", {{.expert_calls = 9'007'199'254'740'993}}},
+                      {"b", {{.expert_calls = 1}}}},
                      ParsePrice("1000.5").value(), /*should_add_total=*/true);
 
   EXPECT_EQ(rows[0].at("amount"), "9011702854368.363497");

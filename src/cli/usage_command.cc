@@ -34,7 +34,7 @@ absl::Status PrintUsage(const UsageFlags& flags) {
   for (const Tenant& tenant : directory.tenants()) {
     if (flags.tenant_names.empty() ||
         std::ranges::count(flags.tenant_names, tenant.name) > 0) {
-      ASSIGN_OR_RETURN(const Usage usage,
+      ASSIGN_OR_RETURN(const PeriodUsage usage,
                        ReadUsage(connection, tenant.id, flags.period));
       tenants.push_back({tenant.name, usage});
     }

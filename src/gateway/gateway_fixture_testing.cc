@@ -39,14 +39,15 @@ void GatewayFixture::SetUp() {
   ASSERT_OK_AND_ASSIGN(tenant_, PutTestTenant(ledger_url_, {.name = "tenant"}));
   ASSERT_OK_AND_ASSIGN(
       ledger_,
-      Ledger::Create(
-          event_loop_,
-          {.url = ledger_url_, .settlement_timeout = std::chrono::seconds(5)},
-          registry_,
-          {.on_owner_notice = [this](const Ownership& ownership,
-                                     OwnerNotice notice) {
-            DeliverOwnerNotice(*context_, ownership, notice);
-          }}));
+      Ledger::Create(event_loop_,
+                     {.url = ledger_url_,
+                      .spool_directory = spool_directory_.path(),
+                      .settlement_timeout = std::chrono::seconds(5)},
+                     registry_,
+                     {.on_owner_notice = [this](const Ownership& ownership,
+                                                OwnerNotice notice) {
+                       DeliverOwnerNotice(*context_, ownership, notice);
+                     }}));
   context_.emplace(
       RequestContext{event_loop_,
                      GetConfig(),

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "base/temporary_directory_testing.h"
 #include "gateway/fake_exchange_testing.h"
 #include "gateway/generation_endpoints.h"
 #include "ledger/postgres_testing.h"
@@ -54,6 +55,7 @@ class GatewayFixture : public testing::Test {
   QuotaTracker quotas_{std::chrono::seconds(2)};
   std::string ledger_url_;
   PutTenantResult tenant_;
+  TemporaryDirectory spool_directory_;
   std::unique_ptr<Ledger> ledger_;
   std::optional<RequestContext> context_;
   std::optional<ResponderSet> responders_;

@@ -51,14 +51,16 @@ HttpResponse MakePageResponse(const RequestPage& page) {
                                                {"has_more", page.has_more}})};
 }
 
-HttpResponse MakeUsageResponse(const Usage& usage) {
-  return {.body = json::serialize(
-              json::object{{"object", "usage"},
-                           {"requests", usage.requests},
-                           {"prompt_tokens", usage.prompt_tokens},
-                           {"cached_tokens", usage.cached_tokens},
-                           {"completion_tokens", usage.completion_tokens},
-                           {"expert_calls", usage.expert_calls}})};
+HttpResponse MakeUsageResponse(const PeriodUsage& usage) {
+  return {.body = json::serialize(json::object{
+              {"object", "usage"},
+              {"requests", usage.requests},
+              {"prompt_tokens", usage.prompt_tokens},
+              {"cached_tokens", usage.cached_tokens},
+              {"completion_tokens", usage.completion_tokens},
+              {"expert_calls", usage.expert_calls},
+              {"adjustment_expert_calls", usage.adjustment_expert_calls},
+              {"period_status", usage.GetStatusName()}})};
 }
 
 absl::StatusOr<Period> ParsePeriod(const RequestTarget& target) {

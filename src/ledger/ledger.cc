@@ -2,12 +2,14 @@
 
 #include <vector>
 
+#include "absl/strings/str_cat.h"
 #include "base/crypto.h"
 #include "base/status_macros.h"
 #include "ledger/cancel_policy.h"
 #include "ledger/request_owner.h"
 #include "ledger/request_store.h"
 #include "ledger/schema.h"
+#include "ledger/spool_replayer.h"
 #include "ledger/tenant_store.h"
 #include "ledger/tenant_watcher.h"
 #include "node/metrics.h"
@@ -43,8 +45,10 @@ class PostgresLedger : public Ledger {
   PostgresLedger(boost::asio::io_context& event_loop,
                  const LedgerOptions& options, prometheus::Registry& metrics,
                  Listener listener, LeaseId lease_id,
-                 const TenantWatcher::Snapshot& tenants)
+                 const TenantWatcher::Snapshot& tenants,
+                 std::unique_ptr<Spool> spool, SpoolReplayer replayer)
       : options_(options),
+        replayer_(std::move(replayer)),
         available_gauge_(AddGauge(metrics, "ledger_available",
                                   "1 if the ledger accepts writes")),
         queue_gauge_(AddGauge(metrics, "ledger_queued_writes",
@@ -56,7 +60,7 @@ class PostgresLedger : public Ledger {
         tenant_watcher_(event_loop, options, tenants,
                         std::move(listener.on_tenants_changed), listener.relay),
         owner_channel_(event_loop, options, std::move(listener.relay)),
-        owner_(owner_channel_, options, lease_id,
+        owner_(owner_channel_, options, lease_id, std::move(spool),
                std::move(listener.on_owner_notice)),
         claim_worker_(event_loop,
                       GetWorkerOptions(options.url, "claims", options.timeout)),
@@ -72,7 +76,6 @@ class PostgresLedger : public Ledger {
         releases_(claim_worker_, ReleaseClaims),
         cancels_(query_worker_, CancelRequests),
         lookups_(query_worker_, FindRequests),
-        raises_(query_worker_, RecordProgress),
         timer_(event_loop, kTickInterval, [this] { Tick(); }) {
     if (tenants.tenants != nullptr) owner_channel_.RecordRenewal(Clock::now());
   }
@@ -110,10 +113,7 @@ class PostgresLedger : public Ledger {
 
   void RaisePosition(const std::string& request_id,
                      std::span<const TokenId> tokens) override {
-    wire::RequestProgress progress;  // No ownership has its epoch, 0.
-    progress.set_request_id(request_id);
-    progress.mutable_tokens()->Add(tokens.begin(), tokens.end());
-    raises_.Add(std::move(progress), [](const ItemResult&) {});
+    owner_.RaisePosition(request_id, tokens);
   }
 
   void Settle(const Ownership& ownership,
@@ -155,8 +155,8 @@ class PostgresLedger : public Ledger {
   }
 
   void GetUsage(TenantId tenant_id, Period period,
-                Callback<Usage> callback) override {
-    report_worker_.Submit<Usage>(
+                Callback<PeriodUsage> callback) override {
+    report_worker_.Submit<PeriodUsage>(
         [tenant_id, period](auto& connection) {
           return ReadUsage(connection, tenant_id, period);
         },
@@ -258,8 +258,9 @@ class PostgresLedger : public Ledger {
   void Maintain() {
     maintenance_time_ = TimePoint::max();
     maintenance_worker_.Submit<bool>(
-        [options = options_](auto& connection) {
-          return RunMaintenance(connection, options);
+        [this](auto& connection) -> absl::StatusOr<bool> {
+          RETURN_IF_ERROR(replayer_.ReplayFiles(&connection));
+          return RunMaintenance(connection, options_);
         },
         [this](const absl::StatusOr<bool>& has_more_work) {
           maintenance_time_ = Clock::now();
@@ -280,6 +281,7 @@ class PostgresLedger : public Ledger {
   }
 
   const LedgerOptions options_;
+  SpoolReplayer replayer_;  // Used by the thread of `maintenance_worker_`.
   prometheus::Gauge& available_gauge_;
   prometheus::Gauge& queue_gauge_;
   prometheus::Histogram& claim_histogram_;
@@ -295,7 +297,6 @@ class PostgresLedger : public Ledger {
   RequestBatcher<RequestReference> releases_;
   RequestBatcher<CancelItem> cancels_;
   RequestBatcher<RequestQuery> lookups_;
-  RequestBatcher<wire::RequestProgress> raises_;
   int unreleased_claim_count_ = 0;
   std::vector<std::function<void()>> retries_;  // Run at the next tick.
   TimePoint maintenance_time_;
@@ -303,8 +304,10 @@ class PostgresLedger : public Ledger {
 };
 
 absl::StatusOr<TenantWatcher::Snapshot> StartLease(const LedgerOptions& options,
-                                                   LeaseId lease_id) {
+                                                   LeaseId lease_id,
+                                                   SpoolReplayer& replayer) {
   ASSIGN_OR_RETURN(postgres::Connection connection, OpenLedger(options.url));
+  RETURN_IF_ERROR(replayer.ReplayFiles(&connection));
   connection.set_deadline(Clock::now() + options.timeout);
   wire::OwnerCall renewal;
   renewal.set_lease_id(lease_id);
@@ -313,19 +316,35 @@ absl::StatusOr<TenantWatcher::Snapshot> StartLease(const LedgerOptions& options,
   return TenantWatcher::ReadSnapshot(connection, {});
 }
 
+absl::Status MakeSpoolError(const absl::Status& cause) {
+  return absl::FailedPreconditionError(
+      absl::StrCat("--spool-dir must be a writable directory with free space: ",
+                   cause.message()));
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Ledger>> Ledger::Create(
     boost::asio::io_context& event_loop, const LedgerOptions& options,
     prometheus::Registry& metrics, Listener listener) {
+  const auto spool_directory = options.spool_directory.empty()
+                                   ? GetDefaultSpoolDirectory()
+                                   : options.spool_directory;
+  if (!spool_directory.ok()) return MakeSpoolError(spool_directory.status());
+  SpoolReplayer replayer(*spool_directory, 2 * options.timeout);
   const LeaseId lease_id = GenerateId();
-  const auto tenants = StartLease(options, lease_id);
-  if (!tenants.ok() && !absl::IsUnavailable(tenants.status())) {
-    return tenants.status();
+  const auto tenants = StartLease(options, lease_id, replayer);
+  if (!tenants.ok()) {
+    if (!absl::IsUnavailable(tenants.status())) return tenants.status();
+    // Compaction keeps restarts during an outage from filling the disk.
+    RETURN_IF_ERROR(replayer.ReplayFiles(/*connection=*/nullptr));
   }
+  auto spool = Spool::Create(*spool_directory, options.spool_slot_count);
+  if (!spool.ok()) return MakeSpoolError(spool.status());
   return std::make_unique<PostgresLedger>(
       event_loop, options, metrics, std::move(listener), lease_id,
-      tenants.value_or(TenantWatcher::Snapshot()));
+      tenants.value_or(TenantWatcher::Snapshot()), *std::move(spool),
+      std::move(replayer));
 }
 
 }  // namespace moeserve

@@ -23,8 +23,11 @@ struct LedgerOptions {
   // A libpq connection string or URI. It may list several hosts; the client
   // selects the one that accepts writes.
   std::string url;
-  // Holds the deliveries that are known but not yet committed.
+  // Holds the deliveries that are known but not yet committed. Gateways may
+  // share it. Empty means GetDefaultSpoolDirectory().
   std::filesystem::path spool_directory;
+  // Limits the ownerships whose settlement is not committed. 256 bytes each.
+  size_t spool_slot_count = 131072;
   // Every callback runs within about this time, even if PostgreSQL is frozen.
   Duration timeout = std::chrono::seconds(5);
   // The same for Settle(), which retries and so outlasts a short outage.
@@ -35,6 +38,8 @@ struct LedgerOptions {
   Duration resume_window = std::chrono::minutes(15);
   // Request rows and idempotency keys are deleted this long after creation.
   Duration retention = std::chrono::hours(30 * 24);
+  // The usage of a period is final this long after the period's end.
+  Duration finality_delay = std::chrono::hours(1);
 };
 
 // The right to record the progress of one request. Every ownership must end
@@ -97,15 +102,17 @@ class Ledger {
     Relay relay;
   };
 
-  // Blocks for one attempt to connect, migrate and load the tenants. Fails for
-  // a malformed URL or a newer schema. An unreachable server is not an error.
+  // Blocks for one attempt to connect, migrate, replay spool files and load the
+  // tenants. Fails for a malformed URL, a newer schema or an unusable spool
+  // directory. An unreachable server is not an error.
   static absl::StatusOr<std::unique_ptr<Ledger>> Create(
       boost::asio::io_context& event_loop, const LedgerOptions& options,
       prometheus::Registry& metrics, Listener listener);
 
   virtual ~Ledger() = default;
 
-  // Returns false while writes fail or stall; answer new requests with 503.
+  // Returns false while writes fail or stall, or the spool is full; answer new
+  // requests with 503.
   virtual bool IsAvailable() const = 0;
 
   // Returns true while a write is queued or in flight. A drain waits for it.
@@ -129,6 +136,9 @@ class Ledger {
   virtual void TakeOver(TenantId tenant_id, const std::string& request_id,
                         Callback<Claim> callback) = 0;
 
+  // The next three methods write to the spool before they return, so their
+  // token counts and outcomes survive this process.
+
   // Records that `delivered_tokens`, from position 0, have reached the client.
   // Only the new suffix is copied, so call it for every acknowledgement. The
   // recorded position never shrinks. An ownership's first checkpoint, and one
@@ -143,8 +153,8 @@ class Ledger {
     Checkpoint(ownership, delivered_tokens, nullptr);
   }
 
-  // Raises the delivered position to the end of `tokens`, without an ownership
-  // and without retries. A cancelled request stays unchanged.
+  // Raises the delivered position to the end of `tokens`, without an ownership.
+  // A cancelled request stays unchanged.
   virtual void RaisePosition(const std::string& request_id,
                              std::span<const TokenId> tokens) = 0;
 
@@ -179,7 +189,7 @@ class Ledger {
   // Includes every committed settlement. The bounds are exact to the second
   // within the retention period; older ones are rounded down to 15 minutes.
   virtual void GetUsage(TenantId tenant_id, Period period,
-                        Callback<Usage> callback) = 0;
+                        Callback<PeriodUsage> callback) = 0;
 
   // Creates or updates a tenant; tenants() has the change when `callback` runs.
   // InvalidArgument as from ValidateTenantUpdate().

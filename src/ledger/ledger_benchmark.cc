@@ -101,8 +101,10 @@ class Load {
   Load(const std::string& url, double request_rate)
       : request_rate_(request_rate) {
     for (auto& ledger : ledgers_) {
-      ledger = Ledger::Create(event_loop_, {.url = url}, metrics_,
-                              {[](const Ownership&, OwnerNotice) {}})
+      ledger = Ledger::Create(
+                   event_loop_,
+                   {.url = url, .spool_directory = spool_directory_.path()},
+                   metrics_, {[](const Ownership&, OwnerNotice) {}})
                    .value();
     }
   }
@@ -192,6 +194,7 @@ class Load {
   const std::vector<TokenId> tokens_ = std::vector<TokenId>(kTokenCount, 1000);
   boost::asio::io_context event_loop_;
   prometheus::Registry metrics_;
+  TemporaryDirectory spool_directory_;
   std::array<std::unique_ptr<Ledger>, kGatewayCount> ledgers_;
   const TimePoint start_time_ = Clock::now() + 200ms;  // After connecting.
   std::mt19937 random_;

@@ -39,6 +39,7 @@ void LedgerTest::SetUpTestSuite() {
 void LedgerTest::SetUp() {
   ASSERT_NE(postgres_, nullptr);
   options_.timeout = options_.settlement_timeout = std::chrono::seconds(30);
+  options_.spool_directory = temporary_directory_.path() / "spool";
   ASSERT_OK_AND_ASSIGN(options_.url, postgres_->CreateDatabase());
   tenant_id_ = GetValue(PutTestTenant(options_.url, {.name = "a"})).tenant.id;
 }
@@ -98,8 +99,9 @@ Claim LedgerTest::TakeOver(Gateway& gateway, const std::string& id) {
   return GetValue(Call<Claim>(gateway, &Ledger::TakeOver, tenant_id_, id));
 }
 
-Usage LedgerTest::GetUsage(Gateway& gateway, Period period) {
-  return GetValue(Call<Usage>(gateway, &Ledger::GetUsage, tenant_id_, period));
+PeriodUsage LedgerTest::GetUsage(Gateway& gateway, Period period) {
+  return GetValue(
+      Call<PeriodUsage>(gateway, &Ledger::GetUsage, tenant_id_, period));
 }
 
 int64_t LedgerTest::QueryInteger(const std::string& statement) const {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/status_testing.h"
+#include "base/temporary_directory_testing.h"
 #include "ledger/ledger.h"
 #include "ledger/postgres_testing.h"
 
@@ -59,7 +60,7 @@ class LedgerTest : public testing::Test {
   void CommitCheckpoint(Gateway& gateway, const Ownership& ownership,
                         int token_count);
   Claim TakeOver(Gateway& gateway, const std::string& id);
-  Usage GetUsage(Gateway& gateway, Period period = {});
+  PeriodUsage GetUsage(Gateway& gateway, Period period = {});
   int64_t QueryInteger(const std::string& statement) const;
 
   absl::StatusOr<RequestRecord> Find(Gateway& gateway, const std::string& id);
@@ -74,6 +75,7 @@ class LedgerTest : public testing::Test {
   TenantId tenant_id_ = 0;
 
  private:
+  TemporaryDirectory temporary_directory_;
   prometheus::Registry metrics_;
   std::vector<std::unique_ptr<Gateway>> gateways_;
 };

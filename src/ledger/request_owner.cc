@@ -8,6 +8,8 @@ namespace {
 
 // Bounds the time that a settlement waits behind checkpoints.
 constexpr int kMaxBatchSize = 1024;
+// No ownership has this epoch, so its writes only raise the position.
+constexpr int kUnownedEpoch = 0;
 constexpr Duration kMinCheckpointInterval = std::chrono::milliseconds(800);
 constexpr Duration kMaxRenewalInterval = std::chrono::seconds(1);
 // A renewal that is this late marks the ledger as unavailable.
@@ -42,28 +44,47 @@ absl::Status MakeSupersededError() {
 }  // namespace
 
 RequestOwner::RequestOwner(OwnerChannel& channel, const LedgerOptions& options,
-                           LeaseId lease_id, NoticeCallback on_notice)
+                           LeaseId lease_id, std::unique_ptr<Spool> spool,
+                           NoticeCallback on_notice)
     : channel_(channel),
       lease_id_(lease_id),
       renewal_interval_(
           std::min(kMaxRenewalInterval, options.lease_duration / 4)),
       settlement_timeout_(options.settlement_timeout),
+      spool_(std::move(spool)),
       on_notice_(std::move(on_notice)) {}
 
 void RequestOwner::BeginClaim(const std::string& request_id) {
   ++open_claim_counts_[request_id];
+  ++open_claim_count_;
 }
 
 void RequestOwner::EndClaim(const std::string& request_id, const Claim* claim) {
+  --open_claim_count_;
   if (--open_claim_counts_[request_id] == 0) {
     open_claim_counts_.erase(request_id);
   }
   if (claim == nullptr || !claim->ownership.has_value()) return;
-  wire::RequestProgress& progress =
-      requests_[GetKey(*claim->ownership)].unconfirmed;
-  progress.set_request_id(claim->ownership->request_id);
-  progress.set_epoch(claim->ownership->epoch);
-  progress.set_start_position(claim->record.tokens.size());
+  AddRequest(*claim->ownership, claim->record.tokens.size());
+}
+
+void RequestOwner::AddRequest(const Ownership& ownership,
+                              int recorded_token_count) {
+  const auto [entry, is_new] = requests_.try_emplace(GetKey(ownership));
+  if (!is_new) return;
+  OwnedRequest& request = entry->second;
+  request.unconfirmed.set_request_id(ownership.request_id);
+  request.unconfirmed.set_epoch(ownership.epoch);
+  request.unconfirmed.set_start_position(recorded_token_count);
+  request.spool_record = {ownership.request_id, lease_id_, ownership.epoch};
+  request.spool_slot = spool_->AllocateSlot();
+}
+
+void RequestOwner::WriteToSpool(OwnedRequest& request) {
+  // A slot is missing only if RaisePosition() has found the spool nearly full.
+  if (!request.spool_slot) return;
+  request.spool_record.token_count = GetEndPosition(request.unconfirmed);
+  spool_->WriteRecord(*request.spool_slot, request.spool_record);
 }
 
 RequestOwner::OwnedRequest* RequestOwner::FindUnsettled(const Key& key) {
@@ -78,6 +99,7 @@ void RequestOwner::Checkpoint(const Ownership& ownership,
   OwnedRequest* request = FindUnsettled(GetKey(ownership));
   if (request == nullptr) return;
   const bool has_new_tokens = AppendNewTokens(tokens, request->unconfirmed);
+  if (has_new_tokens) WriteToSpool(*request);
   const int token_count = tokens.size();
   if (token_count <= request->unconfirmed.start_position()) {
     if (on_commit) channel_.Post(std::move(on_commit));
@@ -90,6 +112,14 @@ void RequestOwner::Checkpoint(const Ownership& ownership,
     request->checkpoint_time == TimePoint() ? EnqueueUrgently(*request)
                                             : Enqueue(*request);
   }
+}
+
+void RequestOwner::RaisePosition(const std::string& request_id,
+                                 std::span<const TokenId> tokens) {
+  if (tokens.empty()) return;
+  const Ownership ownership{request_id, kUnownedEpoch};
+  AddRequest(ownership, /*recorded_token_count=*/0);
+  Checkpoint(ownership, tokens, /*on_commit=*/nullptr);
 }
 
 void RequestOwner::Settle(const Ownership& ownership,
@@ -108,6 +138,9 @@ void RequestOwner::Settle(const Ownership& ownership,
   progress.set_status(std::string(GetStatusName(settlement.status)));
   progress.set_error_code(settlement.error.code);
   progress.set_error_message(settlement.error.message);
+  request->spool_record.status = settlement.status;
+  request->spool_record.error_code = settlement.error.code;
+  WriteToSpool(*request);
   request->on_settled = std::move(callback);
   settlement_deadlines_.emplace_back(Clock::now() + settlement_timeout_,
                                      GetKey(ownership));
@@ -121,7 +154,7 @@ void RequestOwner::Tick(TimePoint now) {
 }
 
 bool RequestOwner::IsHealthy(TimePoint now) const {
-  return !has_write_failed_ &&
+  return !has_write_failed_ && spool_->GetFreeSlotCount() > open_claim_count_ &&
          channel_.GetRenewalAge(now) < renewal_interval_ + kMaxRenewalDelay;
 }
 
@@ -209,8 +242,10 @@ void RequestOwner::ConfirmProgress(const wire::RequestProgress& item,
         .push_back(std::move(callback));
   }
   Ledger::Callback<Outcome> on_settled;
-  if (item.has_status()) {
+  if (item.has_status() ||
+      (item.epoch() == kUnownedEpoch && !request.is_checkpoint_queued)) {
     on_settled = std::move(request.on_settled);
+    if (request.spool_slot) spool_->FreeSlot(*request.spool_slot);
     requests_.erase(entry);
   } else {
     request.unconfirmed.set_start_position(GetEndPosition(item));

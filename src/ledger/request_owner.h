@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <set>
 #include <span>
@@ -14,19 +15,22 @@
 #include "ledger/ledger.h"
 #include "ledger/owner_channel.h"
 #include "ledger/request_store.h"
+#include "ledger/spool.h"
 
 namespace moeserve {
 
 // The part of Ledger that acts for the requests it owns: it renews the lease,
 // receives notices, and writes checkpoints and settlements until they commit.
-// Its memory is bounded by the number of ownerships.
+// Until then they are also in the spool. Its memory is bounded by the number of
+// ownerships.
 class RequestOwner {
  public:
   using NoticeCallback = std::function<void(const Ownership&, OwnerNotice)>;
 
   // `channel` must be destroyed together with the owner.
   RequestOwner(OwnerChannel& channel, const LedgerOptions& options,
-               LeaseId lease_id, NoticeCallback on_notice);
+               LeaseId lease_id, std::unique_ptr<Spool> spool,
+               NoticeCallback on_notice);
 
   // Brackets an accept or takeover, whose notices may arrive before its result.
   // `claim` is null if it failed.
@@ -36,14 +40,16 @@ class RequestOwner {
   // As in Ledger.
   void Checkpoint(const Ownership& ownership, std::span<const TokenId> tokens,
                   std::function<void()> on_commit);
+  void RaisePosition(const std::string& request_id,
+                     std::span<const TokenId> tokens);
   void Settle(const Ownership& ownership, std::span<const TokenId> tokens,
               const Settlement& settlement, Ledger::Callback<Outcome> callback);
 
   // Call every 100 ms.
   void Tick(TimePoint now);
 
-  // Returns true if the lease was renewed recently without a relay, and the
-  // last write has not failed.
+  // Returns true if the lease was renewed recently without a relay, the
+  // last write has not failed, and the spool has a slot for another claim.
   bool IsHealthy(TimePoint now) const;
   bool HasPendingWrites() const { return is_writing_ || GetQueueSize() > 0; }
   size_t GetQueueSize() const {
@@ -60,6 +66,8 @@ class RequestOwner {
 
   struct OwnedRequest {
     wire::RequestProgress unconfirmed;  // What the ledger is not known to have.
+    SpoolRecord spool_record;
+    std::optional<Spool::Slot> spool_slot;
     bool is_checkpoint_queued = false;
     TimePoint checkpoint_time;  // The earliest time of the next checkpoint.
     std::vector<CommitCallback> commit_callbacks;
@@ -75,7 +83,9 @@ class RequestOwner {
     return {progress.request_id(), progress.epoch()};
   }
 
+  void AddRequest(const Ownership& ownership, int recorded_token_count);
   OwnedRequest* FindUnsettled(const Key& key);
+  void WriteToSpool(OwnedRequest& request);
   void Enqueue(OwnedRequest& request);
   void EnqueueUrgently(OwnedRequest& request);
   wire::OwnerCall TakeBatch(TimePoint now);
@@ -92,9 +102,11 @@ class RequestOwner {
   const LeaseId lease_id_;
   const Duration renewal_interval_;
   const Duration settlement_timeout_;
+  const std::unique_ptr<Spool> spool_;
   const NoticeCallback on_notice_;
   absl::flat_hash_map<Key, OwnedRequest> requests_;
   absl::flat_hash_map<std::string, int> open_claim_counts_;
+  size_t open_claim_count_ = 0;  // The sum of `open_claim_counts_`.
   std::deque<Key> settlement_queue_;
   std::set<std::pair<TimePoint, Key>> checkpoint_queue_;  // By checkpoint_time.
   std::deque<std::pair<TimePoint, Key>> settlement_deadlines_;

@@ -12,6 +12,7 @@
 
 namespace moeserve {
 
+// Spool files store these values.
 enum class RequestStatus { kRunning, kCompleted, kCancelled, kFailed };
 
 // Returns "running", "completed", "cancelled" or "failed".
@@ -36,6 +37,15 @@ struct Usage {
   int64_t cached_tokens = 0;
   int64_t completion_tokens = 0;
   int64_t expert_calls = 0;
+};
+
+// The usage of one tenant in a Period, adjustments included.
+struct PeriodUsage : Usage {
+  const char* GetStatusName() const { return is_final ? "final" : "open"; }
+
+  // The part of `expert_calls` for requests whose own period was already final.
+  int64_t adjustment_expert_calls = 0;
+  bool is_final = false;  // If true, no field changes any more.
 };
 
 // The requests created in [start_time, end_time), in Unix seconds.
@@ -84,7 +94,7 @@ struct RequestRecord {
   // The owner has yet to settle a cancel. The request cannot be taken over.
   bool is_cancel_requested = false;
   // The delivered tokens, as of the last checkpoint or settlement. Left out of
-  // listings.
+  // listings. `usage` counts more after the replay of a spool.
   std::vector<TokenId> tokens;
   std::string payload;  // Only with RequestQuery::include_payload.
 };

@@ -224,6 +224,20 @@ BatchResult RecordProgress(Connection& connection,
   return RecordProgressRange(connection, items);
 }
 
+BatchResult ReplayDeliveries(Connection& connection,
+                             std::span<const SpoolRecord> items) {
+  using Item = const SpoolRecord&;
+  Parameters parameters;
+  parameters.AddArray(items, &SpoolRecord::request_id)
+      .AddArray(items, &SpoolRecord::lease_id)
+      .AddArray(items, &SpoolRecord::epoch)
+      .AddArray(items, &SpoolRecord::token_count)
+      .AddArray(items, [](Item item) { return GetStatusName(item.status); })
+      .AddArray(items, [](Item item) { return Bytes{item.error_code}; });
+  return CallBatchFunction(connection, "replay_deliveries", parameters,
+                           items.size());
+}
+
 BatchResult CancelRequests(Connection& connection,
                            std::span<const CancelItem> items) {
   Parameters parameters;
@@ -273,11 +287,12 @@ absl::StatusOr<bool> RunMaintenance(Connection& connection,
                                     const LedgerOptions& options) {
   constexpr const char* kStatement = R"(
     SELECT run_maintenance($1 * interval '1 s', $2 * interval '1 s',
-                           $3 * interval '1 s'))";
+                           $3 * interval '1 s', $4 * interval '1 s'))";
   Parameters parameters;
   parameters.Add(ToSeconds(options.lease_duration))
       .Add(ToSeconds(options.resume_window))
-      .Add(ToSeconds(options.retention));
+      .Add(ToSeconds(options.retention))
+      .Add(ToSeconds(options.finality_delay));
   ASSIGN_OR_RETURN(const Result result,
                    connection.Execute(kStatement, parameters));
   return result.GetRow(0).ReadBool();
@@ -323,17 +338,24 @@ absl::StatusOr<RequestPage> ReadRequestPage(Connection& connection,
   return page;
 }
 
-absl::StatusOr<Usage> ReadUsage(Connection& connection, TenantId tenant_id,
-                                const Period& period) {
-  ASSIGN_OR_RETURN(const Result result,
-                   connection.Execute("SELECT * FROM get_usage($1, $2, $3)",
-                                      MakePeriodParameters(tenant_id, period)));
+absl::StatusOr<PeriodUsage> ReadUsage(Connection& connection,
+                                      TenantId tenant_id,
+                                      const Period& period) {
+  constexpr const char* kStatement = R"(
+    SELECT *, get_adjustment_calls($1, $2, $3),
+           $3 <= (SELECT final_time FROM usage_detail)
+    FROM get_usage($1, $2, $3))";
+  ASSIGN_OR_RETURN(
+      const Result result,
+      connection.Execute(kStatement, MakePeriodParameters(tenant_id, period)));
   RowReader row = result.GetRow(0);
-  return Usage{.requests = row.ReadInteger(),
-               .prompt_tokens = row.ReadInteger(),
-               .cached_tokens = row.ReadInteger(),
-               .completion_tokens = row.ReadInteger(),
-               .expert_calls = row.ReadInteger()};
+  return PeriodUsage{{.requests = row.ReadInteger(),
+                      .prompt_tokens = row.ReadInteger(),
+                      .cached_tokens = row.ReadInteger(),
+                      .completion_tokens = row.ReadInteger(),
+                      .expert_calls = row.ReadInteger()},
+                     /*adjustment_expert_calls=*/row.ReadInteger(),
+                     /*is_final=*/row.ReadBool()};
 }
 
 }  // namespace moeserve

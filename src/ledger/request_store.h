@@ -9,6 +9,7 @@
 #include "absl/status/statusor.h"
 #include "ledger/ledger.h"
 #include "ledger/request_record.h"
+#include "ledger/spool_record.h"
 #include "postgres/connection.h"
 
 // Blocking, idempotent statements about requests and usage. They call the
@@ -46,6 +47,8 @@ BatchResult ReleaseClaims(postgres::Connection& connection,
 // Only settlements that were not superseded have an entry.
 BatchResult RecordProgress(postgres::Connection& connection,
                            std::span<const wire::RequestProgress> items);
+BatchResult ReplayDeliveries(postgres::Connection& connection,
+                             std::span<const SpoolRecord> items);
 BatchResult CancelRequests(postgres::Connection& connection,
                            std::span<const CancelItem> items);
 BatchResult FindRequests(postgres::Connection& connection,
@@ -54,15 +57,15 @@ BatchResult FindRequests(postgres::Connection& connection,
 absl::StatusOr<wire::OwnerReply> ExecuteOwnerCall(
     postgres::Connection& connection, const wire::OwnerCall& call);
 
-// Expires leases, deletes old rows and rolls up usage. Returns true if work
-// remains.
+// Expires leases, deletes old rows, and rolls up and finalizes usage. Returns
+// true if work remains.
 absl::StatusOr<bool> RunMaintenance(postgres::Connection& connection,
                                     const LedgerOptions& options);
 
 absl::StatusOr<RequestPage> ReadRequestPage(postgres::Connection& connection,
                                             const RequestListQuery& query);
-absl::StatusOr<Usage> ReadUsage(postgres::Connection& connection,
-                                TenantId tenant_id, const Period& period);
+absl::StatusOr<PeriodUsage> ReadUsage(postgres::Connection& connection,
+                                      TenantId tenant_id, const Period& period);
 
 }  // namespace moeserve
 

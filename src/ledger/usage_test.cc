@@ -10,6 +10,9 @@ using absl::StatusCode;
 
 class UsageTest : public LedgerTest {
  protected:
+  // Keeps the period of the backdated requests open.
+  UsageTest() { options_.finality_delay = std::chrono::hours(48); }
+
   std::string Complete(Gateway& gateway, int64_t created_time,
                        int token_count) {
     NewRequest request = MakeRequest();
