@@ -49,7 +49,6 @@ def test_reads_a_local_cluster_that_serves_tls(start_cluster, tmp_path):
                                                f"--tls-key-file={key}"]).description_file
 
     assert "moe-tiny" in run_moeserve("status", "--cluster", cluster_file).stdout
-    assert "only http URLs" in run_moeserve("bench", "--cluster", cluster_file, check=False).stderr
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs a network namespace")

@@ -97,6 +97,19 @@ TEST_F(LoadGeneratorTest, SilentConnectionTimesOut) {
   EXPECT_EQ(WaitForRecords().at(0).error, "read timeout");
 }
 
+TEST_F(LoadGeneratorTest, SkipsAddressesThatRefuseTheConnection) {
+  boost::asio::io_context event_loop;
+  const boost::asio::ip::tcp::socket refusing_socket(
+      event_loop, {boost::asio::ip::address_v4::loopback(), 0});
+  deployment_.servers[0].endpoints.resize(100,
+                                          refusing_socket.local_endpoint());
+  Start(1);
+
+  server_.Accept().Send("HTTP/1.1 503 X\r\n\r\n{}");
+
+  EXPECT_EQ(WaitForRecords().at(0).outcome, Outcome::kOverloaded);
+}
+
 TEST_F(LoadGeneratorTest, ResumesAfterTheLastPositionOnTheNextServer) {
   Start(1, {.is_resume_enabled = true});
   {

@@ -2,9 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <boost/asio/connect.hpp>
-#include <boost/beast/http/write.hpp>
 #include <limits>
+#include <random>
 #include <utility>
 
 #include "absl/strings/numbers.h"
@@ -14,8 +13,6 @@
 namespace moeserve::bench {
 
 namespace {
-
-using boost::asio::ip::tcp;
 
 constexpr size_t kReadSize = 4096;
 constexpr std::chrono::milliseconds kResumeBackoff(200);
@@ -32,7 +29,7 @@ RequestStream::RequestStream(boost::asio::io_context& event_loop,
       start_time_(start_time),
       record_(record),
       response_parser_(record, deployment.is_moeserve),
-      socket_(event_loop),
+      connection_(event_loop),
       timer_(event_loop) {
   if (options.is_resume_enabled) idempotency_key_ = GenerateRandomHex(16);
 }
@@ -47,8 +44,7 @@ void RequestStream::Start(int server_index, std::function<void()> on_finish) {
 
 void RequestStream::CheckTimeout(TimePoint now) {
   if (now - last_activity_time_ < options_.read_timeout) return;
-  ErrorCode ignored;
-  socket_.close(ignored);  // The pending operation fails.
+  connection_.Close();  // The pending operation fails.
 }
 
 void RequestStream::Stop() {
@@ -87,20 +83,18 @@ void RequestStream::Connect() {
   http_parser_.emplace();
   http_parser_->eager(true);
   http_parser_->body_limit(std::numeric_limits<uint64_t>::max());
-  boost::asio::async_connect(
-      socket_, deployment_.servers[server_index_].endpoints,
-      [self = shared_from_this()](ErrorCode error, const tcp::endpoint&) {
-        if (!error) self->socket_.set_option(tcp::no_delay(true), error);
-        // async_connect() reports a failure of socket(2) as an abort.
-        if (error == boost::asio::error::operation_aborted) {
+  thread_local std::minstd_rand generate_address_index(GenerateRandomUint64());
+  connection_.Connect(
+      deployment_.servers[server_index_], generate_address_index(),
+      [self = shared_from_this()](ErrorCode error) {
+        if (error == boost::asio::error::no_descriptors) {
           return self->HandleBrokenConnection(
               "cannot open a socket; above the open-file limit, use --shard");
         }
         if (error) return self->HandleBrokenConnection(error.message());
-        http::async_write(self->socket_, self->http_request_,
-                          [self](ErrorCode write_error, size_t) {
-                            self->HandleWrite(write_error);
-                          });
+        self->connection_.WriteRequest(
+            self->http_request_,
+            [self](ErrorCode write_error) { self->HandleWrite(write_error); });
       });
 }
 
@@ -115,7 +109,7 @@ void RequestStream::HandleWrite(ErrorCode /*error*/) {
 // the end of a chunked body, and otherwise several times for each chunk.
 void RequestStream::Read() {
   if (!on_finish_) return;
-  socket_.async_read_some(
+  connection_.ReadSome(
       buffer_.prepare(kReadSize),
       [self = shared_from_this()](ErrorCode error, size_t size) {
         self->buffer_.commit(size);
@@ -200,8 +194,7 @@ void RequestStream::HandleBrokenConnection(const std::string& reason) {
                         : reason;
     return Finish();
   }
-  ErrorCode ignored;
-  socket_.close(ignored);
+  connection_.Close();
   ++record_.resume_count;
   server_index_ = (server_index_ + 1) % deployment_.servers.size();
   // Every gateway is tried once before the first backoff.
@@ -221,8 +214,7 @@ void RequestStream::RunAfter(Duration delay, void (RequestStream::*action)()) {
 void RequestStream::Finish() {
   if (!on_finish_) return;
   record_.end_time_s = ToSeconds(Clock::now() - start_time_);
-  ErrorCode ignored;
-  socket_.close(ignored);
+  connection_.Close();
   timer_.cancel();
   std::exchange(on_finish_, nullptr)();
 }

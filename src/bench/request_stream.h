@@ -13,6 +13,7 @@
 #include "base/clock.h"
 #include "bench/response_parser.h"
 #include "bench/workload.h"
+#include "client/client_connection.h"
 #include "client/deployment.h"
 #include "text/tokenizer.h"
 
@@ -67,7 +68,7 @@ class RequestStream : public std::enable_shared_from_this<RequestStream> {
   const TimePoint start_time_;
   RequestRecord& record_;
   ResponseParser response_parser_;
-  boost::asio::ip::tcp::socket socket_;
+  ClientConnection connection_;
   boost::asio::steady_timer timer_;
   boost::beast::flat_buffer buffer_;
   ClientRequest http_request_;

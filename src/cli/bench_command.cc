@@ -28,7 +28,7 @@ void AddTargetFlags(CLI::App& app, CommandOptions& options) {
                              ->check(CLI::ExistingFile);
   CLI::Option* url =
       app.add_option("--url", options.urls,
-                     "OpenAI-compatible servers, as http://HOST:PORT; their "
+                     "OpenAI-compatible servers, as http[s]://HOST:PORT; their "
                      "responses are not verified")
           ->delimiter(',')
           ->excludes(cluster);

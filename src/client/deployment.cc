@@ -13,10 +13,6 @@ absl::Status ResolveServers(const std::vector<std::string>& urls,
                             Deployment& deployment) {
   for (const std::string& url : urls) {
     ASSIGN_OR_RETURN(RemoteServer server, RemoteServer::Resolve(url));
-    if (server.has_tls) {
-      return absl::InvalidArgumentError(absl::StrCat(
-          "the load generator supports only http URLs; got \"", url, "\""));
-    }
     deployment.servers.push_back(std::move(server));
   }
   return absl::OkStatus();

@@ -2,24 +2,17 @@
 
 #include <fmt/format.h>
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/ssl.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/http/read.hpp>
-#include <boost/beast/http/write.hpp>
 #include <boost/url/parse.hpp>
-#include <optional>
 
 #include "absl/strings/strip.h"
 #include "base/status_macros.h"
+#include "client/client_connection.h"
 #include "rpc/endpoint.h"
 
 namespace moeserve {
 
 namespace {
-
-namespace ssl = boost::asio::ssl;
 
 using boost::asio::ip::tcp;
 using boost::system::error_code;
@@ -45,18 +38,17 @@ absl::StatusOr<RemoteServer> RemoteServer::Resolve(const std::string& url) {
   if (!parts->has_port()) endpoint.port = has_tls ? 443 : 80;
   boost::asio::io_context event_loop;
   error_code error;
-  RemoteServer server{
-      .host = endpoint.host,
-      .authority = endpoint.ToString(),
-      .endpoints =
-          tcp::resolver(event_loop)
-              .resolve(endpoint.host, std::to_string(endpoint.port), error),
-      .has_tls = has_tls};
+  const auto addresses =
+      tcp::resolver(event_loop)
+          .resolve(endpoint.host, std::to_string(endpoint.port), error);
   if (error) {
     return absl::UnavailableError(
         fmt::format("cannot resolve {}: {}", url, error.message()));
   }
-  return server;
+  return RemoteServer{.host = endpoint.host,
+                      .authority = endpoint.ToString(),
+                      .endpoints = {addresses.begin(), addresses.end()},
+                      .has_tls = has_tls};
 }
 
 ClientRequest BuildHttpRequest(const RemoteServer& server, http::verb method,
@@ -76,37 +68,23 @@ ClientRequest BuildHttpRequest(const RemoteServer& server, http::verb method,
 }
 
 absl::StatusOr<json::value> FetchJson(const RemoteServer& server,
-                                      const ClientRequest& request) {
+                                      const ClientRequest& request,
+                                      size_t first_address_index) {
   boost::asio::io_context event_loop;
-  tcp::socket socket(event_loop);
-  std::optional<ssl::context> tls_context;
-  std::optional<ssl::stream<tcp::socket&>> tls_stream;
+  ClientConnection connection(event_loop);
   boost::beast::flat_buffer buffer;
   http::response_parser<http::string_body> parser;
   parser.body_limit(kMaxBodySize);
   error_code result = boost::asio::error::timed_out;
-  const auto on_read = [&](error_code error, size_t) { result = error; };
-  const auto send_request = [&](auto& stream, error_code error) {
-    if (error) return on_read(error, 0);
-    http::async_write(stream, request, [&](error_code write_error, size_t) {
-      if (write_error) return on_read(write_error, 0);
-      http::async_read(stream, buffer, parser, on_read);
-    });
+  const auto on_finish = [&](error_code error) { result = error; };
+  const auto on_write = [&](error_code error) {
+    if (error) return on_finish(error);
+    connection.ReadResponse(buffer, parser, on_finish);
   };
-  const auto on_connect = [&](error_code error, const tcp::endpoint& peer) {
-    if (error || !server.has_tls) return send_request(socket, error);
-    tls_context.emplace(ssl::context::tls_client).set_default_verify_paths();
-    tls_stream.emplace(socket, *tls_context);
-    SSL_set_tlsext_host_name(tls_stream->native_handle(), server.host.c_str());
-    if (!peer.address().is_loopback()) {
-      tls_stream->set_verify_mode(ssl::verify_peer);
-      tls_stream->set_verify_callback(ssl::host_name_verification(server.host));
-    }
-    tls_stream->async_handshake(
-        ssl::stream_base::client,
-        [&](error_code tls_error) { send_request(*tls_stream, tls_error); });
-  };
-  boost::asio::async_connect(socket, server.endpoints, on_connect);
+  connection.Connect(server, first_address_index, [&](error_code error) {
+    if (error) return on_finish(error);
+    connection.WriteRequest(request, on_write);
+  });
   event_loop.run_for(kFetchTimeout);
 
   const std::string url = (server.has_tls ? "https://" : "http://") +
@@ -130,8 +108,14 @@ absl::StatusOr<json::value> FetchUrl(const std::string& base_url,
                                      const std::string& path,
                                      const std::string& api_key) {
   ASSIGN_OR_RETURN(const RemoteServer server, RemoteServer::Resolve(base_url));
-  return FetchJson(server,
-                   BuildHttpRequest(server, http::verb::get, path, api_key));
+  const ClientRequest request =
+      BuildHttpRequest(server, http::verb::get, path, api_key);
+  absl::StatusOr<json::value> response;
+  for (size_t index = 0; index < server.endpoints.size(); ++index) {
+    response = FetchJson(server, request, index);
+    if (!absl::IsUnavailable(response.status())) break;
+  }
+  return response;
 }
 
 }  // namespace moeserve

@@ -5,6 +5,7 @@
 #include <boost/beast/http/message.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <string>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "json/json_fields.h"
@@ -20,11 +21,11 @@ struct RemoteServer {
   static absl::StatusOr<RemoteServer> Resolve(const std::string& url);
 
   std::string host;
-  std::string authority;  // host:port
-  boost::asio::ip::tcp::resolver::results_type endpoints;
-  // Only for FetchJson(). It checks the certificate against OpenSSL's default
-  // authorities, except on loopback, where the name cannot be expected to
-  // match.
+  std::string authority;                                  // host:port
+  std::vector<boost::asio::ip::tcp::endpoint> endpoints;  // Not empty.
+  // The certificate is checked against OpenSSL's default authorities, which
+  // include $SSL_CERT_FILE, except on loopback, where the name cannot be
+  // expected to match.
   bool has_tls = false;
 };
 
@@ -37,9 +38,11 @@ ClientRequest BuildHttpRequest(const RemoteServer& server, http::verb method,
 // Sends one request and waits up to 10 s for a 2xx response with a JSON or
 // empty body.
 absl::StatusOr<json::value> FetchJson(const RemoteServer& server,
-                                      const ClientRequest& request);
+                                      const ClientRequest& request,
+                                      size_t first_address_index = 0);
 
-// Like FetchJson(), for a GET of `path` from the server at `base_url`.
+// Like FetchJson(), for a GET of `path` from the server at `base_url`. After a
+// failure, repeats it at each other address.
 absl::StatusOr<json::value> FetchUrl(const std::string& base_url,
                                      const std::string& path,
                                      const std::string& api_key = "");
