@@ -63,7 +63,7 @@ def test_removing_a_worker_changes_no_other_host(tmp_path):
     ('certificate-file = "/both.pem"\nport = 8443\n', ("0.0.0.0:8443", "/both.pem", "/both.pem")),
     ("plain-http = true\n", ("0.0.0.0:80", None, None)),
 ])
-def test_gateways_share_the_endpoint_but_no_spool(tmp_path, settings, expected_flags):
+def test_gateways_share_the_endpoint_and_the_spool(tmp_path, settings, expected_flags):
     files = generate_files(EXAMPLE.replace(TLS_SETTINGS, settings), tmp_path)
 
     for index in range(2):
@@ -71,9 +71,9 @@ def test_gateways_share_the_endpoint_but_no_spool(tmp_path, settings, expected_f
         assert (flags["shared-listen"], flags.get("tls-certificate-file"),
                 flags.get("tls-key-file")) == expected_flags
         assert flags["listen"] == f"10.0.0.21:{8000 + index}"
-        assert flags["spool-dir"] == f"/var/lib/moeserve-gateway-{index}"
+        assert flags["spool-dir"] == "/var/lib/moeserve-spool"
         unit = files["edge-1", f"etc/systemd/system/moeserve-gateway-{index}.service"]
-        assert f"StateDirectory=moeserve-gateway-{index}\n" in unit
+        assert "StateDirectory=moeserve-spool\n" in unit
 
 
 @pytest.mark.parametrize("old_text, new_text, expected_error", [

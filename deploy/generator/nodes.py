@@ -15,6 +15,11 @@ METRICS_PORT_OFFSET = 2000
 GATEWAY_PEER_PORT_OFFSET = 100
 DEFAULT_DRAIN_TIMEOUT_SECONDS = 30
 MIN_DRAIN_TIME_SECONDS = 2  # For the health check of an operator's load balancer.
+GATEWAY_SETTINGS = [
+    "StateDirectory=moeserve-spool", "StateDirectoryMode=0700",
+    "AmbientCapabilities=CAP_NET_BIND_SERVICE",
+    # The kernel keeps giving connections to a frozen gateway until it is killed.
+    "Type=notify", "TimeoutStartSec=infinity", "WatchdogSec=10", "WatchdogSignal=SIGKILL"]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -67,10 +72,10 @@ def add_node(node: Node, inventory: Inventory, secrets: SecretStore, files: Host
     if node.role == "gateway":
         secret_values["admin-key"] = secrets.get_password("admin-key")
         flags["peer-listen"] = node.format_address(GATEWAY_PEER_PORT_OFFSET)
-        flags["spool-dir"] = f"/var/lib/moeserve-{node.name}"
+        # One for the host, so that its other gateways commit the deliveries of one that is down.
+        flags["spool-dir"] = "/var/lib/moeserve-spool"
         flags |= get_endpoint_flags(inventory.endpoint)
-        settings += [f"StateDirectory=moeserve-{node.name}", "StateDirectoryMode=0700",
-                     "AmbientCapabilities=CAP_NET_BIND_SERVICE"]
+        settings += GATEWAY_SETTINGS
         if inventory.endpoint.certificate_file:
             settings.append("ExecReload=/bin/kill -HUP $MAINPID")
     check_endpoint_port(node, flags, inventory.endpoint.port)

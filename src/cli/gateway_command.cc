@@ -8,6 +8,7 @@
 #include "cli/node_flags.h"
 #include "gateway/gateway.h"
 #include "model/config_file.h"
+#include "node/systemd_notifier.h"
 #include "text/tokenizer.h"
 
 namespace moeserve {
@@ -30,6 +31,9 @@ absl::Status RunGateway(const GatewayFlags& flags) {
   // The other threads have started, so they keep all cores.
   if (flags.event_loop_core)
     RETURN_IF_ERROR(SetAffinity({*flags.event_loop_core}));
+  SystemdNotifier notifier(runtime->event_loop());
+  runtime->SetSecondSignalHandler(
+      [&gateway] { gateway->ExpireDrainTimeout(); });
   runtime->Run([&gateway] { gateway->StartDrain(); });
   return gateway->exit_status();
 }

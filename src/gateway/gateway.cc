@@ -233,7 +233,7 @@ void Gateway::UpdateGauges() {
 }
 
 std::optional<ApiError> Gateway::CheckAvailability() const {
-  if (drain_timer_ && Clock::now() >= refusal_start_time_)
+  if (drain_timer_ && (!shared_listener_ || Clock::now() >= drain_deadline_))
     return MakeDrainError();
   if (!ledger_->IsAvailable()) return MakeLedgerUnavailableError();
   const size_t connection_limit = server_->connection_limit();
@@ -269,7 +269,7 @@ std::optional<ApiError> Gateway::CheckHealth() const {
 void Gateway::StartDrain() {
   spdlog::info("draining {} streams", responders_->size());
   const TimePoint now = Clock::now();
-  refusal_start_time_ = shared_listener_ ? now + options_.drain_timeout : now;
+  drain_deadline_ = now + options_.drain_timeout;
   readiness_timer_.reset();
   server_->StartDrain();
   agent_->StartDrain(options_.drain_timeout, [] {});
@@ -277,14 +277,17 @@ void Gateway::StartDrain() {
                        [this, now] { ContinueDrain(now); });
 }
 
+void Gateway::ExpireDrainTimeout() {
+  drain_deadline_ = std::min(drain_deadline_, Clock::now());
+}
+
 void Gateway::ContinueDrain(TimePoint start_time) {
   const TimePoint now = Clock::now();
-  const TimePoint deadline = start_time + options_.drain_timeout;
-  if (now >= deadline) {
+  if (now >= drain_deadline_) {
     responders_->InterruptAll(
         MakeDrainError(),
         /*should_wait_for_ledger=*/ledger_->IsAvailable() &&
-            now < deadline + kDrainResponseTimeout);
+            now < drain_deadline_ + kDrainResponseTimeout);
   }
   if (now < start_time + options_.min_drain_time) return;
   if (shared_listener_) shared_listener_->StartClose();
@@ -295,9 +298,9 @@ void Gateway::ContinueDrain(TimePoint start_time) {
   // Closing an idle connection would fail a request that is on its way.
   const bool is_request_expected = shared_listener_ &&
                                    server_->connection_count() > 0 &&
-                                   now < last_busy_time_ + kDrainIdleTimeout;
+                                   now < std::min(drain_deadline_, last_busy_time_ + kDrainIdleTimeout);
   if ((!is_busy && !is_request_expected && !ledger_->HasPendingWrites()) ||
-      now >= deadline + kDrainSettlementTimeout) {
+      now >= drain_deadline_ + kDrainSettlementTimeout) {
     runtime_.Stop();
   }
 }

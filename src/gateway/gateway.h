@@ -51,6 +51,9 @@ class Gateway {
   // requests.
   void StartDrain();
 
+  // Interrupts and settles the remaining requests now. Requires StartDrain().
+  void ExpireDrainTimeout();
+
   uint16_t GetPort() const { return server_->GetPort(); }
   // The error for which the gateway has stopped the runtime, if any.
   const absl::Status& exit_status() const { return exit_status_; }
@@ -94,8 +97,8 @@ class Gateway {
   std::optional<ClusterAgent> agent_;
   bool has_expert_host_ = false;
   std::optional<PeriodicTimer> drain_timer_;  // Set while draining.
-  TimePoint refusal_start_time_;              // Of the drain, like the next.
-  TimePoint last_busy_time_;
+  TimePoint drain_deadline_;
+  TimePoint last_busy_time_;  // During the drain.
   absl::Status exit_status_;
   PeriodicTimer gauge_timer_;
 };

@@ -16,7 +16,9 @@ namespace {
 using Flags = std::map<std::string, std::string>;
 
 // Lets short streams finish when the whole cluster stops.
-constexpr Duration kGatewayStopTimeout = std::chrono::seconds(5);
+constexpr Duration kGatewayDrainTimeout = std::chrono::seconds(5);
+// Above the time for which a gateway then waits for their settlements.
+constexpr Duration kGatewayStopTimeout = std::chrono::seconds(10);
 
 struct Role {
   std::string name;
@@ -188,6 +190,7 @@ absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
           {"address", role.addresses[index]},
           {"metrics_url", "http://" + metrics_addresses[index] + "/metrics"}};
       if (role.name == "gateway") {
+        service.drain_timeout = kGatewayDrainTimeout;
         service.stop_timeout = kGatewayStopTimeout;
         nodes.gateway_urls.push_back((has_tls ? "https://" : "http://") +
                                      role.addresses[index]);

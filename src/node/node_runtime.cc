@@ -62,7 +62,8 @@ void NodeRuntime::Run(const std::function<void()>& start_drain,
   signals.async_wait([&](boost::system::error_code error, int /*signal*/) {
     if (error) return;
     spdlog::info("draining");
-    signals.async_wait([this](auto /*error*/, int /*signal*/) { Stop(); });
+    signals.async_wait(
+        [this](auto /*error*/, int /*signal*/) { on_second_signal_(); });
     start_drain();
   });
   // Beside a busy program, a thread that never yields waits half of the time.

@@ -9,6 +9,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "absl/status/statusor.h"
@@ -40,9 +41,13 @@ class NodeRuntime {
       NodeOptions options, uint64_t model_fingerprint);
 
   // Runs the event loop on this thread until Stop(). The first SIGTERM or
-  // SIGINT calls `start_drain`, which must lead to Stop(); the second stops at
-  // once.
+  // SIGINT calls `start_drain`, which must lead to Stop().
   void Run(const std::function<void()>& start_drain);
+
+  // Replaces the action of the second SIGTERM or SIGINT, which is Stop().
+  void SetSecondSignalHandler(std::function<void()> handler) {
+    on_second_signal_ = std::move(handler);
+  }
 
   // Like Run(), for a role with compute threads. The event loop avoids their
   // cores if it has others. With an `event_loop_core`, it calls `run_idle_task`
@@ -73,6 +78,7 @@ class NodeRuntime {
   boost::asio::io_context event_loop_{1};
   std::shared_ptr<prometheus::Registry> metrics_;
   std::unique_ptr<prometheus::Exposer> metrics_server_;
+  std::function<void()> on_second_signal_ = [this] { Stop(); };
 };
 
 }  // namespace moeserve

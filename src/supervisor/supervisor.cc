@@ -76,21 +76,31 @@ void Supervisor::Run(bool should_restart,
 void Supervisor::Stop() {
   while (!entries_.empty()) {
     const Service& last_service = entries_.back().service;
-    const TimePoint deadline = Clock::now() + last_service.stop_timeout;
     auto first = entries_.end();
     while (first != entries_.begin() &&
            (first - 1)->service.role == last_service.role) {
       --first;
-      first->process->Signal(first->service.stop_signal);
-      first->process->SignalTree(SIGCONT);
     }
-    const auto has_exited = [](const Entry& entry) {
-      return entry.process->PollExitCode().has_value();
-    };
-    while (!std::all_of(first, entries_.end(), has_exited) &&
-           Clock::now() < deadline && Sleep(deadline - Clock::now())) {
+    if (last_service.drain_timeout) {
+      SignalAndWait({first, entries_.end()}, *last_service.drain_timeout);
     }
+    SignalAndWait({first, entries_.end()}, last_service.stop_timeout);
     entries_.erase(first, entries_.end());
+  }
+}
+
+void Supervisor::SignalAndWait(std::span<const Entry> entries,
+                               Duration timeout) {
+  const TimePoint deadline = Clock::now() + timeout;
+  for (const Entry& entry : entries) {
+    entry.process->Signal(entry.service.stop_signal);
+    entry.process->SignalTree(SIGCONT);
+  }
+  const auto has_exited = [](const Entry& entry) {
+    return entry.process->PollExitCode().has_value();
+  };
+  while (!std::ranges::all_of(entries, has_exited) && Clock::now() < deadline &&
+         Sleep(deadline - Clock::now())) {
   }
 }
 

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -20,7 +21,10 @@ struct Service {
   std::function<absl::StatusOr<std::unique_ptr<ChildProcess>>()> start;
   boost::json::object details;  // More fields for DescribeProcesses().
   int stop_signal = SIGTERM;
-  // It is killed after this time. The default suits a service without state.
+  // If set, `stop_signal` is sent again after this time.
+  std::optional<Duration> drain_timeout;
+  // It is killed this long after the last signal. The default suits a service
+  // without state.
   Duration stop_timeout = std::chrono::milliseconds(300);
 };
 
@@ -42,7 +46,7 @@ class Supervisor {
   void Run(bool should_restart, const std::function<void()>& on_restart);
 
   // Stops the services one role at a time, in the reverse order of Start().
-  // Another SIGINT or SIGTERM cuts the wait for a role short.
+  // Another SIGINT or SIGTERM ends the current drain or stop timeout.
   void Stop();
 
   // Returns the role, name, pid and command of each service's latest process.
@@ -59,6 +63,8 @@ class Supervisor {
 
   // Returns early if a child exits, and returns false for SIGINT or SIGTERM.
   bool Sleep(Duration duration);
+  // Sends their stop signals, and waits up to `timeout` for them to exit.
+  void SignalAndWait(std::span<const Entry> entries, Duration timeout);
   static void ScheduleRestart(Entry& entry, int exit_code);
   static bool Restart(Entry& entry);
 
