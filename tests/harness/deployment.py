@@ -54,7 +54,7 @@ class EndpointClient(Client):
         self.tls_context = tls_context
 
     def create_connection(self):
-        connection = http.client.HTTPConnection(ENDPOINT_NAME, self.port)
+        connection = http.client.HTTPConnection(ENDPOINT_NAME, self.port, self.timeout)
         connection.auto_open = False
         connection.sock = self.tls_context.wrap_socket(self._connect_socket(),
                                                        server_hostname=ENDPOINT_NAME)
@@ -79,7 +79,7 @@ class Deployment:
         self.model_directory = directory / "model"
         self.hosts = {}
         self.gateway_counts = {}  # By the name of each gateway host.
-        self.certificate_file, self._key_file = generate_certificate(directory, ENDPOINT_NAME)
+        self.certificate_file, self.key_file = generate_certificate(directory, ENDPOINT_NAME)
         self.tls_context = ssl.create_default_context(cafile=self.certificate_file)
         self._flags = flags
         self._host_tables = {}
@@ -113,7 +113,7 @@ class Deployment:
         self.hosts[name] = NamespaceHost(name, address, self.directory, self.model_directory)
         self.hosts[name].install(self.directory / f"output/hosts/{name}.tar")
         if name in self.gateway_counts:
-            install_certificate(self.hosts[name], self.certificate_file, self._key_file)
+            install_certificate(self.hosts[name], self.certificate_file, self.key_file)
         return self.hosts[name]
 
     def create_client_host(self):

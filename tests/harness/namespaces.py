@@ -105,7 +105,7 @@ class NamespaceHost:
 
     def start_unit(self, unit):
         """Runs ExecStart as User, with Environment, StateDirectory and AmbientCapabilities.
-        Does not restart it."""
+        Returns the Popen, and does not restart it."""
         settings = self.read_unit(unit)
         user = settings.get("User", "root")
         if "StateDirectory" in settings:
@@ -117,19 +117,22 @@ class NamespaceHost:
                  f"--reuid={user}", f"--regid={user}", "--init-groups",
                  f"--inh-caps={capabilities}", f"--ambient-caps={capabilities}",
                  *settings["ExecStart"].split()], stdout=log, stderr=log)
+        return self._services[unit]
 
     def signal_unit(self, unit, signal_number):
         psutil.Process(self._services[unit].pid).children()[0].send_signal(signal_number)
 
+    def wait_for_exit(self, unit):
+        """Returns the exit code. Fails if TimeoutStopSec is exceeded."""
+        return self._services.pop(unit).wait(int(self.read_unit(unit)["TimeoutStopSec"]))
+
     def stop_unit(self, unit):
-        """Sends KillSignal and returns the exit code. Fails if TimeoutStopSec is exceeded."""
-        settings = self.read_unit(unit)
-        self.signal_unit(unit, signal.Signals[settings.get("KillSignal", "SIGTERM")])
-        return self._services.pop(unit).wait(int(settings["TimeoutStopSec"]))
+        self.signal_unit(unit, signal.Signals[self.read_unit(unit).get("KillSignal", "SIGTERM")])
+        return self.wait_for_exit(unit)
 
     def kill_unit(self, unit):
         self.signal_unit(unit, signal.SIGKILL)
-        self._services.pop(unit).wait(TIMEOUT_SECONDS)
+        self.wait_for_exit(unit)
 
     @contextlib.contextmanager
     def cut_link(self):

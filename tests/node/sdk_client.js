@@ -19,6 +19,12 @@ const client = new OpenAI({
 const operations = {
   listModels: async () => (await client.models.list()).data,
   createCompletion: (body) => client.completions.create(body),
+  // Sends requests on a pooled connection without retries, and returns their count.
+  repeatCompletion: async (body) => {
+    const requestCount = 100;
+    for (let i = 0; i < requestCount; ++i) await client.completions.create(body, { maxRetries: 0 });
+    return requestCount;
+  },
   createChatCompletion: (body) => client.chat.completions.create(body),
   streamCompletion: async (body) => {
     const stream = await client.completions.create({ ...body, stream: true });
