@@ -8,27 +8,41 @@
 #include "ledger/schema.h"
 
 namespace moeserve {
+namespace {
 
-absl::StatusOr<postgres::Connection> AdminFlags::Connect() const {
-  if (!ledger_url.empty()) return OpenLedger(ledger_url);
-  if (cluster_file.empty()) {
+absl::StatusOr<std::string> ReadLedgerUrl(const AdminFlags& flags) {
+  if (!flags.ledger_url.empty()) return flags.ledger_url;
+  if (flags.cluster_file.empty()) {
     return absl::InvalidArgumentError(
         "--cluster or --ledger-url-file is required");
   }
-  ASSIGN_OR_RETURN(const json::value cluster, ReadJsonFile(cluster_file));
-  const std::string url(GetJsonString(cluster, "/ledger_url"));
-  if (!url.empty()) return OpenLedger(url);
-  return absl::InvalidArgumentError(cluster_file.string() +
+  ASSIGN_OR_RETURN(const json::value cluster, ReadJsonFile(flags.cluster_file));
+  std::string url(GetJsonString(cluster, "/ledger_url"));
+  if (!url.empty()) return url;
+  return absl::InvalidArgumentError(flags.cluster_file.string() +
                                     " has no ledger_url");
 }
 
-void AddAdminFlags(CLI::App& app, AdminFlags& flags) {
+}  // namespace
+
+absl::StatusOr<postgres::Connection> AdminFlags::Connect() const {
+  ASSIGN_OR_RETURN(const std::string url, ReadLedgerUrl(*this));
+  ASSIGN_OR_RETURN(postgres::Connection connection, OpenLedger(url));
+  connection.RequireReplicatedReads();
+  return connection;
+}
+
+void AddLedgerFlags(CLI::App& app, AdminFlags& flags) {
   CLI::Option* cluster_flag = app.add_option("--cluster", flags.cluster_file,
                                              "cluster.json of `moeserve up`")
                                   ->check(CLI::ExistingFile);
   AddSecretFileFlag(app, "--ledger-url-file", flags.ledger_url,
                     "File with the libpq connection string of the ledger")
       ->excludes(cluster_flag);
+}
+
+void AddAdminFlags(CLI::App& app, AdminFlags& flags) {
+  AddLedgerFlags(app, flags);
   CLI::Option* format_flag = AddChoiceFlag(app, "--format", flags.format,
                                            {{"table", ReportFormat::kTable},
                                             {"csv", ReportFormat::kCsv},

@@ -19,6 +19,10 @@ struct AdminFlags {
   ReportFormat format = ReportFormat::kTable;
 };
 
+// Declares the flags that Connect() uses.
+void AddLedgerFlags(CLI::App& app, AdminFlags& flags);
+
+// Declares those and the output format.
 void AddAdminFlags(CLI::App& app, AdminFlags& flags);
 
 }  // namespace moeserve

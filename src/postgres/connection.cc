@@ -15,17 +15,50 @@ namespace {
 constexpr int kBinaryFormat = 1;
 // Bounds the time to notice a deadline or a stop request.
 constexpr int kPollTimeoutMs = 50;
+constexpr Duration kSetupTimeout = std::chrono::seconds(2);
+constexpr Duration kDefaultTimeout = std::chrono::minutes(1);
+
+// SET overrides the URL, the role, the database and the server's configuration.
+constexpr const char* kDurabilitySettings =
+    "SET synchronous_commit = on; SET client_min_messages = warning";
+
+// A transaction waits for the standbys only if it has written WAL. They flush
+// the WAL in order, so the wait also covers every earlier commit.
+constexpr const char* kReplicationBarrier =
+    "SELECT pg_logical_emit_message(true, 'moeserve', '') "
+    "WHERE current_setting('synchronous_standby_names') <> ''";
+
+using OptionArray =
+    std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)>;
 
 absl::Status MakeUnavailableError(std::string message) {
   absl::RemoveExtraAsciiWhitespace(&message);
   return absl::UnavailableError("PostgreSQL: " + message);
 }
 
+// PostgreSQL reports a cancelled replication wait as a success with a warning
+// that has no SQLSTATE of its own and a translated text. So every warning fails
+// its statement.
+void RecordWarning(void* warning, const PGresult* notice) {
+  const char* severity =
+      PQresultErrorField(notice, PG_DIAG_SEVERITY_NONLOCALIZED);
+  if (absl::NullSafeStringView(severity) != "WARNING") return;
+  static_cast<absl::Status*>(warning)->Update(
+      MakeUnavailableError(PQresultErrorMessage(notice)));
+}
+
+void CopyOptions(const OptionArray& options, ConnectionSettings& settings) {
+  for (const auto* option = options.get(); option->keyword != nullptr;
+       ++option) {
+    if (option->val != nullptr) settings[option->keyword] = option->val;
+  }
+}
+
 // Returns the settings of `url` over the defaults.
 absl::StatusOr<ConnectionSettings> ParseUrl(const std::string& url) {
   // The message of libpq is dropped because it may quote the password.
-  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(
-      PQconninfoParse(url.c_str(), nullptr), &PQconninfoFree);
+  const OptionArray options(PQconninfoParse(url.c_str(), nullptr),
+                            &PQconninfoFree);
   if (options == nullptr) {
     return absl::InvalidArgumentError(
         "the ledger URL must be a libpq connection string, such as "
@@ -38,10 +71,7 @@ absl::StatusOr<ConnectionSettings> ParseUrl(const std::string& url) {
                                  {"keepalives_idle", "3"},
                                  {"keepalives_interval", "1"},
                                  {"tcp_user_timeout", "6000"}};
-  for (const auto* option = options.get(); option->keyword != nullptr;
-       ++option) {
-    if (option->val != nullptr) settings[option->keyword] = option->val;
-  }
+  CopyOptions(options, settings);
   return settings;
 }
 
@@ -86,13 +116,17 @@ absl::StatusOr<Connection> Connection::Open(const std::string& url,
   if (PQsetnonblocking(handle, 1) != 0) return connection.GetLastError();
   // Details of errors and notices may quote rows, which hold prompts.
   PQsetErrorVerbosity(handle, PQERRORS_TERSE);
-  PQsetNoticeProcessor(
-      handle,
-      [](void* /*argument*/, const char* message) {
-        spdlog::debug("PostgreSQL: {}", message);
-      },
-      nullptr);
+  PQsetNoticeReceiver(handle, RecordWarning, connection.warning_.get());
+  connection.set_deadline(Clock::now() + kSetupTimeout);
+  RETURN_IF_ERROR(connection.ExecuteScript(kDurabilitySettings));
+  connection.set_deadline(Clock::now() + kDefaultTimeout);
   return connection;
+}
+
+ConnectionSettings Connection::GetSettings() const {
+  ConnectionSettings settings;
+  CopyOptions({PQconninfo(connection_.get()), &PQconninfoFree}, settings);
+  return settings;
 }
 
 absl::StatusOr<Result> Connection::Execute(const std::string& statement,
@@ -106,21 +140,38 @@ absl::StatusOr<Result> Connection::Execute(const std::string& statement,
     lengths.push_back(data ? static_cast<int>(data->size()) : 0);
   }
   const std::vector<int> formats(types.size(), kBinaryFormat);
-  const auto [entry, is_new] = statement_names_.try_emplace(
-      statement, std::to_string(statement_names_.size()));
-  const char* name = entry->second.c_str();
-  if (is_new) {
-    if (PQsendPrepare(connection_.get(), name, statement.c_str(), types.size(),
-                      types.data()) == 0) {
-      return GetLastError();
-    }
-    RETURN_IF_ERROR(ReadResults().status());
+  ASSIGN_OR_RETURN(const std::string name, PrepareStatement(statement, types));
+  std::string barrier_name;
+  if (requires_replicated_reads_) {
+    ASSIGN_OR_RETURN(barrier_name, PrepareStatement(kReplicationBarrier, {}));
   }
-  if (PQsendQueryPrepared(connection_.get(), name, types.size(), values.data(),
-                          lengths.data(), formats.data(), kBinaryFormat) == 0) {
+
+  // The statements of a pipeline share one transaction and one round trip.
+  PGconn* handle = connection_.get();
+  if (PQenterPipelineMode(handle) == 0 ||
+      (requires_replicated_reads_ &&
+       PQsendQueryPrepared(handle, barrier_name.c_str(), 0, nullptr, nullptr,
+                           nullptr, kBinaryFormat) == 0) ||
+      PQsendQueryPrepared(handle, name.c_str(), types.size(), values.data(),
+                          lengths.data(), formats.data(), kBinaryFormat) == 0 ||
+      PQpipelineSync(handle) == 0) {
     return GetLastError();
   }
   return ReadResults();
+}
+
+absl::StatusOr<std::string> Connection::PrepareStatement(
+    const std::string& statement, std::span<const Oid> types) {
+  const auto [entry, is_new] = statement_names_.try_emplace(
+      statement, std::to_string(statement_names_.size()));
+  const std::string& name = entry->second;
+  if (!is_new) return name;
+  if (PQsendPrepare(connection_.get(), name.c_str(), statement.c_str(),
+                    types.size(), types.data()) == 0) {
+    return GetLastError();
+  }
+  RETURN_IF_ERROR(ReadResults().status());
+  return name;
 }
 
 absl::Status Connection::ExecuteScript(const std::string& statements) {
@@ -161,14 +212,22 @@ absl::StatusOr<Result> Connection::ReadResults() {
   Result last_result(nullptr);
   while (true) {
     RETURN_IF_ERROR(WaitUntilResultIsReady());
-    PGresult* result = PQgetResult(connection_.get());
-    if (result == nullptr) break;
-    last_result = Result(result);
-    const ExecStatusType status = PQresultStatus(result);
-    if (status != PGRES_COMMAND_OK && status != PGRES_TUPLES_OK) {
+    PGresult* handle = PQgetResult(connection_.get());
+    if (handle == nullptr) {
+      if (PQstatus(connection_.get()) != CONNECTION_OK) return GetLastError();
+      if (PQpipelineStatus(connection_.get()) == PQ_PIPELINE_OFF) break;
+      continue;  // The end of one statement of the pipeline.
+    }
+    Result result(handle);
+    const ExecStatusType status = PQresultStatus(handle);
+    if (status == PGRES_COMMAND_OK || status == PGRES_TUPLES_OK) {
+      last_result = std::move(result);
+    } else if (status != PGRES_PIPELINE_SYNC ||
+               PQexitPipelineMode(connection_.get()) == 0) {
       return GetLastError();
     }
   }
+  RETURN_IF_ERROR(*warning_);
   if (PQtransactionStatus(connection_.get()) != PQTRANS_IDLE) {
     return GetLastError();
   }

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <span>
 #include <stop_token>
 #include <string>
 
@@ -48,7 +49,8 @@ class Result {
 // A blocking connection whose deadline holds whatever the server does. Every
 // statement is its own transaction, so a frozen client holds no lock. Errors
 // are Unavailable; the outcome of the statement is then unknown and the
-// connection must be dropped. Not thread-safe.
+// connection must be dropped. A write succeeds only if the synchronous standbys
+// have flushed it; see journal/replicated-results.md. Not thread-safe.
 class Connection {
  public:
   // Connects to the host of `url` that accepts writes, and gives up after
@@ -60,6 +62,15 @@ class Connection {
 
   // Statements fail after `deadline`. The default is one minute after Open().
   void set_deadline(TimePoint deadline) { deadline_ = deadline; }
+
+  // A commit whose replication wait was interrupted is visible, although a
+  // failover may undo it. After this call, Execute() succeeds only once the
+  // synchronous standbys have flushed every commit that its statement saw.
+  void RequireReplicatedReads() { requires_replicated_reads_ = true; }
+
+  // Returns the parameters that reach this server only, with the password.
+  ConnectionSettings GetSettings() const;
+  int GetBackendPid() const { return PQbackendPID(connection_.get()); }
 
   // Prepares `statement` on first use, so it must not contain values.
   absl::StatusOr<Result> Execute(const std::string& statement,
@@ -73,15 +84,21 @@ class Connection {
              std::stop_token stop_token);
 
   absl::Status GetLastError() const;
+  // Returns the name of the prepared statement.
+  absl::StatusOr<std::string> PrepareStatement(const std::string& statement,
+                                               std::span<const Oid> types);
   absl::Status WaitForSocket(int16_t events);
   absl::Status WaitUntilResultIsReady();
   absl::StatusOr<Result> ReadResults();
 
   std::unique_ptr<PrimarySearch> search_;  // Other hosts may not have answered.
+  // The server's first warning. On the heap because libpq keeps its address.
+  std::unique_ptr<absl::Status> warning_ = std::make_unique<absl::Status>();
   ConnectionHandle connection_;
+  bool requires_replicated_reads_ = false;
   std::stop_token stop_token_;
   std::map<std::string, std::string> statement_names_;
-  TimePoint deadline_ = Clock::now() + std::chrono::minutes(1);
+  TimePoint deadline_;
 };
 
 }  // namespace moeserve::postgres

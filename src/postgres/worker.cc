@@ -95,6 +95,7 @@ absl::Status Worker::Connect(const std::stop_token& stop_token) {
   connection.set_deadline(Clock::now() + options_.timeout);
   RETURN_IF_ERROR(TerminatePredecessors(connection));
   RETURN_IF_ERROR(options_.prepare_connection(connection));
+  connection.RequireReplicatedReads();
   connection_ = std::move(connection);
   return absl::OkStatus();
 }

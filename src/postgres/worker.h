@@ -19,7 +19,8 @@ namespace moeserve::postgres {
 
 // Runs the jobs of one event loop in order, on its own thread and connection.
 // A new connection first terminates the server process of the previous one, so
-// a statement that timed out can never take effect after a later job.
+// a statement that timed out can never take effect after a later job. Jobs
+// read only replicated commits; see Connection::RequireReplicatedReads().
 class Worker {
  public:
   struct Options {
