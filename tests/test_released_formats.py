@@ -70,19 +70,23 @@ def test_released_data_opens_whole(release_directory, start_cluster, tmp_path):
 
 
 @pytest.mark.parametrize("release_directory", RELEASE_DIRECTORIES, ids=lambda path: path.name)
-def test_released_backup_replaces_a_newer_ledger(release_directory, start_cluster, tmp_path):
-    """Runs the restore commands of docs/ledger.md."""
+def test_released_backup_replaces_a_newer_ledger(release_directory, start_cluster):
     expected = json.loads((release_directory / "expected.json").read_text())
     cluster = start_cluster(gateway_flag=RETENTION_FLAGS)
+    cluster_flags = ["--cluster", cluster.description_file, "--json"]
+    dump_file = release_directory / "ledger.dump"
 
-    subprocess.run(["pg_restore", "--no-owner", "--file", tmp_path / "ledger.sql",
-                    release_directory / "ledger.dump"], check=True)
-    subprocess.run(["psql", cluster.read_description()["ledger_url"], "--single-transaction",
-                    "--set", "ON_ERROR_STOP=1",
-                    "--command", "DROP SCHEMA public CASCADE; CREATE SCHEMA public",
-                    "--file", tmp_path / "ledger.sql"], check=True)
+    run_moeserve("restore", dump_file, "--unverified-keys=keep", *cluster_flags)
 
     usage = run_moeserve("usage", "--cluster", cluster.description_file, "--json", "--tenant=acme")
     assert json.loads(usage.stdout)[0]["expert_calls"] == \
         expected["account"]["usage"]["expert_calls"]
     wait_for_status(Client(cluster.make_client().base_url, expected["api_key"]), CHAT_BODY, 200)
+
+    new_key = json.loads(run_moeserve("tenant", "rotate-key", "acme", *cluster_flags).stdout)[0]
+    run_moeserve("tenant", "suspend", "tenant-1", *cluster_flags)
+    report = json.loads(run_moeserve("restore", dump_file, *cluster_flags).stdout)
+
+    assert {row["tenant"] for row in report if row["suspended"]} == {"suspended", "tenant-1"}
+    keys = json.loads(run_moeserve("tenant", "list-keys", "acme", *cluster_flags).stdout)
+    assert [key["key_id"] for key in keys] == [new_key["key_id"]]

@@ -1,1 +1,1 @@
-add_module(admin DEPENDS cluster ledger absl::time)
+add_module(admin DEPENDS cluster ledger supervisor absl::time)

@@ -1,0 +1,209 @@
+"""`moeserve backup` and `moeserve restore`, on running clusters."""
+
+import json
+import re
+import stat
+import subprocess
+
+import pytest
+
+from harness.client import Client
+from harness.load import wait_for_status
+from harness.program import run_moeserve, wait_until
+from harness.replication import interrupt_replication_waits, open_session, stall_replication
+
+BODY = {"prompt": "Hello", "max_tokens": 8, "seed": 1, "ignore_eos": True, "stream": True}
+
+
+class Ledger:
+    """Runs the administration commands with one URL."""
+
+    def __init__(self, url, url_file):
+        self.url = url
+        self.url_file = url_file
+        url_file.write_text(url)
+
+    def run_command(self, *arguments, check=True):
+        return run_moeserve(*arguments, "--ledger-url-file", self.url_file, check=check)
+
+    def read_report(self, *arguments):
+        return json.loads(self.run_command(*arguments, "--json").stdout)
+
+    def list_key_ids(self, tenant):
+        return [key["key_id"] for key in self.read_report("tenant", "list-keys", tenant)]
+
+    def count_requests(self):
+        return sum(row["requests"] for row in self.read_report("usage"))
+
+    def run_sql(self, statement):
+        with open_session(self.url) as session:
+            return session.run_sql(statement)
+
+
+def get_ledger(cluster):
+    return Ledger(cluster.read_description()["ledger_url"], cluster.directory / "url")
+
+
+@pytest.fixture
+def dump_file(tmp_path):
+    return tmp_path / "ledger's backup.dump"
+
+
+@pytest.fixture
+def create_ledger(cluster, tmp_path):
+    """A function that creates an empty database whose owner, as in a deployment, is no superuser."""
+    def create(suffix):
+        server = get_ledger(cluster)
+        name = f"{tmp_path.name}_{suffix}".lower()
+        server.run_sql(f"CREATE ROLE {name} LOGIN PASSWORD 'a#b=c d'; "
+                       f"CREATE DATABASE {name} OWNER {name}")
+        url = re.sub("//.*@", f"//{name}:a%23b%3Dc%20d@", server.url)
+        return Ledger(url.replace("/postgres?", f"/{name}?"), tmp_path / name)
+    return create
+
+
+def test_a_backup_restores_tenants_requests_and_usage(start_cluster, dump_file):
+    source = start_cluster()
+    streams = [source.make_client().open_stream(BODY).read_to_end() for _ in range(5)]
+    get_ledger(source).run_command("backup", dump_file)
+    assert stat.S_IMODE(dump_file.stat().st_mode) == 0o600
+
+    target = start_cluster()
+    get_ledger(target).run_command("restore", dump_file, "--unverified-keys=keep")
+
+    client = Client(target.read_description()["gateways"][0], source.make_client().api_key)
+    wait_until(lambda: client.request("GET", "/v1/usage").status == 200, "the restored key")
+    records = [client.get_json(f"/v1/requests/{stream.request_id}") for stream in streams]
+    for stream, record in zip(streams, records):
+        assert record["usage"]["completion_tokens"] == len(stream.positions)
+        assert record["status"] == "completed"
+    usage = client.get_json("/v1/usage")
+    assert usage["requests"] == len(records)
+    assert usage["expert_calls"] == sum(record["usage"]["expert_calls"] for record in records)
+    assert client.resume_stream(streams[0].request_id).read_to_end().token_ids == \
+        streams[0].token_ids
+    wait_for_status(client, BODY, 200)
+    wait_for_status(target.make_client(), BODY, 200)
+
+
+def test_restore_keeps_revocations_suspensions_and_newer_keys(start_cluster, dump_file):
+    cluster = start_cluster()
+    ledger = get_ledger(cluster)
+    revoked_client = cluster.make_client(tenant=0)
+    wait_for_status(revoked_client, BODY, 200)
+    ledger.run_command("backup", dump_file)
+    wait_for_status(revoked_client, BODY, 200)
+    [new_key] = ledger.read_report("tenant", "rotate-key", "tenant-0")
+    ledger.run_command("tenant", "suspend", "tenant-1")
+    ledger.run_command("tenant", "update", "tenant-0", "--weight=5")
+    newer_client = cluster.create_tenant("newer")
+
+    # The flag has no effect on a revocation that the ledger knows.
+    report = ledger.read_report("restore", dump_file, "--unverified-keys=keep")
+
+    assert report == [{"tenant": name, "suspended": name == "tenant-1", "valid_keys": 1}
+                      for name in ["tenant-0", "tenant-1", "newer"]]
+    admin = cluster.make_admin_client()
+    wait_until(lambda: admin.get_json("/admin/tenants")["data"][0]["weight"] == 1,
+               "the restored tenants")
+    assert revoked_client.complete(BODY).status == 401
+    assert cluster.make_client(tenant=1).complete(BODY).status == 403
+    assert ledger.count_requests() == 1
+    wait_for_status(Client(admin.base_url, new_key["api_key"]), BODY, 200)
+    wait_for_status(newer_client, BODY, 200)
+
+
+@pytest.mark.parametrize("choice", ["revoke", "keep"])
+def test_empty_ledger_requires_a_choice_for_the_keys(create_ledger, dump_file, choice):
+    source, target = create_ledger("source"), create_ledger("target")
+    source.run_command("tenant", "create", "acme")
+    source.run_command("backup", dump_file)
+
+    refusal = target.run_command("restore", dump_file, check=False)
+    assert refusal.returncode == 1 and "--unverified-keys=revoke" in refusal.stderr
+    assert target.read_report("tenant", "list") == []
+
+    target.run_command("restore", dump_file, "--unverified-keys", choice)
+    assert target.list_key_ids("acme") == (source.list_key_ids("acme") if choice == "keep" else [])
+
+
+def test_keys_stay_with_their_tenants_when_ids_collide(create_ledger, dump_file):
+    ledgers = {name: create_ledger(name) for name in ["source", "target"]}
+    for name, ledger in ledgers.items():
+        ledger.run_command("tenant", "create", name)
+    expected_ids = {name: ledger.list_key_ids(name) for name, ledger in ledgers.items()}
+    ledgers["source"].run_command("backup", dump_file)
+
+    ledgers["target"].run_command("restore", dump_file, "--unverified-keys=keep")
+
+    assert {name: ledgers["target"].list_key_ids(name) for name in ledgers} == expected_ids
+    ledgers["target"].run_command("tenant", "create", "third")
+
+
+def test_a_dump_that_is_newer_than_the_ledger_applies_its_revocations(create_ledger, tmp_path):
+    source, target = create_ledger("source"), create_ledger("target")
+    source.run_command("tenant", "create", "acme")
+    source.run_command("backup", tmp_path / "older")
+    target.run_command("restore", tmp_path / "older", "--unverified-keys=keep")
+    target.run_command("tenant", "rotate-key", "acme")
+    target.run_command("tenant", "suspend", "acme")
+    target.run_command("backup", tmp_path / "newer")
+
+    assert source.read_report("restore", tmp_path / "newer") == \
+        [{"tenant": "acme", "suspended": True, "valid_keys": 0}]
+
+
+@pytest.mark.parametrize("statement, removed_byte_count, expected_error", [
+    ("SELECT", 40, "end of file"),
+    ("INSERT INTO migrations VALUES (999)", 0, "got 999"),
+    ("DROP TABLE migrations", 0, '"migrations" does not exist')])
+def test_a_bad_dump_changes_nothing(create_ledger, dump_file, statement, removed_byte_count,
+                                    expected_error):
+    source, target = create_ledger("source"), create_ledger("target")
+    source.run_command("tenant", "create", "dumped")
+    source.run_sql(statement)
+    dump = subprocess.check_output(["pg_dump", "--format=custom", source.url])
+    dump_file.write_bytes(dump[:len(dump) - removed_byte_count])
+    target.run_command("tenant", "create", "kept")
+
+    result = target.run_command("restore", dump_file, "--unverified-keys=keep", check=False)
+
+    assert result.returncode == 1 and expected_error in result.stderr
+    assert [tenant["name"] for tenant in target.read_report("tenant", "list")] == ["kept"]
+    assert len(target.list_key_ids("kept")) == 1
+
+
+def test_a_failed_backup_keeps_the_previous_dump(create_ledger, dump_file):
+    ledger = create_ledger("source")
+    ledger.run_command("backup", dump_file)
+    previous_dump = dump_file.read_bytes()
+    ledger.run_sql("REVOKE ALL ON payloads FROM CURRENT_USER")
+
+    result = ledger.run_command("backup", dump_file, check=False)
+
+    assert result.returncode == 1 and "permission denied" in result.stderr
+    assert dump_file.read_bytes() == previous_dump
+    assert set(dump_file.parent.iterdir()) == {dump_file, ledger.url_file}
+    assert "not a regular file" in \
+        ledger.run_command("backup", dump_file.parent, check=False).stderr
+
+
+def test_restore_reaches_the_primary_and_waits_for_a_standby(start_cluster, dump_file):
+    cluster = start_cluster(ledger_replicas=3)
+    ledger = get_ledger(cluster)
+    ledger.run_command("backup", dump_file)
+    url = re.sub("target_session_attrs=[a-z-]+", "target_session_attrs=any", ledger.url)
+    hosts = re.search("@([^/]+)/", url)[1].split(",")
+    assert len(hosts) == 3
+
+    for index in range(len(hosts)):
+        rotated_url = url.replace(",".join(hosts), ",".join(hosts[index:] + hosts[:index]))
+        wait_for_status(cluster.make_client(), BODY, 200)
+        assert ledger.count_requests() == 1
+        Ledger(rotated_url, dump_file.with_name("url")).run_command("restore", dump_file)
+        assert ledger.count_requests() == 0
+
+    with open_session(ledger.url) as session, stall_replication(session, cluster.process.pid), \
+            interrupt_replication_waits(session, "pg_cancel_backend"):
+        result = ledger.run_command("restore", dump_file, check=False)
+    assert result.returncode == 1 and "the restore is not confirmed" in result.stderr
