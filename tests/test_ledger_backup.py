@@ -51,7 +51,7 @@ def dump_file(tmp_path):
 
 @pytest.fixture
 def create_ledger(cluster, tmp_path):
-    """A function that creates an empty database whose owner, as in a deployment, is no superuser."""
+    """A function that creates an empty database. As in a deployment, no superuser owns it."""
     def create(suffix):
         server = get_ledger(cluster)
         name = f"{tmp_path.name}_{suffix}".lower()
