@@ -34,7 +34,8 @@ as_root=(env DEBIAN_FRONTEND=noninteractive)
 apt_get=("${as_root[@]}" apt-get -qq -o DPkg::Lock::Timeout=300)
 previous_services=$(list_installed_services)
 "${apt_get[@]}" update
-"${apt_get[@]}" install --yes --no-install-recommends "${missing_packages[@]}"
+"${apt_get[@]}" install --yes --no-install-recommends --no-remove \
+  "${missing_packages[@]}"
 
 [[ -d /run/systemd/system ]] || exit 0 # No systemd, as in a container.
 for service in $(comm -23 <(list_installed_services) - <<<"$previous_services"); do
