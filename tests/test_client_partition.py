@@ -2,13 +2,15 @@
 
 import contextlib
 import os
+import socket
+import struct
 import subprocess
 
 import pytest
 
 from faults import network
 from harness.deployment import CLIENT_ADDRESS
-from harness.load import LONG_BODY, wait_for_record
+from harness.load import LONG_BODY, freeze_processes, wait_for_record
 from harness.namespaces import enter_private_network
 from harness.program import wait_until
 
@@ -18,26 +20,52 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and nftabl
 SLOW_CALL_FLAGS = ["--fault-delay-fraction=1", "--fault-delay=0.004"]
 
 
+@pytest.fixture
+def private_network():
+    with enter_private_network(CLIENT_ADDRESS):
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        yield
+
+
 def get_gateway_socket_state(client_port):
     return subprocess.check_output(
         ["ss", "--tcp", "--info", "dport", f":{client_port}"], text=True)
 
 
-def test_tokens_that_are_being_retransmitted_are_not_billed(start_cluster):
-    with enter_private_network(CLIENT_ADDRESS):
-        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-        client = start_cluster(expert_host_flag=SLOW_CALL_FLAGS).make_client()
-        stream = client.open_stream(LONG_BODY).read_tokens(5)
-        port = stream.connection.sock.getsockname()[1]
-        network.add_table("partition", "input",
-                          [f"tcp sport {port} drop", f"tcp dport {port} drop"])
-        wait_until(lambda: "backoff" in get_gateway_socket_state(port), "a retransmission")
-        stream.connection.sock.settimeout(0.1)
-        with contextlib.suppress(TimeoutError):
-            stream.read_to_end()
-        stream.close()
+def test_tokens_that_are_being_retransmitted_are_not_billed(private_network, start_cluster):
+    client = start_cluster(expert_host_flag=SLOW_CALL_FLAGS).make_client()
+    stream = client.open_stream(LONG_BODY).read_tokens(5)
+    port = stream.connection.sock.getsockname()[1]
+    network.add_table("partition", "input", [f"tcp sport {port} drop", f"tcp dport {port} drop"])
+    wait_until(lambda: "backoff" in get_gateway_socket_state(port), "a retransmission")
+    stream.connection.sock.settimeout(0.1)
+    with contextlib.suppress(TimeoutError):
+        stream.read_to_end()
+    stream.close()
 
-        network.run_nft("flush", "ruleset")
+    network.run_nft("flush", "ruleset")
 
-        record = wait_for_record(client, stream.request_id, "failed")
-        assert record["usage"]["completion_tokens"] <= len(stream.positions)
+    record = wait_for_record(client, stream.request_id, "failed")
+    assert record["usage"]["completion_tokens"] <= len(stream.positions)
+
+
+def test_a_reset_does_not_bill_a_response_that_never_arrived(private_network, start_cluster):
+    # The reset must precede the first retransmission, however slow the machine is.
+    subprocess.run("ip route change table local local 127.0.0.1 dev lo rto_min 100s".split(),
+                   check=True)
+    cluster = start_cluster()
+    client = cluster.make_client()
+    with freeze_processes(cluster.get_pids("expert-host")):
+        connection = client.send_request("POST", "/v1/completions",
+                                         LONG_BODY | {"max_tokens": 1000})
+        [record] = wait_until(lambda: client.get_json("/v1/requests")["data"], "the acceptance")
+        port = connection.sock.getsockname()[1]
+        network.add_table("partition", "input", [f"tcp dport {port} drop"])
+    wait_until(lambda: "unacked" in get_gateway_socket_state(port), "the response")
+
+    connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    connection.close()
+
+    wait_until(lambda: client.get_json("/v1/usage")["requests"] == 1, "the settlement")
+    record = client.get_json(f"/v1/requests/{record['id']}")
+    assert (record["status"], record["usage"]["expert_calls"]) == ("failed", 0)

@@ -1,6 +1,5 @@
 #include "http/client_socket.h"
 
-#include <linux/filter.h>
 #include <linux/sockios.h>
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
@@ -10,6 +9,8 @@
 #include <array>
 #include <cerrno>
 #include <utility>
+
+#include "rpc/listener.h"
 
 namespace moeserve {
 namespace {
@@ -23,13 +24,6 @@ tcp_info GetTcpInfo(int descriptor) {
   socklen_t size = sizeof info;
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
   return info;
-}
-
-// `option` is SO_ATTACH_FILTER or SO_DETACH_FILTER.
-void SetDropAllFilter(int descriptor, int option) {
-  sock_filter drop_packet = BPF_STMT(BPF_RET | BPF_K, 0);
-  const sock_fprog program{.len = 1, .filter = &drop_packet};
-  setsockopt(descriptor, SOL_SOCKET, option, &program, sizeof program);
 }
 
 }  // namespace
@@ -46,7 +40,6 @@ bool ClientSocket::Read(std::string& data) {
   const ssize_t size =
       recv(socket_.native_handle(), buffer.data(), buffer.size(), MSG_DONTWAIT);
   if (size < 0 && errno == EAGAIN) return true;
-  if (size < 0) RecordError(errno);
   if (size <= 0) return false;
   const std::string_view received(buffer.data(), size);
   if (!tls_) {
@@ -89,26 +82,12 @@ size_t ClientSocket::SendToKernel(std::string_view data, bool is_last) {
       return size;
     }
     if (errno == EAGAIN) return 0;
-    RecordError(errno);
     // Makes the socket readable, so that the owner observes the failure.
     shutdown(socket_.native_handle(), SHUT_RD);
     is_discarding_ = true;
   }
   discarded_byte_count_ += data.size();
   return data.size();
-}
-
-// A client that closes with unread data sends RST instead of FIN. The kernel
-// ignores the acknowledgement number of an RST, so bytes that the client has
-// read can still look unacknowledged. Unless segments were being retransmitted,
-// the transmitted bytes are the ones that had arrived. See
-// journal/delivery-tracking.md.
-void ClientSocket::RecordError(int error_number) {
-  if (error_number == ECONNRESET &&
-      GetTcpInfo(socket_.native_handle()).tcpi_retransmits == 0) {
-    delivered_offset_ =
-        std::max(delivered_offset_, GetOffsetBeforeQueue(SIOCOUTQNSD));
-  }
 }
 
 uint64_t ClientSocket::GetOffsetBeforeQueue(int ioctl_request) {
@@ -157,15 +136,11 @@ bool ClientSocket::TryStopTransmission() {
   if (IsAcknowledgementExpected()) return false;
   // A window update would release queued bytes after the last measurement.
   const int descriptor = socket_.native_handle();
-  SetDropAllFilter(descriptor, SO_ATTACH_FILTER);
+  SetSegmentsDropped(descriptor, true);
   if (IsAcknowledgementExpected()) {
-    SetDropAllFilter(descriptor, SO_DETACH_FILTER);
+    SetSegmentsDropped(descriptor, false);
     return false;
   }
-  int error_number = 0;
-  socklen_t size = sizeof error_number;
-  getsockopt(descriptor, SOL_SOCKET, SO_ERROR, &error_number, &size);
-  RecordError(error_number);
   return true;
 }
 

@@ -50,8 +50,8 @@ class ClientSocket {
   // Discards all unsent bytes if `should_reset`.
   void Close(bool should_reset);
 
-  // Returns the offset that the client has acknowledged. After Close(), returns
-  // the last result.
+  // Returns the offset that the client has acknowledged; a reset acknowledges
+  // nothing. After Close(), returns the last result.
   uint64_t GetDeliveredOffset();
 
   uint64_t written_offset() const {
@@ -66,7 +66,6 @@ class ClientSocket {
  private:
   // Returns the number of bytes consumed.
   size_t SendToKernel(std::string_view data, bool is_last = false);
-  void RecordError(int error_number);
   bool IsAcknowledgementExpected();
   uint64_t GetOffsetBeforeQueue(int ioctl_request);
 

@@ -25,13 +25,13 @@ constexpr Duration kAbortTimeout = std::chrono::milliseconds(800);
 constexpr int kChecksPerSendTimeout = 4;
 constexpr std::string_view kLineEnd = "\r\n";
 
-// Returns `data` as a chunk without its final line end. The result is reused
-// by the next call, so that a token costs no allocation.
-std::string& FormatOpenChunk(std::string_view data) {
+// Returns `data` as a chunk. The result is reused by the next call, so that a
+// token costs no allocation.
+std::string& FormatChunk(std::string_view data) {
   thread_local std::string chunk;
   chunk.clear();
   fmt::format_to(std::back_inserter(chunk), "{:x}\r\n", data.size());
-  return chunk.append(data);
+  return chunk.append(data).append(kLineEnd);
 }
 
 }  // namespace
@@ -230,8 +230,10 @@ uint64_t HttpConnection::SendResponse(const HttpResponse& response) {
   if (!IsConnected()) return Write(kLineEnd);
   std::string bytes = FormatHead(response, response.body.size());
   if (!is_head_request_) bytes.append(response.body);
+  if (observer_ == nullptr) return Write(bytes, /*is_last=*/!is_keep_alive_);
   // A FIN would distort the delivered offset, which an observer reads.
-  return Write(bytes, /*is_last=*/!is_keep_alive_ && observer_ == nullptr);
+  WriteInTwoSegments(bytes, /*tail_size=*/1);
+  return socket_.written_offset();
 }
 
 void HttpConnection::StartStream(const HttpResponse& head) {
@@ -241,24 +243,26 @@ void HttpConnection::StartStream(const HttpResponse& head) {
 
 uint64_t HttpConnection::WriteStream(std::string_view data, bool is_urgent) {
   if (!supports_chunks_) return Write(data);
-  std::string& chunk = FormatOpenChunk(data);
-  if (!is_urgent) {
-    // A client can use `data` without the line end, but not part of a TLS
-    // record.
-    return Write(chunk.append(kLineEnd)) -
-           (socket_.has_tls() ? 0 : kLineEnd.size());
-  }
-  // Linux acknowledges as soon as its application has read two small segments,
-  // but delays the acknowledgement of a single one by up to 40 ms.
-  const uint64_t end_offset = Write(chunk);
-  Write(kLineEnd);
-  return end_offset;
+  const std::string& chunk = FormatChunk(data);
+  if (is_urgent) return WriteInTwoSegments(chunk, kLineEnd.size());
+  // A client can use `data` without the line end, but not part of a TLS record.
+  return Write(chunk) - (socket_.has_tls() ? 0 : kLineEnd.size());
+}
+
+// Linux acknowledges as soon as its application has read two small segments,
+// but delays the acknowledgement of a single one by up to 40 ms, in which a
+// reset would hide it.
+uint64_t HttpConnection::WriteInTwoSegments(std::string_view data,
+                                            size_t tail_size) {
+  const uint64_t tail_offset = Write(data.substr(0, data.size() - tail_size));
+  Write(data.substr(data.size() - tail_size));
+  return tail_offset;
 }
 
 void HttpConnection::EndStream(std::string_view data) {
   is_response_complete_ = true;
   if (supports_chunks_) {
-    std::string& chunk = FormatOpenChunk(data).append(kLineEnd);
+    std::string& chunk = FormatChunk(data);
     Write(data.empty() ? chunk : chunk.append("0\r\n\r\n"));
   } else if (!data.empty()) {
     Write(data);

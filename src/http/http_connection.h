@@ -79,6 +79,8 @@ class HttpConnection
   std::string FormatHead(const HttpResponse& response,
                          std::optional<size_t> content_length);
   uint64_t Write(std::string_view data, bool is_last = false);
+  // Returns the offset at which the last `tail_size` bytes start.
+  uint64_t WriteInTwoSegments(std::string_view data, size_t tail_size);
   void WaitUntilWritable();
   void PollDelivery(Duration delay);
   bool NotifyIfDelivered();

@@ -89,6 +89,11 @@ class HttpServerTest : public testing::Test, protected HttpExchange::Observer {
               0);
   }
 
+  static void Reset(tcp::socket& socket) {
+    socket.set_option(boost::asio::socket_base::linger(true, 0));
+    socket.close();
+  }
+
   void HandleDisconnect() override { is_disconnected_ = true; }
   void HandleWritable() override { is_writable_ = true; }
   void HandleDelivery() override { is_delivered_ = true; }
@@ -203,33 +208,33 @@ TEST_F(HttpServerTest, ReportsDeliveryOnlyAfterClientReads) {
       RunUntil(event_loop_, [this] { return is_delivered_ && is_writable_; }));
 }
 
-TEST_F(HttpServerTest, CountsBytesReadBeforeResetAsDelivered) {
+TEST_F(HttpServerTest, DoesNotCountResetAsDelivery) {
   StartServer();
   tcp::socket client = Connect(kRequest);
-  // A second request puts the client's kernel into delayed-acknowledgement
-  // mode.
-  TakeExchange()->SendResponse({.body = "first"});
-  Read(client, "first");
-  boost::asio::write(client, boost::asio::buffer(std::string(kRequest)));
   const auto exchange = TakeExchange();
-  // A slow response: the age of the last acknowledgement must not matter.
-  event_loop_.run_for(std::chrono::milliseconds(500));
-  exchange->StartStream({});
-  const uint64_t read_offset = exchange->WriteStream("read", false);
-  const uint64_t written_offset = exchange->WriteStream("unread", false);
-  client.non_blocking(false);
-  std::array<char, 1> byte;
-  for (std::string text; !text.ends_with("read\r\n"); text += byte[0]) {
-    client.read_some(boost::asio::buffer(byte));
-  }
+  SetSegmentsDropped(client.native_handle(), true);
+  exchange->SendResponse({.body = "lost"});
 
-  client.close();
+  Reset(client);
 
   ASSERT_TRUE(RunUntil(event_loop_, [this] { return is_disconnected_; }));
-  EXPECT_GE(exchange->GetDeliveredOffset(), read_offset);
-  EXPECT_LE(exchange->GetDeliveredOffset(), written_offset + 2);  // CRLF.
-  EXPECT_GT(exchange->WriteStream("late", false),
-            exchange->GetDeliveredOffset());
+  EXPECT_EQ(exchange->GetDeliveredOffset(), 0);
+}
+
+TEST_F(HttpServerTest, CountsResponseThatWasReadBeforeResetAsDelivered) {
+  StartServer();
+  tcp::socket client = Connect(kRequest);
+  const auto exchange = TakeExchange();
+  DelayAcknowledgement(client);
+  const uint64_t end_offset = exchange->SendResponse({.body = "read"});
+  Read(client, "read");
+
+  Reset(client);
+
+  ASSERT_TRUE(RunUntil(event_loop_, [this] { return is_disconnected_; }));
+  EXPECT_EQ(exchange->GetDeliveredOffset(), end_offset);
+  EXPECT_GT(exchange->WriteStream("late", false), end_offset);
+  EXPECT_EQ(exchange->GetDeliveredOffset(), end_offset);
 }
 
 TEST_F(HttpServerTest, CountsBytesInFlightAtHalfCloseAsDelivered) {
