@@ -93,3 +93,33 @@ The target was 15 us, and this misses it. The profile is 77% kernel, and its lar
 functions, none above 2.4%. I expected formatting to dominate, and it does not; the likely cause is
 cold cache lines, since a stream is touched once in 50 ms. Not tried: prefetching the next sessions
 of a batch, `io_uring` to batch the sends, and several event loops in one process.
+
+## A reset is not evidence (0.5.0)
+
+An audit found the flaw in the rule for resets above. If a response's packets are dropped and the client
+aborts before the first retransmission, the reset billed the whole response: 96,920 calls for zero bytes in
+`test_client_partition.py`. "Not retransmitting" only means that under 200 ms have passed. I had chosen the
+wrong invariant, read <= billed; the promise is billed <= received.
+
+| Option | Verdict |
+|---|---|
+| Read the reset's acknowledgement number from a packet socket | Needs `CAP_NET_RAW`, and a reset from a closed port has none. Not built |
+| Bill only the acknowledged offset | Chosen. The 7 in 40 above are underbilled again, by their last token |
+
+That alone would make a short response without `stream` free for a client that reads it and resets within
+the 40 ms of a delayed acknowledgement. So a body's last byte is a segment of its own, like a stream's last
+line end, and Linux acknowledges on the read.
+
+The offset is now read after every token instead of every 0.7 s, so that the spool holds all that the kernel
+knew. That is one `ioctl` beside each `send`; its cost was not measured alone.
+
+The socket filter of the previous section needs privileges on recent kernels, and its error was ignored, so
+it did nothing for the generated units. A minimum TTL of 255 drops incoming segments for any user.
+
+## The prefix cache follows the commit (0.5.0)
+
+The prompt was published when the first token was acknowledged. A gateway that died before its checkpoint
+left a prompt that was cached and never billed: 384 calls instead of 188,800 in `test_delivery.py`. Publishing
+after the spool write would still lose the bill with the machine, so the gateway waits for the ledger's commit,
+and sends the first checkpoint at once. The price is one more write per request, and a few milliseconds in
+which a repeated prompt misses the cache.

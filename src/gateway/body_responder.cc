@@ -72,9 +72,7 @@ void BodyResponder::SendBody() {
 void BodyResponder::SettleRequests(const std::optional<ApiError>& error) {
   state_ = State::kSettling;
   for (const auto& runner : runners()) {
-    const int delivered_count = error ? 0 : runner->source().tokens().size();
-    if (delivered_count > 0) runner->source().PublishPrefix();
-    runner->Settle(delivered_count, error);
+    runner->Settle(error ? 0 : runner->source().tokens().size(), error);
   }
 }
 

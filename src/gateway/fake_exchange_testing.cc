@@ -58,6 +58,7 @@ uint64_t FakeExchange::SendResponse(const HttpResponse& response) {
 }
 
 uint64_t FakeExchange::WriteStream(std::string_view data, bool /*is_urgent*/) {
+  if (data.starts_with(':')) return write_count_;  // A comment.
   events_.emplace_back(data);
   return ++write_count_;
 }

@@ -84,7 +84,7 @@ void RequestRunner::ResumeRecord(const RequestRecord& record) {
   if (start_position_ > content->generation.max_tokens) {
     return Fail(MakePastEndError(start_position_,
                                  record.status == RequestStatus::kCompleted
-                                     ? record.tokens.size()
+                                     ? record.usage.completion_tokens
                                      : content->generation.max_tokens));
   }
   content_ = *std::move(content);
@@ -276,9 +276,16 @@ void RequestRunner::ClaimIfEndedOrStalled(const RequestRecord& record) {
 void RequestRunner::Checkpoint(int delivered_count) {
   const auto& ownership = ownership_ ? ownership_ : superseded_ownership_;
   if (!ownership || delivered_count <= checkpoint_count_) return;
-  checkpoint_count_ = delivered_count;
-  context_.ledger.Checkpoint(
-      *ownership, std::span(source_.tokens()).first(delivered_count));
+  std::function<void()> on_commit;
+  // The first token bills the prompt.
+  if (std::exchange(checkpoint_count_, delivered_count) == 0) {
+    on_commit = [weak_self = weak_from_this()] {
+      if (const auto self = weak_self.lock()) self->source_.PublishPrefix();
+    };
+  }
+  context_.ledger.Checkpoint(*ownership,
+                             std::span(source_.tokens()).first(delivered_count),
+                             std::move(on_commit));
 }
 
 void RequestRunner::Settle(int delivered_count,
@@ -286,7 +293,7 @@ void RequestRunner::Settle(int delivered_count,
   const bool is_claiming = phase_ == Phase::kClaiming && !error_;
   // The client has resumed past these tokens, and its retry can skip them.
   if (is_recorded_ && phase_ < Phase::kReady && start_position_ > 0 && error &&
-      error->code == MakeDisconnectError().code) {
+      error->retryable) {
     const std::span tokens(source_.tokens());
     context_.ledger.RaisePosition(
         content_.header.id,
@@ -340,6 +347,7 @@ void RequestRunner::HandleSettlement(const absl::StatusOr<Outcome>& outcome) {
   spdlog::debug("settled request_id={} status={}", content_.header.id,
                 GetStatusName(outcome->status));
   if (outcome->status == RequestStatus::kCancelled) error_.reset();
+  if (delivered_count_ > 0) source_.PublishPrefix();
   const TokenUsage previous_usage =
       std::exchange(usage_, ConvertUsage(outcome->usage));
   context_.metrics.RecordSettlement(

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <string>
+#include <string_view>
 #include <utility>
 
 namespace moeserve {
@@ -12,13 +13,17 @@ namespace {
 constexpr size_t kMaxUnsentTokenCount = 128;
 // Keeps a backlog, such as a re-read, from blocking the event loop.
 constexpr int kMaxWritesPerTurn = 16;
+// Lets a client detect a lost machine with a short read timeout.
+constexpr Duration kKeepAliveInterval = std::chrono::seconds(2);
+constexpr std::string_view kKeepAliveComment = ": keep-alive\n\n";
 
 }  // namespace
 
 StreamResponder::StreamResponder(RequestContext& context, Setup setup)
     : Responder(context.event_loop, std::move(setup)),
       tokenizer_(context.tokenizer),
-      runner_(*runners().front()) {}
+      runner_(*runners().front()),
+      keep_alive_timer_(context.event_loop) {}
 
 void StreamResponder::Advance() {
   if (state_ < State::kFlushing) {
@@ -36,8 +41,10 @@ void StreamResponder::Advance() {
     state_ = State::kSettling;
     runner_.Settle(UpdateDeliveredCount(), FindError());
   }
+  RecordProgress();
   if (state_ == State::kSettling && AreRequestsSettled()) {
     SendTerminalEvent();
+    state_ = State::kEnded;
     Finish();
   }
 }
@@ -55,15 +62,29 @@ void StreamResponder::StartStream() {
   head.headers.emplace_back("Cache-Control", "no-cache");
   head.headers.emplace_back("X-Accel-Buffering", "no");
   exchange().StartStream(head);
+  last_write_time_ = Clock::now();
+  ScheduleKeepAlive();
+}
+
+// A token only records its time, which keeps timers off its path.
+void StreamResponder::ScheduleKeepAlive() {
+  keep_alive_timer_.expires_at(last_write_time_ + kKeepAliveInterval);
+  keep_alive_timer_.async_wait([this, weak_self = weak_from_this(),
+                                write_time = last_write_time_](auto error) {
+    if (error || weak_self.expired() || state_ == State::kEnded) return;
+    if (last_write_time_ == write_time) {
+      if (!exchange().IsWriteBlocked()) {
+        exchange().WriteStream(kKeepAliveComment, /*is_urgent=*/false);
+      }
+      last_write_time_ = Clock::now();
+    }
+    ScheduleKeepAlive();
+  });
 }
 
 void StreamResponder::WriteTokens() {
   thread_local std::string event;
   TokenSource& source = runner_.source();
-  // Until the first delivery, which publishes the prefix.
-  if (delivered_event_count_ == 0 && !end_offsets_.empty()) {
-    UpdateDeliveredCount();
-  }
   for (int write_count = 0;
        formatter_->token_count() < source.tokens().size() &&
        formatter_->finish_reason() == FinishReason::kNone &&
@@ -75,6 +96,7 @@ void StreamResponder::WriteTokens() {
                                  event);
     const bool is_last = formatter_->finish_reason() != FinishReason::kNone;
     end_offsets_.push_back(exchange().WriteStream(event, is_last));
+    last_write_time_ = Clock::now();
   }
   const size_t unsent_count =
       source.tokens().size() - formatter_->token_count();
@@ -104,12 +126,11 @@ int StreamResponder::UpdateDeliveredCount() {
         std::ranges::upper_bound(end_offsets_,
                                  exchange().GetDeliveredOffset()) -
         end_offsets_.begin();
-    if (delivered_event_count_ > 0) runner_.source().PublishPrefix();
   }
   return runner_.start_position() + delivered_event_count_;
 }
 
-void StreamResponder::HandleTick() {
+void StreamResponder::RecordProgress() {
   if (state_ < State::kSettling) runner_.Checkpoint(UpdateDeliveredCount());
 }
 

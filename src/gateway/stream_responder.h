@@ -15,7 +15,7 @@ class StreamResponder : public Responder {
  public:
   StreamResponder(RequestContext& context, Setup setup);
 
-  void HandleTick() override;
+  void HandleTick() override { RecordProgress(); }
 
  private:
   enum class State {
@@ -23,11 +23,14 @@ class StreamResponder : public Responder {
     kStreaming,  // Tokens are written as they arrive.
     kFlushing,   // No more tokens; waits for their acknowledgement.
     kSettling,
+    kEnded,
   };
 
   void Advance() override;
   void StartStream();
   void WriteTokens();
+  void ScheduleKeepAlive();
+  void RecordProgress();
   void SendTerminalEvent();
   // Returns the number of positions that have reached the client.
   int UpdateDeliveredCount();
@@ -39,6 +42,8 @@ class StreamResponder : public Responder {
   // The end offset of each written event, from the start position.
   std::vector<uint64_t> end_offsets_;
   size_t delivered_event_count_ = 0;
+  TimePoint last_write_time_;
+  boost::asio::steady_timer keep_alive_timer_;
 };
 
 }  // namespace moeserve

@@ -55,6 +55,21 @@ TEST_F(StreamTest, SendsTerminalEventAfterAcknowledgementAndCommit) {
   EXPECT_EQ(orchestrator_->publish_count, 1);
 }
 
+TEST_F(StreamTest, PublishesPrefixOnlyAfterFirstTokenIsCommitted) {
+  FakeExchange& client = StartPartialStream(0);
+  GetPostgres()->Freeze();
+  client.SetAcknowledgementLimit(6);
+  for (const int token_count : {7, 8, 9}) {
+    orchestrator_->SetTokenLimit(token_count);
+    WaitForEvents(client, token_count);
+  }
+  EXPECT_EQ(orchestrator_->publish_count, 0);
+
+  GetPostgres()->Unfreeze();
+
+  WaitUntil([this] { return orchestrator_->publish_count == 1; });
+}
+
 TEST_F(StreamTest, BillsOnlyAcknowledgedTokensAfterDisconnect) {
   FakeExchange& client = StartPartialStream(4);
 

@@ -59,7 +59,7 @@ class Generation : private SessionObserver {
   Generation& operator=(const Generation&) = delete;
   ~Generation() override { CloseSession(); }
 
-  // Lets the prompt enter the prefix cache. Call it once a token is delivered.
+  // Lets the prompt enter the prefix cache. Call it once it is billed.
   void PublishPrefix();
 
  private:
