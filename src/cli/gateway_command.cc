@@ -77,7 +77,8 @@ CommandAction ConfigureGateway(CLI::App& app) {
                     "File with the key of the /admin endpoints")
       ->required();
   app.add_option("--spool-dir", options.ledger.spool_directory,
-                 "Directory for deliveries that the ledger has yet to commit");
+                 "Directory for deliveries that the ledger has yet to commit "
+                 "(default: ~/.local/state/moeserve/spool)");
   AddEndpointFlag(app, "--shared-listen", options.shared_listen,
                   "A second address for clients, whose connections the kernel "
                   "divides among this user's gateways on this machine");
@@ -117,6 +118,8 @@ CommandAction ConfigureGateway(CLI::App& app) {
   AddSecondsFlag(
       app, "--retention", options.ledger.retention,
       "Time for which a request can be listed; usage is kept permanently");
+  AddSecondsFlag(app, "--finality-delay", options.ledger.finality_delay,
+                 "Time after which the usage of a period is final");
   return [flags] { return RunGateway(*flags); };
 }
 

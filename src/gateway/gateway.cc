@@ -296,9 +296,9 @@ void Gateway::ContinueDrain(TimePoint start_time) {
                        (shared_listener_ && shared_listener_->is_open());
   if (is_busy) last_busy_time_ = now;
   // Closing an idle connection would fail a request that is on its way.
-  const bool is_request_expected = shared_listener_ &&
-                                   server_->connection_count() > 0 &&
-                                   now < std::min(drain_deadline_, last_busy_time_ + kDrainIdleTimeout);
+  const bool is_request_expected =
+      shared_listener_ && server_->connection_count() > 0 &&
+      now < std::min(drain_deadline_, last_busy_time_ + kDrainIdleTimeout);
   if ((!is_busy && !is_request_expected && !ledger_->HasPendingWrites()) ||
       now >= drain_deadline_ + kDrainSettlementTimeout) {
     runtime_.Stop();

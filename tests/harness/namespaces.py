@@ -119,6 +119,18 @@ class NamespaceHost:
                  *settings["ExecStart"].split()], stdout=log, stderr=log)
         return self._services[unit]
 
+    def get_unit_process(self, unit):
+        """Returns the Popen of the nsenter whose child is the unit's main process."""
+        return self._services[unit]
+
+    def list_detached_processes(self):
+        """Returns PostgreSQL's processes, which are no descendants of their unit's process."""
+        processes = []
+        for process in self._init.children(recursive=True):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                processes += [process] * (process.username() == "postgres")
+        return processes
+
     def signal_unit(self, unit, signal_number):
         psutil.Process(self._services[unit].pid).children()[0].send_signal(signal_number)
 
