@@ -76,6 +76,8 @@ def test_usage_equals_the_streamed_bill_in_every_format(cluster):
 
 @pytest.mark.parametrize("arguments, expected_text", [
     (["tenant", "create", "tenant-0"], "already exists"),
+    (["tenant", "create", "TENANT-0"], "letter case"),
+    (["tenant", "suspend", "nobody"], "nobody"),
     (["tenant", "create", "=1+1"], "name must be"),
     (["tenant", "update", "nobody"], "nobody"),
     (["tenant", "update", "tenant-0", "--max-streams=-1"], "--max-streams"),

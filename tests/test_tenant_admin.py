@@ -78,6 +78,34 @@ def test_suspension_refuses_requests_and_keeps_other_settings(cluster, admin):
     assert admin.request("PUT", "/admin/tenants/paused", tenant).parse_json() == tenant
 
 
+@pytest.mark.parametrize("body", [{"suspended": True}, {"suspended": False},
+                                  {"suspended": True, "max_streams": 0}], ids=str)
+def test_suspension_of_an_unknown_tenant_is_refused(admin, body):
+    error = assert_error(admin.request("PUT", "/admin/tenants/acmee", body), 404)
+
+    assert "acmee" in error["message"]
+    assert admin.request("GET", "/admin/tenants/acmee").status == 404
+
+
+def test_settings_of_an_active_tenant_can_create_another(admin):
+    settings = admin.get_json("/admin/tenants/tenant-0") | {"name": "copy"}
+
+    created = admin.request("PUT", "/admin/tenants/copy", settings).parse_json(201)
+
+    assert created.pop("api_key")
+    assert created == settings == admin.get_json("/admin/tenants/copy")
+
+
+def test_new_name_that_differs_only_in_letter_case_is_refused(admin):
+    original = admin.get_json("/admin/tenants/tenant-0")
+
+    error = assert_error(admin.request("PUT", "/admin/tenants/Tenant-0", {"weight": 9}), 409)
+
+    assert '"tenant-0"' in error["message"] and '"Tenant-0"' in error["message"]
+    assert admin.request("PUT", "/admin/tenants/tenant-0").parse_json() == original
+    assert admin.request("GET", "/admin/tenants/Tenant-0").status == 404
+
+
 @pytest.mark.parametrize("name, value", [("max_streams", -1), ("max_streams", 1.5), ("weight", 0),
                                          ("suspended", "yes"), ("max_stream", 1)])
 def test_invalid_setting_is_named_and_creates_nothing(admin, name, value):

@@ -44,29 +44,21 @@ Rows ListTenants(Connection& connection, const TenantFlags& /*flags*/) {
   return rows;
 }
 
-Rows PutTenant(Connection& connection, const TenantUpdate& update) {
-  ASSIGN_OR_RETURN(const PutTenantResult result,
-                   WriteTenant(connection, update, GenerateApiKey()));
-  boost::json::object row = ConvertTenantToJson(result.tenant);
-  if (result.api_key.has_value()) row["api_key"] = *result.api_key;
+Rows CreateTenant(Connection& connection, const TenantFlags& flags) {
+  const std::string api_key = GenerateApiKey();
+  ASSIGN_OR_RETURN(const Tenant tenant,
+                   InsertTenant(connection, flags.update, api_key));
+  boost::json::object row = ConvertTenantToJson(tenant);
+  row["api_key"] = api_key;
   return MakeRow(std::move(row));
 }
 
-Rows CreateTenant(Connection& connection, const TenantFlags& flags) {
-  const absl::Status status =
-      ReadTenant(connection, flags.update.name).status();
-  if (absl::IsNotFound(status)) return PutTenant(connection, flags.update);
-  RETURN_IF_ERROR(status);
-  return absl::AlreadyExistsError(
-      fmt::format("a tenant named \"{}\" already exists", flags.update.name));
-}
-
-Rows UpdateTenant(std::optional<bool> is_suspended, Connection& connection,
-                  const TenantFlags& flags) {
-  RETURN_IF_ERROR(ReadTenant(connection, flags.update.name).status());
+Rows ChangeSettings(std::optional<bool> is_suspended, Connection& connection,
+                    const TenantFlags& flags) {
   TenantUpdate update = flags.update;
   update.is_suspended = is_suspended;
-  return PutTenant(connection, update);
+  ASSIGN_OR_RETURN(const Tenant tenant, UpdateTenant(connection, update));
+  return MakeRow(ConvertTenantToJson(tenant));
 }
 
 Rows ListKeys(Connection& connection, const TenantFlags& flags) {
@@ -145,12 +137,12 @@ void AddTenantCommands(CLI::App& app, TenantFlags& flags) {
       add_command("create", "Create a tenant and print its key", CreateTenant),
       flags.update);
   AddLimitFlags(add_command("update", "Change quotas or the weight",
-                            std::bind_front(UpdateTenant, std::nullopt)),
+                            std::bind_front(ChangeSettings, std::nullopt)),
                 flags.update);
   add_command("suspend", "Refuse the tenant's requests",
-              std::bind_front(UpdateTenant, true));
+              std::bind_front(ChangeSettings, true));
   add_command("unsuspend", "End a suspension",
-              std::bind_front(UpdateTenant, false));
+              std::bind_front(ChangeSettings, false));
   add_command("list-keys", "List the ids of the valid keys", ListKeys);
   add_command("add-key", "Print a new key, and keep the others valid",
               std::bind_front(CreateKey, OtherKeys::kKeep));

@@ -30,6 +30,28 @@ Tenant ReadTenantColumns(RowReader& row) {
           .is_suspended = row.ReadBool()};
 }
 
+absl::Status MakeTenantNotFoundError(const std::string& name) {
+  return absl::NotFoundError(fmt::format("no tenant is named \"{}\"", name));
+}
+
+// Returns $1 to $5, in the order of kTenantColumns after the id.
+Parameters MakeTenantParameters(const auto& settings) {
+  Parameters parameters;
+  parameters.Add(settings.name)
+      .Add(settings.max_streams)
+      .Add(settings.expert_calls_per_second)
+      .Add(settings.weight)
+      .Add(settings.is_suspended);
+  return parameters;
+}
+
+// Returns true if `update` suspends a tenant, or only ends a suspension.
+bool RequiresExistingTenant(const TenantUpdate& update) {
+  const bool has_limits =
+      update.max_streams || update.expert_calls_per_second || update.weight;
+  return update.is_suspended && (*update.is_suspended || !has_limits);
+}
+
 }  // namespace
 
 absl::StatusOr<std::string> ReadTenantVersion(Connection& connection) {
@@ -65,9 +87,66 @@ absl::StatusOr<Tenant> ReadTenant(Connection& connection,
       connection.Execute(
           fmt::format("SELECT {} FROM tenants WHERE name = $1", kTenantColumns),
           Parameters().Add(name)));
-  if (result.GetRowCount() == 0) {
-    return absl::NotFoundError(fmt::format("no tenant is named \"{}\"", name));
+  if (result.GetRowCount() == 0) return MakeTenantNotFoundError(name);
+  RowReader row = result.GetRow(0);
+  return ReadTenantColumns(row);
+}
+
+absl::StatusOr<Tenant> InsertTenant(Connection& connection,
+                                    const TenantUpdate& settings,
+                                    const std::string& api_key) {
+  RETURN_IF_ERROR(ValidateTenantUpdate(settings));
+  constexpr const char* kStatement = R"(
+    WITH tenant AS (
+      INSERT INTO tenants
+        (name, max_streams, expert_calls_per_second, weight, is_suspended)
+      VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING RETURNING id)
+    INSERT INTO api_keys SELECT $6, id FROM tenant RETURNING tenant_id)";
+  Tenant tenant{.name = settings.name};
+  tenant.max_streams = settings.max_streams.value_or(tenant.max_streams);
+  tenant.expert_calls_per_second =
+      settings.expert_calls_per_second.value_or(tenant.expert_calls_per_second);
+  tenant.weight = settings.weight.value_or(tenant.weight);
+  tenant.is_suspended = settings.is_suspended.value_or(tenant.is_suspended);
+  Parameters parameters = MakeTenantParameters(tenant);
+  parameters.Add(Bytes{ComputeSha256(api_key)});
+  ASSIGN_OR_RETURN(const Result inserted,
+                   connection.Execute(kStatement, parameters));
+  if (inserted.GetRowCount() > 0) {
+    tenant.id = inserted.GetRow(0).ReadInteger();
+    return tenant;
   }
+  // Only a new statement sees a tenant that was inserted concurrently.
+  constexpr const char* kConflictQuery = R"(
+    SELECT coalesce(min(name) FILTER (WHERE name = $1), min(name))
+    FROM tenants WHERE lower(name) = lower($1 COLLATE "C"))";
+  ASSIGN_OR_RETURN(
+      const Result conflict,
+      connection.Execute(kConflictQuery, Parameters().Add(tenant.name)));
+  const std::string existing_name = conflict.GetRow(0).ReadString();
+  std::string message =
+      fmt::format("a tenant named \"{}\" already exists", existing_name);
+  if (existing_name != tenant.name) {
+    message +=
+        fmt::format("; name \"{}\" differs only in letter case", tenant.name);
+  }
+  return absl::AlreadyExistsError(message);
+}
+
+absl::StatusOr<Tenant> UpdateTenant(Connection& connection,
+                                    const TenantUpdate& update) {
+  RETURN_IF_ERROR(ValidateTenantUpdate(update));
+  const std::string statement = fmt::format(R"(
+    UPDATE tenants SET
+      max_streams = coalesce($2, max_streams),
+      expert_calls_per_second = coalesce($3, expert_calls_per_second),
+      weight = coalesce($4, weight),
+      is_suspended = coalesce($5, is_suspended)
+    WHERE name = $1 RETURNING {})",
+                                            kTenantColumns);
+  ASSIGN_OR_RETURN(const Result result,
+                   connection.Execute(statement, MakeTenantParameters(update)));
+  if (result.GetRowCount() == 0) return MakeTenantNotFoundError(update.name);
   RowReader row = result.GetRow(0);
   return ReadTenantColumns(row);
 }
@@ -75,42 +154,28 @@ absl::StatusOr<Tenant> ReadTenant(Connection& connection,
 absl::StatusOr<PutTenantResult> WriteTenant(Connection& connection,
                                             const TenantUpdate& update,
                                             const std::string& api_key) {
-  RETURN_IF_ERROR(ValidateTenantUpdate(update));
-  // xmax is 0 in a row that was inserted rather than updated.
-  const std::string statement = fmt::format(R"(
-    WITH tenant AS (
-      INSERT INTO tenants
-        (name, max_streams, expert_calls_per_second, weight, is_suspended)
-      VALUES ($1, coalesce($2, $7), coalesce($3, $8), coalesce($4, $9),
-              coalesce($5, false))
-      ON CONFLICT (name) DO UPDATE SET
-        max_streams = coalesce($2, tenants.max_streams),
-        expert_calls_per_second = coalesce($3, tenants.expert_calls_per_second),
-        weight = coalesce($4, tenants.weight),
-        is_suspended = coalesce($5, tenants.is_suspended)
-      RETURNING *, xmax = 0 AS is_new
-    ), new_key AS (INSERT INTO api_keys SELECT $6, id FROM tenant WHERE is_new)
-    SELECT {}, is_new OR EXISTS (SELECT FROM api_keys
-                                 WHERE hash = $6 AND tenant_id = tenant.id)
-    FROM tenant)",
-                                            kTenantColumns);
-  const Tenant defaults;
-  Parameters parameters;
-  parameters.Add(update.name)
-      .Add(update.max_streams)
-      .Add(update.expert_calls_per_second)
-      .Add(update.weight)
-      .Add(update.is_suspended)
-      .Add(Bytes{ComputeSha256(api_key)})
-      .Add(defaults.max_streams)
-      .Add(defaults.expert_calls_per_second)
-      .Add(defaults.weight);
-  ASSIGN_OR_RETURN(const Result result,
-                   connection.Execute(statement, parameters));
-  RowReader row = result.GetRow(0);
-  PutTenantResult put_result{.tenant = ReadTenantColumns(row)};
-  if (row.ReadBool()) put_result.api_key = api_key;
-  return put_result;
+  if (RequiresExistingTenant(update)) {
+    ASSIGN_OR_RETURN(Tenant tenant, UpdateTenant(connection, update));
+    return PutTenantResult{.tenant = std::move(tenant)};
+  }
+  const absl::StatusOr<Tenant> inserted =
+      InsertTenant(connection, update, api_key);
+  if (inserted.ok()) return PutTenantResult{*inserted, api_key};
+  if (!absl::IsAlreadyExists(inserted.status())) return inserted.status();
+
+  const absl::StatusOr<Tenant> updated = UpdateTenant(connection, update);
+  // The existing name differs in letter case.
+  if (absl::IsNotFound(updated.status())) return inserted.status();
+  RETURN_IF_ERROR(updated.status());
+  // An earlier attempt with an unknown outcome may have inserted the tenant.
+  ASSIGN_OR_RETURN(
+      const Result keys,
+      connection.Execute(
+          "SELECT true FROM api_keys WHERE hash = $1 AND tenant_id = $2",
+          Parameters().Add(Bytes{ComputeSha256(api_key)}).Add(updated->id)));
+  PutTenantResult result{.tenant = *updated};
+  if (keys.GetRowCount() > 0) result.api_key = api_key;
+  return result;
 }
 
 absl::Status AddApiKey(Connection& connection, TenantId tenant_id,

@@ -21,8 +21,19 @@ absl::StatusOr<TenantDirectory> ReadTenants(postgres::Connection& connection);
 absl::StatusOr<Tenant> ReadTenant(postgres::Connection& connection,
                                   const std::string& name);
 
-// Updates a tenant, or creates it with the key `api_key`. The result holds
-// `api_key` if the tenant has that key.
+// Creates a tenant with the key `api_key`. Returns AlreadyExists if a tenant
+// has the name in any letter case.
+absl::StatusOr<Tenant> InsertTenant(postgres::Connection& connection,
+                                    const TenantUpdate& settings,
+                                    const std::string& api_key);
+
+// Returns NotFound for an unknown name.
+absl::StatusOr<Tenant> UpdateTenant(postgres::Connection& connection,
+                                    const TenantUpdate& update);
+
+// Updates a tenant, or inserts it. An `update` that suspends, or that only ends
+// a suspension, never inserts. The result holds `api_key` if the tenant has
+// that key. Idempotent.
 absl::StatusOr<PutTenantResult> WriteTenant(postgres::Connection& connection,
                                             const TenantUpdate& update,
                                             const std::string& api_key);
