@@ -24,6 +24,11 @@ def get_text(choice):
     return choice["message"]["content"] if "message" in choice else choice["text"]
 
 
+def join_logprobs(stream, name):
+    return [value for event in stream.token_events
+            for value in event["choices"][0]["logprobs"][name]]
+
+
 @pytest.mark.sanitizer
 @pytest.mark.parametrize("parameters", [
     {"temperature": 0}, {"temperature": 0.7}, {"temperature": 2}, {"top_p": 0.5}, {"top_k": 3},
@@ -77,7 +82,7 @@ def test_stream_has_openai_format(client, body):
     assert {(event["id"], event["created"], event["object"]) for event in stream.events} == {
         (stream.request_id, stream.events[0]["created"],
          "chat.completion.chunk" if is_chat else "text_completion")}
-    assert stream.events[:-2] == stream.token_events
+    assert stream.events[1 if is_chat else 0:-2] == stream.token_events
     assert all(event["usage"] is None for event in stream.events[:-1])
     assert stream.events[-1]["choices"] == []
     first = stream.events[0]
@@ -86,7 +91,7 @@ def test_stream_has_openai_format(client, body):
     assert prompt_token_ids == client.post_json("/tokenize", prompt)["tokens"]
     assert stream.usage["prompt_tokens"] == len(prompt_token_ids)
     if is_chat:
-        assert first["choices"][0]["delta"]["role"] == "assistant"
+        assert first["choices"][0]["delta"] == {"role": "assistant", "content": ""}
 
 
 def test_stream_omits_usage_and_token_ids_unless_requested(client, body):
@@ -103,11 +108,34 @@ def test_logprobs_equal_reference(cluster, client, body):
     expected = cluster.run_reference([body])[0]["logprobs"]
 
     assert client.complete(body).parse_json()["choices"][0]["logprobs"] == expected
-    events = client.open_stream(body).read_to_end().token_events
+    stream = client.open_stream(body).read_to_end()
     for name in ["content"] if "messages" in body else expected:
         assert len(expected[name]) == 24
-        assert [value for event in events
-                for value in event["choices"][0]["logprobs"][name]] == expected[name]
+        assert join_logprobs(stream, name) == expected[name]
+
+
+@pytest.mark.parametrize("stop, token_count",
+                         [(None, 4), (" blolm grivic#", 4), ("lm gr#", 4), ("vic ", 3)])
+def test_text_offsets_do_not_depend_on_withheld_text(cluster, client, stop, token_count):
+    body = {"prompt": "hi", "seed": 1, "max_tokens": 4, "logprobs": 0, "stop": stop}
+    expected = [0, 6, 13, 20][:token_count]
+
+    assert client.complete(body).parse_json()["choices"][0]["logprobs"]["text_offset"] == expected
+    assert cluster.run_reference([body])[0]["logprobs"]["text_offset"] == expected
+    stream = client.open_stream(body).read_to_end()
+    assert join_logprobs(stream, "text_offset") == expected
+    resumed = client.resume_stream(stream.request_id, 0).read_to_end()
+    assert join_logprobs(resumed, "text_offset") == expected[1:]
+
+
+@pytest.mark.parametrize("alternative_count", [0, 1, 3])
+def test_top_logprobs_include_the_sampled_token(client, alternative_count):
+    result = client.complete(BODY | {"logprobs": alternative_count}).parse_json()
+
+    logprobs = result["choices"][0]["logprobs"]
+    assert [entries.get(token) for token, entries in zip(
+        logprobs["tokens"], logprobs["top_logprobs"])] == logprobs["token_logprobs"]
+    assert max(map(len, logprobs["top_logprobs"])) == alternative_count + 1
 
 
 def test_stop_string_across_tokens_is_withheld_and_billed(cluster, client, body):

@@ -15,6 +15,15 @@ from harness.release import (CHAT_BODY, IDEMPOTENCY_HEADERS, LONG_BODY, RETENTIO
 RELEASE_DIRECTORIES = sorted((REPOSITORY_ROOT / "tests/releases").iterdir())
 
 
+def separate_role_chunk(chat_events):
+    """Before 0.5.0, the role and the prompt were in the chunk of position 0."""
+    first = chat_events[0]
+    if "position" in first:
+        delta = {"role": first["choices"][0]["delta"].pop("role"), "content": ""}
+        chat_events.insert(0, {"id": first["id"], "choices": [{"delta": delta}],
+                               "prompt_token_ids": first.pop("prompt_token_ids")})
+
+
 def assert_contains(actual, expected):
     """Compares JSON values, allowing fields that were added after the release."""
     if isinstance(expected, dict):
@@ -52,6 +61,7 @@ def test_released_data_opens_whole(release_directory, start_cluster, tmp_path):
     client = Client(admin.base_url, expected["api_key"])
     assert_contains(read_tenants(admin), expected["tenants"])
     assert Client(admin.base_url, expected["revoked_api_key"]).complete(CHAT_BODY).status == 401
+    separate_role_chunk(expected["completed_streams"][-1])
     for events in expected["completed_streams"]:
         assert_contains(client.resume_stream(events[0]["id"]).read_to_end().events, events)
     repeat = client.open_stream(CHAT_BODY, IDEMPOTENCY_HEADERS).read_to_end()

@@ -90,11 +90,15 @@ def test_rereading_gives_identical_events_and_is_free(client, peer, body):
     request_id = original.request_id
 
     assert peer.resume_stream(request_id).read_to_end().events == original.events
+    role_events = []
+    if "messages" in body:  # A resume repeats the role chunk, without the prompt.
+        role_events.append(original.events.pop(0))
+        del role_events[0]["prompt_token_ids"]
     for position in [0, 7, 19]:
         resumed = peer.resume_stream(request_id, position).read_to_end()
-        assert resumed.is_done and resumed.events == original.events[position + 1:]
+        assert resumed.is_done and resumed.events == role_events + original.events[position + 1:]
     resumed = peer.resume_stream(request_id, headers={"Last-Event-ID": "11"}).read_to_end()
-    assert resumed.events == original.events[12:]
+    assert resumed.events == role_events + original.events[12:]
     assert get_totals(client) == sum_usage(original.usage)
 
 

@@ -1,8 +1,10 @@
 #include "api/logprobs_formatter.h"
 
+#include <algorithm>
 #include <charconv>
 #include <cmath>
 #include <iterator>
+#include <vector>
 
 #include "api/json_text.h"
 
@@ -53,7 +55,12 @@ void AppendCompletionLogprobs(const Tokenizer& tokenizer,
     AppendLogprob(alternative.logprob, output);
   };
   AppendJsonList(tokens, output, [&](const SampledToken& token) {
-    AppendJsonList(token.top_logprobs, output, append_alternative, "{}");
+    // Unlike chat, completions list the sampled token whatever its rank.
+    std::vector<TokenLogprob> entries = token.top_logprobs;
+    if (std::ranges::count(entries, token.token, &TokenLogprob::token) == 0) {
+      entries.push_back({token.token, token.logprob});
+    }
+    AppendJsonList(entries, output, append_alternative, "{}");
   });
   output += R"(,"text_offset":)";
   AppendJsonList(text_offsets, output,

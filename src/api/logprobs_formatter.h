@@ -12,7 +12,7 @@
 
 namespace moeserve {
 
-// `text_offsets[i]` is the number of code points of output before `tokens[i]`.
+// `text_offsets[i]` is the DecodedToken::text_offset of `tokens[i]`.
 void AppendCompletionLogprobs(const Tokenizer& tokenizer,
                               std::span<const SampledToken> tokens,
                               std::span<const int> text_offsets,

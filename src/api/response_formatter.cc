@@ -1,19 +1,13 @@
 #include "api/response_formatter.h"
 
-#include <algorithm>
+#include <utility>
 
 #include "api/json_text.h"
 #include "api/logprobs_formatter.h"
 #include "fmt/format.h"
-#include "text/utf8_decoder.h"
 
 namespace moeserve {
 namespace {
-
-int CountCodePoints(std::string_view text) {
-  return text.size() -
-         std::count_if(text.begin(), text.end(), IsContinuationByte);
-}
 
 const char* FormatFinishReasonField(FinishReason reason) {
   switch (reason) {
@@ -68,13 +62,11 @@ DecodedChoice DecodeChoice(const Tokenizer& tokenizer, bool is_chat,
   DecodedChoice decoded;
   OutputDecoder decoder(tokenizer, *choice.request);
   std::vector<int> text_offsets;
-  int text_offset = 0;
   for (const SampledToken& token : choice.tokens) {
-    const std::string text = decoder.DecodeToken(token.token).text;
+    const DecodedToken decoded_token = decoder.DecodeToken(token.token);
     decoded.token_ids.push_back(token.token);
-    decoded.text += text;
-    text_offsets.push_back(text_offset);
-    text_offset += CountCodePoints(text);
+    decoded.text += decoded_token.text;
+    text_offsets.push_back(decoded_token.text_offset);
   }
   decoded.finish_reason = decoder.finish_reason();
   if (choice.request->sampling.top_logprob_count) {
@@ -135,26 +127,19 @@ StreamFormatter::StreamFormatter(const Tokenizer& tokenizer,
 
 void StreamFormatter::AppendTokenEvent(const SampledToken& token,
                                        std::string& output) {
+  AppendRoleEventOnce(output);
   const int position = token_count();
-  const int text_offset = text_offset_;
-  const std::string prompt_field = std::move(prompt_token_ids_field_);
-  const std::string text = DecodeToken(token.token);
+  const DecodedToken decoded = decoder_.DecodeToken(token.token);
 
   output += event_prefix_;
-  if (options_.is_chat) {
-    output += position == 0
-                  ? R"([{"index":0,"delta":{"role":"assistant","content":)"
-                  : R"([{"index":0,"delta":{"content":)";
-    AppendJsonString(text, output);
-    output += '}';
-  } else {
-    output += R"([{"index":0,"text":)";
-    AppendJsonString(text, output);
-  }
+  output += options_.is_chat ? R"([{"index":0,"delta":{"content":)"
+                             : R"([{"index":0,"text":)";
+  AppendJsonString(decoded.text, output);
+  if (options_.is_chat) output += '}';
   output += R"(,"logprobs":)";
   if (has_logprobs_) {
     AppendLogprobs(*tokenizer_, options_.is_chat, {&token, 1},
-                   {&text_offset, 1}, output);
+                   {&decoded.text_offset, 1}, output);
   } else {
     output += "null";
   }
@@ -163,28 +148,25 @@ void StreamFormatter::AppendTokenEvent(const SampledToken& token,
     output += R"(,"token_ids":)";
     AppendJsonTokenIds({&token.token, 1}, output);
   }
-  // As in vLLM: in the choice for completions, at the top level for chat.
-  if (!options_.is_chat) output += prompt_field;
+  output += TakePromptTokenIdsField();
   output += "}]";
-  if (options_.is_chat) output += prompt_field;
   if (options_.include_usage) output += R"(,"usage":null)";
   output += R"(,"position":)";
   AppendJsonInteger(position, output);
   output += "}\n\n";
 }
 
-void StreamFormatter::SkipToken(TokenId token) { DecodeToken(token); }
+void StreamFormatter::SkipToken(TokenId token) {
+  TakePromptTokenIdsField();
+  decoder_.DecodeToken(token);
+}
 
 void StreamFormatter::AppendFinalEvents(const TokenUsage& usage,
-                                        std::string& output) const {
+                                        std::string& output) {
+  AppendRoleEventOnce(output);
   output += event_prefix_;
-  if (!options_.is_chat) {
-    output += R"([{"index":0,"text":"")";
-  } else if (token_count() == 0) {
-    output += R"([{"index":0,"delta":{"role":"assistant"})";
-  } else {
-    output += R"([{"index":0,"delta":{})";
-  }
+  output += options_.is_chat ? R"([{"index":0,"delta":{})"
+                             : R"([{"index":0,"text":"")";
   output += R"(,"logprobs":null)";
   output += FormatFinishReasonField(finish_reason());
   output += "}]";
@@ -197,11 +179,21 @@ void StreamFormatter::AppendFinalEvents(const TokenUsage& usage,
   output += "}\n\ndata: [DONE]\n\n";
 }
 
-std::string StreamFormatter::DecodeToken(TokenId token) {
-  std::string().swap(prompt_token_ids_field_);
-  std::string text = decoder_.DecodeToken(token).text;
-  text_offset_ += CountCodePoints(text);
-  return text;
+// The Node SDK requires a role in every chat stream, and duplicates the
+// logprobs of the first chunk.
+void StreamFormatter::AppendRoleEventOnce(std::string& output) {
+  if (!options_.is_chat || std::exchange(has_role_event_, true)) return;
+  output += event_prefix_;
+  output += R"([{"index":0,"delta":{"role":"assistant","content":""},)"
+            R"("logprobs":null,"finish_reason":null}])";
+  // As in vLLM: at the top level for chat, in the choice for completions.
+  output += TakePromptTokenIdsField();
+  if (options_.include_usage) output += R"(,"usage":null)";
+  output += "}\n\n";
+}
+
+std::string StreamFormatter::TakePromptTokenIdsField() {
+  return std::exchange(prompt_token_ids_field_, {});
 }
 
 std::string FormatResponseBody(const Tokenizer& tokenizer,

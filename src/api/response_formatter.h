@@ -33,7 +33,8 @@ std::string FormatUsage(const TokenUsage& usage);
 
 // Formats the server-sent events of one request. Give it every output token in
 // order, from position 0. An event depends only on the tokens up to its own, so
-// a resumed stream has the same events as the original. Not thread-safe.
+// a resumed stream has the same token events as the original. For chat, the
+// first Append call also prepends a chunk with the role. Not thread-safe.
 class StreamFormatter {
  public:
   // `tokenizer` must outlive the formatter; the other arguments need not.
@@ -50,22 +51,24 @@ class StreamFormatter {
   // Appends the chunk with the finish_reason, the usage chunk if requested, and
   // [DONE]. Before the last token, the reason is "cancelled" and the usage is
   // sent even if it was not requested.
-  void AppendFinalEvents(const TokenUsage& usage, std::string& output) const;
+  void AppendFinalEvents(const TokenUsage& usage, std::string& output);
 
   // The number of tokens so far, which is also the next position.
   int token_count() const { return decoder_.token_count(); }
   FinishReason finish_reason() const { return decoder_.finish_reason(); }
 
  private:
-  std::string DecodeToken(TokenId token);
+  void AppendRoleEventOnce(std::string& output);
+  // Returns an empty string after the first call.
+  std::string TakePromptTokenIdsField();
 
   const Tokenizer* tokenizer_;
   OutputDecoder decoder_;
   ResponseOptions options_;
   bool has_logprobs_;
   std::string event_prefix_;
-  std::string prompt_token_ids_field_;  // Released after position 0.
-  int text_offset_ = 0;                 // In code points.
+  std::string prompt_token_ids_field_;
+  bool has_role_event_ = false;
 };
 
 // The output of one prompt. If `tokens` ends before a stop condition, the

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <random>
 
+#include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
 #include "boost/json.hpp"
 #include "gmock/gmock.h"
@@ -71,13 +72,16 @@ TEST_F(ResponseFormatterTest, FormatsChatChunksWithUsage) {
   options_ = {.is_chat = true, .include_usage = true, .return_token_ids = true};
   const std::vector<std::string> events = FormatStream();
 
-  ASSERT_EQ(events.size(), 8);
+  ASSERT_EQ(events.size(), 9);
   const json::value first = json::parse(events[0]);
-  EXPECT_EQ(first.at_pointer("/choices/0/delta/role"), "assistant");
+  EXPECT_EQ(first.at("choices"), json::parse(R"([{
+    "index": 0, "delta": {"role": "assistant", "content": ""},
+    "logprobs": null, "finish_reason": null}])"));
+  EXPECT_FALSE(first.as_object().contains("position"));
   EXPECT_EQ(first.at("prompt_token_ids"), json::parse("[1, 9]"));
   EXPECT_TRUE(first.at("usage").is_null());
   EXPECT_FALSE(json::parse(events[1]).as_object().contains("prompt_token_ids"));
-  const json::value last = json::parse(events[6]);
+  const json::value last = json::parse(events[7]);
   EXPECT_EQ(last.at("choices"), json::array());
   EXPECT_EQ(last.at("usage"), json::parse(R"({
     "prompt_tokens": 2, "completion_tokens": 5, "total_tokens": 7,
@@ -101,8 +105,12 @@ TEST_F(ResponseFormatterTest, ResumedStreamHasIdenticalEvents) {
       EXPECT_TRUE(json::parse(events[index]).is_object());
     }
     for (int start = 1; start <= 5; ++start) {
-      EXPECT_EQ(FormatStream(start),
-                std::vector(events.begin() + start, events.end()));
+      std::vector<std::string> expected = events;
+      const auto first_token = expected.begin() + (options_.is_chat ? 1 : 0);
+      expected.erase(first_token, first_token + start);
+      absl::StrReplaceAll({{R"(,"prompt_token_ids":[1,9])", ""}},
+                          &expected.front());
+      EXPECT_EQ(FormatStream(start), expected);
     }
   }
 }
@@ -114,7 +122,7 @@ TEST_F(ResponseFormatterTest, FormatsLogprobsOfBothEndpoints) {
   EXPECT_EQ(choice.at_pointer("/logprobs/text_offset"),
             json::parse("[0, 0, 1, 2, 3]"));
   EXPECT_EQ(choice.at_pointer("/logprobs/top_logprobs/0"),
-            json::parse(R"({"</s>": -0.25})"));
+            json::parse(R"({"</s>": -0.25, "bytes:\\xc3": -0.5})"));
 
   options_.is_chat = true;
   EXPECT_EQ(
@@ -122,6 +130,14 @@ TEST_F(ResponseFormatterTest, FormatsLogprobsOfBothEndpoints) {
       json::parse(R"({
         "token": "bytes:\\xc3", "logprob": -0.5, "bytes": [195],
         "top_logprobs": [{"token": "</s>", "logprob": -0.25, "bytes": []}]})"));
+}
+
+TEST_F(ResponseFormatterTest, ListsSampledTokenOnceAmongAlternatives) {
+  request_.sampling.top_logprob_count = 1;
+  tokens_ = {{kEosToken, -0.25, {{kEosToken, -0.25}}}};
+
+  EXPECT_THAT(FormatBody(),
+              ::testing::HasSubstr(R"("top_logprobs":[{"</s>":-0.25}])"));
 }
 
 TEST_F(ResponseFormatterTest, LogprobsRoundTripExactly) {

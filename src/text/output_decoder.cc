@@ -23,8 +23,13 @@ DecodedToken OutputDecoder::DecodeToken(TokenId token) {
   }
 
   std::string text = std::exchange(withheld_text_, {});
-  utf8_decoder_.Append(tokenizer_->GetBytes(token), text);
-  if (finish_reason_ != FinishReason::kNone) utf8_decoder_.Flush(text);
+  const std::string_view bytes = tokenizer_->GetBytes(token);
+  const bool is_last = finish_reason_ != FinishReason::kNone;
+  // A last token without bytes starts after an incomplete character.
+  if (is_last && bytes.empty()) utf8_decoder_.Flush(text);
+  const int text_offset = utf8_decoder_.GetCharacterIndex(bytes);
+  utf8_decoder_.Append(bytes, text);
+  if (is_last) utf8_decoder_.Flush(text);
 
   if (TruncateAtStopString(text)) finish_reason_ = FinishReason::kStop;
   if (finish_reason_ == FinishReason::kNone) {
@@ -32,7 +37,7 @@ DecodedToken OutputDecoder::DecodeToken(TokenId token) {
     withheld_text_.assign(text, released_size);
     text.resize(released_size);
   }
-  return {std::move(text), finish_reason_};
+  return {std::move(text), finish_reason_, text_offset};
 }
 
 bool OutputDecoder::TruncateAtStopString(std::string& text) const {

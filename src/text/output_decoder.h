@@ -13,6 +13,9 @@ namespace moeserve {
 struct DecodedToken {
   std::string text;  // Valid UTF-8; may be empty.
   FinishReason finish_reason = FinishReason::kNone;
+  // The index of the code point in which the token starts. Counts withheld text
+  // and stop strings.
+  int text_offset = 0;
 };
 
 // Turns the output tokens of one request into text and applies its stop

@@ -13,6 +13,7 @@ using ::testing::ElementsAre;
 
 struct DecodedOutput {
   std::vector<std::string> texts;
+  std::vector<int> text_offsets;
   FinishReason finish_reason = FinishReason::kNone;
 };
 
@@ -23,6 +24,7 @@ DecodedOutput DecodeUntilFinished(const GenerationRequest& request,
   for (const TokenId token : tokens) {
     DecodedToken decoded = decoder.DecodeToken(token);
     output.texts.push_back(std::move(decoded.text));
+    output.text_offsets.push_back(decoded.text_offset);
     output.finish_reason = decoded.finish_reason;
     if (output.finish_reason != FinishReason::kNone) break;
   }
@@ -31,6 +33,32 @@ DecodedOutput DecodeUntilFinished(const GenerationRequest& request,
 
 std::vector<TokenId> Encode(std::string_view text) {
   return GetTestTokenizer().Encode(text);
+}
+
+TEST(OutputDecoderTest, TextOffsetsDoNotDependOnStopStrings) {
+  for (const char* stop_string : {"#", "aé#", "éb#", "ébc"}) {
+    const DecodedOutput output =
+        DecodeUntilFinished({.max_tokens = 5, .stop_strings = {stop_string}},
+                            EncodeAsByteTokens("aébc"));
+    EXPECT_THAT(output.text_offsets, ElementsAre(0, 1, 1, 2, 3)) << stop_string;
+  }
+}
+
+TEST(OutputDecoderTest, TextOffsetsCountReplacementCharacters) {
+  std::vector<TokenId> tokens = EncodeAsByteTokens("\xe2\x82x\xe0\x80\xc3");
+  tokens.push_back(kEosToken);
+
+  EXPECT_THAT(DecodeUntilFinished({.max_tokens = 9}, tokens).text_offsets,
+              ElementsAre(0, 0, 1, 2, 3, 4, 5));
+}
+
+TEST(OutputDecoderTest, SpecialTokenInsideCharacterHasItsTextOffset) {
+  std::vector<TokenId> tokens = EncodeAsByteTokens("éx");
+  tokens.insert(tokens.begin() + 1, kEosToken);
+
+  const DecodedOutput output =
+      DecodeUntilFinished({.max_tokens = 4, .ignore_eos = true}, tokens);
+  EXPECT_THAT(output.text_offsets, ElementsAre(0, 0, 0, 1));
 }
 
 TEST(OutputDecoderTest, StopsAtEndOfSequenceUnlessIgnored) {

@@ -31,8 +31,7 @@ bool IsValidContinuation(std::string_view prefix, unsigned char byte) {
 
 void Utf8Decoder::Append(std::string_view bytes, std::string& output) {
   for (const char byte : bytes) {
-    if (!incomplete_character_.empty() &&
-        IsValidContinuation(incomplete_character_, byte)) {
+    if (ContinuesCharacter(byte)) {
       incomplete_character_ += byte;
       if (incomplete_character_.size() ==
           GetCharacterSize(incomplete_character_[0])) {
@@ -42,6 +41,7 @@ void Utf8Decoder::Append(std::string_view bytes, std::string& output) {
       continue;
     }
     Flush(output);
+    ++character_count_;
     const size_t character_size = GetCharacterSize(byte);
     if (character_size == 0) {
       output += kReplacementCharacter;
@@ -57,6 +57,18 @@ void Utf8Decoder::Flush(std::string& output) {
   if (incomplete_character_.empty()) return;
   output += kReplacementCharacter;
   incomplete_character_.clear();
+}
+
+int Utf8Decoder::GetCharacterIndex(std::string_view next_bytes) const {
+  const bool is_inside_character = next_bytes.empty()
+                                       ? !incomplete_character_.empty()
+                                       : ContinuesCharacter(next_bytes[0]);
+  return character_count_ - (is_inside_character ? 1 : 0);
+}
+
+bool Utf8Decoder::ContinuesCharacter(char byte) const {
+  return !incomplete_character_.empty() &&
+         IsValidContinuation(incomplete_character_, byte);
 }
 
 std::string ReplaceInvalidUtf8(std::string_view bytes) {

@@ -18,8 +18,15 @@ class Utf8Decoder {
   // Appends U+FFFD to `output` if a character is incomplete.
   void Flush(std::string& output);
 
+  // Returns the index in the whole output of the character that would hold the
+  // first byte of `next_bytes`. Empty `next_bytes` do not end a character.
+  int GetCharacterIndex(std::string_view next_bytes) const;
+
  private:
+  bool ContinuesCharacter(char byte) const;
+
   std::string incomplete_character_;
+  int character_count_ = 0;  // Includes the incomplete character.
 };
 
 // Returns `bytes` with each invalid sequence replaced by U+FFFD.
