@@ -1,46 +1,83 @@
 #!/usr/bin/env python3
-"""Streams a completion, and resumes it on the next gateway if one fails.
+"""Streams a completion, and resumes it on the next gateway if one fails or goes silent.
 
-Usage: resume_stream.py --api-key KEY --gateway URL --gateway URL "Once upon a time"
+Usage: resume_stream.py --api-key KEY --gateway https://api.example.com "Once upon a time"
 """
 
 import argparse
+import contextlib
 import http.client
 import itertools
 import json
+import socket
+import ssl
 import sys
 import time
-import urllib.error
-import urllib.request
+import urllib.parse
 import uuid
 from collections.abc import Iterator
+from typing import NamedTuple
 
-READ_TIMEOUT_SECONDS = 30
+# Three keep-alive intervals. Also limits connecting.
+READ_TIMEOUT_SECONDS = 6
+# A resume gets its status line after any replay of the prompt, with no keep-alive before it.
+RESUME_STATUS_TIMEOUT_SECONDS = 30
 RETRY_DELAY_SECONDS = 0.5
 MAX_CONSECUTIVE_FAILURES = 20
+
+
+class Gateway(NamedTuple):
+    url: urllib.parse.SplitResult
+    address: tuple[str, int]
+
+
+def resolve_gateways(url_text: str) -> list[Gateway]:
+    """Returns a Gateway for each address of the URL's host name."""
+    url = urllib.parse.urlsplit(url_text)
+    if url.scheme not in ("http", "https") or not url.hostname:
+        raise ValueError(f"--gateway must be an http or https URL; got {url_text}")
+    port = url.port or (443 if url.scheme == "https" else 80)
+    return [Gateway(url, (address[0], address[1]))
+            for *_, address in socket.getaddrinfo(url.hostname, port, type=socket.SOCK_STREAM)]
+
+
+def connect_socket(gateway: Gateway) -> socket.socket:
+    """Verifies an https certificate against the host name, not the address."""
+    tcp_socket = socket.create_connection(gateway.address, READ_TIMEOUT_SECONDS)
+    if gateway.url.scheme == "http":
+        return tcp_socket
+    context = ssl.create_default_context()
+    return context.wrap_socket(tcp_socket, server_hostname=gateway.url.hostname)
 
 
 def raise_error(error: dict[str, object]) -> None:
     raise (ConnectionError if error["retryable"] else ValueError)(error["message"])
 
 
-def read_events(request: urllib.request.Request) -> Iterator[bytes]:
+def read_events(gateway: Gateway, path: str, data: bytes | None,
+                headers: dict[str, str]) -> Iterator[bytes]:
     """Yields the data of each event. Raises OSError unless the stream reaches [DONE]."""
-    try:
-        with urllib.request.urlopen(request, timeout=READ_TIMEOUT_SECONDS) as response:
+    with contextlib.closing(http.client.HTTPConnection(gateway.url.netloc)) as connection:
+        connection.sock = stream_socket = connect_socket(gateway)
+        connection.request("POST" if data else "GET", gateway.url.path.rstrip("/") + path, data,
+                           headers)
+        if not data:
+            stream_socket.settimeout(RESUME_STATUS_TIMEOUT_SECONDS)
+        with connection.getresponse() as response:
+            stream_socket.settimeout(READ_TIMEOUT_SECONDS)
+            if response.status >= 500:  # Possibly a proxy's page, which is not JSON.
+                raise ConnectionError(f"HTTP status {response.status}")
+            if response.status != 200:
+                raise_error(json.load(response)["error"])
             for line in response:
                 if line == b"data: [DONE]\n":
                     return
                 if line.startswith(b"data: ") and line.endswith(b"\n"):
                     yield line.removeprefix(b"data: ")
-    except urllib.error.HTTPError as response:
-        if response.code >= 500:  # Possibly a proxy's page, which is not JSON.
-            raise
-        raise_error(json.load(response)["error"])
     raise ConnectionError("the stream ended before [DONE]")
 
 
-def stream_text(gateways: list[str], api_key: str, body: dict[str, object]) -> Iterator[str]:
+def stream_text(gateways: list[Gateway], api_key: str, body: dict[str, object]) -> Iterator[str]:
     """Yields the text of each token exactly once."""
     # The key makes it safe to repeat a POST whose outcome is unknown.
     headers = {"Authorization": f"Bearer {api_key}", "Content-Type": "application/json",
@@ -50,8 +87,7 @@ def stream_text(gateways: list[str], api_key: str, body: dict[str, object]) -> I
     failure_count = 0
     for gateway in itertools.cycle(gateways):
         try:
-            for event in map(json.loads,
-                             read_events(urllib.request.Request(gateway + path, data, headers))):
+            for event in map(json.loads, read_events(gateway, path, data, headers)):
                 if "error" in event:
                     raise_error(event["error"])
                 if "position" in event:
@@ -64,7 +100,7 @@ def stream_text(gateways: list[str], api_key: str, body: dict[str, object]) -> I
             failure_count += 1
             if failure_count == MAX_CONSECUTIVE_FAILURES:
                 raise
-            print(f"[{gateway}: {error}; retrying]", file=sys.stderr)
+            print(f"[{gateway.address}: {error}; retrying]", file=sys.stderr)
             time.sleep(RETRY_DELAY_SECONDS)
 
 
@@ -73,14 +109,15 @@ def main() -> None:
     parser.add_argument("prompt")
     parser.add_argument("--api-key", required=True)
     parser.add_argument("--gateway", action="append", required=True,
-                        help="such as http://127.0.0.1:8000, without /v1; repeatable")
+                        help="a URL without /v1, whose addresses are tried in turn; repeatable")
     parser.add_argument("--max-tokens", type=int, default=1000)
     parser.add_argument("--seed", type=int)
     arguments = parser.parse_args()
     body = {"prompt": arguments.prompt, "max_tokens": arguments.max_tokens,
             "seed": arguments.seed, "ignore_eos": True}
     try:
-        for text in stream_text(arguments.gateway, arguments.api_key, body):
+        gateways = [gateway for url in arguments.gateway for gateway in resolve_gateways(url)]
+        for text in stream_text(gateways, arguments.api_key, body):
             print(text, end="", flush=True)
     except (OSError, ValueError, http.client.HTTPException) as error:
         sys.exit(f"error: {error}")

@@ -3,23 +3,32 @@
 import contextlib
 import json
 import os
+import runpy
 import signal
+import socket
 import subprocess
 import sys
+import time
+import urllib.parse
 
 import pytest
 
+from harness.client import Client
+from harness.files import generate_certificate
+from harness.load import LONG_BODY, NO_ADMISSION_LIMITS, freeze_processes
 from harness.program import REPOSITORY_ROOT, TIMEOUT_SECONDS, wait_until
 
+EXAMPLE_PATH = REPOSITORY_ROOT / "examples/resume_stream.py"
 SAMPLING = {"model": "moe-tiny", "max_tokens": 20, "seed": 11, "ignore_eos": True}
 BODY = SAMPLING | {"prompt": "Once upon a time"}
 CHAT_BODY = SAMPLING | {"messages": [{"role": "user", "content": [{"type": "text", "text": "Hi"}]}]}
 
 
 @contextlib.contextmanager
-def start_sdk(client, operation, body=None):
+def start_sdk(client, operation, body=None, read_timeout_seconds=TIMEOUT_SECONDS):
     """Yields an iterator over the records that node/sdk_client.js prints."""
-    environment = {"OPENAI_BASE_URL": client.base_url + "/v1", "OPENAI_API_KEY": client.api_key}
+    environment = {"OPENAI_BASE_URL": client.base_url + "/v1", "OPENAI_API_KEY": client.api_key,
+                   "READ_TIMEOUT_MS": str(1000 * read_timeout_seconds)}
     with subprocess.Popen(
             ["node", REPOSITORY_ROOT / "tests/node/sdk_client.js", operation, json.dumps(body)],
             env=os.environ | environment, stdout=subprocess.PIPE) as process:
@@ -44,6 +53,48 @@ def test_sdk_results_match_reference(cluster, client):
         (choice,) = call_sdk(client, operation, CHAT_BODY)["result"]["choices"]
         assert choice["message"]["content"] == chat_reference["text"]
         assert choice["finish_reason"] == "length"
+
+
+def test_sdk_accumulates_each_logprob_once_also_in_a_resume(cluster, client):
+    body = CHAT_BODY | {"logprobs": True, "top_logprobs": 2}
+    expected = cluster.run_reference([body])[0]["logprobs"]["content"]
+
+    result = call_sdk(client, "streamChatCompletion", body)["result"]
+
+    assert result["choices"][0]["logprobs"]["content"] == expected
+    for position in [0, 7, 19]:
+        (choice,) = call_sdk(client, "resumeChatCompletion",
+                             {"id": result["id"], "starting_after": position})["result"]["choices"]
+        assert choice["message"]["role"] == "assistant"
+        assert (choice["logprobs"] or {"content": []})["content"] == expected[position + 1:]
+
+
+def test_sdk_ignores_keep_alive_comments(start_cluster):
+    cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.make_client()
+
+    with contextlib.ExitStack() as stack:
+        with freeze_processes(cluster.get_pids("expert-host")):
+            records = stack.enter_context(start_sdk(client, "streamChatCompletion", CHAT_BODY))
+            assert next(records) == {"status": 200}
+            assert next(records) == {"keep_alive": True}
+        *_, result = records
+
+    assert (result["result"]["choices"][0]["message"]["content"]
+            == cluster.run_reference([CHAT_BODY])[0]["text"])
+
+
+def test_sdk_read_timeout_detects_a_silent_gateway(start_cluster):
+    cluster = start_cluster()
+
+    with (freeze_processes(cluster.get_pids("expert-host")),
+          start_sdk(cluster.make_client(), "streamCompletion", BODY,
+                    read_timeout_seconds=3) as records):
+        assert next(records) == {"status": 200}
+        with freeze_processes(cluster.get_pids("gateway")):
+            start_time = time.monotonic()
+            assert list(records)[-1] == {"error": "UND_ERR_BODY_TIMEOUT"}
+            assert time.monotonic() - start_time < 60  # The default timeout is 300 s.
 
 
 def test_sdk_raises_typed_error(client):
@@ -72,6 +123,7 @@ def test_sdk_stream_continues_when_its_orchestrator_is_killed(start_cluster):
 
     with start_sdk(cluster.make_client(), "streamCompletion", body) as records:
         assert next(records) == {"status": 200}
+        records = (record for record in records if record != {"keep_alive": True})
         chunks = [next(records)["chunk"]]
         os.kill(orchestrator_pid, signal.SIGKILL)  # `up` starts a replacement.
         chunks += [record["chunk"] for record in records if record != {"result": None}]
@@ -85,7 +137,7 @@ def test_sdk_stream_continues_when_its_orchestrator_is_killed(start_cluster):
 def test_example_client_resumes_when_its_gateway_is_killed(start_cluster):
     cluster = start_cluster(gateways=2, no_restart=True)
     client = cluster.make_client(gateway=1)
-    command = [sys.executable, REPOSITORY_ROOT / "examples/resume_stream.py", BODY["prompt"],
+    command = [sys.executable, EXAMPLE_PATH, BODY["prompt"],
                "--api-key", client.api_key, "--seed=11", "--max-tokens=2000",
                *(f"--gateway={url}" for url in cluster.read_description()["gateways"])]
 
@@ -98,5 +150,32 @@ def test_example_client_resumes_when_its_gateway_is_killed(start_cluster):
     assert process.returncode == 0 and b"retrying" in errors, errors
     (reference,) = cluster.run_reference([BODY | {"max_tokens": 2000}])
     assert (first_byte + output).decode() == reference["text"] + "\n"
+    usage = client.get_json("/v1/usage")
+    assert (usage["requests"], usage["expert_calls"]) == (1, reference["expert_calls"])
+
+
+@pytest.mark.parametrize("scheme", ["http", "https"])
+def test_example_client_leaves_a_silent_gateway_for_another_address(
+        start_cluster, temporary_directory, monkeypatch, capsys, scheme):
+    certificate, key = generate_certificate(temporary_directory, "localhost")
+    monkeypatch.setenv("SSL_CERT_FILE", str(certificate))
+    tls_flags = [f"--tls-certificate-file={certificate}", f"--tls-key-file={key}"]
+    cluster = start_cluster(gateways=2, gateway_flag=tls_flags if scheme == "https" else [])
+    ports = [urllib.parse.urlsplit(url).port for url in cluster.read_description()["gateways"]]
+    client = Client(f"{scheme}://localhost:{ports[1]}", cluster.make_client().api_key)
+    example = runpy.run_path(EXAMPLE_PATH)
+    addresses = [socket.getaddrinfo("127.0.0.1", port)[0] for port in ports]
+    with monkeypatch.context() as patch:
+        patch.setattr(socket, "getaddrinfo", lambda host, *_, **__: {"localhost": addresses}[host])
+        gateways = example["resolve_gateways"](f"{scheme}://localhost")
+
+    texts = example["stream_text"](gateways, client.api_key, LONG_BODY)
+    text = next(texts)
+    with freeze_processes(cluster.get_pids("gateway")[:1]):
+        text += "".join(texts)
+
+    assert "timed out; retrying" in capsys.readouterr().err
+    (reference,) = cluster.run_reference([LONG_BODY])
+    assert text == reference["text"]
     usage = client.get_json("/v1/usage")
     assert (usage["requests"], usage["expert_calls"]) == (1, reference["expert_calls"])

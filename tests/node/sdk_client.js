@@ -1,18 +1,31 @@
 // Calls the official OpenAI SDK for tests/test_clients.py.
 //
 // Usage: node sdk_client.js OPERATION BODY_JSON
-// Prints one JSON line per HTTP response, stream chunk, result or API error.
+// Prints one JSON line per HTTP response, stream chunk, keep-alive comment, result or error.
 import OpenAI from "openai";
+import { ChatCompletionStream } from "openai/lib/ChatCompletionStream";
+import { Agent, Response, fetch } from "undici";
 
 const print = (record) => console.log(JSON.stringify(record));
+
+const reportKeepAlives = () =>
+  new TransformStream({
+    transform(bytes, controller) {
+      if (Buffer.from(bytes).includes(": keep-alive\n\n")) print({ keep_alive: true });
+      controller.enqueue(bytes);
+    },
+  });
 
 // Reads OPENAI_BASE_URL and OPENAI_API_KEY.
 const client = new OpenAI({
   maxRetries: 10,
+  fetchOptions: {
+    dispatcher: new Agent({ bodyTimeout: Number(process.env.READ_TIMEOUT_MS) }),
+  },
   fetch: async (url, options) => {
     const response = await fetch(url, options);
     print({ status: response.status });
-    return response;
+    return new Response(response.body.pipeThrough(reportKeepAlives()), response);
   },
 });
 
@@ -36,12 +49,21 @@ const operations = {
       .stream(body)
       .on("chunk", (chunk) => print({ chunk }))
       .finalChatCompletion(),
+  resumeChatCompletion: async ({ id, ...query }) => {
+    const stream = await client.get(`/requests/${id}/stream`, { query, stream: true });
+    return ChatCompletionStream.fromReadableStream(stream.toReadableStream()).finalChatCompletion();
+  },
 };
 
 const [operation, body] = process.argv.slice(2);
 try {
   print({ result: await operations[operation](JSON.parse(body)) });
 } catch (error) {
-  if (!(error instanceof OpenAI.APIError)) throw error;
-  print({ error: error.constructor.name, param: error.param });
+  if (error instanceof OpenAI.APIError) {
+    print({ error: error.constructor.name, param: error.param });
+  } else if (error.cause?.code) {
+    print({ error: error.cause.code });
+  } else {
+    throw error;
+  }
 }
