@@ -12,7 +12,7 @@ import pytest
 
 from harness.client import Client
 from harness.expectations import assert_usage
-from harness.load import LONG_BODY, SHORT_BODY, kill_processes, wait_for_status
+from harness.load import LONG_BODY, SHORT_BODY, kill_processes, wait_for_health, wait_for_status
 from harness.program import wait_until
 
 
@@ -40,11 +40,6 @@ class LedgerProxy(socketserver.ThreadingTCPServer):
             destination.shutdown(socket.SHUT_WR)
 
 
-def is_healthy(client):
-    with contextlib.suppress(ConnectionError):
-        return client.request("GET", "/health").status == 200
-
-
 @pytest.fixture
 def two_gateway_cluster(start_cluster):
     return start_cluster(gateways=2, no_restart=True)
@@ -70,7 +65,7 @@ def gateways(two_gateway_cluster):
                 command, stdout=log, stderr=log) as process:
             try:
                 client = Client(description["gateways"][0], description["tenants"][0]["api_key"])
-                wait_until(lambda: is_healthy(client), "a healthy gateway")
+                wait_for_health(client)
                 yield client, cluster.make_client(gateway=1), proxy
             finally:
                 process.kill()

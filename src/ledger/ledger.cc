@@ -307,6 +307,7 @@ absl::StatusOr<TenantWatcher::Snapshot> StartLease(const LedgerOptions& options,
                                                    LeaseId lease_id,
                                                    SpoolReplayer& replayer) {
   ASSIGN_OR_RETURN(postgres::Connection connection, OpenLedger(options.url));
+  connection.RequireReplicatedReads();
   RETURN_IF_ERROR(replayer.ReplayFiles(&connection));
   connection.set_deadline(Clock::now() + options.timeout);
   wire::OwnerCall renewal;

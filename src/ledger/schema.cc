@@ -27,7 +27,6 @@ constexpr const char* kSessionSettings = R"(
   SET jit = off;
   SET work_mem = '32MB';
   SET default_transaction_isolation = 'read committed';
-  SET synchronous_commit = on;
   SET tcp_user_timeout = '10s';
   SET tcp_keepalives_idle = '10s';
   SET tcp_keepalives_interval = '2s')";

@@ -156,6 +156,24 @@ TEST_F(SpoolReplayerTest, AnotherLedgerCompactsRecordsButKeepsThem) {
                5);
 }
 
+TEST_F(SpoolReplayerTest, RestartsDuringAnOutageKeepOneCompactedFile) {
+  Gateway& first = AddGateway();
+  const Ownership ownership = Accept(first);
+  postgres_->Kill();
+  first.ledger->Settle(ownership, MakeTokens(5), {}, nullptr);
+  first.ledger.reset();
+
+  AddGateway().ledger.reset();
+  AddGateway().ledger.reset();
+
+  EXPECT_THAT(ListFileSizes(), testing::ElementsAre(kSpoolRecordSize));
+  Gateway& last = AddGateway();
+  ASSERT_OK(postgres_->Restart());
+  ASSERT_TRUE(
+      WaitForStatus(last, ownership.request_id, RequestStatus::kCompleted));
+  EXPECT_EQ(GetUsage(last), GetExpectedUsage(5));
+}
+
 TEST_F(SpoolReplayerTest, RecordsOfUnknownRequestsAreDeletedAfter30Days) {
   WriteSpoolFile({"cmpl-unknown", /*lease_id=*/1, /*epoch=*/1, 5});
   std::filesystem::last_write_time(

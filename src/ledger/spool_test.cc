@@ -2,10 +2,13 @@
 
 #include <sys/resource.h>
 
+#include <bit>
 #include <csignal>
 
+#include "absl/strings/escaping.h"
 #include "base/status_testing.h"
 #include "base/temporary_directory_testing.h"
+#include "model/checksum.h"
 
 namespace moeserve {
 namespace {
@@ -50,6 +53,19 @@ TEST_F(SpoolTest, FileIsPrivateAndDoesNotGrow) {
   EXPECT_EQ(bytes.size(), 2 * kSpoolRecordSize);
   EXPECT_THAT(ParseSpool(bytes).records,
               testing::ElementsAre(MakeRecord(10000)));
+}
+
+TEST_F(SpoolTest, Format1DoesNotChange) {
+  const EncodedSpoolRecord encoded =
+      EncodeSpoolRecord({"cmpl-1", -5, 2, 400, RequestStatus::kFailed, "code"});
+
+  const std::string fields =
+      absl::HexStringToBytes("fbffffffffffffff0200000090010000") + "cmpl-1" +
+      std::string(58, '\0') + '\3' + "code" + std::string(35, '\0');
+  const auto checksum =
+      std::bit_cast<std::array<char, 8>>(ComputeChecksum(fields));
+  EXPECT_EQ(std::string(encoded.begin(), encoded.end()),
+            std::string(checksum.begin(), checksum.end()) + fields);
 }
 
 TEST_F(SpoolTest, CorruptOrTruncatedRecordLeavesThePreviousOne) {

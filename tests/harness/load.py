@@ -30,6 +30,14 @@ def kill_processes(pids, signal_number=signal.SIGKILL):
         os.kill(pid, signal_number)
 
 
+def wait_for_health(client):
+    """Waits until the client's gateway, which may be starting, is healthy."""
+    def is_healthy():
+        with contextlib.suppress(ConnectionError):
+            return client.request("GET", "/health").status == 200
+    wait_until(is_healthy, "a healthy gateway")
+
+
 def wait_for_status(client, body, status):
     """Repeats a completion until its response has the HTTP status, and returns that response."""
     def try_request():
