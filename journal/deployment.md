@@ -2,6 +2,7 @@
 
 The generated configuration was started on six hosts made of namespaces, on a shared 32-core VM at a
 load average of 50 to 120. That found four defects which `moeserve up` on loopback does not show.
+The endpoint was then HAProxy; [client-endpoint.md](client-endpoint.md) says why it was removed.
 
 ## A primary that was cut off came back as the primary
 

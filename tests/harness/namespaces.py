@@ -105,7 +105,7 @@ class NamespaceHost:
 
     def start_unit(self, unit):
         """Runs ExecStart as User, with Environment, StateDirectory and AmbientCapabilities.
-        Returns the Popen, and does not restart it."""
+        Does not restart it."""
         settings = self.read_unit(unit)
         user = settings.get("User", "root")
         if "StateDirectory" in settings:
@@ -117,7 +117,6 @@ class NamespaceHost:
                  f"--reuid={user}", f"--regid={user}", "--init-groups",
                  f"--inh-caps={capabilities}", f"--ambient-caps={capabilities}",
                  *settings["ExecStart"].split()], stdout=log, stderr=log)
-        return self._services[unit]
 
     def get_unit_process(self, unit):
         """Returns the Popen of the nsenter whose child is the unit's main process."""
