@@ -72,6 +72,12 @@ that starts during an outage does not know that identity, and a restored ledger 
 the requests. Request ids are random, so the ledger just reports which ones it has, and the other records
 stay on disk.
 
+The first version held only deliveries. The fault harness then found 1 request in 20,000 that got 503 and
+was still counted: its accept had committed, the reply was dropped, and the gateway exited before the
+undo. A pending undo now has a slot too. It must not overtake the accept
+([ledger-protocol.md](ledger-protocol.md)), so the name of the connection for claims includes the lease
+id, and replay first terminates that server process.
+
 ## Final periods
 
 0.4.0 called a period final once none of its requests could be resumed. That had no bound and could not

@@ -48,6 +48,8 @@ class PostgresLedger : public Ledger {
                  const TenantWatcher::Snapshot& tenants,
                  std::unique_ptr<Spool> spool, SpoolReplayer replayer)
       : options_(options),
+        lease_id_(lease_id),
+        spool_(std::move(spool)),
         replayer_(std::move(replayer)),
         available_gauge_(AddGauge(metrics, "ledger_available",
                                   "1 if the ledger accepts writes")),
@@ -60,10 +62,11 @@ class PostgresLedger : public Ledger {
         tenant_watcher_(event_loop, options, tenants,
                         std::move(listener.on_tenants_changed), listener.relay),
         owner_channel_(event_loop, options, std::move(listener.relay)),
-        owner_(owner_channel_, options, lease_id, std::move(spool),
+        owner_(owner_channel_, options, lease_id, *spool_,
                std::move(listener.on_owner_notice)),
-        claim_worker_(event_loop,
-                      GetWorkerOptions(options.url, "claims", options.timeout)),
+        claim_worker_(event_loop, GetWorkerOptions(options.url,
+                                                   GetClaimWorkerName(lease_id),
+                                                   options.timeout)),
         query_worker_(event_loop, GetWorkerOptions(options.url, "queries",
                                                    options.timeout)),
         report_worker_(event_loop, GetWorkerOptions(options.url, "reports",
@@ -216,24 +219,35 @@ class PostgresLedger : public Ledger {
         std::move(item), [this, reference, start_time = Clock::now(),
                           callback = std::move(callback)](ItemResult result) {
           claim_histogram_.Observe(ToSeconds(Clock::now() - start_time));
-          if (!result.ok()) {
-            ++unreleased_claim_count_;
-            Release(reference);
-          }
+          if (!result.ok()) StartRelease(reference);
           absl::StatusOr<Claim> claim = GetClaim(std::move(result));
           owner_.EndClaim(reference.id, claim.ok() ? &*claim : nullptr);
           callback(std::move(claim));
         });
   }
 
+  // Takes the spool slot that the claim's ownership would have had.
+  void StartRelease(const RequestReference& reference) {
+    ++unreleased_claim_count_;
+    std::optional<Spool::Slot> slot = spool_->AllocateSlot();
+    if (slot) {
+      spool_->WriteRecord(*slot, {.request_id = reference.id,
+                                  .lease_id = lease_id_,
+                                  .failed_claim_id = reference.claim_id});
+    }
+    Release(reference, slot);
+  }
+
   // Runs on the worker of the claim, and so after the claim's statement has
   // committed or can no longer commit.
-  void Release(const RequestReference& reference) {
-    releases_.Add(reference, [this, reference](const ItemResult& result) {
+  void Release(const RequestReference& reference,
+               std::optional<Spool::Slot> slot) {
+    releases_.Add(reference, [=, this](const ItemResult& result) {
       if (result.ok()) {
         --unreleased_claim_count_;
+        if (slot) spool_->FreeSlot(*slot);
       } else {
-        retries_.emplace_back([this, reference] { Release(reference); });
+        retries_.emplace_back([=, this] { Release(reference, slot); });
       }
     });
   }
@@ -281,6 +295,8 @@ class PostgresLedger : public Ledger {
   }
 
   const LedgerOptions options_;
+  const LeaseId lease_id_;
+  const std::unique_ptr<Spool> spool_;
   SpoolReplayer replayer_;  // Used by the thread of `maintenance_worker_`.
   prometheus::Gauge& available_gauge_;
   prometheus::Gauge& queue_gauge_;

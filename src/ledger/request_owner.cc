@@ -44,14 +44,14 @@ absl::Status MakeSupersededError() {
 }  // namespace
 
 RequestOwner::RequestOwner(OwnerChannel& channel, const LedgerOptions& options,
-                           LeaseId lease_id, std::unique_ptr<Spool> spool,
+                           LeaseId lease_id, Spool& spool,
                            NoticeCallback on_notice)
     : channel_(channel),
       lease_id_(lease_id),
       renewal_interval_(
           std::min(kMaxRenewalInterval, options.lease_duration / 4)),
       settlement_timeout_(options.settlement_timeout),
-      spool_(std::move(spool)),
+      spool_(spool),
       on_notice_(std::move(on_notice)) {}
 
 void RequestOwner::BeginClaim(const std::string& request_id) {
@@ -77,14 +77,14 @@ void RequestOwner::AddRequest(const Ownership& ownership,
   request.unconfirmed.set_epoch(ownership.epoch);
   request.unconfirmed.set_start_position(recorded_token_count);
   request.spool_record = {ownership.request_id, lease_id_, ownership.epoch};
-  request.spool_slot = spool_->AllocateSlot();
+  request.spool_slot = spool_.AllocateSlot();
 }
 
 void RequestOwner::WriteToSpool(OwnedRequest& request) {
   // A slot is missing only if RaisePosition() has found the spool nearly full.
   if (!request.spool_slot) return;
   request.spool_record.token_count = GetEndPosition(request.unconfirmed);
-  spool_->WriteRecord(*request.spool_slot, request.spool_record);
+  spool_.WriteRecord(*request.spool_slot, request.spool_record);
 }
 
 RequestOwner::OwnedRequest* RequestOwner::FindUnsettled(const Key& key) {
@@ -154,7 +154,7 @@ void RequestOwner::Tick(TimePoint now) {
 }
 
 bool RequestOwner::IsHealthy(TimePoint now) const {
-  return !has_write_failed_ && spool_->GetFreeSlotCount() > open_claim_count_ &&
+  return !has_write_failed_ && spool_.GetFreeSlotCount() > open_claim_count_ &&
          channel_.GetRenewalAge(now) < renewal_interval_ + kMaxRenewalDelay;
 }
 
@@ -245,7 +245,7 @@ void RequestOwner::ConfirmProgress(const wire::RequestProgress& item,
   if (item.has_status() ||
       (item.epoch() == kUnownedEpoch && !request.is_checkpoint_queued)) {
     on_settled = std::move(request.on_settled);
-    if (request.spool_slot) spool_->FreeSlot(*request.spool_slot);
+    if (request.spool_slot) spool_.FreeSlot(*request.spool_slot);
     requests_.erase(entry);
   } else {
     request.unconfirmed.set_start_position(GetEndPosition(item));

@@ -3,7 +3,6 @@
 
 #include <deque>
 #include <functional>
-#include <memory>
 #include <optional>
 #include <set>
 #include <span>
@@ -27,10 +26,9 @@ class RequestOwner {
  public:
   using NoticeCallback = std::function<void(const Ownership&, OwnerNotice)>;
 
-  // `channel` must be destroyed together with the owner.
+  // `channel` and `spool` must be destroyed together with the owner.
   RequestOwner(OwnerChannel& channel, const LedgerOptions& options,
-               LeaseId lease_id, std::unique_ptr<Spool> spool,
-               NoticeCallback on_notice);
+               LeaseId lease_id, Spool& spool, NoticeCallback on_notice);
 
   // Brackets an accept or takeover, whose notices may arrive before its result.
   // `claim` is null if it failed.
@@ -102,7 +100,7 @@ class RequestOwner {
   const LeaseId lease_id_;
   const Duration renewal_interval_;
   const Duration settlement_timeout_;
-  const std::unique_ptr<Spool> spool_;
+  Spool& spool_;
   const NoticeCallback on_notice_;
   absl::flat_hash_map<Key, OwnedRequest> requests_;
   absl::flat_hash_map<std::string, int> open_claim_counts_;

@@ -162,6 +162,10 @@ absl::StatusOr<wire::OwnerReply> PollNotices(Connection& connection,
 
 }  // namespace
 
+std::string GetClaimWorkerName(LeaseId lease_id) {
+  return fmt::format("claims-{:016x}", static_cast<uint64_t>(lease_id));
+}
+
 BatchResult AcceptRequests(LeaseId lease_id, Connection& connection,
                            std::span<const AcceptItem> items) {
   using Request = const NewRequest&;
@@ -217,6 +221,24 @@ BatchResult ReleaseClaims(Connection& connection,
   RETURN_IF_ERROR(
       connection.Execute("SELECT release_claims($1, $2)", parameters).status());
   return std::vector<std::optional<Claim>>(items.size());
+}
+
+absl::StatusOr<bool> ReleaseOrphanedClaims(
+    LeaseId lease_id, Connection& connection,
+    std::span<const RequestReference> items) {
+  // The gateway's server process may still be about to commit the claims. If it
+  // outlasts the 2 s, PostgreSQL's warning fails the statement.
+  constexpr const char* kStatement = R"(
+    SELECT EXISTS (SELECT FROM leases WHERE id = $1),
+           count(pg_terminate_backend(pid, 2000))
+    FROM pg_stat_activity WHERE strpos(application_name, $2) > 0
+      AND datname = current_database())";
+  ASSIGN_OR_RETURN(
+      const Result result,
+      connection.Execute(kStatement, Parameters().Add(lease_id).Add(
+                                         GetClaimWorkerName(lease_id))));
+  RETURN_IF_ERROR(ReleaseClaims(connection, items).status());
+  return result.GetRow(0).ReadBool();
 }
 
 BatchResult RecordProgress(Connection& connection,

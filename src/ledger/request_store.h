@@ -37,6 +37,9 @@ struct CancelItem : RequestReference {
 // One entry for each item of a batch; absent if its request was not found.
 using BatchResult = absl::StatusOr<std::vector<std::optional<Claim>>>;
 
+// Returns the name of the postgres::Worker that makes the claims of `lease_id`.
+std::string GetClaimWorkerName(LeaseId lease_id);
+
 BatchResult AcceptRequests(LeaseId lease_id, postgres::Connection& connection,
                            std::span<const AcceptItem> items);
 BatchResult TakeOverRequests(LeaseId lease_id, postgres::Connection& connection,
@@ -44,6 +47,11 @@ BatchResult TakeOverRequests(LeaseId lease_id, postgres::Connection& connection,
 // Undoes the accepts and takeovers of `items`, if they happened.
 BatchResult ReleaseClaims(postgres::Connection& connection,
                           std::span<const RequestReference> items);
+// Does so for the exited gateway with `lease_id`. Returns false if the ledger
+// does not know that lease, so that the claims may belong to another ledger.
+absl::StatusOr<bool> ReleaseOrphanedClaims(
+    LeaseId lease_id, postgres::Connection& connection,
+    std::span<const RequestReference> items);
 // Only settlements that were not superseded have an entry.
 BatchResult RecordProgress(postgres::Connection& connection,
                            std::span<const wire::RequestProgress> items);

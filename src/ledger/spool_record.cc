@@ -16,11 +16,12 @@ namespace {
 struct SpoolRecordLayout {
   uint64_t checksum;  // XXH3 of the other fields.
   int64_t lease_id;
+  int64_t failed_claim_id;
   int32_t epoch;
   int32_t token_count;
   std::array<char, 64> request_id;
   uint8_t status;  // A RequestStatus.
-  std::array<char, 39> error_code;
+  std::array<char, 31> error_code;
 };
 static_assert(sizeof(SpoolRecordLayout) == kSpoolRecordSize);
 
@@ -45,7 +46,8 @@ std::optional<SpoolRecord> DecodeSpoolRecord(std::string_view bytes) {
                      .epoch = layout.epoch,
                      .token_count = layout.token_count,
                      .status = static_cast<RequestStatus>(layout.status),
-                     .error_code = ReadPaddedText(layout.error_code)};
+                     .error_code = ReadPaddedText(layout.error_code),
+                     .failed_claim_id = layout.failed_claim_id};
   if (layout.checksum != ComputeRecordChecksum(layout) ||
       !IsValidRequestId(record.request_id) || record.token_count < 0 ||
       record.token_count > kMaxSpooledTokenCount ||
@@ -59,6 +61,7 @@ std::optional<SpoolRecord> DecodeSpoolRecord(std::string_view bytes) {
 
 EncodedSpoolRecord EncodeSpoolRecord(const SpoolRecord& record) {
   SpoolRecordLayout layout{.lease_id = record.lease_id,
+                           .failed_claim_id = record.failed_claim_id,
                            .epoch = record.epoch,
                            .token_count = record.token_count,
                            .status = static_cast<uint8_t>(record.status)};
@@ -71,7 +74,8 @@ EncodedSpoolRecord EncodeSpoolRecord(const SpoolRecord& record) {
 SpoolContents ParseSpool(std::string_view bytes) {
   static constexpr EncodedSpoolRecord kUnused{};
   SpoolContents contents;
-  std::map<std::tuple<std::string, int, int64_t>, SpoolRecord> newest_records;
+  std::map<std::tuple<std::string, int, int64_t, int64_t>, SpoolRecord>
+      newest_records;
   for (size_t offset = 0; offset < bytes.size(); offset += kSpoolRecordSize) {
     const std::string_view encoded = bytes.substr(offset, kSpoolRecordSize);
     if (encoded == std::string_view(kUnused.data(), kUnused.size())) continue;
@@ -81,7 +85,8 @@ SpoolContents ParseSpool(std::string_view bytes) {
       continue;
     }
     SpoolRecord& newest =
-        newest_records[{record->request_id, record->epoch, record->lease_id}];
+        newest_records[{record->request_id, record->epoch, record->lease_id,
+                        record->failed_claim_id}];
     if (std::tie(record->token_count, record->status) >=
         std::tie(newest.token_count, newest.status)) {
       newest = *record;

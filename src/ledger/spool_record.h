@@ -22,7 +22,10 @@ struct SpoolRecord {
   int epoch = 0;  // 0 for Ledger::RaisePosition().
   int token_count = 0;
   RequestStatus status = RequestStatus::kRunning;  // kRunning until settled.
-  std::string error_code;                          // Stored up to 39 bytes.
+  std::string error_code;                          // Stored up to 31 bytes.
+  // If not 0, the record instead asks to undo this accept or takeover, whose
+  // client got an error.
+  int64_t failed_claim_id = 0;
 };
 
 // A spool file is an array of encoded records, each with its own checksum. An
@@ -31,7 +34,8 @@ inline constexpr size_t kSpoolRecordSize = 128;
 using EncodedSpoolRecord = std::array<char, kSpoolRecordSize>;
 
 struct SpoolContents {
-  std::vector<SpoolRecord> records;  // The newest one of each ownership.
+  std::vector<SpoolRecord>
+      records;  // The newest one of each ownership or claim.
   int corrupt_record_count = 0;
 };
 

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <ctime>
+#include <map>
 
 #include "base/status_macros.h"
 #include "ledger/request_store.h"
@@ -20,7 +21,41 @@ namespace {
 constexpr size_t kReplayBatchSize = 512;
 constexpr int64_t kUnknownRecordRetentionSeconds = int64_t{30} * 86400;
 
-// Returns the records whose requests the ledger lacks.
+// Commits `batch`, and appends the records that the ledger does not recognize
+// to `unknown_records`.
+absl::Status CommitBatch(postgres::Connection& connection,
+                         std::span<const SpoolRecord> batch,
+                         std::vector<SpoolRecord>& unknown_records) {
+  std::vector<SpoolRecord> deliveries;
+  std::map<LeaseId, std::vector<RequestReference>> failed_claims;
+  for (const SpoolRecord& record : batch) {
+    if (record.failed_claim_id == 0) {
+      deliveries.push_back(record);
+    } else {
+      failed_claims[record.lease_id].push_back(
+          {.id = record.request_id, .claim_id = record.failed_claim_id});
+    }
+  }
+  for (const auto& [lease_id, claims] : failed_claims) {
+    ASSIGN_OR_RETURN(const bool is_lease_known,
+                     ReleaseOrphanedClaims(lease_id, connection, claims));
+    if (is_lease_known) continue;
+    for (const RequestReference& claim : claims) {
+      unknown_records.push_back({.request_id = claim.id,
+                                 .lease_id = lease_id,
+                                 .failed_claim_id = claim.claim_id});
+    }
+  }
+  if (deliveries.empty()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const auto requests,
+                   ReplayDeliveries(connection, deliveries));
+  for (size_t index = 0; index < deliveries.size(); ++index) {
+    if (!requests[index]) unknown_records.push_back(deliveries[index]);
+  }
+  return absl::OkStatus();
+}
+
+// Returns the records that the ledger does not recognize.
 absl::StatusOr<std::vector<SpoolRecord>> CommitRecords(
     postgres::Connection& connection, std::span<const SpoolRecord> records,
     Duration statement_timeout) {
@@ -30,10 +65,7 @@ absl::StatusOr<std::vector<SpoolRecord>> CommitRecords(
         records.first(std::min(records.size(), kReplayBatchSize));
     records = records.subspan(batch.size());
     connection.set_deadline(Clock::now() + statement_timeout);
-    ASSIGN_OR_RETURN(const auto claims, ReplayDeliveries(connection, batch));
-    for (size_t index = 0; index < batch.size(); ++index) {
-      if (!claims[index]) unknown_records.push_back(batch[index]);
-    }
+    RETURN_IF_ERROR(CommitBatch(connection, batch, unknown_records));
   }
   return unknown_records;
 }

@@ -174,6 +174,56 @@ TEST_F(SpoolReplayerTest, RestartsDuringAnOutageKeepOneCompactedFile) {
   EXPECT_EQ(GetUsage(last), GetExpectedUsage(5));
 }
 
+TEST_F(SpoolReplayerTest, RestartUndoesAnAcceptThatCommittedAfterItsError) {
+  options_.timeout = std::chrono::seconds(2);
+  Gateway& first = AddGateway();
+  ASSERT_OK(Settle(first, Accept(first), 1));  // Prepares the statement.
+  const NewRequest request = MakeRequest();
+  postgres_->Freeze();
+  EXPECT_THAT(Call<Claim>(first, &Ledger::Accept, request),
+              HasError(absl::StatusCode::kUnavailable, "deadline"));
+  first.ledger.reset();
+  postgres_->Unfreeze();
+  ASSERT_TRUE(RunUntil(
+      [&] { return QueryInteger("SELECT count(*) FROM requests") == 2; }));
+
+  Gateway& second = AddGateway();
+
+  EXPECT_THAT(Find(second, request.id),
+              HasError(absl::StatusCode::kNotFound, ""));
+  EXPECT_EQ(GetUsage(second), GetExpectedUsage(1));
+  second.ledger.reset();
+  EXPECT_THAT(ListFileSizes(), testing::IsEmpty());
+}
+
+TEST_F(SpoolReplayerTest, RestartTerminatesAnAcceptThatIsStillRunning) {
+  options_.timeout = std::chrono::seconds(2);
+  Gateway& first = AddGateway();
+  ASSERT_OK(OpenLedger(options_.url)->ExecuteScript(R"(
+    CREATE FUNCTION delay_insert() RETURNS trigger LANGUAGE plpgsql
+      AS $$ BEGIN PERFORM pg_sleep(600); RETURN NULL; END $$;
+    CREATE TRIGGER delay AFTER INSERT ON requests
+      EXECUTE FUNCTION delay_insert())"));
+  const std::string count_running_accepts =
+      "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+  absl::Status accept_status;
+  first.ledger->Accept(MakeRequest(), [&](const auto& claim) {
+    accept_status = claim.status();
+  });
+  ASSERT_TRUE(
+      RunUntil([&] { return QueryInteger(count_running_accepts) == 1; }));
+  postgres_->Freeze();
+  EXPECT_TRUE(RunUntil([&] { return absl::IsUnavailable(accept_status); }));
+  first.ledger.reset();
+  postgres_->Unfreeze();
+  ASSERT_EQ(QueryInteger(count_running_accepts), 1);
+
+  AddGateway();
+
+  EXPECT_EQ(QueryInteger(count_running_accepts), 0);
+  EXPECT_EQ(QueryInteger("SELECT count(*) FROM requests"), 0);
+}
+
 TEST_F(SpoolReplayerTest, RecordsOfUnknownRequestsAreDeletedAfter30Days) {
   WriteSpoolFile({"cmpl-unknown", /*lease_id=*/1, /*epoch=*/1, 5});
   std::filesystem::last_write_time(

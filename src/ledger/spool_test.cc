@@ -56,12 +56,13 @@ TEST_F(SpoolTest, FileIsPrivateAndDoesNotGrow) {
 }
 
 TEST_F(SpoolTest, Format1DoesNotChange) {
-  const EncodedSpoolRecord encoded =
-      EncodeSpoolRecord({"cmpl-1", -5, 2, 400, RequestStatus::kFailed, "code"});
+  const EncodedSpoolRecord encoded = EncodeSpoolRecord(
+      {"cmpl-1", -5, 2, 400, RequestStatus::kFailed, "code", 7});
 
   const std::string fields =
-      absl::HexStringToBytes("fbffffffffffffff0200000090010000") + "cmpl-1" +
-      std::string(58, '\0') + '\3' + "code" + std::string(35, '\0');
+      absl::HexStringToBytes(
+          "fbffffffffffffff07000000000000000200000090010000") +
+      "cmpl-1" + std::string(58, '\0') + '\3' + "code" + std::string(27, '\0');
   const auto checksum =
       std::bit_cast<std::array<char, 8>>(ComputeChecksum(fields));
   EXPECT_EQ(std::string(encoded.begin(), encoded.end()),
