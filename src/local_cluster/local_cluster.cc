@@ -58,6 +58,7 @@ absl::StatusOr<json::array> PrepareTenants(const std::string& ledger_url,
                                            const std::string& key_seed,
                                            int min_count) {
   ASSIGN_OR_RETURN(postgres::Connection connection, OpenLedger(ledger_url));
+  connection.RequireReplicatedReads();
   ASSIGN_OR_RETURN(const TenantDirectory existing, ReadTenants(connection));
   json::array tenants;
   for (int index = 0;; ++index) {
