@@ -2,6 +2,7 @@
 # Usage, as root: install_host.sh HOST.tar
 # Replaces this host's generated units and configuration. Starts and restarts nothing.
 set -eu
+umask 022  # For the directories that tar creates.
 
 tar --list --file "$1" etc/systemd/system/moeserve.target > /dev/null
 rm -f /etc/systemd/system/moeserve-*.service

@@ -53,3 +53,41 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: More than 1% of requests get status 503.}
+
+  - name: a ledger standby is cloned again, and then an election is refused
+    interval: 1m
+    input_series:
+      - series: moeserve_controller_ledger_clones_total{instance="a"}
+        values: 0x2 1x12
+      - series: moeserve_controller_ledger_members{instance="a",state="standby"}
+        values: 2x2 1x12
+      - series: moeserve_controller_ledger_members{instance="a",state="starting"}
+        values: 0x2 1 0x11
+      - series: moeserve_controller_ledger_members{instance="a",state="restarted"}
+        values: 0x3 1x11
+      - series: moeserve_controller_ledger_primary_missing{instance="a"}
+        values: 0x9 1x5
+      - series: moeserve_controller_ledger_primary_missing{instance="partitioned"}
+        values: 1x15
+    alert_rule_test:
+      - {eval_time: 2m, alertname: MoeserveLedgerStandbyCloned}
+      - {eval_time: 2m, alertname: MoeserveLedgerDegraded}
+      - {eval_time: 9m, alertname: MoeserveLedgerNoPrimary}
+      - eval_time: 4m
+        alertname: MoeserveLedgerStandbyCloned
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: A ledger standby fell behind the retained WAL and is cloned again.
+      - eval_time: 4m
+        alertname: MoeserveLedgerDegraded
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: 1 ledger members are down or behind, so a failover may be refused.
+      - eval_time: 12m
+        alertname: MoeserveLedgerNoPrimary
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: No ledger member can be promoted safely; `moeserve status` says why.

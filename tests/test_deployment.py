@@ -6,11 +6,11 @@ import re
 import pytest
 
 from harness.background_load import make_verified_load
-from harness.client import Client
-from harness.deployment import run_deployment, try_get_json
+from harness.deployment import CERTIFICATE_FILE, run_deployment, try_get_json
 from harness.load import SHORT_BODY
 from harness.namespaces import can_create_hosts
 from harness.program import wait_until
+from harness.replicated_ledger import fetch_ledger_status, wait_for_redundancy
 
 pytestmark = pytest.mark.skipif(not can_create_hosts(), reason="needs root and namespaces")
 
@@ -25,26 +25,15 @@ LEDGER_UNITS = {"moeserve-etcd.service", PATRONI_UNIT}
 WORKER_ROLES = ["expert-host", "gateway", "orchestrator"]
 
 
-def get_ledger_roles(host):
-    """Returns the Patroni role of each member that runs on the latest timeline."""
-    cluster = try_get_json(Client(f"http://{host.address}:2378", None), "/cluster") or {}
-    members = [member for member in cluster.get("members", [])
-               if member["state"] in ("running", "streaming") and "timeline" in member]
-    return {member["name"]: member["role"] for member in members
-            if member["timeline"] == max(other["timeline"] for other in members)}
+def format_monitor_url(host):
+    return f"http://{host.address}:2377"
 
 
-def wait_for_ledger_members(host):
-    """Returns the member name for each Patroni role, once all members run."""
-    def get_names():
-        names = {role: name for name, role in get_ledger_roles(host).items()}
-        return set(names) == {"leader", "sync_standby", "replica"} and names
-    return wait_until(get_names, "a primary and two standbys")
-
-
-def wait_for_replication(host):
-    """Returns the name of the primary once all members run."""
-    return wait_for_ledger_members(host)["leader"]
+def wait_for_replication(deployment):
+    """Returns the ledger hosts, the primary first, once all have caught up."""
+    hosts = [deployment.hosts[name] for name in LEDGER_HOSTS]
+    primary_name = wait_for_redundancy(list(map(format_monitor_url, hosts)))
+    return sorted(hosts, key=lambda host: host.name != primary_name)
 
 
 def get_active_roles(admin, machine):
@@ -72,8 +61,8 @@ def wait_for_traffic(deployment, host):
 
 def stream_after_failover(survivor, old_primary, client):
     """Returns a stream that a new primary has accepted and settled."""
-    wait_until(lambda: "leader" in (role for name, role in get_ledger_roles(survivor).items()
-                                    if name != old_primary.name), "a new primary")
+    wait_until(lambda: fetch_ledger_status(format_monitor_url(survivor))["primary"]
+               not in ("", old_primary.name), "a new primary")
 
     def try_request():
         with contextlib.suppress(AssertionError):  # Raised for a 503.
@@ -92,7 +81,7 @@ def assert_billed_once(client, streams):
 @pytest.fixture(scope="module")
 def deployment():
     with run_deployment(HOST_ROLES) as deployment:
-        wait_for_replication(deployment.hosts["control-1"])
+        wait_for_replication(deployment)
         yield deployment
 
 
@@ -118,6 +107,21 @@ def test_secrets_are_readable_only_by_their_service(deployment):
 
     assert can_read("moeserve", "ledger-url") and not can_read("nobody", "ledger-url")
     assert can_read("postgres", "etcd.key") and not can_read("moeserve", "etcd.key")
+
+
+def test_postgres_accepts_only_the_inventory_over_verified_tls(deployment):
+    def log_in(host, url):
+        return host.run("psql", "--command=SELECT 1", url, check=False).stderr
+
+    worker = deployment.hosts["worker-1"]
+    url = worker.run("cat", "/etc/moeserve/ledger-url").stdout
+
+    assert log_in(worker, url) == ""
+    assert re.search("no pg_hba.conf entry.*no encryption",
+                     log_in(worker, f"{url}&sslmode=disable"))
+    assert "certificate verify failed" in log_in(worker, f"{url}&sslrootcert={CERTIFICATE_FILE}")
+    assert re.search("no pg_hba.conf entry.*SSL encryption",
+                     log_in(deployment.create_client_host(), f"{url}&sslmode=require"))
 
 
 def test_rolling_restart_fails_no_request(deployment, client):
@@ -154,30 +158,24 @@ def test_adding_and_draining_a_host_fails_no_request(deployment, client):
 
 
 def test_primary_that_was_cut_off_returns_as_a_standby(deployment, client):
-    old_primary = deployment.hosts[wait_for_replication(deployment.hosts["control-1"])]
-    survivor = deployment.hosts[next(name for name in LEDGER_HOSTS if name != old_primary.name)]
+    old_primary, survivor, _ = wait_for_replication(deployment)
 
     with old_primary.cut_link():
         stream = stream_after_failover(survivor, old_primary, client)
 
-    wait_until(lambda: get_ledger_roles(old_primary).get(old_primary.name) == "replica",
-               "the old primary to follow")
-    assert wait_for_replication(old_primary) != old_primary.name
+    assert wait_for_replication(deployment)[0] is not old_primary
     assert_billed_once(client, [stream])
 
 
 def test_standby_that_starts_without_a_leader_follows_the_next_one(deployment, client):
     streams = [client.open_stream(SHORT_BODY).read_to_end()]
-    names = wait_for_ledger_members(deployment.hosts["control-1"])
-    hosts = {role: deployment.hosts[name] for role, name in names.items()}
-    primary = hosts["leader"]
-    standby = hosts.pop("replica")
+    primary, standby, other_standby = wait_for_replication(deployment)
     password = (deployment.directory / "output/secrets/replicator-password").read_text()
     # Without its WAL, the copy accepts no connection until it has streamed from a primary.
     standby.run("runuser", "-u", "postgres", "--", "pg_basebackup", "--wal-method=none",
                 "--checkpoint=fast", "--pgdata=/var/lib/moeserve-ledger/copy",
                 f"--dbname=postgresql://replicator:{password}@{standby.address}")
-    for host in (standby, hosts["sync_standby"], primary):
+    for host in (standby, other_standby, primary):
         host.stop_unit(PATRONI_UNIT)
     standby.run("sh", "-ec", "cd /var/lib/moeserve-ledger; rm -r data; mv copy data")
     log_file = standby.get_log_file(PATRONI_UNIT)
@@ -185,17 +183,16 @@ def test_standby_that_starts_without_a_leader_follows_the_next_one(deployment, c
     standby.start_unit(PATRONI_UNIT)
     wait_until(lambda: "waiting for WAL" in log_file.read_text(), "the standby to need WAL")
 
-    for host in hosts.values():
+    for host in (primary, other_standby):
         host.start_unit(PATRONI_UNIT)
 
-    wait_for_replication(primary)
+    wait_for_replication(deployment)
     assert_billed_once(client, streams)
 
 
 def test_replacing_the_primary_host_loses_no_request(deployment, client):
     streams = [client.open_stream(SHORT_BODY).read_to_end()]
-    lost_host = deployment.hosts[wait_for_replication(deployment.hosts["control-1"])]
-    survivor = deployment.hosts[next(name for name in LEDGER_HOSTS if name != lost_host.name)]
+    lost_host, survivor, _ = wait_for_replication(deployment)
     # A lookup opens a ledger connection that is then idle during the failover.
     gateway = deployment.make_gateway_client(deployment.hosts["worker-1"], 0, client.api_key)
     record_path = f"/v1/requests/{streams[0].request_id}"
@@ -215,5 +212,5 @@ def test_replacing_the_primary_host_loses_no_request(deployment, client):
     for unit in new_host.list_units():
         new_host.start_unit(unit)
 
-    assert wait_for_replication(new_host) != new_host.name
+    assert wait_for_replication(deployment)[0] is not new_host
     assert_billed_once(client, streams)

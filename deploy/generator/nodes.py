@@ -6,7 +6,7 @@ import math
 
 from host_files import HostFiles
 from inventory import NODE_ROLES, Endpoint, Flags, Host, Inventory, InventoryError
-from ledger import format_ledger_url
+from ledger import add_ledger_authority, format_ledger_url, list_monitor_addresses
 from secret_store import SecretStore
 
 # A host's further gateways use the following ports.
@@ -68,7 +68,10 @@ def add_node(node: Node, inventory: Inventory, secrets: SecretStore, files: Host
                         for controller in list_nodes(inventory.hosts, ("controller",))]}
     settings = ["User=moeserve"]
     if node.role in ("controller", "gateway"):
-        secret_values["ledger-url"] = format_ledger_url(inventory, secrets)
+        secret_values["ledger-url"] = format_ledger_url(inventory, secrets,
+                                                        add_ledger_authority(secrets, files))
+    if node.role == "controller":
+        flags["ledger-monitors"] = [*list_monitor_addresses(inventory)]
     if node.role == "gateway":
         secret_values["admin-key"] = secrets.get_password("admin-key")
         flags["peer-listen"] = node.format_address(GATEWAY_PEER_PORT_OFFSET)

@@ -19,11 +19,11 @@ class SecretStore:
         return path.read_text().strip()
 
     def get_authority_certificate(self) -> str:
-        """Returns the PEM certificate of the authority that etcd trusts."""
+        """Returns the PEM certificate of the authority that signs the ledger hosts' keys."""
         return self._get_key_pair("etcd-ca", ["-subj", "/O=moeserve"])[0]
 
     def get_host_key_pair(self, host: Host) -> tuple[str, str]:
-        """Returns the PEM certificate and key of an etcd server, peer and client."""
+        """Returns the PEM certificate and key of a ledger host, for etcd and PostgreSQL."""
         self.get_authority_certificate()
         return self._get_key_pair(f"etcd-{host.address}", [
             "-subj", f"/O=moeserve/OU={host.address}", "-CA", "etcd-ca.crt", "-CAkey",

@@ -49,6 +49,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write to PostgreSQL and refuses new requests."
 
+      - alert: MoeserveLedgerNoPrimary
+        expr: min(moeserve_controller_ledger_primary_missing) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No ledger member can be promoted safely; `moeserve status` says why.
+
+      - alert: MoeserveLedgerDegraded
+        expr: >
+          min(sum by (instance) (moeserve_controller_ledger_members{state!~"primary|standby"})) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} ledger members are down or behind, so a failover may be refused."
+
+      - alert: MoeserveLedgerStandbyCloned
+        expr: max(increase(moeserve_controller_ledger_clones_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A ledger standby fell behind the retained WAL and is cloned again.
+
       - alert: MoeserveRequestsRefused
         expr: >
           sum(rate(moeserve_gateway_refused_requests_total{reason="unavailable"}[5m]))

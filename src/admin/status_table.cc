@@ -49,6 +49,17 @@ std::string FormatNodes(const wire::ClusterStatus& status) {
   return FormatColumns(rows);
 }
 
+std::string FormatLedger(const wire::LedgerStatus& ledger) {
+  std::vector<Row> rows = {Row{"LEDGER MEMBER", "STATE"}};
+  for (const wire::LedgerMemberStatus& member : ledger.members()) {
+    rows.push_back({member.name(), member.state()});
+  }
+  if (!ledger.primary().empty()) return FormatColumns(rows) + "\n";
+  return fmt::format(
+      "{}The ledger has no primary: {}. See docs/replication.md.\n\n",
+      FormatColumns(rows), ledger.reason());
+}
+
 Row DescribeLayer(const wire::ClusterStatus& status, int layer) {
   const auto& rates = status.layers(layer).expert_calls_per_second();
   int block_count = 0;
@@ -113,7 +124,9 @@ absl::StatusOr<std::string> FormatStatusTable(const std::string& status_json) {
   for (int layer = 0; layer < status.layers_size(); ++layer) {
     layers.push_back(DescribeLayer(status, layer));
   }
-  return summary + "\n" + FormatNodes(status) + "\n" + FormatColumns(layers);
+  return summary + "\n" +
+         (status.has_ledger() ? FormatLedger(status.ledger()) : "") +
+         FormatNodes(status) + "\n" + FormatColumns(layers);
 }
 
 }  // namespace moeserve

@@ -95,6 +95,9 @@ const CommandRegistration kControllerCommand(
        AddSecretFileFlag(app, "--ledger-url-file", flags->controller.ledger_url,
                          "File with the PostgreSQL connection string")
            ->required();
+       AddEndpointListFlag(
+           app, "--ledger-monitors", flags->controller.ledger_monitors,
+           "Monitors of a replicated ledger, for status and alerts");
        AddPlacementFlags(app, flags->controller.placement);
        return [flags] { return RunController(*flags); };
      }});

@@ -80,6 +80,20 @@ CLI::Option* AddEndpointFlag(CLI::App& app, const std::string& name,
       ->type_name("HOST:PORT");
 }
 
+CLI::Option* AddEndpointListFlag(CLI::App& app, const std::string& name,
+                                 std::vector<Endpoint>& endpoints,
+                                 const std::string& help) {
+  const auto parse = [name, &endpoints](const std::vector<std::string>& texts) {
+    for (const std::string& text : texts) {
+      endpoints.push_back(GetFlagValue(name, Endpoint::Parse(text)));
+    }
+  };
+  return app.add_option_function<std::vector<std::string>>(name, parse, help)
+      ->delimiter(',')
+      ->transform(TrimListElement)
+      ->type_name("HOST:PORT");
+}
+
 CLI::Option* AddSecretFileFlag(CLI::App& app, const std::string& name,
                                std::string& secret, const std::string& help) {
   return AddParsedFlag(app, name, secret, ReadSecretFile, help)

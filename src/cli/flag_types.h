@@ -84,6 +84,11 @@ CLI::Option* AddDisablingFlag(CLI::App& app, const std::string& name,
 CLI::Option* AddEndpointFlag(CLI::App& app, const std::string& name,
                              Endpoint& endpoint, const std::string& help);
 
+// Declares a flag that takes HOST:PORT entries, separated by commas.
+CLI::Option* AddEndpointListFlag(CLI::App& app, const std::string& name,
+                                 std::vector<Endpoint>& endpoints,
+                                 const std::string& help);
+
 // Declares a flag that names a file with a secret. Secrets come from files
 // because command lines are visible to all users.
 CLI::Option* AddSecretFileFlag(CLI::App& app, const std::string& name,

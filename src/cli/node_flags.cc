@@ -57,18 +57,8 @@ void AddNodeFlags(CLI::App& app, NodeOptions& options) {
                  "of --listen, or the host name for a wildcard address)");
   app.add_option("--machine", options.machine,
                  "Failure domain of this node (default: the host name)");
-  app.add_option_function<std::vector<std::string>>(
-         "--controllers",
-         [&options](const std::vector<std::string>& addresses) {
-           for (const std::string& address : addresses) {
-             options.controllers.push_back(
-                 GetFlagValue("--controllers", Endpoint::Parse(address)));
-           }
-         },
-         "Addresses of all controllers, separated by commas")
-      ->delimiter(',')
-      ->transform(TrimListElement)
-      ->type_name("HOST:PORT")
+  AddEndpointListFlag(app, "--controllers", options.controllers,
+                      "Addresses of all controllers, separated by commas")
       ->required();
   CLI::Option* password_flag = AddSecretFileFlag(
       app, "--metrics-password-file", options.metrics_password,

@@ -17,7 +17,6 @@ namespace {
 using boost::asio::ip::tcp;
 using boost::system::error_code;
 
-constexpr std::chrono::seconds kFetchTimeout(10);
 constexpr size_t kMaxBodySize = size_t{256} << 20;
 
 }  // namespace
@@ -69,7 +68,8 @@ ClientRequest BuildHttpRequest(const RemoteServer& server, http::verb method,
 
 absl::StatusOr<json::value> FetchJson(const RemoteServer& server,
                                       const ClientRequest& request,
-                                      size_t first_address_index) {
+                                      size_t first_address_index,
+                                      Duration timeout) {
   boost::asio::io_context event_loop;
   ClientConnection connection(event_loop);
   boost::beast::flat_buffer buffer;
@@ -85,7 +85,7 @@ absl::StatusOr<json::value> FetchJson(const RemoteServer& server,
     if (error) return on_finish(error);
     connection.WriteRequest(request, on_write);
   });
-  event_loop.run_for(kFetchTimeout);
+  event_loop.run_for(timeout);
 
   const std::string url = (server.has_tls ? "https://" : "http://") +
                           server.authority + std::string(request.target());
@@ -106,13 +106,14 @@ absl::StatusOr<json::value> FetchJson(const RemoteServer& server,
 
 absl::StatusOr<json::value> FetchUrl(const std::string& base_url,
                                      const std::string& path,
-                                     const std::string& api_key) {
+                                     const std::string& api_key,
+                                     Duration timeout) {
   ASSIGN_OR_RETURN(const RemoteServer server, RemoteServer::Resolve(base_url));
   const ClientRequest request =
       BuildHttpRequest(server, http::verb::get, path, api_key);
   absl::StatusOr<json::value> response;
   for (size_t index = 0; index < server.endpoints.size(); ++index) {
-    response = FetchJson(server, request, index);
+    response = FetchJson(server, request, index, timeout);
     if (!absl::IsUnavailable(response.status())) break;
   }
   return response;

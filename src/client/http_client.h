@@ -8,9 +8,12 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/clock.h"
 #include "json/json_fields.h"
 
 namespace moeserve {
+
+inline constexpr Duration kFetchTimeout = std::chrono::seconds(10);
 
 namespace http = boost::beast::http;
 
@@ -35,17 +38,19 @@ ClientRequest BuildHttpRequest(const RemoteServer& server, http::verb method,
                                const std::string& api_key,
                                std::string body = "");
 
-// Sends one request and waits up to 10 s for a 2xx response with a JSON or
+// Sends one request and waits up to `timeout` for a 2xx response with a JSON or
 // empty body.
 absl::StatusOr<json::value> FetchJson(const RemoteServer& server,
                                       const ClientRequest& request,
-                                      size_t first_address_index = 0);
+                                      size_t first_address_index = 0,
+                                      Duration timeout = kFetchTimeout);
 
 // Like FetchJson(), for a GET of `path` from the server at `base_url`. After a
 // failure, repeats it at each other address.
 absl::StatusOr<json::value> FetchUrl(const std::string& base_url,
                                      const std::string& path,
-                                     const std::string& api_key = "");
+                                     const std::string& api_key = "",
+                                     Duration timeout = kFetchTimeout);
 
 }  // namespace moeserve
 

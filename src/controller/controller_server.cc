@@ -50,6 +50,7 @@ ControllerServer::ControllerServer(NodeRuntime& runtime,
     : options_(options),
       control_plane_(options.placement),
       metrics_(runtime.metrics()),
+      ledger_watcher_(options.ledger_monitors, runtime.metrics()),
       update_timer_(runtime.event_loop()) {}
 
 void ControllerServer::Resign(std::function<void()> on_done) {
@@ -134,6 +135,9 @@ void ControllerServer::SendStatus(Connection& connection, uint64_t request_id) {
     wire::ClusterStatus status = MakeClusterStatus(control_plane_, now);
     status.set_model(options_.model_name);
     status.mutable_controller()->set_address(address_);
+    if (auto ledger = ledger_watcher_.GetStatus()) {
+      *status.mutable_ledger() = *std::move(ledger);
+    }
     status_json_ = FormatMessageJson(status);
     status_expiry_time_ = now + kStatusReuseFactor * (Clock::now() - now);
   }

@@ -5,10 +5,12 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "controller/control_plane.h"
 #include "controller/controller_metrics.h"
+#include "controller/ledger_watcher.h"
 #include "ledger/leader_lease.h"
 #include "node/node_runtime.h"
 #include "rpc/rpc_server.h"
@@ -18,6 +20,7 @@ namespace moeserve {
 struct ControllerOptions {
   std::string model_name;
   std::string ledger_url;
+  std::vector<Endpoint> ledger_monitors;
   PlacementOptions placement;
 };
 
@@ -51,6 +54,7 @@ class ControllerServer {
   std::string address_;
   ControlPlane control_plane_;
   ControllerMetrics metrics_;
+  LedgerWatcher ledger_watcher_;
   absl::flat_hash_map<std::string, Connection*> connections_;
   absl::flat_hash_map<Connection*, std::string> addresses_;
 

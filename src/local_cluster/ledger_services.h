@@ -14,6 +14,7 @@ namespace moeserve {
 struct LedgerServices {
   std::vector<Service> services;  // In the order in which to start them.
   std::string url;
+  std::vector<std::string> controller_flags;
   // Returns Unavailable until the loss of the primary would be survived.
   std::function<absl::Status()> check_replication = absl::OkStatus;
 };

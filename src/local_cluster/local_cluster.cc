@@ -139,11 +139,11 @@ class LocalCluster {
                                          : options_.model_directory));
     ClusterOptions node_options = options_;
     node_options.model_directory = model_directory;
+    ASSIGN_OR_RETURN(const LedgerServices ledger, PlanLedger());
+    std::ranges::copy(ledger.controller_flags,
+                      std::back_inserter(node_options.controllers.flags));
     ASSIGN_OR_RETURN(const NodeServices nodes,
                      PlanNodeServices(node_options, directory_, ports_));
-    ASSIGN_OR_RETURN(
-        const LedgerServices ledger,
-        PlanLedgerServices(options_.ledger_replica_count, directory_, ports_));
     RETURN_IF_ERROR(StartServices(ledger.services, nodes));
     ASSIGN_OR_RETURN(const ModelConfig model,
                      PrepareModel(options_, model_directory));
@@ -173,6 +173,17 @@ class LocalCluster {
         model.name, fmt::join(nodes.gateway_urls, " "), nodes.gateway_urls[0],
         directory_.GetClusterFile().string());
     return absl::OkStatus();
+  }
+
+  absl::StatusOr<LedgerServices> PlanLedger() {
+    // Keeps the ledger off --port; PlanNodeServices() reports a port in use.
+    PortAllocator gateway_ports;
+    for (int index = 0; options_.port != 0 && index < options_.gateways.count;
+         ++index) {
+      gateway_ports.Reserve(options_.port + index).IgnoreError();
+    }
+    return PlanLedgerServices(options_.ledger_replica_count, directory_,
+                              ports_);
   }
 
   // A service without compute threads inherits its affinity from `nodes`. It

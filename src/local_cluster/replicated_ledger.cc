@@ -26,21 +26,15 @@ constexpr const char* kOpensslProgram = "/usr/bin/openssl";
 constexpr const char* kCertificate = "etcd.crt";
 constexpr const char* kKey = "etcd.key";
 
-constexpr const char* kPreparationScript =
-#include "local_cluster/prepare_patroni.inc"
-    ;
+struct SourceFile {
+  const char* path;
+  const char* contents;
+};
 
-// Takes the configuration file, the preparation script and the member's name.
-constexpr const char* kPatroniScript = R"sh(
-ETCDCTL_API=2 sh "$2" "$3" etcdctl || exit
-
-# Patroni's children do not inherit its descriptors.
-case $1 in /proc/self/*)
-  export PATRONI_POSTGRESQL_DATA_DIR=/proc/$$/fd/3/data
-  export PATRONI_POSTGRESQL_PGPASS=/proc/$$/fd/3/pgpass
-esac
-exec patroni "$1"
-)sh";
+// The files of deploy/ledger_member, which configures and starts Patroni.
+constexpr SourceFile kMemberSources[] = {
+#include "local_cluster/ledger_member.inc"
+};
 
 // Each vector has one port for each replica.
 struct Topology {
@@ -48,6 +42,7 @@ struct Topology {
   std::vector<uint16_t> etcd_client_ports;
   std::vector<uint16_t> postgres_ports;
   std::vector<uint16_t> patroni_ports;
+  std::vector<uint16_t> monitor_ports;
   std::string password;
   std::string certificate;
   std::string key;
@@ -151,128 +146,67 @@ ProcessResult StartEtcd(const Topology& topology, const Member& member) {
   return ChildProcess::Start(options);
 }
 
-// The settings that Patroni stores in etcd when it creates the cluster.
-json::object BuildClusterSettings() {
-  auto parameters = json::value_from(GetPostgresSettings()).as_object();
-  parameters["wal_sender_timeout"] = "5s";  // Replaces a frozen standby.
-  // A standby may reach a new primary before its replication slot exists.
-  parameters["wal_retrieve_retry_interval"] = "500ms";
-  parameters["max_slot_wal_keep_size"] = "8GB";
-  return {{"ttl", 12},
-          {"loop_wait", 1},
-          {"retry_timeout", 5},
-          {"synchronous_mode", true},
-          {"synchronous_mode_strict", true},
-          {"check_timeline", true},
-          {"postgresql",
-           {{"use_pg_rewind", true},
-            {"remove_data_directory_on_rewind_failure", true},
-            {"remove_data_directory_on_diverged_timelines", true},
-            {"parameters", parameters}}}};
-}
-
-json::object BuildPatroniConfig(const Topology& topology, const Member& member,
-                                const ServerDirectory& directory,
-                                const fs::path& programs) {
-  const std::string address =
-      FormatAddress(topology.postgres_ports[member.index]);
-  const std::string api_address =
-      FormatAddress(topology.patroni_ports[member.index]);
-  const std::string certificate = directory.GetServerPath(kCertificate);
-  json::array etcd_hosts;
-  for (const uint16_t port : topology.etcd_client_ports) {
-    etcd_hosts.emplace_back(FormatAddress(port));
+// See deploy/ledger_member/member_config.py.
+json::object BuildMemberConfig(const Topology& topology, const Member& member,
+                               const fs::path& programs) {
+  json::array members;
+  for (size_t index = 0; index < topology.postgres_ports.size(); ++index) {
+    members.push_back({{"name", fmt::format("postgres-{}", index)},
+                       {"host", "127.0.0.1"},
+                       {"postgres_port", topology.postgres_ports[index]},
+                       {"patroni_port", topology.patroni_ports[index]},
+                       {"etcd_port", topology.etcd_client_ports[index]},
+                       {"monitor_port", topology.monitor_ports[index]}});
   }
-  const auto describe_user = [&](const char* name) {
-    return json::object{{"username", name}, {"password", topology.password}};
-  };
-  return {
-      {"scope", "moeserve"},
-      {"name", member.name},
-      {"log", json::object{{"level", "WARNING"}}},  // INFO logs every loop.
-      {"watchdog", json::object{{"mode", "off"}}},
-      {"restapi",
-       {{"listen", api_address},
-        {"connect_address", api_address},
-        {"authentication", describe_user("patroni")}}},
-      // With "etcd3", Patroni 3.0 overwrites the leader key after a stale
-      // read, which loses commits. See journal/ledger-failover.md.
-      {"etcd",
-       {{"hosts", etcd_hosts},
-        {"protocol", "https"},
-        {"cacert", certificate},
-        {"cert", certificate},
-        {"key", directory.GetServerPath(kKey)}}},
-      {"bootstrap",
-       {{"dcs", BuildClusterSettings()},
-        {"initdb", json::array{"data-checksums", "no-locale",
-                               json::object{{"encoding", "UTF8"}}}}}},
-      {"postgresql",
-       {{"listen", address},
-        {"connect_address", address},
-        {"bin_dir", programs.string()},
-        {"data_dir", directory.GetServerPath("data")},
-        {"pgpass", directory.GetServerPath("pgpass")},
-        {"basebackup", json::object{{"checkpoint", "fast"}}},
-        // The unit makes a standby that is still starting follow a new leader.
-        // See journal/deployment.md.
-        {"recovery_conf", json::object{{"recovery_min_apply_delay", "0ms"}}},
-        {"pg_hba",
-         json::array{"host all all 127.0.0.1/32 scram-sha-256",
-                     "host replication all 127.0.0.1/32 scram-sha-256"}},
-        {"authentication",
-         {{"superuser", describe_user("postgres")},
-          {"replication", describe_user("replicator")}}}}}};
+  return {{"name", member.name},
+          {"members", members},
+          {"passwords",
+           {{"postgres", topology.password},
+            {"replicator", topology.password},
+            {"patroni", topology.password}}},
+          {"state_directory", "."},
+          {"postgres_directory", programs.string()},
+          {"authority_file", kCertificate},
+          {"certificate_file", kCertificate},
+          {"key_file", kKey},
+          {"has_postgres_tls", false},
+          {"has_watchdog", false},
+          {"default_parameters", json::value_from(GetPostgresSettings())},
+          {"client_hosts", json::array()}};
 }
 
 ProcessResult StartPatroni(const Topology& topology, const Member& member) {
   ASSIGN_OR_RETURN(const auto directory, OpenMemberDirectory(topology, member));
-  const fs::path data_directory = directory.path() / "data";
   ASSIGN_OR_RETURN(const fs::path programs,
-                   FindPostgresPrograms(data_directory));
-  RETURN_IF_ERROR(
-      directory.WriteFile("patroni.yml",  // JSON is valid YAML.
-                          json::serialize(BuildPatroniConfig(
-                              topology, member, directory, programs))));
-  RETURN_IF_ERROR(directory.WriteFile("prepare.sh", kPreparationScript));
-  RETURN_IF_ERROR(directory.WriteFile("start.sh", kPatroniScript));
-  ProcessOptions options = directory.GetProcessOptions(
-      {"/bin/sh", directory.GetServerPath("start.sh"),
-       directory.GetServerPath("patroni.yml"),
-       directory.GetServerPath("prepare.sh"), member.name},
-      member.log_file);
-  options.environment->insert(
-      options.environment->end(),
-      {fmt::format(
-           "ETCDCTL_ENDPOINTS=https://127.0.0.1:{}",
-           fmt::join(topology.etcd_client_ports, ",https://127.0.0.1:")),
-       "ETCDCTL_CA_FILE=" + directory.GetServerPath(kCertificate),
-       "ETCDCTL_CERT_FILE=" + directory.GetServerPath(kCertificate),
-       "ETCDCTL_KEY_FILE=" + directory.GetServerPath(kKey)});
-  return ChildProcess::Start(options);
+                   FindPostgresPrograms(directory.path() / "data"));
+  RETURN_IF_ERROR(directory.WriteFile(
+      "ledger-member.json",
+      json::serialize(BuildMemberConfig(topology, member, programs))));
+  RETURN_IF_ERROR(directory.CreateDirectory("ledger_member"));
+  for (const SourceFile& source : kMemberSources) {
+    RETURN_IF_ERROR(directory.WriteFile(source.path, source.contents));
+  }
+  return ChildProcess::Start(directory.GetProcessOptions(
+      {"/usr/bin/python3", "-B",
+       directory.GetServerPath("ledger_member/main.py"), "start"},
+      member.log_file));
 }
 
 absl::Status CheckReplication(const Topology& topology) {
   ASSIGN_OR_RETURN(
-      const json::value cluster,
-      FetchUrl("http://" + FormatAddress(topology.patroni_ports[0]),
-               "/cluster"));
-  std::vector<std::string_view> roles;
-  for (const json::value& member : GetJsonArray(cluster, "/members")) {
-    // Entries from before a restart have other ports.
-    const std::string_view state = GetJsonString(member, "/state");
-    if ((state == "running" || state == "streaming") &&
-        std::ranges::count(topology.postgres_ports,
-                           GetJsonNumber(member, "/port")) > 0) {
-      roles.push_back(GetJsonString(member, "/role"));
-    }
-  }
-  if (roles.size() == topology.postgres_ports.size() &&
-      std::ranges::count(roles, "leader") > 0 &&
-      std::ranges::count(roles, "sync_standby") > 0) {
+      const json::value status,
+      FetchUrl("http://" + FormatAddress(topology.monitor_ports[0]),
+               "/status"));
+  const size_t standby_count = std::ranges::count_if(
+      GetJsonArray(status, "/members"), [](const json::value& member) {
+        return GetJsonString(member, "/state") == "standby";
+      });
+  if (!GetJsonString(status, "/primary").empty() &&
+      standby_count + 1 == topology.postgres_ports.size()) {
     return absl::OkStatus();
   }
-  return absl::UnavailableError("Patroni reports " + json::serialize(cluster));
+  return absl::UnavailableError("the ledger reports " +
+                                json::serialize(status));
 }
 
 Service MakeService(const std::string& role, int index, uint16_t port,
@@ -304,7 +238,7 @@ absl::StatusOr<LedgerServices> PlanReplicatedLedger(
                                    directory.path() / "etcd-peer-ports", ports,
                                    topology.etcd_peer_ports));
   for (auto* list : {&topology.etcd_client_ports, &topology.postgres_ports,
-                     &topology.patroni_ports}) {
+                     &topology.patroni_ports, &topology.monitor_ports}) {
     RETURN_IF_ERROR(AddFreePorts(replica_count, ports, *list));
   }
   ASSIGN_OR_RETURN(topology.password, directory.ReadSecret(kPostgresPassword));
@@ -312,6 +246,9 @@ absl::StatusOr<LedgerServices> PlanReplicatedLedger(
 
   LedgerServices ledger{
       .url = FormatPostgresUrl(topology.postgres_ports, topology.password),
+      .controller_flags = {fmt::format(
+          "--ledger-monitors=127.0.0.1:{}",
+          fmt::join(topology.monitor_ports, ",127.0.0.1:"))},
       .check_replication = std::bind_front(CheckReplication, topology)};
   for (int index = 0; index < replica_count; ++index) {
     ledger.services.push_back(MakeService("etcd", index,
@@ -324,6 +261,8 @@ absl::StatusOr<LedgerServices> PlanReplicatedLedger(
                     StartPatroni, topology, directory));
     service.details["patroni_url"] =
         "http://" + FormatAddress(topology.patroni_ports[index]);
+    service.details["monitor_url"] =
+        "http://" + FormatAddress(topology.monitor_ports[index]);
     service.stop_timeout = std::chrono::seconds(10);
   }
   return ledger;

@@ -6,7 +6,7 @@
 namespace moeserve {
 
 // Plans `replica_count` etcd members and as many Patroni-managed PostgreSQL
-// servers, with strict synchronous replication.
+// servers, as docs/replication.md describes.
 absl::StatusOr<LedgerServices> PlanReplicatedLedger(
     int replica_count, const DataDirectory& directory, PortAllocator& ports);
 

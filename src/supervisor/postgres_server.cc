@@ -77,8 +77,10 @@ absl::StatusOr<std::unique_ptr<ChildProcess>> StartPostgres(
 std::string FormatPostgresUrl(std::span<const uint16_t> ports,
                               const std::string& password,
                               const std::string& database) {
-  return fmt::format("postgresql://postgres:{}@127.0.0.1:{}/{}?sslmode=disable",
-                     password, fmt::join(ports, ",127.0.0.1:"), database);
+  return fmt::format(
+      "postgresql://postgres:{}@127.0.0.1:{}/{}?sslmode=disable{}", password,
+      fmt::join(ports, ",127.0.0.1:"), database,
+      ports.size() > 1 ? "&target_session_attrs=read-write" : "");
 }
 
 absl::StatusOr<fs::path> FindPostgresPrograms(const fs::path& data_directory) {

@@ -76,6 +76,11 @@ absl::Status ServerDirectory::WriteFile(const std::string& name,
   return SetOwner(path() / name);
 }
 
+absl::Status ServerDirectory::CreateDirectory(const std::string& name) const {
+  mkdir((path() / name).c_str(), 0700);  // A failure shows when it is used.
+  return SetOwner(path() / name);
+}
+
 std::string ServerDirectory::GetServerPath(const std::string& name) const {
   if (!account_ || AreParentsSearchable(path())) return path() / name;
   return fmt::format("/proc/self/fd/{}/{}", kInheritedDescriptor, name);

@@ -30,6 +30,9 @@ class ServerDirectory {
   absl::Status WriteFile(const std::string& name,
                          std::string_view contents) const;
 
+  // Creates a subdirectory that the server owns, unless it exists.
+  absl::Status CreateDirectory(const std::string& name) const;
+
   // Returns the path by which the server reaches `name`. It is under
   // /proc/self/fd if the real path is not accessible.
   std::string GetServerPath(const std::string& name) const;

@@ -1,0 +1,64 @@
+"""Runs one member of a replicated ledger under Patroni; see docs/replication.md."""
+
+import argparse
+import logging
+import os
+import signal
+import sys
+import threading
+
+from clone import clone_primary
+from member_config import load_member_config
+from promotion import accept_data_loss, check_promotion
+from startup import start_member
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    commands.add_parser("start", help="run Patroni and its monitor")
+    commands.add_parser("accept-data-loss", help="promote the reachable member with the newest "
+                        "WAL, although it may lack confirmed commits")
+    commands.add_parser("check-promotion", help="Patroni's pre_promote hook")
+    clone = commands.add_parser("clone", help="Patroni's method for creating a standby")
+    for name in ("connstring", "datadir", "keep_data", "role", "scope"):  # Patroni passes these.
+        clone.add_argument(f"--{name}", required=True)
+    return parser.parse_args()
+
+
+def exit_after_thread_failure(failure: threading.ExceptHookArgs) -> None:
+    """A failed thread would leave stale evidence behind."""
+    logging.error("a thread failed", exc_info=failure.exc_value)
+    os.kill(os.getpid(), signal.SIGTERM)
+
+
+def run_command(arguments: argparse.Namespace) -> bool:
+    config = load_member_config()
+    if arguments.command == "check-promotion":
+        return check_promotion(config)
+    if arguments.command == "clone":
+        return clone_primary(config, arguments.connstring)
+    if arguments.command == "accept-data-loss":
+        return accept_data_loss(config)
+    start_member(config)
+    return True
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s: %(message)s")
+    threading.excepthook = exit_after_thread_failure
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    has_succeeded = False
+    try:
+        has_succeeded = run_command(arguments)
+    except OSError as error:
+        logging.error("%s", error)
+    except KeyboardInterrupt:
+        pass
+    # Exit handlers would free OpenSSL's state under the polling threads, which aborts the process.
+    os._exit(0 if has_succeeded else 1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,111 @@
+"""The settings of Patroni and PostgreSQL; docs/replication.md gives the reasons."""
+
+import json
+import shlex
+import sys
+from pathlib import Path
+from typing import Any
+
+from election_rule import COPY_COUNT
+from member_config import SOURCE_DIRECTORY, MemberConfig
+
+SCOPE = "moeserve"
+LEASE_SECONDS = 20
+
+
+def build_cluster_settings(parameters: dict[str, str]) -> dict[str, Any]:
+    """Returns the settings that Patroni reads from etcd."""
+    return {
+        "ttl": LEASE_SECONDS,
+        "loop_wait": 1,
+        "retry_timeout": 7,
+        # These three would exclude candidates by what etcd holds, which may be stale.
+        "synchronous_mode": False,
+        "check_timeline": False,
+        "maximum_lag_on_failover": 2**62,
+        # Each member overrides pre_promote, so one that lacks the election rule cannot lead.
+        "postgresql": {"pre_promote": "/bin/false", "parameters": parameters}}
+
+
+def build_required_parameters(config: MemberConfig) -> dict[str, str]:
+    # With `*`, pg_basebackup and pg_receivewal would count as copies.
+    names = ", ".join(f'"{member.name}"' for member in config.members)
+    parameters = {
+        "synchronous_standby_names": f"ANY {COPY_COUNT - 1} ({names})",
+        "wal_sender_timeout": "5s",
+        "wal_receiver_timeout": "5s",
+        "wal_retrieve_retry_interval": "500ms",  # Commits wait until a standby has reconnected.
+        "wal_compression": "lz4",  # Of the page images that follow each checkpoint.
+        "unix_socket_directories": "",
+        "log_error_verbosity": "terse"}  # The details of an error may quote a prompt.
+    if config.has_postgres_tls:
+        parameters |= {"ssl": "on", "ssl_cert_file": str(config.certificate_file),
+                       "ssl_key_file": str(config.key_file)}
+    return parameters
+
+
+def build_access_rules(config: MemberConfig) -> list[str]:
+    rules = [("moeserve moeserve", host) for host in config.client_hosts]
+    rules += [(login, member.host) for login in ("all all", "replication replicator")
+              for member in config.members]
+    connection_type = "hostssl" if config.has_postgres_tls else "host"
+    return [f"{connection_type} {login} {host}/32 scram-sha-256" for login, host in rules]
+
+
+def format_hook(subcommand: str) -> str:
+    return shlex.join([sys.executable, "-B", str(SOURCE_DIRECTORY / "main.py"), subcommand])
+
+
+def build_patroni_config(config: MemberConfig, is_candidate: bool) -> dict[str, Any]:
+    def describe_user(name: str) -> dict[str, str]:
+        return {"username": name, "password": config.passwords[name]}
+
+    member = config.local_member
+    api_address = f"{member.host}:{member.patroni_port}"
+    postgres_address = f"{member.host}:{member.postgres_port}"
+    bootstrap: dict[str, Any] = {
+        "dcs": build_cluster_settings(config.default_parameters),
+        "initdb": ["data-checksums", "no-locale", {"encoding": "UTF8"}]}
+    if config.bootstrap_file:
+        bootstrap["post_bootstrap"] = shlex.join(
+            ["psql", "--set=ON_ERROR_STOP=1", f"--file={config.bootstrap_file}", "--dbname"])
+    return {
+        "scope": SCOPE,
+        "name": config.name,
+        "tags": {"nofailover": not is_candidate},
+        "log": {"level": "WARNING"},  # INFO logs every loop.
+        # It fires after ttl - safety_margin. Without etcd, Patroni needs up to
+        # loop_wait + 2 * retry_timeout to start the demotion that disarms it.
+        "watchdog": {"mode": "automatic" if config.has_watchdog else "off", "safety_margin": 1},
+        "restapi": {"listen": api_address, "connect_address": api_address,
+                    "authentication": describe_user("patroni")},
+        # With "etcd3", Patroni 3.0 overwrites the leader key after a stale read.
+        "etcd": {"hosts": [f"{peer.host}:{peer.etcd_port}" for peer in config.members],
+                 "protocol": "https", "cacert": str(config.authority_file),
+                 "cert": str(config.certificate_file), "key": str(config.key_file)},
+        "bootstrap": bootstrap,
+        "postgresql": {
+            "listen": postgres_address,
+            "connect_address": postgres_address,
+            "bin_dir": str(config.state_directory / "bin"),
+            "data_dir": str(config.data_directory),
+            "pgpass": str(config.state_directory / "pgpass"),
+            "pre_promote": format_hook("check-promotion"),
+            "create_replica_methods": ["clone"],
+            "clone": {"command": format_hook("clone"), "keep_data": True},
+            # Patroni rewinds only from a primary, which has passed the election rule.
+            "use_pg_rewind": True,
+            "remove_data_directory_on_rewind_failure": True,
+            # The unit makes Patroni 3.0 refresh primary_conninfo of a standby that is still
+            # starting, which may otherwise never follow a leader. See journal/deployment.md.
+            "recovery_conf": {"recovery_min_apply_delay": "0ms"},
+            "parameters": build_required_parameters(config),
+            "pg_hba": build_access_rules(config),
+            "authentication": {"superuser": describe_user("postgres") | config.tls_options,
+                               "replication": describe_user("replicator") | config.tls_options}}}
+
+
+def write_patroni_config(config: MemberConfig, is_candidate: bool = True) -> Path:
+    path = config.state_directory / "patroni.new"
+    path.write_text(json.dumps(build_patroni_config(config, is_candidate), indent=2))
+    return path.replace(path.with_suffix(".yml"))  # JSON is valid YAML.

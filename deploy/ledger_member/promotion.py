@@ -1,0 +1,78 @@
+"""Applies the election rule as Patroni's pre_promote hook, and lets an operator override it."""
+
+import contextlib
+import logging
+import time
+
+from election_rule import Action, decide_promotion
+from member_config import MemberConfig, format_slot_name
+from observer import CAUGHT_UP_MARKER, LOSS_ACCEPTED_MARKER, Observer, find_primary, list_reports
+from patroni_config import LEASE_SECONDS
+from sql_session import SqlSession
+
+POLL_INTERVAL_SECONDS = 0.2
+# Patroni excludes a member that has yielded for one lease, and an old leader key lasts another.
+ACCEPT_TIMEOUT_SECONDS = 3 * LEASE_SECONDS
+
+CREATE_SLOTS_STATEMENT = """
+SELECT pg_create_physical_replication_slot(name, true) FROM unnest(%s) AS name
+WHERE name NOT IN (SELECT slot_name FROM pg_replication_slots)
+"""
+
+
+def reset_standbys(config: MemberConfig) -> None:
+    for member in config.members:
+        with contextlib.suppress(ConnectionError):
+            SqlSession(config, member).execute(
+                "SELECT pg_terminate_backend(pid) FROM pg_stat_activity "
+                "WHERE application_name = %s", CAUGHT_UP_MARKER)
+
+
+def check_promotion(config: MemberConfig) -> bool:
+    """Returns whether this member may lead. Patroni renews the leader key while this waits."""
+    # Patroni creates the slots only after the promotion, but a member may need WAL from the
+    # candidate before it can report a position.
+    slot_names = [format_slot_name(member.name) for member in config.members
+                  if member.name != config.name]
+    session = SqlSession(config, config.local_member)
+    observer = Observer(config, POLL_INTERVAL_SECONDS)
+    last_decision = None
+    while True:
+        session.execute(CREATE_SLOTS_STATEMENT, slot_names)  # Raises if this server has stopped.
+        time.sleep(POLL_INTERVAL_SECONDS)
+        observations = observer.get_observations()
+        local = observations[config.name]
+        has_polled_all = all(observation.start_time for observation in observations.values())
+        decision = decide_promotion(local.report, list_reports(observations),
+                                    local.is_loss_accepted and has_polled_all)
+        if decision != last_decision:
+            logging.info("election: %s: %s", decision.action.name.lower(), decision.reason)
+        if decision.action is Action.RESET:
+            reset_standbys(config)
+        elif decision.action is not Action.WAIT:
+            return decision.action is Action.PROMOTE
+        last_decision = decision
+
+
+def accept_data_loss(config: MemberConfig) -> bool:
+    """Lets the reachable member with the newest WAL lead. The consent ends with this process."""
+    observer = Observer(config, POLL_INTERVAL_SECONDS)
+    while not all(observation.start_time for observation in observer.get_observations().values()):
+        time.sleep(POLL_INTERVAL_SECONDS)
+    if primary := find_primary(observer.get_observations()):
+        logging.error("%s is the primary, so there is no loss to accept", primary.report.name)
+        return False
+    sessions = {member.name: SqlSession(config, member) for member in config.members}
+    deadline = time.monotonic() + ACCEPT_TIMEOUT_SECONDS
+    while not (primary := find_primary(observations := observer.get_observations())):
+        if time.monotonic() > deadline:
+            logging.error("no member was promoted within %d s; an election needs a quorum of etcd "
+                          "and a running member that has data", ACCEPT_TIMEOUT_SECONDS)
+            return False
+        for report in list_reports(observations):
+            if report.position:
+                with contextlib.suppress(ConnectionError):
+                    sessions[report.name].set_marker(LOSS_ACCEPTED_MARKER)
+        time.sleep(POLL_INTERVAL_SECONDS)
+    logging.info("%s is the primary; commits that it lacks are lost", primary.report.name)
+    return True

@@ -1,0 +1,58 @@
+"""Serves GET /status, from which controllers take their status and metrics."""
+
+import http.server
+import json
+import socketserver
+from collections.abc import Callable
+from typing import Any
+
+from election_rule import Action, Report, decide_promotion
+from member_config import MemberConfig
+from observer import Observation, Observer, find_newest, find_primary, list_reports
+from sql_session import TIMEOUT_SECONDS
+
+
+def explain_missing_primary(reports: list[Report]) -> str:
+    followed = [report for report in reports if report.position
+                and any(report.name in other.upstream_names for other in reports)]
+    decision = decide_promotion(find_newest(followed or reports), reports)
+    return decision.reason if decision.action is Action.WAIT else "an election is in progress"
+
+
+def build_status(observations: dict[str, Observation]) -> dict[str, Any]:
+    reports = list_reports(observations)
+    primary = find_primary(observations)
+    return {"primary": primary.report.name if primary else "",
+            "reason": "" if primary else explain_missing_primary(reports),
+            "members": [{"name": report.name, "state": report.state.value} for report in reports]}
+
+
+class StatusServer(socketserver.ThreadingTCPServer):
+    """Unlike HTTPServer, it does not wait for a reverse DNS lookup when it starts."""
+
+    allow_reuse_address = True
+    daemon_threads = True
+
+
+def serve_status(config: MemberConfig, observer: Observer,
+                 get_clone_count: Callable[[], int]) -> None:
+    class Handler(http.server.BaseHTTPRequestHandler):
+        timeout = TIMEOUT_SECONDS
+
+        def do_GET(self) -> None:
+            if self.path != "/status":
+                self.send_error(404)
+                return
+            body = json.dumps(build_status(observer.get_observations())
+                              | {"clone_count": get_clone_count()}).encode()
+            self.send_response(200)
+            self.send_header("Content-Type", "application/json")
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+        def log_message(self, format: str, *arguments: Any) -> None:
+            """Controllers poll every second, so requests are not logged."""
+
+    member = config.local_member
+    StatusServer((member.host, member.monitor_port), Handler).serve_forever()

@@ -1,0 +1,103 @@
+"""Checks deploy/ledger_member/election_rule.py exhaustively in election_model.py."""
+
+import dataclasses
+import functools
+import itertools
+
+import pytest
+
+from election_model import INDEXES, LostCommit, Model, build_reports, restart_node
+from election_rule import Action, Report, State, WalPosition, decide_promotion, should_leave_race
+
+
+@functools.cache
+def may_promote(candidate, reports):
+    return decide_promotion(candidate, reports).action is Action.PROMOTE
+
+
+@functools.cache
+def elects_a_primary(reports):
+    """Patroni gives the leader key to any racing member with the highest LSN, and all follow it."""
+    racing = [report for report in reports
+              if report.position and not should_leave_race(report, reports)]
+    highest_lsn = max(report.position.lsn for report in racing)
+    return all(may_promote(candidate, tuple(
+        dataclasses.replace(report, upstream_names=frozenset([candidate.name]))
+        for report in reports)) for candidate in racing if candidate.position.lsn == highest_lsn)
+
+
+@pytest.fixture(scope="module")
+def worlds():
+    return Model(may_promote, max_commit_count=2, max_promotion_count=2).explore()
+
+
+def test_no_interleaving_loses_a_confirmed_commit(worlds):
+    # explore() has raised otherwise. This shows that it got far enough.
+    assert any(len(world.confirmed) == 2 and world.promotion_count == 2
+               and world.damaged is not None for world in worlds)
+
+
+def test_a_full_restart_elects_a_primary_from_every_state(worlds):
+    for world in worlds:
+        for index in INDEXES:
+            world = restart_node(world, index, world.nodes[index].wal)
+        assert elects_a_primary(build_reports(world)), world
+
+
+def test_the_loss_of_only_the_primary_elects_another(worlds):
+    healthy_worlds = [world for world in worlds
+                      if [node.state for node in world.nodes].count(State.STANDBY) == 2]
+    assert healthy_worlds
+    for world in healthy_worlds:
+        assert elects_a_primary(build_reports(world, [world.latest_primary])), world
+
+
+def test_the_model_rejects_the_rule_of_0_4_0():
+    """That rule promoted the synchronous standby that etcd named, here member 1."""
+    model = Model(lambda candidate, _: candidate.name == "1", max_commit_count=2,
+                  max_promotion_count=1, acknowledging_indexes=(1,))
+
+    model._replace(has_disk_faults=False).explore()
+    with pytest.raises(LostCommit, match="1 acknowledges, 1 restarts old, 1 is promoted"):
+        model.explore()
+
+
+@pytest.mark.parametrize("distort", [
+    lambda report, _: {"state": State.STANDBY} if report.state is State.RESTARTED else {},
+    lambda _, candidate: {"upstream_names": frozenset([candidate.name])},
+    lambda report, _: {"position": report.position and WalPosition((), report.position.lsn)},
+], ids=["restarts", "upstreams", "timelines"])
+def test_the_model_rejects_a_rule_that_ignores(distort):
+    def may_promote_distorted(candidate, reports):
+        reports = tuple(dataclasses.replace(report, **distort(report, candidate))
+                        for report in reports)
+        return may_promote(reports[int(candidate.name)], reports)
+
+    with pytest.raises(LostCommit):
+        Model(may_promote_distorted, max_commit_count=3, max_promotion_count=2).explore()
+
+
+@pytest.mark.parametrize("member_count", [2, 3, 5])
+def test_a_candidate_that_lacks_a_commit_is_refused_for_any_member_count(member_count):
+    def build_report(index, state, lsn):
+        return Report(str(index), state, lsn and WalPosition((), lsn), frozenset(["0"]))
+
+    lost = [(State.RESTARTED, 1), (State.EMPTY, None)]
+    holding = [(State.STANDBY, 2), (State.RESTARTED, 2), (State.UNREACHABLE, None), *lost]
+    lacking = [(State.STANDBY, 1), (State.UNREACHABLE, None), *lost]
+    for holders in itertools.combinations(range(member_count), 2):
+        for members in itertools.product(*(holding if index in holders else lacking
+                                           for index in range(member_count))):
+            if members[0][1] == 1 and not all(members[index] in lost for index in holders):
+                reports = tuple(build_report(index, *member)
+                                for index, member in enumerate(members))
+                assert not may_promote(reports[0], reports), reports
+
+
+def test_accepting_the_loss_promotes_only_the_newest_reachable_member():
+    older, newer = (Report(str(lsn), State.RESTARTED, WalPosition((), lsn)) for lsn in (1, 2))
+    reports = [older, newer, Report("gone", State.UNREACHABLE)]
+
+    assert decide_promotion(newer, reports).action is Action.WAIT
+    assert decide_promotion(newer, reports, is_loss_accepted=True).action is Action.PROMOTE
+    assert decide_promotion(older, reports, is_loss_accepted=True).action is Action.YIELD

@@ -1,0 +1,56 @@
+"""Tests the primary's lease: outages of etcd, and a Patroni that freezes."""
+
+import itertools
+import json
+import time
+
+from harness.client import Client
+from harness.load import freeze_processes
+from harness.program import wait_until
+from harness.replicated_ledger import Load, check_ledger, complete_requests, wait_for_replication
+
+TOLERATED_OUTAGE_SECONDS = 5  # As docs/replication.md promises.
+
+
+def test_the_primary_survives_a_short_etcd_outage(start_cluster):
+    cluster = start_cluster(ledger_replicas=3)
+    primary = wait_for_replication(cluster)[0]
+    patroni = Client(primary.describe()["patroni_url"], None)
+    start_time = primary.run_sql("SELECT pg_postmaster_start_time()")
+    pids = cluster.get_pids("etcd")
+
+    for frozen_pids in (pids, *itertools.combinations(pids, 2)):
+        with freeze_processes(frozen_pids):
+            time.sleep(TOLERATED_OUTAGE_SECONDS)
+        end_time = time.time()
+        wait_until(lambda: patroni.get_json("/patroni")["dcs_last_seen"] > end_time + 1,
+                   "Patroni to reach etcd")
+
+        assert primary.run_sql("SELECT pg_postmaster_start_time()") == start_time
+
+
+def test_a_long_etcd_outage_demotes_the_primary_before_its_watchdog_fires(start_cluster):
+    cluster = start_cluster(ledger_replicas=3)
+    primary = wait_for_replication(cluster)[0]
+    streams = complete_requests(cluster)
+    ttl = Client(primary.describe()["patroni_url"], None).get_json("/config")["ttl"]
+    config = json.loads((primary.data_directory.parent / "patroni.yml").read_text())
+
+    with freeze_processes(cluster.get_pids("etcd")):
+        # The last keepalive may precede the outage by one loop of 1 s.
+        wait_until(lambda: "LOG:  shutting down" in primary.read_log(), "all sessions to end",
+                   timeout=ttl - config["watchdog"]["safety_margin"] - 1)
+
+    check_ledger(cluster.make_client(), streams + complete_requests(cluster))
+
+
+def test_a_primary_whose_patroni_freezes_is_stopped_and_replaced(start_cluster):
+    cluster = start_cluster(ledger_replicas=3)
+    with Load(cluster.make_client()) as load:
+        primary = wait_for_replication(cluster)[0]
+        with freeze_processes([primary.describe()["pid"]]):
+            wait_until(lambda: "immediate shutdown" in primary.read_log(), "the primary to stop")
+            load.wait_for_progress()
+
+        assert wait_for_replication(cluster)[0].name != primary.name
+    load.check_ledger(cluster.make_client())

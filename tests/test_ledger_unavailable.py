@@ -1,0 +1,62 @@
+"""Tests the elections that are refused, their explanation, and `accept-data-loss`."""
+
+import re
+
+from harness.program import run_moeserve, wait_until
+from harness.replicated_ledger import (BODY, check_ledger, complete_requests, kill_members,
+                                       wait_for_replication)
+
+
+def wait_for_explanation(cluster, *phrases):
+    def is_explained():
+        table = run_moeserve("status", "--cluster", cluster.description_file, check=False).stdout
+        explanation = re.search("The ledger has no primary: .*", table)
+        return explanation and all(phrase in explanation[0] for phrase in phrases)
+
+    wait_until(is_explained, f"`moeserve status` to print {phrases}")
+    metrics = cluster.fetch_metrics(cluster.get_processes("controller")[0])
+    assert re.search(r"^moeserve_controller_ledger_primary_missing\S* 1$", metrics, re.MULTILINE)
+    assert cluster.make_client().complete(BODY).status == 503
+
+
+def test_an_old_standby_leads_without_the_primary_only_if_the_loss_is_accepted(start_cluster):
+    cluster = start_cluster(ledger_replicas=3)
+    primary, standby, lagging = wait_for_replication(cluster)
+    assert "there is no loss to accept" in standby.accept_data_loss().stderr
+    kept_streams = complete_requests(cluster)
+    old_copy = standby.copy_disk()
+    kill_members(lagging)
+    complete_requests(cluster)
+    kill_members(primary, standby)
+    standby.replace_disk(old_copy)
+    standby.start()
+    lagging.start()
+    wait_for_explanation(cluster, f"{primary.name} is unreachable", "with an old disk")
+
+    result = standby.accept_data_loss()
+
+    assert result.returncode == 0, result.stderr
+    kept_streams += complete_requests(cluster)
+    primary.start()
+    assert wait_for_replication(cluster)[0].name != primary.name
+    check_ledger(cluster.make_client(), kept_streams)
+
+
+def test_the_last_disk_leads_only_if_the_loss_is_accepted(start_cluster):
+    cluster = start_cluster(ledger_replicas=3)
+    primary, *standbys = wait_for_replication(cluster)
+    streams = complete_requests(cluster)
+    kill_members(primary, *standbys)
+    for standby in standbys:
+        standby.replace_disk()
+    for member in (primary, *standbys):
+        member.start()
+    wait_until(lambda: all("server is in hot standby mode" in standby.read_log()
+                           for standby in standbys), "refusals to clone the candidate")
+    wait_for_explanation(cluster, *(f"{standby.name} is empty" for standby in standbys))
+
+    result = standbys[0].accept_data_loss()
+
+    assert result.returncode == 0, result.stderr
+    wait_for_replication(cluster)
+    check_ledger(cluster.make_client(), streams + complete_requests(cluster))
