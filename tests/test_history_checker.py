@@ -3,6 +3,7 @@
 import copy
 import json
 import types
+from pathlib import Path
 
 import pytest
 
@@ -11,6 +12,8 @@ from faults.client import is_successful
 from faults.history import read_requests
 from faults.probes import find_logged_secrets
 from faults.testing import run_harness
+
+RELEASE_EXCERPTS_FILE = Path(__file__).with_name("faults") / "violations-0.4.0.json"
 
 
 @pytest.fixture(scope="module")
@@ -28,7 +31,7 @@ def history(recorded_history):
     history = copy.deepcopy(recorded_history)
     history.record, history.log = next(
         (record, log) for record, _ in history.requests for log in record["exchanges"]
-        if is_successful(log) and len(log["events"]) > 8)
+        if is_successful(log) and len(log["events"]) > 8 and "prompt" in record["body"])
     history.events = history.log["events"]
     history.tenant = history.run["tenants"][history.record["tenant"]]
     history.row = next(row for row in history.tenant["rows"]
@@ -138,16 +141,78 @@ def add_gateway_fault(history, kind):
                               "end_time": history.log["end_time"]}]
 
 
-@pytest.mark.parametrize("kind, is_excused", [("kill", True), ("drop_inbound", True),
-                                              ("freeze", False), ("drain", False),
-                                              ("drop_outbound", False)])
-def test_only_a_gateway_that_dies_or_gets_no_acknowledgement_may_underbill(
-        history, kind, is_excused):
-    del history.events[4:]
-    history.log["ending"] = "timeout"
-    history.row["usage"]["completion_tokens"] = 2
+@pytest.mark.parametrize("kind, is_excused", [("empty_disk", True), ("kill", False)])
+def test_only_a_lost_spool_may_leave_the_row_of_a_refused_request(history, kind, is_excused):
+    history.record["exchanges"].append(history.log | {"status": 503, "headers": {}, "events": []})
+    history.tenant["rows"].append(history.row | {"id": "cmpl-other"})
     add_gateway_fault(history, kind)
-    assert ("underbilled" in find_violated_rules(history)) != is_excused
+    assert ("refused_but_recorded" in find_violated_rules(history)) != is_excused
+
+
+def find_billing_violations(history, billed_count, faults=(), unread_count=0, **fields):
+    """The client reads a token at each of the times 100 to 103, and closes at 103.1.
+
+    Each fault is (node, kind, start_time, end_time), where the node "gateway" is the client's.
+    """
+    events = [(min(100 + index, 103), data) for index, (_, data) in enumerate(history.events)]
+    history.log |= {"events": events[:4], "unread": {"events": events[4:4 + unread_count]},
+                    "start_time": 99, "end_time": 103.1, "ending": "closed"} | fields
+    history.record["exchanges"] = [history.log]
+    history.row["usage"]["completion_tokens"] = billed_count
+    history.run["faults"] = [
+        {"role": node, "nodes": [node.replace("gateway", f"gateway-{history.log['gateway']}")],
+         "kind": kind, "start_time": start_time, "end_time": end_time}
+        for node, kind, start_time, end_time in faults]
+    return find_violated_rules(history) & {"overbilled", "underbilled"}
+
+
+@pytest.mark.parametrize("fields", [{}, {"is_aborted": True}, {"ending": "timeout"}])
+@pytest.mark.parametrize("kind", ["freeze", "partition", "kill"])
+@pytest.mark.parametrize("billed_count, expected_rules", [(5, set()), (6, {"overbilled"})])
+def test_nothing_excuses_a_bill_above_what_the_tcp_stack_received(
+        history, fields, kind, billed_count, expected_rules):
+    assert find_billing_violations(history, billed_count, [("gateway", kind, 103, 110)],
+                                   unread_count=1, **fields) == expected_rules
+
+
+LEDGER_OUTAGE = ("postgres", "freeze", 101.5, 120)
+
+
+@pytest.mark.parametrize("faults, fields, least_count", [
+    ([], {}, 4),
+    ([], {"is_aborted": True}, 3),
+    ([], {"is_aborted": True, "end_time": 103.4}, 4),
+    ([], {"is_aborted": True, "end_time": 103.4, "unread_count": 1}, 5),
+    ([("gateway", "drop_inbound", 102.2, 110)], {}, 2),
+    ([("gateway", "partition", 100, 101.9)], {}, 4),
+    ([("gateway", "drop_outbound", 102.2, 110)], {}, 4),
+    ([("gateway", "freeze", 102.2, 110)], {}, 4),
+    ([("gateway", "kill", 103.1, 110)], {}, 2),
+    ([("gateway", "kill", 104.4, 110)], {}, 4),
+    ([("gateway", "kill", 90, 98)], {}, 4),
+    ([LEDGER_OUTAGE, ("gateway", "drain", 103.1, 110)], {}, 4),
+    ([LEDGER_OUTAGE, ("gateway", "kill", 104.4, 110)], {}, 4),
+    ([("gateway", "empty_disk", 104.4, 110)], {}, 4),
+    ([LEDGER_OUTAGE, ("gateway", "empty_disk", 104.4, 110)], {}, 1)])
+@pytest.mark.parametrize("deficit, expected_rules", [(0, set()), (1, {"underbilled"})])
+def test_only_a_hidden_lost_or_destroyed_acknowledgement_lowers_a_bill(
+        history, faults, fields, least_count, deficit, expected_rules):
+    assert find_billing_violations(history, least_count - deficit, faults,
+                                   **fields) == expected_rules
+
+
+@pytest.mark.parametrize("name, expected_rule", [
+    ("reset_of_a_stream", "overbilled"), ("reset_before_the_response", "overbilled"),
+    ("kill_without_ledger", "underbilled"), ("drain_without_ledger", "underbilled"),
+    ("unbilled_prefix", "foreign_prefix")])
+def test_catches_wrong_bills_of_release_0_4_0(history, name, expected_rule):
+    """Each excerpt has unedited requests, rows and faults of a run of that release."""
+    excerpt = json.loads(RELEASE_EXCERPTS_FILE.read_text())[name]
+    history.requests = excerpt["requests"]
+    history.run["faults"] = excerpt["faults"]
+    history.run["tenants"][history.requests[0][0]["tenant"]]["rows"] = excerpt["rows"]
+    assert find_violated_rules(history) & {"overbilled", "underbilled", "foreign_prefix"} == {
+        expected_rule}
 
 
 @pytest.mark.parametrize("status, is_frozen, call_difference, is_excused", [
@@ -176,8 +241,7 @@ def test_cached_prefix_needs_an_earlier_request_of_the_tenant_that_paid_for_it(
                          "prompt_tokens_details": {"cached_tokens": cached_count}}
         tenant = (history.record["tenant"] + tenant_offset) % len(history.run["tenants"])
         history.run["tenants"][tenant]["rows"].append(row)
-        log = history.log | {"status": None, "events": [],
-                             "start_time": history.log["start_time"] + delay}
+        log = history.log | {"start_time": history.log["start_time"] + delay}
         history.requests.append((history.record | {
             "index": -1, "tenant": tenant, "body": {"prompt": [7] * shared_count + [8]},
             "exchanges": [log]}, history.requests[0][1]))
@@ -252,7 +316,8 @@ def test_catches_wrong_http_status(history, kind, status, expected_rule):
 
 
 @pytest.mark.parametrize("fields, expected_rule", [
-    ({"exit_status": -11}, "crash"), ({"is_reported": False}, "unreported_damage")])
+    ({"exit_status": -11}, "crash"), ({"is_reported": False}, "unreported_damage"),
+    ({"is_recovered": False}, "ledger_not_recovered")])
 def test_catches_node_that_mishandles_a_fault(history, fields, expected_rule):
     add_gateway_fault(history, "drain")
     history.run["faults"][0] |= fields

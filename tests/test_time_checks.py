@@ -87,6 +87,14 @@ def test_overload_may_delay_only_the_first_token(second, waits, expected_rules):
     assert find_violated_rules(make_stream(waits), overloaded_seconds=[second]) == expected_rules
 
 
+@pytest.mark.parametrize("comment_times, expected_rules", [([102, 104], []),
+                                                           ([102], ["keep-alive"])])
+def test_silent_stream_needs_comments(comment_times, expected_rules):
+    request = make_request(make_stream({3: 4.9}, comment_times=comment_times))
+    assert [rule for rule, _ in time_checks.check_keep_alive(
+        TimeBounds(FaultLog([])), request)] == expected_rules
+
+
 def test_silence_until_the_timeout_is_a_gap():
     stream = make_exchange("post", 100, range(4), ending="timeout", end_time=112)
     assert find_violated_rules(stream) == {"gap (no fault)"}

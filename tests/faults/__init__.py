@@ -1,4 +1,4 @@
 """A fault harness and a history checker, written from the documentation alone.
 
-They use only the standard library and moeserve's public interfaces; see docs/guarantees.md.
+They use only moeserve's public interfaces; see docs/fault-harness.md.
 """

@@ -59,7 +59,8 @@ class Checker:
             stream_checks.check_statuses(request), stream_checks.check_cancellation(request),
             ledger_checks.check_rows(request, self._fault_log),
             ledger_checks.check_reports(request, self._fault_log),
-            time_checks.check_request_times(self._bounds, request) if self._bounds else ()),
+            time_checks.check_request_times(self._bounds, request) if self._bounds else (),
+            time_checks.check_keep_alive(self._bounds, request) if self._bounds else ()),
             f"request {request.index} ({request.behavior}): ")
 
     def _count_request(self, request):

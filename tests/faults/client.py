@@ -1,11 +1,13 @@
 """Drives one request as its behavior says. It judges nothing; that is the checker's job."""
 
 import asyncio
+import contextlib
 import json
 import random
 import time
 
 from faults.exchange import Exchange
+from faults.workload import ABORTING_BEHAVIORS
 from harness.client import get_generation_path
 
 RETRY_DEADLINE_SECONDS = 240
@@ -14,13 +16,18 @@ RETRY_DELAY_SECONDS = 0.2
 LOOKUP_FRACTION = 0.1
 # After the 1 s within which an outcome must be recorded.
 OUTCOME_LOOKUP_DELAY_SECONDS = 1
-NON_RESUMING_BEHAVIORS = ("abandon", "close", "half_close")
+NON_RESUMING_BEHAVIORS = ("abandon", "close", "half_close", *ABORTING_BEHAVIORS)
+# A client that does not stream aborts at a random time before or after its response has arrived.
+MEAN_ABORT_DELAY_SECONDS = 0.05
+LONG_SILENCE_FRACTION = 0.2
+LONG_SILENCE_SECONDS = 65  # Above the gateway's --send-timeout.
 
 
 class RequestDriver:
     """Appends the log of every exchange to request["exchanges"]."""
 
-    def __init__(self, request, gateway_urls, api_keys):
+    def __init__(self, request, gateway_urls, api_keys, load_end_event):
+        self._load_end_event = load_end_event
         self._request = request
         self._behavior = request["behavior"]
         self._gateway_urls = gateway_urls
@@ -132,7 +139,12 @@ class RequestDriver:
 
     async def _handle_progress(self, exchange, position):
         if position is None:
-            return False
+            if self._behavior not in ABORTING_BEHAVIORS or exchange.log["kind"] != "post" or (
+                    "stream" in self._request["body"]):
+                return False
+            await asyncio.sleep(self._random.expovariate(1 / MEAN_ABORT_DELAY_SECONDS))
+            await self._prepare_abort(exchange)
+            return True
         self._request_id = exchange.log["headers"]["x-request-id"]
         self._position = max(self._position, position)
         if self._is_triggered or position < self._request["trigger_position"]:
@@ -154,7 +166,19 @@ class RequestDriver:
             self._tasks.create_task(self._read_response())
         elif self._behavior == "half_close":
             exchange.close_sending_side()
-        return self._behavior in ("reconnect", "close")
+        elif self._behavior in ABORTING_BEHAVIORS:
+            await self._prepare_abort(exchange)
+        return self._behavior in ("reconnect", "close", *ABORTING_BEHAVIORS)
+
+    async def _prepare_abort(self, exchange):
+        exchange.drop_incoming_packets()
+        if self._behavior == "reboot":
+            exchange.connection.suppress_reset()
+        elif self._behavior == "vanish":
+            await asyncio.sleep(self._random.uniform(0.5, 3))
+            if self._random.random() < LONG_SILENCE_FRACTION:
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._load_end_event.wait(), LONG_SILENCE_SECONDS)
 
 
 def is_successful(log):

@@ -4,20 +4,42 @@ import asyncio
 import contextlib
 import ctypes
 import functools
+import http.client
 import socket
 import ssl
 import struct
+import urllib.parse
+
+from harness.client import Client
 
 SO_ATTACH_FILTER = 26
 TCP_REPAIR = 19
+TCP_REPAIR_QUEUE = 20
+TCP_RECV_QUEUE = 1
 BPF_RET = 6
 DROP_ALL_PROGRAM = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RET, 0, 0, 0))
 READ_BYTES = 65536
 MAX_RESPONSE_BYTES = 1 << 20
 SMALL_RECEIVE_BUFFER_BYTES = 2048
 
-# It verifies the server; SSL_CERT_FILE selects the authorities.
-get_tls_context = functools.cache(ssl.create_default_context)
+
+@functools.cache
+def get_tls_context():
+    """Trusts SSL_CERT_FILE. It checks no name, because a URL selects a host by its address."""
+    context = ssl.create_default_context()
+    context.check_hostname = False
+    return context
+
+
+class BlockingClient(Client):
+    """A Client of an http or https URL, for the calls that are not part of the history."""
+
+    def create_connection(self):
+        url = urllib.parse.urlsplit(self.base_url)
+        if url.scheme == "http":
+            return super().create_connection()
+        return http.client.HTTPSConnection(url.netloc, timeout=self.timeout,
+                                           context=get_tls_context())
 
 
 class Connection:
@@ -70,6 +92,7 @@ class Connection:
     def suppress_reset(self):
         """close() then sends nothing, and the peer's next segment gets a reset. Needs root."""
         self._socket.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
+        self._socket.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR_QUEUE, TCP_RECV_QUEUE)  # For peeks.
 
     def close(self):
         """Returns the unread data. As usual, it sends a reset if there is any, and otherwise FIN.

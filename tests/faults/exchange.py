@@ -40,6 +40,10 @@ class Exchange:
         self.log["half_close_time"] = time.time()
         self.connection.close_sending_side()
 
+    def drop_incoming_packets(self):
+        self.connection.drop_incoming_packets()
+        self.log["drop_time"] = time.time()
+
     async def run(self, method, path, headers, body=None, handle_progress=None):
         """Fills `log`. Closes once handle_progress(self, position) returns True.
 
@@ -68,8 +72,9 @@ class Exchange:
     def _close(self, ending):
         parser, log = self._parser, self.log
         end_time = time.time()
-        parser.feed(self.connection.close(), end_time)
-        log |= {"ending": ending, "end_time": end_time, "is_aborted": self.connection.is_aborted}
+        parser.feed(self.connection.close(), log.get("drop_time", end_time))
+        log |= {"ending": ending, "end_time": end_time, "is_aborted": self.connection.is_aborted,
+                "comment_times": parser.comment_times}
         events = parser.events[len(log["events"]):]
         if events or parser.content != log["content"]:
             log["unread"] = parser.head | {"events": events, "content": parser.content}

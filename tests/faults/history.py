@@ -7,8 +7,6 @@ import json
 # A gateway settles within 1 s, and needs a moment to reconnect after a fault.
 SETTLEMENT_SECONDS = 3
 LEDGER_RECOVERY_SECONDS = 15
-# Above Linux's longest delay of an acknowledgement.
-ACKNOWLEDGEMENT_SECONDS = 0.3
 
 Token = collections.namedtuple("Token", "position token_id text logprobs time")
 
@@ -28,8 +26,9 @@ def get_choice_text(choice):
 class Response:
     """One exchange. Besides the attributes below, it has the fields of Exchange.log."""
 
-    header_time = half_close_time = None
-    is_paused = is_taken_over = False
+    header_time = half_close_time = unread = None
+    is_paused = is_taken_over = is_aborted = False
+    comment_times = ()
 
     def __init__(self, log):
         vars(self).update(log)
@@ -55,6 +54,13 @@ class Response:
              if choice["finish_reason"]), None)
         self.received_count = (len(self.whole_choice["token_ids"]) if self.whole_choice else
                                max([token.position + 1 for token in self.tokens], default=0))
+
+    def include_unread_data(self):
+        """Returns the response as the client's TCP stack had received it."""
+        if not self.unread:
+            return self
+        return Response(vars(self) | self.unread | {
+            "events": self.events + self.unread["events"], "unread": None})
 
 
 class Request:
@@ -96,21 +102,15 @@ class FaultLog:
         return [fault for fault in self.find_faults(response.start_time, end_time, 1)
                 if f"gateway-{response.gateway}" in fault["nodes"]]
 
-    def may_die_before_settling(self, response):
-        """Whether the response's gateway may have been killed before it reached the ledger."""
+    def may_lose_undo(self, response):
+        """Whether the response's gateway may have lost its spool before it reached the ledger.
+
+        It then cannot undo the commit of a request that it refused. This excuses no bill.
+        """
         end_time = response.end_time + SETTLEMENT_SECONDS
         for fault in sorted(self.faults, key=lambda fault: fault["start_time"]):
             if fault["start_time"] <= end_time and affects_ledger(
                     fault, f"gateway-{response.gateway}"):
                 end_time = max(end_time, fault["end_time"] + LEDGER_RECOVERY_SECONDS)
-        return not self.is_known or any(fault["kind"] in ("kill", "kill_all", "crash")
+        return not self.is_known or any(fault["kind"] == "empty_disk"
                                         for fault in self.find_gateway_faults(response, end_time))
-
-    def may_lose_acknowledgements(self, response):
-        """Whether the gateway may never have learned that the client received the last tokens."""
-        # A close with unread data acknowledges nothing while the gateway retransmits.
-        kinds = ["partition", "drop_inbound"] + ["drop_outbound"] * (response.ending == "closed")
-        receive_time = response.events[-1][0] if response.events else response.end_time
-        return any(fault["kind"] in kinds and f"gateway-{response.gateway}" in fault["nodes"]
-                   for fault in self.find_faults(
-                       receive_time, receive_time + ACKNOWLEDGEMENT_SECONDS, SETTLEMENT_SECONDS))

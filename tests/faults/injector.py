@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import http.client
 import os
 import random
 import shutil
@@ -11,9 +12,10 @@ import sys
 import threading
 import time
 
-from faults import network
-from faults.schedule import KINDS_BY_ROLE, NETWORK_KINDS, PEER_ROLES
-from harness.client import Client
+from faults import ledger_faults, network
+from faults.connection import BlockingClient
+from faults.schedule import (ISOLATED_EXIT_SECONDS, ISOLATION_SECONDS, KINDS_BY_ROLE, NETWORK_KINDS,
+                             PEER_ROLES)
 from harness.program import run_moeserve, wait_until
 
 MODEL_KINDS = ("other_model", "corrupt_weights", "truncated_weights")
@@ -21,6 +23,7 @@ MODEL_KINDS = ("other_model", "corrupt_weights", "truncated_weights")
 REPORT_TEXTS = {"other_model": "different model", "corrupt_weights": "is corrupt",
                 "truncated_weights": "is truncated", "damage_frames": "checksum mismatch"}
 REPORT_TIMEOUT_SECONDS = 60
+MIN_RECOVERY_SECONDS = 1  # Between faults of a role that is behind its schedule.
 DAMAGED_BYTE_COUNT = 400
 DAMAGED_PACKET_PERCENT = 5
 
@@ -45,7 +48,7 @@ def wait_until_listening(node):
         if node.role == "postgres" and node.process.poll() is not None:
             node.start()  # It refuses to start until its killed children are gone.
         with socket.socket() as connection:
-            return (connection.connect_ex(("127.0.0.1", node.port)) == 0
+            return (connection.connect_ex((node.address.partition(":")[0], node.port)) == 0
                     or (node.role != "postgres" and node.process.poll() is not None))
     wait_until(try_connect, f"{node.name} to listen")
 
@@ -68,6 +71,8 @@ class Injector:
         self._cluster = cluster
         self._nodes = nodes
         self._faulty_model_directory = faulty_model_directory
+        self._ledger = ledger_faults.ReplicatedLedger(
+            [node for node in nodes if node.role == "postgres" and node.host])
         # A drain or restart may outlast the schedule's estimate.
         self._role_locks = {role: threading.Lock() for role in KINDS_BY_ROLE}
 
@@ -78,6 +83,8 @@ class Injector:
             futures = []
             for fault in schedule:
                 time.sleep(max(0, start_time + fault["offset"] - time.time()))
+                if any(future.done() and future.exception() for future in futures):
+                    break
                 futures.append(threads.submit(self._run_fault, fault))
             logs = [log for future in futures for log in future.result()]
         return logs + self._restart_crashed_nodes(self._nodes)
@@ -88,7 +95,7 @@ class Injector:
     def _restart_crashed_nodes(self, nodes):
         logs = []
         for node in nodes:
-            if node.process.poll() is not None:
+            if node not in self._ledger.members and node.process.poll() is not None:
                 logs.append({"kind": "crash", "role": node.role, "nodes": [node.name],
                              "exit_status": node.process.returncode, "start_time": time.time(),
                              "end_time": time.time()})
@@ -98,31 +105,44 @@ class Injector:
     def _run_fault(self, fault):
         generator = random.Random(fault["seed"])
         nodes = self._get_nodes(fault["role"])
-        with contextlib.ExitStack() as locks:
+        with contextlib.ExitStack() as locks, contextlib.ExitStack() as isolation:
             for role, lock in self._role_locks.items():
                 if fault["kind"] == "kill_all" or role == fault["role"]:
                     locks.enter_context(lock)
-            crash_logs = self._restart_crashed_nodes(nodes)
+            earlier_logs = self._restart_crashed_nodes(nodes)
             if fault["kind"] != "kill_all":
-                nodes = [self._find_leader() if fault["role"] == "controller" else
-                         generator.choice(nodes)]
+                nodes = [self._select_node(nodes, generator)]
+            if fault["kind"] == "empty_disk":  # The gateways of a host share their spool.
+                nodes = [node for node in self._nodes if node.name == nodes[0].name]
+            if fault["kind"] in ISOLATED_EXIT_SECONDS:
+                earlier_logs.append(isolation.enter_context(self._isolate_gateway(nodes[0])))
+                fault = fault | {"kind": fault["kind"].removesuffix("_without_ledger")}
             log = fault | {"nodes": [node.name for node in nodes], "address": nodes[0].address,
                            "start_time": time.time()}
             print(f"{time.strftime('%T')} {fault['kind']} {' '.join(log['nodes'])} for "
                   f"{fault['duration']:.1f} s", file=sys.stderr)
             log_sizes = {node.log_path: os.path.getsize(node.log_path) for node in self._nodes}
             with self._apply_fault(nodes, generator, log):
+                isolation.close()
                 time.sleep(fault["duration"])
                 if fault["kind"] in REPORT_TEXTS:
                     log["is_reported"] = wait_for_report(REPORT_TEXTS[fault["kind"]], log_sizes)
+            if set(nodes) & set(self._ledger.members):
+                self._ledger.wait_for_recovery(log)
             log["end_time"] = time.time()
-        return [*crash_logs, log]
+            time.sleep(MIN_RECOVERY_SECONDS)
+        return [*earlier_logs, log]
+
+    def _select_node(self, nodes, generator):
+        if nodes == self._ledger.members:
+            return self._ledger.select_member(generator)
+        return self._find_leader() if nodes[0].role == "controller" else generator.choice(nodes)
 
     def _find_leader(self):
         controllers = self._get_nodes("controller")
         for url in self._cluster["gateways"]:
-            with contextlib.suppress(OSError, AssertionError):
-                client = Client(url, self._cluster["admin_key"], timeout=0.5)
+            with contextlib.suppress(OSError, AssertionError, http.client.HTTPException):
+                client = BlockingClient(url, self._cluster["admin_key"], timeout=0.5)
                 address = client.get_json("/admin/status")["controller"]["address"]
                 return next(node for node in controllers if node.address == address)
         return controllers[0]
@@ -140,6 +160,8 @@ class Injector:
             peers = [peer for peer in peers if peer.role != "postgres"]
         elif kind == "freeze":
             return self._freeze_node(node)
+        elif node in self._ledger.members and kind in ledger_faults.FAULTS:
+            return ledger_faults.FAULTS[kind](self._ledger, node, generator, log)
         else:
             return self._stop_nodes(nodes, log)
         links = [(node, peer) for peer in peers if kind != "drop_inbound"]
@@ -148,6 +170,17 @@ class Injector:
             log["payload_offset"] = generator.randrange(generator.choice([24, 60, 100]))
             return network.damage_packets(links, log["payload_offset"], DAMAGED_PACKET_PERCENT, log)
         return network.drop_packets(links, log)
+
+    @contextlib.contextmanager
+    def _isolate_gateway(self, node):
+        """Yields the log of a fault that separates it from the ledger and from every relay."""
+        log = {"role": node.role, "kind": "cut_link", "peer_role": "postgres",
+               "nodes": [node.name], "start_time": time.time()}
+        with network.drop_packets([(node, peer) for peer in self._nodes if peer is not node
+                                   and peer.role in ("gateway", "postgres")], log):
+            time.sleep(ISOLATION_SECONDS)
+            yield log
+        log["end_time"] = time.time()
 
     @contextlib.contextmanager
     def _freeze_node(self, node):
@@ -159,16 +192,19 @@ class Injector:
     def _stop_nodes(self, nodes, log):
         if log["kind"] == "drain":
             log["exit_status"] = nodes[0].drain()
-            log["exit_time"] = time.time()
         for node in nodes:
             node.send_signal(signal.SIGKILL)
         for node in nodes:
             node.process.wait()
             if log["kind"] in MODEL_KINDS:
                 node.start(self._faulty_model_directory / log["kind"])
+            elif log["kind"] == "empty_disk":
+                node.erase_disk()
+        log["exit_time"] = time.time()
         yield
         for node in nodes:
             node.kill()
             node.start()
         for node in nodes:
-            wait_until_listening(node)
+            if node not in self._ledger.members:
+                wait_until_listening(node)

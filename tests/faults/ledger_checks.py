@@ -4,6 +4,7 @@ import bisect
 import collections
 import itertools
 
+from faults.delivery_bounds import get_delivery_bounds
 from faults.history import SETTLEMENT_SECONDS
 from harness.expectations import count_expert_calls
 
@@ -12,23 +13,7 @@ def get_cached_tokens(usage):
     return usage["prompt_tokens_details"]["cached_tokens"]
 
 
-def get_delivery_bounds(request, attempts, fault_log):
-    """Returns the least and the most tokens that may be billed for these attempts."""
-    generations = [response for response in attempts if response.is_generation]
-    # The tokens of a stream that a client closes may still be written, and then count.
-    may_have_unread_tokens = any(response.ending in ("closed", "timeout") for response in attempts)
-    most = max([response.received_count for response in generations], default=0)
-    least = 0
-    for response in generations:
-        least = max(least, response.starting_after + 1)
-        # A gateway that was superseded, frozen or drained still bills what it delivered.
-        if response.is_done or not (fault_log.may_die_before_settling(response)
-                                    or fault_log.may_lose_acknowledgements(response)):
-            least = max(least, response.received_count)
-    return least, len(request.reference["token_ids"]) if may_have_unread_tokens else most
-
-
-def check_bill(request, row, attempts, fault_log):
+def check_bill(request, row, fault_log):
     usage = row["usage"]
     token_count = len(request.reference["token_ids"])
     billed_count, cached_count = usage["completion_tokens"], get_cached_tokens(usage)
@@ -41,7 +26,7 @@ def check_bill(request, row, attempts, fault_log):
             count_expert_calls(usage["prompt_tokens"], 0, token_count) == reference_calls
             and 0 <= cached_count < usage["prompt_tokens"]):
         yield "wrong_bill", f"the reference made {reference_calls} expert calls; got {usage}"
-    least, most = get_delivery_bounds(request, attempts, fault_log)
+    least, most = get_delivery_bounds(request, row["id"], fault_log)
     if not least <= billed_count <= most:
         yield ("overbilled" if billed_count > most else "underbilled",
                f"expected {least} to {most} tokens; got {billed_count}, status {row['status']}")
@@ -56,24 +41,21 @@ def check_rows(request, fault_log):
     if request.request_id and not request.row:
         yield "lost_request", f"the ledger has no row {request.request_id}"
     if request.row:
-        attempts = [response for response in request.attempts
-                    if request.idempotency_key or response.status is not None
-                    or response.kind == "resume"]
-        yield from check_bill(request, request.row, attempts, fault_log)
+        yield from check_bill(request, request.row, fault_log)
     if request.idempotency_key and len(request.rows) > 1:
         yield "duplicate_request", f"one Idempotency-Key has the rows {request.rows}"
-    # The outcome of a POST is unknown if it got no response, or if the gateway died before it
-    # could undo a commit that timed out.
+    # The outcome of a POST is unknown if it got no response, or if the gateway lost its disk before
+    # it could undo a commit that timed out.
     unknown_attempts = [
         response for response in request.attempts if response.kind == "post" and (
             (response.status is None and response.ending != "unconnected")
             or (response.status == 503 and (response.request_id
-                                            or fault_log.may_die_before_settling(response))))]
+                                            or fault_log.may_lose_undo(response))))]
     other_rows = [row for row in request.rows if row is not request.row]
     if len(other_rows) > len(unknown_attempts):
         yield "refused_but_recorded", f"no attempt explains the rows {other_rows}"
     for row in other_rows:
-        yield from check_bill(request, row, unknown_attempts, fault_log)
+        yield from check_bill(request, row, fault_log)
 
 
 def may_bill_after_cancel(request, fault_log):

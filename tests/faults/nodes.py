@@ -8,6 +8,7 @@ import signal
 import subprocess
 import urllib.parse
 
+from faults import network
 from harness.cluster import Cluster
 from harness.program import BINARY, TIMEOUT_SECONDS
 
@@ -26,6 +27,8 @@ def replace_flag(command, flag, value=None):
 
 class Node:
     """One entry of `processes` in cluster.json. Signals reach PostgreSQL's children too."""
+
+    host = None  # It runs on loopback.
 
     def __init__(self, description, index):
         self.name = description["name"]
@@ -70,6 +73,10 @@ class Node:
         self.send_signal(signal.SIGKILL)
         self.process.wait()
 
+    def erase_disk(self):
+        """Requires a stopped gateway."""
+        shutil.rmtree(self.command[self.command.index("--spool-dir") + 1])
+
     def drain(self):
         """Returns the exit status. For PostgreSQL, SIGINT is the shutdown that ends sessions."""
         self.process.send_signal(signal.SIGINT if self.role == "postgres" else signal.SIGTERM)
@@ -110,6 +117,7 @@ def run_nodes(directory, thread_count, server_cores, **options):
     nodes = list(map(Node, description["processes"], itertools.count()))
     with contextlib.ExitStack() as stack:
         stack.callback(shutil.rmtree, cluster.data_directory / "postgres")
+        network.mark_connections(nodes)
         for node in sorted(nodes, key=lambda node: node.role != "postgres"):
             node.start()
             stack.callback(node.kill)

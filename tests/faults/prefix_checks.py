@@ -8,7 +8,7 @@ from faults.ledger_checks import get_cached_tokens
 
 # The request was accepted between start_time and accept_time.
 Prompt = collections.namedtuple(
-    "Prompt", "token_ids index cached_count start_time accept_time is_delivered")
+    "Prompt", "token_ids index cached_count start_time accept_time is_billed")
 
 
 def find_matches(prompts, prefix):
@@ -20,7 +20,7 @@ def find_matches(prompts, prefix):
 
 
 class PrefixCacheCheck:
-    """An earlier request of the tenant computed the last cached position, and got a token.
+    """An earlier request of the tenant computed the last cached position, and was billed for it.
 
     It covers prompts of token ids. The others start with <s>, and share no prefix with those.
     """
@@ -36,14 +36,14 @@ class PrefixCacheCheck:
         self._prompts_by_tenant[request.tenant] += [
             Prompt(array.array("H", token_ids), request.index, get_cached_tokens(row["usage"]),
                    request.attempts[0].start_time, accept_time,
-                   bool(request.received_count or row["usage"]["completion_tokens"]))
+                   row["usage"]["completion_tokens"] > 0)
             for row in request.rows]
 
     def check(self):
         for prompts in map(sorted, self._prompts_by_tenant.values()):
             for prompt in prompts:
                 if prompt.cached_count and not any(
-                        other.is_delivered and other.cached_count < prompt.cached_count
+                        other.is_billed and other.cached_count < prompt.cached_count
                         and other.start_time < prompt.accept_time
                         for other in find_matches(prompts, prompt.token_ids[:prompt.cached_count])):
                     yield "foreign_prefix", (f"request {prompt.index} has {prompt.cached_count} "

@@ -3,10 +3,10 @@
 import time
 import urllib.parse
 
+from faults.connection import BlockingClient
 from faults.ledger_checks import sum_counter
 from faults.record import get_status
 from faults.workload import WORDS
-from harness.client import Client
 from harness.load import LONG_BODY, wait_for_status
 
 POLL_INTERVAL_SECONDS = 0.05
@@ -27,9 +27,9 @@ def wait_until_zero(cluster, counters, timeout):
     return float("inf")
 
 
-def measure_session_release(cluster, ending):
+def measure_session_release(cluster, api_key, ending):
     """Returns the seconds from a `disconnect` or `cancel` until the session and its KV are gone."""
-    client = Client(cluster["gateways"][0], cluster["tenants"][0]["api_key"])
+    client = BlockingClient(cluster["gateways"][0], api_key)
     wait_for_status(client, LONG_BODY | {"max_tokens": 1}, 200)
     stream = client.open_stream(LONG_BODY)
     # The stream is read, because the session of a client that stops reading is released too.
@@ -37,7 +37,7 @@ def measure_session_release(cluster, ending):
         stream.read_tokens(20)
     start_time = time.time()
     if ending == "cancel":
-        Client(cluster["gateways"][-1], client.api_key).post_json(
+        BlockingClient(cluster["gateways"][-1], client.api_key).post_json(
             f"/v1/requests/{stream.request_id}/cancel")
         stream.read_to_end()
     stream.close()

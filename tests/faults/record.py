@@ -10,6 +10,7 @@ import concurrent.futures
 import gc
 import gzip
 import http.client
+import itertools
 import json
 import multiprocessing
 import random
@@ -20,11 +21,11 @@ import uuid
 from pathlib import Path
 
 from faults.client import RequestDriver
+from faults.connection import BlockingClient
 from faults.node_checks import list_active_nodes
 from faults.samples import Sampler
 from faults.workload import (BEHAVIOR_WEIGHTS, PROMPT_WEIGHTS, TENANT_LIMITS,
                              UNINTERRUPTED_BEHAVIORS, make_request)
-from harness.client import Client
 from harness.program import wait_until
 
 # --rate is this fraction of the capacity. The retries after an outage can exceed the capacity.
@@ -41,7 +42,7 @@ def add_load_arguments(parser):
                         help="new directory for the history")
     parser.add_argument("--seed", type=int, default=1, help="seed of the requests and faults")
     parser.add_argument("--rate", type=float, default=50, help="requests per second")
-    parser.add_argument("--duration", type=float, default=30, help="seconds of arrivals")
+    parser.add_argument("--duration", type=float, default=30, help="least seconds of arrivals")
     parser.add_argument("--client-processes", type=int, default=1)
     parser.add_argument("--behaviors", nargs="+", choices=BEHAVIOR_WEIGHTS,
                         default=list(BEHAVIOR_WEIGHTS), help="what clients do; default: all")
@@ -53,12 +54,17 @@ def call_any_gateway(cluster, api_key, method, path, body=None):
     """Returns the JSON of the first successful response, trying the gateways until one comes."""
     def try_gateway():
         try:
-            response = Client(random.choice(cluster["gateways"]), api_key).request(
+            response = BlockingClient(random.choice(cluster["gateways"]), api_key).request(
                 method, path, body)
         except (OSError, http.client.HTTPException):
             return None
         return response.status < 300 and json.loads(response.content)
     return wait_until(try_gateway, f"{method} {path}")
+
+
+def list_gateway_processes(cluster):
+    """Returns a URL of each process. Several may share one entry of `gateways`."""
+    return cluster.get("gateway_processes", cluster["gateways"])
 
 
 def get_status(cluster):
@@ -71,7 +77,7 @@ def create_tenants(cluster):
     prefix = f"/admin/tenants/audit-{uuid.uuid4().hex[:8]}"
     api_keys = [call_any_gateway(cluster, cluster["admin_key"], "PUT", f"{prefix}-{index}",
                                  limits)["api_key"] for index, limits in enumerate(TENANT_LIMITS)]
-    for url in cluster["gateways"]:
+    for url in list_gateway_processes(cluster):
         call_any_gateway({"gateways": [url]}, api_keys[-1], "GET", "/v1/usage")
     return api_keys
 
@@ -116,16 +122,19 @@ async def record_stalls(stalls):
             stalls.append((wake_time, seconds))
 
 
-async def send_shard(arguments, cluster, api_keys, shard, start_time):
-    """Returns the number of POSTs that were sent in each second, and the client's stalls."""
-    post_counts, stalls = collections.Counter(), []
+async def send_shard(arguments, cluster, api_keys, shard, start_time, faults_end_event):
+    """Sends for --duration, and until the faults have ended.
+
+    Returns the number of requests, the number of POSTs in each second, and the client's stalls.
+    """
+    post_counts, stalls, load_end_event = collections.Counter(), [], asyncio.Event()
     monitor = asyncio.create_task(record_stalls(stalls))
     arrivals = random.Random(f"arrivals {arguments.seed} {shard}")
     path = arguments.output_directory / f"requests-{shard}.jsonl.gz"
 
     async def send_request(index):
         request = make_request(arguments.seed, index, arguments.behaviors, arguments.prompts)
-        await RequestDriver(request, cluster["gateways"], api_keys).run()
+        await RequestDriver(request, cluster["gateways"], api_keys, load_end_event).run()
         history_file.write(json.dumps(request) + "\n")
         post_counts.update(int(log["start_time"]) for log in request["exchanges"]
                            if log["kind"] == "post" and log["ending"] != "unconnected")
@@ -133,13 +142,15 @@ async def send_shard(arguments, cluster, api_keys, shard, start_time):
     with gzip.open(path, "wt", compresslevel=1) as history_file:
         async with asyncio.TaskGroup() as tasks:
             arrival_time = start_time
-            for index in range(shard, round(arguments.rate * arguments.duration),
-                               arguments.client_processes):
+            for index in itertools.count(shard, arguments.client_processes):
+                if index >= arguments.rate * arguments.duration and faults_end_event.is_set():
+                    break
                 arrival_time += arrivals.expovariate(arguments.rate / arguments.client_processes)
                 await asyncio.sleep(arrival_time - time.time())
                 tasks.create_task(send_request(index))
+            load_end_event.set()
     monitor.cancel()
-    return post_counts, stalls
+    return index // arguments.client_processes, post_counts, stalls
 
 
 def run_shard(*arguments):
@@ -154,20 +165,27 @@ def record_history(arguments, cluster, api_keys, inject_faults=lambda: None):
 
     inject_faults() runs during the load, and returns the fault log.
     """
-    run = {"gateway_count": len(cluster["gateways"]), "status_before": get_status(cluster),
+    run = {"gateway_count": len(list_gateway_processes(cluster)),
+           "status_before": get_status(cluster),
            "is_uninterrupted": set(arguments.behaviors) <= UNINTERRUPTED_BEHAVIORS,
-           "start_time": time.time() + 1,
-           "request_count": round(arguments.rate * arguments.duration)}
-    with concurrent.futures.ProcessPoolExecutor(
-            arguments.client_processes, multiprocessing.get_context("spawn")) as processes, \
+           "start_time": time.time() + 1}
+    context = multiprocessing.get_context("spawn")
+    with context.Manager() as manager, concurrent.futures.ProcessPoolExecutor(
+            arguments.client_processes, context) as processes, \
             concurrent.futures.ThreadPoolExecutor() as threads:
+        faults_end_event = manager.Event()
         shards = [processes.submit(run_shard, arguments, cluster, api_keys, shard,
-                                   run["start_time"])
+                                   run["start_time"], faults_end_event)
                   for shard in range(arguments.client_processes)]
         samples = threads.submit(asyncio.run, Sampler(cluster, api_keys).run(
             lambda: all(shard.done() for shard in shards)))
-        run["faults"] = inject_faults()
-        shard_post_counts, run["client_stalls"] = zip(*(shard.result() for shard in shards))
+        try:
+            run["faults"] = inject_faults()
+        finally:
+            faults_end_event.set()
+        request_counts, shard_post_counts, run["client_stalls"] = zip(
+            *(shard.result() for shard in shards))
+        run["request_count"] = sum(request_counts)
         post_counts = sum(shard_post_counts, collections.Counter())
         run["overloaded_seconds"] = [second for second, count in post_counts.items()
                                      if count > arguments.rate / LOAD_FRACTION]

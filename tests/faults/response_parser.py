@@ -6,7 +6,8 @@ class ResponseParser:
 
     def __init__(self):
         self.head = {}  # `status`, `headers` and `header_time`.
-        self.events = []  # (receive_time, data). Comments are omitted.
+        self.events = []  # (receive_time, data)
+        self.comment_times = []
         self.content = None
         self.is_complete = False
         self._buffer = b""
@@ -48,7 +49,11 @@ class ResponseParser:
                 data, self._buffer = self._buffer[:remaining_size], self._buffer[remaining_size:]
                 remaining_size -= len(data)
                 *events, text = (text + data).split(b"\n\n")
-                self.events += [(self._receive_time, line.removeprefix(b"data: ").decode())
-                                for event in events for line in event.split(b"\n")
-                                if not line.startswith(b":")]
+                for event in events:
+                    if event.startswith(b":"):
+                        self.comment_times.append(self._receive_time)
+                    else:
+                        self.events.append(
+                            (self._receive_time, event.removeprefix(b"data: ").decode()))
             yield from self._parse_until(b"\r\n")
+        yield from self._parse_until(b"\r\n")

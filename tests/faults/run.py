@@ -11,20 +11,24 @@ import os
 import shutil
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 from faults import network
 from faults.check import add_check_arguments, check_directory
+from faults.connection import BlockingClient
+from faults.deployed_nodes import run_deployed_nodes
 from faults.injector import Injector, create_faulty_models
 from faults.node_checks import list_active_nodes
 from faults.nodes import run_nodes
 from faults.probes import find_logged_secrets, measure_session_release, wait_for_idle_release
-from faults.record import add_load_arguments, create_tenants, get_status, record_history
-from faults.schedule import ALL_FAULTS, draw_schedule
-from harness.client import Client
+from faults.record import (add_load_arguments, create_tenants, get_status, list_gateway_processes,
+                           record_history)
+from faults.schedule import ALL_FAULTS, REPLICA_FAULTS, draw_schedule
 from harness.program import wait_until
 
-COOL_DOWN_SECONDS = 3
+# An orchestrator keeps the KV memory of a lost gateway's sessions for this long, for resumes.
+COOL_DOWN_SECONDS = 10
 
 
 def parse_core_range(text):
@@ -39,13 +43,19 @@ def parse_arguments():
     add_load_arguments(parser)
     add_check_arguments(parser)
     parser.add_argument("--faults", nargs="*", default=["*"], metavar="ROLE:KIND",
-                        help="glob patterns over: " + " ".join(map(":".join, ALL_FAULTS)))
+                        help="glob patterns over: " + " ".join(map(":".join, ALL_FAULTS))
+                        + "; with --deployment, also " + " ".join(map(":".join, REPLICA_FAULTS)))
+    parser.add_argument("--deployment", action="store_true",
+                        help="install the output of deploy/generator on hosts made of namespaces, "
+                        "with TLS and three ledger hosts, instead of using `moeserve up`")
     parser.add_argument("--fault-count", type=int,
                         help="default: one of each type. The load lasts until the last has ended")
     parser.add_argument("--fault-interval", type=float, default=3,
                         help="mean seconds between the starts of faults")
     parser.add_argument("--nodes", type=int, default=3,
-                        help="number of gateways, of orchestrators and of expert hosts")
+                        help="number of gateways and of orchestrators")
+    parser.add_argument("--expert-hosts", type=int, default=2,
+                        help="under light load, the controller leaves all but two of them unused")
     parser.add_argument("--preset", default="tiny", help="as for `moeserve up`")
     placement = parser.add_mutually_exclusive_group()
     placement.add_argument("--threads", type=int, default=1,
@@ -60,10 +70,15 @@ def parse_arguments():
         parser.add_argument(flag, action="append", default=[], help="as for `moeserve up`")
     arguments = parser.parse_args()
     arguments.fault_types = [
-        fault_type for fault_type in ALL_FAULTS
+        fault_type for fault_type in ALL_FAULTS + REPLICA_FAULTS * arguments.deployment
         if any(fnmatch.fnmatch(":".join(fault_type), pattern) for pattern in arguments.faults)]
     if arguments.faults and not arguments.fault_types:
         parser.error(f"--faults matches no fault type; got {arguments.faults}")
+    if arguments.deployment:
+        for name in ("preset", "server_cores", "orchestrator_flag", "expert_host_flag",
+                     "controller_flag"):
+            if getattr(arguments, name) != parser.get_default(name):
+                parser.error(f"--deployment does not support --{name.replace('_', '-')}")
     return arguments
 
 
@@ -72,10 +87,13 @@ def wait_until_healthy(cluster, nodes):
         for node in nodes:
             assert node.process.poll() is None, f"{node.name} exited; see its log in the history"
         try:
-            return Client(url, None).request("GET", "/health").status == 200
+            return BlockingClient(url, None).request("GET", "/health").status == 200
         except OSError:
             return False
-    wait_until(lambda: all(map(is_healthy, cluster["gateways"])), "healthy gateways")
+    wait_until(lambda: all(map(is_healthy, list_gateway_processes(cluster))), "healthy gateways")
+
+
+def wait_until_joined(cluster, nodes):
     wait_until(lambda: len(list_active_nodes(get_status(cluster)))
                == sum(node.role not in ("controller", "postgres") for node in nodes),
                "every node to join")
@@ -92,7 +110,8 @@ def avoid_cores(cores):
 
 def record_run(arguments, cluster, inject_faults):
     """Writes the history, with the times at which memory is released before and after the load."""
-    session_release_seconds = {ending: measure_session_release(cluster, ending)
+    probe_key = create_tenants(cluster)[0]
+    session_release_seconds = {ending: measure_session_release(cluster, probe_key, ending)
                                for ending in ("disconnect", "cancel")}
     api_keys = create_tenants(cluster)
     run = record_history(arguments, cluster, api_keys, inject_faults)
@@ -104,39 +123,54 @@ def record_run(arguments, cluster, inject_faults):
     (arguments.output_directory / "run.json").write_text(json.dumps(run))
 
 
+def start_cluster(arguments, directory):
+    """Returns a context manager that yields the fields of cluster.json, and the nodes."""
+    node_counts = {"controller": 2, "gateway": arguments.nodes, "orchestrator": arguments.nodes,
+                   "expert-host": arguments.expert_hosts}
+    if arguments.deployment:
+        return run_deployed_nodes(directory, node_counts, {
+            "threads": arguments.threads, "idle-timeout": arguments.idle_timeout})
+    idle_flag = f"--idle-timeout={arguments.idle_timeout}"
+    return run_nodes(directory, arguments.threads, arguments.server_cores, preset=arguments.preset,
+                     **{f"{role}s".replace("-", "_"): count for role, count in node_counts.items()},
+                     model_dir=directory / "model",
+                     expert_host_flag=[idle_flag, *arguments.expert_host_flag],
+                     orchestrator_flag=[idle_flag, *arguments.orchestrator_flag],
+                     controller_flag=arguments.controller_flag)
+
+
+def inject_faults(cluster, nodes, directory, schedule):
+    """Returns the fault log once every gateway reaches the ledger again."""
+    logs = Injector(cluster, nodes, directory).run_schedule(schedule)
+    wait_until_healthy(cluster, nodes)
+    time.sleep(COOL_DOWN_SECONDS if logs else 0)
+    return logs
+
+
 def main():
     arguments = parse_arguments()
     schedule = draw_schedule(arguments.seed, arguments.fault_types,
                              arguments.fault_count or len(arguments.fault_types),
-                             arguments.fault_interval)
-    arguments.duration = max([arguments.duration] + [
-        fault["offset"] + fault["duration"] + COOL_DOWN_SECONDS for fault in schedule])
+                             arguments.fault_interval, arguments.deployment)
     arguments.output_directory.mkdir(parents=True)
     network.set_up_namespace()
     with tempfile.TemporaryDirectory(prefix="moeserve-") as name, \
             avoid_cores(arguments.server_cores):
         directory = Path(name)
         directory.chmod(0o755)
-        model_directory = arguments.output_directory.resolve() / "model"
-        idle_flag = f"--idle-timeout={arguments.idle_timeout}"
-        with run_nodes(directory, arguments.threads, arguments.server_cores,
-                       preset=arguments.preset, gateways=arguments.nodes,
-                       orchestrators=arguments.nodes, expert_hosts=arguments.nodes, controllers=2,
-                       model_dir=model_directory,
-                       expert_host_flag=[idle_flag, *arguments.expert_host_flag],
-                       orchestrator_flag=[idle_flag, *arguments.orchestrator_flag],
-                       controller_flag=["--spares=under-load", "--loaded-streams=1",
-                                        f"--min-expert-hosts={arguments.nodes}",
-                                        *arguments.controller_flag]
-                       ) as (cluster, nodes):
+        model_directory = arguments.output_directory / "model"
+        with start_cluster(arguments, directory) as (cluster, nodes):
             try:
-                network.mark_connections(nodes)
+                shutil.copytree(cluster["model_dir"], model_directory)
                 create_faulty_models(arguments.preset, model_directory, directory)
                 wait_until_healthy(cluster, nodes)
-                injector = Injector(cluster, nodes, directory)
-                record_run(arguments, cluster, lambda: injector.run_schedule(schedule))
+                wait_until_joined(cluster, nodes)
+                record_run(arguments, cluster,
+                           lambda: inject_faults(cluster, nodes, directory, schedule))
             finally:
-                shutil.copytree(directory / "data/logs", arguments.output_directory / "logs")
+                (arguments.output_directory / "logs").mkdir()
+                for process in cluster["processes"]:
+                    shutil.copy(process["log_file"], arguments.output_directory / "logs")
     return check_directory(arguments.output_directory, model_directory, arguments.time_bounds)
 
 

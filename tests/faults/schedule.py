@@ -4,8 +4,13 @@ import random
 
 NETWORK_KINDS = ["partition", "drop_inbound", "drop_outbound"]
 COMMON_KINDS = ["kill", "freeze", "drain", *NETWORK_KINDS]
+# The gateway reaches neither the ledger nor a peer from ISOLATION_SECONDS before its signal until
+# its exit. A drain lasts for the settlement timeout.
+ISOLATION_SECONDS = 2
+ISOLATED_EXIT_SECONDS = {"kill_without_ledger": ISOLATION_SECONDS,
+                         "drain_without_ledger": ISOLATION_SECONDS + 10}
 KINDS_BY_ROLE = {
-    "gateway": [*COMMON_KINDS, "cut_link"],
+    "gateway": [*COMMON_KINDS, "cut_link", "empty_disk", *ISOLATED_EXIT_SECONDS],
     "orchestrator": [*COMMON_KINDS, "cut_link", "damage_frames", "other_model"],
     "expert-host": [*COMMON_KINDS, "cut_link", "damage_frames", "other_model", "corrupt_weights",
                     "truncated_weights"],
@@ -16,25 +21,40 @@ KINDS_BY_ROLE = {
 PEER_ROLES = {"gateway": ["postgres", "orchestrator", "controller", "gateway"],
               "orchestrator": ["expert-host", "gateway", "controller"],
               "expert-host": ["orchestrator", "controller"],
-              "controller": ["postgres", "orchestrator", "expert-host"]}
+              "controller": ["postgres", "orchestrator", "expert-host"],
+              "postgres": ["postgres"]}
 # Kills every node of a role, or of the cluster. No other fault overlaps it.
 TOTAL_FAULTS = [(role, "kill_all") for role in ("all", "expert-host", "orchestrator")]
 ALL_FAULTS = [(role, kind) for role, kinds in KINDS_BY_ROLE.items() for kind in kinds]
 ALL_FAULTS += TOTAL_FAULTS
+# These need a replicated ledger; see ledger_faults.py.
+REPLICA_FAULTS = [("postgres", kind) for kind in (
+    "cut_link", "kill_unit", "freeze_unit", "old_disk", "empty_disk", "old_disk_in_quorum",
+    "empty_disk_in_quorum")]
 WARM_UP_SECONDS = 3
 RECOVERY_SECONDS = 3
 LONG_FAULT_FRACTION = 0.08
+FAILOVER_FAULT_FRACTION = 0.3
+REPLICATION_RECOVERY_SECONDS = 15
 
 
-def draw_duration(generator):
-    """A long fault outlasts the gateway's lease of 12 s and its settlement timeout."""
+def draw_duration(generator, is_replica):
+    """A long fault outlasts a ledger primary's lease of 20 s, or a gateway's of 12 s."""
+    if is_replica and generator.random() < FAILOVER_FAULT_FRACTION:
+        return generator.uniform(25, 30)
     if generator.random() < LONG_FAULT_FRACTION:
         return generator.uniform(13, 16)
     return generator.uniform(0.3, 4)
 
 
-def draw_schedule(seed, fault_types, fault_count, mean_interval):
-    """Returns faults in order of `offset`. Each (role, kind) occurs before any is repeated."""
+def draw_schedule(seed, fault_types, fault_count, mean_interval, is_replicated):
+    """Returns faults in order of `offset`, in rounds that have every (role, kind).
+
+    A replicated ledger recovers slowly, so a round then repeats the faults of the other roles.
+    """
+    if is_replicated and fault_types:
+        fault_types = fault_types + (fault_count // len(fault_types) - 1) * [
+            (role, kind) for role, kind in fault_types if role != "postgres" and kind != "kill_all"]
     generator = random.Random(f"faults {seed}")
     free_times = dict.fromkeys(KINDS_BY_ROLE, 0)
     schedule, pending_types = [], []
@@ -49,10 +69,12 @@ def draw_schedule(seed, fault_types, fault_count, mean_interval):
         role, kind = min(pending_types, key=get_start)
         pending_types.remove((role, kind))
         offset = get_start((role, kind))
-        duration = draw_duration(generator)
+        duration = draw_duration(generator, is_replicated and role == "postgres")
         schedule.append({"offset": offset, "duration": duration, "role": role, "kind": kind,
                          "seed": generator.getrandbits(32)})
         for busy_role in free_times if kind == "kill_all" else [role]:
-            free_times[busy_role] = offset + duration + RECOVERY_SECONDS
+            free_times[busy_role] = offset + duration + ISOLATED_EXIT_SECONDS.get(kind, 0) + (
+                REPLICATION_RECOVERY_SECONDS if is_replicated and role in ("postgres", "all")
+                else RECOVERY_SECONDS)
         offset += mean_interval * generator.uniform(0.5, 1.5)
     return schedule

@@ -11,6 +11,8 @@ OUTCOME_LIMIT_SECONDS = 1
 EXPIRY_LIMIT_SECONDS = 30
 CHECKPOINT_LIMIT_SECONDS = 1
 ELECTION_LIMIT_SECONDS = 5
+# A comment is due after 2 s, and gets the tolerance of a token.
+KEEP_ALIVE_LIMIT_SECONDS = 2 + GAP_LIMIT_SECONDS
 # The gateway's --ledger-timeout, which starts after an admission of at most 1 s.
 REFUSAL_LIMIT_SECONDS = 6
 # GET /admin/status reports counters that are up to this old.

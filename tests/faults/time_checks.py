@@ -3,10 +3,13 @@
 They need the fault log and a machine that is not oversubscribed. Each yields (rule, message).
 """
 
+import itertools
+
+from faults.delivery_bounds import may_hide_acknowledgement
 from faults.history import affects_ledger
 from faults.time_bounds import (CHECKPOINT_LIMIT_SECONDS, ELECTION_LIMIT_SECONDS,
-                                EXPIRY_LIMIT_SECONDS, HEARTBEAT_SECONDS, LEDGER_RECOVERY_SECONDS,
-                                OUTCOME_LIMIT_SECONDS, interrupts_stream)
+                                EXPIRY_LIMIT_SECONDS, HEARTBEAT_SECONDS, KEEP_ALIVE_LIMIT_SECONDS,
+                                LEDGER_RECOVERY_SECONDS, OUTCOME_LIMIT_SECONDS, interrupts_stream)
 from faults.wait_checks import check_waits
 
 # A block is released within 0.25 s after its idle timeout, and then reported.
@@ -22,6 +25,20 @@ def check_request_times(bounds, request):
         yield from check_outcome_time(bounds, request)
         for response in request.generations:
             yield from check_checkpoint_age(bounds, request, response)
+
+
+def check_keep_alive(bounds, request):
+    """A live gateway's stream is never silent for long, whatever else has failed."""
+    for response in request.generations:
+        if response.events and not response.is_paused and all(
+                fault["kind"] in ("drain", "cut_link")
+                for fault in bounds.find_active_faults(response.start_time, response.end_time)
+                if f"gateway-{response.gateway}" in fault["nodes"]):
+            times = sorted([response.header_time, *response.comment_times,
+                            *(time for time, _ in response.events)])
+            yield from bounds.check_bound(
+                "keep-alive", max(end - start for start, end in itertools.pairwise(times)),
+                KEEP_ALIVE_LIMIT_SECONDS)
 
 
 def check_interruption(bounds, response):
@@ -62,7 +79,9 @@ def check_outcome_time(bounds, request):
                 or lookup.start_time < end_time):
             continue
         faults = bounds.fault_log.find_faults(last.start_time, lookup.start_time)
-        if not bounds.is_ledger_affected(last, last.start_time, lookup.start_time):
+        # A client that reboots sends nothing, so its gateway notices only with the next token.
+        if request.behavior != "reboot" and not bounds.is_ledger_affected(
+                last, last.start_time, lookup.start_time):
             yield from bounds.check_bound("outcome after disconnect", lookup.start_time - end_time,
                                           OUTCOME_LIMIT_SECONDS, faults)
         # Leases restart after an outage of the ledger.
@@ -77,7 +96,7 @@ def check_checkpoint_age(bounds, request, response):
     """Unbilled tokens were delivered in the last second before their gateway lost the ledger."""
     unbilled_time = next((token.time for token in response.tokens
                           if token.position >= request.row["usage"]["completion_tokens"]), None)
-    if unbilled_time is None:
+    if unbilled_time is None or may_hide_acknowledgement(response, unbilled_time):
         return
     faults = [fault for fault in bounds.fault_log.find_faults(
                   unbilled_time, float("inf"), LEDGER_RECOVERY_SECONDS)

@@ -16,8 +16,6 @@ DETECTION_SECONDS = 2
 # A connection may get tokens for this long after another has taken its request over.
 NOTICE_SECONDS = 0.25
 MEASURED_WAIT_SECONDS = 0.1
-# Tokens that a gateway may count beyond those read by a client that closed its connection.
-UNREAD_TOKEN_COUNT = 32
 
 
 def get_cause(fault, response, end_time):
@@ -48,8 +46,8 @@ def find_other_owners(request, response, end_time):
 def count_stored_tokens(owners, time):
     """Returns the most tokens that the checkpoints of these attempts can hold at that time."""
     return max(owner.starting_after + 1
-               + UNREAD_TOKEN_COUNT * (owner.ending in ("closed", "timeout"))
-               + sum(token.time <= time or owner.is_paused for token in owner.tokens)
+               + len(owner.include_unread_data().tokens)
+               - sum(token.time > time and not owner.is_paused for token in owner.tokens)
                for owner in owners)
 
 

@@ -22,10 +22,14 @@ BEHAVIOR_WEIGHTS = {
     "half_close": 4,  # The same, but counts the tokens that still arrive.
     "pause": 3,  # Stops reading for some seconds, with a small receive buffer.
     "pause_and_cancel": 2,
+    "reset": 2,  # Aborts the connection and never returns.
+    "vanish": 3,  # Receives no more packets, and aborts the connection much later.
+    "reboot": 2,  # Loses its socket without sending anything. The next segment gets a reset.
 }
 # With only these, billed calls must equal executed calls.
 UNINTERRUPTED_BEHAVIORS = {"read", "abandon"}
-NON_STREAMING_BEHAVIORS = ("read", "abandon", "reread", "repeat")
+ABORTING_BEHAVIORS = ("reset", "vanish", "reboot")
+NON_STREAMING_BEHAVIORS = ("read", "abandon", "reread", "repeat", *ABORTING_BEHAVIORS)
 WORDS = "the harbor river café night 東京 stone light über market 🙂 winter road".split()
 # Short enough to occur, and most of them span two tokens.
 STOP_STRINGS = ["n t", "e s", "r b", "s a", "t m", "ing ", "l d", "a k", "é"]
