@@ -29,11 +29,14 @@ include(cmake/Dependencies.cmake)
 include(cmake/Modules.cmake)
 enable_testing()
 
-file(GLOB module_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt)
+file(GLOB_RECURSE module_lists CONFIGURE_DEPENDS src/CMakeLists.txt)
 foreach(module_list ${module_lists})
   get_filename_component(module_directory ${module_list} DIRECTORY)
   add_subdirectory(${module_directory})
 endforeach()
+
+get_property(modules GLOBAL PROPERTY MOESERVE_MODULES)
+target_link_libraries(moeserve PRIVATE ${modules})
 
 # Highway includes each kernel's file once per instruction set.
 set_target_properties(kernels PROPERTIES UNITY_BUILD OFF)

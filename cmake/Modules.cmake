@@ -1,6 +1,7 @@
 add_custom_target(generated_headers)
 
-# Defines the library `name` from the files of the current source directory.
+# Defines the library `name` from the files of the current source directory
+# and of its subdirectories PARTS.
 #
 #   *.proto          compiled into the library
 #   *_test.cc        linked into the test program `<name>_test`
@@ -9,10 +10,12 @@ add_custom_target(generated_headers)
 #   *_fuzz.cc        one libFuzzer program each
 #   other *.cc       compiled into the library
 function(add_module name)
-  cmake_parse_arguments(ARG "" "" "DEPENDS;TEST_DEPENDS" ${ARGN})
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  cmake_parse_arguments(ARG "" "" "PARTS;DEPENDS;TEST_DEPENDS" ${ARGN})
+  list(TRANSFORM ARG_PARTS APPEND /*.cc)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc ${ARG_PARTS})
   foreach(kind test testing benchmark fuzz)
-    file(GLOB ${kind}_sources CONFIGURE_DEPENDS *_${kind}.cc)
+    set(${kind}_sources ${sources})
+    list(FILTER ${kind}_sources INCLUDE REGEX "_${kind}\\.cc$")
     list(FILTER sources EXCLUDE REGEX "_${kind}\\.cc$")
   endforeach()
 
@@ -20,10 +23,12 @@ function(add_module name)
 
   set(generated_directory ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${generated_directory})
+  file(RELATIVE_PATH directory ${PROJECT_SOURCE_DIR}/src
+       ${CMAKE_CURRENT_SOURCE_DIR})
   file(GLOB protos CONFIGURE_DEPENDS *.proto)
   foreach(proto ${protos})
     get_filename_component(stem ${proto} NAME_WE)
-    set(output ${generated_directory}/${name}/${stem}.pb)
+    set(output ${generated_directory}/${directory}/${stem}.pb)
     add_custom_command(
       OUTPUT ${output}.cc ${output}.h
       COMMAND protobuf::protoc --proto_path=${PROJECT_SOURCE_DIR}/src
@@ -36,6 +41,7 @@ function(add_module name)
   endforeach()
 
   add_library(${name} STATIC ${sources})
+  set_property(GLOBAL APPEND PROPERTY MOESERVE_MODULES ${name})
   target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_include_directories(${name} SYSTEM PUBLIC ${generated_directory})
   target_link_libraries(${name} PUBLIC ${ARG_DEPENDS})

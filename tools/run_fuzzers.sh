@@ -1,7 +1,7 @@
 #!/bin/bash
 # Usage: run_fuzzers.sh BUILD_DIRECTORY SECONDS JOB_COUNT
 #
-# Runs each src/*/NAME_fuzz.cc for SECONDS, seeded from NAME_fuzz_corpus/ beside
+# Runs each NAME_fuzz.cc for SECONDS, seeded from NAME_fuzz_corpus/ beside
 # it if that exists. New inputs, logs and crashes go to BUILD_DIRECTORY.
 set -euo pipefail
 export build_directory=$1
@@ -24,5 +24,5 @@ run_fuzzer() {
 export -f run_fuzzer
 
 # shellcheck disable=SC2016 # The inner shell expands $0.
-printf '%s\n' src/*/*_fuzz.cc |
+find src -name '*_fuzz.cc' |
   xargs --max-args 1 --max-procs "$3" bash -c 'run_fuzzer "$0"'

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "bench/request_record.h"
-#include "client/deployment.h"
+#include "net/client/deployment.h"
 
 namespace moeserve::bench {
 

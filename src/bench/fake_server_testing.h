@@ -5,7 +5,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <string>
 
-#include "client/deployment.h"
+#include "net/client/deployment.h"
 
 namespace moeserve::bench {
 

@@ -5,7 +5,7 @@
 #include <list>
 #include <thread>
 
-#include "rpc/periodic_timer.h"
+#include "net/rpc/periodic_timer.h"
 
 namespace moeserve::bench {
 

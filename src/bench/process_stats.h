@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/machine.h"
-#include "client/deployment.h"
+#include "net/client/deployment.h"
 
 namespace moeserve::bench {
 

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "text/chat_template.h"
+#include "model/text/chat_template.h"
 
 namespace moeserve::bench {
 

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "bench/workload.h"
-#include "client/deployment.h"
-#include "text/tokenizer.h"
+#include "model/text/tokenizer.h"
+#include "net/client/deployment.h"
 
 namespace moeserve::bench {
 

@@ -13,9 +13,9 @@
 #include "base/clock.h"
 #include "bench/response_parser.h"
 #include "bench/workload.h"
-#include "client/client_connection.h"
-#include "client/deployment.h"
-#include "text/tokenizer.h"
+#include "model/text/tokenizer.h"
+#include "net/client/client_connection.h"
+#include "net/client/deployment.h"
 
 namespace moeserve::bench {
 

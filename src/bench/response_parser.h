@@ -4,8 +4,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/json/json_fields.h"
 #include "bench/request_record.h"
-#include "json/json_fields.h"
 
 namespace moeserve::bench {
 

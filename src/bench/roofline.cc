@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "base/status_macros.h"
-#include "kernels/instruction_set.h"
+#include "model/kernels/instruction_set.h"
 
 namespace moeserve::bench {
 

@@ -1,10 +1,10 @@
 #ifndef MOESERVE_BENCH_ROOFLINE_H_
 #define MOESERVE_BENCH_ROOFLINE_H_
 
+#include "base/json/json_fields.h"
 #include "bench/process_stats.h"
 #include "bench/workload.h"
-#include "json/json_fields.h"
-#include "kernels/roofline.h"
+#include "model/kernels/roofline.h"
 
 namespace moeserve::bench {
 

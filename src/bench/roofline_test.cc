@@ -1,7 +1,7 @@
 #include "bench/roofline.h"
 
 #include "base/status_testing.h"
-#include "model_generator/presets.h"
+#include "model/generator/presets.h"
 
 namespace moeserve::bench {
 

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "base/json/json_fields.h"
 #include "bench/run_totals.h"
-#include "json/json_fields.h"
 
 namespace moeserve::bench {
 

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "bench/process_stats.h"
-#include "client/deployment.h"
+#include "net/client/deployment.h"
 
 namespace moeserve::bench {
 

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "json/json_fields.h"
+#include "base/json/json_fields.h"
 
 namespace moeserve::bench {
 

@@ -11,7 +11,7 @@
 #include "base/status_macros.h"
 #include "bench/progress.h"
 #include "bench/service_level.h"
-#include "reference/verifier.h"
+#include "model/reference/verifier.h"
 
 namespace moeserve::bench {
 

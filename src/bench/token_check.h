@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "bench/request_record.h"
-#include "reference/reference_model.h"
+#include "model/reference/reference_model.h"
 
 namespace moeserve::bench {
 

@@ -5,7 +5,7 @@
 #include "base/status_testing.h"
 #include "bench/record_testing.h"
 #include "model/model_testing.h"
-#include "reference/token_loop.h"
+#include "model/reference/token_loop.h"
 
 namespace moeserve::bench {
 

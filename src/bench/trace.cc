@@ -7,8 +7,8 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
+#include "base/json/json_fields.h"
 #include "base/status_macros.h"
-#include "json/json_fields.h"
 
 namespace moeserve::bench {
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "bench/trace.h"
-#include "text/tokenizer_generator.h"
+#include "model/text/tokenizer_generator.h"
 
 namespace moeserve::bench {
 

@@ -2,10 +2,10 @@
 
 #include <map>
 
+#include "base/json/json_fields.h"
 #include "base/status_macros.h"
 #include "cli/flag_types.h"
-#include "json/json_fields.h"
-#include "ledger/schema.h"
+#include "storage/ledger/schema.h"
 
 namespace moeserve {
 namespace {

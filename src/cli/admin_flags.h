@@ -5,8 +5,8 @@
 #include <filesystem>
 #include <string>
 
-#include "admin/report.h"
-#include "postgres/connection.h"
+#include "cli/admin/report.h"
+#include "storage/postgres/connection.h"
 
 namespace moeserve {
 

@@ -1,8 +1,8 @@
 #include <iostream>
 #include <memory>
 
-#include "admin/backup.h"
 #include "base/status_macros.h"
+#include "cli/admin/backup.h"
 #include "cli/admin_flags.h"
 #include "cli/command.h"
 #include "cli/flag_types.h"

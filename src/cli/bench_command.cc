@@ -6,11 +6,11 @@
 #include "base/crypto.h"
 #include "base/status_macros.h"
 #include "bench/command.h"
+#include "bench/scenarios/scenarios.h"
 #include "bench/table.h"
 #include "cli/command.h"
 #include "cli/flag_types.h"
-#include "model_generator/presets.h"
-#include "scenarios/scenarios.h"
+#include "model/generator/presets.h"
 
 namespace moeserve::bench {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "expert_client/expert_client_options.h"
+#include "orchestrator/expert_client/expert_client_options.h"
 
 namespace moeserve {
 

@@ -13,7 +13,7 @@
 #include "absl/strings/numbers.h"
 #include "base/clock.h"
 #include "base/machine.h"
-#include "rpc/endpoint.h"
+#include "net/rpc/endpoint.h"
 
 namespace moeserve {
 

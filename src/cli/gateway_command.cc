@@ -8,8 +8,8 @@
 #include "cli/node_flags.h"
 #include "gateway/gateway.h"
 #include "model/config_file.h"
-#include "node/systemd_notifier.h"
-#include "text/tokenizer.h"
+#include "model/text/tokenizer.h"
+#include "net/node/systemd_notifier.h"
 
 namespace moeserve {
 namespace {

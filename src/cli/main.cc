@@ -8,7 +8,7 @@
 #include "absl/strings/str_replace.h"
 #include "base/logging.h"
 #include "cli/command.h"
-#include "kernels/instruction_set.h"
+#include "model/kernels/instruction_set.h"
 
 namespace moeserve {
 namespace {

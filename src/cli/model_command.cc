@@ -6,13 +6,13 @@
 #include "bench/workload.h"
 #include "cli/command.h"
 #include "cli/flag_types.h"
-#include "inspection/integrity_check.h"
-#include "inspection/model_statistics.h"
 #include "model/checksum.h"
 #include "model/config_file.h"
-#include "model_generator/generator.h"
-#include "model_generator/presets.h"
-#include "text/tokenizer.h"
+#include "model/generator/generator.h"
+#include "model/generator/presets.h"
+#include "model/inspection/integrity_check.h"
+#include "model/inspection/model_statistics.h"
+#include "model/text/tokenizer.h"
 
 namespace moeserve {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/task_pool.h"
-#include "node/node_runtime.h"
+#include "net/node/node_runtime.h"
 
 namespace moeserve {
 

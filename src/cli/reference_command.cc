@@ -8,9 +8,9 @@
 #include "base/status_macros.h"
 #include "cli/command.h"
 #include "cli/flag_types.h"
-#include "reference/line_pipeline.h"
-#include "reference/line_protocol.h"
-#include "text/tokenizer.h"
+#include "model/reference/line_pipeline.h"
+#include "model/reference/line_protocol.h"
+#include "model/text/tokenizer.h"
 
 namespace moeserve {
 namespace {

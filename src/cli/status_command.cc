@@ -2,12 +2,12 @@
 #include <memory>
 #include <string>
 
-#include "admin/status_table.h"
 #include "base/file.h"
 #include "base/status_macros.h"
+#include "cli/admin/status_table.h"
 #include "cli/command.h"
 #include "cli/flag_types.h"
-#include "client/http_client.h"
+#include "net/client/http_client.h"
 
 namespace moeserve {
 namespace {

@@ -11,7 +11,7 @@
 #include "cli/admin_flags.h"
 #include "cli/command.h"
 #include "cli/flag_types.h"
-#include "ledger/tenant_store.h"
+#include "storage/ledger/tenant_store.h"
 
 namespace moeserve {
 namespace {

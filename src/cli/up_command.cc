@@ -2,8 +2,8 @@
 
 #include "cli/command.h"
 #include "cli/flag_types.h"
-#include "local_cluster/local_cluster.h"
-#include "model_generator/presets.h"
+#include "cli/up/local_cluster.h"
+#include "model/generator/presets.h"
 
 namespace moeserve {
 namespace {

@@ -2,13 +2,13 @@
 #include <memory>
 #include <vector>
 
-#include "admin/billing.h"
 #include "base/status_macros.h"
+#include "cli/admin/billing.h"
 #include "cli/admin_flags.h"
 #include "cli/command.h"
 #include "cli/flag_types.h"
-#include "ledger/request_store.h"
-#include "ledger/tenant_store.h"
+#include "storage/ledger/request_store.h"
+#include "storage/ledger/tenant_store.h"
 
 namespace moeserve {
 namespace {

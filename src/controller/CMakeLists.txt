@@ -1,2 +1,2 @@
-add_module(controller DEPENDS client ledger placement Boost::json
+add_module(controller DEPENDS autoscaling client ledger placement Boost::json
            TEST_DEPENDS admin cluster_testing)

@@ -3,8 +3,8 @@
 
 #include <string>
 
-#include "cluster/status.pb.h"
 #include "controller/control_plane.h"
+#include "protocol/cluster/status.pb.h"
 
 namespace moeserve {
 

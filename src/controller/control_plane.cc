@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "base/status_macros.h"
-#include "cluster/cluster_table.h"
 #include "controller/table_conversion.h"
+#include "protocol/cluster/cluster_table.h"
 
 namespace moeserve {
 namespace {

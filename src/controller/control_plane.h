@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "cluster/cluster.pb.h"
 #include "controller/membership.h"
+#include "controller/placement/expert_tracker.h"
 #include "controller/placement_manager.h"
-#include "placement/expert_tracker.h"
+#include "protocol/cluster/cluster.pb.h"
 
 namespace moeserve {
 

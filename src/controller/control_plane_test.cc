@@ -2,11 +2,11 @@
 
 #include <boost/json.hpp>
 
-#include "admin/status_table.h"
 #include "base/status_testing.h"
-#include "cluster/cluster_testing.h"
+#include "cli/admin/status_table.h"
 #include "controller/cluster_status.h"
 #include "controller/message_json.h"
+#include "protocol/cluster/cluster_testing.h"
 
 namespace moeserve {
 namespace {

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "controller/control_plane.h"
-#include "node/metrics.h"
+#include "net/node/metrics.h"
 
 namespace moeserve {
 

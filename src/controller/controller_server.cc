@@ -5,9 +5,9 @@
 #include <utility>
 
 #include "base/status_macros.h"
-#include "cluster/cluster_agent.h"
 #include "controller/cluster_status.h"
 #include "controller/message_json.h"
+#include "protocol/cluster/cluster_agent.h"
 
 namespace moeserve {
 namespace {

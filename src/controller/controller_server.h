@@ -11,9 +11,9 @@
 #include "controller/control_plane.h"
 #include "controller/controller_metrics.h"
 #include "controller/ledger_watcher.h"
-#include "ledger/leader_lease.h"
-#include "node/node_runtime.h"
-#include "rpc/rpc_server.h"
+#include "net/node/node_runtime.h"
+#include "net/rpc/rpc_server.h"
+#include "storage/ledger/leader_lease.h"
 
 namespace moeserve {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/clock.h"
-#include "client/http_client.h"
+#include "net/client/http_client.h"
 
 namespace moeserve {
 namespace {

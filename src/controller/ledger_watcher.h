@@ -9,9 +9,9 @@
 #include <thread>
 #include <vector>
 
-#include "cluster/status.pb.h"
-#include "node/metrics.h"
-#include "rpc/endpoint.h"
+#include "net/node/metrics.h"
+#include "net/rpc/endpoint.h"
+#include "protocol/cluster/status.pb.h"
 
 namespace moeserve {
 

@@ -3,10 +3,10 @@
 
 #include <vector>
 
+#include "controller/autoscaling/autoscaler.h"
 #include "controller/membership.h"
-#include "placement/autoscaler.h"
-#include "placement/expert_tracker.h"
-#include "placement/host_speeds.h"
+#include "controller/placement/expert_tracker.h"
+#include "controller/placement/host_speeds.h"
 
 namespace moeserve {
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "rpc/endpoint.h"
+#include "net/rpc/endpoint.h"
 
 namespace moeserve {
 namespace {

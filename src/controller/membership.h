@@ -6,7 +6,7 @@
 
 #include "absl/status/status.h"
 #include "base/clock.h"
-#include "cluster/cluster.pb.h"
+#include "protocol/cluster/cluster.pb.h"
 
 namespace moeserve {
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "controller/load_sampling.h"
-#include "placement/host_selection.h"
-#include "placement/placement_planner.h"
+#include "controller/placement/host_selection.h"
+#include "controller/placement/placement_planner.h"
 
 namespace moeserve {
 namespace {

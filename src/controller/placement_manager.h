@@ -4,12 +4,12 @@
 #include <string>
 
 #include "absl/container/flat_hash_set.h"
+#include "controller/autoscaling/autoscaler.h"
 #include "controller/membership.h"
-#include "placement/autoscaler.h"
-#include "placement/expert_tracker.h"
-#include "placement/host_speeds.h"
-#include "placement/placement_problem.h"
-#include "placement/rollout.h"
+#include "controller/placement/expert_tracker.h"
+#include "controller/placement/host_speeds.h"
+#include "controller/placement/placement_problem.h"
+#include "controller/placement/rollout.h"
 
 namespace moeserve {
 

@@ -1,9 +1,9 @@
 #ifndef MOESERVE_CONTROLLER_TABLE_CONVERSION_H_
 #define MOESERVE_CONTROLLER_TABLE_CONVERSION_H_
 
-#include "cluster/cluster.pb.h"
 #include "controller/membership.h"
-#include "placement/placement.h"
+#include "controller/placement/placement.h"
+#include "protocol/cluster/cluster.pb.h"
 
 namespace moeserve {
 

@@ -6,8 +6,8 @@
 #include <bit>
 #include <utility>
 
-#include "cluster/cluster_table.h"
-#include "expert_rpc/expert_mask.h"
+#include "protocol/cluster/cluster_table.h"
+#include "protocol/expert/expert_mask.h"
 
 namespace moeserve {
 namespace {

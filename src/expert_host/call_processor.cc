@@ -6,7 +6,7 @@
 #include <numeric>
 #include <utility>
 
-#include "cluster/cluster_table.h"
+#include "protocol/cluster/cluster_table.h"
 
 namespace moeserve {
 namespace {

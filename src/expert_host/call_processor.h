@@ -5,10 +5,10 @@
 #include <list>
 #include <memory>
 
-#include "cluster/cluster.pb.h"
 #include "expert_host/batch_scheduler.h"
 #include "expert_host/block_cache.h"
 #include "expert_host/received_call.h"
+#include "protocol/cluster/cluster.pb.h"
 
 namespace moeserve {
 

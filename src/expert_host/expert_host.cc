@@ -8,7 +8,7 @@
 
 #include "base/heap.h"
 #include "base/status_macros.h"
-#include "cluster/cluster_table.h"
+#include "protocol/cluster/cluster_table.h"
 
 namespace moeserve {
 namespace {

@@ -11,13 +11,13 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "cluster/cluster_agent.h"
 #include "expert_host/call_processor.h"
 #include "expert_host/expert_host_options.h"
 #include "model/expert_store.h"
-#include "node/node_runtime.h"
-#include "rpc/periodic_timer.h"
-#include "rpc/rpc_server.h"
+#include "net/node/node_runtime.h"
+#include "net/rpc/periodic_timer.h"
+#include "net/rpc/rpc_server.h"
+#include "protocol/cluster/cluster_agent.h"
 
 namespace moeserve {
 

@@ -9,7 +9,7 @@
 #include "base/temporary_directory_testing.h"
 #include "expert_host/expert_host_testing.h"
 #include "gtest/gtest.h"
-#include "rpc/event_loop_testing.h"
+#include "net/rpc/event_loop_testing.h"
 
 namespace moeserve {
 namespace {

@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "expert_host/expert_host.h"
-#include "expert_rpc/random_inputs.h"
 #include "model/model_testing.h"
+#include "protocol/expert/random_inputs.h"
 
 namespace moeserve {
 

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/mapped_memory.h"
-#include "kernels/panel_schedule.h"
+#include "model/kernels/panel_schedule.h"
 
 namespace moeserve {
 namespace {

@@ -1,7 +1,7 @@
 #ifndef MOESERVE_EXPERT_HOST_HOST_METRICS_H_
 #define MOESERVE_EXPERT_HOST_HOST_METRICS_H_
 
-#include "node/metrics.h"
+#include "net/node/metrics.h"
 
 namespace moeserve {
 

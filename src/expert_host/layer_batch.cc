@@ -8,7 +8,7 @@
 #include "base/mapped_memory.h"
 #include "base/prefetch.h"
 #include "base/task_pool.h"
-#include "kernels/instruction_set.h"
+#include "model/kernels/instruction_set.h"
 
 namespace moeserve {
 namespace {

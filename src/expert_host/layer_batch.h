@@ -11,8 +11,8 @@
 #include "base/buffer.h"
 #include "expert_host/expert_task_plan.h"
 #include "expert_host/weight_arena.h"
-#include "kernels/expert.h"
 #include "model/expert_row.h"
+#include "model/kernels/expert.h"
 
 namespace moeserve {
 

@@ -4,7 +4,7 @@
 
 #include "base/task_pool.h"
 #include "gtest/gtest.h"
-#include "kernels/random_inputs_testing.h"
+#include "model/kernels/random_inputs_testing.h"
 
 namespace moeserve {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "expert_rpc/expert_mask.h"
+#include "protocol/expert/expert_mask.h"
 
 namespace moeserve {
 

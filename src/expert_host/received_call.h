@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "expert_rpc/expert_messages.h"
-#include "rpc/connection.h"
+#include "net/rpc/connection.h"
+#include "protocol/expert/expert_messages.h"
 
 namespace moeserve {
 

@@ -4,8 +4,8 @@
 #include <bit>
 #include <utility>
 
-#include "cluster/cluster_table.h"
-#include "expert_rpc/expert_messages.h"
+#include "protocol/cluster/cluster_table.h"
+#include "protocol/expert/expert_messages.h"
 
 namespace moeserve {
 namespace {

@@ -1,7 +1,7 @@
 #include "expert_host/residency_policy.h"
 
-#include "expert_rpc/expert_messages.h"
 #include "gmock/gmock.h"
+#include "protocol/expert/expert_messages.h"
 
 namespace moeserve {
 namespace {

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/status_testing.h"
-#include "expert_rpc/expert_mask.h"
 #include "gtest/gtest.h"
+#include "protocol/expert/expert_mask.h"
 
 namespace moeserve {
 namespace {

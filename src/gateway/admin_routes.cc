@@ -4,8 +4,8 @@
 #include <limits>
 #include <utility>
 
-#include "api/field_reader.h"
 #include "base/status_macros.h"
+#include "gateway/api/field_reader.h"
 #include "gateway/ledger_callback.h"
 
 namespace moeserve {

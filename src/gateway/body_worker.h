@@ -8,7 +8,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "base/task_pool.h"
-#include "ledger/tenant.h"
+#include "storage/ledger/tenant.h"
 
 namespace moeserve {
 

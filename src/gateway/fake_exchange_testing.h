@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "http/exchange.h"
+#include "net/http/exchange.h"
 
 namespace moeserve {
 

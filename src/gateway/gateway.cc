@@ -8,8 +8,8 @@
 
 #include "base/mapped_memory.h"
 #include "base/status_macros.h"
-#include "dashboard/dashboard.h"
 #include "gateway/admin_routes.h"
+#include "gateway/dashboard/dashboard.h"
 #include "gateway/http_responses.h"
 #include "gateway/model_routes.h"
 #include "gateway/quota_responses.h"

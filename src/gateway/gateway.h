@@ -7,12 +7,12 @@
 #include <optional>
 #include <string>
 
-#include "cluster/cluster_agent.h"
 #include "gateway/generation_endpoints.h"
 #include "gateway/ledger_relay.h"
-#include "http/http_server.h"
-#include "node/node_runtime.h"
-#include "quota/quota_gossip.h"
+#include "gateway/quota/quota_gossip.h"
+#include "net/http/http_server.h"
+#include "net/node/node_runtime.h"
+#include "protocol/cluster/cluster_agent.h"
 
 namespace moeserve {
 

@@ -7,7 +7,7 @@
 #include "base/status_testing.h"
 #include "gateway/quota_responses.h"
 #include "gateway/record_routes.h"
-#include "text/tokenizer_testing.h"
+#include "model/text/tokenizer_testing.h"
 
 namespace moeserve {
 namespace {

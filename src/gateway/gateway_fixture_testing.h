@@ -9,8 +9,8 @@
 #include "base/temporary_directory_testing.h"
 #include "gateway/fake_exchange_testing.h"
 #include "gateway/generation_endpoints.h"
-#include "ledger/postgres_testing.h"
-#include "session_client/fake_fleet_testing.h"
+#include "gateway/session_client/fake_fleet_testing.h"
+#include "storage/ledger/postgres_testing.h"
 
 namespace moeserve {
 

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "cluster/histogram_conversion.h"
+#include "protocol/cluster/histogram_conversion.h"
 
 namespace moeserve {
 namespace {

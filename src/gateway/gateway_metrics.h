@@ -4,9 +4,9 @@
 #include <map>
 
 #include "base/clock.h"
-#include "cluster/cluster.pb.h"
-#include "ledger/request_record.h"
-#include "node/metrics.h"
+#include "net/node/metrics.h"
+#include "protocol/cluster/cluster.pb.h"
+#include "storage/ledger/request_record.h"
 
 namespace moeserve {
 

@@ -4,7 +4,7 @@
 #include <functional>
 #include <optional>
 
-#include "api/request_parser.h"
+#include "gateway/api/request_parser.h"
 #include "gateway/body_worker.h"
 #include "gateway/responder_set.h"
 #include "gateway/router.h"

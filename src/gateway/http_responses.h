@@ -4,9 +4,9 @@
 #include <string>
 
 #include "absl/status/statusor.h"
-#include "api/error.h"
 #include "base/clock.h"
-#include "http/exchange.h"
+#include "gateway/api/error.h"
+#include "net/http/exchange.h"
 
 namespace moeserve {
 

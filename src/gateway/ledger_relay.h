@@ -6,8 +6,8 @@
 #include <map>
 #include <string>
 
-#include "cluster/peer_mesh.h"
-#include "ledger/ledger.h"
+#include "protocol/cluster/peer_mesh.h"
+#include "storage/ledger/ledger.h"
 
 namespace moeserve {
 

@@ -4,7 +4,7 @@
 #include <memory>
 #include <utility>
 
-#include "api/model_endpoints.h"
+#include "gateway/api/model_endpoints.h"
 #include "gateway/http_responses.h"
 #include "gateway/request_errors.h"
 

@@ -3,7 +3,7 @@
 
 #include "gateway/body_worker.h"
 #include "gateway/router.h"
-#include "text/tokenizer.h"
+#include "model/text/tokenizer.h"
 
 namespace moeserve {
 

@@ -1,9 +1,9 @@
 #ifndef MOESERVE_GATEWAY_QUOTA_RESPONSES_H_
 #define MOESERVE_GATEWAY_QUOTA_RESPONSES_H_
 
-#include "http/exchange.h"
-#include "ledger/tenant.h"
-#include "quota/quota_tracker.h"
+#include "gateway/quota/quota_tracker.h"
+#include "net/http/exchange.h"
+#include "storage/ledger/tenant.h"
 
 namespace moeserve {
 

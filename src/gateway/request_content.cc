@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "gateway/request_payload.pb.h"
-#include "session_rpc/conversion.h"
+#include "protocol/session/conversion.h"
 
 namespace moeserve {
 

@@ -4,8 +4,8 @@
 #include <string>
 
 #include "absl/status/statusor.h"
-#include "api/response_formatter.h"
-#include "ledger/request_record.h"
+#include "gateway/api/response_formatter.h"
+#include "storage/ledger/request_record.h"
 
 namespace moeserve {
 

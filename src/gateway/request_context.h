@@ -7,10 +7,10 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "gateway/gateway_metrics.h"
-#include "ledger/ledger.h"
-#include "quota/quota_tracker.h"
-#include "session_client/generation.h"
-#include "text/tokenizer.h"
+#include "gateway/quota/quota_tracker.h"
+#include "gateway/session_client/generation.h"
+#include "model/text/tokenizer.h"
+#include "storage/ledger/ledger.h"
 
 namespace moeserve {
 

@@ -5,8 +5,8 @@
 #include <optional>
 #include <string>
 
-#include "api/error.h"
-#include "ledger/request_record.h"
+#include "gateway/api/error.h"
+#include "storage/ledger/request_record.h"
 
 namespace moeserve {
 

@@ -7,7 +7,7 @@
 #include <optional>
 #include <string>
 
-#include "api/error.h"
+#include "gateway/api/error.h"
 #include "gateway/token_source.h"
 
 namespace moeserve {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "gateway/request_runner.h"
-#include "http/exchange.h"
+#include "net/http/exchange.h"
 
 namespace moeserve {
 

@@ -7,7 +7,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "gateway/responder.h"
-#include "rpc/periodic_timer.h"
+#include "net/rpc/periodic_timer.h"
 
 namespace moeserve {
 

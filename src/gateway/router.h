@@ -8,10 +8,10 @@
 #include <string>
 #include <vector>
 
-#include "api/error.h"
-#include "http/exchange.h"
-#include "http/request_target.h"
-#include "ledger/ledger.h"
+#include "gateway/api/error.h"
+#include "net/http/exchange.h"
+#include "net/http/request_target.h"
+#include "storage/ledger/ledger.h"
 
 namespace moeserve {
 

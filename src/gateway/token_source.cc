@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "text/output_decoder.h"
+#include "model/text/output_decoder.h"
 
 namespace moeserve {
 namespace {

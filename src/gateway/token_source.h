@@ -5,9 +5,9 @@
 #include <optional>
 #include <vector>
 
+#include "gateway/quota/quota_reservation.h"
 #include "gateway/request_content.h"
 #include "gateway/request_context.h"
-#include "quota/quota_reservation.h"
 
 namespace moeserve {
 

@@ -4,7 +4,7 @@
 #include <xxhash.h>
 
 #include "absl/strings/numbers.h"
-#include "json/json_fields.h"
+#include "base/json/json_fields.h"
 
 namespace moeserve {
 

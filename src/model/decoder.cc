@@ -6,10 +6,10 @@
 
 #include "base/prefetch.h"
 #include "base/status_macros.h"
-#include "kernels/expert.h"
-#include "kernels/quantize.h"
-#include "kernels/router.h"
 #include "model/dense_weights.h"
+#include "model/kernels/expert.h"
+#include "model/kernels/quantize.h"
+#include "model/kernels/router.h"
 
 namespace moeserve {
 namespace {

@@ -7,9 +7,9 @@
 #include <span>
 
 #include "absl/status/statusor.h"
-#include "kernels/attention.h"
 #include "model/config.h"
 #include "model/expert_row.h"
+#include "model/kernels/attention.h"
 
 namespace moeserve {
 

@@ -5,8 +5,8 @@
 
 #include "base/mapped_memory.h"
 #include "base/status_testing.h"
-#include "kernels/expert.h"
-#include "kernels/quantize.h"
+#include "model/kernels/expert.h"
+#include "model/kernels/quantize.h"
 #include "model/model_testing.h"
 
 namespace moeserve {

@@ -9,9 +9,9 @@
 
 #include "absl/status/statusor.h"
 #include "base/mapped_memory.h"
-#include "kernels/matrix.h"
-#include "kernels/rope_table.h"
 #include "model/config.h"
+#include "model/kernels/matrix.h"
+#include "model/kernels/rope_table.h"
 
 namespace moeserve {
 

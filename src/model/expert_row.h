@@ -5,8 +5,8 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "kernels/quantized_vector.h"
 #include "model/config.h"
+#include "model/kernels/quantized_vector.h"
 
 namespace moeserve {
 

@@ -29,9 +29,9 @@ class ExpertStore {
   size_t GetExpertByteSize() const;
 
   // Fills `destination`, of GetExpertByteSize() bytes and aligned to 4096, with
-  // the weights in the layout of kernels/expert.h. Blocks on the disk. Returns
-  // DataLoss, naming the file, layer and expert, if the checksum does not
-  // match.
+  // the weights in the layout of model/kernels/expert.h. Blocks on the disk.
+  // Returns DataLoss, naming the file, layer and expert, if the checksum does
+  // not match.
   absl::Status ReadExpert(int layer, int expert,
                           std::span<std::byte> destination) const;
 

@@ -10,8 +10,8 @@
 #include "base/mapped_memory.h"
 #include "base/status_testing.h"
 #include "base/temporary_directory_testing.h"
+#include "model/generator/generator.h"
 #include "model/manifest.h"
-#include "model_generator/generator.h"
 
 namespace moeserve {
 namespace {

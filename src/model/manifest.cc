@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "base/file.h"
+#include "base/json/json_fields.h"
 #include "base/text_file.h"
-#include "json/json_fields.h"
-#include "kernels/matrix.h"
 #include "model/checksum.h"
+#include "model/kernels/matrix.h"
 
 namespace moeserve {
 namespace {

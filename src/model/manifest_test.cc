@@ -7,7 +7,7 @@
 #include "base/status_testing.h"
 #include "base/temporary_directory_testing.h"
 #include "model/config_file.h"
-#include "model_generator/presets.h"
+#include "model/generator/presets.h"
 
 namespace moeserve {
 namespace {

@@ -3,7 +3,7 @@
 #include <stdexcept>
 
 #include "base/temporary_directory_testing.h"
-#include "model_generator/generator.h"
+#include "model/generator/generator.h"
 
 namespace moeserve {
 namespace {

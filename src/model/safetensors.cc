@@ -8,8 +8,8 @@
 #include <cerrno>
 #include <cstdio>
 
+#include "base/json/json_fields.h"
 #include "base/mapped_memory.h"
-#include "json/json_fields.h"
 #include "model/checksum.h"
 
 namespace moeserve {

@@ -5,11 +5,11 @@
 #include <limits>
 
 #include "base/mapped_memory.h"
-#include "kernels/arithmetic.h"
-#include "kernels/portable_math.h"
-#include "kernels/random.h"
-#include "kernels/sampling.h"
-#include "kernels/scratch_array.h"
+#include "model/kernels/arithmetic.h"
+#include "model/kernels/portable_math.h"
+#include "model/kernels/random.h"
+#include "model/kernels/sampling.h"
+#include "model/kernels/scratch_array.h"
 
 namespace moeserve {
 namespace {

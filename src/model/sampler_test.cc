@@ -8,11 +8,11 @@
 
 #include "gmock/gmock.h"
 #include "gtest/gtest.h"
-#include "kernels/arithmetic.h"
-#include "kernels/instruction_set_testing.h"
-#include "kernels/portable_math.h"
-#include "kernels/random.h"
-#include "kernels/scalar_kernels_testing.h"
+#include "model/kernels/arithmetic.h"
+#include "model/kernels/instruction_set_testing.h"
+#include "model/kernels/portable_math.h"
+#include "model/kernels/random.h"
+#include "model/kernels/scalar_kernels_testing.h"
 
 namespace moeserve {
 namespace {

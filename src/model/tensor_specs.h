@@ -4,9 +4,9 @@
 #include <cstddef>
 #include <vector>
 
-#include "kernels/expert.h"
-#include "kernels/matrix.h"
 #include "model/config.h"
+#include "model/kernels/expert.h"
+#include "model/kernels/matrix.h"
 #include "model/safetensors.h"
 
 namespace moeserve {

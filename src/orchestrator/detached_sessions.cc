@@ -1,6 +1,6 @@
 #include "orchestrator/detached_sessions.h"
 
-#include "session_rpc/limits.h"
+#include "protocol/session/limits.h"
 
 namespace moeserve {
 namespace {

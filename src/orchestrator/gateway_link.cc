@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "base/status_macros.h"
-#include "session_rpc/conversion.h"
+#include "protocol/session/conversion.h"
 
 namespace moeserve {
 namespace {

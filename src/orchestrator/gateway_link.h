@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "model/text/tokenizer.h"
+#include "net/rpc/connection.h"
 #include "orchestrator/detached_sessions.h"
-#include "rpc/connection.h"
-#include "session_rpc/session.pb.h"
-#include "text/tokenizer.h"
+#include "protocol/session/session.pb.h"
 
 namespace moeserve {
 

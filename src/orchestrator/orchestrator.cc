@@ -10,13 +10,13 @@
 
 #include "base/heap.h"
 #include "base/status_macros.h"
-#include "cluster/cluster_agent.h"
-#include "expert_client/cluster_expert_client.h"
-#include "kernels/instruction_set.h"
+#include "model/kernels/instruction_set.h"
+#include "model/text/tokenizer.h"
+#include "net/rpc/rpc_server.h"
+#include "orchestrator/expert_client/cluster_expert_client.h"
 #include "orchestrator/gateway_link.h"
 #include "orchestrator/orchestrator_metrics.h"
-#include "rpc/rpc_server.h"
-#include "text/tokenizer.h"
+#include "protocol/cluster/cluster_agent.h"
 
 namespace moeserve {
 namespace {

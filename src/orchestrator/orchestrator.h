@@ -4,9 +4,9 @@
 #include <cstddef>
 
 #include "absl/status/status.h"
-#include "expert_client/expert_client_options.h"
-#include "node/node_runtime.h"
-#include "orchestrator/scheduler_options.h"
+#include "net/node/node_runtime.h"
+#include "orchestrator/expert_client/expert_client_options.h"
+#include "orchestrator/scheduling/scheduler_options.h"
 
 namespace moeserve {
 

@@ -1,9 +1,9 @@
 #ifndef MOESERVE_ORCHESTRATOR_ORCHESTRATOR_METRICS_H_
 #define MOESERVE_ORCHESTRATOR_ORCHESTRATOR_METRICS_H_
 
-#include "cluster/cluster.pb.h"
-#include "node/metrics.h"
-#include "orchestrator/scheduler.h"
+#include "net/node/metrics.h"
+#include "orchestrator/scheduling/scheduler.h"
+#include "protocol/cluster/cluster.pb.h"
 
 namespace moeserve {
 

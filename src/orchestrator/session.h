@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "orchestrator/scheduler.h"
-#include "text/output_decoder.h"
+#include "model/text/output_decoder.h"
+#include "orchestrator/scheduling/scheduler.h"
 
 namespace moeserve {
 

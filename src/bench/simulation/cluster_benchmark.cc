@@ -1,0 +1,159 @@
+// Runs the real control plane against a simulated cluster. See
+// docs/placement.md for the meaning of the counters.
+
+#include <benchmark/benchmark.h>
+
+#include "bench/simulation/admission_simulator.h"
+#include "bench/simulation/cluster_simulator.h"
+#include "bench/simulation/office_day.h"
+
+namespace moeserve {
+namespace {
+
+using std::chrono_literals::operator""s;
+
+constexpr double kMaxImbalance = 1.15;
+
+// Returns the simulated seconds until all live hosts carry a balanced load.
+double RunUntilBalanced(ClusterSimulator& simulator, const Traffic& traffic) {
+  const TimePoint start_time = simulator.now();
+  do {
+    simulator.Run(ClusterSimulator::kStep, traffic);
+  } while (simulator.GetImbalance(/*only_used_hosts=*/true) > kMaxImbalance &&
+           simulator.now() - start_time < 60s);
+  return ToSeconds(simulator.now() - start_time);
+}
+
+// Returns the simulated seconds until the last change of the placement.
+double RunUntilSettled(ClusterSimulator& simulator, const Traffic& traffic) {
+  const TimePoint start_time = simulator.now();
+  TimePoint change_time = start_time;
+  while (simulator.now() - change_time < 10s &&
+         simulator.now() - start_time < 300s) {
+    const int change_count = simulator.stats().placement_change_count;
+    simulator.Run(ClusterSimulator::kStep, traffic);
+    if (simulator.stats().placement_change_count != change_count) {
+      change_time = simulator.now();
+    }
+  }
+  return ToSeconds(change_time - start_time);
+}
+
+// 500 machines: a cold start at 100,000 streams, a minute of steady load, and
+// the loss of an expert host.
+void SimulateLargeCluster(benchmark::State& state) {
+  SimulationOptions options{.host_count = 160,
+                            .orchestrator_count = 318,
+                            .gateway_count = 20,
+                            .controller_count = 2,
+                            .tenant_count = 400};
+  options.host.thread_count = 8;
+  options.placement.replication = static_cast<Replication>(state.range(0));
+  const Traffic traffic{.stream_count = 100'000};
+  for (auto iteration : state) {
+    benchmark::DoNotOptimize(iteration);
+    ClusterSimulator simulator(options);
+    auto& counters = state.counters;
+    simulator.Run(1s, {});
+    counters["cold_start_settle_s"] = RunUntilSettled(simulator, traffic);
+    counters["cold_start_sent_MB"] =
+        simulator.stats().controller_sent_bytes / 1e6;
+
+    const SimulationStats before = simulator.stats();
+    simulator.Run(60s, traffic);
+    const SimulationStats after = simulator.stats();
+    counters["serving_hosts"] = simulator.CountServingHosts();
+    counters["imbalance"] = simulator.GetImbalance(/*only_used_hosts=*/true);
+    counters["copies"] = simulator.GetResidentCopies();
+    counters["steady_changes"] =
+        after.placement_change_count - before.placement_change_count;
+    counters["heartbeat_MB_per_s"] =
+        (after.heartbeat_bytes - before.heartbeat_bytes) / 60e6;
+    counters["controller_cores"] =
+        ToSeconds(after.controller_time - before.controller_time) / 60;
+    counters["table_kB"] = simulator.controller(0).table().ByteSizeLong() / 1e3;
+
+    simulator.KillNode(simulator.GetRoutedPlacement()[0][0].host);
+    counters["host_loss_settle_s"] = RunUntilSettled(simulator, traffic);
+    counters["host_loss_sent_MB"] = (simulator.stats().controller_sent_bytes -
+                                     after.controller_sent_bytes) /
+                                    1e6;
+    counters["max_update_ms"] =
+        ToMilliseconds(simulator.stats().max_update_time);
+    counters["connections_per_controller"] = simulator.nodes().size();
+    counters["connections_per_host"] =
+        options.orchestrator_count + options.controller_count;
+  }
+}
+BENCHMARK(SimulateLargeCluster)
+    ->ArgName("replication")
+    ->DenseRange(0, 1)
+    ->Iterations(1)
+    ->Unit(benchmark::kSecond);
+
+// 100,000 streams on orchestrators that hold 127,200, and a flooding tenant.
+void SimulateLargeClusterAdmission(benchmark::State& state) {
+  for (auto iteration : state) {
+    benchmark::DoNotOptimize(iteration);
+    const AdmissionResult result = SimulateAdmission(
+        {.orchestrator_count = 318,
+         .streams_per_orchestrator = 400,
+         .regular_stream_count = 100'000,
+         .flood_stream_count = static_cast<double>(state.range(0))});
+    state.counters["streams"] = result.mean_stream_count;
+    state.counters["regular_refused"] = result.regular_refused_fraction;
+    state.counters["flood_refused"] = result.flood_refused_fraction;
+  }
+}
+BENCHMARK(SimulateLargeClusterAdmission)
+    ->ArgName("flood_streams")
+    ->Arg(0)
+    ->Arg(200'000)
+    ->Iterations(1)
+    ->Unit(benchmark::kSecond);
+
+// Balance and memory under skew, and the reaction to a topic collapse.
+void SimulateSkew(benchmark::State& state) {
+  SimulationOptions options{.host_count = static_cast<int>(state.range(0))};
+  options.placement.replication = static_cast<Replication>(state.range(1));
+  options.placement.layout.block_size = state.range(2);
+  options.placement.autoscaler.min_host_count = options.host_count;
+  const double stream_count = 100.0 * options.host_count;
+  for (auto iteration : state) {
+    benchmark::DoNotOptimize(iteration);
+    ClusterSimulator simulator(options);
+    simulator.Run(70s, {stream_count});
+    simulator.Run(10s, {stream_count});
+    state.counters["imbalance"] = simulator.GetImbalance();
+    state.counters["copies"] = simulator.GetResidentCopies();
+    state.counters["collapse_balanced_s"] =
+        RunUntilBalanced(simulator, {stream_count, /*topic_count=*/1});
+  }
+}
+BENCHMARK(SimulateSkew)
+    ->ArgNames({"hosts", "replication", "block_size"})
+    ->ArgsProduct({{5, 16, 30, 61}, {0, 1, 2}, {1, 4}})
+    ->Iterations(1)
+    ->Unit(benchmark::kSecond);
+
+void SimulateOfficeDay(benchmark::State& state) {
+  SimulationOptions options{.host_count = static_cast<int>(state.range(0))};
+  options.placement.autoscaler.spare_policy =
+      static_cast<SparePolicy>(state.range(1));
+  for (auto iteration : state) {
+    benchmark::DoNotOptimize(iteration);
+    ClusterSimulator simulator(options);
+    state.counters["mean_copies"] =
+        RunOfficeDay(simulator, 150.0 * options.host_count);
+    state.counters["changes"] = simulator.stats().placement_change_count;
+    state.counters["repeated_loads"] = simulator.CountRepeatedLoads();
+  }
+}
+BENCHMARK(SimulateOfficeDay)
+    ->ArgNames({"hosts", "spares"})
+    ->ArgsProduct({{4, 16}, {1, 2}})
+    ->Iterations(1)
+    ->Unit(benchmark::kSecond);
+
+}  // namespace
+}  // namespace moeserve

@@ -1,0 +1,72 @@
+#include "cli/admin/report.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/json.hpp>
+
+#include "absl/strings/escaping.h"
+#include "absl/strings/str_replace.h"
+
+namespace moeserve {
+namespace {
+
+namespace json = boost::json;
+
+std::string EscapeCsvText(std::string text) {
+  if (text.find_first_of("=+-@\t\r") == 0) text = fmt::format("'{}", text);
+  if (text.find_first_of(",\"\r\n") == std::string::npos) return text;
+  return '"' + absl::StrReplaceAll(text, {{"\"", "\"\""}}) + '"';
+}
+
+std::string FormatCell(const json::value& value, ReportFormat format) {
+  const bool is_csv = format == ReportFormat::kCsv;
+  if (value.is_null()) return is_csv ? "" : "none";
+  if (value.is_double()) return fmt::format("{}", value.get_double());
+  if (!value.is_string()) return json::serialize(value);
+  const std::string text(value.get_string());
+  return is_csv ? EscapeCsvText(text) : text;
+}
+
+}  // namespace
+
+std::string FormatColumns(const std::vector<std::vector<std::string>>& rows) {
+  std::vector<size_t> widths(rows[0].size());
+  for (const auto& row : rows) {
+    for (size_t column = 0; column + 1 < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size() + 2);
+    }
+  }
+  std::string text;
+  for (const auto& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      text += fmt::format("{:<{}}", absl::Utf8SafeCEscape(row[column]),
+                          widths[column]);
+    }
+    text += '\n';
+  }
+  return text;
+}
+
+std::string FormatReport(const json::array& rows, ReportFormat format) {
+  if (format == ReportFormat::kJson) return json::serialize(rows) + "\n";
+  if (rows.empty()) return "";
+  std::vector<std::vector<std::string>> lines(1);
+  for (const auto& field : rows[0].as_object()) {
+    lines[0].emplace_back(field.key());
+  }
+  for (const json::value& row : rows) {
+    std::vector<std::string>& cells = lines.emplace_back();
+    for (const auto& field : row.as_object()) {
+      cells.push_back(FormatCell(field.value(), format));
+    }
+  }
+  if (format == ReportFormat::kTable) return FormatColumns(lines);
+  std::string csv;
+  for (const auto& cells : lines) {
+    csv += fmt::format("{}\n", fmt::join(cells, ","));
+  }
+  return csv;
+}
+
+}  // namespace moeserve

@@ -1,0 +1,44 @@
+#ifndef MOESERVE_CLI_UP_CLUSTER_OPTIONS_H_
+#define MOESERVE_CLI_UP_CLUSTER_OPTIONS_H_
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace moeserve {
+
+struct RoleOptions {
+  int count = 1;
+  // Arguments for each process. They replace those with the same name.
+  std::vector<std::string> flags;
+};
+
+// The flags of `moeserve up`.
+struct ClusterOptions {
+  std::filesystem::path data_directory;
+  std::filesystem::path model_directory;  // Empty means model/ in the above.
+  std::optional<std::string> preset;
+  std::optional<uint64_t> seed;
+  int port = 8000;  // Of the first gateway; 0 picks free ports.
+  int tenant_count = 4;
+  int ledger_replica_count = 1;
+  std::optional<int> block_size;
+  RoleOptions gateways;
+  RoleOptions orchestrators;
+  RoleOptions expert_hosts;
+  RoleOptions controllers;
+  bool is_restart_disabled = false;
+  // A row never changes cores, which saves a third of the CPU time on `tiny`.
+  // Off by default, because larger models need the batches and the latency of
+  // many threads. See journal/polling-event-loops.md.
+  bool is_single_threaded = false;
+  // For a machine whose cores other programs use too.
+  bool is_pinning_disabled = false;
+  bool should_run_demo = false;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_CLI_UP_CLUSTER_OPTIONS_H_

@@ -1,0 +1,36 @@
+#include "cli/up/data_directory.h"
+
+#include "base/crypto.h"
+#include "base/status_macros.h"
+#include "base/supervisor/server_directory.h"
+#include "base/text_file.h"
+
+namespace moeserve {
+
+namespace fs = std::filesystem;
+
+absl::StatusOr<DataDirectory> DataDirectory::Open(const fs::path& path) {
+  fs::create_directories(path);
+  ASSIGN_OR_RETURN(File lock, LockDirectory(fs::canonical(path)));
+  DataDirectory directory(std::move(lock));
+  fs::remove(directory.GetClusterFile());
+  fs::create_directory(path / "logs");
+  fs::create_directory(path / "spool");
+  fs::create_directory(path / "secrets");
+  fs::permissions(path / "secrets", fs::perms::owner_all);
+  for (const char* name : {kAdminKey, kClusterSecret, kMetricsPassword,
+                           kPostgresPassword, kTenantKeySeed}) {
+    const fs::path file = directory.GetSecretFile(name);
+    if (fs::exists(file)) continue;
+    RETURN_IF_ERROR(WriteFileAtomically(file, GenerateRandomHex(24), 0600));
+  }
+  RETURN_IF_ERROR(directory.lock_.Sync());
+  return directory;
+}
+
+absl::StatusOr<std::string> DataDirectory::ReadSecret(
+    const std::string& name) const {
+  return ReadTrimmedTextFile(GetSecretFile(name));
+}
+
+}  // namespace moeserve

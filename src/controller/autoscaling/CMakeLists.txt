@@ -1,0 +1,1 @@
+add_module(autoscaling DEPENDS base)

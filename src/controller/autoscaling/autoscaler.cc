@@ -1,0 +1,113 @@
+#include "controller/autoscaling/autoscaler.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace moeserve {
+namespace {
+
+// A new capacity is this multiple of the demand, so noise causes no next step.
+constexpr double kHeadroom = 1.15;
+constexpr double kScaleDownFraction = 0.7;
+// Hosts this busy may limit the traffic, so their load understates the demand.
+constexpr double kSaturatedUtilization = 0.85;
+// Whatever their batch size, hosts in use are not left busier than this while
+// others are unused.
+constexpr double kMaxPackedUtilization = 0.7;
+
+int CeilToInt(double value) { return static_cast<int>(std::ceil(value)); }
+
+}  // namespace
+
+double PeakFollower::Update(double demand, TimePoint now) {
+  while (!peaks_.empty() && peaks_.back().second <= demand) peaks_.pop_back();
+  peaks_.emplace_back(now, demand);
+  while (now - peaks_.front().first > delay_) peaks_.pop_front();
+  const double peak = peaks_.front().second;
+  if (peak > capacity_ || peak < kScaleDownFraction * capacity_) {
+    capacity_ = kHeadroom * peak;
+  }
+  return capacity_;
+}
+
+Autoscaler::Autoscaler(const AutoscalerOptions& options, int layer_count)
+    : options_(options),
+      layer_count_(layer_count),
+      host_demand_(options.scale_down_delay),
+      busy_host_demand_(options.scale_down_delay),
+      orchestrator_demand_(options.scale_down_delay) {}
+
+ScalingDecision Autoscaler::Update(const LoadSample& sample, TimePoint now) {
+  const TimePoint deadline = now + options_.scale_down_delay;
+  const double target = options_.target_utilization;
+  // Up to one host per layer, more hosts cut latency for free. Beyond that they
+  // need replicas and shrink the batches, so only efficient work counts.
+  const double host_demand = std::max(std::min(sample.busy_host_count / target,
+                                               layer_count_ / kHeadroom - 1e-9),
+                                      sample.efficient_host_count / target);
+  const int min_host_count = options_.min_host_count;
+
+  ScalingDecision decision;
+  decision.needed_host_count = std::max(
+      CeilToInt(host_demand_.Update(host_demand, now)), min_host_count);
+  decision.needed_orchestrator_count =
+      std::max(CeilToInt(orchestrator_demand_.Update(
+                   sample.busy_orchestrator_count / target, now)),
+               1);
+
+  if (now >= traffic_deadline_ ||
+      sample.busy_host_count > kSaturatedUtilization * active_host_count_) {
+    spread_deadline_ = deadline;
+  }
+  if (sample.has_calls) traffic_deadline_ = deadline;
+  if (now >= load_deadline_) reload_host_count_ = 0;
+  if (sample.has_calls &&
+      (sample.stream_count >= options_.loaded_stream_count ||
+       host_demand > layer_count_)) {
+    load_deadline_ = deadline;
+    const double reload_host_count =
+        std::ceil(ToSeconds(sample.model_load_time) /
+                  ToSeconds(options_.max_reload_time));
+    if (options_.spare_policy == SparePolicy::kUnderLoad ||
+        sample.stalled_call_fraction > options_.max_stalled_call_fraction ||
+        reload_host_count >
+            std::min(sample.available_host_count, layer_count_)) {
+      spare_deadline_ = deadline;
+    } else {
+      reload_host_count_ = std::max<int>(reload_host_count_, reload_host_count);
+    }
+  }
+
+  active_host_count_ =
+      std::max({decision.needed_host_count,
+                CeilToInt(busy_host_demand_.Update(
+                    sample.busy_host_count / kMaxPackedUtilization, now)),
+                reload_host_count_, now < spread_deadline_ ? layer_count_ : 0,
+                now < adoption_deadline_ ? adopted_host_count_ : 0});
+  decision.active_host_count = active_host_count_;
+  decision.may_replicate = now < load_deadline_;
+  decision.needs_spares =
+      now < spare_deadline_ && options_.spare_policy != SparePolicy::kNever;
+  return decision;
+}
+
+bool Autoscaler::ShouldReleaseEarly(const LoadSample& sample,
+                                    TimePoint now) const {
+  return options_.enable_early_release && now >= load_deadline_ &&
+         sample.model_load_time > Duration::zero() &&
+         sample.resident_copy_count * sample.model_load_time <=
+             options_.max_early_reload_time;
+}
+
+void Autoscaler::Adopt(const ScalingDecision& decision, TimePoint now) {
+  const TimePoint deadline = now + options_.scale_down_delay;
+  adopted_host_count_ = decision.active_host_count;
+  active_host_count_ = std::max(decision.active_host_count, 1);
+  adoption_deadline_ = deadline;
+  traffic_deadline_ = deadline;
+  spread_deadline_ = now;
+  if (decision.may_replicate) load_deadline_ = deadline;
+  if (decision.needs_spares) spare_deadline_ = deadline;
+}
+
+}  // namespace moeserve

@@ -1,0 +1,121 @@
+#ifndef MOESERVE_CONTROLLER_AUTOSCALING_AUTOSCALER_H_
+#define MOESERVE_CONTROLLER_AUTOSCALING_AUTOSCALER_H_
+
+#include <deque>
+#include <utility>
+
+#include "base/clock.h"
+
+namespace moeserve {
+
+// When layers get a warm spare.
+enum class SparePolicy {
+  kNever,
+  // Under load, if reloading a failed host's blocks would be slow or calls
+  // stall. See journal/autoscaling.md.
+  kAuto,
+  kUnderLoad,
+};
+
+struct AutoscalerOptions {
+  // Hosts and orchestrators are counted so that they are this busy.
+  double target_utilization = 0.5;
+  int min_host_count = 2;
+  // Longer than the idle timeout, so that traffic whose period is near the idle
+  // timeout does not change the replica counts.
+  Duration scale_down_delay = std::chrono::seconds(75);
+  // The cluster is under load from this many concurrent streams.
+  double loaded_stream_count = 8;
+  SparePolicy spare_policy = SparePolicy::kAuto;
+  // SparePolicy::kAuto adds spares above either of these. It first spreads over
+  // more hosts, if that makes the reload of one host's blocks fast enough.
+  Duration max_reload_time = std::chrono::milliseconds(300);
+  double max_stalled_call_fraction = 0.0002;  // Stalls 0.5% of tokens.
+  // Unless the cluster is under load, blocks are released ahead of their idle
+  // timeout if one host could reload all resident ones in this time. See
+  // journal/early-release.md.
+  bool enable_early_release = true;
+  Duration max_early_reload_time = std::chrono::seconds(1);
+};
+
+// Recent averages over the whole cluster.
+struct LoadSample {
+  bool has_calls = false;  // Tokens have passed through all layers just now.
+  double stream_count = 0;
+  // The number of average expert hosts that the calls keep busy.
+  double busy_host_count = 0;
+  // The same if every batch were large. Small batches stream their weights from
+  // DRAM, so a busy host can take more calls at little cost.
+  double efficient_host_count = 0;
+  // The number of orchestrators that the streams fill, in time or KV memory.
+  double busy_orchestrator_count = 0;
+  double stalled_call_fraction = 0;
+  int available_host_count = 0;
+  // The time that one host needs to load all experts; zero if unknown.
+  Duration model_load_time{};
+  double resident_copy_count = 0;  // Of all experts.
+};
+
+struct ScalingDecision {
+  bool operator==(const ScalingDecision&) const = default;
+
+  // The hosts to spread over if they exist. Exceeds `needed_host_count` while
+  // the load is unknown, since spreading costs no memory up to one host per
+  // layer.
+  int active_host_count = 0;
+  int needed_host_count = 0;
+  int needed_orchestrator_count = 0;
+  bool may_replicate = false;
+  bool needs_spares = false;
+};
+
+// Follows a demand upward at once, and downward when its maximum over `delay`
+// has fallen clearly.
+class PeakFollower {
+ public:
+  explicit PeakFollower(Duration delay) : delay_(delay) {}
+
+  // Returns a capacity of at least `demand`.
+  double Update(double demand, TimePoint now);
+
+ private:
+  Duration delay_;
+  // Ascending in time and descending in demand.
+  std::deque<std::pair<TimePoint, double>> peaks_;
+  double capacity_ = 0;
+};
+
+// Decides how many hosts to use and whether to replicate. Performs no I/O.
+class Autoscaler {
+ public:
+  Autoscaler(const AutoscalerOptions& options, int layer_count);
+
+  ScalingDecision Update(const LoadSample& sample, TimePoint now);
+
+  // Returns whether idle blocks are cheaper to reload than to keep.
+  bool ShouldReleaseEarly(const LoadSample& sample, TimePoint now) const;
+
+  // Scales no lower than `decision` for the scale-down delay. A new leader
+  // calls this with what its predecessor's placement implies.
+  void Adopt(const ScalingDecision& decision, TimePoint now);
+
+ private:
+  AutoscalerOptions options_;
+  int layer_count_;
+  PeakFollower host_demand_;
+  PeakFollower busy_host_demand_;
+  PeakFollower orchestrator_demand_;
+  // Each state holds until its deadline.
+  TimePoint traffic_deadline_ = TimePoint::min();
+  TimePoint spread_deadline_ = TimePoint::min();
+  TimePoint load_deadline_ = TimePoint::min();
+  TimePoint spare_deadline_ = TimePoint::min();
+  TimePoint adoption_deadline_ = TimePoint::min();
+  int adopted_host_count_ = 0;
+  int reload_host_count_ = 0;  // Keeps reloads fast while under load.
+  int active_host_count_ = 1;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_CONTROLLER_AUTOSCALING_AUTOSCALER_H_

@@ -1,0 +1,68 @@
+#include "controller/placement/host_speeds.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+#include <vector>
+
+namespace moeserve {
+namespace {
+
+constexpr double kMinPeakUtilization = 0.5;
+constexpr double kMinMeasuredUtilization = 0.1;
+// A virtual core varies by 20% within seconds, which no move can follow.
+constexpr double kSpeedAveragingSeconds = 20;
+constexpr double kSpeedDeadBand = 0.06;
+// Limits the effect of a wrong measurement, and keeps every host measurable.
+constexpr double kMaxSpeedRatio = 4;
+
+// Returns zero if the host is too idle to measure.
+double MeasureSpeed(const HostThroughput& host) {
+  if (host.utilization < kMinMeasuredUtilization) return 0;
+  return host.work_per_thread_second / host.utilization;
+}
+
+}  // namespace
+
+void HostSpeeds::Update(std::span<const HostThroughput> hosts, TimePoint now) {
+  std::vector<double> measurements;
+  double peak_utilization = 0;
+  for (const HostThroughput& host : hosts) {
+    peak_utilization = std::max(peak_utilization, host.utilization);
+    if (MeasureSpeed(host) > 0) measurements.push_back(MeasureSpeed(host));
+  }
+  if (measurements.empty() ||
+      (speeds_.empty() && peak_utilization < kMinPeakUtilization)) {
+    return;
+  }
+  std::ranges::sort(measurements);
+  const size_t count = measurements.size();
+  const double median =
+      (measurements[(count - 1) / 2] + measurements[count / 2]) / 2;
+
+  // After a pause in the updates, one sample does not stand for all of it.
+  const double weight =
+      std::min(ToSeconds(now - std::exchange(update_time_, now)), 1.0) /
+      kSpeedAveragingSeconds;
+  absl::flat_hash_map<std::string, Speed> speeds;
+  for (const HostThroughput& host : hosts) {
+    const auto previous = speeds_.find(host.address);
+    const bool is_new = previous == speeds_.end();
+    Speed& speed = speeds[host.address] = is_new ? Speed{} : previous->second;
+    if (MeasureSpeed(host) == 0) continue;
+    const double sample = std::clamp(MeasureSpeed(host) / median,
+                                     1 / kMaxSpeedRatio, kMaxSpeedRatio);
+    speed.average += (is_new ? 1 : weight) * (sample - speed.average);
+    if (std::abs(std::log(speed.average / speed.published)) > kSpeedDeadBand) {
+      speed.published = speed.average;
+    }
+  }
+  speeds_ = std::move(speeds);
+}
+
+double HostSpeeds::GetSpeed(const std::string& address) const {
+  const auto speed = speeds_.find(address);
+  return speed == speeds_.end() ? 1 : speed->second.published;
+}
+
+}  // namespace moeserve

@@ -1,0 +1,28 @@
+#include "gateway/api/json_text.h"
+
+#include "boost/json/serializer.hpp"
+#include "fmt/format.h"
+
+namespace moeserve {
+
+void AppendJsonString(std::string_view text, std::string& output) {
+  boost::json::serializer serializer;
+  serializer.reset(text);
+  char buffer[256];
+  while (!serializer.done()) {
+    const auto written = serializer.read(buffer);
+    output.append(written.data(), written.size());
+  }
+}
+
+void AppendJsonInteger(int64_t value, std::string& output) {
+  const fmt::format_int digits(value);
+  output.append(digits.data(), digits.size());
+}
+
+void AppendJsonTokenIds(std::span<const TokenId> tokens, std::string& output) {
+  AppendJsonList(tokens, output,
+                 [&](TokenId token) { AppendJsonInteger(token, output); });
+}
+
+}  // namespace moeserve

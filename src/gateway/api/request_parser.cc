@@ -1,0 +1,253 @@
+#include "gateway/api/request_parser.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/status_macros.h"
+#include "fmt/format.h"
+#include "gateway/api/error.h"
+#include "gateway/api/field_reader.h"
+#include "gateway/api/prompt_fields.h"
+
+namespace moeserve {
+namespace {
+
+namespace json = boost::json;
+
+using Prompt = std::vector<TokenId>;
+
+constexpr int kDefaultCompletionMaxTokens = 16;
+constexpr int kMaxInt = std::numeric_limits<int>::max();
+// A lower temperature selects the largest logit; dividing by it could overflow.
+constexpr double kMinTemperature = 1e-5;
+
+absl::StatusOr<ResponseOptions> ReadResponseOptions(FieldReader& fields,
+                                                    RequestKind kind) {
+  ResponseOptions options;
+  options.is_chat = kind == RequestKind::kEither
+                        ? fields.Find("messages") != nullptr
+                        : kind == RequestKind::kChat;
+  ASSIGN_OR_RETURN(options.stream, fields.ReadBool("stream", false));
+  ASSIGN_OR_RETURN(options.return_token_ids,
+                   fields.ReadBool("return_token_ids", false));
+  if (const json::value* value = fields.Find("stream_options")) {
+    ASSIGN_OR_RETURN(FieldReader stream_options,
+                     FieldReader::Open(*value, "stream_options"));
+    ASSIGN_OR_RETURN(options.include_usage,
+                     stream_options.ReadBool("include_usage", false));
+    RETURN_IF_ERROR(stream_options.RejectUnsupportedFields());
+  }
+  return options;
+}
+
+absl::StatusOr<uint64_t> ReadSeed(FieldReader& fields) {
+  const json::value* value = fields.Find("seed");
+  if (value == nullptr) return 0;
+  if (value->is_uint64()) return value->get_uint64();
+  using Limits = std::numeric_limits<int64_t>;
+  if (const auto seed = ToInteger(*value, Limits::min(), Limits::max())) {
+    return static_cast<uint64_t>(*seed);
+  }
+  return MakeValueError("seed", "a 64-bit integer", *value);
+}
+
+// Chat has a boolean `logprobs` and a separate count; completions has a count.
+absl::StatusOr<std::optional<int>> ReadTopLogprobCount(FieldReader& fields,
+                                                       bool is_chat) {
+  const json::value* logprobs = fields.Find("logprobs");
+  if (!is_chat && (logprobs == nullptr || !logprobs->is_bool())) {
+    return fields.ReadInteger("logprobs", 0, kMaxTopLogprobCount);
+  }
+  ASSIGN_OR_RETURN(const bool is_enabled, fields.ReadBool("logprobs", false));
+  ASSIGN_OR_RETURN(const std::optional<int> count,
+                   fields.ReadInteger("top_logprobs", 0, kMaxTopLogprobCount));
+  if (is_enabled) return count.value_or(0);
+  if (count.value_or(0) == 0) return std::nullopt;
+  return MakeValueError("top_logprobs", "0 unless logprobs is true", *count);
+}
+
+absl::StatusOr<SamplingOptions> ReadSamplingOptions(FieldReader& fields,
+                                                    bool is_chat) {
+  ASSIGN_OR_RETURN(const auto temperature,
+                   fields.ReadNumber("temperature", 0, 2));
+  ASSIGN_OR_RETURN(const auto top_p, fields.ReadNumber("top_p", 0, 1));
+  ASSIGN_OR_RETURN(const auto top_k, fields.ReadInteger("top_k", -1, kMaxInt));
+  SamplingOptions sampling;
+  if (temperature) {
+    sampling.temperature = *temperature < kMinTemperature ? 0 : *temperature;
+  }
+  sampling.top_p = top_p.value_or(1);
+  sampling.top_k = std::max(0, top_k.value_or(0));
+  if (sampling.top_p == 0) {  // The smallest nucleus is one token.
+    sampling.top_p = 1;
+    sampling.top_k = 1;
+  }
+  ASSIGN_OR_RETURN(sampling.seed, ReadSeed(fields));
+  ASSIGN_OR_RETURN(sampling.top_logprob_count,
+                   ReadTopLogprobCount(fields, is_chat));
+  return sampling;
+}
+
+absl::StatusOr<std::vector<std::string>> ReadStopStrings(FieldReader& fields) {
+  std::vector<std::string> stop_strings;
+  const json::value* stop = fields.Find("stop");
+  if (stop == nullptr) return stop_strings;
+  const std::span<const json::value> elements =
+      stop->is_array() ? std::span(stop->get_array()) : std::span(stop, 1);
+  for (const json::value& element : elements) {
+    if (elements.size() > kMaxStopStringCount || !element.is_string() ||
+        element.get_string().size() > kMaxStopStringSize) {
+      return MakeValueError(
+          "stop",
+          fmt::format("a string or up to {} strings, each of at most {} bytes",
+                      kMaxStopStringCount, kMaxStopStringSize),
+          *stop);
+    }
+    if (!element.get_string().empty()) {
+      stop_strings.emplace_back(element.get_string());
+    }
+  }
+  return stop_strings;
+}
+
+// Tokenizes prompts and checks that they fit the context.
+class PromptReader {
+ public:
+  PromptReader(const ModelConfig& config, const Tokenizer& tokenizer)
+      : context_length_(config.context_length), tokenizer_(tokenizer) {}
+
+  absl::StatusOr<std::vector<Prompt>> ReadChatPrompt(
+      FieldReader& fields) const {
+    ASSIGN_OR_RETURN(const auto messages, ReadMessages(fields));
+    RETURN_IF_ERROR(CheckTextSize("messages", GetContentSize(messages)));
+    std::vector<Prompt> prompts = {ApplyChatTemplate(tokenizer_, messages)};
+    RETURN_IF_ERROR(CheckTokenCount("messages", prompts[0].size()));
+    return prompts;
+  }
+
+  absl::StatusOr<std::vector<Prompt>> ReadCompletionPrompts(
+      FieldReader& fields) const {
+    ASSIGN_OR_RETURN(const json::value* value, fields.Require("prompt"));
+    ASSIGN_OR_RETURN(const bool add_special_tokens,
+                     fields.ReadBool("add_special_tokens", true));
+    const json::array* array = value->if_array();
+    const bool is_batch =
+        array != nullptr && !array->empty() && !array->front().is_number();
+    const std::span<const json::value> elements =
+        is_batch ? std::span(*array) : std::span(value, 1);
+    if (elements.size() > kMaxPromptCount) {
+      return MakeParameterError(
+          "prompt", fmt::format("prompt must hold at most {} prompts; got {}",
+                                kMaxPromptCount, elements.size()));
+    }
+    std::vector<Prompt> prompts;
+    for (const json::value& element : elements) {
+      ASSIGN_OR_RETURN(Prompt prompt, ReadPrompt(element, add_special_tokens));
+      if (prompt.empty()) {
+        return MakeValueError("prompt", "at least one token", element);
+      }
+      RETURN_IF_ERROR(CheckTokenCount("prompt", prompt.size()));
+      prompts.push_back(std::move(prompt));
+    }
+    return prompts;
+  }
+
+  // LangChain recognizes this error by its code, and LiteLLM by its message.
+  absl::Status MakeOverflowError(std::string_view param,
+                                 std::string_view detail) const {
+    return MakeParameterError(
+        param,
+        fmt::format("This model's maximum context length is {} tokens, but {}",
+                    context_length_, detail),
+        "context_length_exceeded");
+  }
+
+ private:
+  absl::StatusOr<Prompt> ReadPrompt(const json::value& value,
+                                    bool add_special_tokens) const {
+    if (value.is_array()) return ReadTokenIds(value, "prompt", tokenizer_);
+    if (!value.is_string()) {
+      return MakeValueError(
+          "prompt", "a string, an array of token ids, or an array of either",
+          value);
+    }
+    RETURN_IF_ERROR(CheckTextSize("prompt", value.get_string().size()));
+    return EncodePrompt(tokenizer_, value.get_string(), add_special_tokens);
+  }
+
+  absl::Status CheckTextSize(std::string_view param, size_t size) const {
+    if (size <= context_length_ * tokenizer_.max_token_size()) {
+      return absl::OkStatus();
+    }
+    return MakeOverflowError(
+        param, fmt::format("{} has {} bytes of text", param, size));
+  }
+
+  absl::Status CheckTokenCount(std::string_view param, size_t count) const {
+    if (count < context_length_) return absl::OkStatus();
+    return MakeOverflowError(
+        param, fmt::format("{} has {} tokens and the output needs at least 1",
+                           param, count));
+  }
+
+  int context_length_;
+  const Tokenizer& tokenizer_;
+};
+
+}  // namespace
+
+absl::StatusOr<ParsedRequest> ParseGenerationRequest(
+    std::string_view body, RequestKind kind, const ModelConfig& config,
+    const Tokenizer& tokenizer) {
+  ASSIGN_OR_RETURN(const json::object object, ParseJsonBody(body));
+  FieldReader fields(object);
+  RETURN_IF_ERROR(CheckModelField(fields, config.name));
+
+  ParsedRequest parsed;
+  ASSIGN_OR_RETURN(parsed.options, ReadResponseOptions(fields, kind));
+  const bool is_chat = parsed.options.is_chat;
+  parsed.has_seed = fields.Find("seed") != nullptr;
+
+  GenerationRequest common;
+  ASSIGN_OR_RETURN(common.sampling, ReadSamplingOptions(fields, is_chat));
+  ASSIGN_OR_RETURN(common.stop_strings, ReadStopStrings(fields));
+  ASSIGN_OR_RETURN(common.ignore_eos, fields.ReadBool("ignore_eos", false));
+
+  const char* limit_name = "max_tokens";
+  ASSIGN_OR_RETURN(auto limit, fields.ReadInteger(limit_name, 1, kMaxInt));
+  if (fields.Find("max_completion_tokens") != nullptr) {
+    limit_name = "max_completion_tokens";
+    ASSIGN_OR_RETURN(limit, fields.ReadInteger(limit_name, 1, kMaxInt));
+  }
+
+  const PromptReader reader(config, tokenizer);
+  ASSIGN_OR_RETURN(std::vector<Prompt> prompts,
+                   is_chat ? reader.ReadChatPrompt(fields)
+                           : reader.ReadCompletionPrompts(fields));
+  RETURN_IF_ERROR(fields.RejectUnsupportedFields());
+  if (parsed.options.stream && prompts.size() > 1) {
+    return MakeParameterError(
+        "prompt",
+        fmt::format("prompt must hold one prompt when stream is true; got {}",
+                    prompts.size()));
+  }
+
+  for (Prompt& prompt : prompts) {
+    const int available_count = config.context_length - prompt.size();
+    if (limit > available_count) {
+      return reader.MakeOverflowError(
+          limit_name,
+          fmt::format("the prompt has {} tokens, so {} must be in [1, {}]; "
+                      "got {}",
+                      prompt.size(), limit_name, available_count, *limit));
+    }
+    GenerationRequest& generation = parsed.generations.emplace_back(common);
+    generation.prompt = std::move(prompt);
+    generation.max_tokens = limit.value_or(
+        is_chat ? available_count
+                : std::min(available_count, kDefaultCompletionMaxTokens));
+  }
+  return parsed;
+}
+
+}  // namespace moeserve

@@ -1,0 +1,43 @@
+#ifndef MOESERVE_GATEWAY_API_REQUEST_PARSER_H_
+#define MOESERVE_GATEWAY_API_REQUEST_PARSER_H_
+
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "gateway/api/response_options.h"
+#include "model/generation_request.h"
+#include "model/text/tokenizer.h"
+
+namespace moeserve {
+
+inline constexpr int kMaxPromptCount = 32;
+inline constexpr int kMaxStopStringCount = 16;
+inline constexpr int kMaxStopStringSize = 256;  // Bytes.
+inline constexpr int kMaxTopLogprobCount = 20;
+
+enum class RequestKind {
+  kCompletions,
+  kChat,
+  kEither,  // Chat if the body has `messages`.
+};
+
+struct ParsedRequest {
+  // One per prompt, in order. Several only if `options.stream` is false.
+  std::vector<GenerationRequest> generations;
+  ResponseOptions options;
+  // If false, every `sampling.seed` is 0 and the caller should draw one.
+  bool has_seed = false;
+};
+
+// Validates a JSON body and tokenizes its prompts. Pass errors to ToApiError().
+// The caller limits the size of `body`; time and memory are linear in it, and
+// text that cannot fit the context is refused without being tokenized.
+// Thread-safe.
+absl::StatusOr<ParsedRequest> ParseGenerationRequest(
+    std::string_view body, RequestKind kind, const ModelConfig& config,
+    const Tokenizer& tokenizer);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_API_REQUEST_PARSER_H_

@@ -1,0 +1,171 @@
+#include "gateway/api/request_parser.h"
+
+#include "base/status_testing.h"
+#include "boost/json.hpp"
+#include "gateway/api/api_testing.h"
+#include "gateway/api/error.h"
+#include "gtest/gtest.h"
+#include "model/text/tokenizer_testing.h"
+
+namespace moeserve {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+absl::StatusOr<ParsedRequest> Parse(std::string_view body) {
+  return ParseGenerationRequest(body, RequestKind::kEither, MakeApiTestConfig(),
+                                GetTestTokenizer());
+}
+
+GenerationRequest ParseSingle(std::string_view body) {
+  return Parse(body).value().generations.at(0);
+}
+
+ApiError GetError(std::string_view body) {
+  return ToApiError(Parse(body).status());
+}
+
+TEST(RequestParserTest, AppliesCompletionDefaults) {
+  ASSERT_OK_AND_ASSIGN(const ParsedRequest parsed, Parse(R"({"prompt": ""})"));
+  const GenerationRequest& request = parsed.generations.at(0);
+
+  EXPECT_THAT(request.prompt, ElementsAre(kBosToken));
+  EXPECT_EQ(request.max_tokens, 16);
+  EXPECT_EQ(request.sampling.temperature, 1);
+  EXPECT_EQ(request.sampling.top_logprob_count, std::nullopt);
+  EXPECT_EQ(parsed.options, ResponseOptions());
+  EXPECT_FALSE(parsed.has_seed);
+}
+
+TEST(RequestParserTest, ReadsEveryParameter) {
+  ASSERT_OK_AND_ASSIGN(const ParsedRequest parsed, Parse(R"({
+    "model": "MoE-Test", "prompt": [7, 8], "max_tokens": 98.0, "top_k": 5,
+    "temperature": 0.5, "top_p": 0.25, "seed": 18446744073709551615,
+    "stop": ["a", "", "b"], "logprobs": 3, "ignore_eos": true, "stream": true,
+    "stream_options": {"include_usage": true}, "return_token_ids": true})"));
+  const GenerationRequest& request = parsed.generations.at(0);
+
+  EXPECT_THAT(request.prompt, ElementsAre(7, 8));
+  EXPECT_EQ(request.max_tokens, 98);
+  EXPECT_THAT(request.sampling,
+              ::testing::FieldsAre(0.5, 0.25, 5, UINT64_MAX, 3));
+  EXPECT_THAT(request.stop_strings, ElementsAre("a", "b"));
+  EXPECT_TRUE(request.ignore_eos);
+  EXPECT_TRUE(parsed.has_seed);
+  EXPECT_EQ(parsed.options, (ResponseOptions{false, true, true, true}));
+}
+
+TEST(RequestParserTest, AcceptsNullsAndNeutralValues) {
+  EXPECT_OK(
+      Parse("\xef\xbb\xbf"
+            R"({
+    "prompt": ["a"], "logprobs": null, "seed": null, "stop": null, "n": 1,
+    "best_of": 1, "repetition_penalty": 1.0, "frequency_penalty": 0.0,
+    "presence_penalty": 0, "logit_bias": {}, "echo": false, "top_k": -1,
+    "user": "x", "tools": [], "future_parameter": null, "messages": null})"));
+}
+
+TEST(RequestParserTest, ReadsArrayOfPrompts) {
+  ASSERT_OK_AND_ASSIGN(const ParsedRequest parsed,
+                       Parse(R"({"prompt": [[9], ""], "seed": -1})"));
+  ASSERT_EQ(parsed.generations.size(), 2);
+  EXPECT_THAT(parsed.generations[0].prompt, ElementsAre(9));
+  EXPECT_THAT(parsed.generations[1].prompt, ElementsAre(kBosToken));
+  EXPECT_EQ(parsed.generations[1].sampling.seed, UINT64_MAX);
+}
+
+TEST(RequestParserTest, ChatFillsContextAndJoinsTextParts) {
+  const GenerationRequest request = ParseSingle(R"({"messages": [
+    {"role": "User", "name": "ann", "content": [
+      {"type": "text", "text": "a"}, {"type": "text", "text": "b"}]},
+    {"role": "assistant", "content": null, "tool_calls": []}],
+    "logprobs": true, "top_logprobs": 2})");
+
+  EXPECT_EQ(GetTestTokenizer().Decode(request.prompt), "a\nb");
+  EXPECT_EQ(request.max_tokens + request.prompt.size(), 100);
+  EXPECT_EQ(request.sampling.top_logprob_count, 2);
+}
+
+TEST(RequestParserTest, MapsDegenerateSamplingToGreedy) {
+  EXPECT_EQ(ParseSingle(R"({"prompt": "", "top_p": 0})").sampling.top_k, 1);
+  EXPECT_EQ(ParseSingle(R"({"prompt": "", "temperature": 1e-40})")
+                .sampling.temperature,
+            0);
+}
+
+TEST(RequestParserTest, NamesInvalidParameter) {
+  const std::pair<std::string, std::string> cases[] = {
+      {R"("prompt": null)", "prompt"},
+      {R"("prompt": 5)", "prompt"},
+      {R"("prompt": [])", "prompt"},
+      {R"("prompt": [8192])", "prompt"},
+      {R"("prompt": [1, "a"])", "prompt"},
+      {R"("prompt": ["a", "b"], "stream": true)", "prompt"},
+      {R"("max_tokens": 0)", "max_tokens"},
+      {R"("max_tokens": 1.5)", "max_tokens"},
+      {R"("max_completion_tokens": "5")", "max_completion_tokens"},
+      {R"("temperature": 1e999)", "temperature"},
+      {R"("top_p": -0.1)", "top_p"},
+      {R"("seed": 1e19)", "seed"},
+      {R"("stop": [1])", "stop"},
+      {R"("logprobs": 21)", "logprobs"},
+      {R"("stream": "true")", "stream"},
+      {R"("stream_options": {"include_usage": 1})",
+       "stream_options.include_usage"},
+      {R"("n": 2)", "n"},
+      {R"("max_token": 5)", "max_token"},
+      {R"("messages": [])", "messages"},
+      {R"("messages": [{"role": "tool"}])", "messages[0].role"},
+      {R"("messages": [{"role": "user"}])", "messages[0].content"},
+      {R"("messages": [{"role": "user", "content": [{"type": "image_url"}]}])",
+       "messages[0].content[0].type"},
+      {R"("messages": [], "top_logprobs": 1)", "top_logprobs"},
+  };
+  for (const auto& [fields, param] : cases) {
+    SCOPED_TRACE(fields);
+    const ApiError error = GetError(R"({"prompt": "a", )" + fields + "}");
+    EXPECT_EQ(error.http_status, 400);
+    EXPECT_EQ(error.param, param);
+    EXPECT_THAT(error.message, HasSubstr(param));
+    EXPECT_FALSE(error.retryable);
+  }
+}
+
+TEST(RequestParserTest, RejectsMalformedBodies) {
+  const std::string bodies[] = {"", "[]", "{", "{\"prompt\": \"\xff\"}",
+                                std::string(100000, '[')};
+  for (const std::string& body : bodies) {
+    EXPECT_EQ(GetError(body).code, "invalid_json");
+  }
+  EXPECT_THAT(GetError(R"({"top_p": NaN})").message,
+              HasSubstr(R"(at byte 10, before "NaN}")"));
+}
+
+TEST(RequestParserTest, ReportsContextOverflow) {
+  const std::string bodies[] = {
+      R"({"prompt": [1, 2], "max_tokens": 99})",
+      R"({"prompt": ")" + std::string(99, '#') + R"("})",
+      R"({"prompt": ")" + std::string(100000, '#') + R"("})"};
+  for (const std::string& body : bodies) {
+    const ApiError error = GetError(body);
+    EXPECT_EQ(error.code, "context_length_exceeded");
+    EXPECT_THAT(error.message, HasSubstr("maximum context length is 100"));
+  }
+}
+
+TEST(RequestParserTest, UnknownModelIsNotFoundWithValidJson) {
+  // The odd prefix makes the truncation split a character.
+  std::string name = "x";
+  for (int index = 0; index < 1000; ++index) name += "é";
+  const ApiError error = GetError(R"({"model": ")" + name + R"("})");
+
+  EXPECT_EQ(error.http_status, 404);
+  EXPECT_LT(error.message.size(), 200);
+  EXPECT_EQ(
+      boost::json::parse(FormatErrorBody(error)).at_pointer("/error/code"),
+      "model_not_found");
+}
+
+}  // namespace
+}  // namespace moeserve

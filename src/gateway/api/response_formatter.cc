@@ -1,0 +1,233 @@
+#include "gateway/api/response_formatter.h"
+
+#include <utility>
+
+#include "fmt/format.h"
+#include "gateway/api/json_text.h"
+#include "gateway/api/logprobs_formatter.h"
+
+namespace moeserve {
+namespace {
+
+const char* FormatFinishReasonField(FinishReason reason) {
+  switch (reason) {
+    case FinishReason::kStop:
+      return R"(,"finish_reason":"stop")";
+    case FinishReason::kLength:
+      return R"(,"finish_reason":"length")";
+    default:
+      return R"(,"finish_reason":"cancelled")";
+  }
+}
+
+// Returns an open object, up to the value of `choices`.
+std::string FormatResponsePrefix(const ResponseHeader& header,
+                                 std::string_view object_type) {
+  std::string prefix = R"({"id":)";
+  AppendJsonString(header.id, prefix);
+  prefix += fmt::format(R"(,"object":"{}","created":{},"model":)", object_type,
+                        header.created);
+  AppendJsonString(header.model, prefix);
+  return prefix + R"(,"choices":)";
+}
+
+// Returns a field with its leading comma, or nothing if it was not requested.
+std::string FormatPromptTokenIdsField(const ResponseOptions& options,
+                                      const GenerationRequest& request) {
+  if (!options.return_token_ids) return "";
+  std::string field = R"(,"prompt_token_ids":)";
+  AppendJsonTokenIds(request.prompt, field);
+  return field;
+}
+
+void AppendLogprobs(const Tokenizer& tokenizer, bool is_chat,
+                    std::span<const SampledToken> tokens,
+                    std::span<const int> text_offsets, std::string& output) {
+  if (is_chat) {
+    AppendChatLogprobs(tokenizer, tokens, output);
+  } else {
+    AppendCompletionLogprobs(tokenizer, tokens, text_offsets, output);
+  }
+}
+
+struct DecodedChoice {
+  std::vector<TokenId> token_ids;
+  std::string text;
+  std::string logprobs;  // JSON; empty unless requested.
+  FinishReason finish_reason = FinishReason::kNone;
+};
+
+DecodedChoice DecodeChoice(const Tokenizer& tokenizer, bool is_chat,
+                           const CompletedChoice& choice) {
+  DecodedChoice decoded;
+  OutputDecoder decoder(tokenizer, *choice.request);
+  std::vector<int> text_offsets;
+  for (const SampledToken& token : choice.tokens) {
+    const DecodedToken decoded_token = decoder.DecodeToken(token.token);
+    decoded.token_ids.push_back(token.token);
+    decoded.text += decoded_token.text;
+    text_offsets.push_back(decoded_token.text_offset);
+  }
+  decoded.finish_reason = decoder.finish_reason();
+  if (choice.request->sampling.top_logprob_count) {
+    AppendLogprobs(tokenizer, is_chat, choice.tokens, text_offsets,
+                   decoded.logprobs);
+  }
+  return decoded;
+}
+
+void AppendChoice(const Tokenizer& tokenizer, const ResponseOptions& options,
+                  const CompletedChoice& choice, int index,
+                  std::string& output) {
+  const DecodedChoice decoded =
+      DecodeChoice(tokenizer, options.is_chat, choice);
+  output += R"({"index":)";
+  AppendJsonInteger(index, output);
+  output += options.is_chat ? R"(,"message":{"role":"assistant","content":)"
+                            : R"(,"text":)";
+  AppendJsonString(decoded.text, output);
+  if (options.is_chat) output += R"(,"refusal":null})";
+  output += R"(,"logprobs":)";
+  output += decoded.logprobs.empty() ? "null" : decoded.logprobs;
+  output += FormatFinishReasonField(decoded.finish_reason);
+  if (options.return_token_ids) {
+    output += R"(,"token_ids":)";
+    AppendJsonTokenIds(decoded.token_ids, output);
+  }
+  if (!options.is_chat) {
+    output += FormatPromptTokenIdsField(options, *choice.request);
+  }
+  output += '}';
+}
+
+}  // namespace
+
+std::string FormatUsage(const TokenUsage& usage) {
+  return fmt::format(
+      R"({{"prompt_tokens":{},"completion_tokens":{},"total_tokens":{},)"
+      R"("prompt_tokens_details":{{"cached_tokens":{}}},"expert_calls":{}}})",
+      usage.prompt_tokens, usage.completion_tokens,
+      usage.prompt_tokens + usage.completion_tokens, usage.cached_tokens,
+      usage.expert_calls);
+}
+
+StreamFormatter::StreamFormatter(const Tokenizer& tokenizer,
+                                 const GenerationRequest& request,
+                                 const ResponseOptions& options,
+                                 const ResponseHeader& header)
+    : tokenizer_(&tokenizer),
+      decoder_(tokenizer, request),
+      options_(options),
+      has_logprobs_(request.sampling.top_logprob_count.has_value()),
+      event_prefix_("data: " +
+                    FormatResponsePrefix(header, options.is_chat
+                                                     ? "chat.completion.chunk"
+                                                     : "text_completion")),
+      prompt_token_ids_field_(FormatPromptTokenIdsField(options, request)) {}
+
+void StreamFormatter::AppendTokenEvent(const SampledToken& token,
+                                       std::string& output) {
+  AppendRoleEventOnce(output);
+  const int position = token_count();
+  const DecodedToken decoded = decoder_.DecodeToken(token.token);
+
+  output += event_prefix_;
+  output += options_.is_chat ? R"([{"index":0,"delta":{"content":)"
+                             : R"([{"index":0,"text":)";
+  AppendJsonString(decoded.text, output);
+  if (options_.is_chat) output += '}';
+  output += R"(,"logprobs":)";
+  if (has_logprobs_) {
+    AppendLogprobs(*tokenizer_, options_.is_chat, {&token, 1},
+                   {&decoded.text_offset, 1}, output);
+  } else {
+    output += "null";
+  }
+  output += R"(,"finish_reason":null)";
+  if (options_.return_token_ids) {
+    output += R"(,"token_ids":)";
+    AppendJsonTokenIds({&token.token, 1}, output);
+  }
+  output += TakePromptTokenIdsField();
+  output += "}]";
+  if (options_.include_usage) output += R"(,"usage":null)";
+  output += R"(,"position":)";
+  AppendJsonInteger(position, output);
+  output += "}\n\n";
+}
+
+void StreamFormatter::SkipToken(TokenId token) {
+  TakePromptTokenIdsField();
+  decoder_.DecodeToken(token);
+}
+
+void StreamFormatter::AppendFinalEvents(const TokenUsage& usage,
+                                        std::string& output) {
+  AppendRoleEventOnce(output);
+  output += event_prefix_;
+  output += options_.is_chat ? R"([{"index":0,"delta":{})"
+                             : R"([{"index":0,"text":"")";
+  output += R"(,"logprobs":null)";
+  output += FormatFinishReasonField(finish_reason());
+  output += "}]";
+  if (options_.include_usage) {
+    output += ",\"usage\":null}\n\n" + event_prefix_ + "[]";
+  }
+  if (options_.include_usage || finish_reason() == FinishReason::kNone) {
+    output += R"(,"usage":)" + FormatUsage(usage);
+  }
+  output += "}\n\ndata: [DONE]\n\n";
+}
+
+// The Node SDK requires a role in every chat stream, and duplicates the
+// logprobs of the first chunk.
+void StreamFormatter::AppendRoleEventOnce(std::string& output) {
+  if (!options_.is_chat || std::exchange(has_role_event_, true)) return;
+  output += event_prefix_;
+  output += R"([{"index":0,"delta":{"role":"assistant","content":""},)"
+            R"("logprobs":null,"finish_reason":null}])";
+  // As in vLLM: at the top level for chat, in the choice for completions.
+  output += TakePromptTokenIdsField();
+  if (options_.include_usage) output += R"(,"usage":null)";
+  output += "}\n\n";
+}
+
+std::string StreamFormatter::TakePromptTokenIdsField() {
+  return std::exchange(prompt_token_ids_field_, {});
+}
+
+std::string FormatResponseBody(const Tokenizer& tokenizer,
+                               const ResponseOptions& options,
+                               const ResponseHeader& header,
+                               std::span<const CompletedChoice> choices,
+                               const TokenUsage& usage) {
+  std::string body = FormatResponsePrefix(
+      header, options.is_chat ? "chat.completion" : "text_completion");
+  int index = 0;
+  AppendJsonList(choices, body, [&](const CompletedChoice& choice) {
+    AppendChoice(tokenizer, options, choice, index++, body);
+  });
+  if (options.is_chat) {
+    body += FormatPromptTokenIdsField(options, *choices.front().request);
+  }
+  return body + R"(,"usage":)" + FormatUsage(usage) + "}";
+}
+
+std::string FormatReferenceResult(const Tokenizer& tokenizer,
+                                  const ResponseOptions& options,
+                                  const CompletedChoice& choice,
+                                  int64_t expert_calls) {
+  const DecodedChoice decoded =
+      DecodeChoice(tokenizer, options.is_chat, choice);
+  std::string line = R"({"token_ids":)";
+  AppendJsonTokenIds(decoded.token_ids, line);
+  line += R"(,"text":)";
+  AppendJsonString(decoded.text, line);
+  line += FormatFinishReasonField(decoded.finish_reason);
+  line += R"(,"expert_calls":)";
+  AppendJsonInteger(expert_calls, line);
+  if (!decoded.logprobs.empty()) line += R"(,"logprobs":)" + decoded.logprobs;
+  return line + "}";
+}
+
+}  // namespace moeserve

@@ -1,0 +1,99 @@
+#ifndef MOESERVE_GATEWAY_API_RESPONSE_FORMATTER_H_
+#define MOESERVE_GATEWAY_API_RESPONSE_FORMATTER_H_
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "gateway/api/response_options.h"
+#include "model/generation_request.h"
+#include "model/text/output_decoder.h"
+#include "model/text/tokenizer.h"
+
+namespace moeserve {
+
+// The fields that every chunk of a request repeats, also after a resume.
+struct ResponseHeader {
+  std::string id;
+  int64_t created = 0;  // Unix seconds.
+  std::string model;
+};
+
+struct TokenUsage {
+  int64_t prompt_tokens = 0;
+  int64_t cached_tokens = 0;
+  int64_t completion_tokens = 0;
+  int64_t expert_calls = 0;
+};
+
+// Returns the JSON object of a `usage` field.
+std::string FormatUsage(const TokenUsage& usage);
+
+// Formats the server-sent events of one request. Give it every output token in
+// order, from position 0. An event depends only on the tokens up to its own, so
+// a resumed stream has the same token events as the original. For chat, the
+// first Append call also prepends a chunk with the role. Not thread-safe.
+class StreamFormatter {
+ public:
+  // `tokenizer` must outlive the formatter; the other arguments need not.
+  StreamFormatter(const Tokenizer& tokenizer, const GenerationRequest& request,
+                  const ResponseOptions& options, const ResponseHeader& header);
+
+  // Appends the event of the next position. Its finish_reason is always null.
+  // Requires finish_reason() == FinishReason::kNone.
+  void AppendTokenEvent(const SampledToken& token, std::string& output);
+
+  // Advances past a token that the client already has. Same requirement.
+  void SkipToken(TokenId token);
+
+  // Appends the chunk with the finish_reason, the usage chunk if requested, and
+  // [DONE]. Before the last token, the reason is "cancelled" and the usage is
+  // sent even if it was not requested.
+  void AppendFinalEvents(const TokenUsage& usage, std::string& output);
+
+  // The number of tokens so far, which is also the next position.
+  int token_count() const { return decoder_.token_count(); }
+  FinishReason finish_reason() const { return decoder_.finish_reason(); }
+
+ private:
+  void AppendRoleEventOnce(std::string& output);
+  // Returns an empty string after the first call.
+  std::string TakePromptTokenIdsField();
+
+  const Tokenizer* tokenizer_;
+  OutputDecoder decoder_;
+  ResponseOptions options_;
+  bool has_logprobs_;
+  std::string event_prefix_;
+  std::string prompt_token_ids_field_;
+  bool has_role_event_ = false;
+};
+
+// The output of one prompt. If `tokens` ends before a stop condition, the
+// finish_reason is "cancelled".
+struct CompletedChoice {
+  const GenerationRequest* request = nullptr;
+  std::span<const SampledToken> tokens;
+};
+
+// Returns the body of a non-streaming response. `usage` is the sum over
+// `choices`.
+std::string FormatResponseBody(const Tokenizer& tokenizer,
+                               const ResponseOptions& options,
+                               const ResponseHeader& header,
+                               std::span<const CompletedChoice> choices,
+                               const TokenUsage& usage);
+
+// Returns one line of `moeserve reference`, without the newline: `token_ids`,
+// `text`, `finish_reason`, `expert_calls` and, if requested, `logprobs` exactly
+// as in a non-streaming response.
+std::string FormatReferenceResult(const Tokenizer& tokenizer,
+                                  const ResponseOptions& options,
+                                  const CompletedChoice& choice,
+                                  int64_t expert_calls);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_API_RESPONSE_FORMATTER_H_

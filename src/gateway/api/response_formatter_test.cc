@@ -1,0 +1,158 @@
+#include "gateway/api/response_formatter.h"
+
+#include <bit>
+#include <cstdlib>
+#include <random>
+
+#include "absl/strings/str_replace.h"
+#include "absl/strings/str_split.h"
+#include "boost/json.hpp"
+#include "gmock/gmock.h"
+#include "gtest/gtest.h"
+#include "model/text/tokenizer_testing.h"
+
+namespace moeserve {
+namespace {
+
+namespace json = boost::json;
+
+constexpr TokenUsage kUsage = {2, 1, 5, 480};
+
+class ResponseFormatterTest : public ::testing::Test {
+ protected:
+  ResponseFormatterTest() {
+    for (const TokenId token : tokenizer_.Encode("é\"\n the")) {
+      tokens_.push_back({token, -0.5, {{kEosToken, -0.25}}});
+    }
+  }
+
+  // Returns the data of each event, from `start` until before `end`.
+  std::vector<std::string> FormatStream(int start = 0, int end = 5) const {
+    StreamFormatter formatter(tokenizer_, request_, options_, header_);
+    std::string output = "\n\n";
+    for (int position = 0; position < end; ++position) {
+      if (position < start) {
+        formatter.SkipToken(tokens_[position].token);
+      } else {
+        formatter.AppendTokenEvent(tokens_[position], output);
+      }
+    }
+    formatter.AppendFinalEvents(kUsage, output);
+    return absl::StrSplit(output, "\n\ndata: ", absl::SkipEmpty());
+  }
+
+  std::string FormatBody() const {
+    const CompletedChoice choice = {&request_, tokens_};
+    return FormatResponseBody(tokenizer_, options_, header_, {&choice, 1},
+                              kUsage);
+  }
+
+  const Tokenizer& tokenizer_ = GetTestTokenizer();
+  const ResponseHeader header_ = {"id-1", 17, "moe-test"};
+  GenerationRequest request_ = {.prompt = {1, 9}, .max_tokens = 5};
+  ResponseOptions options_;
+  std::vector<SampledToken> tokens_;
+};
+
+TEST_F(ResponseFormatterTest, FormatsCompletionChunks) {
+  const std::vector<std::string> events = FormatStream();
+
+  ASSERT_EQ(events.size(), 7);
+  EXPECT_EQ(json::parse(events[1]), json::parse(R"({
+    "id": "id-1", "object": "text_completion", "created": 17,
+    "model": "moe-test", "position": 1, "choices": [
+      {"index": 0, "text": "é", "logprobs": null, "finish_reason": null}]})"));
+  EXPECT_EQ(json::parse(events[5]).at_pointer("/choices/0/finish_reason"),
+            "length");
+  EXPECT_THAT(events[5], ::testing::Not(::testing::HasSubstr("position")));
+  EXPECT_EQ(events[6], "[DONE]\n\n");
+}
+
+TEST_F(ResponseFormatterTest, FormatsChatChunksWithUsage) {
+  options_ = {.is_chat = true, .include_usage = true, .return_token_ids = true};
+  const std::vector<std::string> events = FormatStream();
+
+  ASSERT_EQ(events.size(), 9);
+  const json::value first = json::parse(events[0]);
+  EXPECT_EQ(first.at("choices"), json::parse(R"([{
+    "index": 0, "delta": {"role": "assistant", "content": ""},
+    "logprobs": null, "finish_reason": null}])"));
+  EXPECT_FALSE(first.as_object().contains("position"));
+  EXPECT_EQ(first.at("prompt_token_ids"), json::parse("[1, 9]"));
+  EXPECT_TRUE(first.at("usage").is_null());
+  EXPECT_FALSE(json::parse(events[1]).as_object().contains("prompt_token_ids"));
+  const json::value last = json::parse(events[7]);
+  EXPECT_EQ(last.at("choices"), json::array());
+  EXPECT_EQ(last.at("usage"), json::parse(R"({
+    "prompt_tokens": 2, "completion_tokens": 5, "total_tokens": 7,
+    "prompt_tokens_details": {"cached_tokens": 1}, "expert_calls": 480})"));
+}
+
+TEST_F(ResponseFormatterTest, CancelledStreamAlwaysHasUsage) {
+  const json::value event = json::parse(FormatStream(0, 0).at(0));
+
+  EXPECT_EQ(event.at_pointer("/choices/0/finish_reason"), "cancelled");
+  EXPECT_EQ(event.at_pointer("/usage/expert_calls"), 480);
+}
+
+TEST_F(ResponseFormatterTest, ResumedStreamHasIdenticalEvents) {
+  request_.sampling.top_logprob_count = 1;
+  for (int bits = 0; bits < 16; ++bits) {
+    options_ = ResponseOptions::FromBits(bits);
+    ASSERT_EQ(options_.ToBits(), bits);
+    const std::vector<std::string> events = FormatStream();
+    for (size_t index = 0; index + 1 < events.size(); ++index) {
+      EXPECT_TRUE(json::parse(events[index]).is_object());
+    }
+    for (int start = 1; start <= 5; ++start) {
+      std::vector<std::string> expected = events;
+      const auto first_token = expected.begin() + (options_.is_chat ? 1 : 0);
+      expected.erase(first_token, first_token + start);
+      absl::StrReplaceAll({{R"(,"prompt_token_ids":[1,9])", ""}},
+                          &expected.front());
+      EXPECT_EQ(FormatStream(start), expected);
+    }
+  }
+}
+
+TEST_F(ResponseFormatterTest, FormatsLogprobsOfBothEndpoints) {
+  request_.sampling.top_logprob_count = 1;
+  const json::value choice = json::parse(FormatBody()).at_pointer("/choices/0");
+  EXPECT_EQ(choice.at("text"), "é\"\n the");
+  EXPECT_EQ(choice.at_pointer("/logprobs/text_offset"),
+            json::parse("[0, 0, 1, 2, 3]"));
+  EXPECT_EQ(choice.at_pointer("/logprobs/top_logprobs/0"),
+            json::parse(R"({"</s>": -0.25, "bytes:\\xc3": -0.5})"));
+
+  options_.is_chat = true;
+  EXPECT_EQ(
+      json::parse(FormatBody()).at_pointer("/choices/0/logprobs/content/0"),
+      json::parse(R"({
+        "token": "bytes:\\xc3", "logprob": -0.5, "bytes": [195],
+        "top_logprobs": [{"token": "</s>", "logprob": -0.25, "bytes": []}]})"));
+}
+
+TEST_F(ResponseFormatterTest, ListsSampledTokenOnceAmongAlternatives) {
+  request_.sampling.top_logprob_count = 1;
+  tokens_ = {{kEosToken, -0.25, {{kEosToken, -0.25}}}};
+
+  EXPECT_THAT(FormatBody(),
+              ::testing::HasSubstr(R"("top_logprobs":[{"</s>":-0.25}])"));
+}
+
+TEST_F(ResponseFormatterTest, LogprobsRoundTripExactly) {
+  request_.sampling.top_logprob_count = 1;
+  constexpr std::string_view kKey = R"("token_logprobs":[)";
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 1000; ++trial) {
+    const float logprob = -std::bit_cast<float>(
+        static_cast<uint32_t>(random() % std::bit_cast<uint32_t>(100.0F)));
+    tokens_[0].logprob = logprob;
+    const std::string body = FormatBody();
+    ASSERT_EQ(std::strtof(&body[body.find(kKey) + kKey.size()], nullptr),
+              logprob);
+  }
+}
+
+}  // namespace
+}  // namespace moeserve

@@ -1,0 +1,29 @@
+#ifndef MOESERVE_GATEWAY_API_RESPONSE_OPTIONS_H_
+#define MOESERVE_GATEWAY_API_RESPONSE_OPTIONS_H_
+
+#include <cstdint>
+
+namespace moeserve {
+
+// The parameters that affect the format of a response, but not its tokens.
+struct ResponseOptions {
+  friend bool operator==(const ResponseOptions&,
+                         const ResponseOptions&) = default;
+
+  // The bit assignment is stored in the ledger and must not change.
+  int32_t ToBits() const {
+    return is_chat | stream << 1 | include_usage << 2 | return_token_ids << 3;
+  }
+  static ResponseOptions FromBits(int32_t bits) {
+    return {(bits & 1) != 0, (bits & 2) != 0, (bits & 4) != 0, (bits & 8) != 0};
+  }
+
+  bool is_chat = false;
+  bool stream = false;
+  bool include_usage = false;
+  bool return_token_ids = false;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_API_RESPONSE_OPTIONS_H_

@@ -1,0 +1,171 @@
+#include "gateway/quota/quota_gossip.h"
+
+#include <utility>
+#include <vector>
+
+#include "base/crypto.h"
+#include "base/status_macros.h"
+
+namespace moeserve {
+namespace {
+
+// Limits a gateway to 500 messages/s at any number of peers.
+constexpr Duration kIntervalPerPeer = std::chrono::milliseconds(2);
+// Tenants without limits are reported too, in case they get one.
+constexpr Duration kBackgroundInterval = std::chrono::milliseconds(500);
+
+void AppendReports(const std::vector<QuotaReport>& reports,
+                   wire::QuotaReports& message) {
+  for (const QuotaReport& report : reports) {
+    wire::QuotaReport& entry = *message.add_reports();
+    entry.set_tenant_id(report.tenant_id);
+    entry.set_stream_count(report.stream_count);
+    entry.set_expert_call_delta(report.expert_call_delta);
+  }
+}
+
+QuotaTracker::PeerId GetPeerId(const Connection& connection) {
+  return reinterpret_cast<QuotaTracker::PeerId>(&connection);
+}
+
+}  // namespace
+
+QuotaGossip::QuotaGossip(PeerMesh& mesh, QuotaTracker& tracker,
+                         std::string own_peer_address, Duration sync_timeout)
+    : mesh_(mesh),
+      tracker_(tracker),
+      own_peer_address_(std::move(own_peer_address)),
+      sync_timeout_(sync_timeout),
+      broadcast_timer_(mesh.event_loop()),
+      sync_timer_(mesh.event_loop()),
+      background_timer_(mesh.event_loop(), kBackgroundInterval,
+                        [this] { BroadcastReports(); }) {
+  tracker_.set_on_urgent_report([this] { ScheduleBroadcast(); });
+  tracker_.set_on_sync_needed([this] { ScheduleSync(); });
+  mesh_.AddHandlers(
+      {.on_open = std::bind_front(&QuotaGossip::HandleOpen, this),
+       .on_frame = std::bind_front(&QuotaGossip::HandleFrame, this),
+       .on_close = [this](Connection& connection, const absl::Status&) {
+         HandleClose(connection);
+       }});
+}
+
+QuotaGossip::~QuotaGossip() {
+  tracker_.set_on_urgent_report(nullptr);
+  tracker_.set_on_sync_needed(nullptr);
+}
+
+void QuotaGossip::HandleOpen(Connection& connection) {
+  AppendReports(tracker_.ListStreamCounts(), unsent_reports_[&connection] = {});
+  SendReports(connection);
+  tracker_.set_gateway_count(mesh_.ListConnections().size() + 1);
+}
+
+void QuotaGossip::HandleClose(Connection& connection) {
+  tracker_.RemovePeer(GetPeerId(connection));
+  unsent_reports_.erase(&connection);
+  tracker_.set_gateway_count(mesh_.ListConnections().size() + 1);
+}
+
+absl::Status QuotaGossip::HandleFrame(Connection& connection,
+                                      const Frame& frame) {
+  if (frame.type != MessageType::kQuotaReports) return absl::OkStatus();
+  wire::QuotaReports message;
+  RETURN_IF_ERROR(ParseMessage(frame, message));
+  const TimePoint now = Clock::now();
+  for (const wire::QuotaReport& entry : message.reports()) {
+    tracker_.ApplyReport(
+        GetPeerId(connection),
+        {entry.tenant_id(), entry.stream_count(), entry.expert_call_delta()},
+        now);
+  }
+  if (message.sync_id() != 0) AnswerSync(message);
+  if (sync_id_ != 0 && message.answered_sync_id() == sync_id_ &&
+      --missing_answer_count_ == 0) {
+    FinishSync();
+  }
+  return absl::OkStatus();
+}
+
+void QuotaGossip::ScheduleBroadcast() {
+  if (mesh_.peer_count() == 0 || std::exchange(is_broadcast_scheduled_, true)) {
+    return;
+  }
+  broadcast_timer_.expires_at(last_broadcast_time_ +
+                              kIntervalPerPeer *
+                                  static_cast<int>(mesh_.peer_count()));
+  broadcast_timer_.async_wait([this](boost::system::error_code error) {
+    if (error) return;
+    is_broadcast_scheduled_ = false;
+    BroadcastReports();
+  });
+}
+
+void QuotaGossip::BroadcastReports() {
+  CollectReports();
+  for (const auto& [address, connection] : mesh_.ListConnections()) {
+    if (unsent_reports_[connection].reports().empty()) continue;
+    last_broadcast_time_ = Clock::now();
+    SendReports(*connection);
+  }
+}
+
+void QuotaGossip::CollectReports() {
+  const std::vector<QuotaReport> reports = tracker_.TakeReports();
+  for (const auto& [address, connection] : mesh_.ListConnections()) {
+    AppendReports(reports, unsent_reports_[connection]);
+  }
+}
+
+void QuotaGossip::SendReports(Connection& connection) {
+  wire::QuotaReports& message = unsent_reports_[&connection];
+  connection.Send(MessageType::kQuotaReports, message);
+  message.Clear();
+}
+
+// The delay lets the sync cover all that the current handler admits.
+void QuotaGossip::ScheduleSync() {
+  if (std::exchange(is_syncing_, true)) return;
+  sync_timer_.expires_after(Duration::zero());
+  sync_timer_.async_wait([this](boost::system::error_code error) {
+    if (!error) StartSync();
+  });
+}
+
+void QuotaGossip::StartSync() {
+  CollectReports();
+  tracker_.StartSync();
+  const auto connections = mesh_.ListConnections();
+  missing_answer_count_ = connections.size();
+  if (missing_answer_count_ == 0) return FinishSync();
+  sync_id_ = GenerateRandomUint64() | 1;
+  for (const auto& [address, connection] : connections) {
+    wire::QuotaReports& message = unsent_reports_[connection];
+    message.set_sync_address(own_peer_address_);
+    message.set_sync_id(sync_id_);
+    SendReports(*connection);
+  }
+  sync_timer_.expires_after(sync_timeout_);
+  sync_timer_.async_wait(
+      [this, sync_id = sync_id_](boost::system::error_code error) {
+        if (!error && sync_id == sync_id_) FinishSync();
+      });
+}
+
+// The answer takes the connection of the reports, so it cannot overtake them.
+void QuotaGossip::AnswerSync(const wire::QuotaReports& request) {
+  const auto connections = mesh_.ListConnections();
+  const auto entry = connections.find(request.sync_address());
+  if (entry == connections.end()) return;
+  CollectReports();
+  unsent_reports_[entry->second].set_answered_sync_id(request.sync_id());
+  SendReports(*entry->second);
+}
+
+void QuotaGossip::FinishSync() {
+  is_syncing_ = false;
+  sync_id_ = 0;
+  tracker_.FinishSync();
+}
+
+}  // namespace moeserve

@@ -1,0 +1,57 @@
+#ifndef MOESERVE_GATEWAY_QUOTA_QUOTA_GOSSIP_H_
+#define MOESERVE_GATEWAY_QUOTA_QUOTA_GOSSIP_H_
+
+#include <boost/asio/steady_timer.hpp>
+#include <map>
+#include <string>
+
+#include "gateway/quota/quota.pb.h"
+#include "gateway/quota/quota_tracker.h"
+#include "protocol/cluster/peer_mesh.h"
+
+namespace moeserve {
+
+// Exchanges the reports of a QuotaTracker directly with all other gateways.
+// Destroy it only when the event loop has stopped.
+class QuotaGossip {
+ public:
+  // The references must outlive the gossip.
+  // `own_peer_address` is the address of `mesh` that its peers know.
+  QuotaGossip(PeerMesh& mesh, QuotaTracker& tracker,
+              std::string own_peer_address,
+              Duration sync_timeout = kQuotaSyncTimeout);
+  ~QuotaGossip();
+
+ private:
+  void HandleOpen(Connection& connection);
+  void HandleClose(Connection& connection);
+  absl::Status HandleFrame(Connection& connection, const Frame& frame);
+  void ScheduleBroadcast();
+  void BroadcastReports();
+  // Moves the tracker's reports to `unsent_reports_`.
+  void CollectReports();
+  void SendReports(Connection& connection);
+  void ScheduleSync();
+  void StartSync();
+  void AnswerSync(const wire::QuotaReports& request);
+  void FinishSync();
+
+  PeerMesh& mesh_;
+  QuotaTracker& tracker_;
+  const std::string own_peer_address_;
+  const Duration sync_timeout_;
+  // By outgoing connection.
+  std::map<const Connection*, wire::QuotaReports> unsent_reports_;
+  boost::asio::steady_timer broadcast_timer_;
+  bool is_broadcast_scheduled_ = false;
+  TimePoint last_broadcast_time_;
+  boost::asio::steady_timer sync_timer_;
+  bool is_syncing_ = false;  // Or about to.
+  uint64_t sync_id_ = 0;     // 0 while no answer is expected.
+  size_t missing_answer_count_ = 0;
+  PeriodicTimer background_timer_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_QUOTA_QUOTA_GOSSIP_H_

@@ -1,0 +1,49 @@
+#ifndef MOESERVE_GATEWAY_QUOTA_QUOTA_RESERVATION_H_
+#define MOESERVE_GATEWAY_QUOTA_QUOTA_RESERVATION_H_
+
+#include <cstdint>
+
+#include "gateway/quota/quota_tracker.h"
+
+namespace moeserve {
+
+// One stream slot, and expert calls that are charged ahead of their use.
+// Destruction releases the slot and refunds the unused calls, so no path of a
+// request can leak either. It reads the clock only when it changes `tracker`.
+class QuotaReservation {
+ public:
+  QuotaReservation(QuotaTracker& tracker, int64_t tenant_id)
+      : tracker_(tracker), tenant_id_(tenant_id) {
+    tracker_.AddUsage(tenant_id_, 1, 0, Clock::now());
+  }
+  QuotaReservation(const QuotaReservation&) = delete;
+  QuotaReservation& operator=(const QuotaReservation&) = delete;
+  ~QuotaReservation() {
+    tracker_.AddUsage(tenant_id_, -1, -unused_call_count_, Clock::now());
+  }
+
+  // Charges or refunds the difference between `call_count` and the unused
+  // calls.
+  void SetUnusedCalls(int64_t call_count) {
+    tracker_.AddUsage(tenant_id_, 0, call_count - unused_call_count_,
+                      Clock::now());
+    unused_call_count_ = call_count;
+  }
+
+  // Uses `call_count` calls, and reserves more if too few are left.
+  void UseCalls(int64_t call_count) {
+    unused_call_count_ -= call_count;
+    if (unused_call_count_ < 0) SetUnusedCalls(kIncrementCallCount);
+  }
+
+ private:
+  static constexpr int64_t kIncrementCallCount = 2048;
+
+  QuotaTracker& tracker_;
+  const int64_t tenant_id_;
+  int64_t unused_call_count_ = 0;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_QUOTA_QUOTA_RESERVATION_H_

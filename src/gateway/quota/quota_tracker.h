@@ -1,0 +1,158 @@
+#ifndef MOESERVE_GATEWAY_QUOTA_QUOTA_TRACKER_H_
+#define MOESERVE_GATEWAY_QUOTA_QUOTA_TRACKER_H_
+
+#include <algorithm>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
+#include "base/clock.h"
+
+namespace moeserve {
+
+// An absent value means no limit.
+struct QuotaLimits {
+  std::optional<int64_t> max_streams;
+  std::optional<double> expert_calls_per_second;
+};
+
+// Limits one exchange of reports with all peers. A request starts no further
+// wait once it has waited this long.
+inline constexpr Duration kQuotaSyncTimeout = std::chrono::milliseconds(50);
+
+struct QuotaState {
+  enum class Excess { kNone, kStreams, kExpertCalls };
+
+  // The limit that a new request would exceed.
+  Excess excess = Excess::kNone;
+  // Each is meaningful only if its limit is set.
+  int64_t remaining_streams = 0;
+  int64_t remaining_expert_calls = 0;
+  Duration refill_delay{};  // Until the expert-call balance is positive.
+  // The request fits the quota, but not this gateway's share of what is left.
+  bool needs_sync = false;
+};
+
+// One gateway's use of one tenant's quota.
+struct QuotaReport {
+  friend bool operator==(const QuotaReport&, const QuotaReport&) = default;
+
+  int64_t tenant_id = 0;
+  int64_t stream_count = 0;       // Now.
+  int64_t expert_call_delta = 0;  // Since the last report; refunds subtract.
+};
+
+// One gateway's replica of all tenants' quotas. Each tenant has a stream count
+// and a token bucket of expert calls, which every gateway charges with its own
+// work and with the reports of its peers. A request is admitted while the
+// balance is positive and may overdraw it, so no request is too large for its
+// quota.
+//
+// Between two syncs, in which it exchanges reports with all peers, a gateway
+// uses only an equal share of the remaining quota, or one request. So a burst
+// on all gateways exceeds the quota by at most one request per gateway.
+// Performs no I/O. Not thread-safe.
+class QuotaTracker {
+ public:
+  using PeerId = uintptr_t;
+
+  // A bucket holds `burst_duration` of its tenant's rate.
+  explicit QuotaTracker(Duration burst_duration)
+      : burst_seconds_(ToSeconds(burst_duration)) {}
+
+  // `on_urgent_report` runs when a tenant with a limit has a new report.
+  void set_on_urgent_report(std::function<void()> on_urgent_report) {
+    on_urgent_report_ = std::move(on_urgent_report);
+  }
+
+  // `on_sync_needed` runs when WaitForSync() is called.
+  void set_on_sync_needed(std::function<void()> on_sync_needed) {
+    on_sync_needed_ = std::move(on_sync_needed);
+  }
+
+  // Includes this gateway.
+  void set_gateway_count(int gateway_count) { gateway_count_ = gateway_count; }
+
+  // A new or changed rate starts with a full bucket.
+  void SetLimits(int64_t tenant_id, const QuotaLimits& limits, TimePoint now);
+
+  // Returns the state that a request for `stream_count` streams would meet.
+  QuotaState GetState(int64_t tenant_id, int stream_count, TimePoint now);
+
+  // Records this gateway's use. Negative values release or refund.
+  void AddUsage(int64_t tenant_id, int stream_delta, int64_t expert_call_delta,
+                TimePoint now);
+
+  // Records that this gateway refused a request for exceeding the quota.
+  void RecordRefusal(int64_t tenant_id, TimePoint now);
+  // Returns true if this gateway has recently refused over ten times as many of
+  // the tenant's requests as it has admitted.
+  bool IsFlooding(int64_t tenant_id, TimePoint now);
+
+  // Returns the tenants whose use has changed since the last call.
+  std::vector<QuotaReport> TakeReports();
+  // Returns all non-zero stream counts, for a peer that has just connected.
+  std::vector<QuotaReport> ListStreamCounts() const;
+
+  void ApplyReport(PeerId peer, const QuotaReport& report, TimePoint now);
+  // Releases the streams of `peer`.
+  void RemovePeer(PeerId peer);
+
+  // `callback` runs in the next FinishSync().
+  void WaitForSync(std::function<void()> callback);
+  // Call it when all reports so far are sent to the peers.
+  void StartSync();
+  // Call it when every peer has received those, and its own reports up to then
+  // are applied.
+  void FinishSync();
+
+ private:
+  // The use that peers may not know of.
+  struct UnsyncedUse {
+    int64_t GetTotal() const { return before_sync + since_sync; }
+    void Add(int64_t delta) {
+      since_sync = std::max<int64_t>(0, since_sync + delta);
+    }
+    void StartSync() { before_sync += std::exchange(since_sync, 0); }
+
+    int64_t before_sync = 0;  // Covered by the sync in progress.
+    int64_t since_sync = 0;
+  };
+
+  struct Account {
+    QuotaLimits limits;
+    int64_t local_stream_count = 0;
+    int64_t remote_stream_count = 0;
+    double balance = 0;
+    TimePoint refill_time;
+    int64_t unreported_call_count = 0;
+    UnsyncedUse unsynced_streams;
+    UnsyncedUse unsynced_calls;
+    // Refusals raise it and admissions lower it.
+    int flood_score = 0;
+    TimePoint refusal_time;
+  };
+
+  void Charge(Account& account, int64_t call_count, TimePoint now) const;
+  bool ExceedsShare(const UnsyncedUse& use, int64_t addition,
+                    int64_t remaining) const;
+
+  double burst_seconds_;
+  int gateway_count_ = 1;
+  absl::flat_hash_map<int64_t, Account> accounts_;
+  absl::flat_hash_set<int64_t> changed_tenants_;
+  std::function<void()> on_urgent_report_;
+  std::function<void()> on_sync_needed_;
+  std::vector<std::function<void()>> sync_callbacks_;
+  // By peer, then by tenant.
+  absl::flat_hash_map<PeerId, absl::flat_hash_map<int64_t, int64_t>>
+      peer_stream_counts_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_QUOTA_QUOTA_TRACKER_H_

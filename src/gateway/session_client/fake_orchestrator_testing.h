@@ -1,0 +1,62 @@
+#ifndef MOESERVE_GATEWAY_SESSION_CLIENT_FAKE_ORCHESTRATOR_TESTING_H_
+#define MOESERVE_GATEWAY_SESSION_CLIENT_FAKE_ORCHESTRATOR_TESTING_H_
+
+#include <limits>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "net/rpc/rpc_server.h"
+#include "protocol/session/session.pb.h"
+
+namespace moeserve {
+
+// An orchestrator on a free loopback port whose tokens are GetToken(position).
+// Use it only on `event_loop`. Destroying it is a crash.
+class FakeOrchestrator {
+ public:
+  static int GetToken(int position) { return 1000 + position * 7 % 5000; }
+
+  FakeOrchestrator(boost::asio::io_context& event_loop,
+                   const ConnectionOptions& options);
+
+  std::string GetAddress() const;
+
+  // Sessions generate up to `token_count` tokens, and then wait.
+  void SetTokenLimit(int token_count);
+  void SetDraining();
+  void SetPrefillDelay(double seconds);
+  void SendDetachedRequestId(const std::string& request_id);
+  void CloseConnections();
+  void FailSessions(const std::string& reason);
+
+  size_t session_count() const { return sessions_.size(); }
+
+  bool is_refusing = false;
+  bool is_ignoring_commands = false;
+  int cached_token_count = 0;
+  int position_error = 0;  // Added to the position of every token.
+  std::vector<wire::StartSession> starts;
+  int publish_count = 0;
+
+ private:
+  struct Session {
+    int position = 0;
+    int max_tokens = 0;
+  };
+
+  absl::Status HandleFrame(Connection& connection, const Frame& frame);
+  void SendEvents(Connection& connection, wire::SessionEvents events = {});
+
+  int token_limit_ = std::numeric_limits<int>::max();
+  double prefill_delay_seconds_ = 0;
+  bool is_draining_ = false;
+  absl::flat_hash_set<Connection*> connections_;
+  std::map<std::pair<Connection*, uint64_t>, Session> sessions_;
+  std::unique_ptr<RpcServer> server_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_SESSION_CLIENT_FAKE_ORCHESTRATOR_TESTING_H_

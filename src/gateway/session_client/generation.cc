@@ -1,0 +1,209 @@
+#include "gateway/session_client/generation.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/session/conversion.h"
+#include "protocol/session/limits.h"
+
+namespace moeserve {
+namespace {
+
+// Bounds the cost of a refusal when every orchestrator is overloaded.
+constexpr size_t kMaxAttemptCount = 3;
+constexpr Duration kRecoveryRetryDelay = std::chrono::milliseconds(200);
+// After this stall a recovery joins any queue, at the front by its age, which
+// leaves time for its prefill within the limit of 5 s.
+constexpr Duration kMaxWaitingStall = std::chrono::seconds(3);
+// Unpaced decoding takes time from prefill, so the last second of the tokens
+// that the client already has stays paced.
+constexpr int kPacedCatchUpTokenCount = 20;
+
+}  // namespace
+
+Generation::Generation(OrchestratorPool& pool, const GenerationOptions& options,
+                       Task task, Observer& observer)
+    : pool_(pool),
+      options_(options),
+      task_(std::move(task)),
+      observer_(observer),
+      affinity_(ComputeAffinity(task_.tenant_id, task_.request->prompt)),
+      recovery_deadline_(Clock::now() + options.recovery_timeout) {
+  StartSession();
+}
+
+OrchestratorLink* Generation::SelectLink(bool can_wait, TimePoint now) {
+  if (tried_addresses_.size() >= kMaxAttemptCount) return nullptr;
+  if (task_.is_recovery) {
+    if (OrchestratorLink* link = pool_.TakeDetachedSession(task_.request_id)) {
+      return link;
+    }
+  }
+  OrchestratorLink* link = pool_.SelectLink(affinity_, tried_addresses_);
+  if (link == nullptr || !can_wait) return link;
+  const bool is_last_resort =
+      !tried_addresses_.empty() && link->HasRecentlyFailed(now);
+  return is_last_resort || link->GetPrefillDelay() > kMaxReplayQueueDelay
+             ? nullptr
+             : link;
+}
+
+void Generation::StartSession() {
+  is_admitted_ = false;
+  const TimePoint now = Clock::now();
+  const Duration stall_time = now - last_token_time_;
+  const Duration remaining_time = recovery_deadline_ - now;
+  const bool can_wait = task_.is_recovery && stall_time < kMaxWaitingStall &&
+                        remaining_time > 2 * kRecoveryRetryDelay;
+  link_ = SelectLink(can_wait, now);
+  if (link_ == nullptr) {
+    if (task_.is_recovery && remaining_time > Duration::zero()) {
+      tried_addresses_.clear();
+      return Schedule(kRecoveryRetryDelay, [this] { StartSession(); });
+    }
+    if (!refusal_reason_.empty()) pool_.RecordRequest(/*is_refused=*/true);
+    return ScheduleFailure(
+        Duration::zero(),
+        refusal_reason_.empty()
+            ? "no orchestrator is available"
+            : "the service is overloaded: " + refusal_reason_);
+  }
+  tried_addresses_.push_back(link_->address());
+  wire::StartSession command;
+  command.set_request_id(task_.request_id);
+  command.set_tenant_id(task_.tenant_id);
+  command.set_tenant_weight(task_.tenant_weight);
+  *command.mutable_request() = ConvertToWire(*task_.request);
+  command.mutable_known_tokens()->Add(task_.known_tokens.begin(),
+                                      task_.known_tokens.end());
+  command.set_is_recovery(task_.is_recovery);
+  command.set_has_alternative(tried_addresses_.size() < kMaxAttemptCount &&
+                              pool_.HasAvailableLink(tried_addresses_));
+  command.set_stall_seconds(ToSeconds(stall_time));
+  command.set_can_wait(can_wait);
+  command.set_is_tenant_flooding(task_.is_tenant_flooding);
+  command.set_gateway_refused_fraction(pool_.GetRefusedFraction(now));
+  command.set_unpaced_token_count(
+      std::max(0, task_.client_token_count - kPacedCatchUpTokenCount));
+  can_publish_ = !task_.is_recovery;
+  session_id_ = link_->StartSession(std::move(command), *this);
+  ScheduleFailure(remaining_time,
+                  "no orchestrator admitted the request within "
+                  "the recovery timeout");
+}
+
+void Generation::CloseSession() {
+  if (link_ != nullptr)
+    std::exchange(link_, nullptr)->CloseSession(session_id_);
+}
+
+void Generation::PublishPrefix() {
+  if (link_ == nullptr || !std::exchange(can_publish_, false)) return;
+  link_->PublishPrefix(session_id_);
+  if (is_finished_) CloseSession();
+}
+
+void Generation::HandleAdmission(int cached_token_count) {
+  is_admitted_ = true;
+  tried_addresses_ = {};
+  refusal_reason_.clear();
+  ScheduleStallCheck();
+  if (std::exchange(task_.is_recovery, true)) return;
+  pool_.RecordRequest(/*is_refused=*/false);
+  observer_.HandleAdmission(
+      std::clamp<int>(cached_token_count, 0, task_.request->prompt.size() - 1));
+}
+
+absl::Status Generation::HandleToken(const wire::GeneratedToken& token) {
+  const auto is_in_vocabulary = [this](TokenId id) {
+    return id >= 0 && id < options_.vocabulary_size;
+  };
+  if (!is_admitted_ || is_finished_ ||
+      token.position() != task_.known_tokens.size() ||
+      !is_in_vocabulary(token.token()) ||
+      !std::ranges::all_of(token.top_tokens(), is_in_vocabulary)) {
+    return absl::DataLossError(fmt::format(
+        "unexpected token {} at position {} after {} tokens; request_id={}",
+        token.token(), token.position(), task_.known_tokens.size(),
+        task_.request_id));
+  }
+  last_token_time_ = Clock::now();
+  task_.known_tokens.push_back(token.token());
+  is_finished_ = token.finish_reason() != wire::FINISH_REASON_NONE;
+  if (is_finished_) {
+    timer_.reset();
+    if (!can_publish_) CloseSession();
+  }
+  observer_.HandleToken(GetSampledToken(token), is_finished_);
+  return absl::OkStatus();
+}
+
+void Generation::HandleRefusal(const std::string& reason) {
+  refusal_reason_ = reason;
+  StartSession();
+}
+
+void Generation::HandleFailure(const std::string& reason) {
+  const std::string address = std::exchange(link_, nullptr)->address();
+  if (is_finished_) return;
+  // Only this orchestrator may be cut off. One retry at a position bounds the
+  // delay if all are.
+  const size_t position = task_.known_tokens.size();
+  if (std::exchange(failure_position_, position) != position &&
+      pool_.HasAvailableLink({&address, 1})) {
+    tried_addresses_ = {address};
+    return HandleLoss();
+  }
+  timer_.reset();
+  observer_.HandleGenerationFailure(absl::UnavailableError(reason));
+}
+
+void Generation::HandleLoss() {
+  link_ = nullptr;
+  if (is_finished_) return;
+  if (is_admitted_) {
+    spdlog::debug("failover request_id={} position={}", task_.request_id,
+                  task_.known_tokens.size());
+    recovery_deadline_ = Clock::now() + options_.recovery_timeout;
+    observer_.HandleFailover();
+  }
+  StartSession();
+}
+
+void Generation::ScheduleStallCheck() {
+  // Comparing counts twice per timeout keeps timers off the path of a token.
+  Schedule(options_.stall_timeout / 2, [this, token_count =
+                                                  task_.known_tokens.size()] {
+    if (task_.known_tokens.size() > token_count) {
+      return ScheduleStallCheck();
+    }
+    Schedule(options_.stall_timeout / 2, [this, token_count] {
+      if (task_.known_tokens.size() > token_count) {
+        return ScheduleStallCheck();
+      }
+      ScheduleFailure(Duration::zero(),
+                      "no token was generated within the stall timeout");
+    });
+  });
+}
+
+void Generation::ScheduleFailure(Duration delay, std::string message) {
+  Schedule(delay, [this, message = std::move(message)] {
+    CloseSession();
+    observer_.HandleGenerationFailure(absl::UnavailableError(message));
+  });
+}
+
+void Generation::Schedule(Duration delay, std::function<void()> action) {
+  timer_ =
+      std::make_shared<boost::asio::steady_timer>(pool_.event_loop(), delay);
+  timer_->async_wait(
+      [timer = std::weak_ptr(timer_),
+       action = std::move(action)](boost::system::error_code /*error*/) {
+        if (!timer.expired()) action();
+      });
+}
+
+}  // namespace moeserve

@@ -1,0 +1,102 @@
+#ifndef MOESERVE_GATEWAY_SESSION_CLIENT_GENERATION_H_
+#define MOESERVE_GATEWAY_SESSION_CLIENT_GENERATION_H_
+
+#include <boost/asio/steady_timer.hpp>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "gateway/session_client/orchestrator_pool.h"
+#include "model/generation_request.h"
+
+namespace moeserve {
+
+struct GenerationOptions {
+  int vocabulary_size = 0;
+  // For an orchestrator to admit a new request, or to take over an old one.
+  Duration recovery_timeout = std::chrono::seconds(20);
+  // Without a token from an orchestrator that is connected.
+  Duration stall_timeout = std::chrono::seconds(120);
+};
+
+// Produces the tokens of one prompt, each exactly once and in order, from as
+// many sessions as it takes. Destroying it stops the work.
+class Generation : private SessionObserver {
+ public:
+  // Its methods never run inside a method of the generation, and may destroy
+  // the generation.
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // Runs once, before the first token, unless the task is a recovery.
+    virtual void HandleAdmission(int cached_token_count) = 0;
+    virtual void HandleToken(SampledToken token, bool is_last) = 0;
+    // Nothing follows. `error` is retryable.
+    virtual void HandleGenerationFailure(const absl::Status& error) = 0;
+    virtual void HandleFailover() = 0;  // Must not destroy the generation.
+  };
+
+  struct Task {
+    std::string request_id;
+    int64_t tenant_id = 0;
+    double tenant_weight = 1;
+    const GenerationRequest* request = nullptr;  // Outlives the generation.
+    // Output tokens that need not be generated. Without the last token.
+    std::vector<TokenId> known_tokens;
+    // The request was accepted earlier, so it waits instead of being refused.
+    bool is_recovery = false;
+    // The client already has this many tokens, which may exceed the known ones.
+    int client_token_count = 0;
+    bool is_tenant_flooding = false;  // As in wire::StartSession.
+  };
+
+  // `pool`, `options` and `observer` must outlive the generation.
+  Generation(OrchestratorPool& pool, const GenerationOptions& options,
+             Task task, Observer& observer);
+  Generation(const Generation&) = delete;
+  Generation& operator=(const Generation&) = delete;
+  ~Generation() override { CloseSession(); }
+
+  // Lets the prompt enter the prefix cache. Call it once it is billed.
+  void PublishPrefix();
+
+ private:
+  OrchestratorLink* SelectLink(bool can_wait, TimePoint now);
+  void StartSession();
+  void CloseSession();
+  void ScheduleFailure(Duration delay, std::string message);
+  void ScheduleStallCheck();
+  void Schedule(Duration delay, std::function<void()> action);
+
+  void HandleAdmission(int cached_token_count) override;
+  absl::Status HandleToken(const wire::GeneratedToken& token) override;
+  void HandleRefusal(const std::string& reason) override;
+  void HandleFailure(const std::string& reason) override;
+  void HandleLoss() override;
+
+  OrchestratorPool& pool_;
+  const GenerationOptions& options_;
+  Task task_;  // `known_tokens` grows; `is_recovery` is set by the admission.
+  Observer& observer_;
+  const PromptAffinity affinity_;
+
+  OrchestratorLink* link_ = nullptr;  // Null without a session.
+  uint64_t session_id_ = 0;
+  bool is_admitted_ = false;  // The current session.
+  bool can_publish_ = false;
+  bool is_finished_ = false;
+
+  std::vector<std::string> tried_addresses_;
+  std::string refusal_reason_;
+  std::optional<size_t> failure_position_;    // Of the last SessionFailed.
+  TimePoint last_token_time_ = Clock::now();  // At first, the creation.
+  TimePoint recovery_deadline_;
+  // Shared, so that a handler that is already queued can detect destruction.
+  std::shared_ptr<boost::asio::steady_timer> timer_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_SESSION_CLIENT_GENERATION_H_

@@ -1,0 +1,275 @@
+#include "gateway/session_client/generation.h"
+
+#include <array>
+#include <optional>
+
+#include "base/status_testing.h"
+#include "gateway/session_client/fake_fleet_testing.h"
+
+namespace moeserve {
+namespace {
+
+constexpr int kMaxTokens = 10;
+constexpr auto kUnavailable = absl::StatusCode::kUnavailable;
+
+class GenerationTest : public testing::Test, protected Generation::Observer {
+ protected:
+  void Start() {
+    generation_.emplace(
+        fleet_.pool(), options_,
+        Generation::Task{.request_id = "id", .request = &request_},
+        static_cast<Generation::Observer&>(*this));
+  }
+
+  void WaitForTokens(size_t token_count) {
+    ASSERT_TRUE(
+        RunUntil(event_loop_, [&] { return tokens_.size() >= token_count; }));
+    for (size_t position = 0; position < tokens_.size(); ++position) {
+      EXPECT_EQ(tokens_[position], FakeOrchestrator::GetToken(position));
+    }
+  }
+
+  const absl::Status& WaitForFailure() {
+    EXPECT_TRUE(RunUntil(event_loop_, [this] { return !failure_.ok(); }));
+    return failure_;
+  }
+
+  // Starts a generation that waits on `first_` after four tokens.
+  void StartPartialGeneration() {
+    first_->SetTokenLimit(4);
+    Start();
+    WaitForTokens(4);
+  }
+
+  void HandleAdmission(int cached_token_count) override {
+    admissions_.push_back(cached_token_count);
+  }
+  void HandleToken(SampledToken token, bool is_last) override {
+    tokens_.push_back(token.token);
+    EXPECT_EQ(is_last, tokens_.size() == kMaxTokens);
+  }
+  void HandleGenerationFailure(const absl::Status& error) override {
+    failure_ = error;
+  }
+  void HandleFailover() override { ++failover_count_; }
+
+  boost::asio::io_context event_loop_;
+  FakeFleet fleet_{event_loop_};
+  std::unique_ptr<FakeOrchestrator> first_ = fleet_.AddOrchestrator();
+  GenerationOptions options_{.vocabulary_size = 8192};
+  const GenerationRequest request_{.prompt = {1, 2, 3},
+                                   .max_tokens = kMaxTokens};
+  std::optional<Generation> generation_;
+  std::vector<int> admissions_;
+  std::vector<TokenId> tokens_;
+  absl::Status failure_;
+  int failover_count_ = 0;
+};
+
+TEST_F(GenerationTest, KeepsFinishedSessionUntilPrefixIsPublished) {
+  Start();
+  WaitForTokens(kMaxTokens);
+  EXPECT_EQ(first_->session_count(), 1);
+
+  generation_->PublishPrefix();
+
+  EXPECT_TRUE(
+      RunUntil(event_loop_, [this] { return first_->session_count() == 0; }));
+  EXPECT_EQ(first_->publish_count, 1);
+}
+
+TEST_F(GenerationTest, DestructionClosesSession) {
+  StartPartialGeneration();
+
+  generation_.reset();
+
+  EXPECT_TRUE(
+      RunUntil(event_loop_, [this] { return first_->session_count() == 0; }));
+  EXPECT_EQ(first_->publish_count, 0);
+}
+
+TEST_F(GenerationTest, TriesEachOrchestratorOnceBeforeRefusing) {
+  const auto second = fleet_.AddOrchestrator();
+  first_->is_refusing = second->is_refusing = true;
+
+  Start();
+
+  EXPECT_THAT(WaitForFailure(), HasError(kUnavailable, "no capacity"));
+  EXPECT_EQ(first_->starts.size(), 1);
+  EXPECT_EQ(second->starts.size(), 1);
+}
+
+TEST_F(GenerationTest, ReportsFinalRefusalsToOrchestratorThatJoins) {
+  first_->is_refusing = true;
+  Start();
+  ASSERT_THAT(WaitForFailure(), HasError(kUnavailable, "no capacity"));
+  const auto second = fleet_.AddOrchestrator();
+
+  Start();
+
+  WaitForTokens(kMaxTokens);
+  EXPECT_EQ(first_->starts.at(0).gateway_refused_fraction(), 0);
+  EXPECT_GT(second->starts.at(0).gateway_refused_fraction(), 0);
+}
+
+TEST_F(GenerationTest, WaitsForNewOrchestratorAndReplaysKnownTokens) {
+  first_->cached_token_count = 2;
+  StartPartialGeneration();
+  first_.reset();
+  ASSERT_TRUE(RunUntil(event_loop_, [this] { return failover_count_ == 1; }));
+
+  const auto second = fleet_.AddOrchestrator();
+
+  WaitForTokens(kMaxTokens);
+  EXPECT_TRUE(second->starts.at(0).is_recovery());
+  EXPECT_EQ(second->starts.at(0).known_tokens_size(), 4);
+  EXPECT_THAT(admissions_, testing::ElementsAre(2));
+}
+
+TEST_F(GenerationTest, LeavesDrainingOrchestratorAndDiscardsItsLateTokens) {
+  StartPartialGeneration();
+  const auto second = fleet_.AddOrchestrator();
+  first_->SetDraining();
+  ASSERT_TRUE(RunUntil(event_loop_, [this] { return failover_count_ == 1; }));
+
+  first_->SetTokenLimit(kMaxTokens);
+
+  WaitForTokens(kMaxTokens);
+  EXPECT_TRUE(
+      RunUntil(event_loop_, [this] { return first_->session_count() == 0; }));
+  EXPECT_EQ(tokens_.size(), kMaxTokens);
+}
+
+TEST_F(GenerationTest, FailsOverInsteadOfAcceptingPositionGap) {
+  StartPartialGeneration();
+  first_->position_error = 1;
+  first_->is_refusing = true;
+  const auto second = fleet_.AddOrchestrator();
+
+  first_->SetTokenLimit(kMaxTokens);
+
+  WaitForTokens(kMaxTokens);
+  EXPECT_EQ(second->starts.at(0).known_tokens_size(), 4);
+}
+
+TEST_F(GenerationTest, LeavesConnectedOrchestratorThatDoesNotAnswer) {
+  first_->is_ignoring_commands = true;
+  OrchestratorLink* link = fleet_.pool().SelectLink({}, {});
+  Start();
+  const auto second = fleet_.AddOrchestrator();
+
+  for (int tick = 0; tick < 2; ++tick) {
+    link->CheckResponsiveness(std::chrono::hours(1));
+  }
+
+  WaitForTokens(kMaxTokens);
+  EXPECT_EQ(second->starts.size(), 1);
+}
+
+TEST_F(GenerationTest, ReplayWaitsForAQueueWithRoom) {
+  StartPartialGeneration();
+  const auto busy = fleet_.AddOrchestrator();
+  OrchestratorLink* link =
+      fleet_.pool().SelectLink({}, std::array{first_->GetAddress()});
+  busy->SetPrefillDelay(2);
+  ASSERT_TRUE(RunUntil(event_loop_,
+                       [&] { return link->GetPrefillDelay() > Duration(); }));
+  first_.reset();
+  ASSERT_TRUE(RunUntil(event_loop_, [this] { return failover_count_ == 1; }));
+
+  // No queue gets room, so only the length of its stall ends the wait.
+  WaitForTokens(kMaxTokens);
+
+  ASSERT_EQ(busy->starts.size(), 1);
+  EXPECT_FALSE(busy->starts[0].can_wait());
+  EXPECT_GE(busy->starts[0].stall_seconds(), 3);
+}
+
+TEST_F(GenerationTest, ReplayPrefersOrchestratorWithDetachedSession) {
+  StartPartialGeneration();
+  const auto busy = fleet_.AddOrchestrator();
+  busy->SendDetachedRequestId("id");
+  busy->SetPrefillDelay(2);
+  OrchestratorLink* link =
+      fleet_.pool().SelectLink({}, std::array{first_->GetAddress()});
+  const auto idle = fleet_.AddOrchestrator();
+  ASSERT_TRUE(RunUntil(event_loop_,
+                       [&] { return link->GetPrefillDelay() > Duration(); }));
+
+  first_.reset();
+
+  WaitForTokens(kMaxTokens);
+  EXPECT_EQ(busy->starts.size(), 1);
+}
+
+TEST_F(GenerationTest, AvoidsLinkThatHasRecentlyFailed) {
+  OrchestratorLink* link = fleet_.pool().SelectLink({});
+  const auto second = fleet_.AddOrchestrator();
+  const TimePoint close_time = Clock::now();
+  first_->CloseConnections();
+  ASSERT_TRUE(RunUntil(event_loop_, [&] { return !link->is_connected(); }));
+  ASSERT_TRUE(RunUntil(event_loop_, [&] {
+    return link->GetCandidate(Clock::now()).has_value();
+  }));
+
+  int selection_count = 0;
+  for (uint64_t key = 0; key < 100; ++key) {
+    selection_count += fleet_.pool().SelectLink({key}) == link ? 1 : 0;
+  }
+
+  // On a stalled machine the penalty may have ended by now.
+  EXPECT_TRUE(selection_count == 0 || !link->HasRecentlyFailed(Clock::now()));
+  EXPECT_TRUE(link->HasRecentlyFailed(close_time));
+  EXPECT_EQ(fleet_.pool().SelectLink({}, std::array{second->GetAddress()}),
+            link);
+}
+
+TEST_F(GenerationTest, FailsAtRecoveryTimeout) {
+  StartPartialGeneration();
+  options_.recovery_timeout = std::chrono::milliseconds(1);
+
+  first_.reset();
+
+  EXPECT_THAT(WaitForFailure(), HasError(kUnavailable, "no orchestrator"));
+}
+
+TEST_F(GenerationTest, FailsAtStallTimeout) {
+  options_.stall_timeout = std::chrono::milliseconds(2);
+  StartPartialGeneration();
+
+  EXPECT_THAT(WaitForFailure(), HasError(kUnavailable, "stall timeout"));
+}
+
+TEST_F(GenerationTest, RetriesFailedSessionOnAnotherOrchestrator) {
+  StartPartialGeneration();
+  const auto second = fleet_.AddOrchestrator();
+
+  first_->FailSessions("no expert host answered");
+
+  WaitForTokens(kMaxTokens);
+  EXPECT_EQ(second->starts.at(0).known_tokens_size(), 4);
+}
+
+TEST_F(GenerationTest, ReportsSecondFailureAtOnePosition) {
+  StartPartialGeneration();
+  const auto second = fleet_.AddOrchestrator();
+  second->SetTokenLimit(4);
+  first_->FailSessions("first failure");
+  ASSERT_TRUE(
+      RunUntil(event_loop_, [&] { return second->session_count() == 1; }));
+
+  second->FailSessions("second failure");
+
+  EXPECT_THAT(WaitForFailure(), HasError(kUnavailable, "second failure"));
+}
+
+TEST_F(GenerationTest, ReportsSessionFailure) {
+  StartPartialGeneration();
+
+  first_->FailSessions("no expert host answered");
+
+  EXPECT_THAT(WaitForFailure(), HasError(kUnavailable, "no expert host"));
+}
+
+}  // namespace
+}  // namespace moeserve

@@ -1,0 +1,206 @@
+#include "gateway/session_client/orchestrator_link.h"
+
+#include <spdlog/spdlog.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+#include <utility>
+#include <vector>
+
+#include "base/status_macros.h"
+#include "protocol/session/limits.h"
+
+namespace moeserve {
+namespace {
+
+// Keeps a frame of full-context prompts below kMaxFramePayloadSize.
+constexpr int kMaxCommandsPerFrame = 128;
+// No report for this long means that the load has not changed.
+constexpr Duration kMaxLoadReportDelay = std::chrono::milliseconds(200);
+constexpr Duration kFailedLinkPenalty = std::chrono::seconds(3);
+
+}  // namespace
+
+OrchestratorLink::OrchestratorLink(boost::asio::io_context& event_loop,
+                                   const Endpoint& endpoint,
+                                   const ConnectionOptions& options)
+    : event_loop_(event_loop),
+      address_(endpoint.ToString()),
+      address_hash_(XXH3_64bits(address_.data(), address_.size())),
+      max_silence_(options.liveness_timeout * 2 / 3),
+      answer_timeout_(options.liveness_timeout * 2),
+      client_(event_loop, endpoint, options,
+              {.on_frame =
+                   [this](Connection&, const Frame& frame) {
+                     return HandleFrame(frame);
+                   },
+               .on_close =
+                   [this](Connection&, const absl::Status& reason) {
+                     HandleClose(reason);
+                   }}) {}
+
+std::optional<OrchestratorCandidate> OrchestratorLink::GetCandidate(
+    TimePoint now) const {
+  const Connection* connection = client_.GetConnection();
+  if (connection == nullptr || !load_ || load_->is_draining() ||
+      now - connection->last_receive_time() > max_silence_) {
+    return std::nullopt;
+  }
+  return OrchestratorCandidate{
+      .address_hash = address_hash_,
+      .thread_count = std::max(1, load_->thread_count()),
+      .session_count =
+          foreign_session_count_ + static_cast<int>(sessions_.size()),
+      .prefill_delay_seconds = load_->prefill_delay_seconds(),
+      .prefill_seconds_per_token = load_->prefill_seconds_per_token(),
+      .unreported_token_count = GetUnreportedTokenCount(now),
+      .is_full = load_->is_full()};
+}
+
+uint64_t OrchestratorLink::StartSession(wire::StartSession command,
+                                        SessionObserver& observer) {
+  const TimePoint now = Clock::now();
+  unreported_token_count_ = GetUnreportedTokenCount(now);
+  if (unreported_token_count_ == 0) first_unreported_time_ = now;
+  unreported_token_count_ +=
+      command.request().prompt_size() + command.known_tokens_size();
+  const uint64_t session_id = next_session_id_++;
+  sessions_.emplace(session_id, &observer);
+  command.set_session_id(session_id);
+  *AddCommand().mutable_start() = std::move(command);
+  return session_id;
+}
+
+void OrchestratorLink::PublishPrefix(uint64_t session_id) {
+  AddCommand().mutable_publish()->set_session_id(session_id);
+}
+
+void OrchestratorLink::CloseSession(uint64_t session_id) {
+  sessions_.erase(session_id);
+  AddCommand().mutable_close()->set_session_id(session_id);
+}
+
+void OrchestratorLink::EvictSessions(size_t count) {
+  // A copy, because observers close and start sessions.
+  std::vector<uint64_t> session_ids;
+  for (const auto& [session_id, observer] : sessions_) {
+    if (session_ids.size() == count) break;
+    session_ids.push_back(session_id);
+  }
+  for (const uint64_t session_id : session_ids) {
+    if (SessionObserver* observer = FindSession(session_id)) {
+      CloseSession(session_id);
+      observer->HandleLoss();
+    }
+  }
+}
+
+void OrchestratorLink::ExpireDetachedSessions(TimePoint now) {
+  absl::erase_if(detachment_times_, [now](const auto& entry) {
+    return now - entry.second > kDetachedSessionLifetime;
+  });
+}
+
+bool OrchestratorLink::HasRecentlyFailed(TimePoint now) const {
+  return failure_time_ && now - *failure_time_ < kFailedLinkPenalty;
+}
+
+void OrchestratorLink::CheckResponsiveness(Duration interval) {
+  Connection* connection = client_.GetConnection();
+  if (connection == nullptr || answered_session_id_ >= awaited_session_id_) {
+    awaited_session_id_ = next_session_id_ - 1;
+    answer_delay_ = Duration::zero();
+  } else if ((answer_delay_ += interval) >= answer_timeout_) {
+    connection->Close(absl::DeadlineExceededError(
+        fmt::format("a session was neither admitted nor refused within {} ms",
+                    ToMilliseconds(answer_timeout_))));
+  }
+}
+
+wire::SessionCommand& OrchestratorLink::AddCommand() {
+  if (commands_.commands_size() == kMaxCommandsPerFrame) FlushCommands();
+  if (commands_.commands().empty()) {
+    boost::asio::post(event_loop_, [weak_self = weak_from_this()] {
+      if (const auto self = weak_self.lock()) self->FlushCommands();
+    });
+  }
+  return *commands_.add_commands();
+}
+
+void OrchestratorLink::FlushCommands() {
+  Connection* connection = client_.GetConnection();
+  if (connection != nullptr && !commands_.commands().empty()) {
+    connection->Send(MessageType::kSessionCommands, commands_);
+  }
+  commands_.Clear();
+}
+
+int64_t OrchestratorLink::GetUnreportedTokenCount(TimePoint now) const {
+  return sessions_.empty() || now - first_unreported_time_ > kMaxLoadReportDelay
+             ? 0
+             : unreported_token_count_;
+}
+
+SessionObserver* OrchestratorLink::FindSession(uint64_t session_id) const {
+  const auto entry = sessions_.find(session_id);
+  return entry == sessions_.end() ? nullptr : entry->second;
+}
+
+SessionObserver* OrchestratorLink::RemoveSession(uint64_t session_id) {
+  SessionObserver* observer = FindSession(session_id);
+  sessions_.erase(session_id);
+  return observer;
+}
+
+absl::Status OrchestratorLink::HandleFrame(const Frame& frame) {
+  if (frame.type != MessageType::kSessionEvents) return absl::OkStatus();
+  RETURN_IF_ERROR(ParseMessage(frame, events_));
+  for (const wire::SessionAdmitted& event : events_.admitted()) {
+    answered_session_id_ = std::max(answered_session_id_, event.session_id());
+    if (SessionObserver* observer = FindSession(event.session_id())) {
+      observer->HandleAdmission(event.cached_token_count());
+    }
+  }
+  for (const wire::SessionRefused& event : events_.refused()) {
+    answered_session_id_ = std::max(answered_session_id_, event.session_id());
+    if (SessionObserver* observer = RemoveSession(event.session_id())) {
+      observer->HandleRefusal(event.reason());
+    }
+  }
+  for (const wire::GeneratedToken& event : events_.tokens()) {
+    if (SessionObserver* observer = FindSession(event.session_id())) {
+      RETURN_IF_ERROR(observer->HandleToken(event));
+    }
+  }
+  for (const wire::SessionFailed& event : events_.failed()) {
+    if (SessionObserver* observer = RemoveSession(event.session_id())) {
+      observer->HandleFailure(event.reason());
+    }
+  }
+  for (const std::string& request_id : events_.detached_request_ids()) {
+    detachment_times_[request_id] = Clock::now();
+  }
+  if (events_.has_load()) {
+    load_ = events_.load();
+    unreported_token_count_ = 0;
+    foreign_session_count_ = std::max(
+        0, load_->session_count() - static_cast<int>(sessions_.size()));
+  }
+  return absl::OkStatus();
+}
+
+void OrchestratorLink::HandleClose(const absl::Status& reason) {
+  if (!sessions_.empty()) {
+    spdlog::warn("lost orchestrator {} with {} sessions: {}", address_,
+                 sessions_.size(), reason.ToString());
+  }
+  if (!is_draining()) failure_time_ = Clock::now();
+  load_.reset();
+  detachment_times_.clear();
+  answered_session_id_ = next_session_id_ - 1;
+  EvictSessions(sessions_.size());
+  commands_.Clear();
+}
+
+}  // namespace moeserve

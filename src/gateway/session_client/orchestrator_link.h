@@ -1,0 +1,112 @@
+#ifndef MOESERVE_GATEWAY_SESSION_CLIENT_ORCHESTRATOR_LINK_H_
+#define MOESERVE_GATEWAY_SESSION_CLIENT_ORCHESTRATOR_LINK_H_
+
+#include <boost/asio/io_context.hpp>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "absl/container/flat_hash_map.h"
+#include "gateway/session_client/orchestrator_selection.h"
+#include "net/rpc/rpc_client.h"
+#include "protocol/session/session.pb.h"
+
+namespace moeserve {
+
+// Receives the events of one session. A method may close any session.
+class SessionObserver {
+ public:
+  virtual ~SessionObserver() = default;
+
+  virtual void HandleAdmission(int cached_token_count) = 0;
+  // An error closes the link's connection.
+  virtual absl::Status HandleToken(const wire::GeneratedToken& token) = 0;
+
+  // The session no longer exists when one of these is called.
+  virtual void HandleRefusal(const std::string& reason) = 0;
+  virtual void HandleFailure(const std::string& reason) = 0;
+  virtual void HandleLoss() = 0;  // The orchestrator is gone or draining.
+};
+
+// The connection to one orchestrator, and the sessions on it. Commands of one
+// event-loop turn share a frame. Must be owned by a shared_ptr.
+class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
+ public:
+  OrchestratorLink(boost::asio::io_context& event_loop,
+                   const Endpoint& endpoint, const ConnectionOptions& options);
+
+  // Returns the session id. Requires GetCandidate() to have a value.
+  uint64_t StartSession(wire::StartSession command, SessionObserver& observer);
+  void PublishPrefix(uint64_t session_id);
+  // Discards all later events of the session.
+  void CloseSession(uint64_t session_id);
+
+  // Closes up to `count` sessions and reports them as lost.
+  void EvictSessions(size_t count);
+
+  // Returns the load, unless the orchestrator cannot take a session.
+  std::optional<OrchestratorCandidate> GetCandidate(TimePoint now) const;
+
+  // Returns true, once, if the orchestrator has recently detached a session of
+  // the request.
+  bool TakeDetachedSession(const std::string& request_id) {
+    return detachment_times_.erase(request_id) > 0;
+  }
+  void ExpireDetachedSessions(TimePoint now);
+
+  // Returns true for a few seconds after the connection was lost. A link that
+  // damages frames reconnects at once, and would lose its new sessions too.
+  bool HasRecentlyFailed(TimePoint now) const;
+
+  const std::string& address() const { return address_; }
+  bool is_connected() const { return client_.GetConnection() != nullptr; }
+  bool is_draining() const { return load_ && load_->is_draining(); }
+  // As last reported.
+  Duration GetPrefillDelay() const {
+    return FromSeconds(load_ ? load_->prefill_delay_seconds() : 0);
+  }
+  size_t session_count() const { return sessions_.size(); }
+
+  // Closes the connection if StartSession commands stay unanswered, as on a
+  // link that passes only a few bytes per second. Call it every `interval`.
+  void CheckResponsiveness(Duration interval);
+
+ private:
+  absl::Status HandleFrame(const Frame& frame);
+  void HandleClose(const absl::Status& reason);
+  int64_t GetUnreportedTokenCount(TimePoint now) const;
+  SessionObserver* FindSession(uint64_t session_id) const;
+  SessionObserver* RemoveSession(uint64_t session_id);
+  wire::SessionCommand& AddCommand();
+  void FlushCommands();
+
+  boost::asio::io_context& event_loop_;
+  const std::string address_;
+  const uint64_t address_hash_;
+  // New sessions avoid a silent orchestrator before its connection times out.
+  const Duration max_silence_;
+  const Duration answer_timeout_;
+  uint64_t next_session_id_ = 1;
+  // An orchestrator admits or refuses sessions at once, in the order of ids.
+  uint64_t answered_session_id_ = 0;
+  uint64_t awaited_session_id_ = 0;
+  // Summed from intervals, so that a pause of this process does not count.
+  Duration answer_delay_{};
+  absl::flat_hash_map<uint64_t, SessionObserver*> sessions_;
+  wire::SessionCommands commands_;
+  wire::SessionEvents events_;  // Reused, so that parsing does not allocate.
+  std::optional<wire::OrchestratorLoad> load_;
+  // Sessions of other gateways, as of `load_`.
+  int foreign_session_count_ = 0;
+  // The tokens of the sessions that were started since `load_`.
+  int64_t unreported_token_count_ = 0;
+  TimePoint first_unreported_time_;
+  absl::flat_hash_map<std::string, TimePoint> detachment_times_;
+  std::optional<TimePoint> failure_time_;
+  RpcClient client_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_SESSION_CLIENT_ORCHESTRATOR_LINK_H_

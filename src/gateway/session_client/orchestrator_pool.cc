@@ -1,0 +1,118 @@
+#include "gateway/session_client/orchestrator_pool.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/mapped_memory.h"
+
+namespace moeserve {
+namespace {
+
+constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(200);
+// Spreads the replays of a drain over 3 s.
+constexpr size_t kEvictionBatchCount = 15;
+
+std::optional<OrchestratorCandidate> GetCandidateUnlessExcluded(
+    const OrchestratorLink& link,
+    std::span<const std::string> excluded_addresses, TimePoint now) {
+  if (std::ranges::count(excluded_addresses, link.address()) > 0) {
+    return std::nullopt;
+  }
+  return link.GetCandidate(now);
+}
+
+}  // namespace
+
+OrchestratorPool::OrchestratorPool(boost::asio::io_context& event_loop,
+                                   ConnectionOptions options)
+    : event_loop_(event_loop),
+      options_(std::move(options)),
+      timer_(event_loop, kMaintenanceInterval, [this] { MaintainLinks(); }) {}
+
+void OrchestratorPool::SetMembers(const wire::ClusterTable& table) {
+  for (auto& [address, entry] : entries_) entry.is_member = false;
+  for (const wire::Member& member : table.members()) {
+    const absl::StatusOr<Endpoint> endpoint = Endpoint::Parse(member.address());
+    if (member.role() != wire::ROLE_ORCHESTRATOR || !endpoint.ok()) continue;
+    Entry& entry = entries_[member.address()];
+    entry.is_member = true;
+    if (entry.link) continue;
+    entry.link =
+        std::make_shared<OrchestratorLink>(event_loop_, *endpoint, options_);
+  }
+}
+
+OrchestratorLink* OrchestratorPool::SelectLink(
+    const PromptAffinity& affinity,
+    std::span<const std::string> excluded_addresses) const {
+  const TimePoint now = Clock::now();
+  std::vector<OrchestratorCandidate> candidates;
+  std::vector<OrchestratorLink*> links;
+  for (const bool has_failed : {false, true}) {
+    for (const auto& [address, entry] : entries_) {
+      if (entry.link->HasRecentlyFailed(now) != has_failed) continue;
+      if (const auto candidate = GetCandidateUnlessExcluded(
+              *entry.link, excluded_addresses, now)) {
+        candidates.push_back(*candidate);
+        links.push_back(entry.link.get());
+      }
+    }
+    if (!links.empty()) {
+      return links[SelectOrchestrator(candidates, affinity)];
+    }
+  }
+  return nullptr;
+}
+
+bool OrchestratorPool::HasAvailableLink(
+    std::span<const std::string> excluded_addresses) const {
+  const TimePoint now = Clock::now();
+  return std::ranges::any_of(entries_, [&](const auto& item) {
+    return GetCandidateUnlessExcluded(*item.second.link, excluded_addresses,
+                                      now)
+        .has_value();
+  });
+}
+
+OrchestratorLink* OrchestratorPool::TakeDetachedSession(
+    const std::string& request_id) {
+  for (auto& [address, entry] : entries_) {
+    if (entry.link->TakeDetachedSession(request_id) &&
+        entry.link->GetCandidate(Clock::now())) {
+      return entry.link.get();
+    }
+  }
+  return nullptr;
+}
+
+void OrchestratorPool::RecordRequest(bool is_refused) {
+  refusal_meter_.RecordOffer(1, is_refused);
+}
+
+double OrchestratorPool::GetRefusedFraction(TimePoint now) {
+  refusal_meter_.AdvanceTime(now);
+  return refusal_meter_.GetRefusedFraction();
+}
+
+void OrchestratorPool::MaintainLinks() {
+  std::erase_if(entries_, [](const auto& item) {
+    const Entry& entry = item.second;
+    return !entry.is_member && !entry.link->is_connected() &&
+           entry.link->session_count() == 0;
+  });
+  for (auto& [address, entry] : entries_) {
+    entry.link->ExpireDetachedSessions(Clock::now());
+    entry.link->CheckResponsiveness(kMaintenanceInterval);
+    if (!entry.link->is_draining()) {
+      entry.eviction_batch_size = 0;
+    } else if (HasAvailableLink()) {
+      entry.eviction_batch_size = std::max(
+          entry.eviction_batch_size,
+          DivideRoundingUp(entry.link->session_count(), kEvictionBatchCount));
+      entry.link->EvictSessions(entry.eviction_batch_size);
+    }
+  }
+}
+
+}  // namespace moeserve

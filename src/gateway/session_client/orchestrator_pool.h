@@ -1,0 +1,66 @@
+#ifndef MOESERVE_GATEWAY_SESSION_CLIENT_ORCHESTRATOR_POOL_H_
+#define MOESERVE_GATEWAY_SESSION_CLIENT_ORCHESTRATOR_POOL_H_
+
+#include <boost/asio/io_context.hpp>
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "gateway/session_client/orchestrator_link.h"
+#include "net/rpc/periodic_timer.h"
+#include "protocol/cluster/cluster.pb.h"
+#include "protocol/session/refusal_meter.h"
+
+namespace moeserve {
+
+// A gateway's links to all orchestrators. It moves sessions off draining
+// orchestrators over a few seconds. Use it only on `event_loop`.
+class OrchestratorPool {
+ public:
+  OrchestratorPool(boost::asio::io_context& event_loop,
+                   ConnectionOptions options);
+
+  // An orchestrator that has left `table` keeps its link while it is connected.
+  void SetMembers(const wire::ClusterTable& table);
+
+  // Returns the link for a new session, or null if none but those of
+  // `excluded_addresses` can take one. Links that have recently failed come
+  // last.
+  OrchestratorLink* SelectLink(
+      const PromptAffinity& affinity,
+      std::span<const std::string> excluded_addresses = {}) const;
+
+  // Returns true if SelectLink() would return a link.
+  bool HasAvailableLink(
+      std::span<const std::string> excluded_addresses = {}) const;
+
+  // Returns, once, an available link to an orchestrator that has a detached
+  // session of the request, or null.
+  OrchestratorLink* TakeDetachedSession(const std::string& request_id);
+
+  // Records that a request was admitted, or refused by all that were tried.
+  void RecordRequest(bool is_refused);
+  double GetRefusedFraction(TimePoint now);
+
+  boost::asio::io_context& event_loop() const { return event_loop_; }
+
+ private:
+  struct Entry {
+    std::shared_ptr<OrchestratorLink> link;
+    bool is_member = true;
+    size_t eviction_batch_size = 0;
+  };
+
+  void MaintainLinks();
+
+  boost::asio::io_context& event_loop_;
+  const ConnectionOptions options_;
+  std::map<std::string, Entry> entries_;  // By address.
+  RefusalMeter refusal_meter_;
+  PeriodicTimer timer_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_SESSION_CLIENT_ORCHESTRATOR_POOL_H_

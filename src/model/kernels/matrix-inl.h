@@ -1,0 +1,93 @@
+// The product of a batch and one panel of a packed matrix, with a caller's
+// epilogue. A pass multiplies a few rows with the whole panel, tile by tile.
+
+// Highway includes this file once per target.
+#if defined(MOESERVE_MODEL_KERNELS_MATRIX_INL_H_) == defined(HWY_TARGET_TOGGLE)
+#ifdef MOESERVE_MODEL_KERNELS_MATRIX_INL_H_
+#undef MOESERVE_MODEL_KERNELS_MATRIX_INL_H_
+#else
+#define MOESERVE_MODEL_KERNELS_MATRIX_INL_H_
+#endif
+
+#include <cstddef>
+
+#include "base/mapped_memory.h"
+#include "model/kernels/layout.h"
+#include "model/kernels/panel_pass-inl.h"
+#include "model/kernels/panel_schedule.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace moeserve::HWY_NAMESPACE {
+
+template <int kRowCount, int kRunLength, typename Epilogue>
+HWY_NOINLINE void RunPass(const std::byte* panel, int column_count,
+                          const InputBatch& batch, int first_row,
+                          PrefetchRange prefetches, Epilogue epilogue) {
+  const auto* scales =
+      reinterpret_cast<const float*>(panel + kPanelRowCount * column_count);
+  PanelPass<kRowCount, kRunLength> pass(panel, column_count, batch, first_row);
+  for (int index = 0; index < kPanelGateCount; index += kPanelTileWidth / 2) {
+    TileSums<kRowCount> sums;
+    pass.ComputeTile(index, prefetches, sums);
+    PrefetchStep(prefetches);  // For the scales.
+#pragma GCC unroll 8
+    for (int row = 0; row < kRowCount; ++row) {
+      FloatVectors<kPanelTileVectorCount> products;
+#pragma GCC unroll 4
+      for (int i = 0; i < kPanelTileVectorCount; ++i) {
+        products[i] = hn::ConvertTo(kFloats, sums[row][i]) *
+                      LoadFloats(scales + index + GetVectorOffset(i));
+      }
+      epilogue(first_row + row, index, products);
+    }
+  }
+}
+
+// Computes product() of docs/model.md for `row_count` rows of `batch`, which
+// were completed for kRunLength. Passes it in parts to epilogue(row, index,
+// products), where products[i] starts at panel row index + GetVectorOffset(i).
+template <int kRunLength, int kRowCount = kMaxPassRowCount,
+          typename... Arguments>
+HWY_INLINE void DispatchPass(int row_count, const Arguments&... arguments) {
+  if constexpr (kRowCount > 1) {
+    if (row_count < kRowCount)
+      return DispatchPass<kRunLength, kRowCount - 1>(row_count, arguments...);
+  }
+  RunPass<kRowCount, kRunLength>(arguments...);
+}
+
+// Returns the PrefetchStep() calls of one pass.
+constexpr int CountPassSteps(int column_count) {
+  return (column_count / kGroupSize + 1) * (kPanelRowCount / kPanelTileWidth);
+}
+
+// The division of a batch into the fewest, most even passes.
+class PassPlan {
+ public:
+  explicit PassPlan(int row_count = 1)
+      : pass_count_(DivideRoundingUp(row_count, kMaxPassRowCount)),
+        min_row_count_(row_count / pass_count_),
+        larger_pass_count_(row_count % pass_count_) {}
+
+  int pass_count() const { return pass_count_; }
+
+  // Calls run_pass(first_row, row_count) for each pass.
+  template <typename Function>
+  HWY_INLINE void ForEachPass(const Function& run_pass) const {
+    for (int pass = 0, row = 0; pass < pass_count_; ++pass) {
+      const int row_count = min_row_count_ + (pass < larger_pass_count_);
+      run_pass(row, row_count);
+      row += row_count;
+    }
+  }
+
+ private:
+  int pass_count_;
+  int min_row_count_;
+  int larger_pass_count_;
+};
+
+}  // namespace moeserve::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif  // MOESERVE_MODEL_KERNELS_MATRIX_INL_H_

@@ -1,0 +1,70 @@
+#include "model/text/output_decoder.h"
+
+#include <algorithm>
+#include <cassert>
+#include <utility>
+
+namespace moeserve {
+
+OutputDecoder::OutputDecoder(const Tokenizer& tokenizer,
+                             const GenerationRequest& request)
+    : tokenizer_(&tokenizer),
+      stop_strings_(request.stop_strings),
+      max_tokens_(request.max_tokens),
+      ignore_eos_(request.ignore_eos) {}
+
+DecodedToken OutputDecoder::DecodeToken(TokenId token) {
+  assert(finish_reason_ == FinishReason::kNone);
+  ++token_count_;
+  if (token == kEosToken && !ignore_eos_) {
+    finish_reason_ = FinishReason::kStop;
+  } else if (token_count_ >= max_tokens_) {
+    finish_reason_ = FinishReason::kLength;
+  }
+
+  std::string text = std::exchange(withheld_text_, {});
+  const std::string_view bytes = tokenizer_->GetBytes(token);
+  const bool is_last = finish_reason_ != FinishReason::kNone;
+  // A last token without bytes starts after an incomplete character.
+  if (is_last && bytes.empty()) utf8_decoder_.Flush(text);
+  const int text_offset = utf8_decoder_.GetCharacterIndex(bytes);
+  utf8_decoder_.Append(bytes, text);
+  if (is_last) utf8_decoder_.Flush(text);
+
+  if (TruncateAtStopString(text)) finish_reason_ = FinishReason::kStop;
+  if (finish_reason_ == FinishReason::kNone) {
+    const size_t released_size = text.size() - GetPartialMatchSize(text);
+    withheld_text_.assign(text, released_size);
+    text.resize(released_size);
+  }
+  return {std::move(text), finish_reason_, text_offset};
+}
+
+bool OutputDecoder::TruncateAtStopString(std::string& text) const {
+  // The end and start offsets of the first match.
+  std::pair first_match(std::string::npos, std::string::npos);
+  for (const std::string& stop_string : stop_strings_) {
+    const size_t start = text.find(stop_string);
+    if (start == std::string::npos) continue;
+    first_match = std::min(first_match, {start + stop_string.size(), start});
+  }
+  if (first_match.second == std::string::npos) return false;
+  text.resize(first_match.second);
+  return true;
+}
+
+size_t OutputDecoder::GetPartialMatchSize(std::string_view text) const {
+  size_t match_size = 0;
+  for (const std::string_view stop_string : stop_strings_) {
+    for (size_t size = std::min(text.size(), stop_string.size());
+         size > match_size; --size) {
+      if (text.ends_with(stop_string.substr(0, size))) {
+        match_size = size;
+        break;
+      }
+    }
+  }
+  return match_size;
+}
+
+}  // namespace moeserve

@@ -1,0 +1,58 @@
+#ifndef MOESERVE_MODEL_TEXT_OUTPUT_DECODER_H_
+#define MOESERVE_MODEL_TEXT_OUTPUT_DECODER_H_
+
+#include <string>
+#include <vector>
+
+#include "model/generation_request.h"
+#include "model/text/tokenizer.h"
+#include "model/text/utf8_decoder.h"
+
+namespace moeserve {
+
+struct DecodedToken {
+  std::string text;  // Valid UTF-8; may be empty.
+  FinishReason finish_reason = FinishReason::kNone;
+  // The index of the code point in which the token starts. Counts withheld text
+  // and stop strings.
+  int text_offset = 0;
+};
+
+// Turns the output tokens of one request into text and applies its stop
+// conditions. The result depends only on the tokens so far, so a new decoder
+// that replays them reaches the same state. Not thread-safe.
+//
+// An incomplete character, or text that may begin a stop string, is withheld
+// until a later token decides it. The output ends before the stop string that
+// is completed first; of those that end together, the longest.
+class OutputDecoder {
+ public:
+  // `tokenizer` must outlive the decoder; `request` need not.
+  OutputDecoder(const Tokenizer& tokenizer, const GenerationRequest& request);
+
+  // Requires finish_reason() == FinishReason::kNone.
+  DecodedToken DecodeToken(TokenId token);
+
+  int token_count() const { return token_count_; }
+  FinishReason finish_reason() const { return finish_reason_; }
+
+ private:
+  // Truncates `text` at a stop string and returns true if it contains one.
+  bool TruncateAtStopString(std::string& text) const;
+  // Returns the size of the longest suffix that begins a stop string.
+  size_t GetPartialMatchSize(std::string_view text) const;
+
+  const Tokenizer* tokenizer_;
+  std::vector<std::string> stop_strings_;
+  int max_tokens_;
+  bool ignore_eos_;
+
+  Utf8Decoder utf8_decoder_;
+  std::string withheld_text_;
+  int token_count_ = 0;
+  FinishReason finish_reason_ = FinishReason::kNone;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_MODEL_TEXT_OUTPUT_DECODER_H_

@@ -1,0 +1,119 @@
+#include "model/text/tokenizer.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/str_replace.h"
+#include "base/file.h"
+#include "base/status_macros.h"
+#include "fmt/format.h"
+#include "model/checksum.h"
+#include "model/manifest.h"
+#include "model/text/tokenizer_model.pb.h"
+#include "model/text/utf8_decoder.h"
+
+namespace moeserve {
+namespace {
+
+using ModelPiece = wire::TokenizerModel::Piece;
+
+absl::Status MakeModelError(std::string_view problem) {
+  return absl::DataLossError(fmt::format("{} {}", kTokenizerFileName, problem));
+}
+
+absl::Status ValidateModel(const wire::TokenizerModel& model) {
+  if (model.trainer().algorithm() != wire::TokenizerModel::Trainer::BPE ||
+      model.normalizer().name() != "identity" ||
+      model.normalizer().add_dummy_prefix() ||
+      model.normalizer().remove_extra_whitespaces()) {
+    return MakeModelError("must be a BPE model that does not normalize text");
+  }
+  for (TokenId token = 0; token < std::ssize(kSpecialPieces); ++token) {
+    if (token >= model.pieces_size() ||
+        model.pieces(token).text() != kSpecialPieces[token]) {
+      return MakeModelError(
+          fmt::format("must have {} at id {}", kSpecialPieces[token], token));
+    }
+  }
+  return absl::OkStatus();
+}
+
+bool IsWord(std::string_view text) {
+  return text.size() >= 3 && text[0] == ' ' &&
+         std::all_of(text.begin() + 1, text.end(), absl::ascii_isalpha);
+}
+
+}  // namespace
+
+std::string FormatBytePiece(int value) {
+  return fmt::format("<0x{:02X}>", value);
+}
+
+absl::StatusOr<Tokenizer> Tokenizer::Load(
+    const std::filesystem::path& model_directory) {
+  ASSIGN_OR_RETURN(const ModelManifest manifest, LoadManifest(model_directory));
+  const std::filesystem::path path = model_directory / kTokenizerFileName;
+  ASSIGN_OR_RETURN(const std::string serialized_model, ReadFile(path));
+  RETURN_IF_ERROR(CompareChecksums(path.string(), manifest.tokenizer_checksum,
+                                   ComputeChecksum(serialized_model)));
+  return Parse(serialized_model);
+}
+
+absl::StatusOr<Tokenizer> Tokenizer::Parse(std::string_view serialized_model) {
+  wire::TokenizerModel model;
+  if (!model.ParseFromArray(serialized_model.data(), serialized_model.size())) {
+    return MakeModelError("is not a SentencePiece model");
+  }
+  RETURN_IF_ERROR(ValidateModel(model));
+
+  Tokenizer tokenizer;
+  absl::flat_hash_map<std::string, TokenId> byte_pieces;
+  for (TokenId token = 0; token < model.pieces_size(); ++token) {
+    const ModelPiece& piece = model.pieces(token);
+    if (piece.type() != ModelPiece::NORMAL) {
+      if (piece.type() == ModelPiece::BYTE) byte_pieces[piece.text()] = token;
+      tokenizer.pieces_.push_back({TokenKind::kSpecial, "", piece.text()});
+      continue;
+    }
+    const std::string text =
+        absl::StrReplaceAll(piece.text(), {{kSpaceSymbol, " "}});
+    tokenizer.pieces_.push_back(
+        {IsWord(text) ? TokenKind::kWord : TokenKind::kFragment, text, text});
+    tokenizer.merge_table_.AddPiece(text, {token, piece.score()});
+    tokenizer.max_token_size_ =
+        std::max(tokenizer.max_token_size_, text.size());
+  }
+
+  for (int value = 0; value < kByteValueCount; ++value) {
+    const auto entry = byte_pieces.find(FormatBytePiece(value));
+    if (entry == byte_pieces.end()) {
+      return MakeModelError("must have the piece " + FormatBytePiece(value));
+    }
+    tokenizer.byte_tokens_[value] = entry->second;
+    tokenizer.pieces_[entry->second] = {
+        TokenKind::kByte, std::string(1, static_cast<char>(value)),
+        fmt::format("bytes:\\x{:02x}", value)};
+  }
+  return tokenizer;
+}
+
+std::vector<TokenId> Tokenizer::Encode(std::string_view text) const {
+  std::vector<TokenId> tokens;
+  for (const std::string_view piece : merge_table_.SplitIntoPieces(text)) {
+    if (const MergeTable::Entry* entry = merge_table_.FindPiece(piece)) {
+      tokens.push_back(entry->token);
+    } else {
+      for (const char byte : piece) tokens.push_back(GetByteToken(byte));
+    }
+  }
+  return tokens;
+}
+
+std::string Tokenizer::Decode(std::span<const TokenId> tokens) const {
+  std::string bytes;
+  for (const TokenId token : tokens) bytes += GetBytes(token);
+  return ReplaceInvalidUtf8(bytes);
+}
+
+}  // namespace moeserve

@@ -1,0 +1,108 @@
+#include "net/client/client_connection.h"
+
+#include <boost/asio/ssl/host_name_verification.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/write.hpp>
+
+namespace moeserve {
+namespace {
+
+namespace ssl = boost::asio::ssl;
+
+using boost::asio::ip::tcp;
+
+// Allows for one retransmitted SYN and the TLS handshake.
+constexpr std::chrono::seconds kAddressTimeout(2);
+
+ssl::context& GetClientTlsContext() {
+  static ssl::context context = [] {
+    ssl::context result(ssl::context::tls_client);
+    result.set_default_verify_paths();
+    return result;
+  }();
+  return context;
+}
+
+}  // namespace
+
+void ClientConnection::Connect(const RemoteServer& server,
+                               size_t first_address_index,
+                               const Handler& handler) {
+  server_ = &server;
+  address_index_ = first_address_index;
+  untried_address_count_ = server.endpoints.size();
+  ConnectToNextAddress(handler);
+}
+
+void ClientConnection::ConnectToNextAddress(const Handler& handler) {
+  CloseSocket();
+  tls_stream_.reset();
+  if (--untried_address_count_ > 0) {
+    timer_.expires_after(kAddressTimeout);
+    timer_.async_wait([this, handler, index = address_index_](ErrorCode error) {
+      if (!error && index == address_index_) CloseSocket();
+    });
+  }
+  const tcp::endpoint address =
+      server_->endpoints[address_index_ % server_->endpoints.size()];
+  socket_.async_connect(address, [this, address, handler](ErrorCode error) {
+    if (!error) socket_.set_option(tcp::no_delay(true), error);
+    if (error || !server_->has_tls) return FinishAttempt(error, handler);
+    StartHandshake(address.address().is_loopback(), handler);
+  });
+}
+
+void ClientConnection::StartHandshake(bool is_loopback,
+                                      const Handler& handler) {
+  tls_stream_ = std::make_unique<ssl::stream<tcp::socket&>>(
+      socket_, GetClientTlsContext());
+  SSL_set_tlsext_host_name(tls_stream_->native_handle(), server_->host.c_str());
+  if (!is_loopback) {
+    tls_stream_->set_verify_mode(ssl::verify_peer);
+    tls_stream_->set_verify_callback(
+        ssl::host_name_verification(server_->host));
+  }
+  tls_stream_->async_handshake(
+      ssl::stream_base::client,
+      [this, handler](ErrorCode error) { FinishAttempt(error, handler); });
+}
+
+void ClientConnection::FinishAttempt(ErrorCode error, const Handler& handler) {
+  timer_.cancel();
+  ++address_index_;
+  if (error && untried_address_count_ > 0) return ConnectToNextAddress(handler);
+  handler(error);
+}
+
+void ClientConnection::WriteRequest(const ClientRequest& request,
+                                    Handler handler) {
+  auto on_write = [handler = std::move(handler)](ErrorCode error, size_t) {
+    handler(error);
+  };
+  if (tls_stream_)
+    return http::async_write(*tls_stream_, request, std::move(on_write));
+  http::async_write(socket_, request, std::move(on_write));
+}
+
+void ClientConnection::ReadResponse(
+    boost::beast::flat_buffer& buffer,
+    http::response_parser<http::string_body>& parser, Handler handler) {
+  auto on_read = [handler = std::move(handler)](ErrorCode error, size_t) {
+    handler(error);
+  };
+  if (tls_stream_)
+    return http::async_read(*tls_stream_, buffer, parser, std::move(on_read));
+  http::async_read(socket_, buffer, parser, std::move(on_read));
+}
+
+void ClientConnection::Close() {
+  untried_address_count_ = 0;
+  CloseSocket();
+}
+
+void ClientConnection::CloseSocket() {
+  ErrorCode ignored;
+  socket_.close(ignored);
+}
+
+}  // namespace moeserve

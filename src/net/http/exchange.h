@@ -1,0 +1,93 @@
+#ifndef MOESERVE_NET_HTTP_EXCHANGE_H_
+#define MOESERVE_NET_HTTP_EXCHANGE_H_
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+namespace moeserve {
+
+using HttpHeaders = std::vector<std::pair<std::string, std::string>>;
+
+struct HttpRequest {
+  // Returns the first value of the header `lowercase_name`, or "".
+  std::string_view GetHeader(std::string_view lowercase_name) const {
+    for (const auto& [name, value] : headers) {
+      if (name == lowercase_name) return value;
+    }
+    return {};
+  }
+
+  std::string method;
+  std::string target;   // The path and the query, still percent-encoded.
+  HttpHeaders headers;  // Names are in lower case.
+  std::string body;
+};
+
+struct HttpResponse {
+  int status = 200;
+  std::string content_type = "application/json";
+  HttpHeaders headers;  // Values must not contain line breaks.
+  std::string body;
+};
+
+// The response side of one HTTP request. Destroying it lets the connection
+// read its next request, or resets the connection if the response is
+// incomplete. Writes never block, and do nothing after a disconnect.
+//
+// An offset counts the bytes that the connection has sent over its lifetime.
+class HttpExchange {
+ public:
+  // Its methods run on the event loop, never inside a method of the exchange.
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    virtual void HandleDisconnect() = 0;
+    // IsWriteBlocked() has become false.
+    virtual void HandleWritable() = 0;
+    // The offset given to WatchDelivery() was acknowledged.
+    virtual void HandleDelivery() = 0;
+  };
+
+  virtual ~HttpExchange() = default;
+
+  // `observer` must outlive the exchange.
+  virtual void SetObserver(Observer* observer) = 0;
+
+  // Sends a complete response and returns its end offset.
+  virtual uint64_t SendResponse(const HttpResponse& response) = 0;
+
+  // Sends the status and headers of a response whose length is unknown.
+  virtual void StartStream(const HttpResponse& head) = 0;
+
+  // Sends `data`, which must not be empty, and returns its end offset.
+  // `is_urgent` costs a second packet and avoids a delayed acknowledgement.
+  virtual uint64_t WriteStream(std::string_view data, bool is_urgent) = 0;
+
+  // Sends `data`, which may be empty, and completes the response.
+  virtual void EndStream(std::string_view data) = 0;
+
+  // True while the kernel takes no more bytes. Further writes are buffered
+  // without limit, so a stream should wait for HandleWritable().
+  virtual bool IsWriteBlocked() const = 0;
+
+  virtual bool IsConnected() const = 0;
+
+  // Returns the offset that the client's TCP stack has acknowledged. Costs a
+  // system call. Stays valid after a disconnect.
+  virtual uint64_t GetDeliveredOffset() = 0;
+
+  // Requests one HandleDelivery(). Replaces an earlier request.
+  virtual void WatchDelivery(uint64_t offset) = 0;
+
+  // Discards unsent bytes and later writes, and resets the connection within
+  // 1 s, once the bytes in flight are acknowledged. HandleDisconnect() follows;
+  // the delivered offset is then final.
+  virtual void Abort() = 0;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_NET_HTTP_EXCHANGE_H_

@@ -1,0 +1,366 @@
+#include "net/http/http_connection.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+#include <boost/beast/http/status.hpp>
+#include <iterator>
+#include <utility>
+
+#include "net/http/http_server.h"
+
+namespace moeserve {
+namespace {
+
+using boost::asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr Duration kLingerTimeout = std::chrono::seconds(5);
+// An acknowledgement raises no event, so it is polled with backoff.
+constexpr Duration kMinDeliveryPollDelay = std::chrono::microseconds(250);
+constexpr Duration kMaxDeliveryPollDelay = std::chrono::milliseconds(50);
+// Bounds the wait of an abort for a client that keeps receiving.
+constexpr Duration kAbortTimeout = std::chrono::milliseconds(800);
+constexpr int kChecksPerSendTimeout = 4;
+constexpr std::string_view kLineEnd = "\r\n";
+
+// Returns `data` as a chunk. The result is reused by the next call, so that a
+// token costs no allocation.
+std::string& FormatChunk(std::string_view data) {
+  thread_local std::string chunk;
+  chunk.clear();
+  fmt::format_to(std::back_inserter(chunk), "{:x}\r\n", data.size());
+  return chunk.append(data).append(kLineEnd);
+}
+
+}  // namespace
+
+HttpConnection::HttpConnection(HttpServer& server, tcp::socket socket)
+    : server_(server),
+      socket_(std::move(socket), server.tls_context_),
+      reader_(server.limits_),
+      delivery_timer_(socket_.socket().get_executor()) {}
+
+void HttpConnection::Start() {
+  SetState(State::kIdle);
+  // The first request, with any TLS handshake, starts at the accept.
+  deadline_ = Clock::now() + server_.limits_.request_timeout;
+  HandleReadable();
+}
+
+void HttpConnection::SetState(State state) {
+  const HttpLimits& limits = server_.limits_;
+  state_ = state;
+  unlink();
+  deadline_ = Clock::now();
+  switch (state) {
+    case State::kIdle:
+      deadline_ += limits.idle_timeout;
+      break;
+    case State::kReading:
+      deadline_ += limits.request_timeout;
+      break;
+    case State::kLingering:
+      deadline_ += kLingerTimeout;
+      break;
+    case State::kAborting:
+      deadline_ += kAbortTimeout;
+      return;
+    case State::kResponding:
+    case State::kClosed:
+      return;
+    case State::kFlushing:
+      break;
+  }
+  server_.evictable_connections_.push_back(*this);
+}
+
+void HttpConnection::CheckTimeout(TimePoint now) {
+  if (now < deadline_ || !IsActive()) return;
+  const HttpLimits& limits = server_.limits_;
+  if (state_ == State::kReading) {
+    return Refuse(408, fmt::format("request must arrive within {} s",
+                                   ToSeconds(limits.request_timeout)));
+  }
+  if (state_ == State::kIdle || state_ == State::kLingering) {
+    return Close(/*should_reset=*/false);
+  }
+  deadline_ = now + limits.send_timeout / kChecksPerSendTimeout;
+  const uint64_t offset = socket_.GetDeliveredOffset();
+  if (offset == socket_.written_offset()) {
+    stalled_offset_.reset();
+  } else if (offset != stalled_offset_) {
+    stalled_offset_ = offset;
+    stall_start_time_ = now;
+  } else if (now - stall_start_time_ >= limits.send_timeout) {
+    Abort();
+  }
+}
+
+void HttpConnection::WaitUntilReadable() {
+  // Pipelined requests wait in the kernel. After a failed write, reading on is
+  // how the disconnect is observed.
+  if (is_waiting_until_readable_ || !IsActive() ||
+      (reader_.GetUnparsedByteCount() > server_.limits_.max_header_bytes &&
+       !socket_.has_failed())) {
+    return;
+  }
+  is_waiting_until_readable_ = true;
+  socket_.socket().async_wait(tcp::socket::wait_read,
+                              [self = shared_from_this()](error_code) {
+                                self->is_waiting_until_readable_ = false;
+                                if (self->IsActive()) self->HandleReadable();
+                              });
+}
+
+void HttpConnection::HandleReadable() {
+  thread_local std::string data;
+  if (!socket_.Read(data)) {
+    return state_ == State::kResponding ? Abort()
+                                        : Close(/*should_reset=*/false);
+  }
+  WaitUntilWritable();  // For the TLS handshake.
+  if (state_ != State::kLingering) reader_.Append(data);
+  if (state_ == State::kIdle || state_ == State::kReading) {
+    return ParseRequest();
+  }
+  UpdateBufferedByteCount();
+  WaitUntilReadable();
+  NotifyIfDelivered();  // The next request acknowledges this response.
+}
+
+void HttpConnection::ParseRequest() {
+  RequestReader::Result result = reader_.Parse();
+  UpdateBufferedByteCount();
+  if (auto* complete = std::get_if<RequestReader::Complete>(&result)) {
+    // In this order, an immediate close saves the wait's system call.
+    Dispatch(std::move(*complete));
+    return WaitUntilReadable();
+  }
+  WaitUntilReadable();
+  if (const auto* invalid = std::get_if<RequestReader::Invalid>(&result)) {
+    return Refuse(invalid->status, invalid->message);
+  }
+  if (std::holds_alternative<RequestReader::ContinueExpected>(result)) {
+    Write("HTTP/1.1 100 Continue\r\n\r\n");
+  }
+  if (state_ == State::kIdle && reader_.GetBufferedByteCount() > 0) {
+    SetState(State::kReading);
+  }
+}
+
+void HttpConnection::Dispatch(RequestReader::Complete complete) {
+  SetState(State::kResponding);
+  supports_chunks_ = complete.supports_chunks;
+  is_keep_alive_ = complete.is_keep_alive;
+  has_client_requested_close_ = !complete.is_keep_alive;
+  is_head_request_ = complete.request.method == "HEAD";
+  is_response_complete_ = false;
+  server_.handlers_.on_request(
+      std::move(complete.request),
+      std::shared_ptr<HttpExchange>(
+          this, [self = shared_from_this()](HttpExchange* /*exchange*/) {
+            self->ReleaseExchange();
+          }));
+}
+
+void HttpConnection::ReleaseExchange() {
+  observer_ = nullptr;
+  watched_offset_.reset();
+  if (!IsConnected()) return;
+  if (!is_response_complete_ || !IsActive())
+    return Close(/*should_reset=*/true);
+  FinishResponse();
+}
+
+void HttpConnection::FinishResponse() {
+  if (IsWriteBlocked()) return SetState(State::kFlushing);
+  if (!is_keep_alive_) {
+    socket_.ShutdownWrite();
+    SetState(State::kLingering);
+    // Such a client sends no further request (RFC 9112, section 9.6).
+    if (has_client_requested_close_ && reader_.GetBufferedByteCount() == 0) {
+      return Close(/*should_reset=*/false);
+    }
+    reader_.Reset();
+    UpdateBufferedByteCount();
+    return WaitUntilReadable();
+  }
+  SetState(State::kIdle);
+  if (reader_.GetBufferedByteCount() == 0) return;
+  boost::asio::post(delivery_timer_.get_executor(),
+                    [self = shared_from_this()] {
+                      if (self->state_ == State::kIdle) self->ParseRequest();
+                    });
+}
+
+void HttpConnection::Refuse(int status, const std::string& message) {
+  is_keep_alive_ = false;
+  is_head_request_ = false;
+  reader_.Reset();
+  SendResponse(server_.handlers_.make_error_response(status, message));
+  FinishResponse();
+}
+
+std::string HttpConnection::FormatHead(const HttpResponse& response,
+                                       std::optional<size_t> content_length) {
+  if (server_.is_draining_) is_keep_alive_ = false;
+  const std::string_view reason = boost::beast::http::obsolete_reason(
+      static_cast<boost::beast::http::status>(response.status));
+  std::string head =
+      fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nConnection: {}\r\n",
+                  response.status, reason, response.content_type,
+                  is_keep_alive_ ? "keep-alive" : "close");
+  auto output = std::back_inserter(head);
+  for (const auto& [name, value] : response.headers) {
+    fmt::format_to(output, "{}: {}\r\n", name, value);
+  }
+  if (content_length) {
+    fmt::format_to(output, "Content-Length: {}\r\n", *content_length);
+  } else if (supports_chunks_) {
+    head.append("Transfer-Encoding: chunked\r\n");
+  }
+  head.append(kLineEnd);
+  return head;
+}
+
+uint64_t HttpConnection::SendResponse(const HttpResponse& response) {
+  is_response_complete_ = true;
+  if (!IsConnected()) return Write(kLineEnd);
+  std::string bytes = FormatHead(response, response.body.size());
+  if (!is_head_request_) bytes.append(response.body);
+  if (observer_ == nullptr) return Write(bytes, /*is_last=*/!is_keep_alive_);
+  // A FIN would distort the delivered offset, which an observer reads.
+  WriteInTwoSegments(bytes, /*tail_size=*/1);
+  return socket_.written_offset();
+}
+
+void HttpConnection::StartStream(const HttpResponse& head) {
+  if (!supports_chunks_) is_keep_alive_ = false;
+  if (IsConnected()) Write(FormatHead(head, std::nullopt));
+}
+
+uint64_t HttpConnection::WriteStream(std::string_view data, bool is_urgent) {
+  if (!supports_chunks_) return Write(data);
+  const std::string& chunk = FormatChunk(data);
+  if (is_urgent) return WriteInTwoSegments(chunk, kLineEnd.size());
+  // A client can use `data` without the line end, but not part of a TLS record.
+  return Write(chunk) - (socket_.has_tls() ? 0 : kLineEnd.size());
+}
+
+// Linux acknowledges as soon as its application has read two small segments,
+// but delays the acknowledgement of a single one by up to 40 ms, in which a
+// reset would hide it.
+uint64_t HttpConnection::WriteInTwoSegments(std::string_view data,
+                                            size_t tail_size) {
+  const uint64_t tail_offset = Write(data.substr(0, data.size() - tail_size));
+  Write(data.substr(data.size() - tail_size));
+  return tail_offset;
+}
+
+void HttpConnection::EndStream(std::string_view data) {
+  is_response_complete_ = true;
+  if (supports_chunks_) {
+    std::string& chunk = FormatChunk(data);
+    Write(data.empty() ? chunk : chunk.append("0\r\n\r\n"));
+  } else if (!data.empty()) {
+    Write(data);
+  }
+}
+
+uint64_t HttpConnection::Write(std::string_view data, bool is_last) {
+  const uint64_t end_offset = socket_.Write(data, is_last);
+  UpdateBufferedByteCount();
+  WaitUntilWritable();
+  if (socket_.has_failed()) WaitUntilReadable();
+  return end_offset;
+}
+
+void HttpConnection::WaitUntilWritable() {
+  if (!IsWriteBlocked() || std::exchange(is_waiting_until_writable_, true)) {
+    return;
+  }
+  socket_.socket().async_wait(tcp::socket::wait_write,
+                              [this, self = shared_from_this()](error_code) {
+                                is_waiting_until_writable_ = false;
+                                if (!IsActive()) return;
+                                socket_.Flush();
+                                UpdateBufferedByteCount();
+                                if (IsWriteBlocked())
+                                  return WaitUntilWritable();
+                                if (state_ == State::kFlushing)
+                                  return FinishResponse();
+                                if (observer_ != nullptr)
+                                  observer_->HandleWritable();
+                              });
+}
+
+void HttpConnection::WatchDelivery(uint64_t offset) {
+  watched_offset_ = offset;
+  PollDelivery(kMinDeliveryPollDelay);
+}
+
+void HttpConnection::PollDelivery(Duration delay) {
+  delivery_timer_.expires_after(delay);
+  delivery_timer_.async_wait(
+      [this, self = shared_from_this(), delay](error_code error) {
+        if (error || !IsConnected()) return;
+        if (state_ == State::kAborting) {
+          if (socket_.TryStopTransmission() || Clock::now() >= deadline_) {
+            return Close(/*should_reset=*/true);
+          }
+        } else if (!watched_offset_ || NotifyIfDelivered()) {
+          return;
+        }
+        PollDelivery(std::min(2 * delay, kMaxDeliveryPollDelay));
+      });
+}
+
+bool HttpConnection::NotifyIfDelivered() {
+  if (!watched_offset_ || GetDeliveredOffset() < *watched_offset_) return false;
+  watched_offset_.reset();
+  if (observer_ != nullptr) observer_->HandleDelivery();
+  return true;
+}
+
+void HttpConnection::UpdateBufferedByteCount() {
+  const size_t byte_count =
+      reader_.GetBufferedByteCount() + socket_.unsent_byte_count();
+  if (byte_count == buffered_byte_count_) return;
+  server_.AddBufferedBytes(byte_count - buffered_byte_count_);
+  buffered_byte_count_ = byte_count;
+}
+
+// A client can read the bytes in flight even after a reset, so the reset waits
+// until they count as delivered. See journal/delivery-tracking.md.
+void HttpConnection::Abort() {
+  if (!IsActive()) return;
+  if (observer_ == nullptr || socket_.TryStopTransmission()) {
+    return Close(/*should_reset=*/true);
+  }
+  SetState(State::kAborting);
+  socket_.DiscardWrites();
+  reader_.Reset();
+  UpdateBufferedByteCount();
+  PollDelivery(kMinDeliveryPollDelay);
+}
+
+void HttpConnection::Close(bool should_reset) {
+  if (!IsConnected()) return;
+  const std::shared_ptr<HttpConnection> self = shared_from_this();
+  if (state_ == State::kResponding || state_ == State::kAborting) {
+    socket_.GetDeliveredOffset();  // The exchange can outlive the socket.
+  }
+  SetState(State::kClosed);
+  socket_.Close(should_reset);
+  reader_.Reset();
+  UpdateBufferedByteCount();
+  server_.connections_.erase(self);
+  if (observer_ == nullptr) return;
+  boost::asio::post(delivery_timer_.get_executor(), [self] {
+    if (self->observer_ != nullptr) self->observer_->HandleDisconnect();
+  });
+}
+
+}  // namespace moeserve

@@ -1,0 +1,86 @@
+#include "net/node/node_runtime.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/signal_set.hpp>
+#include <csignal>
+#include <utility>
+
+#include "base/contention_monitor.h"
+#include "base/crypto.h"
+#include "base/machine.h"
+
+namespace moeserve {
+
+absl::StatusOr<std::unique_ptr<NodeRuntime>> NodeRuntime::Create(
+    NodeOptions options, uint64_t model_fingerprint) {
+  std::unique_ptr<NodeRuntime> runtime(
+      new NodeRuntime(std::move(options), model_fingerprint));
+  const Endpoint& metrics_listen = runtime->options_.metrics_listen;
+  if (metrics_listen.host.empty()) return runtime;
+  try {
+    runtime->metrics_server_ = std::make_unique<prometheus::Exposer>(
+        metrics_listen.ToString(), /*num_threads=*/1);
+  } catch (const std::exception& error) {
+    return absl::UnavailableError(fmt::format("cannot serve metrics on {}: {}",
+                                              metrics_listen.ToString(),
+                                              error.what()));
+  }
+  runtime->metrics_server_->RegisterAuth(
+      [expected = runtime->options_.metrics_password](
+          const std::string& /*user*/, const std::string& password) {
+        return AreSecretsEqual(password, expected);
+      });
+  runtime->metrics_server_->RegisterCollectable(runtime->metrics_);
+  return runtime;
+}
+
+NodeRuntime::NodeRuntime(NodeOptions options, uint64_t model_fingerprint)
+    : options_(std::move(options)),
+      connection_options_{options_.cluster_secret, model_fingerprint},
+      metrics_(std::make_shared<prometheus::Registry>()) {
+  if (options_.machine.empty()) options_.machine = GetHostName();
+  if (options_.advertise_host.empty()) {
+    const std::string& host = options_.listen.host;
+    options_.advertise_host =
+        host == "0.0.0.0" || host == "::" ? GetHostName() : host;
+  }
+}
+
+void NodeRuntime::Run(const std::function<void()>& start_drain) {
+  Run(start_drain, {}, nullptr);
+}
+
+void NodeRuntime::Run(const std::function<void()>& start_drain,
+                      const ThreadOptions& threads,
+                      const std::function<bool()>& run_idle_task) {
+  CoreSet cores = GetAffinity(0);
+  std::erase_if(cores, [&](int core) { return threads.cores.contains(core); });
+  if (threads.event_loop_core) cores = {*threads.event_loop_core};
+  if (!cores.empty()) SetAffinity(cores).IgnoreError();
+  boost::asio::signal_set signals(event_loop_, SIGTERM, SIGINT);
+  signals.async_wait([&](boost::system::error_code error, int /*signal*/) {
+    if (error) return;
+    spdlog::info("draining");
+    signals.async_wait(
+        [this](auto /*error*/, int /*signal*/) { on_second_signal_(); });
+    start_drain();
+  });
+  // Beside a busy program, a thread that never yields waits half of the time.
+  ContentionMonitor monitor(/*max_wait_fraction=*/0.35, ReadRunQueueTime);
+  while (threads.event_loop_core && !event_loop_.stopped()) {
+    event_loop_.poll();
+    // Without other threads, the event loop must run the tasks in any case.
+    if ((threads.count == 0 || monitor.ShouldPoll(Clock::now())) &&
+        run_idle_task())
+      continue;
+    event_loop_.run_one();
+  }
+  event_loop_.run();
+}
+
+std::string NodeRuntime::GetAdvertisedAddress(uint16_t port) const {
+  return Endpoint{options_.advertise_host, port}.ToString();
+}
+
+}  // namespace moeserve

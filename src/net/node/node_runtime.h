@@ -1,0 +1,86 @@
+#ifndef MOESERVE_NET_NODE_NODE_RUNTIME_H_
+#define MOESERVE_NET_NODE_NODE_RUNTIME_H_
+
+#include <prometheus/exposer.h>
+#include <prometheus/registry.h>
+
+#include <boost/asio/io_context.hpp>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/task_pool.h"
+#include "net/rpc/connection.h"
+#include "net/rpc/endpoint.h"
+
+namespace moeserve {
+
+// The settings that all roles share.
+struct NodeOptions {
+  std::filesystem::path model_directory;
+  std::string cluster_secret;
+  Endpoint listen{"127.0.0.1", 0};
+  // The name by which other nodes reach this one. Empty means the host of
+  // `listen`, or this machine's host name if that is a wildcard address.
+  std::string advertise_host;
+  // The failure domain. Empty means this machine's host name.
+  std::string machine;
+  std::vector<Endpoint> controllers;
+  Endpoint metrics_listen;  // An empty host disables /metrics.
+  std::string metrics_password;
+};
+
+// The event loop, metrics endpoint and signal handling of one server process.
+class NodeRuntime {
+ public:
+  static absl::StatusOr<std::unique_ptr<NodeRuntime>> Create(
+      NodeOptions options, uint64_t model_fingerprint);
+
+  // Runs the event loop on this thread until Stop(). The first SIGTERM or
+  // SIGINT calls `start_drain`, which must lead to Stop().
+  void Run(const std::function<void()>& start_drain);
+
+  // Replaces the action of the second SIGTERM or SIGINT, which is Stop().
+  void SetSecondSignalHandler(std::function<void()> handler) {
+    on_second_signal_ = std::move(handler);
+  }
+
+  // Like Run(), for a role with compute threads. The event loop avoids their
+  // cores if it has others. With an `event_loop_core`, it calls `run_idle_task`
+  // whenever no handler is ready, and sleeps only if that returns false or
+  // another program competes for the core.
+  void Run(const std::function<void()>& start_drain,
+           const ThreadOptions& threads,
+           const std::function<bool()>& run_idle_task);
+
+  void Stop() { event_loop_.stop(); }  // Thread-safe.
+
+  // Returns the address of this node, given the port that it has bound. It is
+  // the node's identity in the cluster.
+  std::string GetAdvertisedAddress(uint16_t port) const;
+
+  const NodeOptions& options() const { return options_; }
+  const ConnectionOptions& connection_options() const {
+    return connection_options_;
+  }
+  boost::asio::io_context& event_loop() { return event_loop_; }
+  prometheus::Registry& metrics() { return *metrics_; }
+
+ private:
+  NodeRuntime(NodeOptions options, uint64_t model_fingerprint);
+
+  NodeOptions options_;
+  ConnectionOptions connection_options_;
+  boost::asio::io_context event_loop_{1};
+  std::shared_ptr<prometheus::Registry> metrics_;
+  std::unique_ptr<prometheus::Exposer> metrics_server_;
+  std::function<void()> on_second_signal_ = [this] { Stop(); };
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_NET_NODE_NODE_RUNTIME_H_

@@ -1,0 +1,147 @@
+#include "net/rpc/connection.h"
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "base/status_testing.h"
+#include "net/rpc/rpc_client.h"
+#include "net/rpc/rpc_server.h"
+
+namespace moeserve {
+namespace {
+
+using boost::asio::ip::tcp;
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+
+ConnectionOptions MakeOptions() {
+  return {.cluster_secret = "secret",
+          .model_fingerprint = 1,
+          .liveness_timeout = 60s};
+}
+
+class ConnectionTest : public testing::Test {
+ protected:
+  // Starts a server that echoes every frame.
+  void StartServer(uint16_t port, const ConnectionOptions& options) {
+    server_ = *RpcServer::Listen(
+        event_loop_, {"127.0.0.1", port}, options,
+        {.on_frame = [](Connection& connection, const Frame& frame) {
+          connection.Send(frame.type, {frame.payload});
+          return absl::OkStatus();
+        }});
+  }
+
+  ConnectionHandlers MakeRecordingHandlers() {
+    return {.on_open = [this](Connection& /*connection*/) { ++open_count_; },
+            .on_frame =
+                [this](Connection& /*connection*/, Frame frame) {
+                  frames_.push_back(std::move(frame));
+                  return absl::OkStatus();
+                },
+            .on_close =
+                [this](Connection& /*connection*/, const absl::Status& reason) {
+                  close_reason_ = reason;
+                }};
+  }
+
+  // Connects once, and returns why the connection closed.
+  absl::Status GetCloseReason(uint16_t port, const ConnectionOptions& options) {
+    tcp::socket socket(event_loop_);
+    socket.connect({boost::asio::ip::address_v4::loopback(), port});
+    std::make_shared<Connection>(event_loop_, std::move(socket),
+                                 Connection::Side::kClient, options,
+                                 MakeRecordingHandlers())
+        ->Start();
+    while (!close_reason_) event_loop_.run_one();
+    return *close_reason_;
+  }
+
+  boost::asio::io_context event_loop_;
+  std::unique_ptr<RpcServer> server_;
+  int open_count_ = 0;
+  std::vector<Frame> frames_;
+  std::optional<absl::Status> close_reason_;
+};
+
+TEST_F(ConnectionTest, DeliversLargeAndSmallFramesInOrder) {
+  StartServer(0, MakeOptions());
+  const RpcClient client(event_loop_, {"127.0.0.1", server_->GetPort()},
+                         MakeOptions(), MakeRecordingHandlers());
+  while (open_count_ == 0) event_loop_.run_one();
+  const std::vector<size_t> sizes = {kMaxFramePayloadSize, 0, 3, 1 << 20};
+
+  for (const size_t size : sizes) {
+    const SharedBuffer payload(size);
+    std::ranges::fill(payload.bytes(), std::byte{7});
+    client.GetConnection()->Send(MessageType::kExpertCall, {payload});
+  }
+  while (frames_.size() < sizes.size()) event_loop_.run_one();
+
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    EXPECT_EQ(std::ranges::count(frames_[index].payload.bytes(), std::byte{7}),
+              sizes[index]);
+  }
+}
+
+TEST_F(ConnectionTest, ReconnectsToRestartedServer) {
+  StartServer(0, MakeOptions());
+  const uint16_t port = server_->GetPort();
+  const RpcClient client(event_loop_, {"localhost", port}, MakeOptions(),
+                         MakeRecordingHandlers());
+  while (open_count_ == 0) event_loop_.run_one();
+
+  server_.reset();
+  StartServer(port, MakeOptions());
+  while (open_count_ < 2) event_loop_.run_one();
+
+  EXPECT_TRUE(close_reason_.has_value());
+  EXPECT_NE(client.GetConnection(), nullptr);
+}
+
+TEST_F(ConnectionTest, RefusesDifferentSecret) {
+  StartServer(0, MakeOptions());
+  ConnectionOptions options = MakeOptions();
+  options.cluster_secret = "other";
+
+  EXPECT_THAT(GetCloseReason(server_->GetPort(), options),
+              HasError(absl::StatusCode::kUnauthenticated, "cluster secret"));
+  EXPECT_EQ(open_count_, 0);
+}
+
+TEST_F(ConnectionTest, RefusesDifferentModel) {
+  StartServer(0, MakeOptions());
+  ConnectionOptions options = MakeOptions();
+  options.model_fingerprint = 2;
+
+  EXPECT_THAT(
+      GetCloseReason(server_->GetPort(), options),
+      HasError(absl::StatusCode::kFailedPrecondition, "different model"));
+  EXPECT_EQ(open_count_, 0);
+}
+
+TEST_F(ConnectionTest, ClosesSilentPeer) {
+  const tcp::acceptor silent_acceptor(
+      event_loop_, {boost::asio::ip::address_v4::loopback(), 0});
+  ConnectionOptions options = MakeOptions();
+  options.liveness_timeout = 10ms;
+
+  EXPECT_THAT(GetCloseReason(silent_acceptor.local_endpoint().port(), options),
+              HasError(absl::StatusCode::kDeadlineExceeded, "silent"));
+}
+
+TEST(EndpointTest, ParsesAndFormats) {
+  for (const std::string text : {"node-1:80", "[::1]:65535", "0.0.0.0:0"}) {
+    ASSERT_OK_AND_ASSIGN(const Endpoint endpoint, Endpoint::Parse(text));
+    EXPECT_EQ(endpoint.ToString(), text);
+  }
+  for (const std::string text :
+       {"host", ":80", "host:", "a b:80", "host:65536"}) {
+    EXPECT_THAT(Endpoint::Parse(text),
+                HasError(absl::StatusCode::kInvalidArgument, text));
+  }
+}
+
+}  // namespace
+}  // namespace moeserve

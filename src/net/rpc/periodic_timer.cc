@@ -1,0 +1,49 @@
+#include "net/rpc/periodic_timer.h"
+
+#include <boost/asio/steady_timer.hpp>
+#include <utility>
+
+namespace moeserve {
+
+struct PeriodicTimer::State : std::enable_shared_from_this<State> {
+  State(boost::asio::io_context& event_loop, Duration period,
+        std::function<void()> on_expiry, Phase expiry_phase)
+      : timer(event_loop),
+        interval(period),
+        phase(expiry_phase),
+        callback(std::move(on_expiry)) {}
+
+  void ScheduleExpiry() {
+    timer.expires_after(
+        phase == Phase::kAligned
+            ? GetAlignedDelay(
+                  std::chrono::system_clock::now().time_since_epoch(), interval)
+            : interval);
+    timer.async_wait([weak_state = weak_from_this()](auto /*error*/) {
+      if (const std::shared_ptr<State> state = weak_state.lock()) {
+        state->ScheduleExpiry();
+        state->callback();
+      }
+    });
+  }
+
+  boost::asio::steady_timer timer;
+  Duration interval;
+  Phase phase;
+  std::function<void()> callback;
+};
+
+PeriodicTimer::PeriodicTimer(boost::asio::io_context& event_loop,
+                             Duration interval, std::function<void()> callback,
+                             Phase phase)
+    : state_(std::make_shared<State>(event_loop, interval, std::move(callback),
+                                     phase)) {
+  state_->ScheduleExpiry();
+}
+
+Duration GetAlignedDelay(Duration time, Duration interval) {
+  const Duration delay = interval - time % interval;
+  return delay < interval / 8 ? delay + interval : delay;
+}
+
+}  // namespace moeserve

@@ -1,0 +1,248 @@
+#include "orchestrator/execution/layer_pipeline.h"
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+#include <iterator>
+#include <utility>
+
+#include "base/prefetch.h"
+
+namespace moeserve {
+namespace {
+
+// Below this cost, waking the pool takes longer than running the step.
+constexpr double kMaxInlineCost = 80e-6;
+// How long finished segments wait for the rest of their cohort. A split costs
+// batch size for the remaining layers.
+constexpr auto kStragglerTimeout = std::chrono::milliseconds(10);
+
+}  // namespace
+
+LayerPipeline::LayerPipeline(boost::asio::io_context& event_loop,
+                             const Decoder& decoder,
+                             ExpertClient& expert_client, TaskPool& pool,
+                             Priority priority, Handlers handlers)
+    : event_loop_(event_loop),
+      decoder_(decoder),
+      expert_client_(expert_client),
+      pool_(pool),
+      priority_(priority),
+      handlers_(std::move(handlers)),
+      layers_(decoder.config().layer_count + 1) {}
+
+void LayerPipeline::Launch(SegmentList segments) {
+  const TimePoint now = Clock::now();
+  for (auto& segment : segments) {
+    segment->launch_time = now;
+    ++in_flight_segment_count_;
+    in_flight_cost_ += segment->total_cost;
+    layers_[0].ready_segments.push_back(std::move(segment));
+  }
+  if (!straggler_timer_) {
+    straggler_timer_.emplace(event_loop_, kStragglerTimeout / 2,
+                             [this] { CheckStragglers(); });
+  }
+  StartStep(0);
+}
+
+void LayerPipeline::PauseUntil(TimePoint resume_time) {
+  // CheckStragglers() ends a pause that expires.
+  if (resume_time < std::exchange(resume_time_, resume_time)) StartSteps();
+}
+
+void LayerPipeline::StartSteps() {
+  for (int layer = layers_.size() - 1; layer >= 0; --layer) StartStep(layer);
+}
+
+int LayerPipeline::GetActiveCohortCount(Duration stall_time) const {
+  const TimePoint now = Clock::now();
+  return !layers_[0].ready_segments.empty() +
+         std::ranges::count_if(cohorts_, [&](const auto& cohort) {
+           return !cohort->call_time || now - *cohort->call_time < stall_time;
+         });
+}
+
+// One step at a time computes at each layer, so a segment can rely on the keys
+// and values of every step that started before its own.
+void LayerPipeline::StartStep(int layer) {
+  if (layers_[layer].is_computing || Clock::now() < resume_time_) return;
+  SegmentList segments = TakeRunnableSegments(layer);
+  if (segments.empty()) return;
+  layers_[layer].is_computing = true;
+  const auto& cohort = cohorts_.emplace_back(std::make_shared<Cohort>());
+  cohort->step = std::make_unique<LayerStep>(
+      decoder_, layer, std::move(segments), priority_, pool_.worker_count());
+
+  LayerStep* step = cohort->step.get();
+  TaskPool::Job job{
+      step->task_count(), [step](int index) { step->RunTask(index); },
+      // Weak, because sequences must be destroyed on the event loop.
+      [this, weak_cohort = std::weak_ptr(cohort)] {
+        boost::asio::post(event_loop_, [this, weak_cohort] {
+          if (const auto finished = weak_cohort.lock()) FinishStep(finished);
+        });
+      },
+      priority_};
+  if (step->local_cost() > kMaxInlineCost) return pool_.Submit(std::move(job));
+  TaskPool::RunInline(job);
+  statistics_.inline_time += Clock::now() - cohort->start_time;
+}
+
+// Leaves behind the segments that overtook an earlier one of their sequence.
+SegmentList LayerPipeline::TakeRunnableSegments(int layer) {
+  SegmentList& ready = layers_[layer].ready_segments;
+  const bool is_head = layer + 1 == layers_.size();
+  // A sequence has one decode segment at most, so there is no order to check.
+  // Reading each sequence would cost a cache miss on the critical path.
+  if (priority_ == Priority::kUrgent && layer > 0 &&
+      ready.size() <= max_row_count_) {
+    return std::exchange(ready, {});
+  }
+  SegmentList runnable;
+  runnable.reserve(ready.size());
+  int row_count = 0;
+  // Repeats because a segment can be queued before its predecessor.
+  for (size_t previous_size = 0; ready.size() != previous_size;) {
+    previous_size = ready.size();
+    for (auto& segment : ready) {
+      DropIfStopped(segment);
+      if (!segment) continue;
+      if (!is_head) {
+        if (row_count + segment->row_count() > max_row_count_) continue;
+        if (priority_ == Priority::kBackground) {
+          int& projected_count = segment->sequence->projected_counts[layer];
+          if (projected_count != segment->begin) continue;
+          projected_count = segment->end;
+        }
+        row_count += segment->row_count();
+      }
+      runnable.push_back(std::move(segment));
+    }
+    std::erase(ready, nullptr);
+  }
+  return runnable;
+}
+
+void LayerPipeline::FinishStep(const std::shared_ptr<Cohort>& cohort) {
+  const int layer = cohort->step->layer();
+  layers_[layer].is_computing = false;
+  ++statistics_.step_count;
+  last_step_time_ = Clock::now();
+  statistics_.step_time += last_step_time_ - cohort->start_time;
+  if (layer + 1 == layers_.size()) {
+    std::erase(cohorts_, cohort);
+    SegmentList& segments = cohort->step->segments();
+    for (const auto& segment : segments) RecordSegmentExit(*segment);
+    handlers_.on_pass_complete(segments);
+  } else if (cohort->step->batch()->row_count > 0) {
+    CallExperts(cohort);
+  } else {
+    ForwardCompleteSegments(cohort);
+  }
+  StartStep(layer);
+}
+
+void LayerPipeline::CallExperts(const std::shared_ptr<Cohort>& cohort) {
+  const std::shared_ptr<ExpertBatch>& batch = cohort->step->batch();
+  cohort->call_time = Clock::now();
+  cohort->is_row_complete.resize(batch->row_count);
+  const auto on_rows_complete = [this, weak_cohort = std::weak_ptr(cohort)](
+                                    std::span<const int> row_indices) {
+    const std::shared_ptr<Cohort> pending = weak_cohort.lock();
+    if (!pending) return;
+    pending->complete_row_count += row_indices.size();
+    if (pending->complete_row_count == pending->is_row_complete.size()) {
+      statistics_.call_time += Clock::now() - *pending->call_time;
+      return ForwardCompleteSegments(pending);
+    }
+    for (const int row : row_indices) pending->is_row_complete[row] = true;
+    if (!pending->first_result_time) pending->first_result_time = Clock::now();
+  };
+  const auto on_failure =
+      [this, weak_cohort = std::weak_ptr(cohort)](const absl::Status& status) {
+        if (const auto pending = weak_cohort.lock())
+          FailCohort(pending, status);
+      };
+  expert_client_.CallExperts(batch, {on_rows_complete, on_failure});
+}
+
+// Also ends the cohort if that leaves it no segment.
+void LayerPipeline::ForwardCompleteSegments(
+    const std::shared_ptr<Cohort>& cohort) {
+  LayerStep& step = *cohort->step;
+  const bool is_complete =
+      cohort->complete_row_count == step.batch()->row_count;
+  const auto first_row = cohort->is_row_complete.begin();
+  SegmentList& ready = layers_[step.layer() + 1].ready_segments;
+  ready.reserve(ready.size() + step.segments().size());
+  // Other cores have read the segments, so each store below would miss.
+  for (const auto& segment : step.segments()) {
+    if (segment)
+      PrefetchForWriting(&segment->batch, sizeof segment->batch +
+                                              sizeof segment->batch_row_index);
+  }
+  bool has_pending_segment = false;
+  for (int index = 0; index < step.segments().size(); ++index) {
+    std::unique_ptr<Segment>& segment = step.segments()[index];
+    if (!segment) continue;
+    if (!is_complete &&
+        !std::all_of(first_row + step.GetBatchRowIndex(index),
+                     first_row + step.GetBatchRowIndex(index + 1),
+                     std::identity())) {
+      has_pending_segment = true;
+      continue;
+    }
+    segment->batch = step.batch();
+    segment->batch_row_index = step.GetBatchRowIndex(index);
+    ready.push_back(std::move(segment));
+  }
+  cohort->first_result_time.reset();
+  if (!has_pending_segment) std::erase(cohorts_, cohort);
+  StartStep(step.layer() + 1);
+}
+
+void LayerPipeline::FailCohort(const std::shared_ptr<Cohort>& cohort,
+                               const absl::Status& status) {
+  ForwardCompleteSegments(cohort);
+  std::erase(cohorts_, cohort);
+  for (auto& segment : cohort->step->segments()) {
+    if (segment && !segment->sequence->is_stopped) {
+      handlers_.on_sequence_failure(*segment->sequence, status);
+    }
+    DropIfStopped(segment);
+  }
+}
+
+void LayerPipeline::DropIfStopped(std::unique_ptr<Segment>& segment) {
+  if (!segment || !segment->sequence->is_stopped) return;
+  RecordSegmentExit(*segment);
+  segment.reset();
+}
+
+void LayerPipeline::RecordSegmentExit(const Segment& segment) {
+  // Resetting to zero discards the accumulated rounding error.
+  in_flight_cost_ = --in_flight_segment_count_ == 0
+                        ? 0
+                        : in_flight_cost_ - segment.total_cost;
+}
+
+// Splits slow cohorts, and frees the segments of stopped sequences that wait.
+void LayerPipeline::CheckStragglers() {
+  const TimePoint now = Clock::now();
+  for (const auto& cohort : std::vector(cohorts_)) {
+    if (!cohort->call_time || now - *cohort->call_time < kStragglerTimeout) {
+      continue;
+    }
+    if (cohort->first_result_time &&
+        now - *cohort->first_result_time < kStragglerTimeout) {
+      continue;
+    }
+    for (auto& segment : cohort->step->segments()) DropIfStopped(segment);
+    ForwardCompleteSegments(cohort);
+  }
+  StartSteps();
+  if (in_flight_segment_count_ == 0) straggler_timer_.reset();
+  handlers_.on_capacity_available();
+}
+
+}  // namespace moeserve

@@ -1,0 +1,111 @@
+#ifndef MOESERVE_ORCHESTRATOR_EXECUTION_LAYER_PIPELINE_H_
+#define MOESERVE_ORCHESTRATOR_EXECUTION_LAYER_PIPELINE_H_
+
+#include <boost/asio/io_context.hpp>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/task_pool.h"
+#include "net/rpc/periodic_timer.h"
+#include "orchestrator/execution/layer_step.h"
+#include "orchestrator/expert_client/expert_client.h"
+
+namespace moeserve {
+
+// Sums over all steps of all cohorts.
+struct PipelineStatistics {
+  int64_t step_count = 0;
+  Duration step_time{};    // From submission to completion.
+  Duration call_time{};    // From the expert call to its last result.
+  Duration inline_time{};  // Of the steps that ran on the event loop.
+};
+
+// Moves cohorts of segments through the layers, alternating between a LayerStep
+// on the task pool and an expert call.
+//
+// Cohorts are independent. If part of a call is slow, the segments that have
+// their results go on as a cohort of their own, and cohorts that meet at a
+// layer merge. Use it only on the event loop.
+class LayerPipeline {
+ public:
+  struct Handlers {
+    // The segments have passed all layers, and hold their sampled tokens.
+    std::function<void(const SegmentList&)> on_pass_complete;
+    // Must stop the sequence.
+    std::function<void(Sequence&, const absl::Status&)> on_sequence_failure;
+    // GetActiveCohortCount() or in_flight_cost() may have fallen.
+    std::function<void()> on_capacity_available;
+  };
+
+  // `pool` must be destroyed first, because its tasks use the cohorts.
+  LayerPipeline(boost::asio::io_context& event_loop, const Decoder& decoder,
+                ExpertClient& expert_client, TaskPool& pool, Priority priority,
+                Handlers handlers);
+
+  // Segments of one sequence must be launched in position order. Those of
+  // stopped sequences are dropped at the next layer, except that a decode
+  // segment finishes its pass unless it stalls.
+  void Launch(SegmentList segments);
+
+  // Starts no step before `resume_time`, which replaces any earlier value.
+  void PauseUntil(TimePoint resume_time);
+
+  // Cohorts stop merging once they have `row_count` rows.
+  void set_max_row_count(int row_count) { max_row_count_ = row_count; }
+
+  // Excludes cohorts whose expert call has been pending for `stall_time`.
+  int GetActiveCohortCount(Duration stall_time) const;
+
+  double in_flight_cost() const { return in_flight_cost_; }
+  TimePoint last_step_time() const { return last_step_time_; }
+  const PipelineStatistics& statistics() const { return statistics_; }
+
+ private:
+  struct Cohort {
+    std::unique_ptr<LayerStep> step;
+    TimePoint start_time = Clock::now();
+    // Set once the step has run and its expert call is pending.
+    std::optional<TimePoint> call_time;
+    std::optional<TimePoint> first_result_time;
+    std::vector<bool> is_row_complete;
+    int complete_row_count = 0;
+  };
+
+  struct Layer {
+    SegmentList ready_segments;
+    bool is_computing = false;
+  };
+
+  void StartSteps();
+  void StartStep(int layer);
+  SegmentList TakeRunnableSegments(int layer);
+  void FinishStep(const std::shared_ptr<Cohort>& cohort);
+  void CallExperts(const std::shared_ptr<Cohort>& cohort);
+  void ForwardCompleteSegments(const std::shared_ptr<Cohort>& cohort);
+  void FailCohort(const std::shared_ptr<Cohort>& cohort,
+                  const absl::Status& status);
+  void DropIfStopped(std::unique_ptr<Segment>& segment);
+  void RecordSegmentExit(const Segment& segment);
+  void CheckStragglers();
+
+  boost::asio::io_context& event_loop_;
+  const Decoder& decoder_;
+  ExpertClient& expert_client_;
+  TaskPool& pool_;
+  const Priority priority_;
+  const Handlers handlers_;
+  std::vector<Layer> layers_;  // The last entry is the output head.
+  std::vector<std::shared_ptr<Cohort>> cohorts_;
+  int max_row_count_ = kMaxExpertBatchRowCount;
+  int in_flight_segment_count_ = 0;
+  double in_flight_cost_ = 0;
+  TimePoint last_step_time_;
+  TimePoint resume_time_;  // When it finished.
+  PipelineStatistics statistics_;
+  std::optional<PeriodicTimer> straggler_timer_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_ORCHESTRATOR_EXECUTION_LAYER_PIPELINE_H_

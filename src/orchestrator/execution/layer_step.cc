@@ -1,0 +1,232 @@
+#include "orchestrator/execution/layer_step.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/prefetch.h"
+#include "base/task_pool.h"
+
+namespace moeserve {
+namespace {
+
+// More tasks balance the threads better; larger ones reuse weights and KV more.
+constexpr int kTasksPerThread = 4;
+constexpr double kDecodeTasksPerThread = 1.5;  // Of the remaining work.
+constexpr double kMinTaskCost = 40e-6;
+// Also the longest time that an urgent step waits for a background task.
+constexpr double kMaxTaskCost = 150e-6;
+constexpr int kMaxDecodeRowsPerTask = 24;
+constexpr int kMinPrefillRowsPerTask = 16;
+constexpr int kPrefetchRowCount = 3;
+constexpr int kMinSampleRowsPerTask = 4;
+constexpr int kMaxSampleRowsPerTask = 24;
+// The output head and sampling of one row, in the unit of CostModel.
+constexpr double kSampleCost = 15e-6;
+
+}  // namespace
+
+LayerStep::LayerStep(const Decoder& decoder, int layer, SegmentList segments,
+                     Priority priority, int thread_count)
+    : decoder_(decoder),
+      layer_(layer),
+      is_last_layer_(layer == decoder.config().layer_count - 1),
+      input_size_(ExpertInput::GetByteSize(decoder.config().hidden_size)),
+      segments_(std::move(segments)),
+      batch_(std::make_shared<ExpertBatch>()) {
+  if (layer == decoder.config().layer_count) {
+    PlanSampleTasks(thread_count);
+    return;
+  }
+  batch_row_indices_.reserve(segments_.size() + 1);
+  for (const auto& segment : segments_) {
+    batch_row_indices_.push_back(batch_->row_count);
+    batch_->row_count += segment->GetRoutedRowCount(is_last_layer_);
+    local_cost_ += segment->local_cost;
+  }
+  batch_row_indices_.push_back(batch_->row_count);
+  batch_->layer = layer;
+  batch_->priority = priority;
+  batch_->inputs = SharedBuffer(batch_->row_count * input_size_);
+  if (priority == Priority::kUrgent) {
+    PlanDecodeTasks(thread_count);
+  } else {
+    PlanPrefillTasks(std::clamp(local_cost_ / (kTasksPerThread * thread_count),
+                                kMinTaskCost, kMaxTaskCost));
+  }
+}
+
+// Each task reads the layer's dense weights, so the first ones are large. They
+// shrink towards the end, so that the threads finish together.
+void LayerStep::PlanDecodeTasks(int thread_count) {
+  double remaining_cost = local_cost_;
+  for (int index = 0; index < segments_.size();) {
+    const double task_cost = std::max(
+        kMinTaskCost, remaining_cost / (kDecodeTasksPerThread * thread_count));
+    const int begin = index;
+    double cost = 0;
+    for (; cost < task_cost && index < segments_.size() &&
+           index - begin < kMaxDecodeRowsPerTask;
+         ++index) {
+      cost += segments_[index]->local_cost;
+    }
+    remaining_cost -= cost;
+    tasks_.push_back({TaskKind::kDecode, begin, index});
+  }
+}
+
+void LayerStep::PlanPrefillTasks(double task_cost) {
+  const int segment_count = segments_.size();
+  is_projected_ = std::vector<std::atomic<bool>>(segment_count);
+  for (int index = 0; index < segment_count; ++index) {
+    tasks_.push_back(
+        {TaskKind::kProject, 0, segments_[index]->row_count(), index});
+  }
+  for (int index = 0; index < segment_count; ++index) {
+    const Segment& segment = *segments_[index];
+    const int row_count = segment.row_count();
+    int tile_size = kKvPagePositionCount;
+    while (tile_size > kMinPrefillRowsPerTask &&
+           segment.local_cost * tile_size / row_count > 1.5 * task_cost) {
+      tile_size /= 2;
+    }
+    for (int row = row_count - segment.GetRoutedRowCount(is_last_layer_);
+         row < row_count; row += tile_size) {
+      tasks_.push_back({TaskKind::kAttend, row,
+                        std::min(row + tile_size, row_count), index});
+    }
+  }
+}
+
+void LayerStep::PlanSampleTasks(int thread_count) {
+  const int row_count =
+      std::stable_partition(
+          segments_.begin(), segments_.end(),
+          [](const auto& segment) { return segment->samples_token; }) -
+      segments_.begin();
+  const int tile_size =
+      std::clamp<int>(DivideRoundingUp(row_count, thread_count),
+                      kMinSampleRowsPerTask, kMaxSampleRowsPerTask);
+  for (int index = 0; index < row_count; index += tile_size) {
+    tasks_.push_back(
+        {TaskKind::kSample, index, std::min(index + tile_size, row_count)});
+  }
+  local_cost_ = row_count * kSampleCost;
+}
+
+void LayerStep::RunTask(int task_index) {
+  const Task& task = tasks_[task_index];
+  switch (task.kind) {
+    case TaskKind::kDecode:
+      return RunDecodeTask(task);
+    case TaskKind::kProject:
+      return RunProjectTask(task);
+    case TaskKind::kAttend:
+      return RunAttendTask(task);
+    case TaskKind::kSample:
+      return RunSampleTask(task);
+  }
+}
+
+// Brings the residuals to the start of this layer.
+void LayerStep::PrepareResiduals(const Segment& segment) const {
+  if (layer_ == 0) {
+    for (int row = 0; row < segment.row_count(); ++row) {
+      decoder_.EmbedToken(segment.tokens[row], segment.rows[row].residual);
+    }
+    return;
+  }
+  const auto rows = std::span(segment.rows)
+                        .last(segment.GetRoutedRowCount(
+                            layer_ == decoder_.config().layer_count));
+  for (int row = 0; row < rows.size(); ++row) {
+    if (row + kPrefetchRowCount < rows.size())
+      PrefetchRow(segment, row + kPrefetchRowCount);
+    const int batch_row = segment.batch_row_index + row;
+    const auto* input = reinterpret_cast<const ExpertInput*>(
+        segment.batch->inputs.data() + batch_row * input_size_);
+    decoder_.AddExpertResult(*input, segment.batch->results[batch_row],
+                             rows[row].residual);
+  }
+}
+
+// A row's residual and expert result were last touched by other cores.
+void LayerStep::PrefetchRow(const Segment& segment, int row) const {
+  const int hidden_size = decoder_.config().hidden_size;
+  PrefetchForWriting(segment.rows[row].residual, hidden_size * sizeof(float));
+  if (layer_ == 0) return;
+  const ExpertResult& result =
+      segment.batch->results[segment.batch_row_index + row];
+  if (result.combined != nullptr)
+    Prefetch(result.combined, QuantizedVector::GetByteSize(hidden_size));
+}
+
+// Overlaps the cache misses of all rows, one level of pointers at a time.
+void LayerStep::PrefetchDecodeRows(const Task& task) const {
+  const auto segments =
+      std::span(segments_).subspan(task.begin, task.end - task.begin);
+  for (const auto& segment : segments) Prefetch(segment.get(), sizeof(Segment));
+  for (const auto& segment : segments) PrefetchRow(*segment, 0);
+}
+
+void LayerStep::RunDecodeTask(const Task& task) const {
+  PrefetchDecodeRows(task);
+  std::array<TokenRow, kMaxDecodeRowsPerTask> row_storage;
+  const auto rows = std::span(row_storage).first(task.end - task.begin);
+  for (int index = task.begin; index < task.end; ++index) {
+    PrepareResiduals(*segments_[index]);
+    rows[index - task.begin] = segments_[index]->rows[0];
+  }
+  decoder_.ProjectQkv(layer_, rows);
+  decoder_.AttendAndRoute(layer_, rows,
+                          GetExpertInput(batch_row_indices_[task.begin]));
+}
+
+void LayerStep::RunProjectTask(const Task& task) {
+  const Segment& segment = *segments_[task.segment_index];
+  PrepareResiduals(segment);
+  decoder_.ProjectQkv(layer_, segment.rows);
+  is_projected_[task.segment_index].store(true, std::memory_order_release);
+}
+
+void LayerStep::RunAttendTask(const Task& task) const {
+  const Segment& segment = *segments_[task.segment_index];
+  for (int index = 0; index <= task.segment_index; ++index) {
+    TaskPool::WaitUntil([&] {
+      return is_projected_[index].load(std::memory_order_acquire) ||
+             segments_[index]->sequence != segment.sequence;
+    });
+  }
+  decoder_.AttendAndRoute(
+      layer_,
+      std::span(segment.rows).subspan(task.begin, task.end - task.begin),
+      GetExpertInput(batch_row_indices_[task.segment_index + 1] -
+                     (segment.row_count() - task.begin)));
+}
+
+void LayerStep::RunSampleTask(const Task& task) const {
+  std::array<TokenRow, kMaxSampleRowsPerTask> row_storage;
+  const auto rows = std::span(row_storage).first(task.end - task.begin);
+  for (int index = task.begin; index < task.end; ++index) {
+    PrepareResiduals(*segments_[index]);
+    rows[index - task.begin] = segments_[index]->rows.back();
+  }
+  const size_t vocabulary_size = decoder_.config().vocabulary_size;
+  thread_local std::vector<float> logits;
+  logits.resize(std::max(logits.size(), rows.size() * vocabulary_size));
+  decoder_.ComputeLogits(rows, logits.data());
+  for (int index = task.begin; index < task.end; ++index) {
+    Segment& segment = *segments_[index];
+    const GenerationRequest& request = segment.sequence->request.generation;
+    segment.sampled_token = SampleToken(
+        std::span(logits).subspan((index - task.begin) * vocabulary_size,
+                                  vocabulary_size),
+        request.sampling, segment.end - request.prompt.size());
+  }
+}
+
+std::byte* LayerStep::GetExpertInput(int batch_row_index) const {
+  return batch_->inputs.data() + batch_row_index * input_size_;
+}
+
+}  // namespace moeserve

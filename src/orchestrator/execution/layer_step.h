@@ -1,0 +1,74 @@
+#ifndef MOESERVE_ORCHESTRATOR_EXECUTION_LAYER_STEP_H_
+#define MOESERVE_ORCHESTRATOR_EXECUTION_LAYER_STEP_H_
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "orchestrator/execution/segment.h"
+
+namespace moeserve {
+
+// The orchestrator's computation for one cohort at one layer, divided into
+// tasks: add the previous layer's expert results, attend, and route. At
+// `layer == layer_count` it samples tokens instead.
+class LayerStep {
+ public:
+  // Segments of one sequence must be in position order. Urgent segments must be
+  // single sampled rows whose earlier positions have passed this layer.
+  LayerStep(const Decoder& decoder, int layer, SegmentList segments,
+            Priority priority, int thread_count);
+
+  int task_count() const { return static_cast<int>(tasks_.size()); }
+
+  // Tasks may run concurrently, but must start in index order.
+  void RunTask(int task_index);
+
+  int layer() const { return layer_; }
+  double local_cost() const { return local_cost_; }
+  SegmentList& segments() { return segments_; }
+  // The expert call to make once all tasks have run. May have no rows.
+  const std::shared_ptr<ExpertBatch>& batch() const { return batch_; }
+  // Returns the row of batch() at which the segment at `index` starts; `index`
+  // may be one past the last segment.
+  int GetBatchRowIndex(int index) const { return batch_row_indices_[index]; }
+
+ private:
+  enum class TaskKind { kDecode, kProject, kAttend, kSample };
+
+  // kDecode and kSample cover the segments [begin, end). kProject and kAttend
+  // cover the rows [begin, end) of the segment at `segment_index`.
+  struct Task {
+    TaskKind kind;
+    int begin;
+    int end;
+    int segment_index = 0;
+  };
+
+  void PlanDecodeTasks(int thread_count);
+  void PlanPrefillTasks(double task_cost);
+  void PlanSampleTasks(int thread_count);
+  void PrepareResiduals(const Segment& segment) const;
+  void PrefetchRow(const Segment& segment, int row) const;
+  void PrefetchDecodeRows(const Task& task) const;
+  void RunDecodeTask(const Task& task) const;
+  void RunProjectTask(const Task& task);
+  void RunAttendTask(const Task& task) const;
+  void RunSampleTask(const Task& task) const;
+  std::byte* GetExpertInput(int batch_row_index) const;
+
+  const Decoder& decoder_;
+  const int layer_;
+  const bool is_last_layer_;
+  const size_t input_size_;
+  SegmentList segments_;
+  std::vector<int> batch_row_indices_;
+  std::shared_ptr<ExpertBatch> batch_;
+  std::vector<Task> tasks_;
+  double local_cost_ = 0;
+  std::vector<std::atomic<bool>> is_projected_;  // By segment, in prefill.
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_ORCHESTRATOR_EXECUTION_LAYER_STEP_H_

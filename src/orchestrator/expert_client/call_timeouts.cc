@@ -1,0 +1,165 @@
+// The methods of ClusterExpertClient that run from its timer.
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "orchestrator/expert_client/cluster_expert_client.h"
+
+namespace moeserve {
+namespace {
+
+constexpr Duration kTimerInterval = std::chrono::milliseconds(1);
+// A longer interval means that this process was paused or its loop was busy,
+// which is no evidence against a host.
+constexpr Duration kMaxCountedInterval = std::chrono::milliseconds(10);
+constexpr Duration kStallThreshold = std::chrono::milliseconds(50);
+constexpr int kMaxHedgeCount = 2;
+// Rows that pile up during a load then pass through all layers, and drain in
+// this multiple of its time at a utilization of 75%.
+constexpr int kBacklogTimePerWaitTime = 3;
+constexpr Duration kMinPrefetchInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+void ClusterExpertClient::StartTimer() {
+  if (timer_) return;
+  last_timer_time_ = Clock::now();
+  timer_.emplace(event_loop_, kTimerInterval, [this] { HandleTimer(); });
+}
+
+void ClusterExpertClient::HandleTimer() {
+  if (batches_.empty() && calls_.empty()) return timer_.reset();
+  const TimePoint now = Clock::now();
+  const Duration elapsed = now - std::exchange(last_timer_time_, now);
+  hosts_.CheckHosts(std::min(elapsed, kMaxCountedInterval), now);
+  // After a pause, replies may be waiting in the socket; the time of the pause
+  // counts against the calls only from the next expiry.
+  const TimePoint evaluation_time =
+      elapsed > kMaxCountedInterval ? now - elapsed : now;
+  for (auto& [call_id, call] : calls_) {
+    CountStall(call, evaluation_time);
+    if (call.owns_rows && FindBatch(call.batch_id) != nullptr) {
+      CheckCall(call, evaluation_time);
+    }
+  }
+  CheckBatches(now);
+}
+
+void ClusterExpertClient::CountStall(Call& call, TimePoint now) {
+  const Duration excess_time = now - call.send_time - kStallThreshold;
+  if (excess_time < Duration::zero() || call.is_stalled ||
+      call.priority != Priority::kUrgent || call.is_waiting_for_load ||
+      now < load_backlog_deadline_)
+    return;
+  const auto latency =
+      hedge_policies_.urgent.GetExpectedLatency(call.requests.size());
+  call.is_stalled = latency && excess_time >= *latency;
+  if (call.is_stalled) metrics_.stalled_calls.Increment();
+}
+
+void ClusterExpertClient::CheckCall(Call& call, TimePoint now) {
+  if (call.host->liveness.IsSuspected()) return MoveCall(call, now);
+  if (call.is_waiting_for_load) {
+    CheckWaitingCall(call, now);
+  } else if (now >= call.hedge_time && now >= load_backlog_deadline_) {
+    HedgeCall(call, now);
+  }
+}
+
+void ClusterExpertClient::CheckWaitingCall(const Call& call, TimePoint now) {
+  const ExpertMask cold_experts =
+      GetRequestedExperts(call.requests) &
+      ~call.host->residency[call.layer].warm_experts;
+  const Duration wait_time = now - call.send_time;
+  const bool is_slow = wait_time >= options_.slow_load_threshold;
+  if (is_slow || router_.IsMostOfLayer(cold_experts))
+    PrefetchAllLayers(cold_experts, now);
+  if (is_slow) {
+    load_backlog_deadline_ = std::max(
+        load_backlog_deadline_, now + kBacklogTimePerWaitTime * wait_time);
+  }
+}
+
+// The call stays outstanding, because its host may still answer first.
+void ClusterExpertClient::MoveCall(Call& call, TimePoint now) {
+  FindBatch(call.batch_id)->last_error =
+      fmt::format("{} does not respond", call.host->address);
+  if (router_.RouteRetry(call.layer, GetRequestedExperts(call.requests), now)
+          .empty()) {
+    return;
+  }
+  call.owns_rows = false;
+  RetryRows(call.batch_id, call.requests, CallKind::kRetry);
+}
+
+void ClusterExpertClient::HedgeCall(Call& call, TimePoint now) {
+  HedgePolicy& hedge_policy = hedge_policies_[call.priority];
+  RowRequests missing =
+      FindBatch(call.batch_id)->progress.SelectMissing(call.requests);
+  if (++call.late_count == 1) {
+    metrics_.late_calls.Increment();
+    HostConnections::ProbeHost(*call.host, /*has_late_call=*/true);
+  }
+  call.hedge_time = call.late_count < kMaxHedgeCount
+                        ? now + hedge_policy.GetHedgeDelay(call.requests.size())
+                        : TimePoint::max();
+
+  std::vector<const HostState*> tried_hosts = {call.host};
+  std::ranges::copy(call.hedge_hosts, std::back_inserter(tried_hosts));
+  std::vector<CallTarget> targets =
+      router_.RouteHedge(call.layer, tried_hosts, now);
+  // A hedge is one message, to the first replica that has most of the experts.
+  const ExpertMask experts = GetRequestedExperts(missing);
+  const auto target =
+      std::ranges::max_element(targets, {}, [&](const CallTarget& candidate) {
+        return std::popcount(candidate.experts & experts);
+      });
+  if (target == targets.end() || (target->experts & experts) == 0 ||
+      !hedge_policy.AcquireHedge(missing.size())) {
+    return;
+  }
+  call.hedge_hosts.push_back(target->host);
+  SendRows(call.batch_id, std::move(missing), {*target}, CallKind::kHedge);
+}
+
+void ClusterExpertClient::PrefetchAllLayers(ExpertMask waiting_experts,
+                                            TimePoint now) {
+  if (!options_.enable_cold_prefetch || now < next_prefetch_time_) return;
+  next_prefetch_time_ = now + kMinPrefetchInterval;
+  for (int layer = 0; layer < config_.layer_count; ++layer) {
+    for (const CallTarget& target :
+         router_.RoutePrefetch(layer, waiting_experts, now)) {
+      HostConnections::SendControl(
+          *target.host,
+          {.kind = ExpertControl::Kind::kPrefetch,
+           .block_size = static_cast<uint8_t>(router_.block_size()),
+           .layer = static_cast<uint16_t>(layer),
+           .experts = target.experts});
+    }
+  }
+}
+
+void ClusterExpertClient::CheckBatches(TimePoint now) {
+  for (auto entry = batches_.begin(); entry != batches_.end();) {
+    auto& [batch_id, batch] = *entry;
+    if (now < batch.deadline) {
+      if (!batch.deferred_rows.empty() && now >= batch.retry_time) {
+        RetryRows(
+            batch_id, std::exchange(batch.deferred_rows, {}),
+            batch.last_error.empty() ? CallKind::kFirst : CallKind::kRetry);
+      }
+      ++entry;
+      continue;
+    }
+    metrics_.failed_batches.Increment();
+    batch.handlers.on_failure(absl::UnavailableError(
+        fmt::format("no expert host served layer {} within {} s{}{}",
+                    batch.layer, ToSeconds(options_.deadline),
+                    batch.last_error.empty() ? "" : ": ", batch.last_error)));
+    entry = batches_.erase(entry);
+  }
+}
+
+}  // namespace moeserve

@@ -1,0 +1,134 @@
+#ifndef MOESERVE_ORCHESTRATOR_EXPERT_CLIENT_CLUSTER_EXPERT_CLIENT_H_
+#define MOESERVE_ORCHESTRATOR_EXPERT_CLIENT_CLUSTER_EXPERT_CLIENT_H_
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "model/config.h"
+#include "net/node/node_runtime.h"
+#include "net/rpc/periodic_timer.h"
+#include "orchestrator/expert_client/batch_progress.h"
+#include "orchestrator/expert_client/client_metrics.h"
+#include "orchestrator/expert_client/expert_client.h"
+#include "orchestrator/expert_client/expert_client_options.h"
+#include "orchestrator/expert_client/hedge_policy.h"
+#include "orchestrator/expert_client/host_connections.h"
+#include "orchestrator/expert_client/replica_router.h"
+#include "protocol/cluster/cluster.pb.h"
+
+namespace moeserve {
+
+// Calls the expert hosts of a cluster table. Destroying it drops the batches in
+// flight without running their handlers.
+class ClusterExpertClient : public ExpertClient {
+ public:
+  ClusterExpertClient(NodeRuntime& runtime, const ModelConfig& config,
+                      const ExpertClientOptions& options);
+
+  // `table` must pass ValidateTable(). Batches wait for the first table.
+  void UpdateTable(const wire::ClusterTable& table) {
+    hosts_.UpdateTable(table);
+  }
+
+  bool HasConnectedHost() const { return hosts_.HasConnectedHost(); }
+
+  // Sets the fields about expert calls and expert hosts.
+  void FillReport(wire::OrchestratorReport& report) const;
+
+  void CallExperts(std::shared_ptr<ExpertBatch> batch,
+                   Handlers handlers) override;
+  Duration GetNetworkRoundTripTime() const override;
+
+ private:
+  // Each missing expert of a row is in `deferred_rows` or in exactly one call
+  // that owns its rows, so none is ever dropped.
+  struct PendingBatch {
+    int layer;
+    Priority priority;
+    BatchProgress progress;
+    Handlers handlers;
+    TimePoint deadline;
+    RowRequests deferred_rows;  // No host could take them.
+    TimePoint retry_time;
+    std::string last_error;
+  };
+
+  enum class CallKind { kFirst, kRetry, kHedge };
+
+  // A call message with unanswered rows. It can outlive its batch.
+  struct Call {
+    uint64_t batch_id = 0;
+    int layer = 0;
+    Priority priority = Priority::kUrgent;
+    HostState* host = nullptr;
+    RowRequests requests;  // An answered row has no experts.
+    int unanswered_row_count = 0;
+    // False for a hedge, and once the rows have been sent to another host.
+    bool owns_rows = true;
+    bool is_waiting_for_load = false;
+    TimePoint send_time;
+    TimePoint hedge_time;
+    int late_count = 0;
+    bool is_stalled = false;
+    std::vector<const HostState*> hedge_hosts;  // In order.
+  };
+
+  PendingBatch* FindBatch(uint64_t batch_id);
+
+  // Sending.
+  void SendRows(uint64_t batch_id, RowRequests requests,
+                const std::vector<CallTarget>& targets, CallKind kind);
+  void SendCall(uint64_t batch_id, const CallTarget& target,
+                RowRequests requests, CallKind kind);
+  void RetryRows(uint64_t batch_id, const RowRequests& requests, CallKind kind);
+  static void DeferRows(PendingBatch& batch, const RowRequests& requests,
+                        Duration delay);
+
+  // Replies and lost connections.
+  absl::Status HandleReply(HostState& host, const ExpertReply& reply);
+  void RecordLatency(const Call& call, const ExpertReplyHeader& header);
+  void CompleteRows(uint64_t batch_id, const RowRequests& requests,
+                    const ExpertReply& reply);
+  void HandleRefusal(uint64_t batch_id, const HostState& host,
+                     const RowRequests& requests, RowOutcome outcome);
+  void HandleDisconnect(HostState& host, const absl::Status& reason);
+
+  // Timeouts; see call_timeouts.cc.
+  void StartTimer();
+  void HandleTimer();
+  void CountStall(Call& call, TimePoint now);
+  void CheckCall(Call& call, TimePoint now);
+  void CheckWaitingCall(const Call& call, TimePoint now);
+  void MoveCall(Call& call, TimePoint now);
+  void HedgeCall(Call& call, TimePoint now);
+  void PrefetchAllLayers(ExpertMask waiting_experts, TimePoint now);
+  void CheckBatches(TimePoint now);
+
+  boost::asio::io_context& event_loop_;
+  const ModelConfig config_;
+  const ExpertClientOptions options_;
+  ClientMetrics metrics_;
+  ReplicaRouter router_;
+  // A background call may queue behind urgent work, so each priority has its
+  // own latency model and budget.
+  ByPriority<HedgePolicy> hedge_policies_;
+  uint64_t next_id_ = 0;
+  // By id. An insertion keeps references and iterators valid.
+  std::map<uint64_t, PendingBatch> batches_;
+  std::map<uint64_t, Call> calls_;
+  ByPriority<Duration> network_round_trip_times_{};  // Zero until measured.
+  TimePoint last_timer_time_;
+  TimePoint next_prefetch_time_;
+  // Until then, calls queue behind the rows that a slow load has held up.
+  TimePoint load_backlog_deadline_;
+  std::optional<PeriodicTimer> timer_;  // Runs while anything is pending.
+  HostConnections hosts_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_ORCHESTRATOR_EXPERT_CLIENT_CLUSTER_EXPERT_CLIENT_H_

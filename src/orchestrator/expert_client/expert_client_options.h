@@ -1,0 +1,48 @@
+#ifndef MOESERVE_ORCHESTRATOR_EXPERT_CLIENT_EXPERT_CLIENT_OPTIONS_H_
+#define MOESERVE_ORCHESTRATOR_EXPERT_CLIENT_EXPERT_CLIENT_OPTIONS_H_
+
+#include <chrono>
+
+#include "base/clock.h"
+
+namespace moeserve {
+
+// See docs/experts.md. The switches exist to reproduce the failure that each
+// defense prevents.
+struct ExpertClientOptions {
+  // A batch whose rows are not all complete after this time fails.
+  Duration deadline = std::chrono::seconds(30);
+  // A host that answers nothing for this long loses its calls to other hosts.
+  Duration suspect_timeout = std::chrono::milliseconds(200);
+
+  bool enable_hedging = true;
+  // Hedges per call message, and hedged rows per row, at most.
+  double hedge_budget = 0.04;
+
+  // Avoids hosts that are slow or that stall, if another replica is listed.
+  bool enable_ejection = true;
+  // Adjusts the table's weights by observed latency and outstanding calls.
+  bool enable_load_balancing = true;
+
+  // Divides a batch's experts among its layer's replicas if one host would need
+  // longer than `split_threshold` to read their weights from memory.
+  bool enable_splitting = true;
+  Duration split_threshold = std::chrono::milliseconds(1);
+
+  bool enable_keep_warm = true;
+  // Rows per second of a layer above which all of its replicas get real calls.
+  double keep_warm_rate = 50;
+
+  // If false, a call that waits on a load counts as slow, and hedges load
+  // blocks on any host.
+  bool enable_load_awareness = true;
+
+  // Starts the likely blocks of all layers once a call has waited on a load for
+  // `slow_load_threshold`.
+  bool enable_cold_prefetch = true;
+  Duration slow_load_threshold = std::chrono::milliseconds(100);
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_ORCHESTRATOR_EXPERT_CLIENT_EXPERT_CLIENT_OPTIONS_H_

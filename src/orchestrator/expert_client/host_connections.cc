@@ -1,0 +1,162 @@
+#include "orchestrator/expert_client/host_connections.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status_macros.h"
+
+namespace moeserve {
+namespace {
+
+constexpr Duration kEjectionCheckInterval = std::chrono::milliseconds(50);
+
+}  // namespace
+
+HostConnections::HostConnections(NodeRuntime& runtime,
+                                 const ModelConfig& config,
+                                 const ExpertClientOptions& options,
+                                 ClientMetrics& metrics, Handlers handlers)
+    : runtime_(runtime),
+      layer_count_(config.layer_count),
+      options_(options),
+      metrics_(metrics),
+      handlers_(std::move(handlers)) {}
+
+void HostConnections::UpdateTable(const wire::ClusterTable& table) {
+  std::map<std::string, Host> removed_hosts = std::exchange(hosts_, {});
+  std::vector<HostState*> member_hosts;
+  for (const wire::Member& member : table.members()) {
+    if (member.role() != wire::ROLE_EXPERT_HOST) {
+      member_hosts.push_back(nullptr);
+      continue;
+    }
+    hosts_.insert(removed_hosts.extract(member.address()));
+    const auto [entry, is_new] = hosts_.try_emplace(
+        member.address(), layer_count_, options_.suspect_timeout);
+    Host& host = entry->second;
+    host.address = member.address();
+    host.machine = member.machine();
+    host.thread_count = std::max(member.thread_count(), 1);
+    host.member_state = member.state();
+    if (is_new) Connect(host);
+    member_hosts.push_back(&host);
+  }
+  handlers_.on_table(table, std::move(member_hosts));
+  for (auto& [address, host] : removed_hosts) {
+    HandleDisconnect(host, absl::UnavailableError("it left the cluster"));
+  }
+}
+
+bool HostConnections::HasConnectedHost() const {
+  return std::ranges::any_of(
+      hosts_, [](const auto& entry) { return entry.second.is_connected; });
+}
+
+std::vector<std::string> HostConnections::ListReachableHosts() const {
+  std::vector<std::string> addresses;
+  for (const auto& [address, host] : hosts_) {
+    if (host.member_state == wire::MEMBER_STATE_UNREACHABLE &&
+        host.IsResponsive()) {
+      addresses.push_back(address);
+    }
+  }
+  return addresses;
+}
+
+Connection* HostConnections::GetConnection(const HostState& host) {
+  return host.is_connected
+             ? static_cast<const Host&>(host).client->GetConnection()
+             : nullptr;
+}
+
+void HostConnections::SendControl(const HostState& host,
+                                  const ExpertControl& control) {
+  if (Connection* connection = GetConnection(host)) {
+    connection->Send(MessageType::kExpertControl, {SerializeRecord(control)});
+  }
+}
+
+void HostConnections::ProbeHost(HostState& host, bool has_late_call) {
+  if (host.liveness.StartPing(has_late_call)) {
+    SendControl(host, {ExpertControl::Kind::kPing});
+  }
+}
+
+void HostConnections::CheckHosts(Duration elapsed, TimePoint now) {
+  for (auto& [address, host] : hosts_) {
+    if (host.outstanding_call_count == 0 || host.liveness.IsSuspected()) {
+      continue;
+    }
+    host.liveness.AddSilence(elapsed);
+    ProbeHost(host, /*has_late_call=*/false);
+    if (host.liveness.IsSuspected()) {
+      spdlog::warn("expert host {} was silent for {} ms", address,
+                   ToMilliseconds(options_.suspect_timeout));
+    }
+  }
+  if (options_.enable_ejection && now >= next_ejection_check_time_) {
+    next_ejection_check_time_ = now + kEjectionCheckInterval;
+    EjectSlowHosts(now);
+  }
+}
+
+void HostConnections::Connect(Host& host) {
+  absl::StatusOr<Endpoint> endpoint = Endpoint::Parse(host.address);
+  if (!endpoint.ok()) {
+    return spdlog::error("ignoring an expert host: {}",
+                         std::string(endpoint.status().message()));
+  }
+  host.connect_deadline = Clock::now() + options_.suspect_timeout;
+  host.client.emplace(
+      runtime_.event_loop(), *std::move(endpoint),
+      runtime_.connection_options(),
+      ConnectionHandlers{
+          .on_open =
+              [&host](Connection& /*connection*/) {
+                host.is_connected = true;
+                host.connect_deadline = {};
+              },
+          .on_frame =
+              [this, &host](Connection& /*connection*/, Frame frame) {
+                return HandleFrame(host, std::move(frame));
+              },
+          .on_close =
+              [this, &host](Connection& /*connection*/,
+                            const absl::Status& reason) {
+                HandleDisconnect(host, reason);
+              }});
+}
+
+absl::Status HostConnections::HandleFrame(Host& host, Frame frame) {
+  host.score.RecordStall(host.liveness.RecordMessage(), Clock::now());
+  if (frame.type != MessageType::kExpertReply) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const ExpertReply reply,
+                   ParseExpertReply(std::move(frame.payload)));
+  return handlers_.on_reply(host, reply);
+}
+
+void HostConnections::HandleDisconnect(Host& host, const absl::Status& reason) {
+  host.is_connected = false;
+  host.liveness.RecordMessage();
+  std::ranges::fill(host.residency, LayerResidency());
+  handlers_.on_disconnect(host, reason);
+}
+
+void HostConnections::EjectSlowHosts(TimePoint now) {
+  std::vector<const Host*> connected_hosts;
+  std::vector<HostScore*> scores;
+  for (auto& [address, host] : hosts_) {
+    if (!host.is_connected) continue;
+    connected_hosts.push_back(&host);
+    scores.push_back(&host.score);
+  }
+  for (const int index : EjectOutliers(scores, now)) {
+    spdlog::warn("ejecting expert host {}: it is slow or stalls repeatedly",
+                 connected_hosts[index]->address);
+    metrics_.ejections.Increment();
+  }
+}
+
+}  // namespace moeserve

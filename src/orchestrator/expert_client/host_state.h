@@ -1,0 +1,55 @@
+#ifndef MOESERVE_ORCHESTRATOR_EXPERT_CLIENT_HOST_STATE_H_
+#define MOESERVE_ORCHESTRATOR_EXPERT_CLIENT_HOST_STATE_H_
+
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/priority.h"
+#include "orchestrator/expert_client/ejection_policy.h"
+#include "orchestrator/expert_client/liveness_monitor.h"
+#include "protocol/expert/expert_messages.h"
+
+namespace moeserve {
+
+// What a host said about one layer in its last reply.
+struct LayerResidency {
+  ExpertMask GetFailedExperts(TimePoint now) const {
+    return now - reply_time < kLoadFailureTimeout ? failed_experts : 0;
+  }
+
+  ExpertMask warm_experts = 0;
+  ExpertMask failed_experts = 0;
+  TimePoint reply_time;
+};
+
+// What one orchestrator knows about an expert host.
+struct HostState {
+  HostState(int layer_count, Duration suspect_timeout)
+      : liveness(suspect_timeout),
+        residency(layer_count),
+        called_blocks(layer_count),
+        row_deficits(layer_count) {}
+
+  bool IsResponsive() const { return is_connected && !liveness.IsSuspected(); }
+
+  std::string address;
+  std::string machine;
+  int thread_count = 1;
+  bool is_connected = false;
+  // Until then, rows wait for the first connection instead of waking the same
+  // blocks on another host.
+  TimePoint connect_deadline;
+  int outstanding_call_count = 0;
+  LivenessMonitor liveness;
+  HostScore score;
+  std::vector<LayerResidency> residency;  // By layer.
+  // By layer: the blocks called in the layer's current LayerActivity period.
+  std::vector<ExpertMask> called_blocks;
+  // By layer: the rows that its weight has earned it, less those that it got.
+  std::vector<ByPriority<double>> row_deficits;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_ORCHESTRATOR_EXPERT_CLIENT_HOST_STATE_H_

@@ -1,0 +1,102 @@
+#include "orchestrator/kv/kv_cache.h"
+
+#include <sys/mman.h>
+
+#include "gmock/gmock.h"
+
+namespace moeserve {
+namespace {
+
+constexpr size_t kPageSize = 64 << 10;
+constexpr int kPageCapacity = 64;  // Two slabs.
+
+std::unique_ptr<KvPagePool> CreatePool() {
+  return *KvPagePool::Create(kPageSize, kPageCapacity * kPageSize);
+}
+
+TEST(KvPagePoolTest, ReusesLowestFreePage) {
+  const auto pool = CreatePool();
+  std::vector<KvPage> pages(kPageCapacity);
+  for (KvPage& page : pages) page = pool->Allocate();
+  EXPECT_EQ(pool->Allocate(), nullptr);
+  const std::byte* lowest_address = pages[3].get();
+
+  pages[3].reset();
+  pages[40].reset();
+
+  EXPECT_EQ(pool->Allocate().get(), lowest_address);
+}
+
+TEST(KvPagePoolTest, ReleasesSlabThatStaysEmpty) {
+  const auto pool = CreatePool();
+  std::vector<KvPage> pages(kPageCapacity);
+  for (KvPage& page : pages) *(page = pool->Allocate()) = std::byte{1};
+  const std::byte* released_address = pages.back().get();
+  pages.resize(1);
+
+  pool->ReleaseUnusedSlabs();
+  EXPECT_EQ(pool->GetResidentBytes(), 2 * kHugePageSize);
+  pool->ReleaseUnusedSlabs();
+
+  EXPECT_EQ(pool->GetResidentBytes(), kHugePageSize);
+  EXPECT_EQ(*pages[0], std::byte{1});
+  EXPECT_EQ(*released_address, std::byte{0});
+}
+
+TEST(KvPagePoolTest, PrefaultsNextSlabUntilAllPagesAreFree) {
+  const auto pool = CreatePool();
+  std::vector<KvPage> pages(kPageCapacity / 2);
+  for (KvPage& page : pages) page = pool->Allocate();
+  {
+    TaskPool task_pool(1, "test");
+    pool->PrefaultSlabs(task_pool);
+  }
+
+  unsigned char residency = 0;
+  ASSERT_EQ(mincore(pages.back().get() + kPageSize, kOsPageSize, &residency),
+            0);
+  EXPECT_EQ(residency & 1, 1);
+  pool->ReleaseUnusedSlabs();
+  EXPECT_EQ(pool->GetResidentBytes(), 2 * kHugePageSize);
+
+  pages.clear();
+  pool->ReleaseUnusedSlabs();
+  pool->ReleaseUnusedSlabs();
+  EXPECT_EQ(pool->GetResidentBytes(), 0);
+}
+
+TEST(KvCacheTest, SequenceTakesMemoryFromPrefixCache) {
+  KvCache cache(CreatePool(), kPageCapacity * kPageSize);
+  const int position_count = (kPageCapacity - 1) * kKvPagePositionCount;
+  {
+    KvCache::PageTable table(cache, position_count);
+    table.AllocatePositions(position_count);
+    EXPECT_EQ(cache.GetReservedFraction(), 1);
+    EXPECT_GT(cache.GetReservedFraction(1), 1);
+    cache.prefix_cache().Insert(1, std::vector<TokenId>(position_count),
+                                table.pages(), TimePoint());
+  }
+  EXPECT_EQ(cache.GetReservedFraction(), 0);
+
+  KvCache::PageTable table(cache, position_count);
+  table.AllocatePositions(position_count);
+
+  EXPECT_EQ(cache.prefix_cache().GetPageCount(), 1);
+}
+
+TEST(KvCacheTest, CopiesPartlyMatchingPage) {
+  KvCache cache(CreatePool(), 0);
+  const std::vector<KvPage> pages = {cache.pool().Allocate(),
+                                     cache.pool().Allocate()};
+  *pages[1] = std::byte{9};
+  KvCache::PageTable table(cache, 200);
+
+  table.AdoptPrefix({.token_count = 70, .pages = pages});
+
+  EXPECT_EQ(table.addresses()[0], pages[0].get());
+  EXPECT_NE(table.addresses()[1], pages[1].get());
+  EXPECT_EQ(*table.addresses()[1], std::byte{9});
+}
+
+}  // namespace
+}  // namespace moeserve

@@ -1,0 +1,132 @@
+#include "orchestrator/kv/prefix_cache.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace moeserve {
+namespace {
+
+// The rest of the cache stays available to new prefixes.
+constexpr double kMaxProtectedFraction = 0.75;
+
+}  // namespace
+
+struct PrefixCache::Node {
+  KvPage page;
+  Node* parent = nullptr;
+  Children::iterator parent_entry;
+  Children children;
+  bool is_protected = false;
+  LruList::iterator list_entry;
+  TimePoint last_use_time;
+};
+
+PrefixCache::PrefixCache(int page_capacity) : page_capacity_(page_capacity) {}
+
+PrefixCache::~PrefixCache() = default;
+
+// Takes at most one page of `tokens`, padded with an invalid id.
+PrefixCache::Key PrefixCache::MakeKey(TenantId tenant,
+                                      std::span<const TokenId> tokens) {
+  Key key{tenant};
+  key.tokens.fill(-1);
+  std::copy_n(tokens.begin(), std::min(tokens.size(), key.tokens.size()),
+              key.tokens.begin());
+  return key;
+}
+
+PrefixCache::Match PrefixCache::FindPrefix(TenantId tenant,
+                                           std::span<const TokenId> tokens,
+                                           TimePoint now) {
+  Match match;
+  Node* last_node = nullptr;
+  for (Children* children = &roots_;; children = &last_node->children) {
+    const Key key = MakeKey(tenant, tokens.subspan(match.token_count));
+    // The longest common prefix is with a neighbor of `key` in sorted order.
+    Node* best_node = nullptr;
+    int best_length = 0;
+    const auto consider_entry = [&](const Children::value_type& entry) {
+      const int length =
+          std::ranges::mismatch(key.tokens, entry.first.tokens).in1 -
+          key.tokens.begin();
+      if (entry.first.tenant != tenant || length <= best_length) return;
+      best_node = entry.second.get();
+      best_length = length;
+    };
+    const auto successor = children->lower_bound(key);
+    if (successor != children->end()) consider_entry(*successor);
+    if (successor != children->begin()) consider_entry(*std::prev(successor));
+    if (best_node == nullptr) break;
+
+    last_node = best_node;
+    match.token_count += best_length;
+    match.pages.push_back(best_node->page);
+    if (best_length < kKvPagePositionCount) break;
+    protected_.splice(protected_.end(), GetList(*best_node),
+                      best_node->list_entry);
+    best_node->is_protected = true;
+  }
+  MarkPathUsed(last_node, now);
+  return match;
+}
+
+void PrefixCache::Insert(TenantId tenant, std::span<const TokenId> tokens,
+                         std::span<const KvPage> pages, TimePoint now) {
+  Node* parent = nullptr;
+  for (size_t index = 0; index < tokens.size() / kKvPagePositionCount;
+       ++index) {
+    const auto [entry, is_new] =
+        (parent ? parent->children : roots_)
+            .try_emplace(
+                MakeKey(tenant, tokens.subspan(index * kKvPagePositionCount)));
+    if (is_new) {
+      entry->second = std::make_unique<Node>(Node{pages[index], parent, entry});
+      entry->second->list_entry =
+          probation_.insert(probation_.end(), entry->second.get());
+    }
+    parent = entry->second.get();
+  }
+  MarkPathUsed(parent, now);
+  while (GetPageCount() > page_capacity_) EvictPage();
+}
+
+bool PrefixCache::EvictPage() {
+  const bool evicts_protected =
+      probation_.empty() ||
+      protected_.size() > kMaxProtectedFraction * page_capacity_;
+  const LruList& list = evicts_protected ? protected_ : probation_;
+  if (list.empty()) return false;
+  RemoveSubtree(list.front());
+  return true;
+}
+
+void PrefixCache::EvictPagesUnusedSince(TimePoint time) {
+  for (const LruList* list : {&probation_, &protected_}) {
+    while (!list->empty() && list->front()->last_use_time <= time) {
+      RemoveSubtree(list->front());
+    }
+  }
+}
+
+// Goes from leaf to root, so that a prefix is evicted after its continuations.
+void PrefixCache::MarkPathUsed(Node* last_node, TimePoint now) {
+  for (Node* node = last_node; node != nullptr; node = node->parent) {
+    LruList& list = GetList(*node);
+    list.splice(list.end(), list, node->list_entry);
+    node->last_use_time = now;
+  }
+}
+
+PrefixCache::LruList& PrefixCache::GetList(const Node& node) {
+  return node.is_protected ? protected_ : probation_;
+}
+
+void PrefixCache::RemoveSubtree(Node* node) {
+  while (!node->children.empty()) {
+    RemoveSubtree(node->children.begin()->second.get());
+  }
+  GetList(*node).erase(node->list_entry);
+  (node->parent ? node->parent->children : roots_).erase(node->parent_entry);
+}
+
+}  // namespace moeserve

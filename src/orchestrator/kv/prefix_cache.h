@@ -1,0 +1,76 @@
+#ifndef MOESERVE_ORCHESTRATOR_KV_PREFIX_CACHE_H_
+#define MOESERVE_ORCHESTRATOR_KV_PREFIX_CACHE_H_
+
+#include <array>
+#include <cstdint>
+#include <list>
+#include <map>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/clock.h"
+#include "model/decoder.h"
+#include "orchestrator/kv/kv_page_pool.h"
+
+namespace moeserve {
+
+using TenantId = int64_t;
+
+// Keeps the KV pages of recent prompts in one trie per tenant.
+//
+// Most prompt pages are never reused, so eviction is segmented LRU: pages that
+// had a hit are protected, and outlive those on probation. Not thread-safe.
+class PrefixCache {
+ public:
+  struct Match {
+    int token_count = 0;
+    // The pages that hold those tokens. If the last one matches only in part,
+    // the caller must copy it before appending.
+    std::vector<KvPage> pages;
+  };
+
+  explicit PrefixCache(int page_capacity);
+  ~PrefixCache();
+
+  // Returns the longest cached prefix of `tokens`.
+  Match FindPrefix(TenantId tenant, std::span<const TokenId> tokens,
+                   TimePoint now);
+
+  // Adds the full pages of `tokens`, which must never be written again.
+  void Insert(TenantId tenant, std::span<const TokenId> tokens,
+              std::span<const KvPage> pages, TimePoint now);
+
+  // Drops the least valuable page. Returns false if the cache is empty.
+  bool EvictPage();
+
+  void EvictPagesUnusedSince(TimePoint time);
+
+  int GetPageCount() const { return probation_.size() + protected_.size(); }
+
+ private:
+  struct Node;
+  struct Key {
+    // NOLINTNEXTLINE(modernize-use-nullptr): a false positive.
+    friend auto operator<=>(const Key&, const Key&) = default;
+
+    TenantId tenant;
+    std::array<TokenId, kKvPagePositionCount> tokens;
+  };
+  using Children = std::map<Key, std::unique_ptr<Node>>;
+  using LruList = std::list<Node*>;  // Least recently used first.
+
+  static Key MakeKey(TenantId tenant, std::span<const TokenId> tokens);
+  void MarkPathUsed(Node* last_node, TimePoint now);
+  LruList& GetList(const Node& node);
+  void RemoveSubtree(Node* node);
+
+  const int page_capacity_;
+  Children roots_;
+  LruList probation_;
+  LruList protected_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_ORCHESTRATOR_KV_PREFIX_CACHE_H_

@@ -1,0 +1,99 @@
+#include "orchestrator/kv/prefix_cache.h"
+
+#include <numeric>
+
+#include "gmock/gmock.h"
+
+namespace moeserve {
+namespace {
+
+using std::chrono_literals::operator""s;
+
+constexpr TimePoint kStartTime;
+constexpr TenantId kTenant = 7;
+
+std::vector<TokenId> MakeTokens(TokenId first_token, int token_count) {
+  std::vector<TokenId> tokens(token_count);
+  std::iota(tokens.begin(), tokens.end(), first_token);
+  return tokens;
+}
+
+std::vector<KvPage> InsertPrompt(PrefixCache& cache,
+                                 const std::vector<TokenId>& tokens,
+                                 TimePoint now = kStartTime) {
+  std::vector<KvPage> pages(
+      DivideRoundingUp(tokens.size(), kKvPagePositionCount));
+  for (KvPage& page : pages) page = std::make_shared<std::byte>();
+  cache.Insert(kTenant, tokens, pages, now);
+  return pages;
+}
+
+int CountCachedTokens(PrefixCache& cache, const std::vector<TokenId>& tokens) {
+  return cache.FindPrefix(kTenant, tokens, kStartTime).token_count;
+}
+
+TEST(PrefixCacheTest, MatchesUpToFirstDifferentToken) {
+  PrefixCache cache(100);
+  std::vector<TokenId> tokens = MakeTokens(0, 200);
+  const std::vector<KvPage> pages = InsertPrompt(cache, tokens);
+  EXPECT_EQ(CountCachedTokens(cache, tokens), 192);  // Only full pages.
+  EXPECT_EQ(CountCachedTokens(cache, MakeTokens(0, 70)), 70);
+
+  for (const TokenId different_token : {0, 5000}) {
+    tokens[100] = different_token;
+    const PrefixCache::Match match =
+        cache.FindPrefix(kTenant, tokens, kStartTime);
+    EXPECT_EQ(match.token_count, 100);
+    EXPECT_THAT(match.pages, testing::ElementsAre(pages[0], pages[1]));
+  }
+}
+
+TEST(PrefixCacheTest, SharesNothingBetweenTenants) {
+  PrefixCache cache(100);
+  const std::vector<TokenId> tokens = MakeTokens(0, 200);
+  InsertPrompt(cache, tokens);
+
+  EXPECT_EQ(cache.FindPrefix(kTenant - 1, tokens, kStartTime).token_count, 0);
+  EXPECT_EQ(cache.FindPrefix(kTenant + 1, tokens, kStartTime).token_count, 0);
+}
+
+TEST(PrefixCacheTest, ReusedPrefixSurvivesOneTimePrompts) {
+  PrefixCache cache(8);
+  const std::vector<TokenId> reused = MakeTokens(0, 128);
+  const std::vector<TokenId> unused = MakeTokens(500, 128);
+  InsertPrompt(cache, reused);
+  ASSERT_EQ(CountCachedTokens(cache, reused), 128);
+  InsertPrompt(cache, unused);
+
+  for (int index = 1; index <= 10; ++index) {
+    InsertPrompt(cache, MakeTokens(1000 * index, 128));
+  }
+
+  EXPECT_EQ(cache.GetPageCount(), 8);
+  EXPECT_EQ(CountCachedTokens(cache, reused), 128);
+  EXPECT_EQ(CountCachedTokens(cache, unused), 0);
+}
+
+TEST(PrefixCacheTest, EvictsEndOfPromptFirst) {
+  PrefixCache cache(2);
+  const std::vector<TokenId> tokens = MakeTokens(0, 256);
+
+  const std::vector<KvPage> pages = InsertPrompt(cache, tokens);
+
+  EXPECT_EQ(CountCachedTokens(cache, tokens), 128);
+  EXPECT_EQ(pages[3].use_count(), 1);
+}
+
+TEST(PrefixCacheTest, ExpiresPagesByLastUse) {
+  PrefixCache cache(100);
+  InsertPrompt(cache, MakeTokens(0, 128), kStartTime);
+  InsertPrompt(cache, MakeTokens(500, 64), kStartTime + 10s);
+
+  cache.EvictPagesUnusedSince(kStartTime + 5s);
+
+  EXPECT_EQ(cache.GetPageCount(), 1);
+  EXPECT_EQ(CountCachedTokens(cache, MakeTokens(500, 64)), 64);
+}
+
+}  // namespace
+}  // namespace moeserve

@@ -1,0 +1,165 @@
+#include "protocol/cluster/cluster_agent.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/crypto.h"
+#include "base/status_macros.h"
+#include "protocol/cluster/cluster_table.h"
+
+namespace moeserve {
+namespace {
+
+constexpr Duration kStatusTimeout = std::chrono::milliseconds(1750);
+
+}  // namespace
+
+ClusterAgent::ClusterAgent(NodeRuntime& runtime, const Identity& identity,
+                           Handlers handlers)
+    : handlers_(std::move(handlers)),
+      process_id_(GenerateRandomUint64()),
+      start_time_(Clock::now()),
+      links_(runtime.options().controllers.size()),
+      timer_(
+          runtime.event_loop(), kHeartbeatInterval, [this] { HandleTimer(); },
+          PeriodicTimer::Phase::kAligned) {
+  member_.set_address(identity.address);
+  member_.set_role(identity.role);
+  member_.set_machine(runtime.options().machine);
+  member_.set_thread_count(identity.thread_count);
+  member_.set_peer_address(identity.peer_address);
+
+  for (size_t index = 0; index < links_.size(); ++index) {
+    ControllerLink& link = links_[index];
+    ConnectionHandlers link_handlers{
+        .on_open =
+            [this](Connection& connection) {
+              connection.Send(MessageType::kNodeMessage, MakeHeartbeat());
+            },
+        .on_frame = [this, &link](Connection& connection,
+                                  const Frame& frame) -> absl::Status {
+          if (frame.type != MessageType::kControllerMessage) return {};
+          wire::ControllerMessage message;
+          RETURN_IF_ERROR(ParseMessage(frame, message));
+          return HandleMessage(link, connection, message);
+        },
+        .on_close =
+            [&link](Connection& /*connection*/,
+                    const absl::Status& /*reason*/) { link.leader_epoch = 0; }};
+    link.client = std::make_unique<RpcClient>(
+        runtime.event_loop(), runtime.options().controllers[index],
+        runtime.connection_options(), std::move(link_handlers));
+  }
+}
+
+void ClusterAgent::StartDrain(Duration timeout,
+                              std::function<void()> on_drained) {
+  member_.set_state(wire::MEMBER_STATE_DRAINING);
+  on_drained_ = std::move(on_drained);
+  drain_deadline_ = Clock::now() + timeout;
+}
+
+void ClusterAgent::FetchStatus(StatusCallback callback) {
+  wire::NodeMessage message;
+  message.mutable_status_request()->set_request_id(++next_request_id_);
+  TimePoint deadline = Clock::now();
+  if (const ControllerLink* link = FindPreferredLink()) {
+    link->client->GetConnection()->Send(MessageType::kNodeMessage, message);
+    deadline += kStatusTimeout;
+  }
+  status_requests_[next_request_id_] = {std::move(callback), deadline};
+}
+
+void ClusterAgent::HandleTimer() {
+  BroadcastHeartbeat();
+  const TimePoint now = Clock::now();
+  while (!status_requests_.empty() &&
+         status_requests_.begin()->second.deadline <= now) {
+    CompleteStatusRequest(status_requests_.begin()->first,
+                          absl::UnavailableError("no controller answered"));
+  }
+  const ControllerLink* link = FindPreferredLink();
+  if (link == nullptr || link->leader_epoch == 0 || now >= drain_deadline_) {
+    CompleteDrain();
+  }
+}
+
+wire::NodeMessage ClusterAgent::MakeHeartbeat() const {
+  wire::NodeMessage message;
+  wire::Heartbeat& heartbeat = *message.mutable_heartbeat();
+  if (handlers_.fill_heartbeat) handlers_.fill_heartbeat(heartbeat);
+  *heartbeat.mutable_member() = member_;
+  heartbeat.set_process_id(process_id_);
+  heartbeat.set_uptime_seconds(ToSeconds(Clock::now() - start_time_));
+  heartbeat.set_highest_epoch(highest_epoch_);
+  if (table_) *heartbeat.mutable_table_version() = table_->version();
+  return message;
+}
+
+void ClusterAgent::BroadcastHeartbeat() {
+  if (FindPreferredLink() == nullptr) return;
+  const SharedBuffer payload = SerializeMessage(MakeHeartbeat());
+  for (const ControllerLink& link : links_) {
+    if (Connection* connection = link.client->GetConnection()) {
+      connection->Send(MessageType::kNodeMessage, {payload});
+    }
+  }
+}
+
+absl::Status ClusterAgent::HandleMessage(ControllerLink& link,
+                                         Connection& connection,
+                                         wire::ControllerMessage& message) {
+  link.leader_epoch = message.leader_epoch();
+  highest_epoch_ = std::max(highest_epoch_, link.leader_epoch);
+  const bool is_from_leader = link.leader_epoch == highest_epoch_;
+  if (message.has_table()) return AcceptTable(*message.mutable_table());
+  if (message.has_directive() && is_from_leader && handlers_.on_directive) {
+    handlers_.on_directive(message.directive());
+  } else if (message.has_table_request() && table_) {
+    wire::NodeMessage reply;
+    *reply.mutable_table() = *table_;
+    connection.Send(MessageType::kNodeMessage, reply);
+  } else if (message.has_status_reply()) {
+    wire::StatusReply& reply = *message.mutable_status_reply();
+    CompleteStatusRequest(reply.request_id(), std::move(*reply.mutable_json()));
+  } else if (message.has_drain_complete() && is_from_leader) {
+    CompleteDrain();
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ClusterAgent::AcceptTable(wire::ClusterTable& table) {
+  if (table_ && !IsNewerVersion(table.version(), table_->version())) return {};
+  RETURN_IF_ERROR(ValidateTable(table));
+  table_ = std::make_shared<wire::ClusterTable>(std::move(table));
+  spdlog::debug("received table epoch={} number={}", table_->version().epoch(),
+                table_->version().number());
+  if (handlers_.on_table) handlers_.on_table(table_);
+  return absl::OkStatus();
+}
+
+const ClusterAgent::ControllerLink* ClusterAgent::FindPreferredLink() const {
+  const ControllerLink* preferred = nullptr;
+  for (const ControllerLink& link : links_) {
+    if (link.client->GetConnection() != nullptr &&
+        (preferred == nullptr || link.leader_epoch > preferred->leader_epoch)) {
+      preferred = &link;
+    }
+  }
+  return preferred;
+}
+
+void ClusterAgent::CompleteStatusRequest(uint64_t request_id,
+                                         absl::StatusOr<std::string> json) {
+  if (auto request = status_requests_.extract(request_id)) {
+    request.mapped().callback(std::move(json));
+  }
+}
+
+void ClusterAgent::CompleteDrain() {
+  if (on_drained_) std::exchange(on_drained_, nullptr)();
+}
+
+}  // namespace moeserve

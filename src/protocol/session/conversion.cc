@@ -1,0 +1,75 @@
+#include "protocol/session/conversion.h"
+
+#include <algorithm>
+
+namespace moeserve {
+
+static_assert(static_cast<int>(FinishReason::kStop) ==
+              wire::FINISH_REASON_STOP);
+static_assert(static_cast<int>(FinishReason::kLength) ==
+              wire::FINISH_REASON_LENGTH);
+
+wire::GenerationRequest ConvertToWire(const GenerationRequest& request) {
+  wire::GenerationRequest message;
+  message.mutable_prompt()->Add(request.prompt.begin(), request.prompt.end());
+  message.set_max_tokens(request.max_tokens);
+  message.set_temperature(request.sampling.temperature);
+  message.set_top_p(request.sampling.top_p);
+  message.set_top_k(request.sampling.top_k);
+  message.set_seed(request.sampling.seed);
+  if (request.sampling.top_logprob_count) {
+    message.set_top_logprob_count(*request.sampling.top_logprob_count);
+  }
+  for (const std::string& stop_string : request.stop_strings) {
+    message.add_stop_strings(stop_string);
+  }
+  message.set_ignore_eos(request.ignore_eos);
+  return message;
+}
+
+GenerationRequest ConvertFromWire(const wire::GenerationRequest& message) {
+  GenerationRequest request{
+      .prompt = {message.prompt().begin(), message.prompt().end()},
+      .max_tokens = message.max_tokens(),
+      .sampling = {.temperature = message.temperature(),
+                   .top_p = message.top_p(),
+                   .top_k = message.top_k(),
+                   .seed = message.seed()},
+      .stop_strings = {message.stop_strings().begin(),
+                       message.stop_strings().end()},
+      .ignore_eos = message.ignore_eos()};
+  if (message.has_top_logprob_count()) {
+    request.sampling.top_logprob_count = message.top_logprob_count();
+  }
+  return request;
+}
+
+void SetSampledToken(const SampledToken& token, wire::GeneratedToken& message) {
+  message.set_token(token.token);
+  message.set_logprob(token.logprob);
+  for (const TokenLogprob& alternative : token.top_logprobs) {
+    message.add_top_tokens(alternative.token);
+    message.add_top_logprobs(alternative.logprob);
+  }
+}
+
+SampledToken GetSampledToken(const wire::GeneratedToken& message) {
+  SampledToken token{.token = message.token(), .logprob = message.logprob()};
+  const int alternative_count =
+      std::min(message.top_tokens_size(), message.top_logprobs_size());
+  for (int index = 0; index < alternative_count; ++index) {
+    token.top_logprobs.push_back(
+        {message.top_tokens(index), message.top_logprobs(index)});
+  }
+  return token;
+}
+
+wire::FinishReason ConvertToWire(FinishReason reason) {
+  return static_cast<wire::FinishReason>(reason);
+}
+
+FinishReason ConvertFromWire(wire::FinishReason reason) {
+  return static_cast<FinishReason>(reason);
+}
+
+}  // namespace moeserve

@@ -1,0 +1,21 @@
+#ifndef MOESERVE_PROTOCOL_SESSION_CONVERSION_H_
+#define MOESERVE_PROTOCOL_SESSION_CONVERSION_H_
+
+#include "model/generation_request.h"
+#include "protocol/session/session.pb.h"
+
+namespace moeserve {
+
+wire::GenerationRequest ConvertToWire(const GenerationRequest& request);
+GenerationRequest ConvertFromWire(const wire::GenerationRequest& message);
+
+// Sets the token and logprob fields of `message`.
+void SetSampledToken(const SampledToken& token, wire::GeneratedToken& message);
+SampledToken GetSampledToken(const wire::GeneratedToken& message);
+
+wire::FinishReason ConvertToWire(FinishReason reason);
+FinishReason ConvertFromWire(wire::FinishReason reason);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_PROTOCOL_SESSION_CONVERSION_H_

@@ -1,0 +1,19 @@
+#ifndef MOESERVE_PROTOCOL_SESSION_LIMITS_H_
+#define MOESERVE_PROTOCOL_SESSION_LIMITS_H_
+
+#include <chrono>
+
+#include "base/clock.h"
+
+namespace moeserve {
+
+// How long an orchestrator keeps a session whose gateway's connection is lost.
+// It covers a client's read timeout and its resume on another gateway.
+inline constexpr Duration kDetachedSessionLifetime = std::chrono::seconds(10);
+
+// A recovery that can wait joins no prefill queue that is longer than this.
+inline constexpr Duration kMaxReplayQueueDelay = std::chrono::seconds(1);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_PROTOCOL_SESSION_LIMITS_H_

@@ -1,0 +1,367 @@
+#include "storage/ledger/ledger.h"
+
+#include <vector>
+
+#include "absl/strings/str_cat.h"
+#include "base/crypto.h"
+#include "base/status_macros.h"
+#include "net/node/metrics.h"
+#include "net/rpc/periodic_timer.h"
+#include "storage/ledger/cancel_policy.h"
+#include "storage/ledger/request_owner.h"
+#include "storage/ledger/request_store.h"
+#include "storage/ledger/schema.h"
+#include "storage/ledger/spool_replayer.h"
+#include "storage/ledger/tenant_store.h"
+#include "storage/ledger/tenant_watcher.h"
+#include "storage/postgres/batcher.h"
+
+namespace moeserve {
+namespace {
+
+constexpr Duration kTickInterval = std::chrono::milliseconds(100);
+constexpr Duration kMaintenanceInterval = std::chrono::seconds(2);
+
+template <typename Item>
+using RequestBatcher = postgres::Batcher<Item, std::optional<Claim>>;
+using ItemResult = absl::StatusOr<std::optional<Claim>>;
+
+int64_t GenerateId() { return static_cast<int64_t>(GenerateRandomUint64()); }
+
+absl::StatusOr<Claim> GetClaim(ItemResult result) {
+  if (!result.ok()) return result.status();
+  if (!result->has_value()) return absl::NotFoundError("no such request");
+  return **std::move(result);
+}
+
+absl::StatusOr<RequestRecord> GetRecord(ItemResult result) {
+  ASSIGN_OR_RETURN(Claim claim, GetClaim(std::move(result)));
+  return std::move(claim.record);
+}
+
+class PostgresLedger : public Ledger {
+ public:
+  // `tenants` is empty unless the lease `lease_id` was just renewed.
+  PostgresLedger(boost::asio::io_context& event_loop,
+                 const LedgerOptions& options, prometheus::Registry& metrics,
+                 Listener listener, LeaseId lease_id,
+                 const TenantWatcher::Snapshot& tenants,
+                 std::unique_ptr<Spool> spool, SpoolReplayer replayer)
+      : options_(options),
+        lease_id_(lease_id),
+        spool_(std::move(spool)),
+        replayer_(std::move(replayer)),
+        available_gauge_(AddGauge(metrics, "ledger_available",
+                                  "1 if the ledger accepts writes")),
+        queue_gauge_(AddGauge(metrics, "ledger_queued_writes",
+                              "Checkpoints and settlements not yet sent")),
+        claim_histogram_(AddHistogram(
+            metrics, "ledger_claim_duration_seconds",
+            "Time to commit an accept or a takeover",
+            {0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 5})),
+        tenant_watcher_(event_loop, options, tenants,
+                        std::move(listener.on_tenants_changed), listener.relay),
+        owner_channel_(event_loop, options, std::move(listener.relay)),
+        owner_(owner_channel_, options, lease_id, *spool_,
+               std::move(listener.on_owner_notice)),
+        claim_worker_(event_loop, GetWorkerOptions(options.url,
+                                                   GetClaimWorkerName(lease_id),
+                                                   options.timeout)),
+        query_worker_(event_loop, GetWorkerOptions(options.url, "queries",
+                                                   options.timeout)),
+        report_worker_(event_loop, GetWorkerOptions(options.url, "reports",
+                                                    options.timeout)),
+        maintenance_worker_(
+            event_loop,
+            GetWorkerOptions(options.url, "maintenance", 2 * options.timeout)),
+        accepts_(claim_worker_, std::bind_front(AcceptRequests, lease_id)),
+        takeovers_(claim_worker_, std::bind_front(TakeOverRequests, lease_id)),
+        releases_(claim_worker_, ReleaseClaims),
+        cancels_(query_worker_, CancelRequests),
+        lookups_(query_worker_, FindRequests),
+        timer_(event_loop, kTickInterval, [this] { Tick(); }) {
+    if (tenants.tenants != nullptr) owner_channel_.RecordRenewal(Clock::now());
+  }
+
+  bool IsAvailable() const override {
+    return unreleased_claim_count_ == 0 && owner_.IsHealthy(Clock::now());
+  }
+
+  bool HasPendingWrites() const override {
+    return owner_.HasPendingWrites() || unreleased_claim_count_ > 0 ||
+           !accepts_.IsIdle() || !takeovers_.IsIdle();
+  }
+
+  std::shared_ptr<const TenantDirectory> tenants() const override {
+    return tenant_watcher_.tenants();
+  }
+
+  void Accept(NewRequest request, Callback<Claim> callback) override {
+    RequestReference reference{request.tenant_id, request.id, GenerateId()};
+    AddClaim(accepts_, AcceptItem{std::move(request), reference.claim_id},
+             reference, std::move(callback));
+  }
+
+  void TakeOver(TenantId tenant_id, const std::string& request_id,
+                Callback<Claim> callback) override {
+    const RequestReference reference{tenant_id, request_id, GenerateId()};
+    AddClaim(takeovers_, reference, reference, std::move(callback));
+  }
+
+  void Checkpoint(const Ownership& ownership,
+                  std::span<const TokenId> delivered_tokens,
+                  std::function<void()> on_commit) override {
+    owner_.Checkpoint(ownership, delivered_tokens, std::move(on_commit));
+  }
+
+  void RaisePosition(const std::string& request_id,
+                     std::span<const TokenId> tokens) override {
+    owner_.RaisePosition(request_id, tokens);
+  }
+
+  void Settle(const Ownership& ownership,
+              std::span<const TokenId> delivered_tokens, Settlement settlement,
+              Callback<Outcome> callback) override {
+    owner_.Settle(ownership, delivered_tokens, settlement, std::move(callback));
+  }
+
+  void ServeRelayedCall(wire::OwnerCall call,
+                        Callback<wire::OwnerReply> callback) override {
+    if (call.has_known_tenant_version() && owner_channel_.CanServeRelayedCall())
+      return tenant_watcher_.ServePoll(call.known_tenant_version(),
+                                       std::move(callback));
+    owner_channel_.ServeRelayedCall(std::move(call), std::move(callback));
+  }
+
+  void Cancel(TenantId tenant_id, const std::string& request_id,
+              Callback<RequestRecord> callback) override {
+    const TimePoint now = Clock::now();
+    RepeatCancel({tenant_id, request_id}, now + options_.timeout,
+                 CancelPolicy(now), callback);
+  }
+
+  void FindRequest(RequestQuery query,
+                   Callback<RequestRecord> callback) override {
+    lookups_.Add(std::move(query),
+                 [callback = std::move(callback)](ItemResult result) {
+                   callback(GetRecord(std::move(result)));
+                 });
+  }
+
+  void ListRequests(RequestListQuery query,
+                    Callback<RequestPage> callback) override {
+    report_worker_.Submit<RequestPage>(
+        [query](auto& connection) {
+          return ReadRequestPage(connection, query);
+        },
+        std::move(callback), query.tenant_id);
+  }
+
+  void GetUsage(TenantId tenant_id, Period period,
+                Callback<PeriodUsage> callback) override {
+    report_worker_.Submit<PeriodUsage>(
+        [tenant_id, period](auto& connection) {
+          return ReadUsage(connection, tenant_id, period);
+        },
+        std::move(callback), tenant_id);
+  }
+
+  void PutTenant(TenantUpdate update,
+                 Callback<PutTenantResult> callback) override {
+    tenant_watcher_.Write<PutTenantResult>(
+        [update = std::move(update),
+         api_key = GenerateApiKey()](auto& connection) {
+          return WriteTenant(connection, update, api_key);
+        },
+        std::move(callback));
+  }
+
+  void CreateApiKey(TenantId tenant_id, OtherKeys other_keys,
+                    Callback<std::string> callback) override {
+    tenant_watcher_.Write<std::string>(
+        [=, api_key = GenerateApiKey()](
+            auto& connection) -> absl::StatusOr<std::string> {
+          RETURN_IF_ERROR(
+              AddApiKey(connection, tenant_id, api_key, other_keys));
+          return api_key;
+        },
+        std::move(callback));
+  }
+
+  void RevokeApiKey(TenantId tenant_id, const std::string& key_id,
+                    Callback<bool> callback) override {
+    tenant_watcher_.Write<bool>(
+        [=](auto& connection) {
+          return moeserve::RevokeApiKey(connection, tenant_id, key_id);
+        },
+        std::move(callback));
+  }
+
+  void ListApiKeys(TenantId tenant_id,
+                   Callback<std::vector<ApiKeyInfo>> callback) override {
+    report_worker_.Submit<std::vector<ApiKeyInfo>>(
+        [=](auto& connection) { return ReadApiKeys(connection, tenant_id); },
+        std::move(callback));
+  }
+
+ private:
+  template <typename Item>
+  void AddClaim(RequestBatcher<Item>& batcher, Item item,
+                const RequestReference& reference, Callback<Claim> callback) {
+    if (!IsAvailable()) {
+      claim_worker_.Post(
+          std::bind_front(std::move(callback),
+                          absl::UnavailableError("the ledger is unavailable")));
+      return;
+    }
+    owner_.BeginClaim(reference.id);
+    batcher.Add(
+        std::move(item), [this, reference, start_time = Clock::now(),
+                          callback = std::move(callback)](ItemResult result) {
+          claim_histogram_.Observe(ToSeconds(Clock::now() - start_time));
+          if (!result.ok()) StartRelease(reference);
+          absl::StatusOr<Claim> claim = GetClaim(std::move(result));
+          owner_.EndClaim(reference.id, claim.ok() ? &*claim : nullptr);
+          callback(std::move(claim));
+        });
+  }
+
+  // Takes the spool slot that the claim's ownership would have had.
+  void StartRelease(const RequestReference& reference) {
+    ++unreleased_claim_count_;
+    std::optional<Spool::Slot> slot = spool_->AllocateSlot();
+    if (slot) {
+      spool_->WriteRecord(*slot, {.request_id = reference.id,
+                                  .lease_id = lease_id_,
+                                  .failed_claim_id = reference.claim_id});
+    }
+    Release(reference, slot);
+  }
+
+  // Runs on the worker of the claim, and so after the claim's statement has
+  // committed or can no longer commit.
+  void Release(const RequestReference& reference,
+               std::optional<Spool::Slot> slot) {
+    releases_.Add(reference, [=, this](const ItemResult& result) {
+      if (result.ok()) {
+        --unreleased_claim_count_;
+        if (slot) spool_->FreeSlot(*slot);
+      } else {
+        retries_.emplace_back([=, this] { Release(reference, slot); });
+      }
+    });
+  }
+
+  void RepeatCancel(const RequestReference& reference, TimePoint deadline,
+                    CancelPolicy policy,
+                    const Callback<RequestRecord>& callback) {
+    const CancelItem item{reference, policy.CanSupersede()};
+    cancels_.Add(item, [=, this](ItemResult result) mutable {
+      policy.RecordReply(Clock::now());
+      absl::StatusOr<RequestRecord> record = GetRecord(std::move(result));
+      if (record.ok() && record->status == RequestStatus::kRunning &&
+          Clock::now() < deadline) {
+        retries_.emplace_back(
+            [=, this] { RepeatCancel(reference, deadline, policy, callback); });
+      } else {
+        callback(std::move(record));
+      }
+    });
+  }
+
+  void Maintain() {
+    maintenance_time_ = TimePoint::max();
+    maintenance_worker_.Submit<bool>(
+        [this](auto& connection) -> absl::StatusOr<bool> {
+          RETURN_IF_ERROR(replayer_.ReplayFiles(&connection));
+          return RunMaintenance(connection, options_);
+        },
+        [this](const absl::StatusOr<bool>& has_more_work) {
+          maintenance_time_ = Clock::now();
+          if (!has_more_work.value_or(false)) {
+            maintenance_time_ += kMaintenanceInterval;
+          }
+        });
+  }
+
+  void Tick() {
+    const TimePoint now = Clock::now();
+    for (const auto& retry : std::exchange(retries_, {})) retry();
+    if (now >= maintenance_time_) Maintain();
+    available_gauge_.Set(IsAvailable() ? 1 : 0);
+    queue_gauge_.Set(owner_.GetQueueSize());
+    owner_channel_.Advance(now);
+    owner_.Tick(now);
+  }
+
+  const LedgerOptions options_;
+  const LeaseId lease_id_;
+  const std::unique_ptr<Spool> spool_;
+  SpoolReplayer replayer_;  // Used by the thread of `maintenance_worker_`.
+  prometheus::Gauge& available_gauge_;
+  prometheus::Gauge& queue_gauge_;
+  prometheus::Histogram& claim_histogram_;
+  TenantWatcher tenant_watcher_;
+  OwnerChannel owner_channel_;
+  RequestOwner owner_;
+  postgres::Worker claim_worker_;
+  postgres::Worker query_worker_;
+  postgres::Worker report_worker_;  // Keeps slow reads from delaying resumes.
+  postgres::Worker maintenance_worker_;
+  RequestBatcher<AcceptItem> accepts_;
+  RequestBatcher<RequestReference> takeovers_;
+  RequestBatcher<RequestReference> releases_;
+  RequestBatcher<CancelItem> cancels_;
+  RequestBatcher<RequestQuery> lookups_;
+  int unreleased_claim_count_ = 0;
+  std::vector<std::function<void()>> retries_;  // Run at the next tick.
+  TimePoint maintenance_time_;
+  PeriodicTimer timer_;
+};
+
+absl::StatusOr<TenantWatcher::Snapshot> StartLease(const LedgerOptions& options,
+                                                   LeaseId lease_id,
+                                                   SpoolReplayer& replayer) {
+  ASSIGN_OR_RETURN(postgres::Connection connection, OpenLedger(options.url));
+  connection.RequireReplicatedReads();
+  RETURN_IF_ERROR(replayer.ReplayFiles(&connection));
+  connection.set_deadline(Clock::now() + options.timeout);
+  wire::OwnerCall renewal;
+  renewal.set_lease_id(lease_id);
+  renewal.set_should_renew_lease(true);
+  RETURN_IF_ERROR(ExecuteOwnerCall(connection, renewal).status());
+  return TenantWatcher::ReadSnapshot(connection, {});
+}
+
+absl::Status MakeSpoolError(const absl::Status& cause) {
+  return absl::FailedPreconditionError(
+      absl::StrCat("--spool-dir must be a writable directory with free space: ",
+                   cause.message()));
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Ledger>> Ledger::Create(
+    boost::asio::io_context& event_loop, const LedgerOptions& options,
+    prometheus::Registry& metrics, Listener listener) {
+  const auto spool_directory = options.spool_directory.empty()
+                                   ? GetDefaultSpoolDirectory()
+                                   : options.spool_directory;
+  if (!spool_directory.ok()) return MakeSpoolError(spool_directory.status());
+  SpoolReplayer replayer(*spool_directory, 2 * options.timeout);
+  const LeaseId lease_id = GenerateId();
+  const auto tenants = StartLease(options, lease_id, replayer);
+  if (!tenants.ok()) {
+    if (!absl::IsUnavailable(tenants.status())) return tenants.status();
+    // Compaction keeps restarts during an outage from filling the disk.
+    RETURN_IF_ERROR(replayer.ReplayFiles(/*connection=*/nullptr));
+  }
+  auto spool = Spool::Create(*spool_directory, options.spool_slot_count);
+  if (!spool.ok()) return MakeSpoolError(spool.status());
+  return std::make_unique<PostgresLedger>(
+      event_loop, options, metrics, std::move(listener), lease_id,
+      tenants.value_or(TenantWatcher::Snapshot()), *std::move(spool),
+      std::move(replayer));
+}
+
+}  // namespace moeserve

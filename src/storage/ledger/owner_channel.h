@@ -1,0 +1,71 @@
+#ifndef MOESERVE_STORAGE_LEDGER_OWNER_CHANNEL_H_
+#define MOESERVE_STORAGE_LEDGER_OWNER_CHANNEL_H_
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "storage/ledger/ledger.h"
+#include "storage/postgres/worker.h"
+
+namespace moeserve {
+
+// Executes OwnerCalls on this gateway's connection to PostgreSQL and, while
+// that stalls or fails, through another gateway. The first success is the
+// result. See journal/ledger-protocol.md.
+class OwnerChannel {
+ public:
+  using Callback = Ledger::Callback<wire::OwnerReply>;
+
+  // `relay` may be empty.
+  OwnerChannel(boost::asio::io_context& event_loop,
+               const LedgerOptions& options, Ledger::Relay relay);
+
+  // Fails only after both paths have failed.
+  void Call(std::shared_ptr<const wire::OwnerCall> call, Callback callback);
+
+  // Executes another gateway's call, unless this one's connection is in doubt.
+  void ServeRelayedCall(wire::OwnerCall call, Callback callback);
+  bool CanServeRelayedCall() const;
+
+  // Starts the attempts that are due. Call it every 100 ms.
+  void Advance(TimePoint now);
+
+  // Runs `callback` on the loop, unless the channel is destroyed first.
+  void Post(std::function<void()> callback) {
+    worker_.Post(std::move(callback));
+  }
+
+  // Returns the time since the start of the last renewal of the lease on this
+  // gateway's own connection, or the maximum if a call has failed on it since.
+  Duration GetRenewalAge(TimePoint now) const {
+    return renewal_time_ ? now - *renewal_time_ : Duration::max();
+  }
+  void RecordRenewal(TimePoint start_time) { renewal_time_ = start_time; }
+
+ private:
+  struct PendingCall {
+    std::shared_ptr<const wire::OwnerCall> call;
+    Callback callback;  // Empty once it has run.
+    bool is_submitted = false;
+    bool is_being_relayed = false;
+    absl::Status direct_error;
+  };
+
+  bool IsStalled(TimePoint now) const;
+  void Submit(const std::shared_ptr<PendingCall>& pending, TimePoint now);
+  void Relay(const std::shared_ptr<PendingCall>& pending);
+  void FinishAttempt(const std::shared_ptr<PendingCall>& pending,
+                     absl::StatusOr<wire::OwnerReply> reply);
+
+  const Ledger::Relay relay_;
+  std::vector<std::shared_ptr<PendingCall>> pending_calls_;
+  std::deque<TimePoint> submission_times_;  // Of the calls in `worker_`.
+  std::optional<TimePoint> renewal_time_;
+  postgres::Worker worker_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_STORAGE_LEDGER_OWNER_CHANNEL_H_

@@ -1,0 +1,304 @@
+#include "storage/ledger/request_owner.h"
+
+#include <algorithm>
+#include <memory>
+
+namespace moeserve {
+namespace {
+
+// Bounds the time that a settlement waits behind checkpoints.
+constexpr int kMaxBatchSize = 1024;
+// No ownership has this epoch, so its writes only raise the position.
+constexpr int kUnownedEpoch = 0;
+constexpr Duration kMinCheckpointInterval = std::chrono::milliseconds(800);
+constexpr Duration kMaxRenewalInterval = std::chrono::seconds(1);
+// A renewal that is this late marks the ledger as unavailable.
+constexpr Duration kMaxRenewalDelay = std::chrono::seconds(2);
+
+int GetEndPosition(const wire::RequestProgress& item) {
+  return item.start_position() + item.tokens_size();
+}
+
+// Returns true if `delivered` has tokens that `item` lacked.
+bool AppendNewTokens(std::span<const TokenId> delivered,
+                     wire::RequestProgress& item) {
+  const size_t known_count = GetEndPosition(item);
+  if (delivered.size() <= known_count) return false;
+  item.mutable_tokens()->Add(delivered.begin() + known_count, delivered.end());
+  return true;
+}
+
+Outcome ConvertOutcome(const wire::SettledRequest& settled) {
+  return {.status = ParseStatusName(settled.status()),
+          .usage = {.requests = 1,
+                    .prompt_tokens = settled.prompt_tokens(),
+                    .cached_tokens = settled.cached_tokens(),
+                    .completion_tokens = settled.completion_tokens(),
+                    .expert_calls = settled.expert_calls()}};
+}
+
+absl::Status MakeSupersededError() {
+  return absl::AbortedError("the request was resumed or cancelled elsewhere");
+}
+
+}  // namespace
+
+RequestOwner::RequestOwner(OwnerChannel& channel, const LedgerOptions& options,
+                           LeaseId lease_id, Spool& spool,
+                           NoticeCallback on_notice)
+    : channel_(channel),
+      lease_id_(lease_id),
+      renewal_interval_(
+          std::min(kMaxRenewalInterval, options.lease_duration / 4)),
+      settlement_timeout_(options.settlement_timeout),
+      spool_(spool),
+      on_notice_(std::move(on_notice)) {}
+
+void RequestOwner::BeginClaim(const std::string& request_id) {
+  ++open_claim_counts_[request_id];
+  ++open_claim_count_;
+}
+
+void RequestOwner::EndClaim(const std::string& request_id, const Claim* claim) {
+  --open_claim_count_;
+  if (--open_claim_counts_[request_id] == 0) {
+    open_claim_counts_.erase(request_id);
+  }
+  if (claim == nullptr || !claim->ownership.has_value()) return;
+  AddRequest(*claim->ownership, claim->record.tokens.size());
+}
+
+void RequestOwner::AddRequest(const Ownership& ownership,
+                              int recorded_token_count) {
+  const auto [entry, is_new] = requests_.try_emplace(GetKey(ownership));
+  if (!is_new) return;
+  OwnedRequest& request = entry->second;
+  request.unconfirmed.set_request_id(ownership.request_id);
+  request.unconfirmed.set_epoch(ownership.epoch);
+  request.unconfirmed.set_start_position(recorded_token_count);
+  request.spool_record = {ownership.request_id, lease_id_, ownership.epoch};
+  request.spool_slot = spool_.AllocateSlot();
+}
+
+void RequestOwner::WriteToSpool(OwnedRequest& request) {
+  // A slot is missing only if RaisePosition() has found the spool nearly full.
+  if (!request.spool_slot) return;
+  request.spool_record.token_count = GetEndPosition(request.unconfirmed);
+  spool_.WriteRecord(*request.spool_slot, request.spool_record);
+}
+
+RequestOwner::OwnedRequest* RequestOwner::FindUnsettled(const Key& key) {
+  const auto entry = requests_.find(key);
+  if (entry == requests_.end()) return nullptr;
+  return entry->second.unconfirmed.has_status() ? nullptr : &entry->second;
+}
+
+void RequestOwner::Checkpoint(const Ownership& ownership,
+                              std::span<const TokenId> tokens,
+                              std::function<void()> on_commit) {
+  OwnedRequest* request = FindUnsettled(GetKey(ownership));
+  if (request == nullptr) return;
+  const bool has_new_tokens = AppendNewTokens(tokens, request->unconfirmed);
+  if (has_new_tokens) WriteToSpool(*request);
+  const int token_count = tokens.size();
+  if (token_count <= request->unconfirmed.start_position()) {
+    if (on_commit) channel_.Post(std::move(on_commit));
+  } else if (on_commit) {
+    request->commit_callbacks.push_back({token_count, std::move(on_commit)});
+    // Otherwise the batch in flight has these tokens.
+    if (has_new_tokens || request->is_checkpoint_queued)
+      EnqueueUrgently(*request);
+  } else if (has_new_tokens) {
+    request->checkpoint_time == TimePoint() ? EnqueueUrgently(*request)
+                                            : Enqueue(*request);
+  }
+}
+
+void RequestOwner::RaisePosition(const std::string& request_id,
+                                 std::span<const TokenId> tokens) {
+  if (tokens.empty()) return;
+  const Ownership ownership{request_id, kUnownedEpoch};
+  AddRequest(ownership, /*recorded_token_count=*/0);
+  Checkpoint(ownership, tokens, /*on_commit=*/nullptr);
+}
+
+void RequestOwner::Settle(const Ownership& ownership,
+                          std::span<const TokenId> tokens,
+                          const Settlement& settlement,
+                          Ledger::Callback<Outcome> callback) {
+  OwnedRequest* request = FindUnsettled(GetKey(ownership));
+  if (request == nullptr) {
+    if (callback) {
+      channel_.Post(std::bind_front(callback, MakeSupersededError()));
+    }
+    return;
+  }
+  wire::RequestProgress& progress = request->unconfirmed;
+  AppendNewTokens(tokens, progress);
+  progress.set_status(std::string(GetStatusName(settlement.status)));
+  progress.set_error_code(settlement.error.code);
+  progress.set_error_message(settlement.error.message);
+  request->spool_record.status = settlement.status;
+  request->spool_record.error_code = settlement.error.code;
+  WriteToSpool(*request);
+  request->on_settled = std::move(callback);
+  settlement_deadlines_.emplace_back(Clock::now() + settlement_timeout_,
+                                     GetKey(ownership));
+  EnqueueUrgently(*request);
+}
+
+void RequestOwner::Tick(TimePoint now) {
+  Poll(now);
+  WriteBatch();
+  ExpireSettlementCallbacks(now);
+}
+
+bool RequestOwner::IsHealthy(TimePoint now) const {
+  return !has_write_failed_ && spool_.GetFreeSlotCount() > open_claim_count_ &&
+         channel_.GetRenewalAge(now) < renewal_interval_ + kMaxRenewalDelay;
+}
+
+void RequestOwner::Enqueue(OwnedRequest& request) {
+  if (request.unconfirmed.has_status()) {
+    settlement_queue_.push_back(GetKey(request.unconfirmed));
+  } else if (!std::exchange(request.is_checkpoint_queued, true)) {
+    checkpoint_queue_.emplace(request.checkpoint_time,
+                              GetKey(request.unconfirmed));
+  }
+}
+
+void RequestOwner::EnqueueUrgently(OwnedRequest& request) {
+  if (std::exchange(request.is_checkpoint_queued, false)) {
+    checkpoint_queue_.erase(
+        {request.checkpoint_time, GetKey(request.unconfirmed)});
+  }
+  request.checkpoint_time = TimePoint();
+  Enqueue(request);
+  has_urgent_write_ = true;
+  if (!has_write_failed_) WriteBatch();
+}
+
+wire::OwnerCall RequestOwner::TakeBatch(TimePoint now) {
+  wire::OwnerCall batch;
+  for (; !settlement_queue_.empty() && batch.progress_size() < kMaxBatchSize;
+       settlement_queue_.pop_front()) {
+    *batch.add_progress() = requests_.at(settlement_queue_.front()).unconfirmed;
+  }
+  while (!checkpoint_queue_.empty() &&
+         checkpoint_queue_.begin()->first <= now &&
+         batch.progress_size() < kMaxBatchSize) {
+    OwnedRequest& request = requests_.at(checkpoint_queue_.begin()->second);
+    checkpoint_queue_.erase(checkpoint_queue_.begin());
+    request.is_checkpoint_queued = false;
+    request.checkpoint_time = now + kMinCheckpointInterval;
+    *batch.add_progress() = request.unconfirmed;
+  }
+  has_urgent_write_ = false;
+  return batch;
+}
+
+void RequestOwner::WriteBatch() {
+  if (is_writing_) return;
+  const auto batch =
+      std::make_shared<const wire::OwnerCall>(TakeBatch(Clock::now()));
+  if (batch->progress().empty()) return;
+  is_writing_ = true;
+  channel_.Call(
+      batch, [this, batch](const auto& reply) { FinishBatch(*batch, reply); });
+}
+
+void RequestOwner::FinishBatch(const wire::OwnerCall& batch,
+                               const absl::StatusOr<wire::OwnerReply>& reply) {
+  has_write_failed_ = !reply.ok();
+  for (int index = 0; index < batch.progress_size(); ++index) {
+    const wire::RequestProgress& item = batch.progress(index);
+    if (reply.ok()) {
+      const auto settled = reply->settled().find(index);
+      ConfirmProgress(
+          item, settled == reply->settled().end() ? nullptr : &settled->second);
+      continue;
+    }
+    // A settlement that followed this checkpoint is already queued.
+    OwnedRequest& request = requests_.at(GetKey(item));
+    if (item.has_status() || !request.unconfirmed.has_status()) {
+      EnqueueUrgently(request);
+    }
+  }
+  is_writing_ = false;
+  // Other checkpoints, and retries, wait for the next tick.
+  const bool has_backlog = batch.progress_size() == kMaxBatchSize;
+  if (reply.ok() && (has_backlog || has_urgent_write_)) WriteBatch();
+}
+
+// The callbacks run last, because they may change `requests_`.
+void RequestOwner::ConfirmProgress(const wire::RequestProgress& item,
+                                   const wire::SettledRequest* settled) {
+  const auto entry = requests_.find(GetKey(item));
+  OwnedRequest& request = entry->second;
+  std::vector<CommitCallback> due_callbacks;
+  for (CommitCallback& callback : std::exchange(request.commit_callbacks, {})) {
+    (callback.token_count <= GetEndPosition(item) ? due_callbacks
+                                                  : request.commit_callbacks)
+        .push_back(std::move(callback));
+  }
+  Ledger::Callback<Outcome> on_settled;
+  if (item.has_status() ||
+      (item.epoch() == kUnownedEpoch && !request.is_checkpoint_queued)) {
+    on_settled = std::move(request.on_settled);
+    if (request.spool_slot) spool_.FreeSlot(*request.spool_slot);
+    requests_.erase(entry);
+  } else {
+    request.unconfirmed.set_start_position(GetEndPosition(item));
+    request.unconfirmed.mutable_tokens()->ExtractSubrange(0, item.tokens_size(),
+                                                          nullptr);
+  }
+  for (const CommitCallback& callback : due_callbacks) callback.on_commit();
+  if (!on_settled) return;
+  settled == nullptr ? on_settled(MakeSupersededError())
+                     : on_settled(ConvertOutcome(*settled));
+}
+
+void RequestOwner::Poll(TimePoint now) {
+  const bool should_renew = channel_.GetRenewalAge(now) >= renewal_interval_;
+  if (is_polling_ || (!should_renew && requests_.empty())) return;
+  is_polling_ = true;
+  const auto call = std::make_shared<wire::OwnerCall>();
+  call->set_lease_id(lease_id_);
+  call->mutable_handled_notice_ids()->Add(handled_notice_ids_.begin(),
+                                          handled_notice_ids_.end());
+  call->set_should_renew_lease(should_renew);
+  channel_.Call(call, [this](const absl::StatusOr<wire::OwnerReply>& reply) {
+    is_polling_ = false;
+    if (!reply.ok()) return;
+    handled_notice_ids_.clear();
+    for (const auto& notice : reply->notices()) HandleNotice(notice);
+  });
+}
+
+void RequestOwner::HandleNotice(const wire::LedgerNotice& notice) {
+  const Ownership ownership{notice.request_id(), notice.epoch()};
+  OwnedRequest* request = FindUnsettled(GetKey(ownership));
+  if (request == nullptr && open_claim_counts_.contains(ownership.request_id)) {
+    return;  // The next poll returns it again.
+  }
+  handled_notice_ids_.push_back(notice.id());
+  const OwnerNotice kind = notice.is_superseded()
+                               ? OwnerNotice::kSuperseded
+                               : OwnerNotice::kCancelRequested;
+  if (request == nullptr || request->last_notice >= kind) return;
+  request->last_notice = kind;
+  on_notice_(ownership, kind);
+}
+
+void RequestOwner::ExpireSettlementCallbacks(TimePoint now) {
+  while (!settlement_deadlines_.empty() &&
+         settlement_deadlines_.front().first <= now) {
+    const auto entry = requests_.find(settlement_deadlines_.front().second);
+    settlement_deadlines_.pop_front();
+    if (entry == requests_.end() || !entry->second.on_settled) continue;
+    std::exchange(entry->second.on_settled, nullptr)(absl::UnavailableError(
+        "the ledger did not commit the settlement in time"));
+  }
+}
+
+}  // namespace moeserve

@@ -1,0 +1,120 @@
+#ifndef MOESERVE_STORAGE_LEDGER_REQUEST_OWNER_H_
+#define MOESERVE_STORAGE_LEDGER_REQUEST_OWNER_H_
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "storage/ledger/ledger.h"
+#include "storage/ledger/owner_channel.h"
+#include "storage/ledger/request_store.h"
+#include "storage/ledger/spool.h"
+
+namespace moeserve {
+
+// The part of Ledger that acts for the requests it owns: it renews the lease,
+// receives notices, and writes checkpoints and settlements until they commit.
+// Until then they are also in the spool. Its memory is bounded by the number of
+// ownerships.
+class RequestOwner {
+ public:
+  using NoticeCallback = std::function<void(const Ownership&, OwnerNotice)>;
+
+  // `channel` and `spool` must be destroyed together with the owner.
+  RequestOwner(OwnerChannel& channel, const LedgerOptions& options,
+               LeaseId lease_id, Spool& spool, NoticeCallback on_notice);
+
+  // Brackets an accept or takeover, whose notices may arrive before its result.
+  // `claim` is null if it failed.
+  void BeginClaim(const std::string& request_id);
+  void EndClaim(const std::string& request_id, const Claim* claim);
+
+  // As in Ledger.
+  void Checkpoint(const Ownership& ownership, std::span<const TokenId> tokens,
+                  std::function<void()> on_commit);
+  void RaisePosition(const std::string& request_id,
+                     std::span<const TokenId> tokens);
+  void Settle(const Ownership& ownership, std::span<const TokenId> tokens,
+              const Settlement& settlement, Ledger::Callback<Outcome> callback);
+
+  // Call every 100 ms.
+  void Tick(TimePoint now);
+
+  // Returns true if the lease was renewed recently without a relay, the
+  // last write has not failed, and the spool has a slot for another claim.
+  bool IsHealthy(TimePoint now) const;
+  bool HasPendingWrites() const { return is_writing_ || GetQueueSize() > 0; }
+  size_t GetQueueSize() const {
+    return settlement_queue_.size() + checkpoint_queue_.size();
+  }
+
+ private:
+  using Key = std::pair<std::string, int>;  // Request id and epoch.
+
+  struct CommitCallback {
+    int token_count = 0;
+    std::function<void()> on_commit;
+  };
+
+  struct OwnedRequest {
+    wire::RequestProgress unconfirmed;  // What the ledger is not known to have.
+    SpoolRecord spool_record;
+    std::optional<Spool::Slot> spool_slot;
+    bool is_checkpoint_queued = false;
+    TimePoint checkpoint_time;  // The earliest time of the next checkpoint.
+    std::vector<CommitCallback> commit_callbacks;
+    std::optional<OwnerNotice> last_notice;
+    Ledger::Callback<Outcome> on_settled;
+  };
+
+  static Key GetKey(const Ownership& ownership) {
+    return {ownership.request_id, ownership.epoch};
+  }
+
+  static Key GetKey(const wire::RequestProgress& progress) {
+    return {progress.request_id(), progress.epoch()};
+  }
+
+  void AddRequest(const Ownership& ownership, int recorded_token_count);
+  OwnedRequest* FindUnsettled(const Key& key);
+  void WriteToSpool(OwnedRequest& request);
+  void Enqueue(OwnedRequest& request);
+  void EnqueueUrgently(OwnedRequest& request);
+  wire::OwnerCall TakeBatch(TimePoint now);
+  void WriteBatch();
+  void FinishBatch(const wire::OwnerCall& batch,
+                   const absl::StatusOr<wire::OwnerReply>& reply);
+  void ConfirmProgress(const wire::RequestProgress& item,
+                       const wire::SettledRequest* settled);
+  void Poll(TimePoint now);
+  void HandleNotice(const wire::LedgerNotice& notice);
+  void ExpireSettlementCallbacks(TimePoint now);
+
+  OwnerChannel& channel_;
+  const LeaseId lease_id_;
+  const Duration renewal_interval_;
+  const Duration settlement_timeout_;
+  Spool& spool_;
+  const NoticeCallback on_notice_;
+  absl::flat_hash_map<Key, OwnedRequest> requests_;
+  absl::flat_hash_map<std::string, int> open_claim_counts_;
+  size_t open_claim_count_ = 0;  // The sum of `open_claim_counts_`.
+  std::deque<Key> settlement_queue_;
+  std::set<std::pair<TimePoint, Key>> checkpoint_queue_;  // By checkpoint_time.
+  std::deque<std::pair<TimePoint, Key>> settlement_deadlines_;
+  std::vector<int64_t> handled_notice_ids_;
+  bool is_writing_ = false;
+  bool has_urgent_write_ = false;
+  bool is_polling_ = false;
+  bool has_write_failed_ = false;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_STORAGE_LEDGER_REQUEST_OWNER_H_

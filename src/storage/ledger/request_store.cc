@@ -1,0 +1,383 @@
+#include "storage/ledger/request_store.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/crypto.h"
+#include "base/status_macros.h"
+#include "gateway/api/error.h"
+#include "model/generation_request.h"
+
+namespace moeserve {
+namespace {
+
+using postgres::Bytes;
+using postgres::Connection;
+using postgres::Parameters;
+using postgres::Result;
+using postgres::RowReader;
+
+constexpr int64_t kMaxTime = int64_t{1} << 62;
+
+// Maps client input that cannot be an id to valid text that matches nothing.
+std::string SanitizeId(const std::string& id) {
+  return IsValidRequestId(id) ? id : "";
+}
+
+std::string GetSanitizedId(const RequestReference& item) {
+  return SanitizeId(item.id);
+}
+
+std::optional<Bytes> HashIdempotencyKey(const std::string& key) {
+  if (key.empty()) return std::nullopt;
+  return Bytes{ComputeSha256(key)};
+}
+
+Bytes EncodeTokens(const google::protobuf::RepeatedField<TokenId>& tokens) {
+  return {{reinterpret_cast<const char*>(tokens.data()),
+           tokens.size() * sizeof(TokenId)}};
+}
+
+std::vector<TokenId> DecodeTokens(const std::string& bytes) {
+  std::vector<TokenId> tokens(bytes.size() / sizeof(TokenId));
+  std::copy_n(bytes.data(), tokens.size() * sizeof(TokenId),
+              reinterpret_cast<char*>(tokens.data()));
+  return tokens;
+}
+
+// Reads the columns of `request_result` after `item_number`.
+Claim ReadClaim(RowReader& row) {
+  const int owner_epoch = row.ReadInteger();
+  RequestRecord record{
+      .id = row.ReadString(),
+      .tenant_id = row.ReadInteger(),
+      .created_time = row.ReadInteger(),
+      .body_hash = row.ReadString(),
+      .seed = row.ReadInteger(),
+      .model_fingerprint = static_cast<uint64_t>(row.ReadInteger()),
+      .prompt_token_count = static_cast<int>(row.ReadInteger()),
+      .cached_token_count = static_cast<int>(row.ReadInteger()),
+      .status = ParseStatusName(row.ReadString()),
+      .error = {.code = row.ReadString(), .message = row.ReadString()}};
+  if (!row.IsNextNull()) {
+    record.usage = {.requests = 1,
+                    .prompt_tokens = record.prompt_token_count,
+                    .cached_tokens = record.cached_token_count};
+  }
+  record.usage.completion_tokens = row.ReadInteger();
+  record.usage.expert_calls = row.ReadInteger();
+  record.has_content = row.ReadBool();
+  record.is_cancel_requested = row.ReadBool();
+  record.tokens = DecodeTokens(row.ReadString());
+  record.payload = row.ReadString();
+  std::optional<Ownership> ownership;
+  if (owner_epoch > 0) ownership = {record.id, owner_epoch};
+  return {std::move(ownership), std::move(record)};
+}
+
+std::string FormatCall(std::string_view function,
+                       const Parameters& parameters) {
+  std::string statement = fmt::format("SELECT * FROM {}($1", function);
+  for (size_t number = 2; number <= parameters.values().size(); ++number) {
+    statement += fmt::format(", ${}", number);
+  }
+  return statement + ")";
+}
+
+BatchResult CallBatchFunction(Connection& connection, std::string_view function,
+                              const Parameters& parameters, size_t item_count) {
+  ASSIGN_OR_RETURN(
+      const Result result,
+      connection.Execute(FormatCall(function, parameters), parameters));
+  std::vector<std::optional<Claim>> claims(item_count);
+  for (int index = 0; index < result.GetRowCount(); ++index) {
+    RowReader row = result.GetRow(index);
+    const int64_t item_number = row.ReadInteger();
+    claims.at(item_number - 1) = ReadClaim(row);
+  }
+  return claims;
+}
+
+int64_t CountCalls(const NewRequest& request, int token_count) {
+  return CountExpertCalls(request.layer_count, request.prompt_token_count,
+                          request.cached_token_count, token_count);
+}
+
+int64_t CountCallsPerToken(const NewRequest& request) {
+  return CountCalls(request, 2) - CountCalls(request, 1);
+}
+
+// Adds the tenant and the bounds, with 0 <= start <= end.
+Parameters MakePeriodParameters(TenantId tenant_id, const Period& period) {
+  const int64_t start_time =
+      std::clamp<int64_t>(period.start_time.value_or(0), 0, kMaxTime);
+  const int64_t end_time =
+      std::clamp(period.end_time.value_or(kMaxTime), start_time, kMaxTime);
+  return Parameters().Add(tenant_id).Add(start_time).Add(end_time);
+}
+
+template <typename Range>
+BatchResult RecordProgressRange(Connection& connection, const Range& items) {
+  using Item = const wire::RequestProgress&;
+  Parameters parameters;
+  parameters.AddArray(items, &wire::RequestProgress::request_id)
+      .AddArray(items, &wire::RequestProgress::epoch)
+      .AddArray(items, &wire::RequestProgress::start_position)
+      .AddArray(items, [](Item item) { return EncodeTokens(item.tokens()); })
+      .AddArray(items,
+                [](Item item) -> std::optional<std::string_view> {
+                  if (!item.has_status()) return std::nullopt;
+                  return item.status();
+                })
+      .AddArray(items, [](Item item) { return Bytes{item.error_code()}; })
+      .AddArray(items, [](Item item) { return Bytes{item.error_message()}; });
+  return CallBatchFunction(connection, "record_progress", parameters,
+                           items.size());
+}
+
+absl::StatusOr<wire::OwnerReply> PollNotices(Connection& connection,
+                                             const wire::OwnerCall& call) {
+  Parameters parameters;
+  parameters.Add(call.lease_id())
+      .AddArray(call.handled_notice_ids())
+      .Add(call.should_renew_lease());
+  ASSIGN_OR_RETURN(
+      const Result result,
+      connection.Execute("SELECT id, request_id, epoch, "
+                         "is_superseded FROM poll_notices($1, $2, $3)",
+                         parameters));
+  wire::OwnerReply reply;
+  for (int index = 0; index < result.GetRowCount(); ++index) {
+    RowReader row = result.GetRow(index);
+    wire::LedgerNotice& notice = *reply.add_notices();
+    notice.set_id(row.ReadInteger());
+    notice.set_request_id(row.ReadString());
+    notice.set_epoch(static_cast<int>(row.ReadInteger()));
+    notice.set_is_superseded(row.ReadBool());
+  }
+  return reply;
+}
+
+}  // namespace
+
+std::string GetClaimWorkerName(LeaseId lease_id) {
+  return fmt::format("claims-{:016x}", static_cast<uint64_t>(lease_id));
+}
+
+BatchResult AcceptRequests(LeaseId lease_id, Connection& connection,
+                           std::span<const AcceptItem> items) {
+  using Request = const NewRequest&;
+  Parameters parameters;
+  parameters.Add(lease_id)
+      .AddArray(items, &NewRequest::id)
+      .AddArray(items, &AcceptItem::claim_id)
+      .AddArray(items, &NewRequest::tenant_id)
+      .AddArray(items, &NewRequest::created_time)
+      .AddArray(items, &NewRequest::seed)
+      .AddArray(items,
+                [](Request request) {
+                  return static_cast<int64_t>(request.model_fingerprint);
+                })
+      .AddArray(items, &NewRequest::prompt_token_count)
+      .AddArray(items, &NewRequest::cached_token_count)
+      .AddArray(items,
+                [](Request request) {
+                  return CountCalls(request, 1) - CountCallsPerToken(request);
+                })
+      .AddArray(items, CountCallsPerToken)
+      .AddArray(items,
+                [](Request request) {
+                  return HashIdempotencyKey(request.idempotency_key);
+                })
+      .AddArray(items, [](Request request) { return Bytes{request.body_hash}; })
+      .AddArray(items, [](Request request) { return Bytes{request.payload}; });
+  ASSIGN_OR_RETURN(auto claims, CallBatchFunction(connection, "accept_requests",
+                                                  parameters, items.size()));
+  for (size_t index = 0; index < items.size(); ++index) {
+    if (claims[index].has_value()) continue;
+    claims[index] = Claim{.ownership = Ownership{items[index].id, 1}};
+  }
+  return claims;
+}
+
+BatchResult TakeOverRequests(LeaseId lease_id, Connection& connection,
+                             std::span<const RequestReference> items) {
+  Parameters parameters;
+  parameters.Add(lease_id)
+      .AddArray(items, GetSanitizedId)
+      .AddArray(items, &RequestReference::claim_id)
+      .AddArray(items, &RequestReference::tenant_id);
+  return CallBatchFunction(connection, "take_over_requests", parameters,
+                           items.size());
+}
+
+BatchResult ReleaseClaims(Connection& connection,
+                          std::span<const RequestReference> items) {
+  Parameters parameters;
+  parameters.AddArray(items, GetSanitizedId)
+      .AddArray(items, &RequestReference::claim_id);
+  RETURN_IF_ERROR(
+      connection.Execute("SELECT release_claims($1, $2)", parameters).status());
+  return std::vector<std::optional<Claim>>(items.size());
+}
+
+absl::StatusOr<bool> ReleaseOrphanedClaims(
+    LeaseId lease_id, Connection& connection,
+    std::span<const RequestReference> items) {
+  // The gateway's server process may still be about to commit the claims. If it
+  // outlasts the 2 s, PostgreSQL's warning fails the statement.
+  constexpr const char* kStatement = R"(
+    SELECT EXISTS (SELECT FROM leases WHERE id = $1),
+           count(pg_terminate_backend(pid, 2000))
+    FROM pg_stat_activity WHERE strpos(application_name, $2) > 0
+      AND datname = current_database())";
+  ASSIGN_OR_RETURN(
+      const Result result,
+      connection.Execute(kStatement, Parameters().Add(lease_id).Add(
+                                         GetClaimWorkerName(lease_id))));
+  RETURN_IF_ERROR(ReleaseClaims(connection, items).status());
+  return result.GetRow(0).ReadBool();
+}
+
+BatchResult RecordProgress(Connection& connection,
+                           std::span<const wire::RequestProgress> items) {
+  return RecordProgressRange(connection, items);
+}
+
+BatchResult ReplayDeliveries(Connection& connection,
+                             std::span<const SpoolRecord> items) {
+  using Item = const SpoolRecord&;
+  Parameters parameters;
+  parameters.AddArray(items, &SpoolRecord::request_id)
+      .AddArray(items, &SpoolRecord::lease_id)
+      .AddArray(items, &SpoolRecord::epoch)
+      .AddArray(items, &SpoolRecord::token_count)
+      .AddArray(items, [](Item item) { return GetStatusName(item.status); })
+      .AddArray(items, [](Item item) { return Bytes{item.error_code}; });
+  return CallBatchFunction(connection, "replay_deliveries", parameters,
+                           items.size());
+}
+
+BatchResult CancelRequests(Connection& connection,
+                           std::span<const CancelItem> items) {
+  Parameters parameters;
+  parameters.AddArray(items, GetSanitizedId)
+      .AddArray(items, &CancelItem::tenant_id)
+      .AddArray(items, &CancelItem::can_supersede);
+  return CallBatchFunction(connection, "cancel_requests", parameters,
+                           items.size());
+}
+
+BatchResult FindRequests(Connection& connection,
+                         std::span<const RequestQuery> items) {
+  using Query = const RequestQuery&;
+  Parameters parameters;
+  parameters.AddArray(items, &RequestQuery::tenant_id)
+      .AddArray(items, [](Query query) { return SanitizeId(query.id); })
+      .AddArray(items,
+                [](Query query) {
+                  return HashIdempotencyKey(
+                      query.id.empty() ? query.idempotency_key : "");
+                })
+      .AddArray(items, &RequestQuery::include_payload);
+  return CallBatchFunction(connection, "find_requests", parameters,
+                           items.size());
+}
+
+absl::StatusOr<wire::OwnerReply> ExecuteOwnerCall(Connection& connection,
+                                                  const wire::OwnerCall& call) {
+  if (call.progress().empty()) return PollNotices(connection, call);
+  ASSIGN_OR_RETURN(const auto claims,
+                   RecordProgressRange(connection, call.progress()));
+  wire::OwnerReply reply;
+  for (size_t index = 0; index < claims.size(); ++index) {
+    if (!claims[index].has_value()) continue;
+    const RequestRecord& record = claims[index]->record;
+    wire::SettledRequest& settled = (*reply.mutable_settled())[index];
+    settled.set_status(std::string(GetStatusName(record.status)));
+    settled.set_prompt_tokens(record.usage.prompt_tokens);
+    settled.set_cached_tokens(record.usage.cached_tokens);
+    settled.set_completion_tokens(record.usage.completion_tokens);
+    settled.set_expert_calls(record.usage.expert_calls);
+  }
+  return reply;
+}
+
+absl::StatusOr<bool> RunMaintenance(Connection& connection,
+                                    const LedgerOptions& options) {
+  constexpr const char* kStatement = R"(
+    SELECT run_maintenance($1 * interval '1 s', $2 * interval '1 s',
+                           $3 * interval '1 s', $4 * interval '1 s'))";
+  Parameters parameters;
+  parameters.Add(ToSeconds(options.lease_duration))
+      .Add(ToSeconds(options.resume_window))
+      .Add(ToSeconds(options.retention))
+      .Add(ToSeconds(options.finality_delay));
+  ASSIGN_OR_RETURN(const Result result,
+                   connection.Execute(kStatement, parameters));
+  return result.GetRow(0).ReadBool();
+}
+
+absl::StatusOr<RequestPage> ReadRequestPage(Connection& connection,
+                                            const RequestListQuery& query) {
+  if (query.limit < 1 || query.limit > RequestListQuery::kMaxLimit) {
+    return absl::InvalidArgumentError(
+        fmt::format("limit must be in [1, {}]; got {}",
+                    RequestListQuery::kMaxLimit, query.limit));
+  }
+  int64_t cursor_time = kMaxTime;
+  if (!query.after_id.empty()) {
+    const RequestQuery cursor_query{query.tenant_id, query.after_id};
+    ASSIGN_OR_RETURN(const auto cursor,
+                     FindRequests(connection, {&cursor_query, 1}));
+    if (!cursor[0].has_value()) {
+      return MakeParameterError(
+          "after", "after must be the id of one of the tenant's requests");
+    }
+    cursor_time = cursor[0]->record.created_time;
+  }
+  constexpr const char* kStatement = R"(
+    SELECT result.* FROM (
+      SELECT id, created_time FROM requests
+      WHERE tenant_id = $1 AND created_time >= $2 AND created_time < $3
+        AND created_time <= $4 AND (created_time, id) < ($4, $5)
+      ORDER BY created_time DESC, id DESC LIMIT $6
+    ) AS page, get_request(0, page.id, false, false) AS result
+    ORDER BY page.created_time DESC, page.id DESC)";
+  Parameters parameters = MakePeriodParameters(query.tenant_id, query.period);
+  parameters.Add(cursor_time).Add(query.after_id).Add(query.limit + 1);
+  ASSIGN_OR_RETURN(const Result result,
+                   connection.Execute(kStatement, parameters));
+  RequestPage page{.has_more = result.GetRowCount() > query.limit};
+  for (int index = 0; index < std::min(result.GetRowCount(), query.limit);
+       ++index) {
+    RowReader row = result.GetRow(index);
+    row.ReadInteger();  // item_number
+    page.requests.push_back(ReadClaim(row).record);
+  }
+  return page;
+}
+
+absl::StatusOr<PeriodUsage> ReadUsage(Connection& connection,
+                                      TenantId tenant_id,
+                                      const Period& period) {
+  constexpr const char* kStatement = R"(
+    SELECT *, get_adjustment_calls($1, $2, $3),
+           $3 <= (SELECT final_time FROM usage_detail)
+    FROM get_usage($1, $2, $3))";
+  ASSIGN_OR_RETURN(
+      const Result result,
+      connection.Execute(kStatement, MakePeriodParameters(tenant_id, period)));
+  RowReader row = result.GetRow(0);
+  return PeriodUsage{{.requests = row.ReadInteger(),
+                      .prompt_tokens = row.ReadInteger(),
+                      .cached_tokens = row.ReadInteger(),
+                      .completion_tokens = row.ReadInteger(),
+                      .expert_calls = row.ReadInteger()},
+                     /*adjustment_expert_calls=*/row.ReadInteger(),
+                     /*is_final=*/row.ReadBool()};
+}
+
+}  // namespace moeserve

@@ -1,0 +1,80 @@
+#ifndef MOESERVE_STORAGE_LEDGER_REQUEST_STORE_H_
+#define MOESERVE_STORAGE_LEDGER_REQUEST_STORE_H_
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "storage/ledger/ledger.h"
+#include "storage/ledger/request_record.h"
+#include "storage/ledger/spool_record.h"
+#include "storage/postgres/connection.h"
+
+// Blocking, idempotent statements about requests and usage. They call the
+// functions of migrations/, which hold the logic.
+namespace moeserve {
+
+// Identifies one Ledger object, the owner of the requests that it claims.
+using LeaseId = int64_t;
+
+// A `claim_id` is random and identifies one attempt to become the owner.
+struct AcceptItem : NewRequest {
+  int64_t claim_id = 0;
+};
+
+struct RequestReference {
+  TenantId tenant_id = 0;
+  std::string id;
+  int64_t claim_id = 0;
+};
+
+struct CancelItem : RequestReference {
+  bool can_supersede = false;  // From CancelPolicy.
+};
+
+// One entry for each item of a batch; absent if its request was not found.
+using BatchResult = absl::StatusOr<std::vector<std::optional<Claim>>>;
+
+// Returns the name of the postgres::Worker that makes the claims of `lease_id`.
+std::string GetClaimWorkerName(LeaseId lease_id);
+
+BatchResult AcceptRequests(LeaseId lease_id, postgres::Connection& connection,
+                           std::span<const AcceptItem> items);
+BatchResult TakeOverRequests(LeaseId lease_id, postgres::Connection& connection,
+                             std::span<const RequestReference> items);
+// Undoes the accepts and takeovers of `items`, if they happened.
+BatchResult ReleaseClaims(postgres::Connection& connection,
+                          std::span<const RequestReference> items);
+// Does so for the exited gateway with `lease_id`. Returns false if the ledger
+// does not know that lease, so that the claims may belong to another ledger.
+absl::StatusOr<bool> ReleaseOrphanedClaims(
+    LeaseId lease_id, postgres::Connection& connection,
+    std::span<const RequestReference> items);
+// Only settlements that were not superseded have an entry.
+BatchResult RecordProgress(postgres::Connection& connection,
+                           std::span<const wire::RequestProgress> items);
+BatchResult ReplayDeliveries(postgres::Connection& connection,
+                             std::span<const SpoolRecord> items);
+BatchResult CancelRequests(postgres::Connection& connection,
+                           std::span<const CancelItem> items);
+BatchResult FindRequests(postgres::Connection& connection,
+                         std::span<const RequestQuery> items);
+
+absl::StatusOr<wire::OwnerReply> ExecuteOwnerCall(
+    postgres::Connection& connection, const wire::OwnerCall& call);
+
+// Expires leases, deletes old rows, and rolls up and finalizes usage. Returns
+// true if work remains.
+absl::StatusOr<bool> RunMaintenance(postgres::Connection& connection,
+                                    const LedgerOptions& options);
+
+absl::StatusOr<RequestPage> ReadRequestPage(postgres::Connection& connection,
+                                            const RequestListQuery& query);
+absl::StatusOr<PeriodUsage> ReadUsage(postgres::Connection& connection,
+                                      TenantId tenant_id, const Period& period);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_STORAGE_LEDGER_REQUEST_STORE_H_

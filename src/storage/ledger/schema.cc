@@ -1,0 +1,87 @@
+#include "storage/ledger/schema.h"
+
+#include <fmt/format.h>
+
+#include <array>
+
+#include "base/status_macros.h"
+
+namespace moeserve {
+namespace {
+
+using postgres::Connection;
+using postgres::Result;
+
+// Migration N is the Nth file of migrations/. Released files never change.
+constexpr std::array kMigrations = {
+#include "storage/ledger/migrations.inc"
+};
+
+// The planner settings keep a plan that was cached while a table was empty from
+// scanning it when it is large. The TCP settings end the session of a client
+// that is cut off or does not read, and so release its locks.
+constexpr const char* kSessionSettings = R"(
+  SET enable_seqscan = off;
+  SET enable_bitmapscan = off;
+  SET plan_cache_mode = force_generic_plan;
+  SET jit = off;
+  SET work_mem = '32MB';
+  SET default_transaction_isolation = 'read committed';
+  SET tcp_user_timeout = '10s';
+  SET tcp_keepalives_idle = '10s';
+  SET tcp_keepalives_interval = '2s')";
+
+absl::StatusOr<int64_t> GetSchemaVersion(Connection& connection) {
+  ASSIGN_OR_RETURN(const Result table,
+                   connection.Execute("SELECT to_regclass('migrations')"));
+  if (table.GetRow(0).IsNextNull()) return 0;
+  ASSIGN_OR_RETURN(const Result version,
+                   connection.Execute("SELECT max(version) FROM migrations"));
+  return version.GetRow(0).ReadInteger();
+}
+
+absl::Status ApplyMigrations(Connection& connection) {
+  std::string script = R"(
+    SELECT pg_advisory_xact_lock(hashtext('moeserve migrations'));
+    CREATE TABLE IF NOT EXISTS migrations (
+      version integer PRIMARY KEY, applied_at timestamptz DEFAULT now());)";
+  for (size_t index = 0; index < kMigrations.size(); ++index) {
+    script += fmt::format(R"(
+      DO $apply$ BEGIN
+        INSERT INTO migrations VALUES ({}) ON CONFLICT DO NOTHING;
+        IF FOUND THEN EXECUTE $migration${}$migration$; END IF;
+      END $apply$;)",
+                          index + 1, kMigrations[index]);
+  }
+  connection.set_deadline(Clock::now() + std::chrono::minutes(1));
+  return connection.ExecuteScript(script);
+}
+
+absl::Status PrepareConnection(Connection& connection) {
+  RETURN_IF_ERROR(connection.ExecuteScript(kSessionSettings));
+  ASSIGN_OR_RETURN(const int64_t version, GetSchemaVersion(connection));
+  if (version > kMigrations.size()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the ledger has schema version {}, but this moeserve supports at most "
+        "{}; upgrade moeserve",
+        version, kMigrations.size()));
+  }
+  if (version < kMigrations.size()) return ApplyMigrations(connection);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<Connection> OpenLedger(const std::string& url) {
+  ASSIGN_OR_RETURN(Connection connection, Connection::Open(url, "moeserve"));
+  RETURN_IF_ERROR(PrepareConnection(connection));
+  return connection;
+}
+
+postgres::Worker::Options GetWorkerOptions(const std::string& url,
+                                           const std::string& name,
+                                           Duration timeout) {
+  return {url, name, timeout, PrepareConnection};
+}
+
+}  // namespace moeserve

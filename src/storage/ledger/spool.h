@@ -1,0 +1,65 @@
+#ifndef MOESERVE_STORAGE_LEDGER_SPOOL_H_
+#define MOESERVE_STORAGE_LEDGER_SPOOL_H_
+
+#include <atomic>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <span>
+#include <thread>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/file.h"
+#include "storage/ledger/spool_record.h"
+
+namespace moeserve {
+
+inline constexpr const char* kSpoolExtension = ".spool1";  // Format 1.
+
+// Returns ~/.local/state/moeserve/spool.
+absl::StatusOr<std::filesystem::path> GetDefaultSpoolDirectory();
+
+// Returns an unused name for a spool file in `directory`.
+std::filesystem::path GenerateSpoolPath(const std::filesystem::path& directory);
+
+// One process's deliveries, in a preallocated, memory-mapped file with one slot
+// per ownership. A write makes no system call and survives the process at once;
+// a thread syncs it within about 250 ms. The file is locked while this object
+// exists, and afterwards belongs to SpoolReplayer. Not thread-safe. See
+// journal/delivery-spool.md.
+class Spool {
+ public:
+  // Two records that are written alternately, so that a torn write leaves the
+  // previous one.
+  struct Slot {
+    size_t next_record_index = 0;
+  };
+
+  // Creates `directory` if it is missing. Fails if the disk has no room.
+  static absl::StatusOr<std::unique_ptr<Spool>> Create(
+      const std::filesystem::path& directory, size_t slot_count);
+
+  // Syncs the file, or deletes it if all slots are free.
+  ~Spool();
+
+  size_t GetFreeSlotCount() const { return free_slot_indices_.size(); }
+  std::optional<Slot> AllocateSlot();  // Absent if none is free.
+  void WriteRecord(Slot& slot, const SpoolRecord& record);
+  void FreeSlot(Slot slot);
+
+ private:
+  Spool(File file, std::span<EncodedSpoolRecord> records);
+
+  void SyncPeriodically(const std::stop_token& stop_token);
+
+  const File file_;
+  const std::span<EncodedSpoolRecord> records_;
+  std::vector<uint32_t> free_slot_indices_;
+  std::atomic<bool> is_dirty_ = false;
+  std::jthread sync_thread_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_STORAGE_LEDGER_SPOOL_H_

@@ -1,0 +1,47 @@
+#ifndef MOESERVE_STORAGE_LEDGER_SPOOL_RECORD_H_
+#define MOESERVE_STORAGE_LEDGER_SPOOL_RECORD_H_
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storage/ledger/request_record.h"
+
+namespace moeserve {
+
+// What one ownership is known to have delivered. It holds no token ids, because
+// a resume regenerates them.
+struct SpoolRecord {
+  bool operator==(const SpoolRecord&) const = default;
+
+  std::string request_id;
+  int64_t lease_id = 0;
+  int epoch = 0;  // 0 for Ledger::RaisePosition().
+  int token_count = 0;
+  RequestStatus status = RequestStatus::kRunning;  // kRunning until settled.
+  std::string error_code;                          // Stored up to 31 bytes.
+  // If not 0, the record instead asks to undo this accept or takeover, whose
+  // client got an error.
+  int64_t failed_claim_id = 0;
+};
+
+// A spool file is an array of encoded records, each with its own checksum. An
+// unused one is all zeros.
+inline constexpr size_t kSpoolRecordSize = 128;
+using EncodedSpoolRecord = std::array<char, kSpoolRecordSize>;
+
+struct SpoolContents {
+  std::vector<SpoolRecord>
+      records;  // The newest one of each ownership or claim.
+  int corrupt_record_count = 0;
+};
+
+EncodedSpoolRecord EncodeSpoolRecord(const SpoolRecord& record);
+SpoolContents ParseSpool(std::string_view bytes);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_STORAGE_LEDGER_SPOOL_RECORD_H_

@@ -1,0 +1,109 @@
+#include "storage/ledger/tenant.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/escaping.h"
+#include "base/crypto.h"
+#include "base/status_macros.h"
+#include "gateway/api/error.h"
+
+namespace moeserve {
+namespace {
+
+constexpr size_t kMaxNameLength = 64;
+constexpr double kMinWeight = 1e-3;
+constexpr double kMaxWeight = 1e6;
+
+absl::Status ValidateQuota(std::string_view field,
+                           std::optional<int64_t> quota) {
+  if (quota.value_or(0) >= kUnlimited) return absl::OkStatus();
+  return MakeParameterError(
+      field, fmt::format("{} must be at least 0; got {}", field, *quota));
+}
+
+}  // namespace
+
+absl::Status ValidateTenantName(std::string_view name) {
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' ||
+           character == '_' || character == '.';
+  };
+  if (!name.empty() && name.size() <= kMaxNameLength &&
+      absl::ascii_isalnum(name[0]) && std::ranges::all_of(name, is_allowed)) {
+    return absl::OkStatus();
+  }
+  return MakeParameterError(
+      "name",
+      fmt::format(
+          "name must be 1 to {} ASCII letters, digits, '-', '_' or '.', and "
+          "start "
+          "with a letter or digit; got \"{}\"",
+          kMaxNameLength,
+          absl::CHexEscape(std::string(name.substr(0, 2 * kMaxNameLength)))));
+}
+
+absl::Status ValidateTenantUpdate(const TenantUpdate& update) {
+  RETURN_IF_ERROR(ValidateTenantName(update.name));
+  RETURN_IF_ERROR(ValidateQuota("max_streams", update.max_streams));
+  RETURN_IF_ERROR(
+      ValidateQuota("expert_calls_per_second", update.expert_calls_per_second));
+  const double weight = update.weight.value_or(1);
+  if (weight >= kMinWeight && weight <= kMaxWeight) return absl::OkStatus();
+  return MakeParameterError(
+      "weight", fmt::format("weight must be in [{}, {}]; got {}", kMinWeight,
+                            kMaxWeight, weight));
+}
+
+std::string GenerateApiKey() { return "sk-" + GenerateRandomHex(24); }
+
+std::string GetApiKeyId(std::string_view api_key) {
+  return absl::BytesToHexString(ComputeSha256(api_key).substr(0, 6));
+}
+
+boost::json::object ConvertTenantToJson(const Tenant& tenant) {
+  const auto describe_quota = [](int64_t quota) {
+    return quota == kUnlimited ? boost::json::value()
+                               : boost::json::value(quota);
+  };
+  return {{"name", tenant.name},
+          {"max_streams", describe_quota(tenant.max_streams)},
+          {"expert_calls_per_second",
+           describe_quota(tenant.expert_calls_per_second)},
+          {"weight", tenant.weight},
+          {"suspended", tenant.is_suspended}};
+}
+
+void TenantDirectory::AddTenant(Tenant tenant,
+                                const std::vector<std::string>& key_hashes) {
+  for (const std::string& key_hash : key_hashes) {
+    index_by_key_hash_[key_hash] = tenants_.size();
+  }
+  tenants_.push_back(std::move(tenant));
+}
+
+std::vector<std::vector<std::string>> TenantDirectory::ListKeyHashes() const {
+  std::vector<std::vector<std::string>> key_hashes(tenants_.size());
+  for (const auto& [key_hash, index] : index_by_key_hash_)
+    key_hashes[index].push_back(key_hash);
+  return key_hashes;
+}
+
+const Tenant* TenantDirectory::FindByApiKey(std::string_view api_key) const {
+  return FindByKeyHash(ComputeSha256(api_key));
+}
+
+const Tenant* TenantDirectory::FindByKeyHash(
+    const std::string& key_hash) const {
+  const auto entry = index_by_key_hash_.find(key_hash);
+  return entry == index_by_key_hash_.end() ? nullptr : &tenants_[entry->second];
+}
+
+const Tenant* TenantDirectory::FindByName(std::string_view name) const {
+  const auto tenant = std::ranges::find(tenants_, name, &Tenant::name);
+  return tenant == tenants_.end() ? nullptr : &*tenant;
+}
+
+}  // namespace moeserve

@@ -1,0 +1,88 @@
+#ifndef MOESERVE_STORAGE_LEDGER_TENANT_H_
+#define MOESERVE_STORAGE_LEDGER_TENANT_H_
+
+#include <boost/json/object.hpp>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/status/status.h"
+
+namespace moeserve {
+
+using TenantId = int64_t;
+
+// The value of a quota field that sets no limit. A quota of 0 admits nothing.
+inline constexpr int64_t kUnlimited = -1;
+
+// The defaults are those of a new tenant.
+struct Tenant {
+  TenantId id = 0;
+  std::string name;
+  int64_t max_streams = 256;
+  int64_t expert_calls_per_second = 2'000'000;
+  double weight = 1;
+  bool is_suspended = false;
+};
+
+// Absent fields keep their value, or get the default in a new tenant.
+struct TenantUpdate {
+  std::string name;
+  std::optional<int64_t> max_streams;
+  std::optional<int64_t> expert_calls_per_second;
+  std::optional<double> weight;
+  std::optional<bool> is_suspended;
+};
+
+struct PutTenantResult {
+  Tenant tenant;
+  std::optional<std::string> api_key;  // Present if the tenant was created.
+};
+
+struct ApiKeyInfo {
+  std::string id;  // From GetApiKeyId().
+  int64_t created_time = 0;
+};
+
+// What happens to a tenant's keys when it gets a new one.
+enum class OtherKeys { kKeep, kRevoke };
+
+// Both return InvalidArgument with the field and its value.
+absl::Status ValidateTenantName(std::string_view name);
+absl::Status ValidateTenantUpdate(const TenantUpdate& update);
+
+std::string GenerateApiKey();
+
+// Returns the first 12 hexadecimal digits of the key's SHA-256.
+std::string GetApiKeyId(std::string_view api_key);
+
+// Returns the name, quotas, weight and suspension. No limit is null.
+boost::json::object ConvertTenantToJson(const Tenant& tenant);
+
+// A snapshot of all tenants and the hashes of their valid keys.
+class TenantDirectory {
+ public:
+  // `key_hashes` are SHA-256 digests.
+  void AddTenant(Tenant tenant, const std::vector<std::string>& key_hashes);
+
+  // These return null if there is no match. Suspended tenants are returned.
+  const Tenant* FindByApiKey(std::string_view api_key) const;
+  const Tenant* FindByKeyHash(const std::string& key_hash) const;
+  const Tenant* FindByName(std::string_view name) const;  // In linear time.
+
+  // In the order of AddTenant().
+  const std::vector<Tenant>& tenants() const { return tenants_; }
+  // Has an element for each of tenants().
+  std::vector<std::vector<std::string>> ListKeyHashes() const;
+
+ private:
+  std::vector<Tenant> tenants_;
+  absl::flat_hash_map<std::string, size_t> index_by_key_hash_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_STORAGE_LEDGER_TENANT_H_

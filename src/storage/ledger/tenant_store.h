@@ -1,0 +1,55 @@
+#ifndef MOESERVE_STORAGE_LEDGER_TENANT_STORE_H_
+#define MOESERVE_STORAGE_LEDGER_TENANT_STORE_H_
+
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "storage/ledger/tenant.h"
+#include "storage/postgres/connection.h"
+
+// Blocking statements about tenants and keys.
+namespace moeserve {
+
+// Returns a value that changes with every change of a tenant or key.
+absl::StatusOr<std::string> ReadTenantVersion(postgres::Connection& connection);
+
+// The tenants are ordered by id.
+absl::StatusOr<TenantDirectory> ReadTenants(postgres::Connection& connection);
+
+// Returns NotFound for an unknown name.
+absl::StatusOr<Tenant> ReadTenant(postgres::Connection& connection,
+                                  const std::string& name);
+
+// Creates a tenant with the key `api_key`. Returns AlreadyExists if a tenant
+// has the name in any letter case.
+absl::StatusOr<Tenant> InsertTenant(postgres::Connection& connection,
+                                    const TenantUpdate& settings,
+                                    const std::string& api_key);
+
+// Returns NotFound for an unknown name.
+absl::StatusOr<Tenant> UpdateTenant(postgres::Connection& connection,
+                                    const TenantUpdate& update);
+
+// Updates a tenant, or inserts it. An `update` that suspends, or that only ends
+// a suspension, never inserts. The result holds `api_key` if the tenant has
+// that key. Idempotent.
+absl::StatusOr<PutTenantResult> WriteTenant(postgres::Connection& connection,
+                                            const TenantUpdate& update,
+                                            const std::string& api_key);
+
+absl::Status AddApiKey(postgres::Connection& connection, TenantId tenant_id,
+                       const std::string& api_key, OtherKeys other_keys);
+
+// Returns false if the tenant has no key with the id `key_id`.
+absl::StatusOr<bool> RevokeApiKey(postgres::Connection& connection,
+                                  TenantId tenant_id,
+                                  const std::string& key_id);
+
+// Oldest first.
+absl::StatusOr<std::vector<ApiKeyInfo>> ReadApiKeys(
+    postgres::Connection& connection, TenantId tenant_id);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_STORAGE_LEDGER_TENANT_STORE_H_

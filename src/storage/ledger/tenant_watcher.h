@@ -1,0 +1,72 @@
+#ifndef MOESERVE_STORAGE_LEDGER_TENANT_WATCHER_H_
+#define MOESERVE_STORAGE_LEDGER_TENANT_WATCHER_H_
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "net/rpc/periodic_timer.h"
+#include "storage/ledger/ledger.h"
+#include "storage/postgres/worker.h"
+
+namespace moeserve {
+
+// The part of Ledger that keeps a copy of the tenants. It polls a one-row table
+// and reloads the tenants only when that row changes. While its own polls fail
+// or stall, it also polls through another gateway.
+class TenantWatcher {
+ public:
+  struct Snapshot {
+    std::string version;
+    std::shared_ptr<const TenantDirectory> tenants;
+  };
+
+  // Returns `previous` if it is current.
+  static absl::StatusOr<Snapshot> ReadSnapshot(postgres::Connection& connection,
+                                               const Snapshot& previous);
+
+  // `on_change` and `relay` may be empty.
+  TenantWatcher(boost::asio::io_context& event_loop,
+                const LedgerOptions& options, Snapshot snapshot,
+                std::function<void()> on_change, Ledger::Relay relay);
+
+  // Runs `job`, and updates tenants() before `callback`.
+  template <typename Value>
+  void Write(std::function<absl::StatusOr<Value>(postgres::Connection&)> job,
+             Ledger::Callback<Value> callback) {
+    worker_.Submit<Value>(
+        std::move(job), [this, callback = std::move(callback)](
+                            const absl::StatusOr<Value>& result) {
+          result.ok() ? Refresh(std::bind_front(callback, result))
+                      : callback(result);
+        });
+  }
+
+  // Answers the relayed poll of another gateway.
+  void ServePoll(std::string known_version,
+                 Ledger::Callback<wire::OwnerReply> callback);
+
+  const std::shared_ptr<const TenantDirectory>& tenants() const {
+    return snapshot_.tenants;
+  }
+
+ private:
+  void Refresh(std::function<void()> on_done);
+  void Poll();
+  void RelayPoll();
+  void SetSnapshot(Snapshot snapshot);
+
+  Snapshot snapshot_;
+  std::function<void()> on_change_;
+  Ledger::Relay relay_;
+  absl::Status refresh_status_;  // Of the last Refresh().
+  bool is_polling_ = false;
+  bool is_relaying_ = false;
+  int64_t relayed_snapshot_count_ = 0;
+  postgres::Worker worker_;
+  PeriodicTimer timer_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_STORAGE_LEDGER_TENANT_WATCHER_H_

@@ -1,0 +1,82 @@
+#ifndef MOESERVE_STORAGE_POSTGRES_BATCHER_H_
+#define MOESERVE_STORAGE_POSTGRES_BATCHER_H_
+
+#include <deque>
+#include <functional>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "storage/postgres/worker.h"
+
+namespace moeserve::postgres {
+
+// Group commit: the items that arrive while one statement runs form the next
+// one. If a statement fails, so do the items queued behind it. Use it only on
+// the loop of `worker`, and destroy it together with `worker`.
+template <typename Item, typename Output>
+class Batcher {
+ public:
+  // Returns one output for each item. Runs as a Worker job.
+  using Statement = std::function<absl::StatusOr<std::vector<Output>>(
+      Connection&, std::span<const Item>)>;
+  using Callback = std::function<void(absl::StatusOr<Output>)>;
+
+  static constexpr size_t kMaxBatchSize = 512;
+  static constexpr size_t kMaxQueuedItems = 16384;
+
+  Batcher(Worker& worker, Statement statement)
+      : worker_(worker), statement_(std::move(statement)) {}
+
+  void Add(Item item, Callback callback) {
+    if (queue_.size() >= kMaxQueuedItems) {
+      worker_.Post(
+          std::bind_front(std::move(callback),
+                          absl::UnavailableError("the ledger queue is full")));
+      return;
+    }
+    queue_.emplace_back(std::move(item), std::move(callback));
+    if (in_flight_.empty()) SubmitBatch();
+  }
+
+  bool IsIdle() const { return in_flight_.empty(); }
+
+ private:
+  void SubmitBatch() {
+    std::vector<Item> items;
+    for (; !queue_.empty() && items.size() < kMaxBatchSize;
+         queue_.pop_front()) {
+      items.push_back(std::move(queue_.front().first));
+      in_flight_.push_back(std::move(queue_.front().second));
+    }
+    worker_.Submit<std::vector<Output>>(
+        [statement = statement_, items = std::move(items)](
+            Connection& connection) { return statement(connection, items); },
+        std::bind_front(&Batcher::FinishBatch, this));
+  }
+
+  void FinishBatch(absl::StatusOr<std::vector<Output>> outputs) {
+    std::vector<Callback> callbacks = std::exchange(in_flight_, {});
+    if (!outputs.ok()) {
+      for (auto& [item, callback] : std::exchange(queue_, {})) {
+        callbacks.push_back(std::move(callback));
+      }
+      for (const Callback& callback : callbacks) callback(outputs.status());
+      return;
+    }
+    if (!queue_.empty()) SubmitBatch();
+    for (size_t index = 0; index < callbacks.size(); ++index) {
+      callbacks[index](std::move((*outputs)[index]));
+    }
+  }
+
+  Worker& worker_;
+  Statement statement_;
+  std::deque<std::pair<Item, Callback>> queue_;
+  std::vector<Callback> in_flight_;
+};
+
+}  // namespace moeserve::postgres
+
+#endif  // MOESERVE_STORAGE_POSTGRES_BATCHER_H_

@@ -1,0 +1,237 @@
+#include "storage/postgres/connection.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include <bit>
+#include <vector>
+
+#include "absl/strings/ascii.h"
+#include "base/status_macros.h"
+
+namespace moeserve::postgres {
+namespace {
+
+constexpr int kBinaryFormat = 1;
+// Bounds the time to notice a deadline or a stop request.
+constexpr int kPollTimeoutMs = 50;
+constexpr Duration kSetupTimeout = std::chrono::seconds(2);
+constexpr Duration kDefaultTimeout = std::chrono::minutes(1);
+
+// SET overrides the URL, the role, the database and the server's configuration.
+constexpr const char* kDurabilitySettings =
+    "SET synchronous_commit = on; SET client_min_messages = warning";
+
+// A transaction waits for the standbys only if it has written WAL. They flush
+// the WAL in order, so the wait also covers every earlier commit.
+constexpr const char* kReplicationBarrier =
+    "SELECT pg_logical_emit_message(true, 'moeserve', '') "
+    "WHERE current_setting('synchronous_standby_names') <> ''";
+
+using OptionArray =
+    std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)>;
+
+absl::Status MakeUnavailableError(std::string message) {
+  absl::RemoveExtraAsciiWhitespace(&message);
+  return absl::UnavailableError("PostgreSQL: " + message);
+}
+
+// PostgreSQL reports a cancelled replication wait as a success with a warning
+// that has no SQLSTATE of its own and a translated text. So every warning fails
+// its statement.
+void RecordWarning(void* warning, const PGresult* notice) {
+  const char* severity =
+      PQresultErrorField(notice, PG_DIAG_SEVERITY_NONLOCALIZED);
+  if (absl::NullSafeStringView(severity) != "WARNING") return;
+  static_cast<absl::Status*>(warning)->Update(
+      MakeUnavailableError(PQresultErrorMessage(notice)));
+}
+
+void CopyOptions(const OptionArray& options, ConnectionSettings& settings) {
+  for (const auto* option = options.get(); option->keyword != nullptr;
+       ++option) {
+    if (option->val != nullptr) settings[option->keyword] = option->val;
+  }
+}
+
+// Returns the settings of `url` over the defaults.
+absl::StatusOr<ConnectionSettings> ParseUrl(const std::string& url) {
+  // The message of libpq is dropped because it may quote the password.
+  const OptionArray options(PQconninfoParse(url.c_str(), nullptr),
+                            &PQconninfoFree);
+  if (options == nullptr) {
+    return absl::InvalidArgumentError(
+        "the ledger URL must be a libpq connection string, such as "
+        "postgresql://user:password@host:5432/database");
+  }
+  // Keepalives close the idle connections to a lost machine during the
+  // failover, so that their next statement does not wait for its deadline.
+  ConnectionSettings settings = {{"connect_timeout", "2"},
+                                 {"gssencmode", "disable"},
+                                 {"keepalives_idle", "3"},
+                                 {"keepalives_interval", "1"},
+                                 {"tcp_user_timeout", "6000"}};
+  CopyOptions(options, settings);
+  return settings;
+}
+
+}  // namespace
+
+int64_t RowReader::ReadInteger() {
+  const std::string bytes = ReadString();
+  uint64_t value = !bytes.empty() && bytes[0] < 0 ? ~uint64_t{0} : 0;
+  for (const char byte : bytes) value = value << 8 | static_cast<uint8_t>(byte);
+  return static_cast<int64_t>(value);
+}
+
+double RowReader::ReadDouble() { return std::bit_cast<double>(ReadInteger()); }
+
+std::string RowReader::ReadString() {
+  const int column = column_++;
+  return {PQgetvalue(result_, row_, column),
+          static_cast<size_t>(PQgetlength(result_, row_, column))};
+}
+
+Connection::Connection(std::unique_ptr<PrimarySearch> search,
+                       ConnectionHandle connection, std::stop_token stop_token)
+    : search_(std::move(search)),
+      connection_(std::move(connection)),
+      stop_token_(std::move(stop_token)) {}
+
+absl::StatusOr<Connection> Connection::Open(const std::string& url,
+                                            const std::string& application_name,
+                                            std::stop_token stop_token) {
+  ASSIGN_OR_RETURN(ConnectionSettings settings, ParseUrl(url));
+  settings["target_session_attrs"] = "read-write";
+  settings["client_encoding"] = "UTF8";
+  settings["application_name"] = application_name;
+  auto search = std::make_unique<PrimarySearch>(settings);
+  absl::StatusOr<ConnectionHandle> primary = search->WaitForConnection();
+  if (!primary.ok()) {
+    return MakeUnavailableError(std::string(primary.status().message()));
+  }
+  PGconn* handle = primary->get();
+  Connection connection(std::move(search), *std::move(primary),
+                        std::move(stop_token));
+  if (PQsetnonblocking(handle, 1) != 0) return connection.GetLastError();
+  // Details of errors and notices may quote rows, which hold prompts.
+  PQsetErrorVerbosity(handle, PQERRORS_TERSE);
+  PQsetNoticeReceiver(handle, RecordWarning, connection.warning_.get());
+  connection.set_deadline(Clock::now() + kSetupTimeout);
+  RETURN_IF_ERROR(connection.ExecuteScript(kDurabilitySettings));
+  connection.set_deadline(Clock::now() + kDefaultTimeout);
+  return connection;
+}
+
+ConnectionSettings Connection::GetSettings() const {
+  ConnectionSettings settings;
+  CopyOptions({PQconninfo(connection_.get()), &PQconninfoFree}, settings);
+  return settings;
+}
+
+absl::StatusOr<Result> Connection::Execute(const std::string& statement,
+                                           const Parameters& parameters) {
+  std::vector<Oid> types;
+  std::vector<const char*> values;
+  std::vector<int> lengths;
+  for (const auto& [type_oid, data] : parameters.values()) {
+    types.push_back(type_oid);
+    values.push_back(data ? data->data() : nullptr);
+    lengths.push_back(data ? static_cast<int>(data->size()) : 0);
+  }
+  const std::vector<int> formats(types.size(), kBinaryFormat);
+  ASSIGN_OR_RETURN(const std::string name, PrepareStatement(statement, types));
+  std::string barrier_name;
+  if (requires_replicated_reads_) {
+    ASSIGN_OR_RETURN(barrier_name, PrepareStatement(kReplicationBarrier, {}));
+  }
+
+  // The statements of a pipeline share one transaction and one round trip.
+  PGconn* handle = connection_.get();
+  if (PQenterPipelineMode(handle) == 0 ||
+      (requires_replicated_reads_ &&
+       PQsendQueryPrepared(handle, barrier_name.c_str(), 0, nullptr, nullptr,
+                           nullptr, kBinaryFormat) == 0) ||
+      PQsendQueryPrepared(handle, name.c_str(), types.size(), values.data(),
+                          lengths.data(), formats.data(), kBinaryFormat) == 0 ||
+      PQpipelineSync(handle) == 0) {
+    return GetLastError();
+  }
+  return ReadResults();
+}
+
+absl::StatusOr<std::string> Connection::PrepareStatement(
+    const std::string& statement, std::span<const Oid> types) {
+  const auto [entry, is_new] = statement_names_.try_emplace(
+      statement, std::to_string(statement_names_.size()));
+  const std::string& name = entry->second;
+  if (!is_new) return name;
+  if (PQsendPrepare(connection_.get(), name.c_str(), statement.c_str(),
+                    types.size(), types.data()) == 0) {
+    return GetLastError();
+  }
+  RETURN_IF_ERROR(ReadResults().status());
+  return name;
+}
+
+absl::Status Connection::ExecuteScript(const std::string& statements) {
+  if (PQsendQuery(connection_.get(), statements.c_str()) == 0) {
+    return GetLastError();
+  }
+  return ReadResults().status();
+}
+
+absl::Status Connection::GetLastError() const {
+  return MakeUnavailableError(PQerrorMessage(connection_.get()));
+}
+
+absl::Status Connection::WaitForSocket(int16_t events) {
+  pollfd socket{.fd = PQsocket(connection_.get()), .events = events};
+  while (poll(&socket, 1, kPollTimeoutMs) <= 0) {
+    if (Clock::now() >= deadline_ || stop_token_.stop_requested()) {
+      return MakeUnavailableError("no reply before the deadline");
+    }
+  }
+  if (PQconsumeInput(connection_.get()) == 0) return GetLastError();
+  return absl::OkStatus();
+}
+
+absl::Status Connection::WaitUntilResultIsReady() {
+  for (int result; (result = PQflush(connection_.get())) != 0;) {
+    if (result < 0) return GetLastError();
+    RETURN_IF_ERROR(WaitForSocket(POLLIN | POLLOUT));
+  }
+  while (PQisBusy(connection_.get()) != 0) {
+    RETURN_IF_ERROR(WaitForSocket(POLLIN));
+  }
+  return absl::OkStatus();
+}
+
+// Rows arrive before the commit, so only the end of all results is a success.
+absl::StatusOr<Result> Connection::ReadResults() {
+  Result last_result(nullptr);
+  while (true) {
+    RETURN_IF_ERROR(WaitUntilResultIsReady());
+    PGresult* handle = PQgetResult(connection_.get());
+    if (handle == nullptr) {
+      if (PQstatus(connection_.get()) != CONNECTION_OK) return GetLastError();
+      if (PQpipelineStatus(connection_.get()) == PQ_PIPELINE_OFF) break;
+      continue;  // The end of one statement of the pipeline.
+    }
+    Result result(handle);
+    const ExecStatusType status = PQresultStatus(handle);
+    if (status == PGRES_COMMAND_OK || status == PGRES_TUPLES_OK) {
+      last_result = std::move(result);
+    } else if (status != PGRES_PIPELINE_SYNC ||
+               PQexitPipelineMode(connection_.get()) == 0) {
+      return GetLastError();
+    }
+  }
+  RETURN_IF_ERROR(*warning_);
+  if (PQtransactionStatus(connection_.get()) != PQTRANS_IDLE) {
+    return GetLastError();
+  }
+  return last_result;
+}
+
+}  // namespace moeserve::postgres

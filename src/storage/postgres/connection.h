@@ -1,0 +1,106 @@
+#ifndef MOESERVE_STORAGE_POSTGRES_CONNECTION_H_
+#define MOESERVE_STORAGE_POSTGRES_CONNECTION_H_
+
+#include <libpq-fe.h>
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <span>
+#include <stop_token>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "base/clock.h"
+#include "storage/postgres/parameters.h"
+#include "storage/postgres/primary_search.h"
+
+namespace moeserve::postgres {
+
+// Reads the columns of one result row from left to right. NULL reads as zero,
+// false or an empty string.
+class RowReader {
+ public:
+  RowReader(const PGresult* result, int row) : result_(result), row_(row) {}
+
+  bool IsNextNull() const { return PQgetisnull(result_, row_, column_) != 0; }
+  int64_t ReadInteger();  // For integer and bigint.
+  bool ReadBool() { return ReadInteger() != 0; }
+  double ReadDouble();
+  std::string ReadString();  // For text and bytea.
+
+ private:
+  const PGresult* result_;
+  int row_;
+  int column_ = 0;
+};
+
+class Result {
+ public:
+  explicit Result(PGresult* result) : result_(result, &PQclear) {}
+
+  int GetRowCount() const { return PQntuples(result_.get()); }
+  RowReader GetRow(int row) const { return {result_.get(), row}; }
+
+ private:
+  std::unique_ptr<PGresult, decltype(&PQclear)> result_;
+};
+
+// A blocking connection whose deadline holds whatever the server does. Every
+// statement is its own transaction, so a frozen client holds no lock. Errors
+// are Unavailable; the outcome of the statement is then unknown and the
+// connection must be dropped. A write succeeds only if the synchronous standbys
+// have flushed it; see journal/replicated-results.md. Not thread-safe.
+class Connection {
+ public:
+  // Connects to the host of `url` that accepts writes, and gives up after
+  // 2 s. Returns InvalidArgument if `url` is malformed. A stop request on
+  // `stop_token` interrupts statements.
+  static absl::StatusOr<Connection> Open(const std::string& url,
+                                         const std::string& application_name,
+                                         std::stop_token stop_token = {});
+
+  // Statements fail after `deadline`. The default is one minute after Open().
+  void set_deadline(TimePoint deadline) { deadline_ = deadline; }
+
+  // A commit whose replication wait was interrupted is visible, although a
+  // failover may undo it. After this call, Execute() succeeds only once the
+  // synchronous standbys have flushed every commit that its statement saw.
+  void RequireReplicatedReads() { requires_replicated_reads_ = true; }
+
+  // Returns the parameters that reach this server only, with the password.
+  ConnectionSettings GetSettings() const;
+  int GetBackendPid() const { return PQbackendPID(connection_.get()); }
+
+  // Prepares `statement` on first use, so it must not contain values.
+  absl::StatusOr<Result> Execute(const std::string& statement,
+                                 const Parameters& parameters = {});
+
+  // Runs several statements as one transaction.
+  absl::Status ExecuteScript(const std::string& statements);
+
+ private:
+  Connection(std::unique_ptr<PrimarySearch> search, ConnectionHandle connection,
+             std::stop_token stop_token);
+
+  absl::Status GetLastError() const;
+  // Returns the name of the prepared statement.
+  absl::StatusOr<std::string> PrepareStatement(const std::string& statement,
+                                               std::span<const Oid> types);
+  absl::Status WaitForSocket(int16_t events);
+  absl::Status WaitUntilResultIsReady();
+  absl::StatusOr<Result> ReadResults();
+
+  std::unique_ptr<PrimarySearch> search_;  // Other hosts may not have answered.
+  // The server's first warning. On the heap because libpq keeps its address.
+  std::unique_ptr<absl::Status> warning_ = std::make_unique<absl::Status>();
+  ConnectionHandle connection_;
+  bool requires_replicated_reads_ = false;
+  std::stop_token stop_token_;
+  std::map<std::string, std::string> statement_names_;
+  TimePoint deadline_;
+};
+
+}  // namespace moeserve::postgres
+
+#endif  // MOESERVE_STORAGE_POSTGRES_CONNECTION_H_

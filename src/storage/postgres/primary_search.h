@@ -1,0 +1,47 @@
+#ifndef MOESERVE_STORAGE_POSTGRES_PRIMARY_SEARCH_H_
+#define MOESERVE_STORAGE_POSTGRES_PRIMARY_SEARCH_H_
+
+#include <libpq-fe.h>
+
+#include <condition_variable>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "absl/status/statusor.h"
+
+namespace moeserve::postgres {
+
+using ConnectionHandle = std::unique_ptr<PGconn, decltype(&PQfinish)>;
+
+// libpq's connection parameters, by keyword.
+using ConnectionSettings = std::map<std::string, std::string>;
+
+// Connects to all hosts of a connection string at once. libpq alone tries them
+// in order, so a lost host would delay every connection by `connect_timeout`.
+// The destructor waits for the attempts that are still running.
+class PrimarySearch {
+ public:
+  explicit PrimarySearch(const ConnectionSettings& settings);
+
+  // Returns the first connection that succeeds, or Unavailable with the errors
+  // of all hosts. Call it once.
+  absl::StatusOr<ConnectionHandle> WaitForConnection();
+
+ private:
+  void ConnectToHost(const ConnectionSettings& settings);
+
+  std::mutex mutex_;
+  std::condition_variable attempt_finished_;
+  ConnectionHandle connection_{nullptr, &PQfinish};
+  bool has_succeeded_ = false;
+  std::vector<std::string> errors_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace moeserve::postgres
+
+#endif  // MOESERVE_STORAGE_POSTGRES_PRIMARY_SEARCH_H_

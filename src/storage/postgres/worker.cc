@@ -1,0 +1,114 @@
+#include "storage/postgres/worker.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+
+#include "base/crypto.h"
+#include "base/status_macros.h"
+
+namespace moeserve::postgres {
+namespace {
+
+constexpr size_t kMaxQueuedJobs = 1024;
+constexpr int kMaxAttempts = 2;
+
+absl::Status TerminatePredecessors(Connection& connection) {
+  const std::string predecessors =
+      " FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND"
+      " application_name = current_setting('application_name')";
+  RETURN_IF_ERROR(connection.ExecuteScript(
+      "SELECT pg_terminate_backend(pid, 2000)" + predecessors));
+  ASSIGN_OR_RETURN(const Result survivors,
+                   connection.Execute("SELECT pid" + predecessors));
+  if (survivors.GetRowCount() == 0) return absl::OkStatus();
+  return absl::UnavailableError(
+      "PostgreSQL: the previous connection has not terminated");
+}
+
+}  // namespace
+
+Worker::Worker(boost::asio::io_context& event_loop, Options options)
+    : event_loop_(event_loop),
+      options_(std::move(options)),
+      application_name_(
+          fmt::format("moeserve-{}-{}", options_.name, GenerateRandomHex(8))),
+      thread_([this](const std::stop_token& token) { RunJobs(token); }) {}
+
+void Worker::Post(std::function<void()> callback) {
+  boost::asio::post(event_loop_, [lifetime = std::weak_ptr(lifetime_),
+                                  callback = std::move(callback)] {
+    if (!lifetime.expired()) callback();
+  });
+}
+
+void Worker::Enqueue(Job job) {
+  job.deadline = Clock::now() + options_.timeout;
+  const std::lock_guard lock(mutex_);
+  if (jobs_.size() >= kMaxQueuedJobs) {
+    Post(std::bind_front(std::move(job.on_done),
+                         absl::UnavailableError("the ledger queue is full")));
+    return;
+  }
+  jobs_.push_back(std::move(job));
+  job_added_.notify_one();
+}
+
+void Worker::RunJobs(const std::stop_token& stop_token) {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    job_added_.wait(lock, stop_token, [this] { return !jobs_.empty(); });
+    if (stop_token.stop_requested()) return;
+    Job job = std::move(jobs_.front());
+    jobs_.pop_front();
+    std::stable_partition(jobs_.begin(), jobs_.end(), [&job](const Job& other) {
+      return other.fairness_key != job.fairness_key;
+    });
+    lock.unlock();
+
+    absl::Status status =
+        absl::UnavailableError("PostgreSQL: no reply before the deadline");
+    for (int attempt = 0;
+         attempt < kMaxAttempts && absl::IsUnavailable(status) &&
+         Clock::now() < job.deadline && !stop_token.stop_requested();
+         ++attempt) {
+      status = RunJob(job, stop_token);
+    }
+    if (!stop_token.stop_requested()) LogStateChange(status);
+    Post(std::bind_front(std::exchange(job.on_done, nullptr), status));
+  }
+}
+
+absl::Status Worker::RunJob(const Job& job, const std::stop_token& stop_token) {
+  if (!connection_) RETURN_IF_ERROR(Connect(stop_token));
+  connection_->set_deadline(job.deadline);
+  absl::Status status = job.run(*connection_);
+  if (absl::IsUnavailable(status)) connection_.reset();
+  return status;
+}
+
+absl::Status Worker::Connect(const std::stop_token& stop_token) {
+  ASSIGN_OR_RETURN(
+      Connection connection,
+      Connection::Open(options_.url, application_name_, stop_token));
+  connection.set_deadline(Clock::now() + options_.timeout);
+  RETURN_IF_ERROR(TerminatePredecessors(connection));
+  RETURN_IF_ERROR(options_.prepare_connection(connection));
+  connection.RequireReplicatedReads();
+  connection_ = std::move(connection);
+  return absl::OkStatus();
+}
+
+void Worker::LogStateChange(const absl::Status& status) {
+  const bool is_failing = !connection_.has_value();
+  if (std::exchange(is_failing_, is_failing) == is_failing) return;
+  if (is_failing) {
+    spdlog::warn("ledger connection {} failed: {}", options_.name,
+                 std::string(status.message()));
+  } else {
+    spdlog::info("ledger connection {} recovered", options_.name);
+  }
+}
+
+}  // namespace moeserve::postgres
