@@ -1,2 +1,2 @@
-add_module(api DEPENDS base text absl::cord Boost::json
+add_module(api DEPENDS base text Boost::json
            TEST_DEPENDS text_testing)

@@ -1,26 +1,11 @@
 #include "gateway/api/error.h"
 
-#include "absl/strings/cord.h"
 #include "boost/json.hpp"
 #include "fmt/format.h"
 #include "model/text/utf8_decoder.h"
 
 namespace moeserve {
 namespace {
-
-constexpr char kParamPayload[] = "moeserve/param";
-constexpr char kCodePayload[] = "moeserve/code";
-
-absl::Status AttachDetails(absl::Status status, std::string_view param,
-                           std::string_view code) {
-  status.SetPayload(kParamPayload, absl::Cord(std::string(param)));
-  status.SetPayload(kCodePayload, absl::Cord(std::string(code)));
-  return status;
-}
-
-std::string GetPayload(const absl::Status& status, const char* name) {
-  return std::string(status.GetPayload(name).value_or(absl::Cord()));
-}
 
 int GetHttpStatus(absl::StatusCode code) {
   switch (code) {
@@ -62,16 +47,9 @@ boost::json::value ToStringOrNull(std::string_view text) {
 
 }  // namespace
 
-absl::Status MakeParameterError(std::string_view param,
-                                std::string_view message,
-                                std::string_view code) {
-  return AttachDetails(absl::InvalidArgumentError(std::string(message)), param,
-                       code);
-}
-
 absl::Status MakeModelNotFoundError(std::string_view requested_name,
                                     std::string_view served_name) {
-  return AttachDetails(
+  return AttachErrorDetails(
       absl::NotFoundError(fmt::format(
           R"(model "{}" does not exist; the served model is "{}")",
           requested_name.substr(0, kMaxQuotedValueSize), served_name)),
@@ -82,8 +60,8 @@ ApiError ToApiError(const absl::Status& status) {
   const int http_status = GetHttpStatus(status.code());
   return {.http_status = http_status,
           .message = std::string(status.message()),
-          .code = GetPayload(status, kCodePayload),
-          .param = GetPayload(status, kParamPayload),
+          .code = GetErrorCode(status),
+          .param = GetErrorParameter(status),
           .retryable = http_status == 429 || http_status >= 500};
 }
 

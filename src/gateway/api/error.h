@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "absl/status/status.h"
+#include "base/parameter_error.h"
 
 namespace moeserve {
 
@@ -22,12 +23,6 @@ struct ApiError {
   // idempotency key could be billed twice.
   bool may_continue_elsewhere = false;
 };
-
-// Returns an InvalidArgument status that keeps `param` and `code` for
-// ToApiError(). `message` should name the parameter and the value.
-absl::Status MakeParameterError(std::string_view param,
-                                std::string_view message,
-                                std::string_view code = "invalid_value");
 
 // Returns the status of ToApiError() with HTTP status 404.
 absl::Status MakeModelNotFoundError(std::string_view requested_name,

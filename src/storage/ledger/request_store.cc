@@ -6,8 +6,8 @@
 #include <cstring>
 
 #include "base/crypto.h"
+#include "base/parameter_error.h"
 #include "base/status_macros.h"
-#include "gateway/api/error.h"
 #include "model/generation_request.h"
 
 namespace moeserve {

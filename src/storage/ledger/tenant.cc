@@ -7,8 +7,8 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/escaping.h"
 #include "base/crypto.h"
+#include "base/parameter_error.h"
 #include "base/status_macros.h"
-#include "gateway/api/error.h"
 
 namespace moeserve {
 namespace {
