@@ -16,6 +16,15 @@ namespace moeserve {
 
 inline constexpr int kMaxExpertBatchRowCount = 8192;
 
+// Where the time of a call went. The rest of its latency is queueing.
+struct ExpertCallTiming {
+  Duration network_time{};
+  Duration load_time{};
+  Duration compute_time{};  // As in ExpertReplyHeader.
+  int expert_count = 0;     // Distinct experts of the batch.
+  bool is_local = false;    // The host shares this machine's cores.
+};
+
 // The rows of one cohort at one layer, and their results.
 struct ExpertBatch {
   int layer = 0;
@@ -26,6 +35,7 @@ struct ExpertBatch {
   // threads may read it while the remaining rows are in flight.
   std::vector<ExpertResult> results;
   std::vector<SharedBuffer> result_buffers;  // Own the memory of `results`.
+  ExpertCallTiming timing;  // Of the reply that last completed rows.
 };
 
 // Calls experts on expert hosts. Use it only on its event loop.

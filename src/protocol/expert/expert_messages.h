@@ -60,6 +60,10 @@ struct ExpertReplyHeader {
   ExpertMask warm_experts = 0;
   ExpertMask failed_experts = 0;
   uint32_t host_microseconds = 0;  // Since the host received the call.
+  // The part of that in which the rows waited for loads.
+  uint32_t load_microseconds = 0;
+  // The rows' share of their batch's task time, over the host's threads.
+  uint32_t compute_microseconds = 0;
   uint16_t row_count = 0;
   RowOutcome outcome = RowOutcome::kComputed;
   uint8_t reserved = 0;
