@@ -15,6 +15,11 @@ namespace {
 // split the caller's cohort into dozens of small batches.
 constexpr Duration kMinSplitInterval = std::chrono::milliseconds(20);
 
+uint32_t ToWireMicroseconds(Duration duration) {
+  return std::min<double>(ToSeconds(duration) * 1e6,
+                          std::numeric_limits<uint32_t>::max());
+}
+
 }  // namespace
 
 CallProcessor::CallProcessor(boost::asio::io_context& event_loop,
@@ -28,7 +33,7 @@ CallProcessor::CallProcessor(boost::asio::io_context& event_loop,
              [this](int layer) { ResumeWaitingParts(layer); }),
       scheduler_(event_loop, store.config(), arena, options, metrics,
                  [this](const CallPart& part, ExpertReply& reply) {
-                   SendReply(*part.call, reply);
+                   SendReply(part, reply);
                    cache_.Unpin(part.GetLayer(), GetBlocks(part));
                    AdmitWaitingParts();
                  }) {}
@@ -71,7 +76,7 @@ CallPart CallProcessor::ResolveRows(const CallPart& part, Priority priority) {
   const ExpertMask warm_experts = residency.GetWarmExperts(part.GetLayer());
   const ExpertMask failed_experts =
       residency.GetFailedExperts(part.GetLayer(), Clock::now());
-  CallPart warm{part.call};
+  CallPart warm{.call = part.call, .load_time = part.load_time};
   CallPart failed{part.call};
   CallPart cold{part.call};
   for (const uint16_t row_index : part.row_indices) {
@@ -156,6 +161,7 @@ void CallProcessor::ResumeWaitingParts(int layer) {
         (IsSubset(part.experts, warm_experts) ||
          (part.experts & failed_experts) != 0 ||
          now - waiting->last_split_time >= kMinSplitInterval)) {
+      part.load_time = now - part.call->start_time;
       // These rows arrive in bursts, which must not delay calls to warm blocks.
       part = ResolveRows(part, Priority::kBackground);
       waiting->last_split_time = now;
@@ -180,18 +186,18 @@ void CallProcessor::SendOutcome(const CallPart& part, RowOutcome outcome) {
   }
   ExpertReply reply = AllocateExpertReply(part.call->header.call_id, outcome,
                                           part.row_indices, 0);
-  SendReply(*part.call, reply);
+  SendReply(part, reply);
 }
 
-void CallProcessor::SendReply(const ReceivedCall& call, ExpertReply& reply) {
+void CallProcessor::SendReply(const CallPart& part, ExpertReply& reply) {
+  const ReceivedCall& call = *part.call;
   const TimePoint now = Clock::now();
   ExpertReplyHeader& header = *reply.header;
   header.warm_experts = cache_.residency().GetWarmExperts(call.header.layer);
   header.failed_experts =
       cache_.residency().GetFailedExperts(call.header.layer, now);
-  header.host_microseconds =
-      std::min<double>(ToSeconds(now - call.start_time) * 1e6,
-                       std::numeric_limits<uint32_t>::max());
+  header.host_microseconds = ToWireMicroseconds(now - call.start_time);
+  header.load_microseconds = ToWireMicroseconds(part.load_time);
   metrics_.sent_bytes.Increment(reply.payload.size());
   call.connection->Send(MessageType::kExpertReply, {reply.payload});
 }

@@ -49,7 +49,7 @@ class CallProcessor {
   void ResumeWaitingParts(int layer);
   WaitingIterator RemoveWaitingPart(WaitingIterator waiting);
   void SendOutcome(const CallPart& part, RowOutcome outcome);
-  void SendReply(const ReceivedCall& call, ExpertReply& reply);
+  void SendReply(const CallPart& part, ExpertReply& reply);
 
   const int expert_count_;
   const size_t queue_memory_;

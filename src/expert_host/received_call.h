@@ -47,6 +47,7 @@ struct CallPart {
   std::shared_ptr<const ReceivedCall> call;
   std::vector<uint16_t> row_indices;  // Ascending.
   ExpertMask experts = 0;             // Of those rows.
+  Duration load_time{};               // For which they waited for loads.
 };
 
 }  // namespace moeserve

@@ -20,6 +20,8 @@ class BatchProgress {
 
   bool IsComplete() const { return incomplete_row_count_ == 0; }
 
+  ExpertCallTiming& timing() { return batch_->timing; }
+
   RowRequests ListAllRows() const;
   // Returns the parts of `requests` that have no result yet.
   RowRequests SelectMissing(std::span<const RowRequest> requests) const;

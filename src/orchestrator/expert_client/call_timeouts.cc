@@ -144,7 +144,7 @@ void ClusterExpertClient::PrefetchAllLayers(ExpertMask waiting_experts,
 void ClusterExpertClient::CheckBatches(TimePoint now) {
   for (auto entry = batches_.begin(); entry != batches_.end();) {
     auto& [batch_id, batch] = *entry;
-    if (now < batch.deadline) {
+    if (now < batch.start_time + options_.deadline) {
       if (!batch.deferred_rows.empty() && now >= batch.retry_time) {
         RetryRows(
             batch_id, std::exchange(batch.deferred_rows, {}),

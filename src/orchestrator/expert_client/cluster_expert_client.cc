@@ -53,11 +53,13 @@ void ClusterExpertClient::CallExperts(std::shared_ptr<ExpertBatch> batch,
   const Priority priority = batch->priority;
   PendingBatch pending{layer, priority,
                        BatchProgress(std::move(batch), config_.hidden_size),
-                       std::move(handlers), now + options_.deadline};
+                       std::move(handlers), now};
   RowRequests requests = pending.progress.ListAllRows();
+  const ExpertMask experts = GetRequestedExperts(requests);
+  pending.progress.timing().expert_count = std::popcount(experts);
   batches_.emplace(batch_id, std::move(pending));
-  const std::vector<CallTarget> targets = router_.RouteBatch(
-      layer, GetRequestedExperts(requests), requests.size(), priority, now);
+  const std::vector<CallTarget> targets =
+      router_.RouteBatch(layer, experts, requests.size(), priority, now);
   SendRows(batch_id, std::move(requests), targets, CallKind::kFirst);
   StartTimer();
 }
@@ -180,6 +182,7 @@ absl::Status ClusterExpertClient::HandleReply(HostState& host,
   }
   ASSIGN_OR_RETURN(const RowRequests answered,
                    TakeAnsweredRows(reply, config_.hidden_size, call.requests));
+  if (header.outcome == RowOutcome::kComputed) RecordTiming(call, header);
   const uint64_t batch_id = call.batch_id;
   const bool owns_rows = call.owns_rows;
   call.unanswered_row_count -= answered.size();
@@ -198,6 +201,21 @@ absl::Status ClusterExpertClient::HandleReply(HostState& host,
     HandleRefusal(batch_id, host, answered, header.outcome);
   }
   return absl::OkStatus();
+}
+
+void ClusterExpertClient::RecordTiming(const Call& call,
+                                       const ExpertReplyHeader& header) {
+  using std::chrono::microseconds;
+  PendingBatch* batch = FindBatch(call.batch_id);
+  if (batch == nullptr) return;
+  ExpertCallTiming& timing = batch->progress.timing();
+  timing.network_time = std::max<Duration>(
+      Clock::now() - call.send_time - microseconds(header.host_microseconds),
+      Duration::zero());
+  timing.load_time = call.send_time - batch->start_time +
+                     microseconds(header.load_microseconds);
+  timing.compute_time = microseconds(header.compute_microseconds);
+  timing.is_local = call.host->is_local;
 }
 
 void ClusterExpertClient::RecordLatency(const Call& call,

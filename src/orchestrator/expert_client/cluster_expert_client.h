@@ -51,7 +51,7 @@ class ClusterExpertClient : public ExpertClient {
     Priority priority;
     BatchProgress progress;
     Handlers handlers;
-    TimePoint deadline;
+    TimePoint start_time;
     RowRequests deferred_rows;  // No host could take them.
     TimePoint retry_time;
     std::string last_error;
@@ -90,6 +90,7 @@ class ClusterExpertClient : public ExpertClient {
 
   // Replies and lost connections.
   absl::Status HandleReply(HostState& host, const ExpertReply& reply);
+  void RecordTiming(const Call& call, const ExpertReplyHeader& header);
   void RecordLatency(const Call& call, const ExpertReplyHeader& header);
   void CompleteRows(uint64_t batch_id, const RowRequests& requests,
                     const ExpertReply& reply);

@@ -323,6 +323,22 @@ class SlowLoadTest : public ClusterExpertClientTest {
   }
 };
 
+TEST_F(ClusterExpertClientTest, TimingSeparatesLoadTimeFromOtherLatency) {
+  ExpertHostOptions slow;  // A block of four experts takes 0.2 s.
+  slow.faults.load_bandwidth = 20 * store_.GetExpertByteSize();
+  table_.AddReplicaToAllLayers(AddHost(slow), 1);
+  StartClient();
+  const auto cold_batch = StartBatch(0, 9, 0xf);
+  EXPECT_OK(WaitForBatch(cold_batch));
+  const auto warm_batch = StartBatch(0, 9, 0xf);
+  EXPECT_OK(WaitForBatch(warm_batch));
+
+  EXPECT_GE(cold_batch->timing.load_time, 150ms);
+  EXPECT_LT(warm_batch->timing.load_time, 150ms);
+  EXPECT_GT(warm_batch->timing.network_time, Duration::zero());
+  EXPECT_EQ(warm_batch->timing.expert_count, 4);
+}
+
 TEST_F(SlowLoadTest, WaitingStartsNoOtherLoad) {
   CallColdBlock();
 

@@ -18,7 +18,10 @@ inline constexpr int kMaxExpertBatchRowCount = 8192;
 
 // Where the time of a call went. The rest of its latency is queueing.
 struct ExpertCallTiming {
+  // The latency of the answering call, less its time on the host.
   Duration network_time{};
+  // Lost to block loads, and before the answering call was sent: no host was
+  // usable, or the first one refused, stalled or failed.
   Duration load_time{};
   Duration compute_time{};  // As in ExpertReplyHeader.
   int expert_count = 0;     // Distinct experts of the batch.

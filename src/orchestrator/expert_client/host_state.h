@@ -35,6 +35,7 @@ struct HostState {
 
   std::string address;
   std::string machine;
+  bool is_local = false;  // On the orchestrator's machine.
   int thread_count = 1;
   bool is_connected = false;
   // Until then, rows wait for the first connection instead of waking the same
