@@ -7,7 +7,15 @@
 namespace moeserve {
 
 // Monotonic time. Policy classes take `now` as a parameter and never read it.
-using Clock = std::chrono::steady_clock;
+struct Clock : std::chrono::steady_clock {
+  static time_point now() {
+    return simulated_now != nullptr ? *simulated_now : steady_clock::now();
+  }
+
+  // Set while a SimulatedTime exists on this thread.
+  static constinit inline thread_local const time_point* simulated_now =
+      nullptr;
+};
 using TimePoint = Clock::time_point;
 using Duration = Clock::duration;
 

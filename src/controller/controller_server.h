@@ -1,13 +1,13 @@
 #ifndef MOESERVE_CONTROLLER_CONTROLLER_SERVER_H_
 #define MOESERVE_CONTROLLER_CONTROLLER_SERVER_H_
 
-#include <boost/asio/steady_timer.hpp>
 #include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "base/timer.h"
 #include "controller/control_plane.h"
 #include "controller/controller_metrics.h"
 #include "controller/ledger_watcher.h"
@@ -58,7 +58,7 @@ class ControllerServer {
   absl::flat_hash_map<std::string, Connection*> connections_;
   absl::flat_hash_map<Connection*, std::string> addresses_;
 
-  boost::asio::steady_timer update_timer_;
+  Timer update_timer_;
   TimePoint next_update_time_ = TimePoint::max();
   std::string status_json_;
   TimePoint status_expiry_time_;

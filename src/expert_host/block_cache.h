@@ -2,10 +2,10 @@
 #define MOESERVE_EXPERT_HOST_BLOCK_CACHE_H_
 
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <functional>
 
 #include "base/task_pool.h"
+#include "base/timer.h"
 #include "expert_host/expert_host_options.h"
 #include "expert_host/host_metrics.h"
 #include "expert_host/load_queue.h"
@@ -65,7 +65,7 @@ class BlockCache {
   int active_read_count_ = 0;
   TimeIntegral load_seconds_;
   TimeIntegral resident_byte_seconds_;
-  boost::asio::steady_timer bandwidth_timer_;
+  Timer bandwidth_timer_;
   LoopPoster poster_;
   TaskPool read_pool_;  // Last, so that its reads finish first.
 };

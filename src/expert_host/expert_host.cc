@@ -125,8 +125,7 @@ absl::Status ExpertHost::HandleCall(Connection& connection,
 void ExpertHost::DelayCall(std::shared_ptr<ReceivedCall> call) {
   const auto delayed = delayed_calls_.insert(
       delayed_calls_.end(),
-      {std::move(call), boost::asio::steady_timer(runtime_.event_loop(),
-                                                  options_.faults.delay)});
+      {std::move(call), Timer(runtime_.event_loop(), options_.faults.delay)});
   delayed->timer.async_wait(poster_.GuardHandler([this,
                                                   delayed](auto /*error*/) {
     delayed->call->start_time = Clock::now();  // As if the network delayed it.

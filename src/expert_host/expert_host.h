@@ -1,7 +1,6 @@
 #ifndef MOESERVE_EXPERT_HOST_EXPERT_HOST_H_
 #define MOESERVE_EXPERT_HOST_EXPERT_HOST_H_
 
-#include <boost/asio/steady_timer.hpp>
 #include <functional>
 #include <list>
 #include <memory>
@@ -11,6 +10,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/timer.h"
 #include "expert_host/call_processor.h"
 #include "expert_host/expert_host_options.h"
 #include "model/expert_store.h"
@@ -45,7 +45,7 @@ class ExpertHost {
  private:
   struct DelayedCall {
     std::shared_ptr<ReceivedCall> call;
-    boost::asio::steady_timer timer;
+    Timer timer;
   };
 
   ExpertHost(NodeRuntime& runtime, const ExpertStore& store, WeightArena arena,

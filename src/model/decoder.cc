@@ -145,20 +145,32 @@ void RouteTokens(const DenseWeights& weights, int layer,
   }
 }
 
+class KernelDecoder final : public Decoder {
+ public:
+  explicit KernelDecoder(std::unique_ptr<const DenseWeights> weights)
+      : weights_(std::move(weights)) {}
+
+  const ModelConfig& config() const override { return weights_->config; }
+  void EmbedToken(TokenId token, float* residual) const override;
+  void ProjectQkv(int layer, std::span<const TokenRow> rows) const override;
+  void AttendAndRoute(int layer, std::span<const TokenRow> rows,
+                      std::byte* expert_inputs) const override;
+  void AddExpertResult(const ExpertInput& input, const ExpertResult& result,
+                       float* residual) const override;
+  void ComputeLogits(std::span<const TokenRow> rows,
+                     float* logits) const override;
+
+ private:
+  std::unique_ptr<const DenseWeights> weights_;
+};
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Decoder>> Decoder::Load(
     const std::filesystem::path& model_directory) {
   ASSIGN_OR_RETURN(auto weights, DenseWeights::Load(model_directory));
-  return std::unique_ptr<Decoder>(new Decoder(std::move(weights)));
+  return std::make_unique<KernelDecoder>(std::move(weights));
 }
-
-Decoder::Decoder(std::unique_ptr<const DenseWeights> weights)
-    : weights_(std::move(weights)) {}
-
-Decoder::~Decoder() = default;
-
-const ModelConfig& Decoder::config() const { return weights_->config; }
 
 size_t Decoder::GetKvPageByteSize() const {
   return config().layer_count *
@@ -169,14 +181,15 @@ size_t Decoder::GetQueryByteSize() const {
   return GetAttentionShape(config()).GetQueryByteSize();
 }
 
-void Decoder::EmbedToken(TokenId token, float* residual) const {
+void KernelDecoder::EmbedToken(TokenId token, float* residual) const {
   const size_t hidden_size = config().hidden_size;
   const int8_t* values = weights_->embedding_values + token * hidden_size;
   const float scale = weights_->embedding_scales[token];
   for (size_t i = 0; i < hidden_size; ++i) residual[i] = values[i] * scale;
 }
 
-void Decoder::ProjectQkv(int layer, std::span<const TokenRow> rows) const {
+void KernelDecoder::ProjectQkv(int layer,
+                               std::span<const TokenRow> rows) const {
   const LayerWeights& layer_weights = weights_->layers[layer];
   const PackedMatrix& matrix = layer_weights.query_key_value;
   Scratch& scratch = GetThreadScratch();
@@ -192,8 +205,8 @@ void Decoder::ProjectQkv(int layer, std::span<const TokenRow> rows) const {
   });
 }
 
-void Decoder::AttendAndRoute(int layer, std::span<const TokenRow> rows,
-                             std::byte* expert_inputs) const {
+void KernelDecoder::AttendAndRoute(int layer, std::span<const TokenRow> rows,
+                                   std::byte* expert_inputs) const {
   const size_t record_size = ExpertInput::GetByteSize(config().hidden_size);
   ForEachTile(rows, [&](std::span<const TokenRow> tile, size_t start) {
     const std::span records(expert_inputs + start * record_size,
@@ -203,9 +216,9 @@ void Decoder::AttendAndRoute(int layer, std::span<const TokenRow> rows,
   });
 }
 
-void Decoder::AddExpertResult(const ExpertInput& input,
-                              const ExpertResult& result,
-                              float* residual) const {
+void KernelDecoder::AddExpertResult(const ExpertInput& input,
+                                    const ExpertResult& result,
+                                    float* residual) const {
   const int hidden_size = config().hidden_size;
   const QuantizedVector* combined = result.combined;
   if (combined == nullptr) {
@@ -216,8 +229,8 @@ void Decoder::AddExpertResult(const ExpertInput& input,
   AddQuantizedVector(*combined, std::span(residual, hidden_size));
 }
 
-void Decoder::ComputeLogits(std::span<const TokenRow> rows,
-                            float* logits) const {
+void KernelDecoder::ComputeLogits(std::span<const TokenRow> rows,
+                                  float* logits) const {
   ForEachTile(rows, [&](std::span<const TokenRow> tile, size_t start) {
     TileArray<float*> outputs;
     for (size_t i = 0; i < tile.size(); ++i) {

@@ -13,8 +13,6 @@
 
 namespace moeserve {
 
-struct DenseWeights;
-
 // One token on its way through the layers.
 struct TokenRow {
   float* residual;   // [hidden_size]
@@ -32,35 +30,32 @@ class Decoder {
   // Loads and verifies the dense weights. Reads no expert.
   static absl::StatusOr<std::unique_ptr<Decoder>> Load(
       const std::filesystem::path& model_directory);
-  ~Decoder();
+  virtual ~Decoder() = default;
 
-  const ModelConfig& config() const;
+  virtual const ModelConfig& config() const = 0;
   size_t GetKvPageByteSize() const;  // A multiple of 64.
   size_t GetQueryByteSize() const;   // A multiple of 64.
 
-  void EmbedToken(TokenId token, float* residual) const;
+  virtual void EmbedToken(TokenId token, float* residual) const = 0;
 
   // Writes each row's query, and its key and value into the KV page.
-  void ProjectQkv(int layer, std::span<const TokenRow> rows) const;
+  virtual void ProjectQkv(int layer, std::span<const TokenRow> rows) const = 0;
 
   // Adds attention to each residual and writes one ExpertInput record per row,
   // contiguously, to `expert_inputs`. ProjectQkv() must have run at `layer`
   // for all positions up to the row's. Adjacent rows with the same `kv_pages`
   // pointer share the reads of the KV cache.
-  void AttendAndRoute(int layer, std::span<const TokenRow> rows,
-                      std::byte* expert_inputs) const;
+  virtual void AttendAndRoute(int layer, std::span<const TokenRow> rows,
+                              std::byte* expert_inputs) const = 0;
 
   // Completes a layer: adds the gated sum of the experts to `residual`.
-  void AddExpertResult(const ExpertInput& input, const ExpertResult& result,
-                       float* residual) const;
+  virtual void AddExpertResult(const ExpertInput& input,
+                               const ExpertResult& result,
+                               float* residual) const = 0;
 
   // Writes [rows.size(), vocabulary_size] logits.
-  void ComputeLogits(std::span<const TokenRow> rows, float* logits) const;
-
- private:
-  explicit Decoder(std::unique_ptr<const DenseWeights> weights);
-
-  std::unique_ptr<const DenseWeights> weights_;
+  virtual void ComputeLogits(std::span<const TokenRow> rows,
+                             float* logits) const = 0;
 };
 
 }  // namespace moeserve

@@ -12,11 +12,6 @@
 #include "base/status_macros.h"
 #include "model/kernels/instruction_set.h"
 #include "model/text/tokenizer.h"
-#include "net/rpc/rpc_server.h"
-#include "orchestrator/expert_client/cluster_expert_client.h"
-#include "orchestrator/gateway_link.h"
-#include "orchestrator/orchestrator_metrics.h"
-#include "protocol/cluster/cluster_agent.h"
 
 namespace moeserve {
 namespace {
@@ -28,154 +23,132 @@ constexpr auto kDrainTimeout = std::chrono::seconds(20);
 // Without an expert host for this long, gateways are told to go elsewhere.
 constexpr auto kIsolationTimeout = std::chrono::milliseconds(500);
 
-// Connects the scheduler to gateways, expert hosts and controllers.
-class Orchestrator {
- public:
-  Orchestrator(NodeRuntime& runtime, const OrchestratorOptions& options,
-               const Decoder& decoder, const Tokenizer& tokenizer,
-               std::unique_ptr<KvPagePool> page_pool)
-      : runtime_(runtime),
-        thread_count_(options.scheduler.threads.GetWorkerCount()),
-        kv_cache_(std::move(page_pool),
-                  options.prefix_cache_fraction * options.kv_memory_bytes),
-        expert_client_(runtime, decoder.config(), options.expert_client),
-        scheduler_(runtime.event_loop(), decoder, kv_cache_, expert_client_,
-                   options.scheduler),
-        link_dependencies_{runtime.event_loop(), decoder.config(), tokenizer,
-                           scheduler_, detached_sessions_},
-        load_timer_(runtime.event_loop(), kLoadReportInterval,
-                    [this] { ReportLoad(); }) {}
-
-  absl::Status Start() {
-    ConnectionHandlers handlers{
-        .on_open = [this](Connection& connection) { AddLink(connection); },
-        .on_frame =
-            [this](Connection& connection, const Frame& frame) {
-              return links_.at(&connection)->HandleFrame(frame);
-            },
-        .on_close =
-            [this](Connection& connection, const absl::Status& /*reason*/) {
-              RemoveLink(connection);
-            }};
-    ASSIGN_OR_RETURN(
-        server_,
-        RpcServer::Listen(runtime_.event_loop(), runtime_.options().listen,
-                          runtime_.connection_options(), std::move(handlers)));
-    const std::string address =
-        runtime_.GetAdvertisedAddress(server_->GetPort());
-    agent_.emplace(
-        runtime_,
-        ClusterAgent::Identity{wire::ROLE_ORCHESTRATOR, address, thread_count_},
-        ClusterAgent::Handlers{.fill_heartbeat =
-                                   [this](wire::Heartbeat& heartbeat) {
-                                     FillReport(
-                                         *heartbeat.mutable_orchestrator());
-                                   },
-                               .on_table =
-                                   [this](const auto& table) {
-                                     expert_client_.UpdateTable(*table);
-                                   }});
-    spdlog::info("listening on {} with {} threads using {}", address,
-                 thread_count_, GetInstructionSet());
-    return absl::OkStatus();
-  }
-
-  bool RunIdleTask() { return scheduler_.RunIdleTask(); }
-
-  void StartDrain() {
-    drain_deadline_ = Clock::now() + kDrainTimeout;
-    agent_->StartDrain(kDrainTimeout, [] {});
-    ReportLoad();
-  }
-
- private:
-  void AddLink(Connection& connection) {
-    auto link = std::make_shared<GatewayLink>(link_dependencies_,
-                                              connection.shared_from_this());
-    link->SendLoad(GetLoad());
-    link->SendDetachedRequestIds(detached_sessions_.ListRequestIds());
-    links_.emplace(&connection, std::move(link));
-  }
-
-  void RemoveLink(Connection& connection) {
-    const std::vector<std::string> request_ids =
-        links_.extract(&connection).mapped()->DetachSessions();
-    for (const auto& [other_connection, link] : links_) {
-      link->SendDetachedRequestIds(request_ids);
-    }
-  }
-
-  wire::OrchestratorLoad GetLoad() const {
-    const SchedulerStatistics statistics = scheduler_.GetStatistics();
-    wire::OrchestratorLoad load;
-    load.set_thread_count(thread_count_);
-    load.set_session_count(statistics.running_sequence_count);
-    load.set_prefill_delay_seconds(ToSeconds(statistics.prefill_delay));
-    load.set_prefill_seconds_per_token(statistics.prefill_seconds_per_token);
-    load.set_is_full(statistics.is_full);
-    load.set_is_draining(drain_deadline_.has_value() ||
-                         Clock::now() - last_connected_time_ >
-                             kIsolationTimeout);
-    return load;
-  }
-
-  void ReportLoad() {
-    detached_sessions_.Evict(0, Clock::now());
-    if (expert_client_.HasConnectedHost()) last_connected_time_ = Clock::now();
-    const wire::OrchestratorLoad load = GetLoad();
-    const std::string serialized_load = load.SerializeAsString();
-    const bool has_changed =
-        std::exchange(last_load_, serialized_load) != serialized_load;
-    int session_count = 0;
-    for (const auto& [connection, link] : links_) {
-      if (has_changed) link->SendLoad(load);
-      session_count += link->GetSessionCount();
-    }
-    if (drain_deadline_ &&
-        (session_count == 0 || Clock::now() > *drain_deadline_)) {
-      runtime_.Stop();
-    }
-  }
-
-  void FillReport(wire::OrchestratorReport& report) {
-    const SchedulerStatistics statistics = scheduler_.GetStatistics();
-    const KvPagePool& pool = kv_cache_.pool();
-    const size_t budget_bytes = pool.page_capacity() * pool.page_size();
-    report.set_generated_tokens_total(statistics.generated_token_count);
-    report.set_prefilled_tokens_total(statistics.prefilled_token_count);
-    report.set_cached_tokens_total(statistics.cached_token_count);
-    report.set_admitted_sessions_total(statistics.admitted_request_count);
-    report.set_refused_sessions_total(statistics.refused_request_count);
-    report.set_busy_seconds_total(ToSeconds(statistics.busy_time) /
-                                  thread_count_);
-    report.set_session_count(statistics.running_sequence_count);
-    report.set_kv_bytes(kv_cache_.GetReservedFraction() * budget_bytes);
-    report.set_kv_budget_bytes(budget_bytes);
-    report.set_prefix_cache_bytes(kv_cache_.prefix_cache().GetPageCount() *
-                                  pool.page_size());
-    expert_client_.FillReport(report);
-    metrics_.Update(report, statistics, pool.GetResidentBytes(),
-                    expert_client_.GetNetworkRoundTripTime());
-  }
-
-  NodeRuntime& runtime_;
-  OrchestratorMetrics metrics_{runtime_.metrics()};
-  const int thread_count_;
-  KvCache kv_cache_;
-  ClusterExpertClient expert_client_;
-  Scheduler scheduler_;
-  DetachedSessions detached_sessions_{kv_cache_};
-  const GatewayLink::Dependencies link_dependencies_;
-  absl::flat_hash_map<Connection*, std::shared_ptr<GatewayLink>> links_;
-  std::unique_ptr<RpcServer> server_;
-  std::optional<ClusterAgent> agent_;
-  PeriodicTimer load_timer_;
-  std::string last_load_;
-  TimePoint last_connected_time_;  // To any expert host.
-  std::optional<TimePoint> drain_deadline_;
-};
-
 }  // namespace
+
+Orchestrator::Orchestrator(NodeRuntime& runtime,
+                           const OrchestratorOptions& options,
+                           const Decoder& decoder, const Tokenizer& tokenizer,
+                           std::unique_ptr<KvPagePool> page_pool)
+    : runtime_(runtime),
+      thread_count_(options.scheduler.threads.GetWorkerCount()),
+      kv_cache_(std::move(page_pool),
+                options.prefix_cache_fraction * options.kv_memory_bytes),
+      expert_client_(runtime, decoder.config(), options.expert_client),
+      scheduler_(runtime.event_loop(), decoder, kv_cache_, expert_client_,
+                 options.scheduler),
+      link_dependencies_{runtime.event_loop(), decoder.config(), tokenizer,
+                         scheduler_, detached_sessions_},
+      load_timer_(runtime.event_loop(), kLoadReportInterval,
+                  [this] { ReportLoad(); }) {}
+
+absl::Status Orchestrator::Start() {
+  ConnectionHandlers handlers{
+      .on_open = [this](Connection& connection) { AddLink(connection); },
+      .on_frame =
+          [this](Connection& connection, const Frame& frame) {
+            return links_.at(&connection)->HandleFrame(frame);
+          },
+      .on_close =
+          [this](Connection& connection, const absl::Status& /*reason*/) {
+            RemoveLink(connection);
+          }};
+  ASSIGN_OR_RETURN(
+      server_,
+      RpcServer::Listen(runtime_.event_loop(), runtime_.options().listen,
+                        runtime_.connection_options(), std::move(handlers)));
+  const std::string address = runtime_.GetAdvertisedAddress(server_->GetPort());
+  agent_.emplace(
+      runtime_,
+      ClusterAgent::Identity{wire::ROLE_ORCHESTRATOR, address, thread_count_},
+      ClusterAgent::Handlers{.fill_heartbeat =
+                                 [this](wire::Heartbeat& heartbeat) {
+                                   FillReport(
+                                       *heartbeat.mutable_orchestrator());
+                                 },
+                             .on_table =
+                                 [this](const auto& table) {
+                                   expert_client_.UpdateTable(*table);
+                                 }});
+  spdlog::info("listening on {} with {} threads using {}", address,
+               thread_count_, GetInstructionSet());
+  return absl::OkStatus();
+}
+
+bool Orchestrator::RunIdleTask() { return scheduler_.RunIdleTask(); }
+
+void Orchestrator::StartDrain() {
+  drain_deadline_ = Clock::now() + kDrainTimeout;
+  agent_->StartDrain(kDrainTimeout, [] {});
+  ReportLoad();
+}
+
+void Orchestrator::AddLink(Connection& connection) {
+  auto link = std::make_shared<GatewayLink>(link_dependencies_,
+                                            connection.shared_from_this());
+  link->SendLoad(GetLoad());
+  link->SendDetachedRequestIds(detached_sessions_.ListRequestIds());
+  links_.emplace(&connection, std::move(link));
+}
+
+void Orchestrator::RemoveLink(Connection& connection) {
+  const std::vector<std::string> request_ids =
+      links_.extract(&connection).mapped()->DetachSessions();
+  for (const auto& [other_connection, link] : links_) {
+    link->SendDetachedRequestIds(request_ids);
+  }
+}
+
+wire::OrchestratorLoad Orchestrator::GetLoad() const {
+  const SchedulerStatistics statistics = scheduler_.GetStatistics();
+  wire::OrchestratorLoad load;
+  load.set_thread_count(thread_count_);
+  load.set_session_count(statistics.running_sequence_count);
+  load.set_prefill_delay_seconds(ToSeconds(statistics.prefill_delay));
+  load.set_prefill_seconds_per_token(statistics.prefill_seconds_per_token);
+  load.set_is_full(statistics.is_full);
+  load.set_is_draining(drain_deadline_.has_value() ||
+                       Clock::now() - last_connected_time_ > kIsolationTimeout);
+  return load;
+}
+
+void Orchestrator::ReportLoad() {
+  detached_sessions_.Evict(0, Clock::now());
+  if (expert_client_.HasConnectedHost()) last_connected_time_ = Clock::now();
+  const wire::OrchestratorLoad load = GetLoad();
+  const std::string serialized_load = load.SerializeAsString();
+  const bool has_changed =
+      std::exchange(last_load_, serialized_load) != serialized_load;
+  int session_count = 0;
+  for (const auto& [connection, link] : links_) {
+    if (has_changed) link->SendLoad(load);
+    session_count += link->GetSessionCount();
+  }
+  if (drain_deadline_ &&
+      (session_count == 0 || Clock::now() > *drain_deadline_)) {
+    runtime_.Stop();
+  }
+}
+
+void Orchestrator::FillReport(wire::OrchestratorReport& report) {
+  const SchedulerStatistics statistics = scheduler_.GetStatistics();
+  const KvPagePool& pool = kv_cache_.pool();
+  const size_t budget_bytes = pool.page_capacity() * pool.page_size();
+  report.set_generated_tokens_total(statistics.generated_token_count);
+  report.set_prefilled_tokens_total(statistics.prefilled_token_count);
+  report.set_cached_tokens_total(statistics.cached_token_count);
+  report.set_admitted_sessions_total(statistics.admitted_request_count);
+  report.set_refused_sessions_total(statistics.refused_request_count);
+  report.set_busy_seconds_total(ToSeconds(statistics.busy_time) /
+                                thread_count_);
+  report.set_session_count(statistics.running_sequence_count);
+  report.set_kv_bytes(kv_cache_.GetReservedFraction() * budget_bytes);
+  report.set_kv_budget_bytes(budget_bytes);
+  report.set_prefix_cache_bytes(kv_cache_.prefix_cache().GetPageCount() *
+                                pool.page_size());
+  expert_client_.FillReport(report);
+  metrics_.Update(report, statistics, pool.GetResidentBytes(),
+                  expert_client_.GetNetworkRoundTripTime());
+}
 
 absl::Status RunOrchestrator(const OrchestratorOptions& options) {
   RetainFreedHeapMemory();

@@ -2,11 +2,19 @@
 #define MOESERVE_ORCHESTRATOR_ORCHESTRATOR_H_
 
 #include <cstddef>
+#include <memory>
+#include <optional>
+#include <string>
 
 #include "absl/status/status.h"
 #include "net/node/node_runtime.h"
+#include "net/rpc/rpc_server.h"
+#include "orchestrator/expert_client/cluster_expert_client.h"
 #include "orchestrator/expert_client/expert_client_options.h"
+#include "orchestrator/gateway_link.h"
+#include "orchestrator/orchestrator_metrics.h"
 #include "orchestrator/scheduling/scheduler_options.h"
+#include "protocol/cluster/cluster_agent.h"
 
 namespace moeserve {
 
@@ -17,6 +25,43 @@ struct OrchestratorOptions {
   size_t kv_memory_bytes = 0;
   // The part of `kv_memory_bytes` that cached prefixes may keep.
   double prefix_cache_fraction = 0.125;
+};
+
+// Connects the scheduler to gateways, expert hosts and controllers.
+class Orchestrator {
+ public:
+  Orchestrator(NodeRuntime& runtime, const OrchestratorOptions& options,
+               const Decoder& decoder, const Tokenizer& tokenizer,
+               std::unique_ptr<KvPagePool> page_pool);
+
+  absl::Status Start();
+  bool RunIdleTask();
+  void StartDrain();
+
+  // The counters and gauges of a heartbeat.
+  void FillReport(wire::OrchestratorReport& report);
+
+ private:
+  void AddLink(Connection& connection);
+  void RemoveLink(Connection& connection);
+  wire::OrchestratorLoad GetLoad() const;
+  void ReportLoad();
+
+  NodeRuntime& runtime_;
+  OrchestratorMetrics metrics_{runtime_.metrics()};
+  const int thread_count_;
+  KvCache kv_cache_;
+  ClusterExpertClient expert_client_;
+  Scheduler scheduler_;
+  DetachedSessions detached_sessions_{kv_cache_};
+  const GatewayLink::Dependencies link_dependencies_;
+  absl::flat_hash_map<Connection*, std::shared_ptr<GatewayLink>> links_;
+  std::unique_ptr<RpcServer> server_;
+  std::optional<ClusterAgent> agent_;
+  PeriodicTimer load_timer_;
+  std::string last_load_;
+  TimePoint last_connected_time_;  // To any expert host.
+  std::optional<TimePoint> drain_deadline_;
 };
 
 // Serves gateways until a signal has drained the orchestrator.

@@ -197,8 +197,7 @@ void Generation::ScheduleFailure(Duration delay, std::string message) {
 }
 
 void Generation::Schedule(Duration delay, std::function<void()> action) {
-  timer_ =
-      std::make_shared<boost::asio::steady_timer>(pool_.event_loop(), delay);
+  timer_ = std::make_shared<Timer>(pool_.event_loop(), delay);
   timer_->async_wait(
       [timer = std::weak_ptr(timer_),
        action = std::move(action)](boost::system::error_code /*error*/) {

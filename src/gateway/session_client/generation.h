@@ -1,13 +1,13 @@
 #ifndef MOESERVE_GATEWAY_SESSION_CLIENT_GENERATION_H_
 #define MOESERVE_GATEWAY_SESSION_CLIENT_GENERATION_H_
 
-#include <boost/asio/steady_timer.hpp>
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/timer.h"
 #include "gateway/session_client/orchestrator_pool.h"
 #include "model/generation_request.h"
 
@@ -94,7 +94,7 @@ class Generation : private SessionObserver {
   TimePoint last_token_time_ = Clock::now();  // At first, the creation.
   TimePoint recovery_deadline_;
   // Shared, so that a handler that is already queued can detect destruction.
-  std::shared_ptr<boost::asio::steady_timer> timer_;
+  std::shared_ptr<Timer> timer_;
 };
 
 }  // namespace moeserve

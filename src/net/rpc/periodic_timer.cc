@@ -1,7 +1,8 @@
 #include "net/rpc/periodic_timer.h"
 
-#include <boost/asio/steady_timer.hpp>
 #include <utility>
+
+#include "base/timer.h"
 
 namespace moeserve {
 
@@ -27,7 +28,7 @@ struct PeriodicTimer::State : std::enable_shared_from_this<State> {
     });
   }
 
-  boost::asio::steady_timer timer;
+  Timer timer;
   Duration interval;
   Phase phase;
   std::function<void()> callback;

@@ -4,11 +4,11 @@
 
 #include <algorithm>
 #include <boost/asio/connect.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <optional>
 #include <string>
 #include <utility>
 
+#include "base/timer.h"
 #include "net/rpc/name_lookup.h"
 
 namespace moeserve {
@@ -117,7 +117,7 @@ class RpcClient::Connector : public std::enable_shared_from_this<Connector> {
   const ConnectionHandlers handlers_;
   std::optional<NameLookup> lookup_;
   tcp::socket socket_;
-  boost::asio::steady_timer timer_;  // The connect timeout or the retry delay.
+  Timer timer_;  // The connect timeout or the retry delay.
   std::shared_ptr<Connection> connection_;
   Duration retry_delay_ = kMinRetryDelay;
   std::string last_error_;

@@ -1,11 +1,11 @@
 #ifndef MOESERVE_ORCHESTRATOR_SCHEDULING_SCHEDULER_H_
 #define MOESERVE_ORCHESTRATOR_SCHEDULING_SCHEDULER_H_
 
-#include <boost/asio/steady_timer.hpp>
 #include <deque>
 #include <memory>
 
 #include "absl/status/statusor.h"
+#include "base/timer.h"
 #include "orchestrator/admission/admission_policy.h"
 #include "orchestrator/execution/layer_pipeline.h"
 #include "orchestrator/kv/kv_cache.h"
@@ -98,7 +98,7 @@ class Scheduler {
   double decode_cost_ = 0;  // Of one token of every running sequence.
   TimePoint last_activity_time_;
   SchedulerStatistics statistics_;
-  boost::asio::steady_timer decode_timer_;
+  Timer decode_timer_;
   PeriodicTimer memory_timer_;
   ByPriority<LayerPipeline> pipelines_;
   TaskPool pool_;  // Last, so that its tasks end before the cohorts do.
