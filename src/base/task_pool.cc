@@ -77,17 +77,20 @@ struct TaskPool::QueuedJob {
   Job job;
   alignas(64) std::atomic<int> next_task_index = 0;
   alignas(64) std::atomic<int> finished_task_count = 0;
+  std::atomic<Duration::rep> task_ticks = 0;
 };
 
 TaskPool::TaskPool(const ThreadOptions& options, const std::string& thread_name)
-    : worker_count_(options.GetWorkerCount()),
-      poll_time_(options.poll_time),
-      predictor_(options.count * kUrgentMarginPerThread) {
-  const std::vector<int> cores(options.cores.begin(), options.cores.end());
-  threads_.reserve(options.count);
-  for (int index = 0; index < options.count; ++index) {
-    threads_.emplace_back([this, cores, index, thread_name] {
-      pthread_setname_np(pthread_self(), thread_name.c_str());
+    : options_(options),
+      thread_name_(thread_name),
+      predictor_(options.count * kUrgentMarginPerThread) {}
+
+void TaskPool::StartThreads() {
+  const std::vector<int> cores(options_.cores.begin(), options_.cores.end());
+  threads_.reserve(options_.count);
+  for (int index = 0; index < options_.count; ++index) {
+    threads_.emplace_back([this, cores, index] {
+      pthread_setname_np(pthread_self(), thread_name_.c_str());
       // The --cores flag has been checked against the affinity mask.
       if (!cores.empty())
         SetAffinity({cores[index % cores.size()]}).IgnoreError();
@@ -96,13 +99,20 @@ TaskPool::TaskPool(const ThreadOptions& options, const std::string& thread_name)
   }
 }
 
-TaskPool::~TaskPool() {
+void TaskPool::Drain() {
   is_stopping_ = true;
   ++submission_count_;
   CallFutex(submission_count_, FUTEX_WAKE_PRIVATE, thread_count());
   for (std::thread& thread : threads_) thread.join();
-  while (TryRunTask()) {
-  }  // Those of a pool without threads.
+  threads_.clear();
+  // Those of a pool without threads.
+  while (const auto job = FindJob(Priority::kBackground)) RunTasks(*job);
+  is_stopping_ = is_started_ = false;
+}
+
+bool TaskPool::RunIdleTask() {
+  return TryRunTask() ||
+         Clock::now() - last_job_time_.load() < options_.poll_time;
 }
 
 void TaskPool::Submit(Job job) { Enqueue(std::move(job), false); }
@@ -114,16 +124,22 @@ void TaskPool::RunAndWait(int task_count, std::function<void(int)> run_task) {
   auto completion = std::make_shared<std::promise<void>>();
   const std::future<void> future = completion->get_future();
   Submit({task_count, std::move(run_task),
-          [completion] { completion->set_value(); }});
+          [completion](Duration) { completion->set_value(); }});
   future.wait();
 }
 
-void TaskPool::RunInline(const Job& job) {
+void TaskPool::RunInline(Job job) {
+  const TimePoint start_time = Clock::now() - background_state.yielded_time;
   for (int index = 0; index < job.task_count; ++index) job.run_task(index);
-  if (job.on_complete) job.on_complete();
+  const TimePoint now = last_job_time_ = Clock::now();
+  if (job.on_complete) {
+    job.on_complete(now - background_state.yielded_time - start_time);
+  }
 }
 
 void TaskPool::Enqueue(Job job, bool is_first) {
+  if (!is_started_.exchange(true)) StartThreads();
+  last_job_time_ = Clock::now();
   const int task_count = job.task_count;
   if (job.priority == Priority::kUrgent) ++unfinished_urgent_job_count_;
   auto queued_job = std::make_shared<QueuedJob>(std::move(job));
@@ -148,7 +164,7 @@ bool TaskPool::TryRunTask() {
   if (count == exhausted_submission_counts_[lowest_priority]) return false;
   const auto job = FindJob(lowest_priority);
   if (job == nullptr) exhausted_submission_counts_[lowest_priority] = count;
-  return job != nullptr && (!job->job.may_block || threads_.empty()) &&
+  return job != nullptr && (!job->job.may_block || options_.count == 0) &&
          RunNextTask(*job);
 }
 
@@ -211,8 +227,8 @@ std::shared_ptr<TaskPool::QueuedJob> TaskPool::FindJob(
 
 void TaskPool::WaitForSubmission(uint32_t observed_count) {
   const TimePoint start_time = Clock::now();
-  for (TimePoint now = start_time;
-       now - start_time < poll_time_ && contention_monitor.ShouldPoll(now);
+  for (TimePoint now = start_time; now - start_time < options_.poll_time &&
+                                   contention_monitor.ShouldPoll(now);
        now = YieldCore()) {
     if (submission_count_.load() != observed_count) return;
   }
@@ -243,13 +259,15 @@ bool TaskPool::RunNextTask(QueuedJob& job) {
   if (index >= task_count) return false;
   const TimePoint start_time = Clock::now() - background_state.yielded_time;
   job.job.run_task(index);
-  busy_ticks_ +=
+  job.task_ticks +=
       (Clock::now() - background_state.yielded_time - start_time).count();
   if (++job.finished_task_count < task_count) return true;
   // Moved out so that its captures are destroyed now, not with the queue entry.
-  const std::function<void()> on_complete = std::move(job.job.on_complete);
+  const auto on_complete = std::move(job.job.on_complete);
   job.job.run_task = nullptr;
-  if (on_complete) on_complete();
+  busy_ticks_ += job.task_ticks;
+  last_job_time_ = Clock::now();
+  if (on_complete) on_complete(Duration(job.task_ticks));
   if (job.job.priority == Priority::kUrgent) --unfinished_urgent_job_count_;
   return true;
 }

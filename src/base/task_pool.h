@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/executor.h"
 #include "base/machine.h"
 #include "base/priority.h"
 #include "base/urgent_job_predictor.h"
@@ -39,39 +40,27 @@ struct ThreadOptions {
 // in submission order, and the tasks of a job start in index order. There is no
 // barrier: a thread that finds no unclaimed task in one job continues with the
 // next. Thread-safe.
-class TaskPool {
+class TaskPool final : public Executor {
  public:
-  struct Job {
-    int task_count = 0;  // At least 1.
-    std::function<void(int task_index)> run_task;
-    // Runs on the thread that finishes the last task. May be empty.
-    std::function<void()> on_complete;
-    Priority priority = Priority::kUrgent;
-    // A task can take milliseconds, so TryRunTask() leaves it to the threads,
-    // if there are any.
-    bool may_block = false;
-  };
-
   TaskPool(const ThreadOptions& options, const std::string& thread_name);
   TaskPool(int thread_count, const std::string& thread_name)
       : TaskPool(ThreadOptions{.count = thread_count}, thread_name) {}
   TaskPool(const TaskPool&) = delete;
   TaskPool& operator=(const TaskPool&) = delete;
   // Finishes all submitted jobs.
-  ~TaskPool();
+  ~TaskPool() override { Drain(); }
 
-  void Submit(Job job);
-
-  // Like Submit(), but ahead of the queued jobs of its priority. For the later
-  // stage of a job.
-  void SubmitFirst(Job job);
+  void Submit(Job job) override;
+  void SubmitFirst(Job job) override;
+  void RunInline(Job job) override;
+  void Drain() override;
 
   // Runs the tasks and waits for them. Must not be called from a task.
   void RunAndWait(int task_count, std::function<void(int)> run_task);
 
-  // Runs `job` on the calling thread, which is cheaper than waking a thread if
-  // the job is short.
-  static void RunInline(const Job& job);
+  // Runs one queued task, if any. Returns whether the event loop should keep
+  // polling, which it should for the poll time after a job.
+  bool RunIdleTask();
 
   // Runs one queued task on the calling thread, which must always be the same
   // one. Returns false if there is none. So that the caller stays responsive,
@@ -93,16 +82,16 @@ class TaskPool {
     }
   }
 
-  int thread_count() const { return static_cast<int>(threads_.size()); }
-  int worker_count() const { return worker_count_; }  // See ThreadOptions.
-
-  // Returns the total time that all threads have spent in tasks.
-  Duration GetBusyTime() const { return Duration(busy_ticks_.load()); }
+  const ThreadOptions& options() const { return options_; }
+  int thread_count() const { return options_.count; }
+  int worker_count() const override { return options_.GetWorkerCount(); }
+  Duration GetBusyTime() const override { return Duration(busy_ticks_.load()); }
 
  private:
   struct QueuedJob;
 
   void Enqueue(Job job, bool is_first);
+  void StartThreads();
   void RunWorker();
   void RunUrgentJobs(uint32_t& observed_count);
   std::shared_ptr<QueuedJob> FindJob(Priority lowest_priority);
@@ -112,11 +101,13 @@ class TaskPool {
   bool RunNextTask(QueuedJob& job);
   std::unique_lock<std::mutex> LockQueue();
 
-  const int worker_count_;
-  const Duration poll_time_;
+  const ThreadOptions options_;
+  const std::string thread_name_;
   std::mutex mutex_;
   ByPriority<std::deque<std::shared_ptr<QueuedJob>>> jobs_;
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> is_started_ = false;
+  std::atomic<TimePoint> last_job_time_{};
   // Incremented by every submission. Idle threads sleep on it as a futex.
   alignas(64) std::atomic<uint32_t> submission_count_ = 0;
   alignas(64) std::atomic<int> sleeping_thread_count_ = 0;

@@ -108,7 +108,7 @@ TEST(TaskPoolTest, CompletesAfterLastTask) {
   {
     TaskPool pool(3, "test");
     pool.Submit({100, [&](int) { ++finished_count; },
-                 [&] { count_at_completion = finished_count; }});
+                 [&](Duration) { count_at_completion = finished_count; }});
   }
 
   EXPECT_EQ(count_at_completion, 100);

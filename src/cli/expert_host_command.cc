@@ -24,10 +24,10 @@ absl::Status RunExpertHost(const Flags& flags) {
   ASSIGN_OR_RETURN(
       const auto runtime,
       NodeRuntime::Create(flags.node, store->config().fingerprint));
+  TaskPool pool(flags.host.threads, "expert");
   ASSIGN_OR_RETURN(const auto host,
-                   ExpertHost::Start(*runtime, *store, flags.host));
-  runtime->Run([&] { host->StartDrain([&] { runtime->Stop(); }); },
-               flags.host.threads, [&] { return host->RunIdleTask(); });
+                   ExpertHost::Start(*runtime, *store, flags.host, pool));
+  runtime->Run([&] { host->StartDrain([&] { runtime->Stop(); }); }, pool);
   return absl::OkStatus();
 }
 

@@ -1,6 +1,7 @@
 #include "expert_host/batch_scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 #include <thread>
 #include <utility>
 
@@ -21,11 +22,11 @@ BatchScheduler::BatchScheduler(boost::asio::io_context& event_loop,
                                const ModelConfig& config,
                                const WeightArena& arena,
                                const ExpertHostOptions& options,
-                               HostMetrics& metrics,
+                               Executor& executor, HostMetrics& metrics,
                                CompletionHandler on_complete)
     : shape_{config.hidden_size, config.intermediate_size},
       arena_(arena),
-      threads_(options.threads),
+      executor_(executor),
       slowdown_(options.faults.slowdown),
       metrics_(metrics),
       on_complete_(std::move(on_complete)),
@@ -43,17 +44,12 @@ void BatchScheduler::AddRows(CallPart part, Priority priority) {
   });
 }
 
-bool BatchScheduler::RunIdleTask() {
-  return (pool_ && pool_->TryRunTask()) ||
-         Clock::now() - last_batch_time_ < threads_.poll_time;
-}
-
 void BatchScheduler::StartBatches() {
   for (const Priority priority : kPriorities) {
     const Lane& lane = lanes_[priority];
     while (!lane.queue.empty() &&
            (lane.running_batch_count < kMinRunningBatchCount ||
-            lane.running_invocation_count < 2 * threads_.GetWorkerCount())) {
+            lane.running_invocation_count < 2 * executor_.worker_count())) {
       if (!StartBatch(priority)) return;
     }
   }
@@ -70,14 +66,21 @@ bool BatchScheduler::StartBatch(Priority priority) {
     SubmitBatch(batch);
     return true;
   }
-  computation.RunInline();
-  FinishBatch(batch);
+  executor_.RunInline(
+      {.task_count = 1,
+       .run_task = [batch](int) { batch->computation->RunInline(); },
+       .on_complete =
+           [this, batch](Duration task_time) {
+             batch->task_time = task_time;
+             FinishBatch(batch);
+           },
+       .priority = priority,
+       .estimated_seconds = computation.EstimateSeconds()});
   return false;
 }
 
 BatchScheduler::BatchIterator BatchScheduler::FormBatch(Priority priority) {
-  last_batch_time_ = Clock::now();
-  if (running_batches_.empty()) busy_seconds_.SetValue(1, last_batch_time_);
+  if (running_batches_.empty()) busy_seconds_.SetValue(1, Clock::now());
   const auto batch = running_batches_.emplace(running_batches_.end());
   batch->priority = priority;
   std::deque<CallPart>& queue = lanes_[priority].queue;
@@ -97,7 +100,7 @@ BatchScheduler::BatchIterator BatchScheduler::FormBatch(Priority priority) {
     batch->replies.push_back(AllocateReply(part, rows));
   }
   batch->computation.emplace(shape_, arena_, layer, std::move(rows),
-                             threads_.GetWorkerCount());
+                             executor_.worker_count());
   return batch;
 }
 
@@ -124,10 +127,16 @@ ExpertReply BatchScheduler::AllocateReply(const CallPart& part,
 }
 
 void BatchScheduler::SubmitBatch(BatchIterator batch) {
-  if (!pool_) pool_.emplace(threads_, "expert");
-  pool_->Submit({batch->computation->PrepareExpertTasks(),
-                 [this, batch](int index) { RunExperts(*batch, index); },
-                 [this, batch] { CombineOutputs(batch); }, batch->priority});
+  executor_.Submit(
+      {.task_count = batch->computation->PrepareExpertTasks(),
+       .run_task = [this, batch](int index) { RunExperts(*batch, index); },
+       .on_complete =
+           [this, batch](Duration task_time) {
+             batch->task_time = task_time;
+             CombineOutputs(batch);
+           },
+       .priority = batch->priority,
+       .estimated_seconds = batch->computation->EstimateSeconds()});
 }
 
 void BatchScheduler::RunExperts(RunningBatch& batch, int task_index) const {
@@ -138,13 +147,16 @@ void BatchScheduler::RunExperts(RunningBatch& batch, int task_index) const {
 }
 
 void BatchScheduler::CombineOutputs(BatchIterator batch) {
-  TaskPool::Job job{
+  Executor::Job job{
       batch->computation->GetCombineTaskCount(),
       [batch](int index) { batch->computation->CombineOutputs(index); },
-      [this, batch] { poster_.Post([this, batch] { FinishBatch(batch); }); },
+      [this, batch](Duration task_time) {
+        batch->task_time += task_time;
+        poster_.Post([this, batch] { FinishBatch(batch); });
+      },
       batch->priority};
-  if (job.task_count == 1) return TaskPool::RunInline(job);
-  pool_->SubmitFirst(std::move(job));
+  if (job.task_count == 1) return executor_.RunInline(std::move(job));
+  executor_.SubmitFirst(std::move(job));
 }
 
 void BatchScheduler::FinishBatch(BatchIterator batch) {
@@ -166,6 +178,12 @@ void BatchScheduler::FinishBatch(BatchIterator batch) {
   metrics_.expert_invocations.Increment(computation.GetInvocationCount());
   metrics_.batch_rows.Observe(computation.GetRowCount());
   for (size_t index = 0; index < batch->parts.size(); ++index) {
+    const double row_fraction =
+        static_cast<double>(batch->parts[index].row_indices.size()) /
+        computation.GetRowCount();
+    batch->replies[index].header->compute_microseconds =
+        std::ceil(1e6 * ToSeconds(batch->task_time) * row_fraction /
+                  executor_.worker_count());
     on_complete_(batch->parts[index], batch->replies[index]);
   }
 }

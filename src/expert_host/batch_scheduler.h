@@ -9,7 +9,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/task_pool.h"
+#include "base/executor.h"
 #include "expert_host/expert_host_options.h"
 #include "expert_host/host_metrics.h"
 #include "expert_host/layer_batch.h"
@@ -30,14 +30,12 @@ class BatchScheduler {
   // `on_complete` runs once for each part, never inside AddRows().
   BatchScheduler(boost::asio::io_context& event_loop, const ModelConfig& config,
                  const WeightArena& arena, const ExpertHostOptions& options,
-                 HostMetrics& metrics, CompletionHandler on_complete);
+                 Executor& executor, HostMetrics& metrics,
+                 CompletionHandler on_complete);
+  ~BatchScheduler() { executor_.Drain(); }  // Tasks use the batches.
 
   // The part's experts must stay warm until it is complete.
   void AddRows(CallPart part, Priority priority);
-
-  // Runs one queued task, if any. Returns whether the event loop should keep
-  // polling, which it should for the poll time after a call.
-  bool RunIdleTask();
 
   // Returns the executed calls of each expert of `layer`.
   const ExpertCallCounts& GetExpertCallCounts(int layer) const {
@@ -47,7 +45,7 @@ class BatchScheduler {
   // Frees the threads' stacks and scratch memory, unless a batch is running.
   // The next batch starts them again.
   void StopThreads() {
-    if (running_batches_.empty()) pool_.reset();
+    if (running_batches_.empty()) executor_.Drain();
   }
 
   void UpdateMetrics() { busy_seconds_.UpdateCounter(Clock::now()); }
@@ -58,6 +56,7 @@ class BatchScheduler {
     std::vector<CallPart> parts;
     std::vector<ExpertReply> replies;  // One for each part.
     std::optional<LayerBatch> computation;
+    Duration task_time{};
   };
   using BatchIterator = std::list<RunningBatch>::iterator;
 
@@ -69,7 +68,7 @@ class BatchScheduler {
   };
 
   void StartBatches();
-  // Returns false if it ran a batch to completion, which starts the others.
+  // Returns false if it ran a batch inline, whose completion starts the others.
   bool StartBatch(Priority priority);
   // Removes the oldest part and the others of its layer from their queue.
   BatchIterator FormBatch(Priority priority);
@@ -82,18 +81,16 @@ class BatchScheduler {
 
   const ExpertShape shape_;
   const WeightArena& arena_;
-  const ThreadOptions threads_;
+  Executor& executor_;
   const double slowdown_;
   HostMetrics& metrics_;
   const CompletionHandler on_complete_;
   ByPriority<Lane> lanes_;
   bool is_start_posted_ = false;
-  TimePoint last_batch_time_;
   std::list<RunningBatch> running_batches_;
   std::vector<ExpertCallCounts> expert_call_counts_;  // By layer.
   TimeIntegral busy_seconds_;
   LoopPoster poster_;
-  std::optional<TaskPool> pool_;  // Last, so that its jobs finish first.
 };
 
 }  // namespace moeserve

@@ -25,13 +25,13 @@ uint32_t ToWireMicroseconds(Duration duration) {
 CallProcessor::CallProcessor(boost::asio::io_context& event_loop,
                              const ExpertStore& store, WeightArena& arena,
                              const ExpertHostOptions& options,
-                             HostMetrics& metrics)
+                             Executor& executor, HostMetrics& metrics)
     : expert_count_(store.config().expert_count),
       queue_memory_(options.queue_memory),
       metrics_(metrics),
       cache_(event_loop, store, arena, options, metrics,
              [this](int layer) { ResumeWaitingParts(layer); }),
-      scheduler_(event_loop, store.config(), arena, options, metrics,
+      scheduler_(event_loop, store.config(), arena, options, executor, metrics,
                  [this](const CallPart& part, ExpertReply& reply) {
                    SendReply(part, reply);
                    cache_.Unpin(part.GetLayer(), GetBlocks(part));

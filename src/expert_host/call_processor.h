@@ -19,7 +19,7 @@ class CallProcessor {
  public:
   CallProcessor(boost::asio::io_context& event_loop, const ExpertStore& store,
                 WeightArena& arena, const ExpertHostOptions& options,
-                HostMetrics& metrics);
+                Executor& executor, HostMetrics& metrics);
 
   void ProcessCall(std::shared_ptr<const ReceivedCall> call);
 

@@ -28,7 +28,7 @@ constexpr Duration kDrainQuietTimeout = 1s;
 
 absl::StatusOr<std::unique_ptr<ExpertHost>> ExpertHost::Start(
     NodeRuntime& runtime, const ExpertStore& store,
-    const ExpertHostOptions& options) {
+    const ExpertHostOptions& options, Executor& executor) {
   const size_t layer_byte_size =
       store.GetExpertByteSize() * store.config().expert_count;
   if (options.memory_budget != 0 && options.memory_budget < layer_byte_size) {
@@ -41,19 +41,21 @@ absl::StatusOr<std::unique_ptr<ExpertHost>> ExpertHost::Start(
       WeightArena arena,
       WeightArena::Create(store.config(), store.GetExpertByteSize()));
   std::unique_ptr<ExpertHost> host(
-      new ExpertHost(runtime, store, std::move(arena), options));
+      new ExpertHost(runtime, store, std::move(arena), options, executor));
   RETURN_IF_ERROR(host->Listen());
   return host;
 }
 
 ExpertHost::ExpertHost(NodeRuntime& runtime, const ExpertStore& store,
-                       WeightArena arena, const ExpertHostOptions& options)
+                       WeightArena arena, const ExpertHostOptions& options,
+                       Executor& executor)
     : runtime_(runtime),
       config_(store.config()),
       options_(options),
       arena_(std::move(arena)),
       metrics_(runtime.metrics()),
-      processor_(runtime.event_loop(), store, arena_, options, metrics_),
+      processor_(runtime.event_loop(), store, arena_, options, executor,
+                 metrics_),
       requested_expert_counts_(config_.layer_count),
       poster_(runtime.event_loop()),
       idle_timer_(

@@ -25,17 +25,14 @@ namespace moeserve {
 // controllers. Use it only on the runtime's event loop.
 class ExpertHost {
  public:
-  // `runtime` and `store` must outlive the host.
+  // `runtime`, `store` and `executor` must outlive the host.
   static absl::StatusOr<std::unique_ptr<ExpertHost>> Start(
       NodeRuntime& runtime, const ExpertStore& store,
-      const ExpertHostOptions& options);
+      const ExpertHostOptions& options, Executor& executor);
 
   // Keeps serving until the controller has moved the host's blocks and calls
   // have stopped, or until a timeout. Then calls `on_drained`.
   void StartDrain(std::function<void()> on_drained);
-
-  // See BatchScheduler::RunIdleTask().
-  bool RunIdleTask() { return processor_.scheduler().RunIdleTask(); }
 
   void ApplyDirective(const wire::HostDirective& directive);
   wire::ExpertHostReport MakeReport();
@@ -49,7 +46,7 @@ class ExpertHost {
   };
 
   ExpertHost(NodeRuntime& runtime, const ExpertStore& store, WeightArena arena,
-             const ExpertHostOptions& options);
+             const ExpertHostOptions& options, Executor& executor);
 
   absl::Status Listen();
   absl::Status HandleFrame(Connection& connection, Frame frame);

@@ -266,9 +266,10 @@ TEST_F(ExpertHostTest, ServesAllLayersWithinBudgetOfOneLayer) {
 }
 
 TEST_F(ExpertHostTest, RejectsBudgetBelowOneLayer) {
-  EXPECT_THAT(
-      ExpertHost::Start(*runtime_, store_, {.memory_budget = layer_size_ - 1}),
-      HasError(absl::StatusCode::kInvalidArgument, "--memory-budget"));
+  TaskPool pool(1, "test");
+  EXPECT_THAT(ExpertHost::Start(*runtime_, store_,
+                                {.memory_budget = layer_size_ - 1}, pool),
+              HasError(absl::StatusCode::kInvalidArgument, "--memory-budget"));
 }
 
 TEST_F(ExpertHostTest, PrewarmsWholeBlocksAndIgnoresInvalidLayer) {

@@ -49,7 +49,8 @@ TestExpertHost::TestExpertHost(const ExpertHostOptions& options,
                                const std::filesystem::path& model_directory)
     : store_(ExpertStore::Open(model_directory).value()),
       runtime_(CreateTestRuntime(store_->config())),
-      host_(ExpertHost::Start(*runtime_, *store_, options).value()),
+      pool_(options.threads, "expert"),
+      host_(ExpertHost::Start(*runtime_, *store_, options, pool_).value()),
       thread_([this] { runtime_->event_loop().run(); }) {}
 
 TestExpertHost::~TestExpertHost() {

@@ -43,6 +43,7 @@ class TestExpertHost {
 
   std::unique_ptr<ExpertStore> store_;
   std::unique_ptr<NodeRuntime> runtime_;
+  TaskPool pool_;
   std::unique_ptr<ExpertHost> host_;
   std::promise<void> resume_promise_;
   std::thread thread_;

@@ -36,11 +36,12 @@ bool BodyWorker::Submit(TenantId tenant_id, size_t body_size,
     job->on_done();
     queue.jobs.erase(job);
   };
-  queue.thread.Submit(
-      {.task_count = 1,
-       .run_task = [job](int /*task_index*/) { job->work(); },
-       .on_complete =
-           [this, finish_job] { boost::asio::post(event_loop_, finish_job); }});
+  queue.thread.Submit({.task_count = 1,
+                       .run_task = [job](int /*task_index*/) { job->work(); },
+                       .on_complete =
+                           [this, finish_job](Duration) {
+                             boost::asio::post(event_loop_, finish_job);
+                           }});
   return true;
 }
 

@@ -28,14 +28,15 @@ constexpr auto kIsolationTimeout = std::chrono::milliseconds(500);
 Orchestrator::Orchestrator(NodeRuntime& runtime,
                            const OrchestratorOptions& options,
                            const Decoder& decoder, const Tokenizer& tokenizer,
-                           std::unique_ptr<KvPagePool> page_pool)
+                           std::unique_ptr<KvPagePool> page_pool,
+                           Executor& executor)
     : runtime_(runtime),
       thread_count_(options.scheduler.threads.GetWorkerCount()),
       kv_cache_(std::move(page_pool),
                 options.prefix_cache_fraction * options.kv_memory_bytes),
       expert_client_(runtime, decoder.config(), options.expert_client),
       scheduler_(runtime.event_loop(), decoder, kv_cache_, expert_client_,
-                 options.scheduler),
+                 executor, options.scheduler),
       link_dependencies_{runtime.event_loop(), decoder.config(), tokenizer,
                          scheduler_, detached_sessions_},
       load_timer_(runtime.event_loop(), kLoadReportInterval,
@@ -73,8 +74,6 @@ absl::Status Orchestrator::Start() {
                thread_count_, GetInstructionSet());
   return absl::OkStatus();
 }
-
-bool Orchestrator::RunIdleTask() { return scheduler_.RunIdleTask(); }
 
 void Orchestrator::StartDrain() {
   drain_deadline_ = Clock::now() + kDrainTimeout;
@@ -170,11 +169,11 @@ absl::Status RunOrchestrator(const OrchestratorOptions& options) {
 
   ASSIGN_OR_RETURN(const auto runtime,
                    NodeRuntime::Create(options.node, config.fingerprint));
+  TaskPool pool(options.scheduler.threads, "attention");
   Orchestrator orchestrator(*runtime, options, *decoder, tokenizer,
-                            std::move(page_pool));
+                            std::move(page_pool), pool);
   RETURN_IF_ERROR(orchestrator.Start());
-  runtime->Run([&] { orchestrator.StartDrain(); }, options.scheduler.threads,
-               [&] { return orchestrator.RunIdleTask(); });
+  runtime->Run([&] { orchestrator.StartDrain(); }, pool);
   return absl::OkStatus();
 }
 

@@ -32,10 +32,9 @@ class Orchestrator {
  public:
   Orchestrator(NodeRuntime& runtime, const OrchestratorOptions& options,
                const Decoder& decoder, const Tokenizer& tokenizer,
-               std::unique_ptr<KvPagePool> page_pool);
+               std::unique_ptr<KvPagePool> page_pool, Executor& executor);
 
   absl::Status Start();
-  bool RunIdleTask();
   void StartDrain();
 
   // The counters and gauges of a heartbeat.

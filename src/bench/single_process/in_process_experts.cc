@@ -68,11 +68,13 @@ void InProcessExperts::CallExperts(std::shared_ptr<ExpertBatch> batch,
     handlers.on_rows_complete(row_indices);
   };
   const auto combine_outputs = [this, computation, report_rows,
-                                priority = batch->priority] {
+                                priority = batch->priority](Duration) {
     pool_.SubmitFirst(
         {computation->GetCombineTaskCount(),
          [computation](int index) { computation->CombineOutputs(index); },
-         [this, report_rows] { boost::asio::post(event_loop_, report_rows); },
+         [this, report_rows](Duration) {
+           boost::asio::post(event_loop_, report_rows);
+         },
          priority});
   };
   pool_.Submit({computation->PrepareExpertTasks(),

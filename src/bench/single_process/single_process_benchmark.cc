@@ -83,7 +83,8 @@ absl::Status RunBenchmark(const Options& options) {
   ASSIGN_OR_RETURN(const auto experts,
                    InProcessExperts::Load(event_loop, options.model_directory,
                                           options.scheduler.threads));
-  Scheduler scheduler(event_loop, *decoder, kv_cache, *experts,
+  TaskPool pool(options.scheduler.threads, "attention");
+  Scheduler scheduler(event_loop, *decoder, kv_cache, *experts, pool,
                       options.scheduler);
   const ClosedLoop closed_loop(event_loop, scheduler, options.concurrency);
 
@@ -92,7 +93,7 @@ absl::Status RunBenchmark(const Options& options) {
     for (const TimePoint end_time = Clock::now() + FromSeconds(seconds);
          Clock::now() < end_time;) {
       event_loop.poll();
-      scheduler.RunIdleTask();
+      pool.RunIdleTask();
       event_loop.poll();
       experts->TryRunTask();
     }

@@ -48,12 +48,13 @@ NodeRuntime::NodeRuntime(NodeOptions options, uint64_t model_fingerprint)
 }
 
 void NodeRuntime::Run(const std::function<void()>& start_drain) {
-  Run(start_drain, {}, nullptr);
+  TaskPool pool(0, "");
+  Run(start_drain, pool);
 }
 
 void NodeRuntime::Run(const std::function<void()>& start_drain,
-                      const ThreadOptions& threads,
-                      const std::function<bool()>& run_idle_task) {
+                      TaskPool& pool) {
+  const ThreadOptions& threads = pool.options();
   CoreSet cores = GetAffinity(0);
   std::erase_if(cores, [&](int core) { return threads.cores.contains(core); });
   if (threads.event_loop_core) cores = {*threads.event_loop_core};
@@ -72,7 +73,7 @@ void NodeRuntime::Run(const std::function<void()>& start_drain,
     event_loop_.poll();
     // Without other threads, the event loop must run the tasks in any case.
     if ((threads.count == 0 || monitor.ShouldPoll(Clock::now())) &&
-        run_idle_task())
+        pool.RunIdleTask())
       continue;
     event_loop_.run_one();
   }

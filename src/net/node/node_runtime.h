@@ -50,12 +50,9 @@ class NodeRuntime {
   }
 
   // Like Run(), for a role with compute threads. The event loop avoids their
-  // cores if it has others. With an `event_loop_core`, it calls `run_idle_task`
-  // whenever no handler is ready, and sleeps only if that returns false or
-  // another program competes for the core.
-  void Run(const std::function<void()>& start_drain,
-           const ThreadOptions& threads,
-           const std::function<bool()>& run_idle_task);
+  // cores if it has others. With an `event_loop_core`, it polls and runs tasks
+  // of `pool`, unless another program competes for the core.
+  void Run(const std::function<void()>& start_drain, TaskPool& pool);
 
   void Stop() { event_loop_.stop(); }  // Thread-safe.
 

@@ -20,12 +20,12 @@ constexpr auto kStragglerTimeout = std::chrono::milliseconds(10);
 
 LayerPipeline::LayerPipeline(boost::asio::io_context& event_loop,
                              const Decoder& decoder,
-                             ExpertClient& expert_client, TaskPool& pool,
+                             ExpertClient& expert_client, Executor& executor,
                              Priority priority, Handlers handlers)
     : event_loop_(event_loop),
       decoder_(decoder),
       expert_client_(expert_client),
-      pool_(pool),
+      executor_(executor),
       priority_(priority),
       handlers_(std::move(handlers)),
       layers_(decoder.config().layer_count + 1) {}
@@ -70,21 +70,27 @@ void LayerPipeline::StartStep(int layer) {
   if (segments.empty()) return;
   layers_[layer].is_computing = true;
   const auto& cohort = cohorts_.emplace_back(std::make_shared<Cohort>());
-  cohort->step = std::make_unique<LayerStep>(
-      decoder_, layer, std::move(segments), priority_, pool_.worker_count());
+  cohort->step =
+      std::make_unique<LayerStep>(decoder_, layer, std::move(segments),
+                                  priority_, executor_.worker_count());
 
   LayerStep* step = cohort->step.get();
-  TaskPool::Job job{
+  Executor::Job job{
       step->task_count(), [step](int index) { step->RunTask(index); },
       // Weak, because sequences must be destroyed on the event loop.
-      [this, weak_cohort = std::weak_ptr(cohort)] {
-        boost::asio::post(event_loop_, [this, weak_cohort] {
-          if (const auto finished = weak_cohort.lock()) FinishStep(finished);
+      [this, weak_cohort = std::weak_ptr(cohort)](Duration task_time) {
+        boost::asio::post(event_loop_, [this, weak_cohort, task_time] {
+          const auto finished = weak_cohort.lock();
+          if (!finished) return;
+          finished->task_time = task_time;
+          FinishStep(finished);
         });
       },
       priority_};
-  if (step->local_cost() > kMaxInlineCost) return pool_.Submit(std::move(job));
-  TaskPool::RunInline(job);
+  job.estimated_seconds = step->local_cost();
+  if (step->local_cost() > kMaxInlineCost)
+    return executor_.Submit(std::move(job));
+  executor_.RunInline(std::move(job));
   statistics_.inline_time += Clock::now() - cohort->start_time;
 }
 

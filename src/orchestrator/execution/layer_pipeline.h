@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/task_pool.h"
+#include "base/executor.h"
 #include "net/rpc/periodic_timer.h"
 #include "orchestrator/execution/layer_step.h"
 #include "orchestrator/expert_client/expert_client.h"
@@ -22,7 +22,7 @@ struct PipelineStatistics {
 };
 
 // Moves cohorts of segments through the layers, alternating between a LayerStep
-// on the task pool and an expert call.
+// on the executor and an expert call.
 //
 // Cohorts are independent. If part of a call is slow, the segments that have
 // their results go on as a cohort of their own, and cohorts that meet at a
@@ -38,10 +38,10 @@ class LayerPipeline {
     std::function<void()> on_capacity_available;
   };
 
-  // `pool` must be destroyed first, because its tasks use the cohorts.
+  // `executor` must be drained first, because its tasks use the cohorts.
   LayerPipeline(boost::asio::io_context& event_loop, const Decoder& decoder,
-                ExpertClient& expert_client, TaskPool& pool, Priority priority,
-                Handlers handlers);
+                ExpertClient& expert_client, Executor& executor,
+                Priority priority, Handlers handlers);
 
   // Segments of one sequence must be launched in position order. Those of
   // stopped sequences are dropped at the next layer, except that a decode
@@ -65,6 +65,7 @@ class LayerPipeline {
   struct Cohort {
     std::unique_ptr<LayerStep> step;
     TimePoint start_time = Clock::now();
+    Duration task_time{};  // Of the step, once it has run.
     // Set once the step has run and its expert call is pending.
     std::optional<TimePoint> call_time;
     std::optional<TimePoint> first_result_time;
@@ -92,7 +93,7 @@ class LayerPipeline {
   boost::asio::io_context& event_loop_;
   const Decoder& decoder_;
   ExpertClient& expert_client_;
-  TaskPool& pool_;
+  Executor& executor_;
   const Priority priority_;
   const Handlers handlers_;
   std::vector<Layer> layers_;  // The last entry is the output head.

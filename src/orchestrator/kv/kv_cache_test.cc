@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include "base/task_pool.h"
 #include "gmock/gmock.h"
 
 namespace moeserve {

@@ -56,7 +56,7 @@ void KvPagePool::Free(int page_index) {
   while (free_indices_.erase(end_index_ - 1) > 0) --end_index_;
 }
 
-void KvPagePool::PrefaultSlabs(TaskPool& task_pool) {
+void KvPagePool::PrefaultSlabs(Executor& executor) {
   const int min_free_count =
       std::min<int>(kPrefaultPageCount, kMaxReserveFraction * used_page_count_);
   for (size_t index = 0;
@@ -65,14 +65,14 @@ void KvPagePool::PrefaultSlabs(TaskPool& task_pool) {
     if (std::exchange(slabs_[index].is_resident, true)) continue;
     ++resident_slab_count_;
     ++prefault_job_count_;
-    task_pool.Submit({static_cast<int>(slab_size_ / kHugePageSize),
-                      [this, index](int task_index) {
-                        memory_.Populate(
-                            index * slab_size_ + task_index * kHugePageSize,
+    executor.Submit(
+        {static_cast<int>(slab_size_ / kHugePageSize),
+         [this, index](int task_index) {
+           memory_.Populate(index * slab_size_ + task_index * kHugePageSize,
                             kHugePageSize);
-                      },
-                      [this] { --prefault_job_count_; }, Priority::kBackground,
-                      /*may_block=*/true});
+         },
+         [this](Duration) { --prefault_job_count_; }, Priority::kBackground,
+         /*may_block=*/true});
   }
 }
 

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/executor.h"
 #include "base/mapped_memory.h"
-#include "base/task_pool.h"
 
 namespace moeserve {
 
@@ -29,8 +29,8 @@ class KvPagePool {
 
   // Makes the slabs that will be allocated next resident, in background jobs.
   // A page fault inside a layer step would stall its whole cohort, in a virtual
-  // machine for up to 10 ms. `task_pool` must be destroyed before this object.
-  void PrefaultSlabs(TaskPool& task_pool);
+  // machine for up to 10 ms. `executor` must be destroyed before this object.
+  void PrefaultSlabs(Executor& executor);
 
   // Releases the slabs that have been empty since the previous call, apart from
   // a reserve in proportion to the used pages.

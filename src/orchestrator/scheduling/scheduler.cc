@@ -33,11 +33,12 @@ constexpr Duration kMemoryCheckInterval = 500ms;
 
 Scheduler::Scheduler(boost::asio::io_context& event_loop,
                      const Decoder& decoder, KvCache& kv_cache,
-                     ExpertClient& expert_client,
+                     ExpertClient& expert_client, Executor& executor,
                      const SchedulerOptions& options)
     : decoder_(decoder),
       kv_cache_(kv_cache),
       expert_client_(expert_client),
+      executor_(executor),
       options_(options),
       cost_model_(decoder.config()),
       pacing_policy_(decoder.config(), options),
@@ -46,8 +47,7 @@ Scheduler::Scheduler(boost::asio::io_context& event_loop,
       memory_timer_(event_loop, kMemoryCheckInterval,
                     [this] { ReleaseUnusedMemory(); }),
       pipelines_{CreatePipeline(event_loop, Priority::kUrgent),
-                 CreatePipeline(event_loop, Priority::kBackground)},
-      pool_(options.threads, "attention") {}
+                 CreatePipeline(event_loop, Priority::kBackground)} {}
 
 LayerPipeline Scheduler::CreatePipeline(boost::asio::io_context& event_loop,
                                         Priority priority) {
@@ -61,7 +61,7 @@ LayerPipeline Scheduler::CreatePipeline(boost::asio::io_context& event_loop,
           },
       .on_capacity_available = [this] { LaunchCohorts(); }};
   return {event_loop, decoder_, expert_client_,
-          pool_,      priority, std::move(handlers)};
+          executor_,  priority, std::move(handlers)};
 }
 
 absl::StatusOr<std::shared_ptr<Sequence>> Scheduler::StartSequence(
@@ -195,16 +195,9 @@ void Scheduler::PublishPrefix(const Sequence& sequence) {
                                   sequence.page_table.pages(), Clock::now());
 }
 
-bool Scheduler::RunIdleTask() {
-  return pool_.TryRunTask() ||
-         Clock::now() - std::max(pipelines_.urgent.last_step_time(),
-                                 pipelines_.background.last_step_time()) <
-             options_.threads.poll_time;
-}
-
 SchedulerStatistics Scheduler::GetStatistics() const {
   SchedulerStatistics statistics = statistics_;
-  statistics.busy_time = pool_.GetBusyTime();
+  statistics.busy_time = executor_.GetBusyTime();
   for (const Priority priority : kPriorities) {
     const LayerPipeline& pipeline = pipelines_[priority];
     statistics.pipelines[priority] = pipeline.statistics();
@@ -289,7 +282,7 @@ void Scheduler::LaunchPrefillCohorts() {
     for (const auto& segment : segments)
       statistics_.prefilled_token_count += segment->row_count();
     pipelines_.background.Launch(std::move(segments));
-    kv_cache_.pool().PrefaultSlabs(pool_);
+    kv_cache_.pool().PrefaultSlabs(executor_);
   }
 }
 

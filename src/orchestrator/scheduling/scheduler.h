@@ -40,8 +40,9 @@ struct SchedulerStatistics {
 class Scheduler {
  public:
   Scheduler(boost::asio::io_context& event_loop, const Decoder& decoder,
-            KvCache& kv_cache, ExpertClient& expert_client,
+            KvCache& kv_cache, ExpertClient& expert_client, Executor& executor,
             const SchedulerOptions& options);
+  ~Scheduler() { executor_.Drain(); }  // Tasks use the cohorts.
 
   // Returns ResourceExhausted if the request would break a limit of `options`
   // or the KV memory. `request` must be valid for the model. Its handlers never
@@ -58,10 +59,6 @@ class Scheduler {
   // Adds the prompt of a sequence that has produced a token to the prefix
   // cache.
   void PublishPrefix(const Sequence& sequence);
-
-  // Runs one queued task, if any. Returns whether the event loop should keep
-  // polling, which it should for the poll time after a step.
-  bool RunIdleTask();
 
   SchedulerStatistics GetStatistics() const;
 
@@ -89,6 +86,7 @@ class Scheduler {
   const Decoder& decoder_;
   KvCache& kv_cache_;
   ExpertClient& expert_client_;
+  Executor& executor_;
   const SchedulerOptions options_;
   const CostModel cost_model_;
   PacingPolicy pacing_policy_;
@@ -101,7 +99,6 @@ class Scheduler {
   Timer decode_timer_;
   PeriodicTimer memory_timer_;
   ByPriority<LayerPipeline> pipelines_;
-  TaskPool pool_;  // Last, so that its tasks end before the cohorts do.
 };
 
 }  // namespace moeserve

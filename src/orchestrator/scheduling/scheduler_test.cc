@@ -29,8 +29,10 @@ class SchedulerTest : public testing::Test {
     kv_cache_.emplace(*KvPagePool::Create(model_.decoder->GetKvPageByteSize(),
                                           kv_memory_bytes),
                       kv_memory_bytes);
+    scheduler_.reset();
+    task_pool_.emplace(thread_count, "test");
     scheduler_.emplace(
-        event_loop_, *model_.decoder, *kv_cache_, experts_,
+        event_loop_, *model_.decoder, *kv_cache_, experts_, *task_pool_,
         SchedulerOptions{.threads = {thread_count},
                          .cohort_count = cohort_count,
                          .gap_limit = gap_limit_,
@@ -134,6 +136,7 @@ class SchedulerTest : public testing::Test {
   std::optional<KvCache> kv_cache_;
   LocalExpertClient experts_{model_};
   std::list<Stream> streams_;
+  std::optional<TaskPool> task_pool_;
   std::optional<Scheduler> scheduler_;
 };
 
