@@ -48,12 +48,8 @@ class ConnectionTest : public testing::Test {
 
   // Connects once, and returns why the connection closed.
   absl::Status GetCloseReason(uint16_t port, const ConnectionOptions& options) {
-    tcp::socket socket(event_loop_);
-    socket.connect({boost::asio::ip::address_v4::loopback(), port});
-    std::make_shared<Connection>(event_loop_, std::move(socket),
-                                 Connection::Side::kClient, options,
-                                 MakeRecordingHandlers())
-        ->Start();
+    const auto connection = GetTcpNetwork().Connect(
+        event_loop_, {"127.0.0.1", port}, options, MakeRecordingHandlers());
     while (!close_reason_) event_loop_.run_one();
     return *close_reason_;
   }

@@ -5,6 +5,7 @@
 
 #include "net/rpc/connection.h"
 #include "net/rpc/endpoint.h"
+#include "net/rpc/network.h"
 
 namespace moeserve {
 

@@ -22,16 +22,13 @@ absl::StatusOr<std::unique_ptr<RpcServer>> RpcServer::Listen(
     connections.erase(connection.shared_from_this());
     if (connection.was_opened() && on_close) on_close(connection, reason);
   };
-  auto on_accept = [&event_loop, &connections, options,
-                    handlers](boost::asio::ip::tcp::socket socket) {
-    auto connection = std::make_shared<Connection>(
-        event_loop, std::move(socket), Connection::Side::kServer, options,
-        handlers);
-    connections.insert(connection);
-    connection->Start();
-  };
-  ASSIGN_OR_RETURN(server->listener_,
-                   Listener::Listen(event_loop, endpoint, on_accept));
+  const auto on_accept =
+      [&connections](std::shared_ptr<Connection> connection) {
+        connections.insert(std::move(connection));
+      };
+  ASSIGN_OR_RETURN(server->acceptor_,
+                   options.network->Listen(event_loop, endpoint, options,
+                                           std::move(handlers), on_accept));
   return server;
 }
 

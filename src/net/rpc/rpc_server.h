@@ -6,6 +6,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "net/rpc/connection.h"
 #include "net/rpc/listener.h"
+#include "net/rpc/network.h"
 
 namespace moeserve {
 
@@ -17,12 +18,12 @@ class RpcServer {
       const ConnectionOptions& options, ConnectionHandlers handlers);
   ~RpcServer();
 
-  uint16_t GetPort() const { return listener_->GetPort(); }
+  uint16_t GetPort() const { return acceptor_->GetPort(); }
 
  private:
   RpcServer() = default;
 
-  std::shared_ptr<Listener> listener_;
+  std::unique_ptr<Network::Acceptor> acceptor_;
   absl::flat_hash_set<std::shared_ptr<Connection>> connections_;
 };
 

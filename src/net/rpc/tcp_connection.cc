@@ -1,4 +1,4 @@
-#include "net/rpc/connection.h"
+#include "net/rpc/tcp_connection.h"
 
 #include <array>
 #include <boost/asio/post.hpp>
@@ -37,23 +37,35 @@ std::string ComputeProof(const std::string& secret, Connection::Side prover,
 
 }  // namespace
 
-Connection::Connection(boost::asio::io_context& event_loop, tcp::socket socket,
-                       Side side, ConnectionOptions options,
-                       ConnectionHandlers handlers)
+TcpConnection::TcpConnection(boost::asio::io_context& event_loop, Side side,
+                             ConnectionOptions options,
+                             ConnectionHandlers handlers)
     : event_loop_(event_loop),
-      socket_(std::move(socket)),
+      socket_(event_loop),
       side_(side),
       options_(std::move(options)),
       handlers_(std::move(handlers)),
       decoder_(kMaxHandshakePayloadSize) {}
 
-void Connection::Start() {
+void TcpConnection::Connect(const Endpoint& endpoint) {
+  connector_ = std::make_shared<TcpConnector>(
+      event_loop_, [this](absl::StatusOr<tcp::socket> socket) {
+        if (!socket.ok()) return Close(socket.status());
+        Start(*std::move(socket));
+      });
+  connector_->Start(endpoint, options_.liveness_timeout);
+}
+
+void TcpConnection::Start(tcp::socket socket) {
+  socket_ = std::move(socket);
   // If one of these calls fails, the first read reports the error.
   boost::system::error_code ignored_error;
   socket_.set_option(tcp::no_delay(true), ignored_error);
   socket_.non_blocking(true, ignored_error);
   const tcp::endpoint peer = socket_.remote_endpoint(ignored_error);
   peer_address_ = Endpoint{peer.address().to_string(), peer.port()}.ToString();
+  is_local_ = peer.address().is_loopback() ||
+              peer.address() == socket_.local_endpoint(ignored_error).address();
 
   liveness_timer_.emplace(
       event_loop_, options_.liveness_timeout / kIntervalsPerLivenessTimeout,
@@ -66,13 +78,14 @@ void Connection::Start() {
   StartRead();
 }
 
-void Connection::Send(MessageType type,
-                      std::initializer_list<SharedBuffer> parts) {
+void TcpConnection::SendParts(MessageType type,
+                              std::span<const SharedBuffer> parts,
+                              Priority /*priority*/) {
   if (state_ == State::kClosed) return;
   const FrameHeader header = MakeFrameHeader(type, parts);
   std::memcpy(write_queue_.emplace_back(sizeof header).data(), &header,
               sizeof header);
-  write_queue_.insert(write_queue_.end(), parts);
+  write_queue_.insert(write_queue_.end(), parts.begin(), parts.end());
   queued_byte_count_ += sizeof header + header.payload_size;
   has_sent_in_interval_ = true;
   if (queued_byte_count_ > options_.max_queued_bytes) {
@@ -83,35 +96,31 @@ void Connection::Send(MessageType type,
   }
 }
 
-void Connection::Send(MessageType type,
-                      const google::protobuf::MessageLite& message) {
-  Send(type, {SerializeMessage(message)});
-}
-
-void Connection::Close(const absl::Status& reason) {
+void TcpConnection::Close(const absl::Status& reason) {
   if (state_ == State::kClosed) return;
   state_ = State::kClosed;
+  if (connector_) connector_->Cancel();
   boost::system::error_code ignored_error;
   socket_.close(ignored_error);
   write_queue_.clear();
   queued_byte_count_ = 0;
-  boost::asio::post(event_loop_, [self = shared_from_this(), reason] {
+  boost::asio::post(event_loop_, [self = GetSharedThis(), reason] {
     self->liveness_timer_.reset();
     if (!self->is_abandoned_) self->handlers_.on_close(*self, reason);
   });
 }
 
-void Connection::Abandon() {
+void TcpConnection::Abandon() {
   is_abandoned_ = true;
   Close(absl::CancelledError());
 }
 
-void Connection::StartRead() {
+void TcpConnection::StartRead() {
   const std::span<std::byte> buffer = decoder_.GetReceiveBuffer();
   socket_.async_read_some(
       boost::asio::buffer(buffer.data(), buffer.size()),
-      [self = shared_from_this()](boost::system::error_code error,
-                                  size_t byte_count) {
+      [self = GetSharedThis()](boost::system::error_code error,
+                               size_t byte_count) {
         if (self->state_ == State::kClosed) return;
         self->decoder_.CommitReceivedBytes(byte_count);
         const absl::Status status =
@@ -121,7 +130,7 @@ void Connection::StartRead() {
       });
 }
 
-absl::Status Connection::ReceiveFrames() {
+absl::Status TcpConnection::ReceiveFrames() {
   last_receive_time_ = Clock::now();
   // An unauthenticated peer cannot extend the handshake by sending slowly.
   if (is_open()) silent_interval_count_ = 0;
@@ -133,7 +142,7 @@ absl::Status Connection::ReceiveFrames() {
   return absl::OkStatus();
 }
 
-absl::Status Connection::HandleFrame(Frame frame) {
+absl::Status TcpConnection::HandleFrame(Frame frame) {
   if (is_open()) {
     if (frame.type == MessageType::kKeepalive) return absl::OkStatus();
     return handlers_.on_frame(*this, std::move(frame));
@@ -149,7 +158,7 @@ absl::Status Connection::HandleFrame(Frame frame) {
       "unexpected message type ", frame.type, " during the handshake"));
 }
 
-absl::Status Connection::HandleHello(const Frame& frame) {
+absl::Status TcpConnection::HandleHello(const Frame& frame) {
   wire::Hello hello;
   RETURN_IF_ERROR(ParseMessage(frame, hello));
   peer_hello_.assign(reinterpret_cast<const char*>(frame.payload.data()),
@@ -163,7 +172,7 @@ absl::Status Connection::HandleHello(const Frame& frame) {
   return absl::OkStatus();
 }
 
-absl::Status Connection::HandleAuthentication(const Frame& frame) {
+absl::Status TcpConnection::HandleAuthentication(const Frame& frame) {
   wire::Authentication authentication;
   RETURN_IF_ERROR(ParseMessage(frame, authentication));
   const Side peer_side = side_ == Side::kClient ? Side::kServer : Side::kClient;
@@ -185,7 +194,7 @@ absl::Status Connection::HandleAuthentication(const Frame& frame) {
   return absl::OkStatus();
 }
 
-void Connection::WriteQueuedBytes() {
+void TcpConnection::WriteQueuedBytes() {
   while (!write_queue_.empty()) {
     std::array<boost::asio::const_buffer, 16> buffers;
     const size_t buffer_count = std::min(buffers.size(), write_queue_.size());
@@ -198,7 +207,7 @@ void Connection::WriteQueuedBytes() {
     if (error == boost::asio::error::would_block) {
       is_waiting_until_writable_ = true;
       socket_.async_wait(tcp::socket::wait_write,
-                         [self = shared_from_this()](auto /*error*/) {
+                         [self = GetSharedThis()](auto /*error*/) {
                            self->is_waiting_until_writable_ = false;
                            self->WriteQueuedBytes();
                          });
@@ -217,7 +226,7 @@ void Connection::WriteQueuedBytes() {
   }
 }
 
-void Connection::CheckLiveness() {
+void TcpConnection::CheckLiveness() {
   if (++silent_interval_count_ > kIntervalsPerLivenessTimeout) {
     return Close(absl::DeadlineExceededError(
         absl::StrCat("peer was silent for ",

@@ -1,0 +1,77 @@
+#ifndef MOESERVE_NET_RPC_TCP_CONNECTION_H_
+#define MOESERVE_NET_RPC_TCP_CONNECTION_H_
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <deque>
+#include <optional>
+
+#include "net/rpc/connection.h"
+#include "net/rpc/periodic_timer.h"
+#include "net/rpc/tcp_connector.h"
+
+namespace moeserve {
+
+// A Connection over a TCP socket. Its handlers run as Network specifies.
+class TcpConnection final : public Connection {
+ public:
+  TcpConnection(boost::asio::io_context& event_loop, Side side,
+                ConnectionOptions options, ConnectionHandlers handlers);
+
+  // Call one of these once.
+  void Connect(const Endpoint& endpoint);
+  void Start(boost::asio::ip::tcp::socket socket);
+
+  void Close(const absl::Status& reason) override;
+  void Abandon() override;
+  bool is_open() const override { return state_ == State::kOpen; }
+  bool was_opened() const override { return was_opened_; }
+  bool is_local() const override { return is_local_; }
+  const std::string& peer_address() const override { return peer_address_; }
+  TimePoint last_receive_time() const override { return last_receive_time_; }
+
+ private:
+  enum class State { kAwaitingHello, kAwaitingProof, kOpen, kClosed };
+
+  std::shared_ptr<TcpConnection> GetSharedThis() {
+    return std::static_pointer_cast<TcpConnection>(shared_from_this());
+  }
+  void SendParts(MessageType type, std::span<const SharedBuffer> parts,
+                 Priority priority) override;
+  void StartRead();
+  absl::Status ReceiveFrames();
+  absl::Status HandleFrame(Frame frame);
+  absl::Status HandleHello(const Frame& frame);
+  absl::Status HandleAuthentication(const Frame& frame);
+  void WriteQueuedBytes();
+  void CheckLiveness();
+
+  boost::asio::io_context& event_loop_;
+  boost::asio::ip::tcp::socket socket_;
+  const Side side_;
+  const ConnectionOptions options_;
+  const ConnectionHandlers handlers_;
+  std::shared_ptr<TcpConnector> connector_;
+  std::string peer_address_;
+  bool is_local_ = false;
+  State state_ = State::kAwaitingHello;
+  bool was_opened_ = false;
+  bool is_abandoned_ = false;
+  std::string own_hello_;
+  std::string peer_hello_;
+  uint64_t peer_fingerprint_ = 0;
+
+  FrameDecoder decoder_;
+  TimePoint last_receive_time_;
+  std::deque<SharedBuffer> write_queue_;
+  size_t queued_byte_count_ = 0;
+  bool is_waiting_until_writable_ = false;
+
+  std::optional<PeriodicTimer> liveness_timer_;
+  int silent_interval_count_ = 0;
+  bool has_sent_in_interval_ = false;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_NET_RPC_TCP_CONNECTION_H_
