@@ -85,3 +85,70 @@ one never notices its parent's death. A subreaper process between `up` and the s
 
 On 64 VMs at 260 requests/s, the first request was good 14 s after the primary's machine was destroyed, but only a few percent
 were until 20 s, and 99% after 24 s. I did not find out why some gateways took 6 s longer than others.
+
+## One election rule
+
+The sections above describe 0.4.0 and earlier. An audit then killed the primary and its synchronous standby
+together, and gave the standby an old disk. The standby was promoted, helped by the 30 s wait that I had added
+for the mirror case, and both intact copies were rewound. My reproduction: 11 requests before, 0 after.
+Both losses had one cause: etcd says who *was* up to date, and nobody asked the disks.
+
+### Derivation
+
+A confirmed commit is on two members. Count the members that could have held a commit which the candidate
+lacks: those that are silent, still follow someone else or have other WAL, plus one if any of the rest may
+have lost data. Below two, the candidate is safe. "May have lost data" must not be stored on a disk that can be
+rolled back, so its negation is a database session, which a monitor names once the standby has caught up.
+
+| Option | Result |
+|---|---|
+| Keep `synchronous_mode` and add a hook | Not built. Patroni 3.0.2 clears the synchronous standby before the hook, and lets only two members race |
+| A newer Patroni with quorum commit | Not built. Debian 12 lacks it, and I expect it to trust etcd in the same way |
+| `failsafe_mode` for etcd outages | Not built. Only the members in its etcd key may race, so a stale key blocks the safe candidate |
+| Compare the last commit record, found with `pg_waldump` | Not built. Its segment may be recycled. And the records that crash recovery appends would stay: a standby streams from the start of a segment, so following such a candidate could overwrite the only copy |
+| Make crash recovery append nothing | Chosen. A wrapper skips Patroni's `postgres --single`, so the server recovers as a standby. Every WAL is then a prefix of its timeline, and Patroni's own choice by LSN is right within one timeline |
+| Refuse at once when evidence is missing | Not built. Patroni then excludes the member for a whole `ttl`. The hook waits instead, and fails only in favor of newer WAL |
+| Three copies with five members | Not built. Two elections could then miss each other's timeline, and PostgreSQL offers no way to choose a timeline's number |
+
+Across timelines, Patroni's choice by LSN would deadlock: a former primary with an unreplicated tail is ahead of
+everyone, and is refused. Its monitor sets `nofailover` while a later timeline exists and no primary does.
+
+The price is availability after two failures. With one member away, a restarted primary waits for it, although
+the remaining standby probably has everything: with `ANY 1`, nothing proves that the absent member acknowledged no commit alone.
+
+### What the model found
+
+I had argued that two promotions cannot produce the same timeline number, because the former primary has always
+restarted and so forces unanimity. The model's liveness checks refuted that: if the former primary itself is
+promoted again and dies before anyone learns of it, both standbys still count as caught up, and elect one of
+themselves. The rule now resets their marks before such a promotion.
+
+| Commits | Promotions | States up to symmetry | Time | Lost commits |
+|---|---|---|---|---|
+| 2 | 2 | 117,100 | 19 s | None; this one is in the tests |
+| 3 | 2 | 629,275 | 122 s | None |
+| 2 | 3 | 642,339 | 149 s | None |
+
+It finds a loss for the rule of 0.4.0, and for this rule without any one of restarts, upstreams and timelines.
+It assumes that nobody starts to follow a deposed primary. Patroni lets a running primary take a free leader key
+without the hook, so the monitor stops a primary whose Patroni has not run for a lease.
+
+### What the real processes found
+
+- The hook decided to promote and then aborted with "double free or corruption", which Patroni took as a refusal.
+  The likely cause is OpenSSL's exit handler under the polling threads; the hook now ends with `os._exit`.
+- An etcd member with an old disk panics for ever ("tocommit is out of range"), and an empty one exits ("has
+  already been bootstrapped"), while the ledger looked healthy. It is now removed and added again at its start.
+- I expected the intact member to lead after it returns, but another one did in one run. That is allowed: a waiting
+  candidate may still follow it and receive its WAL. The tests check the data instead.
+
+### Times
+
+Patroni's later releases require a `ttl` of 20. Four runs on hosts made of namespaces, in seconds since the primary's host was destroyed:
+
+| Promotion | First completed request |
+|---|---|
+| 22.8, 22.7, 22.0, 22.6 | 23.5, 24.0, 22.4, 23.4 |
+
+The lease takes 20 s, Patroni waits 2 s for the lost member's status, and the hook takes 0.4 to 0.8 s. The hook creates the
+replication slots, so the other standby already streams when the promotion happens.
