@@ -201,16 +201,11 @@ def test_replacing_the_primary_host_loses_no_request(deployment, client):
     streams.append(stream_after_failover(survivor, lost_host, client))
     assert gateway.get_json(record_path)["status"] == "completed"
 
-    def run_etcdctl(*arguments):
-        return survivor.run("sh", "/etc/moeserve/etcdctl.sh", *arguments).stdout
-
-    member_id = re.search(rf"(\w+): name={lost_host.name} ", run_etcdctl("member", "list"))[1]
-    run_etcdctl("member", "remove", member_id)
-    run_etcdctl("member", "add", lost_host.name, f"https://{lost_host.address}:2380")
     new_host = deployment.create_host(lost_host.name, lost_host.address)
-    new_host.run("sed", "-i", 's/"new"/"existing"/', "/etc/moeserve/etcd.yml")
     for unit in new_host.list_units():
         new_host.start_unit(unit)
 
     assert wait_for_replication(deployment)[0] is not new_host
+    wait_until(lambda: survivor.run("sh", "/etc/moeserve/etcdctl.sh", "cluster-health", check=False)
+               .stdout.count("got healthy result") == 3, "three healthy etcd members")
     assert_billed_once(client, streams)

@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from harness.cluster import Cluster
-from harness.load import freeze_processes
+from harness.load import freeze_processes, kill_processes
 from harness.program import wait_until
 from harness.replicated_ledger import Load, kill_members, wait_for_replication
 
@@ -48,6 +48,23 @@ def test_a_primary_with_an_old_disk_waits_for_slow_standbys(start_cluster):
             wait_until(lambda: "election: wait" in primary.read_log(), "the primary's candidacy")
 
         assert wait_for_replication(cluster)[0].name != primary.name
+        load.wait_for_progress()
+    load.check_ledger(cluster.make_client())
+
+
+def test_a_crashed_postmaster_and_a_switchover_lose_nothing(start_cluster):
+    cluster = start_cluster(ledger_replicas=3)
+    with Load(cluster.make_client()) as load:
+        primary = wait_for_replication(cluster)[0]
+        kill_processes([int((primary.data_directory / "postmaster.pid").read_text().split()[0])])
+        wait_until(lambda: "election: promote" in primary.read_log(), "the primary's election")
+        assert "election: reset" in primary.read_log()
+        load.wait_for_progress()
+
+        primary, standby, _ = wait_for_replication(cluster)
+        subprocess.run(["patronictl", "-c", primary.data_directory.parent / "patroni.yml",
+                        "switchover", "--force", "--candidate", standby.name], check=True)
+        wait_until(lambda: standby.fetch_status()["primary"] == standby.name, "the switchover")
         load.wait_for_progress()
     load.check_ledger(cluster.make_client())
 

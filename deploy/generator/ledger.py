@@ -31,34 +31,8 @@ def list_monitor_addresses(inventory: Inventory) -> list[str]:
     return [f"{host.address}:{MONITOR_PORT}" for host in inventory.get_hosts("ledger")]
 
 
-def add_etcd(host: Host, members: list[Host], tls_files: dict[str, str], files: HostFiles) -> None:
-    client_url = f"https://{host.address}:{ETCD_CLIENT_PORT}"
-    peer_url = f"https://{host.address}:{ETCD_PEER_PORT}"
-    security = {"cert-file": tls_files["cert"], "key-file": tls_files["key"],
-                "trusted-ca-file": tls_files["cacert"], "client-cert-auth": True}
-    config_file = files.add_config("etcd.yml", json.dumps({  # JSON is valid YAML.
-        "name": host.name,
-        "data-dir": "/var/lib/moeserve-etcd/data",
-        "listen-client-urls": client_url,
-        "advertise-client-urls": client_url,
-        "listen-peer-urls": peer_url,
-        "initial-advertise-peer-urls": peer_url,
-        "initial-cluster": ",".join(f"{member.name}=https://{member.address}:{ETCD_PEER_PORT}"
-                                    for member in members),
-        # Has an effect only on an empty data directory; see "Replacing a ledger host".
-        "initial-cluster-state": "new",
-        "auto-compaction-mode": "periodic",
-        "auto-compaction-retention": "1h",
-        "pre-vote": True,  # A member that was cut off forces no election when it returns.
-        "enable-v2": True,
-        "client-transport-security": security,
-        "peer-transport-security": security}, indent=2))
-    files.add_service("etcd", f"/usr/bin/etcd --config-file {config_file}",
-                      ["User=postgres", "StateDirectory=moeserve-etcd"])
-
-
-def add_patroni(host: Host, inventory: Inventory, tls_files: dict[str, str], secrets: SecretStore,
-                files: HostFiles) -> None:
+def add_member(host: Host, inventory: Inventory, tls_files: dict[str, str], secrets: SecretStore,
+               files: HostFiles) -> None:
     bootstrap_file = files.add_config(
         "bootstrap.sql",
         f"CREATE ROLE moeserve LOGIN PASSWORD '{secrets.get_password('ledger-password')}';\n"
@@ -67,11 +41,12 @@ def add_patroni(host: Host, inventory: Inventory, tls_files: dict[str, str], sec
         "name": host.name,
         "members": [{"name": member.name, "host": str(member.address),
                      "postgres_port": POSTGRES_PORT, "patroni_port": PATRONI_PORT,
-                     "etcd_port": ETCD_CLIENT_PORT, "monitor_port": MONITOR_PORT}
-                    for member in inventory.get_hosts("ledger")],
+                     "etcd_port": ETCD_CLIENT_PORT, "etcd_peer_port": ETCD_PEER_PORT,
+                     "monitor_port": MONITOR_PORT} for member in inventory.get_hosts("ledger")],
         "passwords": {user: secrets.get_password(f"{user}-password")
                       for user in ("postgres", "replicator", "patroni")},
         "state_directory": "/var/lib/moeserve-ledger",
+        "etcd_directory": "/var/lib/moeserve-etcd",
         "postgres_directory": "/usr/lib/postgresql/15/bin",
         "authority_file": tls_files["cacert"],
         "certificate_file": tls_files["cert"],
@@ -85,7 +60,10 @@ def add_patroni(host: Host, inventory: Inventory, tls_files: dict[str, str], sec
         "bootstrap_file": bootstrap_file}, indent=2), group="postgres")
     paths = {source.name: files.add_config(f"ledger_member/{source.name}", source.read_text())
              for source in MEMBER_SOURCE_DIRECTORY.iterdir() if source.suffix in (".py", ".sh")}
-    files.add_service("ledger", f"/usr/bin/python3 -B {paths['main.py']} start", [
+    program = f"/usr/bin/python3 -B {paths['main.py']}"
+    files.add_service("etcd", f"{program} start-etcd",
+                      ["User=postgres", "StateDirectory=moeserve-etcd"])
+    files.add_service("ledger", f"{program} start", [
         "User=postgres", "StateDirectory=moeserve-ledger", "Environment=LC_ALL=C.UTF-8"])
 
 
@@ -103,7 +81,5 @@ def add_ledger(host: Host, inventory: Inventory, secrets: SecretStore, files: Ho
     tls_files = {"cacert": add_ledger_authority(secrets, files),
                  "cert": files.add_config("etcd.crt", certificate),
                  "key": files.add_config("etcd.key", key, group="postgres")}
-    members = inventory.get_hosts("ledger")
-    add_etcd(host, members, tls_files, files)
-    add_etcdctl_script(members, tls_files, files)
-    add_patroni(host, inventory, tls_files, secrets, files)
+    add_etcdctl_script(inventory.get_hosts("ledger"), tls_files, files)
+    add_member(host, inventory, tls_files, secrets, files)

@@ -4,10 +4,10 @@ import argparse
 import logging
 import os
 import signal
-import sys
 import threading
 
 from clone import clone_primary
+from etcd_member import start_etcd
 from member_config import load_member_config
 from promotion import accept_data_loss, check_promotion
 from startup import start_member
@@ -17,6 +17,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     commands.add_parser("start", help="run Patroni and its monitor")
+    commands.add_parser("start-etcd", help="run etcd")
     commands.add_parser("accept-data-loss", help="promote the reachable member with the newest "
                         "WAL, although it may lack confirmed commits")
     commands.add_parser("check-promotion", help="Patroni's pre_promote hook")
@@ -40,7 +41,10 @@ def run_command(arguments: argparse.Namespace) -> bool:
         return clone_primary(config, arguments.connstring)
     if arguments.command == "accept-data-loss":
         return accept_data_loss(config)
-    start_member(config)
+    if arguments.command == "start-etcd":
+        start_etcd(config)
+    else:
+        start_member(config)
     return True
 
 

@@ -18,6 +18,7 @@ class Member:
     postgres_port: int
     patroni_port: int
     etcd_port: int
+    etcd_peer_port: int
     monitor_port: int
 
 
@@ -27,6 +28,7 @@ class MemberConfig:
     members: list[Member]
     passwords: dict[str, str]  # Of the users postgres, replicator and patroni.
     state_directory: Path
+    etcd_directory: Path
     postgres_directory: Path  # Of PostgreSQL's programs.
     authority_file: Path
     certificate_file: Path

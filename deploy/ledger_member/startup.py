@@ -1,22 +1,18 @@
 """Prepares etcd and the state directory, and starts Patroni and its monitor."""
 
-import http.client
-import itertools
 import json
 import logging
 import os
 import shutil
 import signal
-import ssl
 import time
 import urllib.parse
 
+from etcd_member import RETRY_DELAY_SECONDS, call_etcd
 from member_config import SOURCE_DIRECTORY, MemberConfig
 from monitor import run_monitor
 from patroni_config import SCOPE, build_cluster_settings, write_patroni_config
-from sql_session import TIMEOUT_SECONDS
 
-RETRY_DELAY_SECONDS = 0.5
 DEFAULT_PARAMETERS = {"max_slot_wal_keep_size": "8GB"}
 
 # Without these, pg_rewind and pg_basebackup wait 15 minutes or more for a source that is lost.
@@ -29,44 +25,26 @@ tcp_user_timeout=10000
 """
 
 
-def call_etcd(config: MemberConfig, method: str, key: str, **parameters: str) -> str | None:
-    """Retries until etcd answers. Returns the key's value, if it has one."""
-    context = ssl.create_default_context(cafile=config.authority_file)
-    context.load_cert_chain(config.certificate_file, config.key_file)
+def access_key(config: MemberConfig, method: str, key: str, **parameters: str) -> str:
+    """Returns the value of one of Patroni's keys, or "" if it has none."""
     path = f"/v2/keys/service/{SCOPE}/{key}?{urllib.parse.urlencode(parameters)}"
-    members = itertools.cycle(config.members)
-    while True:
-        member = next(members)
-        connection = http.client.HTTPSConnection(member.host, member.etcd_port, context=context,
-                                                 timeout=TIMEOUT_SECONDS)
-        try:
-            connection.request(method, path)
-            response = connection.getresponse()
-            if response.status in (200, 201, 404, 412):  # 412: prevValue does not match.
-                value: str | None = json.load(response).get("node", {}).get("value")
-                return value
-            logging.info("waiting for etcd on %s: status %d", member.name, response.status)
-        except (OSError, http.client.HTTPException) as error:
-            logging.info("waiting for etcd on %s: %s", member.name, error)
-        finally:
-            connection.close()
-        time.sleep(RETRY_DELAY_SECONDS)
+    return str(call_etcd(config, method, path).get("node", {}).get("value", ""))
 
 
 def prepare_etcd(config: MemberConfig) -> None:
     # A standby can then lead at once, while this member recovers.
-    call_etcd(config, "DELETE", "leader", prevValue=config.name)
-    stored = json.loads(call_etcd(config, "GET", "config", quorum="true") or "{}")
+    access_key(config, "DELETE", "leader", prevValue=config.name)
+    stored = json.loads(access_key(config, "GET", "config", quorum="true") or "{}")
     # A primary that relies on synchronous_mode would commit without a standby once it is off.
     while stored.get("synchronous_mode") and (
-            leader := call_etcd(config, "GET", "leader", quorum="true")):
+            leader := access_key(config, "GET", "leader", quorum="true")):
         logging.warning("waiting for %s to stop: it leads with synchronous_mode", leader)
         time.sleep(RETRY_DELAY_SECONDS)
-        stored = json.loads(call_etcd(config, "GET", "config", quorum="true") or "{}")
+        stored = json.loads(access_key(config, "GET", "config", quorum="true") or "{}")
     settings = build_cluster_settings(DEFAULT_PARAMETERS | config.default_parameters
                                       | stored.get("postgresql", {}).get("parameters", {}))
     if stored | settings != stored:
-        call_etcd(config, "PUT", "config", value=json.dumps(stored | settings))
+        access_key(config, "PUT", "config", value=json.dumps(stored | settings))
 
 
 def prepare_state_directory(config: MemberConfig) -> dict[str, str]:

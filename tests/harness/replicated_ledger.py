@@ -152,14 +152,12 @@ class Member:
         if old_copy:
             old_copy.rename(self.data_directory)
 
-    def list_processes(self):
-        return psutil.Process(self.describe()["pid"]).parent().children(recursive=True) \
-            if self.name.startswith("postgres") else [psutil.Process(self.describe()["pid"])]
-
     @contextlib.contextmanager
     def freeze(self):
+        reaper = psutil.Process(self.describe()["pid"]).parent()
+
         def signal_processes(signal_number):
-            for process in self.list_processes():
+            for process in reaper.children(recursive=True):
                 with contextlib.suppress(psutil.NoSuchProcess):
                     process.send_signal(signal_number)
 

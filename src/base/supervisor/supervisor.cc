@@ -38,8 +38,11 @@ absl::Status Supervisor::WaitUntil(const std::function<absl::Status()>& check,
                                    Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
   do {
-    for (const Entry& entry : entries_) {
-      if (entry.process->PollExitCode()) return entry.process->DescribeExit();
+    for (Entry& entry : entries_) {
+      if (entry.process->PollExitCode() &&
+          (entry.service.start_retry_count-- <= 0 || !Restart(entry))) {
+        return entry.process->DescribeExit();
+      }
     }
     absl::Status status = check();
     if (!absl::IsUnavailable(status)) return status;

@@ -31,7 +31,7 @@ struct SourceFile {
   const char* contents;
 };
 
-// The files of deploy/ledger_member, which configures and starts Patroni.
+// The files of deploy/ledger_member, which starts etcd and Patroni.
 constexpr SourceFile kMemberSources[] = {
 #include "cli/up/ledger_member.inc"
 };
@@ -51,7 +51,6 @@ struct Topology {
 // The paths of one service.
 struct Member {
   int index = 0;
-  std::string name;
   fs::path directory;
   fs::path log_file;
 };
@@ -99,53 +98,6 @@ absl::Status GenerateCertificate(const DataDirectory& directory,
   return absl::OkStatus();
 }
 
-absl::StatusOr<ServerDirectory> OpenMemberDirectory(const Topology& topology,
-                                                    const Member& member) {
-  ASSIGN_OR_RETURN(auto directory, ServerDirectory::Open(member.directory));
-  RETURN_IF_ERROR(directory.WriteFile(kCertificate, topology.certificate));
-  RETURN_IF_ERROR(directory.WriteFile(kKey, topology.key));
-  return directory;
-}
-
-ProcessResult StartEtcd(const Topology& topology, const Member& member) {
-  ASSIGN_OR_RETURN(const auto directory, OpenMemberDirectory(topology, member));
-  std::vector<std::string> peers;
-  for (const uint16_t port : topology.etcd_peer_ports) {
-    peers.push_back(
-        fmt::format("etcd-{}=https://{}", peers.size(), FormatAddress(port)));
-  }
-  const std::string client_url =
-      "https://" + FormatAddress(topology.etcd_client_ports[member.index]);
-  const std::string peer_url =
-      "https://" + FormatAddress(topology.etcd_peer_ports[member.index]);
-  std::vector<std::string> command = {
-      kEtcdProgram,
-      "--name=" + member.name,
-      "--data-dir=" + directory.GetServerPath("data"),
-      "--listen-client-urls=" + client_url,
-      "--advertise-client-urls=" + client_url,
-      "--listen-peer-urls=" + peer_url,
-      "--initial-advertise-peer-urls=" + peer_url,
-      fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-      "--auto-compaction-retention=1h",
-      "--enable-v2",
-      "--pre-vote",
-      "--client-cert-auth",
-      "--peer-client-cert-auth"};
-  for (const char* prefix : {"--", "--peer-"}) {
-    for (const auto& [flag, file] : {std::pair("cert", kCertificate),
-                                     {"key", kKey},
-                                     {"trusted-ca", kCertificate}}) {
-      command.push_back(fmt::format("{}{}-file={}", prefix, flag,
-                                    directory.GetServerPath(file)));
-    }
-  }
-  ProcessOptions options =
-      directory.GetProcessOptions(std::move(command), member.log_file);
-  options.has_descendants = false;
-  return ChildProcess::Start(options);
-}
-
 // See deploy/ledger_member/member_config.py.
 json::object BuildMemberConfig(const Topology& topology, const Member& member,
                                const fs::path& programs) {
@@ -156,15 +108,17 @@ json::object BuildMemberConfig(const Topology& topology, const Member& member,
                        {"postgres_port", topology.postgres_ports[index]},
                        {"patroni_port", topology.patroni_ports[index]},
                        {"etcd_port", topology.etcd_client_ports[index]},
+                       {"etcd_peer_port", topology.etcd_peer_ports[index]},
                        {"monitor_port", topology.monitor_ports[index]}});
   }
-  return {{"name", member.name},
+  return {{"name", members[member.index].at("name")},
           {"members", members},
           {"passwords",
            {{"postgres", topology.password},
             {"replicator", topology.password},
             {"patroni", topology.password}}},
           {"state_directory", "."},
+          {"etcd_directory", "."},
           {"postgres_directory", programs.string()},
           {"authority_file", kCertificate},
           {"certificate_file", kCertificate},
@@ -175,8 +129,12 @@ json::object BuildMemberConfig(const Topology& topology, const Member& member,
           {"client_hosts", json::array()}};
 }
 
-ProcessResult StartPatroni(const Topology& topology, const Member& member) {
-  ASSIGN_OR_RETURN(const auto directory, OpenMemberDirectory(topology, member));
+ProcessResult StartMember(const Topology& topology, const Member& member,
+                          const std::string& subcommand) {
+  ASSIGN_OR_RETURN(const auto directory,
+                   ServerDirectory::Open(member.directory));
+  RETURN_IF_ERROR(directory.WriteFile(kCertificate, topology.certificate));
+  RETURN_IF_ERROR(directory.WriteFile(kKey, topology.key));
   ASSIGN_OR_RETURN(const fs::path programs,
                    FindPostgresPrograms(directory.path() / "data"));
   RETURN_IF_ERROR(directory.WriteFile(
@@ -188,7 +146,7 @@ ProcessResult StartPatroni(const Topology& topology, const Member& member) {
   }
   return ChildProcess::Start(directory.GetProcessOptions(
       {"/usr/bin/python3", "-B",
-       directory.GetServerPath("ledger_member/main.py"), "start"},
+       directory.GetServerPath("ledger_member/main.py"), subcommand},
       member.log_file));
 }
 
@@ -210,14 +168,14 @@ absl::Status CheckReplication(const Topology& topology) {
 }
 
 Service MakeService(const std::string& role, int index, uint16_t port,
-                    ProcessResult (*start)(const Topology&, const Member&),
-                    const Topology& topology, const DataDirectory& directory) {
+                    const std::string& subcommand, const Topology& topology,
+                    const DataDirectory& directory) {
   const std::string name = fmt::format("{}-{}", role, index);
-  const Member member{index, name, directory.path() / name,
+  const Member member{index, directory.path() / name,
                       directory.GetLogFile(name)};
   return {.role = role,
           .name = name,
-          .start = std::bind_front(start, topology, member),
+          .start = std::bind_front(StartMember, topology, member, subcommand),
           .details = {{"address", FormatAddress(port)},
                       {"data_dir", (member.directory / "data").string()}}};
 }
@@ -226,13 +184,18 @@ Service MakeService(const std::string& role, int index, uint16_t port,
 
 absl::StatusOr<LedgerServices> PlanReplicatedLedger(
     int replica_count, const DataDirectory& directory, PortAllocator& ports) {
-  if (!fs::exists(kEtcdProgram) || !fs::exists("/usr/bin/etcdctl") ||
-      !fs::exists("/usr/bin/patroni")) {
+  if (!fs::exists(kEtcdProgram) || !fs::exists("/usr/bin/patroni")) {
     return absl::FailedPreconditionError(
-        "--ledger-replicas above 1 needs the packages patroni, python3-etcd, "
-        "etcd-server and etcd-client");
+        "--ledger-replicas above 1 needs the packages patroni, python3-etcd "
+        "and etcd-server");
   }
   spdlog::info("starting {} PostgreSQL servers under Patroni", replica_count);
+  // After a kill of `up`, etcd keeps its peer port until it has exited.
+  for (int index = 0; index < replica_count; ++index) {
+    RETURN_IF_ERROR(
+        ServerDirectory::Open(directory.path() / fmt::format("etcd-{}", index))
+            .status());
+  }
   Topology topology;
   RETURN_IF_ERROR(ReservePeerPorts(replica_count,
                                    directory.path() / "etcd-peer-ports", ports,
@@ -251,14 +214,16 @@ absl::StatusOr<LedgerServices> PlanReplicatedLedger(
           fmt::join(topology.monitor_ports, ",127.0.0.1:"))},
       .check_replication = std::bind_front(CheckReplication, topology)};
   for (int index = 0; index < replica_count; ++index) {
-    ledger.services.push_back(MakeService("etcd", index,
-                                          topology.etcd_client_ports[index],
-                                          StartEtcd, topology, directory));
+    Service& service = ledger.services.emplace_back(
+        MakeService("etcd", index, topology.etcd_client_ports[index],
+                    "start-etcd", topology, directory));
+    // A member that has lost data exits a few times before it joins again.
+    service.start_retry_count = 20;
   }
   for (int index = 0; index < replica_count; ++index) {
     Service& service = ledger.services.emplace_back(
-        MakeService("postgres", index, topology.postgres_ports[index],
-                    StartPatroni, topology, directory));
+        MakeService("postgres", index, topology.postgres_ports[index], "start",
+                    topology, directory));
     service.details["patroni_url"] =
         "http://" + FormatAddress(topology.patroni_ports[index]);
     service.details["monitor_url"] =
