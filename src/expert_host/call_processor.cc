@@ -199,7 +199,8 @@ void CallProcessor::SendReply(const CallPart& part, ExpertReply& reply) {
   header.host_microseconds = ToWireMicroseconds(now - call.start_time);
   header.load_microseconds = ToWireMicroseconds(part.load_time);
   metrics_.sent_bytes.Increment(reply.payload.size());
-  call.connection->Send(MessageType::kExpertReply, {reply.payload});
+  call.connection->Send(MessageType::kExpertReply, {reply.payload},
+                        call.header.priority);
 }
 
 }  // namespace moeserve

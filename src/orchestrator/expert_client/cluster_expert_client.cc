@@ -118,7 +118,8 @@ void ClusterExpertClient::SendCall(uint64_t batch_id, const CallTarget& target,
   if (connection != nullptr) {
     connection->Send(
         MessageType::kExpertCall,
-        {SerializeRecord(header), batch.progress.GetCallInputs(requests)});
+        {SerializeRecord(header), batch.progress.GetCallInputs(requests)},
+        batch.priority);
   }
   HedgePolicy& hedge_policy = hedge_policies_[batch.priority];
   calls_.emplace(

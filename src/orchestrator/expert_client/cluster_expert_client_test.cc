@@ -337,6 +337,7 @@ TEST_F(ClusterExpertClientTest, TimingSeparatesLoadTimeFromOtherLatency) {
   EXPECT_LT(warm_batch->timing.load_time, 150ms);
   EXPECT_GT(warm_batch->timing.network_time, Duration::zero());
   EXPECT_EQ(warm_batch->timing.expert_count, 4);
+  EXPECT_TRUE(warm_batch->timing.is_local);
 }
 
 TEST_F(SlowLoadTest, WaitingStartsNoOtherLoad) {

@@ -114,7 +114,8 @@ void HostConnections::Connect(Host& host) {
       runtime_.connection_options(),
       ConnectionHandlers{
           .on_open =
-              [&host](Connection& /*connection*/) {
+              [&host](Connection& connection) {
+                host.is_local = connection.is_local();
                 host.is_connected = true;
                 host.connect_deadline = {};
               },

@@ -35,7 +35,7 @@ struct HostState {
 
   std::string address;
   std::string machine;
-  bool is_local = false;  // On the orchestrator's machine.
+  bool is_local = false;  // As Connection::is_local().
   int thread_count = 1;
   bool is_connected = false;
   // Until then, rows wait for the first connection instead of waking the same
