@@ -69,7 +69,15 @@ tests:
         values: 0x9 1x5
       - series: moeserve_controller_ledger_primary_missing{instance="partitioned"}
         values: 1x15
+      - series: moeserve_controller_ledger_unreachable_etcd_members{instance="a"}
+        values: 0x2 1x12
     alert_rule_test:
+      - {eval_time: 2m, alertname: MoeserveLedgerEtcdDown}
+      - eval_time: 4m
+        alertname: MoeserveLedgerEtcdDown
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: 1 etcd members of the ledger do not answer.}
       - {eval_time: 2m, alertname: MoeserveLedgerStandbyCloned}
       - {eval_time: 2m, alertname: MoeserveLedgerDegraded}
       - {eval_time: 9m, alertname: MoeserveLedgerNoPrimary}

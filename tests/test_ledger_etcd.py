@@ -1,12 +1,13 @@
 """Tests the loss of an etcd member's disk, and the upgrade of the settings that etcd stores."""
 
 import json
+import re
 import shutil
 import subprocess
 
 import pytest
 
-from harness.program import wait_until
+from harness.program import run_moeserve, wait_until
 from harness.replicated_ledger import (check_ledger, complete_requests, kill_members,
                                        wait_for_replication)
 
@@ -32,6 +33,11 @@ def wait_for_etcd(etcd):
     wait_until(lambda: run_etcdctl(etcd, "get", "--quorum", CONFIG_KEY), f"{etcd.name} to join")
 
 
+def wait_for_status_row(cluster, pattern):
+    wait_until(lambda: re.search(pattern, run_moeserve(
+        "status", "--cluster", cluster.description_file, check=False).stdout), pattern)
+
+
 @pytest.mark.parametrize("disk", ["old", "empty"])
 def test_a_machine_that_lost_both_disks_rejoins_and_survives_the_next_loss(start_cluster, disk):
     cluster = start_cluster(ledger_replicas=3)
@@ -40,7 +46,9 @@ def test_a_machine_that_lost_both_disks_rejoins_and_survives_the_next_loss(start
     copies = {member: member.copy_disk() if disk == "old" else None for member in (etcd, primary)}
     streams = complete_requests(cluster)
     assert run_etcdctl(etcd, "set", "/newer-than-the-copy", "1")
+    wait_for_status_row(cluster, f"{primary.name} +primary +reachable")
     kill_members(etcd, primary)
+    wait_for_status_row(cluster, f"{primary.name} +unreachable +unreachable")
     for member, old_copy in copies.items():
         member.replace_disk(old_copy)
         member.start()

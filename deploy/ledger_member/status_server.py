@@ -3,13 +3,28 @@
 import http.server
 import json
 import socketserver
+import threading
+import time
 from collections.abc import Callable
 from typing import Any
 
 from election_rule import Action, Report, decide_promotion
-from member_config import MemberConfig
+from etcd_member import request_etcd
+from member_config import Member, MemberConfig
 from observer import Observation, Observer, find_newest, find_primary, list_reports
 from sql_session import TIMEOUT_SECONDS
+
+ETCD_POLL_INTERVAL_SECONDS = 1
+
+
+def poll_etcd(config: MemberConfig, member: Member, reachable_names: set[str]) -> None:
+    while True:
+        try:
+            request_etcd(config, member, "GET", "/version")
+            reachable_names.add(member.name)
+        except OSError:
+            reachable_names.discard(member.name)
+        time.sleep(ETCD_POLL_INTERVAL_SECONDS)
 
 
 def explain_missing_primary(reports: list[Report]) -> str:
@@ -19,12 +34,13 @@ def explain_missing_primary(reports: list[Report]) -> str:
     return decision.reason if decision.action is Action.WAIT else "an election is in progress"
 
 
-def build_status(observations: dict[str, Observation]) -> dict[str, Any]:
+def build_status(observations: dict[str, Observation], etcd_names: set[str]) -> dict[str, Any]:
     reports = list_reports(observations)
     primary = find_primary(observations)
     return {"primary": primary.report.name if primary else "",
             "reason": "" if primary else explain_missing_primary(reports),
-            "members": [{"name": report.name, "state": report.state.value} for report in reports]}
+            "members": [{"name": report.name, "state": report.state.value,
+                         "is_etcd_reachable": report.name in etcd_names} for report in reports]}
 
 
 class StatusServer(socketserver.ThreadingTCPServer):
@@ -36,6 +52,10 @@ class StatusServer(socketserver.ThreadingTCPServer):
 
 def serve_status(config: MemberConfig, observer: Observer,
                  get_clone_count: Callable[[], int]) -> None:
+    etcd_names: set[str] = set()  # The members whose etcd answers.
+    for member in config.members:
+        threading.Thread(target=poll_etcd, args=[config, member, etcd_names], daemon=True).start()
+
     class Handler(http.server.BaseHTTPRequestHandler):
         timeout = TIMEOUT_SECONDS
 
@@ -43,7 +63,7 @@ def serve_status(config: MemberConfig, observer: Observer,
             if self.path != "/status":
                 self.send_error(404)
                 return
-            body = json.dumps(build_status(observer.get_observations())
+            body = json.dumps(build_status(observer.get_observations(), etcd_names)
                               | {"clone_count": get_clone_count()}).encode()
             self.send_response(200)
             self.send_header("Content-Type", "application/json")

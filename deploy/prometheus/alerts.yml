@@ -64,6 +64,13 @@ groups:
         annotations:
           summary: "{{ $value }} ledger members are down or behind, so a failover may be refused."
 
+      - alert: MoeserveLedgerEtcdDown
+        expr: min(moeserve_controller_ledger_unreachable_etcd_members) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} etcd members of the ledger do not answer."
+
       - alert: MoeserveLedgerStandbyCloned
         expr: max(increase(moeserve_controller_ledger_clones_total[15m])) > 0
         labels: {severity: warning}

@@ -19,6 +19,11 @@ wire::LedgerStatus ConvertLedgerStatus(const json::value& body) {
     wire::LedgerMemberStatus& member = *status.add_members();
     member.set_name(std::string(GetJsonString(entry, "/name")));
     member.set_state(std::string(GetJsonString(entry, "/state")));
+    boost::system::error_code error;
+    const json::value* is_reachable =
+        entry.find_pointer("/is_etcd_reachable", error);
+    member.set_is_etcd_reachable(is_reachable != nullptr &&
+                                 *is_reachable == true);
   }
   return status;
 }
@@ -38,6 +43,9 @@ LedgerWatcher::LedgerWatcher(const std::vector<Endpoint>& monitors,
                              prometheus::Registry& registry)
     : primary_missing_(AddGauge(registry, "controller_ledger_primary_missing",
                                 "1 if the replicated ledger has no primary.")),
+      unreachable_etcd_members_(
+          AddGauge(registry, "controller_ledger_unreachable_etcd_members",
+                   "Ledger members whose etcd does not answer.")),
       clones_(AddCounter(registry, "controller_ledger_clones_total",
                          "Clones of standbys that fell too far behind.")),
       views_(monitors.size()) {
@@ -85,6 +93,8 @@ void LedgerWatcher::UpdateStatus() {
       std::ranges::max(views_, {}, CountReachableMembers);
   if (status.members().empty()) status.set_reason("no member answers");
   primary_missing_.Set(status.primary().empty());
+  unreachable_etcd_members_.Set(std::ranges::count(
+      status.members(), false, &wire::LedgerMemberStatus::is_etcd_reachable));
   for (const auto& [state, gauge] : members_by_state_) {
     gauge->Set(CountMembers(status, state));
   }

@@ -32,6 +32,7 @@ class LedgerWatcher {
   void UpdateStatus();  // Requires `mutex_`.
 
   prometheus::Gauge& primary_missing_;
+  prometheus::Gauge& unreachable_etcd_members_;
   prometheus::Counter& clones_;
   std::map<std::string, prometheus::Gauge*> members_by_state_;
 

@@ -50,9 +50,10 @@ std::string FormatNodes(const wire::ClusterStatus& status) {
 }
 
 std::string FormatLedger(const wire::LedgerStatus& ledger) {
-  std::vector<Row> rows = {Row{"LEDGER MEMBER", "STATE"}};
+  std::vector<Row> rows = {Row{"LEDGER MEMBER", "STATE", "ETCD"}};
   for (const wire::LedgerMemberStatus& member : ledger.members()) {
-    rows.push_back({member.name(), member.state()});
+    rows.push_back({member.name(), member.state(),
+                    member.is_etcd_reachable() ? "reachable" : "unreachable"});
   }
   if (!ledger.primary().empty()) return FormatColumns(rows) + "\n";
   return fmt::format(
