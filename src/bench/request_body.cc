@@ -10,12 +10,13 @@ std::string FormatRequestBody(const TraceRequest& request, RequestFormat format,
                               const Deployment& deployment,
                               const Tokenizer* tokenizer) {
   json::object body = {{"model", deployment.model},
-                       {"max_tokens", request.max_tokens},
                        {"temperature", request.temperature},
                        {"ignore_eos", true},
                        {"stream", format.is_streaming}};
   if (format.is_streaming) body["stream_options"] = {{"include_usage", true}};
-  if (format.is_chat) {
+  if (!request.is_open_ended) body["max_tokens"] = request.max_tokens;
+  if (!request.stop_string.empty()) body["stop"] = request.stop_string;
+  if (format.IsChat(request)) {
     body["messages"] = json::array{json::object{
         {"role", "user"}, {"content", tokenizer->Decode(request.prompt)}}};
   } else {
@@ -24,7 +25,8 @@ std::string FormatRequestBody(const TraceRequest& request, RequestFormat format,
   if (deployment.is_moeserve) {
     body["seed"] = request.seed;
     body["return_token_ids"] = true;
-    body["logprobs"] = format.is_chat ? json::value(true) : json::value(0);
+    body["logprobs"] =
+        format.IsChat(request) ? json::value(true) : json::value(0);
   } else {
     body["seed"] = request.seed % INT32_MAX;  // Others take 32-bit seeds.
   }

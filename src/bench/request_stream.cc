@@ -66,7 +66,9 @@ ClientRequest RequestStream::BuildRequest() const {
   }
   ClientRequest request = BuildHttpRequest(
       server, http::verb::post,
-      options_.format.is_chat ? "/v1/chat/completions" : "/v1/completions", key,
+      options_.format.IsChat(record_.request) ? "/v1/chat/completions"
+                                              : "/v1/completions",
+      key,
       FormatRequestBody(record_.request, options_.format, deployment_,
                         options_.tokenizer));
   if (options_.is_resume_enabled) {

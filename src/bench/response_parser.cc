@@ -164,7 +164,7 @@ void ResponseParser::Complete() {
   if (!has_finish_reason_) {
     record_.AddViolation("the response has no finish_reason");
   }
-  // Requests set ignore_eos and no stop string.
+  // Requests set ignore_eos, and a stop string matches at `max_tokens`.
   if (std::ssize(record_.tokens) != record_.request.max_tokens) {
     record_.AddViolation(fmt::format("expected {} tokens; got {}",
                                      record_.request.max_tokens,

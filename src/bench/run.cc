@@ -7,6 +7,7 @@
 #include "base/machine.h"
 #include "base/status_macros.h"
 #include "bench/billing_check.h"
+#include "bench/open_ended.h"
 #include "bench/progress.h"
 #include "bench/request_body.h"
 #include "bench/token_check.h"
@@ -42,8 +43,8 @@ class Run {
     RETURN_IF_ERROR(Prepare(load));
     if (options_.wait_for_start) RETURN_IF_ERROR(options_.wait_for_start());
     RETURN_IF_ERROR(SendLoad(std::move(load)));
-    if (tokenizer_) {
-      for (RequestRecord& record : output_.records) {
+    for (RequestRecord& record : output_.records) {
+      if (options_.client.format.IsChat(record.request)) {
         record.request.prompt =
             GetChatPromptTokens(record.request.prompt, *tokenizer_);
       }
@@ -60,7 +61,7 @@ class Run {
   }
 
  private:
-  absl::Status Prepare(const Load& load) {
+  absl::Status Prepare(Load& load) {
     int tenant_count = options_.settings.tenant_count;
     for (const TraceRequest& request : load.trace) {
       tenant_count = std::max(tenant_count, request.tenant + 1);
@@ -72,9 +73,16 @@ class Run {
           "--tenants of `moeserve up`",
           tenant_count - 1, deployment_.tenants.size()));
     }
-    if (options_.client.format.is_chat) {
+    const bool has_open_ended_request =
+        std::ranges::any_of(load.trace, &TraceRequest::is_open_ended);
+    if (options_.client.format.is_chat || has_open_ended_request) {
       ASSIGN_OR_RETURN(tokenizer_,
                        Tokenizer::Load(deployment_.model_directory));
+    }
+    if (has_open_ended_request) {
+      ASSIGN_OR_RETURN(const ReferenceModel model,
+                       ReferenceModel::Load(deployment_.model_directory));
+      RETURN_IF_ERROR(PrepareOpenEndedRequests(model, *tokenizer_, load.trace));
     }
     result_.server_cores = options_.server_cores > 0
                                ? options_.server_cores
@@ -135,6 +143,7 @@ class Run {
     }
     if (!has_last_snapshot_ && now_s >= next_snapshot_s_) TakeSnapshot(now_s);
     if (!has_last_snapshot_) return true;
+    if (now_s >= options_.disconnect_time_s) return false;
     if (options_.mode == RunMode::kProbe) {
       return now_s < window_.end_s + kProbeOverrunSeconds;
     }
@@ -254,6 +263,10 @@ absl::StatusOr<RunOutput> RunWorkload(const Deployment& deployment,
   Load load;
   if (options.settings.concurrency == 0) {
     load.trace = GenerateRunTrace(workload_options, options);
+  } else if (workload_options.is_open_ended) {
+    return absl::InvalidArgumentError(
+        "--concurrency must be omitted for the open-ended workload, whose stop "
+        "strings are chosen before the run; use --rate");
   } else {
     const Shard shard{options.shard_index, options.settings.shard_count};
     load.concurrency =

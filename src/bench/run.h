@@ -1,6 +1,7 @@
 #ifndef MOESERVE_BENCH_RUN_H_
 #define MOESERVE_BENCH_RUN_H_
 
+#include <cmath>
 #include <functional>
 #include <string>
 #include <vector>
@@ -36,6 +37,8 @@ struct RunOptions {
   CoreSet client_cores;     // Empty keeps the affinity of the calling thread.
   double server_cores = 0;  // 0 reads the affinity of the server processes.
   double verify_fraction = 1;
+  // Requests that still run at this time after the window are disconnected.
+  double disconnect_time_s = INFINITY;
   // If set, is called when the load is ready, which starts once it returns.
   std::function<absl::Status()> wait_for_start;
   // If set, receives a snapshot at this interval throughout the window.

@@ -2,14 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <mutex>
 #include <random>
 
 #include "base/crypto.h"
-#include "base/machine.h"
-#include "base/parallel_tasks.h"
 #include "base/status_macros.h"
-#include "bench/progress.h"
+#include "bench/reference_tasks.h"
 #include "bench/service_level.h"
 #include "model/reference/verifier.h"
 
@@ -63,20 +60,8 @@ absl::Status VerifyRecords(const ReferenceModel& model, double fraction,
       selected.push_back(&record);
     }
   }
-  if (selected.empty()) return absl::OkStatus();
-
-  std::mutex mutex;
-  size_t verified_count = 0;
-  ProgressTimer timer;
-  TaskPool pool(GetCoreCount(), "verify");
-  return RunTasks(pool, static_cast<int>(selected.size()), [&](int index) {
-    absl::Status status = VerifyRecord(model, *selected[index]);
-    const std::lock_guard lock(mutex);
-    if (++verified_count == selected.size() || timer.IsDue(Clock::now())) {
-      PrintProgress("verified {} of {} requests", verified_count,
-                    selected.size());
-    }
-    return status;
+  return RunReferenceTasks("verified", selected.size(), [&](int index) {
+    return VerifyRecord(model, *selected[index]);
   });
 }
 

@@ -38,6 +38,7 @@ absl::StatusOr<TraceRequest> ParseRequest(std::string_view line) {
                                     request.cancel_after_tokens));
   RETURN_IF_ERROR(
       ReadOptionalField(root, "read_delay_ms", request.read_delay_ms));
+  RETURN_IF_ERROR(ReadOptionalField(root, "open_ended", request.is_open_ended));
   RETURN_IF_ERROR(
       CheckRange("arrival_s", request.arrival_s, 0, kMaxArrivalSeconds));
   RETURN_IF_ERROR(CheckRange("tenant", request.tenant, 0, kMaxCount));
@@ -90,6 +91,7 @@ std::string FormatTrace(const Trace& trace) {
     if (request.read_delay_ms > 0) {
       text += fmt::format(R"(,"read_delay_ms":{})", request.read_delay_ms);
     }
+    if (request.is_open_ended) text += R"(,"open_ended":true)";
     text += "}\n";
   }
   return text;

@@ -23,6 +23,9 @@ struct TraceRequest {
   uint64_t seed = 0;
   int cancel_after_tokens = -1;  // Disconnects after this many; -1 never does.
   double read_delay_ms = 0;      // Pause after reading each token.
+  // Is sent as a chat without `max_tokens`, which is then the expected length.
+  bool is_open_ended = false;
+  std::string stop_string;  // Set by PrepareOpenEndedRequests().
 };
 
 using Trace = std::vector<TraceRequest>;

@@ -18,6 +18,38 @@ constexpr std::array<double, 3> kTemperatures = {0, 0.7, 1};
 constexpr int kChatContextReserve = 512;
 constexpr size_t kMinRequestsPerThread = 1000;
 
+// The relative rates of the ten periods of a burst cycle, whose mean is 1. They
+// and the lengths of `bursty` are statistics of the BurstGPT trace (Wang et
+// al., KDD 2025, CC BY 4.0); see journal/workloads.md.
+constexpr std::array kBurstRateFactors = {0.26, 0.42, 0.55, 0.74, 0.89,
+                                          1.04, 1.15, 1.32, 1.62, 2.01};
+constexpr double kBurstPeriodSeconds = 2;
+constexpr double kBurstCycleSeconds =
+    kBurstPeriodSeconds * kBurstRateFactors.size();
+
+// Moves sorted `arrivals` of a constant rate within their burst cycles. Each
+// cycle has all rate factors in a new order, so that runs differ in neither
+// their mean nor their highest rate.
+void ApplyBursts(std::mt19937_64 random,
+                 std::vector<std::pair<double, int>>& arrivals) {
+  std::array factors = kBurstRateFactors;
+  double input_start_s = 0;
+  double output_start_s = 0;
+  for (auto arrival = arrivals.begin(); arrival != arrivals.end();) {
+    std::shuffle(factors.begin(), factors.end(), random);
+    for (const double factor : factors) {
+      const double input_end_s = input_start_s + factor * kBurstPeriodSeconds;
+      for (; arrival != arrivals.end() && arrival->first < input_end_s;
+           ++arrival) {
+        arrival->first =
+            output_start_s + (arrival->first - input_start_s) / factor;
+      }
+      input_start_s = input_end_s;
+      output_start_s += kBurstPeriodSeconds;
+    }
+  }
+}
+
 std::vector<double> ComputeZipfShares(int count, double exponent) {
   std::vector<double> shares(count);
   for (int rank = 0; rank < count; ++rank) {
@@ -39,6 +71,14 @@ int DrawLength(double mean, double sigma, int max, std::mt19937_64& random) {
 const std::map<std::string, WorkloadOptions>& GetNamedWorkloads() {
   static const std::map<std::string, WorkloadOptions> kWorkloads = {
       {"peak", {}},
+      {"bursty",
+       {.has_bursts = true,
+        .prompt_mean = 622,
+        .prompt_sigma = 0.98,
+        .output_mean = 126,
+        .output_sigma = 1.31,
+        .max_output_length = 2000}},
+      {"open-ended", {.format = {.is_chat = true}, .is_open_ended = true}},
       {"no-prefix", {.shared_prefix_fraction = 0}},
       {"short", {.prompt_mean = 32, .output_mean = 16}},
       {"long-prompt",
@@ -72,9 +112,8 @@ Workload::Workload(const WorkloadOptions& options, uint64_t seed)
   }
 }
 
-Trace Workload::GenerateTrace(double rate, double duration_s, int trace_index,
-                              Shard shard) const {
-  const uint64_t first_index = static_cast<uint64_t>(trace_index) << 40;
+std::vector<std::pair<double, int>> Workload::GenerateArrivals(
+    double rate, double duration_s, uint64_t first_index) const {
   const double shape = std::pow(options_.arrival_variation, -2);
   std::vector<std::pair<double, int>> arrivals;
   for (int tenant = 0; tenant < options_.tenant_count; ++tenant) {
@@ -90,6 +129,21 @@ Trace Workload::GenerateTrace(double rate, double duration_s, int trace_index,
     }
   }
   std::sort(arrivals.begin(), arrivals.end());
+  return arrivals;
+}
+
+Trace Workload::GenerateTrace(double rate, double duration_s, int trace_index,
+                              Shard shard) const {
+  const uint64_t first_index = static_cast<uint64_t>(trace_index) << 40;
+  auto arrivals = GenerateArrivals(
+      rate, duration_s + (options_.has_bursts ? kBurstCycleSeconds : 0),
+      first_index);
+  if (options_.has_bursts) {
+    ApplyBursts(CreateRandom(Stream::kBursts, first_index), arrivals);
+    std::erase_if(arrivals, [&](const auto& arrival) {
+      return arrival.first >= duration_s;
+    });
+  }
 
   Trace trace((arrivals.size() + shard.count - 1 - shard.index) / shard.count);
   const size_t thread_count = std::min<size_t>(
@@ -118,7 +172,8 @@ TraceRequest Workload::GenerateTenantRequest(int tenant, uint64_t index) const {
   const int context_length =
       options_.context_length -
       (options_.format.is_chat ? kChatContextReserve : 0);
-  TraceRequest request{.tenant = tenant};
+  TraceRequest request{.tenant = tenant,
+                       .is_open_ended = options_.is_open_ended};
   request.max_tokens = DrawLength(
       options_.output_mean, options_.output_sigma,
       std::min(options_.max_output_length, context_length - 1), random);

@@ -13,6 +13,10 @@
 namespace moeserve::bench {
 
 struct RequestFormat {
+  bool IsChat(const TraceRequest& request) const {
+    return is_chat || request.is_open_ended;
+  }
+
   bool is_chat = false;  // Sends the prompt as the text of one user message.
   bool is_streaming = true;
 };
@@ -22,6 +26,7 @@ struct WorkloadOptions {
   int tenant_count = 400;
   double tenant_zipf_exponent = 1.1;
   double arrival_variation = 1.5;  // Coefficient of variation, per tenant.
+  bool has_bursts = false;         // Varies the rate of all tenants together.
   // Log-normal lengths. The means are those before clipping.
   double prompt_mean = 1000;
   double prompt_sigma = 0.8;
@@ -33,6 +38,7 @@ struct WorkloadOptions {
   int topic_count = kTopicCount;  // Topics in use; their shares are Zipf(1).
   double off_topic_fraction = 0.1;
   RequestFormat format;
+  bool is_open_ended = false;  // See TraceRequest.
 };
 
 // Returns `peak` and its variants.
@@ -67,9 +73,12 @@ class Workload {
   using Random = std::mt19937_64;
 
   // The purposes for which independent random streams are derived.
-  enum class Stream { kTopics, kPrefix, kArrivals, kTenant, kRequest };
+  enum class Stream { kTopics, kPrefix, kArrivals, kTenant, kRequest, kBursts };
 
   Random CreateRandom(Stream stream, uint64_t index) const;
+  // Returns sorted pairs of a time and a tenant, at a constant `rate`.
+  std::vector<std::pair<double, int>> GenerateArrivals(
+      double rate, double duration_s, uint64_t first_index) const;
   void AppendTokens(int tenant, int count, Random& random,
                     std::vector<TokenId>& tokens) const;
 

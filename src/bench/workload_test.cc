@@ -48,6 +48,22 @@ TEST(WorkloadTest, HasLogNormalLengthsThatFitTheContext) {
   }
 }
 
+TEST(WorkloadTest, BurstyHasTheSameMeanAndExtremesInEveryCycle) {
+  WorkloadOptions options = GetNamedWorkloads().at("bursty");
+  options.prompt_mean = 1;
+  std::vector<int> period_counts(20);
+  for (const TraceRequest& request :
+       Workload(options, /*seed=*/1).GenerateTrace(500, 40)) {
+    ++period_counts.at(static_cast<size_t>(request.arrival_s / 2));
+  }
+
+  for (const auto first : {period_counts.begin(), period_counts.begin() + 10}) {
+    EXPECT_NEAR(std::accumulate(first, first + 10, 0), 10000, 500);
+    EXPECT_NEAR(*std::max_element(first, first + 10), 2010, 200);
+    EXPECT_NEAR(*std::min_element(first, first + 10), 260, 80);
+  }
+}
+
 TEST(WorkloadTest, HasZipfTenantsThreeTemperaturesAndDistinctSeeds) {
   const Trace& trace = GetPeakTrace();
   std::set<uint64_t> seeds;

@@ -214,10 +214,9 @@ void AddScenarioFlags(CLI::App& app, ScenarioOptions& options) {
                  "trial run")
       ->transform(RequireRange<double>(0.01, 100))
       ->needs(scenario);
-  app.add_option(
-         "--select", options.selection,
-         "Run only the parts of office-day, quiet-night, replica-stability, "
-         "skew, noisy-tenant or membership whose names contain this text")
+  app.add_option("--select", options.selection,
+                 "Run only the cases whose names contain this text, in a "
+                 "scenario whose cases are independent")
       ->needs(scenario);
   app.add_option("--block-sizes", options.block_sizes,
                  "Block sizes of block-size and quiet-night")

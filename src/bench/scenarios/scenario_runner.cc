@@ -17,11 +17,16 @@ json::value ToJsonIfFinite(double number) {
   return std::isfinite(number) ? json::value(number) : json::value();
 }
 
-ScenarioRunner::ScenarioRunner(ScenarioOptions options, int partition_count)
+ScenarioRunner::ScenarioRunner(ScenarioOptions options, int partition_count,
+                               size_t max_server_core_count)
     : options_(std::move(options)),
       partitions_(PartitionCores(GetAffinity(0), options_.run.client_cores,
                                  partition_count)) {
-  if (partitions_.front().client_cores.contains(*server_cores().begin())) {
+  for (CorePartition& partition : partitions_) {
+    CoreSet& cores = partition.server_cores;
+    while (cores.size() > max_server_core_count) cores.erase(*cores.rbegin());
+  }
+  if (client_cores().contains(*server_cores().begin())) {
     PrintProgress("warning: the load generator shares cores with the server");
   }
 }
@@ -100,6 +105,7 @@ absl::StatusOr<CaseResult> ScenarioRunner::ExecuteCase(
   run.wait_for_start = std::move(wait_for_start);
   run.settings.rate = 0;
   run.settings.window = run_case.window;
+  run.disconnect_time_s = run_case.disconnect_time_s;
   run.client.format = options_.workload.format;
   run.on_snapshot = run_case.on_snapshot;
   run.snapshot_interval_s = run_case.snapshot_interval_s;

@@ -35,6 +35,7 @@ struct Case {
   ClusterSpec cluster;
   Trace trace;
   Window window;
+  double disconnect_time_s = INFINITY;  // See RunOptions.
   // Runs once the cluster is ready, before the load.
   std::function<absl::Status(ScenarioCluster&)> prepare;
   // Runs on its own thread until the load has been sent and checked.
@@ -74,12 +75,16 @@ class ScenarioRunner {
  public:
   // `options.preset` and `options.work_directory` must be set. The cores are
   // divided into `partition_count` equal partitions, and every case gets one of
-  // them.
-  ScenarioRunner(ScenarioOptions options, int partition_count);
+  // them, with at most `max_server_core_count` cores for its cluster.
+  ScenarioRunner(ScenarioOptions options, int partition_count,
+                 size_t max_server_core_count);
 
   const ScenarioOptions& options() const { return options_; }
   const CoreSet& server_cores() const {
     return partitions_.front().server_cores;
+  }
+  const CoreSet& client_cores() const {
+    return partitions_.front().client_cores;
   }
 
   // Returns whether to run a part of the scenario that others do not need.

@@ -24,7 +24,14 @@ const std::map<std::string, Scenario>& GetScenarios() {
       {"noisy-tenant",
        {.run = RunNoisyTenant, .has_parts = true, .concurrent_case_count = 2}},
       {"fairness", {RunFairness}},
-      {"overload", {RunOverload}},
+      {"overload", {.run = RunOverload, .has_parts = true}},
+      {"long-streams",
+       {.run = RunLongStreams, .has_parts = true, .max_server_core_count = 4}},
+      {"prompt-flood", {RunPromptFlood}},
+      {"parser-flood",
+       {.run = RunParserFlood, .has_parts = true, .concurrent_case_count = 2}},
+      {"kv-memory", {RunKvMemory}},
+      {"light-load", {RunLightLoad}},
       {"membership", {.run = RunMembership, .has_parts = true}},
   };
   return kScenarios;
@@ -43,7 +50,8 @@ absl::StatusOr<json::object> RunScenario(ScenarioOptions options) {
     ASSIGN_OR_RETURN(temporary_directory, WorkDirectory::Create());
     options.work_directory = temporary_directory->path();
   }
-  ScenarioRunner runner(std::move(options), scenario.concurrent_case_count);
+  ScenarioRunner runner(std::move(options), scenario.concurrent_case_count,
+                        scenario.max_server_core_count);
   RETURN_IF_ERROR(scenario.run(runner));
   json::object report = runner.BuildReport();
   if (GetJsonArray(report.at("cases"), "").empty()) {

@@ -13,6 +13,7 @@ struct Scenario {
   std::string preset = "standard";
   bool has_parts = false;  // That --select can choose from.
   int concurrent_case_count = 1;
+  size_t max_server_core_count = SIZE_MAX;
 };
 
 const std::map<std::string, Scenario>& GetScenarios();
@@ -58,6 +59,15 @@ absl::Status RunNoisyTenant(ScenarioRunner& runner);
 // tenant_scenarios.cc
 absl::Status RunFairness(ScenarioRunner& runner);
 absl::Status RunOverload(ScenarioRunner& runner);
+
+// isolation_scenarios.cc
+absl::Status RunLongStreams(ScenarioRunner& runner);
+absl::Status RunPromptFlood(ScenarioRunner& runner);
+absl::Status RunParserFlood(ScenarioRunner& runner);
+
+// resource_scenarios.cc
+absl::Status RunKvMemory(ScenarioRunner& runner);
+absl::Status RunLightLoad(ScenarioRunner& runner);
 
 // membership_scenarios.cc
 absl::Status RunMembership(ScenarioRunner& runner);

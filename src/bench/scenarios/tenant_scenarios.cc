@@ -12,14 +12,33 @@ namespace {
 
 constexpr double kRecoverySeconds = 10;
 
+// Returns the mean prompt length of the admitted requests in `window`, divided
+// by that of all its requests.
+double GetAdmittedPromptRatio(const std::vector<RequestRecord>& records,
+                              Window window) {
+  const auto get_mean_length = [&](bool includes_refused) {
+    double token_count = 0;
+    int request_count = 0;
+    for (const RequestRecord& record : records) {
+      if (!window.Contains(record.request.arrival_s)) continue;
+      if (record.outcome == Outcome::kOverloaded && !includes_refused) continue;
+      token_count += record.request.prompt.size();
+      ++request_count;
+    }
+    return Divide(token_count, request_count);
+  };
+  return Divide(get_mean_length(false), get_mean_length(true));
+}
+
 absl::Status RunOverloadCase(ScenarioRunner& runner, double capacity,
-                             int multiple) {
+                             double multiple) {
   const WorkloadOptions& options = runner.options().workload;
   const Window overload = runner.GetWindow();
   const Window recovered = {
       overload.end_s + kRecoverySeconds,
       overload.end_s + kRecoverySeconds + runner.Scale(20)};
-  const std::string name = fmt::format("{}x capacity", multiple);
+  const std::string name = fmt::format("at {:g}x capacity", multiple);
+  if (!runner.IsSelected(name)) return absl::OkStatus();
   // The excess runs from time zero, so that `overload` is a steady state.
   Case overloaded{
       .name = name,
@@ -52,7 +71,13 @@ absl::Status RunOverloadCase(ScenarioRunner& runner, double capacity,
   runner.ExpectAtLeast(name + ": goodput over peak",
                        totals.good_token_count / overload.GetSeconds() /
                            (capacity * cost.output_tokens),
-                       0.9);
+                       0.95);
+  const double prompt_ratio =
+      GetAdmittedPromptRatio(result.output.records, overload);
+  runner.ExpectAtLeast(name + ": mean prompt, admitted over offered",
+                       prompt_ratio, 0.9);
+  runner.ExpectAtMost(name + ": mean prompt, admitted over offered",
+                      prompt_ratio, 1.1);
   runner.ExpectAtLeast(
       name + ": good fraction 10 s later",
       result.Summarize(recovered).SumTenants().GetGoodFraction(),
@@ -97,6 +122,7 @@ absl::Status RunFairness(ScenarioRunner& runner) {
 
 absl::Status RunOverload(ScenarioRunner& runner) {
   ASSIGN_OR_RETURN(const double capacity, runner.GetCapacity({}));
+  RETURN_IF_ERROR(RunOverloadCase(runner, capacity, 1.2));
   RETURN_IF_ERROR(RunOverloadCase(runner, capacity, 2));
   return RunOverloadCase(runner, capacity, 5);
 }
