@@ -13,6 +13,7 @@ import sys
 from pathlib import Path
 
 from faults import ledger_checks, node_checks, quota_checks, stream_checks, time_checks
+from faults.delivery_bounds import get_delivery_bounds
 from faults.history import FaultLog, Request, read_requests
 from faults.prefix_checks import PrefixCacheCheck
 from faults.time_bounds import TimeBounds
@@ -73,7 +74,10 @@ class Checker:
             outcome = response.error["code"] if response.error else response.ending
             self.counts[f"{response.kind} {response.status} {outcome}"] += 1
         for row in request.rows:
+            least, most = get_delivery_bounds(request, row["id"], self._fault_log)
             self.counts.update({
+                "tokens that may be unbilled": most - least,
+                "unbilled tokens": most - row["usage"]["completion_tokens"],
                 f"ledger {row['status']}": 1, "expert calls": row["usage"]["expert_calls"],
                 "cached tokens": ledger_checks.get_cached_tokens(row["usage"]),
                 "billed tokens": row["usage"]["completion_tokens"]})

@@ -57,10 +57,10 @@ class Unit:
         self.host.start_unit(self.unit)
         self.process = self.host.get_unit_process(self.unit)
 
-    def send_signal(self, signal_number):
+    def send_signal(self, signal_number, is_recursive=False):
         if self.process.poll() is None:
             # `process` is nsenter, which stops itself while its child is stopped.
-            signal_processes(psutil.Process(self.process.pid).children(), signal_number)
+            signal_processes(psutil.Process(self.process.pid).children(is_recursive), signal_number)
             if signal_number != signal.SIGSTOP:
                 self.process.send_signal(signal.SIGCONT)
 
@@ -103,11 +103,11 @@ class LedgerHost:
                 unit.start()
 
     def send_signal(self, signal_number):
-        for unit in self.units:
-            unit.send_signal(signal_number)
         # PostgreSQL must not fork while its children are listed.
         for number in (signal.SIGSTOP, signal_number):
             signal_processes(self.host.list_detached_processes(), number)
+        for unit in self.units:
+            unit.send_signal(signal_number, is_recursive=True)
 
     def kill(self):
         for unit in self.units:

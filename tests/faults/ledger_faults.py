@@ -37,7 +37,7 @@ class ReplicatedLedger:
         return generator.choice(self.list_standbys())
 
     def wait_for_recovery(self, log):
-        """Waits until every member reports a primary and standbys only, and logs the result."""
+        """Waits until every member replicates and is a healthy etcd member, and logs the result."""
         expected_states = ["primary"] + ["standby"] * (len(self.members) - 1)
         start_time = time.time()
         while not log.get("is_recovered") and time.time() < start_time + RECOVERY_TIMEOUT_SECONDS:
@@ -48,7 +48,12 @@ class ReplicatedLedger:
             log |= {"ledger_statuses": statuses, "recovery_seconds": time.time() - start_time,
                     "is_recovered": all(
                         sorted(member["state"] for member in status.get("members", []))
-                        == expected_states for status in statuses)}
+                        == expected_states for status in statuses) and self._is_etcd_healthy()}
+
+    def _is_etcd_healthy(self):
+        result = self.members[0].host.run("sh", "/etc/moeserve/etcdctl.sh", "cluster-health",
+                                          check=False)
+        return result.stdout.count("got healthy result") == len(self.members)
 
     def _fetch_status(self, member):
         client = Client(f"http://{member.host.address}:{MONITOR_PORT}", None, timeout=5)

@@ -11,7 +11,7 @@ def check_faults(run):
         if fault["kind"] == "crash" or fault.get("exit_status"):
             yield "crash", f"{fault['nodes']} exited with status {fault['exit_status']}"
         if not fault.get("is_recovered", True):
-            yield "ledger_not_recovered", f"no primary with two standbys after {fault}"
+            yield "ledger_not_recovered", f"not every member rejoined after {fault}"
         if not fault.get("is_reported", True):
             yield "unreported_damage", f"no log reports {fault}"
 
