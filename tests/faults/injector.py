@@ -83,7 +83,8 @@ class Injector:
             futures = []
             for fault in schedule:
                 time.sleep(max(0, start_time + fault["offset"] - time.time()))
-                if any(future.done() and future.exception() for future in futures):
+                if not self._ledger.is_recovered or any(
+                        future.done() and future.exception() for future in futures):
                     break
                 futures.append(threads.submit(self._run_fault, fault))
             logs = [log for future in futures for log in future.result()]
@@ -109,6 +110,8 @@ class Injector:
             for role, lock in self._role_locks.items():
                 if fault["kind"] == "kill_all" or role == fault["role"]:
                     locks.enter_context(lock)
+            if not self._ledger.is_recovered:  # No promise covers a further fault.
+                return []
             earlier_logs = self._restart_crashed_nodes(nodes)
             if fault["kind"] != "kill_all":
                 nodes = [self._select_node(nodes, generator)]

@@ -21,6 +21,7 @@ COMMIT_SECONDS = 2  # The commits of this time are missing from an old disk.
 class ReplicatedLedger:
     def __init__(self, members):
         self.members = members
+        self.is_recovered = True
 
     def find_primary(self):
         """Returns the first member if none is the primary."""
@@ -49,6 +50,7 @@ class ReplicatedLedger:
                     "is_recovered": all(
                         sorted(member["state"] for member in status.get("members", []))
                         == expected_states for status in statuses) and self._is_etcd_healthy()}
+        self.is_recovered = log["is_recovered"]
 
     def _is_etcd_healthy(self):
         result = self.members[0].host.run("sh", "/etc/moeserve/etcdctl.sh", "cluster-health",
