@@ -36,7 +36,7 @@ absl::StatusOr<std::unique_ptr<ControllerServer>> ControllerServer::Start(
   controller->address_ = runtime.GetAdvertisedAddress(controller->GetPort());
   ASSIGN_OR_RETURN(
       controller->lease_,
-      LeaderLease::Create(
+      options.create_lease(
           runtime.event_loop(),
           {.url = options.ledger_url, .address = controller->address_},
           std::bind_front(&ControllerServer::HandleLeadership, &*controller)));

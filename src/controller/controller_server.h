@@ -22,6 +22,8 @@ struct ControllerOptions {
   std::string ledger_url;
   std::vector<Endpoint> ledger_monitors;
   PlacementOptions placement;
+  // A simulation, which has no ledger, replaces it.
+  decltype(&LeaderLease::Create) create_lease = LeaderLease::Create;
 };
 
 // Connects a ControlPlane to the nodes, the clock and the leader lease. Use it

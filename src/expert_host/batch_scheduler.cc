@@ -25,6 +25,7 @@ BatchScheduler::BatchScheduler(boost::asio::io_context& event_loop,
                                Executor& executor, HostMetrics& metrics,
                                CompletionHandler on_complete)
     : shape_{config.hidden_size, config.intermediate_size},
+      kernels_(options.kernels),
       arena_(arena),
       executor_(executor),
       slowdown_(options.faults.slowdown),
@@ -100,7 +101,7 @@ BatchScheduler::BatchIterator BatchScheduler::FormBatch(Priority priority) {
     batch->replies.push_back(AllocateReply(part, rows));
   }
   batch->computation.emplace(shape_, arena_, layer, std::move(rows),
-                             executor_.worker_count());
+                             executor_.worker_count(), kernels_);
   return batch;
 }
 

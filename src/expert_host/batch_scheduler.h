@@ -80,6 +80,7 @@ class BatchScheduler {
   void FinishBatch(BatchIterator batch);
 
   const ExpertShape shape_;
+  const ExpertKernels kernels_;
   const WeightArena& arena_;
   Executor& executor_;
   const double slowdown_;

@@ -48,7 +48,10 @@ BlockCache::BlockCache(boost::asio::io_context& event_loop,
       resident_byte_seconds_(metrics.resident_byte_seconds),
       bandwidth_timer_(event_loop),
       poster_(event_loop),
-      read_pool_(options.load_thread_count, "load") {}
+      read_executor_(
+          options.load_executor != nullptr
+              ? *options.load_executor
+              : read_pool_.emplace(options.load_thread_count, "load")) {}
 
 bool BlockCache::StartLoads(const ResidencyPolicy::LoadRequest& request,
                             Priority priority) {
@@ -90,7 +93,7 @@ void BlockCache::ReleaseIdleBlocks() {
 void BlockCache::SubmitReads() {
   const TimePoint now = Clock::now();
   load_seconds_.SetValue(active_read_count_ > 0 || !load_queue_.empty(), now);
-  while (active_read_count_ < read_pool_.thread_count()) {
+  while (active_read_count_ < read_executor_.worker_count()) {
     const Priority lowest_priority =
         active_read_count_ < kMaxBackgroundReadCount ? Priority::kBackground
                                                      : Priority::kUrgent;
@@ -106,13 +109,14 @@ void BlockCache::SubmitReads() {
       return;
     }
     ++active_read_count_;
-    read_pool_.Submit({1, [this, load = *load](int /*task_index*/) {
-                         const absl::Status status = store_.ReadExpert(
-                             load.layer, load.expert,
-                             arena_.GetWeights(load.layer, load.expert));
-                         poster_.Post([=, this] { FinishRead(load, status); });
-                         arena_.CollapseHugePages(load.layer, load.expert);
-                       }});
+    read_executor_.Submit(
+        {1, [this, load = *load](int /*task_index*/) {
+           const absl::Status status =
+               store_.ReadExpert(load.layer, load.expert,
+                                 arena_.GetWeights(load.layer, load.expert));
+           poster_.Post([=, this] { FinishRead(load, status); });
+           arena_.CollapseHugePages(load.layer, load.expert);
+         }});
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <functional>
+#include <optional>
 
 #include "base/task_pool.h"
 #include "base/timer.h"
@@ -67,7 +68,9 @@ class BlockCache {
   TimeIntegral resident_byte_seconds_;
   Timer bandwidth_timer_;
   LoopPoster poster_;
-  TaskPool read_pool_;  // Last, so that its reads finish first.
+  // After the members that reads use, so that its reads finish first.
+  std::optional<TaskPool> read_pool_;
+  Executor& read_executor_;
 };
 
 }  // namespace moeserve

@@ -5,6 +5,7 @@
 #include <cstddef>
 
 #include "base/task_pool.h"
+#include "expert_host/expert_kernels.h"
 
 namespace moeserve {
 
@@ -25,6 +26,10 @@ struct ExpertHostOptions {
   // Bytes of unanswered calls. Those that wait on loads may use half.
   size_t queue_memory = size_t{256} << 20;
   FaultInjectionOptions faults;
+  ExpertKernels kernels;
+  // If set, it runs the reads instead of `load_thread_count` threads. It must
+  // outlive the host.
+  Executor* load_executor = nullptr;
 };
 
 }  // namespace moeserve

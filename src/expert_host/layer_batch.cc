@@ -19,8 +19,10 @@ constexpr int kCombineTaskElementCount = 32 << 10;
 }  // namespace
 
 LayerBatch::LayerBatch(ExpertShape shape, const WeightArena& arena, int layer,
-                       std::vector<BatchRow> rows, int thread_count)
+                       std::vector<BatchRow> rows, int thread_count,
+                       ExpertKernels kernels)
     : shape_(shape),
+      kernels_(kernels),
       cost_{
           .row_seconds = shape.GetPackedByteSize() / GetNominalMacsPerSecond(),
           .weights_seconds =
@@ -87,7 +89,7 @@ int LayerBatch::PrepareExpertTasks() {
 
 void LayerBatch::RunExperts(int task_index) {
   if (has_parts_) return RunPart(task_index);
-  moeserve::RunExperts(shape_,
+  kernels_.run_experts(shape_,
                        {invocations_.begin() + task_begins_[task_index],
                         invocations_.begin() + task_begins_[task_index + 1]});
 }
@@ -103,7 +105,7 @@ void LayerBatch::RunPart(int task_index) {
     TaskPool::WaitUntil([&] { return finished_count == kActivationPartCount; });
   const ExpertInvocation& invocation = invocations_[index];
   const size_t first_call = invocation.inputs.data() - inputs_.data();
-  RunExpertPart(
+  kernels_.run_expert_part(
       shape_, invocation,
       is_down ? kActivationPartCount : task_index % kActivationPartCount,
       &activations_[first_call * shape_.intermediate_size]);
@@ -111,7 +113,7 @@ void LayerBatch::RunPart(int task_index) {
 }
 
 void LayerBatch::RunInline() {
-  moeserve::RunExperts(shape_, invocations_);
+  kernels_.run_experts(shape_, invocations_);
   for (int index = 0; index < GetCombineTaskCount(); ++index) {
     CombineOutputs(index);
   }
@@ -142,7 +144,7 @@ void LayerBatch::CombineOutputs(int task_index) const {
     while (prefetch_index < std::min(index + kCombinePrefetchDistance, end))
       PrefetchSummands(prefetch_index++);
     if (summands_[index][0] == nullptr) continue;
-    CombineExpertOutputs(
+    kernels_.combine_outputs(
         shape_.hidden_size, summands_[index], rows_[index].input->gates,
         reinterpret_cast<QuantizedVector*>(rows_[index].output));
   }

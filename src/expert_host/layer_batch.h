@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "expert_host/expert_kernels.h"
 #include "expert_host/expert_task_plan.h"
 #include "expert_host/weight_arena.h"
 #include "model/expert_row.h"
@@ -28,7 +29,8 @@ class LayerBatch {
   // Plans the work for `thread_count` threads. The rows' experts must stay warm
   // until both stages have run.
   LayerBatch(ExpertShape shape, const WeightArena& arena, int layer,
-             std::vector<BatchRow> rows, int thread_count);
+             std::vector<BatchRow> rows, int thread_count,
+             ExpertKernels kernels = {});
 
   // The first stage. Tasks may run in parallel, but must start in index order.
   // PrepareExpertTasks() allocates their buffers and returns their count.
@@ -59,6 +61,7 @@ class LayerBatch {
   void PrefetchSummands(size_t row_index) const;
 
   const ExpertShape shape_;
+  const ExpertKernels kernels_;
   const ExpertCost cost_;
   const std::vector<BatchRow> rows_;
   std::array<int, kMaxExpertCount> expert_call_counts_{};

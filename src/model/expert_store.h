@@ -6,12 +6,9 @@
 #include <memory>
 #include <span>
 #include <utility>
-#include <vector>
 
 #include "absl/status/statusor.h"
-#include "base/file.h"
 #include "model/config.h"
-#include "model/safetensors.h"
 
 namespace moeserve {
 
@@ -22,6 +19,7 @@ class ExpertStore {
   // Verifies the index and the file size. Reads no expert.
   static absl::StatusOr<std::unique_ptr<ExpertStore>> Open(
       const std::filesystem::path& model_directory);
+  virtual ~ExpertStore() = default;
 
   const ModelConfig& config() const { return config_; }
 
@@ -32,18 +30,14 @@ class ExpertStore {
   // the weights in the layout of model/kernels/expert.h. Blocks on the disk.
   // Returns DataLoss, naming the file, layer and expert, if the checksum does
   // not match.
-  absl::Status ReadExpert(int layer, int expert,
-                          std::span<std::byte> destination) const;
+  virtual absl::Status ReadExpert(int layer, int expert,
+                                  std::span<std::byte> destination) const = 0;
+
+ protected:
+  explicit ExpertStore(ModelConfig config) : config_(std::move(config)) {}
 
  private:
-  ExpertStore(ModelConfig config, File file, std::vector<TensorLocation> index)
-      : config_(std::move(config)),
-        file_(std::move(file)),
-        index_(std::move(index)) {}
-
   ModelConfig config_;
-  File file_;
-  std::vector<TensorLocation> index_;  // [layer_count, expert_count]
 };
 
 }  // namespace moeserve

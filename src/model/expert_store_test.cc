@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "base/file.h"
 #include "base/mapped_memory.h"
 #include "base/status_testing.h"
 #include "base/temporary_directory_testing.h"

@@ -39,6 +39,7 @@ NodeRuntime::NodeRuntime(NodeOptions options, uint64_t model_fingerprint)
     : options_(std::move(options)),
       connection_options_{options_.cluster_secret, model_fingerprint},
       metrics_(std::make_shared<prometheus::Registry>()) {
+  connection_options_.network = options_.network;
   if (options_.machine.empty()) options_.machine = GetHostName();
   if (options_.advertise_host.empty()) {
     const std::string& host = options_.listen.host;

@@ -32,6 +32,7 @@ struct NodeOptions {
   std::vector<Endpoint> controllers;
   Endpoint metrics_listen;  // An empty host disables /metrics.
   std::string metrics_password;
+  Network* network = &GetTcpNetwork();  // Must outlive the runtime.
 };
 
 // The event loop, metrics endpoint and signal handling of one server process.

@@ -5,6 +5,16 @@
 #include "base/timer.h"
 
 namespace moeserve {
+namespace {
+
+// Returns a time on which all machines agree.
+Duration GetAlignmentTime() {
+  return SimulatedTime::GetCurrent() != nullptr
+             ? Clock::now().time_since_epoch()
+             : std::chrono::system_clock::now().time_since_epoch();
+}
+
+}  // namespace
 
 struct PeriodicTimer::State : std::enable_shared_from_this<State> {
   State(boost::asio::io_context& event_loop, Duration period,
@@ -15,11 +25,9 @@ struct PeriodicTimer::State : std::enable_shared_from_this<State> {
         callback(std::move(on_expiry)) {}
 
   void ScheduleExpiry() {
-    timer.expires_after(
-        phase == Phase::kAligned
-            ? GetAlignedDelay(
-                  std::chrono::system_clock::now().time_since_epoch(), interval)
-            : interval);
+    timer.expires_after(phase == Phase::kAligned
+                            ? GetAlignedDelay(GetAlignmentTime(), interval)
+                            : interval);
     timer.async_wait([weak_state = weak_from_this()](auto /*error*/) {
       if (const std::shared_ptr<State> state = weak_state.lock()) {
         state->ScheduleExpiry();
