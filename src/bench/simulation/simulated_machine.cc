@@ -1,0 +1,145 @@
+#include "bench/simulation/simulated_machine.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "bench/simulation/cpu_time.h"
+#include "bench/simulation/process.h"
+
+namespace moeserve::simulation {
+namespace {
+
+// To wake a sleeping thread in a virtual machine.
+constexpr Duration kWakeUpLatency = std::chrono::microseconds(30);
+// The mean further wait of a woken thread for a core that is computing.
+constexpr Duration kMeanPreemptionDelay = std::chrono::microseconds(150);
+
+}  // namespace
+
+Machine::Machine(EventQueue& events, std::string name, int core_count,
+                 double speed)
+    : events_(events),
+      name_(std::move(name)),
+      speed_(speed),
+      cores_(core_count) {}
+
+void Machine::AddComputeThread(int core_index, Process& process) {
+  cores_[core_index].compute_processes.push_back(&process);
+}
+
+void Machine::PinEventLoop(int core_index, Process& process) {
+  cores_[core_index].event_loop_process = &process;
+}
+
+bool Machine::WakeCore(int core_index) {
+  Core& core = cores_[core_index];
+  if (core.has_event) return false;
+  const TimePoint time = Clock::now() + GetChargedTime();
+  ScheduleCore(core, std::max(time, core.busy_until));
+  return core.busy_until <= time;
+}
+
+int Machine::SelectCore() {
+  const auto get_rank = [now = Clock::now()](const Core& core) {
+    return std::tuple(core.event_loop_process != nullptr,
+                      !core.compute_processes.empty(),
+                      std::max(now, core.preempted_until), core.has_event);
+  };
+  // Starts at a random core, which breaks ties.
+  int best_index = events_.random()() % cores_.size();
+  for (int index = 0; index < core_count(); ++index) {
+    if (get_rank(cores_[index]) < get_rank(cores_[best_index]))
+      best_index = index;
+  }
+  return best_index;
+}
+
+TimePoint Machine::DrawStartTime(int core_index) {
+  const Core& core = cores_[core_index];
+  TimePoint time = Clock::now() + kWakeUpLatency;
+  if (core.task) time += events_.DrawExponential(kMeanPreemptionDelay);
+  return std::max(time, core.preempted_until);
+}
+
+TimePoint Machine::PreemptCore(int core_index, Duration duration) {
+  Core& core = cores_[core_index];
+  const TimePoint now = Clock::now();
+  core.busy_until = std::max(core.busy_until, now) + duration;
+  core.preempted_until = std::max(core.preempted_until, now) + duration;
+  return core.preempted_until;
+}
+
+TimePoint Machine::ProcessPackets(double cpu_seconds) {
+  const Duration duration = FromSeconds(cpu_seconds / speed_);
+  busy_time_ += duration;
+  const int core_index = SelectCore();
+  packet_end_time_ =
+      std::max(packet_end_time_, DrawStartTime(core_index)) + duration;
+  PreemptCore(core_index, duration);
+  return packet_end_time_;
+}
+
+void Machine::StartStealing(double fraction, Duration burst) {
+  const Duration mean_interval =
+      FromSeconds(ToSeconds(burst) * (1 - fraction) / fraction);
+  for (int index = 0; index < core_count(); ++index)
+    ScheduleSteal(index, mean_interval, burst);
+}
+
+void Machine::ScheduleSteal(int core_index, Duration mean_interval,
+                            Duration burst) {
+  events_.Schedule(
+      Clock::now() + burst + events_.DrawExponential(mean_interval), [=, this] {
+        PreemptCore(core_index, burst);
+        ScheduleSteal(core_index, mean_interval, burst);
+      });
+}
+
+Duration Machine::GetChargedTime() const {
+  return FromSeconds(charged_cpu_seconds / speed_);
+}
+
+Duration Machine::TakeChargedTime() {
+  const Duration duration = FromSeconds(TakeChargedCpuSeconds() / speed_);
+  busy_time_ += duration;
+  return duration;
+}
+
+void Machine::ScheduleCore(Core& core, TimePoint time) {
+  core.has_event = true;
+  events_.Schedule(time, [this, &core] { RunCore(core); });
+}
+
+void Machine::RunCore(Core& core) {
+  if (core.busy_until <= Clock::now()) {
+    if (const auto task = std::exchange(core.task, {}))
+      task.executor->FinishTask(task);
+    core.has_event = StartWork(core);
+    core.busy_until = Clock::now() + TakeChargedTime();
+  }
+  if (core.has_event) ScheduleCore(core, core.busy_until);
+}
+
+bool Machine::StartWork(Core& core) {
+  if (Process* process = core.event_loop_process;
+      process != nullptr && process->is_running()) {
+    if (process->RunReadyHandlers()) return true;
+    SimulatedExecutor& executor = process->executor();
+    core.task = executor.StartTask(
+        executor.HasUrgentJob() ? Priority::kUrgent : Priority::kBackground);
+    if (core.task) return true;
+  }
+  for (size_t count = 0; count < core.compute_processes.size(); ++count) {
+    Process& process = *core.compute_processes[core.turn];
+    if (process.is_running())
+      core.task = process.executor().StartTask(Priority::kBackground);
+    // A thread yields the core when it has no task, and after a background one.
+    if (!core.task || core.task.job->job.priority == Priority::kBackground) {
+      core.turn = (core.turn + 1) % core.compute_processes.size();
+    }
+    if (core.task) return true;
+  }
+  return false;
+}
+
+}  // namespace moeserve::simulation

@@ -1,0 +1,78 @@
+#ifndef MOESERVE_BENCH_SIMULATION_SIMULATED_MACHINE_H_
+#define MOESERVE_BENCH_SIMULATION_SIMULATED_MACHINE_H_
+
+#include <string>
+#include <vector>
+
+#include "bench/simulation/event_queue.h"
+#include "bench/simulation/simulated_executor.h"
+
+namespace moeserve::simulation {
+
+// The cores of one machine and its kernel's scheduler. Compute threads that
+// share a core take turns between tasks. Unpinned threads, which are event
+// loops and network processing, use the cores without pinned threads, or else
+// preempt a compute thread.
+class Machine {
+ public:
+  Machine(EventQueue& events, std::string name, int core_count, double speed);
+
+  void AddComputeThread(int core_index, Process& process);
+  void PinEventLoop(int core_index, Process& process);
+
+  // Makes a core look for work after the CPU time that the caller has been
+  // charged. Returns false if the core is busy, so that it will look later.
+  bool WakeCore(int core_index);
+
+  // Returns the core for an unpinned thread that becomes runnable now.
+  int SelectCore();
+  // Returns when that thread gets the core.
+  TimePoint DrawStartTime(int core_index);
+  // Takes a core from its pinned threads for `duration`, after any earlier
+  // preemption. Returns the end time.
+  TimePoint PreemptCore(int core_index, Duration duration);
+
+  // Runs `cpu_seconds` of network processing. Returns its end time, which never
+  // decreases from call to call.
+  TimePoint ProcessPackets(double cpu_seconds);
+
+  // From now on, a hypervisor takes each core for `fraction` of the time.
+  void StartStealing(double fraction, Duration burst);
+
+  // Returns the time that this machine needs for the charged CPU time.
+  Duration GetChargedTime() const;
+  // Also clears the charge, and counts the time as busy.
+  Duration TakeChargedTime();
+
+  const std::string& name() const { return name_; }
+  int core_count() const { return static_cast<int>(cores_.size()); }
+  Duration busy_time() const { return busy_time_; }  // Without polling.
+
+ private:
+  struct Core {
+    std::vector<Process*> compute_processes;
+    Process* event_loop_process = nullptr;
+    size_t turn = 0;  // The index of the compute process that looks first.
+    bool has_event = false;
+    TimePoint busy_until;
+    TimePoint preempted_until;
+    SimulatedExecutor::RunningTask task;
+  };
+
+  void ScheduleCore(Core& core, TimePoint time);
+  void RunCore(Core& core);
+  // Returns false if the core has nothing to do.
+  static bool StartWork(Core& core);
+  void ScheduleSteal(int core_index, Duration mean_interval, Duration burst);
+
+  EventQueue& events_;
+  const std::string name_;
+  const double speed_;
+  std::vector<Core> cores_;
+  TimePoint packet_end_time_;
+  Duration busy_time_{};
+};
+
+}  // namespace moeserve::simulation
+
+#endif  // MOESERVE_BENCH_SIMULATION_SIMULATED_MACHINE_H_

@@ -1,0 +1,46 @@
+#ifndef MOESERVE_BENCH_SIMULATION_SIMULATED_MODEL_H_
+#define MOESERVE_BENCH_SIMULATION_SIMULATED_MODEL_H_
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "expert_host/expert_kernels.h"
+#include "model/decoder.h"
+
+namespace moeserve::simulation {
+
+// Returns the token that the simulated model generates after `token` at
+// `position`. It has the same topic.
+TokenId GetNextToken(TokenId token, int position);
+
+// Charges the CPU time of the kernels instead of running them. Experts depend
+// on the token's topic, with the skew of the generated models. Each row carries
+// a tag through its experts, and generates a token other than GetNextToken() if
+// it skips a layer or gets a result that is not its own.
+class SimulatedDecoder final : public Decoder {
+ public:
+  explicit SimulatedDecoder(ModelConfig config);
+
+  const ModelConfig& config() const override { return config_; }
+  void EmbedToken(TokenId token, float* residual) const override;
+  void ProjectQkv(int layer, std::span<const TokenRow> rows) const override;
+  void AttendAndRoute(int layer, std::span<const TokenRow> rows,
+                      std::byte* expert_inputs) const override;
+  void AddExpertResult(const ExpertInput& input, const ExpertResult& result,
+                       float* residual) const override;
+  void ComputeLogits(std::span<const TokenRow> rows,
+                     float* logits) const override;
+
+ private:
+  const ModelConfig config_;
+  // [layer_count, kTopicCount, kRoutesPerTopic]
+  std::vector<std::array<uint8_t, kExpertsPerToken>> routes_;
+};
+
+// The counterpart of SimulatedDecoder on an expert host.
+ExpertKernels GetSimulatedExpertKernels();
+
+}  // namespace moeserve::simulation
+
+#endif  // MOESERVE_BENCH_SIMULATION_SIMULATED_MODEL_H_

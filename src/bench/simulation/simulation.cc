@@ -1,0 +1,131 @@
+#include "bench/simulation/simulation.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status_macros.h"
+#include "bench/simulation/scenario_validation.h"
+#include "model/generator/presets.h"
+
+namespace moeserve::simulation {
+namespace {
+
+// For the nodes to connect and get their first table.
+constexpr Duration kStartupTime = std::chrono::seconds(5);
+// After the last arrival. A stream of a whole context ends well within it.
+constexpr Duration kCompletionTimeout = std::chrono::minutes(30);
+// For the last cancellations and hedged calls to arrive.
+constexpr Duration kReleaseTime = std::chrono::seconds(2);
+
+void ScheduleStall(EventQueue& events, SimulatedCluster& cluster,
+                   const Stall& stall, TimePoint time) {
+  events.Schedule(time, [&] { cluster.PauseWorker(stall.worker_index); });
+  events.Schedule(time + FromSeconds(stall.duration_s), [&, time] {
+    cluster.ResumeWorker(stall.worker_index);
+    ScheduleStall(events, cluster, stall, time + FromSeconds(stall.period_s));
+  });
+}
+
+void ScheduleFaults(const Scenario& scenario, EventQueue& events,
+                    SimulatedCluster& cluster, TimePoint start_time) {
+  for (const StealTime& steal : scenario.steal_times) {
+    for (int index = 0; index < scenario.cluster.GetWorkerCount(); ++index) {
+      if (steal.worker_index != index &&
+          steal.worker_index != StealTime::kAllWorkers)
+        continue;
+      cluster.GetWorker(index).StartStealing(steal.fraction,
+                                             FromSeconds(steal.burst_s));
+    }
+  }
+  for (const Stall& stall : scenario.stalls)
+    ScheduleStall(events, cluster, stall, start_time);
+  for (const WorkerLoss& loss : scenario.worker_losses) {
+    events.Schedule(start_time + FromSeconds(loss.time_s),
+                    [&] { cluster.PauseWorker(loss.worker_index); });
+  }
+}
+
+ClusterCounters SubtractCounters(ClusterCounters end,
+                                 const ClusterCounters& start) {
+  using Members =
+      boost::describe::describe_members<ClusterCounters,
+                                        boost::describe::mod_public>;
+  boost::mp11::mp_for_each<Members>(
+      [&](auto member) { end.*member.pointer -= start.*member.pointer; });
+  return end;
+}
+
+void AddRequestViolations(SimulationResult& result) {
+  for (bench::RequestRecord& record : result.records) {
+    if (record.outcome == bench::Outcome::kPending)
+      record.AddViolation("the request never ended");
+    if (record.violation.empty()) continue;
+    result.run.violations.push_back(
+        fmt::format("{}: {}", record.id, record.violation));
+  }
+}
+
+}  // namespace
+
+double SimulationResult::GetGoodputPerCore() const {
+  const bench::Window window = run.settings.window;
+  int64_t token_count = 0;
+  for (const bench::RequestRecord& record : records) {
+    if (ClassifyRequest(record, run.settings.gap_limit_ms / 1e3) !=
+        bench::Verdict::kGood)
+      continue;
+    token_count += std::ranges::count_if(
+        record.token_times_s,
+        [&](double time_s) { return window.Contains(time_s); });
+  }
+  return token_count / window.GetSeconds() / run.server_cores;
+}
+
+absl::StatusOr<SimulationResult> Simulate(const Scenario& scenario) {
+  ASSIGN_OR_RETURN(const ModelConfig config,
+                   GetPresetConfig(scenario.cluster.model_preset));
+  RETURN_IF_ERROR(ValidateScenario(scenario, config));
+  SimulationResult result;
+  for (bench::TraceRequest& request : GenerateTraffic(
+           scenario.traffic, scenario.window.end_s, scenario.seed)) {
+    result.records.push_back({.request = std::move(request)});
+  }
+
+  EventQueue events(scenario.seed);
+  const TimePoint start_time = Clock::now() + kStartupTime;
+  const TimePoint end_time = start_time + FromSeconds(scenario.window.end_s);
+  SimulatedCluster cluster(events, scenario.cluster, config, start_time);
+  for (bench::RequestRecord& record : result.records)
+    cluster.ScheduleRequest(record);
+  ScheduleFaults(scenario, events, cluster, start_time);
+  for (const double time_s : {scenario.window.start_s, scenario.window.end_s}) {
+    events.Schedule(start_time + FromSeconds(time_s), [&] {
+      result.window_counters =
+          SubtractCounters(cluster.ReadCounters(), result.window_counters);
+    });
+  }
+  events.RunUntil(start_time);
+  while (Clock::now() < end_time ||
+         (cluster.HasUnfinishedRequest() &&
+          Clock::now() < end_time + kCompletionTimeout)) {
+    const ClusterCounters previous = cluster.ReadCounters();
+    events.RunUntil(Clock::now() + std::chrono::seconds(1));
+    result.second_counters.push_back(
+        SubtractCounters(cluster.ReadCounters(), previous));
+  }
+  events.RunUntil(Clock::now() + kReleaseTime);
+
+  result.run.violations = cluster.ListHeldResources();
+  AddRequestViolations(result);
+  const Duration gap_limit = scenario.cluster.orchestrator.scheduler.gap_limit;
+  result.run.settings.window = scenario.window;
+  result.run.settings.gap_limit_ms = ToMilliseconds(gap_limit);
+  result.run.server_cores = cluster.GetCoreCount();
+  result.run.totals = bench::SummarizeRecords(result.records, scenario.window,
+                                              ToSeconds(gap_limit));
+  return result;
+}
+
+}  // namespace moeserve::simulation

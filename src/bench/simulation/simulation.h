@@ -1,0 +1,66 @@
+#ifndef MOESERVE_BENCH_SIMULATION_SIMULATION_H_
+#define MOESERVE_BENCH_SIMULATION_SIMULATION_H_
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "bench/run_result.h"
+#include "bench/simulation/simulated_cluster.h"
+#include "bench/simulation/traffic.h"
+
+namespace moeserve::simulation {
+
+// A hypervisor takes each core of a worker for `fraction` of the time.
+struct StealTime {
+  static constexpr int kAllWorkers = -1;
+
+  int worker_index = kAllWorkers;
+  double fraction = 0;
+  double burst_s = 0;
+};
+
+// The processes of a worker stop for `duration_s` in every `period_s`.
+struct Stall {
+  int worker_index = 0;
+  double duration_s = 0;
+  double period_s = 0;
+};
+
+// A worker stops for good, without closing its connections.
+struct WorkerLoss {
+  int worker_index = 0;
+  double time_s = 0;
+};
+
+struct Scenario {
+  uint64_t seed = 1;
+  // Requests arrive from time 0, when all experts are cold, until its end.
+  bench::Window window{.start_s = 30, .end_s = 60};
+  ClusterOptions cluster;
+  TrafficOptions traffic;
+  std::vector<StealTime> steal_times;
+  std::vector<Stall> stalls;
+  std::vector<WorkerLoss> worker_losses;
+};
+
+struct SimulationResult {
+  // Output tokens/s per core that good requests received during the window.
+  double GetGoodputPerCore() const;
+
+  std::vector<bench::RequestRecord> records;
+  // `run.violations` lists the broken invariants: wrong, missing or repeated
+  // tokens, requests that never end, and resources held after the last request.
+  bench::RunResult run;
+  ClusterCounters window_counters;               // The increase in the window.
+  std::vector<ClusterCounters> second_counters;  // The increase in each second.
+};
+
+// Runs until every request has ended. The result is a pure function of
+// `scenario`. Fails if `scenario` is invalid.
+absl::StatusOr<SimulationResult> Simulate(const Scenario& scenario);
+
+}  // namespace moeserve::simulation
+
+#endif  // MOESERVE_BENCH_SIMULATION_SIMULATION_H_

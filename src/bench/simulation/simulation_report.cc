@@ -1,0 +1,143 @@
+#include "bench/simulation/simulation_report.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "bench/server_stats.h"
+
+namespace moeserve::simulation {
+namespace {
+
+using bench::Divide;
+
+constexpr size_t kMaxListedViolationCount = 10;
+
+std::string FormatVerdicts(const bench::RequestTotals& totals) {
+  std::string text =
+      fmt::format("good_fraction={:.4f} admitted_good_fraction={:.4f} count={}",
+                  totals.GetGoodFraction(), totals.GetAdmittedGoodFraction(),
+                  totals.request_count);
+  for (const auto& [verdict, count] : totals.verdict_counts)
+    text += fmt::format(" {}={}", verdict, count);
+  return text + "\n";
+}
+
+std::string FormatPercentiles(const bench::Histogram& histogram) {
+  return fmt::format(
+      "p50={:.1f} p90={:.1f} p99={:.1f} p99.5={:.1f} max={:.1f}\n",
+      histogram.GetPercentileMs(50), histogram.GetPercentileMs(90),
+      histogram.GetPercentileMs(99), histogram.GetPercentileMs(99.5),
+      histogram.GetPercentileMs(100));
+}
+
+std::string FormatCounters(const SimulationResult& result) {
+  const ClusterCounters& counters = result.window_counters;
+  const double seconds = result.run.settings.window.GetSeconds();
+  const double core_seconds = seconds * result.run.server_cores;
+  return fmt::format(
+      "cpu: busy_fraction={:.3f} attention={:.3f} experts={:.3f} "
+      "us_per_token={:.0f}\n"
+      "experts: rows_per_run={:.1f} call_messages_per_s={:.0f} hedges={} "
+      "block_loads={}\n",
+      counters.cpu_seconds / core_seconds,
+      counters.attention_seconds / core_seconds,
+      counters.expert_seconds / core_seconds,
+      Divide(1e6 * counters.cpu_seconds, result.run.totals.window_token_count),
+      Divide(counters.expert_call_count, counters.expert_invocation_count),
+      counters.call_message_count / seconds, counters.hedge_count,
+      counters.block_load_count);
+}
+
+std::string FormatErrors(const SimulationResult& result) {
+  std::map<std::string, int> error_counts;
+  for (const bench::RequestRecord& record : result.records) {
+    if (record.error.empty() ||
+        !result.run.settings.window.Contains(record.request.arrival_s))
+      continue;
+    // Errors that differ only in their numbers count together.
+    ++error_counts[record.error.substr(
+        0, record.error.find_first_of("0123456789"))];
+  }
+  std::string text;
+  for (const auto& [error, count] : error_counts)
+    text += fmt::format("error: count={} {}\n", count, error);
+  const std::vector<std::string>& violations = result.run.violations;
+  for (size_t index = 0;
+       index < std::min(violations.size(), kMaxListedViolationCount); ++index) {
+    text += fmt::format("violation {} of {}: {}\n", index + 1,
+                        violations.size(), violations[index]);
+  }
+  return text;
+}
+
+}  // namespace
+
+MeanPromptLengths GetMeanPromptLengths(const SimulationResult& result) {
+  int64_t offered_token_count = 0;
+  for (const bench::RequestRecord& record : result.records) {
+    if (result.run.settings.window.Contains(record.request.arrival_s))
+      offered_token_count += std::ssize(record.request.prompt);
+  }
+  const bench::RequestTotals all = result.run.totals.SumTenants();
+  return {Divide(offered_token_count, all.request_count),
+          Divide(all.usage.prompt_tokens, all.usage.requests)};
+}
+
+std::string FormatSummary(const Scenario& scenario,
+                          const SimulationResult& result) {
+  const bench::RunTotals& totals = result.run.totals;
+  const int tenant_count = scenario.traffic.workload.tenant_count;
+  const bench::RequestTotals workload = totals.SumTenants(0, tenant_count);
+  std::string text = "requests: " + FormatVerdicts(workload);
+  if (!scenario.traffic.floods.empty())
+    text +=
+        "flood_requests: " + FormatVerdicts(totals.SumTenants(tenant_count));
+  const MeanPromptLengths lengths = GetMeanPromptLengths(result);
+  text += fmt::format(
+      "per_core: goodput={:.1f} throughput={:.1f}\n"
+      "prompts: mean_offered={:.0f} mean_admitted={:.0f} "
+      "cached_fraction={:.3f}\n"
+      "tenants: worst_good_fraction={:.4f}\n",
+      result.GetGoodputPerCore(),
+      totals.window_token_count / scenario.window.GetSeconds() /
+          result.run.server_cores,
+      lengths.offered, lengths.admitted,
+      Divide(workload.usage.cached_tokens, workload.usage.prompt_tokens),
+      EvaluateConditions(result.run).worst_tenant_good_fraction);
+  text += "first_token_ms: " + FormatPercentiles(workload.first_token);
+  text += "gap_ms: " + FormatPercentiles(workload.gap);
+  text += "mean_gap_ms: " + FormatPercentiles(workload.mean_gap);
+  return text + FormatCounters(result) + FormatErrors(result);
+}
+
+std::string FormatTimeline(const SimulationResult& result) {
+  const std::vector<bench::SecondTotals>& seconds = result.run.totals.seconds;
+  std::vector<int> refusal_counts(seconds.size());
+  for (const bench::RequestRecord& record : result.records) {
+    refusal_counts[static_cast<size_t>(record.request.arrival_s)] +=
+        record.outcome == bench::Outcome::kOverloaded;
+  }
+  std::string text =
+      "second arrivals  good refused streams  tokens prefilled gap_p50 gap_p99 "
+      "  cpu rows_per_run block_loads\n";
+  for (size_t index = 0;
+       index < std::min(seconds.size(), result.second_counters.size());
+       ++index) {
+    const bench::SecondTotals& second = seconds[index];
+    const ClusterCounters& counters = result.second_counters[index];
+    text += fmt::format(
+        "{:6} {:8} {:5} {:7} {:7} {:7} {:9} {:7.1f} {:7.1f} {:5.2f} {:12.1f} "
+        "{:11}\n",
+        index, second.arrival_count, second.good_count, refusal_counts[index],
+        second.stream_count, second.token_count, counters.prefilled_token_count,
+        second.gap.GetPercentileMs(50), second.gap.GetPercentileMs(99),
+        counters.cpu_seconds / result.run.server_cores,
+        Divide(counters.expert_call_count, counters.expert_invocation_count),
+        counters.block_load_count);
+  }
+  return text;
+}
+
+}  // namespace moeserve::simulation

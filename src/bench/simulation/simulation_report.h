@@ -1,0 +1,26 @@
+#ifndef MOESERVE_BENCH_SIMULATION_SIMULATION_REPORT_H_
+#define MOESERVE_BENCH_SIMULATION_SIMULATION_REPORT_H_
+
+#include <string>
+
+#include "bench/simulation/simulation.h"
+
+namespace moeserve::simulation {
+
+// Over the requests that arrived in the window.
+struct MeanPromptLengths {
+  double offered = 0;
+  double admitted = 0;
+};
+MeanPromptLengths GetMeanPromptLengths(const SimulationResult& result);
+
+// Returns lines of name=value pairs about the window.
+std::string FormatSummary(const Scenario& scenario,
+                          const SimulationResult& result);
+
+// Returns a table with one row for each second.
+std::string FormatTimeline(const SimulationResult& result);
+
+}  // namespace moeserve::simulation
+
+#endif  // MOESERVE_BENCH_SIMULATION_SIMULATION_REPORT_H_

@@ -1,0 +1,57 @@
+#include "bench/simulation/traffic.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace moeserve::simulation {
+namespace {
+
+bench::Trace GenerateFlood(const Flood& flood, int tenant, uint64_t seed) {
+  bench::WorkloadOptions options;
+  options.prompt_mean = flood.prompt_length;
+  options.output_mean = options.max_output_length = flood.max_tokens;
+  options.prompt_sigma = options.output_sigma = options.shared_prefix_fraction =
+      0;
+  const bench::Workload workload(options, seed + tenant);
+  bench::Trace trace;
+  for (int index = 0; index < flood.request_count; ++index) {
+    bench::TraceRequest& request =
+        trace.emplace_back(workload.GenerateTenantRequest(0, index));
+    request.tenant = tenant;
+    request.arrival_s = index / flood.rate;
+  }
+  return trace;
+}
+
+}  // namespace
+
+bench::Trace GenerateTraffic(const TrafficOptions& options, double end_s,
+                             uint64_t seed) {
+  const bench::Workload workload(options.workload, seed);
+  std::vector<RateStep> steps = options.rate_steps;
+  steps.insert(steps.begin(), {0, options.rate});
+  steps.push_back({end_s, 0});
+  bench::Trace trace;
+  for (size_t index = 0; index + 1 < steps.size(); ++index) {
+    const auto [start_s, rate] = steps[index];
+    const double duration_s =
+        std::min(end_s, steps[index + 1].start_s) - start_s;
+    if (rate == 0 || duration_s <= 0) continue;
+    bench::MergeTraces(trace, workload.GenerateTrace(rate, duration_s, index),
+                       start_s);
+  }
+  if (options.is_open_ended) {
+    for (bench::TraceRequest& request : trace) {
+      request.cancel_after_tokens =
+          std::exchange(request.max_tokens, options.workload.context_length -
+                                                request.prompt.size());
+    }
+  }
+  int tenant = options.workload.tenant_count;
+  for (const Flood& flood : options.floods)
+    bench::MergeTraces(trace, GenerateFlood(flood, tenant++, seed),
+                       flood.start_s);
+  return trace;
+}
+
+}  // namespace moeserve::simulation

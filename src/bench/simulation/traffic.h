@@ -1,0 +1,42 @@
+#ifndef MOESERVE_BENCH_SIMULATION_TRAFFIC_H_
+#define MOESERVE_BENCH_SIMULATION_TRAFFIC_H_
+
+#include <cstdint>
+#include <vector>
+
+#include "bench/workload.h"
+
+namespace moeserve::simulation {
+
+struct RateStep {
+  double start_s = 0;
+  double rate = 0;  // Requests/s.
+};
+
+// Evenly spaced requests of one more tenant, which follows the workload's.
+// Their prompts share no prefix.
+struct Flood {
+  double start_s = 0;
+  double rate = 0;  // Requests/s.
+  int request_count = 0;
+  int prompt_length = 0;
+  int max_tokens = 0;
+};
+
+struct TrafficOptions {
+  bench::WorkloadOptions workload;
+  double rate = 10;                  // Requests/s until the first step.
+  std::vector<RateStep> rate_steps;  // In ascending order of time.
+  // Each request of the workload asks for the rest of the context, and its
+  // client stops at the workload's length, which the server cannot know.
+  bool is_open_ended = false;
+  std::vector<Flood> floods;
+};
+
+// Returns the requests that arrive in [0, `end_s`), and those of the floods.
+bench::Trace GenerateTraffic(const TrafficOptions& options, double end_s,
+                             uint64_t seed);
+
+}  // namespace moeserve::simulation
+
+#endif  // MOESERVE_BENCH_SIMULATION_TRAFFIC_H_
