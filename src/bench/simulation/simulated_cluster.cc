@@ -27,6 +27,12 @@ const Tokenizer& GetGeneratedTokenizer() {
   return tokenizer;
 }
 
+NetworkOptions ScaleExpertMessages(NetworkOptions options,
+                                   const ModelConfig& config) {
+  options.expert_message_scale = GetExpertMessageScale(config);
+  return options;
+}
+
 }  // namespace
 
 SimulatedCluster::SimulatedCluster(EventQueue& events, ClusterOptions options,
@@ -35,7 +41,7 @@ SimulatedCluster::SimulatedCluster(EventQueue& events, ClusterOptions options,
     : events_(events),
       options_(std::move(options)),
       decoder_(config),
-      network_(events, options_.network) {
+      network_(events, ScaleExpertMessages(options_.network, config)) {
   const int worker_count = options_.GetWorkerCount();
   for (int index = 0; index < worker_count; ++index) AddMachine();
   StartController(AddSupportMachine());

@@ -86,8 +86,8 @@ void SimulatedConnection::SendParts(MessageType type,
   if (is_closed_ || !peer) return;
   has_sent_in_interval_ = true;
   Frame frame{type, ConcatenateParts(parts)};
-  ChargeMessage(frame.payload.size());
-  const TimePoint arrival_time = Transmit(frame.payload.size(), priority);
+  ChargeMessage(CountBytes(frame));
+  const TimePoint arrival_time = Transmit(CountBytes(frame), priority);
   TimePoint& last_arrival_time = last_arrival_times_[priority];
   last_arrival_time = std::max(last_arrival_time, arrival_time);
   events_.Schedule(last_arrival_time, [peer = std::move(peer),
@@ -123,7 +123,7 @@ TimePoint SimulatedConnection::Transmit(size_t byte_count, Priority priority) {
 
 void SimulatedConnection::HandleArrival(Frame frame) {
   const TimePoint time =
-      is_local_ ? Clock::now() : ProcessPackets(frame.payload.size());
+      is_local_ ? Clock::now() : ProcessPackets(CountBytes(frame));
   process_.PostAt(
       time, [self = GetSharedPointer(), frame = std::move(frame)]() mutable {
         self->ReceiveFrame(std::move(frame));
@@ -132,12 +132,19 @@ void SimulatedConnection::HandleArrival(Frame frame) {
 
 void SimulatedConnection::ReceiveFrame(Frame frame) {
   if (!is_open()) return;
-  ChargeMessage(frame.payload.size());
+  ChargeMessage(CountBytes(frame));
   last_receive_time_ = Clock::now();
   silent_interval_count_ = 0;
   if (frame.type == MessageType::kKeepalive) return;
   const absl::Status status = handlers_.on_frame(*this, std::move(frame));
   if (!status.ok()) Close(status);
+}
+
+size_t SimulatedConnection::CountBytes(const Frame& frame) const {
+  const bool has_activations = frame.type == MessageType::kExpertCall ||
+                               frame.type == MessageType::kExpertReply;
+  return frame.payload.size() *
+         (has_activations ? network_.expert_message_scale : 1);
 }
 
 TimePoint SimulatedConnection::ProcessPackets(size_t byte_count) const {

@@ -40,6 +40,7 @@ class SimulatedConnection final : public Connection {
   // Passes a frame that has reached this machine to the event loop.
   void HandleArrival(Frame frame);
   void ReceiveFrame(Frame frame);
+  size_t CountBytes(const Frame& frame) const;
   TimePoint ProcessPackets(size_t byte_count) const;
   void CheckLiveness();
   std::shared_ptr<SimulatedConnection> GetSharedPointer();

@@ -29,6 +29,8 @@ constexpr int kExpertsPerTopic = 6;
 constexpr double kHotCallFraction = 0.6;
 constexpr int kRoutesPerTopic = 16;
 
+constexpr int kActivationDivisor = 8;
+
 // The elements of a residual that are used.
 constexpr int kTokenElement = 0;
 constexpr int kValidLayerCountElement = 1;
@@ -94,7 +96,8 @@ void SimulateCombination(int hidden_size,
                          std::span<const float> gates,
                          QuantizedVector* combined) {
   combined->scale = SumTags(outputs, gates);
-  ChargeCpuSeconds(hidden_size * kCombineSecondsPerElement);
+  ChargeCpuSeconds(kActivationDivisor * hidden_size *
+                   kCombineSecondsPerElement);
 }
 
 // `experts` starts with the layer's hot experts, followed by the topic's.
@@ -116,13 +119,29 @@ std::array<uint8_t, kExpertsPerToken> DrawRoute(
 
 }  // namespace
 
+ModelConfig ShortenActivations(ModelConfig config) {
+  config.hidden_size /= kActivationDivisor;
+  config.intermediate_size *= kActivationDivisor;
+  return config;
+}
+
+double GetExpertMessageScale(const ModelConfig& config) {
+  const auto get_row_bytes = [](int hidden_size) -> double {
+    return ExpertInput::GetByteSize(hidden_size) +
+           QuantizedVector::GetByteSize(hidden_size);
+  };
+  return get_row_bytes(config.hidden_size) /
+         get_row_bytes(config.hidden_size / kActivationDivisor);
+}
+
 TokenId GetNextToken(TokenId token, int position) {
   return token - token % kTokensPerTopic +
          (token * 37 + position * 11 + position / 7) % kTokensPerTopic;
 }
 
-SimulatedDecoder::SimulatedDecoder(ModelConfig config)
-    : config_(std::move(config)) {
+SimulatedDecoder::SimulatedDecoder(const ModelConfig& config)
+    : config_(ShortenActivations(config)),
+      full_hidden_size_(config.hidden_size) {
   std::mt19937_64 random(config_.expert_count);
   std::vector<uint8_t> experts(config_.expert_count);
   std::iota(experts.begin(), experts.end(), 0);
@@ -144,7 +163,7 @@ void SimulatedDecoder::EmbedToken(TokenId token, float* residual) const {
 void SimulatedDecoder::ProjectQkv(int /*layer*/,
                                   std::span<const TokenRow> rows) const {
   ChargeDenseProduct(rows.size(),
-                     config_.hidden_size * config_.head_size *
+                     full_hidden_size_ * config_.head_size *
                          (config_.head_count + 2 * config_.kv_head_count));
 }
 
@@ -178,7 +197,7 @@ void SimulatedDecoder::AttendAndRoute(int layer, std::span<const TokenRow> rows,
   }
   ChargeCpuSeconds(seconds);
   ChargeDenseProduct(rows.size(),
-                     config_.hidden_size * (query_size + config_.expert_count));
+                     full_hidden_size_ * (query_size + config_.expert_count));
 }
 
 void SimulatedDecoder::AddExpertResult(const ExpertInput& input,
@@ -206,7 +225,7 @@ void SimulatedDecoder::ComputeLogits(std::span<const TokenRow> rows,
     logits[index * vocabulary_size + token] = 1;
   }
   ChargeCpuSeconds(rows.size() * kSampleSeconds);
-  ChargeDenseProduct(rows.size(), config_.hidden_size * vocabulary_size);
+  ChargeDenseProduct(rows.size(), full_hidden_size_ * vocabulary_size);
 }
 
 ExpertKernels GetSimulatedExpertKernels() {

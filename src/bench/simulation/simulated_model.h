@@ -10,6 +10,14 @@
 
 namespace moeserve::simulation {
 
+// Returns the configuration that the roles get in place of `config`. Its
+// activations are shorter and its experts wider, with the same number of
+// weights. Moving activations of full size would take most of a run's time.
+ModelConfig ShortenActivations(ModelConfig config);
+
+// Returns the factor by which that shrinks a row's call and reply together.
+double GetExpertMessageScale(const ModelConfig& config);
+
 // Returns the token that the simulated model generates after `token` at
 // `position`. It has the same topic.
 TokenId GetNextToken(TokenId token, int position);
@@ -20,7 +28,8 @@ TokenId GetNextToken(TokenId token, int position);
 // it skips a layer or gets a result that is not its own.
 class SimulatedDecoder final : public Decoder {
  public:
-  explicit SimulatedDecoder(ModelConfig config);
+  // config() returns ShortenActivations(`config`).
+  explicit SimulatedDecoder(const ModelConfig& config);
 
   const ModelConfig& config() const override { return config_; }
   void EmbedToken(TokenId token, float* residual) const override;
@@ -34,6 +43,7 @@ class SimulatedDecoder final : public Decoder {
 
  private:
   const ModelConfig config_;
+  const int full_hidden_size_;
   // [layer_count, kTopicCount, kRoutesPerTopic]
   std::vector<std::array<uint8_t, kExpertsPerToken>> routes_;
 };

@@ -24,6 +24,8 @@ struct NetworkOptions {
   // the later messages of their connection.
   double retransmission_fraction = 2e-6;
   Duration retransmission_timeout = std::chrono::milliseconds(200);
+  // The cluster sets it to GetExpertMessageScale().
+  double expert_message_scale = 1;
 };
 
 // Connects the processes of an EventQueue. The host of an Endpoint is the name
