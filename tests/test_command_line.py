@@ -37,7 +37,7 @@ def test_every_command_has_help():
     ("up --seed -1", "--seed: must be a decimal integer"),
     (f"model inspect --seed {2**64}", "--seed: must be a decimal integer"),
     ("bench --shard 010/09", "got 10/9"),
-    ("expert-host --event-loop-core 01024", "--event-loop-core: must be an integer in [0, 1023]"),
+    ("gateway --event-loop-core 01024", "--event-loop-core: must be an integer in [0, 1023]"),
     ("expert-host --idle-timeout nan", "--idle-timeout: must be a number"),
     ("expert-host --memory-budget -1", "--memory-budget: must be a size"),
     ("expert-host --memory-budget 2apples", "--memory-budget: must be a size"),
@@ -132,7 +132,7 @@ def test_config_error_names_the_key(tmp_path, role, text, expected_error):
 @pytest.mark.parametrize("value, expected_error", [
     ('"01024"', "must be an integer in [0, 1023]"), ("010", "leading zeroes are prohibited")])
 def test_config_integer_is_never_octal(tmp_path, value, expected_error):
-    assert expected_error in run_with_config("expert-host", f"event-loop-core = {value}", tmp_path)
+    assert expected_error in run_with_config("gateway", f"event-loop-core = {value}", tmp_path)
 
 
 def test_config_may_have_a_byte_order_mark_crlf_and_comments(tmp_path):

@@ -74,9 +74,8 @@ def build_up_command(arguments: argparse.Namespace, directory: Path) -> list[str
         flags.append("--single-threaded")
     else:
         flags.append("--no-pinning")
-        # A polling thread would take the time of a gateway or a shard.
-        flags += [f"--{role}-flag=--{flag}" for role in ("orchestrator", "expert-host")
-                  for flag in (f"threads={arguments.threads}", "poll-time=1e-6")]
+        flags += [f"--{role}-flag=--threads={arguments.threads}"
+                  for role in ("orchestrator", "expert-host")]
     last_flags = {flag.rsplit("=", 1)[0]: flag for flag in flags + arguments.up_flag}
     return [str(arguments.program), "up", *last_flags.values()]
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <pthread.h>
 #include <sched.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -53,6 +54,20 @@ absl::Status SetAffinity(const CoreSet& cores) {
   if (sched_setaffinity(0, sizeof mask, &mask) == 0) return absl::OkStatus();
   return absl::ErrnoToStatus(
       errno, "cannot run on cores " + absl::StrJoin(cores, ","));
+}
+
+void SetTimeSlice(Duration time_slice) {
+  // The sched_attr of sched_setattr(2), which glibc 2.36 does not declare.
+  struct {
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice, priority;
+    uint64_t runtime_nanoseconds, deadline, period;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0)
+    return;
+  attributes.runtime_nanoseconds = std::chrono::nanoseconds(time_slice).count();
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 BatchPolicyGuard::BatchPolicyGuard() {

@@ -24,6 +24,9 @@ CoreSet GetAffinity(pid_t thread_id);
 // Pins the calling thread, and so the threads and processes that it starts.
 absl::Status SetAffinity(const CoreSet& cores);
 
+// Requests a time slice for the calling thread. Linux ignores it before 6.12.
+void SetTimeSlice(Duration time_slice);
+
 // Restores the affinity of the calling thread on destruction.
 class AffinityGuard {
  public:

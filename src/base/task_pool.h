@@ -2,122 +2,88 @@
 #define MOESERVE_BASE_TASK_POOL_H_
 
 #include <atomic>
-#include <cstdint>
 #include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
 
-#include "base/clock.h"
+#include "absl/functional/function_ref.h"
 #include "base/executor.h"
-#include "base/machine.h"
-#include "base/priority.h"
-#include "base/urgent_job_predictor.h"
+#include "base/thread_options.h"
 
 namespace moeserve {
 
-struct ThreadOptions {
-  // Returns the number of threads that run tasks, the event loop included.
-  int GetWorkerCount() const { return count + event_loop_core.has_value(); }
+class CoreArbiter;
 
-  int count = 1;
-  // If not empty, each thread is pinned to one of these cores, in turn.
-  CoreSet cores;
-  // How long a thread without a task polls before it sleeps. Waking a thread
-  // in a virtual machine costs the waker 10 us and takes 30 us or more. A
-  // polling thread yields to any other thread that is runnable on its core.
-  Duration poll_time{};
-  // If set, the event loop is pinned to this core, where it polls and runs
-  // tasks while it has no ready handler.
-  std::optional<int> event_loop_core;
-};
-
-// Runs data-parallel jobs on a fixed set of threads. Jobs of one priority start
-// in submission order, and the tasks of a job start in index order. There is no
-// barrier: a thread that finds no unclaimed task in one job continues with the
-// next. Thread-safe.
+// Runs jobs on a fixed set of threads. The
+// tasks of a job start in index order. There is no barrier: a thread that finds
+// no unclaimed task in one job continues with the next. Thread-safe.
 class TaskPool final : public Executor {
  public:
-  TaskPool(const ThreadOptions& options, const std::string& thread_name);
+  // There can be at most CPU_SETSIZE threads.
+  TaskPool(const ThreadOptions& options, std::string thread_name);
   TaskPool(int thread_count, const std::string& thread_name)
       : TaskPool(ThreadOptions{.count = thread_count}, thread_name) {}
   TaskPool(const TaskPool&) = delete;
   TaskPool& operator=(const TaskPool&) = delete;
   // Finishes all submitted jobs.
-  ~TaskPool() override { Drain(); }
+  ~TaskPool() override;
 
   void Submit(Job job) override;
   void SubmitFirst(Job job) override;
   void RunInline(Job job) override;
   void Drain() override;
+  int worker_count() const override { return worker_count_; }
+  Duration GetBusyTime() const override { return Duration(busy_ticks_.load()); }
 
   // Runs the tasks and waits for them. Must not be called from a task.
   void RunAndWait(int task_count, std::function<void(int)> run_task);
 
-  // Runs one queued task, if any. Returns whether the event loop should keep
-  // polling, which it should for the poll time after a job.
-  bool RunIdleTask();
-
-  // Runs one queued task on the calling thread, which must always be the same
-  // one. Returns false if there is none. So that the caller stays responsive,
-  // it starts no background task while an urgent job is unfinished or due.
-  bool TryRunTask();
-
-  // In a background task, runs this pool's urgent jobs and offers the core to
-  // other processes; elsewhere it does nothing. It is called between tasks, and
-  // a long task should call it about every 100 us.
-  static void YieldToUrgentJobs();
+  // Runs one queued task of at least `lowest_priority` on the calling thread.
+  // Returns false if there is none, or if it may block and `may_block` is
+  // false.
+  bool TryRunTask(Priority lowest_priority, bool may_block);
 
   // Waits in a task for an earlier task of its job. That one has started, so
-  // the wait is short unless its thread is preempted.
-  template <typename Predicate>
-  static void WaitUntil(const Predicate& is_finished) {
-    while (!is_finished()) {
-      YieldToUrgentJobs();
-      std::this_thread::yield();
-    }
-  }
+  // the wait is short unless its thread is preempted. A background task runs
+  // urgent tasks meanwhile.
+  static void WaitUntil(absl::FunctionRef<bool()> is_finished);
 
-  const ThreadOptions& options() const { return options_; }
-  int thread_count() const { return options_.count; }
-  int worker_count() const override { return options_.GetWorkerCount(); }
-  Duration GetBusyTime() const override { return Duration(busy_ticks_.load()); }
+  bool HasUrgentJob() const { return unfinished_urgent_job_count_ > 0; }
+  // When a job was last submitted or finished.
+  TimePoint last_job_time() const { return last_job_time_; }
+  CoreArbiter& arbiter() { return *arbiter_; }
 
  private:
   struct QueuedJob;
 
   void Enqueue(Job job, bool is_first);
   void StartThreads();
-  void RunWorker();
-  void RunUrgentJobs(uint32_t& observed_count);
+  void RunWorker(int worker_index);
+  // Returns the first job of at least `lowest_priority` with a task to start.
   std::shared_ptr<QueuedJob> FindJob(Priority lowest_priority);
-  void WaitForSubmission(uint32_t observed_count);
-  void RunTasks(QueuedJob& job);
+  // Removes exhausted jobs and tells the arbiter. Requires the lock.
+  void UpdateQueues();
   // Returns false if `job` has no unclaimed task.
   bool RunNextTask(QueuedJob& job);
+  void CompleteJob(QueuedJob& job);
   std::unique_lock<std::mutex> LockQueue();
 
-  const ThreadOptions options_;
+  const int worker_count_;
   const std::string thread_name_;
-  std::mutex mutex_;
-  ByPriority<std::deque<std::shared_ptr<QueuedJob>>> jobs_;
-  std::atomic<bool> is_stopping_ = false;
-  std::atomic<bool> is_started_ = false;
-  std::atomic<TimePoint> last_job_time_{};
-  // Incremented by every submission. Idle threads sleep on it as a futex.
-  alignas(64) std::atomic<uint32_t> submission_count_ = 0;
-  alignas(64) std::atomic<int> sleeping_thread_count_ = 0;
-  alignas(64) std::atomic<Duration::rep> busy_ticks_ = 0;
-  alignas(64) std::atomic<int> unfinished_urgent_job_count_ = 0;
-  // The submission count at which TryRunTask() last found no task of at least
-  // that priority.
-  alignas(64) ByPriority<uint32_t> exhausted_submission_counts_{};
-  UrgentJobPredictor predictor_;  // For TryRunTask().
+  const std::unique_ptr<CoreArbiter> arbiter_;
   std::vector<std::thread> threads_;
+  std::atomic<bool> is_started_ = false;
+  alignas(64) std::mutex mutex_;
+  ByPriority<std::deque<std::shared_ptr<QueuedJob>>> jobs_;
+  // The tasks of `jobs_`, claimed or not.
+  std::atomic<int> queued_task_count_ = 0;
+  alignas(64) std::atomic<TimePoint> last_job_time_{};
+  std::atomic<Duration::rep> busy_ticks_ = 0;
+  std::atomic<int> unfinished_urgent_job_count_ = 0;
 };
 
 }  // namespace moeserve

@@ -62,8 +62,9 @@ TEST(TaskPoolTest, UrgentJobInterruptsBackgroundTask) {
                      started.set_value();
                      const TimePoint deadline =
                          Clock::now() + std::chrono::seconds(60);
-                     while (!has_urgent_job_run && Clock::now() < deadline)
-                       TaskPool::YieldToUrgentJobs();
+                     TaskPool::WaitUntil([&] {
+                       return has_urgent_job_run || Clock::now() > deadline;
+                     });
                      finished.set_value(has_urgent_job_run);
                    },
                .priority = Priority::kBackground});
@@ -80,18 +81,10 @@ TEST(TaskPoolTest, CallerRunsUrgentTasksFirst) {
   pool.Submit({1, [&](int) { order.push_back(2); }, {}, Priority::kBackground});
   pool.Submit({2, [&](int index) { order.push_back(index); }});
 
-  while (pool.TryRunTask()) {
+  while (pool.TryRunTask(Priority::kBackground, /*may_block=*/false)) {
   }
 
   EXPECT_THAT(order, ElementsAre(0, 1, 2));
-}
-
-TEST(TaskPoolTest, CallerStartsNoBackgroundTaskDuringUrgentJob) {
-  TaskPool pool(1, "test");
-  const auto released = OccupyThread(pool, Priority::kUrgent);
-  pool.Submit({1, [](int) {}, {}, Priority::kBackground});
-
-  EXPECT_FALSE(pool.TryRunTask());
 }
 
 TEST(TaskPoolTest, CallerLeavesBlockingTaskToThreads) {
@@ -99,7 +92,7 @@ TEST(TaskPoolTest, CallerLeavesBlockingTaskToThreads) {
   const auto released = OccupyThread(pool, Priority::kBackground);
   pool.Submit({.task_count = 1, .run_task = [](int) {}, .may_block = true});
 
-  EXPECT_FALSE(pool.TryRunTask());
+  EXPECT_FALSE(pool.TryRunTask(Priority::kBackground, /*may_block=*/false));
 }
 
 TEST(TaskPoolTest, CompletesAfterLastTask) {

@@ -8,30 +8,6 @@
 #include "cli/flag_types.h"
 
 namespace moeserve {
-namespace {
-
-// About the longest time between two steps of a busy process.
-constexpr Duration kDefaultPollTime = std::chrono::milliseconds(20);
-
-void ValidateThreadOptions(const ThreadOptions& options) {
-  RequireAllowedCores("--cores", options.cores);
-  if (options.GetWorkerCount() == 0)
-    throw CLI::ValidationError("--threads", "0 needs --event-loop-core");
-  if (!options.event_loop_core) return;
-  const int core = *options.event_loop_core;
-  RequireAllowedCores("--event-loop-core", {core});
-  if (options.cores.contains(core)) {
-    throw CLI::ValidationError(
-        "--event-loop-core",
-        fmt::format("must not be in --cores; got {}", core));
-  }
-  // Unpinned threads would inherit the event loop's core.
-  if (options.count > 0 && options.cores.empty())
-    throw CLI::ValidationError("--event-loop-core",
-                               "needs --cores or --threads 0");
-}
-
-}  // namespace
 
 void RequireAllowedCores(const std::string& flag_name, const CoreSet& cores) {
   const CoreSet allowed_cores = GetAffinity(0);
@@ -69,29 +45,23 @@ void AddNodeFlags(CLI::App& app, NodeOptions& options) {
 }
 
 void AddThreadFlags(CLI::App& app, ThreadOptions& options) {
-  options = {.count = GetCoreCount(), .poll_time = kDefaultPollTime};
-  const CLI::Option* threads_flag =
-      app.add_option(
-             "--threads", options.count,
-             "Compute threads; with --cores, the default is one per core")
-          ->transform(RequireRange(0, 1024));
   AddCoresFlag(app, "--cores", options.cores,
-               "Pin the compute threads to these cores, such as 1-7, and keep "
-               "the event loop on the others");
-  // Off by default, because it needs a core on which nothing else runs. It
-  // halves the time of a layer on one large machine, where `up` sets it. Leave
-  // it off if a tunnel or interrupts need that core. See
-  // journal/polling-event-loops.md.
-  app.add_option("--event-loop-core", options.event_loop_core,
-                 "Pin the event loop to this core, where it polls and computes "
-                 "instead of sleeping; needs --cores or --threads 0")
-      ->transform(RequireRange(0, CPU_SETSIZE - 1));
-  AddSecondsFlag(app, "--poll-time", options.poll_time,
-                 "How long an idle compute thread polls before it sleeps");
+               "Compute only on these cores, such as 1-7 (default: all)");
+  // Pinning and polling halve the time of a layer, but a pinned thread cannot
+  // leave a core that another program uses. See journal/core-arbitration.md.
+  const CLI::Option* threads_flag =
+      app.add_option("--threads", options.count,
+                     "Use this many compute threads, which are not pinned and "
+                     "do not poll (default: one pinned thread per core)")
+          ->transform(RequireRange(1, CPU_SETSIZE))
+          ->default_str("");
   app.parse_complete_callback([threads_flag, &options] {
-    if (!options.cores.empty() && threads_flag->count() == 0)
-      options.count = options.cores.size();
-    ValidateThreadOptions(options);
+    RequireAllowedCores("--cores", options.cores);
+    if (threads_flag->count() > 0) return;
+    if (options.cores.empty()) options.cores = GetAffinity(0);
+    options.count = std::min<int>(options.cores.size(), GetCoreCount());
+    // Polling would spend a lower CPU quota.
+    options.is_pinned = options.count == options.cores.size();
   });
 }
 

@@ -16,8 +16,7 @@ void RequireAllowedCores(const std::string& flag_name, const CoreSet& cores);
 // the default of --listen.
 void AddNodeFlags(CLI::App& app, NodeOptions& options);
 
-// Declares --threads, --cores, --event-loop-core and --poll-time, and sets
-// their defaults.
+// Declares --cores and --threads, and sets their defaults.
 void AddThreadFlags(CLI::App& app, ThreadOptions& options);
 
 }  // namespace moeserve

@@ -52,7 +52,7 @@ TEST(LayerBatchTest, PartsOnSeveralThreadsMatchInlineRun) {
   LayerBatch(kShape, *arena, 0, inline_rows, 1).RunInline();
 
   TaskPool pool(4, "test");
-  LayerBatch batch(kShape, *arena, 0, parallel_rows, pool.thread_count());
+  LayerBatch batch(kShape, *arena, 0, parallel_rows, pool.worker_count());
   const int task_count = batch.PrepareExpertTasks();
   pool.RunAndWait(task_count, [&](int index) { batch.RunExperts(index); });
   pool.RunAndWait(batch.GetCombineTaskCount(),

@@ -9,9 +9,9 @@ namespace moeserve::bench {
 
 ClusterSpec MakeEqualHostCluster(int host_count, int core_count) {
   return ClusterSpec::WithHosts(host_count)
-      .With({"--no-pinning", "--expert-host-flag=--poll-time=0.000001",
-             fmt::format("--expert-host-flag=--threads={}",
-                         std::max(core_count / host_count, 1))});
+      .With(
+          {"--no-pinning", fmt::format("--expert-host-flag=--threads={}",
+                                       std::max(core_count / host_count, 1))});
 }
 
 void HostBalance::AddSnapshot(const Deployment& deployment,

@@ -13,8 +13,7 @@
 namespace moeserve {
 
 // Runs an expert host's batches without sockets, with all weights resident.
-// The event loop must run tasks too, through TryRunTask(). Only for measuring
-// the cost of disaggregation; no server uses it.
+// Only for measuring the cost of disaggregation; no server uses it.
 class InProcessExperts : public ExpertClient {
  public:
   static absl::StatusOr<std::unique_ptr<InProcessExperts>> Load(
@@ -26,7 +25,6 @@ class InProcessExperts : public ExpertClient {
                    Handlers handlers) override;
   Duration GetNetworkRoundTripTime() const override { return {}; }
 
-  bool TryRunTask() { return pool_.TryRunTask(); }
   Duration GetBusyTime() const { return pool_.GetBusyTime(); }
   double GetMeanBatchSize() const { return call_count_ / invocation_count_; }
 

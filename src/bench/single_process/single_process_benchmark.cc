@@ -8,6 +8,7 @@
 #include <iostream>
 
 #include "base/crypto.h"
+#include "base/event_loop_worker.h"
 #include "base/heap.h"
 #include "base/machine.h"
 #include "base/status_macros.h"
@@ -88,14 +89,15 @@ absl::Status RunBenchmark(const Options& options) {
                       options.scheduler);
   const ClosedLoop closed_loop(event_loop, scheduler, options.concurrency);
 
-  RETURN_IF_ERROR(SetAffinity({*options.scheduler.threads.event_loop_core}));
+  EventLoopWorker worker(pool);
   const auto run_for = [&](double seconds) {
     for (const TimePoint end_time = Clock::now() + FromSeconds(seconds);
          Clock::now() < end_time;) {
-      event_loop.poll();
-      pool.RunIdleTask();
-      event_loop.poll();
-      experts->TryRunTask();
+      if (worker.RunIdleTask()) {
+        event_loop.poll();
+      } else {
+        event_loop.run_one();
+      }
     }
   };
   run_for(options.warm_up_seconds);
@@ -134,10 +136,8 @@ int main(int argc, char** argv) {
   app.add_option("--warm-up", options.warm_up_seconds, "Seconds");
   app.add_option("--duration", options.duration_seconds, "Seconds");
   CLI11_PARSE(app, argc, argv);
-  moeserve::CoreSet cores = moeserve::GetAffinity(0);
-  const int event_loop_core = cores.extract(cores.begin()).value();
-  options.scheduler.threads = {static_cast<int>(cores.size()), cores,
-                               std::chrono::milliseconds(20), event_loop_core};
+  options.scheduler.threads = {.cores = moeserve::GetAffinity(0),
+                               .is_pinned = true};
   options.scheduler.gap_limit =
       moeserve::FromSeconds(options.gap_limit_seconds);
   const absl::Status status = moeserve::RunBenchmark(options);

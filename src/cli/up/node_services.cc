@@ -24,8 +24,7 @@ struct Role {
   std::string name;
   RoleOptions options;
   Flags flags;
-  std::vector<ThreadOptions>
-      threads;  // By process; empty if it computes nothing.
+  std::vector<CoreSet> cores;  // By process; empty if it computes nothing.
   std::vector<std::string> addresses;
 };
 
@@ -74,17 +73,9 @@ bool HasUserCores(const RoleOptions& options) {
 }
 
 Flags GetThreadFlags(const Role& role, int index, bool is_pinning_disabled) {
-  const ThreadOptions& threads = role.threads[index];
-  if (is_pinning_disabled) {
-    return {{"--threads", std::to_string(threads.GetWorkerCount())}};
-  }
-  Flags flags = {{"--threads", "0"}};
-  if (threads.count > 0)
-    flags = {{"--cores", fmt::format("{}", fmt::join(threads.cores, ","))}};
-  if (threads.event_loop_core && !HasUserCores(role.options)) {
-    flags["--event-loop-core"] = std::to_string(*threads.event_loop_core);
-  }
-  return flags;
+  const CoreSet& cores = role.cores[index];
+  if (is_pinning_disabled) return {{"--threads", std::to_string(cores.size())}};
+  return {{"--cores", fmt::format("{}", fmt::join(cores, ","))}};
 }
 
 std::vector<std::string> BuildCommand(const Role& role, Flags flags) {
@@ -171,7 +162,7 @@ absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
       flags["--metrics-listen"] = metrics_addresses[index];
       flags["--machine"] = service.name;
       Flags process_flags = flags;
-      if (!role.threads.empty()) {
+      if (!role.cores.empty()) {
         process_flags.merge(
             GetThreadFlags(role, index, options.is_pinning_disabled));
       } else if (role.name == "gateway" && should_pin_gateways) {

@@ -10,20 +10,18 @@ namespace {
 constexpr int kMinCoresPerEventLoopCore = 4;
 
 // `event_loop_cores` is empty or has one core for each process.
-std::vector<ThreadOptions> DivideCores(std::span<const int> compute_cores,
-                                       std::span<const int> event_loop_cores,
-                                       size_t process_count) {
-  std::vector<ThreadOptions> processes(process_count);
+std::vector<CoreSet> DivideCores(std::span<const int> compute_cores,
+                                 std::span<const int> event_loop_cores,
+                                 size_t process_count) {
+  std::vector<CoreSet> processes(process_count);
   for (size_t index = 0; index < process_count; ++index) {
     const size_t begin = compute_cores.size() * index / process_count;
     const size_t end =
         std::max(begin + 1, compute_cores.size() * (index + 1) / process_count);
-    ThreadOptions& threads = processes[index];
-    threads.cores = {compute_cores.begin() + begin,
-                     compute_cores.begin() + end};
-    threads.count = threads.cores.size();
+    processes[index] = {compute_cores.begin() + begin,
+                        compute_cores.begin() + end};
     if (!event_loop_cores.empty())
-      threads.event_loop_core = event_loop_cores[index];
+      processes[index].insert(event_loop_cores[index]);
   }
   return processes;
 }
@@ -65,7 +63,7 @@ CoreLayout PlanSingleThreadedLayout(const CoreSet& cores,
     const int core =
         layout.other_cores.extract(layout.other_cores.begin()).value();
     (index < orchestrator_count ? layout.orchestrators : layout.expert_hosts)
-        .push_back({.count = 0, .event_loop_core = core});
+        .push_back({core});
   }
   return layout;
 }

@@ -3,15 +3,15 @@
 
 #include <vector>
 
-#include "base/task_pool.h"
+#include "base/machine.h"
 
 namespace moeserve {
 
 // Where the processes of one machine run.
 struct CoreLayout {
-  // The `count` of each is that of its `cores`.
-  std::vector<ThreadOptions> orchestrators;
-  std::vector<ThreadOptions> expert_hosts;
+  // The cores of each process. Its event loop takes one that no other has.
+  std::vector<CoreSet> orchestrators;
+  std::vector<CoreSet> expert_hosts;
   // For gateways, controllers and PostgreSQL: all but the event loops' cores.
   CoreSet other_cores;
   // Empty, or the core of each gateway's event loop.

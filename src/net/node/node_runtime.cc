@@ -6,8 +6,8 @@
 #include <csignal>
 #include <utility>
 
-#include "base/contention_monitor.h"
 #include "base/crypto.h"
+#include "base/event_loop_worker.h"
 #include "base/machine.h"
 
 namespace moeserve {
@@ -55,11 +55,6 @@ void NodeRuntime::Run(const std::function<void()>& start_drain) {
 
 void NodeRuntime::Run(const std::function<void()>& start_drain,
                       TaskPool& pool) {
-  const ThreadOptions& threads = pool.options();
-  CoreSet cores = GetAffinity(0);
-  std::erase_if(cores, [&](int core) { return threads.cores.contains(core); });
-  if (threads.event_loop_core) cores = {*threads.event_loop_core};
-  if (!cores.empty()) SetAffinity(cores).IgnoreError();
   boost::asio::signal_set signals(event_loop_, SIGTERM, SIGINT);
   signals.async_wait([&](boost::system::error_code error, int /*signal*/) {
     if (error) return;
@@ -68,17 +63,14 @@ void NodeRuntime::Run(const std::function<void()>& start_drain,
         [this](auto /*error*/, int /*signal*/) { on_second_signal_(); });
     start_drain();
   });
-  // Beside a busy program, a thread that never yields waits half of the time.
-  ContentionMonitor monitor(/*max_wait_fraction=*/0.35, ReadRunQueueTime);
-  while (threads.event_loop_core && !event_loop_.stopped()) {
-    event_loop_.poll();
-    // Without other threads, the event loop must run the tasks in any case.
-    if ((threads.count == 0 || monitor.ShouldPoll(Clock::now())) &&
-        pool.RunIdleTask())
-      continue;
-    event_loop_.run_one();
+  EventLoopWorker worker(pool);
+  while (!event_loop_.stopped()) {
+    if (worker.RunIdleTask()) {
+      event_loop_.poll();
+    } else {
+      event_loop_.run_one();
+    }
   }
-  event_loop_.run();
 }
 
 std::string NodeRuntime::GetAdvertisedAddress(uint16_t port) const {

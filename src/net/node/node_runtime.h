@@ -50,9 +50,7 @@ class NodeRuntime {
     on_second_signal_ = std::move(handler);
   }
 
-  // Like Run(), for a role with compute threads. The event loop avoids their
-  // cores if it has others. With an `event_loop_core`, it polls and runs tasks
-  // of `pool`, unless another program competes for the core.
+  // Like Run(), for a role with compute threads. See EventLoopWorker.
   void Run(const std::function<void()>& start_drain, TaskPool& pool);
 
   void Stop() { event_loop_.stop(); }  // Thread-safe.

@@ -1,0 +1,105 @@
+#ifndef MOESERVE_BASE_CORE_ARBITER_H_
+#define MOESERVE_BASE_CORE_ARBITER_H_
+
+#include <atomic>
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "base/contention_monitor.h"
+#include "base/core_table.h"
+#include "base/thread_options.h"
+
+namespace moeserve {
+
+// Decides when each worker of a pool computes, polls and sleeps. Of the workers
+// that the pools of a machine have on one core, only the core's owner is awake.
+// Between tasks it passes the core to the pool with the most urgent task. See
+// journal/core-arbitration.md. Thread-safe, with one thread per `worker_index`.
+class CoreArbiter {
+ public:
+  explicit CoreArbiter(const ThreadOptions& options);
+
+  // Sets the affinity and the time slice of the calling thread.
+  void ConfigureThread(int worker_index) const;
+
+  // Declares from when the pool has a task of `priority` to start;
+  // TimePoint::max() for never. Calls must not be concurrent.
+  void SetReadyTime(Priority priority, TimePoint time);
+
+  // Returns the highest priority at which the pool has a task to start.
+  std::optional<Priority> GetReadyPriority(TimePoint now) const;
+
+  // Wakes workers on free cores, if the polling ones are too few for
+  // `task_count` tasks. It wakes only some, and each must call it in turn.
+  void WakeWorkers(int task_count);
+
+  // Call it before each submission.
+  void RecordSubmission(TimePoint now);
+
+  // Blocks until the worker owns its core and should start a task, or until the
+  // pool is stopping. Returns whether it had to wait.
+  bool WaitForCore(int worker_index);
+
+  // From BeginStop(), WaitForCore() does not block. Call EndStop() when the
+  // workers' threads have ended.
+  void BeginStop();
+  void EndStop();
+  bool is_stopping() const { return is_stopping_; }
+
+  // Takes a core from the workers of all pools, or confirms the one that it has
+  // taken. Returns nothing if they cannot spare one.
+  std::optional<int> ReserveEventLoopCore();
+  void ReleaseEventLoopCore();
+
+ private:
+  using Owner = CoreTable::Owner;
+  using CoreState = CoreTable::CoreState;
+
+  struct Worker {
+    Worker(int index, CoreTable::Core& entry)
+        : core_index(index), core(entry) {}
+
+    const int core_index;
+    CoreTable::Core& core;
+    // Only the worker's thread uses the remaining fields.
+    alignas(64) std::optional<TimePoint> task_start_time;
+    TimePoint acquisition_time;
+    TimePoint yield_time;
+    Duration contended_time{};
+    // A page fault or a gateway takes a time slice too, but only now and then.
+    ContentionMonitor monitor{/*max_wait_fraction=*/0.7,
+                              [this] { return contended_time; }};
+  };
+
+  Owner MakeOwner(CoreState state) const {
+    return {state, table_->member_index()};
+  }
+  CoreTable::MemberMask GetOtherMembers(const Worker& worker) const;
+  void PublishReadyTimes();
+  // Returns the member that should run a task on the worker's core, if any.
+  std::optional<uint8_t> ChooseMember(const Worker& worker,
+                                      TimePoint now) const;
+  void FinishTask(Worker& worker, TimePoint now);
+  void PollOrReleaseCore(Worker& worker, Owner owner, TimePoint now);
+  // Sleeps unless the core's futex differs from `wake_count`. Returns true if
+  // it has taken the core after a timeout.
+  bool SleepOrTakeCore(Worker& worker, uint32_t wake_count, TimePoint now);
+  void WakeAllWorkers();
+  static void YieldCore(Worker& worker, TimePoint now);
+
+  const bool is_pinned_;
+  const CoreSet cores_;
+  const std::unique_ptr<CoreTable> table_;
+  // By descending core, because the first cores take most interrupts.
+  std::deque<Worker> workers_;
+  std::atomic<bool> is_stopping_ = false;
+  // Other members can clear the table's copy of these.
+  alignas(64) ByPriority<std::atomic<TimePoint>> ready_times_{TimePoint::max(),
+                                                              TimePoint::max()};
+  std::atomic<TimePoint> submission_time_{};
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_BASE_CORE_ARBITER_H_

@@ -1,0 +1,120 @@
+#include "base/core_arbiter.h"
+
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <future>
+#include <vector>
+
+#include "base/task_pool.h"
+#include "base/temporary_directory_testing.h"
+#include "gmock/gmock.h"
+
+namespace moeserve {
+namespace {
+
+class CoreArbiterTest : public ::testing::Test {
+ protected:
+  // An arbiter without threads does not need these cores to exist.
+  ThreadOptions MakeOptions(const std::string& core_list) const {
+    return {.cores = *ParseCoreList(core_list),
+            .is_pinned = true,
+            .core_table_path = directory_.path() / "cores"};
+  }
+
+  const TemporaryDirectory directory_;
+  const ThreadOptions one_core_ = MakeOptions(std::to_string(sched_getcpu()));
+};
+
+TEST_F(CoreArbiterTest, UrgentTaskPrecedesBackgroundTasksOfOtherPool) {
+  std::atomic<int> background_count = 0;
+  int count_at_urgent_task = 0;
+  {
+    TaskPool urgent_pool(one_core_, "test");
+    TaskPool background_pool(one_core_, "test");
+    const auto run_background_task = [&](int /*task_index*/) {
+      if (++background_count != 3) return;
+      urgent_pool.Submit(
+          {1, [&](int) { count_at_urgent_task = background_count; }});
+    };
+    background_pool.Submit(
+        {1000, run_background_task, {}, Priority::kBackground});
+    while (background_count < 1000) std::this_thread::yield();
+  }
+
+  // On an overloaded machine, each owner timeout allows one more.
+  EXPECT_LT(count_at_urgent_task, 50);
+}
+
+TEST_F(CoreArbiterTest, TakesCoreFromStoppedPool) {
+  CoreArbiter stopped(one_core_);
+  stopped.SetReadyTime(Priority::kUrgent, TimePoint::min());
+  stopped.WaitForCore(0);
+  std::promise<void> finished;
+  TaskPool pool(one_core_, "test");
+
+  pool.Submit({100000, [](int) {}, [&](Duration) { finished.set_value(); },
+               Priority::kBackground});
+
+  EXPECT_EQ(finished.get_future().wait_for(std::chrono::seconds(60)),
+            std::future_status::ready);
+}
+
+TEST_F(CoreArbiterTest, TakesOnlyCoreFromEventLoopOfOtherPool) {
+  CoreArbiter stopped(one_core_);
+  ASSERT_TRUE(stopped.ReserveEventLoopCore());
+  std::promise<void> finished;
+  TaskPool pool(one_core_, "test");
+
+  pool.Submit({1, [&](int) { finished.set_value(); }});
+
+  EXPECT_EQ(finished.get_future().wait_for(std::chrono::seconds(60)),
+            std::future_status::ready);
+}
+
+TEST_F(CoreArbiterTest, ReservesCoreThatNoOtherPoolUses) {
+  CoreArbiter first(MakeOptions("0-1,3"));
+  CoreArbiter second(MakeOptions("0,2-3"));
+
+  EXPECT_EQ(first.ReserveEventLoopCore(), 1);
+  EXPECT_EQ(second.ReserveEventLoopCore(), 2);
+}
+
+TEST_F(CoreArbiterTest, ReservesOneInFourSharedCores) {
+  CoreArbiter first(MakeOptions("0-7"));
+  CoreArbiter second(MakeOptions("0-7"));
+  CoreArbiter third(MakeOptions("0-7"));
+
+  EXPECT_EQ(first.ReserveEventLoopCore(), 7);
+  EXPECT_EQ(second.ReserveEventLoopCore(), 6);
+  EXPECT_EQ(third.ReserveEventLoopCore(), std::nullopt);
+  EXPECT_EQ(first.ReserveEventLoopCore(), 7);
+  first.ReleaseEventLoopCore();
+  EXPECT_EQ(third.ReserveEventLoopCore(), 7);
+}
+
+TEST_F(CoreArbiterTest, ReservesCoreOfSmallMachineOnlyWhileAlone) {
+  CoreArbiter first(MakeOptions("0-3"));
+  EXPECT_EQ(first.ReserveEventLoopCore(), 3);
+  {
+    CoreArbiter second(MakeOptions("0-3"));
+    EXPECT_EQ(first.ReserveEventLoopCore(), std::nullopt);
+    EXPECT_EQ(second.ReserveEventLoopCore(), std::nullopt);
+  }
+  EXPECT_EQ(first.ReserveEventLoopCore(), 3);
+}
+
+TEST_F(CoreArbiterTest, IgnoresPoolOfDeadProcess) {
+  CoreArbiter survivor(MakeOptions("0-3"));
+  const pid_t pid = fork();
+  if (pid == 0) {
+    CoreArbiter crashed(MakeOptions("0-3"));
+    _exit(0);
+  }
+  ASSERT_EQ(waitpid(pid, nullptr, 0), pid);
+
+  EXPECT_EQ(survivor.ReserveEventLoopCore(), 3);
+}
+
+}  // namespace
+}  // namespace moeserve
