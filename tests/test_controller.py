@@ -174,6 +174,30 @@ def test_host_joins_takes_calls_and_drains(start_cluster):
     assert all(hosts and hosts <= known_addresses for hosts in get_serving_hosts(after))
 
 
+def test_orchestrator_under_load_calls_only_other_machines(start_cluster):
+    cluster = start_cluster(expert_hosts=3, block_size=64, controller_flag=["--loaded-streams=0"],
+                            orchestrator_flag=["--machine=expert-host-0", "--no-ejection",
+                                               "--suspect-timeout=60"])
+    other_hosts = {process["address"] for process in cluster.get_processes("expert-host")[1:]}
+
+    def has_copies_on_other_hosts(status):
+        return all(other_hosts <= {replica["host"] for replica in block["replicas"]
+                                   if replica["state"] == "warm"} for block in status["blocks"])
+
+    def count_same_machine_calls_after_progress():
+        call_count = cluster.sum_counter("orchestrator", "call_messages_total")
+        load.wait_for_progress()
+        wait_until(lambda: cluster.sum_counter("orchestrator", "call_messages_total") > call_count,
+                   "a heartbeat")
+        return cluster.sum_counter("orchestrator", "same_machine_calls_total")
+
+    with run_verified_streams(cluster) as load:
+        wait_for_cluster_status(cluster, has_copies_on_other_hosts, "copies on other machines")
+        wait_until(lambda: (count_same_machine_calls_after_progress()
+                            == count_same_machine_calls_after_progress() > 0),
+                   "the same-machine calls of the cold start to end")
+
+
 def test_blocks_get_warm_spares_under_load_and_release_memory_in_silence(start_cluster):
     cluster = start_cluster(block_size=64, expert_host_flag=["--idle-timeout=3"],
                             controller_flag=[*LOADED_FLAGS, "--spares=under-load"])

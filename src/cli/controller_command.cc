@@ -37,14 +37,15 @@ void AddPlacementFlags(CLI::App& app, PlacementOptions& options) {
       ->transform(RequireRange(1, kMaxExpertCount));
   AddDisablingFlag(app, "--ignore-host-speed",
                    options.should_measure_host_speed,
-                   "Divide calls by thread count alone, not by measured speed");
+                   "Divide calls by thread count alone, not by measured speed")
+      ->group("");
   AutoscalerOptions& scaling = options.autoscaler;
   AddChoiceFlag(app, "--spares", scaling.spare_policy,
                 {{"never", SparePolicy::kNever},
                  {"auto", SparePolicy::kAuto},
                  {"under-load", SparePolicy::kUnderLoad}},
                 "When layers get a warm spare; auto means under load if "
-                "reloads are slow or calls stall");
+                "calls cross machines or stall, or reloads are slow");
   AddSecondsFlag(app, "--max-reload-time", scaling.max_reload_time,
                  "Time to reload one host's blocks above which --spares=auto "
                  "adds spares");
@@ -53,7 +54,8 @@ void AddPlacementFlags(CLI::App& app, PlacementOptions& options) {
                  "loaded cluster releases them ahead of the idle timeout");
   AddDisablingFlag(
       app, "--no-early-release", scaling.enable_early_release,
-      "Keep every block in use for the whole idle timeout after its last call");
+      "Keep every block in use for the whole idle timeout after its last call")
+      ->group("");
   app.add_option("--loaded-streams", scaling.loaded_stream_count,
                  "Concurrent streams from which layers get replicas and spares")
       ->transform(RequireRange(0.0, 1e9));

@@ -7,6 +7,7 @@
 namespace moeserve {
 
 void AddExpertClientFlags(CLI::App& app, ExpertClientOptions& options) {
+  const std::string previous_group = app.option_defaults()->get_group();
   app.option_defaults()->group("Expert calls");
   AddSecondsFlag(app, "--expert-deadline", options.deadline,
                  "Time after which a stream that no expert host serves ends "
@@ -16,32 +17,24 @@ void AddExpertClientFlags(CLI::App& app, ExpertClientOptions& options) {
   app.add_option("--hedge-budget", options.hedge_budget,
                  "Largest fraction of calls that are hedged")
       ->transform(RequireRange(0.0, 1.0));
-  app.add_option("--keep-warm-rate", options.keep_warm_rate,
-                 "Tokens per second through a layer above which every replica "
-                 "gets real calls")
-      ->transform(RequireRange(0.0, 1e9));
   AddSecondsFlag(app, "--split-threshold", options.split_threshold,
                  "Time for one host to read a batch's weights above which its "
                  "experts are divided among the replicas");
   AddSecondsFlag(app, "--slow-load-threshold", options.slow_load_threshold,
                  "Wait on a load after which all layers start loading");
 
-  app.option_defaults()->group("Reproducing failures");
+  // Hidden from --help: they exist to reproduce failures in `bench` scenarios.
+  app.option_defaults()->group("");
   AddDisablingFlag(app, "--no-hedging", options.enable_hedging,
                    "Never duplicate a late call");
   AddDisablingFlag(app, "--no-ejection", options.enable_ejection,
                    "Keep calling hosts that are slow or that stall");
-  AddDisablingFlag(app, "--no-load-balancing", options.enable_load_balancing,
-                   "Choose replicas by the table's weights alone");
-  AddDisablingFlag(app, "--no-splitting", options.enable_splitting,
-                   "Send each batch to one replica, however long it takes");
-  AddDisablingFlag(app, "--no-keep-warm", options.enable_keep_warm,
-                   "Let spare replicas go cold");
   AddDisablingFlag(app, "--no-load-awareness", options.enable_load_awareness,
                    "Treat a call that waits on a load as slow, and hedge it "
                    "to hosts that must load too");
   AddDisablingFlag(app, "--no-cold-prefetch", options.enable_cold_prefetch,
                    "Load a cold model one layer after another");
+  app.option_defaults()->group(previous_group);
 }
 
 }  // namespace moeserve

@@ -1,6 +1,7 @@
 #include "controller/load_sampling.h"
 
 #include <algorithm>
+#include <set>
 
 namespace moeserve {
 namespace {
@@ -36,6 +37,22 @@ Duration EstimateModelLoadTime(const BlockLayout& layout,
 
 }  // namespace
 
+std::map<std::string, MachineOrchestrators> SampleOrchestrators(
+    const Membership& membership) {
+  std::map<std::string, MachineOrchestrators> machines;
+  double thread_count = 0;
+  for (const auto& [address, node] : membership.nodes()) {
+    if (!node.IsConnectedAs(wire::ROLE_ORCHESTRATOR)) continue;
+    MachineOrchestrators& machine = machines[node.member.machine()];
+    machine.call_fraction += node.member.thread_count();
+    machine.utilization =
+        std::max(machine.utilization, node.rates.busy_seconds);
+    thread_count += node.member.thread_count();
+  }
+  for (auto& [name, machine] : machines) machine.call_fraction /= thread_count;
+  return machines;
+}
+
 LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
                       const ExpertTracker& tracker, TimePoint now) {
   LoadSample sample;
@@ -43,10 +60,14 @@ LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
   double thread_count = 0;
   double call_rate = 0;
   double stalled_call_rate = 0;
+  auto orchestrators = SampleOrchestrators(membership);
+  std::set<std::string> host_machines;
   for (const auto& [address, node] : membership.nodes()) {
     if (node.IsConnectedAs(wire::ROLE_EXPERT_HOST)) {
       const int threads = node.member.thread_count();
       ++host_count;
+      host_machines.insert(node.member.machine());
+      sample.has_network_calls |= node.rates.network_seconds > 0;
       sample.available_host_count +=
           node.member.state() == wire::MEMBER_STATE_ACTIVE;
       thread_count += threads;
@@ -71,6 +92,13 @@ LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
     sample.busy_host_count *= host_count / thread_count;
     sample.efficient_host_count *= host_count / thread_count;
   }
+  if (host_machines.size() > 1) {
+    for (const std::string& machine : host_machines) {
+      sample.has_shared_machines |= orchestrators[machine].call_fraction > 0;
+      sample.orchestrator_utilization +=
+          orchestrators[machine].utilization / host_machines.size();
+    }
+  }
   if (stalled_call_rate >= kMinStalledCallRate) {
     sample.stalled_call_fraction =
         stalled_call_rate / std::max(call_rate, stalled_call_rate);
@@ -84,6 +112,7 @@ LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
 
 std::vector<HostThroughput> SampleHostThroughputs(
     const Membership& membership) {
+  auto orchestrators = SampleOrchestrators(membership);
   std::vector<HostThroughput> hosts;
   for (const auto& [address, node] : membership.nodes()) {
     if (!node.IsConnectedAs(wire::ROLE_EXPERT_HOST)) continue;
@@ -92,8 +121,15 @@ std::vector<HostThroughput> SampleHostThroughputs(
     const double work =
         node.rates.smoothed_expert_calls +
         kWeightStreamingRowCount * node.rates.smoothed_expert_invocations;
-    hosts.push_back({address, work / node.member.thread_count(),
-                     node.rates.smoothed_busy_seconds});
+    hosts.push_back(
+        {.address = address,
+         .work_per_thread_second = work / node.member.thread_count(),
+         .utilization = node.rates.smoothed_busy_seconds,
+         .orchestrator_utilization =
+             orchestrators[node.member.machine()].utilization,
+         .load_time_fraction = node.rates.load_seconds,
+         .network_seconds = node.rates.network_seconds /
+                            std::max(node.rates.call_messages, 1.0)});
   }
   return hosts;
 }

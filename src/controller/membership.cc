@@ -50,6 +50,12 @@ void UpdateRates(const wire::Heartbeat& previous, const wire::Heartbeat& next,
            after.expert_calls_total(), kSmoothedRateSeconds);
     update(rates.smoothed_expert_invocations, before.expert_invocations_total(),
            after.expert_invocations_total(), kSmoothedRateSeconds);
+    update(rates.load_seconds, before.load_seconds_total(),
+           after.load_seconds_total(), kSmoothedRateSeconds);
+    update(rates.network_seconds, before.network_seconds_total(),
+           after.network_seconds_total(), kSmoothedRateSeconds);
+    update(rates.call_messages, before.call_messages_total(),
+           after.call_messages_total(), kSmoothedRateSeconds);
   } else if (next.has_orchestrator()) {
     const wire::OrchestratorReport& before = previous.orchestrator();
     const wire::OrchestratorReport& after = next.orchestrator();

@@ -14,9 +14,6 @@ namespace {
 constexpr Duration kPlanInterval = std::chrono::seconds(1);
 // A new leader observes the load for this long before it optimizes.
 constexpr Duration kObservationTime = std::chrono::seconds(10);
-// Loads take cores from calls and leave a backlog, which stay in the hosts'
-// smoothed rates for this long. Moving layers then would start more loads.
-constexpr Duration kLoadDisturbanceTime = std::chrono::seconds(15);
 // The time for orchestrators to report that they reach an unreachable host.
 constexpr Duration kConfirmationTime = std::chrono::milliseconds(750);
 
@@ -57,7 +54,7 @@ void PlacementManager::UpdateScaling(TimePoint now) {
   rollout_.set_releases_early(autoscaler_.ShouldReleaseEarly(sample, now));
   if (!scaling_.may_replicate || !options_.should_measure_host_speed) {
     host_speeds_.Clear();
-  } else if (tracker_.last_loading_time() <= now - kLoadDisturbanceTime) {
+  } else {
     host_speeds_.Update(SampleHostThroughputs(membership_), now);
   }
 }
@@ -149,6 +146,7 @@ bool PlacementManager::ShouldPlan(const HostSets& hosts, TimePoint now) const {
 }
 
 PlacementProblem PlacementManager::MakeProblem(const HostSets& hosts) const {
+  auto orchestrators = SampleOrchestrators(membership_);
   std::vector<PlacementHost> candidates;
   for (const auto& [address, node] : membership_.nodes()) {
     if (!hosts.eligible.contains(address)) continue;
@@ -156,6 +154,7 @@ PlacementProblem PlacementManager::MakeProblem(const HostSets& hosts) const {
         PlacementHost{address, node.member.machine(),
                       std::max(node.member.thread_count(), 1)});
     host.speed = host_speeds_.GetSpeed(address);
+    host.same_machine_call_fraction = orchestrators[host.machine].call_fraction;
     if (const uint64_t budget =
             node.heartbeat.expert_host().memory_budget_bytes()) {
       host.memory_budget_bytes = std::min(budget, kNoMemoryLimit);

@@ -35,6 +35,9 @@ class BlockCache {
   void Unpin(int layer, ExpertMask blocks) {
     residency_.Unpin(layer, blocks, Clock::now());
   }
+  void RetainBlocks(int layer, ExpertMask blocks, Duration idle_time) {
+    residency_.RecordUse(layer, blocks, Clock::now() - idle_time);
+  }
 
   // Queues the absent experts of the request. Returns false, and does nothing,
   // if they do not fit in the memory budget.

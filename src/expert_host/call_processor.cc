@@ -45,7 +45,7 @@ void CallProcessor::ProcessCall(std::shared_ptr<const ReceivedCall> call) {
   const Priority priority = call->header.priority;
   part.call = std::move(call);
   // The limit excludes this call, so that an idle host accepts any call.
-  if (metrics_.queued_bytes.Value() - part.call->GetQueuedByteSize() >
+  if (*part.call->queued_byte_count - part.call->GetQueuedByteSize() >
       queue_memory_) {
     return SendOutcome(part, RowOutcome::kRefusedOverloaded);
   }

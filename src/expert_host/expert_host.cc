@@ -60,7 +60,11 @@ ExpertHost::ExpertHost(NodeRuntime& runtime, const ExpertStore& store,
       poster_(runtime.event_loop()),
       idle_timer_(
           runtime.event_loop(), kIdleCheckInterval,
-          [this] { ReleaseIdleMemory(); }, PeriodicTimer::Phase::kAligned) {}
+          [this] {
+            metrics_.queued_bytes.Set(*queued_byte_count_);
+            ReleaseIdleMemory();
+          },
+          PeriodicTimer::Phase::kAligned) {}
 
 absl::Status ExpertHost::Listen() {
   ConnectionHandlers handlers{
@@ -111,7 +115,8 @@ absl::Status ExpertHost::HandleCall(Connection& connection,
   ASSIGN_OR_RETURN(ExpertCall parsed,
                    ParseExpertCall(std::move(payload), config_));
   auto call = std::make_shared<ReceivedCall>(
-      std::move(parsed), connection.shared_from_this(), metrics_.queued_bytes);
+      std::move(parsed), connection.shared_from_this(), queued_byte_count_);
+  total_network_time_ += call->header.network_time * kNetworkTimeUnit;
   requested_expert_counts_[call->header.layer] += std::popcount(call->experts);
   last_call_time_ = call->start_time;
   is_heap_in_use_ = true;
@@ -166,13 +171,22 @@ void ExpertHost::ApplyDirective(const wire::HostDirective& directive) {
     if (!is_valid(blocks)) continue;
     processor_.cache().ReleaseBlocks(blocks.layer(), blocks.experts());
   }
-  for (const wire::BlockSet& blocks : directive.prewarm()) {
+  const auto get_idle_time = [&](const wire::BlockSet& blocks) {
     const double idle_seconds = std::max(0.0, blocks.idle_seconds());
-    if (!is_valid(blocks) || idle_seconds >= ToSeconds(options_.idle_timeout)) {
-      continue;
-    }
+    return idle_seconds < ToSeconds(options_.idle_timeout)
+               ? FromSeconds(idle_seconds)
+               : options_.idle_timeout;
+  };
+  for (const wire::BlockSet& blocks : directive.retain()) {
+    if (!is_valid(blocks)) continue;
+    processor_.cache().RetainBlocks(blocks.layer(), blocks.experts(),
+                                    get_idle_time(blocks));
+  }
+  for (const wire::BlockSet& blocks : directive.prewarm()) {
+    const Duration idle_time = get_idle_time(blocks);
+    if (!is_valid(blocks) || idle_time == options_.idle_timeout) continue;
     PrewarmBlocks(blocks.layer(), blocks.experts(), directive.block_size(),
-                  FromSeconds(idle_seconds), Priority::kBackground);
+                  idle_time, Priority::kBackground);
   }
 }
 
@@ -202,7 +216,8 @@ wire::ExpertHostReport ExpertHost::MakeReport() {
   report.set_resident_byte_seconds_total(
       metrics_.resident_byte_seconds.Value());
   report.set_resident_bytes(metrics_.resident_bytes.Value());
-  report.set_queued_bytes(metrics_.queued_bytes.Value());
+  report.set_queued_bytes(*queued_byte_count_);
+  report.set_network_seconds_total(ToSeconds(total_network_time_));
   report.set_memory_budget_bytes(options_.memory_budget);
   report.set_idle_timeout_seconds(ToSeconds(options_.idle_timeout));
   const ResidencyPolicy& residency = processor_.cache().residency();
@@ -222,7 +237,7 @@ wire::ExpertHostReport ExpertHost::MakeReport() {
 
 void ExpertHost::ReleaseIdleMemory() {
   processor_.cache().ReleaseIdleBlocks();
-  if (is_heap_in_use_ && metrics_.queued_bytes.Value() == 0 &&
+  if (is_heap_in_use_ && *queued_byte_count_ == 0 &&
       Clock::now() - last_call_time_ >= kHeapReleaseDelay) {
     is_heap_in_use_ = false;
     processor_.scheduler().StopThreads();
@@ -243,7 +258,7 @@ void ExpertHost::WaitUntilCallsStop(std::function<void()> on_drained) {
                        [this, deadline, on_drained = std::move(on_drained)] {
                          const TimePoint now = Clock::now();
                          const bool is_quiet =
-                             metrics_.queued_bytes.Value() == 0 &&
+                             *queued_byte_count_ == 0 &&
                              now - last_call_time_ >= kDrainQuietTime;
                          if (!is_quiet && now < deadline) return;
                          drain_timer_.reset();

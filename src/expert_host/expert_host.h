@@ -68,6 +68,9 @@ class ExpertHost {
   std::mt19937_64 fault_random_{std::random_device()()};
   std::list<DelayedCall> delayed_calls_;
   std::vector<uint64_t> requested_expert_counts_;  // By layer.
+  const QueuedByteCount queued_byte_count_ =
+      std::make_shared<std::atomic<size_t>>(0);
+  Duration total_network_time_{};
   TimePoint last_call_time_;
   bool is_heap_in_use_ = true;
   std::string address_;

@@ -1,8 +1,7 @@
 #ifndef MOESERVE_EXPERT_HOST_RECEIVED_CALL_H_
 #define MOESERVE_EXPERT_HOST_RECEIVED_CALL_H_
 
-#include <prometheus/gauge.h>
-
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <utility>
@@ -14,24 +13,28 @@
 
 namespace moeserve {
 
-// A call with unanswered rows. Counts in `queued_bytes` while it exists.
+// The sum of GetQueuedByteSize() over a host's calls. Shared, because a queued
+// handler can keep a call beyond the lifetime of its host.
+using QueuedByteCount = std::shared_ptr<std::atomic<size_t>>;
+
+// A call with unanswered rows. Counts in `queued_byte_count` while it exists.
 struct ReceivedCall : ExpertCall {
   ReceivedCall(ExpertCall call, std::shared_ptr<Connection> caller,
-               prometheus::Gauge& queue_gauge)
+               QueuedByteCount host_byte_count)
       : ExpertCall(std::move(call)),
         connection(std::move(caller)),
-        queued_bytes(queue_gauge) {
-    queued_bytes.Increment(GetQueuedByteSize());
+        queued_byte_count(std::move(host_byte_count)) {
+    *queued_byte_count += GetQueuedByteSize();
   }
   ReceivedCall(const ReceivedCall&) = delete;
   ReceivedCall& operator=(const ReceivedCall&) = delete;
-  ~ReceivedCall() { queued_bytes.Decrement(GetQueuedByteSize()); }
+  ~ReceivedCall() { *queued_byte_count -= GetQueuedByteSize(); }
 
   // Includes the bookkeeping, which outweighs the payload of a short call.
   size_t GetQueuedByteSize() const { return payload.size() + 512; }
 
   const std::shared_ptr<Connection> connection;
-  prometheus::Gauge& queued_bytes;
+  const QueuedByteCount queued_byte_count;
   TimePoint start_time = Clock::now();
 };
 

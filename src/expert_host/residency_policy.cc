@@ -39,6 +39,14 @@ void ResidencyPolicy::Unpin(int layer, ExpertMask blocks, TimePoint now) {
   });
 }
 
+void ResidencyPolicy::RecordUse(int layer, ExpertMask blocks,
+                                TimePoint use_time) {
+  ForEachExpert(blocks, [&](int expert) {
+    TimePoint& last_use_time = layers_[layer].last_use_times[expert];
+    last_use_time = std::max(last_use_time, use_time);
+  });
+}
+
 std::optional<ResidencyPolicy::LoadPlan> ResidencyPolicy::StartLoads(
     const LoadRequest& request, TimePoint now) {
   Layer& state = layers_[request.layer];

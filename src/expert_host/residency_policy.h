@@ -53,6 +53,8 @@ class ResidencyPolicy {
   // A pinned expert is never released. Unpin() restarts the idle timer.
   void Pin(int layer, ExpertMask blocks);
   void Unpin(int layer, ExpertMask blocks, TimePoint now);
+  // Restarts the idle timers that started before `use_time`.
+  void RecordUse(int layer, ExpertMask blocks, TimePoint use_time);
 
   // Marks the absent experts of the request as loading. Returns nothing, and
   // changes nothing, if they do not fit.

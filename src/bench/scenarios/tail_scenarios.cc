@@ -37,9 +37,9 @@ absl::StatusOr<FaultResults> CompareDefenses(ScenarioRunner& runner,
   FaultResults results;
   Case undefended = faulty;
   undefended.name = "defense off";
-  undefended.cluster = faulty.cluster.With(
-      {"--orchestrator-flag=--no-hedging", "--orchestrator-flag=--no-ejection",
-       "--orchestrator-flag=--no-load-balancing"});
+  undefended.cluster =
+      faulty.cluster.With({"--orchestrator-flag=--no-hedging",
+                           "--orchestrator-flag=--no-ejection"});
   ASSIGN_OR_RETURN(results.defense_off, runner.RunCase(std::move(undefended)));
   faulty.name = "defense on";
   ASSIGN_OR_RETURN(results.defense_on, runner.RunCase(std::move(faulty)));

@@ -19,13 +19,16 @@ constexpr double kTokensPerStreamSecond = 20;
 constexpr double kPromptTokensPerToken = 3;
 constexpr double kCohortsPerOrchestrator = 4;
 constexpr double kStreamsPerOrchestrator = 600;  // When fully busy.
-constexpr double kSpareWeight = 0.02;  // Keeps a spare warm with real calls.
 
 // Each layer has hot experts, experts for each topic, and a uniform remainder.
 constexpr int kHotExpertCount = 5;
 constexpr int kTopicExpertCount = 6;
 constexpr double kHotCallFraction = 0.6;
 constexpr double kTopicCallFraction = 0.38;
+
+std::string GetSharedMachine(int index) {
+  return fmt::format("worker-{}", index);
+}
 
 void CheckOk(const absl::Status& status) {
   if (!status.ok()) throw std::logic_error(status.ToString());
@@ -58,7 +61,9 @@ std::string ClusterSimulator::AddNode(wire::Role role) {
   wire::Member& member = *node.heartbeat.mutable_member();
   member.set_address(address);
   member.set_role(role);
-  member.set_machine(machine);
+  member.set_machine(options_.has_shared_machines
+                         ? GetSharedMachine(nodes_.size() % options_.host_count)
+                         : machine);
   member.set_thread_count(options_.host.thread_count);
   if (role == wire::ROLE_EXPERT_HOST) {
     SimulatedHostOptions host_options = options_.host;
@@ -157,9 +162,6 @@ void ClusterSimulator::CallLayer(int layer,
   std::erase_if(replicas, [this](const Replica& replica) {
     return !nodes_.at(replica.host).is_alive;
   });
-  for (Replica& replica : replicas) {
-    if (replica.is_spare()) replica.weight = kSpareWeight;
-  }
   if (std::ranges::count(replicas, layout_.GetLayerMask(), &Replica::experts) ==
           0 &&
       replicas.size() < listed_replicas.size()) {
@@ -171,6 +173,21 @@ void ClusterSimulator::CallLayer(int layer,
       break;
     }
   }
+
+  if (options_.has_shared_machines) {
+    std::map<std::string, double> shares;  // By host.
+    for (int index = 0; index < options_.host_count; ++index) {
+      const std::string machine = GetSharedMachine(index);
+      const LayerReplicas selected = SelectReplicas(replicas, machine);
+      for (const Replica& replica : selected) {
+        shares[replica.host] += replica.weight / SumWeights(selected)[0];
+        stats_.same_machine_route_count +=
+            nodes_.at(replica.host).heartbeat.member().machine() == machine;
+      }
+    }
+    for (Replica& replica : replicas) replica.weight = shares[replica.host];
+  }
+  replicas = SelectReplicas(std::move(replicas), /*machine=*/"");
 
   const double step_tokens = kTokensPerStreamSecond * ToSeconds(kStep);
   const bool is_last_layer = layer == layout_.layer_count - 1;
@@ -201,6 +218,22 @@ void ClusterSimulator::CallLayer(int layer,
       }
     });
   }
+}
+
+LayerReplicas ClusterSimulator::SelectReplicas(
+    LayerReplicas replicas, const std::string& machine) const {
+  const auto is_on_machine = [&](const Replica& replica) {
+    return nodes_.at(replica.host).heartbeat.member().machine() == machine;
+  };
+  if (!std::ranges::all_of(replicas, is_on_machine))
+    std::erase_if(replicas, is_on_machine);
+  const ExpertMask unserved =
+      layout_.GetLayerMask() & ~GetServedExperts(replicas);
+  const auto spare = std::ranges::find_if(replicas, &Replica::is_spare);
+  if (unserved != 0 && spare != replicas.end())
+    *spare = {spare->host, unserved, 1};
+  std::erase_if(replicas, std::mem_fn(&Replica::is_spare));
+  return replicas;
 }
 
 void ClusterSimulator::UpdateReports(const Traffic& traffic) {

@@ -26,6 +26,8 @@ struct SimulationOptions {
   int controller_count = 1;
   int tenant_count = 0;                   // In each gateway's heartbeat.
   std::vector<double> host_speeds = {1};  // Assigned to the hosts in turn.
+  // Orchestrator i runs on the machine of host i. Needs equal counts.
+  bool has_shared_machines = false;
   uint64_t seed = 1;
 };
 
@@ -47,6 +49,8 @@ struct SimulatedNode {
 struct SimulationStats {
   uint64_t call_count = 0;
   uint64_t cold_call_count = 0;  // Calls that found their block not resident.
+  // Steps, by orchestrator and layer, in which calls stayed on their machine.
+  uint64_t same_machine_route_count = 0;
   uint64_t heartbeat_bytes = 0;  // To one controller.
   uint64_t controller_sent_bytes = 0;
   int placement_change_count = 0;  // As the first orchestrator sees them.
@@ -55,7 +59,7 @@ struct SimulationStats {
 };
 
 // Runs real ControlPlanes against modeled nodes and traffic in simulated time.
-// Every node has a machine of its own. Controller 0 leads at the start.
+// Controller 0 leads at the start.
 class ClusterSimulator {
  public:
   static constexpr Duration kStep = std::chrono::milliseconds(250);
@@ -96,6 +100,9 @@ class ClusterSimulator {
  private:
   void CallLayer(int layer, const LayerReplicas& listed_replicas,
                  const ExpertValues& probabilities, const Traffic& traffic);
+  // Returns the replicas that an orchestrator on `machine` calls.
+  LayerReplicas SelectReplicas(LayerReplicas replicas,
+                               const std::string& machine) const;
   void UpdateReports(const Traffic& traffic);
   void ExchangeMessages(ControlPlane& controller);
   void DeliverMessage(ControlPlane& controller,

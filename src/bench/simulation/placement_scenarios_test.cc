@@ -29,6 +29,19 @@ int CountSpares(const Placement& placement) {
   return count;
 }
 
+// Returns the busiest host's busy time divided by the mean.
+double GetBusyTimeImbalance(const ClusterSimulator& simulator, int host_count) {
+  double maximum = 0;
+  double sum = 0;
+  for (const auto& [address, node] :
+       simulator.controller(0).membership().nodes()) {
+    if (!node.HasRole(wire::ROLE_EXPERT_HOST)) continue;
+    maximum = std::max(maximum, node.rates.busy_seconds);
+    sum += node.rates.busy_seconds;
+  }
+  return maximum * host_count / sum;
+}
+
 class SkewTest : public testing::TestWithParam<std::tuple<int, Replication>> {};
 
 TEST_P(SkewTest, BalancesHostsBeforeAndAfterTopicCollapse) {
@@ -71,19 +84,39 @@ TEST_P(HostSpeedTest, EqualizesBusyTimeOfUnequalHostsAndSettles) {
 
   simulator.Run(60s, traffic);
 
-  double maximum = 0;
-  double sum = 0;
-  for (const auto& [address, node] :
-       simulator.controller(0).membership().nodes()) {
-    if (!node.HasRole(wire::ROLE_EXPERT_HOST)) continue;
-    maximum = std::max(maximum, node.rates.busy_seconds);
-    sum += node.rates.busy_seconds;
-  }
-  EXPECT_LE(maximum, 1.15 * sum / host_count);
+  EXPECT_LE(GetBusyTimeImbalance(simulator, host_count), 1.15);
   EXPECT_LE(simulator.stats().placement_change_count, change_count + 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(HostCounts, HostSpeedTest, testing::Values(6, 30, 64));
+
+class SharedMachineTest : public testing::TestWithParam<int> {};
+
+TEST_P(SharedMachineTest, DefaultsBalanceAllHostsAcrossMachinesAndSettle) {
+  const int worker_count = GetParam();
+  ClusterSimulator simulator({.host = {.thread_count = 10},
+                              .host_count = worker_count,
+                              .orchestrator_count = worker_count,
+                              .host_speeds = {1, 0.5, 1.2, 0.8, 1, 0.9},
+                              .has_shared_machines = true});
+  const Traffic traffic{.stream_count = 200.0 * worker_count};
+  simulator.Run(3s, traffic);
+  const uint64_t route_count = simulator.stats().same_machine_route_count;
+  simulator.Run(57s, traffic);
+  const int change_count = simulator.stats().placement_change_count;
+
+  simulator.Run(100s, traffic);
+
+  EXPECT_EQ(simulator.stats().same_machine_route_count, route_count);
+  EXPECT_EQ(simulator.CountServingHosts(), worker_count);
+  EXPECT_LE(GetBusyTimeImbalance(simulator, worker_count), 1.15);
+  EXPECT_LE(simulator.stats().placement_change_count, change_count + 2);
+  EXPECT_LE(simulator.GetResidentCopies(),
+            std::max(3.2, 1.5 + worker_count / 24.0));
+}
+
+INSTANTIATE_TEST_SUITE_P(WorkerCounts, SharedMachineTest,
+                         testing::Values(4, 14, 60));
 
 TEST(ScalingTest, KeepsEqualHostsBalancedWhenSmallBatchesSaturateThem) {
   SimulationOptions options{.host_count = 64, .orchestrator_count = 128};

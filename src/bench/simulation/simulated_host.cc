@@ -49,6 +49,13 @@ void SimulatedHost::ApplyDirective(const wire::HostDirective& directive,
       }
     }
   }
+  for (const wire::BlockSet& set : directive.retain()) {
+    for (Block& block : blocks_[set.layer()]) {
+      if ((block.experts & set.experts()) == 0) continue;
+      block.use_time =
+          std::max(block.use_time, now - FromSeconds(set.idle_seconds()));
+    }
+  }
   for (const wire::BlockSet& set : directive.release()) {
     for (const Block& block : blocks_[set.layer()]) {
       if ((block.experts & set.experts()) != 0 &&

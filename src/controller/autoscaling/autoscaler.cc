@@ -9,11 +9,11 @@ namespace {
 // A new capacity is this multiple of the demand, so noise causes no next step.
 constexpr double kHeadroom = 1.15;
 constexpr double kScaleDownFraction = 0.7;
-// Hosts this busy may limit the traffic, so their load understates the demand.
-constexpr double kSaturatedUtilization = 0.85;
-// Whatever their batch size, hosts in use are not left busier than this while
-// others are unused.
-constexpr double kMaxPackedUtilization = 0.7;
+// Machines this busy delay calls enough to limit the traffic, so their load
+// understates the demand.
+constexpr double kSaturatedUtilization = 0.7;
+// An orchestrator needs a replica and a spare, both on other machines.
+constexpr int kMinSharedMachineCount = 3;
 
 int CeilToInt(double value) { return static_cast<int>(std::ceil(value)); }
 
@@ -55,9 +55,13 @@ ScalingDecision Autoscaler::Update(const LoadSample& sample, TimePoint now) {
                    sample.busy_orchestrator_count / target, now)),
                1);
 
-  if (now >= traffic_deadline_ ||
-      sample.busy_host_count > kSaturatedUtilization * active_host_count_) {
-    spread_deadline_ = deadline;
+  if (now >= traffic_deadline_) spread_deadline_ = deadline;
+  // Orchestrators are on all of their machines, so a host has only the
+  // remainder.
+  const double max_host_utilization =
+      std::max(kSaturatedUtilization, target) - sample.orchestrator_utilization;
+  if (sample.busy_host_count > max_host_utilization * active_host_count_) {
+    saturation_deadline_ = deadline;
   }
   if (sample.has_calls) traffic_deadline_ = deadline;
   if (now >= load_deadline_) reload_host_count_ = 0;
@@ -69,6 +73,7 @@ ScalingDecision Autoscaler::Update(const LoadSample& sample, TimePoint now) {
         std::ceil(ToSeconds(sample.model_load_time) /
                   ToSeconds(options_.max_reload_time));
     if (options_.spare_policy == SparePolicy::kUnderLoad ||
+        sample.has_network_calls || sample.has_shared_machines ||
         sample.stalled_call_fraction > options_.max_stalled_call_fraction ||
         reload_host_count >
             std::min(sample.available_host_count, layer_count_)) {
@@ -78,16 +83,27 @@ ScalingDecision Autoscaler::Update(const LoadSample& sample, TimePoint now) {
     }
   }
 
-  active_host_count_ =
-      std::max({decision.needed_host_count,
-                CeilToInt(busy_host_demand_.Update(
-                    sample.busy_host_count / kMaxPackedUtilization, now)),
-                reload_host_count_, now < spread_deadline_ ? layer_count_ : 0,
-                now < adoption_deadline_ ? adopted_host_count_ : 0});
-  decision.active_host_count = active_host_count_;
   decision.may_replicate = now < load_deadline_;
   decision.needs_spares =
       now < spare_deadline_ && options_.spare_policy != SparePolicy::kNever;
+
+  // Whatever the batch size, no host stays unused while the machines in use are
+  // above the target.
+  const double busy_host_demand = std::min<double>(
+      sample.busy_host_count /
+          std::max(target - sample.orchestrator_utilization, 1e-9),
+      sample.available_host_count);
+  active_host_count_ =
+      std::max({decision.needed_host_count,
+                CeilToInt(busy_host_demand_.Update(busy_host_demand, now)),
+                reload_host_count_,
+                decision.needs_spares && sample.has_shared_machines
+                    ? kMinSharedMachineCount
+                    : 0,
+                now < spread_deadline_ ? layer_count_ : 0,
+                now < saturation_deadline_ ? sample.available_host_count : 0,
+                now < adoption_deadline_ ? adopted_host_count_ : 0});
+  decision.active_host_count = active_host_count_;
   return decision;
 }
 

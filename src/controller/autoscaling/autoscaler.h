@@ -11,8 +11,8 @@ namespace moeserve {
 // When layers get a warm spare.
 enum class SparePolicy {
   kNever,
-  // Under load, if reloading a failed host's blocks would be slow or calls
-  // stall. See journal/autoscaling.md.
+  // Under load, if the cluster has several machines, if reloading a failed
+  // host's blocks would be slow, or if calls stall. See journal/autoscaling.md.
   kAuto,
   kUnderLoad,
 };
@@ -50,6 +50,13 @@ struct LoadSample {
   // The number of orchestrators that the streams fill, in time or KV memory.
   double busy_orchestrator_count = 0;
   double stalled_call_fraction = 0;
+  bool has_network_calls = false;  // Some calls leave their machine.
+  // Expert hosts are on several machines, and some share one with
+  // orchestrators.
+  bool has_shared_machines = false;
+  // The busy fraction of those orchestrators, averaged over the hosts'
+  // machines.
+  double orchestrator_utilization = 0;
   int available_host_count = 0;
   // The time that one host needs to load all experts; zero if unknown.
   Duration model_load_time{};
@@ -61,7 +68,7 @@ struct ScalingDecision {
 
   // The hosts to spread over if they exist. Exceeds `needed_host_count` while
   // the load is unknown, since spreading costs no memory up to one host per
-  // layer.
+  // layer, and while the hosts' machines are saturated.
   int active_host_count = 0;
   int needed_host_count = 0;
   int needed_orchestrator_count = 0;
@@ -108,6 +115,7 @@ class Autoscaler {
   // Each state holds until its deadline.
   TimePoint traffic_deadline_ = TimePoint::min();
   TimePoint spread_deadline_ = TimePoint::min();
+  TimePoint saturation_deadline_ = TimePoint::min();
   TimePoint load_deadline_ = TimePoint::min();
   TimePoint spare_deadline_ = TimePoint::min();
   TimePoint adoption_deadline_ = TimePoint::min();

@@ -10,6 +10,7 @@ namespace {
 using std::chrono_literals::operator""s;
 
 constexpr int kLayerCount = 24;
+constexpr int kHostCount = 100;
 
 class AutoscalerTest : public testing::Test {
  protected:
@@ -25,7 +26,8 @@ class AutoscalerTest : public testing::Test {
     return {.has_calls = true,
             .stream_count = 100,
             .busy_host_count = busy_hosts,
-            .efficient_host_count = efficient_hosts};
+            .efficient_host_count = efficient_hosts,
+            .available_host_count = kHostCount};
   }
 
   TimePoint now_;
@@ -50,16 +52,33 @@ TEST_F(AutoscalerTest, SmallBatchesDoNotRaiseNeededHostsBeyondOnePerLayer) {
 }
 
 TEST_F(AutoscalerTest, KeepsUsingMoreHostsThanLayersWhileTheyAreBusy) {
-  const int host_count = Advance(1s, MakeSample(22, 3)).active_host_count;
+  const int host_count = Advance(80s, MakeSample(22, 3)).active_host_count;
 
-  EXPECT_LT(22.0 / host_count, 0.7);
+  EXPECT_LT(22.0 / host_count, 0.5);
   EXPECT_EQ(Advance(200s, MakeSample(22, 3)).active_host_count, host_count);
 }
 
 TEST_F(AutoscalerTest, SpreadsAtOnceWhenPackedHostsSaturate) {
   Advance(100s, MakeSample(0.5, 0.1));
 
-  EXPECT_EQ(Advance(1s, MakeSample(1.9, 1)).active_host_count, kLayerCount);
+  EXPECT_EQ(Advance(1s, MakeSample(1.5, 1)).active_host_count, kHostCount);
+}
+
+TEST_F(AutoscalerTest, UsesAllHostsWhileOrchestratorsKeepTheirMachinesBusy) {
+  LoadSample sample = MakeSample(20, 10);
+  sample.has_shared_machines = true;
+  sample.orchestrator_utilization = 0.4;
+
+  EXPECT_GE(Advance(200s, sample).active_host_count, kHostCount);
+}
+
+TEST_F(AutoscalerTest, AddsSparesOnlyUnderLoadIfCallsCrossMachines) {
+  LoadSample sample = MakeSample(0.5, 0.1);
+  EXPECT_FALSE(Advance(1s, sample).needs_spares);
+  sample.has_network_calls = true;
+  EXPECT_TRUE(Advance(1s, sample).needs_spares);
+  sample.stream_count = 1;
+  EXPECT_FALSE(Advance(80s, sample).needs_spares);
 }
 
 TEST_F(AutoscalerTest, PrefersMoreHostsToSparesWhenReloadsAreSlow) {

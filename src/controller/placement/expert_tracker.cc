@@ -73,7 +73,6 @@ void ExpertTracker::RecordReport(const std::string& address,
     state.load_times.Record(resident & ~state.resident, now);
     state.resident = resident;
     state.loading = layer_report.loading_mask() & layout_.GetLayerMask();
-    if (state.loading != 0) last_loading_time_ = now;
 
     ExpertMask called_experts = 0;
     for (int expert = 0; expert < layer_report.expert_call_counts_size();

@@ -75,8 +75,6 @@ class ExpertTracker {
   std::vector<ExpertValues> EstimateExpertLoads() const;
 
   bool HasResidentExperts() const;
-  // Returns when a host last reported a load in progress.
-  TimePoint last_loading_time() const { return last_loading_time_; }
 
   const Host* FindHost(const std::string& address) const;
   const std::map<std::string, Host>& hosts() const { return hosts_; }
@@ -87,7 +85,6 @@ class ExpertTracker {
   std::map<std::string, Host> hosts_;
   std::vector<Layer> layers_;
   TimePoint last_advance_time_;
-  TimePoint last_loading_time_ = TimePoint::min();
 };
 
 }  // namespace moeserve

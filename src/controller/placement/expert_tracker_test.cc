@@ -30,17 +30,5 @@ TEST(ExpertTrackerTest, LastLayerLoadFollowsWeightReadsWhenBatchesAreSmall) {
   EXPECT_NEAR(EstimateLastLayerLoad(1'000'000), 0.72, 0.01);
 }
 
-TEST(ExpertTrackerTest, RemembersTheLastReportWithALoadInProgress) {
-  ExpertTracker tracker({.layer_count = 1, .expert_count = 1, .block_size = 1});
-  const TimePoint loading_time(std::chrono::seconds(1));
-  wire::ExpertHostReport report;
-  report.add_layers()->set_loading_mask(1);
-
-  tracker.RecordReport("host", report, loading_time);
-  tracker.RecordReport("host", {}, loading_time + std::chrono::seconds(1));
-
-  EXPECT_EQ(tracker.last_loading_time(), loading_time);
-}
-
 }  // namespace
 }  // namespace moeserve

@@ -24,14 +24,15 @@ std::vector<PlacementHost> SelectHosts(std::vector<PlacementHost> hosts,
     return std::tie(usages[host.address], host.address);
   });
 
-  // The first host of each of two machines comes first, so that a spare has a
-  // second machine.
+  // The first host of each of three machines comes first, so that spares have
+  // machines of their own.
   absl::flat_hash_map<std::string, int> machine_host_counts;
   std::vector<std::tuple<bool, Usage, int, size_t>> order;
   int64_t total_thread_count = 0;
   for (size_t index = 0; index < hosts.size(); ++index) {
     const int rank = machine_host_counts[hosts[index].machine]++;
-    const bool is_optional = rank > 0 || machine_host_counts.size() > 2;
+    const bool is_optional =
+        rank > 0 || std::ssize(machine_host_counts) > std::min(host_count, 3);
     order.emplace_back(is_optional, usages[hosts[index].address], rank, index);
     total_thread_count += hosts[index].thread_count;
   }

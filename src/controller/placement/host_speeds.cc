@@ -15,6 +15,17 @@ constexpr double kSpeedAveragingSeconds = 20;
 constexpr double kSpeedDeadBand = 0.06;
 // Limits the effect of a wrong measurement, and keeps every host measurable.
 constexpr double kMaxSpeedRatio = 4;
+// Loads take cores from calls and leave a backlog. Moving layers in response
+// would start more loads. A load of 2 s stays above this fraction for 14 s.
+constexpr double kMaxLoadTimeFraction = 0.02;
+// Round trips between equal machines differ by this ratio plus this time.
+constexpr double kToleratedNetworkRatio = 1.5;
+constexpr double kToleratedNetworkSeconds = 0.001;
+
+double GetMedian(std::vector<double> values) {
+  std::ranges::sort(values);
+  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+}
 
 // Returns zero if the host is too idle to measure.
 double MeasureSpeed(const HostThroughput& host) {
@@ -26,19 +37,24 @@ double MeasureSpeed(const HostThroughput& host) {
 
 void HostSpeeds::Update(std::span<const HostThroughput> hosts, TimePoint now) {
   std::vector<double> measurements;
+  std::vector<double> network_seconds;
   double peak_utilization = 0;
   for (const HostThroughput& host : hosts) {
-    peak_utilization = std::max(peak_utilization, host.utilization);
-    if (MeasureSpeed(host) > 0) measurements.push_back(MeasureSpeed(host));
+    if (host.load_time_fraction > kMaxLoadTimeFraction) return;
+    if (MeasureSpeed(host) == 0) continue;
+    peak_utilization = std::max(
+        peak_utilization, host.utilization + host.orchestrator_utilization);
+    measurements.push_back(MeasureSpeed(host));
+    network_seconds.push_back(host.network_seconds);
   }
   if (measurements.empty() ||
       (speeds_.empty() && peak_utilization < kMinPeakUtilization)) {
     return;
   }
-  std::ranges::sort(measurements);
-  const size_t count = measurements.size();
-  const double median =
-      (measurements[(count - 1) / 2] + measurements[count / 2]) / 2;
+  const double median = GetMedian(std::move(measurements));
+  const double tolerated_network_seconds =
+      kToleratedNetworkRatio * GetMedian(std::move(network_seconds)) +
+      kToleratedNetworkSeconds;
 
   // After a pause in the updates, one sample does not stand for all of it.
   const double weight =
@@ -50,8 +66,11 @@ void HostSpeeds::Update(std::span<const HostThroughput> hosts, TimePoint now) {
     const bool is_new = previous == speeds_.end();
     Speed& speed = speeds[host.address] = is_new ? Speed{} : previous->second;
     if (MeasureSpeed(host) == 0) continue;
-    const double sample = std::clamp(MeasureSpeed(host) / median,
-                                     1 / kMaxSpeedRatio, kMaxSpeedRatio);
+    const double network_slowdown =
+        std::max(host.network_seconds / tolerated_network_seconds, 1.0);
+    const double sample =
+        std::clamp(MeasureSpeed(host) / median / network_slowdown,
+                   1 / kMaxSpeedRatio, kMaxSpeedRatio);
     speed.average += (is_new ? 1 : weight) * (sample - speed.average);
     if (std::abs(std::log(speed.average / speed.published)) > kSpeedDeadBand) {
       speed.published = speed.average;

@@ -14,15 +14,20 @@ struct HostThroughput {
   std::string address;
   double work_per_thread_second = 0;
   double utilization = 0;
+  double orchestrator_utilization = 0;  // Of the orchestrators on its machine.
+  double load_time_fraction = 0;        // During which blocks were loading.
+  double network_seconds = 0;           // Of the mean call.
 };
 
 // Estimates how fast the threads of each host are, relative to the median host.
 // Machines of one type differ, and the slowest host bounds the whole cluster.
+// A host whose network is much slower than the median counts as slower too.
 class HostSpeeds {
  public:
-  // Starts when a host is half busy, and then continues until Clear(), so that
-  // the speeds of one burst do not persist. Averages each speed over 20 s,
-  // ignores small changes, and forgets hosts that are not in `hosts`.
+  // Starts when a machine is half busy, and then continues until Clear(), so
+  // that the speeds of one burst do not persist. Averages each speed over 20 s,
+  // ignores small changes and samples during block loads, and forgets hosts
+  // that are not in `hosts`.
   void Update(std::span<const HostThroughput> hosts, TimePoint now);
   void Clear() { speeds_.clear(); }
 

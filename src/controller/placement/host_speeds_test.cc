@@ -42,6 +42,26 @@ TEST_F(HostSpeedsTest, FollowsASlowHostAlsoAfterTheLoadFalls) {
   EXPECT_NEAR(speeds_.GetSpeed("a"), 1, 0.07);
 }
 
+TEST_F(HostSpeedsTest, CountsASlowNetworkButNoSampleDuringBlockLoads) {
+  std::vector<HostThroughput> hosts;
+  for (const auto& [address, network_seconds] :
+       {std::pair("a", 0.011), std::pair("b", 0.003), std::pair("c", 0.002)}) {
+    hosts.push_back({.address = address,
+                     .work_per_thread_second = 100,
+                     .utilization = 0.3,
+                     .orchestrator_utilization = 0.4,
+                     .network_seconds = network_seconds});
+  }
+  hosts[2].load_time_fraction = 0.1;
+  speeds_.Update(hosts, now_);
+  EXPECT_EQ(speeds_.GetSpeed("a"), 1);
+
+  hosts[2].load_time_fraction = 0.001;
+  speeds_.Update(hosts, now_);
+  EXPECT_DOUBLE_EQ(speeds_.GetSpeed("a"), 0.5);
+  EXPECT_EQ(speeds_.GetSpeed("b"), 1);
+}
+
 TEST_F(HostSpeedsTest, IgnoresAShortSlowdown) {
   UpdateSpeeds(0.6, 0.6);
 

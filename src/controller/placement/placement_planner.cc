@@ -2,12 +2,11 @@
 
 #include <algorithm>
 #include <functional>
-#include <tuple>
 
 #include "absl/container/flat_hash_map.h"
-#include "absl/container/flat_hash_set.h"
 #include "controller/placement/hot_blocks.h"
 #include "controller/placement/layer_assignment.h"
+#include "controller/placement/spare_assignment.h"
 
 namespace moeserve {
 namespace {
@@ -42,6 +41,7 @@ class HostUsage {
     for (size_t layer = 0; layer < placement.size(); ++layer) {
       const std::vector<double> loads =
           ComputeReplicaLoads(placement[layer], problem.expert_loads[layer]);
+      RedirectSameMachineLoad(placement[layer], loads);
       for (size_t index = 0; index < loads.size(); ++index) {
         const Replica& replica = placement[layer][index];
         Entry* entry = Find(replica.host);
@@ -60,6 +60,38 @@ class HostUsage {
   std::vector<Entry>& entries() { return entries_; }
 
  private:
+  // Mirrors ReplicaRouter: calls from a replica's own machine go to the serving
+  // replicas on other machines, or else to the first spare on another machine.
+  void RedirectSameMachineLoad(const LayerReplicas& replicas,
+                               const std::vector<double>& loads) {
+    std::vector<Entry*> hosts;
+    hosts.reserve(replicas.size());
+    for (const Replica& replica : replicas) hosts.push_back(Find(replica.host));
+    std::vector<double> shares(hosts.size());
+    for (size_t source = 0; source < hosts.size(); ++source) {
+      if (hosts[source] == nullptr) continue;
+      const PlacementHost& host = *hosts[source]->host;
+      const double redirected_load =
+          loads[source] * host.same_machine_call_fraction;
+      if (redirected_load == 0) continue;
+      double total_share = 0;
+      for (size_t target = 0; target < hosts.size(); ++target) {
+        const bool is_eligible = hosts[target] != nullptr &&
+                                 hosts[target]->host->machine != host.machine;
+        const bool is_first_spare =
+            replicas[target].is_spare() && total_share == 0;
+        shares[target] = !is_eligible ? 0 : is_first_spare ? 1 : loads[target];
+        total_share += shares[target];
+      }
+      if (total_share == 0) continue;
+      hosts[source]->load -= redirected_load;
+      for (size_t target = 0; target < hosts.size(); ++target) {
+        if (shares[target] == 0) continue;
+        hosts[target]->load += redirected_load * shares[target] / total_share;
+      }
+    }
+  }
+
   std::vector<Entry> entries_;
   absl::flat_hash_map<std::string, size_t> indices_;
 };
@@ -107,12 +139,14 @@ void ReweightReplicas(const PlacementProblem& problem, Placement& placement) {
       if (replicas.size() < 2) continue;
       double total_weight = 0;
       for (Replica& replica : replicas) {
+        if (replica.is_spare()) continue;
         const HostUsage::Entry& entry = *usage.Find(replica.host);
         replica.weight *=
             entry.host->GetCapacity() / std::max(entry.load, 1e-9);
         total_weight += replica.weight;
       }
       for (Replica& replica : replicas) {
+        if (replica.is_spare()) continue;
         replica.weight = std::max(replica.weight / total_weight,
                                   kMinWeightFraction / replicas.size());
       }
@@ -175,65 +209,6 @@ bool IsClearlyBetter(const PlacementProblem& problem,
          candidate.serving_bytes < (1 - kMinMemoryGain) * current.serving_bytes;
 }
 
-// Adds at most one whole-layer spare to each layer.
-class SpareAssigner {
- public:
-  SpareAssigner(const PlacementProblem& problem, const Placement& serving)
-      : problem_(problem), usage_(problem, serving) {
-    for (const PlacementHost& host : problem.hosts) {
-      has_several_machines_ |= host.machine != problem.hosts[0].machine;
-    }
-  }
-
-  void AddSpare(int layer, const LayerReplicas& current,
-                LayerReplicas& replicas) {
-    absl::flat_hash_set<std::string> covered_domains;
-    for (const Replica& replica : replicas) {
-      if (replica.experts == problem_.layout.GetLayerMask()) {
-        covered_domains.insert(GetDomain(*usage_.Find(replica.host)->host));
-      }
-    }
-    if (covered_domains.size() >= 2) return;
-
-    // Prefers the existing copy. Otherwise spreads the spares of one host's
-    // layers, so that its failure spreads its load.
-    const auto get_cost = [&](const HostUsage::Entry& entry) {
-      const PlacementHost& host = *entry.host;
-      return std::tuple(
-          FindReplica(current, host.address) == nullptr,
-          host.resident_experts.empty() || host.resident_experts[layer] == 0,
-          spare_counts_[{replicas[0].host, host.address}], entry.used_bytes,
-          GetFallbackRank(host.address, layer));
-    };
-    const int64_t layer_bytes = problem_.layout.GetLayerBytes();
-    HostUsage::Entry* best = nullptr;
-    for (HostUsage::Entry& entry : usage_.entries()) {
-      if (entry.GetFreeBytes() >= layer_bytes &&
-          !covered_domains.contains(GetDomain(*entry.host)) &&
-          !FindReplica(replicas, entry.host->address) &&
-          (best == nullptr || get_cost(entry) < get_cost(*best))) {
-        best = &entry;
-      }
-    }
-    if (best == nullptr) return;
-    best->used_bytes += layer_bytes;
-    ++spare_counts_[{replicas[0].host, best->host->address}];
-    replicas.push_back(
-        {best->host->address, problem_.layout.GetLayerMask(), 0});
-  }
-
- private:
-  const std::string& GetDomain(const PlacementHost& host) const {
-    return has_several_machines_ ? host.machine : host.address;
-  }
-
-  const PlacementProblem& problem_;
-  HostUsage usage_;
-  bool has_several_machines_ = false;
-  // Keyed by the serving host and the spare's host.
-  absl::flat_hash_map<std::pair<std::string, std::string>, int> spare_counts_;
-};
-
 }  // namespace
 
 PlacementQuality EvaluatePlacement(const PlacementProblem& problem,
@@ -279,18 +254,14 @@ Placement PlanPlacement(const PlacementProblem& problem,
   for (LayerReplicas& replicas : placement) {
     std::erase_if(replicas, std::mem_fn(&Replica::is_spare));
   }
-  ReweightReplicas(problem, placement);
   Placement candidate = PlanServingReplicas(problem, current);
-  ReweightReplicas(problem, candidate);
+  for (Placement* option : {&placement, &candidate}) {
+    if (problem.needs_spares) AddSpares(problem, current, *option);
+    ReweightReplicas(problem, *option);
+  }
   if (IsClearlyBetter(problem, EvaluatePlacement(problem, candidate),
                       EvaluatePlacement(problem, placement))) {
     placement = std::move(candidate);
-  }
-  if (problem.needs_spares) {
-    SpareAssigner assigner(problem, placement);
-    for (size_t layer = 0; layer < placement.size(); ++layer) {
-      assigner.AddSpare(layer, current[layer], placement[layer]);
-    }
   }
   return placement;
 }

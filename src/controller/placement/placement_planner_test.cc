@@ -153,6 +153,31 @@ TEST(PlacementPlannerTest, PutsSparesOnOtherMachines) {
   }
 }
 
+TEST(PlacementPlannerTest, GivesEachOrchestratorTwoCopiesOnOtherMachines) {
+  std::mt19937 random(4);
+  for (int host_count = 3; host_count <= 64; ++host_count) {
+    SCOPED_TRACE(host_count);
+    PlacementProblem problem = MakeProblem(host_count);
+    problem.needs_spares = true;
+    for (PlacementHost& host : problem.hosts)
+      host.same_machine_call_fraction = 1.0 / host_count;
+    Placement placement = PlanPlacement(problem, kEmptyPlacement);
+    EXPECT_LE(EvaluatePlacement(problem, placement).imbalance, 1.08);
+    for (PlacementHost& host : problem.hosts)
+      host.speed = std::uniform_real_distribution(0.6, 1.2)(random);
+
+    placement = PlanPlacement(problem, PlanPlacement(problem, placement));
+
+    for (const LayerReplicas& replicas : placement)
+      EXPECT_GE(replicas.size(), 3);
+    const PlacementQuality quality = EvaluatePlacement(problem, placement);
+    EXPECT_LE(quality.imbalance, 1.11);
+    EXPECT_LT(quality.serving_bytes / kLayout.GetLayerBytes(),
+              kLayout.layer_count + host_count);
+    EXPECT_EQ(PlanPlacement(problem, placement), placement);
+  }
+}
+
 TEST(PlacementPlannerTest, PutsSparesOnOtherHostsOfTheOnlyMachine) {
   PlacementProblem problem = MakeProblem(2, /*hosts_per_machine=*/2);
   problem.needs_spares = true;

@@ -22,6 +22,9 @@ struct PlacementHost {
   // Indexed by layer; empty means nothing is resident.
   std::vector<ExpertMask> resident_experts;
   double speed = 1;  // Of one thread, relative to other hosts.
+  // The fraction of all calls that come from orchestrators on its machine. They
+  // call other machines if they can.
+  double same_machine_call_fraction = 0;
 };
 
 // What a layer's additional replicas hold.
@@ -49,7 +52,8 @@ struct PlacementProblem {
   // If `may_replicate`, each layer's load is divided among at least this many
   // hosts, as far as they exist and have memory.
   int min_replica_count = 1;
-  // Every layer gets a full copy on a second machine, or else a second host.
+  // Every orchestrator gets full copies of each layer on two machines other
+  // than its own, as far as they exist. On a single machine, two hosts get one.
   bool needs_spares = false;
 };
 

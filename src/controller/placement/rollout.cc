@@ -57,6 +57,7 @@ Rollout::Directives Rollout::Advance(
   Directives directives;
   for (int layer = 0; layer < layout_.layer_count; ++layer) {
     AddPrewarms(layer, now, directives);
+    AddRetentions(layer, now, directives);
     if (published_[layer] != target_[layer]) {
       SwitchLayer(layer, live_hosts, now);
     } else if (now - change_times_[layer] >= kReleaseDelay) {
@@ -116,11 +117,21 @@ void Rollout::SwitchLayer(int layer,
                             now) != 0;
   };
   LayerReplicas next = target_[layer];
+  // No row depends on a spare, so it waits only for its first loads, and not
+  // for the next call of every rare block.
   std::erase_if(next, [&](const Replica& replica) {
-    return replica.is_spare() && is_loading(replica);
+    if (!replica.is_spare() || !is_loading(replica) ||
+        FindReplica(replicas, replica.host) != nullptr) {
+      return false;
+    }
+    const ExpertTracker::HostLayer& state =
+        tracker_.FindHost(replica.host)->layers[layer];
+    return state.resident == 0 || state.loading != 0;
   });
   if (GetServedExperts(replicas) != layout_.GetLayerMask() ||
-      std::ranges::none_of(next, is_loading)) {
+      std::ranges::none_of(next, [&](const Replica& replica) {
+        return !replica.is_spare() && is_loading(replica);
+      })) {
     replicas = std::move(next);
   }
   if (replicas == target_[layer]) change_times_[layer] = now;
@@ -145,6 +156,27 @@ void Rollout::AddPrewarms(int layer, TimePoint now,
                   is_evacuating ? age : Duration{});
       remaining &= ~blocks;
     }
+  }
+}
+
+// Keeps spares, and replicas of small weight, as warm as the other replicas.
+void Rollout::AddRetentions(int layer, TimePoint now,
+                            Directives& directives) const {
+  if (target_[layer].size() < 2) return;
+  const ExpertMask called_blocks =
+      layout_.GetBlocksOf(tracker_.layers()[layer].call_times.GetExpertsAfter(
+          now - kRecentCallAge));
+  for (const Replica& replica : target_[layer]) {
+    const ExpertTracker::Host* host = tracker_.FindHost(replica.host);
+    if (host == nullptr) continue;
+    const ExpertTracker::HostLayer& state = host->layers[layer];
+    const ExpertMask blocks =
+        called_blocks & replica.experts & state.resident &
+        ~layout_.GetBlocksOf(
+            state.call_times.GetExpertsAfter(now - kRecentCallAge));
+    if (blocks == 0) continue;
+    AddBlockSet(*directives[replica.host].mutable_retain(), layer, blocks,
+                kRecentCallAge);
   }
 }
 

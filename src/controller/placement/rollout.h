@@ -58,6 +58,7 @@ class Rollout {
                    const absl::flat_hash_set<std::string>& live_hosts,
                    TimePoint now);
   void AddPrewarms(int layer, TimePoint now, Directives& directives) const;
+  void AddRetentions(int layer, TimePoint now, Directives& directives) const;
   void AddReleases(int layer, TimePoint now, Directives& directives) const;
 
   BlockLayout layout_;

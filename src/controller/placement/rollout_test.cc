@@ -125,6 +125,28 @@ TEST_F(RolloutTest, ListsASpareOnlyOnceItIsWarm) {
   EXPECT_EQ(rollout_.published(), with_spare);
 }
 
+TEST_F(RolloutTest, ListsASpareWithoutWaitingForTheNextCallOfARareBlock) {
+  const Placement with_spare = {{{"old", 0xff, 1}, {"new", 0xff, 0}}};
+  Advance(1s);
+  rollout_.SetTarget(with_spare, now_);
+  Report("new", 0xff & ~kFirstBlock);
+
+  Advance(1s);
+
+  EXPECT_EQ(rollout_.published(), with_spare);
+}
+
+TEST_F(RolloutTest, RetainsBlocksOfASpareOnlyWhileAnotherReplicaHasCalls) {
+  rollout_.Adopt({{{"old", 0xff, 1}, {"new", 0xff, 0}}}, now_);
+  Report("new", 0xff);
+
+  const Rollout::Directives directives = Advance(0s);
+
+  ASSERT_EQ(directives.size(), 1);
+  EXPECT_EQ(directives.at("new").retain(0).experts(), kFirstBlock);
+  EXPECT_TRUE(Advance(1s).empty());
+}
+
 TEST_F(RolloutTest, ReleasesUnlistedBlocksUnlessRecentlyLoadedOrCalled) {
   rollout_.Adopt(kOnNewHost, now_);
   EXPECT_TRUE(Advance(59s).empty());

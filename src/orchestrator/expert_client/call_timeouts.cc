@@ -108,8 +108,7 @@ void ClusterExpertClient::HedgeCall(Call& call, TimePoint now) {
 
   std::vector<const HostState*> tried_hosts = {call.host};
   std::ranges::copy(call.hedge_hosts, std::back_inserter(tried_hosts));
-  std::vector<CallTarget> targets =
-      router_.RouteHedge(call.layer, tried_hosts, now);
+  CallTargets targets = router_.RouteHedge(call.layer, tried_hosts, now);
   // A hedge is one message, to the first replica that has most of the experts.
   const ExpertMask experts = GetRequestedExperts(missing);
   const auto target =

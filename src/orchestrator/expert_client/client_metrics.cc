@@ -5,6 +5,9 @@ namespace moeserve {
 ClientMetrics::ClientMetrics(prometheus::Registry& registry)
     : call_messages(AddCounter(registry, "expert_client_call_messages_total",
                                "Call messages, with hedges and retries")),
+      same_machine_calls(
+          AddCounter(registry, "expert_client_same_machine_calls_total",
+                     "Call messages to a host with the same --machine")),
       hedges(AddCounter(registry, "expert_client_hedges_total",
                         "Call messages that duplicated a late call")),
       retries(

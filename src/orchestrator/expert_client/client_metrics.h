@@ -10,6 +10,7 @@ struct ClientMetrics {
   explicit ClientMetrics(prometheus::Registry& registry);
 
   prometheus::Counter& call_messages;
+  prometheus::Counter& same_machine_calls;
   prometheus::Counter& hedges;
   prometheus::Counter& retries;
   prometheus::Counter& late_calls;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "base/status_macros.h"
@@ -16,6 +17,12 @@ constexpr int kRoundTripAveragedSampleCount = 32;
 
 HedgePolicy MakeHedgePolicy(const ExpertClientOptions& options) {
   return HedgePolicy(options.enable_hedging ? options.hedge_budget : 0);
+}
+
+uint8_t EncodeNetworkTime(Duration time) {
+  return std::min<int64_t>(
+      (time + kNetworkTimeUnit - Duration(1)) / kNetworkTimeUnit,
+      std::numeric_limits<uint8_t>::max());
 }
 
 }  // namespace
@@ -36,6 +43,7 @@ ClusterExpertClient::ClusterExpertClient(NodeRuntime& runtime,
 
 void ClusterExpertClient::FillReport(wire::OrchestratorReport& report) const {
   report.set_call_messages_total(metrics_.call_messages.Value());
+  report.set_same_machine_calls_total(metrics_.same_machine_calls.Value());
   report.set_hedges_total(metrics_.hedges.Value());
   report.set_retries_total(metrics_.retries.Value());
   report.set_late_calls_total(metrics_.late_calls.Value());
@@ -58,7 +66,7 @@ void ClusterExpertClient::CallExperts(std::shared_ptr<ExpertBatch> batch,
   const ExpertMask experts = GetRequestedExperts(requests);
   pending.progress.timing().expert_count = std::popcount(experts);
   batches_.emplace(batch_id, std::move(pending));
-  const std::vector<CallTarget> targets =
+  const CallTargets targets =
       router_.RouteBatch(layer, experts, requests.size(), priority, now);
   SendRows(batch_id, std::move(requests), targets, CallKind::kFirst);
   StartTimer();
@@ -76,8 +84,7 @@ ClusterExpertClient::PendingBatch* ClusterExpertClient::FindBatch(
 }
 
 void ClusterExpertClient::SendRows(uint64_t batch_id, RowRequests requests,
-                                   const std::vector<CallTarget>& targets,
-                                   CallKind kind) {
+                                   const CallTargets& targets, CallKind kind) {
   std::vector<ExpertMask> target_experts(targets.size());
   std::ranges::transform(targets, target_experts.begin(), &CallTarget::experts);
   RowCover cover = CoverRows(std::move(requests), target_experts);
@@ -113,7 +120,8 @@ void ClusterExpertClient::SendCall(uint64_t batch_id, const CallTarget& target,
                                 static_cast<uint16_t>(batch.layer),
                                 static_cast<uint8_t>(router_.block_size()),
                                 target.cold_policy,
-                                batch.priority};
+                                batch.priority,
+                                EncodeNetworkTime(target.host->network_time)};
   const TimePoint now = Clock::now();
   if (connection != nullptr) {
     connection->Send(
@@ -135,6 +143,7 @@ void ClusterExpertClient::SendCall(uint64_t batch_id, const CallTarget& target,
            .hedge_time = now + hedge_policy.GetHedgeDelay(row_count)});
   ++target.host->outstanding_call_count;
   metrics_.call_messages.Increment();
+  if (target.host->is_same_machine) metrics_.same_machine_calls.Increment();
   if (kind == CallKind::kFirst) hedge_policy.RecordCall(row_count);
   if (kind == CallKind::kRetry) metrics_.retries.Increment();
   if (kind == CallKind::kHedge) metrics_.hedges.Increment();
@@ -154,7 +163,7 @@ void ClusterExpertClient::RetryRows(uint64_t batch_id,
                                     CallKind kind) {
   const PendingBatch& batch = *FindBatch(batch_id);
   RowRequests missing = batch.progress.SelectMissing(requests);
-  const std::vector<CallTarget> targets = router_.RouteRetry(
+  const CallTargets targets = router_.RouteRetry(
       batch.layer, GetRequestedExperts(missing), Clock::now());
   SendRows(batch_id, std::move(missing), targets, kind);
 }
@@ -217,6 +226,8 @@ void ClusterExpertClient::RecordTiming(const Call& call,
                      microseconds(header.load_microseconds);
   timing.compute_time = microseconds(header.compute_microseconds);
   timing.is_local = call.host->is_local;
+  if (call.priority == Priority::kUrgent && !timing.is_local)
+    call.host->network_time = timing.network_time;
 }
 
 void ClusterExpertClient::RecordLatency(const Call& call,
@@ -269,7 +280,7 @@ void ClusterExpertClient::HandleRefusal(uint64_t batch_id,
     return RetryRows(batch_id, requests, CallKind::kRetry);
   }
   RowRequests missing = batch.progress.SelectMissing(requests);
-  const std::vector<CallTarget> targets = router_.RouteColdRows(
+  const CallTargets targets = router_.RouteColdRows(
       batch.layer, GetRequestedExperts(missing), Clock::now());
   SendRows(batch_id, std::move(missing), targets, CallKind::kRetry);
 }

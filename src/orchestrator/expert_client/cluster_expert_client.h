@@ -81,7 +81,7 @@ class ClusterExpertClient : public ExpertClient {
 
   // Sending.
   void SendRows(uint64_t batch_id, RowRequests requests,
-                const std::vector<CallTarget>& targets, CallKind kind);
+                const CallTargets& targets, CallKind kind);
   void SendCall(uint64_t batch_id, const CallTarget& target,
                 RowRequests requests, CallKind kind);
   void RetryRows(uint64_t batch_id, const RowRequests& requests, CallKind kind);

@@ -22,7 +22,7 @@ using std::chrono_literals::operator""ms;
 constexpr ExpertClientOptions kQuietOptions{.suspect_timeout = 1h,
                                             .enable_hedging = false,
                                             .enable_ejection = false,
-                                            .enable_keep_warm = false,
+
                                             .enable_cold_prefetch = false};
 
 class ClusterExpertClientTest : public testing::Test {
@@ -143,8 +143,6 @@ TEST_F(ClusterExpertClientTest, ExecutesEachCallOnceAcrossPartialReplicas) {
   table_.AddReplicaToAllLayers(AddHost(), 1, 0x0000ffff0000ffff);
   table_.AddReplicaToAllLayers(AddHost(), 1, 0xffff0000ffff0000);
   table_.AddReplicaToAllLayers(AddHost(), 2, 0x00000000000ff000);
-  options_.enable_keep_warm = true;
-  options_.keep_warm_rate = 0;
   StartClient();
   std::vector<std::shared_ptr<TrackedBatch>> batches;
   for (int index = 0; index < 40; ++index) {
@@ -286,20 +284,18 @@ TEST_F(ClusterExpertClientTest, HedgesDelayedCallToWarmSpare) {
   WaitUntil([&] { return GetClientReport().stalled_calls_total() > 0; });
 }
 
-TEST_F(ClusterExpertClientTest, KeepsSpareWarmWithoutExtraExecutions) {
+TEST_F(ClusterExpertClientTest, CallsAndCountsSameMachineOnlyAsLastReplica) {
   table_.AddReplicaToAllLayers(AddHost(), 1);
   table_.AddReplicaToAllLayers(AddHost(), 0);
-  options_.enable_keep_warm = true;
+  table_.table().mutable_members(0)->set_machine(runtime_->options().machine);
   StartClient();
-  int row_count = 0;
-  WaitUntil([&] {
-    RunBatch(0, 50, 0xff);
-    row_count += 50;
-    return hosts_[1]->GetReport().layers(0).resident_mask() == 0xff;
-  });
+  RunBatch(0, 5);
+  EXPECT_EQ(CountExecutedCalls(0), 0);
+  EXPECT_EQ(GetClientReport().same_machine_calls_total(), 0);
 
-  EXPECT_GE(row_count, 500);
-  EXPECT_EQ(CountExecutedCalls(0) + CountExecutedCalls(1), 4 * row_count);
+  hosts_[1].reset();
+  RunBatch(0, 5);
+  EXPECT_EQ(GetClientReport().same_machine_calls_total(), 1);
 }
 
 class SlowLoadTest : public ClusterExpertClientTest {

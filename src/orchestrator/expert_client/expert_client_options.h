@@ -21,17 +21,10 @@ struct ExpertClientOptions {
 
   // Avoids hosts that are slow or that stall, if another replica is listed.
   bool enable_ejection = true;
-  // Adjusts the table's weights by observed latency and outstanding calls.
-  bool enable_load_balancing = true;
 
   // Divides a batch's experts among its layer's replicas if one host would need
   // longer than `split_threshold` to read their weights from memory.
-  bool enable_splitting = true;
   Duration split_threshold = std::chrono::milliseconds(1);
-
-  bool enable_keep_warm = true;
-  // Rows per second of a layer above which all of its replicas get real calls.
-  double keep_warm_rate = 50;
 
   // If false, a call that waits on a load counts as slow, and hedges load
   // blocks on any host.

@@ -38,6 +38,7 @@ void HostConnections::UpdateTable(const wire::ClusterTable& table) {
     Host& host = entry->second;
     host.address = member.address();
     host.machine = member.machine();
+    host.is_same_machine = host.machine == runtime_.options().machine;
     host.thread_count = std::max(member.thread_count(), 1);
     host.member_state = member.state();
     if (is_new) Connect(host);
@@ -148,8 +149,13 @@ void HostConnections::HandleDisconnect(Host& host, const absl::Status& reason) {
 void HostConnections::EjectSlowHosts(TimePoint now) {
   std::vector<const Host*> connected_hosts;
   std::vector<HostScore*> scores;
+  const bool has_remote_host =
+      std::ranges::any_of(hosts_, [](const auto& entry) {
+        return entry.second.is_connected && !entry.second.is_local;
+      });
   for (auto& [address, host] : hosts_) {
-    if (!host.is_connected) continue;
+    // Beside a host without a network, every other one would be an outlier.
+    if (!host.is_connected || (host.is_local && has_remote_host)) continue;
     connected_hosts.push_back(&host);
     scores.push_back(&host.score);
   }

@@ -28,26 +28,25 @@ struct HostState {
   HostState(int layer_count, Duration suspect_timeout)
       : liveness(suspect_timeout),
         residency(layer_count),
-        called_blocks(layer_count),
         row_deficits(layer_count) {}
 
   bool IsResponsive() const { return is_connected && !liveness.IsSuspected(); }
 
   std::string address;
   std::string machine;
-  bool is_local = false;  // As Connection::is_local().
+  bool is_same_machine = false;  // `machine` is the orchestrator's.
+  bool is_local = false;         // As Connection::is_local().
   int thread_count = 1;
   bool is_connected = false;
   // Until then, rows wait for the first connection instead of waking the same
   // blocks on another host.
   TimePoint connect_deadline;
   int outstanding_call_count = 0;
+  Duration network_time{};  // Of the last urgent call; zero if `is_local`.
   LivenessMonitor liveness;
   HostScore score;
   std::vector<LayerResidency> residency;  // By layer.
-  // By layer: the blocks called in the layer's current LayerActivity period.
-  std::vector<ExpertMask> called_blocks;
-  // By layer: the rows that its weight has earned it, less those that it got.
+  // By layer: the deficit counter of the weighted round robin, in rows.
   std::vector<ByPriority<double>> row_deficits;
 };
 

@@ -9,6 +9,7 @@
 
 #include "model/kernels/instruction_set.h"
 #include "model/tensor_specs.h"
+#include "orchestrator/expert_client/expert_client.h"
 #include "protocol/cluster/cluster_table.h"
 
 namespace moeserve {
@@ -16,11 +17,11 @@ namespace {
 
 // The controller may have prewarmed a replica since an older reply.
 constexpr Duration kMaxResidencyAge = std::chrono::seconds(1);
-// Smaller differences between hosts are noise, or the controller's to correct.
-constexpr double kToleratedLatencyRatio = 1.5;
-constexpr int kOutstandingCallRowCount = 64;
+// Fraction of a layer's weight above which a split saves too little time to pay
+// for a second message.
 constexpr double kMaxSplitShare = 0.7;
-constexpr double kMaxRowDeficit = 8192;
+// In rows: one batch, so that a replica that was unusable gets no long burst.
+constexpr double kMaxRowDeficit = kMaxExpertBatchRowCount;
 
 bool IsUsable(const HostState& host, TimePoint now) {
   return host.IsResponsive() || now < host.connect_deadline;
@@ -34,7 +35,7 @@ ReplicaRouter::ReplicaRouter(const ModelConfig& config,
       expert_streaming_seconds_(GetExpertTensorByteSize(config) /
                                 kNominalMemoryBytesPerSecond),
       options_(options),
-      activity_(config.layer_count) {}
+      recent_experts_(config.layer_count) {}
 
 void ReplicaRouter::UpdateTable(const wire::ClusterTable& table,
                                 std::vector<HostState*> hosts) {
@@ -42,56 +43,37 @@ void ReplicaRouter::UpdateTable(const wire::ClusterTable& table,
   hosts_ = std::move(hosts);
 }
 
-std::vector<CallTarget> ReplicaRouter::RouteBatch(int layer, ExpertMask experts,
-                                                  int row_count,
-                                                  Priority priority,
-                                                  TimePoint now) {
-  LayerActivity& activity = activity_[layer];
-  const TimePoint period_start_time = activity.period_start_time();
-  activity.RecordBatch(row_count, experts, priority, now);
-  if (activity.period_start_time() != period_start_time) {
-    for (HostState* host : hosts_) {
-      if (host != nullptr) host->called_blocks[layer] = 0;
+CallTargets ReplicaRouter::RouteBatch(int layer, ExpertMask experts,
+                                      int row_count, Priority priority,
+                                      TimePoint now) {
+  recent_experts_[layer].RecordBatch(experts, now);
+  const Candidates replicas = ListReplicas(layer, now, priority);
+  CallTargets targets = AssignExperts(layer, experts, replicas, now);
+  Candidates serving;
+  for (const Candidate& replica : replicas) {
+    if (replica.weight > 0 && !replica.is_degraded &&
+        replica.host->is_same_machine == replicas[0].host->is_same_machine) {
+      serving.push_back(replica);
     }
   }
-  const std::vector<Candidate> replicas = ListReplicas(layer, now, priority);
-  std::vector<CallTarget> targets =
-      AssignExperts(layer, experts, replicas, now);
-  if (replicas.size() > 1) {
-    std::vector<Candidate> serving = replicas;
-    std::erase_if(serving, [&](const Candidate& replica) {
-      return replica.weight == 0 || IsDegraded(*replica.host, now);
-    });
-    if (targets.size() == 1 && ShouldSplit(targets[0], row_count, serving)) {
-      targets = SplitTarget(layer, targets[0], serving);
-    } else {
-      UpdateRowDeficits(layer, row_count, priority, serving);
-    }
-    // A second message delays a batch, so decoding pays only without prefill.
-    if (options_.enable_keep_warm &&
-        activity.GetRowRate() >= options_.keep_warm_rate &&
-        (priority == Priority::kBackground ||
-         !activity.HasBackgroundBatches())) {
-      AddKeepWarmTarget(layer, replicas, targets, now);
-    }
+  if (serving.size() < 2) return targets;
+  if (targets.size() == 1 && ShouldSplit(targets[0], row_count, serving)) {
+    return SplitTarget(layer, targets[0], serving);
   }
-  for (const CallTarget& target : targets) {
-    target.host->called_blocks[layer] |=
-        ExpandToBlocks(target.experts, block_size(), expert_count_);
-  }
+  UpdateRowDeficits(layer, row_count, priority, serving);
   return targets;
 }
 
-std::vector<CallTarget> ReplicaRouter::RouteRetry(int layer, ExpertMask experts,
-                                                  TimePoint now) const {
+CallTargets ReplicaRouter::RouteRetry(int layer, ExpertMask experts,
+                                      TimePoint now) const {
   return AssignExperts(layer, experts, ListReplicas(layer, now), now);
 }
 
-std::vector<CallTarget> ReplicaRouter::AssignExperts(
-    int layer, ExpertMask experts, const std::vector<Candidate>& replicas,
-    TimePoint now) const {
-  std::vector<CallTarget> targets;
-  const auto assign = [&](const std::vector<Candidate>& candidates) {
+CallTargets ReplicaRouter::AssignExperts(int layer, ExpertMask experts,
+                                         const Candidates& replicas,
+                                         TimePoint now) const {
+  CallTargets targets;
+  const auto assign = [&](const Candidates& candidates) {
     for (const Candidate& candidate : candidates) {
       const ExpertMask assigned = candidate.experts & experts;
       if (assigned == 0) continue;
@@ -112,12 +94,11 @@ std::vector<CallTarget> ReplicaRouter::AssignExperts(
   return targets;
 }
 
-std::vector<CallTarget> ReplicaRouter::RouteColdRows(int layer,
-                                                     ExpertMask experts,
-                                                     TimePoint now) const {
-  std::vector<Candidate> candidates = ListReplicas(layer, now);
+CallTargets ReplicaRouter::RouteColdRows(int layer, ExpertMask experts,
+                                         TimePoint now) const {
+  Candidates candidates = ListReplicas(layer, now);
   std::ranges::copy(ListFallbacks(layer, now), std::back_inserter(candidates));
-  std::vector<CallTarget> targets;
+  CallTargets targets;
   ExpertMask cold = experts;
   for (const Candidate& candidate : candidates) {
     const ExpertMask warm =
@@ -134,10 +115,12 @@ std::vector<CallTarget> ReplicaRouter::RouteColdRows(int layer,
   return targets;
 }
 
-std::vector<CallTarget> ReplicaRouter::RouteHedge(
+CallTargets ReplicaRouter::RouteHedge(
     int layer, std::span<const HostState* const> tried_hosts,
     TimePoint now) const {
-  std::vector<Candidate> candidates = ListReplicas(layer, now);
+  Candidates candidates = ListReplicas(layer, now);
+  const bool may_use_same_machine =
+      candidates.empty() || candidates[0].host->is_same_machine;
   if (!options_.enable_load_awareness) {
     std::ranges::copy(ListFallbacks(layer, now),
                       std::back_inserter(candidates));
@@ -145,12 +128,15 @@ std::vector<CallTarget> ReplicaRouter::RouteHedge(
   std::ranges::stable_sort(candidates, {}, [&](const Candidate& candidate) {
     const HostState* host = candidate.host;
     return std::tuple(
-        std::ranges::count(tried_hosts, host), IsDegraded(*host, now),
+        std::ranges::count(tried_hosts, host), candidate.is_degraded,
         std::ranges::count(tried_hosts, host->machine, &HostState::machine));
   });
-  std::vector<CallTarget> targets;
-  for (const auto& [host, experts, weight] : candidates) {
-    if (host == tried_hosts.back() || !host->IsResponsive()) continue;
+  CallTargets targets;
+  for (const auto& [host, experts, weight, is_degraded] : candidates) {
+    if (host == tried_hosts.back() || !host->IsResponsive() ||
+        (host->is_same_machine && !may_use_same_machine)) {
+      continue;
+    }
     if (!options_.enable_load_awareness) {
       targets.push_back({host, experts});
       continue;
@@ -168,16 +154,16 @@ bool ReplicaRouter::IsMostOfLayer(ExpertMask experts) const {
   return 2 * std::popcount(experts) > expert_count_;
 }
 
-std::vector<CallTarget> ReplicaRouter::RoutePrefetch(int layer,
-                                                     ExpertMask waiting_experts,
-                                                     TimePoint now) const {
+CallTargets ReplicaRouter::RoutePrefetch(int layer, ExpertMask waiting_experts,
+                                         TimePoint now) const {
   const ExpertMask likely = IsMostOfLayer(ExpandToBlocks(
                                 waiting_experts, block_size(), expert_count_))
                                 ? MakeLayerMask(expert_count_)
-                                : activity_[layer].GetRecentExperts();
-  std::vector<CallTarget> targets;
+                                : recent_experts_[layer].GetExperts();
+  CallTargets targets;
   ExpertMask remaining = likely;
-  for (const auto& [host, experts, weight] : ListReplicas(layer, now)) {
+  for (const auto& [host, experts, weight, is_degraded] :
+       ListReplicas(layer, now)) {
     if (weight == 0 || (experts & likely) == 0) continue;
     targets.push_back({host, experts & likely});
     remaining &= ~experts;
@@ -187,35 +173,33 @@ std::vector<CallTarget> ReplicaRouter::RoutePrefetch(int layer,
   return targets;
 }
 
-std::vector<ReplicaRouter::Candidate> ReplicaRouter::ListReplicas(
-    int layer, TimePoint now, Priority priority) const {
-  std::vector<Candidate> replicas;
+ReplicaRouter::Candidates ReplicaRouter::ListReplicas(int layer, TimePoint now,
+                                                      Priority priority) const {
+  Candidates replicas;
   if (layer >= table_.layers_size()) return replicas;
+  const auto get_rank = [&](const Candidate& replica) {
+    const bool is_spare = replica.weight == 0;
+    return std::tuple(
+        replica.is_degraded, replica.host->is_same_machine, is_spare,
+        is_spare ? 0 : -replica.host->row_deficits[layer][priority]);
+  };
   for (const wire::Replica& replica : table_.layers(layer).replicas()) {
     HostState* host = hosts_[replica.member_index()];
     if (!IsUsable(*host, now)) continue;
-    replicas.push_back(
-        {host,
-         replica.experts() & ~host->residency[layer].GetFailedExperts(now),
-         replica.weight()});
+    const Candidate candidate{
+        host, replica.experts() & ~host->residency[layer].GetFailedExperts(now),
+        replica.weight(), IsDegraded(*host, now)};
+    // An insertion sort, since std::stable_sort allocates.
+    replicas.insert(
+        std::ranges::upper_bound(replicas, get_rank(candidate), {}, get_rank),
+        candidate);
   }
-  // Outstanding calls change the order, but not the long-run shares.
-  const int call_penalty =
-      options_.enable_load_balancing ? kOutstandingCallRowCount : 0;
-  std::ranges::stable_sort(replicas, {}, [&](const Candidate& replica) {
-    const HostState& host = *replica.host;
-    const bool is_spare = replica.weight == 0;
-    return std::tuple(IsDegraded(host, now), is_spare,
-                      is_spare ? 0
-                               : call_penalty * host.outstanding_call_count -
-                                     host.row_deficits[layer][priority]);
-  });
   return replicas;
 }
 
-std::vector<ReplicaRouter::Candidate> ReplicaRouter::ListFallbacks(
-    int layer, TimePoint now) const {
-  std::vector<Candidate> fallbacks;
+ReplicaRouter::Candidates ReplicaRouter::ListFallbacks(int layer,
+                                                       TimePoint now) const {
+  Candidates fallbacks;
   if (layer >= table_.layers_size()) return fallbacks;
   std::vector<int> member_indices = GetFallbackHosts(table_, layer);
   // A host with a replica of some blocks can serve the layer's others too.
@@ -230,6 +214,9 @@ std::vector<ReplicaRouter::Candidate> ReplicaRouter::ListFallbacks(
     fallbacks.push_back(
         {host, ~host->residency[layer].GetFailedExperts(now), 0});
   }
+  std::ranges::stable_sort(fallbacks, {}, [](const Candidate& fallback) {
+    return fallback.host->is_same_machine;
+  });
   return fallbacks;
 }
 
@@ -238,27 +225,21 @@ bool ReplicaRouter::IsDegraded(const HostState& host, TimePoint now) const {
          (host.liveness.IsStalled() || host.score.IsEjected(now));
 }
 
-double ReplicaRouter::GetEffectiveWeight(const Candidate& replica) const {
-  if (!options_.enable_load_balancing) return replica.weight;
-  const double ratio = replica.host->score.GetLatencyRatio().value_or(1);
-  return replica.weight / std::max(1.0, ratio / kToleratedLatencyRatio);
-}
-
 // Weighted round robin, counted in rows. A replica competes with those that
 // hold all of its experts, so a replica of hot blocks gets its share of those.
 // A decode row costs several prefill rows, so each priority has its own count.
 void ReplicaRouter::UpdateRowDeficits(int layer, int row_count,
                                       Priority priority,
-                                      const std::vector<Candidate>& serving) {
+                                      const Candidates& serving) {
   for (const Candidate& replica : serving) {
     double total_weight = 0;
     const HostState* chosen_host = nullptr;
     for (const Candidate& competitor : serving) {
       if (!IsSubset(replica.experts, competitor.experts)) continue;
-      total_weight += GetEffectiveWeight(competitor);
+      total_weight += competitor.weight;
       if (chosen_host == nullptr) chosen_host = competitor.host;
     }
-    const double share = GetEffectiveWeight(replica) / total_weight;
+    const double share = replica.weight / total_weight;
     double& deficit = replica.host->row_deficits[layer][priority];
     deficit = std::clamp(
         deficit + row_count * (share - (chosen_host == replica.host)),
@@ -269,8 +250,8 @@ void ReplicaRouter::UpdateRowDeficits(int layer, int row_count,
 // A split costs a message per replica and bytes per row. It does not pay if the
 // rows cost more than the weights, or if one replica would keep most experts.
 bool ReplicaRouter::ShouldSplit(const CallTarget& target, int row_count,
-                                const std::vector<Candidate>& serving) const {
-  if (serving.empty() || serving[0].host != target.host) return false;
+                                const Candidates& serving) const {
+  if (serving[0].host != target.host) return false;
   double total_weight = 0;
   float max_weight = 0;
   for (const Candidate& replica : serving) {
@@ -278,8 +259,7 @@ bool ReplicaRouter::ShouldSplit(const CallTarget& target, int row_count,
     max_weight = std::max(max_weight, replica.weight);
   }
   const int expert_count = std::popcount(target.experts);
-  return options_.enable_splitting &&
-         max_weight <= kMaxSplitShare * total_weight &&
+  return max_weight <= kMaxSplitShare * total_weight &&
          row_count * kExpertsPerToken <
              kWeightStreamingRowCount * expert_count &&
          expert_count * expert_streaming_seconds_ / target.host->thread_count >
@@ -289,10 +269,9 @@ bool ReplicaRouter::ShouldSplit(const CallTarget& target, int row_count,
 // Gives each expert to a replica on which it is warm, in proportion to their
 // weights. Steps of the golden ratio divide each batch evenly, and do not tie
 // an expert, which may be a hot one, to a replica.
-std::vector<CallTarget> ReplicaRouter::SplitTarget(
-    int layer, const CallTarget& target,
-    const std::vector<Candidate>& serving) {
-  std::vector<CallTarget> targets;
+CallTargets ReplicaRouter::SplitTarget(int layer, const CallTarget& target,
+                                       const Candidates& serving) {
+  CallTargets targets;
   targets.reserve(serving.size());
   for (const Candidate& replica : serving) {
     targets.push_back({replica.host, 0, ColdPolicy::kLoadAndRefuse});
@@ -304,7 +283,7 @@ std::vector<CallTarget> ReplicaRouter::SplitTarget(
           replica.host == target.host ||
           (replica.experts & replica.host->residency[layer].warm_experts &
            mask) != 0;
-      return is_eligible ? GetEffectiveWeight(replica) : 0;
+      return is_eligible ? replica.weight : 0;
     };
     double total_weight = 0;
     for (const Candidate& replica : serving)
@@ -320,8 +299,8 @@ std::vector<CallTarget> ReplicaRouter::SplitTarget(
   for (CallTarget& part : targets) {
     if (part.host == target.host) part.cold_policy = target.cold_policy;
   }
-  std::erase_if(targets,
-                [](const CallTarget& part) { return part.experts == 0; });
+  targets.erase(std::ranges::remove(targets, 0, &CallTarget::experts).begin(),
+                targets.end());
   return targets;
 }
 
@@ -333,38 +312,6 @@ ExpertMask ReplicaRouter::GetWarmExpertsOnOtherHosts(
     warm |= host->residency[layer].warm_experts;
   }
   return warm;
-}
-
-// Moves warm experts to one replica that has had no call for their blocks in
-// this period. A replica that has gone cold reloads and refuses, so the rows
-// lose a round trip but never wait on the load.
-void ReplicaRouter::AddKeepWarmTarget(int layer,
-                                      const std::vector<Candidate>& replicas,
-                                      std::vector<CallTarget>& targets,
-                                      TimePoint now) const {
-  double total_weight = 0;
-  for (const Candidate& replica : replicas) total_weight += replica.weight;
-  for (const auto& [host, experts, weight] : replicas) {
-    const bool has_enough_calls =
-        weight > 0 && weight * activity_[layer].GetRowRate() >=
-                          total_weight * options_.keep_warm_rate;
-    if (has_enough_calls || !host->IsResponsive() || IsDegraded(*host, now))
-      continue;
-    ExpertMask moved = 0;
-    for (CallTarget& owner : targets) {
-      if (owner.host == host) continue;
-      const ExpertMask uncalled = owner.experts & experts &
-                                  owner.host->residency[layer].warm_experts &
-                                  ~host->called_blocks[layer];
-      owner.experts &= ~uncalled;
-      moved |= uncalled;
-    }
-    if (moved == 0) continue;
-    std::erase_if(targets,
-                  [](const CallTarget& target) { return target.experts == 0; });
-    targets.push_back({host, moved, ColdPolicy::kLoadAndRefuse});
-    return;
-  }
 }
 
 }  // namespace moeserve

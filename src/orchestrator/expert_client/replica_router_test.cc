@@ -74,7 +74,7 @@ class ReplicaRouterTest : public testing::Test {
                                .expert_count = 16,
                                .hidden_size = 1024,
                                .intermediate_size = 1536},
-                              {.enable_keep_warm = false}};
+                              {}};
 };
 
 TEST_F(ReplicaRouterTest, DividesRowsOfEachExpertByWeight) {
@@ -88,17 +88,28 @@ TEST_F(ReplicaRouterTest, DividesRowsOfEachExpertByWeight) {
   EXPECT_EQ(MeasureShare(3, kLayer), 0);
 }
 
-TEST_F(ReplicaRouterTest, PrefersIdleReplicaAndReducesShareOfSlowOne) {
+TEST_F(ReplicaRouterTest, DividesRowsAmongReplicasOnOtherMachines) {
   AddReplica(0, 1);
-  AddReplica(1, 1);
-  hosts_[0].outstanding_call_count = 1;
-  EXPECT_THAT(router_.RouteRetry(0, 0xf, kRoutingTime),
-              ElementsAre(IsTarget(1, 0xf)));
-  EXPECT_NEAR(MeasureShare(0, kLayer), 0.5, 0.01);
+  AddReplica(2, 3);
+  AddReplica(3, 4);
+  hosts_[3].is_same_machine = true;
 
-  for (int index = 0; index < 20; ++index)
-    hosts_[0].score.RecordLatency(3s, 1s, kRoutingTime);
-  EXPECT_NEAR(MeasureShare(0, kLayer), 1.0 / 3, 0.01);
+  EXPECT_NEAR(MeasureShare(0, kLayer), 0.25, 0.01);
+  EXPECT_EQ(MeasureShare(3, kLayer), 0);
+}
+
+TEST_F(ReplicaRouterTest, CallsSameMachineOnlyIfNoOtherReplicaIsUsable) {
+  AddReplica(3, 1);
+  AddReplica(2, 0);
+  hosts_[3].is_same_machine = true;
+  const std::vector<const HostState*> tried_hosts = {&hosts_[2]};
+  EXPECT_EQ(MeasureShare(2, kLayer), 1);
+  EXPECT_THAT(router_.RouteHedge(0, tried_hosts, kRoutingTime), IsEmpty());
+
+  hosts_[2].score.Eject(kRoutingTime);
+  EXPECT_EQ(MeasureShare(3, kLayer), 1);
+  EXPECT_THAT(router_.RouteHedge(0, tried_hosts, kRoutingTime),
+              ElementsAre(IsTarget(3, kLayer, ColdPolicy::kRefuse)));
 }
 
 TEST_F(ReplicaRouterTest, PrefersSpareThenEjectedReplicaThenFallback) {
@@ -153,51 +164,6 @@ TEST_F(ReplicaRouterTest, HedgesToWarmListedReplicasOnOtherMachinesFirst) {
                           IsTarget(1, 0xff, ColdPolicy::kRefuse)));
 }
 
-TEST_F(ReplicaRouterTest, CallsEachBlockOfSpareOncePerPeriodAboveRate) {
-  AddReplica(0, 1);
-  AddReplica(1, 0);
-  SetWarmExperts(0, kLayer);
-  const auto spare_call = IsTarget(1, 0x1, ColdPolicy::kLoadAndRefuse);
-  EXPECT_THAT(router_.RouteBatch(0, 0x1, 499, kUrgent, kRoutingTime),
-              ElementsAre(IsTarget(0, 0x1)));
-  EXPECT_THAT(router_.RouteBatch(0, 0x1, 1, kUrgent, kRoutingTime),
-              ElementsAre(spare_call));
-  EXPECT_THAT(router_.RouteBatch(0, 0x12, 1, kUrgent, kRoutingTime + 9s),
-              ElementsAre(IsTarget(0, 0x2),
-                          IsTarget(1, 0x10, ColdPolicy::kLoadAndRefuse)));
-
-  EXPECT_THAT(router_.RouteBatch(0, 0x1, 1, kUrgent, kRoutingTime + 10s),
-              ElementsAre(spare_call));
-  EXPECT_THAT(router_.RouteBatch(0, 0x1, 1, kUrgent, kRoutingTime + 60s),
-              ElementsAre(IsTarget(0, 0x1)));
-}
-
-TEST_F(ReplicaRouterTest, KeepsOneSpareWarmPerBatchAndPrefersPrefill) {
-  AddReplica(0, 1);
-  AddReplica(1, 0);
-  AddReplica(2, 0);
-  SetWarmExperts(0, kLayer);
-
-  EXPECT_THAT(router_.RouteBatch(0, 0x1, 500, kBackground, kRoutingTime),
-              ElementsAre(IsTarget(1, 0x1, ColdPolicy::kLoadAndRefuse)));
-  EXPECT_THAT(router_.RouteBatch(0, 0x11, 1, kUrgent, kRoutingTime),
-              ElementsAre(IsTarget(0, 0x11)));
-  EXPECT_THAT(router_.RouteBatch(0, 0x11, 1, kBackground, kRoutingTime),
-              ElementsAre(IsTarget(0, 0x1),
-                          IsTarget(1, 0x10, ColdPolicy::kLoadAndRefuse)));
-}
-
-TEST_F(ReplicaRouterTest, SendsNoKeepWarmCallToReplicaWithEnoughOwnCalls) {
-  for (const int index : {0, 1, 2}) {
-    AddReplica(index, 1);
-    SetWarmExperts(index, kLayer);
-  }
-  router_.RouteBatch(0, 0x1, 3000, kUrgent, kRoutingTime);
-
-  EXPECT_THAT(router_.RouteBatch(0, kLayer, 1, kUrgent, kRoutingTime),
-              ElementsAre(IsTarget(1, kLayer)));
-}
-
 TEST_F(ReplicaRouterTest, DividesEachPriorityByWeight) {
   AddReplica(0, 1);
   AddReplica(1, 1);
@@ -221,7 +187,7 @@ TEST_F(ReplicaRouterTest, SplitsLargeExpertsAmongWarmReplicasByWeight) {
 
   int first_expert_count = 0;
   for (int index = 0; index < 100; ++index) {
-    const std::vector<CallTarget> targets =
+    const CallTargets targets =
         large_router_.RouteBatch(0, kLayer, 8, kUrgent, kRoutingTime);
     ASSERT_EQ(targets.size(), 2);
     EXPECT_EQ(targets[1].host, &hosts_[1]);

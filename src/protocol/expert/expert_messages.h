@@ -31,6 +31,8 @@ enum class ColdPolicy : uint8_t {
   kRefuse,
 };
 
+inline constexpr Duration kNetworkTimeUnit = std::chrono::microseconds(250);
+
 // MessageType::kExpertCall. `row_count` ExpertInput records follow.
 struct ExpertCallHeader {
   uint64_t call_id = 0;
@@ -39,7 +41,9 @@ struct ExpertCallHeader {
   uint8_t block_size = 0;
   ColdPolicy cold_policy = ColdPolicy::kLoadAndWait;
   Priority priority = Priority::kUrgent;
-  uint8_t reserved = 0;
+  // Of the caller's last urgent call to this host, in kNetworkTimeUnit, rounded
+  // up. Zero if unknown, or if the connection stays on the machine.
+  uint8_t network_time = 0;
 };
 
 // Each row of a call gets exactly one outcome other than kWaitingForLoad.
