@@ -41,45 +41,4 @@ absl::StatusOr<TlsContext> LoadTlsContext(
   return context;
 }
 
-TlsSession::TlsSession(const TlsContext& context)
-    : session_(SSL_new(context.get()), SSL_free) {
-  SSL_set_bio(session_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-  SSL_set_accept_state(session_.get());
-}
-
-bool TlsSession::Decrypt(std::string_view ciphertext, std::string& plaintext,
-                         std::string& reply) {
-  ERR_clear_error();  // SSL_get_error() requires an empty error queue.
-  BIO_write(SSL_get_rbio(session_.get()), ciphertext.data(), ciphertext.size());
-  std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
-  int size = 0;
-  while ((size = SSL_read(session_.get(), record.data(), record.size())) > 0) {
-    plaintext.append(record.data(), size);
-  }
-  const bool is_open =
-      SSL_get_error(session_.get(), size) == SSL_ERROR_WANT_READ;
-  ERR_clear_error();
-  TakeOutput(reply);
-  return is_open;
-}
-
-void TlsSession::Encrypt(std::string_view plaintext, std::string& ciphertext) {
-  // A memory BIO takes every byte, so this fails only on a failed session.
-  SSL_write(session_.get(), plaintext.data(), plaintext.size());
-  TakeOutput(ciphertext);
-}
-
-void TlsSession::Shutdown(std::string& ciphertext) {
-  SSL_shutdown(session_.get());
-  ERR_clear_error();
-  TakeOutput(ciphertext);
-}
-
-void TlsSession::TakeOutput(std::string& ciphertext) {
-  BIO* output = SSL_get_wbio(session_.get());
-  const size_t size = BIO_ctrl_pending(output);
-  ciphertext.resize(ciphertext.size() + size);
-  BIO_read(output, ciphertext.data() + ciphertext.size() - size, size);
-}
-
 }  // namespace moeserve

@@ -1,2 +1,2 @@
 add_module(rpc DEPENDS base Boost::headers PkgConfig::xxhash
-           protobuf::libprotobuf)
+           OpenSSL::SSL protobuf::libprotobuf)

@@ -5,8 +5,10 @@
 #include <vector>
 
 #include "base/status_testing.h"
+#include "net/rpc/event_loop_testing.h"
 #include "net/rpc/rpc_client.h"
 #include "net/rpc/rpc_server.h"
+#include "net/rpc/tcp_connection.h"
 
 namespace moeserve {
 namespace {
@@ -81,6 +83,32 @@ TEST_F(ConnectionTest, DeliversLargeAndSmallFramesInOrder) {
   }
 }
 
+TEST_F(ConnectionTest, UrgentFrameOvertakesBackgroundFrame) {
+  StartServer(0, MakeOptions());
+  for (const bool is_local : {true, false}) {
+    tcp::socket socket(event_loop_);
+    socket.connect(
+        {boost::asio::ip::address_v4::loopback(), server_->GetPort()});
+    const auto connection =
+        std::make_shared<TcpConnection>(event_loop_, Connection::Side::kClient,
+                                        MakeOptions(), MakeRecordingHandlers());
+    connection->Start(std::move(socket), is_local);
+    ASSERT_TRUE(RunUntil(event_loop_, [&] { return connection->is_open(); }));
+    const SharedBuffer payload(kMaxFramePayloadSize);
+    std::ranges::fill(payload.bytes(), std::byte{7});
+    frames_.clear();
+
+    connection->Send(MessageType::kExpertCall, {payload},
+                     Priority::kBackground);
+    connection->Send(MessageType::kExpertControl, {});
+
+    ASSERT_TRUE(RunUntil(event_loop_, [&] { return frames_.size() == 2; }));
+    EXPECT_EQ(frames_[0].type, MessageType::kExpertControl);
+    EXPECT_TRUE(
+        std::ranges::equal(frames_[1].payload.bytes(), payload.bytes()));
+  }
+}
+
 TEST_F(ConnectionTest, ReconnectsToRestartedServer) {
   StartServer(0, MakeOptions());
   const uint16_t port = server_->GetPort();
@@ -93,7 +121,8 @@ TEST_F(ConnectionTest, ReconnectsToRestartedServer) {
   while (open_count_ < 2) event_loop_.run_one();
 
   EXPECT_TRUE(close_reason_.has_value());
-  EXPECT_NE(client.GetConnection(), nullptr);
+  ASSERT_NE(client.GetConnection(), nullptr);
+  EXPECT_TRUE(client.GetConnection()->is_local());
 }
 
 TEST_F(ConnectionTest, RefusesDifferentSecret) {

@@ -1,8 +1,6 @@
 #include "net/rpc/tcp_connection.h"
 
-#include <array>
 #include <boost/asio/post.hpp>
-#include <cstring>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
@@ -11,13 +9,13 @@
 #include "base/status_macros.h"
 #include "net/rpc/endpoint.h"
 #include "net/rpc/handshake.pb.h"
+#include "net/rpc/socket_options.h"
 
 namespace moeserve {
 namespace {
 
 using boost::asio::ip::tcp;
 
-constexpr size_t kMaxHandshakePayloadSize = 1024;
 // Silence is counted in timer intervals, not in elapsed time, so that a pause
 // of this process does not make its peers look dead.
 constexpr int kIntervalsPerLivenessTimeout = 5;
@@ -44,56 +42,44 @@ TcpConnection::TcpConnection(boost::asio::io_context& event_loop, Side side,
       socket_(event_loop),
       side_(side),
       options_(std::move(options)),
-      handlers_(std::move(handlers)),
-      decoder_(kMaxHandshakePayloadSize) {}
+      handlers_(std::move(handlers)) {}
 
 void TcpConnection::Connect(const Endpoint& endpoint) {
   connector_ = std::make_shared<TcpConnector>(
       event_loop_, [this](absl::StatusOr<tcp::socket> socket) {
         if (!socket.ok()) return Close(socket.status());
-        Start(*std::move(socket));
+        const bool is_local = IsPeerLocal(*socket);
+        Start(*std::move(socket), is_local);
       });
   connector_->Start(endpoint, options_.liveness_timeout);
 }
 
-void TcpConnection::Start(tcp::socket socket) {
+void TcpConnection::Start(tcp::socket socket, bool is_local) {
   socket_ = std::move(socket);
-  // If one of these calls fails, the first read reports the error.
-  boost::system::error_code ignored_error;
-  socket_.set_option(tcp::no_delay(true), ignored_error);
-  socket_.non_blocking(true, ignored_error);
+  is_local_ = is_local;
+  ConfigureSocket(socket_, is_local);
+  boost::system::error_code ignored_error;  // The first read reports it.
   const tcp::endpoint peer = socket_.remote_endpoint(ignored_error);
   peer_address_ = Endpoint{peer.address().to_string(), peer.port()}.ToString();
-  is_local_ = peer.address().is_loopback() ||
-              peer.address() == socket_.local_endpoint(ignored_error).address();
 
   liveness_timer_.emplace(
       event_loop_, options_.liveness_timeout / kIntervalsPerLivenessTimeout,
       [this] { CheckLiveness(); }, PeriodicTimer::Phase::kAligned);
-  wire::Hello hello;
-  hello.set_nonce(GenerateRandomBytes(16));
-  hello.set_model_fingerprint(options_.model_fingerprint);
-  own_hello_ = hello.SerializeAsString();
-  Send(MessageType::kHello, hello);
+  codec_.emplace(side_, options_.cluster_secret, is_local);
   StartRead();
+  WriteOrClose();
 }
 
 void TcpConnection::SendParts(MessageType type,
                               std::span<const SharedBuffer> parts,
-                              Priority /*priority*/) {
-  if (state_ == State::kClosed) return;
-  const FrameHeader header = MakeFrameHeader(type, parts);
-  std::memcpy(write_queue_.emplace_back(sizeof header).data(), &header,
-              sizeof header);
-  write_queue_.insert(write_queue_.end(), parts.begin(), parts.end());
-  queued_byte_count_ += sizeof header + header.payload_size;
-  has_sent_in_interval_ = true;
-  if (queued_byte_count_ > options_.max_queued_bytes) {
-    Close(absl::ResourceExhaustedError(
-        absl::StrCat("peer left ", queued_byte_count_, " bytes unread")));
-  } else if (!is_waiting_until_writable_) {
-    WriteQueuedBytes();
+                              Priority priority) {
+  if (state_ == State::kConnecting || state_ == State::kClosed) return;
+  codec_->QueueFrame(type, parts, priority);
+  if (codec_->queued_byte_count() > options_.max_queued_bytes) {
+    return Close(absl::ResourceExhaustedError(absl::StrCat(
+        "peer left ", codec_->queued_byte_count(), " bytes unread")));
   }
+  WriteOrClose();
 }
 
 void TcpConnection::Close(const absl::Status& reason) {
@@ -102,10 +88,9 @@ void TcpConnection::Close(const absl::Status& reason) {
   if (connector_) connector_->Cancel();
   boost::system::error_code ignored_error;
   socket_.close(ignored_error);
-  write_queue_.clear();
-  queued_byte_count_ = 0;
   boost::asio::post(event_loop_, [self = GetSharedThis(), reason] {
     self->liveness_timer_.reset();
+    self->codec_.reset();
     if (!self->is_abandoned_) self->handlers_.on_close(*self, reason);
   });
 }
@@ -116,30 +101,46 @@ void TcpConnection::Abandon() {
 }
 
 void TcpConnection::StartRead() {
-  const std::span<std::byte> buffer = decoder_.GetReceiveBuffer();
+  const std::span<std::byte> buffer = codec_->GetReceiveBuffer();
   socket_.async_read_some(
       boost::asio::buffer(buffer.data(), buffer.size()),
       [self = GetSharedThis()](boost::system::error_code error,
                                size_t byte_count) {
         if (self->state_ == State::kClosed) return;
-        self->decoder_.CommitReceivedBytes(byte_count);
-        const absl::Status status =
-            error ? MakeSocketError(error) : self->ReceiveFrames();
+        if (error) return self->Close(MakeSocketError(error));
+        absl::Status status = self->ReceiveFrames(byte_count);
+        // Input produces handshake records and alerts, and releases fragments.
+        status.Update(self->WriteQueuedBytes());
         if (!status.ok()) self->Close(status);
         if (self->state_ != State::kClosed) self->StartRead();
       });
 }
 
-absl::Status TcpConnection::ReceiveFrames() {
-  last_receive_time_ = Clock::now();
-  // An unauthenticated peer cannot extend the handshake by sending slowly.
-  if (is_open()) silent_interval_count_ = 0;
+absl::Status TcpConnection::ReceiveFrames(size_t byte_count) {
+  const TimePoint now = Clock::now();
+  const uint64_t old_plaintext_size = codec_->received_plaintext_size();
+  codec_->CommitReceivedBytes(byte_count);
   while (state_ != State::kClosed) {
-    ASSIGN_OR_RETURN(std::optional<Frame> frame, decoder_.TakeFrame());
+    ASSIGN_OR_RETURN(std::optional<Frame> frame, codec_->TakeFrame(now));
+    if (codec_->received_plaintext_size() > old_plaintext_size) {
+      last_receive_time_ = now;
+      // An unauthenticated peer cannot extend the handshake by sending slowly.
+      if (is_open()) silent_interval_count_ = 0;
+    }
+    if (state_ == State::kConnecting && codec_->CanQueueFrames()) SendHello();
     if (!frame) break;
     RETURN_IF_ERROR(HandleFrame(*std::move(frame)));
   }
   return absl::OkStatus();
+}
+
+void TcpConnection::SendHello() {
+  state_ = State::kAwaitingHello;
+  wire::Hello hello;
+  hello.set_nonce(GenerateRandomBytes(16));
+  hello.set_model_fingerprint(options_.model_fingerprint);
+  own_hello_ = hello.SerializeAsString();
+  Send(MessageType::kHello, hello);
 }
 
 absl::Status TcpConnection::HandleFrame(Frame frame) {
@@ -189,41 +190,35 @@ absl::Status TcpConnection::HandleAuthentication(const Frame& frame) {
   state_ = State::kOpen;
   was_opened_ = true;
   silent_interval_count_ = 0;
-  decoder_.set_max_payload_size(kMaxFramePayloadSize);
+  codec_->AllowLargeFrames();
   if (handlers_.on_open) handlers_.on_open(*this);
   return absl::OkStatus();
 }
 
-void TcpConnection::WriteQueuedBytes() {
-  while (!write_queue_.empty()) {
-    std::array<boost::asio::const_buffer, 16> buffers;
-    const size_t buffer_count = std::min(buffers.size(), write_queue_.size());
-    for (size_t index = 0; index < buffer_count; ++index) {
-      buffers[index] = {write_queue_[index].data(), write_queue_[index].size()};
-    }
+absl::Status TcpConnection::WriteQueuedBytes() {
+  while (state_ != State::kClosed && !is_waiting_until_writable_) {
+    const auto buffers = codec_->GetSendBuffers(Clock::now());
+    if (buffers.empty()) break;
+    has_sent_in_interval_ = true;
     boost::system::error_code error;
-    size_t byte_count =
-        socket_.write_some(std::span(buffers.data(), buffer_count), error);
+    codec_->CommitSentBytes(socket_.write_some(buffers, error));
     if (error == boost::asio::error::would_block) {
       is_waiting_until_writable_ = true;
       socket_.async_wait(tcp::socket::wait_write,
                          [self = GetSharedThis()](auto /*error*/) {
                            self->is_waiting_until_writable_ = false;
-                           self->WriteQueuedBytes();
+                           self->WriteOrClose();
                          });
-      return;
-    }
-    if (error) return Close(MakeSocketError(error));
-    queued_byte_count_ -= byte_count;
-    while (!write_queue_.empty() && byte_count >= write_queue_[0].size()) {
-      byte_count -= write_queue_[0].size();
-      write_queue_.pop_front();
-    }
-    if (byte_count > 0) {
-      SharedBuffer& rest = write_queue_[0];
-      rest = rest.Slice(byte_count, rest.size() - byte_count);
+    } else if (error) {
+      return MakeSocketError(error);
     }
   }
+  return absl::OkStatus();
+}
+
+void TcpConnection::WriteOrClose() {
+  if (const absl::Status status = WriteQueuedBytes(); !status.ok())
+    Close(status);
 }
 
 void TcpConnection::CheckLiveness() {

@@ -3,12 +3,12 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <deque>
 #include <optional>
 
 #include "net/rpc/connection.h"
 #include "net/rpc/periodic_timer.h"
 #include "net/rpc/tcp_connector.h"
+#include "net/rpc/wire_codec.h"
 
 namespace moeserve {
 
@@ -20,7 +20,7 @@ class TcpConnection final : public Connection {
 
   // Call one of these once.
   void Connect(const Endpoint& endpoint);
-  void Start(boost::asio::ip::tcp::socket socket);
+  void Start(boost::asio::ip::tcp::socket socket, bool is_local);
 
   void Close(const absl::Status& reason) override;
   void Abandon() override;
@@ -31,7 +31,13 @@ class TcpConnection final : public Connection {
   TimePoint last_receive_time() const override { return last_receive_time_; }
 
  private:
-  enum class State { kAwaitingHello, kAwaitingProof, kOpen, kClosed };
+  enum class State {
+    kConnecting,
+    kAwaitingHello,
+    kAwaitingProof,
+    kOpen,
+    kClosed
+  };
 
   std::shared_ptr<TcpConnection> GetSharedThis() {
     return std::static_pointer_cast<TcpConnection>(shared_from_this());
@@ -39,11 +45,13 @@ class TcpConnection final : public Connection {
   void SendParts(MessageType type, std::span<const SharedBuffer> parts,
                  Priority priority) override;
   void StartRead();
-  absl::Status ReceiveFrames();
+  absl::Status ReceiveFrames(size_t byte_count);
+  void SendHello();
   absl::Status HandleFrame(Frame frame);
   absl::Status HandleHello(const Frame& frame);
   absl::Status HandleAuthentication(const Frame& frame);
-  void WriteQueuedBytes();
+  absl::Status WriteQueuedBytes();
+  void WriteOrClose();
   void CheckLiveness();
 
   boost::asio::io_context& event_loop_;
@@ -54,17 +62,15 @@ class TcpConnection final : public Connection {
   std::shared_ptr<TcpConnector> connector_;
   std::string peer_address_;
   bool is_local_ = false;
-  State state_ = State::kAwaitingHello;
+  State state_ = State::kConnecting;
   bool was_opened_ = false;
   bool is_abandoned_ = false;
   std::string own_hello_;
   std::string peer_hello_;
   uint64_t peer_fingerprint_ = 0;
 
-  FrameDecoder decoder_;
+  std::optional<WireCodec> codec_;  // Set by Start().
   TimePoint last_receive_time_;
-  std::deque<SharedBuffer> write_queue_;
-  size_t queued_byte_count_ = 0;
   bool is_waiting_until_writable_ = false;
 
   std::optional<PeriodicTimer> liveness_timer_;

@@ -3,6 +3,7 @@
 #include "base/status_macros.h"
 #include "net/rpc/listener.h"
 #include "net/rpc/network.h"
+#include "net/rpc/socket_options.h"
 #include "net/rpc/tcp_connection.h"
 
 namespace moeserve {
@@ -42,7 +43,8 @@ class TcpNetwork final : public Network {
       const auto connection = std::make_shared<TcpConnection>(
           event_loop, Connection::Side::kServer, options, handlers);
       on_accept(connection);
-      connection->Start(std::move(socket));
+      const bool is_local = IsPeerLocal(socket);
+      connection->Start(std::move(socket), is_local);
     };
     ASSIGN_OR_RETURN(
         auto listener,

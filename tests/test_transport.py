@@ -1,0 +1,97 @@
+"""What nodes put on the wire, and how they treat damaged bytes and peers of an old release."""
+
+import contextlib
+import socket
+import subprocess
+
+import pytest
+
+from faults.network import TCP_HEADER_BYTES, add_table, run_nft
+from harness.background_load import make_verified_load
+from harness.deployment import CLIENT_ADDRESS, run_deployment
+from harness.load import SHORT_BODY
+from harness.namespaces import can_create_hosts, enter_private_network
+from harness.program import wait_until
+
+needs_namespaces = pytest.mark.skipif(not can_create_hosts(), reason="needs root and namespaces")
+
+HOST_ROLES = {"edge": ["ledger", "controller", "gateway"],
+              "orchestrator": ["ledger", "orchestrator"],
+              "experts": ["ledger", "expert-host"]}
+ORCHESTRATOR_PORT = 7100
+EXPERT_HOST_PORT = 7200
+# Token ids below 128, which a session command encodes as these same bytes.
+PROMPT = b"a confidential prompt"
+# The first bytes from a node of release 0.4.0.
+OLD_HELLO = bytes.fromhex("010001001b0000001c609b88c2877a952010aa579d91313c"
+                          "0a108ca14686bb491c436f2d6596648307e0112cccf09dbae60bf9")
+ETH_P_ALL = 3
+SO_RCVBUFFORCE = 33
+DESTINATION_PORT_SLICE = slice(36, 38)  # After the Ethernet and IPv4 headers.
+
+
+def capture_request(client):
+    """Returns the packets on all links of this thread's network namespace during one request."""
+    packets = []
+    with socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ETH_P_ALL)) as capture:
+        capture.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 256 << 20)
+        assert client.open_stream({"prompt": list(PROMPT), "max_tokens": 4}).read_to_end().is_done
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                packets.append(capture.recv(1 << 17, socket.MSG_DONTWAIT))
+    return packets
+
+
+@pytest.fixture(scope="class")
+def deployment():
+    with run_deployment(HOST_ROLES) as deployment:
+        yield deployment
+
+
+@needs_namespaces
+class TestBetweenHosts:
+    def test_prompt_is_encrypted(self, deployment):
+        packets = capture_request(deployment.create_tenant("encrypted"))
+
+        ports = {int.from_bytes(packet[DESTINATION_PORT_SLICE]) for packet in packets}
+        assert {ORCHESTRATOR_PORT, EXPERT_HOST_PORT} <= ports
+        assert not any(PROMPT in packet for packet in packets)
+
+    def test_damaged_byte_is_logged_and_changes_no_token(self, deployment):
+        host = deployment.hosts["experts"]
+        log_file = host.get_log_file("moeserve-expert-host.service")
+        byte = f"@th,{8 * (TCP_HEADER_BYTES + 80)},8"
+        # The quota admits one or two packets.
+        rule = (f"tcp dport {EXPERT_HOST_PORT} ip length 200-500 {byte} != 0xa5 "
+                f"quota until 501 bytes {byte} set 0xa5")
+
+        with make_verified_load(deployment.create_tenant("damaged"),
+                                deployment.model_directory) as load:
+            add_table("damage", "input", [rule], host)
+            wait_until(lambda: "TLS record checksum mismatch" in log_file.read_text(), "the report")
+            run_nft("delete", "table", "ip", "damage", host=host)
+            load.wait_for_progress()
+
+
+@needs_namespaces
+def test_prompt_is_not_encrypted_within_one_machine(start_cluster):
+    """Also shows that capture_request() finds a prompt that is in clear text."""
+    with enter_private_network(CLIENT_ADDRESS):
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        packets = capture_request(start_cluster().make_client())
+
+    assert any(PROMPT in packet for packet in packets)
+
+
+def test_node_of_an_old_release_is_refused_and_logged(cluster):
+    nodes = cluster.make_admin_client().get_json("/admin/status")["nodes"]
+    for role in ("orchestrator", "expert-host"):
+        host, port = next(node["address"] for node in nodes if node["role"] == role).split(":")
+        with socket.create_connection((host, int(port))) as old_node:
+            old_node.sendall(OLD_HELLO)
+            assert old_node.recv(2, socket.MSG_WAITALL) == b"\x02\x00"  # The version that it logs.
+            expected_line = (f"{old_node.getsockname()[1]}: protocol version must be 2; got 1: "
+                             "the peer runs moeserve 0.4.0 or earlier")
+            wait_until(lambda: expected_line in cluster.read_logs(), f"the log line of the {role}")
+
+    assert cluster.make_client().open_stream(SHORT_BODY).read_to_end().is_done
