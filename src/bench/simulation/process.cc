@@ -67,7 +67,7 @@ void Process::WakeEventLoop() {
   if (std::exchange(is_event_loop_scheduled_, true)) return;
   TimePoint start_time = event_loop_busy_until_;
   if (start_time < Clock::now()) {
-    current_core_index_ = machine_.SelectCore();
+    current_core_index_ = machine_.SelectCore(/*avoids_compute_cores=*/true);
     start_time = machine_.DrawStartTime(current_core_index_);
   }
   events_.Schedule(start_time, [this] {

@@ -39,11 +39,12 @@ bool Machine::WakeCore(int core_index) {
   return core.busy_until <= time;
 }
 
-int Machine::SelectCore() {
-  const auto get_rank = [now = Clock::now()](const Core& core) {
+int Machine::SelectCore(bool avoids_compute_cores) {
+  const auto get_rank = [=, now = Clock::now()](const Core& core) {
     return std::tuple(core.event_loop_process != nullptr,
-                      !core.compute_processes.empty(),
-                      std::max(now, core.preempted_until), core.has_event);
+                      avoids_compute_cores && !core.compute_processes.empty(),
+                      core.has_event, std::max(now, core.preempted_until),
+                      !core.compute_processes.empty());
   };
   // Starts at a random core, which breaks ties.
   int best_index = events_.random()() % cores_.size();
@@ -72,7 +73,7 @@ TimePoint Machine::PreemptCore(int core_index, Duration duration) {
 TimePoint Machine::ProcessPackets(double cpu_seconds) {
   const Duration duration = FromSeconds(cpu_seconds / speed_);
   busy_time_ += duration;
-  const int core_index = SelectCore();
+  const int core_index = SelectCore(/*avoids_compute_cores=*/false);
   packet_end_time_ =
       std::max(packet_end_time_, DrawStartTime(core_index)) + duration;
   PreemptCore(core_index, duration);

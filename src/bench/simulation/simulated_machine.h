@@ -25,7 +25,7 @@ class Machine {
   bool WakeCore(int core_index);
 
   // Returns the core for an unpinned thread that becomes runnable now.
-  int SelectCore();
+  int SelectCore(bool avoids_compute_cores);
   // Returns when that thread gets the core.
   TimePoint DrawStartTime(int core_index);
   // Takes a core from its pinned threads for `duration`, after any earlier

@@ -18,7 +18,7 @@ struct NetworkOptions {
   double delay_sigma = 0.5;
   double bytes_per_second = 200e6;  // Of one connection, in each direction.
   // CPU time outside the process, at each end.
-  double cpu_seconds_per_message = 60e-6;
+  double cpu_seconds_per_message = 40e-6;
   double cpu_seconds_per_byte = 2.7e-9;
   // The fraction of messages that wait for a retransmission timeout, and delay
   // the later messages of their connection.

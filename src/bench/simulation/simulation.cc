@@ -1,6 +1,7 @@
 #include "bench/simulation/simulation.h"
 
 #include <fmt/format.h>
+#include <sys/prctl.h>
 
 #include <algorithm>
 #include <utility>
@@ -87,6 +88,9 @@ absl::StatusOr<SimulationResult> Simulate(const Scenario& scenario) {
   ASSIGN_OR_RETURN(const ModelConfig config,
                    GetPresetConfig(scenario.cluster.model_preset));
   RETURN_IF_ERROR(ValidateScenario(scenario, config));
+  // Copying a cached prefix writes a KV page, which would otherwise make all of
+  // its huge page resident.
+  prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
   SimulationResult result;
   for (bench::TraceRequest& request : GenerateTraffic(
            scenario.traffic, scenario.window.end_s, scenario.seed)) {

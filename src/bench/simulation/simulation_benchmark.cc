@@ -134,7 +134,7 @@ void AddTrafficFlags(CLI::App& app, TrafficOptions& traffic) {
                 "Mean output length");
   AddNumberFlag(app, "--output-sigma", workload.output_sigma, 0.0, 3.0,
                 "Sigma of the log-normal output length");
-  app.add_flag("--open-ended", traffic.is_open_ended,
+  app.add_flag("--open-ended", workload.is_open_ended,
                "Hide the output lengths from the server");
   AddNumberFlag(app, "--rate", traffic.rate, 0.0, 1e5, "Requests/s");
   AddListFlag<double, double>(app, "--rate-step", traffic.rate_steps,

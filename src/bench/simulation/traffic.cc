@@ -40,8 +40,10 @@ bench::Trace GenerateTraffic(const TrafficOptions& options, double end_s,
     bench::MergeTraces(trace, workload.GenerateTrace(rate, duration_s, index),
                        start_s);
   }
-  if (options.is_open_ended) {
-    for (bench::TraceRequest& request : trace) {
+  // An open-ended request asks for the rest of the context, and its client
+  // stops at the expected length, which the server cannot know.
+  for (bench::TraceRequest& request : trace) {
+    if (request.is_open_ended) {
       request.cancel_after_tokens =
           std::exchange(request.max_tokens, options.workload.context_length -
                                                 request.prompt.size());

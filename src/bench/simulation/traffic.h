@@ -27,9 +27,7 @@ struct TrafficOptions {
   bench::WorkloadOptions workload;
   double rate = 10;                  // Requests/s until the first step.
   std::vector<RateStep> rate_steps;  // In ascending order of time.
-  // Each request of the workload asks for the rest of the context, and its
-  // client stops at the workload's length, which the server cannot know.
-  bool is_open_ended = false;
+
   std::vector<Flood> floods;
 };
 
