@@ -26,18 +26,16 @@ absl::Status ValidateCluster(const ClusterOptions& cluster,
         "memory_budget", budget,
         config.expert_count * GetExpertTensorByteSize(config), kMaxBytes));
   }
+  RETURN_IF_ERROR(CheckRange("spare_core_count", cluster.spare_core_count, 0,
+                             cluster.core_count - 1));
   if (cluster.layout == Layout::kOneMachine) return absl::OkStatus();
-  const int process_count = cluster.layout == Layout::kBothRoles ? 2 : 1;
-  const int min_worker_count = 2 / process_count;
+  const int min_worker_count = cluster.layout == Layout::kBothRoles ? 1 : 2;
   RETURN_IF_ERROR(CheckRange("machine_count", cluster.machine_count,
                              min_worker_count + cluster.gateway_count + 1,
                              kMaxCount));
   RETURN_IF_ERROR(CheckRange("orchestrator_count", cluster.orchestrator_count,
                              0, cluster.GetWorkerCount() - 1));
-  return CheckRange(
-      "core_count", cluster.core_count,
-      cluster.threading == Threading::kPinned ? 1 + process_count : 2,
-      kMaxCount);
+  return absl::OkStatus();
 }
 
 absl::Status ValidateTraffic(const TrafficOptions& traffic,

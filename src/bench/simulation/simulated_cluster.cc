@@ -17,9 +17,10 @@ constexpr uint16_t kOrchestratorPort = 7500;
 constexpr uint16_t kExpertHostPort = 7600;
 constexpr uint16_t kFirstGatewayPort = 8000;
 
-// As in `moeserve up`, an event loop gets a core if there are this many for
-// each.
+// As in CoreArbiter and `moeserve up`, event loops reserve cores if a machine
+// has this many for the event loop of each role.
 constexpr int kCoresPerEventLoopCore = 4;
+constexpr int kRoleCount = 2;
 
 const Tokenizer& GetGeneratedTokenizer() {
   static const Tokenizer tokenizer =
@@ -94,14 +95,13 @@ Process& SimulatedCluster::AddProcess(Machine& machine, uint16_t port,
 
 ThreadPlacement SimulatedCluster::PlaceThreads(int process_index,
                                                int process_count) const {
-  int spare_core_count = options_.threading == Threading::kAllCores ? 0 : 1;
-  bool has_event_loop_cores = options_.threading == Threading::kPinned;
-  if (options_.layout == Layout::kOneMachine) {
-    const int available_count = options_.core_count / kCoresPerEventLoopCore;
-    has_event_loop_cores = available_count >= process_count;
-    spare_core_count = available_count >= process_count + options_.gateway_count
-                           ? options_.gateway_count
-                           : 0;
+  int spare_core_count = options_.spare_core_count;
+  const int reservable_count =
+      (options_.core_count - spare_core_count) / kCoresPerEventLoopCore;
+  const bool has_event_loop_cores = reservable_count >= kRoleCount;
+  if (options_.layout == Layout::kOneMachine &&
+      reservable_count >= kRoleCount + options_.gateway_count) {
+    spare_core_count += options_.gateway_count;
   }
   ThreadPlacement threads;
   if (has_event_loop_cores)

@@ -22,13 +22,6 @@ enum class Layout {
   kBothRoles,      // A worker runs both, on the same cores.
 };
 
-// The use of a worker's cores, unless the layout is kOneMachine.
-enum class Threading {
-  kSpareCore,  // Event loops and the network have one core; the others compute.
-  kPinned,     // One core for the network, and one for each event loop.
-  kAllCores,   // Every core computes.
-};
-
 struct ClusterOptions {
   // Returns the number of machines with orchestrators or expert hosts.
   int GetWorkerCount() const {
@@ -37,10 +30,11 @@ struct ClusterOptions {
   }
 
   Layout layout = Layout::kOneMachine;
-  Threading threading = Threading::kSpareCore;
   // With one machine for each gateway, and one for the controller.
   int machine_count = 16;
   int core_count = 4;  // Of each machine.
+  // Cores of each worker that its nodes leave out of --cores.
+  int spare_core_count = 0;
   int gateway_count = 1;
   // For kSeparateRoles; 0 is half of the workers, rounded down. They are the
   // first workers.

@@ -13,6 +13,10 @@ namespace {
 constexpr Duration kWakeUpLatency = std::chrono::microseconds(30);
 // The mean further wait of a woken thread for a core that is computing.
 constexpr Duration kMeanPreemptionDelay = std::chrono::microseconds(150);
+// As in CoreArbiter: processes with tasks of equal priority alternate on a core
+// at this interval.
+constexpr Duration kCoreQuantum = std::chrono::milliseconds(1);
+constexpr double kContextSwitchSeconds = 3e-6;
 
 }  // namespace
 
@@ -130,15 +134,25 @@ bool Machine::StartWork(Core& core) {
         executor.HasUrgentJob() ? Priority::kUrgent : Priority::kBackground);
     if (core.task) return true;
   }
-  for (size_t count = 0; count < core.compute_processes.size(); ++count) {
-    Process& process = *core.compute_processes[core.turn];
+  return StartComputeTask(core, Priority::kUrgent) ||
+         StartComputeTask(core, Priority::kBackground);
+}
+
+bool Machine::StartComputeTask(Core& core, Priority priority) {
+  const size_t process_count = core.compute_processes.size();
+  const size_t first_index =
+      core.owner_index + (Clock::now() - core.acquisition_time >= kCoreQuantum);
+  for (size_t offset = 0; offset < process_count; ++offset) {
+    const size_t index = (first_index + offset) % process_count;
+    Process& process = *core.compute_processes[index];
     if (process.is_running())
-      core.task = process.executor().StartTask(Priority::kBackground);
-    // A thread yields the core when it has no task, and after a background one.
-    if (!core.task || core.task.job->job.priority == Priority::kBackground) {
-      core.turn = (core.turn + 1) % core.compute_processes.size();
+      core.task = process.executor().StartTask(priority);
+    if (!core.task) continue;
+    if (std::exchange(core.owner_index, index) != index) {
+      core.acquisition_time = Clock::now();
+      ChargeCpuSeconds(kContextSwitchSeconds);
     }
-    if (core.task) return true;
+    return true;
   }
   return false;
 }

@@ -9,10 +9,9 @@
 
 namespace moeserve::simulation {
 
-// The cores of one machine and its kernel's scheduler. Compute threads that
-// share a core take turns between tasks. Unpinned threads, which are event
-// loops and network processing, use the cores without pinned threads, or else
-// preempt a compute thread.
+// The cores of one machine and its kernel's scheduler. Between tasks, a core
+// passes to the process with the most urgent task. Unpinned threads, which are
+// event loops and network processing, take an idle core or preempt a task.
 class Machine {
  public:
   Machine(EventQueue& events, std::string name, int core_count, double speed);
@@ -52,7 +51,8 @@ class Machine {
   struct Core {
     std::vector<Process*> compute_processes;
     Process* event_loop_process = nullptr;
-    size_t turn = 0;  // The index of the compute process that looks first.
+    size_t owner_index = 0;  // In `compute_processes`.
+    TimePoint acquisition_time;
     bool has_event = false;
     TimePoint busy_until;
     TimePoint preempted_until;
@@ -63,6 +63,7 @@ class Machine {
   void RunCore(Core& core);
   // Returns false if the core has nothing to do.
   static bool StartWork(Core& core);
+  static bool StartComputeTask(Core& core, Priority priority);
   void ScheduleSteal(int core_index, Duration mean_interval, Duration burst);
 
   EventQueue& events_;

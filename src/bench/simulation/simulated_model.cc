@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "bench/simulation/cpu_time.h"
+#include "model/kernels/instruction_set.h"
 #include "model/text/tokenizer_generator.h"
 
 namespace moeserve::simulation {
@@ -15,6 +16,7 @@ namespace {
 
 // A core of speed 1: AMD Zen 5, with the other cores busy.
 constexpr double kMacsPerSecond = 270e9;
+constexpr double kNominalMacsPerSecond = 255e9;  // What the roles assume of it.
 constexpr double kWeightBytesPerSecond = 11.5e9;
 constexpr double kDenseWeightBytesPerSecond = 40e9;  // From the shared cache.
 constexpr double kKvBytesPerSecond = 9.5e9;
@@ -142,6 +144,7 @@ TokenId GetNextToken(TokenId token, int position) {
 SimulatedDecoder::SimulatedDecoder(const ModelConfig& config)
     : config_(ShortenActivations(config)),
       full_hidden_size_(config.hidden_size) {
+  OverrideNominalMacsPerSecond(kNominalMacsPerSecond);
   std::mt19937_64 random(config_.expert_count);
   std::vector<uint8_t> experts(config_.expert_count);
   std::iota(experts.begin(), experts.end(), 0);
@@ -154,6 +157,8 @@ SimulatedDecoder::SimulatedDecoder(const ModelConfig& config)
     }
   }
 }
+
+SimulatedDecoder::~SimulatedDecoder() { OverrideNominalMacsPerSecond(0); }
 
 void SimulatedDecoder::EmbedToken(TokenId token, float* residual) const {
   residual[kTokenElement] = static_cast<float>(token);

@@ -29,7 +29,10 @@ TokenId GetNextToken(TokenId token, int position);
 class SimulatedDecoder final : public Decoder {
  public:
   // config() returns ShortenActivations(`config`).
+  // While it exists, nominal costs on this thread do not depend on the real
+  // CPU.
   explicit SimulatedDecoder(const ModelConfig& config);
+  ~SimulatedDecoder() override;
 
   const ModelConfig& config() const override { return config_; }
   void EmbedToken(TokenId token, float* residual) const override;

@@ -64,11 +64,8 @@ void AddClusterFlags(CLI::App& app, ClusterOptions& cluster) {
   AddNumberFlag(app, "--gateways", cluster.gateway_count, 1, 100, "Gateways");
   AddNumberFlag(app, "--orchestrators", cluster.orchestrator_count, 0, 1000,
                 "Orchestrators of separate-roles; 0 is half of the workers");
-  AddChoiceFlag(app, "--threading", cluster.threading,
-                {{"spare-core", Threading::kSpareCore},
-                 {"pinned", Threading::kPinned},
-                 {"all-cores", Threading::kAllCores}},
-                "The use of a worker's cores; ignored for one-machine");
+  AddNumberFlag(app, "--spare-cores", cluster.spare_core_count, 0, 255,
+                "Cores of each worker that have no compute thread");
   AddNumberFlag(app, "--speed", cluster.speed, 0.01, 100.0,
                 "Median speed of a core; 1 is Zen 5");
   AddNumberFlag(app, "--speed-sigma", cluster.speed_sigma, 0.0, 2.0,

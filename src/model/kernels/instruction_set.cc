@@ -53,6 +53,8 @@ const std::vector<int64_t>& GetSupportedTargets() {
   return targets;
 }
 
+thread_local double overriding_macs_per_second = 0;
+
 }  // namespace
 
 const std::vector<std::string>& GetSupportedInstructionSets() {
@@ -69,7 +71,12 @@ std::string GetInstructionSet() {
   return GetTargetName(HWY_DYNAMIC_DISPATCH(GetTarget)());
 }
 
+void OverrideNominalMacsPerSecond(double macs_per_second) {
+  overriding_macs_per_second = macs_per_second;
+}
+
 double GetNominalMacsPerSecond() {
+  if (overriding_macs_per_second > 0) return overriding_macs_per_second;
   switch (HWY_DYNAMIC_DISPATCH(GetTarget)()) {
     case HWY_AVX3_DL:
       return 255e9;

@@ -23,6 +23,9 @@ std::string GetInstructionSet();
 // instruction set. It is for sizing tasks, and may be wrong by a factor of 2.
 double GetNominalMacsPerSecond();
 
+// Replaces that value on this thread, for simulated kernels; 0 restores it.
+void OverrideNominalMacsPerSecond(double macs_per_second);
+
 // The same for reading memory.
 inline constexpr double kNominalMemoryBytesPerSecond = 11.5e9;
 
