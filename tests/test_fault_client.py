@@ -14,6 +14,10 @@ from faults.response_parser import ResponseParser
 from harness.program import wait_until
 
 
+def make_connection(server):
+    return Connection(urllib.parse.urlsplit(f"http://127.0.0.1:{server.getsockname()[1]}"))
+
+
 def wait_for_acknowledgement(peer):
     wait_until(lambda: not any(fcntl.ioctl(peer, termios.TIOCOUTQ, bytes(4))), "an empty queue")
 
@@ -24,8 +28,7 @@ def wait_for_acknowledgement(peer):
     ([Connection.drop_incoming_packets, Connection.suppress_reset], b"early")])
 def test_close_returns_exactly_the_unread_data(steps, expected_data):
     with socket.create_server(("127.0.0.1", 0)) as server:
-        port = server.getsockname()[1]
-        connection = Connection(urllib.parse.urlsplit(f"http://127.0.0.1:{port}"))
+        connection = make_connection(server)
         asyncio.run(connection.connect())
         with server.accept()[0] as peer:
             peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -39,6 +42,25 @@ def test_close_returns_exactly_the_unread_data(steps, expected_data):
 
             assert connection.close() == expected_data
             assert connection.is_aborted
+
+
+@pytest.mark.parametrize("iteration_count", range(5))
+def test_cancelled_receive_loses_no_data(iteration_count):
+    async def receive_and_cancel(connection, server):
+        await connection.connect()
+        with server.accept()[0] as peer:
+            task = asyncio.create_task(connection.receive())
+            await asyncio.sleep(0)
+            peer.sendall(b"data")
+            wait_for_acknowledgement(peer)
+            for _ in range(iteration_count):
+                await asyncio.sleep(0)
+            task.cancel()
+            await asyncio.wait([task])
+            return (b"" if task.cancelled() else task.result()) + connection.close()
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        assert asyncio.run(receive_and_cancel(make_connection(server), server)) == b"data"
 
 
 def test_parser_finds_events_and_comments_at_any_split():

@@ -74,6 +74,11 @@ def test_catches_wrong_token(history):
     assert find_violated_rules(history) == {"wrong_token"}
 
 
+def test_catches_invalid_tls_record(history):
+    history.log["tls_error"] = "bad record mac"
+    assert find_violated_rules(history) == {"tls_error"}
+
+
 def test_catches_wrong_text(history):
     replace_choice_field(history.events[2], "text", "?")
     assert find_violated_rules(history) == {"wrong_text"}

@@ -54,6 +54,7 @@ class Connection:
         self._tls = url.scheme == "https" and get_tls_context().wrap_bio(
             self._incoming, self._outgoing, server_hostname=url.hostname)
         self.is_aborted = False  # No FIN acknowledges the last bytes.
+        self.tls_error = None
 
     def shrink_receive_buffer(self):
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, SMALL_RECEIVE_BUFFER_BYTES)
@@ -109,7 +110,14 @@ class Connection:
         return data and self._decrypt(data)
 
     async def _read_socket(self):
-        if not (data := await asyncio.get_running_loop().sock_recv(self._socket, READ_BYTES)):
+        """Unlike loop.sock_recv(), it loses no data if a timeout cancels it."""
+        loop, readable_event = asyncio.get_running_loop(), asyncio.Event()
+        loop.add_reader(self._socket.fileno(), readable_event.set)
+        try:
+            await readable_event.wait()
+        finally:
+            loop.remove_reader(self._socket.fileno())
+        if not (data := self._socket.recv(READ_BYTES)):
             raise ConnectionError("end of file")
         return data
 
@@ -124,7 +132,11 @@ class Connection:
             return data
         self._incoming.write(data)
         plaintext = b""
-        with contextlib.suppress(ssl.SSLWantReadError):
+        try:
             while record := self._tls.read(READ_BYTES):
                 plaintext += record
+        except ssl.SSLWantReadError:
+            pass
+        except ssl.SSLError as error:
+            self.tls_error = str(error)
         return plaintext

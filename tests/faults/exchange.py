@@ -74,7 +74,7 @@ class Exchange:
         end_time = time.time()
         parser.feed(self.connection.close(), log.get("drop_time", end_time))
         log |= {"ending": ending, "end_time": end_time, "is_aborted": self.connection.is_aborted,
-                "comment_times": parser.comment_times}
+                "comment_times": parser.comment_times, "tls_error": self.connection.tls_error}
         events = parser.events[len(log["events"]):]
         if events or parser.content != log["content"]:
             log["unread"] = parser.head | {"events": events, "content": parser.content}

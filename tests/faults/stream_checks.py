@@ -94,6 +94,8 @@ def check_endings(request, fault_log):
 def check_statuses(request):
     is_cancelled = any(response.kind == "cancel" for response in request.responses)
     for response in request.responses:
+        if response.tls_error:
+            yield "tls_error", f"{response.kind} got {response.tls_error}"
         if response.status is None:
             continue
         description = f"{response.kind} got {response.status}: {response.content}"
