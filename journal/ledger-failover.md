@@ -152,3 +152,22 @@ Patroni's later releases require a `ttl` of 20. Four runs on hosts made of names
 
 The lease takes 20 s, Patroni waits 2 s for the lost member's status, and the hook takes 0.4 to 0.8 s. The hook creates the
 replication slots, so the other standby already streams when the promotion happens.
+
+## An old disk damages the etcd of another member
+
+A fault run cut off etcd's leader A. C won term 3 with B, and both were killed. C returned with a disk that was
+2 s old, had no record of its vote, and elected A in the same term. The intact B then held committed entries that
+conflicted with A's log. It logged "publish error: request timed out" for as long as we watched and never exited,
+so counting its starts detected nothing. I had assumed that an old disk damages only its own member, and always by a crash.
+
+Writing the test showed a third symptom. If B has committed past A's uncommitted entries, the terms at B's last
+index match, Raft sees no conflict, and B passes quorum reads with values that the others lack.
+
+| Option | Result |
+|---|---|
+| Rejoin after 4 starts in 30 s | Replaced. It detects one symptom of three |
+| Rejoin after every restart, so that no vote is forgotten | Not built. A change of membership needs a quorum, which two restarts remove |
+| Rejoin after failed quorum reads | Not sufficient for the third symptom |
+| Compare a quorum read of all keys with the peers' reads before and after it | Chosen. A parent process does so, because it outlives etcd's exits and needs no state on the disk |
+
+The limit counts probes, not seconds, so a machine that was frozen does not discard a healthy member when it resumes.

@@ -77,7 +77,7 @@ tests:
         alertname: MoeserveLedgerEtcdDown
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: 1 etcd members of the ledger do not answer.}
+            exp_annotations: {summary: 1 etcd members of the ledger fail quorum reads.}
       - {eval_time: 2m, alertname: MoeserveLedgerStandbyCloned}
       - {eval_time: 2m, alertname: MoeserveLedgerDegraded}
       - {eval_time: 9m, alertname: MoeserveLedgerNoPrimary}

@@ -4,6 +4,8 @@ import itertools
 import json
 import time
 
+import psutil
+
 from harness.client import Client
 from harness.load import freeze_processes
 from harness.program import wait_until
@@ -12,12 +14,16 @@ from harness.replicated_ledger import Load, check_ledger, complete_requests, wai
 TOLERATED_OUTAGE_SECONDS = 5  # As docs/replication.md promises.
 
 
+def list_etcd_pids(cluster):
+    return [psutil.Process(pid).children()[0].pid for pid in cluster.get_pids("etcd")]
+
+
 def test_the_primary_survives_a_short_etcd_outage(start_cluster):
     cluster = start_cluster(ledger_replicas=3)
     primary = wait_for_replication(cluster)[0]
     patroni = Client(primary.describe()["patroni_url"], None)
     start_time = primary.run_sql("SELECT pg_postmaster_start_time()")
-    pids = cluster.get_pids("etcd")
+    pids = list_etcd_pids(cluster)
 
     for frozen_pids in (pids, *itertools.combinations(pids, 2)):
         with freeze_processes(frozen_pids):
@@ -36,7 +42,7 @@ def test_a_long_etcd_outage_demotes_the_primary_before_its_watchdog_fires(start_
     ttl = Client(primary.describe()["patroni_url"], None).get_json("/config")["ttl"]
     config = json.loads((primary.data_directory.parent / "patroni.yml").read_text())
 
-    with freeze_processes(cluster.get_pids("etcd")):
+    with freeze_processes(list_etcd_pids(cluster)):
         # The last keepalive may precede the outage by one loop of 1 s.
         wait_until(lambda: "LOG:  shutting down" in primary.read_log(), "all sessions to end",
                    timeout=ttl - config["watchdog"]["safety_margin"] - 1)

@@ -1,56 +1,17 @@
-"""Starts this host's etcd member, and calls those of any host."""
+"""Runs this host's etcd member, and replaces it if it cannot take part in the cluster."""
 
 import contextlib
-import http.client
-import json
 import logging
-import os
 import shutil
-import ssl
+import subprocess
 import time
 from typing import Any
 
+from etcd_client import Keyspace, call_etcd, fetch_keyspace, request_etcd
 from member_config import Member, MemberConfig
 
-PROBE_TIMEOUT_SECONDS = 1  # A member of a new cluster answers only once it has a quorum.
-REQUEST_TIMEOUT_SECONDS = 3
-RETRY_DELAY_SECONDS = 0.5
-# etcd exits at once if its log is corrupt, or shorter than the leader remembers.
-CRASH_LOOP_START_COUNT = 4
-CRASH_LOOP_SECONDS = 30
-
-
-def request_etcd(config: MemberConfig, member: Member, method: str, path: str, body: object = None,
-                 timeout: float = REQUEST_TIMEOUT_SECONDS) -> Any:
-    """Returns the JSON body, also if the key or member is absent or a precondition fails. Raises
-    OSError if the request must be repeated."""
-    context = ssl.create_default_context(cafile=config.authority_file)
-    context.load_cert_chain(config.certificate_file, config.key_file)
-    connection = http.client.HTTPSConnection(member.host, member.etcd_port, context=context,
-                                             timeout=timeout)
-    try:
-        connection.request(method, path, json.dumps(body) if body else None,
-                           {"Content-Type": "application/json"})
-        response = connection.getresponse()
-        content = response.read()
-    except http.client.HTTPException as error:
-        raise ConnectionError(repr(error)) from error
-    finally:
-        connection.close()
-    if response.status not in (200, 201, 204, 404, 409, 410, 412):
-        raise ConnectionError(f"status {response.status}: {content!r}")
-    return json.loads(content or "{}")
-
-
-def call_etcd(config: MemberConfig, method: str, path: str, body: object = None) -> Any:
-    """Like request_etcd(), but tries the members in turn until one answers."""
-    while True:
-        for member in config.members:
-            try:
-                return request_etcd(config, member, method, path, body)
-            except OSError as error:
-                logging.info("waiting for etcd on %s: %s", member.name, error)
-        time.sleep(RETRY_DELAY_SECONDS)
+PROBE_INTERVAL_SECONDS = 1
+MAX_FAILED_PROBE_COUNT = 10
 
 
 def format_peer_url(member: Member) -> str:
@@ -60,32 +21,18 @@ def format_peer_url(member: Member) -> str:
 def fetch_registration(config: MemberConfig) -> dict[str, Any] | None:
     """Returns this member's entry in the cluster, {} if it has none, or None without a quorum."""
     for peer in config.members:
+        if fetch_keyspace(config, peer) is None:
+            continue
         with contextlib.suppress(OSError):
-            request_etcd(config, peer, "GET", "/v2/keys?quorum=true", timeout=PROBE_TIMEOUT_SECONDS)
             entries = request_etcd(config, peer, "GET", "/v2/members")["members"]
             return next((entry for entry in entries
                          if format_peer_url(config.local_member) in entry["peerURLs"]), {})
     return None
 
 
-def record_start(config: MemberConfig) -> int:
-    """Returns the number of starts with this data in the last CRASH_LOOP_SECONDS."""
-    directory = config.etcd_directory / "starts"
-    directory.mkdir(exist_ok=True)
-    (directory / str(time.time_ns())).touch()
-    for path in list(directory.iterdir()):
-        if abs(time.time() - path.stat().st_mtime) > CRASH_LOOP_SECONDS:
-            path.unlink()
-    return len(list(directory.iterdir()))
-
-
-def prepare_membership(config: MemberConfig) -> str:
-    """Returns --initial-cluster-state. A member that has lost data must not vote under its old
-    identity, so it is removed and added again."""
-    data_directory = config.etcd_directory / "data"
-    has_data = any(data_directory.glob("member/wal/*.wal"))
-    if has_data and record_start(config) < CRASH_LOOP_START_COUNT:
-        return "existing"
+def register_member(config: MemberConfig) -> str:
+    """Returns --initial-cluster-state for a member without usable data. It must not vote under its
+    old identity, so it is removed and added again."""
     registration = fetch_registration(config)
     if registration is None:
         return "new"
@@ -95,15 +42,14 @@ def prepare_membership(config: MemberConfig) -> str:
     logging.warning("etcd's data is lost or unusable; joining as a new member")
     if has_served:
         call_etcd(config, "DELETE", f"/v2/members/{registration['id']}")
-    for directory in (data_directory, config.etcd_directory / "starts"):
-        shutil.rmtree(directory, ignore_errors=True)
+    shutil.rmtree(config.etcd_directory / "data", ignore_errors=True)
     if has_served or not registration:
         call_etcd(config, "POST", "/v2/members",
                   {"peerURLs": [format_peer_url(config.local_member)]})
     return "existing"
 
 
-def start_etcd(config: MemberConfig) -> None:
+def start_etcd(config: MemberConfig, cluster_state: str) -> subprocess.Popen[bytes]:
     member = config.local_member
     client_url = f"https://{member.host}:{member.etcd_port}"
     # Whoever can write to etcd controls PostgreSQL, so peers and clients need a certificate.
@@ -118,10 +64,56 @@ def start_etcd(config: MemberConfig) -> None:
         "initial-advertise-peer-urls": format_peer_url(member),
         "initial-cluster": ",".join(f"{peer.name}={format_peer_url(peer)}"
                                     for peer in config.members),
-        "initial-cluster-state": prepare_membership(config),
+        "initial-cluster-state": cluster_state,
         "auto-compaction-retention": "1h",
         "pre-vote": "true",  # A member that was cut off forces no election when it returns.
         "enable-v2": "true",
         **security,
         **{f"peer-{name}": value for name, value in security.items()}}
-    os.execv("/usr/bin/etcd", ["etcd", *(f"--{name}={value}" for name, value in flags.items())])
+    return subprocess.Popen(["/usr/bin/setpriv", "--pdeathsig=KILL", "/usr/bin/etcd",
+                             *(f"--{name}={value}" for name, value in flags.items())])
+
+
+def count_failed_probes(previous_count: int, local: Keyspace | None,
+                        peers: list[Keyspace | None]) -> int:
+    """A probe fails if `peers` have a quorum by themselves, and `local` is None or has diverged."""
+    has_peer_quorum = 2 * sum(peer is not None for peer in peers) > len(peers) + 1
+    if not has_peer_quorum or (local is not None and local in peers):
+        return 0
+    # If the peers differ, a write may have come between the reads.
+    return previous_count + (local is None or all(peer == peers[0] for peer in peers))
+
+
+def run_until_unusable(config: MemberConfig, cluster_state: str) -> None:
+    """Keeps etcd running, and stops it after MAX_FAILED_PROBE_COUNT failed probes in a row."""
+    # If the reads before and after the local one agree, no write has come between them.
+    members = [peer for peer in config.members if peer.name != config.name]
+    members.insert(1, config.local_member)
+    process = start_etcd(config, cluster_state)
+    failed_count = 0
+    try:
+        while failed_count < MAX_FAILED_PROBE_COUNT:
+            time.sleep(PROBE_INTERVAL_SECONDS)
+            keyspaces = {member.name: fetch_keyspace(config, member) for member in members}
+            local = keyspaces.pop(config.name)
+            failed_count = count_failed_probes(failed_count, local, list(keyspaces.values()))
+            if process.poll() is not None:
+                logging.warning("etcd exited with status %d", process.returncode)
+                process = start_etcd(config, cluster_state)
+    except KeyboardInterrupt:  # SIGTERM, upon which a leader transfers its leadership.
+        process.terminate()
+        process.wait()
+        raise
+    finally:
+        process.kill()
+        process.wait()
+
+
+def supervise_etcd(config: MemberConfig) -> None:
+    """Returns after SIGTERM. Raft assumes that no disk is rolled back: after one is, any member
+    may exit at each start, serve no client or serve other values."""
+    with contextlib.suppress(KeyboardInterrupt):
+        if any(config.etcd_directory.glob("data/member/wal/*.wal")):
+            run_until_unusable(config, "existing")
+        while True:
+            run_until_unusable(config, register_member(config))

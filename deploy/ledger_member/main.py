@@ -7,7 +7,7 @@ import signal
 import threading
 
 from clone import clone_primary
-from etcd_member import start_etcd
+from etcd_member import supervise_etcd
 from member_config import load_member_config
 from promotion import accept_data_loss, check_promotion
 from startup import start_member
@@ -42,7 +42,7 @@ def run_command(arguments: argparse.Namespace) -> bool:
     if arguments.command == "accept-data-loss":
         return accept_data_loss(config)
     if arguments.command == "start-etcd":
-        start_etcd(config)
+        supervise_etcd(config)
     else:
         start_member(config)
     return True

@@ -8,7 +8,7 @@ import signal
 import time
 import urllib.parse
 
-from etcd_member import RETRY_DELAY_SECONDS, call_etcd
+from etcd_client import RETRY_DELAY_SECONDS, call_etcd
 from member_config import SOURCE_DIRECTORY, MemberConfig
 from monitor import run_monitor
 from patroni_config import SCOPE, build_cluster_settings, write_patroni_config

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from typing import Any
 
 from election_rule import Action, Report, decide_promotion
-from etcd_member import request_etcd
+from etcd_client import fetch_keyspace
 from member_config import Member, MemberConfig
 from observer import Observation, Observer, find_newest, find_primary, list_reports
 from sql_session import TIMEOUT_SECONDS
@@ -19,11 +19,10 @@ ETCD_POLL_INTERVAL_SECONDS = 1
 
 def poll_etcd(config: MemberConfig, member: Member, reachable_names: set[str]) -> None:
     while True:
-        try:
-            request_etcd(config, member, "GET", "/version")
-            reachable_names.add(member.name)
-        except OSError:
+        if fetch_keyspace(config, member) is None:
             reachable_names.discard(member.name)
+        else:
+            reachable_names.add(member.name)
         time.sleep(ETCD_POLL_INTERVAL_SECONDS)
 
 
@@ -52,7 +51,7 @@ class StatusServer(socketserver.ThreadingTCPServer):
 
 def serve_status(config: MemberConfig, observer: Observer,
                  get_clone_count: Callable[[], int]) -> None:
-    etcd_names: set[str] = set()  # The members whose etcd answers.
+    etcd_names: set[str] = set()  # The members whose etcd passes quorum reads.
     for member in config.members:
         threading.Thread(target=poll_etcd, args=[config, member, etcd_names], daemon=True).start()
 

@@ -69,7 +69,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} etcd members of the ledger do not answer."
+          summary: "{{ $value }} etcd members of the ledger fail quorum reads."
 
       - alert: MoeserveLedgerStandbyCloned
         expr: max(increase(moeserve_controller_ledger_clones_total[15m])) > 0

@@ -45,7 +45,7 @@ LedgerWatcher::LedgerWatcher(const std::vector<Endpoint>& monitors,
                                 "1 if the replicated ledger has no primary.")),
       unreachable_etcd_members_(
           AddGauge(registry, "controller_ledger_unreachable_etcd_members",
-                   "Ledger members whose etcd does not answer.")),
+                   "Ledger members whose etcd fails quorum reads.")),
       clones_(AddCounter(registry, "controller_ledger_clones_total",
                          "Clones of standbys that fell too far behind.")),
       views_(monitors.size()) {

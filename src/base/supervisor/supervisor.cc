@@ -39,8 +39,7 @@ absl::Status Supervisor::WaitUntil(const std::function<absl::Status()>& check,
   const TimePoint deadline = Clock::now() + timeout;
   do {
     for (Entry& entry : entries_) {
-      if (entry.process->PollExitCode() &&
-          (entry.service.start_retry_count-- <= 0 || !Restart(entry))) {
+      if (entry.process->PollExitCode()) {
         return entry.process->DescribeExit();
       }
     }

@@ -20,7 +20,6 @@ struct Service {
   std::string name;  // Unique, such as "gateway-0".
   std::function<absl::StatusOr<std::unique_ptr<ChildProcess>>()> start;
   boost::json::object details;  // More fields for DescribeProcesses().
-  int start_retry_count = 0;    // Exits after which WaitUntil() restarts it.
   int stop_signal = SIGTERM;
   // If set, `stop_signal` is sent again after this time.
   std::optional<Duration> drain_timeout;

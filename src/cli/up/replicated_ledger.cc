@@ -214,11 +214,9 @@ absl::StatusOr<LedgerServices> PlanReplicatedLedger(
           fmt::join(topology.monitor_ports, ",127.0.0.1:"))},
       .check_replication = std::bind_front(CheckReplication, topology)};
   for (int index = 0; index < replica_count; ++index) {
-    Service& service = ledger.services.emplace_back(
-        MakeService("etcd", index, topology.etcd_client_ports[index],
-                    "start-etcd", topology, directory));
-    // A member that has lost data exits a few times before it joins again.
-    service.start_retry_count = 20;
+    ledger.services.push_back(MakeService("etcd", index,
+                                          topology.etcd_client_ports[index],
+                                          "start-etcd", topology, directory));
   }
   for (int index = 0; index < replica_count; ++index) {
     Service& service = ledger.services.emplace_back(

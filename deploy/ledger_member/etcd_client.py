@@ -1,0 +1,65 @@
+"""Calls version 2 of etcd's API on any member."""
+
+import http.client
+import json
+import logging
+import ssl
+import time
+from typing import Any
+
+from member_config import Member, MemberConfig
+
+PROBE_TIMEOUT_SECONDS = 1  # A member of a new cluster answers only once it has a quorum.
+REQUEST_TIMEOUT_SECONDS = 3
+RETRY_DELAY_SECONDS = 0.5
+
+Keyspace = dict[str, tuple[str, int]]  # The value and modifiedIndex of each key.
+
+
+def request_etcd(config: MemberConfig, member: Member, method: str, path: str, body: object = None,
+                 timeout: float = REQUEST_TIMEOUT_SECONDS) -> Any:
+    """Returns the JSON body, also if the key or member is absent or a precondition fails. Raises
+    OSError if the request must be repeated."""
+    context = ssl.create_default_context(cafile=config.authority_file)
+    context.load_cert_chain(config.certificate_file, config.key_file)
+    connection = http.client.HTTPSConnection(member.host, member.etcd_port, context=context,
+                                             timeout=timeout)
+    try:
+        connection.request(method, path, json.dumps(body) if body else None,
+                           {"Content-Type": "application/json"})
+        response = connection.getresponse()
+        content = response.read()
+    except http.client.HTTPException as error:
+        raise ConnectionError(repr(error)) from error
+    finally:
+        connection.close()
+    if response.status not in (200, 201, 204, 404, 409, 410, 412):
+        raise ConnectionError(f"status {response.status}: {content!r}")
+    return json.loads(content or "{}")
+
+
+def call_etcd(config: MemberConfig, method: str, path: str, body: object = None) -> Any:
+    """Like request_etcd(), but tries the members in turn until one answers."""
+    while True:
+        for member in config.members:
+            try:
+                return request_etcd(config, member, method, path, body)
+            except OSError as error:
+                logging.info("waiting for etcd on %s: %s", member.name, error)
+        time.sleep(RETRY_DELAY_SECONDS)
+
+
+def fetch_keyspace(config: MemberConfig, member: Member) -> Keyspace | None:
+    """Returns the result of a quorum read of all keys, or None if `member` fails it."""
+    try:
+        nodes = [request_etcd(config, member, "GET", "/v2/keys?quorum=true&recursive=true",
+                              timeout=PROBE_TIMEOUT_SECONDS)["node"]]
+    except OSError:
+        return None
+    keyspace = {}
+    while nodes:
+        node = nodes.pop()
+        nodes += node.get("nodes", [])
+        if "value" in node:
+            keyspace[node["key"]] = node["value"], node["modifiedIndex"]
+    return keyspace
