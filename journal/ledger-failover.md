@@ -171,3 +171,16 @@ index match, Raft sees no conflict, and B passes quorum reads with values that t
 | Compare a quorum read of all keys with the peers' reads before and after it | Chosen. A parent process does so, because it outlives etcd's exits and needs no state on the disk |
 
 The limit counts probes, not seconds, so a machine that was frozen does not discard a healthy member when it resumes.
+
+## Members that return after an accepted loss
+
+The operator had to empty a missing member before its return. Otherwise its timeline could have the number of the new
+one and a higher LSN, so that the others yield to it, and a rewind or clone destroyed the only copy of the lost commits.
+
+| Option | Result |
+|---|---|
+| Compare the timelines' switch points | Not built. They show that two histories differ, but not which one the operator chose |
+| A key in etcd for each missing member, which it deletes on its return | Not built. It describes the member, not the disk: the old disk may return after an empty one |
+| A random epoch ID in etcd, and a file with that ID in each participating data directory | Chosen. Clones inherit the file. It is checked at the start, before a promotion, rewind or clone, and once a second |
+
+Patroni has no hook before a rewind, and a frozen member returns without a start, so `pg_rewind` has a wrapper too.

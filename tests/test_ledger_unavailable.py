@@ -42,6 +42,58 @@ def test_an_old_standby_leads_without_the_primary_only_if_the_loss_is_accepted(s
     check_ledger(cluster.make_client(), kept_streams)
 
 
+def has_superseded_copy(member, text):
+    return any(text.encode() in path.read_bytes()
+               for path in member.data_directory.parent.glob("data.superseded-*/pg_wal/0*"))
+
+
+def test_a_member_with_a_superseded_timeline_never_leads_and_keeps_its_data(start_cluster):
+    cluster = start_cluster(ledger_replicas=3)
+    members = wait_for_replication(cluster)
+    kept_streams = complete_requests(cluster)
+    old_copies = {member.name: member.copy_disk() for member in members}
+    kill_members(members[0])
+    members[0].start()
+    missing, *others = wait_for_replication(cluster)
+    missing.write_wal_segments(4)  # It has the highest LSN of the two timelines with number 2.
+    missing.run_sql("CREATE TABLE only_on_missing_member ()")
+    kill_members(missing, *others)
+    for member in others:
+        member.replace_disk(old_copies[member.name])
+        member.start()
+    assert others[0].accept_data_loss().returncode == 0
+    kept_streams += complete_requests(cluster)
+    kill_members(*others)
+
+    missing.start()
+    missing.wait_for_state("restarted", "empty")
+    for member in others:
+        member.start()
+
+    assert wait_for_replication(cluster)[0].name != missing.name
+    check_ledger(cluster.make_client(), kept_streams + complete_requests(cluster))
+    assert has_superseded_copy(missing, "only_on_missing_member")
+    assert not any(has_superseded_copy(member, "") for member in others)
+
+
+def test_a_member_that_was_frozen_during_an_accepted_loss_keeps_its_data(start_cluster):
+    cluster = start_cluster(ledger_replicas=3)
+    missing, *others = wait_for_replication(cluster)
+    streams = complete_requests(cluster)
+    check_ledger(cluster.make_client(), streams)
+    kill_members(*others)
+    missing.run_sql("CREATE TABLE only_on_missing_member ()")
+
+    with missing.freeze():
+        for member in others:
+            member.start()
+        assert others[0].accept_data_loss().returncode == 0
+
+    assert wait_for_replication(cluster)[0].name != missing.name
+    check_ledger(cluster.make_client(), streams + complete_requests(cluster))
+    assert has_superseded_copy(missing, "only_on_missing_member")
+
+
 def test_the_last_disk_leads_only_if_the_loss_is_accepted(start_cluster):
     cluster = start_cluster(ledger_replicas=3)
     primary, *standbys = wait_for_replication(cluster)

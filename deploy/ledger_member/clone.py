@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import time
 
+from epoch import set_aside_superseded_data
 from member_config import MemberConfig, format_slot_name
 
 RETRY_DELAY_SECONDS = 1
@@ -13,6 +14,7 @@ RETRY_DELAY_SECONDS = 1
 def clone_primary(config: MemberConfig, connection_string: str) -> bool:
     """Replaces the data directory once a complete copy exists. Returns whether the directory holds
     a database, new or old, because Patroni deletes it after a failure."""
+    set_aside_superseded_data(config)
     data_directory = config.data_directory
     new_directory = data_directory.with_suffix(".new")
     old_directory = data_directory.with_suffix(".old")

@@ -59,6 +59,7 @@ class Action(enum.Enum):
 class Decision:
     action: Action
     reason: str
+    may_lose_data: bool = False
 
 
 def find_objection(report: Report, candidate_name: str, position: WalPosition) -> str | None:
@@ -102,7 +103,8 @@ def decide_promotion(candidate: Report, reports: Sequence[Report],
         if report.position and report.position.sort_key > position.sort_key:
             return Decision(Action.YIELD, f"{report.name} has newer WAL than {candidate.name}")
     if is_loss_accepted:
-        return Decision(Action.PROMOTE, "the operator accepts data loss: " + "; ".join(risks))
+        return Decision(Action.PROMOTE, "the operator accepts data loss: " + "; ".join(risks),
+                        may_lose_data=True)
     return Decision(Action.WAIT, f"{candidate.name} cannot be shown to hold every confirmed "
                                  "commit: " + "; ".join(risks))
 

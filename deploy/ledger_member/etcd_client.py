@@ -5,9 +5,11 @@ import json
 import logging
 import ssl
 import time
+import urllib.parse
 from typing import Any
 
 from member_config import Member, MemberConfig
+from patroni_config import SCOPE
 
 PROBE_TIMEOUT_SECONDS = 1  # A member of a new cluster answers only once it has a quorum.
 REQUEST_TIMEOUT_SECONDS = 3
@@ -39,14 +41,23 @@ def request_etcd(config: MemberConfig, member: Member, method: str, path: str, b
 
 
 def call_etcd(config: MemberConfig, method: str, path: str, body: object = None) -> Any:
-    """Like request_etcd(), but tries the members in turn until one answers."""
+    """Like request_etcd(), but tries the members in turn, the local one first, until one
+    answers."""
     while True:
-        for member in config.members:
+        errors = []
+        for member in sorted(config.members, key=lambda member: member.name != config.name):
             try:
                 return request_etcd(config, member, method, path, body)
             except OSError as error:
-                logging.info("waiting for etcd on %s: %s", member.name, error)
+                errors.append(f"{member.name}: {error}")
+        logging.info("waiting for etcd: %s", "; ".join(errors))
         time.sleep(RETRY_DELAY_SECONDS)
+
+
+def access_key(config: MemberConfig, method: str, key: str, **parameters: str) -> str:
+    """Returns the value of one of Patroni's keys, or "" if it has none."""
+    path = f"/v2/keys/service/{SCOPE}/{key}?{urllib.parse.urlencode(parameters)}"
+    return str(call_etcd(config, method, path).get("node", {}).get("value", ""))
 
 
 def fetch_keyspace(config: MemberConfig, member: Member) -> Keyspace | None:

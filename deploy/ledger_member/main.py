@@ -7,6 +7,7 @@ import signal
 import threading
 
 from clone import clone_primary
+from epoch import set_aside_superseded_data
 from etcd_member import supervise_etcd
 from member_config import load_member_config
 from promotion import accept_data_loss, check_promotion
@@ -21,6 +22,7 @@ def parse_arguments() -> argparse.Namespace:
     commands.add_parser("accept-data-loss", help="promote the reachable member with the newest "
                         "WAL, although it may lack confirmed commits")
     commands.add_parser("check-promotion", help="Patroni's pre_promote hook")
+    commands.add_parser("prepare-rewind", help="the hook that precedes pg_rewind")
     clone = commands.add_parser("clone", help="Patroni's method for creating a standby")
     for name in ("connstring", "datadir", "keep_data", "role", "scope"):  # Patroni passes these.
         clone.add_argument(f"--{name}", required=True)
@@ -43,6 +45,8 @@ def run_command(arguments: argparse.Namespace) -> bool:
         return accept_data_loss(config)
     if arguments.command == "start-etcd":
         supervise_etcd(config)
+    elif arguments.command == "prepare-rewind":
+        set_aside_superseded_data(config)
     else:
         start_member(config)
     return True

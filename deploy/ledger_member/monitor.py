@@ -9,6 +9,7 @@ import threading
 import time
 
 from election_rule import State, WalPosition, should_leave_race
+from epoch import watch_epoch
 from lease_guard import guard_lease
 from member_config import MemberConfig, load_client_hosts
 from observer import (CAUGHT_UP_MARKER, Observation, Observer, call_patroni, find_primary,
@@ -82,7 +83,8 @@ class Monitor:
 def run_monitor(config: MemberConfig, patroni_pid: int) -> None:
     """Returns when Patroni, the parent process, has exited."""
     observer = Observer(config, POLL_INTERVAL_SECONDS)
-    threading.Thread(target=guard_lease, args=[config], daemon=True).start()
+    for target in (guard_lease, watch_epoch):
+        threading.Thread(target=target, args=[config], daemon=True).start()
     monitor = Monitor(config)
     threading.Thread(target=serve_status, args=[config, observer, lambda: monitor.clone_count],
                      daemon=True).start()

@@ -4,4 +4,4 @@
 # from it would overwrite its own WAL. Without that step, Patroni starts the server as a standby,
 # whose recovery appends nothing.
 [ "$1" = --single ] && exit 0
-exec "$MOESERVE_POSTGRES_PROGRAM" "$@"
+exec "$MOESERVE_POSTGRES_DIRECTORY/postgres" "$@"

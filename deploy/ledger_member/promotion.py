@@ -5,6 +5,7 @@ import logging
 import time
 
 from election_rule import Action, decide_promotion
+from epoch import has_superseded_data, start_epoch
 from member_config import MemberConfig, format_slot_name
 from observer import CAUGHT_UP_MARKER, LOSS_ACCEPTED_MARKER, Observer, find_primary, list_reports
 from patroni_config import LEASE_SECONDS
@@ -30,6 +31,9 @@ def reset_standbys(config: MemberConfig) -> None:
 
 def check_promotion(config: MemberConfig) -> bool:
     """Returns whether this member may lead. Patroni renews the leader key while this waits."""
+    if has_superseded_data(config):
+        logging.info("election: yield: a data loss was accepted without %s", config.name)
+        return False
     # Patroni creates the slots only after the promotion, but a member may need WAL from the
     # candidate before it can report a position.
     slot_names = [format_slot_name(member.name) for member in config.members
@@ -47,6 +51,9 @@ def check_promotion(config: MemberConfig) -> bool:
                                     local.is_loss_accepted and has_polled_all)
         if decision != last_decision:
             logging.info("election: %s: %s", decision.action.name.lower(), decision.reason)
+        if decision.may_lose_data and (position := local.report.position):
+            start_epoch(config, [report.name for report in list_reports(observations)
+                                 if report.position and position.contains(report.position)])
         if decision.action is Action.RESET:
             reset_standbys(config)
         elif decision.action is not Action.WAIT:

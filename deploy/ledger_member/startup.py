@@ -6,12 +6,12 @@ import os
 import shutil
 import signal
 import time
-import urllib.parse
 
-from etcd_client import RETRY_DELAY_SECONDS, call_etcd
+from epoch import set_aside_superseded_data
+from etcd_client import RETRY_DELAY_SECONDS, access_key
 from member_config import SOURCE_DIRECTORY, MemberConfig
 from monitor import run_monitor
-from patroni_config import SCOPE, build_cluster_settings, write_patroni_config
+from patroni_config import build_cluster_settings, format_hook, write_patroni_config
 
 DEFAULT_PARAMETERS = {"max_slot_wal_keep_size": "8GB"}
 
@@ -23,12 +23,6 @@ keepalives_idle=5
 keepalives_interval=1
 tcp_user_timeout=10000
 """
-
-
-def access_key(config: MemberConfig, method: str, key: str, **parameters: str) -> str:
-    """Returns the value of one of Patroni's keys, or "" if it has none."""
-    path = f"/v2/keys/service/{SCOPE}/{key}?{urllib.parse.urlencode(parameters)}"
-    return str(call_etcd(config, method, path).get("node", {}).get("value", ""))
 
 
 def prepare_etcd(config: MemberConfig) -> None:
@@ -53,13 +47,14 @@ def prepare_state_directory(config: MemberConfig) -> dict[str, str]:
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir()
     for program in config.postgres_directory.iterdir():
-        if program.name != "postgres":
+        if (wrapper := SOURCE_DIRECTORY / f"{program.name}_wrapper.sh").exists():
+            shutil.copyfile(wrapper, directory / program.name).chmod(0o700)
+        else:
             (directory / program.name).symlink_to(program)
-    shutil.copyfile(SOURCE_DIRECTORY / "postgres_wrapper.sh", directory / "postgres")
-    (directory / "postgres").chmod(0o700)
     service_file = config.state_directory / "pg_service.conf"
     service_file.write_text(CONNECTION_SERVICE)
-    return {"MOESERVE_POSTGRES_PROGRAM": str(config.postgres_directory / "postgres"),
+    return {"MOESERVE_POSTGRES_DIRECTORY": str(config.postgres_directory),
+            "MOESERVE_PRE_REWIND_COMMAND": format_hook("prepare-rewind"),
             "PGSERVICEFILE": str(service_file), "PGSERVICE": "timeouts"}
 
 
@@ -69,6 +64,7 @@ def start_member(config: MemberConfig) -> None:
     os.environ.update(prepare_state_directory(config))
     config_file = write_patroni_config(config)
     prepare_etcd(config)
+    set_aside_superseded_data(config)
     patroni_pid = os.getpid()
     if os.fork() != 0:
         os.execv("/usr/bin/patroni", ["patroni", str(config_file)])
