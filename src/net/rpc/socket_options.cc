@@ -21,6 +21,11 @@ void SetTcpOption(int descriptor, int name, int value) {
   setsockopt(descriptor, IPPROTO_TCP, name, &value, sizeof value);
 }
 
+bool SetCongestionControl(int descriptor, std::string_view algorithm) {
+  return setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(),
+                    algorithm.size()) == 0;
+}
+
 }  // namespace
 
 bool IsPeerLocal(const boost::asio::ip::tcp::socket& socket) {
@@ -38,12 +43,13 @@ void ConfigureSocket(boost::asio::ip::tcp::socket& socket, bool is_local) {
   SetTcpOption(descriptor, TCP_NODELAY, 1);
   if (is_local) {
     // Loopback has no congestion. Reno does not pace, and is always available.
-    constexpr std::string_view kAlgorithm = "reno";
-    setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(),
-               kAlgorithm.size());
+    SetCongestionControl(descriptor, "reno");
     return;
   }
   SetTcpOption(descriptor, TCP_NOTSENT_LOWAT, kMaxUnsentByteCount);
+  // Reno and CUBIC restart slow start after one idle retransmission timeout, so
+  // with them a short timeout would add round trips to most large messages.
+  if (!SetCongestionControl(descriptor, "bbr")) return;
   SetTcpOption(descriptor, kMinRetransmissionTimeoutOption,
                kMinRetransmissionTimeoutMicroseconds);
   SetTcpOption(descriptor, kMaxAckDelayOption,
