@@ -7,6 +7,7 @@ import resource
 import socket
 import ssl
 import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -121,3 +122,26 @@ def test_tls_stream_is_delivered_and_billed(start_cluster, temporary_directory):
     assert stream.is_done and stream.positions == list(range(1000))
     record = Response(send_request("GET", f"/v1/requests/{stream.request_id}").getresponse())
     assert record.parse_json()["usage"]["completion_tokens"] == 1000
+
+
+@pytest.mark.parametrize("path, served_status", [("/tokenize", 200), ("/v1/completions", 400)])
+def test_unbilled_parsing_is_limited_per_tenant(cluster, path, served_status):
+    flooding_client = cluster.create_tenant(expert_calls_per_second=100)
+    body = {"prompt": "one two three four " * 2500}
+
+    with ThreadPoolExecutor(64) as pool:
+        responses = list(pool.map(lambda _: flooding_client.request("POST", path, body), range(64)))
+
+    assert {response.status for response in responses} == {served_status, 429}
+    assert cluster.create_tenant().request("POST", path, body).status == served_status
+
+
+def test_one_tenant_cannot_take_every_stream(start_cluster):
+    cluster = start_cluster(gateway_flag=["--max-connections=19"])  # 18 streams.
+    client = cluster.make_client()
+    with contextlib.ExitStack() as stack:
+        for _ in range(17):
+            stack.callback(client.open_stream(LONG_BODY).close)
+
+        assert "its share" in client.complete(SHORT_BODY).parse_json(503)["error"]["message"]
+        assert cluster.make_client(tenant=1).complete(SHORT_BODY).status == 200

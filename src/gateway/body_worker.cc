@@ -3,46 +3,85 @@
 #include <boost/asio/post.hpp>
 #include <utility>
 
+#include "gateway/http_responses.h"
+#include "gateway/request_errors.h"
+
 namespace moeserve {
 namespace {
 
-constexpr size_t kMaxInlineBodySize = size_t{1} << 10;
-constexpr size_t kMaxOrdinaryBodySize = size_t{64} << 10;
-constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
-constexpr size_t kMaxQueuedBytesPerTenant = size_t{4} << 20;
+// Returns the CPU time of the work.
+Duration RunWork(const BodyJob& job) {
+  const Duration start_time = GetThreadCpuTime();
+  job.work();
+  return GetThreadCpuTime() - start_time;
+}
 
 }  // namespace
 
-bool BodyWorker::Submit(TenantId tenant_id, size_t body_size,
-                        std::function<void()> work,
-                        std::function<void()> on_done) {
-  if (body_size <= kMaxInlineBodySize) {
-    work();
-    on_done();
-    return true;
+void BodyWorker::Submit(BodyJob job) {
+  const TimePoint now = Clock::now();
+  if (scheduler_.CanRunInline(job, now)) return FinishJob(job, RunWork(job));
+  if (!scheduler_.HasCapacity(job.tenant.id)) {
+    return job.on_refusal(MakeErrorResponse(MakeParserQueueError()));
   }
-  Queue& queue = queues_[body_size > kMaxOrdinaryBodySize];
-  if (queue.byte_count >= kMaxQueuedBytes ||
-      queue.tenant_byte_counts[tenant_id] >= kMaxQueuedBytesPerTenant) {
-    return false;
+  scheduler_.AddJob(std::move(job), now);
+  DispatchJobs();
+}
+
+void BodyWorker::SendResponse(const HttpCall& call, size_t body_size,
+                              std::function<HttpResponse()> make_response) {
+  const auto response = std::make_shared<HttpResponse>();
+  const auto send = std::bind_front(&HttpExchange::SendResponse, call.exchange);
+  Submit({.tenant = call.tenant,
+          .body_size = body_size,
+          .work =
+              [response, make_response = std::move(make_response)] {
+                *response = make_response();
+              },
+          .on_done =
+              [response, send] {
+                send(*response);
+                return false;
+              },
+          .on_refusal = send});
+}
+
+void BodyWorker::DispatchJobs() {
+  const TimePoint now = Clock::now();
+  for (Thread& thread : threads_) {
+    if (thread.running_job) continue;
+    thread.running_job = scheduler_.TakeJob(thread.priority, now);
+    if (thread.running_job) StartJob(thread);
   }
-  queue.byte_count += body_size;
-  queue.tenant_byte_counts[tenant_id] += body_size;
-  const auto job = queue.jobs.insert(queue.jobs.end(),
-                                     {std::move(work), std::move(on_done)});
-  const auto finish_job = [&queue, job, tenant_id, body_size] {
-    queue.byte_count -= body_size;
-    queue.tenant_byte_counts[tenant_id] -= body_size;
-    job->on_done();
-    queue.jobs.erase(job);
+  for (const BodyJob& job : scheduler_.TakeExpiredJobs(now)) {
+    job.on_refusal(
+        MakeErrorResponse(MakeParserTimeError(job.tenant), {},
+                          scheduler_.GetHoldTime(job.tenant.id, now)));
+  }
+  if (const std::optional<TimePoint> wake_time = scheduler_.GetWakeTime(now)) {
+    wake_timer_.expires_at(*wake_time);
+    wake_timer_.async_wait([this](boost::system::error_code error) {
+      if (!error) DispatchJobs();
+    });
+  }
+}
+
+void BodyWorker::StartJob(Thread& thread) {
+  const auto run_task = [this, &thread](int /*task_index*/) {
+    const Duration cpu_time = RunWork(*thread.running_job);
+    boost::asio::post(event_loop_, [this, &thread, cpu_time] {
+      scheduler_.ReleaseJob(*thread.running_job);
+      FinishJob(*thread.running_job, cpu_time);
+      thread.running_job.reset();
+      DispatchJobs();
+    });
   };
-  queue.thread.Submit({.task_count = 1,
-                       .run_task = [job](int /*task_index*/) { job->work(); },
-                       .on_complete =
-                           [this, finish_job](Duration) {
-                             boost::asio::post(event_loop_, finish_job);
-                           }});
-  return true;
+  thread.pool.Submit({.task_count = 1, .run_task = run_task});
+}
+
+void BodyWorker::FinishJob(const BodyJob& job, Duration cpu_time) {
+  const bool is_paid = job.on_done();
+  scheduler_.RecordCpuTime(job.tenant, cpu_time, is_paid, Clock::now());
 }
 
 }  // namespace moeserve

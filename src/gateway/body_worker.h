@@ -3,44 +3,48 @@
 
 #include <array>
 #include <boost/asio/io_context.hpp>
-#include <functional>
-#include <list>
+#include <boost/asio/steady_timer.hpp>
+#include <optional>
 
-#include "absl/container/flat_hash_map.h"
 #include "base/task_pool.h"
-#include "storage/ledger/tenant.h"
+#include "gateway/body_scheduler.h"
+#include "gateway/router.h"
 
 namespace moeserve {
 
-// Parses and tokenizes request bodies where they delay no token. Small bodies
-// are handled inline. Ordinary and very large ones have a thread each, so the
-// large ones delay only each other. Use it only on `event_loop`.
+// Runs BodyJobs where they delay no token, in the order of a BodyScheduler.
+// Each priority has a thread, so a background job delays no urgent one. Use it
+// only on `event_loop`, and destroy it only when that has stopped.
 class BodyWorker {
  public:
   explicit BodyWorker(boost::asio::io_context& event_loop)
-      : event_loop_(event_loop) {}
+      : event_loop_(event_loop), wake_timer_(event_loop) {}
 
-  // Runs `work` on any thread and then `on_done` on the event loop, where both
-  // are destroyed. Returns false, and runs neither, if the queue or the
-  // tenant's part of it is full.
-  bool Submit(TenantId tenant_id, size_t body_size, std::function<void()> work,
-              std::function<void()> on_done);
+  // Runs `job.work` on any thread. The callbacks run, possibly before this
+  // returns, on the event loop, where `job` is destroyed.
+  void Submit(BodyJob job);
+
+  // Answers `call`, which no quota pays for, with the result of
+  // `make_response`, which runs on any thread.
+  void SendResponse(const HttpCall& call, size_t body_size,
+                    std::function<HttpResponse()> make_response);
 
  private:
-  struct Job {
-    std::function<void()> work;
-    std::function<void()> on_done;
+  struct Thread {
+    Priority priority;
+    std::optional<BodyJob> running_job;
+    TaskPool pool{1, "parser"};
   };
 
-  struct Queue {
-    size_t byte_count = 0;
-    absl::flat_hash_map<TenantId, size_t> tenant_byte_counts;
-    std::list<Job> jobs;
-    TaskPool thread{1, "parser"};
-  };
+  void DispatchJobs();
+  void StartJob(Thread& thread);
+  void FinishJob(const BodyJob& job, Duration cpu_time);
 
   boost::asio::io_context& event_loop_;
-  std::array<Queue, 2> queues_;
+  boost::asio::steady_timer wake_timer_;
+  BodyScheduler scheduler_;
+  std::array<Thread, 2> threads_{
+      {{Priority::kUrgent}, {Priority::kBackground}}};
 };
 
 }  // namespace moeserve

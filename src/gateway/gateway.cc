@@ -96,11 +96,12 @@ absl::Status Gateway::CreateRequestServices(const ModelConfig& config,
                                   *ledger_, orchestrators_, quotas_, metrics_,
                                   options_.generation});
   responders_.emplace(*context_);
-  generation_endpoints_.emplace(*context_, worker_, *responders_,
-                                [this] { return CheckAvailability(); });
+  generation_endpoints_.emplace(
+      *context_, worker_, *responders_,
+      std::bind_front(&Gateway::CheckAvailability, this));
   router_.emplace(*ledger_, options_.admin_key);
   generation_endpoints_->AddRoutes(*router_);
-  AddRecordRoutes(*router_, *ledger_);
+  AddRecordRoutes(*router_, *ledger_, worker_);
   AddModelRoutes(*router_, config, tokenizer, worker_);
   AddTenantAdminRoutes(*router_, *ledger_);
   AddNodeRoutes();
@@ -232,7 +233,7 @@ void Gateway::UpdateGauges() {
   metrics_.health.Set(CheckHealth() ? 0 : 1);
 }
 
-std::optional<ApiError> Gateway::CheckAvailability() const {
+std::optional<ApiError> Gateway::CheckAvailability(TenantId tenant_id) const {
   if (drain_timer_ && (!shared_listener_ || Clock::now() >= drain_deadline_))
     return MakeDrainError();
   if (!ledger_->IsAvailable()) return MakeLedgerUnavailableError();
@@ -240,10 +241,12 @@ std::optional<ApiError> Gateway::CheckAvailability() const {
   const size_t stream_limit =
       connection_limit -
       DivideRoundingUp(connection_limit, kConnectionsPerReservedConnection);
-  if (responders_->size() >= stream_limit) {
+  if (!responders_->HasCapacity(tenant_id, stream_limit)) {
     return MakeUnavailableError(
         "overloaded",
-        fmt::format("the gateway is at its limit of {} streams", stream_limit));
+        fmt::format(
+            "the tenant has its share of the gateway's limit of {} streams",
+            stream_limit));
   }
   return std::nullopt;
 }

@@ -70,7 +70,7 @@ class Gateway {
   void HandleTable(const wire::ClusterTable& table);
   void UpdateQuotaLimits();
   void UpdateGauges();
-  std::optional<ApiError> CheckAvailability() const;
+  std::optional<ApiError> CheckAvailability(TenantId tenant_id) const;
   std::optional<ApiError> CheckDependencies() const;
   std::optional<ApiError> CheckHealth() const;
   void ContinueDrain(TimePoint start_time);

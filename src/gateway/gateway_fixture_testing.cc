@@ -59,10 +59,10 @@ void GatewayFixture::SetUp() {
                      {.vocabulary_size = GetConfig().vocabulary_size}});
   responders_.emplace(*context_);
   endpoints_.emplace(*context_, worker_, *responders_,
-                     [] { return std::nullopt; });
+                     [](TenantId) { return std::nullopt; });
   router_.emplace(*ledger_, "admin-key");
   endpoints_->AddRoutes(*router_);
-  AddRecordRoutes(*router_, *ledger_);
+  AddRecordRoutes(*router_, *ledger_, worker_);
   WaitUntil([this] { return ledger_->IsAvailable() && ledger_->tenants(); });
 }
 

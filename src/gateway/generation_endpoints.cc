@@ -69,37 +69,41 @@ absl::Status GenerationEndpoints::HandleGeneration(RequestKind kind,
   if (!CheckLimits(call, 1)) return absl::OkStatus();
   const auto pending = std::make_shared<PendingRequest>(
       PendingRequest{std::move(call), Clock::now(), ParsedRequest()});
-  const bool is_submitted = worker_.Submit(
-      pending->call.tenant.id, pending->call.request.body.size(),
-      [this, pending, kind] {
-        pending->parsed =
-            ParseGenerationRequest(pending->call.request.body, kind,
-                                   context_.config, context_.tokenizer);
-      },
-      [this, pending] { HandleParsedRequest(pending); });
-  if (!is_submitted) {
-    Refuse(pending->call, MakeErrorResponse(MakeParserQueueError()));
-  }
+  const auto parse_body = [this, pending, kind] {
+    pending->parsed = ParseGenerationRequest(
+        pending->call.request.body, kind, context_.config, context_.tokenizer);
+  };
+  worker_.Submit(
+      {.tenant = pending->call.tenant,
+       .body_size = pending->call.request.body.size(),
+       .precedes_first_token = true,
+       .work = parse_body,
+       .on_done = [this, pending] { return HandleParsedRequest(pending); },
+       .on_refusal =
+           [this, pending](const HttpResponse& response) {
+             Refuse(pending->call, response);
+           }});
   return absl::OkStatus();
 }
 
-void GenerationEndpoints::HandleParsedRequest(
+bool GenerationEndpoints::HandleParsedRequest(
     const std::shared_ptr<PendingRequest>& pending) {
   const HttpCall& call = pending->call;
   if (!pending->parsed.ok()) {
-    return Refuse(call,
-                  MakeErrorResponse(ToApiError(pending->parsed.status())));
+    Refuse(call, MakeErrorResponse(ToApiError(pending->parsed.status())));
+    return false;
   }
   const int prompt_count = pending->parsed->generations.size();
   if (call.tenant.max_streams > 0 && prompt_count > call.tenant.max_streams) {
-    return Refuse(
-        call,
-        MakeJsonResponse(MakeParameterError(
-            "prompt", fmt::format("prompt must have at most max_streams = "
-                                  "{} entries; got {}",
-                                  call.tenant.max_streams, prompt_count))));
+    Refuse(call,
+           MakeJsonResponse(MakeParameterError(
+               "prompt", fmt::format("prompt must have at most max_streams = "
+                                     "{} entries; got {}",
+                                     call.tenant.max_streams, prompt_count))));
+    return false;
   }
-  Admit(call, prompt_count, [this, pending] { StartGeneration(*pending); });
+  return Admit(call, prompt_count,
+               [this, pending] { StartGeneration(*pending); });
 }
 
 void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
@@ -150,25 +154,28 @@ absl::Status GenerationEndpoints::HandleResume(HttpCall& call) {
   return absl::OkStatus();
 }
 
-void GenerationEndpoints::Admit(const HttpCall& call, int stream_count,
+bool GenerationEndpoints::Admit(const HttpCall& call, int stream_count,
                                 std::function<void()> on_admission,
                                 TimePoint sync_deadline) {
-  if (!call.exchange->IsConnected()) return;
+  if (!call.exchange->IsConnected()) return false;
   // The tenants may have changed while the request waited.
   if (const auto error =
           FindAccessError(*context_.ledger.tenants(), call.key_hash)) {
-    return call.SendError(*error);
+    call.SendError(*error);
+    return false;
   }
-  if (!CheckLimits(call, stream_count)) return;
+  if (!CheckLimits(call, stream_count)) return false;
   const TimePoint now = Clock::now();
   if (now >= sync_deadline ||
       !context_.quotas.GetState(call.tenant.id, stream_count, now).needs_sync) {
-    return on_admission();
+    on_admission();
+    return true;
   }
   context_.quotas.WaitForSync([this, &call, stream_count, sync_deadline,
                                on_admission = std::move(on_admission)] {
     Admit(call, stream_count, on_admission, sync_deadline);
   });
+  return true;
 }
 
 bool GenerationEndpoints::CheckLimits(const HttpCall& call, int stream_count) {
@@ -180,7 +187,7 @@ bool GenerationEndpoints::CheckLimits(const HttpCall& call, int stream_count) {
            MakeQuotaRefusal(call.tenant, state, context_.config.layer_count));
     return false;
   }
-  const std::optional<ApiError> error = check_availability_();
+  const std::optional<ApiError> error = check_availability_(call.tenant.id);
   if (error) Refuse(call, MakeErrorResponse(*error));
   return !error;
 }
@@ -200,6 +207,7 @@ std::vector<std::shared_ptr<RequestRunner>> GenerationEndpoints::AddResponder(
   }
   GatewayMetrics& metrics = context_.metrics;
   responders_.AddResponder(
+      call.tenant.id,
       {.exchange = std::move(call.exchange),
        .runners = runners,
        .key_hash = std::move(call.key_hash),

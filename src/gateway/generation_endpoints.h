@@ -15,8 +15,8 @@ namespace moeserve {
 // responders. A refusal does no I/O and, where possible, no parsing.
 class GenerationEndpoints {
  public:
-  // Returns why the gateway can take no request now, if so.
-  using AvailabilityCheck = std::function<std::optional<ApiError>()>;
+  // Returns why the gateway can take no request of a tenant now, if so.
+  using AvailabilityCheck = std::function<std::optional<ApiError>(TenantId)>;
 
   // The references must outlive the endpoints.
   GenerationEndpoints(RequestContext& context, BodyWorker& worker,
@@ -30,14 +30,15 @@ class GenerationEndpoints {
 
   absl::Status HandleGeneration(RequestKind kind, HttpCall& call);
   absl::Status HandleResume(HttpCall& call);
-  void HandleParsedRequest(const std::shared_ptr<PendingRequest>& pending);
+  // Returns false if it refused the request.
+  bool HandleParsedRequest(const std::shared_ptr<PendingRequest>& pending);
   void StartGeneration(PendingRequest& pending);
   // Returns true, or else sends a refusal.
   bool CheckLimits(const HttpCall& call, int stream_count);
   // Runs `on_admission`, which must own `call`, or else sends a refusal. Until
   // `sync_deadline`, it may first wait for the other gateways' use of the
-  // quota.
-  void Admit(const HttpCall& call, int stream_count,
+  // quota. Returns false if it refused the request without waiting.
+  bool Admit(const HttpCall& call, int stream_count,
              std::function<void()> on_admission,
              TimePoint sync_deadline = Clock::now() + kQuotaSyncTimeout);
   void Refuse(const HttpCall& call, const HttpResponse& response);

@@ -1,12 +1,10 @@
 #include "gateway/model_routes.h"
 
 #include <ctime>
-#include <memory>
 #include <utility>
 
 #include "gateway/api/model_endpoints.h"
 #include "gateway/http_responses.h"
-#include "gateway/request_errors.h"
 
 namespace moeserve {
 
@@ -30,16 +28,10 @@ void AddModelRoutes(Router& router, const ModelConfig& config,
                             std::pair("/detokenize", &HandleDetokenize)}) {
     router.AddRoute("POST", route.first, kAccess, [&, route](HttpCall& call) {
       const size_t body_size = call.request.body.size();
-      const auto response = std::make_shared<HttpResponse>();
-      const bool is_submitted = worker.Submit(
-          call.tenant.id, body_size,
-          [&, route, response, body = std::move(call.request.body)] {
-            *response = MakeJsonResponse(route.second(body, config, tokenizer));
-          },
-          [response, exchange = call.exchange] {
-            exchange->SendResponse(*response);
+      worker.SendResponse(
+          call, body_size, [&, route, body = std::move(call.request.body)] {
+            return MakeJsonResponse(route.second(body, config, tokenizer));
           });
-      if (!is_submitted) call.SendError(MakeParserQueueError());
       return absl::OkStatus();
     });
   }

@@ -1,7 +1,6 @@
 #include "gateway/record_routes.h"
 
 #include <boost/json.hpp>
-#include <map>
 #include <memory>
 #include <utility>
 
@@ -16,8 +15,10 @@ namespace {
 namespace json = boost::json;
 
 constexpr int64_t kMaxUnixTime = 253402300799;  // The end of the year 9999.
-// Keeps one tenant's reads from filling the ledger's queues.
-constexpr int kMaxPendingCallsPerTenant = 256;
+// The size of a ledger worker's queue. One tenant alone gets a quarter of it.
+constexpr int kMaxPendingCalls = 1024;
+constexpr double kFreeCallMultiple = 1.0 / 3;
+constexpr size_t kEstimatedRecordSize = 256;  // As JSON, in bytes.
 
 json::object DescribeRecord(const RequestRecord& record) {
   json::value error;
@@ -88,7 +89,8 @@ absl::Status HandleUsage(Ledger& ledger, const HttpCall& call) {
   return absl::OkStatus();
 }
 
-absl::Status HandleList(Ledger& ledger, const HttpCall& call) {
+absl::Status HandleList(BodyWorker& worker, Ledger& ledger,
+                        const HttpCall& call) {
   RETURN_IF_ERROR(
       call.RejectOtherParameters({"start_time", "end_time", "after", "limit"}));
   RequestListQuery query{.tenant_id = call.tenant.id,
@@ -99,8 +101,14 @@ absl::Status HandleList(Ledger& ledger, const HttpCall& call) {
       ParseIntegerParameter("limit", call.target.GetParameter("limit"), 1,
                             RequestListQuery::kMaxLimit));
   query.limit = limit.value_or(query.limit);
-  ledger.ListRequests(std::move(query),
-                      MakeLedgerCallback(call, MakePageResponse));
+  ledger.ListRequests(
+      std::move(query), [&worker, call](absl::StatusOr<RequestPage> page) {
+        if (!page.ok())
+          return call.SendError(ConvertLedgerError(page.status()));
+        const size_t size = page->requests.size() * kEstimatedRecordSize;
+        worker.SendResponse(
+            call, size, std::bind_front(MakePageResponse, *std::move(page)));
+      });
   return absl::OkStatus();
 }
 
@@ -119,31 +127,31 @@ absl::Status HandleCancel(Ledger& ledger, const HttpCall& call) {
 
 }  // namespace
 
-void AddRecordRoutes(Router& router, Ledger& ledger) {
-  const auto pending_counts = std::make_shared<std::map<TenantId, int>>();
-  const auto add_route =
-      [&](const char* method, const char* pattern,
-          absl::Status (*handler)(Ledger&, const HttpCall&)) {
-        router.AddRoute(
-            method, pattern, Router::Access::kTenant,
-            [&ledger, pending_counts, handler](HttpCall& call) {
-              int& pending_count = (*pending_counts)[call.tenant.id];
-              if (pending_count >= kMaxPendingCallsPerTenant) {
-                return absl::ResourceExhaustedError(absl::StrCat(
-                    "a tenant may have at most ", kMaxPendingCallsPerTenant,
-                    " usage and request queries in progress"));
-              }
-              // The count falls when the last holder releases the exchange.
-              ++pending_count;
-              call.exchange = std::shared_ptr<HttpExchange>(
-                  call.exchange.get(),
-                  [exchange = call.exchange, pending_counts,
-                   &pending_count](HttpExchange*) { --pending_count; });
-              return handler(ledger, call);
-            });
-      };
+void AddRecordRoutes(Router& router, Ledger& ledger, BodyWorker& worker) {
+  const auto pending_calls = std::make_shared<TenantShares>(kFreeCallMultiple);
+  const auto add_route = [&](const char* method, const char* pattern,
+                             auto handler) {
+    router.AddRoute(
+        method, pattern, Router::Access::kTenant,
+        [&ledger, pending_calls, handler](HttpCall& call) {
+          const TenantId tenant_id = call.tenant.id;
+          if (!pending_calls->CanAcquire(tenant_id, kMaxPendingCalls)) {
+            return absl::ResourceExhaustedError(absl::StrCat(
+                "the tenant has its share of the gateway's limit of ",
+                kMaxPendingCalls, " usage and request queries in progress"));
+          }
+          // The count falls when the last holder releases the exchange.
+          pending_calls->Acquire(tenant_id, 1);
+          call.exchange = std::shared_ptr<HttpExchange>(
+              call.exchange.get(),
+              [exchange = call.exchange, pending_calls, tenant_id](
+                  HttpExchange*) { pending_calls->Release(tenant_id, 1); });
+          return handler(ledger, call);
+        });
+  };
   add_route("GET", "/v1/usage", HandleUsage);
-  add_route("GET", "/v1/requests", HandleList);
+  add_route("GET", "/v1/requests",
+            std::bind_front(HandleList, std::ref(worker)));
   add_route("GET", "/v1/requests/*", HandleLookup);
   add_route("POST", "/v1/requests/*/cancel", HandleCancel);
 }

@@ -36,6 +36,16 @@ ApiError MakeParserQueueError() {
       "overloaded", "too many request bodies are waiting to be parsed");
 }
 
+ApiError MakeParserTimeError(const Tenant& tenant) {
+  return {
+      .http_status = 429,
+      .message = fmt::format("tenant {} has reached its limit of CPU time for "
+                             "tokenization, listings and refused requests",
+                             tenant.name),
+      .code = "rate_limit_exceeded",
+      .retryable = true};
+}
+
 ApiError ConvertLedgerError(const absl::Status& status) {
   if (absl::IsAborted(status)) return MakeSupersededError();
   if (!absl::IsUnavailable(status)) return ToApiError(status);

@@ -16,6 +16,7 @@ ApiError MakeUnavailableError(std::string code, std::string message);
 ApiError MakeDisconnectError();
 ApiError MakeSupersededError();
 ApiError MakeParserQueueError();
+ApiError MakeParserTimeError(const Tenant& tenant);
 ApiError MakeLedgerUnavailableError();
 
 // Converts the error of a ledger call, without details of the database.

@@ -9,12 +9,15 @@
 
 namespace moeserve {
 
-void ResponderSet::AddResponder(Responder::Setup setup, bool is_stream) {
+void ResponderSet::AddResponder(TenantId tenant_id, Responder::Setup setup,
+                                bool is_stream) {
   Group& group = groups_[added_count_++ % kGroupCount];
-  setup.on_finish = [this, &group](Responder& responder) {
-    boost::asio::post(context_.event_loop, [this, &group, key = &responder] {
-      size_ -= group.erase(key);
-    });
+  setup.on_finish = [this, &group, tenant_id](Responder& responder) {
+    boost::asio::post(context_.event_loop,
+                      [this, &group, tenant_id, key = &responder] {
+                        group.erase(key);
+                        shares_.Release(tenant_id, 1);
+                      });
   };
   std::shared_ptr<Responder> responder;
   if (is_stream) {
@@ -23,7 +26,7 @@ void ResponderSet::AddResponder(Responder::Setup setup, bool is_stream) {
     responder = std::make_shared<BodyResponder>(context_, std::move(setup));
   }
   group.emplace(responder.get(), responder);
-  ++size_;
+  shares_.Acquire(tenant_id, 1);
   if (!timer_) {
     timer_.emplace(context_.event_loop, kTickInterval,
                    [this] { TickNextGroup(); });
@@ -51,7 +54,7 @@ void ResponderSet::InterruptUnauthorized() {
 }
 
 void ResponderSet::TickNextGroup() {
-  if (size_ == 0) return timer_.reset();
+  if (size() == 0) return timer_.reset();
   for (const auto& [key, responder] : groups_[tick_count_++ % kGroupCount]) {
     responder->HandleTick();
   }

@@ -7,6 +7,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "gateway/responder.h"
+#include "gateway/tenant_shares.h"
 #include "net/rpc/periodic_timer.h"
 
 namespace moeserve {
@@ -18,7 +19,7 @@ class ResponderSet {
   explicit ResponderSet(RequestContext& context) : context_(context) {}
 
   // Creates a responder. The caller then starts the runners of `setup`.
-  void AddResponder(Responder::Setup setup, bool is_stream);
+  void AddResponder(TenantId tenant_id, Responder::Setup setup, bool is_stream);
 
   // See Responder::Interrupt().
   void InterruptAll(const ApiError& error, bool should_wait_for_ledger);
@@ -26,7 +27,12 @@ class ResponderSet {
   // Interrupts the requests of revoked keys and suspended tenants.
   void InterruptUnauthorized();
 
-  size_t size() const { return size_; }
+  // Returns true if the tenant may take one more of `capacity` responders.
+  bool HasCapacity(TenantId tenant_id, size_t capacity) const {
+    return shares_.CanAcquire(tenant_id, static_cast<int64_t>(capacity));
+  }
+
+  size_t size() const { return shares_.total_amount(); }
 
  private:
   static constexpr size_t kGroupCount = 7;
@@ -37,7 +43,7 @@ class ResponderSet {
 
   RequestContext& context_;
   std::array<Group, kGroupCount> groups_;
-  size_t size_ = 0;
+  TenantShares shares_{/*free_multiple=*/16};  // 94%, alone.
   size_t added_count_ = 0;
   size_t tick_count_ = 0;
   std::optional<PeriodicTimer> timer_;  // Absent while idle.
