@@ -140,6 +140,15 @@ def test_scenario_reports_targets_and_leaves_no_cluster(temporary_directory):
     assert not list(temporary_directory.rglob("cluster.json"))
 
 
+def test_long_streams_are_disconnected_and_verified(temporary_directory):
+    report = run_bench("--scenario=long-streams", "--select=chats", "--preset=tiny", "--seed=1",
+                       "--time-scale=0.01", "--tenants=1", f"--work-dir={temporary_directory}")
+
+    assert_all_tokens_verified(report)
+    assert "good" not in report["figures"]["500 chats"]["flooding"]
+    assert [target["limit"] for target in report["targets"]] == [">= 0.99"]
+
+
 NOISY_PAIR = ["--scenario=noisy-tenant", "--select=ordinary, trace 2", "--preset=tiny",
               "--time-scale=0.02", "--rate=20", "--seed=1", "--prompt-mean=20", "--output-mean=4",
               "--tenants=2"]

@@ -96,7 +96,7 @@ TEST_F(BodySchedulerTest, LimitsClosedLoopFloodInCpuTimeAndRefusals) {
   }
 
   EXPECT_NEAR(run_count, 60, 2);  // 0.5% of 110 s and of the 10 s burst.
-  EXPECT_NEAR(refusal_count, 64 * 110 / 2, 100);
+  EXPECT_NEAR(refusal_count, 64 * 110 / 2.0, 100);
 }
 
 TEST_F(BodySchedulerTest, KeepsCapacityBesideManyFloodingTenants) {
