@@ -24,6 +24,10 @@ class Executor {
     bool may_block = false;
     // The submitter's estimate of `task_time`, or 0.
     double estimated_seconds = 0;
+    // If set, a task that is overdue in TaskPool::RunRepeatable() can run a
+    // second time. Gets +1 when such a run starts, and -1 when the slower of
+    // the two runs has ended, which can be after `on_complete`.
+    std::function<void(int change)> on_straggler_count_change;
   };
 
   virtual ~Executor() = default;

@@ -10,13 +10,35 @@
 #include "base/core_arbiter.h"
 
 namespace moeserve {
+
+// A task is kClaimed while its job's owner is told of the second run.
+enum class TaskState : uint8_t {
+  kExclusive,
+  kRepeatable,
+  kClaimed,
+  kCommitted
+};
+
 namespace {
 
 constexpr int kLockSpinCount = 200;
 
+// A task is overdue this many mean task times after the job's last one started.
+// The longest tasks of a job take about twice the mean.
+constexpr double kOverdueTaskTimeFactor = 2.5;
+// Added for interrupts and cache misses, which dominate short tasks.
+constexpr Duration kMinOverdueTime = std::chrono::microseconds(100);
+
+bool ChangeState(std::atomic<TaskState>& state, TaskState from, TaskState to) {
+  return state.load() == from && state.compare_exchange_strong(from, to);
+}
+
 struct RunningTask {
   TaskPool& pool;
   Priority priority;
+  std::atomic<TaskState>* state;  // Null unless the job is repeatable.
+  bool is_repeated;
+  bool is_discarded = false;
   Duration wait_time{};
 };
 thread_local RunningTask* running_task = nullptr;
@@ -24,17 +46,31 @@ thread_local RunningTask* running_task = nullptr;
 }  // namespace
 
 struct TaskPool::QueuedJob {
-  explicit QueuedJob(Job submitted_job) : job(std::move(submitted_job)) {}
+  explicit QueuedJob(Job submitted_job)
+      : job(std::move(submitted_job)),
+        task_states(job.on_straggler_count_change ? job.task_count : 0) {}
 
   int GetClaimedTaskCount() const {
     return std::min(next_task_index.load(), job.task_count);
   }
   bool HasUnclaimedTask() const { return next_task_index < job.task_count; }
+  bool MayHaveStraggler() const {
+    return next_repeat_index < task_states.size() &&
+           finished_task_count < job.task_count;
+  }
+  double GetMeanTaskSeconds() const {
+    return std::max(job.estimated_seconds / job.task_count,
+                    ToSeconds(Duration(task_ticks)) /
+                        std::max(finished_task_count.load(), 1));
+  }
 
   Job job;
+  std::vector<std::atomic<TaskState>> task_states;
   alignas(64) std::atomic<int> next_task_index = 0;
   std::atomic<int> finished_task_count = 0;
   std::atomic<Duration::rep> task_ticks = 0;
+  std::atomic<TimePoint> overdue_time = TimePoint::max();
+  std::atomic<int> next_repeat_index = 0;
 };
 
 TaskPool::TaskPool(const ThreadOptions& options, std::string thread_name)
@@ -121,6 +157,22 @@ void TaskPool::WaitUntil(absl::FunctionRef<bool()> is_finished) {
   }
 }
 
+bool TaskPool::RunRepeatable(absl::FunctionRef<void()> compute) {
+  RunningTask* const task = running_task;
+  const bool is_repeatable = task != nullptr && task->state != nullptr;
+  if (is_repeatable)
+    task->state->store(TaskState::kRepeatable, std::memory_order_release);
+  compute();
+  if (!is_repeatable) return true;
+  task->is_discarded =
+      !ChangeState(*task->state, TaskState::kRepeatable, TaskState::kCommitted);
+  return !task->is_discarded;
+}
+
+bool TaskPool::IsRepeatedRun() {
+  return running_task != nullptr && running_task->is_repeated;
+}
+
 void TaskPool::RunWorker(int worker_index) {
   arbiter_->ConfigureThread(worker_index);
   std::shared_ptr<QueuedJob> job;  // Kept, so that most tasks need no lock.
@@ -145,8 +197,13 @@ void TaskPool::RunWorker(int worker_index) {
 
 std::shared_ptr<TaskPool::QueuedJob> TaskPool::FindJob(
     Priority lowest_priority) {
+  const TimePoint now = Clock::now();
   const auto lock = LockQueue();
   for (const Priority priority : kPriorities) {
+    for (const auto& job : running_jobs_[priority]) {
+      if (job->overdue_time.load() <= now && job->MayHaveStraggler())
+        return job;
+    }
     for (const auto& job : jobs_[priority]) {
       if (job->HasUnclaimedTask()) return job;
     }
@@ -160,10 +217,21 @@ std::shared_ptr<TaskPool::QueuedJob> TaskPool::FindJob(
 void TaskPool::UpdateQueues() {
   for (const Priority priority : kPriorities) {
     auto& jobs = jobs_[priority];
-    for (; !jobs.empty() && !jobs.front()->HasUnclaimedTask(); jobs.pop_front())
-      queued_task_count_ -= jobs.front()->job.task_count;
-    arbiter_->SetReadyTime(priority,
-                           jobs.empty() ? TimePoint::max() : TimePoint::min());
+    auto& running_jobs = running_jobs_[priority];
+    for (; !jobs.empty() && !jobs.front()->HasUnclaimedTask();
+         jobs.pop_front()) {
+      QueuedJob& job = *running_jobs.emplace_back(std::move(jobs.front()));
+      queued_task_count_ -= job.job.task_count;
+      job.overdue_time =
+          Clock::now() + kMinOverdueTime +
+          FromSeconds(kOverdueTaskTimeFactor * job.GetMeanTaskSeconds());
+    }
+    std::erase_if(running_jobs,
+                  [](const auto& job) { return !job->MayHaveStraggler(); });
+    TimePoint ready_time = jobs.empty() ? TimePoint::max() : TimePoint::min();
+    for (const auto& job : running_jobs)
+      ready_time = std::min(ready_time, job->overdue_time.load());
+    arbiter_->SetReadyTime(priority, ready_time);
   }
 }
 
@@ -180,29 +248,57 @@ std::unique_lock<std::mutex> TaskPool::LockQueue() {
 bool TaskPool::RunNextTask(QueuedJob& job) {
   const int task_count = job.job.task_count;
   const int index = job.next_task_index++;
-  if (index >= task_count) return false;
+  if (index >= task_count) return RepeatOverdueTask(job);
   if (index + 1 == task_count) {
     const auto lock = LockQueue();
     UpdateQueues();
   }
-  RunningTask task{*this, job.job.priority};
+  RunTask(job, index, /*is_repeated=*/false);
+  return true;
+}
+
+bool TaskPool::RepeatOverdueTask(QueuedJob& job) {
+  while (job.MayHaveStraggler() && job.overdue_time.load() <= Clock::now()) {
+    const int index = job.next_repeat_index++;
+    if (index < job.job.task_count &&
+        ChangeState(job.task_states[index], TaskState::kRepeatable,
+                    TaskState::kClaimed)) {
+      job.job.on_straggler_count_change(1);
+      job.task_states[index] = TaskState::kExclusive;
+      RunTask(job, index, /*is_repeated=*/true);
+      return true;
+    }
+  }
+  return false;
+}
+
+void TaskPool::RunTask(QueuedJob& job, int task_index, bool is_repeated) {
+  RunningTask task{
+      *this, job.job.priority,
+      job.task_states.empty() ? nullptr : &job.task_states[task_index],
+      is_repeated};
   RunningTask* const outer_task = std::exchange(running_task, &task);
   const TimePoint start_time = Clock::now();
-  job.job.run_task(index);
-  job.task_ticks += (Clock::now() - start_time - task.wait_time).count();
+  job.job.run_task(task_index);
   running_task = outer_task;
-  if (++job.finished_task_count == task_count) CompleteJob(job);
-  return true;
+  if (task.is_discarded) {
+    while (*task.state == TaskState::kClaimed) std::this_thread::yield();
+    return job.job.on_straggler_count_change(-1);
+  }
+  job.task_ticks += (Clock::now() - start_time - task.wait_time).count();
+  if (++job.finished_task_count == job.job.task_count) CompleteJob(job);
 }
 
 void TaskPool::CompleteJob(QueuedJob& job) {
   // Moved out so that its captures are destroyed now, not with the queue entry.
   const auto on_complete = std::move(job.job.on_complete);
-  job.job.run_task = nullptr;
+  if (job.task_states.empty()) job.job.run_task = nullptr;
   busy_ticks_ += job.task_ticks;
   last_job_time_ = Clock::now();
   if (on_complete) on_complete(Duration(job.task_ticks));
   if (job.job.priority == Priority::kUrgent) --unfinished_urgent_job_count_;
+  const auto lock = LockQueue();
+  UpdateQueues();
 }
 
 }  // namespace moeserve

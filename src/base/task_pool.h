@@ -52,6 +52,17 @@ class TaskPool final : public Executor {
   // urgent tasks meanwhile.
   static void WaitUntil(absl::FunctionRef<bool()> is_finished);
 
+  // Runs `compute`, which must read only immutable data and write only memory
+  // of this run. If its thread is descheduled, another runs the task again.
+  // Returns true in exactly one of the runs, and the other must then access no
+  // shared data. The rest of a task never runs concurrently with another run's
+  // rest. Call it at most once in a task. See journal/straggler-tasks.md.
+  static bool RunRepeatable(absl::FunctionRef<void()> compute);
+
+  // Returns whether an earlier run of the current task has reached
+  // RunRepeatable(), in which case this run must call it too.
+  static bool IsRepeatedRun();
+
   bool HasUrgentJob() const { return unfinished_urgent_job_count_ > 0; }
   // When a job was last submitted or finished.
   TimePoint last_job_time() const { return last_job_time_; }
@@ -67,8 +78,10 @@ class TaskPool final : public Executor {
   std::shared_ptr<QueuedJob> FindJob(Priority lowest_priority);
   // Removes exhausted jobs and tells the arbiter. Requires the lock.
   void UpdateQueues();
-  // Returns false if `job` has no unclaimed task.
+  // Returns false if `job` has no task to start.
   bool RunNextTask(QueuedJob& job);
+  bool RepeatOverdueTask(QueuedJob& job);
+  void RunTask(QueuedJob& job, int task_index, bool is_repeated);
   void CompleteJob(QueuedJob& job);
   std::unique_lock<std::mutex> LockQueue();
 
@@ -79,6 +92,8 @@ class TaskPool final : public Executor {
   std::atomic<bool> is_started_ = false;
   alignas(64) std::mutex mutex_;
   ByPriority<std::deque<std::shared_ptr<QueuedJob>>> jobs_;
+  // Repeatable jobs whose tasks have all started.
+  ByPriority<std::vector<std::shared_ptr<QueuedJob>>> running_jobs_;
   // The tasks of `jobs_`, claimed or not.
   std::atomic<int> queued_task_count_ = 0;
   alignas(64) std::atomic<TimePoint> last_job_time_{};

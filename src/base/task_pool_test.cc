@@ -95,6 +95,37 @@ TEST(TaskPoolTest, CallerLeavesBlockingTaskToThreads) {
   EXPECT_FALSE(pool.TryRunTask(Priority::kBackground, /*may_block=*/false));
 }
 
+TEST(TaskPoolTest, CompletesJobWhileStragglerRuns) {
+  std::promise<void> started;
+  std::promise<void> released;
+  std::atomic<int> straggler_count = 0;
+  std::vector<bool> commits;  // Whether each came from a repeated run.
+  bool is_complete = false;
+  TaskPool pool(1, "test");
+  const auto run_task = [&](int /*task_index*/) {
+    const bool should_commit = TaskPool::RunRepeatable([&] {
+      if (TaskPool::IsRepeatedRun()) return;
+      started.set_value();
+      released.get_future().wait();
+    });
+    if (should_commit) commits.push_back(TaskPool::IsRepeatedRun());
+  };
+  pool.Submit({.task_count = 1,
+               .run_task = run_task,
+               .on_complete = [&](Duration) { is_complete = true; },
+               .on_straggler_count_change =
+                   [&](int change) { straggler_count += change; }});
+  started.get_future().wait();
+
+  while (!is_complete) pool.TryRunTask(Priority::kUrgent, /*may_block=*/false);
+
+  EXPECT_EQ(straggler_count, 1);
+  released.set_value();
+  pool.Drain();
+  EXPECT_EQ(straggler_count, 0);
+  EXPECT_THAT(commits, ElementsAre(true));
+}
+
 TEST(TaskPoolTest, CompletesAfterLastTask) {
   std::atomic<int> finished_count = 0;
   int count_at_completion = 0;

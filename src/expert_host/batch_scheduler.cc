@@ -23,7 +23,8 @@ BatchScheduler::BatchScheduler(boost::asio::io_context& event_loop,
                                const WeightArena& arena,
                                const ExpertHostOptions& options,
                                Executor& executor, HostMetrics& metrics,
-                               CompletionHandler on_complete)
+                               CompletionHandler on_complete,
+                               ReleaseHandler on_release)
     : shape_{config.hidden_size, config.intermediate_size},
       kernels_(options.kernels),
       arena_(arena),
@@ -31,9 +32,12 @@ BatchScheduler::BatchScheduler(boost::asio::io_context& event_loop,
       slowdown_(options.faults.slowdown),
       metrics_(metrics),
       on_complete_(std::move(on_complete)),
+      on_release_(std::move(on_release)),
       expert_call_counts_(config.layer_count),
       busy_seconds_(metrics.busy_seconds),
-      poster_(event_loop) {}
+      poster_(event_loop) {
+  StopThreads();
+}
 
 void BatchScheduler::AddRows(CallPart part, Priority priority) {
   lanes_[priority].queue.push_back(std::move(part));
@@ -137,7 +141,15 @@ void BatchScheduler::SubmitBatch(BatchIterator batch) {
              CombineOutputs(batch);
            },
        .priority = batch->priority,
-       .estimated_seconds = batch->computation->EstimateSeconds()});
+       .estimated_seconds = batch->computation->EstimateSeconds(),
+       .on_straggler_count_change =
+           [this, batch](int change) {
+             if (change > 0) metrics_.repeated_tasks.Increment();
+             poster_.Post([this, batch, change] {
+               batch->straggler_count += change;
+               ReleaseBatches();
+             });
+           }});
 }
 
 void BatchScheduler::RunExperts(RunningBatch& batch, int task_index) const {
@@ -177,6 +189,7 @@ void BatchScheduler::FinishBatch(BatchIterator batch) {
   }
   metrics_.expert_calls.Increment(computation.GetExpertCallCount());
   metrics_.expert_invocations.Increment(computation.GetInvocationCount());
+  metrics_.task_seconds.Increment(ToSeconds(batch->task_time));
   metrics_.batch_rows.Observe(computation.GetRowCount());
   for (size_t index = 0; index < batch->parts.size(); ++index) {
     const double row_fraction =
@@ -187,6 +200,16 @@ void BatchScheduler::FinishBatch(BatchIterator batch) {
                   executor_.worker_count());
     on_complete_(batch->parts[index], batch->replies[index]);
   }
+  finished_batches_.splice(finished_batches_.end(), finished);
+  ReleaseBatches();
+}
+
+void BatchScheduler::ReleaseBatches() {
+  finished_batches_.remove_if([this](const RunningBatch& batch) {
+    if (batch.straggler_count > 0) return false;
+    for (const CallPart& part : batch.parts) on_release_(part);
+    return true;
+  });
 }
 
 }  // namespace moeserve

@@ -25,16 +25,18 @@ namespace moeserve {
 class BatchScheduler {
  public:
   using CompletionHandler = std::function<void(const CallPart&, ExpertReply&)>;
+  using ReleaseHandler = std::function<void(const CallPart&)>;
   using ExpertCallCounts = std::array<uint64_t, kMaxExpertCount>;
 
   // `on_complete` runs once for each part, never inside AddRows().
+  // `on_release` follows when no thread reads the part's experts any more.
   BatchScheduler(boost::asio::io_context& event_loop, const ModelConfig& config,
                  const WeightArena& arena, const ExpertHostOptions& options,
                  Executor& executor, HostMetrics& metrics,
-                 CompletionHandler on_complete);
+                 CompletionHandler on_complete, ReleaseHandler on_release);
   ~BatchScheduler() { executor_.Drain(); }  // Tasks use the batches.
 
-  // The part's experts must stay warm until it is complete.
+  // The part's experts must stay warm until it is released.
   void AddRows(CallPart part, Priority priority);
 
   // Returns the executed calls of each expert of `layer`.
@@ -57,6 +59,7 @@ class BatchScheduler {
     std::vector<ExpertReply> replies;  // One for each part.
     std::optional<LayerBatch> computation;
     Duration task_time{};
+    int straggler_count = 0;
   };
   using BatchIterator = std::list<RunningBatch>::iterator;
 
@@ -78,6 +81,7 @@ class BatchScheduler {
   void RunExperts(RunningBatch& batch, int task_index) const;
   void CombineOutputs(BatchIterator batch);
   void FinishBatch(BatchIterator batch);
+  void ReleaseBatches();
 
   const ExpertShape shape_;
   const ExpertKernels kernels_;
@@ -86,9 +90,11 @@ class BatchScheduler {
   const double slowdown_;
   HostMetrics& metrics_;
   const CompletionHandler on_complete_;
+  const ReleaseHandler on_release_;
   ByPriority<Lane> lanes_;
   bool is_start_posted_ = false;
   std::list<RunningBatch> running_batches_;
+  std::list<RunningBatch> finished_batches_;  // Stragglers still use them.
   std::vector<ExpertCallCounts> expert_call_counts_;  // By layer.
   TimeIntegral busy_seconds_;
   LoopPoster poster_;

@@ -31,12 +31,15 @@ CallProcessor::CallProcessor(boost::asio::io_context& event_loop,
       metrics_(metrics),
       cache_(event_loop, store, arena, options, metrics,
              [this](int layer) { ResumeWaitingParts(layer); }),
-      scheduler_(event_loop, store.config(), arena, options, executor, metrics,
-                 [this](const CallPart& part, ExpertReply& reply) {
-                   SendReply(part, reply);
-                   cache_.Unpin(part.GetLayer(), GetBlocks(part));
-                   AdmitWaitingParts();
-                 }) {}
+      scheduler_(
+          event_loop, store.config(), arena, options, executor, metrics,
+          [this](const CallPart& part, ExpertReply& reply) {
+            SendReply(part, reply);
+          },
+          [this](const CallPart& part) {
+            cache_.Unpin(part.GetLayer(), GetBlocks(part));
+            AdmitWaitingParts();
+          }) {}
 
 void CallProcessor::ProcessCall(std::shared_ptr<const ReceivedCall> call) {
   CallPart part{.row_indices = std::vector<uint16_t>(call->header.row_count),

@@ -11,6 +11,8 @@ struct HostMetrics {
 
   prometheus::Counter& expert_calls;
   prometheus::Counter& expert_invocations;
+  prometheus::Counter& repeated_tasks;
+  prometheus::Counter& task_seconds;
   prometheus::Counter& call_messages;
   prometheus::Counter& refused_rows;
   prometheus::Counter& received_bytes;

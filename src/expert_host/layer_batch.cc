@@ -1,6 +1,7 @@
 #include "expert_host/layer_batch.h"
 
 #include <algorithm>
+#include <cstring>
 #include <numeric>
 #include <span>
 #include <utility>
@@ -9,10 +10,13 @@
 #include "base/prefetch.h"
 #include "base/task_pool.h"
 #include "model/kernels/instruction_set.h"
+#include "model/kernels/panel_schedule.h"
+#include "model/kernels/scratch_array.h"
 
 namespace moeserve {
 namespace {
 
+constexpr int kNoCall = -1;
 constexpr size_t kCombinePrefetchDistance = 6;
 constexpr int kCombineTaskElementCount = 32 << 10;
 
@@ -45,24 +49,28 @@ void LayerBatch::GroupRowsByExpert() {
   const size_t vector_size = QuantizedVector::GetByteSize(shape_.hidden_size);
   inputs_.resize(call_count);
   outputs_.resize(call_count);
-  summands_.resize(rows_.size());
+  run_indices_.resize(call_count);
+  call_indices_.resize(rows_.size());
   // In expert order, so that threads do not write to the same cache lines.
-  scratch_ = SharedBuffer(call_count * vector_size);
+  scratch_ = SharedBuffer(2 * vector_size * call_count);
+  for (int index = 0; index < call_count; ++index)
+    outputs_[index] = GetOutput(index, 0);
 
   for (size_t row_index = 0; row_index < rows_.size(); ++row_index) {
-    auto [input, next_output] = rows_[row_index];
-    const bool is_combined =
-        std::ranges::count(input->experts, ExpertInput::kNoExpert) == 0;
+    const ExpertInput& input = *rows_[row_index].input;
     for (int slot = 0; slot < kExpertsPerToken; ++slot) {
-      if (input->experts[slot] == ExpertInput::kNoExpert) continue;
-      const int index = next_indices[input->experts[slot]]++;
-      inputs_[index] = &input->activation;
-      outputs_[index] = reinterpret_cast<QuantizedVector*>(
-          is_combined ? scratch_.data() + index * vector_size : next_output);
-      next_output += is_combined ? 0 : vector_size;
-      if (is_combined) summands_[row_index][slot] = outputs_[index];
+      int& index = call_indices_[row_index][slot] = kNoCall;
+      if (input.experts[slot] == ExpertInput::kNoExpert) continue;
+      index = next_indices[input.experts[slot]]++;
+      inputs_[index] = &input.activation;
     }
   }
+}
+
+QuantizedVector* LayerBatch::GetOutput(size_t call_index, int run_index) const {
+  return reinterpret_cast<QuantizedVector*>(
+      scratch_.data() + (run_index * inputs_.size() + call_index) *
+                            QuantizedVector::GetByteSize(shape_.hidden_size));
 }
 
 void LayerBatch::PlanTasks(const WeightArena& arena, int layer,
@@ -89,9 +97,30 @@ int LayerBatch::PrepareExpertTasks() {
 
 void LayerBatch::RunExperts(int task_index) {
   if (has_parts_) return RunPart(task_index);
-  kernels_.run_experts(shape_,
-                       {invocations_.begin() + task_begins_[task_index],
-                        invocations_.begin() + task_begins_[task_index + 1]});
+  ComputeOutputs(
+      {invocations_.begin() + task_begins_[task_index],
+       invocations_.begin() + task_begins_[task_index + 1]},
+      [this](auto invocations) { kernels_.run_experts(shape_, invocations); });
+}
+
+void LayerBatch::ComputeOutputs(
+    std::span<const ExpertInvocation> invocations,
+    absl::FunctionRef<void(std::span<const ExpertInvocation>)> run) {
+  if (!TaskPool::IsRepeatedRun()) {
+    TaskPool::RunRepeatable([&] { run(invocations); });
+    return;
+  }
+  std::vector<QuantizedVector*> outputs(outputs_.size());
+  std::vector copies(invocations.begin(), invocations.end());
+  for (ExpertInvocation& copy : copies) {
+    const size_t begin = GetFirstCallIndex(copy);
+    for (size_t index = begin; index < begin + copy.inputs.size(); ++index)
+      outputs[index] = GetOutput(index, 1);
+    copy.outputs = std::span(outputs).subspan(begin, copy.inputs.size());
+  }
+  if (!TaskPool::RunRepeatable([&] { run(copies); })) return;
+  for (const ExpertInvocation& copy : copies)
+    std::fill_n(&run_indices_[GetFirstCallIndex(copy)], copy.inputs.size(), 1);
 }
 
 // The down projections are the last tasks, so that few of them wait.
@@ -101,14 +130,30 @@ void LayerBatch::RunPart(int task_index) {
   const bool is_down = down_index >= 0;
   const int index = is_down ? down_index : task_index / kActivationPartCount;
   std::atomic<int>& finished_count = finished_part_counts_[index];
-  if (is_down)
-    TaskPool::WaitUntil([&] { return finished_count == kActivationPartCount; });
   const ExpertInvocation& invocation = invocations_[index];
-  const size_t first_call = invocation.inputs.data() - inputs_.data();
-  kernels_.run_expert_part(
-      shape_, invocation,
-      is_down ? kActivationPartCount : task_index % kActivationPartCount,
-      &activations_[first_call * shape_.intermediate_size]);
+  const size_t row_size = shape_.intermediate_size;
+  float* const activations =
+      &activations_[GetFirstCallIndex(invocation) * row_size];
+  if (is_down) {
+    TaskPool::WaitUntil([&] { return finished_count == kActivationPartCount; });
+    return ComputeOutputs({&invocation, 1}, [&](auto invocations) {
+      kernels_.run_expert_part(shape_, invocations[0], kActivationPartCount,
+                               activations);
+    });
+  }
+  const int part = task_index % kActivationPartCount;
+  thread_local ScratchArray<float> scratch;
+  float* const results = scratch.Reserve(kMaxBatchSize * row_size);
+  if (!TaskPool::RunRepeatable([&] {
+        kernels_.run_expert_part(shape_, invocation, part, results);
+      })) {
+    return;
+  }
+  const size_t part_size = row_size / kActivationPartCount;
+  for (size_t row = 0; row < invocation.inputs.size(); ++row) {
+    const size_t offset = row * row_size + part * part_size;
+    std::copy_n(results + offset, part_size, activations + offset);
+  }
   ++finished_count;
 }
 
@@ -126,10 +171,10 @@ int LayerBatch::GetCombineTaskCount() const {
 
 // Most of these cache lines were last written by another core.
 void LayerBatch::PrefetchSummands(size_t row_index) const {
-  if (summands_[row_index][0] == nullptr) return;
   const size_t vector_size = QuantizedVector::GetByteSize(shape_.hidden_size);
-  for (const QuantizedVector* summand : summands_[row_index])
-    Prefetch(summand, vector_size);
+  for (const int index : call_indices_[row_index]) {
+    if (index != kNoCall) Prefetch(GetOutput(index, 0), vector_size);
+  }
   Prefetch(rows_[row_index].input, sizeof(ExpertInput));
   PrefetchForWriting(rows_[row_index].output, vector_size);
 }
@@ -139,15 +184,30 @@ void LayerBatch::CombineOutputs(int task_index) const {
   const size_t begin = rows_.size() * task_index / task_count;
   const size_t end = rows_.size() * (task_index + 1) / task_count;
   Prefetch(&rows_[begin], (end - begin) * sizeof(rows_[0]));
-  Prefetch(&summands_[begin], (end - begin) * sizeof(summands_[0]));
+  Prefetch(&call_indices_[begin], (end - begin) * sizeof(call_indices_[0]));
   for (size_t index = begin, prefetch_index = begin; index < end; ++index) {
     while (prefetch_index < std::min(index + kCombinePrefetchDistance, end))
       PrefetchSummands(prefetch_index++);
-    if (summands_[index][0] == nullptr) continue;
-    kernels_.combine_outputs(
-        shape_.hidden_size, summands_[index], rows_[index].input->gates,
-        reinterpret_cast<QuantizedVector*>(rows_[index].output));
+    CombineRow(index);
   }
+}
+
+void LayerBatch::CombineRow(size_t row_index) const {
+  std::array<const QuantizedVector*, kExpertsPerToken> outputs{};
+  int output_count = 0;
+  for (const int index : call_indices_[row_index]) {
+    if (index != kNoCall)
+      outputs[output_count++] = GetOutput(index, run_indices_[index]);
+  }
+  const BatchRow& row = rows_[row_index];
+  if (output_count == kExpertsPerToken) {
+    return kernels_.combine_outputs(
+        shape_.hidden_size, outputs, row.input->gates,
+        reinterpret_cast<QuantizedVector*>(row.output));
+  }
+  const size_t vector_size = QuantizedVector::GetByteSize(shape_.hidden_size);
+  for (int index = 0; index < output_count; ++index)
+    std::memcpy(row.output + index * vector_size, outputs[index], vector_size);
 }
 
 double LayerBatch::EstimateSeconds() const {

@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "base/buffer.h"
 #include "expert_host/expert_kernels.h"
 #include "expert_host/expert_task_plan.h"
@@ -34,6 +35,7 @@ class LayerBatch {
 
   // The first stage. Tasks may run in parallel, but must start in index order.
   // PrepareExpertTasks() allocates their buffers and returns their count.
+  // They are repeatable; see TaskPool::RunRepeatable().
   int PrepareExpertTasks();
   void RunExperts(int task_index);
 
@@ -58,6 +60,16 @@ class LayerBatch {
   void GroupRowsByExpert();
   void PlanTasks(const WeightArena& arena, int layer, int thread_count);
   void RunPart(int task_index);
+  // Calls `run` with `invocations`, or in a repeated run with copies that have
+  // other outputs.
+  void ComputeOutputs(
+      std::span<const ExpertInvocation> invocations,
+      absl::FunctionRef<void(std::span<const ExpertInvocation>)> run);
+  size_t GetFirstCallIndex(const ExpertInvocation& invocation) const {
+    return invocation.inputs.data() - inputs_.data();
+  }
+  QuantizedVector* GetOutput(size_t call_index, int run_index) const;
+  void CombineRow(size_t row_index) const;
   void PrefetchSummands(size_t row_index) const;
 
   const ExpertShape shape_;
@@ -68,9 +80,12 @@ class LayerBatch {
   // One entry for each expert call, sorted by expert.
   std::vector<const QuantizedVector*> inputs_;
   std::vector<QuantizedVector*> outputs_;
-  SharedBuffer scratch_;  // The outputs that are combined.
-  // For each row, the outputs to combine; null if it names fewer than all.
-  std::vector<std::array<const QuantizedVector*, kExpertsPerToken>> summands_;
+  // The outputs of the tasks' first runs, and then those of repeated runs.
+  SharedBuffer scratch_;
+  std::vector<uint8_t>
+      run_indices_;  // Of the run whose output counts, by call.
+  // For each row, the call of each expert slot, or kNoCall.
+  std::vector<std::array<int, kExpertsPerToken>> call_indices_;
   std::vector<ExpertInvocation> invocations_;
   // The first invocation of each task, and then the number of invocations.
   std::vector<int> task_begins_;

@@ -9,33 +9,48 @@
 namespace moeserve {
 namespace {
 
-TEST(LayerBatchTest, PartsOnSeveralThreadsMatchInlineRun) {
-  constexpr ExpertShape kShape = kLargeExpert;
+// Stalls the first kernel call until `is_straggler_released`.
+std::atomic<int> kernel_call_count;
+std::atomic<bool> is_straggler_released;
+
+template <auto kKernel, typename... Arguments>
+void StallFirstCall(Arguments... arguments) {
+  if (kernel_call_count++ == 0) is_straggler_released.wait(false);
+  kKernel(arguments...);
+}
+
+using LayerBatchTest = testing::TestWithParam<ExpertShape>;
+// Large experts run as parts.
+INSTANTIATE_TEST_SUITE_P(Shapes, LayerBatchTest,
+                         testing::Values(kStandardExpert, kLargeExpert));
+
+TEST_P(LayerBatchTest, ThreadsWithStragglerMatchInlineRun) {
+  const ExpertShape shape = GetParam();
   constexpr int kRowCount = 70;
   constexpr int kExpertCount = 5;
   RandomInputs random;
   auto arena =
       WeightArena::Create({.layer_count = 1, .expert_count = kExpertCount},
-                          RoundUp(kShape.GetPackedByteSize(), kOsPageSize));
+                          RoundUp(shape.GetPackedByteSize(), kOsPageSize));
   ASSERT_TRUE(arena.ok());
   arena->Commit(0, (1 << kExpertCount) - 1);
   for (int expert = 0; expert < kExpertCount; ++expert) {
     PackExpert(
-        kShape,
-        random.GenerateValues(3 * kShape.hidden_size * kShape.intermediate_size)
+        shape,
+        random.GenerateValues(3 * shape.hidden_size * shape.intermediate_size)
             .data(),
         random
-            .GenerateScales(2 * kShape.intermediate_size + kShape.hidden_size,
+            .GenerateScales(2 * shape.intermediate_size + shape.hidden_size,
                             0.03)
             .data(),
         arena->GetWeights(0, expert).data());
   }
   const QuantizedBatch activations =
-      random.GenerateBatch(kRowCount, kShape.hidden_size);
-  const size_t input_size = ExpertInput::GetByteSize(kShape.hidden_size);
+      random.GenerateBatch(kRowCount, shape.hidden_size);
+  const size_t input_size = ExpertInput::GetByteSize(shape.hidden_size);
   const SharedBuffer inputs(kRowCount * input_size);
-  const QuantizedBatch expected(kRowCount, kShape.hidden_size);
-  const QuantizedBatch actual(kRowCount, kShape.hidden_size);
+  const QuantizedBatch expected(kRowCount, shape.hidden_size);
+  const QuantizedBatch actual(kRowCount, shape.hidden_size);
   std::vector<BatchRow> inline_rows;
   std::vector<BatchRow> parallel_rows;
   for (int row = 0; row < kRowCount; ++row) {
@@ -43,22 +58,35 @@ TEST(LayerBatchTest, PartsOnSeveralThreadsMatchInlineRun) {
         ExpertInput{{0, 1, 2, static_cast<uint8_t>(row == 9 ? 4 : 3)},
                     {0.1, 0.2, 0.3, 0.4}};
     std::memcpy(&input->activation, &activations[row],
-                QuantizedVector::GetByteSize(kShape.hidden_size));
+                QuantizedVector::GetByteSize(shape.hidden_size));
     inline_rows.push_back(
         {input, reinterpret_cast<std::byte*>(&expected[row])});
     parallel_rows.push_back(
         {input, reinterpret_cast<std::byte*>(&actual[row])});
   }
-  LayerBatch(kShape, *arena, 0, inline_rows, 1).RunInline();
+  LayerBatch(shape, *arena, 0, inline_rows, 1).RunInline();
 
+  kernel_call_count = 0;
+  is_straggler_released = false;
   TaskPool pool(4, "test");
-  LayerBatch batch(kShape, *arena, 0, parallel_rows, pool.worker_count());
+  LayerBatch batch(shape, *arena, 0, parallel_rows, pool.worker_count(),
+                   {StallFirstCall<RunExperts>, StallFirstCall<RunExpertPart>});
   const int task_count = batch.PrepareExpertTasks();
-  pool.RunAndWait(task_count, [&](int index) { batch.RunExperts(index); });
+  std::atomic<bool> is_complete = false;
+  pool.Submit({.task_count = task_count,
+               .run_task = [&](int index) { batch.RunExperts(index); },
+               .on_complete = [&](Duration) { is_complete = true; },
+               .on_straggler_count_change = [](int) {}});
+  while (kernel_call_count == 0) std::this_thread::yield();
+  while (!is_complete) pool.TryRunTask(Priority::kUrgent, /*may_block=*/false);
   pool.RunAndWait(batch.GetCombineTaskCount(),
                   [&](int index) { batch.CombineOutputs(index); });
+  is_straggler_released = true;
+  is_straggler_released.notify_all();
+  pool.Drain();
 
-  EXPECT_EQ(task_count, kExpertPartCount * batch.GetInvocationCount());
+  EXPECT_EQ(task_count == kExpertPartCount * batch.GetInvocationCount(),
+            shape.hidden_size == kLargeExpert.hidden_size);
   EXPECT_TRUE(actual == expected);
 }
 

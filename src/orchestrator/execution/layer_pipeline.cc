@@ -66,6 +66,8 @@ int LayerPipeline::GetActiveCohortCount(Duration stall_time) const {
 // and values of every step that started before its own.
 void LayerPipeline::StartStep(int layer) {
   if (layers_[layer].is_computing || Clock::now() < resume_time_) return;
+  if (layers_[layer].stragglers.IsReading(layers_[layer].ready_segments))
+    return;
   SegmentList segments = TakeRunnableSegments(layer);
   if (segments.empty()) return;
   layers_[layer].is_computing = true;
@@ -88,6 +90,18 @@ void LayerPipeline::StartStep(int layer) {
       },
       priority_};
   job.estimated_seconds = step->local_cost();
+  if (priority_ == Priority::kUrgent) {
+    job.on_straggler_count_change =
+        [this, weak_cohort = std::weak_ptr(cohort)](int change) {
+          boost::asio::post(event_loop_, [this, weak_cohort, change] {
+            const auto owner = weak_cohort.lock();
+            if (!owner) return;
+            layers_[owner->step->layer()].stragglers.Update(
+                {owner, owner->step.get()}, change);
+            StartStep(owner->step->layer());
+          });
+        };
+  }
   if (step->local_cost() > kMaxInlineCost)
     return executor_.Submit(std::move(job));
   executor_.RunInline(std::move(job));

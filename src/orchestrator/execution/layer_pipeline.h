@@ -9,6 +9,7 @@
 #include "base/executor.h"
 #include "net/rpc/periodic_timer.h"
 #include "orchestrator/execution/layer_step.h"
+#include "orchestrator/execution/straggler_set.h"
 #include "orchestrator/expert_client/expert_client.h"
 
 namespace moeserve {
@@ -76,6 +77,7 @@ class LayerPipeline {
   struct Layer {
     SegmentList ready_segments;
     bool is_computing = false;
+    StragglerSet stragglers;
   };
 
   void StartSteps();

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <utility>
 
 #include "base/prefetch.h"
 #include "base/task_pool.h"
+#include "model/kernels/scratch_array.h"
 
 namespace moeserve {
 namespace {
@@ -173,13 +175,43 @@ void LayerStep::RunDecodeTask(const Task& task) const {
   PrefetchDecodeRows(task);
   std::array<TokenRow, kMaxDecodeRowsPerTask> row_storage;
   const auto rows = std::span(row_storage).first(task.end - task.begin);
-  for (int index = task.begin; index < task.end; ++index) {
-    PrepareResiduals(*segments_[index]);
+  for (int index = task.begin; index < task.end; ++index)
     rows[index - task.begin] = segments_[index]->rows[0];
+  if (!TaskPool::IsRepeatedRun()) {
+    for (int index = task.begin; index < task.end; ++index)
+      PrepareResiduals(*segments_[index]);
+    decoder_.ProjectQkv(layer_, rows);
   }
-  decoder_.ProjectQkv(layer_, rows);
-  decoder_.AttendAndRoute(layer_, rows,
-                          GetExpertInput(batch_row_indices_[task.begin]));
+  AttendRepeatably(rows, GetExpertInput(batch_row_indices_[task.begin]));
+}
+
+// Works on copies, because the next layer overwrites `rows`.
+void LayerStep::AttendRepeatably(std::span<const TokenRow> rows,
+                                 std::byte* expert_inputs) const {
+  const size_t residual_size = decoder_.config().hidden_size * sizeof(float);
+  const size_t query_size = decoder_.GetQueryByteSize();
+  thread_local ScratchArray<std::byte> scratch;
+  std::byte* bytes = scratch.Reserve(
+      kMaxDecodeRowsPerTask * (residual_size + query_size + input_size_));
+  std::array<TokenRow, kMaxDecodeRowsPerTask> copies;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    TokenRow& copy = copies[index] = rows[index];
+    copy.residual = reinterpret_cast<float*>(bytes);
+    copy.query = bytes + residual_size;
+    std::memcpy(copy.residual, rows[index].residual, residual_size);
+    std::memcpy(copy.query, rows[index].query, query_size);
+    bytes += residual_size + query_size;
+  }
+  PrefetchForWriting(expert_inputs, rows.size() * input_size_);
+  if (!TaskPool::RunRepeatable([&] {
+        decoder_.AttendAndRoute(layer_, std::span(copies).first(rows.size()),
+                                bytes);
+      })) {
+    return;
+  }
+  std::memcpy(expert_inputs, bytes, rows.size() * input_size_);
+  for (size_t index = 0; index < rows.size(); ++index)
+    std::memcpy(rows[index].residual, copies[index].residual, residual_size);
 }
 
 void LayerStep::RunProjectTask(const Task& task) {

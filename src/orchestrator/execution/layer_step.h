@@ -21,7 +21,9 @@ class LayerStep {
 
   int task_count() const { return static_cast<int>(tasks_.size()); }
 
-  // Tasks may run concurrently, but must start in index order.
+  // Tasks may run concurrently, but must start in index order. Those of an
+  // urgent step are repeatable; see TaskPool::RunRepeatable(). A straggler
+  // reads this object and the KV pages of its sequences at this layer.
   void RunTask(int task_index);
 
   int layer() const { return layer_; }
@@ -52,6 +54,8 @@ class LayerStep {
   void PrefetchRow(const Segment& segment, int row) const;
   void PrefetchDecodeRows(const Task& task) const;
   void RunDecodeTask(const Task& task) const;
+  void AttendRepeatably(std::span<const TokenRow> rows,
+                        std::byte* expert_inputs) const;
   void RunProjectTask(const Task& task);
   void RunAttendTask(const Task& task) const;
   void RunSampleTask(const Task& task) const;

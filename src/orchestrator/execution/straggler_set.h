@@ -1,0 +1,49 @@
+#ifndef MOESERVE_ORCHESTRATOR_EXECUTION_STRAGGLER_SET_H_
+#define MOESERVE_ORCHESTRATOR_EXECUTION_STRAGGLER_SET_H_
+
+#include <map>
+#include <memory>
+
+#include "absl/container/flat_hash_set.h"
+#include "orchestrator/execution/layer_step.h"
+
+namespace moeserve {
+
+// The steps of one layer whose repeated tasks still have two runs. It keeps
+// what those read: the step, and the KV pages of its sequences.
+class StragglerSet {
+ public:
+  // See Executor::Job::on_straggler_count_change. `step` must still have its
+  // segments when `change` is positive.
+  void Update(const std::shared_ptr<LayerStep>& step, int change) {
+    Entry& entry = entries_[step];
+    if (entry.straggler_count == 0) {
+      for (const auto& segment : step->segments())
+        entry.sequences.insert(segment->sequence);
+    }
+    entry.straggler_count += change;
+    if (entry.straggler_count == 0) entries_.erase(step);
+  }
+
+  // Returns whether a straggler may read a KV page that `segments` would write.
+  bool IsReading(const SegmentList& segments) const {
+    for (const auto& [step, entry] : entries_) {
+      for (const auto& segment : segments) {
+        if (entry.sequences.contains(segment->sequence)) return true;
+      }
+    }
+    return false;
+  }
+
+ private:
+  struct Entry {
+    int straggler_count = 0;
+    absl::flat_hash_set<std::shared_ptr<Sequence>> sequences;
+  };
+
+  std::map<std::shared_ptr<LayerStep>, Entry> entries_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_ORCHESTRATOR_EXECUTION_STRAGGLER_SET_H_
