@@ -44,9 +44,10 @@ Trace GenerateBurst(const ScenarioRunner& runner, int request_count,
   return trace;
 }
 
-double GetFirstTokenSeconds(const CaseResult& result) {
-  const RequestRecord& record = result.output.records.front();
-  return record.token_times_s.empty() ? INFINITY : record.token_times_s.front();
+double GetFirstTokenSeconds(const RequestRecord& record) {
+  return record.token_times_s.empty()
+             ? INFINITY
+             : record.token_times_s.front() - record.request.arrival_s;
 }
 
 struct BlockStampedeOutput {
@@ -226,11 +227,42 @@ absl::Status RunColdStart(ScenarioRunner& runner) {
                      runner.RunCase(BuildColdStartCase(runner, name, cluster)));
     const std::string target = name + ": first token, s";
     if (name.ends_with("off")) {
-      runner.ExpectAtLeast(target, GetFirstTokenSeconds(result), limit_s);
+      runner.ExpectAtLeast(
+          target, GetFirstTokenSeconds(result.output.records.front()), limit_s);
     } else {
-      runner.ExpectAtMost(target, GetFirstTokenSeconds(result), limit_s);
+      runner.ExpectAtMost(
+          target, GetFirstTokenSeconds(result.output.records.front()), limit_s);
     }
   }
+  return absl::OkStatus();
+}
+
+absl::Status RunMemoryBudget(ScenarioRunner& runner) {
+  constexpr int kPromptCount = 10;
+  // Leaves each prompt several times the time that it needs.
+  const double interval_s = runner.Scale(5);
+  Case run_case{
+      .name = "300 MiB",
+      .cluster = {.flags = {"--expert-hosts=1",
+                            "--expert-host-flag=--memory-budget=300MiB"}},
+      .trace = GenerateBurst(runner, kPromptCount, /*prompt_length=*/2000),
+      .window = {0, kPromptCount * interval_s}};
+  for (int index = 0; index < kPromptCount; ++index)
+    run_case.trace[index].arrival_s = index * interval_s;
+  ASSIGN_OR_RETURN(const CaseResult result,
+                   runner.RunCase(std::move(run_case)));
+  json::array first_token_seconds;
+  for (const RequestRecord& record : result.output.records) {
+    first_token_seconds.push_back(ToJsonIfFinite(GetFirstTokenSeconds(record)));
+  }
+  runner.AddFigure("first tokens, s", std::move(first_token_seconds));
+  runner.ExpectAtLeast("completed requests", result.CountCompletedRequests(),
+                       kPromptCount);
+  // Prompts of different topics need different numbers of loads.
+  runner.ExpectAtMost("first token of the tenth prompt over that of the first",
+                      GetFirstTokenSeconds(result.output.records.back()) /
+                          GetFirstTokenSeconds(result.output.records.front()),
+                      1.25);
   return absl::OkStatus();
 }
 

@@ -13,6 +13,8 @@ const std::map<std::string, Scenario>& GetScenarios() {
       {"tail-latency", {RunTailLatency}},
       {"slow-host", {RunSlowHost}},
       {"freezing-host", {RunFreezingHost}},
+      {"stalling-host", {RunStallingHost}},
+      {"memory-budget", {RunMemoryBudget}},
       {"cold-stampede", {RunColdStampede, "large", true}},
       {"cold-start", {RunColdStart, "large", true}},
       {"replica-stability", {.run = RunReplicaStability, .has_parts = true}},

@@ -29,10 +29,12 @@ absl::Status RunBlockSize(ScenarioRunner& runner);
 absl::Status RunTailLatency(ScenarioRunner& runner);
 absl::Status RunSlowHost(ScenarioRunner& runner);
 absl::Status RunFreezingHost(ScenarioRunner& runner);
+absl::Status RunStallingHost(ScenarioRunner& runner);
 
 // cold_scenarios.cc
 absl::Status RunColdStampede(ScenarioRunner& runner);
 absl::Status RunColdStart(ScenarioRunner& runner);
+absl::Status RunMemoryBudget(ScenarioRunner& runner);
 // Returns one request of 1,000 prompt tokens to a cluster that holds no
 // weights.
 Case BuildColdStartCase(const ScenarioRunner& runner, const std::string& name,

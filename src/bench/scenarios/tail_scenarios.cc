@@ -67,14 +67,15 @@ absl::StatusOr<FaultResults> CompareDefenses(ScenarioRunner& runner,
   return results;
 }
 
-void FreezeFirstHost(const Deployment& deployment,
+void FreezeFirstHost(std::chrono::milliseconds period,
+                     const Deployment& deployment,
                      const std::stop_token& stop) {
   const pid_t pid = deployment.FindProcess("expert-host").pid;
   while (!stop.stop_requested()) {
     kill(pid, SIGSTOP);
     std::this_thread::sleep_for(kStall);
     kill(pid, SIGCONT);
-    std::this_thread::sleep_for(std::chrono::seconds(1) - kStall);
+    std::this_thread::sleep_for(period - kStall);
   }
 }
 
@@ -101,9 +102,39 @@ absl::Status RunSlowHost(ScenarioRunner& runner) {
 }
 
 absl::Status RunFreezingHost(ScenarioRunner& runner) {
-  return CompareDefenses(runner, {.cluster = kTailCluster,
-                                  .run_in_background = FreezeFirstHost})
+  return CompareDefenses(runner,
+                         {.cluster = kTailCluster,
+                          .run_in_background = std::bind_front(
+                              FreezeFirstHost, std::chrono::seconds(1))})
       .status();
+}
+
+absl::Status RunStallingHost(ScenarioRunner& runner) {
+  constexpr int kStreamCount = 64;
+  const Workload workload = runner.CreateWorkload(
+      {.tenant_count = runner.options().workload.tenant_count,
+       .prompt_mean = 20,
+       .prompt_sigma = 0,
+       .output_mean = 1000,
+       .output_sigma = 0});
+  // All streams start within the first second.
+  Case run_case{.name = "64 streams",
+                .cluster = {.flags = {"--expert-hosts=4"}},
+                .window = {0, 1},
+                .run_in_background = std::bind_front(
+                    FreezeFirstHost, std::chrono::milliseconds(500))};
+  for (int index = 0; index < kStreamCount; ++index) {
+    run_case.trace.push_back(workload.GenerateRequest(index));
+    run_case.trace.back().arrival_s = 1.0 * index / kStreamCount;
+  }
+  ASSIGN_OR_RETURN(const CaseResult result,
+                   runner.RunCase(std::move(run_case)));
+  const Histogram gaps = result.output.result.totals.SumTenants().gap;
+  runner.ExpectAtLeast("completed requests", result.CountCompletedRequests(),
+                       kStreamCount);
+  runner.ExpectAtMost("gaps of 90 ms",
+                      Divide(gaps.CountAbove(0.09), gaps.GetCount()), 0.005);
+  return absl::OkStatus();
 }
 
 }  // namespace moeserve::bench

@@ -10,45 +10,53 @@
 namespace moeserve {
 namespace {
 
-constexpr Duration kTimerInterval = std::chrono::milliseconds(1);
-// A longer interval means that this process was paused or its loop was busy,
-// which is no evidence against a host.
-constexpr Duration kMaxCountedInterval = std::chrono::milliseconds(10);
-constexpr Duration kStallThreshold = std::chrono::milliseconds(50);
+// The resolution of all timeouts except hedges, which set the timer themselves.
+constexpr Duration kMaxTimerInterval = LivenessMonitor::kStallTimeout / 3;
+// If 1% of calls stall, a token would meet a stalled first hedge too often.
 constexpr int kMaxHedgeCount = 2;
 // Rows that pile up during a load then pass through all layers, and drain in
 // this multiple of its time at a utilization of 75%.
 constexpr int kBacklogTimePerWaitTime = 3;
+// A prefetch is a message for each replica of each layer.
 constexpr Duration kMinPrefetchInterval = std::chrono::seconds(1);
 
 }  // namespace
 
-void ClusterExpertClient::StartTimer() {
-  if (timer_) return;
-  last_timer_time_ = Clock::now();
-  timer_.emplace(event_loop_, kTimerInterval, [this] { HandleTimer(); });
+void ClusterExpertClient::ScheduleTimer(TimePoint time, TimePoint now) {
+  if (is_timer_running_ && timer_->expiry() <= time) return;
+  if (!std::exchange(is_timer_running_, true)) last_timer_time_ = now;
+  timer_->expires_at(std::min(time, now + kMaxTimerInterval));
+  timer_->async_wait([this, timer = std::weak_ptr(timer_)](auto error) {
+    if (!error && !timer.expired()) HandleTimer();
+  });
 }
 
 void ClusterExpertClient::HandleTimer() {
-  if (batches_.empty() && calls_.empty()) return timer_.reset();
   const TimePoint now = Clock::now();
-  const Duration elapsed = now - std::exchange(last_timer_time_, now);
-  hosts_.CheckHosts(std::min(elapsed, kMaxCountedInterval), now);
+  const Duration elapsed = now - last_timer_time_;
+  // A longer interval means that this process was paused or its loop was busy,
+  // which is no evidence against a host.
+  const Duration counted_time = std::min(elapsed, 2 * kMaxTimerInterval);
+  hosts_.CheckHosts(counted_time, now);
   // After a pause, replies may be waiting in the socket; the time of the pause
   // counts against the calls only from the next expiry.
   const TimePoint evaluation_time =
-      elapsed > kMaxCountedInterval ? now - elapsed : now;
+      elapsed > counted_time ? last_timer_time_ : now;
+  TimePoint next_hedge_time = TimePoint::max();
+  CheckBatches(now);
   for (auto& [call_id, call] : calls_) {
     CountStall(call, evaluation_time);
-    if (call.owns_rows && FindBatch(call.batch_id) != nullptr) {
-      CheckCall(call, evaluation_time);
-    }
+    if (!call.owns_rows || FindBatch(call.batch_id) == nullptr) continue;
+    CheckCall(call, evaluation_time);
+    if (call.hedge_time > now)
+      next_hedge_time = std::min(next_hedge_time, call.hedge_time);
   }
-  CheckBatches(now);
+  is_timer_running_ = false;
+  if (!batches_.empty() || !calls_.empty()) ScheduleTimer(next_hedge_time, now);
 }
 
 void ClusterExpertClient::CountStall(Call& call, TimePoint now) {
-  const Duration excess_time = now - call.send_time - kStallThreshold;
+  const Duration excess_time = now - call.send_time - kMinStallDuration;
   if (excess_time < Duration::zero() || call.is_stalled ||
       call.priority != Priority::kUrgent || call.is_waiting_for_load ||
       now < load_backlog_deadline_)

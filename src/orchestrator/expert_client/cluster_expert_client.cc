@@ -11,9 +11,8 @@
 namespace moeserve {
 namespace {
 
-constexpr Duration kNoHostRetryDelay = std::chrono::milliseconds(5);
+// About the time in which a host executes one batch of the largest size.
 constexpr Duration kOverloadRetryDelay = std::chrono::milliseconds(50);
-constexpr int kRoundTripAveragedSampleCount = 32;
 
 HedgePolicy MakeHedgePolicy(const ExpertClientOptions& options) {
   return HedgePolicy(options.enable_hedging ? options.hedge_budget : 0);
@@ -30,12 +29,12 @@ uint8_t EncodeNetworkTime(Duration time) {
 ClusterExpertClient::ClusterExpertClient(NodeRuntime& runtime,
                                          const ModelConfig& config,
                                          const ExpertClientOptions& options)
-    : event_loop_(runtime.event_loop()),
-      config_(config),
+    : config_(config),
       options_(options),
       metrics_(runtime.metrics()),
       router_(config, options),
       hedge_policies_{MakeHedgePolicy(options), MakeHedgePolicy(options)},
+      timer_(std::make_shared<Timer>(runtime.event_loop())),
       hosts_(runtime, config, options, metrics_,
              {std::bind_front(&ReplicaRouter::UpdateTable, &router_),
               std::bind_front(&ClusterExpertClient::HandleReply, this),
@@ -69,12 +68,12 @@ void ClusterExpertClient::CallExperts(std::shared_ptr<ExpertBatch> batch,
   const CallTargets targets =
       router_.RouteBatch(layer, experts, requests.size(), priority, now);
   SendRows(batch_id, std::move(requests), targets, CallKind::kFirst);
-  StartTimer();
+  ScheduleTimer(TimePoint::max(), now);
 }
 
 Duration ClusterExpertClient::GetNetworkRoundTripTime() const {
-  const auto [urgent, background] = network_round_trip_times_;
-  return urgent > Duration::zero() ? urgent : background;
+  const auto& [urgent, background] = network_seconds_;
+  return FromSeconds((urgent.HasSamples() ? urgent : background).GetMean());
 }
 
 ClusterExpertClient::PendingBatch* ClusterExpertClient::FindBatch(
@@ -85,7 +84,7 @@ ClusterExpertClient::PendingBatch* ClusterExpertClient::FindBatch(
 
 void ClusterExpertClient::SendRows(uint64_t batch_id, RowRequests requests,
                                    const CallTargets& targets, CallKind kind) {
-  std::vector<ExpertMask> target_experts(targets.size());
+  absl::InlinedVector<ExpertMask, 4> target_experts(targets.size());
   std::ranges::transform(targets, target_experts.begin(), &CallTarget::experts);
   RowCover cover = CoverRows(std::move(requests), target_experts);
   const size_t max_row_count = GetMaxCallRowCount(config_.hidden_size);
@@ -104,7 +103,7 @@ void ClusterExpertClient::SendRows(uint64_t batch_id, RowRequests requests,
       SendCall(batch_id, targets[index], std::move(rows), kind);
   }
   if (kind != CallKind::kHedge) {
-    DeferRows(*FindBatch(batch_id), cover.uncovered, kNoHostRetryDelay);
+    DeferRows(*FindBatch(batch_id), cover.uncovered, Duration::zero());
   }
 }
 
@@ -130,17 +129,17 @@ void ClusterExpertClient::SendCall(uint64_t batch_id, const CallTarget& target,
         batch.priority);
   }
   HedgePolicy& hedge_policy = hedge_policies_[batch.priority];
-  calls_.emplace(
-      header.call_id,
-      Call{.batch_id = batch_id,
-           .layer = batch.layer,
-           .priority = batch.priority,
-           .host = target.host,
-           .requests = std::move(requests),
-           .unanswered_row_count = row_count,
-           .owns_rows = kind != CallKind::kHedge,
-           .send_time = now,
-           .hedge_time = now + hedge_policy.GetHedgeDelay(row_count)});
+  const TimePoint hedge_time = now + hedge_policy.GetHedgeDelay(row_count);
+  ScheduleTimer(hedge_time, now);
+  calls_.emplace(header.call_id, Call{.batch_id = batch_id,
+                                      .layer = batch.layer,
+                                      .priority = batch.priority,
+                                      .host = target.host,
+                                      .requests = std::move(requests),
+                                      .unanswered_row_count = row_count,
+                                      .owns_rows = kind != CallKind::kHedge,
+                                      .send_time = now,
+                                      .hedge_time = hedge_time});
   ++target.host->outstanding_call_count;
   metrics_.call_messages.Increment();
   if (target.host->is_same_machine) metrics_.same_machine_calls.Increment();
@@ -233,7 +232,8 @@ void ClusterExpertClient::RecordTiming(const Call& call,
 void ClusterExpertClient::RecordLatency(const Call& call,
                                         const ExpertReplyHeader& header) {
   const TimePoint now = Clock::now();
-  const Duration latency = now - call.send_time;
+  const Duration latency =
+      std::max<Duration>(now - call.send_time, std::chrono::microseconds(1));
   const int row_count = call.requests.size();
   metrics_.call_seconds.Observe(ToSeconds(latency));
   HedgePolicy& hedge_policy = hedge_policies_[call.priority];
@@ -246,12 +246,7 @@ void ClusterExpertClient::RecordLatency(const Call& call,
   const Duration sample = std::max<Duration>(
       latency - std::chrono::microseconds(header.host_microseconds),
       std::chrono::microseconds(1));
-  Duration& average = network_round_trip_times_[call.priority];
-  // Clipped, so that stalls barely move the average.
-  average = average == Duration::zero()
-                ? sample
-                : average + (std::min(sample, 2 * average) - average) /
-                                kRoundTripAveragedSampleCount;
+  network_seconds_[call.priority].AddSample(ToSeconds(sample));
 }
 
 void ClusterExpertClient::CompleteRows(uint64_t batch_id,

@@ -4,13 +4,13 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <optional>
+#include <memory_resource>
 #include <string>
 #include <vector>
 
+#include "base/timer.h"
 #include "model/config.h"
 #include "net/node/node_runtime.h"
-#include "net/rpc/periodic_timer.h"
 #include "orchestrator/expert_client/batch_progress.h"
 #include "orchestrator/expert_client/client_metrics.h"
 #include "orchestrator/expert_client/expert_client.h"
@@ -99,7 +99,8 @@ class ClusterExpertClient : public ExpertClient {
   void HandleDisconnect(HostState& host, const absl::Status& reason);
 
   // Timeouts; see call_timeouts.cc.
-  void StartTimer();
+  // Makes HandleTimer() run at `time` or earlier.
+  void ScheduleTimer(TimePoint time, TimePoint now);
   void HandleTimer();
   void CountStall(Call& call, TimePoint now);
   void CheckCall(Call& call, TimePoint now);
@@ -109,7 +110,6 @@ class ClusterExpertClient : public ExpertClient {
   void PrefetchAllLayers(ExpertMask waiting_experts, TimePoint now);
   void CheckBatches(TimePoint now);
 
-  boost::asio::io_context& event_loop_;
   const ModelConfig config_;
   const ExpertClientOptions options_;
   ClientMetrics metrics_;
@@ -118,15 +118,18 @@ class ClusterExpertClient : public ExpertClient {
   // own latency model and budget.
   ByPriority<HedgePolicy> hedge_policies_;
   uint64_t next_id_ = 0;
+  std::pmr::unsynchronized_pool_resource node_pool_;
   // By id. An insertion keeps references and iterators valid.
-  std::map<uint64_t, PendingBatch> batches_;
-  std::map<uint64_t, Call> calls_;
-  ByPriority<Duration> network_round_trip_times_{};  // Zero until measured.
+  std::pmr::map<uint64_t, PendingBatch> batches_{&node_pool_};
+  std::pmr::map<uint64_t, Call> calls_{&node_pool_};
+  ByPriority<LatencyAverage> network_seconds_;
   TimePoint last_timer_time_;
   TimePoint next_prefetch_time_;
   // Until then, calls queue behind the rows that a slow load has held up.
   TimePoint load_backlog_deadline_;
-  std::optional<PeriodicTimer> timer_;  // Runs while anything is pending.
+  // Runs while anything is pending. Its handler has a weak pointer.
+  const std::shared_ptr<Timer> timer_;
+  bool is_timer_running_ = false;
   HostConnections hosts_;
 };
 

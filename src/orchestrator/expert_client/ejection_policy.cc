@@ -10,34 +10,24 @@ using std::chrono_literals::operator""ms;
 using std::chrono_literals::operator""s;
 using std::chrono_literals::operator""us;
 
-constexpr int kMinSampleCount = 16;
-constexpr int kAveragedSampleCount = 64;
-// Samples are clipped to this ratio, so that one long call cannot eject a host.
-constexpr double kMaxSampleRatio = 16;
-constexpr double kOutlierRatio = 4;
+// A smaller excess costs a token too little to give up a host.
 constexpr Duration kMinExcessLatency = 500us;
-
-constexpr Duration kMinStallDuration = 50ms;
-constexpr Duration kMaxStallInterval = 3s;
+// One or two stalls may be retransmissions, which do not recur.
 constexpr int kOutlierStallCount = 3;
-
+// Rarer stalls cost a few hedges each, which is less than an ejection costs.
+constexpr Duration kMaxStallInterval = 3s;
+// A wrong ejection overloads the spares only briefly.
 constexpr Duration kMinEjectionDuration = 2s;
-// Below the default idle timeout, so that the host's blocks stay warm.
+// Bounds the time for which a host that has recovered stays unused.
 constexpr Duration kMaxEjectionDuration = 32s;
-constexpr Duration kProbationDuration = 10s;
 
 }  // namespace
 
 void HostScore::RecordLatency(Duration latency, Duration expected_latency,
                               TimePoint now) {
   if (IsEjected(now)) return;
-  const double expected_seconds = ToSeconds(expected_latency);
-  const double ratio = std::clamp(ToSeconds(latency) / expected_seconds,
-                                  1 / kMaxSampleRatio, kMaxSampleRatio);
-  sample_count_ = std::min(sample_count_ + 1, kAveragedSampleCount);
-  log_latency_ratio_ += (std::log(ratio) - log_latency_ratio_) / sample_count_;
-  excess_seconds_ +=
-      ((ratio - 1) * expected_seconds - excess_seconds_) / sample_count_;
+  latency_seconds_.AddSample(ToSeconds(latency));
+  latency_ratio_.AddSample(ToSeconds(latency) / ToSeconds(expected_latency));
 }
 
 void HostScore::RecordStall(Duration duration, TimePoint now) {
@@ -48,8 +38,13 @@ void HostScore::RecordStall(Duration duration, TimePoint now) {
 }
 
 std::optional<double> HostScore::GetLatencyRatio() const {
-  if (sample_count_ < kMinSampleCount) return std::nullopt;
-  return std::exp(log_latency_ratio_);
+  if (!latency_ratio_.IsSettled()) return std::nullopt;
+  return latency_ratio_.GetMean();
+}
+
+Duration HostScore::GetExcessLatency() const {
+  return FromSeconds(latency_seconds_.GetMean() *
+                     (1 - 1 / GetLatencyRatio().value_or(1)));
 }
 
 bool HostScore::HasRepeatedStalls(TimePoint now) const {
@@ -62,13 +57,13 @@ void HostScore::Eject(TimePoint now) {
                                                      kMaxEjectionDuration)
                                           : kMinEjectionDuration;
   ejection_end_time_ = now + ejection_duration_;
-  sample_count_ = 0;
+  latency_seconds_ = latency_ratio_ = {};
   stall_count_ = 0;
 }
 
 bool HostScore::IsOnProbation(TimePoint now) const {
   return ejection_duration_ > Duration::zero() &&
-         now < ejection_end_time_ + kProbationDuration;
+         now < ejection_end_time_ + kOutlierStallCount * kMaxStallInterval;
 }
 
 std::vector<int> EjectOutliers(std::span<HostScore* const> scores,

@@ -6,8 +6,12 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "orchestrator/expert_client/latency_average.h"
 
 namespace moeserve {
+
+// A delay of the whole default gap limit.
+inline constexpr Duration kMinStallDuration = std::chrono::milliseconds(50);
 
 // The recent latency and stalls of one host. Performs no I/O.
 class HostScore {
@@ -21,7 +25,7 @@ class HostScore {
   // Returns the typical ratio of latency to expected latency, or nothing until
   // enough calls have completed.
   std::optional<double> GetLatencyRatio() const;
-  Duration GetExcessLatency() const { return FromSeconds(excess_seconds_); }
+  Duration GetExcessLatency() const;
   bool HasRepeatedStalls(TimePoint now) const;
 
   // Ejects the host for a time that doubles if it was on probation. Afterwards
@@ -32,9 +36,8 @@ class HostScore {
  private:
   bool IsOnProbation(TimePoint now) const;
 
-  int sample_count_ = 0;
-  double log_latency_ratio_ = 0;
-  double excess_seconds_ = 0;
+  LatencyAverage latency_seconds_;
+  LatencyAverage latency_ratio_;
   int stall_count_ = 0;
   TimePoint last_stall_time_;
   Duration ejection_duration_{};

@@ -2,26 +2,31 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numbers>
+
+#include "orchestrator/expert_client/expert_client.h"
 
 namespace moeserve {
 namespace {
 
-constexpr int kHedgeAveragedSampleCount = 32;
-// Samples are clipped to this ratio, so that stalls barely move the average.
-constexpr double kHedgeMaxSampleRatio = 4;
+// Calls in one bucket differ in size by up to this ratio, rounded up.
 constexpr double kLatencyMultiplier = 1.5;
+// Covers the first connection and the start of a host's threads.
 constexpr double kUnmeasuredDelaySeconds = 0.25;
 
+// Above the scheduling jitter of an idle machine. Two hedges in one token then
+// cost it under 10 ms.
 constexpr double kMinMarginSeconds = 0.002;
-constexpr double kInitialMarginSeconds = 0.020;
+// Keeps a stall of 100 ms outside (delay, 2 * delay), where it would raise the
+// margin.
 constexpr double kMaxMarginSeconds = 0.040;
 // The margin settles where this fraction of calls ends in (delay, 2 * delay).
+// It is a tenth of the default budget.
 constexpr double kWastedHedgeFraction = 0.004;
+// Logarithmic: five wasted hedges double the margin.
 constexpr double kMarginStep = 0.15;
 
+// In messages: every cohort in flight can be hedged when one host stalls.
 constexpr double kMaxMessageCredit = 32;
-constexpr double kMaxRowCredit = 8192;
 
 int GetBucketIndex(int row_count) {
   return static_cast<int>(2 * std::log2(row_count));
@@ -31,9 +36,9 @@ int GetBucketIndex(int row_count) {
 
 HedgePolicy::HedgePolicy(double budget)
     : budget_(budget),
-      margin_seconds_(kInitialMarginSeconds),
+      margin_seconds_(kMaxMarginSeconds / 2),
       message_credit_(budget > 0 ? kMaxMessageCredit : 0),
-      row_credit_(kMaxRowCredit) {}
+      row_credit_(kMaxExpertBatchRowCount) {}
 
 std::optional<Duration> HedgePolicy::GetExpectedLatency(int row_count) const {
   const int index = GetBucketIndex(row_count);
@@ -42,12 +47,12 @@ std::optional<Duration> HedgePolicy::GetExpectedLatency(int row_count) const {
   for (int distance = 0; distance < kBucketCount; ++distance) {
     const int larger = index + distance;
     const int smaller = index - distance;
-    if (larger < kBucketCount && buckets_[larger].sample_count > 0) {
-      return FromSeconds(std::exp(buckets_[larger].log_seconds));
+    if (larger < kBucketCount && buckets_[larger].HasSamples()) {
+      return FromSeconds(buckets_[larger].GetMean());
     }
-    if (smaller >= 0 && buckets_[smaller].sample_count > 0) {
-      return FromSeconds(std::exp(buckets_[smaller].log_seconds +
-                                  distance * std::numbers::ln2 / 2));
+    if (smaller >= 0 && buckets_[smaller].HasSamples()) {
+      return FromSeconds(buckets_[smaller].GetMean() *
+                         std::exp2(distance / 2.0));
     }
   }
   return std::nullopt;
@@ -68,19 +73,13 @@ void HedgePolicy::RecordLatency(int row_count, Duration latency) {
           std::exp(kMarginStep * (is_hedge_wasted - kWastedHedgeFraction)),
       kMinMarginSeconds, kMaxMarginSeconds);
 
-  Bucket& bucket = buckets_[GetBucketIndex(row_count)];
-  double step =
-      std::log(std::max(ToSeconds(latency), 1e-6)) - bucket.log_seconds;
-  if (bucket.sample_count > 0)
-    step = std::min(step, std::log(kHedgeMaxSampleRatio));
-  bucket.sample_count =
-      std::min(bucket.sample_count + 1, kHedgeAveragedSampleCount);
-  bucket.log_seconds += step / bucket.sample_count;
+  buckets_[GetBucketIndex(row_count)].AddSample(ToSeconds(latency));
 }
 
 void HedgePolicy::RecordCall(int row_count) {
   message_credit_ = std::min(message_credit_ + budget_, kMaxMessageCredit);
-  row_credit_ = std::min(row_credit_ + budget_ * row_count, kMaxRowCredit);
+  row_credit_ = std::min<double>(row_credit_ + budget_ * row_count,
+                                 kMaxExpertBatchRowCount);
 }
 
 bool HedgePolicy::AcquireHedge(int row_count) {

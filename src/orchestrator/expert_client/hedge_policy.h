@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/clock.h"
+#include "orchestrator/expert_client/latency_average.h"
 
 namespace moeserve {
 
@@ -32,13 +33,8 @@ class HedgePolicy {
   // Call sizes are grouped in buckets of half an octave.
   static constexpr int kBucketCount = 32;
 
-  struct Bucket {
-    int sample_count = 0;
-    double log_seconds = 0;
-  };
-
   const double budget_;
-  std::array<Bucket, kBucketCount> buckets_;
+  std::array<LatencyAverage, kBucketCount> buckets_;  // In seconds.
   double margin_seconds_;
   double message_credit_;
   double row_credit_;

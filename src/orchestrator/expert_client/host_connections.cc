@@ -8,11 +8,6 @@
 #include "base/status_macros.h"
 
 namespace moeserve {
-namespace {
-
-constexpr Duration kEjectionCheckInterval = std::chrono::milliseconds(50);
-
-}  // namespace
 
 HostConnections::HostConnections(NodeRuntime& runtime,
                                  const ModelConfig& config,
@@ -90,7 +85,7 @@ void HostConnections::CheckHosts(Duration elapsed, TimePoint now) {
     if (host.outstanding_call_count == 0 || host.liveness.IsSuspected()) {
       continue;
     }
-    host.liveness.AddSilence(elapsed);
+    host.liveness.AddUnresponsiveTime(elapsed);
     ProbeHost(host, /*has_late_call=*/false);
     if (host.liveness.IsSuspected()) {
       spdlog::warn("expert host {} was silent for {} ms", address,
@@ -98,7 +93,7 @@ void HostConnections::CheckHosts(Duration elapsed, TimePoint now) {
     }
   }
   if (options_.enable_ejection && now >= next_ejection_check_time_) {
-    next_ejection_check_time_ = now + kEjectionCheckInterval;
+    next_ejection_check_time_ = now + kMinStallDuration;
     EjectSlowHosts(now);
   }
 }

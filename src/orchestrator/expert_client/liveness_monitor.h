@@ -13,14 +13,15 @@ namespace moeserve {
 // that it can leave out its own pauses. Performs no I/O.
 class LivenessMonitor {
  public:
-  // New calls prefer other replicas once a ping is unanswered for this long.
+  // New calls prefer other replicas once a ping is unanswered for this long,
+  // which is twice the p99 round trip between machines.
   static constexpr Duration kStallTimeout = std::chrono::milliseconds(15);
 
   explicit LivenessMonitor(Duration suspect_timeout)
       : suspect_timeout_(suspect_timeout) {}
 
   // Adds time during which the host owed a reply.
-  void AddSilence(Duration duration) { silence_ += duration; }
+  void AddUnresponsiveTime(Duration duration) { silence_ += duration; }
 
   // Returns for how long a ping was unanswered; zero if none was sent.
   Duration RecordMessage() {

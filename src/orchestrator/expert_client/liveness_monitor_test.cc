@@ -9,17 +9,17 @@ using std::chrono_literals::operator""ms;
 
 TEST(LivenessMonitorTest, PingsOnceThenStallsThenSuspects) {
   LivenessMonitor monitor(200ms);
-  monitor.AddSilence(49ms);
+  monitor.AddUnresponsiveTime(49ms);
   EXPECT_FALSE(monitor.StartPing(/*has_late_call=*/false));
-  monitor.AddSilence(1ms);
+  monitor.AddUnresponsiveTime(1ms);
   EXPECT_TRUE(monitor.StartPing(/*has_late_call=*/false));
   EXPECT_FALSE(monitor.StartPing(/*has_late_call=*/true));
   EXPECT_FALSE(monitor.IsStalled());
 
-  monitor.AddSilence(149ms);
+  monitor.AddUnresponsiveTime(149ms);
   EXPECT_TRUE(monitor.IsStalled());
   EXPECT_FALSE(monitor.IsSuspected());
-  monitor.AddSilence(1ms);
+  monitor.AddUnresponsiveTime(1ms);
   EXPECT_TRUE(monitor.IsSuspected());
 
   EXPECT_EQ(monitor.RecordMessage(), 150ms);

@@ -20,8 +20,6 @@ constexpr Duration kMaxResidencyAge = std::chrono::seconds(1);
 // Fraction of a layer's weight above which a split saves too little time to pay
 // for a second message.
 constexpr double kMaxSplitShare = 0.7;
-// In rows: one batch, so that a replica that was unusable gets no long burst.
-constexpr double kMaxRowDeficit = kMaxExpertBatchRowCount;
 
 bool IsUsable(const HostState& host, TimePoint now) {
   return host.IsResponsive() || now < host.connect_deadline;
@@ -241,9 +239,9 @@ void ReplicaRouter::UpdateRowDeficits(int layer, int row_count,
     }
     const double share = replica.weight / total_weight;
     double& deficit = replica.host->row_deficits[layer][priority];
-    deficit = std::clamp(
+    deficit = std::clamp<double>(
         deficit + row_count * (share - (chosen_host == replica.host)),
-        -kMaxRowDeficit, kMaxRowDeficit);
+        -kMaxExpertBatchRowCount, kMaxExpertBatchRowCount);
   }
 }
 

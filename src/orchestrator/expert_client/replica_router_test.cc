@@ -123,7 +123,7 @@ TEST_F(ReplicaRouterTest, PrefersSpareThenEjectedReplicaThenFallback) {
   EXPECT_THAT(router_.RouteRetry(0, 0xf, kRoutingTime),
               ElementsAre(IsTarget(0, 0xf)));
 
-  hosts_[0].liveness.AddSilence(1s);
+  hosts_[0].liveness.AddUnresponsiveTime(1s);
   EXPECT_THAT(
       router_.RouteRetry(0, 0xf, kRoutingTime),
       ElementsAre(IsTarget(GetFallbackHosts(table_.table(), 0)[0], 0xf)));

@@ -16,7 +16,8 @@ ExpertMask GetRequestedExperts(std::span<const RowRequest> requests) {
 
 RowCover CoverRows(RowRequests requests,
                    std::span<const ExpertMask> target_experts) {
-  RowCover cover{.by_target = std::vector<RowRequests>(target_experts.size())};
+  RowCover cover;
+  cover.by_target.resize(target_experts.size());
   if (!target_experts.empty() &&
       IsSubset(GetRequestedExperts(requests), target_experts[0])) {
     cover.by_target[0] = std::move(requests);

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "absl/container/inlined_vector.h"
 #include "model/config.h"
 
 namespace moeserve {
@@ -20,7 +21,7 @@ using RowRequests = std::vector<RowRequest>;
 ExpertMask GetRequestedExperts(std::span<const RowRequest> requests);
 
 struct RowCover {
-  std::vector<RowRequests> by_target;
+  absl::InlinedVector<RowRequests, 4> by_target;
   RowRequests uncovered;
 };
 
