@@ -7,8 +7,9 @@ namespace moeserve {
 namespace {
 
 constexpr double kEfficientBatchSize = 24;
-// Fewer stalled calls per second than this are noise.
-constexpr double kMinStalledCallRate = 0.5;
+// Per second, averaged over 10 s. One stall of a few streams is not worth a
+// copy of the experts.
+constexpr double kMinStalledTokenRate = 5;
 constexpr double kMaxLoadSeconds = 1e6;
 constexpr Duration kRecentCallAge = std::chrono::milliseconds(500);
 
@@ -58,8 +59,8 @@ LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
   LoadSample sample;
   double host_count = 0;
   double thread_count = 0;
-  double call_rate = 0;
-  double stalled_call_rate = 0;
+  double token_rate = 0;
+  double stalled_token_rate = 0;
   auto orchestrators = SampleOrchestrators(membership);
   std::set<std::string> host_machines;
   for (const auto& [address, node] : membership.nodes()) {
@@ -84,8 +85,8 @@ LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
       sample.stream_count += node.rates.sessions;
       sample.busy_orchestrator_count +=
           std::max(node.rates.busy_seconds, std::min(kv_fraction, 1.0));
-      call_rate += node.rates.call_messages;
-      stalled_call_rate += node.rates.stalled_calls;
+      token_rate += node.rates.generated_tokens;
+      stalled_token_rate += node.rates.stalled_tokens;
     }
   }
   if (host_count > 0) {
@@ -99,9 +100,9 @@ LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
           orchestrators[machine].utilization / host_machines.size();
     }
   }
-  if (stalled_call_rate >= kMinStalledCallRate) {
-    sample.stalled_call_fraction =
-        stalled_call_rate / std::max(call_rate, stalled_call_rate);
+  if (stalled_token_rate >= kMinStalledTokenRate) {
+    sample.stalled_token_fraction =
+        stalled_token_rate / std::max(token_rate, stalled_token_rate);
   }
   sample.model_load_time = EstimateModelLoadTime(layout, tracker);
   // Calls reach the last layer only after a cold start has passed the others.

@@ -63,10 +63,10 @@ void UpdateRates(const wire::Heartbeat& previous, const wire::Heartbeat& next,
            after.busy_seconds_total(), kFastRateSeconds);
     update(rates.sessions, 0, after.session_count() * seconds,
            kFastRateSeconds);
-    update(rates.call_messages, before.call_messages_total(),
-           after.call_messages_total(), kSlowRateSeconds);
-    update(rates.stalled_calls, before.stalled_calls_total(),
-           after.stalled_calls_total(), kSlowRateSeconds);
+    update(rates.generated_tokens, before.generated_tokens_total(),
+           after.generated_tokens_total(), kSlowRateSeconds);
+    update(rates.stalled_tokens, before.stalled_tokens_total(),
+           after.stalled_tokens_total(), kSlowRateSeconds);
   }
   rates.busy_seconds = std::min(rates.busy_seconds, 1.0);
 }

@@ -19,11 +19,12 @@ struct NodeRates {
   double smoothed_busy_seconds = 0;
   double smoothed_expert_calls = 0;
   double smoothed_expert_invocations = 0;
-  double load_seconds = 0;     // Expert hosts, over a longer time.
-  double network_seconds = 0;  // Expert hosts, over a longer time.
-  double sessions = 0;         // Orchestrators; a level, not a rate.
-  double call_messages = 0;    // Over a longer time.
-  double stalled_calls = 0;    // Orchestrators, over a longer time.
+  double load_seconds = 0;      // Expert hosts, over a longer time.
+  double network_seconds = 0;   // Expert hosts, over a longer time.
+  double sessions = 0;          // Orchestrators; a level, not a rate.
+  double call_messages = 0;     // Expert hosts, over a longer time.
+  double generated_tokens = 0;  // Orchestrators, over a longer time.
+  double stalled_tokens = 0;    // Orchestrators, over a longer time.
 };
 
 struct NodeRecord {

@@ -239,9 +239,7 @@ LayerReplicas ClusterSimulator::SelectReplicas(
 void ClusterSimulator::UpdateReports(const Traffic& traffic) {
   const double seconds = ToSeconds(kStep);
   const double streams = traffic.stream_count / options_.orchestrator_count;
-  const double message_count = kTokensPerStreamSecond * seconds *
-                               layout_.layer_count *
-                               std::min(streams, kCohortsPerOrchestrator);
+  const double token_count = kTokensPerStreamSecond * seconds * streams;
   for (auto& [address, node] : nodes_) {
     if (!node.is_alive) continue;
     wire::Heartbeat& heartbeat = node.heartbeat;
@@ -255,11 +253,11 @@ void ClusterSimulator::UpdateReports(const Traffic& traffic) {
       report.set_busy_seconds_total(
           report.busy_seconds_total() +
           seconds * std::min(streams / kStreamsPerOrchestrator, 1.0));
-      report.set_call_messages_total(report.call_messages_total() +
-                                     message_count);
-      report.set_stalled_calls_total(report.stalled_calls_total() +
-                                     message_count *
-                                         traffic.stalled_call_fraction);
+      report.set_generated_tokens_total(report.generated_tokens_total() +
+                                        token_count);
+      report.set_stalled_tokens_total(report.stalled_tokens_total() +
+                                      token_count *
+                                          traffic.stalled_token_fraction);
       report.clear_reachable_hosts();
       if (node.table == nullptr) continue;
       for (const wire::Member& member : node.table->members()) {

@@ -34,7 +34,7 @@ struct SimulationOptions {
 struct Traffic {
   double stream_count = 0;
   int topic_count = 32;  // Streams use topics [0, topic_count).
-  double stalled_call_fraction = 0;
+  double stalled_token_fraction = 0;
 };
 
 struct SimulatedNode {

@@ -212,7 +212,22 @@ TEST(ScalingTest, AddsSparesAutomaticallyWhenCallsStall) {
   simulator.Run(10s, {400});
   EXPECT_EQ(CountSpares(simulator.GetRoutedPlacement()), 0);
 
-  simulator.Run(10s, {.stream_count = 400, .stalled_call_fraction = 0.02});
+  simulator.Run(10s, {.stream_count = 400, .stalled_token_fraction = 0.02});
+  EXPECT_EQ(CountSpares(simulator.GetRoutedPlacement()), 24);
+}
+
+TEST(ScalingTest, ListsSparesWithinASecondOfOneStallOfManyStreams) {
+  SimulationOptions options;
+  options.placement.layout.block_size = 1;
+  ClusterSimulator simulator(options);
+  simulator.Run(30s, {64});
+  ASSERT_EQ(CountSpares(simulator.GetRoutedPlacement()), 0);
+
+  // One of each stream's five tokens in this step.
+  simulator.Run(ClusterSimulator::kStep,
+                {.stream_count = 64, .stalled_token_fraction = 0.2});
+  simulator.Run(1s, {64});
+
   EXPECT_EQ(CountSpares(simulator.GetRoutedPlacement()), 24);
 }
 

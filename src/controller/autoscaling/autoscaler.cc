@@ -74,7 +74,7 @@ ScalingDecision Autoscaler::Update(const LoadSample& sample, TimePoint now) {
                   ToSeconds(options_.max_reload_time));
     if (options_.spare_policy == SparePolicy::kUnderLoad ||
         sample.has_network_calls || sample.has_shared_machines ||
-        sample.stalled_call_fraction > options_.max_stalled_call_fraction ||
+        sample.stalled_token_fraction > options_.max_stalled_token_fraction ||
         reload_host_count >
             std::min(sample.available_host_count, layer_count_)) {
       spare_deadline_ = deadline;

@@ -30,7 +30,8 @@ struct AutoscalerOptions {
   // SparePolicy::kAuto adds spares above either of these. It first spreads over
   // more hosts, if that makes the reload of one host's blocks fast enough.
   Duration max_reload_time = std::chrono::milliseconds(300);
-  double max_stalled_call_fraction = 0.0002;  // Stalls 0.5% of tokens.
+  double max_stalled_token_fraction =
+      0.0025;  // Half of the tail-latency target.
   // Unless the cluster is under load, blocks are released ahead of their idle
   // timeout if one host could reload all resident ones in this time. See
   // journal/early-release.md.
@@ -49,7 +50,7 @@ struct LoadSample {
   double efficient_host_count = 0;
   // The number of orchestrators that the streams fill, in time or KV memory.
   double busy_orchestrator_count = 0;
-  double stalled_call_fraction = 0;
+  double stalled_token_fraction = 0;
   bool has_network_calls = false;  // Some calls leave their machine.
   // Expert hosts are on several machines, and some share one with
   // orchestrators.

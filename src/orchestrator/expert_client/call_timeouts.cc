@@ -64,7 +64,9 @@ void ClusterExpertClient::CountStall(Call& call, TimePoint now) {
   const auto latency =
       hedge_policies_.urgent.GetExpectedLatency(call.requests.size());
   call.is_stalled = latency && excess_time >= *latency;
-  if (call.is_stalled) metrics_.stalled_calls.Increment();
+  if (!call.is_stalled) return;
+  metrics_.stalled_calls.Increment();
+  stalled_row_count_ += call.unanswered_row_count;
 }
 
 void ClusterExpertClient::CheckCall(Call& call, TimePoint now) {

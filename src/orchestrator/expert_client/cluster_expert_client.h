@@ -118,6 +118,7 @@ class ClusterExpertClient : public ExpertClient {
   // own latency model and budget.
   ByPriority<HedgePolicy> hedge_policies_;
   uint64_t next_id_ = 0;
+  uint64_t stalled_row_count_ = 0;
   std::pmr::unsynchronized_pool_resource node_pool_;
   // By id. An insertion keeps references and iterators valid.
   std::pmr::map<uint64_t, PendingBatch> batches_{&node_pool_};
