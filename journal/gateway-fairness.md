@@ -35,9 +35,10 @@ Only the last was built; the others were rejected by argument.
 |---|---|---|
 | `/tokenize`: p99 first token; p99 gap; good | 6.7×; 1.01×; 0% | 0.83×; 0.86×; 100% |
 | 400 for length | 12.5×; 1.45×; 0% | **1.13× (miss)**; 1.03×; 100% |
+| The same on 14 cores instead of 3 | | **1.43×; 1.24× (misses)**; 100% |
 
-These are single runs on a machine with a load average of 70, where the halves differ by more than 10% in both
-directions. After the change each flood had about 27 bodies parsed and 2,000 refused.
+These are single runs on a machine with a load average of 70 to 95. The ratios stray by more than 10% in both
+directions, so the target needs an idle machine to confirm it. After the change each flood had about 27 bodies parsed and 2,000 refused.
 
 ## CPU time per token
 
@@ -52,3 +53,6 @@ libcrypto had 46% of the gateway's samples and 50% of the load generator's, most
 cause was not ours: the host's `openssl.cnf` prefers P-384, which takes 1.1 ms per operation in OpenSSL 3.0,
 against 0.04 ms for X25519. The groups on the public port remain the operator's choice. Next came `send`, with 18%, once per
 token. No function of ours reached 1%, so nothing was changed.
+
+Much of the ledger's time is fixed. In three later runs, in which the busier machine reached only 4,030, 3,550 and 610
+tokens/s, the totals were 183, 162 and 1,079 µs.
