@@ -24,5 +24,5 @@ run_fuzzer() {
 export -f run_fuzzer
 
 # shellcheck disable=SC2016 # The inner shell expands $0.
-find src -name '*_fuzz.cc' |
-  xargs --max-args 1 --max-procs "$3" bash -c 'run_fuzzer "$0"'
+find src -name '*_fuzz.cc' -print0 |
+  xargs --null --max-args 1 --max-procs "$3" bash -c 'run_fuzzer "$0"'

@@ -30,14 +30,10 @@ CommandAction ConfigureOrchestrator(CLI::App& app) {
                  "longer, plus 1 ms per prompt token beyond 1,000");
   AddSecondsFlag(app, "--idle-timeout", scheduler.idle_timeout,
                  "Release the prefix cache after this time without requests");
-  app.add_option("--cohorts", scheduler.cohort_count,
-                 "Decode cohorts in flight; 0 derives it from the load and the "
-                 "round-trip time")
-      ->transform(RequireRange(0, 64));
-  app.add_flag(
-      "--local-experts", scheduler.has_local_experts,
-      "The expert hosts run on this machine: treat slow round trips as "
-      "load, not as network latency");
+  app.add_option("--headroom", scheduler.headroom,
+                 "Part of the latency limits and of --kv-memory that admission "
+                 "leaves unused")
+      ->transform(RequireRange(0.01, 0.5));
   AddExpertClientFlags(app, options->expert_client);
   return [options] { return RunOrchestrator(*options); };
 }

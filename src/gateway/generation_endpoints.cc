@@ -28,6 +28,15 @@ std::string HashRequest(const ParsedRequest& parsed) {
   return ComputeSha256(content);
 }
 
+PromptGroup MakePromptGroup(const ParsedRequest& parsed) {
+  if (parsed.generations.size() == 1) return {};
+  PromptGroup group{.id = GenerateRandomUint64() | 1};
+  for (const GenerationRequest& generation : parsed.generations) {
+    group.token_count += generation.prompt.size();
+  }
+  return group;
+}
+
 }  // namespace
 
 struct GenerationEndpoints::PendingRequest {
@@ -117,7 +126,9 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
                             : GenerateRandomUint64() >> (64 - kSeedBitCount);
   const int64_t created_time = std::time(nullptr);
   const auto runners = AddResponder(call, prompt_count, parsed.options.stream);
+  const PromptGroup group = MakePromptGroup(parsed);
   for (int index = 0; index < prompt_count; ++index) {
+    runners[index]->source().set_group(group);
     RequestContent content{
         .header = {GenerateRequestId(parsed.options.is_chat ? "chatcmpl-"
                                                             : "cmpl-"),

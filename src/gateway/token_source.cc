@@ -93,8 +93,9 @@ void TokenSource::StartGeneration(bool is_recovery) {
                        .known_tokens = tokens_,
                        .is_recovery = is_recovery,
                        .client_token_count = start_position_,
-                       .is_tenant_flooding = context_.quotas.IsFlooding(
-                           tenant_id_, Clock::now())},
+                       .is_tenant_flooding =
+                           context_.quotas.IsFlooding(tenant_id_, Clock::now()),
+                       .group = group_},
       static_cast<Generation::Observer&>(*this));
 }
 

@@ -24,6 +24,8 @@ class TokenSource : private Generation::Observer {
   // Charges the quota for the expected work of a new request.
   void ReserveQuota();
 
+  void set_group(PromptGroup group) { group_ = group; }
+
   // Starts a new request, which an orchestrator may refuse.
   void StartNew(TimePoint arrival_time);
 
@@ -71,6 +73,7 @@ class TokenSource : private Generation::Observer {
   const RequestContent& content_;
   const std::function<void()> on_change_;
   std::optional<QuotaReservation> quota_;
+  PromptGroup group_;
   std::optional<Generation> generation_;
   std::vector<TokenId> tokens_;
   // By position. Empty unless the request has logprobs.

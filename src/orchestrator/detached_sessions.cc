@@ -3,12 +3,6 @@
 #include "protocol/session/limits.h"
 
 namespace moeserve {
-namespace {
-
-// Below the fractions at which admission refuses a request or reports "full".
-constexpr double kMaxReservedFractionWithDetached = 0.88;
-
-}  // namespace
 
 bool DetachedSessions::Add(std::unique_ptr<Session> session, TimePoint now) {
   if (!session->has_generated_token()) return false;
@@ -24,20 +18,17 @@ std::unique_ptr<Session> DetachedSessions::Take(const std::string& request_id,
   auto entry = entries_.extract(request_id);
   if (!entry) return nullptr;
   std::unique_ptr<Session> session = std::move(entry.mapped().session);
-  if (session->sequence().request.tenant != tenant ||
-      !session->CanAttach(position)) {
+  if (!session->CanAttach(position) ||
+      session->sequence().request.tenant != tenant) {
     return nullptr;
   }
   return session;
 }
 
-void DetachedSessions::Evict(int position_count, TimePoint now) {
+void DetachedSessions::RemoveExpired(TimePoint now) {
   for (; !expiry_queue_.empty(); expiry_queue_.pop_front()) {
     const auto& [expiry_time, request_id] = expiry_queue_.front();
-    if (expiry_time > now && kv_cache_.GetReservedFraction(position_count) <=
-                                 kMaxReservedFractionWithDetached) {
-      return;
-    }
+    if (expiry_time > now) return;
     // The session may have been taken, and detached again.
     const auto entry = entries_.find(request_id);
     if (entry != entries_.end() && entry->second.expiry_time == expiry_time) {

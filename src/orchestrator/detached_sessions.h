@@ -16,9 +16,6 @@ namespace moeserve {
 // replaying its prompt and output. See journal/resume-latency.md.
 class DetachedSessions {
  public:
-  // `kv_cache` must outlive this object.
-  explicit DetachedSessions(const KvCache& kv_cache) : kv_cache_(kv_cache) {}
-
   // Keeps `session`, and returns true, if it has finished its prefill.
   bool Add(std::unique_ptr<Session> session, TimePoint now);
 
@@ -27,9 +24,7 @@ class DetachedSessions {
   std::unique_ptr<Session> Take(const std::string& request_id, TenantId tenant,
                                 int position);
 
-  // Frees sessions, oldest first, that have expired or that leave too little KV
-  // memory for a sequence of `position_count` positions.
-  void Evict(int position_count, TimePoint now);
+  void RemoveExpired(TimePoint now);
 
   std::vector<std::string> ListRequestIds() const;
 
@@ -39,7 +34,6 @@ class DetachedSessions {
     TimePoint expiry_time;
   };
 
-  const KvCache& kv_cache_;
   absl::flat_hash_map<std::string, Entry> entries_;  // By request id.
   std::deque<std::pair<TimePoint, std::string>> expiry_queue_;
 };

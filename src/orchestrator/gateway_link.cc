@@ -34,10 +34,12 @@ absl::Status ValidateRequest(const SequenceRequest& request,
   }
   if (!std::isfinite(sampling.temperature) || sampling.temperature < 0 ||
       !(sampling.top_p >= 0 && sampling.top_p <= 1) || sampling.top_k < 0 ||
-      !is_token(sampling.top_logprob_count.value_or(0)) ||
-      !(request.tenant_weight > 0)) {
-    return absl::InvalidArgumentError(
-        "a sampling option or tenant_weight is out of range");
+      !is_token(sampling.top_logprob_count.value_or(0))) {
+    return absl::InvalidArgumentError("a sampling option is out of range");
+  }
+  if (!(request.tenant_weight > 0)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "tenant_weight must be positive; got {}", request.tenant_weight));
   }
   return absl::OkStatus();
 }
@@ -90,23 +92,39 @@ void GatewayLink::SendDetachedRequestIds(
 }
 
 void GatewayLink::StartSession(const wire::StartSession& start) {
+  GetPendingEvents().set_received_session_id(start.session_id());
   absl::StatusOr<std::unique_ptr<Session>> session = AcquireSession(start);
   if (!session.ok()) {
-    wire::SessionRefused& refused = *GetPendingEvents().add_refused();
-    refused.set_session_id(start.session_id());
-    refused.set_reason(std::string(session.status().message()));
-    spdlog::log(
-        absl::IsInvalidArgument(session.status()) ? spdlog::level::err
-                                                  : spdlog::level::debug,
-        "refused request_id={}: {}", start.request_id(), refused.reason());
-    return;
+    return SendRefusal(start.session_id(), start.request_id(),
+                       session.status());
   }
-  wire::SessionAdmitted& admitted = *GetPendingEvents().add_admitted();
-  admitted.set_session_id(start.session_id());
-  admitted.set_cached_token_count((*session)->sequence().cached_token_count);
   (*session)->Attach(start.known_tokens_size(),
                      MakeReceiver(start.session_id()));
   sessions_.emplace(start.session_id(), *std::move(session));
+}
+
+void GatewayLink::SendRefusal(uint64_t session_id,
+                              const std::string& request_id,
+                              const absl::Status& reason) {
+  wire::SessionRefused& refused = *GetPendingEvents().add_refused();
+  refused.set_session_id(session_id);
+  refused.set_reason(std::string(reason.message()));
+  spdlog::log(absl::IsInvalidArgument(reason) ? spdlog::level::err
+                                              : spdlog::level::debug,
+              "refused request_id={}: {}", request_id, refused.reason());
+}
+
+void GatewayLink::HandleFailure(uint64_t session_id,
+                                const absl::Status& status) {
+  const auto session = std::move(sessions_.extract(session_id).mapped());
+  if (absl::IsResourceExhausted(status)) {
+    return SendRefusal(session_id, session->request_id(), status);
+  }
+  wire::SessionFailed& failed = *GetPendingEvents().add_failed();
+  failed.set_session_id(session_id);
+  failed.set_reason(std::string(status.message()));
+  spdlog::warn("failed request_id={}: {}", session->request_id(),
+               failed.reason());
 }
 
 absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
@@ -116,32 +134,36 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
     return absl::InvalidArgumentError(
         fmt::format("session_id {} is in use", start.session_id()));
   }
-  DetachedSessions& detached_sessions = dependencies_.detached_sessions;
-  if (auto session = detached_sessions.Take(
+  if (auto session = dependencies_.detached_sessions.Take(
           start.request_id(), start.tenant_id(), start.known_tokens_size())) {
     return session;
   }
-  SequenceRequest request{
-      .tenant = start.tenant_id(),
-      .tenant_weight = start.tenant_weight(),
-      .generation = ConvertFromWire(start.request()),
-      .known_tokens = {start.known_tokens().begin(),
-                       start.known_tokens().end()},
-      .is_recovery = start.is_recovery(),
-      .has_alternative = start.has_alternative(),
-      .stall_time = FromSeconds(start.stall_seconds()),
-      .can_wait = start.can_wait(),
-      .unpaced_token_count = start.unpaced_token_count(),
-      .is_tenant_flooding = start.is_tenant_flooding(),
-      .gateway_refused_fraction = start.gateway_refused_fraction()};
+  SequenceRequest request{.tenant = start.tenant_id(),
+                          .tenant_weight = start.tenant_weight(),
+                          .generation = ConvertFromWire(start.request()),
+                          .known_tokens = {start.known_tokens().begin(),
+                                           start.known_tokens().end()},
+                          .is_recovery = start.is_recovery(),
+                          .has_alternative = start.has_alternative(),
+                          .wait_time = FromSeconds(start.wait_seconds()),
+                          .unpaced_token_count = start.unpaced_token_count(),
+                          .is_tenant_flooding = start.is_tenant_flooding(),
+                          .group_id = start.group_id(),
+                          .group_token_count = start.group_token_count()};
   RETURN_IF_ERROR(ValidateRequest(request, dependencies_.config));
-  detached_sessions.Evict(request.GetMaxPositionCount(), Clock::now());
   return Session::Start(dependencies_.scheduler, dependencies_.tokenizer,
                         start.request_id(), std::move(request));
 }
 
 Session::Receiver GatewayLink::MakeReceiver(uint64_t session_id) {
-  return {.on_token =
+  return {.on_admission =
+              [this, session_id](int cached_token_count) {
+                wire::SessionAdmitted& admitted =
+                    *GetPendingEvents().add_admitted();
+                admitted.set_session_id(session_id);
+                admitted.set_cached_token_count(cached_token_count);
+              },
+          .on_token =
               [this, session_id](int position, const SampledToken& token,
                                  FinishReason reason) {
                 wire::GeneratedToken& message =
@@ -152,15 +174,7 @@ Session::Receiver GatewayLink::MakeReceiver(uint64_t session_id) {
                 SetSampledToken(token, message);
               },
           .on_failure =
-              [this, session_id](const absl::Status& status) {
-                wire::SessionFailed& failed = *GetPendingEvents().add_failed();
-                failed.set_session_id(session_id);
-                failed.set_reason(std::string(status.message()));
-                spdlog::warn("failed request_id={}: {}",
-                             sessions_.at(session_id)->request_id(),
-                             failed.reason());
-                sessions_.erase(session_id);
-              }};
+              std::bind_front(&GatewayLink::HandleFailure, this, session_id)};
 }
 
 wire::SessionEvents& GatewayLink::GetPendingEvents() {

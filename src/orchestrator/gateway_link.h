@@ -47,6 +47,9 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
   absl::StatusOr<std::unique_ptr<Session>> AcquireSession(
       const wire::StartSession& start);
   void StartSession(const wire::StartSession& start);
+  void SendRefusal(uint64_t session_id, const std::string& request_id,
+                   const absl::Status& reason);
+  void HandleFailure(uint64_t session_id, const absl::Status& status);
   Session::Receiver MakeReceiver(uint64_t session_id);
   // Returns the message that is sent after the current handler, so that all
   // tokens of a cohort share one frame.

@@ -111,7 +111,7 @@ wire::OrchestratorLoad Orchestrator::GetLoad() const {
 }
 
 void Orchestrator::ReportLoad() {
-  detached_sessions_.Evict(0, Clock::now());
+  detached_sessions_.RemoveExpired(Clock::now());
   if (expert_client_.HasConnectedHost()) last_connected_time_ = Clock::now();
   const wire::OrchestratorLoad load = GetLoad();
   const std::string serialized_load = load.SerializeAsString();
@@ -145,8 +145,7 @@ void Orchestrator::FillReport(wire::OrchestratorReport& report) {
   report.set_prefix_cache_bytes(kv_cache_.prefix_cache().GetPageCount() *
                                 pool.page_size());
   expert_client_.FillReport(report);
-  metrics_.Update(report, statistics, pool.GetResidentBytes(),
-                  expert_client_.GetNetworkRoundTripTime());
+  metrics_.Update(report, statistics, pool.GetResidentBytes());
 }
 
 absl::Status RunOrchestrator(const OrchestratorOptions& options) {

@@ -52,7 +52,7 @@ class Orchestrator {
   KvCache kv_cache_;
   ClusterExpertClient expert_client_;
   Scheduler scheduler_;
-  DetachedSessions detached_sessions_{kv_cache_};
+  DetachedSessions detached_sessions_;
   const GatewayLink::Dependencies link_dependencies_;
   absl::flat_hash_map<Connection*, std::shared_ptr<GatewayLink>> links_;
   std::unique_ptr<RpcServer> server_;

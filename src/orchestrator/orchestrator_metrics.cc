@@ -34,6 +34,9 @@ OrchestratorMetrics::OrchestratorMetrics(prometheus::Registry& registry)
       refused_sessions_(AddCounter(registry,
                                    "orchestrator_refused_sessions_total",
                                    "Sessions refused for overload.")),
+      preempted_sessions_(AddCounter(registry,
+                                     "orchestrator_preempted_sessions_total",
+                                     "Sessions paused to free KV memory.")),
       cohorts_(AddCounter(registry, "orchestrator_cohorts_total",
                           "Cohorts launched.")),
       busy_seconds_(AddCounter(registry, "orchestrator_busy_seconds_total",
@@ -59,16 +62,16 @@ OrchestratorMetrics::OrchestratorMetrics(prometheus::Registry& registry)
 
 void OrchestratorMetrics::Update(const wire::OrchestratorReport& report,
                                  const SchedulerStatistics& statistics,
-                                 size_t kv_resident_bytes,
-                                 Duration round_trip_time) {
+                                 size_t kv_resident_bytes) {
   SetCounter(generated_tokens_, report.generated_tokens_total());
   SetCounter(prefilled_tokens_, report.prefilled_tokens_total());
   SetCounter(cached_tokens_, report.cached_tokens_total());
   SetCounter(admitted_sessions_, report.admitted_sessions_total());
   SetCounter(refused_sessions_, report.refused_sessions_total());
+  SetCounter(preempted_sessions_, statistics.preempted_sequence_count);
   SetCounter(cohorts_, statistics.cohort_count);
   SetCounter(busy_seconds_, report.busy_seconds_total());
-  round_trip_seconds_.Set(ToSeconds(round_trip_time));
+  round_trip_seconds_.Set(ToSeconds(statistics.round_trip_time));
   sessions_.Set(report.session_count());
   kv_reserved_bytes_.Set(report.kv_bytes());
   kv_resident_bytes_.Set(kv_resident_bytes);

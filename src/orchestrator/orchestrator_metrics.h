@@ -13,8 +13,7 @@ class OrchestratorMetrics {
   explicit OrchestratorMetrics(prometheus::Registry& registry);
 
   void Update(const wire::OrchestratorReport& report,
-              const SchedulerStatistics& statistics, size_t kv_resident_bytes,
-              Duration round_trip_time);
+              const SchedulerStatistics& statistics, size_t kv_resident_bytes);
 
  private:
   struct PipelineCounters {
@@ -30,6 +29,7 @@ class OrchestratorMetrics {
   prometheus::Counter& cached_tokens_;
   prometheus::Counter& admitted_sessions_;
   prometheus::Counter& refused_sessions_;
+  prometheus::Counter& preempted_sessions_;
   prometheus::Counter& cohorts_;
   prometheus::Counter& busy_seconds_;
   prometheus::Gauge& round_trip_seconds_;

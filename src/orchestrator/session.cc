@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "base/status_macros.h"
-
 namespace moeserve {
 
 absl::StatusOr<std::unique_ptr<Session>> Session::Start(
@@ -21,9 +19,11 @@ absl::StatusOr<std::unique_ptr<Session>> Session::Start(
                                             const SampledToken& token) {
     return self->HandleToken(token);
   };
+  request.on_admission = [self = session.get()](int cached_token_count) {
+    self->receiver_.on_admission(cached_token_count);
+  };
   request.on_failure = std::bind_front(&Session::HandleFailure, session.get());
-  ASSIGN_OR_RETURN(session->sequence_,
-                   scheduler.StartSequence(std::move(request)));
+  session->sequence_ = scheduler.StartSequence(std::move(request));
   return session;
 }
 
@@ -35,24 +35,27 @@ Session::Session(Scheduler& scheduler, std::string request_id,
       first_position_(decoder_.token_count()) {}
 
 Session::~Session() {
-  if (sequence_) scheduler_.StopSequence(*sequence_);
+  if (sequence_) scheduler_.ReleaseSequence(*sequence_);
 }
 
 bool Session::CanAttach(int position) const {
   const bool has_next_token = decoder_.finish_reason() == FinishReason::kNone;
-  return !has_failed_ && position >= first_position_ &&
+  return sequence_ && position >= first_position_ &&
          position < decoder_.token_count() + (has_next_token ? 1 : 0);
 }
 
 void Session::Attach(int position, Receiver receiver) {
   receiver_ = std::move(receiver);
+  if (!sequence_->is_waiting())
+    receiver_.on_admission(sequence_->cached_token_count);
   for (size_t index = position - first_position_; index < tokens_.size();
        ++index) {
     SendToken(index);
   }
-  if (sequence_->is_stopped &&
+  if (sequence_->is_stopped() &&
       decoder_.finish_reason() == FinishReason::kNone) {
-    scheduler_.ContinueSequence(sequence_);
+    // A copy, because a failure destroys the session.
+    scheduler_.ContinueSequence(std::shared_ptr(sequence_));
   }
 }
 
@@ -65,9 +68,10 @@ bool Session::HandleToken(const SampledToken& token) {
 }
 
 void Session::HandleFailure(const absl::Status& status) {
-  has_failed_ = true;
   if (const auto on_failure = std::move(receiver_.on_failure)) {
     on_failure(status);
+  } else {
+    sequence_.reset();  // Frees the KV memory of a detached session.
   }
 }
 

@@ -18,13 +18,14 @@ class Session {
  public:
   // `on_failure` may destroy the session.
   struct Receiver {
+    std::function<void(int cached_token_count)> on_admission;
     std::function<void(int position, const SampledToken&, FinishReason)>
         on_token;
     std::function<void(const absl::Status&)> on_failure;
   };
 
-  // Sets the handlers of `request`, and fails as Scheduler::StartSequence()
-  // does. The session is detached. The references must outlive it.
+  // Sets the handlers of `request` and queues it. Attach the session before the
+  // event loop continues. The references must outlive it.
   static absl::StatusOr<std::unique_ptr<Session>> Start(
       Scheduler& scheduler, const Tokenizer& tokenizer, std::string request_id,
       SequenceRequest request);
@@ -34,7 +35,8 @@ class Session {
   // generated, or of its next one.
   bool CanAttach(int position) const;
 
-  // Passes the tokens from `position` on, those that exist before it returns.
+  // Passes the admission and the tokens from `position` on, those that exist
+  // before it returns.
   // Requires CanAttach(position).
   void Attach(int position, Receiver receiver);
 
@@ -58,7 +60,6 @@ class Session {
   const int first_position_;
   std::vector<SampledToken> tokens_;  // From `first_position_` on.
   Receiver receiver_;
-  bool has_failed_ = false;
   std::shared_ptr<Sequence> sequence_;
 };
 

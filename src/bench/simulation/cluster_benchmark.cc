@@ -3,7 +3,6 @@
 
 #include <benchmark/benchmark.h>
 
-#include "bench/simulation/admission_simulator.h"
 #include "bench/simulation/cluster_simulator.h"
 #include "bench/simulation/office_day.h"
 
@@ -88,27 +87,6 @@ void SimulateLargeCluster(benchmark::State& state) {
 BENCHMARK(SimulateLargeCluster)
     ->ArgName("replication")
     ->DenseRange(0, 1)
-    ->Iterations(1)
-    ->Unit(benchmark::kSecond);
-
-// 100,000 streams on orchestrators that hold 127,200, and a flooding tenant.
-void SimulateLargeClusterAdmission(benchmark::State& state) {
-  for (auto iteration : state) {
-    benchmark::DoNotOptimize(iteration);
-    const AdmissionResult result = SimulateAdmission(
-        {.orchestrator_count = 318,
-         .streams_per_orchestrator = 400,
-         .regular_stream_count = 100'000,
-         .flood_stream_count = static_cast<double>(state.range(0))});
-    state.counters["streams"] = result.mean_stream_count;
-    state.counters["regular_refused"] = result.regular_refused_fraction;
-    state.counters["flood_refused"] = result.flood_refused_fraction;
-  }
-}
-BENCHMARK(SimulateLargeClusterAdmission)
-    ->ArgName("flood_streams")
-    ->Arg(0)
-    ->Arg(200'000)
     ->Iterations(1)
     ->Unit(benchmark::kSecond);
 

@@ -146,7 +146,6 @@ void SimulatedCluster::StartOrchestrator(Machine& machine,
   Process& process = AddProcess(machine, kOrchestratorPort, threads);
   OrchestratorOptions options = options_.orchestrator;
   options.scheduler.threads.count = process.executor().worker_count();
-  options.scheduler.has_local_experts = options_.layout == Layout::kOneMachine;
   auto orchestrator = std::make_unique<Orchestrator>(
       process.runtime(), options, decoder_, GetGeneratedTokenizer(),
       KvPagePool::Create(decoder_.GetKvPageByteSize(), options.kv_memory_bytes)

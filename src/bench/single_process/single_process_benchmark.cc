@@ -21,8 +21,7 @@ namespace {
 
 struct Options {
   std::filesystem::path model_directory;
-  SchedulerOptions scheduler{.has_local_experts = true,
-                             .first_token_limit = std::chrono::hours(1)};
+  SchedulerOptions scheduler{.first_token_limit = std::chrono::hours(1)};
   double gap_limit_seconds = 0.05;
   int concurrency = 30 * GetCoreCount();
   double warm_up_seconds = 30;
@@ -42,7 +41,7 @@ class ClosedLoop {
  private:
   void StartRequests() {
     for (std::shared_ptr<Sequence>& sequence : sequences_) {
-      if (sequence && !sequence->is_stopped) continue;
+      if (sequence && !sequence->is_stopped()) continue;
       const bench::TraceRequest request =
           workload_.GenerateRequest(next_index_);
       const auto on_token = [this, &sequence, max_tokens = request.max_tokens](
@@ -50,7 +49,7 @@ class ClosedLoop {
         if (position == 0) scheduler_.PublishPrefix(*sequence);
         return position + 1 < max_tokens;
       };
-      const auto started = scheduler_.StartSequence(
+      sequence = scheduler_.StartSequence(
           {.tenant = request.tenant,
            .generation = {.prompt = request.prompt,
                           .max_tokens = request.max_tokens,
@@ -58,9 +57,9 @@ class ClosedLoop {
                                            request.temperature),
                                        .seed = next_index_,
                                        .top_logprob_count = 0}},
-           .on_token = on_token});
-      if (!started.ok()) return;
-      sequence = *started;
+           .on_admission = [](int /*cached_token_count*/) {},
+           .on_token = on_token,
+           .on_failure = [](const absl::Status& /*status*/) {}});
       ++next_index_;
     }
   }
@@ -130,7 +129,6 @@ int main(int argc, char** argv) {
   CLI::App app("Throughput of the batched kernels in one process");
   app.option_defaults()->always_capture_default();
   app.add_option("--model-dir", options.model_directory)->required();
-  app.add_option("--cohorts", options.scheduler.cohort_count);
   app.add_option("--gap-limit", options.gap_limit_seconds, "Seconds");
   app.add_option("--concurrency", options.concurrency);
   app.add_option("--warm-up", options.warm_up_seconds, "Seconds");

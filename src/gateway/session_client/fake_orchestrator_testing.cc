@@ -69,6 +69,14 @@ void FakeOrchestrator::FailSessions(const std::string& reason) {
   }
 }
 
+void FakeOrchestrator::PreemptSessions() {
+  for (const auto& [key, session] : std::exchange(sessions_, {})) {
+    wire::SessionEvents events;
+    events.add_refused()->set_session_id(key.second);
+    SendEvents(*key.first, std::move(events));
+  }
+}
+
 absl::Status FakeOrchestrator::HandleFrame(Connection& connection,
                                            const Frame& frame) {
   if (is_ignoring_commands) return absl::OkStatus();
@@ -82,6 +90,7 @@ absl::Status FakeOrchestrator::HandleFrame(Connection& connection,
     }
     if (!command.has_start()) continue;
     const wire::StartSession& start = starts.emplace_back(command.start());
+    events.set_received_session_id(start.session_id());
     if (is_refusing) {
       wire::SessionRefused& event = *events.add_refused();
       event.set_session_id(start.session_id());

@@ -30,6 +30,7 @@ class FakeOrchestrator {
   void SendDetachedRequestId(const std::string& request_id);
   void CloseConnections();
   void FailSessions(const std::string& reason);
+  void PreemptSessions();
 
   size_t session_count() const { return sessions_.size(); }
 

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "protocol/session/conversion.h"
-#include "protocol/session/limits.h"
 
 namespace moeserve {
 namespace {
@@ -14,9 +13,6 @@ namespace {
 // Bounds the cost of a refusal when every orchestrator is overloaded.
 constexpr size_t kMaxAttemptCount = 3;
 constexpr Duration kRecoveryRetryDelay = std::chrono::milliseconds(200);
-// After this stall a recovery joins any queue, at the front by its age, which
-// leaves time for its prefill within the limit of 5 s.
-constexpr Duration kMaxWaitingStall = std::chrono::seconds(3);
 // Unpaced decoding takes time from prefill, so the last second of the tokens
 // that the client already has stays paced.
 constexpr int kPacedCatchUpTokenCount = 20;
@@ -34,36 +30,26 @@ Generation::Generation(OrchestratorPool& pool, const GenerationOptions& options,
   StartSession();
 }
 
-OrchestratorLink* Generation::SelectLink(bool can_wait, TimePoint now) {
+OrchestratorLink* Generation::SelectLink() {
   if (tried_addresses_.size() >= kMaxAttemptCount) return nullptr;
   if (task_.is_recovery) {
     if (OrchestratorLink* link = pool_.TakeDetachedSession(task_.request_id)) {
       return link;
     }
   }
-  OrchestratorLink* link = pool_.SelectLink(affinity_, tried_addresses_);
-  if (link == nullptr || !can_wait) return link;
-  const bool is_last_resort =
-      !tried_addresses_.empty() && link->HasRecentlyFailed(now);
-  return is_last_resort || link->GetPrefillDelay() > kMaxReplayQueueDelay
-             ? nullptr
-             : link;
+  return pool_.SelectLink(affinity_, tried_addresses_);
 }
 
 void Generation::StartSession() {
   is_admitted_ = false;
   const TimePoint now = Clock::now();
-  const Duration stall_time = now - last_token_time_;
   const Duration remaining_time = recovery_deadline_ - now;
-  const bool can_wait = task_.is_recovery && stall_time < kMaxWaitingStall &&
-                        remaining_time > 2 * kRecoveryRetryDelay;
-  link_ = SelectLink(can_wait, now);
+  link_ = SelectLink();
   if (link_ == nullptr) {
     if (task_.is_recovery && remaining_time > Duration::zero()) {
       tried_addresses_.clear();
       return Schedule(kRecoveryRetryDelay, [this] { StartSession(); });
     }
-    if (!refusal_reason_.empty()) pool_.RecordRequest(/*is_refused=*/true);
     return ScheduleFailure(
         Duration::zero(),
         refusal_reason_.empty()
@@ -79,16 +65,19 @@ void Generation::StartSession() {
   command.mutable_known_tokens()->Add(task_.known_tokens.begin(),
                                       task_.known_tokens.end());
   command.set_is_recovery(task_.is_recovery);
-  command.set_has_alternative(tried_addresses_.size() < kMaxAttemptCount &&
-                              pool_.HasAvailableLink(tried_addresses_));
-  command.set_stall_seconds(ToSeconds(stall_time));
-  command.set_can_wait(can_wait);
+  const bool has_alternative = tried_addresses_.size() < kMaxAttemptCount &&
+                               pool_.HasCapacity(tried_addresses_);
+  command.set_has_alternative(has_alternative);
+  command.set_wait_seconds(ToSeconds(now - last_token_time_));
+  command.set_group_id(task_.group.id);
+  command.set_group_token_count(task_.group.token_count);
   command.set_is_tenant_flooding(task_.is_tenant_flooding);
-  command.set_gateway_refused_fraction(pool_.GetRefusedFraction(now));
   command.set_unpaced_token_count(
       std::max(0, task_.client_token_count - kPacedCatchUpTokenCount));
   can_publish_ = !task_.is_recovery;
   session_id_ = link_->StartSession(std::move(command), *this);
+  // The orchestrator limits the wait of a new request.
+  if (!task_.is_recovery) return ScheduleStallCheck();
   ScheduleFailure(remaining_time,
                   "no orchestrator admitted the request within "
                   "the recovery timeout");
@@ -111,7 +100,6 @@ void Generation::HandleAdmission(int cached_token_count) {
   refusal_reason_.clear();
   ScheduleStallCheck();
   if (std::exchange(task_.is_recovery, true)) return;
-  pool_.RecordRequest(/*is_refused=*/false);
   observer_.HandleAdmission(
       std::clamp<int>(cached_token_count, 0, task_.request->prompt.size() - 1));
 }
@@ -142,7 +130,7 @@ absl::Status Generation::HandleToken(const wire::GeneratedToken& token) {
 
 void Generation::HandleRefusal(const std::string& reason) {
   refusal_reason_ = reason;
-  StartSession();
+  HandleLoss();
 }
 
 void Generation::HandleFailure(const std::string& reason) {

@@ -21,6 +21,12 @@ struct GenerationOptions {
   Duration stall_timeout = std::chrono::seconds(120);
 };
 
+// The prompts of one HTTP request that has several; see wire::StartSession.
+struct PromptGroup {
+  uint64_t id = 0;
+  int token_count = 0;
+};
+
 // Produces the tokens of one prompt, each exactly once and in order, from as
 // many sessions as it takes. Destroying it stops the work.
 class Generation : private SessionObserver {
@@ -50,6 +56,7 @@ class Generation : private SessionObserver {
     // The client already has this many tokens, which may exceed the known ones.
     int client_token_count = 0;
     bool is_tenant_flooding = false;  // As in wire::StartSession.
+    PromptGroup group;
   };
 
   // `pool`, `options` and `observer` must outlive the generation.
@@ -63,7 +70,7 @@ class Generation : private SessionObserver {
   void PublishPrefix();
 
  private:
-  OrchestratorLink* SelectLink(bool can_wait, TimePoint now);
+  OrchestratorLink* SelectLink();
   void StartSession();
   void CloseSession();
   void ScheduleFailure(Duration delay, std::string message);

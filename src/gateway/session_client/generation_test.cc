@@ -99,19 +99,6 @@ TEST_F(GenerationTest, TriesEachOrchestratorOnceBeforeRefusing) {
   EXPECT_EQ(second->starts.size(), 1);
 }
 
-TEST_F(GenerationTest, ReportsFinalRefusalsToOrchestratorThatJoins) {
-  first_->is_refusing = true;
-  Start();
-  ASSERT_THAT(WaitForFailure(), HasError(kUnavailable, "no capacity"));
-  const auto second = fleet_.AddOrchestrator();
-
-  Start();
-
-  WaitForTokens(kMaxTokens);
-  EXPECT_EQ(first_->starts.at(0).gateway_refused_fraction(), 0);
-  EXPECT_GT(second->starts.at(0).gateway_refused_fraction(), 0);
-}
-
 TEST_F(GenerationTest, WaitsForNewOrchestratorAndReplaysKnownTokens) {
   first_->cached_token_count = 2;
   StartPartialGeneration();
@@ -166,23 +153,26 @@ TEST_F(GenerationTest, LeavesConnectedOrchestratorThatDoesNotAnswer) {
   EXPECT_EQ(second->starts.size(), 1);
 }
 
-TEST_F(GenerationTest, ReplayWaitsForAQueueWithRoom) {
+TEST_F(GenerationTest, ReplaysPreemptedSession) {
   StartPartialGeneration();
-  const auto busy = fleet_.AddOrchestrator();
-  OrchestratorLink* link =
-      fleet_.pool().SelectLink({}, std::array{first_->GetAddress()});
-  busy->SetPrefillDelay(2);
-  ASSERT_TRUE(RunUntil(event_loop_,
-                       [&] { return link->GetPrefillDelay() > Duration(); }));
-  first_.reset();
-  ASSERT_TRUE(RunUntil(event_loop_, [this] { return failover_count_ == 1; }));
 
-  // No queue gets room, so only the length of its stall ends the wait.
+  first_->PreemptSessions();
+  first_->SetTokenLimit(kMaxTokens);
+
   WaitForTokens(kMaxTokens);
+  EXPECT_TRUE(first_->starts.at(1).is_recovery());
+  EXPECT_EQ(first_->starts.at(1).known_tokens_size(), 4);
+  EXPECT_EQ(admissions_.size(), 1);
+}
 
-  ASSERT_EQ(busy->starts.size(), 1);
-  EXPECT_FALSE(busy->starts[0].can_wait());
-  EXPECT_GE(busy->starts[0].stall_seconds(), 3);
+TEST_F(GenerationTest, PreemptedSessionFailsAtRecoveryTimeout) {
+  StartPartialGeneration();
+  options_.recovery_timeout = std::chrono::milliseconds(1);
+  first_->is_ignoring_commands = true;
+
+  first_->PreemptSessions();
+
+  EXPECT_THAT(WaitForFailure(), HasError(kUnavailable, "recovery timeout"));
 }
 
 TEST_F(GenerationTest, ReplayPrefersOrchestratorWithDetachedSession) {

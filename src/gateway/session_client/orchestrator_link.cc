@@ -113,7 +113,7 @@ void OrchestratorLink::CheckResponsiveness(Duration interval) {
     answer_delay_ = Duration::zero();
   } else if ((answer_delay_ += interval) >= answer_timeout_) {
     connection->Close(absl::DeadlineExceededError(
-        fmt::format("a session was neither admitted nor refused within {} ms",
+        fmt::format("a session was not acknowledged within {} ms",
                     ToMilliseconds(answer_timeout_))));
   }
 }
@@ -156,14 +156,14 @@ SessionObserver* OrchestratorLink::RemoveSession(uint64_t session_id) {
 absl::Status OrchestratorLink::HandleFrame(const Frame& frame) {
   if (frame.type != MessageType::kSessionEvents) return absl::OkStatus();
   RETURN_IF_ERROR(ParseMessage(frame, events_));
+  answered_session_id_ =
+      std::max(answered_session_id_, events_.received_session_id());
   for (const wire::SessionAdmitted& event : events_.admitted()) {
-    answered_session_id_ = std::max(answered_session_id_, event.session_id());
     if (SessionObserver* observer = FindSession(event.session_id())) {
       observer->HandleAdmission(event.cached_token_count());
     }
   }
   for (const wire::SessionRefused& event : events_.refused()) {
-    answered_session_id_ = std::max(answered_session_id_, event.session_id());
     if (SessionObserver* observer = RemoveSession(event.session_id())) {
       observer->HandleRefusal(event.reason());
     }

@@ -88,7 +88,7 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   const Duration max_silence_;
   const Duration answer_timeout_;
   uint64_t next_session_id_ = 1;
-  // An orchestrator admits or refuses sessions at once, in the order of ids.
+  // An orchestrator acknowledges sessions at once, in the order of ids.
   uint64_t answered_session_id_ = 0;
   uint64_t awaited_session_id_ = 0;
   // Summed from intervals, so that a pause of this process does not count.

@@ -75,6 +75,17 @@ bool OrchestratorPool::HasAvailableLink(
   });
 }
 
+bool OrchestratorPool::HasCapacity(
+    std::span<const std::string> excluded_addresses) const {
+  const TimePoint now = Clock::now();
+  return std::ranges::any_of(entries_, [&](const auto& item) {
+    const auto candidate =
+        GetCandidateUnlessExcluded(*item.second.link, excluded_addresses, now);
+    return candidate && !candidate->is_full &&
+           !item.second.link->HasRecentlyFailed(now);
+  });
+}
+
 OrchestratorLink* OrchestratorPool::TakeDetachedSession(
     const std::string& request_id) {
   for (auto& [address, entry] : entries_) {
@@ -84,15 +95,6 @@ OrchestratorLink* OrchestratorPool::TakeDetachedSession(
     }
   }
   return nullptr;
-}
-
-void OrchestratorPool::RecordRequest(bool is_refused) {
-  refusal_meter_.RecordOffer(1, is_refused);
-}
-
-double OrchestratorPool::GetRefusedFraction(TimePoint now) {
-  refusal_meter_.AdvanceTime(now);
-  return refusal_meter_.GetRefusedFraction();
 }
 
 void OrchestratorPool::MaintainLinks() {

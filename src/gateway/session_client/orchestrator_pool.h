@@ -10,7 +10,6 @@
 #include "gateway/session_client/orchestrator_link.h"
 #include "net/rpc/periodic_timer.h"
 #include "protocol/cluster/cluster.pb.h"
-#include "protocol/session/refusal_meter.h"
 
 namespace moeserve {
 
@@ -35,13 +34,12 @@ class OrchestratorPool {
   bool HasAvailableLink(
       std::span<const std::string> excluded_addresses = {}) const;
 
+  // Returns true if such a link is not full and has not failed recently.
+  bool HasCapacity(std::span<const std::string> excluded_addresses) const;
+
   // Returns, once, an available link to an orchestrator that has a detached
   // session of the request, or null.
   OrchestratorLink* TakeDetachedSession(const std::string& request_id);
-
-  // Records that a request was admitted, or refused by all that were tried.
-  void RecordRequest(bool is_refused);
-  double GetRefusedFraction(TimePoint now);
 
   boost::asio::io_context& event_loop() const { return event_loop_; }
 
@@ -57,7 +55,6 @@ class OrchestratorPool {
   boost::asio::io_context& event_loop_;
   const ConnectionOptions options_;
   std::map<std::string, Entry> entries_;  // By address.
-  RefusalMeter refusal_meter_;
   PeriodicTimer timer_;
 };
 

@@ -31,11 +31,10 @@ LayerPipeline::LayerPipeline(boost::asio::io_context& event_loop,
       layers_(decoder.config().layer_count + 1) {}
 
 void LayerPipeline::Launch(SegmentList segments) {
-  const TimePoint now = Clock::now();
+  ++launch_count_;
   for (auto& segment : segments) {
-    segment->launch_time = now;
-    ++in_flight_segment_count_;
-    in_flight_cost_ += segment->total_cost;
+    segment->launch_index = launch_count_;
+    in_flight_load_ += segment->GetLoad();
     layers_[0].ready_segments.push_back(std::move(segment));
   }
   if (!straggler_timer_) {
@@ -45,33 +44,41 @@ void LayerPipeline::Launch(SegmentList segments) {
   StartStep(0);
 }
 
-void LayerPipeline::PauseUntil(TimePoint resume_time) {
-  // CheckStragglers() ends a pause that expires.
-  if (resume_time < std::exchange(resume_time_, resume_time)) StartSteps();
-}
-
 void LayerPipeline::StartSteps() {
   for (int layer = layers_.size() - 1; layer >= 0; --layer) StartStep(layer);
 }
 
-int LayerPipeline::GetActiveCohortCount(Duration stall_time) const {
+LayerPipeline::Activity LayerPipeline::GetActivity(Duration stall_time) const {
   const TimePoint now = Clock::now();
-  return !layers_[0].ready_segments.empty() +
-         std::ranges::count_if(cohorts_, [&](const auto& cohort) {
-           return !cohort->call_time || now - *cohort->call_time < stall_time;
-         });
+  Activity activity{.load = in_flight_load_};
+  for (const Layer& layer : layers_) {
+    activity.cohort_count +=
+        layer.is_computing && !layer.ready_segments.empty();
+  }
+  for (const auto& cohort : cohorts_) {
+    if (!cohort->call_time || now - *cohort->call_time < stall_time) {
+      ++activity.cohort_count;
+      continue;
+    }
+    for (const auto& segment : cohort->step->segments()) {
+      if (segment) activity.load -= segment->GetLoad();
+    }
+  }
+  return activity;
 }
 
 // One step at a time computes at each layer, so a segment can rely on the keys
 // and values of every step that started before its own.
 void LayerPipeline::StartStep(int layer) {
-  if (layers_[layer].is_computing || Clock::now() < resume_time_) return;
-  if (layers_[layer].stragglers.IsReading(layers_[layer].ready_segments))
+  if (layers_[layer].is_computing ||
+      layers_[layer].stragglers.IsReading(layers_[layer].ready_segments)) {
     return;
+  }
   SegmentList segments = TakeRunnableSegments(layer);
   if (segments.empty()) return;
   layers_[layer].is_computing = true;
   const auto& cohort = cohorts_.emplace_back(std::make_shared<Cohort>());
+  for (const auto& segment : segments) cohort->load += segment->GetLoad();
   cohort->step =
       std::make_unique<LayerStep>(decoder_, layer, std::move(segments),
                                   priority_, executor_.worker_count());
@@ -128,7 +135,12 @@ SegmentList LayerPipeline::TakeRunnableSegments(int layer) {
       DropIfStopped(segment);
       if (!segment) continue;
       if (!is_head) {
-        if (row_count + segment->row_count() > max_row_count_) continue;
+        const bool is_merge =
+            !runnable.empty() &&
+            segment->launch_index != runnable.back()->launch_index;
+        if (row_count + segment->row_count() >
+            (is_merge ? max_row_count_ : kMaxExpertBatchRowCount))
+          continue;
         if (priority_ == Priority::kBackground) {
           int& projected_count = segment->sequence->projected_counts[layer];
           if (projected_count != segment->begin) continue;
@@ -147,12 +159,11 @@ void LayerPipeline::FinishStep(const std::shared_ptr<Cohort>& cohort) {
   const int layer = cohort->step->layer();
   layers_[layer].is_computing = false;
   ++statistics_.step_count;
-  last_step_time_ = Clock::now();
-  statistics_.step_time += last_step_time_ - cohort->start_time;
+  statistics_.step_time += Clock::now() - cohort->start_time;
   if (layer + 1 == layers_.size()) {
     std::erase(cohorts_, cohort);
     SegmentList& segments = cohort->step->segments();
-    for (const auto& segment : segments) RecordSegmentExit(*segment);
+    for (const auto& segment : segments) in_flight_load_ -= segment->GetLoad();
     handlers_.on_pass_complete(segments);
   } else if (cohort->step->batch()->row_count > 0) {
     CallExperts(cohort);
@@ -172,7 +183,7 @@ void LayerPipeline::CallExperts(const std::shared_ptr<Cohort>& cohort) {
     if (!pending) return;
     pending->complete_row_count += row_indices.size();
     if (pending->complete_row_count == pending->is_row_complete.size()) {
-      statistics_.call_time += Clock::now() - *pending->call_time;
+      RecordCompleteCall(*pending);
       return ForwardCompleteSegments(pending);
     }
     for (const int row : row_indices) pending->is_row_complete[row] = true;
@@ -184,6 +195,17 @@ void LayerPipeline::CallExperts(const std::shared_ptr<Cohort>& cohort) {
           FailCohort(pending, status);
       };
   expert_client_.CallExperts(batch, {on_rows_complete, on_failure});
+}
+
+void LayerPipeline::RecordCompleteCall(const Cohort& cohort) {
+  const TimePoint now = Clock::now();
+  statistics_.call_time += now - *cohort.call_time;
+  const ExpertBatch& batch = *cohort.step->batch();
+  if (batch.row_count < cohort.load.row_count)
+    return;  // A prompt's last layer.
+  handlers_.on_layer_complete({cohort.load, cohort.task_time,
+                               now - cohort.start_time, batch.timing,
+                               static_cast<int>(cohorts_.size())});
 }
 
 // Also ends the cohort if that leaves it no segment.
@@ -226,7 +248,7 @@ void LayerPipeline::FailCohort(const std::shared_ptr<Cohort>& cohort,
   ForwardCompleteSegments(cohort);
   std::erase(cohorts_, cohort);
   for (auto& segment : cohort->step->segments()) {
-    if (segment && !segment->sequence->is_stopped) {
+    if (segment && !segment->sequence->is_stopped()) {
       handlers_.on_sequence_failure(*segment->sequence, status);
     }
     DropIfStopped(segment);
@@ -234,16 +256,9 @@ void LayerPipeline::FailCohort(const std::shared_ptr<Cohort>& cohort,
 }
 
 void LayerPipeline::DropIfStopped(std::unique_ptr<Segment>& segment) {
-  if (!segment || !segment->sequence->is_stopped) return;
-  RecordSegmentExit(*segment);
+  if (!segment || !segment->sequence->is_stopped()) return;
+  in_flight_load_ -= segment->GetLoad();
   segment.reset();
-}
-
-void LayerPipeline::RecordSegmentExit(const Segment& segment) {
-  // Resetting to zero discards the accumulated rounding error.
-  in_flight_cost_ = --in_flight_segment_count_ == 0
-                        ? 0
-                        : in_flight_cost_ - segment.total_cost;
 }
 
 // Splits slow cohorts, and frees the segments of stopped sequences that wait.
@@ -261,7 +276,7 @@ void LayerPipeline::CheckStragglers() {
     ForwardCompleteSegments(cohort);
   }
   StartSteps();
-  if (in_flight_segment_count_ == 0) straggler_timer_.reset();
+  if (in_flight_load_.empty()) straggler_timer_.reset();
   handlers_.on_capacity_available();
 }
 

@@ -30,12 +30,19 @@ struct PipelineStatistics {
 // layer merge. Use it only on the event loop.
 class LayerPipeline {
  public:
+  // The cohorts in flight, without those that a pending call has stalled.
+  struct Activity {
+    int cohort_count = 0;
+    RowLoad load;
+  };
+
   struct Handlers {
+    std::function<void(const LayerSample&)> on_layer_complete;
     // The segments have passed all layers, and hold their sampled tokens.
     std::function<void(const SegmentList&)> on_pass_complete;
     // Must stop the sequence.
     std::function<void(Sequence&, const absl::Status&)> on_sequence_failure;
-    // GetActiveCohortCount() or in_flight_cost() may have fallen.
+    // GetActivity() may have fallen.
     std::function<void()> on_capacity_available;
   };
 
@@ -49,22 +56,18 @@ class LayerPipeline {
   // segment finishes its pass unless it stalls.
   void Launch(SegmentList segments);
 
-  // Starts no step before `resume_time`, which replaces any earlier value.
-  void PauseUntil(TimePoint resume_time);
-
   // Cohorts stop merging once they have `row_count` rows.
   void set_max_row_count(int row_count) { max_row_count_ = row_count; }
 
-  // Excludes cohorts whose expert call has been pending for `stall_time`.
-  int GetActiveCohortCount(Duration stall_time) const;
+  Activity GetActivity(Duration stall_time) const;
 
-  double in_flight_cost() const { return in_flight_cost_; }
-  TimePoint last_step_time() const { return last_step_time_; }
+  RowLoad in_flight_load() const { return in_flight_load_; }
   const PipelineStatistics& statistics() const { return statistics_; }
 
  private:
   struct Cohort {
     std::unique_ptr<LayerStep> step;
+    RowLoad load;
     TimePoint start_time = Clock::now();
     Duration task_time{};  // Of the step, once it has run.
     // Set once the step has run and its expert call is pending.
@@ -85,11 +88,11 @@ class LayerPipeline {
   SegmentList TakeRunnableSegments(int layer);
   void FinishStep(const std::shared_ptr<Cohort>& cohort);
   void CallExperts(const std::shared_ptr<Cohort>& cohort);
+  void RecordCompleteCall(const Cohort& cohort);
   void ForwardCompleteSegments(const std::shared_ptr<Cohort>& cohort);
   void FailCohort(const std::shared_ptr<Cohort>& cohort,
                   const absl::Status& status);
   void DropIfStopped(std::unique_ptr<Segment>& segment);
-  void RecordSegmentExit(const Segment& segment);
   void CheckStragglers();
 
   boost::asio::io_context& event_loop_;
@@ -101,10 +104,8 @@ class LayerPipeline {
   std::vector<Layer> layers_;  // The last entry is the output head.
   std::vector<std::shared_ptr<Cohort>> cohorts_;
   int max_row_count_ = kMaxExpertBatchRowCount;
-  int in_flight_segment_count_ = 0;
-  double in_flight_cost_ = 0;
-  TimePoint last_step_time_;
-  TimePoint resume_time_;  // When it finished.
+  int64_t launch_count_ = 0;
+  RowLoad in_flight_load_;
   PipelineStatistics statistics_;
   std::optional<PeriodicTimer> straggler_timer_;
 };

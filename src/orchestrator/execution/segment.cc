@@ -11,13 +11,12 @@ int Segment::GetNextEnd(const Sequence& sequence) {
 }
 
 Segment::Segment(std::shared_ptr<Sequence> owner, const Decoder& decoder,
-                 const CostModel& cost_model)
+                 const CostModel& cost_model, Priority priority)
     : sequence(std::move(owner)),
       begin(sequence->scheduled_count),
       end(GetNextEnd(*sequence)),
       samples_token(end == sequence->tokens.size()),
-      local_cost(cost_model.GetLocalCost(begin, end)),
-      total_cost(cost_model.GetTotalCost(begin, end)),
+      local_cost(cost_model.GetTaskSeconds(priority, GetLoad())),
       tokens(sequence->tokens.begin() + begin, sequence->tokens.begin() + end) {
   sequence->scheduled_count = end;
   sequence->page_table.AllocatePositions(end);

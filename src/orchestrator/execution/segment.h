@@ -21,9 +21,10 @@ struct Segment {
 
   // Takes the next unscheduled positions of `owner`.
   Segment(std::shared_ptr<Sequence> owner, const Decoder& decoder,
-          const CostModel& cost_model);
+          const CostModel& cost_model, Priority priority);
 
   int row_count() const { return end - begin; }
+  RowLoad GetLoad() const { return RowLoad::FromRange(begin, end); }
 
   // Returns how many rows, counted from the last, need attention and experts.
   // Those of the last layer matter only where a token is sampled.
@@ -35,10 +36,10 @@ struct Segment {
   const int begin;
   const int end;
   const bool samples_token;  // Its last position is the sequence's last.
-  const double local_cost;
-  const double total_cost;
+  const double local_cost;   // Predicted seconds of tasks per layer.
 
-  TimePoint launch_time;
+  int64_t launch_index = 0;  // Equal for segments that were launched together.
+  TimePoint predicted_end_time;  // In prefill.
 
   // The rows of the most recent expert call, and the index of the first one.
   std::shared_ptr<const ExpertBatch> batch;

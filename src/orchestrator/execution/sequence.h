@@ -2,11 +2,12 @@
 #define MOESERVE_ORCHESTRATOR_EXECUTION_SEQUENCE_H_
 
 #include <functional>
+#include <memory>
 #include <vector>
 
 #include "absl/status/status.h"
 #include "model/generation_request.h"
-#include "orchestrator/admission/admission_policy.h"
+#include "orchestrator/admission/fair_queue.h"
 #include "orchestrator/kv/kv_cache.h"
 
 namespace moeserve {
@@ -22,21 +23,27 @@ struct SequenceRequest {
   double tenant_weight = 1;
   GenerationRequest generation;
   std::vector<TokenId> known_tokens;  // Output that is replayed as prefill.
-  bool is_recovery = false;
-  bool has_alternative = false;  // Another orchestrator may still take it.
   // As in wire::StartSession.
-  Duration stall_time{};
-  bool can_wait = false;
+  bool is_recovery = false;
+  bool has_alternative = false;
+  Duration wait_time{};
   int unpaced_token_count = 0;
   bool is_tenant_flooding = false;
-  double gateway_refused_fraction = 0;
+  uint64_t group_id = 0;
+  int group_token_count = 0;
+
+  std::function<void(int cached_token_count)> on_admission;
   // Receives each new token and returns whether to generate another.
   std::function<bool(int output_position, const SampledToken&)> on_token;
+  // The sequence has stopped, and its owner must release it. ResourceExhausted
+  // means that it was refused or preempted.
   std::function<void(const absl::Status&)> on_failure;
 };
 
 // The generation state of one request. Only the event loop modifies it.
 struct Sequence {
+  enum class State { kWaiting, kPrefilling, kDecoding, kStopped };
+
   Sequence(SequenceRequest sequence_request, KvCache& kv_cache)
       : request(std::move(sequence_request)),
         tokens(request.generation.prompt),
@@ -45,8 +52,14 @@ struct Sequence {
                   request.known_tokens.end());
   }
 
-  // No further token is computed and no further handler runs.
-  bool is_stopped = false;
+  bool is_stopped() const { return state == State::kStopped; }
+  bool is_waiting() const { return state == State::kWaiting; }
+  RowLoad GetUnscheduledLoad() const {
+    return RowLoad::FromRange(scheduled_count, tokens.size());
+  }
+
+  State state = State::kWaiting;
+  bool is_released = false;  // No further handler runs.
   // For each layer, the positions that are cached or whose prefill has started
   // that layer.
   std::vector<int> projected_counts;
@@ -54,14 +67,20 @@ struct Sequence {
   const SequenceRequest request;
   std::vector<TokenId> tokens;  // The prompt and the output so far.
   KvCache::PageTable page_table;
-  AdmissionPolicy::Request charge;  // What its tenant is charged so far.
+  // Both are estimates until the admission.
   int cached_token_count = 0;
   int scheduled_count = 0;  // Positions that are cached or have had a segment.
-  // The next decode pass is due one decode period after this time.
-  TimePoint pacing_time;
-  // Its mean gap is within the limit if all `max_tokens` are sampled by then.
-  TimePoint last_token_deadline;
-  double decode_cost = 0;  // Its share of the scheduler's decode cost.
+
+  TimePoint arrival_time;
+  TimePoint deadline;  // Of the next token.
+  // The time of the next token that gives a mean gap of one period.
+  TimePoint mean_gap_deadline;
+
+  std::shared_ptr<TenantAccount> account;
+  // Its parts of the sums in `account`.
+  RowLoad prompt_load;
+  RowLoad decode_load;
+  RowLoad reserved_load;
 };
 
 }  // namespace moeserve

@@ -1,5 +1,6 @@
 #include "orchestrator/kv/kv_cache.h"
 
+#include <cassert>
 #include <cstring>
 #include <stdexcept>
 #include <utility>
@@ -14,12 +15,22 @@ int CountPages(int position_count) {
 }  // namespace
 
 KvCache::PageTable::PageTable(KvCache& cache, int max_position_count)
-    : cache_(cache), addresses_(CountPages(max_position_count)) {
-  cache_.reserved_page_count_ += addresses_.size();
-}
+    : cache_(cache), addresses_(CountPages(max_position_count)) {}
 
 KvCache::PageTable::~PageTable() {
-  cache_.reserved_page_count_ -= addresses_.size();
+  cache_.reserved_page_count_ -= reserved_page_count_;
+}
+
+bool KvCache::PageTable::TryReserve(int position_count) {
+  const int64_t added_count =
+      std::max(0, CountPages(position_count) - reserved_page_count_);
+  if ((cache_.reserved_page_count_ + added_count) * kKvPagePositionCount >
+      cache_.GetPositionCapacity()) {
+    return false;
+  }
+  cache_.reserved_page_count_ += added_count;
+  reserved_page_count_ += added_count;
+  return true;
 }
 
 void KvCache::PageTable::AdoptPrefix(PrefixCache::Match match) {
@@ -39,6 +50,7 @@ void KvCache::PageTable::AllocatePositions(int position_count) {
 }
 
 void KvCache::PageTable::AppendPage(KvPage page) {
+  assert(pages_.size() < reserved_page_count_);
   addresses_.at(pages_.size()) = page.get();
   pages_.push_back(std::move(page));
 }
@@ -47,11 +59,14 @@ KvCache::KvCache(std::unique_ptr<KvPagePool> pool, size_t prefix_cache_bytes)
     : pool_(std::move(pool)),
       prefix_cache_(prefix_cache_bytes / pool_->page_size()) {}
 
-double KvCache::GetReservedFraction(int added_position_count) const {
+int64_t KvCache::GetPositionCapacity() const {
   // One page stays unreserved for the source of the copy in AdoptPrefix().
-  return static_cast<double>(reserved_page_count_ +
-                             CountPages(added_position_count)) /
-         (pool_->page_capacity() - 1);
+  return int64_t{pool_->page_capacity() - 1} * kKvPagePositionCount;
+}
+
+double KvCache::GetReservedFraction() const {
+  return static_cast<double>(reserved_page_count_) * kKvPagePositionCount /
+         GetPositionCapacity();
 }
 
 KvPage KvCache::AllocatePage() {

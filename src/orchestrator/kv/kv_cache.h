@@ -10,9 +10,9 @@
 
 namespace moeserve {
 
-// The KV memory of one orchestrator. A sequence reserves its worst case when it
-// is admitted and allocates pages as it grows, so it is never preempted. The
-// prefix cache uses memory that no sequence has allocated. Not thread-safe.
+// The KV memory of one orchestrator. A sequence allocates only pages that it
+// has reserved. The prefix cache uses memory that no sequence has allocated.
+// Not thread-safe.
 class KvCache {
  public:
   // The pages of one sequence. Must not outlive the KvCache.
@@ -22,6 +22,13 @@ class KvCache {
     PageTable(const PageTable&) = delete;
     PageTable& operator=(const PageTable&) = delete;
     ~PageTable();
+
+    // Extends the reservation to `position_count`, unless that exceeds the
+    // memory.
+    bool TryReserve(int position_count);
+    int GetReservedPositionCount() const {
+      return reserved_page_count_ * kKvPagePositionCount;
+    }
 
     // Starts an empty table with a match from the prefix cache.
     void AdoptPrefix(PrefixCache::Match match);
@@ -36,15 +43,16 @@ class KvCache {
     void AppendPage(KvPage page);
 
     KvCache& cache_;
+    int reserved_page_count_ = 0;
     std::vector<KvPage> pages_;
     std::vector<std::byte*> addresses_;
   };
 
   KvCache(std::unique_ptr<KvPagePool> pool, size_t prefix_cache_bytes);
 
-  // Returns the fraction of the memory that is reserved after a PageTable for
-  // `added_position_count` positions is created, which requires at most 1.
-  double GetReservedFraction(int added_position_count = 0) const;
+  // Returns the positions that can be reserved in all.
+  int64_t GetPositionCapacity() const;
+  double GetReservedFraction() const;
 
   KvPagePool& pool() { return *pool_; }
   PrefixCache& prefix_cache() { return prefix_cache_; }

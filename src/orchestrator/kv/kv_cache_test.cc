@@ -71,15 +71,17 @@ TEST(KvCacheTest, SequenceTakesMemoryFromPrefixCache) {
   const int position_count = (kPageCapacity - 1) * kKvPagePositionCount;
   {
     KvCache::PageTable table(cache, position_count);
+    ASSERT_TRUE(table.TryReserve(position_count));
     table.AllocatePositions(position_count);
     EXPECT_EQ(cache.GetReservedFraction(), 1);
-    EXPECT_GT(cache.GetReservedFraction(1), 1);
+    EXPECT_FALSE(KvCache::PageTable(cache, 1).TryReserve(1));
     cache.prefix_cache().Insert(1, std::vector<TokenId>(position_count),
                                 table.pages(), TimePoint());
   }
   EXPECT_EQ(cache.GetReservedFraction(), 0);
 
   KvCache::PageTable table(cache, position_count);
+  ASSERT_TRUE(table.TryReserve(position_count));
   table.AllocatePositions(position_count);
 
   EXPECT_EQ(cache.prefix_cache().GetPageCount(), 1);
@@ -91,6 +93,7 @@ TEST(KvCacheTest, CopiesPartlyMatchingPage) {
                                      cache.pool().Allocate()};
   *pages[1] = std::byte{9};
   KvCache::PageTable table(cache, 200);
+  ASSERT_TRUE(table.TryReserve(200));
 
   table.AdoptPrefix({.token_count = 70, .pages = pages});
 

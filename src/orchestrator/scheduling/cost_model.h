@@ -1,71 +1,96 @@
 #ifndef MOESERVE_ORCHESTRATOR_SCHEDULING_COST_MODEL_H_
 #define MOESERVE_ORCHESTRATOR_SCHEDULING_COST_MODEL_H_
 
-#include <algorithm>
+#include <array>
 
 #include "model/config.h"
-#include "model/kernels/instruction_set.h"
+#include "orchestrator/execution/row_load.h"
+#include "orchestrator/expert_client/expert_client.h"
 
 namespace moeserve {
 
-// Returns the time that one nominal core takes to read all experts.
-inline double GetExpertReadSeconds(const ModelConfig& config) {
-  constexpr double kMatricesPerExpert = 3;
-  return kMatricesPerExpert * config.layer_count * config.expert_count *
-         config.hidden_size * config.intermediate_size /
-         kNominalMemoryBytesPerSecond;
-}
+// The measurements of one cohort at one layer.
+struct LayerSample {
+  RowLoad load;
+  Duration task_time{};  // Of the orchestrator's tasks, summed.
+  Duration latency{};  // From the start of the step to the last expert result.
+  ExpertCallTiming call;
+  int cohort_count = 1;  // In flight with the same priority.
+};
 
-// Estimates work in core-seconds per layer on a nominal core. Only the ratios
-// between estimates matter, because CostWindow measures the real capacity.
+// Predicts times from layer samples. A cohort's pass through all layers takes
+// its service time, which is its task time over the threads of each node, plus
+// network and queue times. Waits for block loads count as none of these.
 class CostModel {
  public:
-  explicit CostModel(const ModelConfig& config) {
-    const double macs_per_second = GetNominalMacsPerSecond();
-    const int query_size = config.head_count * config.head_size;
-    const int kv_size = config.kv_head_count * config.head_size;
-    projection_cost_ = kRowOverhead + config.hidden_size *
-                                          (2.0 * (query_size + kv_size) +
-                                           config.expert_count) /
-                                          macs_per_second;
-    expert_cost_ = kRowOverhead + kExpertsPerToken * 3.0 * config.hidden_size *
-                                      config.intermediate_size /
-                                      macs_per_second;
-    prefill_cost_per_position_ =
-        2.0 * query_size / macs_per_second + config.head_count * kSoftmaxCost;
-    decode_cost_per_position_ =
-        std::max(prefill_cost_per_position_,
-                 2.0 * kv_size / kNominalMemoryBytesPerSecond);
+  CostModel(const ModelConfig& config, int thread_count);
+
+  void RecordLayer(Priority priority, const LayerSample& sample);
+
+  // `error` is the time of a prefill pass minus its prediction at launch.
+  void RecordPrefillError(Duration error);
+
+  // Returns the orchestrator's task time for `load` at one layer.
+  double GetTaskSeconds(Priority priority, RowLoad load) const;
+
+  // Returns the service time that `load` adds to the pass of a large cohort.
+  double GetMarginalSeconds(Priority priority, RowLoad load) const;
+
+  // Returns for how long the pass of a cohort occupies this machine's cores.
+  double GetBusySeconds(Priority priority, RowLoad cohort) const;
+
+  double PredictPassSeconds(Priority priority, RowLoad cohort) const;
+
+  // Recent means of a pass.
+  double GetNetworkSeconds(Priority priority) const {
+    return layer_count_ * phases_[priority].network_seconds;
+  }
+  double GetQueueSeconds(Priority priority) const {
+    return layer_count_ * phases_[priority].queue_seconds;
   }
 
-  // Returns the orchestrator's part of positions [begin, end) of one sequence.
-  // A single row is bound by reading the KV cache, several by arithmetic.
-  double GetLocalCost(int begin, int end) const {
-    const int row_count = end - begin;
-    const double attention_cost =
-        row_count == 1
-            ? decode_cost_per_position_ * end
-            : prefill_cost_per_position_ * row_count * (begin + end) / 2;
-    return row_count * projection_cost_ + attention_cost;
+  // Returns the network time of a decode pass that no lower load would shorten.
+  double GetMinNetworkSeconds() const {
+    return layer_count_ * min_network_seconds_;
   }
 
-  // Adds the expert hosts' part.
-  double GetTotalCost(int begin, int end) const {
-    return GetLocalCost(begin, end) + (end - begin) * expert_cost_;
-  }
+  // A high quantile of the arguments of RecordPrefillError().
+  Duration prefill_error() const { return prefill_error_; }
 
-  double GetDecodeCost(int position) const {
-    return GetTotalCost(position, position + 1);
-  }
+  bool HasLocalExperts() const { return local_call_fraction_ > 0.5; }
 
  private:
-  static constexpr double kRowOverhead = 0.4e-6;
-  static constexpr double kSoftmaxCost = 0.2e-9;
+  // A linear function with positive coefficients.
+  struct LinearFit {
+    using Vector = std::array<double, 3>;
 
-  double projection_cost_;
-  double expert_cost_;
-  double prefill_cost_per_position_;
-  double decode_cost_per_position_;
+    double Predict(const Vector& features) const;
+    void AddSample(const Vector& features, double value);
+
+    Vector coefficients;
+  };
+
+  // All times are per layer.
+  struct Phase {
+    LinearFit task_seconds;  // Of 1, the rows and the KV positions.
+    LinearFit host_seconds;  // Of 1, the rows and the distinct experts.
+    // The row count at which a cohort calls half of a layer's experts.
+    double half_coverage_row_count = 0;
+    double network_seconds = 0;
+    double queue_seconds = 0;
+    int64_t sample_count = 0;
+  };
+
+  double GetStepSeconds(const Phase& phase, RowLoad cohort) const;
+  double GetHostSeconds(const Phase& phase, RowLoad cohort) const;
+
+  const int layer_count_;
+  const int expert_count_;
+  const int thread_count_;
+  ByPriority<Phase> phases_;
+  double min_network_seconds_ = 0;
+  double local_call_fraction_ = 0;
+  Duration prefill_error_;
 };
 
 }  // namespace moeserve

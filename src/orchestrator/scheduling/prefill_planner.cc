@@ -1,127 +1,220 @@
 #include "orchestrator/scheduling/prefill_planner.h"
 
 #include <algorithm>
+#include <iterator>
+#include <tuple>
 #include <utility>
 
 namespace moeserve {
 namespace {
 
-// The cost of a cohort, as parts of the window.
-constexpr double kMinPrefillCohortFraction = 0.125;
-constexpr double kMaxPrefillCohortFraction = 0.5;
-// Another tenant's prompt competes with at most this much deferred work.
-constexpr double kMaxDeferredCohortFraction = 0.25;
-constexpr auto kPartialDeferredCohortInterval = std::chrono::milliseconds(300);
-// Deferred cost over ordinary cost, while both kinds are queued.
-constexpr double kDeferredShare = 0.02;
-// Prefill pauses only if this part of its rate would still meet all deadlines.
-constexpr double kPausedPrefillRateFraction = 0.75;
+// Added to the deadline of a tenant that offers many times its quota, so that
+// it follows that of any other prompt.
+constexpr auto kFloodingTenantDelay = std::chrono::seconds(4);
+// Rows of a cohort, at most. Larger ones gain nothing per row; between
+// machines, they take too long to transmit.
+constexpr int kMaxLocalRowCount = 2048;
+constexpr int kMaxRemoteRowCount = 512;
+// The least fraction of the machine that prefill plans with, and of the window
+// that queues can close. It keeps cohorts efficient at any load.
+constexpr double kMinPrefillFraction = 0.25;
 
 }  // namespace
 
-PrefillPlanner::PrefillPlanner(const Decoder& decoder,
-                               const PacingPolicy& pacing_policy)
-    : decoder_(decoder),
-      pacing_policy_(pacing_policy),
-      cost_model_(decoder.config()),
-      queue_(cost_model_),
-      deferred_queue_(cost_model_) {}
+PrefillPlanner::PrefillPlanner(const CostModel& cost_model,
+                               const FairQueue& fair_queue,
+                               const DecodePlanner& decode_planner,
+                               const SchedulerOptions& options)
+    : cost_model_(cost_model),
+      fair_queue_(fair_queue),
+      decode_planner_(decode_planner),
+      options_(options) {
+  UpdatePlan();
+}
+
+TimePoint PrefillPlanner::ComputeDeadline(const SequenceRequest& request,
+                                          TimePoint now) const {
+  const TimePoint deadline =
+      now - request.wait_time + options_.first_token_limit;
+  if (request.is_recovery) return deadline;
+  const int token_count = std::max<int>(request.generation.prompt.size(),
+                                        request.group_token_count);
+  return deadline +
+         std::max<Duration>(
+             std::chrono::milliseconds(token_count - kPromptTokensWithinLimit),
+             request.is_tenant_flooding * kFloodingTenantDelay);
+}
 
 void PrefillPlanner::AddSequence(std::shared_ptr<Sequence> sequence,
-                                 TimePoint deadline) {
-  const bool is_deferred =
-      sequence->request.is_tenant_flooding && !sequence->request.is_recovery;
-  (is_deferred ? deferred_queue_ : queue_).Add(std::move(sequence), deadline);
+                                 bool should_redirect) {
+  queued_seconds_ += GetServiceSeconds(sequence->GetUnscheduledLoad());
+  const bool can_expire = !sequence->request.is_recovery;
+  entries_.push_back({std::move(sequence), can_expire, should_redirect});
 }
 
-void PrefillPlanner::RemoveSequence(const Sequence& sequence) {
-  queue_.Update(sequence);
-  deferred_queue_.Update(sequence);
-}
-
-SegmentList PrefillPlanner::FormCohort(double in_flight_cost, bool is_decoding,
-                                       TimePoint now) {
-  if (!queue_.empty()) {
-    SegmentList segments =
-        TakeSegments(queue_, kMaxPrefillCohortFraction, in_flight_cost);
-    if (!segments.empty()) AppendDeferredShare(segments);
-    return segments;
+void PrefillPlanner::CommitGroup(uint64_t group_id) {
+  for (Entry& entry : entries_) {
+    if (entry.sequence->request.group_id == group_id) entry.can_expire = false;
   }
-  if (deferred_queue_.empty() || in_flight_cost > 0) return {};
-  // Short prompts wait to share one read of the experts.
-  if (is_decoding &&
-      deferred_cost() < kMaxDeferredCohortFraction *
-                            pacing_policy_.GetWindow(Priority::kBackground) &&
-      now - deferred_launch_time_ < kPartialDeferredCohortInterval) {
-    return {};
+}
+
+void PrefillPlanner::UpdatePlan() {
+  // The window has no memory, so a slow period cannot leave it closed.
+  const double free_fraction =
+      std::max(kMinPrefillFraction, 1 - decode_planner_.GetUtilization());
+  const double max_window_seconds =
+      free_fraction * (kPrefillQueueSeconds +
+                       cost_model_.GetNetworkSeconds(Priority::kBackground));
+  min_window_seconds_ = kMinPrefillFraction * max_window_seconds;
+  window_seconds_ = std::max(
+      min_window_seconds_,
+      max_window_seconds * kPrefillQueueSeconds /
+          std::max(kPrefillQueueSeconds,
+                   cost_model_.GetQueueSeconds(Priority::kBackground)));
+
+  const RowLoad row = {1, kPromptTokensWithinLimit};
+  cohort_load_ = row * std::clamp<double>(
+                           window_seconds_ / 2 / GetServiceSeconds(row),
+                           kKvPagePositionCount,
+                           cost_model_.HasLocalExperts() ? kMaxLocalRowCount
+                                                         : kMaxRemoteRowCount);
+  service_rate_ =
+      std::min(free_fraction,
+               window_seconds_ / cost_model_.PredictPassSeconds(
+                                     Priority::kBackground, cohort_load_));
+
+  std::erase_if(entries_, [](const Entry& entry) {
+    const Sequence& sequence = *entry.sequence;
+    return sequence.state > Sequence::State::kPrefilling ||
+           sequence.GetUnscheduledLoad().empty();
+  });
+  queued_seconds_ = committed_seconds_ = 0;
+  for (Entry& entry : entries_) {
+    const RowLoad load = entry.sequence->GetUnscheduledLoad();
+    entry.can_expire &= entry.sequence->is_waiting();
+    entry.service_seconds = GetServiceSeconds(load);
+    entry.latest_start_time =
+        entry.sequence->deadline - PredictPrefillTime(load);
+    queued_seconds_ += entry.service_seconds;
+    if (!entry.can_expire) committed_seconds_ += entry.service_seconds;
   }
-  deferred_launch_time_ = now;
-  return TakeSegments(deferred_queue_, kMaxDeferredCohortFraction, 0);
 }
 
-// A cohort can exceed its limit by one segment and the deferred share.
-int PrefillPlanner::GetMaxCohortRowCount() const {
-  return pacing_policy_.GetMaxPrefillRowCount() + 3 * kKvPagePositionCount;
+Duration PrefillPlanner::PredictPrefillTime(RowLoad load) const {
+  const double seconds = GetServiceSeconds(load);
+  const double last_fraction = std::min(1.0, cohort_seconds() / seconds);
+  return FromSeconds((1 - last_fraction) * seconds / service_rate_ +
+                     cost_model_.PredictPassSeconds(Priority::kBackground,
+                                                    load * last_fraction));
 }
 
-Duration PrefillPlanner::PredictPassTime() const {
+Duration PrefillPlanner::PredictWaitTime(RowLoad in_flight_load) const {
+  // Cohorts in flight are half done, and the excess of an overload will expire.
   return FromSeconds(
-      pacing_policy_.GetPrefillSlowdown() *
-      ToSeconds(pacing_policy_.GetTargetPassTime(Priority::kBackground)));
+             (committed_seconds_ + GetServiceSeconds(in_flight_load) / 2) /
+             service_rate_) +
+         std::min(options_.first_token_limit,
+                  FromSeconds((queued_seconds_ - committed_seconds_) /
+                              service_rate_));
 }
 
-double PrefillPlanner::PredictRate() const {
-  return pacing_policy_.GetPrefillRate() / pacing_policy_.GetPrefillSlowdown();
+// The rest of a prompt may have to wait for the next cohort.
+Duration PrefillPlanner::GetSafetyMargin() const {
+  return cost_model_.prefill_error() +
+         FromSeconds(cohort_seconds() / service_rate_ +
+                     options_.headroom * ToSeconds(options_.first_token_limit));
 }
 
-TimePoint PrefillPlanner::GetLatestResumeTime() const {
-  return queue_.GetLatestStartTime(kPausedPrefillRateFraction * PredictRate()) -
-         PredictPassTime();
+// A late request then delays no other, so it is served instead of refused.
+bool PrefillPlanner::IsNearlyIdle(RowLoad in_flight_load) const {
+  return GetServiceSeconds(in_flight_load) < min_window_seconds_;
 }
 
-SegmentList PrefillPlanner::TakeSegments(PrefillQueue& queue,
-                                         double window_fraction,
-                                         double in_flight_cost) const {
-  const double window = pacing_policy_.GetWindow(Priority::kBackground);
-  const double max_cost =
-      std::min(window * window_fraction, window - in_flight_cost);
-  SegmentList segments;
-  // A small remainder of the window is not worth a cohort of its own.
-  if (max_cost < kMinPrefillCohortFraction * window &&
-      queue.total_cost() > max_cost)
-    return segments;
-  double cost = 0;
-  int row_count = 0;
-  while (const std::shared_ptr<Sequence> sequence = queue.GetNext()) {
-    const double segment_cost = cost_model_.GetTotalCost(
-        sequence->scheduled_count, Segment::GetNextEnd(*sequence));
-    // Rounds to the nearest segment. One is always allowed to be in flight.
-    if (row_count >= pacing_policy_.GetMaxPrefillRowCount() ||
-        (cost + segment_cost / 2 > max_cost && cost + in_flight_cost > 0)) {
-      break;
+bool PrefillPlanner::CanMeetDeadlines(const EntryList& entries,
+                                      TimePoint start_time) const {
+  start_time += GetSafetyMargin();
+  return std::ranges::all_of(entries, [&](const Entry* entry) {
+    return std::exchange(start_time,
+                         start_time + FromSeconds(entry->service_seconds /
+                                                  service_rate_)) <=
+           entry->latest_start_time;
+  });
+}
+
+std::shared_ptr<Sequence> PrefillPlanner::SelectSequence(Predicate can_admit,
+                                                         RowLoad in_flight_load,
+                                                         TimePoint now) const {
+  const bool is_nearly_idle = IsNearlyIdle(in_flight_load);
+  EntryList candidates;
+  for (const Entry& entry : entries_) {
+    const Sequence& sequence = *entry.sequence;
+    const Duration slack = entry.latest_start_time - now;
+    const bool is_deferred = sequence.request.is_tenant_flooding &&
+                             slack > options_.first_token_limit &&
+                             !in_flight_load.empty();
+    const bool is_late =
+        entry.can_expire && slack < Duration::zero() && !is_nearly_idle;
+    if (!entry.should_redirect && !is_deferred && !is_late &&
+        !sequence.is_stopped() && !sequence.GetUnscheduledLoad().empty() &&
+        (!sequence.is_waiting() || can_admit(sequence))) {
+      candidates.push_back(&entry);
     }
-    cost += segment_cost;
-    row_count += segments.emplace_back(TakeSegment(queue))->row_count();
   }
-  return segments;
+  if (candidates.empty()) return nullptr;
+  std::ranges::stable_sort(candidates, {}, &Entry::latest_start_time);
+  if (CanMeetDeadlines(candidates, now)) return candidates.front()->sequence;
+
+  EntryList waiting;
+  EntryList admitted;
+  for (const Entry* entry : candidates) {
+    (entry->sequence->is_waiting() ? waiting : admitted).push_back(entry);
+  }
+  if (waiting.empty()) return admitted.front()->sequence;
+  const Entry* next = SelectByFairShare(waiting, now);
+  return CanMeetDeadlines(
+             admitted, now + FromSeconds(next->service_seconds / service_rate_))
+             ? next->sequence
+             : admitted.front()->sequence;
 }
 
-std::unique_ptr<Segment> PrefillPlanner::TakeSegment(
-    PrefillQueue& queue) const {
-  auto segment =
-      std::make_unique<Segment>(queue.GetNext(), decoder_, cost_model_);
-  queue.Update(*segment->sequence);
-  return segment;
+const PrefillPlanner::Entry* PrefillPlanner::SelectByFairShare(
+    const EntryList& waiting, TimePoint now) const {
+  const auto get_rank = [&](const Entry* entry) {
+    const Sequence& sequence = *entry->sequence;
+    const bool may_miss_deadline =
+        entry->can_expire && entry->latest_start_time < now + GetSafetyMargin();
+    return std::tuple(may_miss_deadline,
+                      fair_queue_.GetStartTag(*sequence.account,
+                                              sequence.request.is_recovery),
+                      entry->can_expire);
+  };
+  const Entry* first = std::ranges::min(waiting, {}, get_rank);
+  EntryList peers;
+  std::ranges::copy_if(
+      waiting, std::back_inserter(peers), [&](const Entry* entry) {
+        return entry->sequence->account == first->sequence->account &&
+               get_rank(entry) == get_rank(first);
+      });
+  if (!first->can_expire || CanMeetDeadlines(peers, now)) return first;
+  // Some of these will expire in any order. The newest has the most slack in
+  // which other tenants' prompts can pass it.
+  return std::ranges::max(peers, {}, [](const Entry* entry) {
+    return entry->sequence->arrival_time;
+  });
 }
 
-void PrefillPlanner::AppendDeferredShare(SegmentList& segments) {
-  for (const auto& segment : segments)
-    deferred_excess_cost_ -= kDeferredShare * segment->total_cost;
-  while (deferred_excess_cost_ < 0 && !deferred_queue_.empty()) {
-    deferred_excess_cost_ +=
-        segments.emplace_back(TakeSegment(deferred_queue_))->total_cost;
+std::vector<std::shared_ptr<Sequence>> PrefillPlanner::ListExpiredSequences(
+    Predicate can_admit, RowLoad in_flight_load, TimePoint now) const {
+  std::vector<std::shared_ptr<Sequence>> sequences;
+  for (const Entry& entry : entries_) {
+    if (!entry.can_expire || !entry.sequence->is_waiting()) continue;
+    if (entry.should_redirect ||
+        (entry.latest_start_time < now &&
+         !(IsNearlyIdle(in_flight_load) && can_admit(*entry.sequence)))) {
+      sequences.push_back(entry.sequence);
+    }
   }
-  deferred_excess_cost_ = std::max(deferred_excess_cost_, 0.0);
+  return sequences;
 }
 
 }  // namespace moeserve

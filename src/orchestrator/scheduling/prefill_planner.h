@@ -2,67 +2,101 @@
 #define MOESERVE_ORCHESTRATOR_SCHEDULING_PREFILL_PLANNER_H_
 
 #include <memory>
+#include <vector>
 
-#include "orchestrator/execution/segment.h"
-#include "orchestrator/scheduling/pacing_policy.h"
-#include "orchestrator/scheduling/prefill_queue.h"
+#include "absl/functional/function_ref.h"
+#include "orchestrator/scheduling/decode_planner.h"
 
 namespace moeserve {
 
-// Queues prompts and divides them into cohorts.
-//
-// The prompts of flooding tenants are deferred. They get a small share of each
-// ordinary cohort, and cohorts of their own only while no other prefill is
-// queued or in flight. See journal/noisy-tenant.md. Not thread-safe.
+// The first-token limit covers this many prompt tokens, and grows by 1 ms for
+// each further one.
+inline constexpr int kPromptTokensWithinLimit = 1000;
+
+// Orders the prompts that have positions to launch. A request is admitted only
+// when its first chunk is launched, so no prediction of its wait can refuse it.
+// Performs no I/O. The references must outlive it.
 class PrefillPlanner {
  public:
-  // The references must outlive this object.
-  PrefillPlanner(const Decoder& decoder, const PacingPolicy& pacing_policy);
+  using Predicate = absl::FunctionRef<bool(const Sequence&)>;
 
-  void AddSequence(std::shared_ptr<Sequence> sequence, TimePoint deadline);
+  PrefillPlanner(const CostModel& cost_model, const FairQueue& fair_queue,
+                 const DecodePlanner& decode_planner,
+                 const SchedulerOptions& options);
 
-  // `sequence` must have stopped. Does nothing if it is not queued.
-  void RemoveSequence(const Sequence& sequence);
+  // Returns the deadline of the first token of `request`.
+  TimePoint ComputeDeadline(const SequenceRequest& request,
+                            TimePoint now) const;
 
-  // Ends the deferral of the prompts with a deadline up to `max_deadline`.
-  void PromoteSequences(TimePoint max_deadline) {
-    deferred_queue_.MoveSequences(max_deadline, queue_);
+  // With `should_redirect`, the sequence expires at once.
+  void AddSequence(std::shared_ptr<Sequence> sequence, bool should_redirect);
+
+  // Keeps the waiting prompts of a request with several from expiring.
+  void CommitGroup(uint64_t group_id);
+
+  // Recomputes the limits below and the latest start times, and removes the
+  // sequences that are stopped or fully launched.
+  void UpdatePlan();
+
+  // Returns the sequence to launch next, or null: the one with the least slack
+  // if all can meet their deadlines, and otherwise the next of the fair queue.
+  // A waiting sequence must satisfy `can_admit`.
+  std::shared_ptr<Sequence> SelectSequence(Predicate can_admit,
+                                           RowLoad in_flight_load,
+                                           TimePoint now) const;
+
+  // Returns the waiting sequences that can no longer meet their deadlines.
+  std::vector<std::shared_ptr<Sequence>> ListExpiredSequences(
+      Predicate can_admit, RowLoad in_flight_load, TimePoint now) const;
+
+  // Returns the predicted time until a prompt that arrives now is launched.
+  Duration PredictWaitTime(RowLoad in_flight_load) const;
+
+  // Returns the predicted time from a prompt's first launch to its first token.
+  Duration PredictPrefillTime(RowLoad load) const;
+
+  // Returns the slack below which a prompt may miss its deadline.
+  Duration GetSafetyMargin() const;
+
+  double GetServiceSeconds(RowLoad load) const {
+    return cost_model_.GetMarginalSeconds(Priority::kBackground, load);
   }
 
-  // Returns no segment if no cohort should start now. `is_decoding` promises
-  // that a decode pass will end, after which this is called again.
-  SegmentList FormCohort(double in_flight_cost, bool is_decoding,
-                         TimePoint now);
-
-  int GetMaxCohortRowCount() const;
-
-  // These two assume the speed of the last passes. The rate is in cost per
-  // second.
-  Duration PredictPassTime() const;
-  double PredictRate() const;
-
-  // Returns the latest end of a pause after which all queued prompts still meet
-  // their deadlines.
-  TimePoint GetLatestResumeTime() const;
-
-  const PrefillQueue& queue() const { return queue_; }
-  double deferred_cost() const { return deferred_queue_.total_cost(); }
+  // Service times: of all queued positions, and the most to have in flight and
+  // in one cohort.
+  double queued_seconds() const { return queued_seconds_; }
+  double window_seconds() const { return window_seconds_; }
+  double cohort_seconds() const { return GetServiceSeconds(cohort_load_); }
+  int cohort_row_count() const { return cohort_load_.row_count; }
+  double service_rate() const { return service_rate_; }  // Seconds per second.
 
  private:
-  // Returns segments of up to `window_fraction` of the cost window.
-  SegmentList TakeSegments(PrefillQueue& queue, double window_fraction,
-                           double in_flight_cost) const;
-  std::unique_ptr<Segment> TakeSegment(PrefillQueue& queue) const;
-  void AppendDeferredShare(SegmentList& segments);
+  struct Entry {
+    std::shared_ptr<Sequence> sequence;
+    bool can_expire = false;
+    bool should_redirect = false;
+    double service_seconds = 0;
+    TimePoint latest_start_time;
+  };
+  using EntryList = std::vector<const Entry*>;
 
-  const Decoder& decoder_;
-  const PacingPolicy& pacing_policy_;
-  const CostModel cost_model_;
-  PrefillQueue queue_;
-  PrefillQueue deferred_queue_;
-  TimePoint deferred_launch_time_;  // Of the last deferred cohort.
-  // The cost by which deferred segments have exceeded their share.
-  double deferred_excess_cost_ = 0;
+  bool IsNearlyIdle(RowLoad in_flight_load) const;
+  // Returns whether `entries`, launched in order from `start_time`, are all
+  // likely to meet their deadlines.
+  bool CanMeetDeadlines(const EntryList& entries, TimePoint start_time) const;
+  const Entry* SelectByFairShare(const EntryList& waiting, TimePoint now) const;
+
+  const CostModel& cost_model_;
+  const FairQueue& fair_queue_;
+  const DecodePlanner& decode_planner_;
+  const SchedulerOptions& options_;
+  std::vector<Entry> entries_;
+  double queued_seconds_ = 0;
+  double committed_seconds_ = 0;  // The part that cannot expire.
+  double window_seconds_ = 0;
+  double min_window_seconds_ = 0;
+  RowLoad cohort_load_;
+  double service_rate_ = 1;
 };
 
 }  // namespace moeserve

@@ -1,33 +1,40 @@
 #include "orchestrator/scheduling/scheduler.h"
 
 #include <algorithm>
-#include <cmath>
+#include <cassert>
 #include <utility>
 
 #include "base/heap.h"
-#include "protocol/session/limits.h"
 
 namespace moeserve {
 namespace {
 
-using std::chrono_literals::operator""ms;
-using std::chrono_literals::operator""min;
+using State = Sequence::State;
+using Verdict = AdmissionPolicy::Verdict;
 
-// A decode cohort may exceed its equal share of the streams by this factor.
-constexpr double kMaxCohortShare = 1.25;
-// The part of its window that decoding may fill, which leaves time for prefill.
-constexpr double kMaxDecodeFraction = 0.9;
-// A deferred prompt joins the others when it has this much more time left than
-// a new, short prompt.
-constexpr Duration kPromotionMargin = 1000ms;
-constexpr double kFullPressure = 0.95;
-constexpr int kPromptTokensWithinLimit = 1000;
-constexpr Duration kDelayPerExtraPromptToken = 1ms;
-// Leaves time for detecting the failure within a stall of 5 s. A replay also
-// precedes every request that arrives after it.
-constexpr Duration kRecoveryDeadline = 2500ms;
-constexpr Duration kPrefixLifetime = 5min;
-constexpr Duration kMemoryCheckInterval = 500ms;
+// A cohort whose call has been pending for this long waits for a block load or
+// a failover. It uses no core, so it does not keep others from starting.
+constexpr Duration kStallTime = std::chrono::milliseconds(100);
+// Prefill windows that may be stalled before a tenant's next prompt must wait.
+constexpr double kMaxStalledWindowCount = 4;
+// A cached page expires this long after its last use.
+constexpr Duration kPrefixLifetime = std::chrono::minutes(5);
+// Unused memory is released within two of these.
+constexpr Duration kMemoryCheckInterval = std::chrono::milliseconds(500);
+
+absl::Status MakeRefusal(Verdict verdict) {
+  return absl::ResourceExhaustedError(
+      verdict == Verdict::kKvMemoryFull ? "KV memory is full"
+      : verdict == Verdict::kDecodingFull
+          ? "another stream would miss the gap limit"
+          : "the prefill queue is full");
+}
+
+void RemovePromptLoad(Sequence& sequence) {
+  sequence.account->prompt_load -= std::exchange(sequence.prompt_load, {});
+  sequence.account->admitted_prompt_count -=
+      sequence.state == State::kPrefilling;
+}
 
 }  // namespace
 
@@ -40,10 +47,10 @@ Scheduler::Scheduler(boost::asio::io_context& event_loop,
       expert_client_(expert_client),
       executor_(executor),
       options_(options),
-      cost_model_(decoder.config()),
-      pacing_policy_(decoder.config(), options),
-      prefill_planner_(decoder, pacing_policy_),
-      decode_timer_(event_loop),
+      cost_model_(decoder.config(), executor.worker_count()),
+      reservations_(kv_cache,
+                    std::bind_front(&Scheduler::PreemptSequence, this)),
+      launch_timer_(event_loop),
       memory_timer_(event_loop, kMemoryCheckInterval,
                     [this] { ReleaseUnusedMemory(); }),
       pipelines_{CreatePipeline(event_loop, Priority::kUrgent),
@@ -52,137 +59,111 @@ Scheduler::Scheduler(boost::asio::io_context& event_loop,
 LayerPipeline Scheduler::CreatePipeline(boost::asio::io_context& event_loop,
                                         Priority priority) {
   LayerPipeline::Handlers handlers{
+      .on_layer_complete =
+          std::bind_front(&CostModel::RecordLayer, &cost_model_, priority),
       .on_pass_complete =
           std::bind_front(&Scheduler::CompletePass, this, priority),
-      .on_sequence_failure =
-          [this](Sequence& sequence, const absl::Status& status) {
-            StopSequence(sequence);
-            sequence.request.on_failure(status);
-          },
+      .on_sequence_failure = std::bind_front(&Scheduler::FailSequence, this),
       .on_capacity_available = [this] { LaunchCohorts(); }};
   return {event_loop, decoder_, expert_client_,
           executor_,  priority, std::move(handlers)};
 }
 
-absl::StatusOr<std::shared_ptr<Sequence>> Scheduler::StartSequence(
-    SequenceRequest request) {
+std::shared_ptr<Sequence> Scheduler::StartSequence(SequenceRequest request) {
   const TimePoint now = Clock::now();
-  const std::span<const TokenId> prompt = request.generation.prompt;
-  // The last prompt token is always computed, to get its logits.
-  PrefixCache::Match match = kv_cache_.prefix_cache().FindPrefix(
-      request.tenant, prompt.first(prompt.size() - 1), now);
-  // A flooding tenant's deadline follows that of the longest prompt.
-  const int extra_token_count =
-      request.is_tenant_flooding
-          ? decoder_.config().context_length
-          : std::max<int>(0, prompt.size() - kPromptTokensWithinLimit);
-  const TimePoint deadline =
-      now + (request.is_recovery
-                 ? std::min(kRecoveryDeadline, options_.first_token_limit) -
-                       request.stall_time
-                 : options_.first_token_limit +
-                       extra_token_count * kDelayPerExtraPromptToken);
-  const AdmissionPolicy::Request charge{
-      request.tenant, request.tenant_weight,
-      GetWork(match.token_count, request.GetMaxPositionCount()),
-      request.has_alternative, request.gateway_refused_fraction};
-  if (absl::Status status =
-          CheckAdmission(request, charge, match.token_count, deadline, now);
-      !status.ok()) {
-    ++statistics_.refused_request_count;
-    return status;
-  }
-
   auto sequence = std::make_shared<Sequence>(std::move(request), kv_cache_);
-  sequence->charge = charge;
-  sequence->cached_token_count = match.token_count;
-  sequence->scheduled_count = match.token_count;
-  sequence->projected_counts.assign(decoder_.config().layer_count,
-                                    match.token_count);
-  statistics_.cached_token_count += match.token_count;
-  sequence->page_table.AdoptPrefix(std::move(match));
-  ++statistics_.admitted_request_count;
-  ++statistics_.running_sequence_count;
-  UpdateDecodeCost(*sequence);
-  prefill_planner_.AddSequence(sequence, deadline);
-  LaunchCohorts();
+  sequence->arrival_time = now;
+  sequence->deadline = prefill_planner_.ComputeDeadline(sequence->request, now);
+  sequence->account = fair_queue_.GetAccount(sequence->request.tenant,
+                                             sequence->request.tenant_weight);
+  FindPrefix(*sequence, now);
+  sequence->prompt_load = sequence->GetUnscheduledLoad();
+  sequence->account->prompt_load += sequence->prompt_load;
+  const bool should_redirect =
+      sequence->request.has_alternative && !sequence->request.is_recovery &&
+      !HasCapacity(sequence->deadline - now -
+                   prefill_planner_.PredictPrefillTime(sequence->prompt_load));
+  prefill_planner_.AddSequence(sequence, should_redirect);
+  ScheduleLaunch(now);
   return sequence;
 }
 
-absl::Status Scheduler::CheckAdmission(const SequenceRequest& request,
-                                       const AdmissionPolicy::Request& charge,
-                                       int cached_token_count,
-                                       TimePoint deadline, TimePoint now) {
-  ResourcePressure pressure{.kv_memory = kv_cache_.GetReservedFraction(
-                                request.GetMaxPositionCount())};
-  const int prompt_size =
-      request.generation.prompt.size() + request.known_tokens.size();
-  const double prefill_cost =
-      cost_model_.GetTotalCost(cached_token_count, prompt_size);
-  if (request.is_recovery) {
-    if (request.can_wait && GetPrefillDelay() > kMaxReplayQueueDelay) {
-      return absl::ResourceExhaustedError("the prefill queue is full");
-    }
-    if (pressure.kv_memory > 1) {
-      return absl::ResourceExhaustedError("KV memory is full");
-    }
-    return admission_policy_.AdmitReplay(
-        charge, FromSeconds(prefill_cost / pacing_policy_.GetPrefillRate()),
-        GetPrefillDelay(), now);
-  }
-  // Nothing would be gained by refusing a request that has no competition.
-  if (statistics_.running_sequence_count > 0) {
-    const double decode_cost =
-        decode_cost_ + cost_model_.GetDecodeCost(prompt_size);
-    pressure.decode = decode_cost / GetDecodeCapacity();
-    pressure.sustained_decode =
-        decode_cost / pacing_policy_.GetSustainableDecodeCost();
-  }
-  // Only a deferred request waits for the other deferred ones.
-  const double deferred_cost =
-      request.is_tenant_flooding ? prefill_planner_.deferred_cost() : 0;
-  const double queued_cost =
-      prefill_planner_.queue().total_cost() + deferred_cost;
-  if (queued_cost > 0) {
-    // The last chunk needs a pass of its own after it is launched.
-    const Duration pass_time = std::min(prefill_planner_.PredictPassTime(),
-                                        options_.first_token_limit / 2);
-    const double rate = prefill_planner_.PredictRate();
-    pressure.backlog =
-        queued_cost / rate / ToSeconds(options_.first_token_limit - pass_time);
-    pressure.prefill =
-        prefill_planner_.queue().GetRequiredRate(prefill_cost + deferred_cost,
-                                                 deadline, now + pass_time) /
-        rate;
-  }
-  return admission_policy_.AdmitRequest(charge, pressure, now);
+// Returns whether a new request would be launched within `slack`.
+bool Scheduler::HasCapacity(Duration slack) const {
+  return MakeAdmissionPolicy().verdict() == Verdict::kFeasible &&
+         prefill_planner_.PredictWaitTime({}) <=
+             std::max(Duration::zero(),
+                      slack - prefill_planner_.GetSafetyMargin());
 }
 
-double Scheduler::GetWork(int begin, int end) const {
-  return kExpertsPerToken * decoder_.config().layer_count * (end - begin);
+PrefixCache::Match Scheduler::FindPrefix(Sequence& sequence, TimePoint now) {
+  const std::span<const TokenId> prompt = sequence.request.generation.prompt;
+  // The last prompt token is always computed, to get its logits.
+  PrefixCache::Match match = kv_cache_.prefix_cache().FindPrefix(
+      sequence.request.tenant, prompt.first(prompt.size() - 1), now);
+  sequence.cached_token_count = sequence.scheduled_count = match.token_count;
+  return match;
+}
+
+AdmissionPolicy Scheduler::MakeAdmissionPolicy() const {
+  return {cost_model_,
+          decode_planner_,
+          fair_queue_,
+          reservations_.load(),
+          (1 - options_.headroom) * kv_cache_.GetPositionCapacity(),
+          decoder_.config().context_length};
+}
+
+bool Scheduler::TryAdmitSequence(const std::shared_ptr<Sequence>& sequence,
+                                 TimePoint now) {
+  if (!reservations_.TryReserve(sequence)) return false;
+  const SequenceRequest& request = sequence->request;
+  sequence->page_table.AdoptPrefix(FindPrefix(*sequence, now));
+  sequence->projected_counts.assign(decoder_.config().layer_count,
+                                    sequence->cached_token_count);
+  sequence->state = State::kPrefilling;
+  ++sequence->account->admitted_prompt_count;
+  fair_queue_.RecordAdmission(
+      *sequence->account, request.is_recovery,
+      prefill_planner_.GetServiceSeconds(sequence->GetUnscheduledLoad()));
+  if (request.group_id != 0) prefill_planner_.CommitGroup(request.group_id);
+  statistics_.cached_token_count += sequence->cached_token_count;
+  ++statistics_.admitted_request_count;
+  request.on_admission(sequence->cached_token_count);
+  return true;
 }
 
 void Scheduler::StopSequence(Sequence& sequence) {
-  if (std::exchange(sequence.is_stopped, true)) return;
-  const double work =
-      GetWork(sequence.cached_token_count, sequence.scheduled_count);
-  admission_policy_.CorrectWork(sequence.charge, work);
-  sequence.charge.work = work;
-  // Resetting to zero discards the accumulated rounding error.
-  decode_cost_ = --statistics_.running_sequence_count == 0
-                     ? 0
-                     : decode_cost_ - sequence.decode_cost;
+  if (sequence.is_stopped()) return;
+  RemovePromptLoad(sequence);
+  sequence.state = State::kStopped;
+  decode_planner_.RemoveSequence(sequence);
+  reservations_.RemoveLoad(sequence);
   last_activity_time_ = Clock::now();
-  prefill_planner_.RemoveSequence(sequence);
+  ScheduleLaunch(last_activity_time_);
+}
+
+void Scheduler::FailSequence(Sequence& sequence, const absl::Status& status) {
+  StopSequence(sequence);
+  if (!std::exchange(sequence.is_released, true))
+    sequence.request.on_failure(status);
+}
+
+void Scheduler::ReleaseSequence(Sequence& sequence) {
+  StopSequence(sequence);
+  sequence.is_released = true;
+}
+
+void Scheduler::PreemptSequence(Sequence& sequence) {
+  statistics_.preempted_sequence_count += !sequence.is_stopped();
+  FailSequence(sequence, MakeRefusal(Verdict::kKvMemoryFull));
 }
 
 void Scheduler::ContinueSequence(const std::shared_ptr<Sequence>& sequence) {
-  sequence->is_stopped = false;
-  sequence->decode_cost = 0;
-  sequence->pacing_time = Clock::now();
-  ++statistics_.running_sequence_count;
-  EnqueueDecode(sequence);
-  LaunchCohorts();
+  assert(sequence->is_stopped() && !sequence->is_released);
+  const TimePoint now = Clock::now();
+  EnqueueDecode(sequence, now);
+  ScheduleLaunch(now);
 }
 
 void Scheduler::PublishPrefix(const Sequence& sequence) {
@@ -199,177 +180,203 @@ SchedulerStatistics Scheduler::GetStatistics() const {
   SchedulerStatistics statistics = statistics_;
   statistics.busy_time = executor_.GetBusyTime();
   for (const Priority priority : kPriorities) {
-    const LayerPipeline& pipeline = pipelines_[priority];
-    statistics.pipelines[priority] = pipeline.statistics();
-    statistics.busy_time += pipeline.statistics().inline_time;
-    statistics.utilization = std::max(
-        statistics.utilization,
-        pipeline.in_flight_cost() / pacing_policy_.GetWindow(priority));
+    statistics.pipelines[priority] = pipelines_[priority].statistics();
+    statistics.busy_time += statistics.pipelines[priority].inline_time;
   }
+  const RowLoad in_flight_load = pipelines_.background.in_flight_load();
+  const RowLoad typical_prompt =
+      RowLoad::FromRange(0, kPromptTokensWithinLimit);
+  statistics.running_sequence_count = reservations_.load().row_count;
+  statistics.round_trip_time =
+      FromSeconds(cost_model_.GetNetworkSeconds(Priority::kUrgent) /
+                  decoder_.config().layer_count);
   statistics.is_full =
-      statistics.running_sequence_count > 0 &&
-      (pacing_policy_.IsNearGapLimit() ||
-       std::max(decode_cost_ / GetDecodeCapacity(),
-                kv_cache_.GetReservedFraction()) > kFullPressure);
-  statistics.prefill_delay = GetPrefillDelay();
+      !HasCapacity(options_.first_token_limit -
+                   prefill_planner_.PredictPrefillTime(typical_prompt));
+  statistics.prefill_delay = prefill_planner_.PredictWaitTime(in_flight_load);
   statistics.prefill_seconds_per_token =
-      pacing_policy_.prefill_row_cost() / pacing_policy_.GetPrefillRate();
+      prefill_planner_.GetServiceSeconds(typical_prompt) /
+      prefill_planner_.service_rate() / typical_prompt.row_count;
+  statistics.utilization = std::lerp(
+      decode_planner_.GetUtilization(), 1,
+      std::min(1.0, prefill_planner_.GetServiceSeconds(in_flight_load) /
+                        prefill_planner_.window_seconds()));
   return statistics;
+}
+
+LayerPipeline::Activity Scheduler::GetActivity(Priority priority) const {
+  return pipelines_[priority].GetActivity(
+      priority == Priority::kUrgent
+          ? std::min(kStallTime, options_.gap_limit / 2)
+          : kStallTime);
+}
+
+void Scheduler::ScheduleLaunch(TimePoint time) {
+  if (time >= launch_time_) return;
+  launch_time_ = time;
+  launch_timer_.expires_at(time);
+  launch_timer_.async_wait([this](boost::system::error_code error) {
+    if (error) return;
+    launch_time_ = TimePoint::max();
+    LaunchCohorts();
+  });
 }
 
 void Scheduler::LaunchCohorts() {
   const TimePoint now = Clock::now();
-  prefill_planner_.PromoteSequences(now + options_.first_token_limit +
-                                    kPromotionMargin);
-  pacing_policy_.Update(expert_client_.GetNetworkRoundTripTime(),
-                        prefill_planner_.queue().total_cost() +
-                            pipelines_.background.in_flight_cost(),
-                        now);
-  pacing_policy_.SetOverloadSeverity(admission_policy_.GetOverloadSeverity());
-  LaunchDecodeCohorts();
-  LaunchPrefillCohorts();
+  prefill_planner_.UpdatePlan();
+  LaunchDecodeCohorts(now);
+  LaunchPrefillCohorts(now);
+  RefuseExpiredSequences(now);
 }
 
-void Scheduler::LaunchDecodeCohorts() {
-  const int cohort_count = pacing_policy_.ChooseDecodeCohortCount(
-      decode_cost_, statistics_.running_sequence_count);
-  while (!decode_queue_.empty() &&
-         CanLaunchCohort(Priority::kUrgent, cohort_count)) {
-    const TimePoint now = Clock::now();
-    const Duration period = pacing_policy_.GetDecodePeriod();
-    const TimePoint due_time =
-        decode_queue_.front()->sequence->pacing_time + period;
-    if (due_time > now) {
-      if (decode_timer_.expiry() == due_time) return;
-      decode_timer_.expires_at(due_time);
-      decode_timer_.async_wait([this](boost::system::error_code error) {
-        if (!error) LaunchCohorts();
-      });
-      return;
+// Streams run ahead unless prompts need the time. Each pass reads most experts,
+// so it then starts as late as the deadlines allow.
+void Scheduler::LaunchDecodeCohorts(TimePoint now) {
+  const bool is_paced = prefill_planner_.queued_seconds() +
+                            prefill_planner_.GetServiceSeconds(
+                                GetActivity(Priority::kBackground).load) >
+                        prefill_planner_.window_seconds() / 2;
+  const int cohort_count = decode_planner_.UpdatePlan().cohort_count;
+  while (!decode_planner_.empty() &&
+         GetActivity(Priority::kUrgent).cohort_count < cohort_count) {
+    if (is_paced && decode_planner_.GetLatestLaunchTime() > now) {
+      return ScheduleLaunch(decode_planner_.GetLatestLaunchTime());
     }
     SegmentList segments;
-    for (double cost = 0; !decode_queue_.empty() &&
-                          cost * cohort_count <= kMaxCohortShare * decode_cost_;
-         decode_queue_.pop_front()) {
-      const Segment& segment =
-          *segments.emplace_back(std::move(decode_queue_.front()));
-      cost += segment.total_cost;
-      // After a late pass the next one is due sooner, which keeps the mean gap.
-      segment.sequence->pacing_time = std::max(due_time, now - 2 * period);
+    for (std::shared_ptr<Sequence>& sequence :
+         decode_planner_.TakeCohort(now)) {
+      fair_queue_.RecordService(*sequence->account,
+                                cost_model_.GetMarginalSeconds(
+                                    Priority::kUrgent, sequence->decode_load));
+      segments.push_back(std::make_unique<Segment>(
+          std::move(sequence), decoder_, cost_model_, Priority::kUrgent));
     }
-    // Sequences with a common prefix become adjacent and share its cache lines.
-    // The longest is first, so that each finds all of its prefix in cache.
-    std::ranges::sort(segments, {}, [](const auto& segment) {
-      return std::pair(segment->rows[0].kv_pages[0],
-                       -segment->sequence->cached_token_count);
-    });
+    if (segments.empty()) return;
     ++statistics_.cohort_count;
     pipelines_.urgent.Launch(std::move(segments));
   }
 }
 
-void Scheduler::LaunchPrefillCohorts() {
-  pipelines_.background.set_max_row_count(
-      prefill_planner_.GetMaxCohortRowCount());
-  const bool is_decoding =
-      !decode_queue_.empty() || pipelines_.urgent.in_flight_cost() > 0;
-  while (CanLaunchCohort(Priority::kBackground,
-                         pacing_policy_.GetPrefillCohortCount())) {
-    SegmentList segments = prefill_planner_.FormCohort(
-        pipelines_.background.in_flight_cost(), is_decoding, Clock::now());
+void Scheduler::LaunchPrefillCohorts(TimePoint now) {
+  const PrefillPlanner& planner = prefill_planner_;
+  while (planner.queued_seconds() > 0) {
+    const auto [cohort_count, active_load] = GetActivity(Priority::kBackground);
+    const double next_seconds =
+        std::min(planner.queued_seconds(), planner.cohort_seconds());
+    // The count makes short prompts wait to share a cohort.
+    if (planner.GetServiceSeconds(active_load) + next_seconds / 2 >
+            std::max(planner.window_seconds(), planner.cohort_seconds()) ||
+        cohort_count >
+            planner.window_seconds() / planner.cohort_seconds() + 0.5) {
+      return;
+    }
+    SegmentList segments = FormPrefillCohort(active_load, now);
     if (segments.empty()) return;
     ++statistics_.cohort_count;
-    for (const auto& segment : segments)
-      statistics_.prefilled_token_count += segment->row_count();
+    pipelines_.background.set_max_row_count(planner.cohort_row_count());
     pipelines_.background.Launch(std::move(segments));
     kv_cache_.pool().PrefaultSlabs(executor_);
+    prefill_planner_.UpdatePlan();
   }
 }
 
-// A cohort that has stalled on one call does not keep others from starting.
-bool Scheduler::CanLaunchCohort(Priority priority, int cohort_count) const {
-  return pipelines_[priority].GetActiveCohortCount(
-             pacing_policy_.GetTargetPassTime(priority) / 2) < cohort_count;
+SegmentList Scheduler::FormPrefillCohort(RowLoad active_load, TimePoint now) {
+  const PrefillPlanner& planner = prefill_planner_;
+  SegmentList segments;
+  RowLoad load;
+  const auto has_room = [&] {
+    return load.row_count < planner.cohort_row_count() &&
+           planner.GetServiceSeconds(load) < planner.cohort_seconds();
+  };
+  // Later requests wait behind one that lacks memory, so long prompts get
+  // theirs.
+  is_waiting_for_memory_ = false;
+  while (has_room()) {
+    const AdmissionPolicy policy = MakeAdmissionPolicy();
+    const std::shared_ptr<Sequence> sequence = planner.SelectSequence(
+        [&](const Sequence& waiting) { return CanAdmit(policy, waiting); },
+        active_load + load, now);
+    if (!sequence) break;
+    if (sequence->is_waiting() && !TryAdmitSequence(sequence, now)) {
+      is_waiting_for_memory_ = true;
+      continue;
+    }
+    while (has_room() && !sequence->GetUnscheduledLoad().empty()) {
+      segments.push_back(std::make_unique<Segment>(
+          sequence, decoder_, cost_model_, Priority::kBackground));
+      load += segments.back()->GetLoad();
+    }
+  }
+  const TimePoint end_time = now + FromSeconds(cost_model_.PredictPassSeconds(
+                                       Priority::kBackground, load));
+  for (const auto& segment : segments) segment->predicted_end_time = end_time;
+  statistics_.prefilled_token_count += load.row_count;
+  return segments;
+}
+
+bool Scheduler::CanAdmit(const AdmissionPolicy& policy,
+                         const Sequence& sequence) const {
+  const bool is_stalled =
+      prefill_planner_.GetServiceSeconds(
+          pipelines_.background.in_flight_load()) >
+      kMaxStalledWindowCount * prefill_planner_.window_seconds();
+  return !is_waiting_for_memory_ &&
+         !(is_stalled && sequence.account->admitted_prompt_count > 0) &&
+         policy.CheckTenant(*sequence.account) <= (sequence.request.is_recovery
+                                                       ? Verdict::kDecodingFull
+                                                       : Verdict::kFeasible);
+}
+
+void Scheduler::RefuseExpiredSequences(TimePoint now) {
+  if (prefill_planner_.queued_seconds() == 0) return;
+  const AdmissionPolicy policy = MakeAdmissionPolicy();
+  for (const auto& sequence : prefill_planner_.ListExpiredSequences(
+           [&](const Sequence& waiting) { return CanAdmit(policy, waiting); },
+           GetActivity(Priority::kBackground).load, now)) {
+    ++statistics_.refused_request_count;
+    FailSequence(*sequence,
+                 MakeRefusal(is_waiting_for_memory_
+                                 ? Verdict::kKvMemoryFull
+                                 : policy.CheckTenant(*sequence->account)));
+  }
 }
 
 void Scheduler::CompletePass(Priority priority, const SegmentList& segments) {
   const TimePoint now = Clock::now();
-  const bool is_decode = priority == Priority::kUrgent;
-  double cohort_cost = 0;
-  Duration total_pass_time{};
+  if (priority == Priority::kBackground) {
+    cost_model_.RecordPrefillError(now - segments.front()->predicted_end_time);
+  }
   for (const auto& segment : segments) {
-    cohort_cost += segment->total_cost;
-    total_pass_time += now - segment->launch_time;
     Sequence& sequence = *segment->sequence;
-    if (!segment->samples_token || sequence.is_stopped) continue;
+    if (!segment->samples_token || sequence.is_stopped()) continue;
+    assert(segment->end == sequence.tokens.size());
     ++statistics_.generated_token_count;
     sequence.tokens.push_back(segment->sampled_token.token);
-    const int output_position =
-        segment->end - sequence.request.generation.prompt.size();
-    if (!sequence.request.on_token(output_position, segment->sampled_token)) {
+    if (sequence.request.on_token(
+            segment->end - sequence.request.generation.prompt.size(),
+            segment->sampled_token)) {
+      EnqueueDecode(segment->sequence, now);
+    } else {
       StopSequence(sequence);
-      continue;
     }
-    const int remaining_count =
-        sequence.request.generation.max_tokens - output_position - 1;
-    if (!is_decode) {
-      sequence.pacing_time = now;
-      sequence.last_token_deadline = now + remaining_count * options_.gap_limit;
-    }
-    sequence.pacing_time =
-        std::min(sequence.pacing_time,
-                 pacing_policy_.GetLatestPacingTime(
-                     remaining_count, sequence.last_token_deadline, now));
-    if (output_position + 1 < sequence.request.unpaced_token_count) {
-      sequence.pacing_time = TimePoint();
-    }
-    EnqueueDecode(segment->sequence);
   }
-  pacing_policy_.RecordPass(
-      priority, cohort_cost,
-      is_decode ? std::max(cohort_cost, decode_cost_)
-                : cohort_cost + pipelines_.background.in_flight_cost(),
-      total_pass_time / segments.size(), now);
-  if (is_decode) UpdatePrefillPause(now);
   LaunchCohorts();
 }
 
-// A stream can make up for a late pass, but a prompt has only one deadline.
-void Scheduler::UpdatePrefillPause(TimePoint now) {
-  const TimePoint resume_time = pacing_policy_.GetPrefillResumeTime();
-  if (resume_time > now &&
-      resume_time > prefill_planner_.GetLatestResumeTime()) {
-    pacing_policy_.EndPrefillPause(now);
-  }
-  pipelines_.background.PauseUntil(pacing_policy_.GetPrefillResumeTime());
-}
-
-void Scheduler::EnqueueDecode(const std::shared_ptr<Sequence>& sequence) {
-  UpdateDecodeCost(*sequence);
-  decode_queue_.insert(
-      std::ranges::upper_bound(
-          decode_queue_, sequence->pacing_time, {},
-          [](const auto& queued) { return queued->sequence->pacing_time; }),
-      std::make_unique<Segment>(sequence, decoder_, cost_model_));
-}
-
-Duration Scheduler::GetPrefillDelay() const {
-  return FromSeconds(prefill_planner_.queue().total_cost() /
-                     pacing_policy_.GetPrefillRate());
-}
-
-double Scheduler::GetDecodeCapacity() const {
-  return kMaxDecodeFraction * pacing_policy_.GetWindow(Priority::kUrgent);
-}
-
-void Scheduler::UpdateDecodeCost(Sequence& sequence) {
-  const double cost = cost_model_.GetDecodeCost(sequence.tokens.size() - 1);
-  decode_cost_ += cost - std::exchange(sequence.decode_cost, cost);
+void Scheduler::EnqueueDecode(const std::shared_ptr<Sequence>& sequence,
+                              TimePoint now) {
+  RemovePromptLoad(*sequence);
+  sequence->state = State::kDecoding;
+  if (!reservations_.TryReserve(sequence)) return PreemptSequence(*sequence);
+  decode_planner_.AddSequence(sequence, now);
 }
 
 void Scheduler::ReleaseUnusedMemory() {
+  fair_queue_.RemoveIdleAccounts();
+  reservations_.RemoveDestroyedSequences();
   const TimePoint now = Clock::now();
-  const bool is_idle = statistics_.running_sequence_count == 0 &&
+  const bool is_idle = reservations_.load().empty() &&
                        now - last_activity_time_ >=
                            options_.idle_timeout - 2 * kMemoryCheckInterval;
   kv_cache_.prefix_cache().EvictPagesUnusedSince(

@@ -1,15 +1,13 @@
 #ifndef MOESERVE_ORCHESTRATOR_SCHEDULING_SCHEDULER_H_
 #define MOESERVE_ORCHESTRATOR_SCHEDULING_SCHEDULER_H_
 
-#include <deque>
 #include <memory>
 
-#include "absl/status/statusor.h"
 #include "base/timer.h"
 #include "orchestrator/admission/admission_policy.h"
+#include "orchestrator/admission/reservations.h"
 #include "orchestrator/execution/layer_pipeline.h"
 #include "orchestrator/kv/kv_cache.h"
-#include "orchestrator/scheduling/pacing_policy.h"
 #include "orchestrator/scheduling/prefill_planner.h"
 #include "orchestrator/scheduling/scheduler_options.h"
 
@@ -21,16 +19,19 @@ struct SchedulerStatistics {
   int64_t cached_token_count = 0;
   int64_t admitted_request_count = 0;
   int64_t refused_request_count = 0;
-  int64_t cohort_count = 0;  // Launched so far.
-  int running_sequence_count = 0;
+  int64_t preempted_sequence_count = 0;
+  int64_t cohort_count = 0;        // Launched so far.
+  int running_sequence_count = 0;  // Admitted and not stopped.
+  Duration
+      round_trip_time{};  // Of a decode call, without its time on the host.
   ByPriority<PipelineStatistics> pipelines;
   Duration busy_time{};  // Of all threads.
   // The predicted wait of a new prompt before its prefill starts.
   Duration prefill_delay{};
   double prefill_seconds_per_token = 0;
-  // Another stream would probably be refused, or miss the gap limit.
+  // Another request would be admitted only at the expense of another.
   bool is_full = false;
-  // The fraction of the measured capacity that is in use.
+  // The fraction of the time that the present streams and prompts need.
   double utilization = 0;
 };
 
@@ -44,16 +45,16 @@ class Scheduler {
             const SchedulerOptions& options);
   ~Scheduler() { executor_.Drain(); }  // Tasks use the cohorts.
 
-  // Returns ResourceExhausted if the request would break a limit of `options`
-  // or the KV memory. `request` must be valid for the model. Its handlers never
-  // run inside this call.
-  absl::StatusOr<std::shared_ptr<Sequence>> StartSequence(
-      SequenceRequest request);
+  // Queues `request`, which must be valid for the model, for admission. Its
+  // handlers never run inside this call.
+  std::shared_ptr<Sequence> StartSequence(SequenceRequest request);
 
-  // Idempotent. The KV memory is freed with the last reference to `sequence`.
-  void StopSequence(Sequence& sequence);
+  // Stops `sequence` and its handlers. Its KV memory is freed with the last
+  // reference to it.
+  void ReleaseSequence(Sequence& sequence);
 
   // Decodes further tokens of a sequence whose `on_token` has returned false.
+  // If memory is lacking, `on_failure` runs inside this call.
   void ContinueSequence(const std::shared_ptr<Sequence>& sequence);
 
   // Adds the prompt of a sequence that has produced a token to the prefix
@@ -65,22 +66,24 @@ class Scheduler {
  private:
   LayerPipeline CreatePipeline(boost::asio::io_context& event_loop,
                                Priority priority);
-  absl::Status CheckAdmission(const SequenceRequest& request,
-                              const AdmissionPolicy::Request& charge,
-                              int cached_token_count, TimePoint deadline,
-                              TimePoint now);
-  // Returns about the expert calls of positions [begin, end).
-  double GetWork(int begin, int end) const;
+  AdmissionPolicy MakeAdmissionPolicy() const;
+  bool CanAdmit(const AdmissionPolicy& policy, const Sequence& sequence) const;
+  bool HasCapacity(Duration slack) const;
+  PrefixCache::Match FindPrefix(Sequence& sequence, TimePoint now);
+  bool TryAdmitSequence(const std::shared_ptr<Sequence>& sequence,
+                        TimePoint now);
+  void StopSequence(Sequence& sequence);
+  void FailSequence(Sequence& sequence, const absl::Status& status);
+  void PreemptSequence(Sequence& sequence);
+  void RefuseExpiredSequences(TimePoint now);
+  void ScheduleLaunch(TimePoint time);
   void LaunchCohorts();
-  void LaunchDecodeCohorts();
-  void LaunchPrefillCohorts();
-  bool CanLaunchCohort(Priority priority, int cohort_count) const;
+  void LaunchDecodeCohorts(TimePoint now);
+  void LaunchPrefillCohorts(TimePoint now);
+  SegmentList FormPrefillCohort(RowLoad active_load, TimePoint now);
+  LayerPipeline::Activity GetActivity(Priority priority) const;
   void CompletePass(Priority priority, const SegmentList& segments);
-  void UpdatePrefillPause(TimePoint now);
-  void EnqueueDecode(const std::shared_ptr<Sequence>& sequence);
-  Duration GetPrefillDelay() const;
-  double GetDecodeCapacity() const;
-  void UpdateDecodeCost(Sequence& sequence);
+  void EnqueueDecode(const std::shared_ptr<Sequence>& sequence, TimePoint now);
   void ReleaseUnusedMemory();
 
   const Decoder& decoder_;
@@ -88,15 +91,17 @@ class Scheduler {
   ExpertClient& expert_client_;
   Executor& executor_;
   const SchedulerOptions options_;
-  const CostModel cost_model_;
-  PacingPolicy pacing_policy_;
-  AdmissionPolicy admission_policy_;
-  PrefillPlanner prefill_planner_;
-  std::deque<std::unique_ptr<Segment>> decode_queue_;  // By pacing time.
-  double decode_cost_ = 0;  // Of one token of every running sequence.
+  CostModel cost_model_;
+  FairQueue fair_queue_;
+  Reservations reservations_;
+  DecodePlanner decode_planner_{cost_model_, fair_queue_, options_};
+  PrefillPlanner prefill_planner_{cost_model_, fair_queue_, decode_planner_,
+                                  options_};
+  bool is_waiting_for_memory_ = false;  // The next request to admit is.
   TimePoint last_activity_time_;
   SchedulerStatistics statistics_;
-  Timer decode_timer_;
+  Timer launch_timer_;
+  TimePoint launch_time_ = TimePoint::max();  // Of the pending timer.
   PeriodicTimer memory_timer_;
   ByPriority<LayerPipeline> pipelines_;
 };

@@ -5,18 +5,20 @@
 
 namespace moeserve {
 
+// Seconds that a prefill pass is planned to queue for cores. Less would idle
+// them or shrink the cohorts, and more would delay first tokens.
+inline constexpr double kPrefillQueueSeconds = 0.22;
+
 struct SchedulerOptions {
   ThreadOptions threads;
-  // Decode cohorts in flight; 0 derives it from the load and the round trip.
-  int cohort_count = 0;
-  // The expert hosts share this machine, so a slow round trip indicates load,
-  // not distance.
-  bool has_local_experts = false;
   // The limit on a stream's mean gap between tokens.
   Duration gap_limit = std::chrono::milliseconds(50);
   // The limit on the time to first token, plus 1 ms per prompt token past
   // 1,000.
   Duration first_token_limit = std::chrono::seconds(1);
+  // The fraction of both limits and of the KV memory that admission leaves
+  // unused, for changes of speed and for the growth of streams.
+  double headroom = 0.06;
   // With no sequence for this long, the prefix cache is released.
   Duration idle_timeout = std::chrono::seconds(60);
 };

@@ -15,6 +15,8 @@ namespace {
 using std::chrono_literals::operator""h;
 using std::chrono_literals::operator""ms;
 
+constexpr size_t kTwoContextBytes = 16 << 20;
+
 struct Stream {
   GenerationRequest request;
   std::shared_ptr<Sequence> sequence;
@@ -24,8 +26,7 @@ struct Stream {
 
 class SchedulerTest : public testing::Test {
  protected:
-  void CreateScheduler(int thread_count, int cohort_count,
-                       size_t kv_memory_bytes = 256 << 20) {
+  void CreateScheduler(int thread_count, size_t kv_memory_bytes = 256 << 20) {
     kv_cache_.emplace(*KvPagePool::Create(model_.decoder->GetKvPageByteSize(),
                                           kv_memory_bytes),
                       kv_memory_bytes);
@@ -34,7 +35,7 @@ class SchedulerTest : public testing::Test {
     scheduler_.emplace(
         event_loop_, *model_.decoder, *kv_cache_, experts_, *task_pool_,
         SchedulerOptions{.threads = {thread_count},
-                         .cohort_count = cohort_count,
+
                          .gap_limit = gap_limit_,
                          .first_token_limit = first_token_limit_});
   }
@@ -50,16 +51,16 @@ class SchedulerTest : public testing::Test {
     return request;
   }
 
-  absl::StatusOr<Stream*> StartStream(
-      const GenerationRequest& request,
-      const std::vector<SampledToken>& known = {}) {
+  Stream* StartStream(const GenerationRequest& request,
+                      const std::vector<SampledToken>& known = {}) {
     Stream& stream = streams_.emplace_back(Stream{request, nullptr, known});
     SequenceRequest sequence_request{
+        .tenant = request_.tenant,
         .generation = request,
         .is_recovery = !known.empty(),
-        .stall_time = stall_time_,
-        .can_wait = can_wait_,
-        .is_tenant_flooding = is_tenant_flooding_,
+        .has_alternative = request_.has_alternative,
+        .group_id = request_.group_id,
+        .on_admission = [](int /*cached_token_count*/) {},
         .on_token =
             [&stream](int position, const SampledToken& token) {
               EXPECT_EQ(position, stream.tokens.size());
@@ -67,12 +68,14 @@ class SchedulerTest : public testing::Test {
               return stream.tokens.size() < stream.request.max_tokens;
             },
         .on_failure =
-            [&stream](const absl::Status& status) { stream.failure = status; }};
+            [&stream](const absl::Status& status) {
+              stream.failure = status;
+              stream.sequence.reset();
+            }};
     for (const SampledToken& token : known) {
       sequence_request.known_tokens.push_back(token.token);
     }
-    ASSIGN_OR_RETURN(stream.sequence,
-                     scheduler_->StartSequence(std::move(sequence_request)));
+    stream.sequence = scheduler_->StartSequence(std::move(sequence_request));
     return &stream;
   }
 
@@ -113,9 +116,10 @@ class SchedulerTest : public testing::Test {
 
   void RunUntilIdle() {
     RunUntil([this] {
-      const SchedulerStatistics statistics = scheduler_->GetStatistics();
-      return statistics.running_sequence_count == 0 &&
-             statistics.utilization == 0;
+      return scheduler_->GetStatistics().utilization == 0 &&
+             std::ranges::all_of(streams_, [](const Stream& stream) {
+               return !stream.sequence || stream.sequence->is_stopped();
+             });
     });
   }
 
@@ -127,9 +131,7 @@ class SchedulerTest : public testing::Test {
 
   Duration gap_limit_ = 1h;
   Duration first_token_limit_ = 1000h;
-  Duration stall_time_{};  // Of the next streams.
-  bool can_wait_ = false;
-  bool is_tenant_flooding_ = false;
+  SequenceRequest request_;  // Further fields of the next streams.
   std::mt19937 random_{1};
   boost::asio::io_context event_loop_;
   const ReferenceModel model_ = *ReferenceModel::Load(GetTinyModelDirectory());
@@ -140,20 +142,15 @@ class SchedulerTest : public testing::Test {
   std::optional<Scheduler> scheduler_;
 };
 
-struct Shape {
-  int thread_count;
-  int cohort_count;
-};
+class SchedulerThreadTest : public SchedulerTest,
+                            public testing::WithParamInterface<int> {};
 
-class SchedulerShapeTest : public SchedulerTest,
-                           public testing::WithParamInterface<Shape> {};
-
-TEST_P(SchedulerShapeTest, MatchesReferenceAndBillingFormula) {
-  CreateScheduler(GetParam().thread_count, GetParam().cohort_count);
+TEST_P(SchedulerThreadTest, MatchesReferenceAndBillingFormula) {
+  CreateScheduler(GetParam());
   int64_t expected_call_count = 0;
   for (const int prompt_size : {1, 2, 63, 64, 65, 129, 300, 5, 40, 1}) {
     const int max_tokens = 1 + random_() % 70;
-    ASSERT_OK(StartStream(MakeRequest(prompt_size, max_tokens)));
+    StartStream(MakeRequest(prompt_size, max_tokens));
     expected_call_count += CountExpertCalls(model_.config().layer_count,
                                             prompt_size, 0, max_tokens);
   }
@@ -164,14 +161,13 @@ TEST_P(SchedulerShapeTest, MatchesReferenceAndBillingFormula) {
   EXPECT_EQ(experts_.expert_call_count(), expected_call_count);
 }
 
-INSTANTIATE_TEST_SUITE_P(Shapes, SchedulerShapeTest,
-                         testing::Values(Shape{1, 1}, Shape{3, 2},
-                                         Shape{8, 6}));
+INSTANTIATE_TEST_SUITE_P(ThreadCounts, SchedulerThreadTest,
+                         testing::Values(1, 3, 8));
 
 TEST_F(SchedulerTest, PipelinesChunksOfOnePromptInAnyReplyOrder) {
-  CreateScheduler(1, 4);
-  ASSERT_OK_AND_ASSIGN(const Stream* stream, StartStream(MakeRequest(2500, 3)));
-  EXPECT_GT(scheduler_->GetStatistics().cohort_count, 1);
+  CreateScheduler(1);
+  const Stream* stream = StartStream(MakeRequest(2500, 3));
+  while (experts_.pending_calls().size() < 2) event_loop_.run_one();
 
   RunUntilIdle();
 
@@ -179,20 +175,21 @@ TEST_F(SchedulerTest, PipelinesChunksOfOnePromptInAnyReplyOrder) {
 }
 
 TEST_F(SchedulerTest, PrefixIsReusedOnlyAfterItIsPublished) {
-  CreateScheduler(2, 2);
+  CreateScheduler(2);
   GenerationRequest request = MakeRequest(200, 4);
-  ASSERT_OK_AND_ASSIGN(const Stream* first, StartStream(request));
+  const Stream* first = StartStream(request);
+  RunUntil([&] { return !first->sequence->is_waiting(); });
   scheduler_->PublishPrefix(*first->sequence);  // Ignored before a token.
   RunUntilIdle();
-  ASSERT_OK_AND_ASSIGN(const Stream* unpublished, StartStream(request));
+  const Stream* unpublished = StartStream(request);
   EXPECT_EQ(unpublished->sequence->cached_token_count, 0);
   RunUntilIdle();
 
   scheduler_->PublishPrefix(*first->sequence);
   request.prompt[150] ^= 1;
-  ASSERT_OK_AND_ASSIGN(const Stream* diverging, StartStream(request));
+  const Stream* diverging = StartStream(request);
   request.prompt.resize(128);
-  ASSERT_OK_AND_ASSIGN(const Stream* contained, StartStream(request));
+  const Stream* contained = StartStream(request);
   RunUntilIdle();
 
   EXPECT_EQ(diverging->sequence->cached_token_count, 150);
@@ -202,13 +199,12 @@ TEST_F(SchedulerTest, PrefixIsReusedOnlyAfterItIsPublished) {
 }
 
 TEST_F(SchedulerTest, ReplayContinuesWithIdenticalTokens) {
-  CreateScheduler(2, 2);
+  CreateScheduler(2);
   const GenerationRequest request = MakeRequest(50, 40);
   ASSERT_OK_AND_ASSIGN(ReferenceOutput known, RunReference(model_, request));
   known.tokens.resize(25);
 
-  ASSERT_OK_AND_ASSIGN(const Stream* stream,
-                       StartStream(request, known.tokens));
+  const Stream* stream = StartStream(request, known.tokens);
   RunUntilIdle();
 
   ExpectReferenceTokens(*stream);
@@ -216,9 +212,9 @@ TEST_F(SchedulerTest, ReplayContinuesWithIdenticalTokens) {
 
 TEST_F(SchedulerTest, SlowRowDelaysOnlyItsOwnStream) {
   gap_limit_ = 50ms;
-  CreateScheduler(1, 1);
-  ASSERT_OK_AND_ASSIGN(const Stream* first, StartStream(MakeRequest(1, 10)));
-  ASSERT_OK_AND_ASSIGN(const Stream* second, StartStream(MakeRequest(1, 10)));
+  CreateScheduler(1);
+  const Stream* first = StartStream(MakeRequest(1, 10));
+  const Stream* second = StartStream(MakeRequest(1, 10));
   LocalExpertClient::Call slow_call = WaitForCall();
   for (; slow_call.batch->row_count < 2; slow_call = WaitForCall()) {
     CompleteRows(slow_call, 0, 1);
@@ -237,8 +233,8 @@ TEST_F(SchedulerTest, SlowRowDelaysOnlyItsOwnStream) {
 }
 
 TEST_F(SchedulerTest, FailedCallEndsStreamWithoutToken) {
-  CreateScheduler(1, 1);
-  ASSERT_OK_AND_ASSIGN(const Stream* stream, StartStream(MakeRequest(100, 5)));
+  CreateScheduler(1);
+  const Stream* stream = StartStream(MakeRequest(100, 5));
 
   WaitForCall().handlers.on_failure(absl::UnavailableError("no expert host"));
   RunUntilIdle();
@@ -249,194 +245,95 @@ TEST_F(SchedulerTest, FailedCallEndsStreamWithoutToken) {
 }
 
 TEST_F(SchedulerTest, StopFreesMemoryWhileCallIsPending) {
-  CreateScheduler(1, 1);
-  ASSERT_OK_AND_ASSIGN(Stream * stream, StartStream(MakeRequest(100, 5)));
+  CreateScheduler(1);
+  Stream* stream = StartStream(MakeRequest(100, 5));
   const LocalExpertClient::Call unanswered_call = WaitForCall();
 
-  scheduler_->StopSequence(*std::exchange(stream->sequence, nullptr));
+  scheduler_->ReleaseSequence(*std::exchange(stream->sequence, nullptr));
   RunUntilIdle();
 
   EXPECT_EQ(kv_cache_->pool().used_page_count(), 0);
   EXPECT_EQ(kv_cache_->GetReservedFraction(), 0);
 }
 
-TEST_F(SchedulerTest, RefusesRequestThatExceedsKvMemory) {
-  CreateScheduler(1, 1, /*kv_memory_bytes=*/8 << 20);
-  ASSERT_OK(StartStream(MakeRequest(1, 4000)));
+TEST_F(SchedulerTest, AdmitsStreamsWhoseMaxTokensExceedTheKvMemory) {
+  CreateScheduler(1, kTwoContextBytes);
+  for (int index = 0; index < 10; ++index) StartStream(MakeRequest(1, 4000));
 
-  EXPECT_THAT(StartStream(MakeRequest(1, 4000)),
+  RunUntil([this] { return !streams_.back().tokens.empty(); });
+
+  EXPECT_EQ(scheduler_->GetStatistics().running_sequence_count, 10);
+}
+
+TEST_F(SchedulerTest, PreemptsLargestTenantWhenStreamsOutgrowTheKvMemory) {
+  CreateScheduler(1, kTwoContextBytes);
+  for (int index = 0; index < 30; ++index) StartStream(MakeRequest(1, 400));
+  request_.tenant = 1;
+  const Stream* other = StartStream(MakeRequest(1, 400));
+
+  RunUntilIdle();
+
+  ExpectReferenceTokens(*other);
+  const auto preempted = std::ranges::find_if(
+      streams_, [](const Stream& stream) { return !stream.failure.ok(); });
+  ASSERT_NE(preempted, streams_.end());
+  EXPECT_THAT(preempted->failure,
               HasError(absl::StatusCode::kResourceExhausted, "KV memory"));
-}
-
-TEST_F(SchedulerTest, ReplayPrecedesLaterRequest) {
-  first_token_limit_ = 2000ms;
-  CreateScheduler(1, 1);
-  const Stream* replay = nullptr;
-  // Fills the window, so that the last replay waits in the queue.
-  while (replay == nullptr || replay->sequence->scheduled_count > 0) {
-    replay =
-        StartStream(MakeRequest(500, 5), {SampledToken{.token = 9}}).value();
-  }
-  ASSERT_OK_AND_ASSIGN(const Stream* later, StartStream(MakeRequest(10, 5)));
-
-  RunUntil([&] { return later->sequence->scheduled_count > 0; });
-
-  EXPECT_GT(replay->sequence->scheduled_count, 500);
-}
-
-TEST_F(SchedulerTest, FloodingTenantLeavesWindowToLaterRequest) {
-  CreateScheduler(1, 1);
-  is_tenant_flooding_ = true;
-  ASSERT_OK(StartStream(MakeRequest(2500, 2)));
-  EXPECT_EQ(scheduler_->GetStatistics().cohort_count, 1);
-
-  is_tenant_flooding_ = false;
-  ASSERT_OK_AND_ASSIGN(const Stream* later, StartStream(MakeRequest(50, 2)));
-  EXPECT_EQ(later->sequence->scheduled_count, 50);
-
+  EXPECT_LT(scheduler_->GetStatistics().preempted_sequence_count, 20);
+  const Stream* replay = StartStream(preempted->request, preempted->tokens);
   RunUntilIdle();
-  for (const Stream& stream : streams_) ExpectReferenceTokens(stream);
+  ExpectReferenceTokens(*replay);
 }
 
-TEST_F(SchedulerTest, FloodingTenantWaitsForOtherPrefillButDoesNotStarve) {
-  CreateScheduler(1, 1);
-  ASSERT_OK(StartStream(MakeRequest(10, 2)));
-  const LocalExpertClient::Call unanswered_call = WaitForCall();
-  is_tenant_flooding_ = true;
-  ASSERT_OK_AND_ASSIGN(const Stream* deferred, StartStream(MakeRequest(10, 2)));
-  EXPECT_EQ(deferred->sequence->scheduled_count, 0);
+TEST_F(SchedulerTest, NewTenantTakesKvMemoryFromOneThatHoldsAll) {
+  CreateScheduler(1, kTwoContextBytes);
+  for (int index = 0; index < 80; ++index) StartStream(MakeRequest(1, 4000));
+  RunUntil([this] { return scheduler_->GetStatistics().is_full; });
 
-  RunUntil([&] { return deferred->tokens.size() == 2; });
+  request_.tenant = 1;
+  const Stream* other = StartStream(MakeRequest(1500, 2));
+  RunUntil([&] { return other->tokens.size() == 2; });
 
-  ExpectReferenceTokens(*deferred);
+  ExpectReferenceTokens(*other);
+  EXPECT_GT(scheduler_->GetStatistics().preempted_sequence_count, 0);
 }
 
-TEST_F(SchedulerTest, FloodingTenantGetsSmallShareOfOrdinaryCohorts) {
-  CreateScheduler(1, 1);
-  ASSERT_OK_AND_ASSIGN(const Stream* ordinary,
-                       StartStream(MakeRequest(3000, 2)));
-  ASSERT_LT(ordinary->sequence->scheduled_count, 3000);
-  is_tenant_flooding_ = true;
-  ASSERT_OK_AND_ASSIGN(const Stream* first, StartStream(MakeRequest(10, 2)));
-  ASSERT_OK_AND_ASSIGN(const Stream* second, StartStream(MakeRequest(500, 2)));
-
-  RunUntil([&] { return ordinary->sequence->scheduled_count >= 3000; });
-
-  EXPECT_GE(first->sequence->scheduled_count, 10);
-  EXPECT_LT(second->sequence->scheduled_count, 500);
-  RunUntilIdle();
-  for (const Stream& stream : streams_) ExpectReferenceTokens(stream);
-}
-
-TEST_F(SchedulerTest, ShortDeferredPromptsStartWhenDecodingEnds) {
-  CreateScheduler(1, 1);
-  is_tenant_flooding_ = true;
-  ASSERT_OK_AND_ASSIGN(const Stream* decoding, StartStream(MakeRequest(5, 3)));
-  RunUntil([&] { return !decoding->tokens.empty(); });
-  ASSERT_OK(StartStream(MakeRequest(5, 2)));
-  ASSERT_OK(StartStream(MakeRequest(5, 2)));
+TEST_F(SchedulerTest, ServesRequestThatCannotMeetItsLimitsWhenIdle) {
+  gap_limit_ = first_token_limit_ = std::chrono::nanoseconds(1);
+  CreateScheduler(1);
+  request_.group_id = 7;
+  for (int index = 0; index < 40; ++index) StartStream(MakeRequest(200, 3));
 
   RunUntilIdle();
 
-  for (const Stream& stream : streams_) ExpectReferenceTokens(stream);
+  for (const Stream& stream : streams_) EXPECT_EQ(stream.tokens.size(), 3);
 }
 
-TEST_F(SchedulerTest, DeferredPromptsRefuseOnlyFloodingTenants) {
-  first_token_limit_ = 1000ms;
-  CreateScheduler(1, 1, /*kv_memory_bytes=*/size_t{4} << 30);
-  is_tenant_flooding_ = true;
-  absl::Status status;
-  while (status.ok()) status = StartStream(MakeRequest(500, 2)).status();
-  EXPECT_THAT(status,
-              HasError(absl::StatusCode::kResourceExhausted, "prefill queue"));
-
-  is_tenant_flooding_ = false;
-  EXPECT_OK(StartStream(MakeRequest(500, 2)));
-}
-
-TEST_F(SchedulerTest, StopRemovesQueuedPromptFromPrefillDelay) {
-  CreateScheduler(1, 1);
-  const auto get_delay = [this] {
-    return ToSeconds(scheduler_->GetStatistics().prefill_delay);
-  };
-  while (get_delay() == 0) ASSERT_OK(StartStream(MakeRequest(3000, 2)));
-  const double initial_delay = get_delay();
-  ASSERT_OK_AND_ASSIGN(const Stream* last, StartStream(MakeRequest(3000, 2)));
-  ASSERT_GT(get_delay(), initial_delay);
-
-  scheduler_->StopSequence(*last->sequence);
-  EXPECT_NEAR(get_delay(), initial_delay, 1e-6);
-
-  for (const Stream& stream : streams_)
-    scheduler_->StopSequence(*stream.sequence);
-  EXPECT_EQ(get_delay(), 0);
-}
-
-TEST_F(SchedulerTest, BoundsReplayQueueAndServesLongestStallFirst) {
-  CreateScheduler(1, 1, /*kv_memory_bytes=*/size_t{4} << 30);
-  can_wait_ = true;
-  const std::vector<SampledToken> known = {{.token = 9}};
-  const Stream* last = nullptr;
-  absl::StatusOr<Stream*> started;
-  while ((started = StartStream(MakeRequest(500, 5), known)).ok()) {
-    last = *started;
-  }
-  EXPECT_THAT(started,
-              HasError(absl::StatusCode::kResourceExhausted, "prefill queue"));
-
-  can_wait_ = false;
-  stall_time_ = 1h;
-  ASSERT_OK_AND_ASSIGN(const Stream* oldest,
-                       StartStream(MakeRequest(500, 5), known));
-  RunUntil([&] { return oldest->sequence->scheduled_count > 0; });
-
-  EXPECT_EQ(last->sequence->scheduled_count, 0);
-}
-
-TEST_F(SchedulerTest, PrefillFinishesBesideDecodingThatIsAlwaysLate) {
-  gap_limit_ = std::chrono::microseconds(1);
-  CreateScheduler(1, 1);
-  ASSERT_OK(StartStream(MakeRequest(5, 200)));
-  const GenerationRequest request = MakeRequest(2000, 3);
-  // A replay, because a new request would be refused.
-  ASSERT_OK_AND_ASSIGN(const Stream* replay,
-                       StartStream(request, {{.token = 9}}));
-
-  RunUntilIdle();
-
-  ExpectReferenceTokens(streams_.front());
-  EXPECT_EQ(replay->tokens.size(), 3);
-}
-
-TEST_F(SchedulerTest, LatestPrefillStartMeetsEveryDeadline) {
-  CreateScheduler(1, 1);
-  const CostModel cost_model(model_.config());
-  const double prompt_cost = cost_model.GetTotalCost(0, 100);
-  PrefillQueue queue(cost_model);
-  EXPECT_EQ(queue.GetLatestStartTime(prompt_cost), TimePoint::max());
-  for (const Duration deadline : {10000ms, 11500ms}) {
-    queue.Add(
-        std::make_shared<Sequence>(
-            SequenceRequest{.generation = MakeRequest(100, 2)}, *kv_cache_),
-        TimePoint(deadline));
-  }
-
-  EXPECT_EQ(queue.GetLatestStartTime(prompt_cost), TimePoint(9000ms));
-  EXPECT_EQ(queue.GetLatestStartTime(prompt_cost / 2), TimePoint(7500ms));
-}
-
-TEST_F(SchedulerTest, FullPrefillQueueRefusesNewRequestButNotRecovery) {
-  gap_limit_ = 50ms;
+TEST_F(SchedulerTest, RefusesExpiredRequestsButNoRecovery) {
   first_token_limit_ = 1ms;
-  CreateScheduler(1, 1);
+  CreateScheduler(1);
   const GenerationRequest request = MakeRequest(1000, 5);
-  while (scheduler_->GetStatistics().prefill_delay == Duration::zero()) {
-    ASSERT_OK(StartStream(request));
-  }
+  for (int index = 0; index < 100; ++index) StartStream(request);
+  const Stream* replay = StartStream(request, {{.token = 9}});
 
-  EXPECT_THAT(StartStream(request),
+  RunUntilIdle();
+
+  EXPECT_THAT(streams_.front().failure,
               HasError(absl::StatusCode::kResourceExhausted, "prefill queue"));
-  EXPECT_OK(StartStream(request, {SampledToken{.token = 9}}));
+  EXPECT_EQ(replay->tokens.size(), 5);
+}
+
+TEST_F(SchedulerTest, RedirectsAtOnceOnlyWithAnAlternative) {
+  CreateScheduler(1, kTwoContextBytes);
+  for (int index = 0; index < 80; ++index) StartStream(MakeRequest(1, 4000));
+  RunUntil([this] { return scheduler_->GetStatistics().is_full; });
+
+  const Stream* waiting = StartStream(MakeRequest(1, 2));
+  request_.has_alternative = true;
+  const Stream* redirected = StartStream(MakeRequest(1, 2));
+  RunUntil([&] { return !redirected->failure.ok(); });
+
+  EXPECT_TRUE(waiting->sequence->is_waiting());
 }
 
 }  // namespace

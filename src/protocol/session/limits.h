@@ -11,9 +11,6 @@ namespace moeserve {
 // It covers a client's read timeout and its resume on another gateway.
 inline constexpr Duration kDetachedSessionLifetime = std::chrono::seconds(10);
 
-// A recovery that can wait joins no prefill queue that is longer than this.
-inline constexpr Duration kMaxReplayQueueDelay = std::chrono::seconds(1);
-
 }  // namespace moeserve
 
 #endif  // MOESERVE_PROTOCOL_SESSION_LIMITS_H_

@@ -1,0 +1,155 @@
+#include "orchestrator/scheduling/cost_model.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "model/kernels/instruction_set.h"
+
+namespace moeserve {
+namespace {
+
+// The part of one sample's relative error that a fit removes. About two passes
+// correct the nominal coefficients.
+constexpr double kFitGain = 0.03;
+// Passes over which latencies are averaged. A stream's mean gap spans many
+// passes, but a first token depends on one.
+constexpr ByPriority<double> kAveragedPassCounts = {16, 1};
+// Seconds by which a layer's sample may exceed the mean. A longer stall is a
+// retransmission or a failover, which less load would not shorten.
+constexpr double kMaxSampleExcessSeconds = 0.02;
+// The fraction of prefill passes that prefill_error() covers. Few requests
+// start that late, so far fewer first tokens miss.
+constexpr double kErrorQuantile = 0.95;
+// The resolution of that quantile, which starts at ten steps.
+constexpr auto kErrorStep = std::chrono::milliseconds(10);
+
+}  // namespace
+
+double CostModel::LinearFit::Predict(const Vector& features) const {
+  return std::inner_product(features.begin(), features.end(),
+                            coefficients.begin(), 0.0);
+}
+
+// Each coefficient moves by its share of the prediction, so features that never
+// vary keep their nominal ratio.
+void CostModel::LinearFit::AddSample(const Vector& features, double value) {
+  const double prediction = Predict(features);
+  if (value <= 0) return;
+  const double step = kFitGain * (std::min(value / prediction, 3.0) - 1);
+  for (size_t index = 0; index < features.size(); ++index) {
+    coefficients[index] *=
+        1 + step * coefficients[index] * features[index] / prediction;
+  }
+}
+
+CostModel::CostModel(const ModelConfig& config, int thread_count)
+    : layer_count_(config.layer_count),
+      expert_count_(config.expert_count),
+      thread_count_(thread_count),
+      prefill_error_(10 * kErrorStep) {
+  const double mac_seconds = 1 / GetNominalMacsPerSecond();
+  const double byte_seconds = 1 / kNominalMemoryBytesPerSecond;
+  const double query_size = config.head_count * config.head_size;
+  const double kv_size = config.kv_head_count * config.head_size;
+  const double dense_size =
+      config.hidden_size * (2 * (query_size + kv_size) + expert_count_);
+  const double expert_size_per_thread =
+      3.0 * config.hidden_size * config.intermediate_size / thread_count;
+  for (const Priority priority : kPriorities) {
+    // A decode row is bound by reading the KV cache, a chunk by arithmetic.
+    const double position_seconds = std::max(
+        4 * query_size * mac_seconds,
+        priority == Priority::kUrgent ? 2 * kv_size * byte_seconds : 0);
+    phases_[priority] = {
+        .task_seconds = {{dense_size * byte_seconds,
+                          2 * dense_size * mac_seconds, position_seconds}},
+        .host_seconds = {{expert_size_per_thread * byte_seconds,
+                          kExpertsPerToken * expert_size_per_thread *
+                              mac_seconds,
+                          expert_size_per_thread * byte_seconds}},
+        .half_coverage_row_count = expert_count_ / 2.0};
+  }
+}
+
+void CostModel::RecordLayer(Priority priority, const LayerSample& sample) {
+  Phase& phase = phases_[priority];
+  const ExpertCallTiming& call = sample.call;
+  const auto [row_count, position_count] = sample.load;
+  const double called_count = std::max(call.expert_count, 1);
+  phase.task_seconds.AddSample({1, row_count, position_count},
+                               ToSeconds(sample.task_time));
+  phase.host_seconds.AddSample({1, row_count, called_count},
+                               ToSeconds(call.compute_time));
+
+  const double averaged_count =
+      kAveragedPassCounts[priority] * layer_count_ * sample.cohort_count;
+  const double gain =
+      1 / std::min<double>(++phase.sample_count, averaged_count);
+  const auto add_latency = [gain](double& mean, Duration latency) {
+    mean += gain * std::clamp(ToSeconds(latency) - mean, -mean,
+                              kMaxSampleExcessSeconds);
+  };
+  add_latency(phase.network_seconds, call.network_time);
+  add_latency(phase.queue_seconds, sample.latency - call.network_time -
+                                       call.load_time - call.compute_time -
+                                       sample.task_time / thread_count_);
+  phase.half_coverage_row_count =
+      std::lerp(phase.half_coverage_row_count,
+                row_count * (expert_count_ / called_count - 1), gain);
+  local_call_fraction_ = std::lerp(local_call_fraction_, call.is_local, gain);
+  if (priority == Priority::kBackground) return;
+  // Once the mean has settled, this rises far more slowly than a load drains.
+  min_network_seconds_ = std::min(
+      phase.network_seconds,
+      std::lerp(min_network_seconds_, phase.network_seconds,
+                phase.sample_count <= layer_count_ ? 1 : gain / layer_count_));
+}
+
+void CostModel::RecordPrefillError(Duration error) {
+  const double step_count = kErrorQuantile - (error <= prefill_error_);
+  prefill_error_ = std::max(
+      Duration::zero(),
+      prefill_error_ + FromSeconds(step_count * ToSeconds(kErrorStep)));
+}
+
+double CostModel::GetTaskSeconds(Priority priority, RowLoad load) const {
+  return phases_[priority].task_seconds.Predict(
+      {0, load.row_count, load.position_count});
+}
+
+double CostModel::GetMarginalSeconds(Priority priority, RowLoad load) const {
+  return layer_count_ *
+         (GetTaskSeconds(priority, load) / thread_count_ +
+          phases_[priority].host_seconds.Predict({0, load.row_count, 0}));
+}
+
+double CostModel::GetBusySeconds(Priority priority, RowLoad cohort) const {
+  const Phase& phase = phases_[priority];
+  return GetStepSeconds(phase, cohort) +
+         local_call_fraction_ * GetHostSeconds(phase, cohort);
+}
+
+double CostModel::PredictPassSeconds(Priority priority, RowLoad cohort) const {
+  const Phase& phase = phases_[priority];
+  return GetStepSeconds(phase, cohort) + GetHostSeconds(phase, cohort) +
+         GetNetworkSeconds(priority) + GetQueueSeconds(priority);
+}
+
+double CostModel::GetStepSeconds(const Phase& phase, RowLoad cohort) const {
+  return layer_count_ *
+         phase.task_seconds.Predict(
+             {1, cohort.row_count, cohort.position_count}) /
+         thread_count_;
+}
+
+double CostModel::GetHostSeconds(const Phase& phase, RowLoad cohort) const {
+  if (cohort.empty()) return 0;
+  const double called_count =
+      expert_count_ * cohort.row_count /
+      (cohort.row_count + phase.half_coverage_row_count);
+  return layer_count_ *
+         phase.host_seconds.Predict({1, cohort.row_count, called_count});
+}
+
+}  // namespace moeserve

@@ -1,0 +1,216 @@
+#include "orchestrator/scheduling/decode_planner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace moeserve {
+namespace {
+
+// The fraction by which another cohort must shorten a pass to be
+// worth its messages and weight reads.
+constexpr double kMinSplitGain = 0.03;
+// A cohort's rows over an equal share of the streams, at most. It lets new
+// streams join the next cohort.
+constexpr double kMaxCohortShare = 1.25;
+// A planned gap over the gap limit, at most. The p99 gap may be twice the
+// limit.
+constexpr double kMaxGapFactor = 1.25;
+// The limit on any one gap.
+constexpr Duration kMaxGap = std::chrono::milliseconds(500);
+
+}  // namespace
+
+DecodePlanner::DecodePlanner(const CostModel& cost_model,
+                             const FairQueue& fair_queue,
+                             const SchedulerOptions& options)
+    : cost_model_(cost_model), fair_queue_(fair_queue), options_(options) {}
+
+// If round trips alone exceed the limit, refusing requests would gain nothing.
+double DecodePlanner::GetGapLimitSeconds() const {
+  const double network_seconds = cost_model_.GetMinNetworkSeconds();
+  const double limit_seconds = ToSeconds(options_.gap_limit);
+  return network_seconds > limit_seconds ? 3 * network_seconds : limit_seconds;
+}
+
+double DecodePlanner::GetPeriodSeconds() const {
+  return (1 - options_.headroom) * GetGapLimitSeconds();
+}
+
+double DecodePlanner::GetMinShareSeconds() const {
+  return kMinShareFraction * GetPeriodSeconds();
+}
+
+void DecodePlanner::SetNextDeadline(Sequence& sequence, TimePoint now) const {
+  const SequenceRequest& request = sequence.request;
+  const double period_seconds = GetPeriodSeconds();
+  if (sequence.decode_load.empty()) {
+    // A new stream may wait for the next cohort, if half of its remaining
+    // tokens can recover that time.
+    const int token_count =
+        request.GetMaxPositionCount() - sequence.scheduled_count;
+    sequence.mean_gap_deadline =
+        now + FromSeconds(std::min(1.0, options_.headroom * token_count / 2) *
+                          period_seconds);
+  }
+  // A stream that has missed the longest gap hurries the others only briefly.
+  sequence.mean_gap_deadline = std::max(
+      sequence.mean_gap_deadline + FromSeconds(period_seconds), now - kMaxGap);
+  const bool is_paced =
+      sequence.tokens.size() >=
+      request.generation.prompt.size() + request.unpaced_token_count;
+  const Duration max_gap =
+      std::min(kMaxGap / 2, FromSeconds(kMaxGapFactor * GetGapLimitSeconds()));
+  sequence.deadline =
+      std::min(sequence.mean_gap_deadline, is_paced ? now + max_gap : now);
+}
+
+void DecodePlanner::AddSequence(std::shared_ptr<Sequence> sequence,
+                                TimePoint now) {
+  SetNextDeadline(*sequence, now);
+  RemoveSequence(*sequence);
+  sequence->decode_load = sequence->GetUnscheduledLoad();
+  sequence->account->decode_load += sequence->decode_load;
+  load_ += sequence->decode_load;
+  earliest_deadline_ = std::min(earliest_deadline_, sequence->deadline);
+  queue_.push_back(std::move(sequence));
+}
+
+void DecodePlanner::RemoveSequence(Sequence& sequence) {
+  const RowLoad load = std::exchange(sequence.decode_load, {});
+  sequence.account->decode_load -= load;
+  load_ -= load;
+}
+
+DecodePlan DecodePlanner::DivideLoad(RowLoad load, int cohort_count) const {
+  const RowLoad cohort = load * (1.0 / cohort_count);
+  const double busy_seconds =
+      cohort_count * cost_model_.GetBusySeconds(Priority::kUrgent, cohort);
+  return {cohort_count,
+          std::max(busy_seconds,
+                   cost_model_.PredictPassSeconds(Priority::kUrgent, cohort)),
+          busy_seconds};
+}
+
+// Fewer cohorts read the experts less often, and more overlap their waits.
+DecodePlan DecodePlanner::MakePlan(RowLoad load,
+                                   double max_pass_seconds) const {
+  DecodePlan plan = DivideLoad(load, 1);
+  while (plan.pass_seconds > max_pass_seconds) {
+    const DecodePlan next = DivideLoad(load, plan.cohort_count + 1);
+    if (next.pass_seconds > (1 - kMinSplitGain) * plan.pass_seconds) break;
+    plan = next;
+  }
+  return plan;
+}
+
+const DecodePlan& DecodePlanner::UpdatePlan() {
+  const double period_seconds = GetPeriodSeconds();
+  // A merge makes one cohort wait for another, so it needs a margin.
+  plan_ = DivideLoad(
+      load_,
+      std::clamp(plan_.cohort_count,
+                 MakePlan(load_, period_seconds).cohort_count,
+                 MakePlan(load_, (1 - options_.headroom / 2) * period_seconds)
+                     .cohort_count));
+  return plan_;
+}
+
+bool DecodePlanner::IsFeasible(RowLoad load) const {
+  const double period_seconds = GetPeriodSeconds();
+  return MakePlan(load, period_seconds).pass_seconds <= period_seconds;
+}
+
+int DecodePlanner::GetMaxCohortRowCount() const {
+  return std::clamp<double>(
+      std::ceil(kMaxCohortShare * load_.row_count / plan_.cohort_count), 1,
+      kMaxExpertBatchRowCount);
+}
+
+std::vector<std::shared_ptr<Sequence>> DecodePlanner::TakeCohort(
+    TimePoint now) {
+  RowLimits row_limits = ComputeRowLimits();
+  const int max_row_count = GetMaxCohortRowCount();
+  std::vector<std::shared_ptr<Sequence>> cohort;
+  earliest_deadline_ = TimePoint::max();
+  std::erase_if(queue_, [&](const std::shared_ptr<Sequence>& sequence) {
+    if (sequence->is_stopped()) return true;
+    bool is_taken = cohort.size() < max_row_count;
+    if (const auto limit = row_limits.find(sequence->account.get());
+        limit != row_limits.end()) {
+      is_taken = is_taken && limit->second-- > 0;
+      // It must not make the next cohort due early.
+      sequence->mean_gap_deadline = std::max(
+          sequence->mean_gap_deadline, now + FromSeconds(plan_.pass_seconds));
+      sequence->deadline =
+          sequence->mean_gap_deadline + FromSeconds(GetPeriodSeconds());
+    }
+    if (is_taken) {
+      cohort.push_back(sequence);
+    } else {
+      earliest_deadline_ = std::min(earliest_deadline_, sequence->deadline);
+    }
+    return is_taken;
+  });
+  return cohort;
+}
+
+// Lowers a weighted max-min level until the small tenants' streams meet the gap
+// limit, and their prompts get the time that they need or as much as all
+// streams.
+DecodePlanner::RowLimits DecodePlanner::ComputeRowLimits() const {
+  const auto get_seconds = [this](RowLoad load) {
+    return cost_model_.GetMarginalSeconds(Priority::kUrgent, load);
+  };
+  const double min_share_seconds = GetMinShareSeconds();
+  bool has_small_tenant = false;
+  RowLoad prompt_load;
+  double level = 0;
+  const auto large_accounts =
+      fair_queue_.ListAccounts([&](const TenantAccount& account) {
+        const double seconds = get_seconds(account.decode_load);
+        if (seconds > min_share_seconds) {
+          level = std::max(level, seconds / account.weight);
+          return true;
+        }
+        prompt_load += account.prompt_load;
+        has_small_tenant |=
+            !(account.decode_load + account.prompt_load).empty();
+        return false;
+      });
+  RowLimits limits;
+  if (!has_small_tenant) return limits;
+  const double gap_seconds = GetGapLimitSeconds();
+  const double prompt_seconds =
+      cost_model_.GetMarginalSeconds(Priority::kBackground, prompt_load) *
+      gap_seconds / kPrefillQueueSeconds;
+  for (bool can_cut = !large_accounts.empty(); can_cut;
+       level *= 1 - kMinShareFraction) {
+    can_cut = false;
+    RowLoad load = load_;
+    for (const TenantAccount* account : large_accounts) {
+      can_cut |= level * account->weight > min_share_seconds;
+      const double fraction =
+          std::max(min_share_seconds, level * account->weight) /
+          get_seconds(account->decode_load);
+      const double row_count =
+          std::ceil(fraction * account->decode_load.row_count);
+      if (row_count >= account->decode_load.row_count) continue;
+      load -= account->decode_load * (1 - fraction);
+      limits[account] = row_count / plan_.cohort_count;
+    }
+    const DecodePlan plan = DivideLoad(load, plan_.cohort_count);
+    // Slowing starts at the limit, and then restores the headroom.
+    const double max_seconds =
+        limits.empty() ? gap_seconds : GetPeriodSeconds();
+    if (std::max(
+            plan.pass_seconds,
+            plan.busy_seconds + std::min(prompt_seconds, get_seconds(load))) <=
+        max_seconds) {
+      break;
+    }
+  }
+  return limits;
+}
+
+}  // namespace moeserve

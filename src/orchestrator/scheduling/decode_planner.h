@@ -1,0 +1,84 @@
+#ifndef MOESERVE_ORCHESTRATOR_SCHEDULING_DECODE_PLANNER_H_
+#define MOESERVE_ORCHESTRATOR_SCHEDULING_DECODE_PLANNER_H_
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "orchestrator/execution/sequence.h"
+#include "orchestrator/scheduling/cost_model.h"
+#include "orchestrator/scheduling/scheduler_options.h"
+
+namespace moeserve {
+
+// How one token of every stream passes through the layers.
+struct DecodePlan {
+  int cohort_count = 1;
+  double pass_seconds = 0;
+  double busy_seconds = 0;  // Of all cohorts.
+};
+
+// Gives each stream's next token a deadline, and forms decode cohorts. Performs
+// no I/O. The references must outlive it.
+class DecodePlanner {
+ public:
+  DecodePlanner(const CostModel& cost_model, const FairQueue& fair_queue,
+                const SchedulerOptions& options);
+
+  // Queues the next token of `sequence`, which has just sampled one.
+  void AddSequence(std::shared_ptr<Sequence> sequence, TimePoint now);
+
+  // Call it when `sequence` stops.
+  void RemoveSequence(Sequence& sequence);
+
+  // Chooses the cohort count for the present streams.
+  const DecodePlan& UpdatePlan();
+
+  // Returns the latest launch time that meets every queued deadline.
+  TimePoint GetLatestLaunchTime() const {
+    return earliest_deadline_ - FromSeconds(plan_.pass_seconds);
+  }
+
+  // Removes the streams of the next cohort from the queue. A tenant over its
+  // share gets only some of its streams in, if other tenants need the time.
+  std::vector<std::shared_ptr<Sequence>> TakeCohort(TimePoint now);
+
+  // Returns whether streams of that load would meet the gap limit.
+  bool IsFeasible(RowLoad load) const;
+
+  // Returns the service time per period that no tenant's streams are cut below.
+  double GetMinShareSeconds() const;
+
+  // Returns the fraction of this machine's time that paced decoding takes.
+  double GetUtilization() const {
+    return load_.empty() ? 0 : plan_.busy_seconds / GetPeriodSeconds();
+  }
+
+  int GetMaxCohortRowCount() const;
+  bool empty() const { return queue_.empty(); }
+
+ private:
+  using RowLimits = absl::flat_hash_map<const TenantAccount*, double>;
+
+  double GetGapLimitSeconds() const;
+  // Returns the planned time between a stream's tokens.
+  double GetPeriodSeconds() const;
+  DecodePlan MakePlan(RowLoad load, double max_pass_seconds) const;
+  DecodePlan DivideLoad(RowLoad load, int cohort_count) const;
+  void SetNextDeadline(Sequence& sequence, TimePoint now) const;
+  // Returns the rows per cohort of the tenants that must be slowed.
+  RowLimits ComputeRowLimits() const;
+
+  const CostModel& cost_model_;
+  const FairQueue& fair_queue_;
+  const SchedulerOptions& options_;
+  std::vector<std::shared_ptr<Sequence>> queue_;  // Oldest token first.
+  TimePoint earliest_deadline_ = TimePoint::max();
+  RowLoad load_;  // Queued or in flight.
+  DecodePlan plan_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_ORCHESTRATOR_SCHEDULING_DECODE_PLANNER_H_

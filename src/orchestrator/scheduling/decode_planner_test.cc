@@ -1,0 +1,83 @@
+#include "orchestrator/scheduling/planner_testing.h"
+
+namespace moeserve {
+namespace {
+
+class DecodePlannerTest : public PlannerFixture {
+ protected:
+  void AddStreams(TenantId tenant, int stream_count) {
+    for (int index = 0; index < stream_count; ++index) {
+      auto sequence = MakeSequence({.tenant = tenant}, 1000);
+      sequence->scheduled_count = 999;
+      decode_planner_.AddSequence(std::move(sequence), now_);
+    }
+    decode_planner_.UpdatePlan();
+  }
+
+  static int CountStreams(const std::vector<std::shared_ptr<Sequence>>& cohort,
+                          TenantId tenant) {
+    return std::ranges::count(cohort, tenant, [](const auto& sequence) {
+      return sequence->request.tenant;
+    });
+  }
+};
+
+TEST_F(DecodePlannerTest, SplitsCohortOnlyToMeetTheGapLimit) {
+  options_.gap_limit = std::chrono::milliseconds(120);
+  TrainModel(/*round_trip_seconds=*/0.003);
+  AddStreams(0, 100);
+  EXPECT_EQ(decode_planner_.UpdatePlan().cohort_count, 1);
+
+  AddStreams(0, 250);
+
+  EXPECT_EQ(decode_planner_.UpdatePlan().cohort_count, 2);
+}
+
+TEST_F(DecodePlannerTest, FeasibilityCountsContextLength) {
+  TrainModel();
+
+  EXPECT_TRUE(decode_planner_.IsFeasible({250, 250 * 200}));
+  EXPECT_FALSE(decode_planner_.IsFeasible({250, 250 * 4000}));
+}
+
+TEST_F(DecodePlannerTest, ServesStreamsIfRoundTripsAloneExceedTheLimit) {
+  TrainModel(/*round_trip_seconds=*/0.003);
+
+  EXPECT_TRUE(decode_planner_.IsFeasible(kTrainingLoad));
+}
+
+TEST_F(DecodePlannerTest, LatestLaunchesKeepTheMeanGapWithinTheLimit) {
+  TrainModel();
+  AddStreams(0, 1);
+  const TimePoint start_time = now_;
+
+  for (int position = 1; position < 90; ++position) {
+    now_ = decode_planner_.GetLatestLaunchTime();
+    auto cohort = decode_planner_.TakeCohort(now_);
+    now_ += FromSeconds(decode_planner_.UpdatePlan().pass_seconds);
+    decode_planner_.AddSequence(cohort.at(0), now_);
+  }
+
+  EXPECT_LT(now_ - start_time, 89 * options_.gap_limit);
+  EXPECT_GT(now_ - start_time, 80 * options_.gap_limit);
+}
+
+TEST_F(DecodePlannerTest, SlowsTenantOverItsShareOnlyForAnother) {
+  TrainModel();
+  AddStreams(0, 600);
+  for (auto& sequence : decode_planner_.TakeCohort(now_)) {
+    decode_planner_.RemoveSequence(*sequence);
+  }
+  EXPECT_TRUE(decode_planner_.empty());
+  AddStreams(0, 600);
+  AddStreams(1, 10);
+
+  const auto cohort = decode_planner_.TakeCohort(now_);
+
+  EXPECT_EQ(CountStreams(cohort, 1), 10);
+  EXPECT_GT(CountStreams(cohort, 0), 200);
+  EXPECT_TRUE(decode_planner_.IsFeasible(RowLoad{1, 1000} * cohort.size()));
+}
+
+}  // namespace
+}  // namespace moeserve

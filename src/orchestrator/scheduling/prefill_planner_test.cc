@@ -1,0 +1,97 @@
+#include "orchestrator/scheduling/planner_testing.h"
+
+namespace moeserve {
+namespace {
+
+class PrefillPlannerTest : public PlannerFixture {
+ protected:
+  static constexpr RowLoad kInFlightLoad = {2000, 2'000'000};
+
+  PrefillPlannerTest() { TrainModel(); }
+
+  static bool AdmitAny(const Sequence& /*sequence*/) { return true; }
+
+  std::shared_ptr<Sequence> AddPrompt(SequenceRequest request,
+                                      int prompt_size) {
+    auto sequence = MakeSequence(std::move(request), prompt_size);
+    sequence->deadline =
+        prefill_planner_.ComputeDeadline(sequence->request, now_);
+    prefill_planner_.AddSequence(sequence, /*should_redirect=*/false);
+    prefill_planner_.UpdatePlan();
+    return sequence;
+  }
+
+  std::shared_ptr<Sequence> SelectSequence(
+      RowLoad in_flight_load = kInFlightLoad) {
+    return prefill_planner_.SelectSequence(AdmitAny, in_flight_load, now_);
+  }
+
+  int CountExpired() {
+    return prefill_planner_.ListExpiredSequences(AdmitAny, kInFlightLoad, now_)
+        .size();
+  }
+};
+
+TEST_F(PrefillPlannerTest, ShortPromptOfBusiestTenantPassesLongOneIfBothFit) {
+  AddPrompt({.tenant = 0}, 3000);
+  const auto short_prompt = AddPrompt({.tenant = 1}, 500);
+  fair_queue_.RecordService(*short_prompt->account, 100);
+
+  EXPECT_EQ(SelectSequence(), short_prompt);
+}
+
+TEST_F(PrefillPlannerTest, SmallTenantPassesBacklogOfAnother) {
+  for (int index = 0; index < 100; ++index) AddPrompt({.tenant = 0}, 500);
+  fair_queue_.RecordAdmission(*SelectSequence()->account, /*is_replay=*/false,
+                              0.05);
+
+  const auto small = AddPrompt({.tenant = 1}, 500);
+
+  EXPECT_EQ(SelectSequence(), small);
+}
+
+TEST_F(PrefillPlannerTest, AdmittedPromptWithoutSlackIsNotPassed) {
+  const auto admitted = AddPrompt({.tenant = 0}, 500);
+  admitted->state = Sequence::State::kPrefilling;
+  fair_queue_.RecordService(*admitted->account, 100);
+  now_ += std::chrono::milliseconds(900);
+
+  AddPrompt({.tenant = 1}, 500);
+
+  EXPECT_EQ(SelectSequence(), admitted);
+}
+
+TEST_F(PrefillPlannerTest, RequestWaitsWhileItCanMeetItsDeadline) {
+  for (int index = 0; index < 100; ++index) AddPrompt({}, 500);
+  AddPrompt({.is_recovery = true}, 500);
+
+  now_ += std::chrono::milliseconds(800);
+  EXPECT_EQ(CountExpired(), 0);
+  now_ += std::chrono::milliseconds(200);
+  EXPECT_EQ(CountExpired(), 100);
+}
+
+TEST_F(PrefillPlannerTest, ReplaysGoFirstUntilTheirTenantHasUsedItsCredit) {
+  const auto request = AddPrompt({.tenant = 0}, 500);
+  const auto replay = AddPrompt(
+      {.tenant = 1, .is_recovery = true, .wait_time = std::chrono::seconds(2)},
+      500);
+  fair_queue_.RecordAdmission(*replay->account, /*is_replay=*/true, 2);
+  EXPECT_EQ(SelectSequence(), replay);
+
+  fair_queue_.RecordAdmission(*replay->account, /*is_replay=*/true, 2);
+
+  EXPECT_EQ(SelectSequence(), request);
+}
+
+TEST_F(PrefillPlannerTest, FloodingTenantWaitsForOtherPrefillButDoesNotStarve) {
+  const auto deferred = AddPrompt({.is_tenant_flooding = true}, 500);
+
+  EXPECT_EQ(SelectSequence(), nullptr);
+  EXPECT_EQ(SelectSequence(/*in_flight_load=*/{}), deferred);
+  now_ += std::chrono::seconds(4);
+  EXPECT_EQ(SelectSequence(), deferred);
+}
+
+}  // namespace
+}  // namespace moeserve
