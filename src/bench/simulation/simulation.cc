@@ -9,6 +9,7 @@
 #include "base/status_macros.h"
 #include "bench/simulation/scenario_validation.h"
 #include "model/generator/presets.h"
+#include "protocol/session/limits.h"
 
 namespace moeserve::simulation {
 namespace {
@@ -17,14 +18,15 @@ namespace {
 constexpr Duration kStartupTime = std::chrono::seconds(5);
 // After the last arrival. A stream of a whole context ends well within it.
 constexpr Duration kCompletionTimeout = std::chrono::minutes(30);
-// For the last cancellations and hedged calls to arrive.
-constexpr Duration kReleaseTime = std::chrono::seconds(2);
+// For dead connections to close, and their detached sessions to expire.
+constexpr Duration kReleaseTime = 2 * kDetachedSessionLifetime;
 
 void ScheduleStall(EventQueue& events, SimulatedCluster& cluster,
                    const Stall& stall, TimePoint time) {
   events.Schedule(time, [&] { cluster.PauseWorker(stall.worker_index); });
   events.Schedule(time + FromSeconds(stall.duration_s), [&, time] {
     cluster.ResumeWorker(stall.worker_index);
+    if (!cluster.HasUnfinishedRequest()) return;
     ScheduleStall(events, cluster, stall, time + FromSeconds(stall.period_s));
   });
 }
@@ -125,6 +127,7 @@ absl::StatusOr<SimulationResult> Simulate(const Scenario& scenario) {
   AddRequestViolations(result);
   const Duration gap_limit = scenario.cluster.orchestrator.scheduler.gap_limit;
   result.run.settings.window = scenario.window;
+  result.run.settings.tenant_count = scenario.traffic.workload.tenant_count;
   result.run.settings.gap_limit_ms = ToMilliseconds(gap_limit);
   result.run.server_cores = cluster.GetCoreCount();
   result.run.totals = bench::SummarizeRecords(result.records, scenario.window,
