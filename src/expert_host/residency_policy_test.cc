@@ -39,6 +39,15 @@ TEST_F(ResidencyPolicyTest, LoadsEachExpertOnce) {
   EXPECT_EQ(policy_.GetLoadingExperts(0), 0b11111101);
 }
 
+TEST_F(ResidencyPolicyTest, ReleasesBlockOneTimeoutAfterLatestRecordedUse) {
+  LoadBlock(0, kStart);
+  policy_.RecordUse(0, kBlock, kStart + 30s);
+  policy_.RecordUse(0, kBlock, kStart + 20s);
+
+  EXPECT_EQ(policy_.ReleaseIdleExperts(0, kStart + 90s - 1ms), 0);
+  EXPECT_EQ(policy_.ReleaseIdleExperts(0, kStart + 90s), kBlock);
+}
+
 TEST_F(ResidencyPolicyTest, ReleasesBlockOneTimeoutAfterLastCall) {
   LoadBlock(0, kStart);
   policy_.Pin(0, kBlock);

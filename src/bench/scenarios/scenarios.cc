@@ -14,7 +14,7 @@ const std::map<std::string, Scenario>& GetScenarios() {
       {"slow-host", {RunSlowHost}},
       {"freezing-host", {RunFreezingHost}},
       {"stalling-host", {RunStallingHost}},
-      {"memory-budget", {RunMemoryBudget}},
+      {"memory-budget", {.run = RunMemoryBudget, .max_server_core_count = 4}},
       {"cold-stampede", {RunColdStampede, "large", true}},
       {"cold-start", {RunColdStart, "large", true}},
       {"replica-stability", {.run = RunReplicaStability, .has_parts = true}},

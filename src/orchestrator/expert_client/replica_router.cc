@@ -297,8 +297,10 @@ CallTargets ReplicaRouter::SplitTarget(int layer, const CallTarget& target,
   for (CallTarget& part : targets) {
     if (part.host == target.host) part.cold_policy = target.cold_policy;
   }
-  targets.erase(std::ranges::remove(targets, 0, &CallTarget::experts).begin(),
-                targets.end());
+  targets.erase(
+      std::remove_if(targets.begin(), targets.end(),
+                     [](const CallTarget& part) { return part.experts == 0; }),
+      targets.end());
   return targets;
 }
 
