@@ -4,9 +4,9 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
 #include "model/text/tokenizer.h"
 #include "net/rpc/connection.h"
 #include "orchestrator/detached_sessions.h"
@@ -57,7 +57,8 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
 
   const Dependencies dependencies_;
   const std::shared_ptr<Connection> connection_;
-  absl::flat_hash_map<uint64_t, std::unique_ptr<Session>> sessions_;
+  // Unlike an Abseil map, it iterates in the same order in every run.
+  std::unordered_map<uint64_t, std::unique_ptr<Session>> sessions_;
   wire::SessionEvents pending_events_;
   bool is_send_scheduled_ = false;
   bool is_draining_ = false;

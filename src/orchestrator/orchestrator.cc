@@ -47,7 +47,7 @@ absl::Status Orchestrator::Start() {
       .on_open = [this](Connection& connection) { AddLink(connection); },
       .on_frame =
           [this](Connection& connection, const Frame& frame) {
-            return links_.at(&connection)->HandleFrame(frame);
+            return links_by_connection_.at(&connection)->HandleFrame(frame);
           },
       .on_close =
           [this](Connection& connection, const absl::Status& /*reason*/) {
@@ -86,13 +86,15 @@ void Orchestrator::AddLink(Connection& connection) {
                                             connection.shared_from_this());
   link->SendLoad(GetLoad());
   link->SendDetachedRequestIds(detached_sessions_.ListRequestIds());
-  links_.emplace(&connection, std::move(link));
+  links_.push_back(link);
+  links_by_connection_.emplace(&connection, std::move(link));
 }
 
 void Orchestrator::RemoveLink(Connection& connection) {
-  const std::vector<std::string> request_ids =
-      links_.extract(&connection).mapped()->DetachSessions();
-  for (const auto& [other_connection, link] : links_) {
+  const auto entry = links_by_connection_.extract(&connection);
+  std::erase(links_, entry.mapped());
+  const std::vector<std::string> request_ids = entry.mapped()->DetachSessions();
+  for (const auto& link : links_) {
     link->SendDetachedRequestIds(request_ids);
   }
 }
@@ -118,7 +120,7 @@ void Orchestrator::ReportLoad() {
   const bool has_changed =
       std::exchange(last_load_, serialized_load) != serialized_load;
   int session_count = 0;
-  for (const auto& [connection, link] : links_) {
+  for (const auto& link : links_) {
     if (has_changed) link->SendLoad(load);
     session_count += link->GetSessionCount();
   }

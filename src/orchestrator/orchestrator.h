@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/status/status.h"
 #include "net/node/node_runtime.h"
 #include "net/rpc/rpc_server.h"
@@ -54,7 +55,10 @@ class Orchestrator {
   Scheduler scheduler_;
   DetachedSessions detached_sessions_;
   const GatewayLink::Dependencies link_dependencies_;
-  absl::flat_hash_map<Connection*, std::shared_ptr<GatewayLink>> links_;
+  // In the order of connecting, so that a simulation repeats exactly.
+  std::vector<std::shared_ptr<GatewayLink>> links_;
+  absl::flat_hash_map<Connection*, std::shared_ptr<GatewayLink>>
+      links_by_connection_;
   std::unique_ptr<RpcServer> server_;
   std::optional<ClusterAgent> agent_;
   PeriodicTimer load_timer_;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <unordered_map>
 
 #include "absl/container/flat_hash_map.h"
 #include "gateway/session_client/orchestrator_selection.h"
@@ -93,7 +94,8 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   uint64_t awaited_session_id_ = 0;
   // Summed from intervals, so that a pause of this process does not count.
   Duration answer_delay_{};
-  absl::flat_hash_map<uint64_t, SessionObserver*> sessions_;
+  // Unlike an Abseil map, it iterates in the same order in every run.
+  std::unordered_map<uint64_t, SessionObserver*> sessions_;
   wire::SessionCommands commands_;
   wire::SessionEvents events_;  // Reused, so that parsing does not allocate.
   std::optional<wire::OrchestratorLoad> load_;
