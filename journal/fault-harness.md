@@ -366,3 +366,84 @@ Every attempt, in order.
 - **The allowance for overload is too wide at low rates.** At 7 requests/s its threshold is 10 in a second, which
   Poisson arrivals alone exceed in a tenth of all seconds. It covered 61% of seed 44, although the longest first token
   that had it took 1.3 s. Gaps never get it. A stricter rule would count over a longer window.
+
+## Fifth audit
+
+A review of 0.4.0 found wrong bills and lost commits that 492,004 checked requests had not shown. The harness had
+hidden them in five ways.
+
+| What hid them | Now |
+|---|---|
+| A closed connection could be billed its whole response. The rule that said otherwise had failed (seed 22 above), and 1fcaf62 removed it. That was the wrong response: the product overbilled | At most what the client's TCP stack received |
+| A kill within 15 s after any ledger fault excused any bill, and so did a lost acknowledgement of the last token | Only the tokens of the last 1.3 s before a kill, or those that arrived during the loss |
+| A prefix was paid for if its source had "received or been billed" a token | Billed |
+| Only loopback and one PostgreSQL, so neither the endpoint nor the election was under load | `--deployment` |
+| The controller always kept spares and used every host | Default flags |
+
+### Measuring what the client's stack received
+
+| Option | Verdict |
+|---|---|
+| Allow a fixed number of unread tokens | Not built. The error of 0.4.0 on a stream is one token |
+| Read until `EAGAIN`, then close | Not built. Data can arrive in between, and a close after reading sends no reset, so the faulty path would not run |
+| Capture packets | Not built. It needs TLS keys and reassembly, for the same number |
+| Stop the stack from accepting data, peek, then close | Chosen. A drop-all socket filter precedes a reset. `shutdown(SHUT_RDWR)` precedes a FIN, because a filter would outlive the socket and suppress its later resets |
+
+The same filter is the vanishing client. `TCP_REPAIR` closes a socket silently, like a reboot. That client
+found most of the overbilling of 0.4.0: 113 of 116 cases, against 3 for `vanish` and none for a plain `reset`,
+which on loopback arrives before the next token is written.
+
+### Runs of 0.4.0
+
+| Schedule | Faults | Requests | Violations |
+|---|---|---|---|
+| Gateways and ledger | 20 | 7,651 | 116 `overbilled` |
+| Gateway kills and ledger freezes, long prompts | 16 | 1,378 | 6 `foreign_prefix` |
+| Kills and drains that overlap ledger faults by chance | 40 | 25,420 | 63 `underbilled` |
+| `kill_without_ledger` and `drain_without_ledger` | 2 | 2,905 | 10 `underbilled` |
+
+The first two had no `underbilled`, because an exit must come over 1.3 s into an outage. So those two faults now create the
+overlap. `tests/faults/violations-0.4.0.json` keeps five of the cases.
+
+### Findings in the repaired product
+
+| Finding | Outcome |
+|---|---|
+| A commit's reply is lost, the client gets 503, and the gateway is stopped before it can undo the commit. The refused request stays in the usage, with no calls. 1 in 15,802 requests | The undo is spooled (5b199b2). The rule no longer excuses a SIGKILL either |
+| An etcd member with an empty disk never rejoins. A second empty disk, 30 s later, lost the quorum | It joins as a new member (acb665f) |
+| An etcd member with a 2 s old disk voted twice in one term. An intact member was left with committed entries that the new leader lacked, and served nothing again, without crashing | Any member that fails quorum reads rejoins (7372232) |
+
+None lost a commit of PostgreSQL.
+
+### Errors of the harness
+
+- After the fix for resets, 12 requests of `reboot` still seemed overbilled. In repair mode a peek fails unless a queue is selected,
+  and the error looked like an empty queue. `test_fault_client.py` now checks the measurement, and the first run of 0.4.0 was repeated.
+- Recovery of the ledger first meant one primary and two standbys. That hid both etcd findings until a second fault. It now needs three healthy etcd members.
+- With default flags, the controller left the third expert host unused, so it never read its corrupt weights (`unreported_damage`).
+  The rule is unchanged. There are now two expert hosts by default, so that each fault affects one in use.
+- `leaked_stream` fired for one session's KV memory, 8 s after its gateway's connection had broken. An orchestrator keeps such a
+  session for a documented 10 s. The rule is unchanged, and the load now continues for 10 s after the last fault instead of 3 s.
+- The load had a fixed duration, and drains of 41 s pushed later faults beyond it. It now lasts until the last fault has ended.
+- The first full audit ended with two invalid TLS records, at a load average near 80. A timeout that cancels asyncio's
+  `sock_recv()` can discard data that it has read; a test now reproduces that. An invalid record is now the violation `tls_error`.
+
+### Runs through the generated endpoint
+
+Every run since the new election rule, in order. None checked time rules.
+
+| Ledger at | Faults | Requests | Result |
+|---|---|---|---|
+| e9b8776 | 15 of the ledger, in three runs | 11,168 | 0 violations, before recovery included etcd |
+| e9b8776 | 2 empty disks | | The ledger stayed down |
+| e9b8776 | 220, and 14 of the ledger | | Both stopped: etcd did not recover from an old disk |
+| acb665f | 16 old or empty disks | | Stopped at the first: the double vote |
+| acb665f | 220 | | No history: the client's TLS error |
+| b61bd59 | 12 old or empty disks | | 0 |
+| b61bd59 | 220 | 56,930 | 1 `crash` |
+| b61bd59 | 220, seed 2 | | Stopped early for the next commit, and not checked |
+| a175bb0 | 14 `old_disk_in_quorum` | 10,912 | 0, with four rejoins of etcd members |
+| a175bb0 | 220 | 67,655 | 0 |
+
+The `crash` was an expert host that died of SIGHUP while frozen, in the second in which the shell that had started the
+harness in the background exited. A stopped `sleep` died in the same way, so the signal came from outside the cluster.

@@ -85,8 +85,9 @@ class Checker:
     def check_run(self):
         """Call after the last request."""
         run = self._run
-        self.counts["faults under load"] = len(
-            self._fault_log.find_faults(run["start_time"], self._last_arrival_time))
+        self.counts["faults under load"] = sum(  # Only a scheduled fault has a seed.
+            "seed" in fault
+            for fault in self._fault_log.find_faults(run["start_time"], self._last_arrival_time))
         self.counts["hedges since the last restart"] = ledger_checks.sum_counter(
             run["status_after"], "orchestrator", "hedges_total")
         self.counts["highest percent of KV memory"] = max(
