@@ -17,6 +17,10 @@ constexpr Duration kMeanPreemptionDelay = std::chrono::microseconds(150);
 // at this interval.
 constexpr Duration kCoreQuantum = std::chrono::milliseconds(1);
 constexpr double kContextSwitchSeconds = 3e-6;
+// As in TaskPool: the part of a repeatable task in which another core can take
+// over, and the time until the second run ends.
+constexpr double kRepeatableFraction = 0.94;
+constexpr Duration kRepeatDelay = std::chrono::microseconds(500);
 
 }  // namespace
 
@@ -96,8 +100,24 @@ void Machine::ScheduleSteal(int core_index, Duration mean_interval,
   events_.Schedule(
       Clock::now() + burst + events_.DrawExponential(mean_interval), [=, this] {
         PreemptCore(core_index, burst);
+        RepeatStalledTask(cores_[core_index]);
         ScheduleSteal(core_index, mean_interval, burst);
       });
+}
+
+// The second run takes no core from other tasks, because it is rare.
+void Machine::RepeatStalledTask(Core& core) {
+  if (!core.task || !core.task.job->job.on_straggler_count_change ||
+      core.task.executor->worker_count() == 1 ||
+      !std::bernoulli_distribution(kRepeatableFraction)(events_.random())) {
+    return;
+  }
+  const TimePoint end_time = Clock::now() + kRepeatDelay;
+  if (end_time >= core.busy_until) return;
+  events_.Schedule(end_time, [this, task = std::exchange(core.task, {})] {
+    task.executor->FinishTask(task);
+    TakeChargedTime();
+  });
 }
 
 Duration Machine::GetChargedTime() const {

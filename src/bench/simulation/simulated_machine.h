@@ -64,6 +64,7 @@ class Machine {
   // Returns false if the core has nothing to do.
   static bool StartWork(Core& core);
   static bool StartComputeTask(Core& core, Priority priority);
+  void RepeatStalledTask(Core& core);
   void ScheduleSteal(int core_index, Duration mean_interval, Duration burst);
 
   EventQueue& events_;
