@@ -93,6 +93,8 @@ void AddClusterFlags(CLI::App& app, ClusterOptions& cluster) {
   app.add_option("--model", cluster.model_preset, "Model preset");
   AddDurationFlag(app, "--gap-limit", cluster.orchestrator.scheduler.gap_limit,
                   "Limit on a stream's mean gap, in seconds");
+  AddNumberFlag(app, "--headroom", cluster.orchestrator.scheduler.headroom, 0.0,
+                0.9, "As for the orchestrator");
   app.add_option("--kv-memory", cluster.orchestrator.kv_memory_bytes,
                  "KV memory of each orchestrator")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true))
