@@ -7,6 +7,7 @@
 
 #include "base/prefetch.h"
 #include "base/task_pool.h"
+#include "model/kernels/instruction_set.h"
 #include "model/kernels/scratch_array.h"
 
 namespace moeserve {
@@ -25,6 +26,13 @@ constexpr int kMinSampleRowsPerTask = 4;
 constexpr int kMaxSampleRowsPerTask = 24;
 // The output head and sampling of one row, in the unit of CostModel.
 constexpr double kSampleCost = 15e-6;
+
+// Returns the time to read the projections of a layer from memory.
+double GetWeightReadCost(const ModelConfig& config) {
+  return 2.0 * config.hidden_size * config.head_size *
+         (config.head_count + config.kv_head_count) /
+         kNominalMemoryBytesPerSecond;
+}
 
 }  // namespace
 
@@ -61,10 +69,14 @@ LayerStep::LayerStep(const Decoder& decoder, int layer, SegmentList segments,
 // Each task reads the layer's dense weights, so the first ones are large. They
 // shrink towards the end, so that the threads finish together.
 void LayerStep::PlanDecodeTasks(int thread_count) {
+  // Up to one task per thread, a task should outweigh that read.
+  const double min_task_cost =
+      std::max(kMinTaskCost, std::min(2 * GetWeightReadCost(decoder_.config()),
+                                      local_cost_ / thread_count));
   double remaining_cost = local_cost_;
   for (int index = 0; index < segments_.size();) {
     const double task_cost = std::max(
-        kMinTaskCost, remaining_cost / (kDecodeTasksPerThread * thread_count));
+        min_task_cost, remaining_cost / (kDecodeTasksPerThread * thread_count));
     const int begin = index;
     double cost = 0;
     for (; cost < task_cost && index < segments_.size() &&
