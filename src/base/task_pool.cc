@@ -19,13 +19,18 @@ enum class TaskState : uint8_t {
   kCommitted
 };
 
+struct TaskProgress {
+  std::atomic<TaskState> state;
+  // When the first run became repeatable; max() once there is a second.
+  std::atomic<TimePoint> start_time;
+};
+
 namespace {
 
 constexpr int kLockSpinCount = 200;
 
-// A task is overdue this many mean task times after the job's last one started.
-// The longest tasks of a job take about twice the mean.
-constexpr double kOverdueTaskTimeFactor = 2.5;
+// A task is overdue after this multiple of its job's longest finished task.
+constexpr int kOverdueTaskTimeFactor = 2;
 // Added for interrupts and cache misses, which dominate short tasks.
 constexpr Duration kMinOverdueTime = std::chrono::microseconds(100);
 
@@ -36,7 +41,7 @@ bool ChangeState(std::atomic<TaskState>& state, TaskState from, TaskState to) {
 struct RunningTask {
   TaskPool& pool;
   Priority priority;
-  std::atomic<TaskState>* state;  // Null unless the job is repeatable.
+  TaskProgress* progress;  // Null unless the job is repeatable.
   bool is_repeated;
   bool is_discarded = false;
   Duration wait_time{};
@@ -48,29 +53,40 @@ thread_local RunningTask* running_task = nullptr;
 struct TaskPool::QueuedJob {
   explicit QueuedJob(Job submitted_job)
       : job(std::move(submitted_job)),
-        task_states(job.on_straggler_count_change ? job.task_count : 0) {}
+        task_progress(job.on_straggler_count_change ? job.task_count : 0) {}
 
   int GetClaimedTaskCount() const {
     return std::min(next_task_index.load(), job.task_count);
   }
   bool HasUnclaimedTask() const { return next_task_index < job.task_count; }
   bool MayHaveStraggler() const {
-    return next_repeat_index < task_states.size() &&
-           finished_task_count < job.task_count;
+    return !task_progress.empty() && finished_task_count < job.task_count;
   }
-  double GetMeanTaskSeconds() const {
-    return std::max(job.estimated_seconds / job.task_count,
-                    ToSeconds(Duration(task_ticks)) /
-                        std::max(finished_task_count.load(), 1));
+
+  // Returns when a task can next be overdue, and its index if it is known.
+  std::pair<TimePoint, std::optional<int>> FindNextOverdueTask() const {
+    std::pair<TimePoint, std::optional<int>> next{Clock::now(), std::nullopt};
+    // If most tasks are slow, the cause is not one core.
+    const bool is_half_finished = finished_task_count >= job.task_count / 2;
+    for (int index = 0; is_half_finished && index < job.task_count; ++index) {
+      if (task_progress[index].state == TaskState::kRepeatable)
+        next = std::min(next, {task_progress[index].start_time.load(), index});
+    }
+    next.first +=
+        kMinOverdueTime +
+        kOverdueTaskTimeFactor *
+            std::max(max_task_time.load(),
+                     FromSeconds(job.estimated_seconds / job.task_count));
+    return next;
   }
 
   Job job;
-  std::vector<std::atomic<TaskState>> task_states;
+  std::vector<TaskProgress> task_progress;
   alignas(64) std::atomic<int> next_task_index = 0;
   std::atomic<int> finished_task_count = 0;
   std::atomic<Duration::rep> task_ticks = 0;
   std::atomic<TimePoint> overdue_time = TimePoint::max();
-  std::atomic<int> next_repeat_index = 0;
+  std::atomic<Duration> max_task_time{};  // Approximate.
 };
 
 TaskPool::TaskPool(const ThreadOptions& options, std::string thread_name)
@@ -159,13 +175,17 @@ void TaskPool::WaitUntil(absl::FunctionRef<bool()> is_finished) {
 
 bool TaskPool::RunRepeatable(absl::FunctionRef<void()> compute) {
   RunningTask* const task = running_task;
-  const bool is_repeatable = task != nullptr && task->state != nullptr;
-  if (is_repeatable)
-    task->state->store(TaskState::kRepeatable, std::memory_order_release);
+  if (task == nullptr || task->progress == nullptr) {
+    compute();
+    return true;
+  }
+  auto& [state, start_time] = *task->progress;
+  if (!task->is_repeated)
+    start_time.store(Clock::now(), std::memory_order_relaxed);
+  state.store(TaskState::kRepeatable, std::memory_order_release);
   compute();
-  if (!is_repeatable) return true;
   task->is_discarded =
-      !ChangeState(*task->state, TaskState::kRepeatable, TaskState::kCommitted);
+      !ChangeState(state, TaskState::kRepeatable, TaskState::kCommitted);
   return !task->is_discarded;
 }
 
@@ -222,9 +242,8 @@ void TaskPool::UpdateQueues() {
          jobs.pop_front()) {
       QueuedJob& job = *running_jobs.emplace_back(std::move(jobs.front()));
       queued_task_count_ -= job.job.task_count;
-      job.overdue_time =
-          Clock::now() + kMinOverdueTime +
-          FromSeconds(kOverdueTaskTimeFactor * job.GetMeanTaskSeconds());
+      if (job.MayHaveStraggler())
+        job.overdue_time = job.FindNextOverdueTask().first;
     }
     std::erase_if(running_jobs,
                   [](const auto& job) { return !job->MayHaveStraggler(); });
@@ -258,41 +277,49 @@ bool TaskPool::RunNextTask(QueuedJob& job) {
 }
 
 bool TaskPool::RepeatOverdueTask(QueuedJob& job) {
-  while (job.MayHaveStraggler() && job.overdue_time.load() <= Clock::now()) {
-    const int index = job.next_repeat_index++;
-    if (index < job.job.task_count &&
-        ChangeState(job.task_states[index], TaskState::kRepeatable,
-                    TaskState::kClaimed)) {
-      job.job.on_straggler_count_change(1);
-      job.task_states[index] = TaskState::kExclusive;
-      RunTask(job, index, /*is_repeated=*/true);
-      return true;
-    }
-  }
-  return false;
+  if (!job.MayHaveStraggler() || Clock::now() < job.overdue_time.load())
+    return false;
+  auto lock = LockQueue();
+  const auto [overdue_time, index] = job.FindNextOverdueTask();
+  const bool is_claimed =
+      index && overdue_time <= Clock::now() &&
+      ChangeState(job.task_progress[*index].state, TaskState::kRepeatable,
+                  TaskState::kClaimed);
+  if (is_claimed) job.task_progress[*index].start_time = TimePoint::max();
+  job.overdue_time = job.FindNextOverdueTask().first;
+  UpdateQueues();
+  lock.unlock();
+  if (!is_claimed) return false;
+  job.job.on_straggler_count_change(1);
+  job.task_progress[*index].state = TaskState::kExclusive;
+  RunTask(job, *index, /*is_repeated=*/true);
+  return true;
 }
 
 void TaskPool::RunTask(QueuedJob& job, int task_index, bool is_repeated) {
   RunningTask task{
       *this, job.job.priority,
-      job.task_states.empty() ? nullptr : &job.task_states[task_index],
+      job.task_progress.empty() ? nullptr : &job.task_progress[task_index],
       is_repeated};
   RunningTask* const outer_task = std::exchange(running_task, &task);
   const TimePoint start_time = Clock::now();
   job.job.run_task(task_index);
   running_task = outer_task;
   if (task.is_discarded) {
-    while (*task.state == TaskState::kClaimed) std::this_thread::yield();
+    while (task.progress->state == TaskState::kClaimed)
+      std::this_thread::yield();
     return job.job.on_straggler_count_change(-1);
   }
-  job.task_ticks += (Clock::now() - start_time - task.wait_time).count();
+  const Duration task_time = Clock::now() - start_time - task.wait_time;
+  job.task_ticks += task_time.count();
+  if (task_time > job.max_task_time.load()) job.max_task_time = task_time;
   if (++job.finished_task_count == job.job.task_count) CompleteJob(job);
 }
 
 void TaskPool::CompleteJob(QueuedJob& job) {
   // Moved out so that its captures are destroyed now, not with the queue entry.
   const auto on_complete = std::move(job.job.on_complete);
-  if (job.task_states.empty()) job.job.run_task = nullptr;
+  if (job.task_progress.empty()) job.job.run_task = nullptr;
   busy_ticks_ += job.task_ticks;
   last_job_time_ = Clock::now();
   if (on_complete) on_complete(Duration(job.task_ticks));

@@ -71,7 +71,7 @@ LayerPipeline::Activity LayerPipeline::GetActivity(Duration stall_time) const {
 // and values of every step that started before its own.
 void LayerPipeline::StartStep(int layer) {
   if (layers_[layer].is_computing ||
-      layers_[layer].stragglers.IsReading(layers_[layer].ready_segments)) {
+      stragglers_.ShouldDelay(layers_[layer].ready_segments, layer)) {
     return;
   }
   SegmentList segments = TakeRunnableSegments(layer);
@@ -97,18 +97,15 @@ void LayerPipeline::StartStep(int layer) {
       },
       priority_};
   job.estimated_seconds = step->local_cost();
-  if (priority_ == Priority::kUrgent) {
-    job.on_straggler_count_change =
-        [this, weak_cohort = std::weak_ptr(cohort)](int change) {
-          boost::asio::post(event_loop_, [this, weak_cohort, change] {
-            const auto owner = weak_cohort.lock();
-            if (!owner) return;
-            layers_[owner->step->layer()].stragglers.Update(
-                {owner, owner->step.get()}, change);
-            StartStep(owner->step->layer());
-          });
-        };
-  }
+  job.on_straggler_count_change =
+      [this, weak_cohort = std::weak_ptr(cohort)](int change) {
+        boost::asio::post(event_loop_, [this, weak_cohort, change] {
+          const auto owner = weak_cohort.lock();
+          if (!owner) return;
+          stragglers_.Update({owner, owner->step.get()}, change);
+          StartSteps();
+        });
+      };
   if (step->local_cost() > kMaxInlineCost)
     return executor_.Submit(std::move(job));
   executor_.RunInline(std::move(job));

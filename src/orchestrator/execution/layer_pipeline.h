@@ -80,7 +80,6 @@ class LayerPipeline {
   struct Layer {
     SegmentList ready_segments;
     bool is_computing = false;
-    StragglerSet stragglers;
   };
 
   void StartSteps();
@@ -103,6 +102,7 @@ class LayerPipeline {
   const Handlers handlers_;
   std::vector<Layer> layers_;  // The last entry is the output head.
   std::vector<std::shared_ptr<Cohort>> cohorts_;
+  StragglerSet stragglers_{priority_, decoder_.config().layer_count};
   int max_row_count_ = kMaxExpertBatchRowCount;
   int64_t launch_count_ = 0;
   RowLoad in_flight_load_;

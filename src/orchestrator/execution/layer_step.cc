@@ -203,9 +203,10 @@ void LayerStep::AttendRepeatably(std::span<const TokenRow> rows,
   const size_t residual_size = decoder_.config().hidden_size * sizeof(float);
   const size_t query_size = decoder_.GetQueryByteSize();
   thread_local ScratchArray<std::byte> scratch;
+  static_assert(kMaxDecodeRowsPerTask <= kKvPagePositionCount);
   std::byte* bytes = scratch.Reserve(
-      kMaxDecodeRowsPerTask * (residual_size + query_size + input_size_));
-  std::array<TokenRow, kMaxDecodeRowsPerTask> copies;
+      kKvPagePositionCount * (residual_size + query_size + input_size_));
+  std::array<TokenRow, kKvPagePositionCount> copies;
   for (size_t index = 0; index < rows.size(); ++index) {
     TokenRow& copy = copies[index] = rows[index];
     copy.residual = reinterpret_cast<float*>(bytes);
@@ -241,8 +242,7 @@ void LayerStep::RunAttendTask(const Task& task) const {
              segments_[index]->sequence != segment.sequence;
     });
   }
-  decoder_.AttendAndRoute(
-      layer_,
+  AttendRepeatably(
       std::span(segment.rows).subspan(task.begin, task.end - task.begin),
       GetExpertInput(batch_row_indices_[task.segment_index + 1] -
                      (segment.row_count() - task.begin)));

@@ -21,9 +21,9 @@ class LayerStep {
 
   int task_count() const { return static_cast<int>(tasks_.size()); }
 
-  // Tasks may run concurrently, but must start in index order. Those of an
-  // urgent step are repeatable; see TaskPool::RunRepeatable(). A straggler
-  // reads this object and the KV pages of its sequences at this layer.
+  // Tasks may run concurrently, but must start in index order. They are
+  // repeatable; see TaskPool::RunRepeatable(). A straggler reads this object
+  // and the KV pages of its sequences at this layer.
   void RunTask(int task_index);
 
   int layer() const { return layer_; }

@@ -9,10 +9,13 @@
 
 namespace moeserve {
 
-// The steps of one layer whose repeated tasks still have two runs. It keeps
+// The steps of one pipeline whose repeated tasks still have two runs. It keeps
 // what those read: the step, and the KV pages of its sequences.
 class StragglerSet {
  public:
+  StragglerSet(Priority priority, int layer_count)
+      : priority_(priority), layer_count_(layer_count) {}
+
   // See Executor::Job::on_straggler_count_change. `step` must still have its
   // segments when `change` is positive.
   void Update(const std::shared_ptr<LayerStep>& step, int change) {
@@ -25,11 +28,18 @@ class StragglerSet {
     if (entry.straggler_count == 0) entries_.erase(step);
   }
 
-  // Returns whether a straggler may read a KV page that `segments` would write.
-  bool IsReading(const SegmentList& segments) const {
+  // Returns whether `segments` must wait before `layer`, because their next
+  // write to a KV page could race with a straggler's reads. A decode step makes
+  // that write itself. After a prompt, the decode pipeline makes it.
+  bool ShouldDelay(const SegmentList& segments, int layer) const {
     for (const auto& [step, entry] : entries_) {
+      if (layer !=
+          (priority_ == Priority::kUrgent ? step->layer() : layer_count_))
+        continue;
       for (const auto& segment : segments) {
-        if (entry.sequences.contains(segment->sequence)) return true;
+        if (segment->samples_token &&
+            entry.sequences.contains(segment->sequence))
+          return true;
       }
     }
     return false;
@@ -41,6 +51,8 @@ class StragglerSet {
     absl::flat_hash_set<std::shared_ptr<Sequence>> sequences;
   };
 
+  const Priority priority_;
+  const int layer_count_;
   std::map<std::shared_ptr<LayerStep>, Entry> entries_;
 };
 

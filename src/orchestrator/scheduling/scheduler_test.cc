@@ -8,6 +8,7 @@
 #include "model/model_testing.h"
 #include "model/reference/token_loop.h"
 #include "orchestrator/execution/local_expert_client_testing.h"
+#include "orchestrator/execution/straggler_testing.h"
 
 namespace moeserve {
 namespace {
@@ -334,6 +335,23 @@ TEST_F(SchedulerTest, RedirectsAtOnceOnlyWithAnAlternative) {
   RunUntil([&] { return !redirected->failure.ok(); });
 
   EXPECT_TRUE(waiting->sequence->is_waiting());
+}
+
+TEST_F(SchedulerTest, StragglerChangesNoTokenAndRacesWithNoKvWrite) {
+  CreateScheduler(1);
+  const StragglingDecoder decoder(*model_.decoder);
+  RepeatingExecutor executor;
+  scheduler_.emplace(event_loop_, decoder, *kv_cache_, experts_, executor,
+                     SchedulerOptions{.gap_limit = gap_limit_,
+                                      .first_token_limit = first_token_limit_});
+
+  const Stream* stream = StartStream(MakeRequest(20, 4));
+  RunUntil([&] { return stream->tokens.size() == 4; });
+  scheduler_.reset();
+
+  ExpectReferenceTokens(*stream);
+  EXPECT_EQ(decoder.repeat_count(), 4);
+  EXPECT_EQ(decoder.race_count(), 0);
 }
 
 }  // namespace
