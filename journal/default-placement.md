@@ -44,8 +44,7 @@ copy, so some calls then stay on their machine.
 
 Reporting each host's round trip in every orchestrator's heartbeat grows with the square of the cluster. Instead,
 each call carries the previous round trip in a byte that was reserved, and the host reports the sum. The same sum
-tells the controller that calls cross a network. The tolerance of 1.5 × the median plus 1 ms is a judgment from
-round trips of 2 to 5 ms between equal VMs; it has not been tuned.
+tells the controller that calls cross a network. [latency-routing.md](latency-routing.md) has the tolerance.
 
 ## A host that stops for 100 ms in every 500
 
@@ -56,6 +55,9 @@ one machine the trigger counts stalled tokens, not messages: one stall of 64 str
 Fluid, spares are listed within 1 s of the first stall. Event, with four hosts on machines of their own, 0.06% of gaps
 reach 90 ms, against 8.2% without spares.
 
+On a real `tiny` cluster with 64 streams and 20 s of the fault, alternated on a busy machine, 0.96% and 0.44% of gaps
+reached 90 ms with 0.4.0, and 0.19% and 0.24% with this change. Stalls lasted for 4 s and for 1 s of the fault.
+
 My first event test gave 1.3%. It had set the wrong network parameter and ran 120 streams, so the gap without any
 fault was already near 80 ms, and two hedges of 7 ms each took it over the limit.
 
@@ -64,7 +66,7 @@ fault was already near 80 ms, and two hedges of 7 ms each took it over the limit
 | Removed | What covers it |
 |---|---|
 | Keep-warm calls, which split batches every 10 s on every orchestrator | The controller restarts a spare's idle timers. Spares now expire 60 s after the last controller is lost |
-| The orchestrator's own weighting by latency and outstanding calls | The controller's host speeds, and ejection |
+| The orchestrator's own weighting by latency and outstanding calls | The controller's host speeds, and [routing by latency](latency-routing.md) |
 | Three clipped averages with their own constants | `LatencyAverage` |
 | A scan of all calls every millisecond | A timer at the next hedge time, or after 5 ms |
 

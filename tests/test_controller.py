@@ -176,7 +176,7 @@ def test_host_joins_takes_calls_and_drains(start_cluster):
 
 def test_orchestrator_under_load_calls_only_other_machines(start_cluster):
     cluster = start_cluster(expert_hosts=3, block_size=64, controller_flag=["--loaded-streams=0"],
-                            orchestrator_flag=["--machine=expert-host-0", "--no-ejection",
+                            orchestrator_flag=["--machine=expert-host-0", "--no-latency-routing",
                                                "--suspect-timeout=60"])
     other_hosts = {process["address"] for process in cluster.get_processes("expert-host")[1:]}
 

@@ -27,7 +27,7 @@ void AddExpertClientFlags(CLI::App& app, ExpertClientOptions& options) {
   app.option_defaults()->group("");
   AddDisablingFlag(app, "--no-hedging", options.enable_hedging,
                    "Never duplicate a late call");
-  AddDisablingFlag(app, "--no-ejection", options.enable_ejection,
+  AddDisablingFlag(app, "--no-latency-routing", options.enable_latency_routing,
                    "Keep calling hosts that are slow or that stall");
   AddDisablingFlag(app, "--no-load-awareness", options.enable_load_awareness,
                    "Treat a call that waits on a load as slow, and hedge it "

@@ -87,7 +87,6 @@ class BlockStampede {
     // The dispatchers share one registry, and so their counters.
     const ClientMetrics metrics(runtime_.metrics());
     result.hedge_count = metrics.hedges.Value();
-    result.ejection_count = metrics.ejections.Value();
     ASSIGN_OR_RETURN(const int wrong_cold_count,
                      CountWrongRows(store_, batches));
     ASSIGN_OR_RETURN(const int wrong_warm_count,

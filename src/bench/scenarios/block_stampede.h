@@ -18,7 +18,6 @@ struct BlockStampedeResult {
   int wrong_row_count = 0;
   // Of all dispatchers.
   double hedge_count = 0;
-  double ejection_count = 0;
 };
 
 // Sends 5,000 tokens at once to one cold layer of a local cluster, while single

@@ -129,7 +129,6 @@ absl::Status RunColdBlockCases(ScenarioRunner& runner) {
   runner.ExpectAtMost("one block: loads per replica", output.loads_per_copy, 1);
   runner.ExpectAtMost("one block: most copies", output.max_copy_count, 2);
   runner.ExpectAtMost("one block: hedges", output.calls.hedge_count, 0);
-  runner.ExpectAtMost("one block: ejections", output.calls.ejection_count, 0);
   runner.ExpectAtMost("one block: queue drained after the load, s",
                       output.drain_s, 1);
   runner.ExpectAtMost("one block: rise of the p99 of warm calls, ms",

@@ -39,7 +39,7 @@ absl::StatusOr<FaultResults> CompareDefenses(ScenarioRunner& runner,
   undefended.name = "defense off";
   undefended.cluster =
       faulty.cluster.With({"--orchestrator-flag=--no-hedging",
-                           "--orchestrator-flag=--no-ejection"});
+                           "--orchestrator-flag=--no-latency-routing"});
   ASSIGN_OR_RETURN(results.defense_off, runner.RunCase(std::move(undefended)));
   faulty.name = "defense on";
   ASSIGN_OR_RETURN(results.defense_on, runner.RunCase(std::move(faulty)));

@@ -23,7 +23,6 @@ class InProcessExperts : public ExpertClient {
 
   void CallExperts(std::shared_ptr<ExpertBatch> batch,
                    Handlers handlers) override;
-  Duration GetNetworkRoundTripTime() const override { return {}; }
 
   Duration GetBusyTime() const { return pool_.GetBusyTime(); }
   double GetMeanBatchSize() const { return call_count_ / invocation_count_; }

@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/expert/expert_messages.h"
+
 namespace moeserve {
 namespace {
 
@@ -18,9 +20,10 @@ constexpr double kMaxSpeedRatio = 4;
 // Loads take cores from calls and leave a backlog. Moving layers in response
 // would start more loads. A load of 2 s stays above this fraction for 14 s.
 constexpr double kMaxLoadTimeFraction = 0.02;
-// Round trips between equal machines differ by this ratio plus this time.
-constexpr double kToleratedNetworkRatio = 1.5;
-constexpr double kToleratedNetworkSeconds = 0.001;
+// Round trips between equal machines differ by this ratio, and are reported in
+// units of this time.
+constexpr double kToleratedNetworkRatio = 1.25;
+constexpr double kToleratedNetworkSeconds = ToSeconds(kNetworkTimeUnit);
 
 double GetMedian(std::vector<double> values) {
   std::ranges::sort(values);
@@ -65,12 +68,15 @@ void HostSpeeds::Update(std::span<const HostThroughput> hosts, TimePoint now) {
     const auto previous = speeds_.find(host.address);
     const bool is_new = previous == speeds_.end();
     Speed& speed = speeds[host.address] = is_new ? Speed{} : previous->second;
-    if (MeasureSpeed(host) == 0) continue;
-    const double network_slowdown =
-        std::max(host.network_seconds / tolerated_network_seconds, 1.0);
-    const double sample =
-        std::clamp(MeasureSpeed(host) / median / network_slowdown,
-                   1 / kMaxSpeedRatio, kMaxSpeedRatio);
+    // A host that has become too idle to measure must be able to regain calls.
+    const double compute_speed =
+        MeasureSpeed(host) == 0 ? 1 : MeasureSpeed(host) / median;
+    // Squared, so that twice the tolerated round trip leaves the smallest
+    // share.
+    const double network_slowdown = std::pow(
+        std::max(host.network_seconds / tolerated_network_seconds, 1.0), 2);
+    const double sample = std::clamp(compute_speed / network_slowdown,
+                                     1 / kMaxSpeedRatio, kMaxSpeedRatio);
     speed.average += (is_new ? 1 : weight) * (sample - speed.average);
     if (std::abs(std::log(speed.average / speed.published)) > kSpeedDeadBand) {
       speed.published = speed.average;

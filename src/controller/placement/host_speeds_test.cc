@@ -45,7 +45,7 @@ TEST_F(HostSpeedsTest, FollowsASlowHostAlsoAfterTheLoadFalls) {
 TEST_F(HostSpeedsTest, CountsASlowNetworkButNoSampleDuringBlockLoads) {
   std::vector<HostThroughput> hosts;
   for (const auto& [address, network_seconds] :
-       {std::pair("a", 0.011), std::pair("b", 0.003), std::pair("c", 0.002)}) {
+       {std::pair("a", 0.005), std::pair("b", 0.003), std::pair("c", 0.002)}) {
     hosts.push_back({.address = address,
                      .work_per_thread_second = 100,
                      .utilization = 0.3,
@@ -58,8 +58,16 @@ TEST_F(HostSpeedsTest, CountsASlowNetworkButNoSampleDuringBlockLoads) {
 
   hosts[2].load_time_fraction = 0.001;
   speeds_.Update(hosts, now_);
-  EXPECT_DOUBLE_EQ(speeds_.GetSpeed("a"), 0.5);
+  EXPECT_DOUBLE_EQ(speeds_.GetSpeed("a"), 0.64);
   EXPECT_EQ(speeds_.GetSpeed("b"), 1);
+}
+
+TEST_F(HostSpeedsTest, RestoresASlowHostThatIsTooIdleToMeasure) {
+  UpdateSpeeds(0.8, 0.4);
+
+  UpdateSpeeds(0.05, 0.4, /*second_count=*/90);
+
+  EXPECT_NEAR(speeds_.GetSpeed("a"), 1, 0.07);
 }
 
 TEST_F(HostSpeedsTest, IgnoresAShortSlowdown) {

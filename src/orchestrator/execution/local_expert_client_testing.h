@@ -22,7 +22,6 @@ class LocalExpertClient : public ExpertClient {
 
   void CallExperts(std::shared_ptr<ExpertBatch> batch,
                    Handlers handlers) override;
-  Duration GetNetworkRoundTripTime() const override { return {}; }
 
   // Calls whose results are computed but not yet reported, oldest first.
   std::vector<Call>& pending_calls() { return pending_calls_; }

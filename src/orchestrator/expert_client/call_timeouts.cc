@@ -12,6 +12,8 @@ namespace {
 
 // The resolution of all timeouts except hedges, which set the timer themselves.
 constexpr Duration kMaxTimerInterval = LivenessMonitor::kStallTimeout / 3;
+// A delay of the whole default gap limit.
+constexpr Duration kMinStallDuration = std::chrono::milliseconds(50);
 // If 1% of calls stall, a token would meet a stalled first hedge too often.
 constexpr int kMaxHedgeCount = 2;
 // Rows that pile up during a load then pass through all layers, and drain in
@@ -37,7 +39,7 @@ void ClusterExpertClient::HandleTimer() {
   // A longer interval means that this process was paused or its loop was busy,
   // which is no evidence against a host.
   const Duration counted_time = std::min(elapsed, 2 * kMaxTimerInterval);
-  hosts_.CheckHosts(counted_time, now);
+  hosts_.CheckHosts(counted_time);
   // After a pause, replies may be waiting in the socket; the time of the pause
   // counts against the calls only from the next expiry.
   const TimePoint evaluation_time =

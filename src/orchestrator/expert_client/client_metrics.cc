@@ -20,8 +20,6 @@ ClientMetrics::ClientMetrics(prometheus::Registry& registry)
           "Decode calls with no reply 50 ms after the expected latency")),
       load_waits(AddCounter(registry, "expert_client_load_waits_total",
                             "Call messages with rows that waited on a load")),
-      ejections(AddCounter(registry, "expert_client_ejections_total",
-                           "Ejections of slow or stalling hosts")),
       failed_batches(AddCounter(registry, "expert_client_failed_batches_total",
                                 "Batches that missed the expert deadline")),
       call_seconds(AddHistogram(

@@ -16,7 +16,6 @@ struct ClientMetrics {
   prometheus::Counter& late_calls;
   prometheus::Counter& stalled_calls;
   prometheus::Counter& load_waits;
-  prometheus::Counter& ejections;
   prometheus::Counter& failed_batches;
   prometheus::Histogram& call_seconds;
 };

@@ -35,7 +35,7 @@ ClusterExpertClient::ClusterExpertClient(NodeRuntime& runtime,
       router_(config, options),
       hedge_policies_{MakeHedgePolicy(options), MakeHedgePolicy(options)},
       timer_(std::make_shared<Timer>(runtime.event_loop())),
-      hosts_(runtime, config, options, metrics_,
+      hosts_(runtime, config, options,
              {std::bind_front(&ReplicaRouter::UpdateTable, &router_),
               std::bind_front(&ClusterExpertClient::HandleReply, this),
               std::bind_front(&ClusterExpertClient::HandleDisconnect, this)}) {}
@@ -70,11 +70,6 @@ void ClusterExpertClient::CallExperts(std::shared_ptr<ExpertBatch> batch,
       router_.RouteBatch(layer, experts, requests.size(), priority, now);
   SendRows(batch_id, std::move(requests), targets, CallKind::kFirst);
   ScheduleTimer(TimePoint::max(), now);
-}
-
-Duration ClusterExpertClient::GetNetworkRoundTripTime() const {
-  const auto& [urgent, background] = network_seconds_;
-  return FromSeconds((urgent.HasSamples() ? urgent : background).GetMean());
 }
 
 ClusterExpertClient::PendingBatch* ClusterExpertClient::FindBatch(
@@ -199,7 +194,7 @@ absl::Status ClusterExpertClient::HandleReply(HostState& host,
   if (call.unanswered_row_count == 0) {
     if (header.outcome == RowOutcome::kComputed &&
         answered.size() == call.requests.size() && !call.is_waiting_for_load) {
-      RecordLatency(call, header);
+      RecordLatency(call);
     }
     --host.outstanding_call_count;
     calls_.erase(entry);
@@ -230,8 +225,7 @@ void ClusterExpertClient::RecordTiming(const Call& call,
     call.host->network_time = timing.network_time;
 }
 
-void ClusterExpertClient::RecordLatency(const Call& call,
-                                        const ExpertReplyHeader& header) {
+void ClusterExpertClient::RecordLatency(const Call& call) {
   const TimePoint now = Clock::now();
   const Duration latency =
       std::max<Duration>(now - call.send_time, std::chrono::microseconds(1));
@@ -239,15 +233,10 @@ void ClusterExpertClient::RecordLatency(const Call& call,
   metrics_.call_seconds.Observe(ToSeconds(latency));
   HedgePolicy& hedge_policy = hedge_policies_[call.priority];
   const auto expected = hedge_policy.GetExpectedLatency(row_count);
-  if (expected && call.priority == Priority::kUrgent) {
-    call.host->score.RecordLatency(latency, *expected, now);
+  if (expected) {
+    call.host->slowdowns[call.priority].RecordLatency(latency, *expected, now);
   }
   hedge_policy.RecordLatency(row_count, latency);
-
-  const Duration sample = std::max<Duration>(
-      latency - std::chrono::microseconds(header.host_microseconds),
-      std::chrono::microseconds(1));
-  network_seconds_[call.priority].AddSample(ToSeconds(sample));
 }
 
 void ClusterExpertClient::CompleteRows(uint64_t batch_id,

@@ -41,7 +41,6 @@ class ClusterExpertClient : public ExpertClient {
 
   void CallExperts(std::shared_ptr<ExpertBatch> batch,
                    Handlers handlers) override;
-  Duration GetNetworkRoundTripTime() const override;
 
  private:
   // Each missing expert of a row is in `deferred_rows` or in exactly one call
@@ -91,7 +90,7 @@ class ClusterExpertClient : public ExpertClient {
   // Replies and lost connections.
   absl::Status HandleReply(HostState& host, const ExpertReply& reply);
   void RecordTiming(const Call& call, const ExpertReplyHeader& header);
-  void RecordLatency(const Call& call, const ExpertReplyHeader& header);
+  void RecordLatency(const Call& call);
   void CompleteRows(uint64_t batch_id, const RowRequests& requests,
                     const ExpertReply& reply);
   void HandleRefusal(uint64_t batch_id, const HostState& host,
@@ -123,7 +122,6 @@ class ClusterExpertClient : public ExpertClient {
   // By id. An insertion keeps references and iterators valid.
   std::pmr::map<uint64_t, PendingBatch> batches_{&node_pool_};
   std::pmr::map<uint64_t, Call> calls_{&node_pool_};
-  ByPriority<LatencyAverage> network_seconds_;
   TimePoint last_timer_time_;
   TimePoint next_prefetch_time_;
   // Until then, calls queue behind the rows that a slow load has held up.

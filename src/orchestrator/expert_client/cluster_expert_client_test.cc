@@ -21,7 +21,7 @@ using std::chrono_literals::operator""ms;
 // exact on a loaded machine.
 constexpr ExpertClientOptions kQuietOptions{.suspect_timeout = 1h,
                                             .enable_hedging = false,
-                                            .enable_ejection = false,
+                                            .enable_latency_routing = false,
 
                                             .enable_cold_prefetch = false};
 
@@ -136,7 +136,6 @@ TEST_F(ClusterExpertClientTest, SendsOneMessagePerBatchToWholeLayerReplica) {
   EXPECT_EQ(GetClientReport().call_messages_total(), 3);
   EXPECT_EQ(CountExecutedCalls(0), 4 * 731);
   EXPECT_EQ(hosts_[1]->GetReport().block_loads_total(), 0);
-  EXPECT_GT(client_->GetNetworkRoundTripTime(), Duration::zero());
 }
 
 TEST_F(ClusterExpertClientTest, ExecutesEachCallOnceAcrossPartialReplicas) {

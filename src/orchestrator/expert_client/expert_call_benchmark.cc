@@ -54,16 +54,19 @@ class TestCluster {
                   const std::function<void()>& on_complete) {
     const int row_count =
         inputs.size() / ExpertInput::GetByteSize(config_.hidden_size);
-    client_.CallExperts(std::make_shared<ExpertBatch>(ExpertBatch{
-                            layer, Priority::kUrgent, row_count, inputs}),
-                        {[on_complete, remaining = row_count](
-                             std::span<const int> rows) mutable {
-                           if ((remaining -= rows.size()) == 0) on_complete();
-                         },
-                         [](const absl::Status& error) {
-                           std::cerr << error << "\n";
-                           std::abort();
-                         }});
+    const auto batch = std::make_shared<ExpertBatch>(
+        ExpertBatch{layer, Priority::kUrgent, row_count, inputs});
+    client_.CallExperts(
+        batch, {[this, batch, on_complete,
+                 remaining = row_count](std::span<const int> rows) mutable {
+                  network_seconds_.AddSample(
+                      std::max(ToSeconds(batch->timing.network_time), 1e-6));
+                  if ((remaining -= rows.size()) == 0) on_complete();
+                },
+                [](const absl::Status& error) {
+                  std::cerr << error << "\n";
+                  std::abort();
+                }});
   }
 
   void WaitUntil(const std::function<bool()>& condition) {
@@ -77,7 +80,7 @@ class TestCluster {
   }
 
   const ModelConfig& config() const { return config_; }
-  const ClusterExpertClient& client() const { return client_; }
+  double GetNetworkSeconds() const { return network_seconds_.GetMean(); }
 
  private:
   static std::filesystem::path GetModelDirectory() {
@@ -88,6 +91,7 @@ class TestCluster {
   const ModelConfig config_ = LoadModelConfig(GetModelDirectory()).value();
   const std::unique_ptr<NodeRuntime> runtime_ = CreateTestRuntime(config_);
   std::mt19937_64 random_{1};
+  LatencyAverage network_seconds_;
   TestExpertHost host_;
   ClusterExpertClient client_{*runtime_, config_, {}};
 };
@@ -128,8 +132,7 @@ void BenchmarkWarmCalls(benchmark::State& state) {
                           kExpertsPerToken * row_count * started_count;
   state.counters["gmac_per_cpu_second"] = gigamacs / cpu_seconds;
   state.counters["gmac_per_second"] = {gigamacs, benchmark::Counter::kIsRate};
-  state.counters["round_trip_us"] =
-      1e3 * ToMilliseconds(cluster.client().GetNetworkRoundTripTime());
+  state.counters["round_trip_us"] = 1e6 * cluster.GetNetworkSeconds();
 }
 
 BENCHMARK(BenchmarkWarmCalls)

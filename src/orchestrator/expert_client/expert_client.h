@@ -58,9 +58,6 @@ class ExpertClient {
   // Routes, hedges and retries until every row has its result.
   virtual void CallExperts(std::shared_ptr<ExpertBatch> batch,
                            Handlers handlers) = 0;
-
-  // Returns the typical round-trip time of a call without its time on the host.
-  virtual Duration GetNetworkRoundTripTime() const = 0;
 };
 
 }  // namespace moeserve

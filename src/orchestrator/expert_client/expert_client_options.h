@@ -22,8 +22,9 @@ struct ExpertClientOptions {
   // duplicated work under 5%.
   double hedge_budget = 0.04;
 
-  // Avoids hosts that are slow or that stall, if another replica is listed.
-  bool enable_ejection = true;
+  // Moves calls from hosts that are slow or stalled to other replicas and
+  // spares.
+  bool enable_latency_routing = true;
 
   // Divides a batch's experts among its layer's replicas if one host would need
   // longer than `split_threshold` to read their weights from memory, which is

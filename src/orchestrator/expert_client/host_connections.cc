@@ -12,11 +12,10 @@ namespace moeserve {
 HostConnections::HostConnections(NodeRuntime& runtime,
                                  const ModelConfig& config,
                                  const ExpertClientOptions& options,
-                                 ClientMetrics& metrics, Handlers handlers)
+                                 Handlers handlers)
     : runtime_(runtime),
       layer_count_(config.layer_count),
       options_(options),
-      metrics_(metrics),
       handlers_(std::move(handlers)) {}
 
 void HostConnections::UpdateTable(const wire::ClusterTable& table) {
@@ -80,7 +79,7 @@ void HostConnections::ProbeHost(HostState& host, bool has_late_call) {
   }
 }
 
-void HostConnections::CheckHosts(Duration elapsed, TimePoint now) {
+void HostConnections::CheckHosts(Duration elapsed) {
   for (auto& [address, host] : hosts_) {
     if (host.outstanding_call_count == 0 || host.liveness.IsSuspected()) {
       continue;
@@ -91,10 +90,6 @@ void HostConnections::CheckHosts(Duration elapsed, TimePoint now) {
       spdlog::warn("expert host {} was silent for {} ms", address,
                    ToMilliseconds(options_.suspect_timeout));
     }
-  }
-  if (options_.enable_ejection && now >= next_ejection_check_time_) {
-    next_ejection_check_time_ = now + kMinStallDuration;
-    EjectSlowHosts(now);
   }
 }
 
@@ -127,7 +122,7 @@ void HostConnections::Connect(Host& host) {
 }
 
 absl::Status HostConnections::HandleFrame(Host& host, Frame frame) {
-  host.score.RecordStall(host.liveness.RecordMessage(), Clock::now());
+  host.liveness.RecordMessage();
   if (frame.type != MessageType::kExpertReply) return absl::OkStatus();
   ASSIGN_OR_RETURN(const ExpertReply reply,
                    ParseExpertReply(std::move(frame.payload)));
@@ -139,26 +134,6 @@ void HostConnections::HandleDisconnect(Host& host, const absl::Status& reason) {
   host.liveness.RecordMessage();
   std::ranges::fill(host.residency, LayerResidency());
   handlers_.on_disconnect(host, reason);
-}
-
-void HostConnections::EjectSlowHosts(TimePoint now) {
-  std::vector<const Host*> connected_hosts;
-  std::vector<HostScore*> scores;
-  const bool has_remote_host =
-      std::ranges::any_of(hosts_, [](const auto& entry) {
-        return entry.second.is_connected && !entry.second.is_local;
-      });
-  for (auto& [address, host] : hosts_) {
-    // Beside a host without a network, every other one would be an outlier.
-    if (!host.is_connected || (host.is_local && has_remote_host)) continue;
-    connected_hosts.push_back(&host);
-    scores.push_back(&host.score);
-  }
-  for (const int index : EjectOutliers(scores, now)) {
-    spdlog::warn("ejecting expert host {}: it is slow or stalls repeatedly",
-                 connected_hosts[index]->address);
-    metrics_.ejections.Increment();
-  }
 }
 
 }  // namespace moeserve

@@ -9,7 +9,6 @@
 
 #include "net/node/node_runtime.h"
 #include "net/rpc/rpc_client.h"
-#include "orchestrator/expert_client/client_metrics.h"
 #include "orchestrator/expert_client/expert_client_options.h"
 #include "orchestrator/expert_client/host_state.h"
 #include "protocol/cluster/cluster.pb.h"
@@ -33,8 +32,7 @@ class HostConnections {
   };
 
   HostConnections(NodeRuntime& runtime, const ModelConfig& config,
-                  const ExpertClientOptions& options, ClientMetrics& metrics,
-                  Handlers handlers);
+                  const ExpertClientOptions& options, Handlers handlers);
 
   void UpdateTable(const wire::ClusterTable& table);
 
@@ -52,7 +50,7 @@ class HostConnections {
 
   // Call it regularly while calls are outstanding. `elapsed` is the time since
   // the last call, without pauses of this process.
-  void CheckHosts(Duration elapsed, TimePoint now);
+  void CheckHosts(Duration elapsed);
 
  private:
   struct Host : HostState {
@@ -65,15 +63,12 @@ class HostConnections {
   void Connect(Host& host);
   absl::Status HandleFrame(Host& host, Frame frame);
   void HandleDisconnect(Host& host, const absl::Status& reason);
-  void EjectSlowHosts(TimePoint now);
 
   NodeRuntime& runtime_;
   const int layer_count_;
   const ExpertClientOptions options_;
-  ClientMetrics& metrics_;
   const Handlers handlers_;
   std::map<std::string, Host> hosts_;  // By address.
-  TimePoint next_ejection_check_time_;
 };
 
 }  // namespace moeserve

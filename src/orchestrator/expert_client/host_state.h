@@ -6,7 +6,7 @@
 
 #include "base/clock.h"
 #include "base/priority.h"
-#include "orchestrator/expert_client/ejection_policy.h"
+#include "orchestrator/expert_client/host_slowdown.h"
 #include "orchestrator/expert_client/liveness_monitor.h"
 #include "protocol/expert/expert_messages.h"
 
@@ -44,7 +44,7 @@ struct HostState {
   int outstanding_call_count = 0;
   Duration network_time{};  // Of the last urgent call; zero if `is_local`.
   LivenessMonitor liveness;
-  HostScore score;
+  ByPriority<HostSlowdown> slowdowns;
   std::vector<LayerResidency> residency;  // By layer.
   // By layer: the deficit counter of the weighted round robin, in rows.
   std::vector<ByPriority<double>> row_deficits;

@@ -7,29 +7,25 @@
 
 namespace moeserve {
 
-// A latency of this multiple of the typical one is a fault. Equal machines
-// differ by up to 3.
-inline constexpr double kOutlierRatio = 4;
-
 // A moving geometric mean that stalls barely move, because each sample is
-// clipped to kOutlierRatio times the mean.
+// clipped to kMaxSampleRatio times the mean.
 class LatencyAverage {
  public:
   void AddSample(double value) {
     assert(value > 0);
     double step = std::log(value) - log_mean_;
-    if (sample_count_ > 0) step = std::min(step, std::log(kOutlierRatio));
+    if (sample_count_ > 0) step = std::min(step, std::log(kMaxSampleRatio));
     sample_count_ = std::min(sample_count_ + 1, kAveragedSampleCount);
     log_mean_ += step / sample_count_;
   }
 
   bool HasSamples() const { return sample_count_ > 0; }
-  // Returns whether no single sample dominates the mean.
-  bool IsSettled() const { return sample_count_ >= kAveragedSampleCount / 4; }
   // Returns zero without samples.
   double GetMean() const { return HasSamples() ? std::exp(log_mean_) : 0; }
 
  private:
+  // Equal machines differ by up to 3.
+  static constexpr double kMaxSampleRatio = 4;
   // In calls: a few passes through all layers.
   static constexpr int kAveragedSampleCount = 64;
 

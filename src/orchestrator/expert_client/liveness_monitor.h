@@ -23,12 +23,9 @@ class LivenessMonitor {
   // Adds time during which the host owed a reply.
   void AddUnresponsiveTime(Duration duration) { silence_ += duration; }
 
-  // Returns for how long a ping was unanswered; zero if none was sent.
-  Duration RecordMessage() {
-    const Duration unanswered_time = GetUnansweredTime();
+  void RecordMessage() {
     silence_ = {};
     silence_at_ping_.reset();
-    return unanswered_time;
   }
 
   // Returns true, once per silence, if the caller must send a ping now.

@@ -22,7 +22,7 @@ TEST(LivenessMonitorTest, PingsOnceThenStallsThenSuspects) {
   monitor.AddUnresponsiveTime(1ms);
   EXPECT_TRUE(monitor.IsSuspected());
 
-  EXPECT_EQ(monitor.RecordMessage(), 150ms);
+  monitor.RecordMessage();
   EXPECT_FALSE(monitor.IsStalled());
   EXPECT_FALSE(monitor.IsSuspected());
   EXPECT_TRUE(monitor.StartPing(/*has_late_call=*/true));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <functional>
 #include <numbers>
 #include <tuple>
 #include <utility>
@@ -20,6 +21,23 @@ constexpr Duration kMaxResidencyAge = std::chrono::seconds(1);
 // Fraction of a layer's weight above which a split saves too little time to pay
 // for a second message.
 constexpr double kMaxSplitShare = 0.7;
+// Over a layer's fastest copy. Below it the table's weights hold, so that a
+// host keeps few layers in its caches. Hosts on the orchestrator's cores differ
+// more from one second to the next. See journal/latency-routing.md.
+constexpr double kToleratedLatencyRatio = 1.05;
+constexpr double kToleratedLocalLatencyRatio = 1.5;
+// A host that is 20% above the tolerated latency keeps a ninth of its calls.
+constexpr int kLatencyExponent = 12;
+
+// A stable sort of a few elements. std::stable_sort allocates.
+template <typename Element, typename GetKey>
+void SortInPlace(std::span<Element> elements, GetKey get_key) {
+  for (auto next = elements.begin(); next != elements.end(); ++next) {
+    std::rotate(std::ranges::upper_bound(elements.begin(), next, get_key(*next),
+                                         {}, get_key),
+                next, next + 1);
+  }
+}
 
 bool IsUsable(const HostState& host, TimePoint now) {
   return host.IsResponsive() || now < host.connect_deadline;
@@ -49,8 +67,7 @@ CallTargets ReplicaRouter::RouteBatch(int layer, ExpertMask experts,
   CallTargets targets = AssignExperts(layer, experts, replicas, now);
   Candidates serving;
   for (const Candidate& replica : replicas) {
-    if (replica.weight > 0 && !replica.is_degraded &&
-        replica.host->is_same_machine == replicas[0].host->is_same_machine) {
+    if (replica.weight > 0 && replica.GetTier() == replicas[0].GetTier()) {
       serving.push_back(replica);
     }
   }
@@ -126,11 +143,11 @@ CallTargets ReplicaRouter::RouteHedge(
   std::ranges::stable_sort(candidates, {}, [&](const Candidate& candidate) {
     const HostState* host = candidate.host;
     return std::tuple(
-        std::ranges::count(tried_hosts, host), candidate.is_degraded,
+        std::ranges::count(tried_hosts, host), candidate.is_stalled,
         std::ranges::count(tried_hosts, host->machine, &HostState::machine));
   });
   CallTargets targets;
-  for (const auto& [host, experts, weight, is_degraded] : candidates) {
+  for (const auto& [host, experts, weight, is_stalled, slowdown] : candidates) {
     if (host == tried_hosts.back() || !host->IsResponsive() ||
         (host->is_same_machine && !may_use_same_machine)) {
       continue;
@@ -160,7 +177,7 @@ CallTargets ReplicaRouter::RoutePrefetch(int layer, ExpertMask waiting_experts,
                                 : recent_experts_[layer].GetExperts();
   CallTargets targets;
   ExpertMask remaining = likely;
-  for (const auto& [host, experts, weight, is_degraded] :
+  for (const auto& [host, experts, weight, is_stalled, slowdown] :
        ListReplicas(layer, now)) {
     if (weight == 0 || (experts & likely) == 0) continue;
     targets.push_back({host, experts & likely});
@@ -175,24 +192,55 @@ ReplicaRouter::Candidates ReplicaRouter::ListReplicas(int layer, TimePoint now,
                                                       Priority priority) const {
   Candidates replicas;
   if (layer >= table_.layers_size()) return replicas;
-  const auto get_rank = [&](const Candidate& replica) {
-    const bool is_spare = replica.weight == 0;
-    return std::tuple(
-        replica.is_degraded, replica.host->is_same_machine, is_spare,
-        is_spare ? 0 : -replica.host->row_deficits[layer][priority]);
-  };
   for (const wire::Replica& replica : table_.layers(layer).replicas()) {
     HostState* host = hosts_[replica.member_index()];
     if (!IsUsable(*host, now)) continue;
-    const Candidate candidate{
-        host, replica.experts() & ~host->residency[layer].GetFailedExperts(now),
-        replica.weight(), IsDegraded(*host, now)};
-    // An insertion sort, since std::stable_sort allocates.
-    replicas.insert(
-        std::ranges::upper_bound(replicas, get_rank(candidate), {}, get_rank),
-        candidate);
+    replicas.push_back(
+        {.host = host,
+         .experts =
+             replica.experts() & ~host->residency[layer].GetFailedExperts(now),
+         .weight = replica.weight()});
+    if (!options_.enable_latency_routing) continue;
+    replicas.back().is_stalled = host->liveness.IsStalled();
+    replicas.back().slowdown = host->slowdowns[priority].PredictRatio(now);
   }
+  if (replicas.empty()) return replicas;
+  SortInPlace(std::span(replicas), std::mem_fn(&Candidate::GetTier));
+  const std::span preferred = std::span(replicas).first(
+      std::ranges::count(replicas, replicas[0].GetTier(), &Candidate::GetTier));
+  ShiftWeightToFastHosts(preferred);
+  SortInPlace(preferred, [&](const Candidate& replica) {
+    const bool is_unused = replica.weight == 0;
+    return std::pair(is_unused,
+                     is_unused ? replica.slowdown
+                               : -replica.host->row_deficits[layer][priority]);
+  });
   return replicas;
+}
+
+// The shift is gradual, so that orchestrators do not all move to one host.
+void ReplicaRouter::ShiftWeightToFastHosts(std::span<Candidate> replicas) {
+  // Spares come last, so only spares are left.
+  if (replicas[0].weight == 0) replicas[0].weight = 1;
+  const double tolerated_slowdown =
+      (replicas[0].host->is_local ? kToleratedLocalLatencyRatio
+                                  : kToleratedLatencyRatio) *
+      std::ranges::min(replicas, {}, &Candidate::slowdown).slowdown;
+  const auto get_kept_fraction = [&](const Candidate& replica) {
+    return std::pow(std::min(tolerated_slowdown / replica.slowdown, 1.0),
+                    kLatencyExponent);
+  };
+  double shifted_weight = 0;
+  double fraction_sum = 0;
+  for (const Candidate& replica : replicas) {
+    const double fraction = get_kept_fraction(replica);
+    shifted_weight += (1 - fraction) * replica.weight;
+    fraction_sum += fraction;
+  }
+  for (Candidate& replica : replicas) {
+    replica.weight = get_kept_fraction(replica) *
+                     (replica.weight + shifted_weight / fraction_sum);
+  }
 }
 
 ReplicaRouter::Candidates ReplicaRouter::ListFallbacks(int layer,
@@ -216,11 +264,6 @@ ReplicaRouter::Candidates ReplicaRouter::ListFallbacks(int layer,
     return fallback.host->is_same_machine;
   });
   return fallbacks;
-}
-
-bool ReplicaRouter::IsDegraded(const HostState& host, TimePoint now) const {
-  return options_.enable_ejection &&
-         (host.liveness.IsStalled() || host.score.IsEjected(now));
 }
 
 // Weighted round robin, counted in rows. A replica competes with those that
@@ -251,7 +294,7 @@ bool ReplicaRouter::ShouldSplit(const CallTarget& target, int row_count,
                                 const Candidates& serving) const {
   if (serving[0].host != target.host) return false;
   double total_weight = 0;
-  float max_weight = 0;
+  double max_weight = 0;
   for (const Candidate& replica : serving) {
     total_weight += replica.weight;
     max_weight = std::max(max_weight, replica.weight);

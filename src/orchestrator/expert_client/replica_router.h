@@ -40,9 +40,9 @@ class ReplicaRouter {
   CallTargets RouteBatch(int layer, ExpertMask experts, int row_count,
                          Priority priority, TimePoint now);
 
-  // Gives each expert to one host: the replica that is furthest behind its
-  // weight, else a spare, else either of them on the orchestrator's machine,
-  // else an ejected or stalled replica, else a fallback host.
+  // Gives each expert to one host: the replica or spare that is furthest behind
+  // its latency-adjusted weight, else one on the orchestrator's machine, else a
+  // stalled one, else a fallback host.
   CallTargets RouteRetry(int layer, ExpertMask experts, TimePoint now) const;
 
   // Routes rows that a host refused as cold: to any host where they are warm,
@@ -66,10 +66,14 @@ class ReplicaRouter {
 
  private:
   struct Candidate {
+    // A higher tier gets only the experts that lower tiers lack.
+    int GetTier() const { return 2 * is_stalled + host->is_same_machine; }
+
     HostState* host;
     ExpertMask experts;
-    float weight;
-    bool is_degraded = false;  // Ejected or stalled.
+    double weight;
+    bool is_stalled = false;
+    double slowdown = 1;  // See HostSlowdown.
   };
   using Candidates = absl::InlinedVector<Candidate, 16>;
 
@@ -77,10 +81,10 @@ class ReplicaRouter {
   Candidates ListReplicas(int layer, TimePoint now,
                           Priority priority = Priority::kUrgent) const;
   Candidates ListFallbacks(int layer, TimePoint now) const;
-  bool IsDegraded(const HostState& host, TimePoint now) const;
+  static void ShiftWeightToFastHosts(std::span<Candidate> replicas);
   CallTargets AssignExperts(int layer, ExpertMask experts,
                             const Candidates& replicas, TimePoint now) const;
-  // `serving` are the replicas of positive weight that are not degraded.
+  // `serving` are the replicas of positive weight in the lowest tier.
   void UpdateRowDeficits(int layer, int row_count, Priority priority,
                          const Candidates& serving);
   bool ShouldSplit(const CallTarget& target, int row_count,

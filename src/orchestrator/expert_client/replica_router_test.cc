@@ -10,7 +10,9 @@
 namespace moeserve {
 namespace {
 
+using std::chrono_literals::operator""ms;
 using std::chrono_literals::operator""s;
+using std::chrono_literals::operator""us;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
@@ -41,6 +43,19 @@ class ReplicaRouterTest : public testing::Test {
 
   void SetWarmExperts(int host_index, ExpertMask experts) {
     hosts_[host_index].residency[0] = {experts, 0, kRoutingTime};
+  }
+
+  void StallHost(int host_index) {
+    hosts_[host_index].liveness.StartPing(/*has_late_call=*/true);
+    hosts_[host_index].liveness.AddUnresponsiveTime(
+        LivenessMonitor::kStallTimeout);
+  }
+
+  // Calls take 2 ms on a typical host.
+  void RecordCalls(int host_index, Duration latency,
+                   TimePoint now = kRoutingTime) {
+    for (int index = 0; index < 100; ++index)
+      hosts_[host_index].slowdowns.urgent.RecordLatency(latency, 2ms, now);
   }
 
   testing::Matcher<const CallTarget&> IsTarget(
@@ -106,16 +121,55 @@ TEST_F(ReplicaRouterTest, CallsSameMachineOnlyIfNoOtherReplicaIsUsable) {
   EXPECT_EQ(MeasureShare(2, kLayer), 1);
   EXPECT_THAT(router_.RouteHedge(0, tried_hosts, kRoutingTime), IsEmpty());
 
-  hosts_[2].score.Eject(kRoutingTime);
+  StallHost(2);
   EXPECT_EQ(MeasureShare(3, kLayer), 1);
   EXPECT_THAT(router_.RouteHedge(0, tried_hosts, kRoutingTime),
               ElementsAre(IsTarget(3, kLayer, ColdPolicy::kRefuse)));
 }
 
-TEST_F(ReplicaRouterTest, PrefersSpareThenEjectedReplicaThenFallback) {
+TEST_F(ReplicaRouterTest, KeepsTableWeightsWhileLatenciesAreSimilar) {
+  AddReplica(0, 1);
+  AddReplica(2, 0);
+  RecordCalls(0, 2100us);
+  RecordCalls(2, 2ms);
+
+  EXPECT_EQ(MeasureShare(0, kLayer), 1);
+}
+
+TEST_F(ReplicaRouterTest, MovesFewCallsOfASlightlySlowerHost) {
+  AddReplica(0, 1);
+  AddReplica(2, 0);
+  RecordCalls(0, 2300us);
+  RecordCalls(2, 2ms);
+
+  EXPECT_NEAR(MeasureShare(2, kLayer), 0.25, 0.1);
+}
+
+TEST_F(ReplicaRouterTest, MovesMostCallsOfOnePriorityToTheFastestCopy) {
+  AddReplica(0, 1);
+  AddReplica(2, 0);
+  AddReplica(3, 0);
+  RecordCalls(0, 5ms);
+  RecordCalls(2, 5ms);
+  RecordCalls(3, 2ms);
+
+  EXPECT_GT(MeasureShare(3, kLayer), 0.8);
+  EXPECT_THAT(router_.RouteBatch(0, kLayer, 1, kBackground, kRoutingTime),
+              ElementsAre(IsTarget(0, kLayer)));
+}
+
+TEST_F(ReplicaRouterTest, ReturnsToAHostWhoseSlowCallsAreOld) {
+  AddReplica(0, 1);
+  AddReplica(2, 0);
+  RecordCalls(0, 20ms, kRoutingTime - 20s);
+
+  EXPECT_EQ(MeasureShare(0, kLayer), 1);
+}
+
+TEST_F(ReplicaRouterTest, PrefersSpareThenStalledReplicaThenFallback) {
   AddReplica(0, 1);
   AddReplica(1, 0);
-  hosts_[0].score.Eject(kRoutingTime);
+  StallHost(0);
   EXPECT_THAT(router_.RouteRetry(0, 0xf, kRoutingTime),
               ElementsAre(IsTarget(1, 0xf)));
 
