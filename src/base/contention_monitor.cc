@@ -5,7 +5,8 @@
 namespace moeserve {
 namespace {
 
-constexpr Duration kContentionWindow = std::chrono::milliseconds(20);
+// Long enough that a single preemption of 10 ms is not contention.
+constexpr Duration kContentionWindow = std::chrono::milliseconds(32);
 // Doubles with each consecutive contended window.
 constexpr Duration kMinPollBackoff = std::chrono::milliseconds(20);
 constexpr Duration kMaxPollBackoff = std::chrono::seconds(1);

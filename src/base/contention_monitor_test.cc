@@ -40,5 +40,10 @@ TEST_F(ContentionMonitorTest, IgnoresOccasionalTimeSlice) {
   }
 }
 
+TEST_F(ContentionMonitorTest, IgnoresSingleLongPreemption) {
+  EXPECT_EQ(RunFor(10ms, 100), 1);
+  EXPECT_EQ(RunFor(300ms, 0), 1);
+}
+
 }  // namespace
 }  // namespace moeserve

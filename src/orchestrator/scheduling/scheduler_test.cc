@@ -60,6 +60,7 @@ class SchedulerTest : public testing::Test {
         .generation = request,
         .is_recovery = !known.empty(),
         .has_alternative = request_.has_alternative,
+        .unpaced_token_count = request_.unpaced_token_count,
         .group_id = request_.group_id,
         .on_admission = [](int /*cached_token_count*/) {},
         .on_token =
@@ -344,6 +345,7 @@ TEST_F(SchedulerTest, StragglerChangesNoTokenAndRacesWithNoKvWrite) {
   scheduler_.emplace(event_loop_, decoder, *kv_cache_, experts_, executor,
                      SchedulerOptions{.gap_limit = gap_limit_,
                                       .first_token_limit = first_token_limit_});
+  request_.unpaced_token_count = 4;
 
   const Stream* stream = StartStream(MakeRequest(20, 4));
   RunUntil([&] { return stream->tokens.size() == 4; });
