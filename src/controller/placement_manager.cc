@@ -47,8 +47,8 @@ PlacementManager::PlacementManager(const PlacementOptions& options,
       rollout_(options.layout, tracker) {}
 
 void PlacementManager::UpdateScaling(TimePoint now) {
-  const LoadSample sample =
-      SampleLoad(options_.layout, membership_, tracker_, now);
+  LoadSample sample = SampleLoad(options_.layout, membership_, tracker_, now);
+  sample.lowest_host_speed = host_speeds_.GetLowestSpeed();
   has_calls_ = sample.has_calls;
   scaling_ = autoscaler_.Update(sample, now);
   rollout_.set_releases_early(autoscaler_.ShouldReleaseEarly(sample, now));

@@ -12,6 +12,8 @@ constexpr double kScaleDownFraction = 0.7;
 // Machines this busy delay calls enough to limit the traffic, so their load
 // understates the demand.
 constexpr double kSaturatedUtilization = 0.7;
+// Orchestrators need spares to route around a host that is slower than this.
+constexpr double kMinHealthyHostSpeed = 0.5;
 // An orchestrator needs a replica and a spare, both on other machines.
 constexpr int kMinSharedMachineCount = 3;
 
@@ -74,6 +76,7 @@ ScalingDecision Autoscaler::Update(const LoadSample& sample, TimePoint now) {
                   ToSeconds(options_.max_reload_time));
     if (options_.spare_policy == SparePolicy::kUnderLoad ||
         sample.has_network_calls || sample.has_shared_machines ||
+        sample.lowest_host_speed < kMinHealthyHostSpeed ||
         sample.stalled_token_fraction > options_.max_stalled_token_fraction ||
         reload_host_count >
             std::min(sample.available_host_count, layer_count_)) {

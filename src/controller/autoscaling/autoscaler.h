@@ -12,7 +12,8 @@ namespace moeserve {
 enum class SparePolicy {
   kNever,
   // Under load, if the cluster has several machines, if reloading a failed
-  // host's blocks would be slow, or if calls stall. See journal/autoscaling.md.
+  // host's blocks would be slow, if a host is slow, or if calls stall. See
+  // journal/autoscaling.md.
   kAuto,
   kUnderLoad,
 };
@@ -51,6 +52,7 @@ struct LoadSample {
   // The number of orchestrators that the streams fill, in time or KV memory.
   double busy_orchestrator_count = 0;
   double stalled_token_fraction = 0;
+  double lowest_host_speed = 1;    // Relative to the median host.
   bool has_network_calls = false;  // Some calls leave their machine.
   // Expert hosts are on several machines, and some share one with
   // orchestrators.

@@ -72,6 +72,13 @@ TEST_F(AutoscalerTest, UsesAllHostsWhileOrchestratorsKeepTheirMachinesBusy) {
   EXPECT_GE(Advance(200s, sample).active_host_count, kHostCount);
 }
 
+TEST_F(AutoscalerTest, AddsSparesBesideASlowHost) {
+  LoadSample sample = MakeSample(0.5, 0.1);
+  sample.lowest_host_speed = 0.25;
+
+  EXPECT_TRUE(Advance(1s, sample).needs_spares);
+}
+
 TEST_F(AutoscalerTest, AddsSparesOnlyUnderLoadIfCallsCrossMachines) {
   LoadSample sample = MakeSample(0.5, 0.1);
   EXPECT_FALSE(Advance(1s, sample).needs_spares);

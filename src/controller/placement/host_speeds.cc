@@ -11,7 +11,8 @@ namespace moeserve {
 namespace {
 
 constexpr double kMinPeakUtilization = 0.5;
-constexpr double kMinMeasuredUtilization = 0.1;
+// Beside a half-busy host that is ten times slower, the others are 5% busy.
+constexpr double kMinMeasuredUtilization = 0.02;
 // A virtual core varies by 20% within seconds, which no move can follow.
 constexpr double kSpeedAveragingSeconds = 20;
 constexpr double kSpeedDeadBand = 0.06;
@@ -83,6 +84,13 @@ void HostSpeeds::Update(std::span<const HostThroughput> hosts, TimePoint now) {
     }
   }
   speeds_ = std::move(speeds);
+}
+
+double HostSpeeds::GetLowestSpeed() const {
+  double lowest_speed = 1;
+  for (const auto& [address, speed] : speeds_)
+    lowest_speed = std::min(lowest_speed, speed.published);
+  return lowest_speed;
 }
 
 double HostSpeeds::GetSpeed(const std::string& address) const {

@@ -33,6 +33,7 @@ class HostSpeeds {
 
   // Returns 1 for a host that has not been measured.
   double GetSpeed(const std::string& address) const;
+  double GetLowestSpeed() const;
 
  private:
   struct Speed {

@@ -62,10 +62,16 @@ TEST_F(HostSpeedsTest, CountsASlowNetworkButNoSampleDuringBlockLoads) {
   EXPECT_EQ(speeds_.GetSpeed("b"), 1);
 }
 
+TEST_F(HostSpeedsTest, FindsAVerySlowHostAmongNearlyIdleOnes) {
+  UpdateSpeeds(0.6, 0.06);
+
+  EXPECT_EQ(speeds_.GetLowestSpeed(), 0.25);
+}
+
 TEST_F(HostSpeedsTest, RestoresASlowHostThatIsTooIdleToMeasure) {
   UpdateSpeeds(0.8, 0.4);
 
-  UpdateSpeeds(0.05, 0.4, /*second_count=*/90);
+  UpdateSpeeds(0.01, 0.4, /*second_count=*/90);
 
   EXPECT_NEAR(speeds_.GetSpeed("a"), 1, 0.07);
 }

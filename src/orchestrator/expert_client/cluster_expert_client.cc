@@ -18,10 +18,10 @@ HedgePolicy MakeHedgePolicy(const ExpertClientOptions& options) {
   return HedgePolicy(options.enable_hedging ? options.hedge_budget : 0);
 }
 
-uint8_t EncodeNetworkTime(Duration time) {
-  return std::min<int64_t>(
-      (time + kNetworkTimeUnit - Duration(1)) / kNetworkTimeUnit,
-      std::numeric_limits<uint8_t>::max());
+uint8_t EncodeNetworkTime(const HostState& host) {
+  if (host.is_local) return 0;
+  return std::min<int64_t>(1 + host.network_time / kNetworkTimeUnit,
+                           std::numeric_limits<uint8_t>::max());
 }
 
 }  // namespace
@@ -116,7 +116,7 @@ void ClusterExpertClient::SendCall(uint64_t batch_id, const CallTarget& target,
                                 static_cast<uint8_t>(router_.block_size()),
                                 target.cold_policy,
                                 batch.priority,
-                                EncodeNetworkTime(target.host->network_time)};
+                                EncodeNetworkTime(*target.host)};
   const TimePoint now = Clock::now();
   if (connection != nullptr) {
     connection->Send(
@@ -221,7 +221,7 @@ void ClusterExpertClient::RecordTiming(const Call& call,
                      microseconds(header.load_microseconds);
   timing.compute_time = microseconds(header.compute_microseconds);
   timing.is_local = call.host->is_local;
-  if (call.priority == Priority::kUrgent && !timing.is_local)
+  if (call.priority == Priority::kUrgent)
     call.host->network_time = timing.network_time;
 }
 

@@ -42,7 +42,7 @@ struct HostState {
   // blocks on another host.
   TimePoint connect_deadline;
   int outstanding_call_count = 0;
-  Duration network_time{};  // Of the last urgent call; zero if `is_local`.
+  Duration network_time{};  // Of the last urgent call.
   LivenessMonitor liveness;
   ByPriority<HostSlowdown> slowdowns;
   std::vector<LayerResidency> residency;  // By layer.

@@ -42,7 +42,7 @@ struct ExpertCallHeader {
   ColdPolicy cold_policy = ColdPolicy::kLoadAndWait;
   Priority priority = Priority::kUrgent;
   // Of the caller's last urgent call to this host, in kNetworkTimeUnit, rounded
-  // up. Zero if unknown, or if the connection stays on the machine.
+  // up. Zero only if the connection stays on the machine.
   uint8_t network_time = 0;
 };
 
