@@ -46,3 +46,8 @@ It now tolerates 1.25 × the median round trip plus 0.25 ms, and divides a host'
 down to a quarter. Those values follow from the 4.5 and 2.3 ms above and were not tuned. A host is not emptied
 entirely: without calls nothing would show that it has recovered. For the same reason, a host that has become too idle
 to measure drifts back to the median speed. Before, it would have kept its low speed for good.
+
+Routing needs a second copy. On one lightly loaded machine, `slow-host` first failed with a p99 gap that rose by 61 ms:
+no call stalled, so there were no spares, and the other hosts were too idle to measure, so the slow one was its own
+median. Hosts are now measured from 2% busy, and one below half of the median speed brings spares. The same run then
+rose by 0 ms.
