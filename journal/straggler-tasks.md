@@ -1,0 +1,53 @@
+# Tasks on descheduled cores
+
+## Problem
+
+With 3% of steal time in bursts of 10 ms, some core of 28 is descheduled 57% of the time. A layer waits for
+every task, so each burst that hits a decode task stalls all streams.
+
+## Options
+
+| Design | Verdict |
+|---|---|
+| Move the thread with `sched_setaffinity` | Works for an emulation only: the guest cannot migrate a thread off a vCPU that is not running |
+| Leave the task's rows behind | They still lose 10 ms, and then form a small cohort; an expert task touches most rows |
+| Run the task again | **Kept** |
+
+A task has an exclusive start, a repeatable middle and an exclusive commit. Attention copies its residuals and
+queries in and out; all copying in the cluster takes 0.7% of the CPU time. An expert task copies nothing: its
+second run has a second output buffer, and the gated sums read the winner's.
+
+The slower run goes on reading after its job is complete. The host therefore keeps the call and pins the
+experts until it ends. The orchestrator keeps the sequences. The attention kernel also reads the unwritten
+positions of a page, so the next write to that page waits for the straggler. That write is a pass later,
+and so rarely waits.
+
+## Results
+
+The VM and the units of [core-arbitration.md](core-arbitration.md), in a closed loop on 28 cores. A real-time
+process on each core emulated 3% of steal time in bursts of 10 ms, for windows of 8 s. Loss of equivalent tokens
+against the neighboring windows:
+
+| | Runs | Cores in tasks, from 24.8 |
+|---|---|---|
+| Release 0.4.0 | 23%, 19%; 42% with 1.3% of real steal time too | |
+| The deadline scheduler, without repeats | 19%, 12%, 18% | 21.7 to 22.6, stalled tasks included |
+| With repeats, in the same runs | 15%, 6%, 11% | 22.5 to 22.7 |
+| And an event loop keeps polling after one burst | 9%, 11%, 10% | 22.4 to 22.9 |
+
+The target of 10% is thus reached only within the noise. Goodput at a searched rate was not measured. Of the
+loss, 3% is the steal time itself, and by estimate 4 to 6% the two event loops, whose bursts stall everything. Only a
+loop that another thread can take over would remove that. Projections are not repeatable either, because they
+write the KV cache.
+
+Without steal time a host repeats 1 to 6 tasks per second, and with it about 42.
+
+## What failed
+
+- **One deadline per job**, 2.5 mean task times after its last task started. On `large` it repeated up to 5,300
+  tasks per second, probably because down projections start their work late and the estimate ignored the
+  memory bus. Each task now has its own start time, and half of the job must be finished: 0 to 3 per second, at a larger batch.
+- **Repeating only decode attention and experts** lost about 12 and 15%. A stalled prefill step blocks the cohorts behind it.
+- **Measuring with the previous scheduler.** Its throughput halved during the run, with or without repeats, and
+  stayed low after the steal time had ended.
+- **A contention window of 20 ms.** One emulated burst made an event loop sleep. It is now 32 ms; the gain is within the noise.
