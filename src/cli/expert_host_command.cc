@@ -53,7 +53,7 @@ CommandAction ConfigureExpertHost(CLI::App& app) {
   const auto flags = std::make_shared<Flags>();
   ExpertHostOptions& host = flags->host;
   AddNodeFlags(app, flags->node);
-  AddThreadFlags(app, host.threads);
+  AddThreadFlags(app, flags->node, host.threads);
   app.add_option("--load-threads", host.load_thread_count,
                  "Threads that read and verify weights")
       ->transform(RequireRange(1, 1024));

@@ -1,6 +1,7 @@
 #include "cli/node_flags.h"
 
 #include <algorithm>
+#include <boost/asio/ip/address.hpp>
 #include <vector>
 
 #include "absl/strings/str_join.h"
@@ -8,6 +9,24 @@
 #include "cli/flag_types.h"
 
 namespace moeserve {
+
+namespace {
+
+// Between machines, the network stack needs about a core. Computing on that one
+// too made a fifth of the requests miss; see journal/deadline-scheduler.md.
+CoreSet ChooseDefaultCores(const NodeOptions& node) {
+  constexpr size_t kMinComputeCoreCount = 2;
+  CoreSet cores = GetAffinity(0);
+  boost::system::error_code error;
+  const auto address = boost::asio::ip::make_address(node.listen.host, error);
+  const bool is_loopback =
+      error ? node.listen.host == "localhost" : address.is_loopback();
+  if (!is_loopback && cores.size() > kMinComputeCoreCount)
+    cores.erase(cores.begin());
+  return cores;
+}
+
+}  // namespace
 
 void RequireAllowedCores(const std::string& flag_name, const CoreSet& cores) {
   const CoreSet allowed_cores = GetAffinity(0);
@@ -44,9 +63,11 @@ void AddNodeFlags(CLI::App& app, NodeOptions& options) {
       ->needs(password_flag);
 }
 
-void AddThreadFlags(CLI::App& app, ThreadOptions& options) {
+void AddThreadFlags(CLI::App& app, const NodeOptions& node,
+                    ThreadOptions& options) {
   AddCoresFlag(app, "--cores", options.cores,
-               "Compute only on these cores, such as 1-7 (default: all)");
+               "Compute only on these cores, such as 1-7 (default: all, less "
+               "one for the network if --listen is not a loopback address)");
   // Pinning and polling halve the time of a layer, but a pinned thread cannot
   // leave a core that another program uses. See journal/core-arbitration.md.
   const CLI::Option* threads_flag =
@@ -55,10 +76,10 @@ void AddThreadFlags(CLI::App& app, ThreadOptions& options) {
                      "do not poll (default: one pinned thread per core)")
           ->transform(RequireRange(1, CPU_SETSIZE))
           ->default_str("");
-  app.parse_complete_callback([threads_flag, &options] {
+  app.parse_complete_callback([threads_flag, &node, &options] {
     RequireAllowedCores("--cores", options.cores);
     if (threads_flag->count() > 0) return;
-    if (options.cores.empty()) options.cores = GetAffinity(0);
+    if (options.cores.empty()) options.cores = ChooseDefaultCores(node);
     options.count = std::min<int>(options.cores.size(), GetCoreCount());
     // Polling would spend a lower CPU quota.
     options.is_pinned = options.count == options.cores.size();

@@ -17,7 +17,8 @@ void RequireAllowedCores(const std::string& flag_name, const CoreSet& cores);
 void AddNodeFlags(CLI::App& app, NodeOptions& options);
 
 // Declares --cores and --threads, and sets their defaults.
-void AddThreadFlags(CLI::App& app, ThreadOptions& options);
+void AddThreadFlags(CLI::App& app, const NodeOptions& node,
+                    ThreadOptions& options);
 
 }  // namespace moeserve
 

@@ -16,7 +16,7 @@ CommandAction ConfigureOrchestrator(CLI::App& app) {
   options->kv_memory_bytes = GetPhysicalMemoryBytes() / 2;
 
   AddNodeFlags(app, options->node);
-  AddThreadFlags(app, scheduler.threads);
+  AddThreadFlags(app, options->node, scheduler.threads);
   AddByteSizeFlag(app, "--kv-memory", options->kv_memory_bytes,
                   "Limit on the KV cache, cached prefixes included");
   app.add_option("--prefix-cache-fraction", options->prefix_cache_fraction,

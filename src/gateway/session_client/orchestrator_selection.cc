@@ -17,7 +17,7 @@ constexpr size_t kAffinityTokenCount = 32;
 constexpr double kUncachedFraction = 0.7;
 // Scales the cost of the rendezvous position. It exceeds the time that a cache
 // hit saves this request, because a miss also delays later requests.
-constexpr double kAffinityOverPrefillTime = 1.2;
+constexpr double kAffinityOverPrefillTime = 3;
 constexpr double kMinAffinitySeconds = 0.02;
 // The cost of holding exactly one's share of the sessions. It grows with the
 // fourth power of the session count.

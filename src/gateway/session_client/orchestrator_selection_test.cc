@@ -72,7 +72,7 @@ class PrefillDelaySelectionTest : public testing::Test {
 };
 
 TEST_F(PrefillDelaySelectionTest, LongerPromptAcceptsMoreDelayForItsPrefix) {
-  preferred_.prefill_delay_seconds = 0.15;
+  preferred_.prefill_delay_seconds = 0.5;
 
   EXPECT_FALSE(IsPreferredSelected(500));
   EXPECT_TRUE(IsPreferredSelected(3000));
@@ -81,7 +81,7 @@ TEST_F(PrefillDelaySelectionTest, LongerPromptAcceptsMoreDelayForItsPrefix) {
 TEST_F(PrefillDelaySelectionTest, CountsTokensThatAreNotReportedYet) {
   preferred_.unreported_token_count = 500;
   EXPECT_TRUE(IsPreferredSelected(1000));
-  preferred_.unreported_token_count = 3000;
+  preferred_.unreported_token_count = 8000;
   EXPECT_FALSE(IsPreferredSelected(1000));
 }
 

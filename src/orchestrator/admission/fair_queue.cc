@@ -8,7 +8,7 @@ namespace {
 
 // Seconds of service that a tenant below its share gets ahead of those at their
 // share, so that a burst of a few requests passes a flood.
-constexpr double kBurstCreditSeconds = 0.5;
+constexpr double kBurstCreditSeconds = 1;
 // Further seconds for replays: about what a failover adds to one orchestrator.
 // A tenant that resumes in a loop then competes like any other.
 constexpr double kReplayCreditSeconds = 3;

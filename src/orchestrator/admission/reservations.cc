@@ -10,7 +10,7 @@ namespace {
 
 // Positions by which each stream is assumed to grow, before rounding to pages.
 // In that time, enough other streams end to make room for more.
-constexpr int kGrowthPositionCount = 96;
+constexpr int kGrowthPositionCount = 64;
 
 }  // namespace
 

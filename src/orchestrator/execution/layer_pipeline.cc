@@ -161,7 +161,7 @@ void LayerPipeline::FinishStep(const std::shared_ptr<Cohort>& cohort) {
     std::erase(cohorts_, cohort);
     SegmentList& segments = cohort->step->segments();
     for (const auto& segment : segments) in_flight_load_ -= segment->GetLoad();
-    handlers_.on_pass_complete(segments);
+    handlers_.on_pass_complete(segments, cohort->task_time);
   } else if (cohort->step->batch()->row_count > 0) {
     CallExperts(cohort);
   } else {

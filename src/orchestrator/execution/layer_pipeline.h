@@ -39,7 +39,8 @@ class LayerPipeline {
   struct Handlers {
     std::function<void(const LayerSample&)> on_layer_complete;
     // The segments have passed all layers, and hold their sampled tokens.
-    std::function<void(const SegmentList&)> on_pass_complete;
+    std::function<void(const SegmentList&, Duration sampling_time)>
+        on_pass_complete;
     // Must stop the sequence.
     std::function<void(Sequence&, const absl::Status&)> on_sequence_failure;
     // GetActivity() may have fallen.

@@ -220,6 +220,7 @@ void ClusterExpertClient::RecordTiming(const Call& call,
   timing.load_time = call.send_time - batch->start_time +
                      microseconds(header.load_microseconds);
   timing.compute_time = microseconds(header.compute_microseconds);
+  timing.host_thread_count = call.host->thread_count;
   timing.is_local = call.host->is_local;
   if (call.priority == Priority::kUrgent)
     call.host->network_time = timing.network_time;

@@ -25,7 +25,8 @@ struct ExpertCallTiming {
   Duration load_time{};
   Duration compute_time{};  // As in ExpertReplyHeader.
   int expert_count = 0;     // Distinct experts of the batch.
-  bool is_local = false;    // The host shares this machine's cores.
+  int host_thread_count = 1;
+  bool is_local = false;  // The host shares this machine's cores.
 };
 
 // The rows of one cohort at one layer, and their results.

@@ -97,6 +97,8 @@ void CostModel::RecordLayer(Priority priority, const LayerSample& sample) {
   phase.half_coverage_row_count =
       std::lerp(phase.half_coverage_row_count,
                 row_count * (expert_count_ / called_count - 1), gain);
+  host_thread_ratio_ = std::lerp(
+      host_thread_ratio_, 1.0 * call.host_thread_count / thread_count_, gain);
   local_call_fraction_ = std::lerp(local_call_fraction_, call.is_local, gain);
   if (priority == Priority::kBackground) return;
   // Once the mean has settled, this rises far more slowly than a load drains.
@@ -104,6 +106,12 @@ void CostModel::RecordLayer(Priority priority, const LayerSample& sample) {
       phase.network_seconds,
       std::lerp(min_network_seconds_, phase.network_seconds,
                 phase.sample_count <= layer_count_ ? 1 : gain / layer_count_));
+}
+
+void CostModel::RecordSampling(int row_count, Duration task_time) {
+  double& seconds = phases_.urgent.sampling_seconds;
+  seconds = std::lerp(seconds, ToSeconds(task_time) / row_count,
+                      1 / kAveragedPassCounts.urgent);
 }
 
 void CostModel::RecordPrefillError(Duration error) {
@@ -121,13 +129,15 @@ double CostModel::GetTaskSeconds(Priority priority, RowLoad load) const {
 double CostModel::GetMarginalSeconds(Priority priority, RowLoad load) const {
   return layer_count_ *
          (GetTaskSeconds(priority, load) / thread_count_ +
-          phases_[priority].host_seconds.Predict({0, load.row_count, 0}));
+          host_thread_ratio_ *
+              phases_[priority].host_seconds.Predict({0, load.row_count, 0}));
 }
 
 double CostModel::GetBusySeconds(Priority priority, RowLoad cohort) const {
   const Phase& phase = phases_[priority];
-  return GetStepSeconds(phase, cohort) +
-         local_call_fraction_ * GetHostSeconds(phase, cohort);
+  return GetStepSeconds(phase, cohort) + local_call_fraction_ *
+                                             host_thread_ratio_ *
+                                             GetHostSeconds(phase, cohort);
 }
 
 double CostModel::PredictPassSeconds(Priority priority, RowLoad cohort) const {
@@ -137,9 +147,9 @@ double CostModel::PredictPassSeconds(Priority priority, RowLoad cohort) const {
 }
 
 double CostModel::GetStepSeconds(const Phase& phase, RowLoad cohort) const {
-  return layer_count_ *
-         phase.task_seconds.Predict(
-             {1, cohort.row_count, cohort.position_count}) /
+  return (layer_count_ * phase.task_seconds.Predict(
+                             {1, cohort.row_count, cohort.position_count}) +
+          cohort.row_count * phase.sampling_seconds) /
          thread_count_;
 }
 

@@ -27,13 +27,17 @@ class CostModel {
 
   void RecordLayer(Priority priority, const LayerSample& sample);
 
+  // Records the tasks that sampled the tokens of a decode cohort.
+  void RecordSampling(int row_count, Duration task_time);
+
   // `error` is the time of a prefill pass minus its prediction at launch.
   void RecordPrefillError(Duration error);
 
   // Returns the orchestrator's task time for `load` at one layer.
   double GetTaskSeconds(Priority priority, RowLoad load) const;
 
-  // Returns the service time that `load` adds to the pass of a large cohort.
+  // Returns the task time of both roles that `load` adds to the pass of a large
+  // cohort, over this orchestrator's threads.
   double GetMarginalSeconds(Priority priority, RowLoad load) const;
 
   // Returns for how long the pass of a cohort occupies this machine's cores.
@@ -57,6 +61,9 @@ class CostModel {
   // A high quantile of the arguments of RecordPrefillError().
   Duration prefill_error() const { return prefill_error_; }
 
+  // An expert host's threads over this orchestrator's.
+  double host_thread_ratio() const { return host_thread_ratio_; }
+  int thread_count() const { return thread_count_; }
   bool HasLocalExperts() const { return local_call_fraction_ > 0.5; }
 
  private:
@@ -76,6 +83,7 @@ class CostModel {
     LinearFit host_seconds;  // Of 1, the rows and the distinct experts.
     // The row count at which a cohort calls half of a layer's experts.
     double half_coverage_row_count = 0;
+    double sampling_seconds = 0;  // Task time per row and pass.
     double network_seconds = 0;
     double queue_seconds = 0;
     int64_t sample_count = 0;
@@ -89,6 +97,7 @@ class CostModel {
   const int thread_count_;
   ByPriority<Phase> phases_;
   double min_network_seconds_ = 0;
+  double host_thread_ratio_ = 1;
   double local_call_fraction_ = 0;
   Duration prefill_error_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 namespace moeserve {
@@ -9,13 +10,17 @@ namespace {
 
 // The fraction by which another cohort must shorten a pass to be
 // worth its messages and weight reads.
-constexpr double kMinSplitGain = 0.03;
+constexpr double kMinSplitGain = 0.015;
 // A cohort's rows over an equal share of the streams, at most. It lets new
 // streams join the next cohort.
 constexpr double kMaxCohortShare = 1.25;
 // A planned gap over the gap limit, at most. The p99 gap may be twice the
 // limit.
 constexpr double kMaxGapFactor = 1.25;
+// Tokens in which a late stream is planned to catch up, with more cohorts.
+constexpr int kCatchUpTokenCount = 8;
+// The time that prompts may take from large tenants, over that of all streams.
+constexpr double kPromptOverStreamTime = 2;
 // The limit on any one gap.
 constexpr Duration kMaxGap = std::chrono::milliseconds(500);
 
@@ -96,7 +101,13 @@ DecodePlan DecodePlanner::DivideLoad(RowLoad load, int cohort_count) const {
 DecodePlan DecodePlanner::MakePlan(RowLoad load,
                                    double max_pass_seconds) const {
   DecodePlan plan = DivideLoad(load, 1);
-  while (plan.pass_seconds > max_pass_seconds) {
+  // On one machine, a cohort at each host and one in attention use every core.
+  const double max_count =
+      cost_model_.HasLocalExperts()
+          ? std::max(2.0, std::round(1 + 1 / cost_model_.host_thread_ratio()))
+          : load.row_count;
+  while (plan.pass_seconds > max_pass_seconds &&
+         plan.cohort_count < max_count) {
     const DecodePlan next = DivideLoad(load, plan.cohort_count + 1);
     if (next.pass_seconds > (1 - kMinSplitGain) * plan.pass_seconds) break;
     plan = next;
@@ -105,20 +116,52 @@ DecodePlan DecodePlanner::MakePlan(RowLoad load,
 }
 
 const DecodePlan& DecodePlanner::UpdatePlan() {
-  const double period_seconds = GetPeriodSeconds();
+  const double period_seconds =
+      GetPeriodSeconds() - ToSeconds(lateness_) / kCatchUpTokenCount;
+  const RowLoad load = load_ * served_fraction_;
   // A merge makes one cohort wait for another, so it needs a margin.
   plan_ = DivideLoad(
-      load_,
-      std::clamp(plan_.cohort_count,
-                 MakePlan(load_, period_seconds).cohort_count,
-                 MakePlan(load_, (1 - options_.headroom / 2) * period_seconds)
-                     .cohort_count));
+      load, std::clamp(
+                plan_.cohort_count, MakePlan(load, period_seconds).cohort_count,
+                MakePlan(load, (1 - options_.headroom / 2) * period_seconds)
+                    .cohort_count));
   return plan_;
 }
 
+TimePoint DecodePlanner::GetLaunchTime(bool is_paced) const {
+  const TimePoint latest_time =
+      earliest_deadline_ - FromSeconds(plan_.pass_seconds);
+  if (is_paced) return latest_time;
+  static constexpr double kO = 1;
+  // The weight reads of unpaced passes may take one core more than their rows,
+  // and those of a single stream any time.
+  const double excess_seconds =
+      plan_.busy_seconds -
+      2 * cost_model_.GetMarginalSeconds(Priority::kUrgent, load_);
+  return std::min(
+      latest_time,
+      last_launch_time_ +
+          FromSeconds(kO * excess_seconds * cost_model_.thread_count() /
+                      plan_.cohort_count *
+                      (1 - 1 / std::max(1.0, load_.row_count))));
+}
+
+// The other half of the headroom is for fluctuations.
+double DecodePlanner::GetMaxPassSeconds() const {
+  return std::midpoint(GetPeriodSeconds(), GetGapLimitSeconds());
+}
+
 bool DecodePlanner::IsFeasible(RowLoad load) const {
+  return MakePlan(load, GetMaxPassSeconds()).pass_seconds <=
+         GetMaxPassSeconds();
+}
+
+double DecodePlanner::GetUsedHeadroomFraction() const {
+  if (load_.empty()) return 0;
   const double period_seconds = GetPeriodSeconds();
-  return MakePlan(load, period_seconds).pass_seconds <= period_seconds;
+  return std::clamp((plan_.pass_seconds - period_seconds) /
+                        (GetMaxPassSeconds() - period_seconds),
+                    0.0, 1.0);
 }
 
 int DecodePlanner::GetMaxCohortRowCount() const {
@@ -129,7 +172,10 @@ int DecodePlanner::GetMaxCohortRowCount() const {
 
 std::vector<std::shared_ptr<Sequence>> DecodePlanner::TakeCohort(
     TimePoint now) {
-  RowLimits row_limits = ComputeRowLimits();
+  last_launch_time_ = now;
+  lateness_ =
+      std::max(Duration::zero(), now - GetLaunchTime(/*is_paced=*/true));
+  RowLimits row_limits = UpdateRowLimits();
   const int max_row_count = GetMaxCohortRowCount();
   std::vector<std::shared_ptr<Sequence>> cohort;
   earliest_deadline_ = TimePoint::max();
@@ -156,9 +202,8 @@ std::vector<std::shared_ptr<Sequence>> DecodePlanner::TakeCohort(
 }
 
 // Lowers a weighted max-min level until the small tenants' streams meet the gap
-// limit, and their prompts get the time that they need or as much as all
-// streams.
-DecodePlanner::RowLimits DecodePlanner::ComputeRowLimits() const {
+// limit, and their prompts get the time that they need.
+DecodePlanner::RowLimits DecodePlanner::UpdateRowLimits() {
   const auto get_seconds = [this](RowLoad load) {
     return cost_model_.GetMarginalSeconds(Priority::kUrgent, load);
   };
@@ -179,11 +224,11 @@ DecodePlanner::RowLimits DecodePlanner::ComputeRowLimits() const {
         return false;
       });
   RowLimits limits;
+  served_fraction_ = 1;
   if (!has_small_tenant) return limits;
-  const double gap_seconds = GetGapLimitSeconds();
   const double prompt_seconds =
-      cost_model_.GetMarginalSeconds(Priority::kBackground, prompt_load) *
-      gap_seconds / kPrefillQueueSeconds;
+      cost_model_.GetBusySeconds(Priority::kBackground, prompt_load) *
+      GetPeriodSeconds() / kPrefillWindowSeconds;
   for (bool can_cut = !large_accounts.empty(); can_cut;
        level *= 1 - kMinShareFraction) {
     can_cut = false;
@@ -199,13 +244,15 @@ DecodePlanner::RowLimits DecodePlanner::ComputeRowLimits() const {
       load -= account->decode_load * (1 - fraction);
       limits[account] = row_count / plan_.cohort_count;
     }
+    served_fraction_ = get_seconds(load) / get_seconds(load_);
     const DecodePlan plan = DivideLoad(load, plan_.cohort_count);
-    // Slowing starts at the limit, and then restores the headroom.
+    // Once slowing starts, it leaves the others time to catch up.
     const double max_seconds =
-        limits.empty() ? gap_seconds : GetPeriodSeconds();
-    if (std::max(
-            plan.pass_seconds,
-            plan.busy_seconds + std::min(prompt_seconds, get_seconds(load))) <=
+        GetPeriodSeconds() * (limits.empty() ? 1 : 1 - options_.headroom);
+    if (std::max(plan.pass_seconds,
+                 plan.busy_seconds +
+                     std::min(prompt_seconds,
+                              kPromptOverStreamTime * get_seconds(load))) <=
         max_seconds) {
       break;
     }

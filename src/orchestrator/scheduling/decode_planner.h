@@ -35,10 +35,9 @@ class DecodePlanner {
   // Chooses the cohort count for the present streams.
   const DecodePlan& UpdatePlan();
 
-  // Returns the latest launch time that meets every queued deadline.
-  TimePoint GetLatestLaunchTime() const {
-    return earliest_deadline_ - FromSeconds(plan_.pass_seconds);
-  }
+  // Returns the latest launch time that meets every queued deadline if
+  // `is_paced`, and otherwise the earliest that is worth a pass.
+  TimePoint GetLaunchTime(bool is_paced) const;
 
   // Removes the streams of the next cohort from the queue. A tenant over its
   // share gets only some of its streams in, if other tenants need the time.
@@ -55,6 +54,9 @@ class DecodePlanner {
     return load_.empty() ? 0 : plan_.busy_seconds / GetPeriodSeconds();
   }
 
+  // Returns 0 if a pass takes at most the period, and 1 if it is not feasible.
+  double GetUsedHeadroomFraction() const;
+
   int GetMaxCohortRowCount() const;
   bool empty() const { return queue_.empty(); }
 
@@ -64,18 +66,22 @@ class DecodePlanner {
   double GetGapLimitSeconds() const;
   // Returns the planned time between a stream's tokens.
   double GetPeriodSeconds() const;
+  double GetMaxPassSeconds() const;  // Of a feasible load.
   DecodePlan MakePlan(RowLoad load, double max_pass_seconds) const;
   DecodePlan DivideLoad(RowLoad load, int cohort_count) const;
   void SetNextDeadline(Sequence& sequence, TimePoint now) const;
   // Returns the rows per cohort of the tenants that must be slowed.
-  RowLimits ComputeRowLimits() const;
+  RowLimits UpdateRowLimits();
 
   const CostModel& cost_model_;
   const FairQueue& fair_queue_;
   const SchedulerOptions& options_;
   std::vector<std::shared_ptr<Sequence>> queue_;  // Oldest token first.
   TimePoint earliest_deadline_ = TimePoint::max();
-  RowLoad load_;  // Queued or in flight.
+  TimePoint last_launch_time_;
+  Duration lateness_{};         // Of the last launch.
+  RowLoad load_;                // Queued or in flight.
+  double served_fraction_ = 1;  // The part of `load_` in one period.
   DecodePlan plan_;
 };
 

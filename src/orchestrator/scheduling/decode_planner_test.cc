@@ -52,7 +52,7 @@ TEST_F(DecodePlannerTest, LatestLaunchesKeepTheMeanGapWithinTheLimit) {
   const TimePoint start_time = now_;
 
   for (int position = 1; position < 90; ++position) {
-    now_ = decode_planner_.GetLatestLaunchTime();
+    now_ = decode_planner_.GetLaunchTime(/*is_paced=*/true);
     auto cohort = decode_planner_.TakeCohort(now_);
     now_ += FromSeconds(decode_planner_.UpdatePlan().pass_seconds);
     decode_planner_.AddSequence(cohort.at(0), now_);

@@ -24,6 +24,7 @@ class PlannerFixture : public testing::Test {
         .call = {.network_time = FromSeconds(round_trip_seconds),
                  .compute_time = FromSeconds(200e-6 + 1.5e-6 * load.row_count),
                  .expert_count = 64,
+                 .host_thread_count = kThreadCount,
                  .is_local = true}};
     sample.latency = sample.task_time / kThreadCount +
                      sample.call.compute_time + sample.call.network_time;

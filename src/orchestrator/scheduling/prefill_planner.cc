@@ -11,13 +11,21 @@ namespace {
 // Added to the deadline of a tenant that offers many times its quota, so that
 // it follows that of any other prompt.
 constexpr auto kFloodingTenantDelay = std::chrono::seconds(4);
-// Rows of a cohort, at most. Larger ones gain nothing per row; between
-// machines, they take too long to transmit.
-constexpr int kMaxLocalRowCount = 2048;
-constexpr int kMaxRemoteRowCount = 512;
+// Rows of a full cohort. Smaller ones spend most of their time reading weights.
+// Larger ones gain nothing per row, and between machines take long to transmit.
+constexpr int kMinCohortRowCount = 256;
+constexpr int kMaxCohortRowCount = 2048;
+// Seconds of a prefill pass in queues, above which more work in flight would
+// only delay first tokens.
+constexpr double kMaxQueueSeconds = 0.13;
 // The least fraction of the machine that prefill plans with, and of the window
 // that queues can close. It keeps cohorts efficient at any load.
 constexpr double kMinPrefillFraction = 0.25;
+
+// The fraction of a prompt's own service time that counts in its rank. It
+// offsets the longer time for which a long prompt can wait, so that an overload
+// keeps the mix of lengths.
+constexpr double kOwnServiceFraction = 0.18;
 
 }  // namespace
 
@@ -58,31 +66,40 @@ void PrefillPlanner::CommitGroup(uint64_t group_id) {
   }
 }
 
-void PrefillPlanner::UpdatePlan() {
-  // The window has no memory, so a slow period cannot leave it closed.
+// The window has no memory, so a slow period cannot leave it closed.
+void PrefillPlanner::UpdateWindow() {
   const double free_fraction =
       std::max(kMinPrefillFraction, 1 - decode_planner_.GetUtilization());
-  const double max_window_seconds =
-      free_fraction * (kPrefillQueueSeconds +
+  window_seconds_ =
+      free_fraction * (kPrefillWindowSeconds +
                        cost_model_.GetNetworkSeconds(Priority::kBackground));
-  min_window_seconds_ = kMinPrefillFraction * max_window_seconds;
-  window_seconds_ = std::max(
-      min_window_seconds_,
-      max_window_seconds * kPrefillQueueSeconds /
-          std::max(kPrefillQueueSeconds,
-                   cost_model_.GetQueueSeconds(Priority::kBackground)));
-
+  if (!cost_model_.HasLocalExperts()) {
+    // Other orchestrators share the hosts, and decode messages the network.
+    const double queue_factor =
+        kMaxQueueSeconds /
+        std::max(kMaxQueueSeconds,
+                 cost_model_.GetQueueSeconds(Priority::kBackground));
+    const double decode_factor = std::lerp(
+        1, kMinPrefillFraction, decode_planner_.GetUsedHeadroomFraction());
+    window_seconds_ *= std::max(kMinPrefillFraction,
+                                queue_factor * queue_factor * decode_factor);
+  }
   const RowLoad row = {1, kPromptTokensWithinLimit};
-  cohort_load_ = row * std::clamp<double>(
-                           window_seconds_ / 2 / GetServiceSeconds(row),
-                           kKvPagePositionCount,
-                           cost_model_.HasLocalExperts() ? kMaxLocalRowCount
-                                                         : kMaxRemoteRowCount);
+  window_seconds_ = std::max(window_seconds_,
+                             GetServiceSeconds(row * 2 * kMinCohortRowCount));
+  cohort_load_ = row * (cost_model_.HasLocalExperts()
+                            ? std::min<double>(
+                                  kMaxCohortRowCount,
+                                  window_seconds_ / 2 / GetServiceSeconds(row))
+                            : kMinCohortRowCount);
   service_rate_ =
       std::min(free_fraction,
                window_seconds_ / cost_model_.PredictPassSeconds(
                                      Priority::kBackground, cohort_load_));
+}
 
+void PrefillPlanner::UpdatePlan() {
+  UpdateWindow();
   std::erase_if(entries_, [](const Entry& entry) {
     const Sequence& sequence = *entry.sequence;
     return sequence.state > Sequence::State::kPrefilling ||
@@ -103,9 +120,14 @@ void PrefillPlanner::UpdatePlan() {
 Duration PrefillPlanner::PredictPrefillTime(RowLoad load) const {
   const double seconds = GetServiceSeconds(load);
   const double last_fraction = std::min(1.0, cohort_seconds() / seconds);
-  return FromSeconds((1 - last_fraction) * seconds / service_rate_ +
+  // The end of the prompt may have to wait for one more cohort.
+  const double launch_seconds =
+      ((1 - last_fraction) * seconds + cohort_seconds()) / service_rate_;
+  return cost_model_.prefill_error() +
+         FromSeconds(launch_seconds +
                      cost_model_.PredictPassSeconds(Priority::kBackground,
-                                                    load * last_fraction));
+                                                    load * last_fraction) +
+                     options_.headroom * ToSeconds(options_.first_token_limit));
 }
 
 Duration PrefillPlanner::PredictWaitTime(RowLoad in_flight_load) const {
@@ -118,21 +140,20 @@ Duration PrefillPlanner::PredictWaitTime(RowLoad in_flight_load) const {
                               service_rate_));
 }
 
-// The rest of a prompt may have to wait for the next cohort.
-Duration PrefillPlanner::GetSafetyMargin() const {
-  return cost_model_.prefill_error() +
-         FromSeconds(cohort_seconds() / service_rate_ +
-                     options_.headroom * ToSeconds(options_.first_token_limit));
-}
-
 // A late request then delays no other, so it is served instead of refused.
 bool PrefillPlanner::IsNearlyIdle(RowLoad in_flight_load) const {
-  return GetServiceSeconds(in_flight_load) < min_window_seconds_;
+  return in_flight_load.empty() ||
+         GetServiceSeconds(in_flight_load) + queued_seconds_ <
+             kMinPrefillFraction * kPrefillWindowSeconds;
+}
+
+bool PrefillPlanner::HasExcessBacklog(const TenantAccount& account) const {
+  return FromSeconds(GetServiceSeconds(account.prompt_load)) >
+         options_.first_token_limit;
 }
 
 bool PrefillPlanner::CanMeetDeadlines(const EntryList& entries,
                                       TimePoint start_time) const {
-  start_time += GetSafetyMargin();
   return std::ranges::all_of(entries, [&](const Entry* entry) {
     return std::exchange(start_time,
                          start_time + FromSeconds(entry->service_seconds /
@@ -171,21 +192,28 @@ std::shared_ptr<Sequence> PrefillPlanner::SelectSequence(Predicate can_admit,
   }
   if (waiting.empty()) return admitted.front()->sequence;
   const Entry* next = SelectByFairShare(waiting, now);
-  return CanMeetDeadlines(
-             admitted, now + FromSeconds(next->service_seconds / service_rate_))
-             ? next->sequence
-             : admitted.front()->sequence;
+  // A tenant with more backlog than the limit allows cannot hold up the others.
+  std::erase_if(admitted, [&](const Entry* entry) {
+    const auto& account = entry->sequence->account;
+    return HasExcessBacklog(*account) &&
+           !HasExcessBacklog(*next->sequence->account);
+  });
+  const bool can_pass =
+      admitted.empty() ||
+      (next->latest_start_time < admitted.front()->latest_start_time &&
+       CanMeetDeadlines(
+           admitted, now + FromSeconds(next->service_seconds / service_rate_)));
+  return can_pass ? next->sequence : admitted.front()->sequence;
 }
 
 const PrefillPlanner::Entry* PrefillPlanner::SelectByFairShare(
     const EntryList& waiting, TimePoint now) const {
   const auto get_rank = [&](const Entry* entry) {
     const Sequence& sequence = *entry->sequence;
-    const bool may_miss_deadline =
-        entry->can_expire && entry->latest_start_time < now + GetSafetyMargin();
-    return std::tuple(may_miss_deadline,
-                      fair_queue_.GetStartTag(*sequence.account,
-                                              sequence.request.is_recovery),
+    return std::tuple(fair_queue_.GetStartTag(*sequence.account,
+                                              sequence.request.is_recovery) +
+                          kOwnServiceFraction * entry->service_seconds /
+                              sequence.account->weight,
                       entry->can_expire);
   };
   const Entry* first = std::ranges::min(waiting, {}, get_rank);
@@ -193,9 +221,9 @@ const PrefillPlanner::Entry* PrefillPlanner::SelectByFairShare(
   std::ranges::copy_if(
       waiting, std::back_inserter(peers), [&](const Entry* entry) {
         return entry->sequence->account == first->sequence->account &&
-               get_rank(entry) == get_rank(first);
+               entry->can_expire == first->can_expire;
       });
-  if (!first->can_expire || CanMeetDeadlines(peers, now)) return first;
+  if (!first->can_expire || CanMeetDeadlines(peers, now)) return peers.front();
   // Some of these will expire in any order. The newest has the most slack in
   // which other tenants' prompts can pass it.
   return std::ranges::max(peers, {}, [](const Entry* entry) {

@@ -52,11 +52,9 @@ class PrefillPlanner {
   // Returns the predicted time until a prompt that arrives now is launched.
   Duration PredictWaitTime(RowLoad in_flight_load) const;
 
-  // Returns the predicted time from a prompt's first launch to its first token.
+  // Returns a likely bound on the time from a prompt's first launch to its
+  // first token.
   Duration PredictPrefillTime(RowLoad load) const;
-
-  // Returns the slack below which a prompt may miss its deadline.
-  Duration GetSafetyMargin() const;
 
   double GetServiceSeconds(RowLoad load) const {
     return cost_model_.GetMarginalSeconds(Priority::kBackground, load);
@@ -80,7 +78,9 @@ class PrefillPlanner {
   };
   using EntryList = std::vector<const Entry*>;
 
+  void UpdateWindow();
   bool IsNearlyIdle(RowLoad in_flight_load) const;
+  bool HasExcessBacklog(const TenantAccount& account) const;
   // Returns whether `entries`, launched in order from `start_time`, are all
   // likely to meet their deadlines.
   bool CanMeetDeadlines(const EntryList& entries, TimePoint start_time) const;
@@ -94,7 +94,6 @@ class PrefillPlanner {
   double queued_seconds_ = 0;
   double committed_seconds_ = 0;  // The part that cannot expire.
   double window_seconds_ = 0;
-  double min_window_seconds_ = 0;
   RowLoad cohort_load_;
   double service_rate_ = 1;
 };

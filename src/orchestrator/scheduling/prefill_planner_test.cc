@@ -65,9 +65,9 @@ TEST_F(PrefillPlannerTest, RequestWaitsWhileItCanMeetItsDeadline) {
   for (int index = 0; index < 100; ++index) AddPrompt({}, 500);
   AddPrompt({.is_recovery = true}, 500);
 
-  now_ += std::chrono::milliseconds(800);
+  now_ += std::chrono::milliseconds(500);
   EXPECT_EQ(CountExpired(), 0);
-  now_ += std::chrono::milliseconds(200);
+  now_ += std::chrono::milliseconds(500);
   EXPECT_EQ(CountExpired(), 100);
 }
 

@@ -92,8 +92,7 @@ std::shared_ptr<Sequence> Scheduler::StartSequence(SequenceRequest request) {
 bool Scheduler::HasCapacity(Duration slack) const {
   return MakeAdmissionPolicy().verdict() == Verdict::kFeasible &&
          prefill_planner_.PredictWaitTime({}) <=
-             std::max(Duration::zero(),
-                      slack - prefill_planner_.GetSafetyMargin());
+             std::max(Duration::zero(), slack);
 }
 
 PrefixCache::Match Scheduler::FindPrefix(Sequence& sequence, TimePoint now) {
@@ -240,9 +239,8 @@ void Scheduler::LaunchDecodeCohorts(TimePoint now) {
   const int cohort_count = decode_planner_.UpdatePlan().cohort_count;
   while (!decode_planner_.empty() &&
          GetActivity(Priority::kUrgent).cohort_count < cohort_count) {
-    if (is_paced && decode_planner_.GetLatestLaunchTime() > now) {
-      return ScheduleLaunch(decode_planner_.GetLatestLaunchTime());
-    }
+    const TimePoint launch_time = decode_planner_.GetLaunchTime(is_paced);
+    if (launch_time > now) return ScheduleLaunch(launch_time);
     SegmentList segments;
     for (std::shared_ptr<Sequence>& sequence :
          decode_planner_.TakeCohort(now)) {
@@ -342,10 +340,13 @@ void Scheduler::RefuseExpiredSequences(TimePoint now) {
   }
 }
 
-void Scheduler::CompletePass(Priority priority, const SegmentList& segments) {
+void Scheduler::CompletePass(Priority priority, const SegmentList& segments,
+                             Duration sampling_time) {
   const TimePoint now = Clock::now();
   if (priority == Priority::kBackground) {
     cost_model_.RecordPrefillError(now - segments.front()->predicted_end_time);
+  } else {
+    cost_model_.RecordSampling(segments.size(), sampling_time);
   }
   for (const auto& segment : segments) {
     Sequence& sequence = *segment->sequence;

@@ -82,7 +82,8 @@ class Scheduler {
   void LaunchPrefillCohorts(TimePoint now);
   SegmentList FormPrefillCohort(RowLoad active_load, TimePoint now);
   LayerPipeline::Activity GetActivity(Priority priority) const;
-  void CompletePass(Priority priority, const SegmentList& segments);
+  void CompletePass(Priority priority, const SegmentList& segments,
+                    Duration sampling_time);
   void EnqueueDecode(const std::shared_ptr<Sequence>& sequence, TimePoint now);
   void ReleaseUnusedMemory();
 

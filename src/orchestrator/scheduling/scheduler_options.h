@@ -5,9 +5,9 @@
 
 namespace moeserve {
 
-// Seconds that a prefill pass is planned to queue for cores. Less would idle
-// them or shrink the cohorts, and more would delay first tokens.
-inline constexpr double kPrefillQueueSeconds = 0.22;
+// Seconds of prefill work in flight, besides that on the network. Less would
+// idle cores or shrink the cohorts, and more would delay first tokens.
+inline constexpr double kPrefillWindowSeconds = 0.22;
 
 struct SchedulerOptions {
   ThreadOptions threads;
@@ -18,7 +18,7 @@ struct SchedulerOptions {
   Duration first_token_limit = std::chrono::seconds(1);
   // The fraction of both limits and of the KV memory that admission leaves
   // unused, for changes of speed and for the growth of streams.
-  double headroom = 0.06;
+  double headroom = 0.08;
   // With no sequence for this long, the prefix cache is released.
   Duration idle_timeout = std::chrono::seconds(60);
 };
