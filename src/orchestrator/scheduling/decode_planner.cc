@@ -132,18 +132,16 @@ TimePoint DecodePlanner::GetLaunchTime(bool is_paced) const {
   const TimePoint latest_time =
       earliest_deadline_ - FromSeconds(plan_.pass_seconds);
   if (is_paced) return latest_time;
-  static constexpr double kO = 1;
   // The weight reads of unpaced passes may take one core more than their rows,
   // and those of a single stream any time.
   const double excess_seconds =
       plan_.busy_seconds -
       2 * cost_model_.GetMarginalSeconds(Priority::kUrgent, load_);
-  return std::min(
-      latest_time,
-      last_launch_time_ +
-          FromSeconds(kO * excess_seconds * cost_model_.thread_count() /
-                      plan_.cohort_count *
-                      (1 - 1 / std::max(1.0, load_.row_count))));
+  return std::min(latest_time,
+                  last_launch_time_ +
+                      FromSeconds(excess_seconds * cost_model_.thread_count() /
+                                  plan_.cohort_count *
+                                  (1 - 1 / std::max(1.0, load_.row_count))));
 }
 
 // The other half of the headroom is for fluctuations.
