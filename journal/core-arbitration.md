@@ -61,6 +61,19 @@ I expected 5% more throughput from that, and found none. With the previous sched
 core went from 628, 574 and 653 to 549, 570 and 628 in separate runs. Side by side, as means of six runs, they went from 495 to
 489 on 8 cores, from 464 to 447 on 4, and from 399 to 388 on 2. These include [repeated tasks](straggler-tasks.md).
 
+With the deadline scheduler too, and prompts of σ 0.3, saturated throughput equals that of release 0.4.0:
+
+| Cores | 0.4.0 | Now |
+|---|---|---|
+| 28, alternated | 557, 623, 638 | 557, 591, 656 |
+| 8, side by side | 533, 564, 490 | 461, 549, 511 |
+| 4; 2, in the same runs | 444, 570, 476; 441, 452, 405 | 415, 476, 415; 343, 407, 397 |
+| 4, with longer windows and rotated cores; mean of 12 | 506 (444 to 587) | 510 (417 to 574) |
+| 2, likewise; mean of 6 | 429 (375 to 504) | 440 (416 to 474) |
+
+In the last runs on 4 cores, the kernel's default time slice gave 490, and an owner timeout of 1 s gave 524. Both are
+within the noise. A decode layer was 7% shorter than in 0.4.0.
+
 ## CPU time per token
 
 Saturated, at 159 output tokens/s per core with 3.65 prefilled tokens each. The limits are the arithmetic at 87
