@@ -40,6 +40,15 @@ def wait_until_serving(cluster):
     wait_until(is_serving, "a completion")
 
 
+def test_first_start_logs_no_error(start_cluster):
+    cluster = start_cluster()
+    wait_until_serving(cluster)
+
+    lines = cluster.read_logs().splitlines()
+    assert any("level=info role=gateway" in line for line in lines)
+    assert [line for line in lines if "level=error" in line] == []
+
+
 def test_only_roles_without_compute_threads_have_batch_policy(cluster):
     for role, expected_policy in [("gateway", os.SCHED_BATCH), ("postgres", os.SCHED_BATCH),
                                   ("orchestrator", os.sched_getscheduler(0)),

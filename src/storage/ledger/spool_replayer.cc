@@ -94,7 +94,9 @@ absl::Status SpoolReplayer::ReplayFiles(postgres::Connection* connection) {
       paths.push_back(entry->path());
     }
   }
-  if (error && failed_paths_.insert(directory_).second) {
+  // The first replay precedes Spool::Create(), which creates the directory.
+  if (error && error != std::errc::no_such_file_or_directory &&
+      failed_paths_.insert(directory_).second) {
     spdlog::error("cannot list {}: {}", directory_.string(), error.message());
   }
   for (const std::filesystem::path& path : paths) {
