@@ -33,7 +33,7 @@ CommandAction ConfigureOrchestrator(CLI::App& app) {
   app.add_option("--headroom", scheduler.headroom,
                  "Part of the latency limits and of --kv-memory that admission "
                  "leaves unused")
-      ->transform(RequireRange(0.01, 0.5));
+      ->transform(RequireRange(0.01, 0.3));
   AddExpertClientFlags(app, options->expert_client);
   return [options] { return RunOrchestrator(*options); };
 }

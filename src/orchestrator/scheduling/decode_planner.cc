@@ -144,9 +144,12 @@ TimePoint DecodePlanner::GetLaunchTime(bool is_paced) const {
                                   (1 - 1 / std::max(1.0, load_.row_count))));
 }
 
-// The other half of the headroom is for fluctuations.
+// On one machine, a pass this long leaves no prefill time that could absorb a
+// slowdown. Between machines, most of a pass is network time.
 double DecodePlanner::GetMaxPassSeconds() const {
-  return std::midpoint(GetPeriodSeconds(), GetGapLimitSeconds());
+  return cost_model_.HasLocalExperts()
+             ? (1 - 2 * options_.headroom) * GetGapLimitSeconds()
+             : std::midpoint(GetPeriodSeconds(), GetGapLimitSeconds());
 }
 
 bool DecodePlanner::IsFeasible(RowLoad load) const {
@@ -222,7 +225,7 @@ DecodePlanner::RowLimits DecodePlanner::UpdateRowLimits() {
         return false;
       });
   RowLimits limits;
-  served_fraction_ = 1;
+  const bool was_slowing = std::exchange(served_fraction_, 1) < 1;
   if (!has_small_tenant) return limits;
   const double prompt_seconds =
       cost_model_.GetBusySeconds(Priority::kBackground, prompt_load) *
@@ -246,7 +249,8 @@ DecodePlanner::RowLimits DecodePlanner::UpdateRowLimits() {
     const DecodePlan plan = DivideLoad(load, plan_.cohort_count);
     // Once slowing starts, it leaves the others time to catch up.
     const double max_seconds =
-        GetPeriodSeconds() * (limits.empty() ? 1 : 1 - options_.headroom);
+        GetPeriodSeconds() *
+        (limits.empty() && !was_slowing ? 1 : 1 - 2 * options_.headroom);
     if (std::max(plan.pass_seconds,
                  plan.busy_seconds +
                      std::min(prompt_seconds,

@@ -55,6 +55,7 @@ class DecodePlanner {
   }
 
   // Returns 0 if a pass takes at most the period, and 1 if it is not feasible.
+  // The experts must be remote.
   double GetUsedHeadroomFraction() const;
 
   int GetMaxCohortRowCount() const;

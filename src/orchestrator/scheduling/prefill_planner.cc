@@ -140,6 +140,23 @@ Duration PrefillPlanner::PredictWaitTime(RowLoad in_flight_load) const {
                               service_rate_));
 }
 
+// A cohort cannot be interrupted, so that of a flooding tenant is small.
+bool PrefillPlanner::ShouldYield(const Sequence& sequence,
+                                 RowLoad cohort_load) const {
+  return sequence.request.is_tenant_flooding &&
+         cohort_load.row_count >= kMinCohortRowCount;
+}
+
+bool PrefillPlanner::HasBacklog(RowLoad in_flight_load) const {
+  // On one machine, a prompt queues behind this orchestrator's decode tasks.
+  const double wait_seconds =
+      cost_model_.HasLocalExperts() && !in_flight_load.empty()
+          ? cost_model_.GetQueueSeconds(Priority::kBackground)
+          : 0;
+  return wait_seconds + queued_seconds_ + GetServiceSeconds(in_flight_load) >
+         window_seconds_ / 2;
+}
+
 // A late request then delays no other, so it is served instead of refused.
 bool PrefillPlanner::IsNearlyIdle(RowLoad in_flight_load) const {
   return in_flight_load.empty() ||

@@ -45,6 +45,12 @@ class PrefillPlanner {
                                            RowLoad in_flight_load,
                                            TimePoint now) const;
 
+  // Returns whether `sequence` must be selected again to add to `cohort_load`.
+  bool ShouldYield(const Sequence& sequence, RowLoad cohort_load) const;
+
+  // Returns whether prompts need the time that pacing the streams would save.
+  bool HasBacklog(RowLoad in_flight_load) const;
+
   // Returns the waiting sequences that can no longer meet their deadlines.
   std::vector<std::shared_ptr<Sequence>> ListExpiredSequences(
       Predicate can_admit, RowLoad in_flight_load, TimePoint now) const;

@@ -93,5 +93,31 @@ TEST_F(PrefillPlannerTest, FloodingTenantWaitsForOtherPrefillButDoesNotStarve) {
   EXPECT_EQ(SelectSequence(), deferred);
 }
 
+TEST_F(PrefillPlannerTest, OnlyFloodingTenantYieldsWithinACohort) {
+  const auto flooding = AddPrompt({.is_tenant_flooding = true}, 3000);
+  const auto ordinary = AddPrompt({}, 3000);
+  const RowLoad large_load = RowLoad::FromRange(0, 512);
+
+  EXPECT_FALSE(
+      prefill_planner_.ShouldYield(*flooding, RowLoad::FromRange(0, 64)));
+  EXPECT_TRUE(prefill_planner_.ShouldYield(*flooding, large_load));
+  EXPECT_FALSE(prefill_planner_.ShouldYield(*ordinary, large_load));
+}
+
+TEST_F(PrefillPlannerTest, SmallPromptIsBacklogOnceItQueuesBehindDecoding) {
+  const RowLoad load = RowLoad::FromRange(0, 100);
+  prefill_planner_.UpdatePlan();
+  EXPECT_FALSE(prefill_planner_.HasBacklog(load));
+
+  LayerSample sample = MakeSample(load);
+  sample.latency += std::chrono::milliseconds(15);
+  for (int index = 0; index < 100; ++index) {
+    cost_model_.RecordLayer(Priority::kBackground, sample);
+  }
+
+  EXPECT_TRUE(prefill_planner_.HasBacklog(load));
+  EXPECT_FALSE(prefill_planner_.HasBacklog({}));
+}
+
 }  // namespace
 }  // namespace moeserve

@@ -232,10 +232,8 @@ void Scheduler::LaunchCohorts() {
 // Streams run ahead unless prompts need the time. Each pass reads most experts,
 // so it then starts as late as the deadlines allow.
 void Scheduler::LaunchDecodeCohorts(TimePoint now) {
-  const bool is_paced = prefill_planner_.queued_seconds() +
-                            prefill_planner_.GetServiceSeconds(
-                                GetActivity(Priority::kBackground).load) >
-                        prefill_planner_.window_seconds() / 2;
+  const bool is_paced =
+      prefill_planner_.HasBacklog(GetActivity(Priority::kBackground).load);
   const int cohort_count = decode_planner_.UpdatePlan().cohort_count;
   while (!decode_planner_.empty() &&
          GetActivity(Priority::kUrgent).cohort_count < cohort_count) {
@@ -304,6 +302,7 @@ SegmentList Scheduler::FormPrefillCohort(RowLoad active_load, TimePoint now) {
       segments.push_back(std::make_unique<Segment>(
           sequence, decoder_, cost_model_, Priority::kBackground));
       load += segments.back()->GetLoad();
+      if (planner.ShouldYield(*sequence, load)) break;
     }
   }
   const TimePoint end_time = now + FromSeconds(cost_model_.PredictPassSeconds(
