@@ -1,5 +1,7 @@
 # Admission and fairness in the orchestrator
 
+Release 0.5.0 replaced this mechanism; see [deadline-scheduler.md](deadline-scheduler.md).
+
 ## The problem
 
 Admitted streams must stay good at 5× overload, with no hand-tuned stream limit, and tenants without

@@ -1,5 +1,7 @@
 # Cohort counts, and the time outside tasks
 
+Release 0.5.0 replaced this mechanism; see [deadline-scheduler.md](deadline-scheduler.md).
+
 ## Problem
 
 A saturated cluster on 24 cores spent 15% of its CPU time outside tasks. In an open-loop run just above

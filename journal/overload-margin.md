@@ -1,5 +1,7 @@
 # A margin under overload
 
+Release 0.5.0 replaced this mechanism; see [deadline-scheduler.md](deadline-scheduler.md).
+
 ## Problem
 
 At 2× and 5× capacity, 2 to 16% of the admitted requests missed a latency limit, and in `fairness` small tenants were

@@ -1,5 +1,7 @@
 # Pausing prefill for late decoding
 
+Release 0.5.0 replaced this mechanism; see [deadline-scheduler.md](deadline-scheduler.md).
+
 ## Problem
 
 Under overload, 1 to 15% of the admitted streams missed their mean gap, mostly by under 3 ms. A log of every pass showed
