@@ -98,9 +98,11 @@ void GatewayLink::StartSession(const wire::StartSession& start) {
     return SendRefusal(start.session_id(), start.request_id(),
                        session.status());
   }
-  (*session)->Attach(start.known_tokens_size(),
-                     MakeReceiver(start.session_id()));
-  sessions_.emplace(start.session_id(), *std::move(session));
+  // Attach() can call HandleFailure(), which removes the entry.
+  const auto entry =
+      sessions_.emplace(start.session_id(), *std::move(session)).first;
+  entry->second->Attach(start.known_tokens_size(),
+                        MakeReceiver(start.session_id()));
 }
 
 void GatewayLink::SendRefusal(uint64_t session_id,
