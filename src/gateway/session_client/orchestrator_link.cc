@@ -163,14 +163,15 @@ absl::Status OrchestratorLink::HandleFrame(const Frame& frame) {
       observer->HandleAdmission(event.cached_token_count());
     }
   }
-  for (const wire::SessionRefused& event : events_.refused()) {
-    if (SessionObserver* observer = RemoveSession(event.session_id())) {
-      observer->HandleRefusal(event.reason());
-    }
-  }
   for (const wire::GeneratedToken& event : events_.tokens()) {
     if (SessionObserver* observer = FindSession(event.session_id())) {
       RETURN_IF_ERROR(observer->HandleToken(event));
+    }
+  }
+  // A session can be preempted in the frame that has its last token.
+  for (const wire::SessionRefused& event : events_.refused()) {
+    if (SessionObserver* observer = RemoveSession(event.session_id())) {
+      observer->HandleRefusal(event.reason());
     }
   }
   for (const wire::SessionFailed& event : events_.failed()) {
