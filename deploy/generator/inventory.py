@@ -115,7 +115,7 @@ def parse_host(name: str, table: Table, cluster_flags: dict[str, Flags]) -> Host
             f"{table.prefix}roles has load-balancer, but since 0.5.0 the gateways serve the "
             "endpoint. Remove that role, point the endpoint's DNS name at the gateway hosts, and "
             "run `systemctl stop moeserve-load-balancer` before install_host.sh; see "
-            "\"Upgrading from HAProxy\" in docs/deployment.md")
+            "\"Upgrading from 0.4.0\" in docs/deployment.md")
     table.check_value(bool(roles) and all(role in ROLES for role in roles), "roles",
                       f"one or more of {', '.join(ROLES)}")
     flags = parse_flags(table)
