@@ -195,6 +195,13 @@ def test_request_without_a_client_ends(lookup_time, faults, expected_rules):
     assert find_violated_rules(make_stream(), refusal, lookup, faults=faults) == expected_rules
 
 
+@pytest.mark.parametrize("lookup_time, expected_rules", [(103.5, set()),
+                                                         (103.7, {"outcome after disconnect"})])
+def test_stream_of_a_rebooted_client_ends_after_the_next_keep_alive(lookup_time, expected_rules):
+    lookup = make_exchange("lookup", lookup_time, content='{"status": "running"}')
+    assert find_violated_rules(make_stream(), lookup, behavior="reboot") == expected_rules
+
+
 def test_catches_stream_that_outlives_its_cancel():
     assert find_violated_rules(make_stream(end_time=101.1), make_exchange("cancel", 100.05),
                                behavior="cancel") == {"end after cancel"}

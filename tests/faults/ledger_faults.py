@@ -11,6 +11,7 @@ from faults import network
 from harness.client import Client
 from harness.deployment import try_get_json
 
+ETCD_UNIT = "moeserve-etcd.service"
 MONITOR_PORT = 2377
 PRIMARY_FAULT_FRACTION = 0.7
 RECOVERY_TIMEOUT_SECONDS = 180
@@ -67,9 +68,11 @@ def signal_unit(ledger, member, generator, log):
     """Kills or freezes the main process of one unit. wait_for_recovery() restarts it."""
     unit = generator.choice(member.units)
     log["unit"] = unit.unit
-    unit.send_signal(signal.SIGKILL if log["kind"] == "kill_unit" else signal.SIGSTOP)
+    is_freeze = log["kind"] == "freeze_unit"
+    is_recursive = is_freeze and unit.unit == ETCD_UNIT  # etcd is a child of the main process.
+    unit.send_signal(signal.SIGSTOP if is_freeze else signal.SIGKILL, is_recursive)
     yield
-    unit.send_signal(signal.SIGCONT)
+    unit.send_signal(signal.SIGCONT, is_recursive)
 
 
 @contextlib.contextmanager

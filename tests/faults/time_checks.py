@@ -74,16 +74,20 @@ def check_outcome_time(bounds, request):
     last = max((attempt for attempt in request.attempts if attempt.status != 409),
                key=lambda attempt: attempt.end_time)
     end_time = last.half_close_time or last.end_time
+    # A client that reboots sends nothing, so its gateway notices only with its next write. Only
+    # an open stream has a deadline for that.
+    notice_seconds = 0
+    if request.behavior == "reboot":
+        notice_seconds = KEEP_ALIVE_LIMIT_SECONDS if last.status else float("inf")
     for lookup in request.responses:
         if (lookup.kind != "lookup" or lookup.json.get("status") != "running"
                 or lookup.start_time < end_time):
             continue
         faults = bounds.fault_log.find_faults(last.start_time, lookup.start_time)
-        # A client that reboots sends nothing, so its gateway notices only with the next token.
-        if request.behavior != "reboot" and not bounds.is_ledger_affected(
-                last, last.start_time, lookup.start_time):
-            yield from bounds.check_bound("outcome after disconnect", lookup.start_time - end_time,
-                                          OUTCOME_LIMIT_SECONDS, faults)
+        if not bounds.is_ledger_affected(last, last.start_time, lookup.start_time):
+            yield from bounds.check_bound(
+                "outcome after disconnect", max(0, lookup.start_time - end_time - notice_seconds),
+                OUTCOME_LIMIT_SECONDS, faults)
         # Leases restart after an outage of the ledger.
         outage_ends = [fault["end_time"] for fault in faults
                        if fault["role"] in ("postgres", "all")]
