@@ -52,8 +52,9 @@ void KillDescendants() {
 
 // SIGTERM reports the death of the parent. SIGQUIT then gives PostgreSQL up to
 // 1 s to remove its System V shared memory, which outlives SIGKILL.
-[[noreturn]] void RunReaper(pid_t program_pid) {
-  close_range(0, ~0U, 0);
+[[noreturn]] void RunReaper(pid_t program_pid, int kept_descriptor) {
+  if (kept_descriptor > 0) close_range(0, kept_descriptor - 1, 0);
+  close_range(kept_descriptor + 1, ~0U, 0);
   sigset_t signals;
   sigemptyset(&signals);
   for (const int number : {SIGCHLD, SIGTERM, SIGALRM}) {
@@ -140,7 +141,7 @@ bool SwitchAccount(const Account& account) {
     parent_pid = getpid();
     const pid_t program_pid = fork();
     if (program_pid < 0) _exit(kStartFailureExitCode);
-    if (program_pid > 0) RunReaper(program_pid);
+    if (program_pid > 0) RunReaper(program_pid, options.descriptor);
   }
   const pid_t pid = getpid();
   if (write(pid_pipe, &pid, sizeof(pid)) < 0) _exit(kStartFailureExitCode);

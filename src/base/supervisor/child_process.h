@@ -30,6 +30,7 @@ struct ProcessOptions {
   int descriptor = -1;
   // Set it for a program that forks. A reaper process then sits between this
   // process and the program, and kills the descendants when either one ends.
+  // It keeps `descriptor` open until all of them have exited.
   bool has_descendants = false;
 };
 
