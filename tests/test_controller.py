@@ -103,7 +103,7 @@ def test_superseded_leader_stands_by_without_a_ledger_and_can_lead_again(start_c
     kill_processes([old_leader["pid"]], signal.SIGSTOP)
     successor = wait_for_leader(cluster, after_epoch=get_epoch(before))
 
-    with freeze_processes(ledger_cluster.list_postgres_pids()):
+    with ledger_cluster.freeze_postgres():
         kill_processes([old_leader["pid"]], signal.SIGCONT)
         wait_until(lambda: "moeserve_controller_is_leader 0" in cluster.fetch_metrics(old_leader),
                    "the old leader to stand by", timeout=60)
@@ -140,7 +140,7 @@ def test_leader_replaces_failed_host_while_ledger_is_down(start_cluster):
     before = wait_for_leader(cluster)
     host = cluster.get_processes("expert-host")[0]
 
-    with freeze_processes(cluster.list_postgres_pids()):
+    with cluster.freeze_postgres():
         time.sleep(4)  # Longer than the lease.
         kill_processes([host["pid"]])
         after = wait_for_cluster_status(cluster, lambda status: all(

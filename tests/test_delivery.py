@@ -16,7 +16,7 @@ def test_a_prompt_is_not_cached_before_its_bill_is_committed(start_cluster):
     with contextlib.ExitStack() as ledger_outage:
         with freeze_processes(cluster.get_pids("expert-host")):
             stream = client.open_stream(BODY | {"max_tokens": 2000})
-            ledger_outage.enter_context(freeze_processes(cluster.list_postgres_pids()))
+            ledger_outage.enter_context(cluster.freeze_postgres())
         stream.read_tokens(4)
         kill_processes(cluster.get_pids("gateway")[:1])
     wait_until(lambda: other_client.request("GET", "/health").status == 200, "the ledger")

@@ -133,7 +133,7 @@ def test_drain_during_ledger_outage_ends_stream_with_error(start_cluster):
                             gateway_flag=["--drain-timeout=1", "--settlement-timeout=60"])
     stream = cluster.make_client().open_stream(BODY).read_tokens(1)
 
-    with freeze_processes(cluster.list_postgres_pids()):
+    with cluster.freeze_postgres():
         stream.read_tokens(BODY["max_tokens"] - 1)
         kill_processes(cluster.get_pids("gateway"), signal.SIGTERM)
 
@@ -145,7 +145,7 @@ def test_tokens_flow_and_bill_commits_across_ledger_outage(start_cluster):
     client = cluster.make_client()
     stream = client.open_stream(BODY).read_tokens(1)
 
-    with freeze_processes(cluster.list_postgres_pids()):
+    with cluster.freeze_postgres():
         assert stream.read_to_end().error["retryable"] is True
         assert len(stream.positions) == BODY["max_tokens"]
         refusal = client.complete(SHORT_BODY)

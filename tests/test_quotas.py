@@ -1,7 +1,6 @@
 """Per-tenant quotas, across gateways."""
 
 import concurrent.futures
-import signal
 import time
 
 import pytest
@@ -45,13 +44,9 @@ def test_expert_call_quota_refuses_without_controller_and_ledger(cluster):
     client = cluster.create_tenant(expert_calls_per_second=1)
     assert client.complete(SHORT_BODY).status == 200
     kill_processes(cluster.get_pids("controller"))
-    postgres_pids = cluster.list_postgres_pids()
 
-    kill_processes(postgres_pids, signal.SIGSTOP)
-    try:
+    with cluster.freeze_postgres():
         response = client.complete(SHORT_BODY)
-    finally:
-        kill_processes(postgres_pids, signal.SIGCONT)
 
     assert response.status == 429
     assert response.headers["x-ratelimit-limit-expert-calls"] == "1"

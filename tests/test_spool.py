@@ -31,7 +31,7 @@ def test_responses_delivered_during_an_outage_are_billed_after_a_restart(start_c
     with freeze_processes(cluster.get_pids("expert-host")):
         streams = [client.open_stream(body) for body in bodies]
 
-    with freeze_processes(cluster.list_postgres_pids()):
+    with cluster.freeze_postgres():
         for stream in streams:
             assert stream.read_to_end().error["code"] == "ledger_unavailable"
             assert len(stream.positions) == 400
@@ -52,7 +52,7 @@ def test_killed_gateway_bills_the_acknowledged_tokens_of_running_streams(start_c
         streams = [client.open_stream(LONG_BODY | {"prompt": [1, 900 + index], "max_tokens": 4000})
                    for index in range(16)]
 
-    with freeze_processes(cluster.list_postgres_pids()):
+    with cluster.freeze_postgres():
         for stream in streams:
             stream.read_tokens(100)
         with freeze_processes(cluster.get_pids("expert-host")):

@@ -1,12 +1,16 @@
 """Runs `moeserve up` and reads its cluster.json."""
 
+import contextlib
 import json
 import re
 import subprocess
 import uuid
 from pathlib import Path
 
+import psutil
+
 from harness.client import Client, fetch_metrics
+from harness.load import freeze_processes
 from harness.program import BINARY, TIMEOUT_SECONDS, run_reference, wait_until
 
 DEFAULT_OPTIONS = {"preset": "tiny", "port": 0, "tenants": 2, "gateways": 1, "orchestrators": 1,
@@ -72,10 +76,16 @@ class Cluster:
     def get_pids(self, role):
         return [process["pid"] for process in self.get_processes(role)]
 
-    def list_postgres_pids(self):
-        """Returns the pids of the only PostgreSQL server and of its children."""
-        [pid] = self.get_pids("postgres")
-        return [pid, *map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())]
+    @contextlib.contextmanager
+    def freeze_postgres(self):
+        """Freezes the only PostgreSQL server and its children."""
+        [server] = map(psutil.Process, self.get_pids("postgres"))
+        with freeze_processes([server.pid]):
+            # A backend that it forked after the listing would keep running.
+            wait_until(lambda: server.status() == psutil.STATUS_STOPPED, "PostgreSQL to stop")
+            children = Path(f"/proc/{server.pid}/task/{server.pid}/children").read_text()
+            with freeze_processes([int(pid) for pid in children.split()]):
+                yield
 
     def make_client(self, tenant=0, gateway=0):
         description = self.read_description()
