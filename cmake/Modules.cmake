@@ -9,8 +9,10 @@ add_custom_target(generated_headers)
 #   *_benchmark.cc   one Google Benchmark program each
 #   *_fuzz.cc        one libFuzzer program each
 #   other *.cc       compiled into the library
+#
+# TEST_SHARDS divides a slow test program among that many CTest processes.
 function(add_module name)
-  cmake_parse_arguments(ARG "" "" "PARTS;DEPENDS;TEST_DEPENDS" ${ARGN})
+  cmake_parse_arguments(ARG "" "TEST_SHARDS" "PARTS;DEPENDS;TEST_DEPENDS" ${ARGN})
   list(TRANSFORM ARG_PARTS APPEND /*.cc)
   file(GLOB sources CONFIGURE_DEPENDS *.cc ${ARG_PARTS})
   foreach(kind test testing benchmark fuzz)
@@ -74,7 +76,17 @@ function(add_module name)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE ${test_libraries}
                           GTest::gmock_main)
-    add_test(NAME ${name}_test COMMAND ${name}_test)
+    if(ARG_TEST_SHARDS)
+      math(EXPR last_index "${ARG_TEST_SHARDS} - 1")
+      foreach(index RANGE ${last_index})
+        add_test(NAME ${name}_test_${index} COMMAND ${name}_test)
+        set_property(TEST ${name}_test_${index} PROPERTY ENVIRONMENT
+                     GTEST_TOTAL_SHARDS=${ARG_TEST_SHARDS}
+                     GTEST_SHARD_INDEX=${index})
+      endforeach()
+    else()
+      add_test(NAME ${name}_test COMMAND ${name}_test)
+    endif()
   endif()
   foreach(source ${benchmark_sources})
     get_filename_component(program ${source} NAME_WE)
