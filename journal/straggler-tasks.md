@@ -51,3 +51,5 @@ Without steal time a host repeats 1 to 6 tasks per second, and with it about 42.
 - **Measuring with the previous scheduler.** Its throughput halved during the run, with or without repeats, and
   stayed low after the steal time had ended.
 - **A contention window of 20 ms.** One emulated burst made an event loop sleep. It is now 32 ms; the gain is within the noise.
+- **Leaving repeats to idle threads.** When the last thread that was awake ran a down projection and waited for the
+  straggler's activations, no thread repeated them, and a test with a blocked straggler hung. A waiting task now repeats it.

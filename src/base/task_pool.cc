@@ -43,6 +43,7 @@ struct RunningTask {
   Priority priority;
   TaskProgress* progress;  // Null unless the job is repeatable.
   bool is_repeated;
+  absl::FunctionRef<bool()> repeat_overdue_task;  // Of the same job.
   bool is_discarded = false;
   Duration wait_time{};
 };
@@ -165,10 +166,12 @@ void TaskPool::WaitUntil(absl::FunctionRef<bool()> is_finished) {
   RunningTask* task = running_task;
   while (!is_finished()) {
     const TimePoint start_time = Clock::now();
-    if (task == nullptr || task->priority == Priority::kUrgent ||
-        !task->pool.TryRunTask(Priority::kUrgent, /*may_block=*/true)) {
-      std::this_thread::yield();
-    }
+    const bool has_run_task =
+        task != nullptr &&
+        ((task->priority != Priority::kUrgent &&
+          task->pool.TryRunTask(Priority::kUrgent, /*may_block=*/true)) ||
+         task->repeat_overdue_task());
+    if (!has_run_task) std::this_thread::yield();
     if (task != nullptr) task->wait_time += Clock::now() - start_time;
   }
 }
@@ -297,10 +300,11 @@ bool TaskPool::RepeatOverdueTask(QueuedJob& job) {
 }
 
 void TaskPool::RunTask(QueuedJob& job, int task_index, bool is_repeated) {
+  const auto repeat_overdue_task = [&] { return RepeatOverdueTask(job); };
   RunningTask task{
       *this, job.job.priority,
       job.task_progress.empty() ? nullptr : &job.task_progress[task_index],
-      is_repeated};
+      is_repeated, repeat_overdue_task};
   RunningTask* const outer_task = std::exchange(running_task, &task);
   const TimePoint start_time = Clock::now();
   job.job.run_task(task_index);

@@ -48,8 +48,9 @@ class TaskPool final : public Executor {
   bool TryRunTask(Priority lowest_priority, bool may_block);
 
   // Waits in a task for an earlier task of its job. That one has started, so
-  // the wait is short unless its thread is preempted. A background task runs
-  // urgent tasks meanwhile.
+  // the wait is short unless its thread is preempted. Meanwhile the caller
+  // repeats overdue tasks of the job, and a background task runs urgent tasks.
+  // Must precede the task's RunRepeatable().
   static void WaitUntil(absl::FunctionRef<bool()> is_finished);
 
   // Runs `compute`, which must read only immutable data and write only memory

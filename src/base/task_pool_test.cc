@@ -126,6 +126,38 @@ TEST(TaskPoolTest, CompletesJobWhileStragglerRuns) {
   EXPECT_THAT(commits, ElementsAre(true));
 }
 
+TEST(TaskPoolTest, WaitingTaskRepeatsTheStragglerThatItDependsOn) {
+  std::promise<void> started;
+  std::promise<void> released;
+  std::atomic<bool> is_committed = false;
+  TaskPool pool(1, "test");
+  const auto run_task = [&](int task_index) {
+    if (task_index == 2) {
+      const TimePoint deadline = Clock::now() + std::chrono::seconds(10);
+      TaskPool::WaitUntil(
+          [&] { return is_committed || Clock::now() > deadline; });
+    }
+    if (task_index != 0) return;
+    const bool should_commit = TaskPool::RunRepeatable([&] {
+      if (TaskPool::IsRepeatedRun()) return;
+      started.set_value();
+      released.get_future().wait();
+    });
+    if (should_commit) is_committed = true;
+  };
+  pool.Submit({.task_count = 3,
+               .run_task = run_task,
+               .on_straggler_count_change = [](int) {}});
+  started.get_future().wait();
+
+  EXPECT_TRUE(pool.TryRunTask(Priority::kUrgent, /*may_block=*/false));
+  EXPECT_TRUE(pool.TryRunTask(Priority::kUrgent, /*may_block=*/false));
+
+  EXPECT_TRUE(is_committed);
+  released.set_value();
+  pool.Drain();
+}
+
 TEST(TaskPoolTest, CompletesAfterLastTask) {
   std::atomic<int> finished_count = 0;
   int count_at_completion = 0;
