@@ -173,8 +173,16 @@ def test_a_bad_dump_changes_nothing(create_ledger, dump_file, statement, removed
     assert len(target.list_key_ids("kept")) == 1
 
 
+def test_backup_refuses_a_database_without_a_ledger(create_ledger, dump_file):
+    result = create_ledger("empty").run_command("backup", dump_file, check=False)
+
+    assert result.returncode != 0 and "has no ledger" in result.stderr
+    assert not dump_file.exists()
+
+
 def test_a_failed_backup_keeps_the_previous_dump(create_ledger, dump_file):
     ledger = create_ledger("source")
+    ledger.run_command("tenant", "create", "acme")
     ledger.run_command("backup", dump_file)
     previous_dump = dump_file.read_bytes()
     ledger.run_sql("REVOKE ALL ON payloads FROM CURRENT_USER")

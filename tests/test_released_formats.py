@@ -11,6 +11,7 @@ from harness.load import wait_for_status
 from harness.program import REPOSITORY_ROOT, run_moeserve
 from harness.release import (CHAT_BODY, IDEMPOTENCY_HEADERS, LONG_BODY, RETENTION_FLAGS,
                              hash_files, read_account, read_tenants)
+from harness.replication import open_session
 
 RELEASE_DIRECTORIES = sorted((REPOSITORY_ROOT / "tests/releases").iterdir())
 
@@ -100,3 +101,14 @@ def test_released_backup_replaces_a_newer_ledger(release_directory, start_cluste
     assert {row["tenant"] for row in report if row["suspended"]} == {"suspended", "tenant-1"}
     keys = json.loads(run_moeserve("tenant", "list-keys", "acme", *cluster_flags).stdout)
     assert [key["key_id"] for key in keys] == [new_key["key_id"]]
+
+
+def test_backup_does_not_migrate_a_released_ledger(cluster, tmp_path):
+    url_file = tmp_path / "url"
+    restore_ledger(cluster.read_description()["ledger_url"],
+                   REPOSITORY_ROOT / "tests/releases/0.4.0", url_file)
+
+    run_moeserve("backup", tmp_path / "ledger.dump", "--ledger-url-file", url_file)
+
+    with open_session(url_file.read_text()) as session:
+        assert session.run_sql("SELECT max(version) FROM migrations") == ["9"]

@@ -32,6 +32,12 @@ absl::StatusOr<postgres::Connection> AdminFlags::Connect() const {
   return connection;
 }
 
+absl::StatusOr<postgres::Connection> AdminFlags::ConnectWithoutMigration()
+    const {
+  ASSIGN_OR_RETURN(const std::string url, ReadLedgerUrl(*this));
+  return OpenExistingLedger(url);
+}
+
 void AddLedgerFlags(CLI::App& app, AdminFlags& flags) {
   CLI::Option* cluster_flag = app.add_option("--cluster", flags.cluster_file,
                                              "cluster.json of `moeserve up`")

@@ -13,6 +13,7 @@ namespace moeserve {
 // The flags of the commands that work on the ledger directly.
 struct AdminFlags {
   absl::StatusOr<postgres::Connection> Connect() const;
+  absl::StatusOr<postgres::Connection> ConnectWithoutMigration() const;
 
   std::filesystem::path cluster_file;
   std::string ledger_url;

@@ -21,7 +21,8 @@ CommandAction ConfigureBackup(CLI::App& app) {
   AddLedgerFlags(app, flags->admin);
   app.add_option("file", flags->dump_file, "The dump to write")->required();
   return [flags]() -> absl::Status {
-    ASSIGN_OR_RETURN(const auto connection, flags->admin.Connect());
+    ASSIGN_OR_RETURN(const auto connection,
+                     flags->admin.ConnectWithoutMigration());
     return BackUpLedger(connection, flags->dump_file);
   };
 }

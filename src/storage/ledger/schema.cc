@@ -78,6 +78,13 @@ absl::StatusOr<Connection> OpenLedger(const std::string& url) {
   return connection;
 }
 
+absl::StatusOr<Connection> OpenExistingLedger(const std::string& url) {
+  ASSIGN_OR_RETURN(Connection connection, Connection::Open(url, "moeserve"));
+  ASSIGN_OR_RETURN(const int64_t version, GetSchemaVersion(connection));
+  if (version == 0) return absl::NotFoundError("the database has no ledger");
+  return connection;
+}
+
 postgres::Worker::Options GetWorkerOptions(const std::string& url,
                                            const std::string& name,
                                            Duration timeout) {

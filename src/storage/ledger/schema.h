@@ -14,6 +14,9 @@ namespace moeserve {
 // newer than this program's.
 absl::StatusOr<postgres::Connection> OpenLedger(const std::string& url);
 
+// Opens a ledger of any schema version, and does not migrate it.
+absl::StatusOr<postgres::Connection> OpenExistingLedger(const std::string& url);
+
 // Returns the options of a worker whose connections are like OpenLedger()'s.
 postgres::Worker::Options GetWorkerOptions(const std::string& url,
                                            const std::string& name,
