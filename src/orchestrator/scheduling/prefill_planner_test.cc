@@ -50,6 +50,26 @@ TEST_F(PrefillPlannerTest, SmallTenantPassesBacklogOfAnother) {
   EXPECT_EQ(SelectSequence(), small);
 }
 
+TEST_F(PrefillPlannerTest, SharesByWeightRegardlessOfOfferedRate) {
+  for (int index = 0; index < 1500; ++index) {
+    const int weight = index % 3 == 0 ? 3 : 1;
+    AddPrompt({.tenant = weight}, 1000)->account->weight = weight;
+  }
+  int heavy_count = 0;
+
+  for (int index = 0; index < 500; ++index) {
+    const std::shared_ptr<Sequence> sequence = SelectSequence();
+    fair_queue_.RecordAdmission(
+        *sequence->account, /*is_replay=*/false,
+        prefill_planner_.GetServiceSeconds(sequence->GetUnscheduledLoad()));
+    sequence->state = Sequence::State::kStopped;
+    // The first admissions use up the burst credits, which are equal.
+    heavy_count += index >= 100 && sequence->account->weight == 3;
+  }
+
+  EXPECT_NEAR(heavy_count, 300, 2);
+}
+
 TEST_F(PrefillPlannerTest, AdmittedPromptWithoutSlackIsNotPassed) {
   const auto admitted = AddPrompt({.tenant = 0}, 500);
   admitted->state = Sequence::State::kPrefilling;

@@ -60,7 +60,9 @@ class SchedulerTest : public testing::Test {
         .generation = request,
         .is_recovery = !known.empty(),
         .has_alternative = request_.has_alternative,
+        .wait_time = request_.wait_time,
         .unpaced_token_count = request_.unpaced_token_count,
+        .is_tenant_flooding = request_.is_tenant_flooding,
         .group_id = request_.group_id,
         .on_admission = [](int /*cached_token_count*/) {},
         .on_token =
@@ -309,6 +311,59 @@ TEST_F(SchedulerTest, ServesRequestThatCannotMeetItsLimitsWhenIdle) {
   RunUntilIdle();
 
   for (const Stream& stream : streams_) EXPECT_EQ(stream.tokens.size(), 3);
+}
+
+TEST_F(SchedulerTest, ReplaysLongestStallFirst) {
+  CreateScheduler(1);
+  for (int index = 0; index < 100; ++index) {
+    StartStream(MakeRequest(1000, 5), {{.token = 9}});
+  }
+  const Stream& last = streams_.back();
+  request_.wait_time = 1h;
+  const Stream* oldest = StartStream(MakeRequest(1000, 5), {{.token = 9}});
+
+  RunUntil([&] { return !oldest->sequence->is_waiting(); });
+
+  EXPECT_TRUE(last.sequence->is_waiting());
+}
+
+TEST_F(SchedulerTest, PrefillFinishesBesideDecodingThatIsAlwaysLate) {
+  gap_limit_ = std::chrono::microseconds(1);
+  CreateScheduler(1);
+  const Stream* late = StartStream(MakeRequest(5, 4000));
+  RunUntil([&] { return !late->tokens.empty(); });
+
+  const Stream* replay = StartStream(MakeRequest(2000, 3), {{.token = 9}});
+  RunUntil([&] { return replay->tokens.size() == 3; });
+
+  EXPECT_FALSE(late->sequence->is_stopped());
+}
+
+TEST_F(SchedulerTest, DeferredPromptsMatchReference) {
+  CreateScheduler(1);
+  request_.is_tenant_flooding = true;
+  const Stream* decoding = StartStream(MakeRequest(5, 3));
+  RunUntil([&] { return !decoding->tokens.empty(); });
+  for (const int size : {5, 5, 2500}) StartStream(MakeRequest(size, 2));
+
+  RunUntilIdle();
+
+  for (const Stream& stream : streams_) ExpectReferenceTokens(stream);
+}
+
+TEST_F(SchedulerTest, ReleaseRemovesQueuedPromptsFromPrefillDelay) {
+  CreateScheduler(1);
+  for (int index = 0; index < 30; ++index) StartStream(MakeRequest(3000, 2));
+  const LocalExpertClient::Call unanswered_call = WaitForCall();
+  ASSERT_FALSE(streams_.back().sequence->GetUnscheduledLoad().empty());
+  ASSERT_GT(scheduler_->GetStatistics().prefill_delay, Duration::zero());
+
+  for (Stream& stream : streams_) {
+    scheduler_->ReleaseSequence(*std::exchange(stream.sequence, nullptr));
+  }
+  RunUntilIdle();
+
+  EXPECT_EQ(scheduler_->GetStatistics().prefill_delay, Duration::zero());
 }
 
 TEST_F(SchedulerTest, RefusesExpiredRequestsButNoRecovery) {
