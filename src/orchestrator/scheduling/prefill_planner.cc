@@ -22,10 +22,9 @@ constexpr double kMaxQueueSeconds = 0.13;
 // that queues can close. It keeps cohorts efficient at any load.
 constexpr double kMinPrefillFraction = 0.25;
 
-// The fraction of a prompt's own service time that counts in its rank. It
-// offsets the longer time for which a long prompt can wait, so that an overload
-// keeps the mix of lengths.
-constexpr double kOwnServiceFraction = 0.18;
+// Seconds of service that count in a prompt's rank for each second that it can
+// wait. Otherwise, an overload would favor the lengths that can wait longest.
+constexpr double kSlackRankWeight = 0.02;
 
 }  // namespace
 
@@ -227,11 +226,13 @@ const PrefillPlanner::Entry* PrefillPlanner::SelectByFairShare(
     const EntryList& waiting, TimePoint now) const {
   const auto get_rank = [&](const Entry* entry) {
     const Sequence& sequence = *entry->sequence;
-    return std::tuple(fair_queue_.GetStartTag(*sequence.account,
-                                              sequence.request.is_recovery) +
-                          kOwnServiceFraction * entry->service_seconds /
-                              sequence.account->weight,
-                      entry->can_expire);
+    const double slack_seconds =
+        ToSeconds(entry->latest_start_time - sequence.arrival_time);
+    return std::tuple(
+        fair_queue_.GetStartTag(*sequence.account,
+                                sequence.request.is_recovery) +
+            kSlackRankWeight * slack_seconds / sequence.account->weight,
+        entry->can_expire);
   };
   const Entry* first = std::ranges::min(waiting, {}, get_rank);
   EntryList peers;
