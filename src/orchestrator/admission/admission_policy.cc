@@ -58,13 +58,15 @@ AdmissionPolicy::Verdict AdmissionPolicy::CheckTenant(
              : Verdict::kDecodingFull;
 }
 
-// A load that one valid request can cause is served however slow the machine
-// is.
+// Refusing would not help a load that takes little of a slow machine's time.
 bool AdmissionPolicy::CanDecode(RowLoad load) const {
-  return cost_model_.GetMarginalSeconds(Priority::kUrgent, load) <=
-             cost_model_.GetMarginalSeconds(Priority::kUrgent,
-                                            {1, context_length_}) ||
-         decode_planner_.IsFeasible(load);
+  const bool is_small =
+      cost_model_.GetMarginalSeconds(Priority::kUrgent, load) <=
+          cost_model_.GetMarginalSeconds(Priority::kUrgent,
+                                         {1, context_length_}) &&
+      cost_model_.GetBusySeconds(Priority::kUrgent, load) <=
+          2 * decode_planner_.GetMinShareSeconds();
+  return load.empty() || is_small || decode_planner_.IsFeasible(load);
 }
 
 }  // namespace moeserve
