@@ -85,7 +85,7 @@ rate it delivered only 9,100 to 10,800 tokens/s, and still missed about 10% of t
 A profile at saturation showed no cost over 2.5% outside the matrix and attention kernels. Shared prefixes already save
 14% of the KV reads, of an estimated 16% possible. The largest remaining loss is the sensitivity to a descheduled vCPU.
 
-## What remains
+## What remained at 984b763
 
 The second item was a wrong diagnosis; see `polling-event-loops.md`.
 
@@ -98,3 +98,85 @@ The second item was a wrong diagnosis; see `polling-event-loops.md`.
 - Short outputs miss the mean gap first, because a new stream waits for the next decode cohort.
 - Prefill attention runs at 55% of the dot-product limit; see `attention-kernel.md`.
 - Decode rows that share a prefix share only the cache, not the reads.
+
+## The deadline scheduler against 0.4.0
+
+The targets were 1.25 times the goodput of fad4777 on `peak`, 1.4 times on `bursty`, and no regression elsewhere. All three
+were missed. Each subsection had a fresh, otherwise idle VM with 32 vCPUs. All were Zen 3, so nothing here shows VNNI. The new
+version's `bench` generated the load for both, and clusters had default flags. Rates are tokens/s per core, in run order.
+
+### Closed loops, commit 9869b07
+
+Five clusters of one version ran at once, and the versions alternated. Outputs had σ 0.3, to shorten the wait for the last stream.
+I chose the client counts for a VNNI machine, so most cases were overloads. Steal time was at most 0.13%.
+
+| Case, cores, clients | Version | Goodput | Throughput | Good of sent | Late first token | Late mean gap | Median first token, ms | Median mean gap, ms | p99 gap, ms |
+|---|---|---|---|---|---|---|---|---|---|
+| `peak`, 8, 50 | 0.4.0 | 148, 129, 149 | 148, 125, 145 | 126/135, 104/126, 121/121 | 0 | 0 | 309, 428, 342 | 40, 44, 42 | 52, 51, 52 |
+| | New | 155, 129, 153 | 162, 127, 153 | 131/131, 107/116, 124/124 | 0 | 0 | 244, 420, 252 | 39, 46, 41 | 69, 70, 69 |
+| `peak`, 2, 20 | 0.4.0 | 108, 86, 120 | 123, 103, 126 | 53/219, 38/239, 55/213 | 9, 11, 6 | 0 | 565, 528, 586 | 38, 38, 39 | 51, 49, 49 |
+| | New | 133, 101, 100 | 137, 111, 121 | 63/187, 43/210, 44/196 | 2, 7, 8 | 0 | 479, 453, 549 | 41, 43, 41 | 68, 69, 70 |
+| `peak`, 2, 40 | 0.4.0 | 98, 106, 137 | 136, 141, 158 | 47/505, 47/518, 61/513 | 15, 12, 10 | 0 | 586, 614, 520 | 41, 39, 39 | 52, 53, 48 |
+| | New | 121, 81, 98 | 142, 108, 121 | 57/504, 39/547, 47/522 | 7, 8, 11 | 0 | 532, 651, 578 | 45, 45, 45 | 67, 67, 67 |
+| `chat`, 8, 130 | 0.4.0 | 152, 148, 169 | 160, 151, 183 | 95/506, 94/508, 102/460 | 0 | 0 | 479, 469, 422 | 42, 42, 42 | 49, 49, 46 |
+| | New | 119, 132, 127 | 132, 144, 150 | 72/434, 82/400, 79/414 | 1, 0, 0 | 0 | 639, 569, 594 | 46, 46, 46 | 60, 60, 61 |
+| `non-streaming`, 8, 130 | 0.4.0 | 189, 169, 174 | 147, 137, 154 | 113/474, 101/509, 106/481 | | | | | |
+| | New | 166, 138, 123 | 165, 160, 157 | 95/375, 84/399, 77/401 | | | | | |
+| `short`, 8, 200 | 0.4.0 | 368, 336, 391 | 372, 342, 389 | 2744/2780, 2509/2553, 2941/2941 | 0 | 36, 44, 0 | 401, 483, 334 | 45, 46, 45 | 65, 66, 63 |
+| | New | 322, 349, 349 | 319, 352, 348 | 2402/2518, 2608/2666, 2616/2715 | 0 | 4, 4, 6 | 408, 362, 362 | 45, 46, 45 | 72, 71, 71 |
+| `large`, 8, 10 | 0.4.0 | 1.1, 2.9, 2.0 | 2.9, 5.0, 4.2 | 1/83, 3/83, 3/85 | 3, 1, 2 | 0 | 1180, 371, 905 | 34, 31, 28 | 58, 54, 55 |
+| | New | 0, 0, 0 | 6.0, 4.8, 7.6 | 0/69, 0/74, 0/60 | 5, 6, 4 | 3, 0, 3 | 1262, 2195, 1073 | 56, 54, 54 | 82, 79, 80 |
+| `large` with 250 + 50 tokens, 8, 30 | 0.4.0 | 5.8, 6.6, 6.1 | 6.4, 7.3, 5.9 | 15/172, 17/167, 15/165 | 1, 0, 1 | 0 | 276, 303, 291 | 37, 41, 40 | 68, 65, 65 |
+| | New | 2.5, 1.3, 2.9 | 7.5, 6.5, 7.5 | 7/170, 4/163, 7/168 | 1, 4, 1 | 11, 8, 12 | 346, 430, 362 | 52, 50, 50 | 73, 75, 70 |
+
+All other misses were refusals. The throughput of `large` did not collapse, but its streams ran just over the gap limit.
+The 15 s windows of `chat` and `non-streaming` are too short for streams of 9 s: goodput and throughput disagree by up to a quarter.
+
+### A ladder of rates, commit 59c72dc
+
+Twelve searches would have taken too long, so each run replayed one trace whose rate rose every 20 s, by 10% (`peak`) or 12% (`bursty`).
+The eleventh step lasted 10 s. Four clusters of 7 cores ran at once, and changed cores between seeds. Window K is steps K to K + 2,
+counted from 0, and passes with 99% good requests; windows 1 to 7 count. Each ladder was centered on the previous seed's result, which put
+the second too low. Steal time was at most 0.03%, and the roofline was 315 (68.2 GMAC/s, 12.1 GB/s).
+
+| Trace, first rate, requests | Version | Misses in each step | Passing windows | Goodput of the highest | Of the whole trace | Median mean gap, ms |
+|---|---|---|---|---|---|---|
+| `peak` 1, 2.62, 917 | 0.4.0 | 0 0 0 0 0 10 0 0 27 38 17 | 1-2 | 95 | 106.4 | 31 |
+| | New | 1 0 0 0 2 12 0 0 17 27 9 | 1-2 | 94 | 110.5 | 38 |
+| `peak` 2, 2.17, 755 | 0.4.0 | None | 1-7 | 143 | 102.4 | 25 |
+| | New | 0 0 0 0 0 0 3 0 0 0 0 | 1-3, 7 | 143 | 102.2 | 33 |
+| `peak` 3, 2.89, 980 | 0.4.0 | 0 0 0 0 0 0 0 0 13 17 17 | 1-5 | 125 | 125.9 | 27 |
+| | New | 0 0 0 0 0 0 0 3 13 47 11 | 1-4 | 125 | 123.1 | 34 |
+| `bursty` 1, 2.50, 976 | 0.4.0 | 0 0 0 0 0 0 0 0 6 0 1 | 1-5 | 75 | 74.2 | 25 |
+| | New | 0 0 0 1 0 0 0 0 6 0 5 | 1-5 | 75 | 73.6 | 33 |
+| `bursty` 2, 2.80, 1,147 | 0.4.0 | None | 1-7 | 142 | 96.5 | 24 |
+| | New | 0 0 0 0 0 0 2 0 1 0 1 | 1-7 | 142 | 96.2 | 32 |
+| `bursty` 3, 3.93, 1,652 | 0.4.0 | 0 0 0 0 0 0 0 1 11 32 47 | 1-5 | 133 | 128.6 | 31 |
+| | New | 0 0 2 0 1 5 6 6 12 39 58 | 1-2 | 100 | 126.2 | 39 |
+
+One burst of arrivals decides a window, so the seed matters more than the version. The new scheduler refused 281 requests and
+served 9 late; 0.4.0 refused 228 and also served 9 late. The new one began to miss at a lower step in all six traces.
+
+### Closed loops, commit 272fa62
+
+This commit changed the admission of `large` and the ranking of prompts. Both versions ran at once, with at most 0.19% of steal time.
+One run of 0.4.0 exceeded my timeout of 35 s and has no report.
+
+| Case, cores, clients | Version | Goodput | Throughput | Good of sent | Late first token | Late mean gap | Median first token, ms | Median mean gap, ms | p99 gap, ms |
+|---|---|---|---|---|---|---|---|---|---|
+| `chat` for 50 s, 7, 114 | 0.4.0 | 147, 155, 142 | 140, 158, 144 | 259/1520, 272/1448, 258/1543 | 0 | 0 | 455, 467, 451 | 42, 42, 42 | 55, 57, 57 |
+| | New | 114, 108, 100 | 114, 107, 108 | 198/1321, 189/1355, 178/1360 | 3, 1, 7 | 0 | 631, 635, 655 | 46, 46, 46 | 59, 58, 57 |
+| `large`, 8, 10 | 0.4.0 | 1.1, 1.4, 0 | 1.9, 3.1, 4.0 | 1/78, 1/79, 0/83 | 1, 1, 3 | 0 | 623, 348, 3703 | 35, 31, 40 | 82, 72, 70 |
+| | New | 0, 0.9, 0 | 5.5, 5.0, 4.8 | 0/69, 1/75, 0/75 | 4, 5, 5 | 0 | 1982, 1401, 2081 | 54, 50, 53 | 90, 84, 88 |
+| `large` with 250 + 50 tokens, 8, 30 | 0.4.0 | 5.7, 6.3 | 5.3, 6.4 | 14/172, 15/170 | 0, 1 | 0 | 295, 276 | 38, 30 | 72, 55 |
+| | New | 5.9, 2.0, 1.9 | 6.9, 5.0, 5.1 | 13/170, 6/156, 4/154 | 2, 2, 2 | 2, 6, 6 | 393, 442, 322 | 48, 49, 50 | 79, 91, 82 |
+
+A request counts under its first miss, so `large` with 10 clients still exceeds the gap limit too. `chat` lost a quarter of its
+throughput, in every run. A possible cause is that 0.4.0 admits shorter prompts in overload, but I did not record their lengths.
+
+`noisy-tenant --rate 9 --seed 1 --select "full context, trace 1"` met every target, in one run with each version's own binary:
+
+| | Others' p99 first token, ms: at and over quota | Their p99 gap, ms | p99 refusal, ms | Served over quota |
+|---|---|---|---|---|
+| 0.4.0 | 502, 469 (0.935) | 50.7, 49.7 (0.980) | 2.0 | 1.03 |
+| New | 872, 852 (0.977) | 71.7, 71.7 (1.000) | 3.1 | 1.03 |
