@@ -52,6 +52,11 @@ RequestReader::Result RequestReader::Parse() {
   std::string_view rest = input_;
   boost::system::error_code error;
   while (!rest.empty() && !error && !parser_->is_done()) {
+    // Beast wrongly asserts that a partial last chunk has at least 5 bytes.
+    if (parser_->is_header_done() && parser_->chunked() &&
+        (rest == "0\r\n" || rest == "0\r\n\r")) {
+      break;
+    }
     rest.remove_prefix(parser_->put(boost::asio::buffer(rest), error));
   }
   parsed_size_ += input_.size() - rest.size();

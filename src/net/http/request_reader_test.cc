@@ -60,6 +60,16 @@ TEST_F(RequestReaderTest, ReportsExpectHeaderOnce) {
   EXPECT_EQ(std::get<Complete>(Parse("b")).request.body, "ab");
 }
 
+TEST_F(RequestReaderTest, ReadsEmptyChunkedBodyByteByByte) {
+  for (const char byte : std::string_view(
+           "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r")) {
+    ASSERT_TRUE(
+        std::holds_alternative<RequestReader::Incomplete>(Parse({byte})));
+  }
+
+  EXPECT_EQ(std::get<Complete>(Parse("\n")).request.body, "");
+}
+
 TEST_F(RequestReaderTest, RefusesInvalidAndOversizedRequests) {
   const std::string chunked =
       "PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
