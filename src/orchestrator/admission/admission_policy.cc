@@ -30,7 +30,11 @@ AdmissionPolicy::AdmissionPolicy(const CostModel& cost_model,
 
 AdmissionPolicy::Verdict AdmissionPolicy::CheckTenant(
     const TenantAccount& account) const {
-  if (large_accounts_.empty()) return verdict_;
+  // More streams would keep a slowed tenant over its share.
+  const Verdict min_verdict = decode_planner_.IsSlowed(account)
+                                  ? Verdict::kDecodingFull
+                                  : Verdict::kFeasible;
+  if (large_accounts_.empty()) return std::max(verdict_, min_verdict);
   const auto get_fair_load = [&](const auto& get_usage, double min_usage) {
     // The new request may need a whole context.
     const double level =
@@ -54,7 +58,7 @@ AdmissionPolicy::Verdict AdmissionPolicy::CheckTenant(
   };
   return CanDecode(
              get_fair_load(get_seconds, decode_planner_.GetMinShareSeconds()))
-             ? Verdict::kFeasible
+             ? min_verdict
              : Verdict::kDecodingFull;
 }
 

@@ -21,6 +21,9 @@ constexpr double kMaxGapFactor = 1.25;
 constexpr int kCatchUpTokenCount = 8;
 // The time that prompts may take from large tenants, over that of all streams.
 constexpr double kPromptOverStreamTime = 2;
+// Two full contexts. A tenant with more prompt tokens waiting is overloading
+// the queue, so no stream is slowed for them.
+constexpr int kMaxSmallBacklogTokenCount = 8192;
 // The limit on any one gap.
 constexpr Duration kMaxGap = std::chrono::milliseconds(500);
 
@@ -176,15 +179,15 @@ std::vector<std::shared_ptr<Sequence>> DecodePlanner::TakeCohort(
   last_launch_time_ = now;
   lateness_ =
       std::max(Duration::zero(), now - GetLaunchTime(/*is_paced=*/true));
-  RowLimits row_limits = UpdateRowLimits();
+  row_limits_ = UpdateRowLimits();
   const int max_row_count = GetMaxCohortRowCount();
   std::vector<std::shared_ptr<Sequence>> cohort;
   earliest_deadline_ = TimePoint::max();
   std::erase_if(queue_, [&](const std::shared_ptr<Sequence>& sequence) {
     if (sequence->is_stopped()) return true;
     bool is_taken = cohort.size() < max_row_count;
-    if (const auto limit = row_limits.find(sequence->account.get());
-        limit != row_limits.end()) {
+    if (const auto limit = row_limits_.find(sequence->account.get());
+        limit != row_limits_.end()) {
       is_taken = is_taken && limit->second-- > 0;
       // It must not make the next cohort due early.
       sequence->mean_gap_deadline = std::max(
@@ -219,7 +222,9 @@ DecodePlanner::RowLimits DecodePlanner::UpdateRowLimits() {
           level = std::max(level, seconds / account.weight);
           return true;
         }
-        prompt_load += account.prompt_load;
+        if (account.prompt_load.row_count <= kMaxSmallBacklogTokenCount) {
+          prompt_load += account.prompt_load;
+        }
         has_small_tenant |=
             !(account.decode_load + account.prompt_load).empty();
         return false;

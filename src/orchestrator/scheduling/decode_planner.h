@@ -43,6 +43,11 @@ class DecodePlanner {
   // share gets only some of its streams in, if other tenants need the time.
   std::vector<std::shared_ptr<Sequence>> TakeCohort(TimePoint now);
 
+  // Returns whether the last cohort limited the streams of `account`.
+  bool IsSlowed(const TenantAccount& account) const {
+    return !account.decode_load.empty() && row_limits_.contains(&account);
+  }
+
   // Returns whether streams of that load would meet the gap limit.
   bool IsFeasible(RowLoad load) const;
 
@@ -83,6 +88,7 @@ class DecodePlanner {
   Duration lateness_{};         // Of the last launch.
   RowLoad load_;                // Queued or in flight.
   double served_fraction_ = 1;  // The part of `load_` in one period.
+  RowLimits row_limits_;        // Of the last cohort.
   DecodePlan plan_;
 };
 

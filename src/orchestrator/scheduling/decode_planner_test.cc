@@ -1,3 +1,4 @@
+#include "orchestrator/admission/admission_policy.h"
 #include "orchestrator/scheduling/planner_testing.h"
 
 namespace moeserve {
@@ -76,7 +77,29 @@ TEST_F(DecodePlannerTest, SlowsTenantOverItsShareOnlyForAnother) {
 
   EXPECT_EQ(CountStreams(cohort, 1), 10);
   EXPECT_GT(CountStreams(cohort, 0), 200);
+  const AdmissionPolicy policy(cost_model_, decode_planner_, fair_queue_,
+                               /*reserved_load=*/{}, /*max_position_count=*/1e6,
+                               config_.context_length);
+  EXPECT_EQ(policy.CheckTenant(*fair_queue_.GetAccount(0, 1)),
+            AdmissionPolicy::Verdict::kDecodingFull);
+  EXPECT_EQ(policy.CheckTenant(*fair_queue_.GetAccount(1, 1)),
+            AdmissionPolicy::Verdict::kFeasible);
   EXPECT_TRUE(decode_planner_.IsFeasible(RowLoad{1, 1000} * cohort.size()));
+}
+
+TEST_F(DecodePlannerTest, SlowsStreamsForFewPromptsButNotForAFlood) {
+  TrainModel();
+  AddStreams(0, 250);
+  const auto large_account = fair_queue_.GetAccount(0, 1);
+  const auto other_account = fair_queue_.GetAccount(1, 1);
+
+  other_account->prompt_load = RowLoad::FromRange(0, 1000) * 8;
+  decode_planner_.TakeCohort(now_);
+  EXPECT_TRUE(decode_planner_.IsSlowed(*large_account));
+
+  other_account->prompt_load = RowLoad::FromRange(0, 1000) * 30;
+  decode_planner_.TakeCohort(now_);
+  EXPECT_FALSE(decode_planner_.IsSlowed(*large_account));
 }
 
 }  // namespace
