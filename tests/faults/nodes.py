@@ -8,9 +8,11 @@ import signal
 import subprocess
 import urllib.parse
 
+import psutil
+
 from faults import network
 from harness.cluster import Cluster
-from harness.program import BINARY, TIMEOUT_SECONDS
+from harness.program import BINARY, TIMEOUT_SECONDS, wait_until
 
 # Each node has its own group id, by which packet filters recognize its outgoing connections.
 FIRST_GROUP_ID = 50000
@@ -62,6 +64,8 @@ class Node:
         pids = [pid]
         if self.role == "postgres":
             os.kill(pid, signal.SIGSTOP)  # It must not fork while its children are listed.
+            wait_until(lambda: psutil.Process(pid).status() in (
+                psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE), "PostgreSQL to stop")
             with open(f"/proc/{pid}/task/{pid}/children") as children:
                 pids = [*map(int, children.read().split()), pid]
         for pid in pids:
