@@ -180,3 +180,18 @@ throughput, in every run. A possible cause is that 0.4.0 admits shorter prompts 
 |---|---|---|---|---|
 | 0.4.0 | 502, 469 (0.935) | 50.7, 49.7 (0.980) | 2.0 | 1.03 |
 | New | 872, 852 (0.977) | 71.7, 71.7 (1.000) | 3.1 | 1.03 |
+
+### 28 cores, commit 272fa62
+
+I took 18 requests/s from the ladder's goodput per core. That was too low to test steal time: both versions lost nothing.
+Steal time was emulated by a real-time process on each core, in bursts of 10 ms. The planned third runs were not made.
+
+| Run | Goodput | Good of sent | Median first token, ms | Median mean gap, ms | p99 gap, ms |
+|---|---|---|---|---|---|
+| No steal time, 60 s, seed 1; roofline 218 (53.1 GMAC/s, 4.1 GB/s) | 132.4 | 1092/1092 | 226 | 38 | 71 |
+| 3%, 30 s, seed 1 | 120.4 | 517/517 | 188 | 33 | 74 |
+| The same with 0.4.0 | 120.4 | 517/517 | 245 | 39 | 78 |
+| 3%, 30 s, seed 2 | 140.2 | 596/596 | 128 | 33 | 75 |
+
+`light-load --rate 18 --time-scale 0.5` passed with seeds 1 and 2: 1.82 and 3.06 busy cores at 4% (8 and 12 requests), 9.89 and 7.20 at
+20% (49 and 40 requests), and 4.00 and 3.98 ms per token for one stream. The peer was not measured again.
