@@ -50,7 +50,11 @@ The last two show no gain at this size. The queue term is meant for hosts that a
 **The overload tests pass narrowly.** The burst credit (1 s), own-service fraction (0.18) and affinity factor (3) were chosen
 on the seed of `SchedulingTest`. Of 20 combinations, only this one passed on both one machine and the cluster. The others
 had 89% to 100% of the peak goodput at 5×, and mixes of 81% to 104%. A window has about 750 admitted requests, so sampling noise is a few percent.
-An unrelated change can therefore fail these tests; compare several seeds before concluding that it is worse.
+The next unrelated change did fail the cluster's test, with a mix of 89%.
+
+Between machines, a long prompt has less slack than a short one, so counting its service time was the wrong correction. Since caa90b9 the rank counts the time
+that a prompt can wait instead. Weights of 0 to 0.025 pass on the cluster, but only 0.017 and 0.02 of those tried pass on one machine, where the mix at 2× is 91%.
+That margin is as narrow as before, so compare several seeds before concluding that a change is worse.
 
 ## What failed
 
@@ -81,6 +85,24 @@ the time that was cut for prompts. And a decode-bound machine was admitted up to
 
 Admitting up to 84% of the limit on one machine raised the admitted good fraction of a decode-bound load from 98.7% to 100%, and cost it 12% of its
 goodput. `peak` never reaches that limit. At 0.4 of the speed, every variant stayed at 70% to 77%.
+
+### Two large tenants
+
+Persistent slowing then broke `fairness`, which the simulation tests do not cover.
+
+| On VMs | Calls of weight 3 over weight 1 | Median gap |
+|---|---|---|
+| 272fa62 | 1.27, 2.81, 2.82, 3.06, 3.32 | 83 and 90 ms in two runs: a slowed tenant was admitted more streams, and stayed slowed |
+| No admission while slowed | 1.19, 1.21, 1.22, 1.54, 2.21, 2.37, 2.77, 2.78 | 46 ms where it was read |
+| Also, no slowing for a backlog of over 8,192 prompt tokens (a08b0f1) | 3.00, 3.04, 2.98, 2.80, 2.90, 2.54, **2.13 (miss)** | 46 ms where it was read |
+
+The first guess for the 1.27 was a fast VM that the load did not saturate. In fact the lighter tenant was under the 15% share, so its whole backlog counted as a small tenant's need.
+
+### `large`
+
+Three streams of `large` counted as a negligible load, because their marginal time is small and their weight reads are not. Testing the busy time too
+lowered the admitted streams that miss their mean gap from 31 of 55 to 14 of 43 on Zen 3; 0.4.0 had none. On two VMs restricted to AVX2, goodput was then 1.6, 7.6, 7.3 and
+14.4, 12.7, 12.0, against 5.0, 5.1, 4.7 and 14.1, 11.2, 11.9. The likely remaining cause is that prefill's long tasks delay decoding, and nothing pauses prefill now.
 
 ## The network of four-core VMs
 

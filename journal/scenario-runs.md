@@ -62,3 +62,14 @@ were made, so its runs span several commits.
 - Steal time does not show a slow VM. One VM's capacity fell from 11.9 to 5.4 requests/s with under
   2% of it, although the code also changed in between.
 - The block-size sweep was not repeated, and still has windows of 18 s.
+
+## With the deadline scheduler
+
+| Commit | Result |
+|---|---|
+| b7e5f40 | `cold-start` 0.44 and 3.3 s. `quiet-night` 0.48 copies. `office-day` 42%. `skew` at most 1.11. `scale-to-zero` 60.0 s and 20.4 MiB |
+| b7e5f40, two slow VMs | Good requests with the fault: `tail-latency` 96.9%, with a p99 gap 14 ms higher; `slow-host` 96.9%; `freezing-host` 95.4%, and 93.4% without the fault |
+| 81fc4d1 and 0.4.0, the same VMs, `--time-scale 0.5` | `slow-host` 97.3% and 100%; `freezing-host` 88.1% and 96.3%, and without the fault 87.2% and 91.7% |
+| 81fc4d1, four other VMs | `tail-latency` twice, `freezing-host` and `slow-host`: 100% good with the fault |
+
+So on a machine that is barely fast enough, the deadline scheduler misses more requests than 0.4.0 did.
