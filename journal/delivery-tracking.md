@@ -123,3 +123,9 @@ left a prompt that was cached and never billed: 384 calls instead of 188,800 in 
 after the spool write would still lose the bill with the machine, so the gateway waits for the ledger's commit,
 and sends the first checkpoint at once. The price is one more write per request, and a few milliseconds in
 which a repeated prompt misses the cache.
+
+## An unexplained low bill
+
+The harness's `long` run (seed 41, commit 2ec08ac) had one `underbilled` request among 372,574, on a machine with no idle core. The client
+stopped reading, cancelled, received 23 tokens and was billed 17. Neither of two hypotheses is tested yet: a window update races
+`ClientSocket::TryStopTransmission`, or `HttpConnection::PollDelivery` reached its deadline and reset with bytes in flight.
