@@ -13,6 +13,11 @@
 namespace moeserve {
 namespace {
 
+// The silence after which a report gets a message of its own. Without sessions,
+// it takes the place of the transport's keepalive.
+constexpr Duration kReportDelayWithSessions = std::chrono::milliseconds(60);
+constexpr Duration kReportDelayWithoutSessions = std::chrono::milliseconds(250);
+
 // Gateways validate requests; this only protects the orchestrator's memory.
 absl::Status ValidateRequest(const SequenceRequest& request,
                              const ModelConfig& config) {
@@ -68,9 +73,20 @@ absl::Status GatewayLink::HandleFrame(const Frame& frame) {
   return absl::OkStatus();
 }
 
-void GatewayLink::SendLoad(const wire::OrchestratorLoad& load) {
-  is_draining_ = load.is_draining();
-  *GetPendingEvents().mutable_load() = load;
+void GatewayLink::QueueReport(const wire::RoutingReport& report) {
+  pending_events_.mutable_routing()->MergeFrom(report);
+}
+
+void GatewayLink::SendReportIfDue(TimePoint now) {
+  if (sessions_.empty() && !pending_events_.has_routing()) return;
+  const Duration delay = sessions_.empty() ? kReportDelayWithoutSessions
+                                           : kReportDelayWithSessions;
+  if (now >= last_send_time_ + delay) GetPendingEvents();
+}
+
+void GatewayLink::SetDraining(bool is_draining) {
+  if (std::exchange(is_draining_, is_draining) != is_draining)
+    GetPendingEvents();
 }
 
 std::vector<std::string> GatewayLink::DetachSessions() {
@@ -157,26 +173,32 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
                         start.request_id(), std::move(request));
 }
 
+void GatewayLink::SendToken(uint64_t session_id, int position,
+                            const SampledToken& token, FinishReason reason) {
+  wire::GeneratedToken& message = *GetPendingEvents().add_tokens();
+  message.set_session_id(session_id);
+  message.set_position(position);
+  message.set_finish_reason(ConvertToWire(reason));
+  SetSampledToken(token, message);
+  if (position > 0) return;
+  const ExpertSignature& counts =
+      sessions_.at(session_id)->sequence().expert_counts;
+  message.set_expert_signature(EncodeSignature(counts));
+  dependencies_.on_prefill_complete(counts);
+}
+
 Session::Receiver GatewayLink::MakeReceiver(uint64_t session_id) {
-  return {.on_admission =
-              [this, session_id](int cached_token_count) {
-                wire::SessionAdmitted& admitted =
-                    *GetPendingEvents().add_admitted();
-                admitted.set_session_id(session_id);
-                admitted.set_cached_token_count(cached_token_count);
-              },
-          .on_token =
-              [this, session_id](int position, const SampledToken& token,
-                                 FinishReason reason) {
-                wire::GeneratedToken& message =
-                    *GetPendingEvents().add_tokens();
-                message.set_session_id(session_id);
-                message.set_position(position);
-                message.set_finish_reason(ConvertToWire(reason));
-                SetSampledToken(token, message);
-              },
-          .on_failure =
-              std::bind_front(&GatewayLink::HandleFailure, this, session_id)};
+  return {
+      .on_admission =
+          [this, session_id](int cached_token_count) {
+            wire::SessionAdmitted& admitted =
+                *GetPendingEvents().add_admitted();
+            admitted.set_session_id(session_id);
+            admitted.set_cached_token_count(cached_token_count);
+          },
+      .on_token = std::bind_front(&GatewayLink::SendToken, this, session_id),
+      .on_failure =
+          std::bind_front(&GatewayLink::HandleFailure, this, session_id)};
 }
 
 wire::SessionEvents& GatewayLink::GetPendingEvents() {
@@ -184,6 +206,8 @@ wire::SessionEvents& GatewayLink::GetPendingEvents() {
   boost::asio::post(dependencies_.event_loop, [weak_self = weak_from_this()] {
     const std::shared_ptr<GatewayLink> self = weak_self.lock();
     if (!self) return;
+    *self->pending_events_.mutable_load() = self->dependencies_.get_load();
+    self->last_send_time_ = Clock::now();
     self->connection_->Send(MessageType::kSessionEvents, self->pending_events_);
     self->pending_events_.Clear();
     self->is_send_scheduled_ = false;

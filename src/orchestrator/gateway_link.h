@@ -2,6 +2,7 @@
 #define MOESERVE_ORCHESTRATOR_GATEWAY_LINK_H_
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <unordered_map>
@@ -25,6 +26,9 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
     const Tokenizer& tokenizer;
     Scheduler& scheduler;
     DetachedSessions& detached_sessions;
+    std::function<wire::OrchestratorLoad()> get_load;
+    // Receives the router counts of each new request.
+    std::function<void(const ExpertSignature&)> on_prefill_complete;
   };
 
   GatewayLink(const Dependencies& dependencies,
@@ -32,9 +36,15 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
 
   absl::Status HandleFrame(const Frame& frame);
 
-  // If `load` says that the orchestrator is draining, later sessions are
-  // refused.
-  void SendLoad(const wire::OrchestratorLoad& load);
+  // Adds `report` to the next message, and makes SendReportIfDue() send one.
+  void QueueReport(const wire::RoutingReport& report);
+
+  // Sends a message unless one was sent recently, or the gateway has neither a
+  // session nor a queued report. Call it every 100 ms.
+  void SendReportIfDue(TimePoint now);
+
+  // Tells the gateway of a change. Sessions are refused while it is true.
+  void SetDraining(bool is_draining);
 
   // Moves the sessions to `detached_sessions`, and returns the request ids of
   // those that it keeps.
@@ -50,6 +60,8 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
   void SendRefusal(uint64_t session_id, const std::string& request_id,
                    const absl::Status& reason);
   void HandleFailure(uint64_t session_id, const absl::Status& status);
+  void SendToken(uint64_t session_id, int position, const SampledToken& token,
+                 FinishReason reason);
   Session::Receiver MakeReceiver(uint64_t session_id);
   // Returns the message that is sent after the current handler, so that all
   // tokens of a cohort share one frame.
@@ -60,6 +72,7 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
   // Unlike an Abseil map, it iterates in the same order in every run.
   std::unordered_map<uint64_t, std::unique_ptr<Session>> sessions_;
   wire::SessionEvents pending_events_;
+  TimePoint last_send_time_ = TimePoint::min();
   bool is_send_scheduled_ = false;
   bool is_draining_ = false;
 };

@@ -54,7 +54,8 @@ TEST_F(GatewayLinkTest, RemovesDetachedSessionThatLacksMemoryToContinue) {
   // The event loop does not run again, so the link needs no connection.
   const auto link = std::make_shared<GatewayLink>(
       GatewayLink::Dependencies{event_loop_, model_.config(), tokenizer_,
-                                scheduler_, detached_sessions_},
+                                scheduler_, detached_sessions_, /*get_load=*/{},
+                                [](const ExpertSignature& /*counts*/) {}},
       nullptr);
   wire::SessionCommands commands;
   commands.add_commands()->mutable_start()->set_request_id("request");

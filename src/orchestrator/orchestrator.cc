@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -23,6 +25,20 @@ constexpr auto kDrainTimeout = std::chrono::seconds(20);
 // Without an expert host for this long, gateways are told to go elsewhere.
 constexpr auto kIsolationTimeout = std::chrono::milliseconds(500);
 
+// The profile averages as many requests as there are streams, and at least
+// these.
+constexpr int kMinProfileRequestCount = 16;
+// Keeps a few merged reports below kMaxFramePayloadSize.
+constexpr size_t kMaxReportedPageCount = size_t{1} << 19;
+
+wire::RoutingReport MakeRoutingReport(std::span<const uint32_t> page_changes) {
+  page_changes =
+      page_changes.last(std::min(page_changes.size(), kMaxReportedPageCount));
+  wire::RoutingReport report;
+  report.mutable_page_changes()->Add(page_changes.begin(), page_changes.end());
+  return report;
+}
+
 }  // namespace
 
 Orchestrator::Orchestrator(NodeRuntime& runtime,
@@ -37,8 +53,14 @@ Orchestrator::Orchestrator(NodeRuntime& runtime,
       expert_client_(runtime, decoder.config(), options.expert_client),
       scheduler_(runtime.event_loop(), decoder, kv_cache_, expert_client_,
                  executor, options.scheduler),
-      link_dependencies_{runtime.event_loop(), decoder.config(), tokenizer,
-                         scheduler_, detached_sessions_},
+      link_dependencies_{
+          runtime.event_loop(),
+          decoder.config(),
+          tokenizer,
+          scheduler_,
+          detached_sessions_,
+          [this] { return GetLoad(); },
+          std::bind_front(&Orchestrator::UpdateExpertProfile, this)},
       load_timer_(runtime.event_loop(), kLoadReportInterval,
                   [this] { ReportLoad(); }) {}
 
@@ -84,7 +106,12 @@ void Orchestrator::StartDrain() {
 void Orchestrator::AddLink(Connection& connection) {
   auto link = std::make_shared<GatewayLink>(link_dependencies_,
                                             connection.shared_from_this());
-  link->SendLoad(GetLoad());
+  wire::RoutingReport report =
+      MakeRoutingReport(kv_cache_.prefix_cache().ListPageHashes());
+  report.set_expert_profile(EncodeSignature(expert_profile_));
+  link->QueueReport(report);
+  link->SetDraining(GetLoad().is_draining());
+  link->SendReportIfDue(Clock::now());
   link->SendDetachedRequestIds(detached_sessions_.ListRequestIds());
   links_.push_back(link);
   links_by_connection_.emplace(&connection, std::move(link));
@@ -112,16 +139,33 @@ wire::OrchestratorLoad Orchestrator::GetLoad() const {
   return load;
 }
 
+void Orchestrator::UpdateExpertProfile(const ExpertSignature& counts) {
+  const int request_count =
+      std::max(kMinProfileRequestCount,
+               scheduler_.GetStatistics().running_sequence_count);
+  BlendSignature(NormalizeSignature(counts), 1.0F / request_count,
+                 expert_profile_);
+  has_profile_changed_ = true;
+}
+
 void Orchestrator::ReportLoad() {
   detached_sessions_.RemoveExpired(Clock::now());
   if (expert_client_.HasConnectedHost()) last_connected_time_ = Clock::now();
   const wire::OrchestratorLoad load = GetLoad();
   const std::string serialized_load = load.SerializeAsString();
+  wire::RoutingReport report =
+      MakeRoutingReport(kv_cache_.prefix_cache().TakePageChanges());
+  if (std::exchange(has_profile_changed_, false)) {
+    report.set_expert_profile(EncodeSignature(expert_profile_));
+  }
   const bool has_changed =
-      std::exchange(last_load_, serialized_load) != serialized_load;
+      std::exchange(last_load_, serialized_load) != serialized_load ||
+      report.ByteSizeLong() > 0;
   int session_count = 0;
   for (const auto& link : links_) {
-    if (has_changed) link->SendLoad(load);
+    link->SetDraining(load.is_draining());
+    if (has_changed) link->QueueReport(report);
+    link->SendReportIfDue(Clock::now());
     session_count += link->GetSessionCount();
   }
   if (drain_deadline_ &&

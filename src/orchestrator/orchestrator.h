@@ -45,6 +45,7 @@ class Orchestrator {
   void AddLink(Connection& connection);
   void RemoveLink(Connection& connection);
   wire::OrchestratorLoad GetLoad() const;
+  void UpdateExpertProfile(const ExpertSignature& counts);
   void ReportLoad();
 
   NodeRuntime& runtime_;
@@ -63,7 +64,9 @@ class Orchestrator {
   std::optional<ClusterAgent> agent_;
   PeriodicTimer load_timer_;
   std::string last_load_;
-  TimePoint last_connected_time_;  // To any expert host.
+  ExpertSignature expert_profile_{};
+  bool has_profile_changed_ = false;  // Since the last report.
+  TimePoint last_connected_time_;     // To any expert host.
   std::optional<TimePoint> drain_deadline_;
 };
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/prefetch.h"
+#include "orchestrator/execution/expert_counts.h"
 
 namespace moeserve {
 namespace {
@@ -172,6 +173,8 @@ void LayerPipeline::FinishStep(const std::shared_ptr<Cohort>& cohort) {
 
 void LayerPipeline::CallExperts(const std::shared_ptr<Cohort>& cohort) {
   const std::shared_ptr<ExpertBatch>& batch = cohort->step->batch();
+  if (priority_ == Priority::kBackground)
+    CountRouterChoices(decoder_.config(), *cohort->step);
   cohort->call_time = Clock::now();
   cohort->is_row_complete.resize(batch->row_count);
   const auto on_rows_complete = [this, weak_cohort = std::weak_ptr(cohort)](

@@ -9,6 +9,7 @@
 #include "model/generation_request.h"
 #include "orchestrator/admission/fair_queue.h"
 #include "orchestrator/kv/kv_cache.h"
+#include "protocol/session/expert_signature.h"
 
 namespace moeserve {
 
@@ -81,6 +82,8 @@ struct Sequence {
   RowLoad prompt_load;
   RowLoad decode_load;
   RowLoad reserved_load;
+
+  ExpertSignature expert_counts{};  // Of the rows that were prefilled.
 };
 
 }  // namespace moeserve

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <iterator>
+#include <utility>
 
 namespace moeserve {
 namespace {
 
 // The rest of the cache stays available to new prefixes.
 constexpr double kMaxProtectedFraction = 0.75;
+
+static_assert(kHashedPageTokenCount == kKvPagePositionCount);
 
 }  // namespace
 
@@ -19,6 +22,7 @@ struct PrefixCache::Node {
   bool is_protected = false;
   LruList::iterator list_entry;
   TimePoint last_use_time;
+  PageHash hash = 0;
 };
 
 PrefixCache::PrefixCache(int page_capacity) : page_capacity_(page_capacity) {}
@@ -73,8 +77,8 @@ PrefixCache::Match PrefixCache::FindPrefix(TenantId tenant,
 void PrefixCache::Insert(TenantId tenant, std::span<const TokenId> tokens,
                          std::span<const KvPage> pages, TimePoint now) {
   Node* parent = nullptr;
-  for (size_t index = 0; index < tokens.size() / kKvPagePositionCount;
-       ++index) {
+  const std::vector<PageHash> hashes = ComputePageHashes(tenant, tokens);
+  for (size_t index = 0; index < hashes.size(); ++index) {
     const auto [entry, is_new] =
         (parent ? parent->children : roots_)
             .try_emplace(
@@ -83,6 +87,8 @@ void PrefixCache::Insert(TenantId tenant, std::span<const TokenId> tokens,
       entry->second = std::make_unique<Node>(Node{pages[index], parent, entry});
       entry->second->list_entry =
           probation_.insert(probation_.end(), entry->second.get());
+      entry->second->hash = hashes[index];
+      page_changes_.push_back(hashes[index]);
     }
     parent = entry->second.get();
   }
@@ -108,6 +114,18 @@ void PrefixCache::EvictPagesUnusedSince(TimePoint time) {
   }
 }
 
+std::vector<PageHash> PrefixCache::ListPageHashes() const {
+  std::vector<PageHash> hashes;
+  for (const LruList* list : {&probation_, &protected_}) {
+    for (const Node* node : *list) hashes.push_back(node->hash);
+  }
+  return hashes;
+}
+
+std::vector<uint32_t> PrefixCache::TakePageChanges() {
+  return std::exchange(page_changes_, {});
+}
+
 // Goes from leaf to root, so that a prefix is evicted after its continuations.
 void PrefixCache::MarkPathUsed(Node* last_node, TimePoint now) {
   for (Node* node = last_node; node != nullptr; node = node->parent) {
@@ -125,6 +143,7 @@ void PrefixCache::RemoveSubtree(Node* node) {
   while (!node->children.empty()) {
     RemoveSubtree(node->children.begin()->second.get());
   }
+  page_changes_.push_back(node->hash | kPageRemovedBit);
   GetList(*node).erase(node->list_entry);
   (node->parent ? node->parent->children : roots_).erase(node->parent_entry);
 }

@@ -12,6 +12,7 @@
 #include "base/clock.h"
 #include "model/decoder.h"
 #include "orchestrator/kv/kv_page_pool.h"
+#include "protocol/session/page_hash.h"
 
 namespace moeserve {
 
@@ -48,6 +49,11 @@ class PrefixCache {
 
   int GetPageCount() const { return probation_.size() + protected_.size(); }
 
+  std::vector<PageHash> ListPageHashes() const;
+
+  // Returns the changes since the last call, as in wire::RoutingReport.
+  std::vector<uint32_t> TakePageChanges();
+
  private:
   struct Node;
   struct Key {
@@ -69,6 +75,7 @@ class PrefixCache {
   Children roots_;
   LruList probation_;
   LruList protected_;
+  std::vector<uint32_t> page_changes_;
 };
 
 }  // namespace moeserve

@@ -32,6 +32,21 @@ int CountCachedTokens(PrefixCache& cache, const std::vector<TokenId>& tokens) {
   return cache.FindPrefix(kTenant, tokens, kStartTime).token_count;
 }
 
+TEST(PrefixCacheTest, ReportsInsertedAndEvictedPagesInOrder) {
+  PrefixCache cache(2);
+  const std::vector<TokenId> tokens = MakeTokens(0, 200);
+  const std::vector<PageHash> hashes = ComputePageHashes(kTenant, tokens);
+
+  InsertPrompt(cache, tokens);
+
+  EXPECT_THAT(cache.TakePageChanges(),
+              testing::ElementsAre(hashes[0], hashes[1], hashes[2],
+                                   hashes[2] | kPageRemovedBit));
+  EXPECT_THAT(cache.TakePageChanges(), testing::IsEmpty());
+  EXPECT_THAT(cache.ListPageHashes(),
+              testing::UnorderedElementsAre(hashes[0], hashes[1]));
+}
+
 TEST(PrefixCacheTest, MatchesUpToFirstDifferentToken) {
   PrefixCache cache(100);
   std::vector<TokenId> tokens = MakeTokens(0, 200);
