@@ -13,9 +13,7 @@ namespace moeserve::bench {
 
 namespace {
 
-constexpr int kConnectionCount = 8;
-// A dead gateway's requests reach a terminal state within 30 s.
-constexpr std::chrono::seconds kSettlementTimeout(45);
+constexpr int kConnectionCount = 32;
 constexpr std::chrono::milliseconds kUsagePollInterval(200);
 
 // Runs `fetch` for each index below `count`, and stops at the first error.
@@ -33,7 +31,8 @@ absl::Status FetchRequestUsage(const Deployment& deployment, TimePoint deadline,
         deployment.Fetch(http::verb::get, "/v1/requests/" + record.id,
                          deployment.tenants[record.request.tenant].api_key);
     if (absl::IsNotFound(state.status())) {
-      record.AddViolation("the request was accepted, but is not recorded");
+      record.AddViolation(ViolationKind::kLostRequest,
+                          "the request was accepted, but is not recorded");
       return absl::OkStatus();
     }
     if (state.ok() && GetJsonString(*state, "/status") != "running") {
@@ -42,7 +41,9 @@ absl::Status FetchRequestUsage(const Deployment& deployment, TimePoint deadline,
       return absl::OkStatus();
     }
     if (Clock::now() < deadline) continue;
-    if (state.ok()) record.AddViolation("the request is still running");
+    if (state.ok())
+      record.AddViolation(ViolationKind::kLostRequest,
+                          "the request is still running");
     return state.status();
   }
 }
@@ -51,11 +52,14 @@ absl::Status FetchRequestUsage(const Deployment& deployment, TimePoint deadline,
 
 void CheckUsage(int layer_count, RequestRecord& record) {
   if (record.id.empty()) return;
-  if (!record.usage) return record.AddViolation("the request has no usage");
+  if (!record.usage)
+    return record.AddViolation(ViolationKind::kWrongBill,
+                               "the request has no usage");
   const auto check_range = [&](const char* name, int64_t value, int64_t min,
                                int64_t max) {
     if (value >= min && value <= max) return;
     record.AddViolation(
+        ViolationKind::kWrongBill,
         min == max
             ? fmt::format("usage.{} must be {}; got {}", name, min, value)
             : fmt::format("usage.{} must be in [{}, {}]; got {}", name, min,
@@ -85,27 +89,34 @@ void CheckUsage(int layer_count, RequestRecord& record) {
 }
 
 absl::Status FetchMissingUsage(const Deployment& deployment,
-                               std::vector<RequestRecord>& records) {
+                               std::vector<RequestRecord>& records,
+                               TimePoint deadline) {
   std::vector<RequestRecord*> unsettled;
   for (RequestRecord& record : records) {
     if (!record.id.empty() && record.outcome != Outcome::kCompleted) {
       unsettled.push_back(&record);
     }
   }
-  const TimePoint deadline = Clock::now() + kSettlementTimeout;
   return FetchInParallel(unsettled.size(), [&](int index) {
+    if (Clock::now() >= deadline) {
+      return absl::DeadlineExceededError(fmt::format(
+          "--check-timeout expired after {} of {} unfinished requests", index,
+          unsettled.size()));
+    }
     return FetchRequestUsage(deployment, deadline, *unsettled[index]);
   });
 }
 
 absl::StatusOr<std::vector<Usage>> FetchTenantUsage(
-    const Deployment& deployment, int tenant_count) {
+    const Deployment& deployment, int tenant_count, TimePoint deadline) {
   std::vector<Usage> totals(tenant_count);
   RETURN_IF_ERROR(FetchInParallel(tenant_count, [&](int tenant) {
-    const auto usage = deployment.Fetch(http::verb::get, "/v1/usage",
-                                        deployment.tenants[tenant].api_key);
-    if (usage.ok()) totals[tenant] = ParseUsage(*usage);
-    return usage.status();
+    for (;; std::this_thread::sleep_for(kUsagePollInterval)) {
+      const auto usage = deployment.Fetch(http::verb::get, "/v1/usage",
+                                          deployment.tenants[tenant].api_key);
+      if (usage.ok()) totals[tenant] = ParseUsage(*usage);
+      if (usage.ok() || Clock::now() >= deadline) return usage.status();
+    }
   }));
   return totals;
 }

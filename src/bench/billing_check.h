@@ -14,13 +14,15 @@ namespace moeserve::bench {
 void CheckUsage(int layer_count, RequestRecord& record);
 
 // Asks the servers for the usage of accepted requests that ended without one,
-// waiting for each to leave the `running` state.
+// waiting until `deadline` for each to leave the `running` state.
 absl::Status FetchMissingUsage(const Deployment& deployment,
-                               std::vector<RequestRecord>& records);
+                               std::vector<RequestRecord>& records,
+                               TimePoint deadline);
 
-// Returns the /v1/usage totals of the tenants 0 to `tenant_count` - 1.
+// Returns the /v1/usage totals of the tenants 0 to `tenant_count` - 1. Repeats
+// failed requests until `deadline`.
 absl::StatusOr<std::vector<Usage>> FetchTenantUsage(
-    const Deployment& deployment, int tenant_count);
+    const Deployment& deployment, int tenant_count, TimePoint deadline);
 
 }  // namespace moeserve::bench
 

@@ -9,6 +9,7 @@
 #include "bench/rate_search.h"
 #include "bench/report.h"
 #include "bench/roofline.h"
+#include "bench/token_check.h"
 #include "model/config_file.h"
 
 namespace moeserve::bench {
@@ -16,6 +17,26 @@ namespace moeserve::bench {
 namespace {
 
 constexpr double kMaxDefaultWarmUpSeconds = 30;
+
+absl::Status VerifyDeferredStreams(const std::filesystem::path& model_directory,
+                                   RunResult& result) {
+  if (result.unverified_streams.empty()) return absl::OkStatus();
+  if (model_directory.empty()) {
+    return absl::InvalidArgumentError(
+        "--model-dir is required to merge the shards of --defer-verification");
+  }
+  ASSIGN_OR_RETURN(const ReferenceModel model,
+                   ReferenceModel::Load(model_directory));
+  std::vector<RequestRecord> records;
+  std::ranges::transform(std::exchange(result.unverified_streams, {}),
+                         std::back_inserter(records), ConvertToRecord);
+  RETURN_IF_ERROR(VerifyRecords(model, /*fraction=*/1, records));
+  for (const RequestRecord& record : records) {
+    AddCheckResults(record, result.totals);
+    ListViolation(record, result);
+  }
+  return absl::OkStatus();
+}
 
 absl::StatusOr<json::object> MergeFiles(const CommandOptions& options) {
   std::vector<RunResult> shards;
@@ -29,6 +50,7 @@ absl::StatusOr<json::object> MergeFiles(const CommandOptions& options) {
   if (options.run.server_cores > 0) {
     merged.server_cores = options.run.server_cores;
   }
+  RETURN_IF_ERROR(VerifyDeferredStreams(options.model_directory, merged));
   return BuildReport(merged);
 }
 
@@ -147,6 +169,7 @@ absl::StatusOr<json::object> RunCommand(CommandOptions options) {
                         {"window", json::value_from(settings.window)}};
   }
 
+  options.run.should_report_check_errors = !options.is_search;
   SearchOutput output;
   if (options.trace_file.empty()) {
     ASSIGN_OR_RETURN(output, RunGeneratedLoad(options));
@@ -169,7 +192,12 @@ absl::StatusOr<json::object> RunCommand(CommandOptions options) {
 
 absl::Status CheckReport(const json::value& report) {
   const double count = GetJsonNumber(report, "/checks/violation_count");
-  if (count == 0) return absl::OkStatus();
+  if (count == 0) {
+    const std::string_view error = GetJsonString(report, "/check_errors/0");
+    if (error.empty()) return absl::OkStatus();
+    return absl::UnavailableError(
+        fmt::format("cannot check the bills: {}", error));
+  }
   return absl::DataLossError(
       fmt::format("found {} violations; the first is: {}", count,
                   GetJsonString(report, "/violations/0")));

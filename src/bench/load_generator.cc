@@ -47,8 +47,7 @@ class LoadGenerator::Worker {
 
   bool IsIdle() const { return is_idle_; }
 
-  void Stop(std::vector<RequestRecord>& records) {
-    if (!thread_.joinable()) return;
+  void RequestStop() {
     boost::asio::post(event_loop_, [this] {
       is_stopping_ = true;
       while (!active_.empty()) {
@@ -57,6 +56,10 @@ class LoadGenerator::Worker {
       }
       event_loop_.stop();
     });
+  }
+
+  void Join(std::vector<RequestRecord>& records) {
+    if (!thread_.joinable()) return;
     thread_.join();
     std::move(records_.begin(), records_.end(), std::back_inserter(records));
   }
@@ -212,7 +215,8 @@ bool LoadGenerator::IsIdle() const {
 
 std::vector<RequestRecord> LoadGenerator::Finish() {
   std::vector<RequestRecord> records;
-  for (const auto& worker : workers_) worker->Stop(records);
+  for (const auto& worker : workers_) worker->RequestStop();
+  for (const auto& worker : workers_) worker->Join(records);
   return records;
 }
 

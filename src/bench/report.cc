@@ -24,7 +24,8 @@ json::object DescribeConditions(const RunConditions& conditions) {
           {"p99_gap_within_twice_limit", conditions.is_p99_gap_within_limit},
           {"each_tenant_95_percent_good", conditions.are_all_tenants_served},
           {"measured_60_s", conditions.is_long_enough},
-          {"no_violation", conditions.violation_count == 0}};
+          {"no_violation",
+           conditions.are_checks_complete && conditions.violation_count == 0}};
 }
 
 json::object DescribeStreams(const RunResult& result) {
@@ -38,6 +39,23 @@ json::object DescribeStreams(const RunResult& result) {
     ++sample_count;
   }
   return {{"mean", Divide(sum, sample_count)}, {"max", max}};
+}
+
+json::object CountViolationsByKind(const RunResult& result) {
+  std::map<std::string, int64_t> counts = result.totals.violation_counts;
+  counts[GetViolationKindName(ViolationKind::kWrongBill)] +=
+      std::ssize(CheckUsageTotals(result));
+  json::object kinds;
+  for (const char* name : kViolationKindNames) kinds[name] = counts[name];
+  return kinds;
+}
+
+json::array DescribeErrorCounts(const RunTotals& totals) {
+  json::array rows;
+  for (const auto& [message, count] : totals.error_counts) {
+    rows.push_back(json::object{{"count", count}, {"message", message}});
+  }
+  return rows;
 }
 
 json::object DescribeChecks(const RunResult& result, int64_t violation_count) {
@@ -82,6 +100,8 @@ json::array DescribeSeconds(const std::vector<SecondTotals>& seconds) {
         json::object{{"time_s", rows.size()},
                      {"arrivals", second.arrival_count},
                      {"good", second.good_count},
+                     {"misses", json::value_from(second.miss_counts)},
+                     {"stalls", second.gap.CountAbove(kMaxGapSeconds)},
                      {"streams", second.stream_count},
                      {"tokens", second.token_count},
                      {"gap_p50_ms", second.gap.GetPercentileMs(50)},
@@ -101,6 +121,11 @@ json::object DescribeRequests(const RequestTotals& totals, double seconds) {
           {"good_requests", totals.GetCount(Verdict::kGood)},
           {"good_fraction", totals.GetGoodFraction()},
           {"misses", json::value_from(misses)},
+          {"mean_prompt_tokens",
+           json::object{{"offered", Divide(totals.offered_prompt_token_count,
+                                           totals.request_count)},
+                        {"admitted", Divide(totals.admitted_prompt_token_count,
+                                            totals.admitted_count)}}},
           {"cached_prompt_fraction",
            Divide(totals.usage.cached_tokens, totals.usage.prompt_tokens)},
           {"ttft_ms", DescribePercentiles(totals.first_token)},
@@ -118,19 +143,33 @@ json::object BuildReport(const RunResult& result) {
     return result.server_cores > 0 ? json::value(value / result.server_cores)
                                    : json::value();
   };
+  // Streams that were cut off lack their last tokens. The tokens that earlier
+  // arrivals received in the window replace those.
+  const double goodput =
+      Divide(all.cut_off_count > 0 ? totals.window_good_token_count
+                                   : all.good_token_count,
+             seconds);
   json::object report = {
       {"passed", conditions.AreAllMet()},
-      {"goodput_per_core",
-       divide_by_cores(Divide(all.good_token_count, seconds))},
+      {"goodput_per_core", divide_by_cores(goodput)},
       {"server_cores", result.server_cores},
       {"throughput", throughput},
       {"throughput_per_core", divide_by_cores(throughput)},
       {"worst_tenant_good_fraction", conditions.worst_tenant_good_fraction}};
   const json::object requests = DescribeRequests(all, seconds);
   report.insert(requests.begin(), requests.end());
+  report["goodput"] = goodput;
+  if (all.cut_off_count > 0) {
+    report["cut_off"] = {
+        {"requests", all.cut_off_count},
+        {"goodput_per_core_if_completed",
+         divide_by_cores(
+             Divide(all.good_token_count + all.cut_off_token_count, seconds))}};
+  }
   report["concurrent_streams"] = DescribeStreams(result);
   report["conditions"] = DescribeConditions(conditions);
   report["checks"] = DescribeChecks(result, conditions.violation_count);
+  report["violation_counts"] = CountViolationsByKind(result);
   report["refusal_ms"] = DescribePercentiles(totals.SumTenants().refusal);
   report["server"] = result.server;
   report["load_generator"] = {
@@ -146,6 +185,8 @@ json::object BuildReport(const RunResult& result) {
   violations.resize(std::min(violations.size(), kMaxViolationCount));
   report["violations"] = json::value_from(violations);
   report["errors"] = json::value_from(result.errors);
+  report["error_counts"] = DescribeErrorCounts(totals);
+  report["check_errors"] = json::value_from(result.check_errors);
   report["tenants"] = DescribeTenants(result);
   report["time_series"] = DescribeSeconds(totals.seconds);
   return report;

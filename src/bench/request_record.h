@@ -1,6 +1,7 @@
 #ifndef MOESERVE_BENCH_REQUEST_RECORD_H_
 #define MOESERVE_BENCH_REQUEST_RECORD_H_
 
+#include <array>
 #include <boost/describe/class.hpp>
 #include <cstdint>
 #include <optional>
@@ -36,6 +37,21 @@ enum class Outcome {
   kUnfinished,    // The load generator stopped first.
 };
 
+enum class ViolationKind {
+  kWrongToken,
+  kGap,
+  kDuplicate,
+  kLostRequest,
+  kWrongBill,
+  kOther,
+};
+inline constexpr std::array kViolationKindNames = {
+    "wrong_token", "gap", "duplicate", "lost_request", "wrong_bill", "other"};
+
+inline const char* GetViolationKindName(ViolationKind kind) {
+  return kViolationKindNames[static_cast<int>(kind)];
+}
+
 // What the client observed of one request. Times are seconds from the start of
 // the run.
 struct RequestRecord {
@@ -46,8 +62,13 @@ struct RequestRecord {
   }
 
   // Keeps the first violation, since later ones tend to follow from it.
+  void AddViolation(ViolationKind kind, std::string description) {
+    if (!violation.empty()) return;
+    violation_kind = kind;
+    violation = std::move(description);
+  }
   void AddViolation(std::string description) {
-    if (violation.empty()) violation = std::move(description);
+    AddViolation(ViolationKind::kOther, std::move(description));
   }
 
   TraceRequest request;
@@ -55,7 +76,9 @@ struct RequestRecord {
   double send_time_s = 0;
   double end_time_s = 0;
   Outcome outcome = Outcome::kPending;
-  int http_status = 0;     // Of the last response; 0 if there was none.
+  bool is_cut_off =
+      false;            // Is kUnfinished because RunSettings::overrun_s ended.
+  int http_status = 0;  // Of the last response; 0 if there was none.
   int retry_after_s = -1;  // The Retry-After header; -1 if there was none.
   int resume_count = 0;
   std::string id;  // Empty until the server accepts the request.
@@ -66,7 +89,22 @@ struct RequestRecord {
   std::optional<Usage> usage;
   bool is_verified = false;  // Was compared with the reference.
   std::string violation;     // Of token order, billing or exactness.
+  ViolationKind violation_kind = ViolationKind::kOther;
 };
+
+// The part of a RequestRecord that a comparison with the reference needs.
+struct StreamSample {
+  std::string id;
+  int tenant = 0;
+  std::vector<TokenId> prompt;
+  double temperature = 0;
+  uint64_t seed = 0;
+  std::vector<TokenId> tokens;
+  std::vector<uint32_t> logprob_bits;
+};
+BOOST_DESCRIBE_STRUCT(StreamSample, (),
+                      (id, tenant, prompt, temperature, seed, tokens,
+                       logprob_bits))
 
 }  // namespace moeserve::bench
 

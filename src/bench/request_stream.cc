@@ -18,6 +18,12 @@ constexpr size_t kReadSize = 4096;
 constexpr std::chrono::milliseconds kResumeBackoff(200);
 constexpr int kMaxFailedAttemptCount = 150;
 
+// Spreads the streams of a lost address over all other addresses of `server`.
+size_t DrawSkippedAddressCount(const RemoteServer& server) {
+  return GenerateRandomUint64() %
+         std::max<size_t>(server.endpoints.size() - 1, 1);
+}
+
 }  // namespace
 
 RequestStream::RequestStream(boost::asio::io_context& event_loop,
@@ -35,7 +41,9 @@ RequestStream::RequestStream(boost::asio::io_context& event_loop,
 }
 
 void RequestStream::Start(int server_index, std::function<void()> on_finish) {
+  thread_local std::minstd_rand generate_address_index(GenerateRandomUint64());
   server_index_ = server_index;
+  first_address_index_ = generate_address_index();
   on_finish_ = std::move(on_finish);
   record_.is_streaming = options_.format.is_streaming;
   record_.send_time_s = ToSeconds(Clock::now() - start_time_);
@@ -51,6 +59,7 @@ void RequestStream::Stop() {
   if (record_.outcome == Outcome::kPending) {
     record_.outcome = Outcome::kUnfinished;
   }
+  connection_.ShutDownSending();
   Finish();
 }
 
@@ -85,9 +94,8 @@ void RequestStream::Connect() {
   http_parser_.emplace();
   http_parser_->eager(true);
   http_parser_->body_limit(std::numeric_limits<uint64_t>::max());
-  thread_local std::minstd_rand generate_address_index(GenerateRandomUint64());
   connection_.Connect(
-      deployment_.servers[server_index_], generate_address_index(),
+      deployment_.servers[server_index_], first_address_index_,
       [self = shared_from_this()](ErrorCode error) {
         if (error == boost::asio::error::no_descriptors) {
           return self->HandleBrokenConnection(
@@ -199,9 +207,14 @@ void RequestStream::HandleBrokenConnection(const std::string& reason) {
   connection_.Close();
   ++record_.resume_count;
   server_index_ = (server_index_ + 1) % deployment_.servers.size();
+  first_address_index_ =
+      connection_.address_index() + 1 +
+      DrawSkippedAddressCount(deployment_.servers[server_index_]);
   // Every gateway is tried once before the first backoff.
   const bool is_immediate =
-      ++failed_attempt_count_ < std::ssize(deployment_.servers);
+      ++failed_attempt_count_ <
+      std::ssize(deployment_.servers) *
+          std::ssize(deployment_.servers[server_index_].endpoints);
   RunAfter(is_immediate ? Duration::zero() : kResumeBackoff,
            &RequestStream::Connect);
 }

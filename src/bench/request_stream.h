@@ -76,7 +76,8 @@ class RequestStream : public std::enable_shared_from_this<RequestStream> {
   std::function<void()> on_finish_;  // Empty once finished.
   std::string idempotency_key_;
   int server_index_ = 0;
-  int failed_attempt_count_ = 0;  // Since the last token.
+  size_t first_address_index_ = 0;  // Of the next connection.
+  int failed_attempt_count_ = 0;    // Since the last token.
   bool has_header_ = false;
   TimePoint last_activity_time_;
 };

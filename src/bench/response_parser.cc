@@ -58,8 +58,11 @@ void ResponseParser::ParseResponse(int http_status, std::string_view body,
     record_.outcome = http_status == 429   ? Outcome::kThrottled
                       : http_status == 503 ? Outcome::kOverloaded
                                            : Outcome::kError;
-    record_.error = fmt::format("status {}: {}", http_status,
-                                body.substr(0, kMaxQuotedLength));
+    const std::string_view message =
+        response.ok() ? GetJsonString(*response, "/error/message") : "";
+    record_.error = fmt::format(
+        "status {}: {}", http_status,
+        (message.empty() ? body : message).substr(0, kMaxQuotedLength));
     return;
   }
   AppendTokens(*choice, now_s);
@@ -137,9 +140,12 @@ void ResponseParser::ParseChunk(const json::value& chunk, double now_s) {
                                      token_count));
   } else if (has_position &&
              GetCount(chunk, "/position") != expected_position) {
-    record_.AddViolation(fmt::format("expected position {}; got {}",
-                                     expected_position,
-                                     GetCount(chunk, "/position")));
+    record_.AddViolation(
+        GetCount(chunk, "/position") > expected_position
+            ? ViolationKind::kGap
+            : ViolationKind::kDuplicate,
+        fmt::format("expected position {}; got {}", expected_position,
+                    GetCount(chunk, "/position")));
   }
 }
 

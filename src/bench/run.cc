@@ -44,6 +44,8 @@ class Run {
     if (options_.wait_for_start) RETURN_IF_ERROR(options_.wait_for_start());
     RETURN_IF_ERROR(SendLoad(std::move(load)));
     for (RequestRecord& record : output_.records) {
+      record.is_cut_off = options_.settings.overrun_s > 0 &&
+                          record.outcome == Outcome::kUnfinished;
       if (options_.client.format.IsChat(record.request)) {
         record.request.prompt =
             GetChatPromptTokens(record.request.prompt, *tokenizer_);
@@ -92,7 +94,8 @@ class Run {
     }
     ASSIGN_OR_RETURN(model_, ReferenceModel::Load(deployment_.model_directory));
     ASSIGN_OR_RETURN(result_.usage_before,
-                     FetchTenantUsage(deployment_, tenant_count));
+                     FetchTenantUsage(deployment_, tenant_count,
+                                      Clock::now() + kSettlementDelay));
     initial_snapshot_ = TakeServerSnapshot(deployment_, 0);
     return absl::OkStatus();
   }
@@ -136,6 +139,7 @@ class Run {
   bool MonitorLoad(LoadGenerator& generator) {
     const double now_s = ToSeconds(Clock::now() - start_time_);
     const LoadProgress& progress = generator.progress();
+    if (now_s < 0) progress_timer_ = {};
     if (progress_timer_.IsDue(Clock::now())) PrintLoadProgress(progress, now_s);
     if (options_.mode != RunMode::kComplete && IsFailing(progress, now_s)) {
       result_.was_stopped_early = true;
@@ -144,6 +148,9 @@ class Run {
     if (!has_last_snapshot_ && now_s >= next_snapshot_s_) TakeSnapshot(now_s);
     if (!has_last_snapshot_) return true;
     if (now_s >= options_.disconnect_time_s) return false;
+    if (options_.settings.overrun_s > 0) {
+      return now_s < window_.end_s + options_.settings.overrun_s;
+    }
     if (options_.mode == RunMode::kProbe) {
       return now_s < window_.end_s + kProbeOverrunSeconds;
     }
@@ -197,17 +204,32 @@ class Run {
     printed_time_s_ = now_s;
   }
 
-  absl::Status CheckRecords() {
-    RETURN_IF_ERROR(FetchMissingUsage(deployment_, output_.records));
+  absl::Status CheckBills() {
+    const TimePoint deadline = Clock::now() + options_.check_timeout;
+    RETURN_IF_ERROR(FetchMissingUsage(deployment_, output_.records, deadline));
     for (RequestRecord& record : output_.records) {
       CheckUsage(model_->config().layer_count, record);
     }
     ASSIGN_OR_RETURN(
         result_.usage_after,
-        FetchTenantUsage(deployment_, result_.usage_before.size()));
+        FetchTenantUsage(deployment_, result_.usage_before.size(), deadline));
     result_.executed_call_count = static_cast<int64_t>(
         GetCounterGrowth(initial_snapshot_, TakeServerSnapshot(deployment_, 0),
                          "/expert_host/expert_calls_total"));
+    return absl::OkStatus();
+  }
+
+  absl::Status CheckRecords() {
+    if (absl::Status status = CheckBills(); !status.ok()) {
+      if (!options_.should_report_check_errors) return status;
+      result_.check_errors.emplace_back(status.message());
+    }
+    if (options_.deferred_stream_count > 0) {
+      result_.unverified_streams =
+          SampleStreams(options_.verify_fraction,
+                        options_.deferred_stream_count, output_.records);
+      return absl::OkStatus();
+    }
     return VerifyRecords(*model_, options_.verify_fraction, output_.records);
   }
 
@@ -217,12 +239,7 @@ class Run {
     result_.violations.clear();
     std::set<std::string> errors;
     for (const RequestRecord& record : output_.records) {
-      if (!record.violation.empty() &&
-          result_.violations.size() < kMaxListedCount) {
-        result_.violations.push_back(fmt::format(
-            "request {} of tenant {} with seed {}: {}", record.id,
-            record.request.tenant, record.request.seed, record.violation));
-      }
+      ListViolation(record, result_);
       if (!record.error.empty() && errors.size() < kMaxListedCount) {
         errors.insert(record.error);
       }
@@ -290,14 +307,16 @@ Trace GenerateRunTrace(const WorkloadOptions& workload_options,
                        workload_options.output_mean *
                            std::exp(4 * workload_options.output_sigma));
   const double overrun_s =
-      options.mode == RunMode::kProbe
+      settings.overrun_s > 0 ? settings.overrun_s
+      : options.mode == RunMode::kProbe
           ? kProbeOverrunSeconds
           : kMaxFirstTokenSeconds +
                 longest_output * settings.gap_limit_ms / 1e3;
   return Workload(workload_options, settings.seed)
       .GenerateTrace(settings.rate, settings.window.end_s + overrun_s,
                      /*trace_index=*/0,
-                     {options.shard_index, settings.shard_count});
+                     {options.shard_index, settings.shard_count},
+                     settings.rate_steps);
 }
 
 }  // namespace moeserve::bench

@@ -37,6 +37,12 @@ struct RunOptions {
   CoreSet client_cores;     // Empty keeps the affinity of the calling thread.
   double server_cores = 0;  // 0 reads the affinity of the server processes.
   double verify_fraction = 1;
+  // If positive, the result keeps up to this many streams, unverified.
+  int deferred_stream_count = 0;
+  // For reading the bills. A dead gateway's requests settle within 30 s.
+  Duration check_timeout = std::chrono::seconds(45);
+  // Makes a failure to read them part of the result, instead of an error.
+  bool should_report_check_errors = false;
   // Requests that still run at this time after the window are disconnected.
   double disconnect_time_s = INFINITY;
   // If set, is called when the load is ready, which starts once it returns.

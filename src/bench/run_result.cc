@@ -11,6 +11,8 @@ namespace moeserve::bench {
 
 namespace {
 
+constexpr size_t kMaxListedViolationCount = 10;
+
 template <typename Function>
 void ForEachUsageField(Function function) {
   boost::mp11::mp_for_each<
@@ -32,12 +34,23 @@ void MergeReadings(std::vector<Usage>& merged, const std::vector<Usage>& other,
   }
 }
 
-void Append(std::vector<std::string>& lines,
-            const std::vector<std::string>& addition) {
-  lines.insert(lines.end(), addition.begin(), addition.end());
+template <typename Element>
+void Append(std::vector<Element>& elements,
+            const std::vector<Element>& addition) {
+  elements.insert(elements.end(), addition.begin(), addition.end());
 }
 
 }  // namespace
+
+void ListViolation(const RequestRecord& record, RunResult& result) {
+  if (record.violation.empty() ||
+      result.violations.size() >= kMaxListedViolationCount) {
+    return;
+  }
+  result.violations.push_back(fmt::format(
+      "request {} of tenant {} with seed {}: {}", record.id,
+      record.request.tenant, record.request.seed, record.violation));
+}
 
 std::string FormatRunResult(const RunResult& result) {
   return json::serialize(json::value_from(result)) + "\n";
@@ -71,6 +84,8 @@ absl::StatusOr<RunResult> MergeRunResults(std::vector<RunResult> shards) {
     merged.client_cpu_seconds += shard.client_cpu_seconds;
     Append(merged.violations, shard.violations);
     Append(merged.errors, shard.errors);
+    Append(merged.check_errors, shard.check_errors);
+    Append(merged.unverified_streams, shard.unverified_streams);
     MergeReadings(merged.usage_before, shard.usage_before, false);
     MergeReadings(merged.usage_after, shard.usage_after, true);
     merged.executed_call_count =
@@ -138,8 +153,12 @@ RunConditions EvaluateConditions(const RunResult& result) {
   conditions.is_long_enough =
       result.settings.window.GetSeconds() > kMinMeasuredSeconds - 1e-6 &&
       all.GetCount(Verdict::kUnfinished) == 0;
-  conditions.violation_count =
-      result.totals.violation_count + std::ssize(CheckUsageTotals(result));
+  conditions.violation_count = std::ssize(CheckUsageTotals(result));
+  for (const auto& [kind, count] : result.totals.violation_counts) {
+    conditions.violation_count += count;
+  }
+  conditions.are_checks_complete =
+      result.check_errors.empty() && result.unverified_streams.empty();
   return conditions;
 }
 

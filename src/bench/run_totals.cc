@@ -3,11 +3,14 @@
 #include <algorithm>
 #include <cmath>
 
+#include "absl/strings/ascii.h"
 #include "bench/server_stats.h"
 
 namespace moeserve::bench {
 
 namespace {
+
+constexpr size_t kMaxDistinctErrorCount = 50;
 
 template <typename Element>
 Element& GetOrAppend(std::vector<Element>& elements, double position) {
@@ -20,6 +23,29 @@ bool HasServerGaps(const RequestRecord& record) {
   return record.is_streaming && record.request.read_delay_ms == 0;
 }
 
+// Replaces each number after the first colon by N, which keeps an HTTP status.
+std::string MaskNumbers(std::string_view error) {
+  std::string masked;
+  bool is_after_colon = false;
+  for (const char character : error) {
+    is_after_colon |= character == ':';
+    if (!is_after_colon || !absl::ascii_isdigit(character)) {
+      masked += character;
+    } else if (!masked.ends_with('N')) {
+      masked += 'N';
+    }
+  }
+  return masked;
+}
+
+void CountError(std::string_view error,
+                std::map<std::string, int64_t>& counts) {
+  const std::string key = MaskNumbers(error);
+  ++counts[counts.size() < kMaxDistinctErrorCount || counts.contains(key)
+               ? key
+               : "other"];
+}
+
 void AddMeasuredRequest(const RequestRecord& record, Verdict verdict,
                         RequestTotals& totals) {
   const int64_t token_count = record.GetOutputTokenCount();
@@ -27,6 +53,15 @@ void AddMeasuredRequest(const RequestRecord& record, Verdict verdict,
   ++totals.verdict_counts[GetVerdictName(verdict)];
   totals.output_token_count += token_count;
   if (verdict == Verdict::kGood) totals.good_token_count += token_count;
+  totals.cut_off_count += record.is_cut_off;
+  if (record.is_cut_off && verdict == Verdict::kGood) {
+    totals.cut_off_token_count += record.request.max_tokens - token_count;
+  }
+  totals.offered_prompt_token_count += std::ssize(record.request.prompt);
+  if (record.http_status == 200 || !record.id.empty()) {
+    ++totals.admitted_count;
+    totals.admitted_prompt_token_count += std::ssize(record.request.prompt);
+  }
   if (record.usage) AddTotals(totals.usage, *record.usage);
   if (verdict == Verdict::kThrottled || verdict == Verdict::kOverloaded) {
     totals.refusal.Record(record.end_time_s - record.request.arrival_s);
@@ -46,6 +81,7 @@ void AddToTimeSeries(const RequestRecord& record, Verdict verdict,
   SecondTotals& arrival = GetOrAppend(totals.seconds, record.request.arrival_s);
   ++arrival.arrival_count;
   arrival.good_count += verdict == Verdict::kGood;
+  if (verdict != Verdict::kGood) ++arrival.miss_counts[GetVerdictName(verdict)];
   if (record.http_status == 200) {
     for (int second = static_cast<int>(std::ceil(record.send_time_s));
          second < record.end_time_s; ++second) {
@@ -54,7 +90,9 @@ void AddToTimeSeries(const RequestRecord& record, Verdict verdict,
   }
   const auto add_tokens = [&](double time_s, int64_t count) {
     GetOrAppend(totals.seconds, time_s).token_count += count;
-    if (window.Contains(time_s)) totals.window_token_count += count;
+    if (!window.Contains(time_s)) return;
+    totals.window_token_count += count;
+    if (verdict == Verdict::kGood) totals.window_good_token_count += count;
   };
   const std::vector<double>& times = record.token_times_s;
   for (size_t i = 0; i < times.size(); ++i) {
@@ -62,6 +100,13 @@ void AddToTimeSeries(const RequestRecord& record, Verdict verdict,
     if (i > 0 && HasServerGaps(record)) {
       GetOrAppend(totals.seconds, times[i]).gap.Record(times[i] - times[i - 1]);
     }
+  }
+  // A stall that no token ended.
+  if (!times.empty() && HasServerGaps(record) &&
+      std::ssize(times) < record.request.max_tokens &&
+      record.end_time_s - times.back() > kMaxGapSeconds) {
+    GetOrAppend(totals.seconds, record.end_time_s)
+        .gap.Record(record.end_time_s - times.back());
   }
   // Tokens that had no event of their own.
   add_tokens(record.end_time_s,
@@ -96,6 +141,13 @@ RequestTotals RunTotals::SumTenants(size_t first_tenant,
   return sum;
 }
 
+void AddCheckResults(const RequestRecord& record, RunTotals& totals) {
+  totals.verified_request_count += record.is_verified;
+  totals.verified_token_count += record.is_verified ? record.tokens.size() : 0;
+  if (record.violation.empty()) return;
+  ++totals.violation_counts[GetViolationKindName(record.violation_kind)];
+}
+
 RunTotals SummarizeRecords(const std::vector<RequestRecord>& records,
                            Window window, double mean_gap_limit_s) {
   RunTotals totals;
@@ -111,11 +163,9 @@ RunTotals SummarizeRecords(const std::vector<RequestRecord>& records,
     AddToTimeSeries(record, verdict, window, totals);
     totals.send_lag.Record(record.send_time_s - record.request.arrival_s);
     totals.received_token_count += record.GetOutputTokenCount();
-    totals.verified_request_count += record.is_verified;
-    totals.verified_token_count +=
-        record.is_verified ? record.tokens.size() : 0;
     totals.resume_count += record.resume_count;
-    totals.violation_count += !record.violation.empty();
+    if (!record.error.empty()) CountError(record.error, totals.error_counts);
+    AddCheckResults(record, totals);
   }
   return totals;
 }

@@ -31,6 +31,11 @@ struct RequestTotals {
   std::map<std::string, int64_t> verdict_counts;
   int64_t output_token_count = 0;
   int64_t good_token_count = 0;
+  int64_t cut_off_count = 0;
+  int64_t cut_off_token_count = 0;  // That good requests had yet to receive.
+  int64_t offered_prompt_token_count = 0;
+  int64_t admitted_count = 0;
+  int64_t admitted_prompt_token_count = 0;
   Usage usage;
   Histogram first_token;  // From the scheduled arrival.
   Histogram gap;
@@ -39,22 +44,25 @@ struct RequestTotals {
 };
 BOOST_DESCRIBE_STRUCT(RequestTotals, (),
                       (request_count, verdict_counts, output_token_count,
-                       good_token_count, usage, first_token, gap, mean_gap,
-                       refusal))
+                       good_token_count, cut_off_count, cut_off_token_count,
+                       offered_prompt_token_count, admitted_count,
+                       admitted_prompt_token_count, usage, first_token, gap,
+                       mean_gap, refusal))
 
 // Of one second of the run, measured or not.
 struct SecondTotals {
   friend bool operator==(const SecondTotals&, const SecondTotals&) = default;
 
   int64_t arrival_count = 0;
-  int64_t good_count = 0;    // Of those arrivals.
+  int64_t good_count = 0;                      // Of those arrivals.
+  std::map<std::string, int64_t> miss_counts;  // Of those, by verdict.
   int64_t stream_count = 0;  // Accepted and open at the start of the second.
   int64_t token_count = 0;   // Received in the second.
   Histogram gap;             // Gaps that ended in the second.
 };
 BOOST_DESCRIBE_STRUCT(SecondTotals, (),
-                      (arrival_count, good_count, stream_count, token_count,
-                       gap))
+                      (arrival_count, good_count, miss_counts, stream_count,
+                       token_count, gap))
 
 struct TenantTotals {
   friend bool operator==(const TenantTotals&, const TenantTotals&) = default;
@@ -76,22 +84,27 @@ struct RunTotals {
 
   std::vector<TenantTotals> tenants;
   std::vector<SecondTotals> seconds;
-  int64_t window_token_count = 0;  // Received in the window.
+  int64_t window_token_count = 0;       // Received in the window.
+  int64_t window_good_token_count = 0;  // Of those, by good requests.
   int64_t received_token_count = 0;
   int64_t verified_token_count = 0;
   int64_t verified_request_count = 0;
   int64_t resume_count = 0;
-  int64_t violation_count = 0;
+  std::map<std::string, int64_t> violation_counts;  // By kind.
+  std::map<std::string, int64_t> error_counts;  // By message, without numbers.
   Histogram send_lag;  // From the scheduled arrival to the connection attempt.
 };
 BOOST_DESCRIBE_STRUCT(RunTotals, (),
                       (tenants, seconds, window_token_count,
-                       received_token_count, verified_token_count,
-                       verified_request_count, resume_count, violation_count,
-                       send_lag))
+                       window_good_token_count, received_token_count,
+                       verified_token_count, verified_request_count,
+                       resume_count, violation_counts, error_counts, send_lag))
 
 RunTotals SummarizeRecords(const std::vector<RequestRecord>& records,
                            Window window, double mean_gap_limit_s);
+
+// Counts the verification and the violation of `record`, if any.
+void AddCheckResults(const RequestRecord& record, RunTotals& totals);
 
 // Adds `addition` to `total`, element by element and member by member.
 template <typename Value>

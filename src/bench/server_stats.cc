@@ -45,6 +45,16 @@ double GetMaxOverMean(const std::vector<double>& values) {
                 Sum(values));
 }
 
+double GetMeanThreadCount(const ServerSnapshot& snapshot,
+                          std::string_view role) {
+  std::vector<double> counts;
+  for (const json::value& node : GetJsonArray(snapshot.status, "/nodes")) {
+    if (GetJsonString(node, "/role") != role) continue;
+    counts.push_back(GetJsonNumber(node, "/thread_count"));
+  }
+  return Divide(Sum(counts), counts.size());
+}
+
 double GetHotExpertShare(const ServerSnapshot& first,
                          const ServerSnapshot& last) {
   std::vector<double> calls = GetExpertCallCounts(last);
@@ -120,6 +130,7 @@ json::object SummarizeServer(const ServerSnapshot& first,
       {"hot_8_percent_share", GetHotExpertShare(first, last)},
       {"hedges", hedge_count},
       {"hedge_fraction", Divide(hedge_count, message_count - hedge_count)},
+      {"same_machine_calls", get_orchestrator_growth("same_machine_calls")},
       {"retries", get_orchestrator_growth("retries")},
       {"failovers", GetCounterGrowth(first, last, "/gateway/failovers_total")},
       {"busiest_host_calls_over_mean",
@@ -128,10 +139,14 @@ json::object SummarizeServer(const ServerSnapshot& first,
       {"busiest_host_time_over_mean",
        GetMaxOverMean(
            GetGrowthByNode(first, last, "/expert_host/busy_seconds_total"))},
+      {"threads_per_orchestrator", GetMeanThreadCount(last, "orchestrator")},
       {"block_size", GetJsonNumber(last.status, "/block_size")},
       {"block_loads", get_host_growth("block_loads")},
       {"resident_bytes", GetJsonNumber(last.status, "/resident_bytes")},
       {"model_expert_bytes", GetJsonNumber(last.status, "/model_expert_bytes")},
+      {"resident_copies",
+       Divide(GetJsonNumber(last.status, "/resident_bytes"),
+              GetJsonNumber(last.status, "/model_expert_bytes"))},
       {"expert_gb_seconds", get_host_growth("resident_byte_seconds") / 1e9}};
 
   json::object cpu_per_token;

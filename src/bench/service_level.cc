@@ -92,6 +92,7 @@ Verdict ClassifyRequest(const RequestRecord& record, double mean_gap_limit_s) {
                                   : record.request.max_tokens;
   const Verdict verdict = ClassifyLatency(record, mean_gap_limit_s, token_count,
                                           is_open, record.end_time_s);
+  if (record.is_cut_off && !record.token_times_s.empty()) return verdict;
   return verdict == Verdict::kGood ? Verdict::kUnfinished : verdict;
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <bit>
 #include <random>
 
 #include "base/crypto.h"
@@ -17,9 +19,10 @@ namespace {
 absl::Status VerifyRecord(const ReferenceModel& model, RequestRecord& record) {
   record.is_verified = true;
   if (record.logprobs.size() != record.tokens.size()) {
-    record.AddViolation(fmt::format("{} tokens have {} logprobs",
-                                    record.tokens.size(),
-                                    record.logprobs.size()));
+    record.AddViolation(
+        ViolationKind::kWrongToken,
+        fmt::format("{} tokens have {} logprobs", record.tokens.size(),
+                    record.logprobs.size()));
     return absl::OkStatus();
   }
   const SamplingOptions sampling{
@@ -30,15 +33,33 @@ absl::Status VerifyRecord(const ReferenceModel& model, RequestRecord& record) {
                                      record.tokens, record.logprobs);
   if (absl::IsInvalidArgument(mismatch.status())) {
     // The server streamed something that the model cannot take.
-    record.AddViolation(std::string(mismatch.status().message()));
+    record.AddViolation(ViolationKind::kWrongToken,
+                        std::string(mismatch.status().message()));
     return absl::OkStatus();
   }
   RETURN_IF_ERROR(mismatch.status());
   if (mismatch->has_value()) {
-    record.AddViolation(fmt::format("position {}: {}", (*mismatch)->position,
+    record.AddViolation(ViolationKind::kWrongToken,
+                        fmt::format("position {}: {}", (*mismatch)->position,
                                     (*mismatch)->description));
   }
   return absl::OkStatus();
+}
+
+// Returns the records to verify, in random order.
+std::vector<RequestRecord*> SelectRecords(double fraction,
+                                          std::vector<RequestRecord>& records) {
+  std::mt19937_64 random(GenerateRandomUint64());
+  std::bernoulli_distribution is_sampled(fraction);
+  std::vector<RequestRecord*> selected;
+  for (RequestRecord& record : records) {
+    if (!record.tokens.empty() &&
+        (is_sampled(random) || WasAffectedByFault(record))) {
+      selected.push_back(&record);
+    }
+  }
+  std::ranges::shuffle(selected, random);
+  return selected;
 }
 
 }  // namespace
@@ -51,18 +72,48 @@ bool WasAffectedByFault(const RequestRecord& record) {
 
 absl::Status VerifyRecords(const ReferenceModel& model, double fraction,
                            std::vector<RequestRecord>& records) {
-  std::mt19937_64 random(GenerateRandomUint64());
-  std::bernoulli_distribution is_sampled(fraction);
-  std::vector<RequestRecord*> selected;
-  for (RequestRecord& record : records) {
-    if (!record.tokens.empty() &&
-        (is_sampled(random) || WasAffectedByFault(record))) {
-      selected.push_back(&record);
-    }
-  }
+  const std::vector<RequestRecord*> selected = SelectRecords(fraction, records);
   return RunReferenceTasks("verified", selected.size(), [&](int index) {
     return VerifyRecord(model, *selected[index]);
   });
+}
+
+std::vector<StreamSample> SampleStreams(double fraction, size_t max_count,
+                                        std::vector<RequestRecord>& records) {
+  std::vector<RequestRecord*> selected = SelectRecords(fraction, records);
+  if (selected.size() > max_count) {
+    std::stable_partition(selected.begin() + max_count / 2, selected.end(),
+                          [](const RequestRecord* record) {
+                            return WasAffectedByFault(*record);
+                          });
+    selected.resize(max_count);
+  }
+  std::vector<StreamSample> samples;
+  for (const RequestRecord* record : selected) {
+    samples.push_back({.id = record->id,
+                       .tenant = record->request.tenant,
+                       .prompt = record->request.prompt,
+                       .temperature = record->request.temperature,
+                       .seed = record->request.seed,
+                       .tokens = record->tokens});
+    for (const float logprob : record->logprobs) {
+      samples.back().logprob_bits.push_back(std::bit_cast<uint32_t>(logprob));
+    }
+  }
+  return samples;
+}
+
+RequestRecord ConvertToRecord(const StreamSample& sample) {
+  RequestRecord record{.request = {.tenant = sample.tenant,
+                                   .prompt = sample.prompt,
+                                   .temperature = sample.temperature,
+                                   .seed = sample.seed},
+                       .id = sample.id,
+                       .tokens = sample.tokens};
+  for (const uint32_t bits : sample.logprob_bits) {
+    record.logprobs.push_back(std::bit_cast<float>(bits));
+  }
+  return record;
 }
 
 }  // namespace moeserve::bench

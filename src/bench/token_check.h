@@ -17,6 +17,14 @@ bool WasAffectedByFault(const RequestRecord& record);
 absl::Status VerifyRecords(const ReferenceModel& model, double fraction,
                            std::vector<RequestRecord>& records);
 
+// Returns the random sample that VerifyRecords() would verify, reduced to
+// `max_count` streams. Those that met a fault have priority for half of them.
+std::vector<StreamSample> SampleStreams(double fraction, size_t max_count,
+                                        std::vector<RequestRecord>& records);
+
+// Returns a record that VerifyRecords() can verify.
+RequestRecord ConvertToRecord(const StreamSample& sample);
+
 }  // namespace moeserve::bench
 
 #endif  // MOESERVE_BENCH_TOKEN_CHECK_H_

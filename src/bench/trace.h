@@ -1,6 +1,7 @@
 #ifndef MOESERVE_BENCH_TRACE_H_
 #define MOESERVE_BENCH_TRACE_H_
 
+#include <boost/describe/class.hpp>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -27,6 +28,13 @@ struct TraceRequest {
   bool is_open_ended = false;
   std::string stop_string;  // Set by PrepareOpenEndedRequests().
 };
+
+// From `time_s` on, requests arrive at `rate` per second.
+struct RateStep {
+  double time_s = 0;
+  double rate = 0;
+};
+BOOST_DESCRIBE_STRUCT(RateStep, (), (time_s, rate))
 
 using Trace = std::vector<TraceRequest>;
 

@@ -27,27 +27,45 @@ constexpr double kBurstPeriodSeconds = 2;
 constexpr double kBurstCycleSeconds =
     kBurstPeriodSeconds * kBurstRateFactors.size();
 
-// Moves sorted `arrivals` of a constant rate within their burst cycles. Each
-// cycle has all rate factors in a new order, so that runs differ in neither
-// their mean nor their highest rate.
-void ApplyBursts(std::mt19937_64 random,
-                 std::vector<std::pair<double, int>>& arrivals) {
+// Returns relative rates for `duration_s`. Each burst cycle has all rate
+// factors in a new order, so that runs differ in neither their mean nor their
+// highest rate.
+std::vector<RateStep> GenerateBurstSteps(std::mt19937_64 random,
+                                         double duration_s) {
   std::array factors = kBurstRateFactors;
-  double input_start_s = 0;
-  double output_start_s = 0;
-  for (auto arrival = arrivals.begin(); arrival != arrivals.end();) {
+  std::vector<RateStep> steps;
+  while (steps.size() * kBurstPeriodSeconds < duration_s) {
     std::shuffle(factors.begin(), factors.end(), random);
     for (const double factor : factors) {
-      const double input_end_s = input_start_s + factor * kBurstPeriodSeconds;
-      for (; arrival != arrivals.end() && arrival->first < input_end_s;
-           ++arrival) {
-        arrival->first =
-            output_start_s + (arrival->first - input_start_s) / factor;
-      }
-      input_start_s = input_end_s;
-      output_start_s += kBurstPeriodSeconds;
+      steps.push_back({steps.size() * kBurstPeriodSeconds, factor});
     }
   }
+  return steps;
+}
+
+// Stretches sorted `arrivals` of `input_rate` to `initial_rate` and then to the
+// rates of `steps`, and removes those that fall after `duration_s`.
+void ApplyRateSteps(double input_rate, double initial_rate,
+                    std::vector<RateStep> steps, double duration_s,
+                    std::vector<std::pair<double, int>>& arrivals) {
+  steps.push_back({.time_s = duration_s});
+  RateStep current{.rate = initial_rate};
+  double input_start_s = 0;
+  auto arrival = arrivals.begin();
+  for (RateStep next : steps) {
+    next.time_s = std::min(next.time_s, duration_s);
+    const double factor = current.rate / input_rate;
+    const double input_end_s =
+        input_start_s + factor * (next.time_s - current.time_s);
+    for (; arrival != arrivals.end() && arrival->first < input_end_s;
+         ++arrival) {
+      arrival->first =
+          current.time_s + (arrival->first - input_start_s) / factor;
+    }
+    input_start_s = input_end_s;
+    current = next;
+  }
+  arrivals.erase(arrival, arrivals.end());
 }
 
 std::vector<double> ComputeZipfShares(int count, double exponent) {
@@ -133,17 +151,22 @@ std::vector<std::pair<double, int>> Workload::GenerateArrivals(
 }
 
 Trace Workload::GenerateTrace(double rate, double duration_s, int trace_index,
-                              Shard shard) const {
+                              Shard shard,
+                              const std::vector<RateStep>& steps) const {
   const uint64_t first_index = static_cast<uint64_t>(trace_index) << 40;
+  double max_rate = rate;
+  for (const RateStep& step : steps) max_rate = std::max(max_rate, step.rate);
   auto arrivals = GenerateArrivals(
-      rate, duration_s + (options_.has_bursts ? kBurstCycleSeconds : 0),
+      max_rate, duration_s + (options_.has_bursts ? kBurstCycleSeconds : 0),
       first_index);
   if (options_.has_bursts) {
-    ApplyBursts(CreateRandom(Stream::kBursts, first_index), arrivals);
-    std::erase_if(arrivals, [&](const auto& arrival) {
-      return arrival.first >= duration_s;
-    });
+    ApplyRateSteps(/*input_rate=*/1, /*initial_rate=*/1,
+                   GenerateBurstSteps(
+                       CreateRandom(Stream::kBursts, first_index), duration_s),
+                   duration_s, arrivals);
   }
+  if (!steps.empty())
+    ApplyRateSteps(max_rate, rate, steps, duration_s, arrivals);
 
   Trace trace((arrivals.size() + shard.count - 1 - shard.index) / shard.count);
   const size_t thread_count = std::min<size_t>(

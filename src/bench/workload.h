@@ -60,8 +60,10 @@ class Workload {
   // Returns arrivals in [0, `duration_s`) at `rate` requests/s. The arrival
   // process is stationary from time zero. Traces with different values of
   // `trace_index` are independent, but share the tenants' topics and prefixes.
+  // `steps` change the rate, and must be sorted by time.
   Trace GenerateTrace(double rate, double duration_s, int trace_index = 0,
-                      Shard shard = {}) const;
+                      Shard shard = {},
+                      const std::vector<RateStep>& steps = {}) const;
 
   // Returns request `index` of an unbounded sequence without arrival times.
   TraceRequest GenerateRequest(uint64_t index) const;

@@ -3,6 +3,8 @@
 #include <iostream>
 #include <memory>
 
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
 #include "base/crypto.h"
 #include "base/status_macros.h"
 #include "bench/command.h"
@@ -91,6 +93,28 @@ void AddWorkloadFlags(CLI::App& app, CommandOptions& options) {
       ->default_str("");
 }
 
+std::vector<RateStep> ParseRateSteps(const std::vector<std::string>& texts) {
+  std::vector<RateStep> steps;
+  for (const std::string& text : texts) {
+    const std::pair<std::string, std::string> parts =
+        absl::StrSplit(text, absl::MaxSplits(':', 1));
+    RateStep step;
+    const bool is_valid =
+        absl::SimpleAtod(parts.first, &step.time_s) &&
+        absl::SimpleAtod(parts.second, &step.rate) &&
+        step.time_s >= (steps.empty() ? 0 : steps.back().time_s) &&
+        step.time_s <= 1e6 && step.rate >= 0 && step.rate <= 1e6;
+    if (!is_valid) {
+      throw CLI::ValidationError(
+          "--rate-step", fmt::format("must be SECONDS:RATE, both in [0, "
+                                     "1000000], in order of time; got {}",
+                                     text));
+    }
+    steps.push_back(step);
+  }
+  return steps;
+}
+
 void AddLoadFlags(CLI::App& app, CommandOptions& options) {
   app.option_defaults()->group("Load");
   RunSettings& settings = options.run.settings;
@@ -110,6 +134,23 @@ void AddLoadFlags(CLI::App& app, CommandOptions& options) {
   app.add_option("--trace", options.trace_file, "JSON Lines trace to replay")
       ->check(CLI::ExistingFile)
       ->excludes(rate, search, concurrency);
+  app.add_option_function<std::vector<std::string>>(
+         "--rate-step",
+         [&settings](const std::vector<std::string>& steps) {
+           settings.rate_steps = ParseRateSteps(steps);
+         },
+         "Change the rate at these times after the start of the load")
+      ->delimiter(',')
+      ->type_name("SECONDS:RATE")
+      ->needs(rate)
+      ->excludes(search);
+  app.add_option(
+         "--overrun", settings.overrun_s,
+         "End the load this many seconds after the window, and judge running "
+         "streams on what they received (default: let all finish)")
+      ->transform(RequireRange<double>(0.01, 1e6))
+      ->default_str("")
+      ->excludes(search);
   app.add_option("--duration", options.duration_s,
                  "Measured seconds (default: 60, or the whole trace)")
       ->transform(RequireRange<double>(0.01, 1e6));
@@ -156,6 +197,12 @@ void AddShardFlags(CLI::App& app, CommandOptions& options) {
       ->needs(start_time, "--seed");
   app.add_option("--write-result", options.result_output_file,
                  "Write this shard's totals to a file for --merge");
+  app.add_option(
+         "--defer-verification", options.run.deferred_stream_count,
+         "Verify no stream, but write up to this many for --merge to verify")
+      ->transform(RequireRange(1, INT_MAX))
+      ->default_str("")
+      ->needs("--write-result");
   app.add_option("--merge", options.merge_files,
                  "Report the run whose shards wrote these files")
       ->check(CLI::ExistingFile)
@@ -172,6 +219,8 @@ void AddReportFlags(CLI::App& app, BenchFlags& flags) {
                  "Part of the streams to compare with the reference, besides "
                  "all that were affected by a fault")
       ->transform(RequireRange<double>(0, 1));
+  AddSecondsFlag(app, "--check-timeout", options.run.check_timeout,
+                 "Limit on the time for reading the bills after the load");
   app.add_option("--write-trace", options.trace_output_file,
                  "Write the workload as a trace, and send nothing")
       ->excludes("--trace", "--search", "--concurrency");
@@ -194,7 +243,8 @@ void AddScenarioFlags(CLI::App& app, ScenarioOptions& options) {
           ->excludes("--cluster", "--url", "--trace", "--search",
                      "--concurrency", "--duration", "--warm-up", "--start-time",
                      "--merge", "--write-trace", "--write-result",
-                     "--model-dir", "--server-cores");
+                     "--model-dir", "--server-cores", "--rate-step",
+                     "--overrun");
   app.add_option("--preset", options.preset,
                  "Model size (default: the scenario's)")
       ->transform(CLI::IsMember(GetPresetNames(), CLI::ignore_case))

@@ -29,7 +29,8 @@ void ClientConnection::Connect(const RemoteServer& server,
                                size_t first_address_index,
                                const Handler& handler) {
   server_ = &server;
-  address_index_ = first_address_index;
+  address_index_ = server.health->SelectAddress(
+      first_address_index, server.endpoints.size(), Clock::now());
   untried_address_count_ = server.endpoints.size();
   ConnectToNextAddress(handler);
 }
@@ -39,12 +40,12 @@ void ClientConnection::ConnectToNextAddress(const Handler& handler) {
   tls_stream_.reset();
   if (--untried_address_count_ > 0) {
     timer_.expires_after(kAddressTimeout);
-    timer_.async_wait([this, handler, index = address_index_](ErrorCode error) {
-      if (!error && index == address_index_) CloseSocket();
-    });
+    timer_.async_wait(
+        [this, handler, count = finished_attempt_count_](ErrorCode error) {
+          if (!error && count == finished_attempt_count_) CloseSocket();
+        });
   }
-  const tcp::endpoint address =
-      server_->endpoints[address_index_ % server_->endpoints.size()];
+  const tcp::endpoint address = server_->endpoints[address_index_];
   socket_.async_connect(address, [this, address, handler](ErrorCode error) {
     if (!error) socket_.set_option(tcp::no_delay(true), error);
     if (error || !server_->has_tls) return FinishAttempt(error, handler);
@@ -69,9 +70,11 @@ void ClientConnection::StartHandshake(bool is_loopback,
 
 void ClientConnection::FinishAttempt(ErrorCode error, const Handler& handler) {
   timer_.cancel();
-  ++address_index_;
-  if (error && untried_address_count_ > 0) return ConnectToNextAddress(handler);
-  handler(error);
+  ++finished_attempt_count_;
+  server_->health->RecordAttempt(address_index_, !error, Clock::now());
+  if (!error || untried_address_count_ == 0) return handler(error);
+  address_index_ = (address_index_ + 1) % server_->endpoints.size();
+  ConnectToNextAddress(handler);
 }
 
 void ClientConnection::WriteRequest(const ClientRequest& request,
@@ -93,6 +96,11 @@ void ClientConnection::ReadResponse(
   if (tls_stream_)
     return http::async_read(*tls_stream_, buffer, parser, std::move(on_read));
   http::async_read(socket_, buffer, parser, std::move(on_read));
+}
+
+void ClientConnection::ShutDownSending() {
+  ErrorCode ignored;
+  socket_.shutdown(tcp::socket::shutdown_send, ignored);
 }
 
 void ClientConnection::Close() {

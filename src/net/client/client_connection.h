@@ -26,7 +26,8 @@ class ClientConnection {
       : socket_(event_loop), timer_(event_loop) {}
 
   // Tries each address in turn, from `first_address_index` modulo their count.
-  // All but the last have a timeout. `server` must outlive the operation.
+  // Starts after those that failed recently. All but the last have a timeout.
+  // `server` must outlive the operation.
   void Connect(const RemoteServer& server, size_t first_address_index,
                const Handler& handler);
 
@@ -46,6 +47,12 @@ class ClientConnection {
                     http::response_parser<http::string_body>& parser,
                     Handler handler);
 
+  // Of the address that is connected or being tried.
+  size_t address_index() const { return address_index_; }
+
+  // Sends a FIN, which unlike a reset acknowledges all received bytes.
+  void ShutDownSending();
+
   // Makes the pending operation fail.
   void Close();
 
@@ -60,7 +67,8 @@ class ClientConnection {
       tls_stream_;
   boost::asio::steady_timer timer_;
   const RemoteServer* server_ = nullptr;
-  size_t address_index_ = 0;  // Advances when an attempt ends.
+  size_t address_index_ = 0;
+  size_t finished_attempt_count_ = 0;
   size_t untried_address_count_ = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/crypto.h"
 #include "base/file.h"
 #include "base/status_macros.h"
 
@@ -10,9 +11,11 @@ namespace moeserve {
 namespace {
 
 absl::Status ResolveServers(const std::vector<std::string>& urls,
+                            const std::vector<std::string>& addresses,
                             Deployment& deployment) {
   for (const std::string& url : urls) {
-    ASSIGN_OR_RETURN(RemoteServer server, RemoteServer::Resolve(url));
+    ASSIGN_OR_RETURN(RemoteServer server,
+                     RemoteServer::Resolve(url, addresses));
     deployment.servers.push_back(std::move(server));
   }
   return absl::OkStatus();
@@ -22,7 +25,9 @@ absl::StatusOr<Deployment> ParseClusterFile(const json::value& root) {
   Deployment deployment;
   std::vector<std::string> urls;
   RETURN_IF_ERROR(ReadRequiredField(root, "gateways", urls));
-  RETURN_IF_ERROR(ResolveServers(urls, deployment));
+  std::vector<std::string> addresses;
+  RETURN_IF_ERROR(ReadOptionalField(root, "addresses", addresses));
+  RETURN_IF_ERROR(ResolveServers(urls, addresses, deployment));
   RETURN_IF_ERROR(ReadRequiredField(root, "model", deployment.model));
   RETURN_IF_ERROR(ReadOptionalField(root, "admin_key", deployment.admin_key));
   std::string model_directory;
@@ -58,7 +63,7 @@ absl::StatusOr<Deployment> Deployment::FromUrls(
     const std::vector<std::string>& urls, const std::string& api_key,
     int tenant_count) {
   Deployment deployment{.is_moeserve = false};
-  RETURN_IF_ERROR(ResolveServers(urls, deployment));
+  RETURN_IF_ERROR(ResolveServers(urls, /*addresses=*/{}, deployment));
   for (int tenant = 0; tenant < tenant_count; ++tenant) {
     deployment.tenants.push_back({absl::StrCat("tenant-", tenant), api_key});
   }
@@ -78,8 +83,9 @@ absl::StatusOr<json::value> Deployment::Fetch(http::verb method,
                                               const std::string& body) const {
   absl::StatusOr<json::value> response;
   for (const RemoteServer& server : servers) {
-    response = FetchJson(server,
-                         BuildHttpRequest(server, method, path, api_key, body));
+    response =
+        FetchJson(server, BuildHttpRequest(server, method, path, api_key, body),
+                  GenerateRandomUint64() % server.endpoints.size());
     if (!absl::IsUnavailable(response.status())) break;
   }
   return response;

@@ -21,7 +21,8 @@ constexpr size_t kMaxBodySize = size_t{256} << 20;
 
 }  // namespace
 
-absl::StatusOr<RemoteServer> RemoteServer::Resolve(const std::string& url) {
+absl::StatusOr<RemoteServer> RemoteServer::Resolve(
+    const std::string& url, const std::vector<std::string>& addresses) {
   const auto parts = boost::urls::parse_absolute_uri(url);
   const bool has_tls =
       parts && parts->scheme_id() == boost::urls::scheme::https;
@@ -35,19 +36,25 @@ absl::StatusOr<RemoteServer> RemoteServer::Resolve(const std::string& url) {
   }
   Endpoint endpoint{parts->host_address(), parts->port_number()};
   if (!parts->has_port()) endpoint.port = has_tls ? 443 : 80;
-  boost::asio::io_context event_loop;
-  error_code error;
-  const auto addresses =
-      tcp::resolver(event_loop)
-          .resolve(endpoint.host, std::to_string(endpoint.port), error);
-  if (error) {
-    return absl::UnavailableError(
-        fmt::format("cannot resolve {}: {}", url, error.message()));
-  }
-  return RemoteServer{.host = endpoint.host,
+  RemoteServer server{.host = endpoint.host,
                       .authority = endpoint.ToString(),
-                      .endpoints = {addresses.begin(), addresses.end()},
                       .has_tls = has_tls};
+  boost::asio::io_context event_loop;
+  for (const std::string& host :
+       addresses.empty() ? std::vector{endpoint.host} : addresses) {
+    error_code error;
+    const auto results =
+        tcp::resolver(event_loop)
+            .resolve(host, std::to_string(endpoint.port), error);
+    if (error) {
+      return absl::UnavailableError(fmt::format("cannot resolve {}: {}",
+                                                addresses.empty() ? url : host,
+                                                error.message()));
+    }
+    server.endpoints.insert(server.endpoints.end(), results.begin(),
+                            results.end());
+  }
+  return server;
 }
 
 ClientRequest BuildHttpRequest(const RemoteServer& server, http::verb method,

@@ -4,12 +4,14 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/beast/http/message.hpp>
 #include <boost/beast/http/string_body.hpp>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "absl/status/statusor.h"
 #include "base/clock.h"
 #include "base/json/json_fields.h"
+#include "net/client/address_health.h"
 
 namespace moeserve {
 
@@ -21,7 +23,9 @@ using ClientRequest = http::request<http::string_body>;
 
 struct RemoteServer {
   // Accepts "http[s]://host[:port]", optionally followed by "/" or "/v1".
-  static absl::StatusOr<RemoteServer> Resolve(const std::string& url);
+  // If `addresses` has IP addresses, they replace the lookup of the host.
+  static absl::StatusOr<RemoteServer> Resolve(
+      const std::string& url, const std::vector<std::string>& addresses = {});
 
   std::string host;
   std::string authority;                                  // host:port
@@ -30,6 +34,8 @@ struct RemoteServer {
   // include $SSL_CERT_FILE, except on loopback, where the name cannot be
   // expected to match.
   bool has_tls = false;
+  // Of `endpoints`; shared by the copies of this server.
+  std::shared_ptr<AddressHealth> health = std::make_shared<AddressHealth>();
 };
 
 // Returns a request for a connection of its own. `body` is JSON or empty.
