@@ -14,6 +14,7 @@ from harness.program import BINARY, REPOSITORY_ROOT, TIMEOUT_SECONDS, wait_until
 CLONE_NEWNET = 0x40000000
 PROGRAM = "/mnt/moeserve"  # Every user of a host can read these two.
 MODEL_DIRECTORY = "/mnt/model"
+UNIT_LAUNCHER = REPOSITORY_ROOT / "deploy/runner/units.py"
 
 # Takes the host's directory, the program and the model. /etc is copy-on-write.
 BOOT_SCRIPT = f"""
@@ -104,19 +105,11 @@ class NamespaceHost:
         return self.directory.parent / f"{self.name}-{unit}.log"
 
     def start_unit(self, unit):
-        """Runs ExecStart as User, with Environment, StateDirectory and AmbientCapabilities.
-        Does not restart it."""
-        settings = self.read_unit(unit)
-        user = settings.get("User", "root")
-        if "StateDirectory" in settings:
-            self.run("install", "-d", "-o", user, f"/var/lib/{settings['StateDirectory']}")
-        capabilities = settings.get("AmbientCapabilities", "-all").lower().replace("cap_", "+")
+        """Does not restart it."""
         with open(self.get_log_file(unit), "a") as log:
             self._services[unit] = subprocess.Popen(
-                [*self._enter_command, *settings.get("Environment", "").split(), "setpriv",
-                 f"--reuid={user}", f"--regid={user}", "--init-groups",
-                 f"--inh-caps={capabilities}", f"--ambient-caps={capabilities}",
-                 *settings["ExecStart"].split()], stdout=log, stderr=log)
+                [*self._enter_command, "python3", "-IS", UNIT_LAUNCHER, unit], stdout=log,
+                stderr=log)
 
     def get_unit_process(self, unit):
         """Returns the Popen of the nsenter whose child is the unit's main process."""

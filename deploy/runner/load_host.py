@@ -1,0 +1,107 @@
+"""Prepares this host as a client of the cluster, and runs one shard of a load."""
+
+import collections
+import concurrent.futures
+import functools
+import gzip
+import json
+import os
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from runner.admin_client import AdminClient
+from runner.bundle import ENDPOINT_NAME, INSTALL_DIRECTORY, MODEL_DIRECTORY, Bundle, RunnerError
+
+CLUSTER_FILE = INSTALL_DIRECTORY / "cluster.json"
+ADMIN_CONNECTION_COUNT = 8
+DEFAULT_BENCH_FLAGS = {"--gap-limit-ms": 120, "--overrun": 5, "--read-timeout": 3,
+                       "--check-timeout": 20, "--defer-verification": 300}
+
+
+def list_missing_nodes(bundle: Bundle, client: AdminClient) -> list[str]:
+    missing = collections.Counter({
+        f"{role} on {address}": host["gateway-count"] if role == "gateway" else 1
+        for address, host in bundle.read_hosts().items()
+        for role in host["roles"] if role not in ("ledger", "controller")})
+    status = client.fetch_json("GET", "/admin/status")
+    missing -= collections.Counter(f"{node['role']} on {node['machine']}"
+                                   for node in status["nodes"] if node["state"] == "active")
+    members = {member["name"] for member in status.get("ledger", {}).get("members", [])
+               if member["state"] in ("primary", "standby")}
+    return [*missing, *(f"ledger on {address}" for address in bundle.list_addresses("ledger")
+                        if address not in members)]
+
+
+def wait_for_cluster(bundle: Bundle, client: AdminClient) -> None:
+    for _ in client.iterate_attempts():
+        if not (missing := list_missing_nodes(bundle, client)):
+            return
+    raise RunnerError(f"--timeout expired before these were ready: {', '.join(missing)}")
+
+
+def create_tenant_key(client: AdminClient, name: str) -> dict[str, str]:
+    """Creates the tenant if it is new. A tenant can have many keys, so each host has its own."""
+    path = f"/admin/tenants/{name}"
+    response = client.fetch_json("PUT", path,
+                                 {"max_streams": None, "expert_calls_per_second": None})
+    if "api_key" not in response:
+        response = client.fetch_json("POST", f"{path}/keys")
+    return {"name": name, "api_key": response["api_key"]}
+
+
+def prepare_load_host(bundle: Bundle, client: AdminClient, tenant_count: int) -> None:
+    bundle.generate_model(MODEL_DIRECTORY)
+    with concurrent.futures.ThreadPoolExecutor(ADMIN_CONNECTION_COUNT) as pool:
+        tenants = list(pool.map(functools.partial(create_tenant_key, client),
+                                [f"tenant-{index}" for index in range(tenant_count)]))
+    CLUSTER_FILE.touch(mode=0o600)
+    CLUSTER_FILE.write_text(json.dumps({
+        "gateways": [f"https://{ENDPOINT_NAME}"], "addresses": client.addresses,
+        "model": f"moe-{bundle.read_model_flags()['preset']}", "model_dir": str(MODEL_DIRECTORY),
+        "admin_key": client.admin_key, "tenants": tenants}))
+
+
+def wait_for_shards(client: AdminClient, seed: int, shard_count: int) -> int:
+    """Returns the Unix time, rounded down, at which the last shard of the load called this.
+
+    Each shard adds a key to one tenant, so all read the same times from the ledger."""
+    name = f"load-{seed}"
+    create_tenant_key(client, name)
+    for _ in client.iterate_attempts():
+        keys = client.fetch_json("GET", f"/admin/tenants/{name}/keys")["data"]
+        if len(keys) >= shard_count:
+            return sorted(int(key["created_at"]) for key in keys)[shard_count - 1]
+    raise RunnerError(f"--timeout expired with {len(keys)} of {shard_count} shards started")
+
+
+def run_shard(bundle: Bundle, seed: int, shard: tuple[int, int], start_time: float,
+              bench_flags: list[str], output_directory: Path) -> int:
+    """Writes load-SEED-INDEX.json.gz, and returns the exit code of `moeserve bench`."""
+    if start_time < time.time():
+        raise RunnerError(f"the start time {start_time} has passed; each load needs a new --seed")
+    print(f"load {seed} starts at {start_time}", flush=True)
+    given_names = {flag.partition("=")[0] for flag in bench_flags}
+    output_directory.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory() as directory:
+        result_file = Path(directory, "result.json")
+        bench = subprocess.run(
+            [bundle.program, "bench", "--json", "--resume", f"--cluster={CLUSTER_FILE}",
+             f"--seed={seed}", f"--shard={shard[0]}/{shard[1]}", f"--start-time={start_time}",
+             f"--write-result={result_file}", *bench_flags,
+             *(f"{name}={value}" for name, value in DEFAULT_BENCH_FLAGS.items()
+               if name not in given_names)], stdout=subprocess.PIPE,
+            env=os.environ | {"SSL_CERT_FILE": str(bundle.deployment / "endpoint.crt")})
+        if not result_file.exists():
+            raise RunnerError(f"moeserve bench exited with {bench.returncode} and no result")
+        (output_directory / f"load-{seed}-{shard[0]}.json.gz").write_bytes(
+            gzip.compress(result_file.read_bytes(), compresslevel=4))
+    report = json.loads(bench.stdout)
+    print(f"shard {shard[0]}: {report['good_fraction']:.2%} of {report['requests']} good, "
+          f"goodput {report['goodput']:.0f} tokens/s, misses {report['misses']}, "
+          f"p99 of first tokens {report['ttft_ms']['p99']:.0f} ms, "
+          f"of mean gaps {report['mean_gap_ms']['p99']:.0f} ms, "
+          f"of send lags {report['load_generator']['send_lag_ms']['p99']:.0f} ms, "
+          f"{report['checks']['violation_count']} violations")
+    return bench.returncode

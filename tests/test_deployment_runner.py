@@ -1,0 +1,123 @@
+"""Follows docs/runner.md on hosts made of namespaces."""
+
+import concurrent.futures
+import contextlib
+import gzip
+import json
+import re
+import subprocess
+
+import pytest
+
+from harness.deployment import CLIENT_ADDRESS, SMALL_NODE_FLAGS
+from harness.files import create_temporary_directory
+from harness.namespaces import NamespaceHost, can_create_hosts, enter_private_network
+from harness.program import BINARY, REPOSITORY_ROOT
+
+pytestmark = pytest.mark.skipif(not can_create_hosts(), reason="needs root and namespaces")
+
+PLAN_FLAGS = ["--preset=tiny", "--ledgers=10.9.0.1-10.9.0.3", "--controllers=10.9.0.1",
+              "--workers=10.9.0.2,10.9.0.3", "--gateways=10.9.0.1,10.9.0.4", "--gateway-count=1",
+              *(f"--set={line}" for line in SMALL_NODE_FLAGS.strip().splitlines())]
+BENCH_FLAGS = ["--workload=short", "--tenants=5", "--read-timeout=1", "--check-timeout=300"]
+
+
+class Runner:
+    """Runs the commands of run_cluster.py on four servers and two load hosts."""
+
+    def __init__(self, directory, hosts):
+        self.directory = directory
+        self.servers, self.load_hosts = hosts[:4], hosts[4:]
+        self.command = [REPOSITORY_ROOT / "deploy/run_cluster.py", f"--bundle={directory}/bundle"]
+        self.output_flag = f"--output-dir={directory}/output"
+
+    def run_on_hosts(self, hosts, *arguments):
+        def run_command(host):
+            host.run(*self.command, *(text.format(address=host.address) for text in arguments))
+        with concurrent.futures.ThreadPoolExecutor(len(hosts)) as pool:
+            list(pool.map(run_command, hosts))
+
+    def start_servers(self, command):
+        self.run_on_hosts(self.servers, command, "--host={address}", self.output_flag,
+                          f"--log-dir={self.directory}/logs/{{address}}")
+        self.run_on_hosts(self.load_hosts, "wait", "--timeout=250")
+
+    def start_load(self, seed, *bench_flags):
+        return [host.start_process("sh", "-c", 'exec "$@" 2>&1', "sh", *self.command, "load",
+                                   f"--seed={seed}", f"--shard={index}/2", self.output_flag, "--",
+                                   *BENCH_FLAGS, *bench_flags)
+                for index, host in enumerate(self.load_hosts)]
+
+    def merge_load(self, seed):
+        """Returns the exit code and the report."""
+        report_file = self.directory / "report.json"
+        result = subprocess.run([*self.command, "merge", f"--seed={seed}", "--server-cores=16",
+                                 f"--json-file={report_file}", self.directory / "output"])
+        return result.returncode, json.loads(report_file.read_text())
+
+
+def wait_for_shards(shards):
+    for shard in shards:
+        output = shard.communicate()[0]
+        assert shard.returncode == 0, output
+
+
+@pytest.fixture(scope="module")
+def runner():
+    with (create_temporary_directory() as directory, enter_private_network(CLIENT_ADDRESS),
+          contextlib.ExitStack() as stack):
+        hosts = []
+        for number in range(1, 7):
+            hosts.append(NamespaceHost(f"host-{number}", f"10.9.0.{number}", directory, directory))
+            stack.callback(hosts[-1].destroy)
+        runner = Runner(directory, hosts)
+        subprocess.run([*runner.command, "pack", BINARY], check=True)
+        subprocess.run([*runner.command, "plan", *PLAN_FLAGS], check=True)
+        runner.start_servers("start")
+        runner.run_on_hosts(runner.load_hosts, "prepare-load", "--tenants=5")
+        yield runner
+
+
+def test_restart_replaces_the_nodes_and_keeps_the_ledger(runner):
+    def list_pids(name):
+        return set(runner.servers[0].run("pgrep", "--exact", name).stdout.split())
+    node_pids, etcd_pids = list_pids("moeserve"), list_pids("etcd")
+
+    runner.start_servers("restart")
+
+    assert len(list_pids("moeserve") - node_pids) == len(list_pids("moeserve")) == 2
+    assert list_pids("etcd") == etcd_pids
+
+
+def test_load_outlasts_a_silent_gateway_host_and_is_verified_in_the_merge(runner):
+    shards = runner.start_load(7, "--rate=20", "--rate-step=0:0,2:40", "--warm-up=2",
+                               "--duration=7", "--overrun=2")
+    next(line for line in shards[0].stdout if re.search(r"\d+ sent", line))
+    with runner.servers[3].cut_link():
+        wait_for_shards(shards)
+
+    exit_code, report = runner.merge_load(7)
+
+    assert exit_code == 0 and not any(report["violation_counts"].values())
+    assert report["checks"]["resumes"] > 0 and "disconnected" not in report["misses"]
+    assert report["checks"]["tokens_verified"] == report["checks"]["tokens_received"] > 0
+    arrival_counts = [second["arrivals"] for second in report["time_series"]]
+    assert not any(arrival_counts[:2]) and all(arrival_counts[2:10])
+    assert report["sampled_hosts"] == "4 of 4"
+    assert report["hosts"]["10.9.0.2"]["network.eth0.sent_packets"] > 0
+    assert min(report["budget_us_per_token"][name] for name in ("attention", "experts")) > 0
+
+    shard_file = runner.directory / "output/load-7-1.json.gz"
+    shard = json.loads(gzip.decompress(shard_file.read_bytes()))
+    shard["unverified_streams"][0]["tokens"][-1] ^= 1
+    shard_file.write_bytes(gzip.compress(json.dumps(shard).encode()))
+    exit_code, report = runner.merge_load(7)
+    assert (exit_code, report["violation_counts"]["wrong_token"]) == (1, 1)
+
+
+def test_stop_leaves_no_process(runner):
+    runner.run_on_hosts(runner.servers, "stop", "--stop-timeout=0")
+
+    for host in runner.servers:
+        assert host.run("pgrep", "--list-full", "--euid=moeserve,postgres",
+                        check=False).stdout == ""
