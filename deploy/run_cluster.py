@@ -120,6 +120,13 @@ def configure_wait(parser: argparse.ArgumentParser) -> Action:
     return lambda bundle, flags: wait_for_cluster(bundle, AdminClient(bundle, flags.timeout))
 
 
+def configure_status(parser: argparse.ArgumentParser) -> Action:
+    """Print the JSON of /admin/status."""
+    parser.add_argument("--timeout", type=float, default=5, help="in seconds")
+    return lambda bundle, flags: print(json.dumps(
+        AdminClient(bundle, flags.timeout).fetch_json("GET", "/admin/status")))
+
+
 def configure_prepare_load(parser: argparse.ArgumentParser) -> Action:
     """Generate the model on this load host, and get a key of each tenant."""
     parser.add_argument("--tenants", type=parse_count, default=400, help="their number")
@@ -169,8 +176,8 @@ def configure_merge(parser: argparse.ArgumentParser) -> Action:
 
 COMMANDS = {"pack": configure_pack, "plan": configure_plan, "start": configure_start,
             "stop": configure_stop, "restart": configure_restart, "wait": configure_wait,
-            "prepare-load": configure_prepare_load, "load": configure_load,
-            "merge": configure_merge}
+            "status": configure_status, "prepare-load": configure_prepare_load,
+            "load": configure_load, "merge": configure_merge}
 
 
 def main() -> None:

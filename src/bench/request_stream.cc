@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <cmath>
 #include <limits>
 #include <random>
 #include <utility>
@@ -15,8 +17,18 @@ namespace moeserve::bench {
 namespace {
 
 constexpr size_t kReadSize = 4096;
-constexpr std::chrono::milliseconds kResumeBackoff(200);
-constexpr int kMaxFailedAttemptCount = 150;
+// A gateway sends no keep-alive while it replays a stream; see docs/api.md.
+constexpr Duration kMinResumeStatusTimeout = std::chrono::seconds(30);
+// The backoff doubles. At a fixed interval, the retries of a ledger outage
+// delayed the load generator by over 100 ms; see journal/cluster-runner.md.
+constexpr double kMinBackoffSeconds = 0.2;
+constexpr double kMaxBackoffSeconds = 8;
+constexpr double kMaxBackoffJitter = 0.25;
+constexpr int kMaxBackoffCount = 10;
+
+double DrawFraction() {
+  return static_cast<double>(GenerateRandomUint64()) * 0x1p-64;
+}
 
 // Spreads the streams of a lost address over all other addresses of `server`.
 size_t DrawSkippedAddressCount(const RemoteServer& server) {
@@ -51,7 +63,11 @@ void RequestStream::Start(int server_index, std::function<void()> on_finish) {
 }
 
 void RequestStream::CheckTimeout(TimePoint now) {
-  if (now - last_activity_time_ < options_.read_timeout) return;
+  const Duration timeout =
+      is_awaiting_resume_status_
+          ? std::max(options_.read_timeout, kMinResumeStatusTimeout)
+          : options_.read_timeout;
+  if (now - last_activity_time_ < timeout) return;
   connection_.Close();  // The pending operation fails.
 }
 
@@ -90,6 +106,7 @@ void RequestStream::Connect() {
   last_activity_time_ = Clock::now();
   http_request_ = BuildRequest();
   has_header_ = false;
+  is_awaiting_resume_status_ = false;
   buffer_.clear();
   http_parser_.emplace();
   http_parser_->eager(true);
@@ -111,6 +128,7 @@ void RequestStream::Connect() {
 void RequestStream::HandleWrite(ErrorCode /*error*/) {
   // A server may answer and close before it has read the body. If the
   // connection is really broken, the read fails too.
+  is_awaiting_resume_status_ = http_request_.method() == http::verb::get;
   http_request_ = {};
   Read();
 }
@@ -171,7 +189,7 @@ void RequestStream::HandleRead(ErrorCode read_error) {
 
   const size_t token_count =
       record_.token_times_s.size() - previous_token_count;
-  if (token_count > 0) failed_attempt_count_ = 0;
+  if (token_count > 0) failed_attempt_count_ = backoff_count_ = 0;
   if (record_.request.read_delay_ms == 0) return Read();
   const Duration delay =
       FromSeconds(record_.request.read_delay_ms * 1e-3 * token_count);
@@ -180,6 +198,7 @@ void RequestStream::HandleRead(ErrorCode read_error) {
 }
 
 void RequestStream::HandleHeader() {
+  is_awaiting_resume_status_ = false;
   const auto& response = http_parser_->get();
   record_.http_status = static_cast<int>(response.result_int());
   if (int seconds = 0; absl::SimpleAtoi(
@@ -196,8 +215,7 @@ void RequestStream::HandleHeader() {
 
 void RequestStream::HandleBrokenConnection(const std::string& reason) {
   if (!on_finish_) return;
-  if (!options_.is_resume_enabled ||
-      failed_attempt_count_ == kMaxFailedAttemptCount) {
+  if (!options_.is_resume_enabled || backoff_count_ == kMaxBackoffCount) {
     record_.outcome = Outcome::kDisconnected;
     record_.error = Clock::now() - last_activity_time_ >= options_.read_timeout
                         ? "read timeout"
@@ -210,13 +228,21 @@ void RequestStream::HandleBrokenConnection(const std::string& reason) {
   first_address_index_ =
       connection_.address_index() + 1 +
       DrawSkippedAddressCount(deployment_.servers[server_index_]);
-  // Every gateway is tried once before the first backoff.
-  const bool is_immediate =
-      ++failed_attempt_count_ <
+  RunAfter(ChooseRetryDelay(), &RequestStream::Connect);
+}
+
+Duration RequestStream::ChooseRetryDelay() {
+  // Every address is tried before the first backoff, unless one asks for it.
+  const int retry_after_s =
+      has_header_ && record_.http_status == 503 ? record_.retry_after_s : 0;
+  const auto address_count =
       std::ssize(deployment_.servers) *
-          std::ssize(deployment_.servers[server_index_].endpoints);
-  RunAfter(is_immediate ? Duration::zero() : kResumeBackoff,
-           &RequestStream::Connect);
+      std::ssize(deployment_.servers[server_index_].endpoints);
+  if (++failed_attempt_count_ < address_count && retry_after_s <= 0) return {};
+  const double backoff_s = std::ldexp(
+      std::max<double>(retry_after_s, kMinBackoffSeconds), backoff_count_++);
+  return FromSeconds(std::min(backoff_s, kMaxBackoffSeconds) *
+                     (1 + kMaxBackoffJitter * DrawFraction()));
 }
 
 void RequestStream::RunAfter(Duration delay, void (RequestStream::*action)()) {

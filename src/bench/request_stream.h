@@ -60,6 +60,7 @@ class RequestStream : public std::enable_shared_from_this<RequestStream> {
   void HandleRead(ErrorCode read_error);
   void HandleHeader();
   void HandleBrokenConnection(const std::string& reason);
+  Duration ChooseRetryDelay();
   void RunAfter(Duration delay, void (RequestStream::*action)());
   void Finish();
 
@@ -78,7 +79,9 @@ class RequestStream : public std::enable_shared_from_this<RequestStream> {
   int server_index_ = 0;
   size_t first_address_index_ = 0;  // Of the next connection.
   int failed_attempt_count_ = 0;    // Since the last token.
+  int backoff_count_ = 0;           // Of those, the ones that a delay followed.
   bool has_header_ = false;
+  bool is_awaiting_resume_status_ = false;
   TimePoint last_activity_time_;
 };
 

@@ -150,6 +150,24 @@ TEST(RunResultTest, MergedShardFilesEqualOneRun) {
   EXPECT_THAT(MergeRunResults(shards), HasError(kInvalid, "equal settings"));
 }
 
+TEST(RunResultTest, GoodputWithCutOffStreamsCountsGoodTokensOfTheWindow) {
+  std::vector<RequestRecord> records = {BuildRecord(69, 0.505, 0.01, 80),
+                                        BuildRecord(60, 0.5, 0.2, 80)};
+  for (RequestRecord& record : records) {
+    record.request.max_tokens = 600;
+    record.outcome = Outcome::kUnfinished;
+    record.is_cut_off = true;
+  }
+  records.push_back(BuildRecord(9, 0.705, 0.01, 100));
+
+  const json::object report = BuildReport(Summarize(records));
+
+  EXPECT_EQ(GetJsonNumber(report, "/good_requests"), 1);
+  EXPECT_EQ(GetJsonNumber(report, "/misses/mean_gap"), 1);
+  EXPECT_EQ(GetJsonNumber(report, "/goodput"), (50 + 70) / 60.0);
+  EXPECT_EQ(GetJsonNumber(report, "/cut_off/goodput_per_core_if_completed"), 5);
+}
+
 }  // namespace
 
 }  // namespace moeserve::bench

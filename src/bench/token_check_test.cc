@@ -1,5 +1,6 @@
 #include "bench/token_check.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/status_testing.h"
@@ -66,6 +67,23 @@ TEST_F(TokenCheckTest, AlwaysVerifiesStreamsThatMetAFault) {
   for (size_t i = 0; i < records_.size(); ++i) {
     EXPECT_EQ(records_[i].is_verified, i > 0) << i;
   }
+}
+
+TEST_F(TokenCheckTest, LimitedSampleKeepsStreamsThatMetAFault) {
+  records_.resize(1000, records_.front());
+  records_[500].resume_count = 1;
+  records_[500].logprobs[9] =
+      std::nextafter(records_[500].logprobs[9], -INFINITY);
+
+  std::vector<RequestRecord> sampled;
+  for (const StreamSample& sample :
+       SampleStreams(1, /*max_count=*/4, records_)) {
+    sampled.push_back(ConvertToRecord(sample));
+  }
+  ASSERT_OK(VerifyRecords(model_, 1, sampled));
+
+  EXPECT_EQ(sampled.size(), 4);
+  EXPECT_EQ(std::ranges::count(sampled, "", &RequestRecord::violation), 3);
 }
 
 }  // namespace

@@ -150,6 +150,22 @@ TEST(WorkloadTest, ShardsPartitionTheTraceOfOneSeed) {
   EXPECT_FALSE(merged == Workload({}, 6).GenerateTrace(20, 5));
 }
 
+TEST(WorkloadTest, FollowsRateSteps) {
+  const Trace trace =
+      Workload({.prompt_mean = 4}, /*seed=*/1)
+          .GenerateTrace(1000, 40, 0, {},
+                         {{10, 0}, {20, 1500}, {30, 1000}, {50, 9}});
+  std::vector<int> counts(4);
+  for (const TraceRequest& request : trace) {
+    ++counts.at(static_cast<int>(request.arrival_s / 10));
+  }
+
+  EXPECT_NEAR(counts[0], 10000, 500);
+  EXPECT_EQ(counts[1], 0);
+  EXPECT_NEAR(counts[2], 15000, 600);
+  EXPECT_NEAR(counts[3], 10000, 500);
+}
+
 }  // namespace
 
 }  // namespace moeserve::bench

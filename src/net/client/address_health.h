@@ -14,13 +14,15 @@ class AddressHealth {
  public:
   static constexpr std::chrono::seconds kRetryInterval{10};
 
-  // Returns the first index from `start_index`, modulo `address_count`, that
-  // has not failed or is due for a retry, or else that of `start_index`.
+  // Returns `start_index` modulo `address_count`, unless that address has
+  // failed and is not due for a retry. The others then replace it in rotation.
   size_t SelectAddress(size_t start_index, size_t address_count,
                        TimePoint now) {
     const std::lock_guard lock(mutex_);
-    for (size_t offset = 0; offset < address_count; ++offset) {
-      const size_t index = (start_index + offset) % address_count;
+    for (size_t attempt = 0; attempt <= address_count; ++attempt) {
+      const size_t index =
+          (attempt == 0 ? start_index : next_replacement_index_++) %
+          address_count;
       const auto entry = retry_times_.find(index);
       if (entry == retry_times_.end()) return index;
       if (now < entry->second) continue;
@@ -41,6 +43,7 @@ class AddressHealth {
 
  private:
   std::mutex mutex_;
+  size_t next_replacement_index_ = 0;
   std::map<size_t, TimePoint> retry_times_;  // By address index.
 };
 

@@ -26,8 +26,8 @@ class ClientConnection {
       : socket_(event_loop), timer_(event_loop) {}
 
   // Tries each address in turn, from `first_address_index` modulo their count.
-  // Starts after those that failed recently. All but the last have a timeout.
-  // `server` must outlive the operation.
+  // Starts elsewhere if that one failed recently. All but the last have a
+  // timeout. `server` must outlive the operation.
   void Connect(const RemoteServer& server, size_t first_address_index,
                const Handler& handler);
 
