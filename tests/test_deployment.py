@@ -1,6 +1,7 @@
 """Follows docs/deployment.md on hosts made of namespaces."""
 
 import contextlib
+import json
 import re
 
 import pytest
@@ -34,6 +35,11 @@ def wait_for_replication(deployment):
     hosts = [deployment.hosts[name] for name in LEDGER_HOSTS]
     primary_name = wait_for_redundancy(list(map(format_monitor_url, hosts)))
     return sorted(hosts, key=lambda host: host.name != primary_name)
+
+
+def fetch_status_code(host, url):
+    return int(host.run("curl", "--insecure", "--output", "/dev/null", "--write-out",
+                        "%{http_code}", url, check=False).stdout)
 
 
 def get_active_roles(admin, machine):
@@ -100,6 +106,15 @@ def test_systemd_accepts_the_units(deployment):
         assert host.run("systemctl", "is-enabled", "moeserve.target").stdout == "enabled\n"
 
 
+def test_every_process_has_a_health_url(deployment):
+    targets = json.loads((deployment.directory / "output/health-targets.json").read_text())
+
+    assert sorted((target["labels"]["machine"], target["labels"]["role"]) for target in targets) \
+        == sorted((name, role) for name, roles in HOST_ROLES.items() for role in roles)
+    for [url] in (target["targets"] for target in targets):
+        wait_until(lambda: fetch_status_code(deployment.hosts["control-1"], url) == 200, url)
+
+
 def test_secrets_are_readable_only_by_their_service(deployment):
     def can_read(user, name):
         command = ["runuser", "-u", user, "--", "cat", f"/etc/moeserve/{name}"]
@@ -162,6 +177,8 @@ def test_primary_that_was_cut_off_returns_as_a_standby(deployment, client):
 
     with old_primary.cut_link():
         stream = stream_after_failover(survivor, old_primary, client)
+        health_url = f"{format_monitor_url(old_primary)}/health"
+        assert fetch_status_code(old_primary, health_url) == 503
 
     assert wait_for_replication(deployment)[0] is not old_primary
     assert_billed_once(client, [stream])

@@ -1,12 +1,13 @@
 """Tests deploy/generator without starting its output; see also test_deployment.py."""
 
+import json
 import tarfile
 import tomllib
 
 import pytest
 
 from harness.deployment import run_generator
-from harness.program import REPOSITORY_ROOT
+from harness.program import REPOSITORY_ROOT, run_moeserve
 
 EXAMPLE = (REPOSITORY_ROOT / "deploy/inventory.toml").read_text()
 TLS_SETTINGS = """certificate-file = "/etc/moeserve/endpoint.crt"
@@ -29,12 +30,53 @@ def generate_files(inventory_text, directory):
 
 def test_host_flags_override_cluster_flags(tmp_path):
     files = generate_files(
-        EXAMPLE.replace("gap-limit = 0.12", 'gap-limit = 0.12\nkv-memory = "8GiB"'), tmp_path)
+        EXAMPLE.replace("gap-limit = 0.12", 'gap-limit = 0.12\nkv-memory = "8GiB"')
+        + 'flags.orchestrator.kv-memory = "16GiB"', tmp_path)
 
-    for host, expected_memory in (("attention-1", "8GiB"), ("attention-2", "16GiB")):
+    for host, expected_memory in (("worker-3", "8GiB"), ("worker-4", "16GiB")):
         flags = tomllib.loads(files[host, "etc/moeserve/orchestrator.toml"])
         assert (flags["kv-memory"], flags["gap-limit"]) == (expected_memory, 0.12)
         assert flags["controllers"] == ["10.0.0.11:7400", "10.0.0.12:7400"]
+
+
+def test_flag_table_matches_the_program():
+    path = "deploy/generator/flag_table.toml"
+
+    assert (REPOSITORY_ROOT / path).read_text() == run_moeserve("flag-table").stdout, (
+        f"run build/moeserve flag-table > {path}")
+
+
+@pytest.mark.parametrize("role, name, values", [
+    ("orchestrator", "kv-memory", ["lots", "1.5GB", "512 mib", "2k", 4096, -1, "1.2.3", "1iB"]),
+    ("orchestrator", "gap-limit", [0.12, "0.12", 0, "nan", True, "fast"]),
+    ("expert-host", "threads", [1, 2.0, 1.5, 0, [1, 2]]),
+    ("controller", "spares", ["Never", "under-load", "always"]),
+])
+def test_generator_and_program_refuse_the_same_values(tmp_path, role, name, values):
+    for value in values:
+        setting = f"{name} = {json.dumps(value)}\n"
+        (tmp_path / "flags.toml").write_text(setting)
+        program_error = run_moeserve(role, "--config", tmp_path / "flags.toml", check=False).stderr
+
+        result = run_generator(f"{EXAMPLE}flags.{role}.{setting}", tmp_path)
+
+        assert (f"{role}.{name} must be" in result.stderr) == (name in program_error), setting
+
+
+def test_ports_and_ledger_connections_can_be_changed(tmp_path):
+    files = generate_files("ports.orchestrator-metrics = 9555\nledger.max-connections = 1000\n"
+                           + EXAMPLE.replace("count = 2", "count = 64"), tmp_path)
+
+    assert '"10.0.0.31:9555"' in files["worker-1", "etc/moeserve/orchestrator.toml"]
+    assert '"max_connections": "1000"' in files["control-1", "etc/moeserve/ledger-member.json"]
+    for name in ("prometheus", "health"):
+        assert "10.0.0.31:9555" in (tmp_path / f"output/{name}-targets.json").read_text()
+
+
+def test_defaults_allow_60_gateways_and_node_exporter(tmp_path):
+    files = generate_files(EXAMPLE.replace("count = 2", "count = 30"), tmp_path)
+
+    assert not any(":9100" in text for text in files.values())
 
 
 def test_hosts_get_only_the_secrets_of_their_roles(tmp_path):
@@ -51,11 +93,11 @@ def test_hosts_get_only_the_secrets_of_their_roles(tmp_path):
 
 def test_removing_a_worker_changes_no_other_host(tmp_path):
     old_files = generate_files(EXAMPLE, tmp_path)
-    inventory_text = EXAMPLE[:EXAMPLE.index("[hosts.experts-2]")]
+    inventory_text = EXAMPLE[:EXAMPLE.index("[hosts.worker-4]")]
 
     new_files = generate_files("\ufeff" + inventory_text.replace("\n", "\r\n"), tmp_path)
 
-    assert new_files == {key: text for key, text in old_files.items() if key[0] != "experts-2"}
+    assert new_files == {key: text for key, text in old_files.items() if key[0] != "worker-4"}
 
 
 @pytest.mark.parametrize("settings, expected_flags", [
@@ -77,14 +119,19 @@ def test_gateways_share_the_endpoint_and_the_spool(tmp_path, settings, expected_
 
 
 @pytest.mark.parametrize("old_text, new_text, expected_error", [
-    ('"10.0.0.42"', '"10.0.0.41"', "experts-1 and experts-2 have the same address 10.0.0.41"),
-    ('"10.0.0.42"', '"10.0.0"', "hosts.experts-2.address must be an IPv4 address"),
+    ('"10.0.0.34"', '"10.0.0.33"', "worker-3 and worker-4 have the same address 10.0.0.33"),
+    ('"10.0.0.34"', '"10.0.0"', "hosts.worker-4.address must be an IPv4 address"),
     ('["ledger"]', '["controller"]', "role ledger must be on 3 or more hosts; got 2"),
     ('["ledger"]', '["database"]', "hosts.control-3.roles must be one or more of ledger, "),
     ("gateway-count = 2", "gateway-count = 0", "edge-1.gateway-count must be in [1, 64]; got 0"),
     ("gateway-count = 2", "gateways = 2", "unknown key hosts.edge-1.gateways"),
     ("gap-limit = 0.12", 'listen = "a:1"', "flags.orchestrator.listen is derived"),
-    ("hosts.experts-2", 'hosts."../x"', "a host name must have 1 to 63"),
+    ("gap-limit", "gap-limt", "unknown flag flags.orchestrator.gap-limt; did you mean gap-limit?"),
+    ("gap-limit = 0.12", 'kv-memory = "lots"', "flags.orchestrator.kv-memory must be a size such"),
+    ("count = 2", "count = 64", "ledger.max-connections must be at least 930 for 128 gateways"),
+    ("[endpoint]", "ports.orchestrator-metrics = 7200\n[endpoint]",
+     "ports.orchestrator-metrics must differ from the listen port of expert-host on worker-1"),
+    ("hosts.worker-4", 'hosts."../x"', "a host name must have 1 to 63"),
     ("gap-limit = 0.12", "gap-limit 0.12", "line 10"),
     ('["gateway"]', '["gateway", "load-balancer"]', "Remove that role, point the endpoint's DNS"),
     (TLS_SETTINGS, "", "set endpoint.plain-http = true"),

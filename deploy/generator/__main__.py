@@ -8,18 +8,29 @@ from pathlib import Path
 
 from host_files import HostFiles
 from inventory import Host, Inventory, InventoryError, load_inventory
-from ledger import add_ledger
-from nodes import METRICS_PORT_OFFSET, add_node, list_nodes
+from ledger import add_ledger, list_monitor_addresses
+from nodes import add_node, check_ports, list_nodes
 from secret_store import SecretStore
 
 
 def build_host_files(host: Host, inventory: Inventory, secrets: SecretStore) -> HostFiles:
+    check_ports(host, inventory)
     files = HostFiles()
     if "ledger" in host.roles:
         add_ledger(host, inventory, secrets, files)
     for node in list_nodes([host]):
         add_node(node, inventory, secrets, files)
     return files
+
+
+def list_health_targets(inventory: Inventory) -> list[dict[str, object]]:
+    """Returns every process's health URL, in the format of Prometheus's file_sd_configs."""
+    entries = [(host, "ledger", f"http://{address}/health") for host, address
+               in zip(inventory.get_hosts("ledger"), list_monitor_addresses(inventory))]
+    entries += [(node.host, node.role, node.format_health_url(inventory))
+                for node in list_nodes(inventory.hosts)]
+    return [{"targets": [url], "labels": {"machine": host.name, "role": role}}
+            for host, role, url in entries]
 
 
 def write_deployment(inventory: Inventory, output_directory: Path) -> None:
@@ -32,9 +43,11 @@ def write_deployment(inventory: Inventory, output_directory: Path) -> None:
         archive.unlink()
     for name, files in files_by_name.items():
         files.write_archive(archive_directory / f"{name}.tar")
-    targets = [{"targets": [node.format_address(METRICS_PORT_OFFSET)],
+    targets = [{"targets": [node.format_address(inventory, "-metrics")],
                 "labels": {"machine": node.host.name}} for node in list_nodes(inventory.hosts)]
     (output_directory / "prometheus-targets.json").write_text(json.dumps(targets, indent=2))
+    (output_directory / "health-targets.json").write_text(
+        json.dumps(list_health_targets(inventory), indent=2))
 
 
 def main() -> None:

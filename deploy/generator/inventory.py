@@ -7,10 +7,24 @@ import tomllib
 from pathlib import Path
 from typing import Any, Collection, TypeVar
 
+from flag_table import FLAG_TABLE, check_flag_value, describe_unknown_flag
+
 NODE_ROLES = ("controller", "expert-host", "orchestrator", "gateway")
 ROLES = ("ledger", *NODE_ROLES)
 MAX_GATEWAY_COUNT = 64
 MIN_LEDGER_HOST_COUNT = 3
+MAX_PORT = 65535
+# Gateway N of a host adds N to its three ports.
+DEFAULT_PORTS = {"controller": 7400, "controller-metrics": 9400,
+                 "expert-host": 7200, "expert-host-metrics": 9200,
+                 "orchestrator": 7100, "orchestrator-metrics": 7101,
+                 "gateway": 8000, "gateway-peer": 8100, "gateway-metrics": 10000}
+DEFAULT_MAX_CONNECTIONS = 800
+POSTGRES_CONNECTION_LIMIT = 262143
+# Each count has one more than the process keeps open, since a new connection ends its predecessor.
+GATEWAY_CONNECTION_COUNT = 7
+CONTROLLER_CONNECTION_COUNT = 2
+RESERVED_CONNECTION_COUNT = 30  # For Patroni, the monitors, backups and operators.
 
 FlagValue = str | int | float | bool | list[str | int]
 Flags = dict[str, FlagValue]
@@ -43,6 +57,8 @@ class Inventory:
     program: str
     model_directory: str
     endpoint: Endpoint
+    ports: dict[str, int]  # Has the keys of DEFAULT_PORTS.
+    max_ledger_connections: int
 
     def get_hosts(self, role: str) -> list[Host]:
         return [host for host in self.hosts if role in host.roles]
@@ -93,10 +109,13 @@ def parse_flags(parent: Table) -> dict[str, Flags]:
     for role in NODE_ROLES:
         flags = roles.get_table(role)
         for name, value in flags.values.items():
+            if name not in FLAG_TABLE[role]:
+                raise InventoryError(
+                    f"unknown flag {flags.prefix}{name}; {describe_unknown_flag(role, name)}")
             flags.check_value(isinstance(value, (str, int, float, list)), name,
                               "a string, number, boolean or array")
-            flags.check_value(bool(re.fullmatch(r"[a-z]+(-[a-z]+)*", name)), name,
-                              "named like the flag, without its leading dashes")
+            is_valid, expected = check_flag_value(role, name, value)
+            flags.check_value(is_valid, name, expected)
     return {role: roles.get_table(role).values for role in NODE_ROLES}
 
 
@@ -132,8 +151,30 @@ def parse_endpoint(table: Table) -> Endpoint:
     elif not certificate_file:
         raise InventoryError("endpoint.certificate-file is required; to send API keys and prompts "
                              "unencrypted instead, set endpoint.plain-http = true")
-    return Endpoint(table.get_integer("port", 443 if certificate_file else 80, 65535),
+    return Endpoint(table.get_integer("port", 443 if certificate_file else 80, MAX_PORT),
                     certificate_file, table.get_path("key-file", certificate_file))
+
+
+def parse_ports(table: Table) -> dict[str, int]:
+    table.check_keys(DEFAULT_PORTS)
+    return {name: table.get_integer(name, default, MAX_PORT - MAX_GATEWAY_COUNT)
+            for name, default in DEFAULT_PORTS.items()}
+
+
+def parse_max_connections(table: Table) -> int:
+    table.check_keys(("max-connections",))
+    return table.get_integer("max-connections", DEFAULT_MAX_CONNECTIONS, POSTGRES_CONNECTION_LIMIT)
+
+
+def check_ledger_connections(inventory: Inventory) -> None:
+    gateway_count = sum(host.gateway_count for host in inventory.get_hosts("gateway"))
+    required_count = (GATEWAY_CONNECTION_COUNT * gateway_count + RESERVED_CONNECTION_COUNT
+                      + CONTROLLER_CONNECTION_COUNT * len(inventory.get_hosts("controller")))
+    if required_count > inventory.max_ledger_connections:
+        raise InventoryError(
+            f"ledger.max-connections must be at least {required_count} for {gateway_count} "
+            f"gateways; got {inventory.max_ledger_connections}. For an existing ledger, also raise "
+            "max_connections as in docs/replication.md")
 
 
 def check_topology(inventory: Inventory) -> None:
@@ -151,13 +192,16 @@ def check_topology(inventory: Inventory) -> None:
 
 def load_inventory(path: Path) -> Inventory:
     table = Table(tomllib.loads(path.read_text(encoding="utf-8-sig")))
-    table.check_keys(("program", "model-dir", "endpoint", "flags", "hosts"))
+    table.check_keys(("program", "model-dir", "endpoint", "ports", "ledger", "flags", "hosts"))
     hosts = table.get_table("hosts")
     cluster_flags = parse_flags(table)
     inventory = Inventory(
         hosts=[parse_host(name, hosts.get_table(name), cluster_flags) for name in hosts.values],
         program=table.get_path("program", "/usr/bin/moeserve"),
         model_directory=table.get_path("model-dir", "/var/lib/moeserve/model"),
-        endpoint=parse_endpoint(table.get_table("endpoint")))
+        endpoint=parse_endpoint(table.get_table("endpoint")),
+        ports=parse_ports(table.get_table("ports")),
+        max_ledger_connections=parse_max_connections(table.get_table("ledger")))
     check_topology(inventory)
+    check_ledger_connections(inventory)
     return inventory

@@ -12,6 +12,7 @@ MONITOR_PORT = 2377
 PATRONI_PORT = 2378
 ETCD_CLIENT_PORT = 2379
 ETCD_PEER_PORT = 2380
+LEDGER_PORTS = (POSTGRES_PORT, MONITOR_PORT, PATRONI_PORT, ETCD_CLIENT_PORT, ETCD_PEER_PORT)
 
 MEMBER_SOURCE_DIRECTORY = Path(__file__).resolve().parents[1] / "ledger_member"
 
@@ -53,8 +54,8 @@ def add_member(host: Host, inventory: Inventory, tls_files: dict[str, str], secr
         "key_file": tls_files["key"],
         "has_postgres_tls": True,
         "has_watchdog": True,  # Used if postgres can open /dev/watchdog.
-        "default_parameters": {"max_connections": "800", "shared_buffers": "1GB",
-                               "max_wal_size": "4GB"},
+        "default_parameters": {"max_connections": str(inventory.max_ledger_connections),
+                               "shared_buffers": "1GB", "max_wal_size": "4GB"},
         "client_hosts": sorted({str(client.address) for role in ("controller", "gateway")
                                 for client in inventory.get_hosts(role)}),
         "bootstrap_file": bootstrap_file}, indent=2), group="postgres")

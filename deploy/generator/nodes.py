@@ -6,13 +6,9 @@ import math
 
 from host_files import HostFiles
 from inventory import NODE_ROLES, Endpoint, Flags, Host, Inventory, InventoryError
-from ledger import add_ledger_authority, format_ledger_url, list_monitor_addresses
+from ledger import LEDGER_PORTS, add_ledger_authority, format_ledger_url, list_monitor_addresses
 from secret_store import SecretStore
 
-# A host's further gateways use the following ports.
-PORTS = {"controller": 7400, "expert-host": 7200, "orchestrator": 7100, "gateway": 8000}
-METRICS_PORT_OFFSET = 2000
-GATEWAY_PEER_PORT_OFFSET = 100
 DEFAULT_DRAIN_TIMEOUT_SECONDS = 30
 MIN_DRAIN_TIME_SECONDS = 2  # For the health check of an operator's load balancer.
 GATEWAY_SETTINGS = [
@@ -32,8 +28,14 @@ class Node:
     def name(self) -> str:
         return f"{self.role}-{self.index}" if self.role == "gateway" else self.role
 
-    def format_address(self, port_offset: int = 0) -> str:
-        return f"{self.host.address}:{PORTS[self.role] + self.index + port_offset}"
+    def format_address(self, inventory: Inventory, port_suffix: str = "") -> str:
+        return f"{self.host.address}:{inventory.ports[self.role + port_suffix] + self.index}"
+
+    def format_health_url(self, inventory: Inventory) -> str:
+        if self.role != "gateway":
+            return f"http://{self.format_address(inventory, '-metrics')}/health"
+        scheme = "https" if inventory.endpoint.certificate_file else "http"
+        return f"{scheme}://{self.format_address(inventory)}/health"
 
 
 def list_nodes(hosts: list[Host], roles: tuple[str, ...] = NODE_ROLES) -> list[Node]:
@@ -49,11 +51,18 @@ def get_endpoint_flags(endpoint: Endpoint) -> Flags:
     return flags
 
 
-def check_endpoint_port(node: Node, flags: Flags, port: int) -> None:
-    for name, value in flags.items():
-        if "gateway" in node.host.roles and value == f"{node.host.address}:{port}":
-            raise InventoryError(f"endpoint.port must differ from the {name} port of {node.name} "
-                                 f"on {node.host.name}; got {port}")
+def check_ports(host: Host, inventory: Inventory) -> None:
+    users_by_port = dict.fromkeys(LEDGER_PORTS if "ledger" in host.roles else (), "a ledger port")
+    assignments = [(f"ports.{key}", port + node.index,
+                    f"the {key.removeprefix(node.role)[1:] or 'listen'} port of {node.name}")
+                   for node in list_nodes([host]) for key, port in inventory.ports.items()
+                   if key.startswith(node.role)]
+    if "gateway" in host.roles:
+        assignments.append(("endpoint.port", inventory.endpoint.port, "the endpoint's port"))
+    for key, port, user in assignments:
+        if users_by_port.setdefault(port, user) != user:
+            raise InventoryError(
+                f"{key} must differ from {users_by_port[port]} on {host.name}; got {port}")
 
 
 def add_node(node: Node, inventory: Inventory, secrets: SecretStore, files: HostFiles) -> None:
@@ -62,9 +71,9 @@ def add_node(node: Node, inventory: Inventory, secrets: SecretStore, files: Host
     flags: Flags = {
         "model-dir": inventory.model_directory,
         "machine": node.host.name,
-        "listen": node.format_address(),
-        "metrics-listen": node.format_address(METRICS_PORT_OFFSET),
-        "controllers": [controller.format_address()
+        "listen": node.format_address(inventory),
+        "metrics-listen": node.format_address(inventory, "-metrics"),
+        "controllers": [controller.format_address(inventory)
                         for controller in list_nodes(inventory.hosts, ("controller",))]}
     settings = ["User=moeserve"]
     if node.role in ("controller", "gateway"):
@@ -74,14 +83,13 @@ def add_node(node: Node, inventory: Inventory, secrets: SecretStore, files: Host
         flags["ledger-monitors"] = [*list_monitor_addresses(inventory)]
     if node.role == "gateway":
         secret_values["admin-key"] = secrets.get_password("admin-key")
-        flags["peer-listen"] = node.format_address(GATEWAY_PEER_PORT_OFFSET)
+        flags["peer-listen"] = node.format_address(inventory, "-peer")
         # One for the host, so that its other gateways commit the deliveries of one that is down.
         flags["spool-dir"] = "/var/lib/moeserve-spool"
         flags |= get_endpoint_flags(inventory.endpoint)
         settings += GATEWAY_SETTINGS
         if inventory.endpoint.certificate_file:
             settings.append("ExecReload=/bin/kill -HUP $MAINPID")
-    check_endpoint_port(node, flags, inventory.endpoint.port)
     for name, value in secret_values.items():
         flags[f"{name}-file"] = files.add_config(name, value, group="moeserve")
 

@@ -1,4 +1,4 @@
-"""Serves GET /status, from which controllers take their status and metrics."""
+"""Serves GET /status, from which controllers take their status and metrics, and GET /health."""
 
 import http.server
 import json
@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from election_rule import Action, Report, decide_promotion
+from election_rule import Action, Report, State, decide_promotion
 from etcd_client import fetch_keyspace
 from member_config import Member, MemberConfig
 from observer import Observation, Observer, find_newest, find_primary, list_reports
@@ -42,6 +42,13 @@ def build_status(observations: dict[str, Observation], etcd_names: set[str]) -> 
                          "is_etcd_reachable": report.name in etcd_names} for report in reports]}
 
 
+def is_member_healthy(status: dict[str, Any], name: str) -> bool:
+    return bool(status["primary"]) and any(
+        member["name"] == name and member["is_etcd_reachable"]
+        and State(member["state"]) in (State.PRIMARY, State.STANDBY)
+        for member in status["members"])
+
+
 class StatusServer(socketserver.ThreadingTCPServer):
     """Unlike HTTPServer, it does not wait for a reverse DNS lookup when it starts."""
 
@@ -59,12 +66,13 @@ def serve_status(config: MemberConfig, observer: Observer,
         timeout = TIMEOUT_SECONDS
 
         def do_GET(self) -> None:
-            if self.path != "/status":
+            if self.path not in ("/status", "/health"):
                 self.send_error(404)
                 return
-            body = json.dumps(build_status(observer.get_observations(), etcd_names)
-                              | {"clone_count": get_clone_count()}).encode()
-            self.send_response(200)
+            status = build_status(observer.get_observations(), etcd_names)
+            body = json.dumps(status | {"clone_count": get_clone_count()}).encode()
+            is_failing = self.path == "/health" and not is_member_healthy(status, config.name)
+            self.send_response(503 if is_failing else 200)
             self.send_header("Content-Type", "application/json")
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()

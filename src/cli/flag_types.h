@@ -28,18 +28,19 @@ Value GetFlagValue(const std::string& name, absl::StatusOr<Value> result) {
 // accept NaN, and read a leading zero as octal.
 template <typename Number>
 CLI::Validator RequireRange(Number min, Number max) {
-  const auto validate = [min, max](std::string& text) {
+  const std::string range = fmt::format(
+      "{} in [{}, {}]", std::is_integral_v<Number> ? "an integer" : "a number",
+      min, max);
+  const auto validate = [min, max, range](std::string& text) {
     double value = 0;
     if (absl::SimpleAtod(text, &value) && value >= min && value <= max &&
         value == static_cast<Number>(value)) {
       text = fmt::to_string(static_cast<Number>(value));
       return std::string();
     }
-    return fmt::format("must be {} in [{}, {}]; got \"{}\"",
-                       std::is_integral_v<Number> ? "an integer" : "a number",
-                       min, max, text);
+    return fmt::format("must be {}; got \"{}\"", range, text);
   };
-  return {validate, ""};
+  return {validate, /*validator_desc=*/"", /*validator_name=*/range};
 }
 
 // A transform that accepts any decimal uint64_t, which RequireRange() would

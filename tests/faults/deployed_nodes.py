@@ -13,7 +13,8 @@ from harness.namespaces import MODEL_DIRECTORY, enter_private_network
 
 PORTS = {"controller": 7400, "expert-host": 7200, "orchestrator": 7100, "gateway": 8000,
          "postgres": 5432}
-METRICS_PORT_OFFSET = 2000
+METRICS_PORTS = {"controller": 9400, "expert-host": 9200, "orchestrator": 7101, "gateway": 10000,
+                 "postgres": 2378}
 PATRONI_UNIT = "moeserve-ledger.service"
 
 
@@ -32,6 +33,7 @@ class Unit:
         self.name = host.name
         self.role = host.name.rpartition("-")[0]
         self.port = PORTS[self.role] + index
+        self._metrics_port = METRICS_PORTS[self.role] + index
         self.address = f"{host.address}:{self.port}"
         self.log_path = host.get_log_file(unit)
         self.settings = host.read_unit(unit)
@@ -42,7 +44,7 @@ class Unit:
         """Returns an entry of `processes` in cluster.json."""
         return {"name": self.log_path.stem, "role": self.role, "log_file": self.log_path,
                 "command": self.settings["ExecStart"],
-                "metrics_url": f"http://{self.host.address}:{self.port + METRICS_PORT_OFFSET}"}
+                "metrics_url": f"http://{self.host.address}:{self._metrics_port}"}
 
     def get_state_directory(self):
         return f"/var/lib/{self.settings['StateDirectory']}"

@@ -1,1 +1,1 @@
-add_module(node DEPENDS rpc PkgConfig::prometheus)
+add_module(node DEPENDS rpc civetweb::civetweb PkgConfig::prometheus)

@@ -2,13 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
+#include <future>
 #include <utility>
 
-#include "base/crypto.h"
 #include "base/event_loop_worker.h"
 #include "base/machine.h"
+#include "base/status_macros.h"
 
 namespace moeserve {
 
@@ -18,27 +20,16 @@ absl::StatusOr<std::unique_ptr<NodeRuntime>> NodeRuntime::Create(
       new NodeRuntime(std::move(options), model_fingerprint));
   const Endpoint& metrics_listen = runtime->options_.metrics_listen;
   if (metrics_listen.host.empty()) return runtime;
-  try {
-    runtime->metrics_server_ = std::make_unique<prometheus::Exposer>(
-        metrics_listen.ToString(), /*num_threads=*/1);
-  } catch (const std::exception& error) {
-    return absl::UnavailableError(fmt::format("cannot serve metrics on {}: {}",
-                                              metrics_listen.ToString(),
-                                              error.what()));
-  }
-  runtime->metrics_server_->RegisterAuth(
-      [expected = runtime->options_.metrics_password](
-          const std::string& /*user*/, const std::string& password) {
-        return AreSecretsEqual(password, expected);
-      });
-  runtime->metrics_server_->RegisterCollectable(runtime->metrics_);
+  runtime->monitoring_server_.emplace(
+      runtime->metrics_, runtime->options_.metrics_password,
+      std::bind_front(&NodeRuntime::CheckHealth, runtime.get()));
+  RETURN_IF_ERROR(runtime->monitoring_server_->Listen(metrics_listen));
   return runtime;
 }
 
 NodeRuntime::NodeRuntime(NodeOptions options, uint64_t model_fingerprint)
     : options_(std::move(options)),
-      connection_options_{options_.cluster_secret, model_fingerprint},
-      metrics_(std::make_shared<prometheus::Registry>()) {
+      connection_options_{options_.cluster_secret, model_fingerprint} {
   connection_options_.network = options_.network;
   if (options_.machine.empty()) options_.machine = GetHostName();
   if (options_.advertise_host.empty()) {
@@ -59,6 +50,7 @@ void NodeRuntime::Run(const std::function<void()>& start_drain,
   signals.async_wait([&](boost::system::error_code error, int /*signal*/) {
     if (error) return;
     spdlog::info("draining");
+    is_draining_ = true;
     signals.async_wait(
         [this](auto /*error*/, int /*signal*/) { on_second_signal_(); });
     start_drain();
@@ -71,6 +63,20 @@ void NodeRuntime::Run(const std::function<void()>& start_drain,
       event_loop_.run_one();
     }
   }
+}
+
+absl::Status NodeRuntime::CheckHealth() {
+  constexpr std::chrono::seconds kTimeout(1);
+  const auto promise = std::make_shared<std::promise<bool>>();
+  std::future<bool> is_draining = promise->get_future();
+  boost::asio::post(event_loop_,
+                    [this, promise] { promise->set_value(is_draining_); });
+  if (is_draining.wait_for(kTimeout) != std::future_status::ready) {
+    return absl::UnavailableError(fmt::format(
+        "the event loop did not respond within {} s", kTimeout.count()));
+  }
+  return is_draining.get() ? absl::UnavailableError("the node is draining")
+                           : absl::OkStatus();
 }
 
 std::string NodeRuntime::GetAdvertisedAddress(uint16_t port) const {

@@ -1,19 +1,20 @@
 #ifndef MOESERVE_NET_NODE_NODE_RUNTIME_H_
 #define MOESERVE_NET_NODE_NODE_RUNTIME_H_
 
-#include <prometheus/exposer.h>
 #include <prometheus/registry.h>
 
 #include <boost/asio/io_context.hpp>
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "absl/status/statusor.h"
 #include "base/task_pool.h"
+#include "net/node/monitoring_server.h"
 #include "net/rpc/connection.h"
 #include "net/rpc/endpoint.h"
 
@@ -30,7 +31,7 @@ struct NodeOptions {
   // The failure domain. Empty means this machine's host name.
   std::string machine;
   std::vector<Endpoint> controllers;
-  Endpoint metrics_listen;  // An empty host disables /metrics.
+  Endpoint metrics_listen;  // An empty host disables /metrics and /health.
   std::string metrics_password;
   Network* network = &GetTcpNetwork();  // Must outlive the runtime.
 };
@@ -64,16 +65,20 @@ class NodeRuntime {
     return connection_options_;
   }
   boost::asio::io_context& event_loop() { return event_loop_; }
-  prometheus::Registry& metrics() { return *metrics_; }
+  prometheus::Registry& metrics() { return metrics_; }
 
  private:
   NodeRuntime(NodeOptions options, uint64_t model_fingerprint);
 
+  // Waits for the event loop, so it must run on another thread.
+  absl::Status CheckHealth();
+
   NodeOptions options_;
   ConnectionOptions connection_options_;
   boost::asio::io_context event_loop_{1};
-  std::shared_ptr<prometheus::Registry> metrics_;
-  std::unique_ptr<prometheus::Exposer> metrics_server_;
+  prometheus::Registry metrics_;
+  bool is_draining_ = false;
+  std::optional<MonitoringServer> monitoring_server_;
   std::function<void()> on_second_signal_ = [this] { Stop(); };
 };
 
