@@ -1,13 +1,14 @@
 """The ledger and the model directory of each release open whole in this build."""
 
 import json
+import lzma
 import subprocess
 
 import pytest
 
 from harness.client import Client
 from harness.expectations import assert_stream_matches
-from harness.load import wait_for_status
+from harness.load import wait_for_record, wait_for_status
 from harness.program import REPOSITORY_ROOT, run_moeserve
 from harness.release import (CHAT_BODY, IDEMPOTENCY_HEADERS, LONG_BODY, RETENTION_FLAGS,
                              hash_files, read_account, read_tenants)
@@ -54,9 +55,14 @@ def test_released_data_opens_whole(release_directory, start_cluster, tmp_path):
     assert hash_files(server["model_dir"]) == expected["model_files"]
     restore_ledger(server["ledger_url"], release_directory, tmp_path / "url")
     url_flag = f"--ledger-url-file={tmp_path / 'url'}"
+    spool_directory = tmp_path / "spool"
+    spool_directory.mkdir()
+    for archive in release_directory.glob("*.xz"):
+        (spool_directory / archive.stem).write_bytes(lzma.decompress(archive.read_bytes()))
 
-    cluster = start_cluster(model_dir=server["model_dir"], controller_flag=url_flag,
-                            gateway_flag=[url_flag, *RETENTION_FLAGS])
+    cluster = start_cluster(
+        model_dir=server["model_dir"], controller_flag=url_flag,
+        gateway_flag=[url_flag, f"--spool-dir={spool_directory}", *RETENTION_FLAGS])
 
     admin = cluster.make_admin_client()
     client = Client(admin.base_url, expected["api_key"])
@@ -69,10 +75,14 @@ def test_released_data_opens_whole(release_directory, start_cluster, tmp_path):
     assert_contains(repeat.events, expected["completed_streams"][-1])
     assert_contains(read_account(client), expected["account"])
 
+    other = Client(admin.base_url, expected["running_api_key"])
+    if events := expected.get("spooled_events"):  # Releases before 0.5.0 have no spool.
+        record = wait_for_record(other, events[0]["id"], "completed")
+        assert record["usage"]["completion_tokens"] == len(events)
+        assert_contains(other.resume_stream(record["id"]).read_to_end().token_events, events)
+
     [reference] = cluster.run_reference([LONG_BODY])
-    for owner, request_id in [
-            (client, expected["failed_id"]),
-            (Client(admin.base_url, expected["running_api_key"]), expected["running_id"])]:
+    for owner, request_id in [(client, expected["failed_id"]), (other, expected["running_id"])]:
         stream = owner.resume_stream(request_id).read_to_end()
         assert_stream_matches(stream, reference)
         account = read_account(owner)

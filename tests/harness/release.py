@@ -3,8 +3,10 @@
 Usage, with the release's binary: cd tests && python3 -m harness.release releases/VERSION
 """
 
+import contextlib
 import hashlib
 import json
+import lzma
 import subprocess
 import sys
 import tempfile
@@ -12,7 +14,8 @@ from pathlib import Path
 
 from harness.client import Client
 from harness.cluster import Cluster
-from harness.load import NO_ADMISSION_LIMITS, kill_processes, wait_for_record, wait_for_status
+from harness.load import (NO_ADMISSION_LIMITS, freeze_processes, kill_processes, wait_for_record,
+                          wait_for_status)
 from harness.program import wait_until
 
 # Keeps the recorded requests resumable for 30 years.
@@ -55,6 +58,15 @@ def record_ended_requests(client):
             "failed_id": failed.request_id}
 
 
+def record_spool(cluster, stream, output_directory):
+    """Reads all of `stream` during an outage of the ledger, and kills the gateway."""
+    assert stream.read_to_end().error["code"] == "ledger_unavailable"
+    assert len(stream.positions) == BODY["max_tokens"]
+    kill_processes(cluster.get_pids("gateway"))
+    [spool_file] = cluster.data_directory.glob("spool/*/*")
+    (output_directory / f"{spool_file.name}.xz").write_bytes(lzma.compress(spool_file.read_bytes()))
+
+
 def record_cluster(cluster, output_directory):
     description = cluster.read_description()
     admin = cluster.make_admin_client()
@@ -76,11 +88,16 @@ def record_cluster(cluster, output_directory):
         ["psql", description["ledger_url"], "-Atc",
          f"SELECT length(tokens) > 0 FROM streams WHERE id = '{running.request_id}'"]) == b"t\n",
         "a checkpoint")
-    kill_processes(cluster.get_pids("gateway"))
-    record |= {"running_id": running.request_id, "running_api_key": other.api_key}
-
-    subprocess.run(["pg_dump", "--format=custom", "--file", output_directory / "ledger.dump",
-                    description["ledger_url"]], check=True)
+    # Only the spool has the outcome of its second request.
+    with contextlib.ExitStack() as outage:
+        with freeze_processes(cluster.get_pids("expert-host")):
+            spooled = other.open_stream(BODY)
+            subprocess.run(["pg_dump", "--format=custom", f"--file={output_directory}/ledger.dump",
+                            description["ledger_url"]], check=True)
+            outage.enter_context(cluster.freeze_postgres())
+        record_spool(cluster, spooled, output_directory)
+    record |= {"running_id": running.request_id, "running_api_key": other.api_key,
+               "spooled_events": spooled.token_events}
     (output_directory / "expected.json").write_text(json.dumps(record) + "\n")
 
 
