@@ -13,12 +13,11 @@ from pathlib import Path
 from typing import Callable
 
 from runner.admin_client import AdminClient
-from runner.bundle import (INSTALL_DIRECTORY, Bundle, RunnerError, format_inventory, pack_program,
-                           write_deployment)
+from runner.bundle import Bundle, RunnerError, format_inventory, pack_program, write_deployment
 from runner.load_host import prepare_load_host, run_shard, wait_for_cluster, wait_for_shards
 from runner.merge import build_report
 from runner.report_text import format_report
-from runner.server_host import NODE_PATTERNS, start_host, stop_units
+from runner.server_host import LOG_DIRECTORY, NODE_PATTERNS, start_host, start_sampler, stop_units
 
 MAX_RANGE_LENGTH = 10000
 
@@ -87,7 +86,7 @@ def configure_start(parser: argparse.ArgumentParser) -> Action:
     """Install the bundle on this host, and start the units that are not running."""
     parser.add_argument("--host", required=True, help="this host's address, or a name for it")
     parser.add_argument("--output-dir", type=parse_path, required=True, help="receives samples")
-    parser.add_argument("--log-dir", type=parse_path, default=INSTALL_DIRECTORY / "logs",
+    parser.add_argument("--log-dir", type=parse_path, default=LOG_DIRECTORY,
                         help="receives the units' output")
     parser.add_argument("--state-dir", type=parse_path,
                         help="holds the ledger and the spool, instead of /var/lib")
@@ -147,6 +146,7 @@ def configure_load(parser: argparse.ArgumentParser) -> Action:
     parser.add_argument("bench_flags", nargs="*", help="flags of `moeserve bench`, after --")
 
     def run_load(bundle: Bundle, flags: argparse.Namespace) -> None:
+        start_sampler(f"load-{flags.shard[0]}", flags.output_dir, LOG_DIRECTORY)
         start_time = flags.start_time or flags.start_delay + wait_for_shards(
             AdminClient(bundle, flags.timeout), flags.seed, flags.shard[1])
         exit_code = run_shard(bundle, flags.seed, flags.shard, start_time, flags.bench_flags,

@@ -13,7 +13,7 @@ Rates = dict[str, float]  # Growth per second, by counter. A CPU time's rate is 
 
 
 def compute_host_rates(paths: list[Path], start_time: float, end_time: float) -> dict[str, Rates]:
-    """Returns the rates by address, over the part of the window that each host has sampled."""
+    """Returns the rates by host, over the part of the window that each host has sampled."""
     totals: dict[str, Rates] = collections.defaultdict(lambda: collections.defaultdict(float))
     sampled_seconds: dict[str, float] = collections.defaultdict(float)
     for samples in map(read_samples, paths):
@@ -21,12 +21,12 @@ def compute_host_rates(paths: list[Path], start_time: float, end_time: float) ->
             overlap = min(sample["time"], end_time) - max(previous["time"], start_time)
             if overlap <= 0:
                 continue
-            address = samples[0]["address"]
-            sampled_seconds[address] += overlap
+            host = samples[0]["host"]
+            sampled_seconds[host] += overlap
             for name, growth in sample["growth"].items():
-                totals[address][name] += growth * overlap / (sample["time"] - previous["time"])
-    return {address: {name: total / sampled_seconds[address] for name, total in counters.items()}
-            for address, counters in totals.items()}
+                totals[host][name] += growth * overlap / (sample["time"] - previous["time"])
+    return {host: {name: total / sampled_seconds[host] for name, total in counters.items()}
+            for host, counters in totals.items()}
 
 
 def get_mean_rate(hosts: list[Rates], *names: str) -> float:

@@ -42,16 +42,15 @@ def add_host_usage(bundle: Bundle, sample_files: list[Path], report: Report) -> 
     rates = compute_host_rates(sample_files, start_time + window["start_s"],
                                start_time + window["end_s"])
     report["hosts"] = rates
-    groups = {address: "+".join(hosts[address]["roles"]) for address in hosts if address in rates}
+    groups = {name: "+".join(hosts[name]["roles"]) if name in hosts else "load" for name in rates}
     report["host_groups"] = {
-        group: describe_distributions([rates[address] for address in groups
-                                       if groups[address] == group])
+        group: describe_distributions([rates[name] for name in groups if groups[name] == group])
         for group in sorted(set(groups.values()))}
     workers = {address for role in WORKER_ROLES for address in bundle.list_addresses(role)}
     sampled_workers = [rates[address] for address in workers if address in rates]
     if sampled_workers and report["throughput"] and report["server"]:
         report["budget_us_per_token"] = compute_token_budget(report, sampled_workers, len(workers))
-    report["sampled_hosts"] = f"{len(groups)} of {len(hosts)}"
+    report["sampled_hosts"] = f"{len(hosts.keys() & rates.keys())} of {len(hosts)}"
 
 
 def build_report(bundle: Bundle, directories: list[Path], seed: int, server_cores: float) -> Report:

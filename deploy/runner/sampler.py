@@ -1,4 +1,4 @@
-"""Samples this host's counters. Usage: sampler.py ADDRESS CONFIG_DIRECTORY OUTPUT_DIRECTORY
+"""Samples this host's counters. Usage: sampler.py HOST_NAME CONFIG_DIRECTORY OUTPUT_DIRECTORY
 
 The output is gzipped JSON Lines: a header, and then the growth of the counters in each interval.
 """
@@ -84,11 +84,11 @@ def compute_growth(previous: Readings, current: Readings) -> dict[str, float]:
     return {name: float(f"{value:.3g}") for name, value in growth.items() if value}
 
 
-def write_samples(address: str, config_directory: Path, output_directory: Path) -> None:
+def write_samples(host_name: str, config_directory: Path, output_directory: Path) -> None:
     readings = read_counters(config_directory)
-    path = output_directory / f"samples-{address}-{time.time():.0f}.jsonl.gz"
+    path = output_directory / f"samples-{host_name}-{time.time():.0f}.jsonl.gz"
     with gzip.open(path, "wt") as output:
-        print(json.dumps({"address": address, "time": time.time()}), file=output, flush=True)
+        print(json.dumps({"host": host_name, "time": time.time()}), file=output, flush=True)
         while True:
             time.sleep(INTERVAL_SECONDS)
             current = read_counters(config_directory)

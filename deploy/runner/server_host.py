@@ -12,6 +12,7 @@ from runner.bundle import (CONFIG_DIRECTORY, DEPLOY_DIRECTORY, INSTALL_DIRECTORY
                            PROGRAM, Bundle, RunnerError)
 from runner.supervisor import list_running, start_supervised, stop_supervised
 
+LOG_DIRECTORY = INSTALL_DIRECTORY / "logs"
 NODE_PATTERNS = ["controller", "expert-host", "orchestrator", "gateway-*"]
 # Unlike `dpkg --install`, this starts no service and replaces no file.
 EXTRACT_SCRIPT = ('dpkg-deb --fsys-tarfile "$0" | '
@@ -57,6 +58,12 @@ def link_state_directory(unit: str, state_root: Path) -> None:
         (units.STATE_ROOT / name).symlink_to(state_root / name)
 
 
+def start_sampler(host_name: str, output_directory: Path, log_directory: Path) -> None:
+    output_directory.mkdir(parents=True, exist_ok=True)
+    start_supervised("sampler", [sys.executable, "-IS", sampler.__file__, host_name,
+                                 str(CONFIG_DIRECTORY), str(output_directory)], log_directory)
+
+
 def start_host(bundle: Bundle, address: str, output_directory: Path, log_directory: Path,
                state_root: Path | None) -> None:
     """Starts the units that are not running, and the sampler."""
@@ -68,9 +75,7 @@ def start_host(bundle: Bundle, address: str, output_directory: Path, log_directo
             bundle.generate_model(MODEL_DIRECTORY)  # The ledger's units start meanwhile.
         start_supervised(get_short_name(unit), [sys.executable, "-IS", units.__file__, unit],
                          log_directory)
-    output_directory.mkdir(parents=True, exist_ok=True)
-    start_supervised("sampler", [sys.executable, "-IS", sampler.__file__, address,
-                                 str(CONFIG_DIRECTORY), str(output_directory)], log_directory)
+    start_sampler(address, output_directory, log_directory)
     print(f"{address} runs {' '.join(list_running())}")
 
 

@@ -40,6 +40,19 @@ bool IsAwaitingToken(const RequestRecord& record) {
   return std::ssize(record.token_times_s) < record.request.max_tokens;
 }
 
+// The time since the last token includes that of disconnecting other streams,
+// so it can be a stall but is no part of the mean gap.
+Verdict ClassifyCutOffStream(const RequestRecord& record,
+                             double mean_gap_limit_s) {
+  const Verdict verdict =
+      ClassifyLatency(record, mean_gap_limit_s, record.GetOutputTokenCount(),
+                      /*is_open=*/false, record.end_time_s);
+  const bool is_stalled =
+      IsAwaitingToken(record) &&
+      record.end_time_s - record.token_times_s.back() > kMaxGapSeconds;
+  return verdict == Verdict::kGood && is_stalled ? Verdict::kMaxGap : verdict;
+}
+
 }  // namespace
 
 std::string GetVerdictName(Verdict verdict) {
@@ -85,6 +98,9 @@ Verdict ClassifyRequest(const RequestRecord& record, double mean_gap_limit_s) {
     case Outcome::kUnfinished:
       break;
   }
+  if (record.is_cut_off && !record.token_times_s.empty()) {
+    return ClassifyCutOffStream(record, mean_gap_limit_s);
+  }
   // The mean gap so far is the estimate of the final one.
   const bool is_open = IsAwaitingToken(record);
   const int64_t token_count = record.is_streaming
@@ -92,7 +108,6 @@ Verdict ClassifyRequest(const RequestRecord& record, double mean_gap_limit_s) {
                                   : record.request.max_tokens;
   const Verdict verdict = ClassifyLatency(record, mean_gap_limit_s, token_count,
                                           is_open, record.end_time_s);
-  if (record.is_cut_off && !record.token_times_s.empty()) return verdict;
   return verdict == Verdict::kGood ? Verdict::kUnfinished : verdict;
 }
 

@@ -78,6 +78,19 @@ TEST(ServiceLevelTest, UnfinishedRequestIsJudgedOnItsProgress) {
   EXPECT_EQ(Judge(record), Verdict::kMaxGap);
 }
 
+TEST(ServiceLevelTest, CutOffStreamIsJudgedOnItsTokensUnlessItIsStalled) {
+  RequestRecord record = BuildRecord(0, 0.1, 0.049);
+  record.request.max_tokens = 100;
+  record.outcome = Outcome::kUnfinished;
+  record.is_cut_off = true;
+
+  record.end_time_s += 0.4;
+  EXPECT_EQ(ClassifyRequest(record, 0.05), Verdict::kGood);
+  EXPECT_EQ(ClassifyRequest(record, 0.048), Verdict::kMeanGap);
+  record.end_time_s += 0.2;
+  EXPECT_EQ(ClassifyRequest(record, 0.05), Verdict::kMaxGap);
+}
+
 }  // namespace
 
 }  // namespace moeserve::bench
