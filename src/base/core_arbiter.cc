@@ -79,6 +79,7 @@ bool TransferCore(CoreTable::Core& core, CoreTable::Owner owner,
 
 CoreArbiter::CoreArbiter(const ThreadOptions& options)
     : is_pinned_(options.is_pinned),
+      should_poll_(is_pinned_ && options.should_poll),
       cores_(options.cores.empty() ? GetAffinity(0) : options.cores),
       table_(OpenCoreTable(options)) {
   auto core = cores_.rbegin();
@@ -190,7 +191,7 @@ bool CoreArbiter::WaitForCore(int worker_index) {
 void CoreArbiter::FinishTask(Worker& worker, TimePoint now) {
   const auto start_time = std::exchange(worker.task_start_time, std::nullopt);
   if (!start_time) return;
-  if (is_pinned_ && worker.core.poll_budget.load() != kMaxPollBudget) {
+  if (should_poll_ && worker.core.poll_budget.load() != kMaxPollBudget) {
     worker.core.poll_budget =
         std::min(kMaxPollBudget,
                  worker.core.poll_budget.load() +
@@ -281,7 +282,7 @@ void CoreArbiter::YieldCore(Worker& worker, TimePoint now) {
 }
 
 std::optional<int> CoreArbiter::ReserveEventLoopCore() {
-  if (!is_pinned_) return std::nullopt;
+  if (!should_poll_) return std::nullopt;
   table_->RemoveDeadMembers();
   const Owner event_loop = MakeOwner(CoreState::kEventLoop);
   const auto is_reserved_by_other = [&](const Worker& worker) {

@@ -89,6 +89,7 @@ class CoreArbiter {
   static void YieldCore(Worker& worker, TimePoint now);
 
   const bool is_pinned_;
+  const bool should_poll_;
   const CoreSet cores_;
   const std::unique_ptr<CoreTable> table_;
   // By descending core, because the first cores take most interrupts.

@@ -27,6 +27,21 @@ TEST(EventLoopWorkerTest, PinsAndPollsOnlyOncePoolHasJob) {
   EXPECT_EQ(GetAffinity(0), cores);
 }
 
+TEST(EventLoopWorkerTest, ReservesNoCoreWithoutPolling) {
+  const TemporaryDirectory directory;
+  const CoreSet cores = GetAffinity(0);
+  TaskPool pool({.cores = cores,
+                 .is_pinned = true,
+                 .should_poll = false,
+                 .core_table_path = directory.path() / "cores"},
+                "test");
+  pool.RunAndWait(1, [](int) {});
+  EventLoopWorker worker(pool);
+
+  EXPECT_FALSE(worker.RunIdleTask());
+  EXPECT_EQ(GetAffinity(0), cores);
+}
+
 TEST(EventLoopWorkerTest, NeverPollsForUnpinnedPool) {
   TaskPool pool(1, "test");
   pool.RunInline({1, [](int) {}});

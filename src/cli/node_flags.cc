@@ -12,18 +12,10 @@ namespace moeserve {
 
 namespace {
 
-// Between machines, the network stack needs about a core. Computing on that one
-// too made a fifth of the requests miss; see journal/deadline-scheduler.md.
-CoreSet ChooseDefaultCores(const NodeOptions& node) {
-  constexpr size_t kMinComputeCoreCount = 2;
-  CoreSet cores = GetAffinity(0);
+bool IsLoopbackHost(const std::string& host) {
   boost::system::error_code error;
-  const auto address = boost::asio::ip::make_address(node.listen.host, error);
-  const bool is_loopback =
-      error ? node.listen.host == "localhost" : address.is_loopback();
-  if (!is_loopback && cores.size() > kMinComputeCoreCount)
-    cores.erase(cores.begin());
-  return cores;
+  const auto address = boost::asio::ip::make_address(host, error);
+  return error ? host == "localhost" : address.is_loopback();
 }
 
 }  // namespace
@@ -59,15 +51,14 @@ void AddNodeFlags(CLI::App& app, NodeOptions& options) {
       app, "--metrics-password-file", options.metrics_password,
       "File with the HTTP basic password of /metrics");
   AddEndpointFlag(app, "--metrics-listen", options.metrics_listen,
-                  "Address that serves Prometheus /metrics (default: none)")
+                  "Address that serves /metrics and /health (default: none)")
       ->needs(password_flag);
 }
 
 void AddThreadFlags(CLI::App& app, const NodeOptions& node,
                     ThreadOptions& options) {
   AddCoresFlag(app, "--cores", options.cores,
-               "Compute only on these cores, such as 1-7 (default: all, less "
-               "one for the network if --listen is not a loopback address)");
+               "Compute only on these cores, such as 1-7 (default: all)");
   // Pinning and polling halve the time of a layer, but a pinned thread cannot
   // leave a core that another program uses. See journal/core-arbitration.md.
   const CLI::Option* threads_flag =
@@ -79,7 +70,9 @@ void AddThreadFlags(CLI::App& app, const NodeOptions& node,
   app.parse_complete_callback([threads_flag, &node, &options] {
     RequireAllowedCores("--cores", options.cores);
     if (threads_flag->count() > 0) return;
-    if (options.cores.empty()) options.cores = ChooseDefaultCores(node);
+    if (options.cores.empty()) options.cores = GetAffinity(0);
+    // Between machines, polling delays the network stack by more than it saves.
+    options.should_poll = IsLoopbackHost(node.listen.host);
     options.count = std::min<int>(options.cores.size(), GetCoreCount());
     // Polling would spend a lower CPU quota.
     options.is_pinned = options.count == options.cores.size();
