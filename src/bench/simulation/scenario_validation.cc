@@ -61,6 +61,29 @@ absl::Status ValidateTraffic(const TrafficOptions& traffic,
   return absl::OkStatus();
 }
 
+absl::Status ValidateSlowdown(const Slowdown& slowdown, int last_worker_index) {
+  RETURN_IF_ERROR(CheckRange("worker_index of a slowdown",
+                             slowdown.worker_index, 0, last_worker_index));
+  RETURN_IF_ERROR(
+      CheckRange("speed_factor of a slowdown", slowdown.speed_factor, 0.01, 1));
+  RETURN_IF_ERROR(CheckRange("added_round_trip_s of a slowdown",
+                             slowdown.added_round_trip_s, 0, 10));
+  RETURN_IF_ERROR(
+      CheckRange("start_s of a slowdown", slowdown.start_s, 0, kMaxSeconds));
+  return CheckRange("duration_s of a slowdown", slowdown.duration_s, 0,
+                    kMaxSeconds);
+}
+
+absl::Status ValidatePartition(const Partition& partition,
+                               int last_worker_index) {
+  RETURN_IF_ERROR(CheckRange("worker_index of a partition",
+                             partition.worker_index, 0, last_worker_index));
+  RETURN_IF_ERROR(
+      CheckRange("start_s of a partition", partition.start_s, 0, kMaxSeconds));
+  return CheckRange("duration_s of a partition", partition.duration_s, 0,
+                    kMaxSeconds);
+}
+
 }  // namespace
 
 absl::Status ValidateScenario(const Scenario& scenario,
@@ -90,6 +113,10 @@ absl::Status ValidateScenario(const Scenario& scenario,
     RETURN_IF_ERROR(
         CheckRange("time_s of a loss", loss.time_s, 0, kMaxSeconds));
   }
+  for (const Slowdown& slowdown : scenario.slowdowns)
+    RETURN_IF_ERROR(ValidateSlowdown(slowdown, last_worker_index));
+  for (const Partition& partition : scenario.partitions)
+    RETURN_IF_ERROR(ValidatePartition(partition, last_worker_index));
   return absl::OkStatus();
 }
 

@@ -12,14 +12,6 @@ namespace {
 
 constexpr int kIntervalsPerLivenessTimeout = 5;
 
-// The event loop's time at each end: the system call, and for each byte the
-// copy, the checksum and the role's serial work on the rows.
-void ChargeMessage(size_t byte_count) {
-  constexpr double kSecondsPerMessage = 8e-6;
-  constexpr double kSecondsPerByte = 0.4e-9;
-  ChargeCpuSeconds(kSecondsPerMessage + byte_count * kSecondsPerByte);
-}
-
 SharedBuffer ConcatenateParts(std::span<const SharedBuffer> parts) {
   size_t byte_count = 0;
   for (const SharedBuffer& part : parts) byte_count += part.size();
@@ -68,7 +60,8 @@ void SimulatedConnection::Close(const absl::Status& reason) {
   });
   if (const auto peer = peer_.lock()) {
     peer->process_.PostAt(
-        std::max(Clock::now(), last_arrival_times_.urgent) +
+        std::max({Clock::now(), last_arrival_times_.urgent,
+                  GetPartitionEndTime(peer->process_.machine())}) +
             network_.median_delay,
         [peer] { peer->Close(absl::UnavailableError("end of file")); });
   }
@@ -87,16 +80,18 @@ void SimulatedConnection::SendParts(MessageType type,
   has_sent_in_interval_ = true;
   Frame frame{type, ConcatenateParts(parts)};
   ChargeMessage(CountBytes(frame));
-  const TimePoint arrival_time = Transmit(CountBytes(frame), priority);
+  const TimePoint arrival_time =
+      Transmit(CountBytes(frame), priority, peer->process_.machine());
   TimePoint& last_arrival_time = last_arrival_times_[priority];
   last_arrival_time = std::max(last_arrival_time, arrival_time);
-  events_.Schedule(last_arrival_time, [peer = std::move(peer),
+  events_.Schedule(last_arrival_time, [peer = std::move(peer), priority,
                                        frame = std::move(frame)]() mutable {
-    peer->HandleArrival(std::move(frame));
+    peer->HandleArrival(std::move(frame), priority);
   });
 }
 
-TimePoint SimulatedConnection::Transmit(size_t byte_count, Priority priority) {
+TimePoint SimulatedConnection::Transmit(size_t byte_count, Priority priority,
+                                        Machine& receiver) {
   const Duration send_delay = process_.machine().GetChargedTime();
   if (is_local_) return Clock::now() + send_delay;
   const TimePoint send_time = ProcessPackets(byte_count) + send_delay;
@@ -117,13 +112,36 @@ TimePoint SimulatedConnection::Transmit(size_t byte_count, Priority priority) {
   }
   const double delay_factor =
       std::lognormal_distribution(0.0, network_.delay_sigma)(events_.random());
-  return transmission_end_times_[priority] +
-         FromSeconds(ToSeconds(network_.median_delay) * delay_factor);
+  const Duration median_delay =
+      network_.median_delay +
+      (process_.machine().condition().added_round_trip_time +
+       receiver.condition().added_round_trip_time) /
+          2;
+  return std::max(transmission_end_times_[priority],
+                  GetPartitionEndTime(receiver)) +
+         FromSeconds(ToSeconds(median_delay) * delay_factor);
 }
 
-void SimulatedConnection::HandleArrival(Frame frame) {
-  const TimePoint time =
-      is_local_ ? Clock::now() : ProcessPackets(CountBytes(frame));
+TimePoint SimulatedConnection::GetPartitionEndTime(
+    Machine& peer_machine) const {
+  if (&peer_machine == &process_.machine()) return {};
+  return std::max(process_.machine().condition().partition_end_time,
+                  peer_machine.condition().partition_end_time);
+}
+
+// The system call, and for each byte the copy, the checksum and the role's
+// serial work on the rows.
+void SimulatedConnection::ChargeMessage(size_t byte_count) const {
+  constexpr double kSecondsPerMessage = 8e-6;
+  constexpr double kSecondsPerByte = 0.4e-9;
+  ChargeCpuSeconds(kSecondsPerMessage + byte_count * kSecondsPerByte +
+                   (is_local_ ? 0 : network_.event_loop_seconds_per_message));
+}
+
+void SimulatedConnection::HandleArrival(Frame frame, Priority priority) {
+  TimePoint& time = last_delivery_times_[priority];
+  time = std::max(time,
+                  is_local_ ? Clock::now() : ProcessPackets(CountBytes(frame)));
   process_.PostAt(
       time, [self = GetSharedPointer(), frame = std::move(frame)]() mutable {
         self->ReceiveFrame(std::move(frame));

@@ -31,14 +31,18 @@ class SimulatedConnection final : public Connection {
   const std::string& peer_address() const override { return peer_address_; }
   TimePoint last_receive_time() const override { return last_receive_time_; }
   Process& process() const { return process_; }
+  // Returns the time from which messages reach `peer_machine`.
+  TimePoint GetPartitionEndTime(Machine& peer_machine) const;
 
  private:
   void SendParts(MessageType type, std::span<const SharedBuffer> parts,
                  Priority priority) override;
   // Returns when a message that is sent now reaches the peer's machine.
-  TimePoint Transmit(size_t byte_count, Priority priority);
+  TimePoint Transmit(size_t byte_count, Priority priority, Machine& receiver);
+  // Charges the event loop for sending or receiving a message.
+  void ChargeMessage(size_t byte_count) const;
   // Passes a frame that has reached this machine to the event loop.
-  void HandleArrival(Frame frame);
+  void HandleArrival(Frame frame, Priority priority);
   void ReceiveFrame(Frame frame);
   size_t CountBytes(const Frame& frame) const;
   TimePoint ProcessPackets(size_t byte_count) const;
@@ -62,6 +66,7 @@ class SimulatedConnection final : public Connection {
   std::optional<PeriodicTimer> liveness_timer_;
   TimePoint last_receive_time_;
   int silent_interval_count_ = 0;
+  ByPriority<TimePoint> last_delivery_times_;  // Of received messages.
   bool has_sent_in_interval_ = false;
 };
 

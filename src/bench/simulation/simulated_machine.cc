@@ -28,7 +28,7 @@ Machine::Machine(EventQueue& events, std::string name, int core_count,
                  double speed)
     : events_(events),
       name_(std::move(name)),
-      speed_(speed),
+      condition_{.speed = speed},
       cores_(core_count) {}
 
 void Machine::AddComputeThread(int core_index, Process& process) {
@@ -79,13 +79,12 @@ TimePoint Machine::PreemptCore(int core_index, Duration duration) {
 }
 
 TimePoint Machine::ProcessPackets(double cpu_seconds) {
-  const Duration duration = FromSeconds(cpu_seconds / speed_);
+  const Duration duration = FromSeconds(cpu_seconds / condition_.speed);
   busy_time_ += duration;
   const int core_index = SelectCore(/*avoids_compute_cores=*/false);
-  packet_end_time_ =
-      std::max(packet_end_time_, DrawStartTime(core_index)) + duration;
+  const TimePoint end_time = DrawStartTime(core_index) + duration;
   PreemptCore(core_index, duration);
-  return packet_end_time_;
+  return end_time;
 }
 
 void Machine::StartStealing(double fraction, Duration burst) {
@@ -121,11 +120,12 @@ void Machine::RepeatStalledTask(Core& core) {
 }
 
 Duration Machine::GetChargedTime() const {
-  return FromSeconds(charged_cpu_seconds / speed_);
+  return FromSeconds(charged_cpu_seconds / condition_.speed);
 }
 
 Duration Machine::TakeChargedTime() {
-  const Duration duration = FromSeconds(TakeChargedCpuSeconds() / speed_);
+  const Duration duration =
+      FromSeconds(TakeChargedCpuSeconds() / condition_.speed);
   busy_time_ += duration;
   return duration;
 }

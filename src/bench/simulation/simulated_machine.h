@@ -14,6 +14,14 @@ namespace moeserve::simulation {
 // event loops and network processing, take an idle core or preempt a task.
 class Machine {
  public:
+  // What faults change.
+  struct Condition {
+    double speed = 1;
+    Duration added_round_trip_time{};  // To every other machine.
+    // Until then, no message from or to another machine arrives.
+    TimePoint partition_end_time;
+  };
+
   Machine(EventQueue& events, std::string name, int core_count, double speed);
 
   void AddComputeThread(int core_index, Process& process);
@@ -31,8 +39,7 @@ class Machine {
   // preemption. Returns the end time.
   TimePoint PreemptCore(int core_index, Duration duration);
 
-  // Runs `cpu_seconds` of network processing. Returns its end time, which never
-  // decreases from call to call.
+  // Runs `cpu_seconds` of network processing. Returns its end time.
   TimePoint ProcessPackets(double cpu_seconds);
 
   // From now on, a hypervisor takes each core for `fraction` of the time.
@@ -44,6 +51,7 @@ class Machine {
   Duration TakeChargedTime();
 
   const std::string& name() const { return name_; }
+  Condition& condition() { return condition_; }
   int core_count() const { return static_cast<int>(cores_.size()); }
   Duration busy_time() const { return busy_time_; }  // Without polling.
 
@@ -69,9 +77,8 @@ class Machine {
 
   EventQueue& events_;
   const std::string name_;
-  const double speed_;
+  Condition condition_;
   std::vector<Core> cores_;
-  TimePoint packet_end_time_;
   Duration busy_time_{};
 };
 

@@ -29,16 +29,17 @@ class SimulatedNetwork::SimulatedAcceptor final : public Acceptor {
   // A server lives until simulated time ends, so the handler may use `this`.
   void Accept(const std::shared_ptr<SimulatedConnection>& client) {
     constexpr int kHandshakeMessageCount = 4;
-    process_.PostAt(
-        Clock::now() + kHandshakeMessageCount * network_.options_.median_delay,
-        [this, client] {
-          const auto server = std::make_shared<SimulatedConnection>(
-              network_.events_, network_.options_, process_, options_,
-              handlers_);
-          on_accept_(server);
-          server->Open(client, client->process().machine().name());
-          client->Open(server, endpoint_.ToString());
-        });
+    process_.PostAt(std::max(Clock::now(),
+                             client->GetPartitionEndTime(process_.machine())) +
+                        kHandshakeMessageCount * network_.options_.median_delay,
+                    [this, client] {
+                      const auto server = std::make_shared<SimulatedConnection>(
+                          network_.events_, network_.options_, process_,
+                          options_, handlers_);
+                      on_accept_(server);
+                      server->Open(client, client->process().machine().name());
+                      client->Open(server, endpoint_.ToString());
+                    });
   }
 
  private:

@@ -31,6 +31,18 @@ void ScheduleStall(EventQueue& events, SimulatedCluster& cluster,
   });
 }
 
+void ScheduleSlowdown(EventQueue& events, Machine::Condition& condition,
+                      const Slowdown& slowdown, TimePoint time) {
+  events.Schedule(time, [&] {
+    condition.speed *= slowdown.speed_factor;
+    condition.added_round_trip_time += FromSeconds(slowdown.added_round_trip_s);
+  });
+  events.Schedule(time + FromSeconds(slowdown.duration_s), [&] {
+    condition.speed /= slowdown.speed_factor;
+    condition.added_round_trip_time -= FromSeconds(slowdown.added_round_trip_s);
+  });
+}
+
 void ScheduleFaults(const Scenario& scenario, EventQueue& events,
                     SimulatedCluster& cluster, TimePoint start_time) {
   for (const StealTime& steal : scenario.steal_times) {
@@ -47,6 +59,17 @@ void ScheduleFaults(const Scenario& scenario, EventQueue& events,
   for (const WorkerLoss& loss : scenario.worker_losses) {
     events.Schedule(start_time + FromSeconds(loss.time_s),
                     [&] { cluster.PauseWorker(loss.worker_index); });
+  }
+  for (const Slowdown& slowdown : scenario.slowdowns) {
+    ScheduleSlowdown(events,
+                     cluster.GetWorker(slowdown.worker_index).condition(),
+                     slowdown, start_time + FromSeconds(slowdown.start_s));
+  }
+  for (const Partition& partition : scenario.partitions) {
+    events.Schedule(start_time + FromSeconds(partition.start_s), [&] {
+      cluster.GetWorker(partition.worker_index).condition().partition_end_time =
+          Clock::now() + FromSeconds(partition.duration_s);
+    });
   }
 }
 

@@ -34,6 +34,23 @@ struct WorkerLoss {
   double time_s = 0;
 };
 
+// A worker's cores and network are slower for `duration_s`. Slowdowns of one
+// worker accumulate.
+struct Slowdown {
+  int worker_index = 0;
+  double speed_factor = 1;
+  double added_round_trip_s = 0;
+  double start_s = 0;
+  double duration_s = 86400;
+};
+
+// A worker keeps running, but reaches no other machine for `duration_s`.
+struct Partition {
+  int worker_index = 0;
+  double start_s = 0;
+  double duration_s = 0;
+};
+
 struct Scenario {
   uint64_t seed = 1;
   // Requests arrive from time 0, when all experts are cold, until its end.
@@ -43,6 +60,8 @@ struct Scenario {
   std::vector<StealTime> steal_times;
   std::vector<Stall> stalls;
   std::vector<WorkerLoss> worker_losses;
+  std::vector<Slowdown> slowdowns;
+  std::vector<Partition> partitions;
 };
 
 struct SimulationResult {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/heap.h"
+#include "bench/simulation/shared_vms.h"
 #include "bench/simulation/simulation_report.h"
 #include "cli/flag_types.h"
 
@@ -154,6 +155,12 @@ void AddFaultFlags(CLI::App& app, Scenario& scenario) {
                                    "Stop a worker's processes periodically");
   AddListFlag<int, double>(app, "--lose", scenario.worker_losses, "WORKER:TIME",
                            "Destroy a worker");
+  AddListFlag<int, double, double, double, double>(
+      app, "--slow", scenario.slowdowns, "WORKER:SPEED:DELAY:TIME:DURATION",
+      "Multiply a worker's speed, and add a delay to its round trips");
+  AddListFlag<int, double, double>(app, "--partition", scenario.partitions,
+                                   "WORKER:TIME:DURATION",
+                                   "Cut a worker off from all other machines");
 }
 
 int RunProgram(int argc, char** argv) {
@@ -163,6 +170,8 @@ int RunProgram(int argc, char** argv) {
   double duration_s = scenario.window.GetSeconds();
   bool has_timeline = false;
   bool has_log = false;
+  bool has_shared_vms = false;
+  bool has_noise_episodes = false;
   app.add_option("--seed", scenario.seed,
                  "Seed of the traffic and the hardware");
   AddNumberFlag(app, "--warm-up", scenario.window.start_s, 0.0, 86400.0,
@@ -171,11 +180,19 @@ int RunProgram(int argc, char** argv) {
                 "Seconds of the measured window");
   app.add_flag("--timeline", has_timeline, "Print a row for each second");
   app.add_flag("--log", has_log, "Print the log of all nodes");
+  app.add_flag("--shared-vms", has_shared_vms,
+               "Model unequal VMs on shared hosts; overrides the delay and CPU "
+               "flags of the network");
+  app.add_flag("--noise-episodes", has_noise_episodes,
+               "Keep a changing fourteenth of the workers at half speed with 4 "
+               "ms more delay");
   AddClusterFlags(app, scenario.cluster);
   AddTrafficFlags(app, scenario.traffic);
   AddFaultFlags(app, scenario);
   CLI11_PARSE(app, argc, argv);
   scenario.window.end_s = scenario.window.start_s + duration_s;
+  if (has_shared_vms) UseSharedVms(scenario);
+  if (has_noise_episodes) AddNoiseEpisodes(scenario);
   spdlog::set_level(has_log ? spdlog::level::info : spdlog::level::off);
   RetainFreedHeapMemory();
 
