@@ -8,9 +8,9 @@
 namespace moeserve {
 namespace {
 
-// The fraction by which another cohort must shorten a pass to be
-// worth its messages and weight reads.
-constexpr double kMinSplitGain = 0.015;
+// The fraction by which another cohort must shorten a pass. Its calls and
+// weight reads load the cluster, which lengthens all passes by nearly as much.
+constexpr double kMinSplitGain = 0.03;
 // A cohort's rows over an equal share of the streams, at most. It lets new
 // streams join the next cohort.
 constexpr double kMaxCohortShare = 1.25;
@@ -147,12 +147,11 @@ TimePoint DecodePlanner::GetLaunchTime(bool is_paced) const {
                                   (1 - 1 / std::max(1.0, load_.row_count))));
 }
 
-// On one machine, a pass this long leaves no prefill time that could absorb a
-// slowdown. Between machines, most of a pass is network time.
+// The headroom is that of the time that round trips leave, twice: once for
+// changes of speed, and once so that prefill has time to give up.
 double DecodePlanner::GetMaxPassSeconds() const {
-  return cost_model_.HasLocalExperts()
-             ? (1 - 2 * options_.headroom) * GetGapLimitSeconds()
-             : std::midpoint(GetPeriodSeconds(), GetGapLimitSeconds());
+  return std::lerp(GetGapLimitSeconds(), cost_model_.GetMinNetworkSeconds(),
+                   2 * options_.headroom);
 }
 
 bool DecodePlanner::IsFeasible(RowLoad load) const {
@@ -162,10 +161,10 @@ bool DecodePlanner::IsFeasible(RowLoad load) const {
 
 double DecodePlanner::GetUsedHeadroomFraction() const {
   if (load_.empty()) return 0;
-  const double period_seconds = GetPeriodSeconds();
-  return std::clamp((plan_.pass_seconds - period_seconds) /
-                        (GetMaxPassSeconds() - period_seconds),
-                    0.0, 1.0);
+  const double headroom_seconds = GetGapLimitSeconds() - GetMaxPassSeconds();
+  return std::clamp(
+      1 + (plan_.pass_seconds - GetMaxPassSeconds()) / headroom_seconds, 0.0,
+      1.0);
 }
 
 int DecodePlanner::GetMaxCohortRowCount() const {
@@ -254,8 +253,9 @@ DecodePlanner::RowLimits DecodePlanner::UpdateRowLimits() {
     const DecodePlan plan = DivideLoad(load, plan_.cohort_count);
     // Once slowing starts, it leaves the others time to catch up.
     const double max_seconds =
-        GetPeriodSeconds() *
-        (limits.empty() && !was_slowing ? 1 : 1 - 2 * options_.headroom);
+        (1 - options_.headroom) * (limits.empty() && !was_slowing
+                                       ? GetGapLimitSeconds()
+                                       : GetMaxPassSeconds());
     if (std::max(plan.pass_seconds,
                  plan.busy_seconds +
                      std::min(prompt_seconds,

@@ -59,8 +59,7 @@ class DecodePlanner {
     return load_.empty() ? 0 : plan_.busy_seconds / GetPeriodSeconds();
   }
 
-  // Returns 0 if a pass takes at most the period, and 1 if it is not feasible.
-  // The experts must be remote.
+  // Rises from 0 to 1 as a pass approaches the longest feasible one.
   double GetUsedHeadroomFraction() const;
 
   int GetMaxCohortRowCount() const;

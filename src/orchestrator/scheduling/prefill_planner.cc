@@ -12,9 +12,12 @@ namespace {
 // it follows that of any other prompt.
 constexpr auto kFloodingTenantDelay = std::chrono::seconds(4);
 // Rows of a full cohort. Smaller ones spend most of their time reading weights.
-// Larger ones gain nothing per row, and between machines take long to transmit.
+// Larger ones gain nothing per row.
 constexpr int kMinCohortRowCount = 256;
 constexpr int kMaxCohortRowCount = 2048;
+// The same between machines, where each call has a fixed CPU cost, and a long
+// message delays decode calls.
+constexpr int kRemoteCohortRowCount = 512;
 // Seconds of a prefill pass in queues, above which more work in flight would
 // only delay first tokens.
 constexpr double kMaxQueueSeconds = 0.13;
@@ -84,13 +87,13 @@ void PrefillPlanner::UpdateWindow() {
                                 queue_factor * queue_factor * decode_factor);
   }
   const RowLoad row = {1, kPromptTokensWithinLimit};
-  window_seconds_ = std::max(window_seconds_,
-                             GetServiceSeconds(row * 2 * kMinCohortRowCount));
-  cohort_load_ = row * (cost_model_.HasLocalExperts()
-                            ? std::min<double>(
-                                  kMaxCohortRowCount,
-                                  window_seconds_ / 2 / GetServiceSeconds(row))
-                            : kMinCohortRowCount);
+  const double row_seconds = GetServiceSeconds(row);
+  cohort_load_ =
+      row * (cost_model_.HasLocalExperts()
+                 ? std::clamp<double>(window_seconds_ / 2 / row_seconds,
+                                      kMinCohortRowCount, kMaxCohortRowCount)
+                 : kRemoteCohortRowCount);
+  window_seconds_ = std::max(window_seconds_, 2 * cohort_seconds());
   service_rate_ =
       std::min(free_fraction,
                window_seconds_ / cost_model_.PredictPassSeconds(
