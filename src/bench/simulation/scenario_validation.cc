@@ -58,6 +58,12 @@ absl::Status ValidateTraffic(const TrafficOptions& traffic,
     RETURN_IF_ERROR(CheckRange("max_tokens of a flood", flood.max_tokens, 1,
                                config.context_length - flood.prompt_length));
   }
+  for (const WeightedTenant& tenant : traffic.weighted_tenants) {
+    RETURN_IF_ERROR(
+        CheckRange("rate of a tenant", tenant.rate, 0.01, kMaxCount));
+    RETURN_IF_ERROR(
+        CheckRange("weight of a tenant", tenant.weight, 0.01, kMaxCount));
+  }
   return absl::OkStatus();
 }
 

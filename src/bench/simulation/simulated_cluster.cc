@@ -171,9 +171,11 @@ void SimulatedCluster::StartExpertHost(Machine& machine,
            .value()});
 }
 
-void SimulatedCluster::ScheduleRequest(bench::RequestRecord& record) {
+void SimulatedCluster::ScheduleRequest(bench::RequestRecord& record,
+                                       double tenant_weight) {
   record.id = fmt::format("request-{}", request_count_);
-  gateways_[request_count_++ % gateways_.size()].ScheduleRequest(record);
+  gateways_[request_count_++ % gateways_.size()].ScheduleRequest(record,
+                                                                 tenant_weight);
 }
 
 bool SimulatedCluster::HasUnfinishedRequest() const {

@@ -77,7 +77,7 @@ class SimulatedCluster {
                    const ModelConfig& config, TimePoint start_time);
 
   // Sends the request to the next gateway in turn.
-  void ScheduleRequest(bench::RequestRecord& record);
+  void ScheduleRequest(bench::RequestRecord& record, double tenant_weight);
   bool HasUnfinishedRequest() const;
 
   Machine& GetWorker(int index) { return machines_[index]; }

@@ -30,16 +30,19 @@ SimulatedGateway::SimulatedGateway(Process& process, const ModelConfig& config,
            .on_table =
                [this](const auto& table) { pool_.SetMembers(*table); }}) {}
 
-void SimulatedGateway::ScheduleRequest(bench::RequestRecord& record) {
+void SimulatedGateway::ScheduleRequest(bench::RequestRecord& record,
+                                       double tenant_weight) {
   ++unfinished_request_count_;
-  process_.PostAt(
-      start_time_ + FromSeconds(record.request.arrival_s), [this, &record] {
-        const auto entry = clients_.emplace(clients_.end(), *this, record);
-        entry->Start(entry);
-      });
+  process_.PostAt(start_time_ + FromSeconds(record.request.arrival_s),
+                  [this, &record, tenant_weight] {
+                    const auto entry =
+                        clients_.emplace(clients_.end(), *this, record);
+                    entry->Start(entry, tenant_weight);
+                  });
 }
 
-void SimulatedGateway::Client::Start(std::list<Client>::iterator entry) {
+void SimulatedGateway::Client::Start(std::list<Client>::iterator entry,
+                                     double tenant_weight) {
   ChargeCpuSeconds(kGatewaySecondsPerRequest);
   entry_ = entry;
   record_.send_time_s = gateway_.GetElapsedSeconds();
@@ -50,6 +53,7 @@ void SimulatedGateway::Client::Start(std::list<Client>::iterator entry) {
   generation_.emplace(gateway_.pool_, gateway_.generation_options_,
                       Generation::Task{.request_id = record_.id,
                                        .tenant_id = record_.request.tenant + 1,
+                                       .tenant_weight = tenant_weight,
                                        .request = &request_},
                       static_cast<Generation::Observer&>(*this));
 }

@@ -21,7 +21,7 @@ class SimulatedGateway {
 
   // Sends `record.request` at its arrival time, and fills `record`, which must
   // outlive the gateway. Checks each token against the simulated model.
-  void ScheduleRequest(bench::RequestRecord& record);
+  void ScheduleRequest(bench::RequestRecord& record, double tenant_weight);
 
   int unfinished_request_count() const { return unfinished_request_count_; }
 
@@ -32,7 +32,7 @@ class SimulatedGateway {
         : gateway_(gateway), record_(record) {}
 
     // `entry` is this client in the gateway's list.
-    void Start(std::list<Client>::iterator entry);
+    void Start(std::list<Client>::iterator entry, double tenant_weight);
 
    private:
     void HandleAdmission(int cached_token_count) override;

@@ -127,7 +127,8 @@ absl::StatusOr<SimulationResult> Simulate(const Scenario& scenario) {
   const TimePoint end_time = start_time + FromSeconds(scenario.window.end_s);
   SimulatedCluster cluster(events, scenario.cluster, config, start_time);
   for (bench::RequestRecord& record : result.records)
-    cluster.ScheduleRequest(record);
+    cluster.ScheduleRequest(
+        record, scenario.traffic.GetTenantWeight(record.request.tenant));
   ScheduleFaults(scenario, events, cluster, start_time);
   for (const double time_s : {scenario.window.start_s, scenario.window.end_s}) {
     events.Schedule(start_time + FromSeconds(time_s), [&] {

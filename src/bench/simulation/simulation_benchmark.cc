@@ -143,6 +143,9 @@ void AddTrafficFlags(CLI::App& app, TrafficOptions& traffic) {
       app, "--flood", traffic.floods,
       "TIME:RATE:COUNT:PROMPT_LENGTH:MAX_TOKENS",
       "Add a tenant that sends COUNT requests");
+  AddListFlag<double, double>(app, "--weighted-tenant",
+                              traffic.weighted_tenants, "RATE:WEIGHT",
+                              "Add a tenant with the workload's lengths");
 }
 
 void AddFaultFlags(CLI::App& app, Scenario& scenario) {

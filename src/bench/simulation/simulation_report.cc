@@ -85,6 +85,11 @@ MeanPromptLengths GetMeanPromptLengths(const SimulationResult& result) {
           Divide(all.usage.prompt_tokens, all.usage.requests)};
 }
 
+int64_t CountComputedTokens(const SimulationResult& result, int tenant) {
+  const auto usage = result.run.totals.SumTenants(tenant, tenant + 1).usage;
+  return usage.prompt_tokens - usage.cached_tokens + usage.completion_tokens;
+}
+
 std::string FormatSummary(const Scenario& scenario,
                           const SimulationResult& result) {
   const bench::RunTotals& totals = result.run.totals;
@@ -92,8 +97,14 @@ std::string FormatSummary(const Scenario& scenario,
   const bench::RequestTotals workload = totals.SumTenants(0, tenant_count);
   std::string text = "requests: " + FormatVerdicts(workload);
   if (!scenario.traffic.floods.empty())
-    text +=
-        "flood_requests: " + FormatVerdicts(totals.SumTenants(tenant_count));
+    text += "flood_requests: " +
+            FormatVerdicts(totals.SumTenants(
+                tenant_count, tenant_count + scenario.traffic.floods.size()));
+  int tenant = tenant_count + scenario.traffic.floods.size();
+  for (const WeightedTenant& weighted : scenario.traffic.weighted_tenants) {
+    text += fmt::format("weighted_tenant: weight={} computed_tokens={}\n",
+                        weighted.weight, CountComputedTokens(result, tenant++));
+  }
   const MeanPromptLengths lengths = GetMeanPromptLengths(result);
   text += fmt::format(
       "per_core: goodput={:.1f} throughput={:.1f}\n"

@@ -14,6 +14,9 @@ struct MeanPromptLengths {
 };
 MeanPromptLengths GetMeanPromptLengths(const SimulationResult& result);
 
+// Returns the uncached prompt tokens and the output tokens of `tenant`.
+int64_t CountComputedTokens(const SimulationResult& result, int tenant);
+
 // Returns lines of name=value pairs about the window.
 std::string FormatSummary(const Scenario& scenario,
                           const SimulationResult& result);

@@ -25,6 +25,11 @@ bench::Trace GenerateFlood(const Flood& flood, int tenant, uint64_t seed) {
 
 }  // namespace
 
+double TrafficOptions::GetTenantWeight(int tenant) const {
+  const int index = tenant - workload.tenant_count - std::ssize(floods);
+  return index < 0 ? 1 : weighted_tenants[index].weight;
+}
+
 bench::Trace GenerateTraffic(const TrafficOptions& options, double end_s,
                              uint64_t seed) {
   const bench::Workload workload(options.workload, seed);
@@ -53,6 +58,15 @@ bench::Trace GenerateTraffic(const TrafficOptions& options, double end_s,
   for (const Flood& flood : options.floods)
     bench::MergeTraces(trace, GenerateFlood(flood, tenant++, seed),
                        flood.start_s);
+  bench::WorkloadOptions one_tenant = options.workload;
+  one_tenant.tenant_count = 1;
+  for (const WeightedTenant& weighted : options.weighted_tenants) {
+    bench::Trace addition = bench::Workload(one_tenant, seed + tenant)
+                                .GenerateTrace(weighted.rate, end_s);
+    for (bench::TraceRequest& request : addition) request.tenant = tenant;
+    bench::MergeTraces(trace, std::move(addition), /*offset_s=*/0);
+    ++tenant;
+  }
   return trace;
 }
 

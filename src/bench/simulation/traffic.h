@@ -23,12 +23,21 @@ struct Flood {
   int max_tokens = 0;
 };
 
+// One more tenant with the workload's lengths. It follows those of the floods.
+struct WeightedTenant {
+  double rate = 0;  // Requests/s.
+  double weight = 1;
+};
+
 struct TrafficOptions {
+  double GetTenantWeight(int tenant) const;
+
   bench::WorkloadOptions workload;
   double rate = 10;                  // Requests/s until the first step.
   std::vector<RateStep> rate_steps;  // In ascending order of time.
 
   std::vector<Flood> floods;
+  std::vector<WeightedTenant> weighted_tenants;
 };
 
 // Returns the requests that arrive in [0, `end_s`), and those of the floods.
