@@ -124,8 +124,38 @@ after the spool write would still lose the bill with the machine, so the gateway
 and sends the first checkpoint at once. The price is one more write per request, and a few milliseconds in
 which a repeated prompt misses the cache.
 
-## An unexplained low bill
+## A window update beside the reset (0.6.0)
 
 The harness's `long` run (seed 41, commit 2ec08ac) had one `underbilled` request among 372,574, on a machine with no idle core. The client
-stopped reading, cancelled, received 23 tokens and was billed 17. Neither of two hypotheses is tested yet: a window update races
-`ClientSocket::TryStopTransmission`, or `HttpConnection::PollDelivery` reached its deadline and reset with bytes in flight.
+stopped reading, cancelled, received 23 tokens and was billed 17. There were two hypotheses: a window update races
+`ClientSocket::TryStopTransmission`, or the abort reached its 800 ms deadline with bytes in flight.
+
+The history excludes the second. The reset came 683 ms after the cancel call, just past the flush timeout of 600 ms, and in the
+millisecond in which the client began to read again. Six tokens are about one window of that client.
+
+`client_socket_test.cc` reproduces the first: 400 stalled clients each read within 25 us of the server's attempt. In five runs, 5 to 14
+of them received a window more than was counted. The old check assumed that "nothing is in flight, and incoming segments are dropped" means
+that nothing more is sent. I see three ways in which that can be false, and did not separate them by experiment:
+
+- `SIOCOUTQ` and `SIOCOUTQNSD` were read first, and need not wait for another core that is processing a window update.
+- The window is open, but the bytes wait for a timer: pacing (this machine uses BBR), or the probe timer if the window is below one segment.
+- The retransmission timer fires between the check and `close()`.
+
+| Option | Verdict |
+|---|---|
+| Block the socket's output and keep its input | I found no unprivileged, reversible option that does so |
+| Give the kernel only bytes that fit the window | Leaves the retransmission timer, and a window that opens then raises no event. Not built |
+| Never reset; raise the bill as acknowledgements arrive | The usage in a cancel's response would not be final, and the send timeout needs a reset anyway |
+| Exclude each cause of a transmission (`ResetPolicy`) | Chosen. 0 of 6,000 connections in 15 runs |
+
+It reads one `TCP_INFO` snapshot. The sender is idle if nothing is in flight and the window is closed, or if the last transmission is
+400 ms old and the next is 200 ms away. It must be idle both before and 20 ms after incoming segments are dropped. If it transmitted in
+between, the acknowledgement may have been dropped too, so only silence after a retransmission counts from then on.
+
+The 800 ms deadline was a real fault as well, for a client that is still receiving then. It is now `--send-timeout`. What remains is a
+gateway that is descheduled for over 200 ms between two adjacent system calls while a retransmission is due, or a core that stalls for
+20 ms between the kernel's TTL check and the socket's lock. The bill is then too low, never too high.
+
+The same run refused 2,722 lookups and 435 cancels with 429. Their limit of 256 per tenant was sized for the queue of usage queries,
+which run one at a time. Lookups and cancels are batched, in queues of 16,384, and a ledger that stalls for a few seconds at 980
+requests/s exceeds 256. Lookups now have a limit that matches their queue, and cancels have none.

@@ -16,14 +16,34 @@ namespace moeserve {
 namespace {
 
 constexpr size_t kReadSize = size_t{64} << 10;
-// Above the longest delay of an acknowledgement (200 ms) plus a round trip.
-constexpr uint32_t kAcknowledgementTimeoutMs = 400;
 
-tcp_info GetTcpInfo(int descriptor) {
-  tcp_info info{.tcpi_state = TCP_CLOSE};
+// glibc's tcp_info ends before tcpi_snd_wnd (Linux 5.4), and <linux/tcp.h>
+// conflicts with the header that Asio includes.
+union TcpInfo {
+  struct {
+    std::array<char, 228> earlier_fields;
+    uint32_t send_window;
+  } extended;
+  tcp_info base;
+};
+
+// Returns nothing if the connection has ended. Unlike SIOCOUTQ and SIOCOUTQNSD,
+// TCP_INFO takes the socket's lock, and so waits for a transmission in
+// progress.
+std::optional<TcpSenderState> ReadSenderState(int descriptor) {
+  TcpInfo info{};
   socklen_t size = sizeof info;
-  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info;
+  if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
+      info.base.tcpi_state == TCP_CLOSE) {
+    return std::nullopt;
+  }
+  return TcpSenderState{
+      .has_segments_in_flight = info.base.tcpi_unacked > 0,
+      .is_window_open = info.extended.send_window > 0,
+      .time_since_transmission =
+          std::chrono::milliseconds(info.base.tcpi_last_data_sent),
+      .retransmission_timeout = std::chrono::microseconds(info.base.tcpi_rto),
+      .retransmission_count = info.base.tcpi_total_retrans};
 }
 
 }  // namespace
@@ -90,17 +110,14 @@ size_t ClientSocket::SendToKernel(std::string_view data, bool is_last) {
   return data.size();
 }
 
-uint64_t ClientSocket::GetOffsetBeforeQueue(int ioctl_request) {
-  int queue_size = 0;
-  if (ioctl(socket_.native_handle(), ioctl_request, &queue_size) != 0) return 0;
-  // A queued FIN counts as one byte.
-  return kernel_offset_ - std::min<uint64_t>(queue_size, kernel_offset_);
-}
-
 uint64_t ClientSocket::GetDeliveredOffset() {
-  if (is_open() && delivered_offset_ < kernel_offset_) {
+  int queue_size = 0;
+  if (is_open() && delivered_offset_ < kernel_offset_ &&
+      ioctl(socket_.native_handle(), SIOCOUTQ, &queue_size) == 0) {
+    // A queued FIN counts as one byte.
     delivered_offset_ =
-        std::max(delivered_offset_, GetOffsetBeforeQueue(SIOCOUTQ));
+        kernel_offset_ -
+        std::min<uint64_t>(queue_size, kernel_offset_ - delivered_offset_);
   }
   return delivered_offset_;
 }
@@ -121,27 +138,17 @@ void ClientSocket::DiscardWrites() {
   std::string().swap(unsent_);
 }
 
-bool ClientSocket::IsAcknowledgementExpected() {
-  // In this order, a transmission between the calls cannot be missed.
-  const uint64_t delivered_offset = GetDeliveredOffset();
-  const uint64_t transmitted_offset = GetOffsetBeforeQueue(SIOCOUTQNSD);
-  const tcp_info info = GetTcpInfo(socket_.native_handle());
-  return delivered_offset < transmitted_offset &&
-         info.tcpi_state != TCP_CLOSE &&
-         info.tcpi_last_data_sent < kAcknowledgementTimeoutMs;
-}
-
 bool ClientSocket::TryStopTransmission() {
   if (GetDeliveredOffset() == kernel_offset_) return true;
-  if (IsAcknowledgementExpected()) return false;
-  // A window update would release queued bytes after the last measurement.
-  const int descriptor = socket_.native_handle();
-  SetSegmentsDropped(descriptor, true);
-  if (IsAcknowledgementExpected()) {
-    SetSegmentsDropped(descriptor, false);
-    return false;
+  const TimePoint now = Clock::now();
+  const auto state = ReadSenderState(socket_.native_handle());
+  if (!state) return true;
+  using enum ResetPolicy::Action;
+  const ResetPolicy::Action action = reset_policy_.ChooseAction(*state, now);
+  if (action == kDropSegments || action == kAcceptSegments) {
+    SetSegmentsDropped(socket_.native_handle(), action == kDropSegments);
   }
-  return true;
+  return action == kReset;
 }
 
 void ClientSocket::Close(bool should_reset) {

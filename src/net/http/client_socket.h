@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "net/http/reset_policy.h"
 #include "net/http/tls.h"
 
 namespace moeserve {
@@ -43,8 +44,7 @@ class ClientSocket {
   void DiscardWrites();
 
   // Returns true if the delivered offset is final, provided that a reset
-  // follows at once: no transmitted byte awaits its acknowledgement, and the
-  // kernel transmits no more.
+  // follows at once. Otherwise, write nothing more and call it again later.
   bool TryStopTransmission();
 
   // Discards all unsent bytes if `should_reset`.
@@ -66,12 +66,11 @@ class ClientSocket {
  private:
   // Returns the number of bytes consumed.
   size_t SendToKernel(std::string_view data, bool is_last = false);
-  bool IsAcknowledgementExpected();
-  uint64_t GetOffsetBeforeQueue(int ioctl_request);
 
   boost::asio::ip::tcp::socket socket_;
   std::optional<TlsSession> tls_;
   std::string unsent_;
+  ResetPolicy reset_policy_;
   uint64_t kernel_offset_ = 0;  // Bytes that the kernel has taken.
   uint64_t delivered_offset_ = 0;
   // Bytes after a failed write must never count as delivered.

@@ -82,9 +82,9 @@ class HttpExchange {
   // Requests one HandleDelivery(). Replaces an earlier request.
   virtual void WatchDelivery(uint64_t offset) = 0;
 
-  // Discards unsent bytes and later writes, and resets the connection within
-  // 1 s, once the bytes in flight are acknowledged. HandleDisconnect() follows;
-  // the delivered offset is then final.
+  // Discards unsent bytes and later writes, and resets the connection once the
+  // client has acknowledged all that it will receive, or after the send
+  // timeout. HandleDisconnect() follows; the delivered offset is then final.
   virtual void Abort() = 0;
 };
 

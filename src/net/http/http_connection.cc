@@ -20,8 +20,6 @@ constexpr Duration kLingerTimeout = std::chrono::seconds(5);
 // An acknowledgement raises no event, so it is polled with backoff.
 constexpr Duration kMinDeliveryPollDelay = std::chrono::microseconds(250);
 constexpr Duration kMaxDeliveryPollDelay = std::chrono::milliseconds(50);
-// Bounds the wait of an abort for a client that keeps receiving.
-constexpr Duration kAbortTimeout = std::chrono::milliseconds(800);
 constexpr int kChecksPerSendTimeout = 4;
 constexpr std::string_view kLineEnd = "\r\n";
 
@@ -65,7 +63,7 @@ void HttpConnection::SetState(State state) {
       deadline_ += kLingerTimeout;
       break;
     case State::kAborting:
-      deadline_ += kAbortTimeout;
+      deadline_ += limits.send_timeout;
       return;
     case State::kResponding:
     case State::kClosed:
