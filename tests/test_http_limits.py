@@ -136,6 +136,25 @@ def test_unbilled_parsing_is_limited_per_tenant(cluster, path, served_status):
     assert cluster.create_tenant().request("POST", path, body).status == served_status
 
 
+def test_a_slow_ledger_limits_reports_but_not_lookups_or_cancels(start_cluster):
+    cluster = start_cluster()
+    client = cluster.make_client()
+    path = f"/v1/requests/{client.open_stream(SHORT_BODY).read_to_end().request_id}"
+
+    with cluster.freeze_postgres():
+        batches = [[client.send_request(*call) for _ in range(270)]
+                   for call in [("GET", "/v1/usage"), ("GET", path), ("POST", f"{path}/cancel")]]
+        client.get_json("/v1/models")  # The gateway has then read the earlier requests.
+
+    refusal_counts = []
+    for connections in batches:
+        statuses = [Response(connection.getresponse()).status for connection in connections]
+        refusal_counts.append(statuses.count(429))
+        for connection in connections:
+            connection.close()
+    assert refusal_counts == [270 - 256, 0, 0]
+
+
 def test_one_tenant_cannot_take_every_stream(start_cluster):
     cluster = start_cluster(gateway_flag=["--max-connections=19"])  # 18 streams.
     client = cluster.make_client()

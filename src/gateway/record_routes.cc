@@ -15,8 +15,9 @@ namespace {
 namespace json = boost::json;
 
 constexpr int64_t kMaxUnixTime = 253402300799;  // The end of the year 9999.
-// The size of a ledger worker's queue. One tenant alone gets a quarter of it.
-constexpr int kMaxPendingCalls = 1024;
+// The sizes of the ledger's queues. One tenant alone gets a quarter of each.
+constexpr int kMaxPendingReports = 1024;
+constexpr int kMaxPendingLookups = 16384;
 constexpr double kFreeCallMultiple = 1.0 / 3;
 constexpr size_t kEstimatedRecordSize = 256;  // As JSON, in bytes.
 
@@ -125,35 +126,56 @@ absl::Status HandleCancel(Ledger& ledger, const HttpCall& call) {
   return absl::OkStatus();
 }
 
+// Divides `capacity` calls in progress among the tenants. Copies share it.
+class PendingCallLimit {
+ public:
+  PendingCallLimit(int capacity, const char* description)
+      : capacity_(capacity), description_(description) {}
+
+  Router::Handler LimitHandler(Router::Handler handler) const {
+    return [*this, handler = std::move(handler)](HttpCall& call) {
+      const TenantId tenant_id = call.tenant.id;
+      if (!shares_->CanAcquire(tenant_id, capacity_)) {
+        return absl::ResourceExhaustedError(
+            absl::StrCat("the tenant has its share of the gateway's limit of ",
+                         capacity_, " ", description_, " in progress"));
+      }
+      // The count falls when the last holder releases the exchange.
+      shares_->Acquire(tenant_id, 1);
+      call.exchange = std::shared_ptr<HttpExchange>(
+          call.exchange.get(),
+          [exchange = call.exchange, shares = shares_,
+           tenant_id](HttpExchange*) { shares->Release(tenant_id, 1); });
+      return handler(call);
+    };
+  }
+
+ private:
+  int capacity_;
+  const char* description_;
+  std::shared_ptr<TenantShares> shares_ =
+      std::make_shared<TenantShares>(kFreeCallMultiple);
+};
+
 }  // namespace
 
 void AddRecordRoutes(Router& router, Ledger& ledger, BodyWorker& worker) {
-  const auto pending_calls = std::make_shared<TenantShares>(kFreeCallMultiple);
-  const auto add_route = [&](const char* method, const char* pattern,
-                             auto handler) {
-    router.AddRoute(
-        method, pattern, Router::Access::kTenant,
-        [&ledger, pending_calls, handler](HttpCall& call) {
-          const TenantId tenant_id = call.tenant.id;
-          if (!pending_calls->CanAcquire(tenant_id, kMaxPendingCalls)) {
-            return absl::ResourceExhaustedError(absl::StrCat(
-                "the tenant has its share of the gateway's limit of ",
-                kMaxPendingCalls, " usage and request queries in progress"));
-          }
-          // The count falls when the last holder releases the exchange.
-          pending_calls->Acquire(tenant_id, 1);
-          call.exchange = std::shared_ptr<HttpExchange>(
-              call.exchange.get(),
-              [exchange = call.exchange, pending_calls, tenant_id](
-                  HttpExchange*) { pending_calls->Release(tenant_id, 1); });
-          return handler(ledger, call);
-        });
-  };
-  add_route("GET", "/v1/usage", HandleUsage);
-  add_route("GET", "/v1/requests",
-            std::bind_front(HandleList, std::ref(worker)));
-  add_route("GET", "/v1/requests/*", HandleLookup);
-  add_route("POST", "/v1/requests/*/cancel", HandleCancel);
+  const PendingCallLimit reports(kMaxPendingReports,
+                                 "usage queries and listings");
+  const PendingCallLimit lookups(kMaxPendingLookups, "request lookups");
+  constexpr auto kAccess = Router::Access::kTenant;
+  router.AddRoute(
+      "GET", "/v1/usage", kAccess,
+      reports.LimitHandler(std::bind_front(HandleUsage, std::ref(ledger))));
+  router.AddRoute("GET", "/v1/requests", kAccess,
+                  reports.LimitHandler(std::bind_front(
+                      HandleList, std::ref(worker), std::ref(ledger))));
+  router.AddRoute(
+      "GET", "/v1/requests/*", kAccess,
+      lookups.LimitHandler(std::bind_front(HandleLookup, std::ref(ledger))));
+  // A refused cancel would leave the request running, and its bill rising.
+  router.AddRoute("POST", "/v1/requests/*/cancel", kAccess,
+                  std::bind_front(HandleCancel, std::ref(ledger)));
 }
 
 }  // namespace moeserve
