@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <memory>
 #include <optional>
 #include <span>
@@ -133,7 +134,9 @@ wire::OrchestratorLoad Orchestrator::GetLoad() const {
   load.set_session_count(statistics.running_sequence_count);
   load.set_prefill_delay_seconds(ToSeconds(statistics.prefill_delay));
   load.set_prefill_seconds_per_token(statistics.prefill_seconds_per_token);
+  load.set_session_capacity(statistics.stream_capacity);
   load.set_is_full(statistics.is_full);
+  load.set_full_fraction(std::round(100 * full_fraction_) / 100);
   load.set_is_draining(drain_deadline_.has_value() ||
                        Clock::now() - last_connected_time_ > kIsolationTimeout);
   return load;
@@ -152,6 +155,8 @@ void Orchestrator::ReportLoad() {
   detached_sessions_.RemoveExpired(Clock::now());
   if (expert_client_.HasConnectedHost()) last_connected_time_ = Clock::now();
   const wire::OrchestratorLoad load = GetLoad();
+  full_fraction_ = std::lerp(full_fraction_, load.is_full() ? 1 : 0,
+                             ToSeconds(kLoadReportInterval));
   const std::string serialized_load = load.SerializeAsString();
   wire::RoutingReport report =
       MakeRoutingReport(kv_cache_.prefix_cache().TakePageChanges());

@@ -64,6 +64,7 @@ class Orchestrator {
   std::optional<ClusterAgent> agent_;
   PeriodicTimer load_timer_;
   std::string last_load_;
+  double full_fraction_ = 0;
   ExpertSignature expert_profile_{};
   bool has_profile_changed_ = false;  // Since the last report.
   TimePoint last_connected_time_;     // To any expert host.

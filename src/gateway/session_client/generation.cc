@@ -25,26 +25,39 @@ Generation::Generation(OrchestratorPool& pool, const GenerationOptions& options,
       options_(options),
       task_(std::move(task)),
       observer_(observer),
-      affinity_(ComputeAffinity(task_.tenant_id, task_.request->prompt)),
+      prefix_key_(ComputePrefixKey(task_.tenant_id, task_.request->prompt)),
       recovery_deadline_(Clock::now() + options.recovery_timeout) {
   StartSession();
 }
 
-OrchestratorLink* Generation::SelectLink() {
+RoutingRequest Generation::MakeRoutingRequest() const {
+  const std::vector<TokenId>& prompt = task_.request->prompt;
+  return {.prefix_key = prefix_key_,
+          .token_count =
+              static_cast<int>(prompt.size() + task_.known_tokens.size()),
+          .page_hashes = ComputePageHashes(task_.tenant_id, prompt),
+          .signature =
+              pool_.signatures().PredictSignature(task_.tenant_id, prefix_key_),
+          .is_recovery = task_.is_recovery,
+          .id_hash = std::hash<std::string>()(task_.request_id)};
+}
+
+OrchestratorLink* Generation::SelectLink(const RoutingRequest& request) {
   if (tried_addresses_.size() >= kMaxAttemptCount) return nullptr;
   if (task_.is_recovery) {
     if (OrchestratorLink* link = pool_.TakeDetachedSession(task_.request_id)) {
       return link;
     }
   }
-  return pool_.SelectLink(affinity_, tried_addresses_);
+  return pool_.SelectLink(request, tried_addresses_);
 }
 
 void Generation::StartSession() {
   is_admitted_ = false;
   const TimePoint now = Clock::now();
   const Duration remaining_time = recovery_deadline_ - now;
-  link_ = SelectLink();
+  const RoutingRequest routing_request = MakeRoutingRequest();
+  link_ = SelectLink(routing_request);
   if (link_ == nullptr) {
     if (task_.is_recovery && remaining_time > Duration::zero()) {
       tried_addresses_.clear();
@@ -75,7 +88,7 @@ void Generation::StartSession() {
   command.set_unpaced_token_count(
       std::max(0, task_.client_token_count - kPacedCatchUpTokenCount));
   can_publish_ = !task_.is_recovery;
-  session_id_ = link_->StartSession(std::move(command), *this);
+  session_id_ = link_->StartSession(std::move(command), routing_request, *this);
   // The orchestrator limits the wait of a new request.
   if (!task_.is_recovery) return ScheduleStallCheck();
   ScheduleFailure(remaining_time,
@@ -116,6 +129,11 @@ absl::Status Generation::HandleToken(const wire::GeneratedToken& token) {
         "unexpected token {} at position {} after {} tokens; request_id={}",
         token.token(), token.position(), task_.known_tokens.size(),
         task_.request_id));
+  }
+  if (!token.expert_signature().empty()) {
+    pool_.signatures().RecordSignature(
+        task_.tenant_id, prefix_key_,
+        DecodeSignature(token.expert_signature()));
   }
   last_token_time_ = Clock::now();
   task_.known_tokens.push_back(token.token());

@@ -70,7 +70,8 @@ class Generation : private SessionObserver {
   void PublishPrefix();
 
  private:
-  OrchestratorLink* SelectLink();
+  RoutingRequest MakeRoutingRequest() const;
+  OrchestratorLink* SelectLink(const RoutingRequest& request);
   void StartSession();
   void CloseSession();
   void ScheduleFailure(Duration delay, std::string message);
@@ -87,7 +88,7 @@ class Generation : private SessionObserver {
   const GenerationOptions& options_;
   Task task_;  // `known_tokens` grows; `is_recovery` is set by the admission.
   Observer& observer_;
-  const PromptAffinity affinity_;
+  const uint64_t prefix_key_;
 
   OrchestratorLink* link_ = nullptr;  // Null without a session.
   uint64_t session_id_ = 0;

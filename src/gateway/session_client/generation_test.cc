@@ -183,8 +183,9 @@ TEST_F(GenerationTest, ReplayPrefersOrchestratorWithDetachedSession) {
   OrchestratorLink* link =
       fleet_.pool().SelectLink({}, std::array{first_->GetAddress()});
   const auto idle = fleet_.AddOrchestrator();
-  ASSERT_TRUE(RunUntil(event_loop_,
-                       [&] { return link->GetPrefillDelay() > Duration(); }));
+  ASSERT_TRUE(RunUntil(event_loop_, [&] {
+    return link->MakeCandidate({}).prefill_delay_seconds > 0;
+  }));
 
   first_.reset();
 
@@ -192,15 +193,14 @@ TEST_F(GenerationTest, ReplayPrefersOrchestratorWithDetachedSession) {
   EXPECT_EQ(busy->starts.size(), 1);
 }
 
-TEST_F(GenerationTest, AvoidsLinkThatHasRecentlyFailed) {
+TEST_F(GenerationTest, AvoidsLinkThatIsSuspected) {
   OrchestratorLink* link = fleet_.pool().SelectLink({});
   const auto second = fleet_.AddOrchestrator();
   const TimePoint close_time = Clock::now();
   first_->CloseConnections();
   ASSERT_TRUE(RunUntil(event_loop_, [&] { return !link->is_connected(); }));
-  ASSERT_TRUE(RunUntil(event_loop_, [&] {
-    return link->GetCandidate(Clock::now()).has_value();
-  }));
+  ASSERT_TRUE(
+      RunUntil(event_loop_, [&] { return link->IsAvailable(Clock::now()); }));
 
   int selection_count = 0;
   for (uint64_t key = 0; key < 100; ++key) {
@@ -208,8 +208,8 @@ TEST_F(GenerationTest, AvoidsLinkThatHasRecentlyFailed) {
   }
 
   // On a stalled machine the penalty may have ended by now.
-  EXPECT_TRUE(selection_count == 0 || !link->HasRecentlyFailed(Clock::now()));
-  EXPECT_TRUE(link->HasRecentlyFailed(close_time));
+  EXPECT_TRUE(selection_count == 0 || !link->IsSuspected(Clock::now()));
+  EXPECT_TRUE(link->IsSuspected(close_time));
   EXPECT_EQ(fleet_.pool().SelectLink({}, std::array{second->GetAddress()}),
             link);
 }

@@ -16,8 +16,6 @@ namespace {
 
 // Keeps a frame of full-context prompts below kMaxFramePayloadSize.
 constexpr int kMaxCommandsPerFrame = 128;
-// No report for this long means that the load has not changed.
-constexpr Duration kMaxLoadReportDelay = std::chrono::milliseconds(200);
 constexpr Duration kFailedLinkPenalty = std::chrono::seconds(3);
 
 }  // namespace
@@ -30,6 +28,7 @@ OrchestratorLink::OrchestratorLink(boost::asio::io_context& event_loop,
       address_hash_(XXH3_64bits(address_.data(), address_.size())),
       max_silence_(options.liveness_timeout * 2 / 3),
       answer_timeout_(options.liveness_timeout * 2),
+      stall_timeout_(options.liveness_timeout * 2 / 5),
       client_(event_loop, endpoint, options,
               {.on_frame =
                    [this](Connection&, const Frame& frame) {
@@ -40,32 +39,25 @@ OrchestratorLink::OrchestratorLink(boost::asio::io_context& event_loop,
                      HandleClose(reason);
                    }}) {}
 
-std::optional<OrchestratorCandidate> OrchestratorLink::GetCandidate(
-    TimePoint now) const {
+bool OrchestratorLink::IsAvailable(TimePoint now) const {
   const Connection* connection = client_.GetConnection();
-  if (connection == nullptr || !load_ || load_->is_draining() ||
-      now - connection->last_receive_time() > max_silence_) {
-    return std::nullopt;
-  }
-  return OrchestratorCandidate{
-      .address_hash = address_hash_,
-      .thread_count = std::max(1, load_->thread_count()),
-      .session_count =
-          foreign_session_count_ + static_cast<int>(sessions_.size()),
-      .prefill_delay_seconds = load_->prefill_delay_seconds(),
-      .prefill_seconds_per_token = load_->prefill_seconds_per_token(),
-      .unreported_token_count = GetUnreportedTokenCount(now),
-      .is_full = load_->is_full()};
+  return connection != nullptr && view_.load() && !is_draining() &&
+         now - connection->last_receive_time() <= max_silence_;
+}
+
+OrchestratorCandidate OrchestratorLink::MakeCandidate(
+    const RoutingRequest& request) const {
+  OrchestratorCandidate candidate =
+      view_.MakeCandidate(request, sessions_.size());
+  candidate.address_hash = address_hash_;
+  return candidate;
 }
 
 uint64_t OrchestratorLink::StartSession(wire::StartSession command,
+                                        const RoutingRequest& request,
                                         SessionObserver& observer) {
-  const TimePoint now = Clock::now();
-  unreported_token_count_ = GetUnreportedTokenCount(now);
-  if (unreported_token_count_ == 0) first_unreported_time_ = now;
-  unreported_token_count_ +=
-      command.request().prompt_size() + command.known_tokens_size();
   const uint64_t session_id = next_session_id_++;
+  view_.RecordStart(session_id, request);
   sessions_.emplace(session_id, &observer);
   command.set_session_id(session_id);
   *AddCommand().mutable_start() = std::move(command);
@@ -81,12 +73,12 @@ void OrchestratorLink::CloseSession(uint64_t session_id) {
   AddCommand().mutable_close()->set_session_id(session_id);
 }
 
-void OrchestratorLink::EvictSessions(size_t count) {
+void OrchestratorLink::EvictSessions(size_t count, uint64_t min_session_id) {
   // A copy, because observers close and start sessions.
   std::vector<uint64_t> session_ids;
   for (const auto& [session_id, observer] : sessions_) {
     if (session_ids.size() == count) break;
-    session_ids.push_back(session_id);
+    if (session_id >= min_session_id) session_ids.push_back(session_id);
   }
   for (const uint64_t session_id : session_ids) {
     if (SessionObserver* observer = FindSession(session_id)) {
@@ -102,12 +94,28 @@ void OrchestratorLink::ExpireDetachedSessions(TimePoint now) {
   });
 }
 
-bool OrchestratorLink::HasRecentlyFailed(TimePoint now) const {
-  return failure_time_ && now - *failure_time_ < kFailedLinkPenalty;
+bool OrchestratorLink::IsSuspected(TimePoint now) const {
+  return silence_ >= stall_timeout_ / 2 ||
+         (failure_time_ && now - *failure_time_ < kFailedLinkPenalty);
+}
+
+void OrchestratorLink::EvictStalledSessions() {
+  if (silence_ < stall_timeout_ / 2) return;
+  if (silence_ < stall_timeout_) {
+    EvictSessions(sessions_.size(), answered_session_id_ + 1);
+  } else {
+    spdlog::warn("orchestrator {} with {} sessions was silent for {} ms",
+                 address_, sessions_.size(), ToMilliseconds(silence_));
+    EvictSessions(sessions_.size());
+  }
+  if (sessions_.empty()) failure_time_ = Clock::now();
 }
 
 void OrchestratorLink::CheckResponsiveness(Duration interval) {
   Connection* connection = client_.GetConnection();
+  const bool expects_messages =
+      view_.has_routing_reports() && !sessions_.empty();
+  silence_ = expects_messages ? silence_ + interval : Duration::zero();
   if (connection == nullptr || answered_session_id_ >= awaited_session_id_) {
     awaited_session_id_ = next_session_id_ - 1;
     answer_delay_ = Duration::zero();
@@ -136,12 +144,6 @@ void OrchestratorLink::FlushCommands() {
   commands_.Clear();
 }
 
-int64_t OrchestratorLink::GetUnreportedTokenCount(TimePoint now) const {
-  return sessions_.empty() || now - first_unreported_time_ > kMaxLoadReportDelay
-             ? 0
-             : unreported_token_count_;
-}
-
 SessionObserver* OrchestratorLink::FindSession(uint64_t session_id) const {
   const auto entry = sessions_.find(session_id);
   return entry == sessions_.end() ? nullptr : entry->second;
@@ -156,8 +158,10 @@ SessionObserver* OrchestratorLink::RemoveSession(uint64_t session_id) {
 absl::Status OrchestratorLink::HandleFrame(const Frame& frame) {
   if (frame.type != MessageType::kSessionEvents) return absl::OkStatus();
   RETURN_IF_ERROR(ParseMessage(frame, events_));
+  silence_ = Duration::zero();
   answered_session_id_ =
       std::max(answered_session_id_, events_.received_session_id());
+  view_.ApplyEvents(events_, sessions_.size());
   for (const wire::SessionAdmitted& event : events_.admitted()) {
     if (SessionObserver* observer = FindSession(event.session_id())) {
       observer->HandleAdmission(event.cached_token_count());
@@ -182,12 +186,6 @@ absl::Status OrchestratorLink::HandleFrame(const Frame& frame) {
   for (const std::string& request_id : events_.detached_request_ids()) {
     detachment_times_[request_id] = Clock::now();
   }
-  if (events_.has_load()) {
-    load_ = events_.load();
-    unreported_token_count_ = 0;
-    foreign_session_count_ = std::max(
-        0, load_->session_count() - static_cast<int>(sessions_.size()));
-  }
   return absl::OkStatus();
 }
 
@@ -197,7 +195,7 @@ void OrchestratorLink::HandleClose(const absl::Status& reason) {
                  sessions_.size(), reason.ToString());
   }
   if (!is_draining()) failure_time_ = Clock::now();
-  load_.reset();
+  view_ = {};
   detachment_times_.clear();
   answered_session_id_ = next_session_id_ - 1;
   EvictSessions(sessions_.size());

@@ -9,7 +9,7 @@
 #include <unordered_map>
 
 #include "absl/container/flat_hash_map.h"
-#include "gateway/session_client/orchestrator_selection.h"
+#include "gateway/session_client/orchestrator_view.h"
 #include "net/rpc/rpc_client.h"
 #include "protocol/session/session.pb.h"
 
@@ -37,17 +37,21 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   OrchestratorLink(boost::asio::io_context& event_loop,
                    const Endpoint& endpoint, const ConnectionOptions& options);
 
-  // Returns the session id. Requires GetCandidate() to have a value.
-  uint64_t StartSession(wire::StartSession command, SessionObserver& observer);
+  // Returns the session id. Requires IsAvailable().
+  uint64_t StartSession(wire::StartSession command,
+                        const RoutingRequest& request,
+                        SessionObserver& observer);
   void PublishPrefix(uint64_t session_id);
   // Discards all later events of the session.
   void CloseSession(uint64_t session_id);
 
   // Closes up to `count` sessions and reports them as lost.
-  void EvictSessions(size_t count);
+  void EvictSessions(size_t count, uint64_t min_session_id = 0);
 
-  // Returns the load, unless the orchestrator cannot take a session.
-  std::optional<OrchestratorCandidate> GetCandidate(TimePoint now) const;
+  // Returns whether the orchestrator can take a session.
+  bool IsAvailable(TimePoint now) const;
+  // Requires IsAvailable().
+  OrchestratorCandidate MakeCandidate(const RoutingRequest& request) const;
 
   // Returns true, once, if the orchestrator has recently detached a session of
   // the request.
@@ -56,27 +60,34 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   }
   void ExpireDetachedSessions(TimePoint now);
 
-  // Returns true for a few seconds after the connection was lost. A link that
-  // damages frames reconnects at once, and would lose its new sessions too.
-  bool HasRecentlyFailed(TimePoint now) const;
+  // Returns true while the orchestrator's messages are overdue, and for a few
+  // seconds after the link has lost its sessions. A link that damages frames
+  // reconnects at once, and would lose its new sessions too.
+  bool IsSuspected(TimePoint now) const;
+
+  // Evicts the sessions of a silent orchestrator before its connection times
+  // out: first those that it has not acknowledged, since they need no replay.
+  void EvictStalledSessions();
 
   const std::string& address() const { return address_; }
   bool is_connected() const { return client_.GetConnection() != nullptr; }
-  bool is_draining() const { return load_ && load_->is_draining(); }
-  // As last reported.
-  Duration GetPrefillDelay() const {
-    return FromSeconds(load_ ? load_->prefill_delay_seconds() : 0);
+  bool is_draining() const {
+    return view_.load() && view_.load()->is_draining();
+  }
+  bool has_spare_capacity() const {
+    return view_.load() && HasSpareCapacity(view_.load()->is_full(),
+                                            view_.load()->full_fraction());
   }
   size_t session_count() const { return sessions_.size(); }
 
-  // Closes the connection if StartSession commands stay unanswered, as on a
-  // link that passes only a few bytes per second. Call it every `interval`.
+  // Measures the orchestrator's silence, and closes the connection if
+  // StartSession commands stay unanswered, as on a link that passes only a few
+  // bytes per second. Call it every `interval`.
   void CheckResponsiveness(Duration interval);
 
  private:
   absl::Status HandleFrame(const Frame& frame);
   void HandleClose(const absl::Status& reason);
-  int64_t GetUnreportedTokenCount(TimePoint now) const;
   SessionObserver* FindSession(uint64_t session_id) const;
   SessionObserver* RemoveSession(uint64_t session_id);
   wire::SessionCommand& AddCommand();
@@ -88,22 +99,19 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   // New sessions avoid a silent orchestrator before its connection times out.
   const Duration max_silence_;
   const Duration answer_timeout_;
+  const Duration stall_timeout_;  // Half of it makes the link suspected.
   uint64_t next_session_id_ = 1;
   // An orchestrator acknowledges sessions at once, in the order of ids.
   uint64_t answered_session_id_ = 0;
   uint64_t awaited_session_id_ = 0;
   // Summed from intervals, so that a pause of this process does not count.
   Duration answer_delay_{};
+  Duration silence_{};  // While there are sessions.
   // Unlike an Abseil map, it iterates in the same order in every run.
   std::unordered_map<uint64_t, SessionObserver*> sessions_;
   wire::SessionCommands commands_;
   wire::SessionEvents events_;  // Reused, so that parsing does not allocate.
-  std::optional<wire::OrchestratorLoad> load_;
-  // Sessions of other gateways, as of `load_`.
-  int foreign_session_count_ = 0;
-  // The tokens of the sessions that were started since `load_`.
-  int64_t unreported_token_count_ = 0;
-  TimePoint first_unreported_time_;
+  OrchestratorView view_;
   absl::flat_hash_map<std::string, TimePoint> detachment_times_;
   std::optional<TimePoint> failure_time_;
   RpcClient client_;

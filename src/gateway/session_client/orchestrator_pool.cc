@@ -9,17 +9,15 @@
 namespace moeserve {
 namespace {
 
-constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(200);
+constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(100);
 // Spreads the replays of a drain over 3 s.
-constexpr size_t kEvictionBatchCount = 15;
+constexpr size_t kEvictionBatchCount = 30;
 
-std::optional<OrchestratorCandidate> GetCandidateUnlessExcluded(
-    const OrchestratorLink& link,
-    std::span<const std::string> excluded_addresses, TimePoint now) {
-  if (std::ranges::count(excluded_addresses, link.address()) > 0) {
-    return std::nullopt;
-  }
-  return link.GetCandidate(now);
+bool IsEligible(const OrchestratorLink& link,
+                std::span<const std::string> excluded_addresses,
+                TimePoint now) {
+  return link.IsAvailable(now) &&
+         std::ranges::count(excluded_addresses, link.address()) == 0;
 }
 
 }  // namespace
@@ -44,22 +42,21 @@ void OrchestratorPool::SetMembers(const wire::ClusterTable& table) {
 }
 
 OrchestratorLink* OrchestratorPool::SelectLink(
-    const PromptAffinity& affinity,
+    const RoutingRequest& request,
     std::span<const std::string> excluded_addresses) const {
   const TimePoint now = Clock::now();
   std::vector<OrchestratorCandidate> candidates;
   std::vector<OrchestratorLink*> links;
   for (const bool has_failed : {false, true}) {
     for (const auto& [address, entry] : entries_) {
-      if (entry.link->HasRecentlyFailed(now) != has_failed) continue;
-      if (const auto candidate = GetCandidateUnlessExcluded(
-              *entry.link, excluded_addresses, now)) {
-        candidates.push_back(*candidate);
+      if (entry.link->IsSuspected(now) != has_failed) continue;
+      if (IsEligible(*entry.link, excluded_addresses, now)) {
+        candidates.push_back(entry.link->MakeCandidate(request));
         links.push_back(entry.link.get());
       }
     }
     if (!links.empty()) {
-      return links[SelectOrchestrator(candidates, affinity)];
+      return links[SelectOrchestrator(candidates, request)];
     }
   }
   return nullptr;
@@ -69,9 +66,7 @@ bool OrchestratorPool::HasAvailableLink(
     std::span<const std::string> excluded_addresses) const {
   const TimePoint now = Clock::now();
   return std::ranges::any_of(entries_, [&](const auto& item) {
-    return GetCandidateUnlessExcluded(*item.second.link, excluded_addresses,
-                                      now)
-        .has_value();
+    return IsEligible(*item.second.link, excluded_addresses, now);
   });
 }
 
@@ -79,10 +74,9 @@ bool OrchestratorPool::HasCapacity(
     std::span<const std::string> excluded_addresses) const {
   const TimePoint now = Clock::now();
   return std::ranges::any_of(entries_, [&](const auto& item) {
-    const auto candidate =
-        GetCandidateUnlessExcluded(*item.second.link, excluded_addresses, now);
-    return candidate && !candidate->is_full &&
-           !item.second.link->HasRecentlyFailed(now);
+    const OrchestratorLink& link = *item.second.link;
+    return IsEligible(link, excluded_addresses, now) &&
+           link.has_spare_capacity() && !link.IsSuspected(now);
   });
 }
 
@@ -90,7 +84,7 @@ OrchestratorLink* OrchestratorPool::TakeDetachedSession(
     const std::string& request_id) {
   for (auto& [address, entry] : entries_) {
     if (entry.link->TakeDetachedSession(request_id) &&
-        entry.link->GetCandidate(Clock::now())) {
+        entry.link->IsAvailable(Clock::now())) {
       return entry.link.get();
     }
   }
@@ -106,6 +100,14 @@ void OrchestratorPool::MaintainLinks() {
   for (auto& [address, entry] : entries_) {
     entry.link->ExpireDetachedSessions(Clock::now());
     entry.link->CheckResponsiveness(kMaintenanceInterval);
+  }
+  const bool has_healthy_link =
+      std::ranges::any_of(entries_, [now = Clock::now()](const auto& item) {
+        return item.second.link->IsAvailable(now) &&
+               !item.second.link->IsSuspected(now);
+      });
+  for (auto& [address, entry] : entries_) {
+    if (has_healthy_link) entry.link->EvictStalledSessions();
     if (!entry.link->is_draining()) {
       entry.eviction_batch_size = 0;
     } else if (HasAvailableLink()) {

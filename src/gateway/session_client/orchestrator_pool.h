@@ -8,6 +8,7 @@
 #include <string>
 
 #include "gateway/session_client/orchestrator_link.h"
+#include "gateway/session_client/signature_table.h"
 #include "net/rpc/periodic_timer.h"
 #include "protocol/cluster/cluster.pb.h"
 
@@ -24,17 +25,16 @@ class OrchestratorPool {
   void SetMembers(const wire::ClusterTable& table);
 
   // Returns the link for a new session, or null if none but those of
-  // `excluded_addresses` can take one. Links that have recently failed come
-  // last.
+  // `excluded_addresses` can take one. Suspected links come last.
   OrchestratorLink* SelectLink(
-      const PromptAffinity& affinity,
+      const RoutingRequest& request,
       std::span<const std::string> excluded_addresses = {}) const;
 
   // Returns true if SelectLink() would return a link.
   bool HasAvailableLink(
       std::span<const std::string> excluded_addresses = {}) const;
 
-  // Returns true if such a link is not full and has not failed recently.
+  // Returns true if such a link has spare capacity and is not suspected.
   bool HasCapacity(std::span<const std::string> excluded_addresses) const;
 
   // Returns, once, an available link to an orchestrator that has a detached
@@ -42,6 +42,7 @@ class OrchestratorPool {
   OrchestratorLink* TakeDetachedSession(const std::string& request_id);
 
   boost::asio::io_context& event_loop() const { return event_loop_; }
+  SignatureTable& signatures() { return signatures_; }
 
  private:
   struct Entry {
@@ -55,6 +56,7 @@ class OrchestratorPool {
   boost::asio::io_context& event_loop_;
   const ConnectionOptions options_;
   std::map<std::string, Entry> entries_;  // By address.
+  SignatureTable signatures_;
   PeriodicTimer timer_;
 };
 

@@ -4,84 +4,181 @@
 
 #include <algorithm>
 #include <cmath>
-#include <tuple>
+#include <limits>
 #include <utility>
-#include <vector>
 
 namespace moeserve {
 namespace {
 
-constexpr size_t kAffinityTokenCount = 32;
-// journal/session-routing.md has the measurements behind these constants.
-// The part of a prompt that is expected to miss the prefix cache.
-constexpr double kUncachedFraction = 0.7;
-// Scales the cost of the rendezvous position. It exceeds the time that a cache
-// hit saves this request, because a miss also delays later requests.
-constexpr double kAffinityOverPrefillTime = 3;
-constexpr double kMinAffinitySeconds = 0.02;
+constexpr size_t kPrefixKeyTokenCount = 32;
+
+// Costs are in seconds of prefill delay. journal/session-routing.md has the
+// measurements behind these constants.
+
+// The prefill time that a cache hit saves counts this often, since a miss also
+// delays later requests.
+constexpr double kCachedTimeWeight = 10;
 // The cost of holding exactly one's share of the sessions. It grows with the
-// fourth power of the session count.
-constexpr double kFullShareSeconds = 0.15;
+// fourth power of the session count, so it bounds every affinity.
+constexpr double kFullShareSeconds = 1;
 constexpr double kSessionCountSlack = 8;
+// The cost of one nat of `expert_cross_entropy`. Unrelated requests add
+// about 1.
+constexpr double kDivergenceSeconds = 4;
+// The cost of a link's token messages, which its sessions share.
+constexpr double kLinkSeconds = 0.1;
+// With fewer sessions per orchestrator, cohorts are too small to share weight
+// reads or messages, so these two costs fade.
+constexpr double kSharingSessionCount = 64;
+// The cost of having been full all of the last second.
+constexpr double kSaturationSeconds = 4;
+// The cost of not using the first orchestrator in a prefix's rendezvous order,
+// where its requests meet until one of them is reported as cached.
+constexpr double kRendezvousSeconds = 0.015;
+// In an overload, each orchestrator has room for moments. Requests that chased
+// these would lose every affinity, and so lower the capacity.
+constexpr double kMaxSpareFullFraction = 0.5;
+// A full orchestrator still admits a recovery, unless it lacks memory.
+constexpr double kFullRecoverySeconds = 0.3;
+// All gateways replay a lost orchestrator's streams at once, from equal
+// reports. With a choice among all candidates, they would pick the same few.
+constexpr size_t kRecoveryChoiceCount = 4;
+
+// Aggregates over all candidates.
+struct ClusterLoad {
+  double GetShare(const OrchestratorCandidate& candidate) const {
+    return has_capacities ? candidate.session_capacity / session_capacity
+                          : candidate.thread_count / thread_count;
+  }
+
+  double session_count = 0;
+  double session_capacity = 0;
+  double thread_count = 0;
+  double mean_seconds_per_token = 0;
+  double sharing_weight = 0;
+  bool has_spare_capacity = false;
+  bool has_capacities = true;
+  double min_cross_entropy = std::numeric_limits<double>::max();
+};
+
+ClusterLoad SumLoads(std::span<const OrchestratorCandidate> candidates) {
+  ClusterLoad load;
+  for (const OrchestratorCandidate& candidate : candidates) {
+    load.session_count += candidate.session_count;
+    load.session_capacity += candidate.session_capacity;
+    load.mean_seconds_per_token +=
+        candidate.prefill_seconds_per_token / candidates.size();
+    load.has_spare_capacity |=
+        HasSpareCapacity(candidate.is_full, candidate.full_fraction);
+    load.thread_count += candidate.thread_count;
+    load.has_capacities &= candidate.session_capacity > 0;
+    load.min_cross_entropy = std::min(
+        load.min_cross_entropy,
+        candidate.expert_cross_entropy.value_or(load.min_cross_entropy));
+  }
+  load.sharing_weight = std::min(
+      1.0, load.session_count / candidates.size() / kSharingSessionCount);
+  return load;
+}
 
 // The rank is exponentially distributed, so each candidate has the lowest one
 // for a share of the keys in proportion to its threads.
-double ComputeRank(const OrchestratorCandidate& candidate,
-                   uint64_t affinity_key) {
-  const uint64_t hash = XXH3_64bits_withSeed(&affinity_key, sizeof affinity_key,
-                                             candidate.address_hash);
+double ComputeRendezvousRank(const OrchestratorCandidate& candidate,
+                             uint64_t key) {
+  const uint64_t hash =
+      XXH3_64bits_withSeed(&key, sizeof key, candidate.address_hash);
   return -std::log(std::ldexp((hash >> 11) + 1, -53)) / candidate.thread_count;
 }
 
+// Returns the time to finish the prefill, plus the cost of the session count.
 double ComputeLoadSeconds(const OrchestratorCandidate& candidate,
-                          double sessions_per_thread) {
+                          const RoutingRequest& request,
+                          const ClusterLoad& cluster) {
   const double share_ratio =
       candidate.session_count /
-      (sessions_per_thread * candidate.thread_count + kSessionCountSlack);
+      (cluster.GetShare(candidate) * cluster.session_count +
+       kSessionCountSlack);
   return candidate.prefill_delay_seconds +
-         kUncachedFraction * candidate.prefill_seconds_per_token *
-             static_cast<double>(candidate.unreported_token_count) +
-         kFullShareSeconds * std::pow(share_ratio, 4);
+         (request.token_count - candidate.cached_token_count) *
+             candidate.prefill_seconds_per_token +
+         kFullShareSeconds * std::pow(share_ratio, 4) +
+         kSaturationSeconds * candidate.full_fraction;
+}
+
+// Returns the cost of the work that depends on the choice of `candidate`.
+double ComputeAffinitySeconds(const OrchestratorCandidate& candidate,
+                              const ClusterLoad& cluster) {
+  // An orchestrator without a profile suits any request.
+  const double divergence =
+      candidate.expert_cross_entropy.value_or(cluster.min_cross_entropy) -
+      cluster.min_cross_entropy;
+  return cluster.sharing_weight *
+             (kDivergenceSeconds * divergence +
+              kLinkSeconds / std::sqrt(1 + candidate.own_session_count)) -
+         kCachedTimeWeight * candidate.cached_token_count *
+             cluster.mean_seconds_per_token;
+}
+
+size_t SelectForNewRequest(std::span<const OrchestratorCandidate> candidates,
+                           const RoutingRequest& request,
+                           const ClusterLoad& cluster) {
+  const OrchestratorCandidate& preferred = *std::ranges::min_element(
+      candidates, {}, [&](const OrchestratorCandidate& candidate) {
+        return std::pair(-candidate.cached_token_count,
+                         ComputeRendezvousRank(candidate, request.prefix_key));
+      });
+  std::vector<std::pair<bool, double>> costs;
+  costs.reserve(candidates.size());
+  for (const OrchestratorCandidate& candidate : candidates) {
+    costs.emplace_back(candidate.is_full && cluster.has_spare_capacity,
+                       ComputeLoadSeconds(candidate, request, cluster) +
+                           ComputeAffinitySeconds(candidate, cluster) +
+                           (&candidate == &preferred ? 0 : kRendezvousSeconds));
+  }
+  return std::ranges::min_element(costs) - costs.begin();
+}
+
+// A stalled stream does not wait for an affinity.
+size_t SelectForRecovery(std::span<const OrchestratorCandidate> candidates,
+                         const RoutingRequest& request,
+                         const ClusterLoad& cluster) {
+  std::vector<std::pair<double, size_t>> choices;
+  choices.reserve(candidates.size());
+  for (const OrchestratorCandidate& candidate : candidates) {
+    choices.emplace_back(ComputeRendezvousRank(candidate, request.id_hash),
+                         choices.size());
+  }
+  std::ranges::sort(choices);
+  choices.resize(std::min(choices.size(), kRecoveryChoiceCount));
+  return std::ranges::min(
+             choices, {},
+             [&](const auto& choice) {
+               const OrchestratorCandidate& candidate =
+                   candidates[choice.second];
+               return ComputeLoadSeconds(candidate, request, cluster) +
+                      (candidate.is_full ? kFullRecoverySeconds : 0);
+             })
+      .second;
 }
 
 }  // namespace
 
-PromptAffinity ComputeAffinity(int64_t tenant_id,
-                               std::span<const TokenId> prompt) {
-  const auto start = prompt.first(std::min(prompt.size(), kAffinityTokenCount));
-  return {XXH3_64bits_withSeed(start.data(), start.size_bytes(), tenant_id),
-          static_cast<int>(prompt.size())};
+uint64_t ComputePrefixKey(int64_t tenant_id, std::span<const TokenId> prompt) {
+  const auto start =
+      prompt.first(std::min(prompt.size(), kPrefixKeyTokenCount));
+  return XXH3_64bits_withSeed(start.data(), start.size_bytes(), tenant_id);
+}
+
+bool HasSpareCapacity(bool is_full, double full_fraction) {
+  return !is_full && full_fraction < kMaxSpareFullFraction;
 }
 
 size_t SelectOrchestrator(std::span<const OrchestratorCandidate> candidates,
-                          const PromptAffinity& affinity) {
-  double session_count = 0;
-  double thread_count = 0;
-  double seconds_per_token = 0;
-  std::vector<std::pair<double, size_t>> ranked_indices;
-  for (const OrchestratorCandidate& candidate : candidates) {
-    session_count += candidate.session_count;
-    thread_count += candidate.thread_count;
-    seconds_per_token +=
-        candidate.prefill_seconds_per_token / candidates.size();
-    ranked_indices.emplace_back(ComputeRank(candidate, affinity.key),
-                                ranked_indices.size());
-  }
-  std::ranges::sort(ranked_indices);
-  const double affinity_seconds = std::max(
-      kMinAffinitySeconds,
-      kAffinityOverPrefillTime * affinity.token_count * seconds_per_token);
-
-  std::vector<std::tuple<bool, double, size_t>> costs;
-  for (const auto& [rank, index] : ranked_indices) {
-    const OrchestratorCandidate& candidate = candidates[index];
-    costs.emplace_back(
-        candidate.is_full,
-        ComputeLoadSeconds(candidate, session_count / thread_count) +
-            affinity_seconds * std::log1p(costs.size()),
-        index);
-  }
-  return std::get<size_t>(std::ranges::min(costs));
+                          const RoutingRequest& request) {
+  const ClusterLoad cluster = SumLoads(candidates);
+  return request.is_recovery
+             ? SelectForRecovery(candidates, request, cluster)
+             : SelectForNewRequest(candidates, request, cluster);
 }
 
 }  // namespace moeserve

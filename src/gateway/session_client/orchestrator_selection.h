@@ -3,38 +3,51 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
+#include <vector>
 
-#include "model/config.h"
+#include "protocol/session/expert_signature.h"
+#include "protocol/session/page_hash.h"
 
 namespace moeserve {
 
+// What routing knows about a session that is to start.
+struct RoutingRequest {
+  uint64_t prefix_key = 0;  // From ComputePrefixKey().
+  int token_count = 0;      // Of the prompt and the replayed output.
+  std::vector<PageHash> page_hashes;
+  std::optional<ExpertSignature> signature;  // Predicted.
+  bool is_recovery = false;
+  uint64_t id_hash = 0;  // Of the request id.
+};
+
+// An orchestrator's state, as it applies to one RoutingRequest.
 struct OrchestratorCandidate {
   uint64_t address_hash = 0;
   int thread_count = 1;  // At least 1.
   int session_count = 0;
+  int own_session_count = 0;    // Those of this gateway.
+  double session_capacity = 0;  // Zero if it is not reported.
   double prefill_delay_seconds = 0;
   double prefill_seconds_per_token = 0;
-  // Tokens of the sessions that `prefill_delay_seconds` does not include yet.
-  int64_t unreported_token_count = 0;
   bool is_full = false;
+  double full_fraction = 0;  // As in wire::OrchestratorLoad.
+  int cached_token_count = 0;
+  // Of the request's experts under the orchestrator's profile, in nats.
+  std::optional<double> expert_cross_entropy;
 };
 
-struct PromptAffinity {
-  uint64_t key = 0;  // Equal for a tenant's prompts with the same start.
-  int token_count = 0;
-};
+// Returns a key that is equal for a tenant's prompts with the same start.
+uint64_t ComputePrefixKey(int64_t tenant_id, std::span<const TokenId> prompt);
 
-PromptAffinity ComputeAffinity(int64_t tenant_id,
-                               std::span<const TokenId> prompt);
+// Returns whether requests should leave a full orchestrator for this one.
+bool HasSpareCapacity(bool is_full, double full_fraction);
 
-// Returns the index of the candidate for a new session. Among those that are
-// not full, it minimizes the sum of the prefill delay, a cost of the session
-// count, and the expected cost of missing the prefix cache. That cost grows
-// along the rendezvous order of `affinity.key`, which all gateways agree on.
-// `candidates` must not be empty.
+// Returns the index of the candidate for the session, by the costs that
+// docs/routing.md lists. `candidates` must not be empty.
 size_t SelectOrchestrator(std::span<const OrchestratorCandidate> candidates,
-                          const PromptAffinity& affinity);
+                          const RoutingRequest& request);
 
 }  // namespace moeserve
 

@@ -1,5 +1,6 @@
 #include "gateway/session_client/orchestrator_selection.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "gtest/gtest.h"
@@ -13,6 +14,12 @@ std::vector<OrchestratorCandidate> MakeCandidates() {
           {.address_hash = 33, .thread_count = 8}};
 }
 
+void AddSessions(int count, std::vector<OrchestratorCandidate>& candidates) {
+  for (int session = 0; session < count; ++session) {
+    ++candidates[SelectOrchestrator(candidates, {9})].session_count;
+  }
+}
+
 TEST(OrchestratorSelectionTest, KeyDependsOnTenantAndPromptStart) {
   const std::vector<TokenId> prompt(100, 5);
   std::vector<TokenId> other_end = prompt;
@@ -20,10 +27,9 @@ TEST(OrchestratorSelectionTest, KeyDependsOnTenantAndPromptStart) {
   std::vector<TokenId> other_start = prompt;
   other_start[3] = 6;
 
-  EXPECT_EQ(ComputeAffinity(1, prompt).key, ComputeAffinity(1, other_end).key);
-  EXPECT_NE(ComputeAffinity(1, prompt).key,
-            ComputeAffinity(1, other_start).key);
-  EXPECT_NE(ComputeAffinity(1, prompt).key, ComputeAffinity(2, prompt).key);
+  EXPECT_EQ(ComputePrefixKey(1, prompt), ComputePrefixKey(1, other_end));
+  EXPECT_NE(ComputePrefixKey(1, prompt), ComputePrefixKey(1, other_start));
+  EXPECT_NE(ComputePrefixKey(1, prompt), ComputePrefixKey(2, prompt));
 }
 
 TEST(OrchestratorSelectionTest, RemovalMovesOnlyKeysOfRemovedCandidate) {
@@ -41,15 +47,52 @@ TEST(OrchestratorSelectionTest, RemovalMovesOnlyKeysOfRemovedCandidate) {
   EXPECT_NEAR(removed_key_count, 2000, 150);  // It has half of the threads.
 }
 
-TEST(OrchestratorSelectionTest, SpreadsHotKeyInProportionToThreads) {
+TEST(OrchestratorSelectionTest, SpreadsHotKeyByThreadsIfACapacityIsUnknown) {
   auto candidates = MakeCandidates();
-  for (int session = 0; session < 1600; ++session) {
-    ++candidates[SelectOrchestrator(candidates, {9})].session_count;
-  }
+  candidates[0].session_capacity = 1000;
+
+  AddSessions(1600, candidates);
 
   for (const OrchestratorCandidate& candidate : candidates) {
     EXPECT_LE(candidate.session_count, 103 * candidate.thread_count + 3);
   }
+}
+
+TEST(OrchestratorSelectionTest, SlowCandidateGetsFewerSessions) {
+  auto candidates = MakeCandidates();
+  candidates[0].session_capacity = candidates[1].session_capacity = 400;
+  candidates[2].session_capacity = 200;
+
+  AddSessions(500, candidates);
+
+  EXPECT_NEAR(candidates[2].session_count, 100, 6);
+}
+
+TEST(OrchestratorSelectionTest, SessionShareBoundsExpertAffinity) {
+  std::vector<OrchestratorCandidate> candidates(
+      14, {.session_count = 100, .expert_cross_entropy = 5});
+  candidates[3].expert_cross_entropy = 4;
+
+  AddSessions(30, candidates);
+  EXPECT_EQ(candidates[3].session_count, 130);
+  AddSessions(1370, candidates);
+  EXPECT_LT(candidates[3].session_count, 1.6 * 200);
+}
+
+TEST(OrchestratorSelectionTest, SpreadsRecoveriesThatSeeEqualReports) {
+  std::vector<OrchestratorCandidate> candidates;
+  for (uint64_t index = 0; index < 240; ++index) {
+    candidates.push_back(
+        {.address_hash = index, .prefill_delay_seconds = index / 1000.0});
+  }
+  std::vector<int> replay_counts(candidates.size());
+
+  for (uint64_t id_hash = 0; id_hash < 200; ++id_hash) {
+    ++replay_counts[SelectOrchestrator(
+        candidates, {.is_recovery = true, .id_hash = id_hash})];
+  }
+
+  EXPECT_LE(std::ranges::max(replay_counts), 10);
 }
 
 // Three candidates that prefill 1,000 tokens in 0.1 s.
@@ -58,40 +101,54 @@ class PrefillDelaySelectionTest : public testing::Test {
   PrefillDelaySelectionTest() {
     for (OrchestratorCandidate& candidate : candidates_) {
       candidate.prefill_seconds_per_token = 1e-4;
+      candidate.session_count = 25 * candidate.thread_count;
+      candidate.expert_cross_entropy = 5;
     }
   }
 
-  bool IsPreferredSelected(int token_count) const {
-    return &candidates_[SelectOrchestrator(candidates_, {9, token_count})] ==
-           &preferred_;
+  bool IsFirstSelected() const {
+    return SelectOrchestrator(candidates_, request_) == 0;
   }
 
+  RoutingRequest request_{.prefix_key = 9, .token_count = 3000};
   std::vector<OrchestratorCandidate> candidates_ = MakeCandidates();
-  OrchestratorCandidate& preferred_ =
-      candidates_[SelectOrchestrator(candidates_, {9})];
+  OrchestratorCandidate& first_ = candidates_[0];
 };
 
-TEST_F(PrefillDelaySelectionTest, LongerPromptAcceptsMoreDelayForItsPrefix) {
-  preferred_.prefill_delay_seconds = 0.5;
+TEST_F(PrefillDelaySelectionTest, LongerCachedPrefixIsWorthMoreDelay) {
+  first_.prefill_delay_seconds = 0.5;
 
-  EXPECT_FALSE(IsPreferredSelected(500));
-  EXPECT_TRUE(IsPreferredSelected(3000));
+  first_.cached_token_count = 128;
+  EXPECT_FALSE(IsFirstSelected());
+  first_.cached_token_count = 1280;
+  EXPECT_TRUE(IsFirstSelected());
 }
 
-TEST_F(PrefillDelaySelectionTest, CountsTokensThatAreNotReportedYet) {
-  preferred_.unreported_token_count = 500;
-  EXPECT_TRUE(IsPreferredSelected(1000));
-  preferred_.unreported_token_count = 8000;
-  EXPECT_FALSE(IsPreferredSelected(1000));
+TEST_F(PrefillDelaySelectionTest, RecoveryDoesNotWaitForSimilarExperts) {
+  first_.prefill_delay_seconds = 0.2;
+  first_.expert_cross_entropy = 4;
+
+  EXPECT_TRUE(IsFirstSelected());
+  request_.is_recovery = true;
+  EXPECT_FALSE(IsFirstSelected());
 }
 
 TEST_F(PrefillDelaySelectionTest, PrefersAnyDelayToAFullCandidate) {
-  for (OrchestratorCandidate& candidate : candidates_) {
-    if (&candidate != &preferred_) candidate.prefill_delay_seconds = 5;
-  }
-  preferred_.is_full = true;
+  candidates_[1].prefill_delay_seconds = candidates_[2].prefill_delay_seconds =
+      5;
+  first_.cached_token_count = 2048;
+  first_.is_full = true;
 
-  EXPECT_FALSE(IsPreferredSelected(1000));
+  EXPECT_FALSE(IsFirstSelected());
+}
+
+TEST_F(PrefillDelaySelectionTest, KeepsAffinityInOverload) {
+  for (OrchestratorCandidate& candidate : candidates_)
+    candidate.full_fraction = 0.9;
+  first_.cached_token_count = 2048;
+  first_.is_full = true;
+
+  EXPECT_TRUE(IsFirstSelected());
 }
 
 }  // namespace

@@ -196,6 +196,11 @@ SchedulerStatistics Scheduler::GetStatistics() const {
   statistics.prefill_seconds_per_token =
       prefill_planner_.GetServiceSeconds(typical_prompt) /
       prefill_planner_.service_rate() / typical_prompt.row_count;
+  const RowLoad streams =
+      reservations_.load() + RowLoad{1, kPromptTokensWithinLimit};
+  statistics.stream_capacity =
+      streams.row_count * ToSeconds(options_.gap_limit) /
+      cost_model_.GetMarginalSeconds(Priority::kUrgent, streams);
   statistics.utilization = std::lerp(
       decode_planner_.GetUtilization(), 1,
       std::min(1.0, prefill_planner_.GetServiceSeconds(in_flight_load) /

@@ -29,6 +29,8 @@ struct SchedulerStatistics {
   // The predicted wait of a new prompt before its prefill starts.
   Duration prefill_delay{};
   double prefill_seconds_per_token = 0;
+  // The streams of the present mean length whose task time is the gap limit.
+  double stream_capacity = 0;
   // Another request would be admitted only at the expense of another.
   bool is_full = false;
   // The fraction of the time that the present streams and prompts need.

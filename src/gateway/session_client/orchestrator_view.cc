@@ -1,0 +1,87 @@
+#include "gateway/session_client/orchestrator_view.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace moeserve {
+namespace {
+
+// An expert with less than one call in this many rows of a cohort costs a whole
+// weight read for each call, however rare it is.
+constexpr float kCohortRowCount = 64;
+
+ExpertSignature ComputeSurprisals(ExpertSignature fractions) {
+  const float min_fraction =
+      1 / (kCohortRowCount * kExpertsPerToken * kSignatureLayerCount);
+  for (float& value : fractions) value = -std::log(value + min_fraction);
+  return fractions;
+}
+
+}  // namespace
+
+void OrchestratorView::ApplyEvents(const wire::SessionEvents& events,
+                                   int own_session_count) {
+  received_session_id_ =
+      std::max(received_session_id_, events.received_session_id());
+  if (events.has_routing()) ApplyReport(events.routing());
+  if (!events.has_load()) return;
+  load_ = events.load();
+  while (!unreported_starts_.empty() &&
+         unreported_starts_.front().session_id <= received_session_id_) {
+    unreported_token_count_ -= unreported_starts_.front().uncached_token_count;
+    unreported_starts_.pop_front();
+  }
+  foreign_session_count_ =
+      std::max(0, load_->session_count() - own_session_count);
+}
+
+void OrchestratorView::ApplyReport(const wire::RoutingReport& report) {
+  has_routing_reports_ = true;
+  for (const uint32_t change : report.page_changes()) {
+    if ((change & kPageRemovedBit) != 0) {
+      cached_pages_.erase(change & ~kPageRemovedBit);
+    } else {
+      cached_pages_.insert(change);
+    }
+  }
+  if (report.expert_profile().empty()) return;
+  surprisals_ = ComputeSurprisals(DecodeSignature(report.expert_profile()));
+}
+
+void OrchestratorView::RecordStart(uint64_t session_id,
+                                   const RoutingRequest& request) {
+  const int token_count = request.token_count - CountCachedTokens(request);
+  unreported_starts_.push_back({session_id, token_count});
+  unreported_token_count_ += token_count;
+}
+
+// A cache that has a page also has the pages before it.
+int OrchestratorView::CountCachedTokens(const RoutingRequest& request) const {
+  const auto first_missing = std::ranges::partition_point(
+      request.page_hashes,
+      [this](PageHash hash) { return cached_pages_.contains(hash); });
+  return kHashedPageTokenCount * (first_missing - request.page_hashes.begin());
+}
+
+OrchestratorCandidate OrchestratorView::MakeCandidate(
+    const RoutingRequest& request, int own_session_count) const {
+  const double seconds_per_token = load_->prefill_seconds_per_token();
+  OrchestratorCandidate candidate{
+      .thread_count = std::max(1, load_->thread_count()),
+      .session_count = foreign_session_count_ + own_session_count,
+      .own_session_count = own_session_count,
+      .session_capacity = load_->session_capacity(),
+      .prefill_delay_seconds = load_->prefill_delay_seconds() +
+                               unreported_token_count_ * seconds_per_token,
+      .prefill_seconds_per_token = seconds_per_token,
+      .is_full = load_->is_full(),
+      .full_fraction = load_->full_fraction(),
+      .cached_token_count = CountCachedTokens(request)};
+  if (request.signature && surprisals_) {
+    candidate.expert_cross_entropy =
+        ComputeDotProduct(*request.signature, *surprisals_);
+  }
+  return candidate;
+}
+
+}  // namespace moeserve
