@@ -134,7 +134,9 @@ void ComputeAttention(AttentionShape shape, int layer,
   thread_local std::vector<AttentionRun> runs;
   thread_local KvPrefetcher prefetcher;
   SplitIntoRuns(rows, runs);
-  prefetcher.Reset(shape, layer, runs);
+  prefetcher.Reset(
+      shape, layer, runs,
+      kPrefetchesInTwoStages ? kStreamPrefetchLevel : CacheLevel::kL1);
   const auto attend_runs =
       shape.head_size == 32
           ? SelectKernel<32>(shape.head_count / shape.kv_head_count)

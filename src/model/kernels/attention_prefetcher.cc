@@ -31,7 +31,8 @@ struct SpanPages {
 }  // namespace
 
 void KvPrefetcher::Reset(AttentionShape shape, int layer,
-                         std::span<const AttentionRun> runs) {
+                         std::span<const AttentionRun> runs, CacheLevel level) {
+  level_ = level;
   blocks_.clear();
   block_size_ = KvBlock::GetByteSize(shape.head_size);
   used_block_count_ = 0;

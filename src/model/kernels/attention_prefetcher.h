@@ -1,6 +1,7 @@
 #ifndef MOESERVE_MODEL_KERNELS_ATTENTION_PREFETCHER_H_
 #define MOESERVE_MODEL_KERNELS_ATTENTION_PREFETCHER_H_
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -8,6 +9,7 @@
 
 #include "model/kernels/attention.h"
 #include "model/kernels/layout.h"
+#include "model/kernels/prefetch_level.h"
 
 namespace moeserve {
 
@@ -44,6 +46,14 @@ class KvPrefetcher {
         [[unlikely]] prefetcher_->PrefetchLines();
     }
 
+    // Returns the first uncached block after the current span, or else the
+    // last.
+    const void* GetNextBlock() const {
+      const auto& blocks = prefetcher_->blocks_;
+      return blocks[std::min(prefetcher_->used_block_count_,
+                             blocks.size() - 1)];
+    }
+
    private:
     KvPrefetcher* prefetcher_;
     uint32_t rate_;
@@ -52,7 +62,7 @@ class KvPrefetcher {
 
   // Starts a call with at least one run, and loads its first span.
   void Reset(AttentionShape shape, int layer,
-             std::span<const AttentionRun> runs);
+             std::span<const AttentionRun> runs, CacheLevel level);
 
   // Returns the pace for the span of `run` that starts at position `begin`.
   // Call it for each run, KV head and span, in that order. Each row must take
@@ -64,10 +74,19 @@ class KvPrefetcher {
   // because DRAM serves several scattered streams faster than one.
   static constexpr int kStreamCount = 4;
 
-  [[gnu::always_inline]] void PrefetchLines() {
+  template <CacheLevel kLevel>
+  [[gnu::always_inline]] void PrefetchStreams() const {
 #pragma GCC unroll 4
     for (int stream = 0; stream < kStreamCount; ++stream)
-      __builtin_prefetch(group_[stream] + offset_);
+      PrefetchLine<kLevel>(group_[stream] + offset_);
+  }
+
+  [[gnu::always_inline]] void PrefetchLines() {
+    if (level_ == CacheLevel::kL2) {
+      PrefetchStreams<CacheLevel::kL2>();
+    } else {
+      PrefetchStreams<CacheLevel::kL1>();
+    }
     offset_ += kCacheLineSize;
     if (offset_ == block_size_) [[unlikely]] {
       offset_ = 0;
@@ -75,6 +94,7 @@ class KvPrefetcher {
     }
   }
 
+  CacheLevel level_ = CacheLevel::kL1;
   // The uncached blocks, padded to whole groups.
   std::vector<const std::byte*> blocks_;
   size_t block_size_ = 0;

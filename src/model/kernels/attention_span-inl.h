@@ -107,6 +107,12 @@ class SpanAttention {
            position % kKvPagePositionCount * kHeadSize + index * kGroupSize;
   }
 
+  HWY_INLINE const void* GetArrayAfterKeys(size_t position) const {
+    position += kKvPagePositionCount;
+    if (position < position_count_) return GetBlock(position).keys();
+    return GetBlock(0).values();
+  }
+
   // Not inlined, or else the compiler hoists loads and spills the tile.
   HWY_NOINLINE void ComputeScores(const int8_t* query,
                                   const int32_t* bias_corrections) {
@@ -126,7 +132,7 @@ class SpanAttention {
       KeyTile tile(initial_sums);
       QueryRows rows = query_rows;
       tile.Accumulate(GetBlock(begin).keys(), begin % kKvPagePositionCount,
-                      rows, kHeadSize, pace);
+                      rows, kHeadSize, GetArrayAfterKeys(begin), pace);
       softmax_.StoreScores(tile, begin, maxima);
     }
     softmax_.SetMaxScores(maxima);
@@ -213,10 +219,13 @@ class SpanAttention {
     WeightRows weights = softmax_.GetWeights();
     int begin = 0;
     do {
-      tile.Accumulate(GetBlock(begin).values(), index, weights,
-                      std::min(position_count - begin, kKvPagePositionCount),
-                      pace);
-      begin += kKvPagePositionCount;
+      const int end = begin + kKvPagePositionCount;
+      tile.Accumulate(
+          GetBlock(begin).values(), index, weights,
+          std::min(position_count - begin, kKvPagePositionCount),
+          end < position_count ? GetBlock(end).values() : pace.GetNextBlock(),
+          pace);
+      begin = end;
     } while (begin < position_count);
     for (const OutlierWeights& outlier : softmax_.GetOutliers()) {
       const int8_t* values = GetValues(outlier.position, index);

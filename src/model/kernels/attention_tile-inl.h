@@ -23,6 +23,10 @@ namespace moeserve::HWY_NAMESPACE {
 // The heads of a group, whose weights fill a vector of bytes.
 inline constexpr int kMaxHeadCount = kPackVectorCount;
 
+// Whether a tile prefetches the next one into L1, so that KvPrefetcher may stop
+// at L2. That is slower on the other targets; see journal/prefetch-level.md.
+inline constexpr bool kPrefetchesInTwoStages = HWY_TARGET == HWY_AVX3_DL;
+
 // The query heads of a group. They are stored as the planes of an Operand,
 // because many tiles read them.
 struct QueryRows {
@@ -107,15 +111,24 @@ struct AttentionTile {
 
   // Adds the products with the array rows from `index` on, over `column_count`
   // >= 1 columns, and moves `rows` past those columns. Takes one step of `pace`
-  // per group of columns.
+  // per group of columns. `next_array` is the one that the kernel reads next.
   template <typename ArrayByte, typename Rows>
   HWY_INLINE void Accumulate(const ArrayByte* array, size_t index, Rows& rows,
-                             int column_count, KvPrefetcher::Pace& pace) {
+                             int column_count, const void* next_array,
+                             KvPrefetcher::Pace& pace) {
+    const auto* next =
+        static_cast<const std::byte*>(next_array) + index * kGroupSize;
     array += index * kGroupSize;
     const ArrayByte* const array_end = array + column_count * kWidth;
 #pragma GCC unroll 1
     do {
       pace.Step();
+      if constexpr (kPrefetchesInTwoStages) {
+#pragma GCC unroll 4
+        for (int i = 0; i < kSize * kGroupSize; i += kCacheLineSize)
+          PrefetchLine<CacheLevel::kL1>(next + i);
+        next += kWidth * kGroupSize;
+      }
       AccumulateGroup(array, rows);
     } while (array < array_end);
   }

@@ -19,7 +19,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace moeserve::HWY_NAMESPACE {
 
-template <int kRowCount, int kRunLength, typename Epilogue>
+template <int kRowCount, int kRunLength, CacheLevel kLevel, typename Epilogue>
 HWY_NOINLINE void RunPass(const std::byte* panel, int column_count,
                           const InputBatch& batch, int first_row,
                           PrefetchRange prefetches, Epilogue epilogue) {
@@ -28,8 +28,8 @@ HWY_NOINLINE void RunPass(const std::byte* panel, int column_count,
   PanelPass<kRowCount, kRunLength> pass(panel, column_count, batch, first_row);
   for (int index = 0; index < kPanelGateCount; index += kPanelTileWidth / 2) {
     TileSums<kRowCount> sums;
-    pass.ComputeTile(index, prefetches, sums);
-    PrefetchStep(prefetches);  // For the scales.
+    pass.template ComputeTile<kLevel>(index, prefetches, sums);
+    PrefetchStep<kLevel>(prefetches);  // For the scales.
 #pragma GCC unroll 8
     for (int row = 0; row < kRowCount; ++row) {
       FloatVectors<kPanelTileVectorCount> products;
@@ -53,7 +53,12 @@ HWY_INLINE void DispatchPass(int row_count, const Arguments&... arguments) {
     if (row_count < kRowCount)
       return DispatchPass<kRunLength, kRowCount - 1>(row_count, arguments...);
   }
-  RunPass<kRowCount, kRunLength>(arguments...);
+  // No CPU that needs an older target prefetches into L2.
+  if constexpr (HWY_TARGET == HWY_AVX3_DL || HWY_TARGET == HWY_AVX2) {
+    if (kStreamPrefetchLevel == CacheLevel::kL2)
+      return RunPass<kRowCount, kRunLength, CacheLevel::kL2>(arguments...);
+  }
+  RunPass<kRowCount, kRunLength, CacheLevel::kL1>(arguments...);
 }
 
 // Returns the PrefetchStep() calls of one pass.

@@ -15,6 +15,7 @@
 #include "model/kernels/input_batch-inl.h"
 #include "model/kernels/layout.h"
 #include "model/kernels/panel_schedule.h"
+#include "model/kernels/prefetch_level.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace moeserve::HWY_NAMESPACE {
@@ -37,10 +38,11 @@ constexpr int GetVectorOffset(int vector) {
 }
 
 // Prefetches for one group of columns of a tile.
+template <CacheLevel kLevel>
 HWY_INLINE void PrefetchStep(PrefetchRange& range) {
 #pragma GCC unroll 4
   for (int i = 0; i < kPanelTileWidth * kGroupSize; i += kCacheLineSize)
-    __builtin_prefetch(range.address + i);
+    PrefetchLine<kLevel>(range.address + i);
   range.address += range.step_size;
 }
 
@@ -56,7 +58,7 @@ using TileSums = Integers[kRowCount][kPanelTileVectorCount];
 
 // Calls multiply(row, vector, weights, values) for each sum of a tile, with the
 // group at `column` relative to `panel` and `rows`.
-template <int kRowCount, typename Function>
+template <CacheLevel kLevel, int kRowCount, typename Function>
 HWY_INLINE void VisitGroup(const std::byte* panel,
                            const int8_t* (&rows)[kRowCount], int column,
                            PrefetchRange& prefetches,
@@ -67,7 +69,7 @@ HWY_INLINE void VisitGroup(const std::byte* panel,
     weights[i] = LoadGroups(panel + column * kPanelRowCount +
                             GetVectorOffset(i) * kGroupSize);
   }
-  PrefetchStep(prefetches);
+  PrefetchStep<kLevel>(prefetches);
 #pragma GCC unroll 8
   for (int row = 0; row < kRowCount; ++row) {
     const Integers values = BroadcastGroup(rows[row] + column);
@@ -78,7 +80,7 @@ HWY_INLINE void VisitGroup(const std::byte* panel,
 }
 
 // Adds the products of all columns to `sums`. `panel` is advanced to the tile.
-template <int kRowCount>
+template <CacheLevel kLevel, int kRowCount>
 HWY_INLINE void AccumulateTile(const std::byte* panel, int column_count,
                                const int8_t* values, ptrdiff_t row_stride,
                                PrefetchRange& prefetches,
@@ -89,9 +91,10 @@ HWY_INLINE void AccumulateTile(const std::byte* panel, int column_count,
 #pragma GCC unroll 8
     for (int row = 0; row < kRowCount; ++row)
       rows[row] = values + row * row_stride;
-    VisitGroup(panel, rows, 0, prefetches,
-               [&](int row, int i, Integers weights, Integers group)
-                   HWY_ATTR { AddProducts(weights, group, sums[row][i]); });
+    VisitGroup<kLevel>(
+        panel, rows, 0, prefetches,
+        [&](int row, int i, Integers weights, Integers group)
+            HWY_ATTR { AddProducts(weights, group, sums[row][i]); });
     panel += kPanelRowCount * kGroupSize;
     values += kGroupSize;
   } while (values != values_end);
@@ -116,10 +119,11 @@ class PanelPass {
   }
 
   // Returns the tile that starts at panel row `index` in `sums`.
+  template <CacheLevel kLevel>
   HWY_INLINE void ComputeTile(int index, PrefetchRange& prefetches,
                               TileSums<kRowCount>& sums) {
 #if MOESERVE_HAS_WORD_SUMS
-    if constexpr (kRunLength > 1) AccumulateLongRuns(index, prefetches);
+    if constexpr (kRunLength > 1) AccumulateLongRuns<kLevel>(index, prefetches);
 #endif
 #pragma GCC unroll 8
     for (int row = 0; row < kRowCount; ++row) {
@@ -128,8 +132,8 @@ class PanelPass {
         sums[row][i] = LoadSums(row, index + GetVectorOffset(i));
     }
     if constexpr (kRunLength == 1) {
-      AccumulateTile(panel_ + index * kGroupSize, column_count_, values_,
-                     row_stride_, prefetches, sums);
+      AccumulateTile<kLevel>(panel_ + index * kGroupSize, column_count_,
+                             values_, row_stride_, prefetches, sums);
     }
   }
 
@@ -156,6 +160,7 @@ class PanelPass {
   }
 
   // The 16-bit sums fill the registers, so this adds to `sums_`.
+  template <CacheLevel kLevel>
   HWY_INLINE void AccumulateLongRuns(int index, PrefetchRange& prefetches) {
     static_assert(kRunLength * kRunStride == kDimensionMultiple);
     const std::byte* const tile = panel_ + index * kGroupSize;
@@ -175,7 +180,7 @@ class PanelPass {
       Words words[kRowCount][kPanelTileVectorCount];
 #pragma GCC unroll 4
       for (int step = 0; step < kRunLength; ++step) {
-        VisitGroup(
+        VisitGroup<kLevel>(
             panel, rows, step * kRunStride, prefetches,
             [&](int row, int i, Integers weights, Integers group) HWY_ATTR {
               const Words products = MultiplyPairs(weights, group);
