@@ -49,6 +49,7 @@ Orchestrator::Orchestrator(NodeRuntime& runtime,
                            Executor& executor)
     : runtime_(runtime),
       thread_count_(options.scheduler.threads.GetWorkerCount()),
+      gap_limit_(options.scheduler.gap_limit),
       kv_cache_(std::move(page_pool),
                 options.prefix_cache_fraction * options.kv_memory_bytes),
       expert_client_(runtime, decoder.config(), options.expert_client),
@@ -137,6 +138,9 @@ wire::OrchestratorLoad Orchestrator::GetLoad() const {
   load.set_session_capacity(statistics.stream_capacity);
   load.set_is_full(statistics.is_full);
   load.set_full_fraction(std::round(100 * full_fraction_) / 100);
+  load.set_gap_limit_seconds(ToSeconds(gap_limit_));
+  load.set_min_gap_fraction(statistics.min_pass_seconds /
+                            ToSeconds(gap_limit_));
   load.set_is_draining(drain_deadline_.has_value() ||
                        Clock::now() - last_connected_time_ > kIsolationTimeout);
   return load;

@@ -51,6 +51,7 @@ class Orchestrator {
   NodeRuntime& runtime_;
   OrchestratorMetrics metrics_{runtime_.metrics()};
   const int thread_count_;
+  const Duration gap_limit_;
   KvCache kv_cache_;
   ClusterExpertClient expert_client_;
   Scheduler scheduler_;

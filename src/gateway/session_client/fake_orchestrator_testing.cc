@@ -122,6 +122,8 @@ void FakeOrchestrator::SendEvents(Connection& connection,
       }
     }
   }
+  if (sends_routing_reports) events.mutable_routing();
+  events.mutable_load()->set_min_gap_fraction(min_gap_fraction);
   events.mutable_load()->set_thread_count(1);
   events.mutable_load()->set_session_count(sessions_.size());
   events.mutable_load()->set_prefill_delay_seconds(prefill_delay_seconds_);

@@ -16,6 +16,8 @@ constexpr Duration kRecoveryRetryDelay = std::chrono::milliseconds(200);
 // Unpaced decoding takes time from prefill, so the last second of the tokens
 // that the client already has stays paced.
 constexpr int kPacedCatchUpTokenCount = 20;
+// Its first tokens are unpaced, to overtake and to recover the mean gap.
+constexpr int kUnpacedMigrationTokenCount = 20;
 
 }  // namespace
 
@@ -52,10 +54,27 @@ OrchestratorLink* Generation::SelectLink(const RoutingRequest& request) {
   return pool_.SelectLink(request, tried_addresses_);
 }
 
+wire::StartSession Generation::MakeStartCommand() const {
+  wire::StartSession command;
+  command.set_request_id(task_.request_id);
+  command.set_tenant_id(task_.tenant_id);
+  command.set_tenant_weight(task_.tenant_weight);
+  *command.mutable_request() = ConvertToWire(*task_.request);
+  command.mutable_known_tokens()->Add(task_.known_tokens.begin(),
+                                      task_.known_tokens.end());
+  command.set_is_recovery(task_.is_recovery);
+  command.set_wait_seconds(ToSeconds(Clock::now() - last_token_time_));
+  command.set_group_id(task_.group.id);
+  command.set_group_token_count(task_.group.token_count);
+  command.set_is_tenant_flooding(task_.is_tenant_flooding);
+  command.set_unpaced_token_count(
+      std::max(0, task_.client_token_count - kPacedCatchUpTokenCount));
+  return command;
+}
+
 void Generation::StartSession() {
   is_admitted_ = false;
-  const TimePoint now = Clock::now();
-  const Duration remaining_time = recovery_deadline_ - now;
+  const Duration remaining_time = recovery_deadline_ - Clock::now();
   const RoutingRequest routing_request = MakeRoutingRequest();
   link_ = SelectLink(routing_request);
   if (link_ == nullptr) {
@@ -70,23 +89,9 @@ void Generation::StartSession() {
             : "the service is overloaded: " + refusal_reason_);
   }
   tried_addresses_.push_back(link_->address());
-  wire::StartSession command;
-  command.set_request_id(task_.request_id);
-  command.set_tenant_id(task_.tenant_id);
-  command.set_tenant_weight(task_.tenant_weight);
-  *command.mutable_request() = ConvertToWire(*task_.request);
-  command.mutable_known_tokens()->Add(task_.known_tokens.begin(),
-                                      task_.known_tokens.end());
-  command.set_is_recovery(task_.is_recovery);
-  const bool has_alternative = tried_addresses_.size() < kMaxAttemptCount &&
-                               pool_.HasCapacity(tried_addresses_);
-  command.set_has_alternative(has_alternative);
-  command.set_wait_seconds(ToSeconds(now - last_token_time_));
-  command.set_group_id(task_.group.id);
-  command.set_group_token_count(task_.group.token_count);
-  command.set_is_tenant_flooding(task_.is_tenant_flooding);
-  command.set_unpaced_token_count(
-      std::max(0, task_.client_token_count - kPacedCatchUpTokenCount));
+  wire::StartSession command = MakeStartCommand();
+  command.set_has_alternative(tried_addresses_.size() < kMaxAttemptCount &&
+                              pool_.HasCapacity(tried_addresses_));
   can_publish_ = !task_.is_recovery;
   session_id_ = link_->StartSession(std::move(command), routing_request, *this);
   // The orchestrator limits the wait of a new request.
@@ -96,7 +101,50 @@ void Generation::StartSession() {
                   "the recovery timeout");
 }
 
+void Generation::RecordTokenTime() {
+  const TimePoint now = Clock::now();
+  const Duration gap = now - std::exchange(last_token_time_, now);
+  if (is_finished_ || (migration_ && migration_->HasFailed(now))) {
+    migration_.reset();
+  }
+  if (std::exchange(has_received_token_, true) && !is_finished_ &&
+      pace_.RecordGap(gap, FromSeconds(link_->load().gap_limit_seconds())) &&
+      !migration_) {
+    StartMigration();
+  }
+}
+
+// The stream is not stalled, so it is routed and admitted like a new request.
+void Generation::StartMigration() {
+  RoutingRequest request = MakeRoutingRequest();
+  request.is_recovery = false;
+  OrchestratorLink* link = pool_.SelectFasterLink(request, *link_);
+  if (link == nullptr) return;
+  wire::StartSession command = MakeStartCommand();
+  command.set_is_recovery(false);
+  command.set_has_alternative(true);
+  command.clear_group_id();
+  command.set_unpaced_token_count(task_.known_tokens.size() +
+                                  kUnpacedMigrationTokenCount);
+  migration_.emplace(*link, std::move(command), request,
+                     std::bind_front(&Generation::HandleMigrationToken, this));
+}
+
+absl::Status Generation::HandleMigrationToken(
+    const wire::GeneratedToken& token) {
+  if (token.position() < std::ssize(task_.known_tokens))
+    return absl::OkStatus();
+  const auto [link, session_id] = migration_->ReleaseSession(*this);
+  CloseSession();
+  link_ = link;
+  session_id_ = session_id;
+  observer_.HandleFailover();
+  HandleAdmission(/*cached_token_count=*/0);
+  return HandleToken(token);
+}
+
 void Generation::CloseSession() {
+  migration_.reset();
   if (link_ != nullptr)
     std::exchange(link_, nullptr)->CloseSession(session_id_);
 }
@@ -135,13 +183,13 @@ absl::Status Generation::HandleToken(const wire::GeneratedToken& token) {
         task_.tenant_id, prefix_key_,
         DecodeSignature(token.expert_signature()));
   }
-  last_token_time_ = Clock::now();
   task_.known_tokens.push_back(token.token());
   is_finished_ = token.finish_reason() != wire::FINISH_REASON_NONE;
   if (is_finished_) {
     timer_.reset();
     if (!can_publish_) CloseSession();
   }
+  RecordTokenTime();
   observer_.HandleToken(GetSampledToken(token), is_finished_);
   return absl::OkStatus();
 }
@@ -163,6 +211,7 @@ void Generation::HandleFailure(const std::string& reason) {
     return HandleLoss();
   }
   timer_.reset();
+  migration_.reset();
   observer_.HandleGenerationFailure(absl::UnavailableError(reason));
 }
 

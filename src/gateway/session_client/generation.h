@@ -8,7 +8,9 @@
 #include <vector>
 
 #include "base/timer.h"
+#include "gateway/session_client/migration.h"
 #include "gateway/session_client/orchestrator_pool.h"
+#include "gateway/session_client/stream_pace.h"
 #include "model/generation_request.h"
 
 namespace moeserve {
@@ -72,7 +74,11 @@ class Generation : private SessionObserver {
  private:
   RoutingRequest MakeRoutingRequest() const;
   OrchestratorLink* SelectLink(const RoutingRequest& request);
+  wire::StartSession MakeStartCommand() const;
   void StartSession();
+  void StartMigration();
+  absl::Status HandleMigrationToken(const wire::GeneratedToken& token);
+  void RecordTokenTime();
   void CloseSession();
   void ScheduleFailure(Duration delay, std::string message);
   void ScheduleStallCheck();
@@ -95,6 +101,10 @@ class Generation : private SessionObserver {
   bool is_admitted_ = false;  // The current session.
   bool can_publish_ = false;
   bool is_finished_ = false;
+
+  StreamPace pace_;
+  bool has_received_token_ = false;
+  std::optional<Migration> migration_;
 
   std::vector<std::string> tried_addresses_;
   std::string refusal_reason_;

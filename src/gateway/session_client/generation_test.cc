@@ -214,6 +214,89 @@ TEST_F(GenerationTest, AvoidsLinkThatIsSuspected) {
             link);
 }
 
+TEST_F(GenerationTest, LeavesSilentOrchestratorBeforeItsConnectionCloses) {
+  first_->sends_routing_reports = true;
+  OrchestratorLink* link = fleet_.pool().SelectLink({});
+  StartPartialGeneration();
+  const auto second = fleet_.AddOrchestrator();
+
+  link->CheckResponsiveness(std::chrono::hours(1));
+
+  WaitForTokens(kMaxTokens);
+  EXPECT_EQ(second->starts.at(0).known_tokens_size(), 4);
+  EXPECT_TRUE(link->is_connected());
+}
+
+// `first_` is slow, and `second_` replays its first five tokens.
+class MigrationTest : public GenerationTest {
+ protected:
+  void SetUp() override {
+    first_->min_gap_fraction = 2;
+    StartPartialGeneration();
+    second_ = fleet_.AddOrchestrator();
+    second_->SetTokenLimit(0);
+    first_->SetTokenLimit(5);
+    WaitForSessionCount(*second_, 1);
+  }
+
+  void WaitForSessionCount(const FakeOrchestrator& orchestrator, size_t count) {
+    ASSERT_TRUE(RunUntil(
+        event_loop_, [&] { return orchestrator.session_count() == count; }));
+  }
+
+  std::unique_ptr<FakeOrchestrator> second_;
+};
+
+TEST_F(MigrationTest, SlowSessionContinuesUntilItIsOvertaken) {
+  first_->SetTokenLimit(7);
+  WaitForTokens(7);
+
+  second_->SetTokenLimit(kMaxTokens);
+
+  WaitForTokens(kMaxTokens);
+  WaitForSessionCount(*first_, 0);
+  EXPECT_EQ(second_->starts.at(0).known_tokens_size(), 5);
+  EXPECT_EQ(admissions_.size(), 1);
+  EXPECT_EQ(failover_count_, 1);
+}
+
+TEST_F(MigrationTest, LastTokenOfSlowSessionEndsMigration) {
+  first_->SetTokenLimit(kMaxTokens);
+
+  WaitForTokens(kMaxTokens);
+  WaitForSessionCount(*second_, 0);
+}
+
+TEST_F(MigrationTest, LossOfTargetLeavesSlowSession) {
+  second_.reset();
+  ASSERT_TRUE(RunUntil(event_loop_, [&] {
+    return !fleet_.pool().HasAvailableLink(std::array{first_->GetAddress()});
+  }));
+
+  first_->SetTokenLimit(kMaxTokens);
+
+  WaitForTokens(kMaxTokens);
+  EXPECT_EQ(failover_count_, 0);
+}
+
+TEST_F(MigrationTest, LossOfSlowSessionRepeatsNoToken) {
+  first_.reset();
+  WaitForSessionCount(*second_, 2);
+
+  second_->SetTokenLimit(7);
+
+  WaitForSessionCount(*second_, 1);
+  second_->SetTokenLimit(kMaxTokens);
+  WaitForTokens(kMaxTokens);
+}
+
+TEST_F(MigrationTest, DestructionClosesBothSessions) {
+  generation_.reset();
+
+  WaitForSessionCount(*first_, 0);
+  WaitForSessionCount(*second_, 0);
+}
+
 TEST_F(GenerationTest, FailsAtRecoveryTimeout) {
   StartPartialGeneration();
   options_.recovery_timeout = std::chrono::milliseconds(1);

@@ -41,7 +41,7 @@ OrchestratorLink::OrchestratorLink(boost::asio::io_context& event_loop,
 
 bool OrchestratorLink::IsAvailable(TimePoint now) const {
   const Connection* connection = client_.GetConnection();
-  return connection != nullptr && view_.load() && !is_draining() &&
+  return connection != nullptr && view_.has_load() && !is_draining() &&
          now - connection->last_receive_time() <= max_silence_;
 }
 

@@ -42,6 +42,9 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
                         const RoutingRequest& request,
                         SessionObserver& observer);
   void PublishPrefix(uint64_t session_id);
+  void SetObserver(uint64_t session_id, SessionObserver& observer) {
+    sessions_.at(session_id) = &observer;
+  }
   // Discards all later events of the session.
   void CloseSession(uint64_t session_id);
 
@@ -71,13 +74,8 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
 
   const std::string& address() const { return address_; }
   bool is_connected() const { return client_.GetConnection() != nullptr; }
-  bool is_draining() const {
-    return view_.load() && view_.load()->is_draining();
-  }
-  bool has_spare_capacity() const {
-    return view_.load() && HasSpareCapacity(view_.load()->is_full(),
-                                            view_.load()->full_fraction());
-  }
+  const wire::OrchestratorLoad& load() const { return view_.load(); }
+  bool is_draining() const { return load().is_draining(); }
   size_t session_count() const { return sessions_.size(); }
 
   // Measures the orchestrator's silence, and closes the connection if

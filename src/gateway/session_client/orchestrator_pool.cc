@@ -12,12 +12,26 @@ namespace {
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(100);
 // Spreads the replays of a drain over 3 s.
 constexpr size_t kEvictionBatchCount = 30;
+// A migration must gain this fraction of the gap limit, so none starts when all
+// orchestrators are slow.
+constexpr double kMinMigrationGain = 0.15;
+// Behind a longer queue, its replay would displace a new request.
+constexpr double kMaxMigrationDelaySeconds = 0.3;
 
 bool IsEligible(const OrchestratorLink& link,
                 std::span<const std::string> excluded_addresses,
                 TimePoint now) {
   return link.IsAvailable(now) &&
          std::ranges::count(excluded_addresses, link.address()) == 0;
+}
+
+bool IsHealthy(const OrchestratorLink& link, TimePoint now) {
+  return link.IsAvailable(now) && !link.IsSuspected(now);
+}
+
+bool CanTakeMoreLoad(const OrchestratorLink& link, TimePoint now) {
+  return IsHealthy(link, now) &&
+         HasSpareCapacity(link.load().is_full(), link.load().full_fraction());
 }
 
 }  // namespace
@@ -45,38 +59,58 @@ OrchestratorLink* OrchestratorPool::SelectLink(
     const RoutingRequest& request,
     std::span<const std::string> excluded_addresses) const {
   const TimePoint now = Clock::now();
-  std::vector<OrchestratorCandidate> candidates;
-  std::vector<OrchestratorLink*> links;
-  for (const bool has_failed : {false, true}) {
-    for (const auto& [address, entry] : entries_) {
-      if (entry.link->IsSuspected(now) != has_failed) continue;
-      if (IsEligible(*entry.link, excluded_addresses, now)) {
-        candidates.push_back(entry.link->MakeCandidate(request));
-        links.push_back(entry.link.get());
-      }
-    }
-    if (!links.empty()) {
-      return links[SelectOrchestrator(candidates, request)];
-    }
+  for (const bool is_suspected : {false, true}) {
+    OrchestratorLink* selected =
+        SelectLinkIf(request, [&](const OrchestratorLink& link) {
+          return IsEligible(link, excluded_addresses, now) &&
+                 link.IsSuspected(now) == is_suspected;
+        });
+    if (selected != nullptr) return selected;
   }
   return nullptr;
 }
 
+OrchestratorLink* OrchestratorPool::SelectFasterLink(
+    const RoutingRequest& request, const OrchestratorLink& source) const {
+  return SelectLinkIf(request, [&, now = Clock::now()](
+                                   const OrchestratorLink& link) {
+    return CanTakeMoreLoad(link, now) &&
+           link.load().prefill_delay_seconds() < kMaxMigrationDelaySeconds &&
+           link.load().min_gap_fraction() + kMinMigrationGain <
+               std::min(1.0F, source.load().min_gap_fraction());
+  });
+}
+
+OrchestratorLink* OrchestratorPool::SelectLinkIf(
+    const RoutingRequest& request, LinkPredicate predicate) const {
+  std::vector<OrchestratorCandidate> candidates;
+  std::vector<OrchestratorLink*> links;
+  for (const auto& [address, entry] : entries_) {
+    if (!predicate(*entry.link)) continue;
+    candidates.push_back(entry.link->MakeCandidate(request));
+    links.push_back(entry.link.get());
+  }
+  return links.empty() ? nullptr
+                       : links[SelectOrchestrator(candidates, request)];
+}
+
+bool OrchestratorPool::HasLink(LinkPredicate predicate) const {
+  return std::ranges::any_of(
+      entries_, [&](const auto& item) { return predicate(*item.second.link); });
+}
+
 bool OrchestratorPool::HasAvailableLink(
     std::span<const std::string> excluded_addresses) const {
-  const TimePoint now = Clock::now();
-  return std::ranges::any_of(entries_, [&](const auto& item) {
-    return IsEligible(*item.second.link, excluded_addresses, now);
+  return HasLink([&, now = Clock::now()](const OrchestratorLink& link) {
+    return IsEligible(link, excluded_addresses, now);
   });
 }
 
 bool OrchestratorPool::HasCapacity(
     std::span<const std::string> excluded_addresses) const {
-  const TimePoint now = Clock::now();
-  return std::ranges::any_of(entries_, [&](const auto& item) {
-    const OrchestratorLink& link = *item.second.link;
+  return HasLink([&, now = Clock::now()](const OrchestratorLink& link) {
     return IsEligible(link, excluded_addresses, now) &&
-           link.has_spare_capacity() && !link.IsSuspected(now);
+           CanTakeMoreLoad(link, now);
   });
 }
 
@@ -102,9 +136,8 @@ void OrchestratorPool::MaintainLinks() {
     entry.link->CheckResponsiveness(kMaintenanceInterval);
   }
   const bool has_healthy_link =
-      std::ranges::any_of(entries_, [now = Clock::now()](const auto& item) {
-        return item.second.link->IsAvailable(now) &&
-               !item.second.link->IsSuspected(now);
+      HasLink([now = Clock::now()](const OrchestratorLink& link) {
+        return IsHealthy(link, now);
       });
   for (auto& [address, entry] : entries_) {
     if (has_healthy_link) entry.link->EvictStalledSessions();

@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 
+#include "absl/functional/function_ref.h"
 #include "gateway/session_client/orchestrator_link.h"
 #include "gateway/session_client/signature_table.h"
 #include "net/rpc/periodic_timer.h"
@@ -30,6 +31,11 @@ class OrchestratorPool {
       const RoutingRequest& request,
       std::span<const std::string> excluded_addresses = {}) const;
 
+  // Returns a link that decodes clearly faster than `source` and has time for a
+  // replay, or null.
+  OrchestratorLink* SelectFasterLink(const RoutingRequest& request,
+                                     const OrchestratorLink& source) const;
+
   // Returns true if SelectLink() would return a link.
   bool HasAvailableLink(
       std::span<const std::string> excluded_addresses = {}) const;
@@ -51,6 +57,11 @@ class OrchestratorPool {
     size_t eviction_batch_size = 0;
   };
 
+  using LinkPredicate = absl::FunctionRef<bool(const OrchestratorLink&)>;
+
+  OrchestratorLink* SelectLinkIf(const RoutingRequest& request,
+                                 LinkPredicate predicate) const;
+  bool HasLink(LinkPredicate predicate) const;
   void MaintainLinks();
 
   boost::asio::io_context& event_loop_;

@@ -44,14 +44,27 @@ constexpr double kFullRecoverySeconds = 0.3;
 // reports. With a choice among all candidates, they would pick the same few.
 constexpr size_t kRecoveryChoiceCount = 4;
 
+// An orchestrator is bound by latency if a pass leaves less than this fraction
+// of the gap limit for its rows.
+constexpr double kSufficientGapFraction = 0.5;
+// Without any, it gets about one stream, which measures whether it recovers.
+constexpr double kMinCapacityFraction = 0.005;
+
+double GetUsableCapacity(const OrchestratorCandidate& candidate) {
+  return candidate.session_capacity *
+         std::clamp((1 - candidate.min_gap_fraction) / kSufficientGapFraction,
+                    kMinCapacityFraction, 1.0);
+}
+
 // Aggregates over all candidates.
 struct ClusterLoad {
   double GetShare(const OrchestratorCandidate& candidate) const {
-    return has_capacities ? candidate.session_capacity / session_capacity
+    return has_capacities ? GetUsableCapacity(candidate) / session_capacity
                           : candidate.thread_count / thread_count;
   }
 
   double session_count = 0;
+  double session_count_slack = 0;
   double session_capacity = 0;
   double thread_count = 0;
   double mean_seconds_per_token = 0;
@@ -65,11 +78,12 @@ ClusterLoad SumLoads(std::span<const OrchestratorCandidate> candidates) {
   ClusterLoad load;
   for (const OrchestratorCandidate& candidate : candidates) {
     load.session_count += candidate.session_count;
-    load.session_capacity += candidate.session_capacity;
+    load.session_capacity += GetUsableCapacity(candidate);
     load.mean_seconds_per_token +=
         candidate.prefill_seconds_per_token / candidates.size();
     load.has_spare_capacity |=
         HasSpareCapacity(candidate.is_full, candidate.full_fraction);
+    load.session_count_slack += kSessionCountSlack;
     load.thread_count += candidate.thread_count;
     load.has_capacities &= candidate.session_capacity > 0;
     load.min_cross_entropy = std::min(
@@ -96,8 +110,8 @@ double ComputeLoadSeconds(const OrchestratorCandidate& candidate,
                           const ClusterLoad& cluster) {
   const double share_ratio =
       candidate.session_count /
-      (cluster.GetShare(candidate) * cluster.session_count +
-       kSessionCountSlack);
+      (cluster.GetShare(candidate) *
+       (cluster.session_count + cluster.session_count_slack));
   return candidate.prefill_delay_seconds +
          (request.token_count - candidate.cached_token_count) *
              candidate.prefill_seconds_per_token +

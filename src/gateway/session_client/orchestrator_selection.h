@@ -22,17 +22,19 @@ struct RoutingRequest {
   uint64_t id_hash = 0;  // Of the request id.
 };
 
-// An orchestrator's state, as it applies to one RoutingRequest.
+// An orchestrator's state, as it applies to one RoutingRequest. Most fields are
+// those of wire::OrchestratorLoad.
 struct OrchestratorCandidate {
   uint64_t address_hash = 0;
   int thread_count = 1;  // At least 1.
   int session_count = 0;
   int own_session_count = 0;    // Those of this gateway.
   double session_capacity = 0;  // Zero if it is not reported.
+  double min_gap_fraction = 0;
   double prefill_delay_seconds = 0;
   double prefill_seconds_per_token = 0;
   bool is_full = false;
-  double full_fraction = 0;  // As in wire::OrchestratorLoad.
+  double full_fraction = 0;
   int cached_token_count = 0;
   // Of the request's experts under the orchestrator's profile, in nats.
   std::optional<double> expert_cross_entropy;

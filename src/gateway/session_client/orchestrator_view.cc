@@ -26,13 +26,14 @@ void OrchestratorView::ApplyEvents(const wire::SessionEvents& events,
   if (events.has_routing()) ApplyReport(events.routing());
   if (!events.has_load()) return;
   load_ = events.load();
+  has_load_ = true;
   while (!unreported_starts_.empty() &&
          unreported_starts_.front().session_id <= received_session_id_) {
     unreported_token_count_ -= unreported_starts_.front().uncached_token_count;
     unreported_starts_.pop_front();
   }
   foreign_session_count_ =
-      std::max(0, load_->session_count() - own_session_count);
+      std::max(0, load_.session_count() - own_session_count);
 }
 
 void OrchestratorView::ApplyReport(const wire::RoutingReport& report) {
@@ -65,17 +66,18 @@ int OrchestratorView::CountCachedTokens(const RoutingRequest& request) const {
 
 OrchestratorCandidate OrchestratorView::MakeCandidate(
     const RoutingRequest& request, int own_session_count) const {
-  const double seconds_per_token = load_->prefill_seconds_per_token();
+  const double seconds_per_token = load_.prefill_seconds_per_token();
   OrchestratorCandidate candidate{
-      .thread_count = std::max(1, load_->thread_count()),
+      .thread_count = std::max(1, load_.thread_count()),
       .session_count = foreign_session_count_ + own_session_count,
       .own_session_count = own_session_count,
-      .session_capacity = load_->session_capacity(),
-      .prefill_delay_seconds = load_->prefill_delay_seconds() +
+      .session_capacity = load_.session_capacity(),
+      .min_gap_fraction = load_.min_gap_fraction(),
+      .prefill_delay_seconds = load_.prefill_delay_seconds() +
                                unreported_token_count_ * seconds_per_token,
       .prefill_seconds_per_token = seconds_per_token,
-      .is_full = load_->is_full(),
-      .full_fraction = load_->full_fraction(),
+      .is_full = load_.is_full(),
+      .full_fraction = load_.full_fraction(),
       .cached_token_count = CountCachedTokens(request)};
   if (request.signature && surprisals_) {
     candidate.expert_cross_entropy =

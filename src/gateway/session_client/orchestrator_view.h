@@ -20,11 +20,12 @@ class OrchestratorView {
 
   void RecordStart(uint64_t session_id, const RoutingRequest& request);
 
-  // Leaves `address_hash` zero. Requires load() to have a value.
+  // Leaves `address_hash` zero.
   OrchestratorCandidate MakeCandidate(const RoutingRequest& request,
                                       int own_session_count) const;
 
-  const std::optional<wire::OrchestratorLoad>& load() const { return load_; }
+  const wire::OrchestratorLoad& load() const { return load_; }
+  bool has_load() const { return has_load_; }
   bool has_routing_reports() const { return has_routing_reports_; }
 
  private:
@@ -36,7 +37,8 @@ class OrchestratorView {
   void ApplyReport(const wire::RoutingReport& report);
   int CountCachedTokens(const RoutingRequest& request) const;
 
-  std::optional<wire::OrchestratorLoad> load_;
+  wire::OrchestratorLoad load_;
+  bool has_load_ = false;
   bool has_routing_reports_ = false;
   int foreign_session_count_ = 0;  // Of other gateways.
   uint64_t received_session_id_ = 0;

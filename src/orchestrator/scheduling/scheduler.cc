@@ -201,6 +201,8 @@ SchedulerStatistics Scheduler::GetStatistics() const {
   statistics.stream_capacity =
       streams.row_count * ToSeconds(options_.gap_limit) /
       cost_model_.GetMarginalSeconds(Priority::kUrgent, streams);
+  statistics.min_pass_seconds = cost_model_.PredictPassSeconds(
+      Priority::kUrgent, {1, kPromptTokensWithinLimit});
   statistics.utilization = std::lerp(
       decode_planner_.GetUtilization(), 1,
       std::min(1.0, prefill_planner_.GetServiceSeconds(in_flight_load) /

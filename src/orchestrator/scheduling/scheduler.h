@@ -31,6 +31,7 @@ struct SchedulerStatistics {
   double prefill_seconds_per_token = 0;
   // The streams of the present mean length whose task time is the gap limit.
   double stream_capacity = 0;
+  double min_pass_seconds = 0;  // Of a decode cohort with one row.
   // Another request would be admitted only at the expense of another.
   bool is_full = false;
   // The fraction of the time that the present streams and prompts need.

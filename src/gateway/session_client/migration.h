@@ -1,0 +1,63 @@
+#ifndef MOESERVE_GATEWAY_SESSION_CLIENT_MIGRATION_H_
+#define MOESERVE_GATEWAY_SESSION_CLIENT_MIGRATION_H_
+
+#include <cstdint>
+#include <functional>
+#include <utility>
+
+#include "gateway/session_client/orchestrator_link.h"
+
+namespace moeserve {
+
+// A second session of a stream, which replays it while the first continues, so
+// that the client sees no stall. If it fails, it ends silently. Destroying it
+// closes the session, unless that was released.
+class Migration : private SessionObserver {
+ public:
+  // It may destroy the migration.
+  using TokenHandler = std::function<absl::Status(const wire::GeneratedToken&)>;
+
+  Migration(OrchestratorLink& link, wire::StartSession command,
+            const RoutingRequest& request, TokenHandler on_token)
+      : link_(&link),
+        session_id_(link.StartSession(std::move(command), request, *this)),
+        on_token_(std::move(on_token)) {}
+  Migration(const Migration&) = delete;
+  Migration& operator=(const Migration&) = delete;
+  ~Migration() override {
+    if (link_ != nullptr) link_->CloseSession(session_id_);
+  }
+
+  // Passes the session's later events to `observer`, which must close it.
+  // Returns its link and id. Call it only from the token handler.
+  std::pair<OrchestratorLink*, uint64_t> ReleaseSession(
+      SessionObserver& observer) {
+    link_->SetObserver(session_id_, observer);
+    return {std::exchange(link_, nullptr), session_id_};
+  }
+
+  bool HasFailed(TimePoint now) const {
+    return link_ == nullptr || now > deadline_;
+  }
+
+ private:
+  // For the session to overtake the first one.
+  static constexpr Duration kTimeout = std::chrono::seconds(5);
+
+  void HandleAdmission(int /*cached_token_count*/) override {}
+  absl::Status HandleToken(const wire::GeneratedToken& token) override {
+    return TokenHandler(on_token_)(token);
+  }
+  void HandleRefusal(const std::string& /*reason*/) override { HandleLoss(); }
+  void HandleFailure(const std::string& /*reason*/) override { HandleLoss(); }
+  void HandleLoss() override { link_ = nullptr; }
+
+  OrchestratorLink* link_;  // Null without a session.
+  const uint64_t session_id_;
+  const TokenHandler on_token_;
+  const TimePoint deadline_ = Clock::now() + kTimeout;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_SESSION_CLIENT_MIGRATION_H_
