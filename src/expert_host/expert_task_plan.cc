@@ -21,6 +21,8 @@ constexpr int kMinRangeRowCount = 24;
 constexpr int kRowMultiple = 6;
 // Bounds the memory for the activations of invocations that run as parts.
 constexpr int kMaxCallCountWithParts = 4096;
+// With fewer rows, a down projection would be bound by reading its weights.
+constexpr int kMinDownRowCount = 18;
 
 // Moves about `row_count` rows from `experts`, which are sorted by descending
 // row count, to `task`, and exhausts about `expert_count` of them. Returns the
@@ -61,8 +63,8 @@ int FillTask(std::span<Invocation>& experts, int row_count, int expert_count,
   return row_count - free_row_count;
 }
 
-ExpertTaskPlan PlanParts(std::span<const Invocation> experts) {
-  ExpertTaskPlan plan = {.has_parts = true};
+ExpertTaskPlan PlanParts(std::span<const Invocation> experts, ExpertCost cost) {
+  ExpertTaskPlan plan;
   for (const auto& [expert, begin, row_count] : experts) {
     const int range_count = DivideRoundingUp(row_count, kMaxBatchSize);
     for (int index = 0; index < range_count; ++index) {
@@ -72,6 +74,28 @@ ExpertTaskPlan PlanParts(std::span<const Invocation> experts) {
            row_count * (index + 1) / range_count - first_row});
     }
   }
+  std::vector<ExpertTaskPlan::PartTask> down_tasks;
+  for (int invocation = 0; invocation < plan.invocations.size(); ++invocation) {
+    const int row_count = plan.invocations[invocation].row_count;
+    // The gate, up and down matrices are each a third of the arithmetic.
+    const int down_count = std::max(
+        1, std::min<int>(
+               std::lround(row_count * cost.row_seconds / 3 / kMaxTaskSeconds),
+               row_count / kMinDownRowCount));
+    const int count = 2 * down_count;
+    for (int index = 0; index < count; ++index)
+      plan.part_tasks.push_back(
+          {invocation, {.index = index, .count = count}, 0, row_count});
+    for (int index = 0; index < down_count; ++index) {
+      const int first_row = row_count * index / down_count;
+      down_tasks.push_back({invocation,
+                            {.is_down = true, .count = count},
+                            first_row,
+                            row_count * (index + 1) / down_count - first_row});
+    }
+  }
+  plan.part_tasks.insert(plan.part_tasks.end(), down_tasks.begin(),
+                         down_tasks.end());
   return plan;
 }
 
@@ -92,7 +116,7 @@ ExpertTaskPlan PlanExpertTasks(std::span<const int> call_counts,
   });
   if (cost.weights_seconds > kMaxTaskSeconds &&
       row_count <= kMaxCallCountWithParts)
-    return PlanParts(called_experts);
+    return PlanParts(called_experts, cost);
   const double seconds = std::max(row_count * cost.row_seconds,
                                   called_experts.size() * cost.weights_seconds);
   const double max_task_seconds =

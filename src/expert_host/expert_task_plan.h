@@ -4,6 +4,8 @@
 #include <span>
 #include <vector>
 
+#include "model/kernels/expert.h"
+
 namespace moeserve {
 
 // The times of one expert on one core.
@@ -23,12 +25,20 @@ struct ExpertTaskPlan {
     int row_count;
   };
 
+  // A part of an invocation, on a range of its rows. See RunExpertPart().
+  struct PartTask {
+    int invocation_index;
+    ExpertPart part;
+    int first_row;
+    int row_count;
+  };
+
   std::vector<Invocation> invocations;  // Sorted by task.
   // The first invocation of each task, and then the number of invocations.
   std::vector<int> task_begins;
-  // If set, `task_begins` is unused, and each part of an invocation is a task,
-  // because a whole one would take too long. See RunExpertPart().
-  bool has_parts = false;
+  // If whole invocations would take too long, these are the tasks instead. The
+  // down projections are last, so that few of them wait.
+  std::vector<PartTask> part_tasks;
 };
 
 // `call_counts` has an element for each expert.

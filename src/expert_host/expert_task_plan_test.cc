@@ -65,8 +65,10 @@ TEST(ExpertTaskPlanTest, RunsLargeExpertsAsPartsUnlessThereAreManyCalls) {
   constexpr ExpertCost kCost = {.row_seconds = 19e-6,
                                 .weights_seconds = 430e-6};
 
-  EXPECT_TRUE(PlanExpertTasks(std::vector{1, 300}, kCost, 8).has_parts);
-  EXPECT_FALSE(PlanExpertTasks(std::vector{1, 8000}, kCost, 8).has_parts);
+  EXPECT_FALSE(
+      PlanExpertTasks(std::vector{1, 300}, kCost, 8).part_tasks.empty());
+  EXPECT_TRUE(
+      PlanExpertTasks(std::vector{1, 8000}, kCost, 8).part_tasks.empty());
 }
 
 TEST(ExpertTaskPlanTest, SpreadsOneRowOverThreads) {
@@ -74,6 +76,23 @@ TEST(ExpertTaskPlanTest, SpreadsOneRowOverThreads) {
 
   EXPECT_THAT(PlanExpertTasks(call_counts, kStandardExpertCost, 8).task_begins,
               testing::ElementsAre(0, 1, 2, 3, 4));
+}
+
+TEST(ExpertTaskPlanTest, KeepsPartsOfLargeBatchesShort) {
+  constexpr ExpertCost kCost = {.row_seconds = 19e-6,
+                                .weights_seconds = 410e-6};
+
+  const ExpertTaskPlan plan =
+      PlanExpertTasks(std::vector{1, 35, 300}, kCost, 8);
+
+  double total_seconds = 0;
+  for (const auto& task : plan.part_tasks) {
+    const double seconds = task.row_count * kCost.row_seconds / 3 *
+                           (task.part.is_down ? 1 : 2.0 / task.part.count);
+    EXPECT_LT(seconds, 240e-6);
+    total_seconds += seconds;
+  }
+  EXPECT_NEAR(total_seconds, 336 * kCost.row_seconds, 1e-9);
 }
 
 }  // namespace

@@ -84,19 +84,19 @@ void LayerBatch::PlanTasks(const WeightArena& arena, int layer,
                             std::span(outputs_).subspan(begin, row_count)});
   }
   task_begins_ = std::move(plan.task_begins);
-  has_parts_ = plan.has_parts;
+  part_tasks_ = std::move(plan.part_tasks);
 }
 
 int LayerBatch::PrepareExpertTasks() {
-  if (!has_parts_) return task_begins_.size() - 1;
+  if (part_tasks_.empty()) return task_begins_.size() - 1;
   activations_ = std::make_unique_for_overwrite<float[]>(
       inputs_.size() * shape_.intermediate_size);
   finished_part_counts_ = std::vector<std::atomic<int>>(invocations_.size());
-  return kExpertPartCount * invocations_.size();
+  return part_tasks_.size();
 }
 
 void LayerBatch::RunExperts(int task_index) {
-  if (has_parts_) return RunPart(task_index);
+  if (!part_tasks_.empty()) return RunPart(part_tasks_[task_index]);
   ComputeOutputs(
       {invocations_.begin() + task_begins_[task_index],
        invocations_.begin() + task_begins_[task_index + 1]},
@@ -123,25 +123,23 @@ void LayerBatch::ComputeOutputs(
     std::fill_n(&run_indices_[GetFirstCallIndex(copy)], copy.inputs.size(), 1);
 }
 
-// The down projections are the last tasks, so that few of them wait.
-void LayerBatch::RunPart(int task_index) {
-  const int down_index =
-      task_index - kActivationPartCount * GetInvocationCount();
-  const bool is_down = down_index >= 0;
-  const int index = is_down ? down_index : task_index / kActivationPartCount;
-  std::atomic<int>& finished_count = finished_part_counts_[index];
-  const ExpertInvocation& invocation = invocations_[index];
+void LayerBatch::RunPart(const ExpertTaskPlan::PartTask& task) {
+  const ExpertPart part = task.part;
+  std::atomic<int>& finished_count =
+      finished_part_counts_[task.invocation_index];
+  const auto& [weights, inputs, outputs] = invocations_[task.invocation_index];
+  const ExpertInvocation invocation = {
+      weights, inputs.subspan(task.first_row, task.row_count),
+      outputs.subspan(task.first_row, task.row_count)};
   const size_t row_size = shape_.intermediate_size;
   float* const activations =
       &activations_[GetFirstCallIndex(invocation) * row_size];
-  if (is_down) {
-    TaskPool::WaitUntil([&] { return finished_count == kActivationPartCount; });
+  if (part.is_down) {
+    TaskPool::WaitUntil([&] { return finished_count == part.count; });
     return ComputeOutputs({&invocation, 1}, [&](auto invocations) {
-      kernels_.run_expert_part(shape_, invocations[0], kActivationPartCount,
-                               activations);
+      kernels_.run_expert_part(shape_, invocations[0], part, activations);
     });
   }
-  const int part = task_index % kActivationPartCount;
   thread_local ScratchArray<float> scratch;
   float* const results = scratch.Reserve(kMaxBatchSize * row_size);
   if (!TaskPool::RunRepeatable([&] {
@@ -149,9 +147,9 @@ void LayerBatch::RunPart(int task_index) {
       })) {
     return;
   }
-  const size_t part_size = row_size / kActivationPartCount;
+  const size_t part_size = part.GetEnd(shape_) - part.GetBegin(shape_);
   for (size_t row = 0; row < invocation.inputs.size(); ++row) {
-    const size_t offset = row * row_size + part * part_size;
+    const size_t offset = row * row_size + part.GetBegin(shape_);
     std::copy_n(results + offset, part_size, activations + offset);
   }
   ++finished_count;

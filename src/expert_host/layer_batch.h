@@ -59,7 +59,7 @@ class LayerBatch {
  private:
   void GroupRowsByExpert();
   void PlanTasks(const WeightArena& arena, int layer, int thread_count);
-  void RunPart(int task_index);
+  void RunPart(const ExpertTaskPlan::PartTask& task);
   // Calls `run` with `invocations`, or in a repeated run with copies that have
   // other outputs.
   void ComputeOutputs(
@@ -89,7 +89,7 @@ class LayerBatch {
   std::vector<ExpertInvocation> invocations_;
   // The first invocation of each task, and then the number of invocations.
   std::vector<int> task_begins_;
-  bool has_parts_ = false;
+  std::vector<ExpertTaskPlan::PartTask> part_tasks_;
   // If the invocations run as parts: the activations of each expert call, and
   // the finished parts of each invocation.
   std::unique_ptr<float[]> activations_;

@@ -87,10 +87,10 @@ void SimulateExperts(ExpertShape shape,
 }
 
 void SimulateExpertPart(ExpertShape shape, const ExpertInvocation& invocation,
-                        int part, float* /*activations*/) {
-  if (part == kActivationPartCount) CopyTags(invocation);
-  ChargeCpuSeconds(GetExpertSeconds(shape, 1, invocation.inputs.size()) /
-                   kExpertPartCount);
+                        ExpertPart part, float* /*activations*/) {
+  if (part.is_down) CopyTags(invocation);
+  ChargeCpuSeconds(GetExpertSeconds(shape, 1, invocation.inputs.size()) *
+                   (part.is_down ? 1 : 2.0 / part.count) / 3);
 }
 
 void SimulateCombination(int hidden_size,

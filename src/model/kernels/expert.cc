@@ -337,7 +337,7 @@ void RunExperts(ExpertShape shape,
 }
 
 void RunExpertPart(ExpertShape shape, const ExpertInvocation& invocation,
-                   int part, float* activations) {
+                   ExpertPart part, float* activations) {
   const size_t row_count = invocation.inputs.size();
   for (size_t row = 0; row < row_count; row += kMaxBatchSize) {
     const size_t size = std::min<size_t>(kMaxBatchSize, row_count - row);

@@ -55,16 +55,28 @@ inline void RunExpert(ExpertShape shape, const std::byte* weights,
   RunExperts(shape, std::span(&invocation, 1));
 }
 
-// An invocation can run as parts that each read a third of the weights: two
-// that compute half of the activations, and then the down projection.
-inline constexpr int kActivationPartCount = 2;
-inline constexpr int kExpertPartCount = kActivationPartCount + 1;
+// An invocation can run as shorter parts: `count` that each compute a range of
+// the activations, and then the down projection.
+struct ExpertPart {
+  // Return the range of the activations that the part computes. May be empty.
+  constexpr int GetBegin(ExpertShape shape) const {
+    return shape.intermediate_size / kDimensionMultiple * index / count *
+           kDimensionMultiple;
+  }
+  constexpr int GetEnd(ExpertShape shape) const {
+    return ExpertPart{is_down, index + 1, count}.GetBegin(shape);
+  }
+
+  bool is_down = false;
+  int index = 0;
+  int count = 1;
+};
 
 // Together, the parts give the result of RunExperts(). They share
 // `activations`, which has `intermediate_size` elements per input. The
 // activation parts may run in parallel.
 void RunExpertPart(ExpertShape shape, const ExpertInvocation& invocation,
-                   int part, float* activations);
+                   ExpertPart part, float* activations);
 
 // Quantizes the sum of gates[i] * outputs[i], added in the given order, which
 // is ascending expert order. `combined` may be one of `outputs`.

@@ -120,7 +120,10 @@ TEST_P(ExpertTest, PartsMatchWholeInvocation) {
   ForEachInstructionSet([&] {
     const QuantizedBatch actual(kRowCount, shape_.hidden_size);
     std::vector<float> activations(kRowCount * shape_.intermediate_size);
-    for (const int part : {1, 0, 2}) {
+    for (const ExpertPart part :
+         {ExpertPart{.index = 1, .count = 3},
+          ExpertPart{.index = 2, .count = 3},
+          ExpertPart{.index = 0, .count = 3}, ExpertPart{.is_down = true}}) {
       RunExpertPart(shape_, {packed_.data(), inputs.rows(), actual.rows()},
                     part, activations.data());
     }

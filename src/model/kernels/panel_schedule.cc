@@ -5,15 +5,15 @@
 namespace moeserve {
 
 PanelRange PanelRange::GetAll(ExpertShape shape) {
-  return {0, GetPart(shape, kActivationPartCount).end};
+  return {0, GetPart(shape, {.is_down = true}).end};
 }
 
-PanelRange PanelRange::GetPart(ExpertShape shape, int part) {
+PanelRange PanelRange::GetPart(ExpertShape shape, ExpertPart part) {
   const int gate_up_count = shape.intermediate_size / kPanelGateCount;
-  if (part == kActivationPartCount)
+  if (part.is_down)
     return {gate_up_count, gate_up_count + shape.hidden_size / kPanelRowCount};
-  return {gate_up_count * part / kActivationPartCount,
-          gate_up_count * (part + 1) / kActivationPartCount};
+  return {part.GetBegin(shape) / kPanelGateCount,
+          part.GetEnd(shape) / kPanelGateCount};
 }
 
 void PanelSchedule::Plan(ExpertShape shape,

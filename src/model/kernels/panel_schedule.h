@@ -33,7 +33,7 @@ struct PrefetchRange {
 // and then the down matrix.
 struct PanelRange {
   static PanelRange GetAll(ExpertShape shape);
-  static PanelRange GetPart(ExpertShape shape, int part);
+  static PanelRange GetPart(ExpertShape shape, ExpertPart part);
 
   int begin;
   int end;

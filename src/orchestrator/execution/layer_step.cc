@@ -34,6 +34,23 @@ double GetWeightReadCost(const ModelConfig& config) {
          kNominalMemoryBytesPerSecond;
 }
 
+// Returns the time to project the query, key and value of one row.
+double GetProjectionCost(const ModelConfig& config) {
+  return config.hidden_size * config.head_size *
+         (config.head_count + 2 * config.kv_head_count) /
+         GetNominalMacsPerSecond();
+}
+
+// Returns the rows of a prefill task of about `task_cost`.
+int GetTileSize(double row_cost, double task_cost) {
+  int tile_size = kKvPagePositionCount;
+  while (tile_size > kMinPrefillRowsPerTask &&
+         row_cost * tile_size > 1.5 * task_cost) {
+    tile_size /= 2;
+  }
+  return tile_size;
+}
+
 }  // namespace
 
 LayerStep::LayerStep(const Decoder& decoder, int layer, SegmentList segments,
@@ -91,19 +108,21 @@ void LayerStep::PlanDecodeTasks(int thread_count) {
 
 void LayerStep::PlanPrefillTasks(double task_cost) {
   const int segment_count = segments_.size();
-  is_projected_ = std::vector<std::atomic<bool>>(segment_count);
+  projected_row_counts_ = std::vector<std::atomic<int>>(segment_count);
+  const int projection_size =
+      GetTileSize(GetProjectionCost(decoder_.config()), kMaxTaskCost);
   for (int index = 0; index < segment_count; ++index) {
-    tasks_.push_back(
-        {TaskKind::kProject, 0, segments_[index]->row_count(), index});
+    const int row_count = segments_[index]->row_count();
+    for (int row = 0; row < row_count; row += projection_size) {
+      tasks_.push_back({TaskKind::kProject, row,
+                        std::min(row + projection_size, row_count), index});
+    }
   }
   for (int index = 0; index < segment_count; ++index) {
     const Segment& segment = *segments_[index];
     const int row_count = segment.row_count();
-    int tile_size = kKvPagePositionCount;
-    while (tile_size > kMinPrefillRowsPerTask &&
-           segment.local_cost * tile_size / row_count > 1.5 * task_cost) {
-      tile_size /= 2;
-    }
+    const int tile_size =
+        GetTileSize(segment.local_cost / row_count, task_cost);
     for (int row = row_count - segment.GetRoutedRowCount(is_last_layer_);
          row < row_count; row += tile_size) {
       tasks_.push_back({TaskKind::kAttend, row,
@@ -142,25 +161,27 @@ void LayerStep::RunTask(int task_index) {
   }
 }
 
-// Brings the residuals to the start of this layer.
-void LayerStep::PrepareResiduals(const Segment& segment) const {
+// Brings the residuals of rows [begin, end) to the start of this layer. They
+// were routed at the previous one.
+void LayerStep::PrepareResiduals(const Segment& segment, int begin,
+                                 int end) const {
   if (layer_ == 0) {
-    for (int row = 0; row < segment.row_count(); ++row) {
+    for (int row = begin; row < end; ++row) {
       decoder_.EmbedToken(segment.tokens[row], segment.rows[row].residual);
     }
     return;
   }
-  const auto rows = std::span(segment.rows)
-                        .last(segment.GetRoutedRowCount(
-                            layer_ == decoder_.config().layer_count));
-  for (int row = 0; row < rows.size(); ++row) {
-    if (row + kPrefetchRowCount < rows.size())
+  const int first_routed_row =
+      segment.row_count() -
+      segment.GetRoutedRowCount(layer_ == decoder_.config().layer_count);
+  for (int row = begin; row < end; ++row) {
+    if (row + kPrefetchRowCount < end)
       PrefetchRow(segment, row + kPrefetchRowCount);
-    const int batch_row = segment.batch_row_index + row;
+    const int batch_row = segment.batch_row_index + row - first_routed_row;
     const auto* input = reinterpret_cast<const ExpertInput*>(
         segment.batch->inputs.data() + batch_row * input_size_);
     decoder_.AddExpertResult(*input, segment.batch->results[batch_row],
-                             rows[row].residual);
+                             segment.rows[row].residual);
   }
 }
 
@@ -191,7 +212,7 @@ void LayerStep::RunDecodeTask(const Task& task) const {
     rows[index - task.begin] = segments_[index]->rows[0];
   if (!TaskPool::IsRepeatedRun()) {
     for (int index = task.begin; index < task.end; ++index)
-      PrepareResiduals(*segments_[index]);
+      PrepareResiduals(*segments_[index], 0, 1);
     decoder_.ProjectQkv(layer_, rows);
   }
   AttendRepeatably(rows, GetExpertInput(batch_row_indices_[task.begin]));
@@ -229,16 +250,18 @@ void LayerStep::AttendRepeatably(std::span<const TokenRow> rows,
 
 void LayerStep::RunProjectTask(const Task& task) {
   const Segment& segment = *segments_[task.segment_index];
-  PrepareResiduals(segment);
-  decoder_.ProjectQkv(layer_, segment.rows);
-  is_projected_[task.segment_index].store(true, std::memory_order_release);
+  const int row_count = task.end - task.begin;
+  PrepareResiduals(segment, task.begin, task.end);
+  decoder_.ProjectQkv(layer_,
+                      std::span(segment.rows).subspan(task.begin, row_count));
+  projected_row_counts_[task.segment_index] += row_count;
 }
 
 void LayerStep::RunAttendTask(const Task& task) const {
   const Segment& segment = *segments_[task.segment_index];
   for (int index = 0; index <= task.segment_index; ++index) {
     TaskPool::WaitUntil([&] {
-      return is_projected_[index].load(std::memory_order_acquire) ||
+      return projected_row_counts_[index] == segments_[index]->row_count() ||
              segments_[index]->sequence != segment.sequence;
     });
   }
@@ -252,7 +275,8 @@ void LayerStep::RunSampleTask(const Task& task) const {
   std::array<TokenRow, kMaxSampleRowsPerTask> row_storage;
   const auto rows = std::span(row_storage).first(task.end - task.begin);
   for (int index = task.begin; index < task.end; ++index) {
-    PrepareResiduals(*segments_[index]);
+    const int row_count = segments_[index]->row_count();
+    PrepareResiduals(*segments_[index], row_count - 1, row_count);
     rows[index - task.begin] = segments_[index]->rows.back();
   }
   const size_t vocabulary_size = decoder_.config().vocabulary_size;

@@ -50,7 +50,7 @@ class LayerStep {
   void PlanDecodeTasks(int thread_count);
   void PlanPrefillTasks(double task_cost);
   void PlanSampleTasks(int thread_count);
-  void PrepareResiduals(const Segment& segment) const;
+  void PrepareResiduals(const Segment& segment, int begin, int end) const;
   void PrefetchRow(const Segment& segment, int row) const;
   void PrefetchDecodeRows(const Task& task) const;
   void RunDecodeTask(const Task& task) const;
@@ -70,7 +70,8 @@ class LayerStep {
   std::shared_ptr<ExpertBatch> batch_;
   std::vector<Task> tasks_;
   double local_cost_ = 0;
-  std::vector<std::atomic<bool>> is_projected_;  // By segment, in prefill.
+  // By segment, in prefill.
+  std::vector<std::atomic<int>> projected_row_counts_;
 };
 
 }  // namespace moeserve
