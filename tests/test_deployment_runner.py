@@ -19,7 +19,7 @@ pytestmark = pytest.mark.skipif(not can_create_hosts(), reason="needs root and n
 PLAN_FLAGS = ["--preset=tiny", "--ledgers=10.9.0.1-10.9.0.3", "--controllers=10.9.0.1",
               "--workers=10.9.0.2,10.9.0.3", "--gateways=10.9.0.1,10.9.0.4", "--gateway-count=1",
               *(f"--set={line}" for line in SMALL_NODE_FLAGS.strip().splitlines())]
-BENCH_FLAGS = ["--workload=short", "--tenants=5", "--read-timeout=1", "--check-timeout=300"]
+BENCH_FLAGS = ["--workload=short", "--tenants=5", "--read-timeout=1"]
 
 
 class Runner:
@@ -56,10 +56,15 @@ class Runner:
         return result.returncode, json.loads(report_file.read_text())
 
 
-def wait_for_shards(shards):
+def wait_for_progress(shards):
+    for shard in shards:
+        assert any(re.search(r"\d+ sent", line) for line in shard.stdout)
+
+
+def wait_for_shards(shards, expected_exit_code=0):
     for shard in shards:
         output = shard.communicate()[0]
-        assert shard.returncode == 0, output
+        assert shard.returncode == expected_exit_code, output
 
 
 @pytest.fixture(scope="module")
@@ -91,8 +96,8 @@ def test_restart_replaces_the_nodes_and_keeps_the_ledger(runner):
 
 def test_load_outlasts_a_silent_gateway_host_and_is_verified_in_the_merge(runner):
     shards = runner.start_load(7, "--rate=20", "--rate-step=0:0,2:40", "--warm-up=2",
-                               "--duration=7", "--overrun=2")
-    next(line for line in shards[0].stdout if re.search(r"\d+ sent", line))
+                               "--duration=7", "--overrun=2", "--check-timeout=250")
+    wait_for_progress(shards)
     with runner.servers[3].cut_link():
         wait_for_shards(shards)
 
@@ -115,9 +120,16 @@ def test_load_outlasts_a_silent_gateway_host_and_is_verified_in_the_merge(runner
     assert (exit_code, report["violation_counts"]["wrong_token"]) == (1, 1)
 
 
-def test_stop_leaves_no_process(runner):
+def test_stop_leaves_no_process_and_the_load_still_reports(runner):
+    shards = runner.start_load(8, "--rate=20", "--warm-up=0", "--duration=7", "--overrun=2",
+                               "--check-timeout=1")
+    wait_for_progress(shards)
+
     runner.run_on_hosts(runner.servers, "stop", "--stop-timeout=0")
 
+    wait_for_shards(shards, expected_exit_code=1)
+    exit_code, report = runner.merge_load(8)
+    assert exit_code == 1 and len(report["check_errors"]) == 2 and report["requests"] > 0
     for host in runner.servers:
         assert host.run("pgrep", "--list-full", "--euid=moeserve,postgres",
                         check=False).stdout == ""
