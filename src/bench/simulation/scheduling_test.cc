@@ -1,10 +1,9 @@
 // Goodput and isolation with default settings, under overload and faults.
 
 #include <algorithm>
-#include <iostream>
 #include <vector>
 
-#include "absl/base/config.h"
+#include "bench/simulation/scenario_testing.h"
 #include "bench/simulation/simulation_report.h"
 #include "gmock/gmock.h"
 #include "gtest/gtest.h"
@@ -20,42 +19,7 @@ Scenario MakeOneMachineScenario(int core_count, double rate) {
           .traffic = {.rate = rate}};
 }
 
-Scenario MakeClusterScenario(Layout layout, int worker_count, double rate) {
-  Scenario scenario{.window = {20, 50},
-                    .cluster = {.layout = layout,
-                                .machine_count = worker_count + 3,
-                                .gateway_count = 2},
-                    .traffic = {.rate = rate}};
-  scenario.cluster.orchestrator.scheduler.gap_limit =
-      std::chrono::milliseconds(120);
-  // Streams of 10 s reach a steady state within the warm-up.
-  scenario.traffic.workload.output_mean = 100;
-  scenario.traffic.workload.output_sigma = 0.4;
-  return scenario;
-}
-
-// Also checks the invariants.
-SimulationResult RunScenario(const Scenario& scenario) {
-  SimulationResult result = Simulate(scenario).value();
-  std::cout << "rate=" << scenario.traffic.rate << "\n"
-            << FormatSummary(scenario, result);
-  EXPECT_THAT(result.run.violations, testing::IsEmpty());
-  return result;
-}
-
-// Excludes the tenants of floods.
-bench::RequestTotals SumWorkload(const SimulationResult& result) {
-  return result.run.totals.SumTenants(0, result.run.settings.tenant_count);
-}
-
-class SchedulingTest : public testing::Test {
- protected:
-  void SetUp() override {
-#ifdef ABSL_HAVE_ADDRESS_SANITIZER
-    GTEST_SKIP() << "SeededSimulationTest runs the same code in less time";
-#endif
-  }
-};
+using SchedulingTest = LongSimulationTest;
 
 // The rate of `scenario` is its capacity.
 void ExpectNoCollapse(Scenario scenario) {

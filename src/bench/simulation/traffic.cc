@@ -67,6 +67,7 @@ bench::Trace GenerateTraffic(const TrafficOptions& options, double end_s,
     bench::MergeTraces(trace, std::move(addition), /*offset_s=*/0);
     ++tenant;
   }
+  if (options.edit_request) std::ranges::for_each(trace, options.edit_request);
   return trace;
 }
 

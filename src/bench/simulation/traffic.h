@@ -2,6 +2,7 @@
 #define MOESERVE_BENCH_SIMULATION_TRAFFIC_H_
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "bench/workload.h"
@@ -38,6 +39,8 @@ struct TrafficOptions {
 
   std::vector<Flood> floods;
   std::vector<WeightedTenant> weighted_tenants;
+  // If set, it is applied to each generated request.
+  std::function<void(bench::TraceRequest&)> edit_request;
 };
 
 // Returns the requests that arrive in [0, `end_s`), and those of the floods.

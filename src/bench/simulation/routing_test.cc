@@ -1,0 +1,102 @@
+// The gateways' choice of orchestrators.
+
+#include <algorithm>
+
+#include "bench/simulation/scenario_testing.h"
+#include "model/text/tokenizer_generator.h"
+
+namespace moeserve::simulation {
+namespace {
+
+class RoutingTest : public LongSimulationTest {
+ protected:
+  static constexpr double kChangeTimeSeconds = 8;
+
+  RoutingTest() { scenario_.window = {20, 28}; }
+
+  Scenario scenario_ =
+      MakeClusterScenario(Layout::kBothRoles, /*worker_count=*/8, /*rate=*/48);
+};
+
+double GetRowsPerExpertRun(const SimulationResult& result) {
+  return result.window_counters.expert_call_count /
+         result.window_counters.expert_invocation_count;
+}
+
+TEST_F(RoutingTest, ExpertAffinityFollowsTenantsThatChangeTopics) {
+  scenario_.traffic.workload.shared_prefix_fraction = 0;
+  scenario_.traffic.workload.prompt_mean = 300;
+  scenario_.traffic.workload.tenant_count = 32;
+  scenario_.traffic.edit_request = [](bench::TraceRequest& request) {
+    request.tenant = request.seed % 32;
+  };
+  const SimulationResult unpredictable = RunScenario(scenario_);
+  scenario_.traffic.edit_request = [](bench::TraceRequest& request) {
+    if (request.arrival_s < kChangeTimeSeconds)
+      request.tenant = request.seed % 32;
+  };
+
+  const SimulationResult result = RunScenario(scenario_);
+
+  EXPECT_GE(SumWorkload(result).GetGoodFraction(), bench::kMinGoodFraction);
+  EXPECT_GE(GetRowsPerExpertRun(result),
+            1.1 * GetRowsPerExpertRun(unpredictable));
+}
+
+TEST_F(RoutingTest, AllTrafficMovesToOneTenantAndTopic) {
+  scenario_.window = {kChangeTimeSeconds, 20};
+  const bench::Workload workload(scenario_.traffic.workload, scenario_.seed);
+  scenario_.traffic.edit_request = [&](bench::TraceRequest& request) {
+    const double arrival_s = request.arrival_s;
+    if (arrival_s < kChangeTimeSeconds) return;
+    request = workload.GenerateTenantRequest(/*tenant=*/10, request.seed);
+    request.arrival_s = arrival_s;
+  };
+
+  const bench::RequestTotals totals = SumWorkload(RunScenario(scenario_));
+
+  EXPECT_GE(totals.GetGoodFraction(), bench::kMinGoodFraction);
+  EXPECT_GE(totals.usage.cached_tokens, 0.36 * totals.usage.prompt_tokens);
+}
+
+// Worker 0 is one of eight orchestrators, and has no expert host.
+class RoutingFaultTest : public LongSimulationTest {
+ protected:
+  static constexpr double kFaultTimeSeconds = 12;
+
+  RoutingFaultTest() { scenario_.window = {3, 20}; }
+
+  Scenario scenario_ = MakeClusterScenario(Layout::kSeparateRoles,
+                                           /*worker_count=*/16, /*rate=*/32);
+};
+
+TEST_F(RoutingFaultTest, LostOrchestratorStallsOnlyItsStreamsForTwoSeconds) {
+  scenario_.worker_losses = {{.worker_index = 0, .time_s = kFaultTimeSeconds}};
+
+  const SimulationResult result = RunScenario(scenario_);
+
+  EXPECT_GE(result.run.totals.resume_count, 10);
+  for (const bench::RequestRecord& record : result.records) {
+    if (!scenario_.window.Contains(record.request.arrival_s)) continue;
+    EXPECT_NE(record.outcome, bench::Outcome::kError);
+    EXPECT_LE(GetMaxGapSeconds(record), 2);
+    if (record.resume_count > 0 || !record.usage) continue;
+    EXPECT_EQ(ClassifyRequest(record, 0.12), bench::Verdict::kGood)
+        << record.id;
+  }
+}
+
+TEST_F(RoutingFaultTest, StreamsLeaveSlowOrchestratorBeforeTheyMiss) {
+  scenario_.slowdowns = {{.worker_index = 0,
+                          .speed_factor = 0.5,
+                          .added_round_trip_s = 0.006,
+                          .start_s = kFaultTimeSeconds}};
+
+  const SimulationResult result = RunScenario(scenario_);
+
+  EXPECT_GE(result.run.totals.resume_count, 10);
+  EXPECT_GE(SumWorkload(result).GetGoodFraction(), bench::kMinGoodFraction);
+}
+
+}  // namespace
+}  // namespace moeserve::simulation
