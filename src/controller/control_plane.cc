@@ -151,10 +151,12 @@ void ControlPlane::RequestTables(TimePoint now,
 
 void ControlPlane::RefreshTable() {
   wire::ClusterTable table = MakeTable(layout_, membership_, placement());
+  table.set_avoids_same_machine_calls(scaling().avoids_same_machine_calls);
   const bool is_new_epoch = table_.version().epoch() != leader_epoch_;
   const bool have_members_changed =
       is_new_epoch || !AreMessagesEqual(table.members(), table_.members());
   if (!have_members_changed &&
+      table.avoids_same_machine_calls() == table_.avoids_same_machine_calls() &&
       AreMessagesEqual(table.layers(), table_.layers())) {
     return;
   }

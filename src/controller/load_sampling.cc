@@ -10,6 +10,9 @@ constexpr double kEfficientBatchSize = 24;
 // Per second, averaged over 10 s. One stall of a few streams is not worth a
 // copy of the experts.
 constexpr double kMinStalledTokenRate = 5;
+// Each stream has its own calls up to this many on one orchestrator, and more
+// share them. Those calls occupy about one host.
+constexpr double kMaxCohortCount = 4;
 constexpr double kMaxLoadSeconds = 1e6;
 constexpr Duration kRecentCallAge = std::chrono::milliseconds(500);
 
@@ -85,6 +88,8 @@ LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
       sample.stream_count += node.rates.sessions;
       sample.busy_orchestrator_count +=
           std::max(node.rates.busy_seconds, std::min(kv_fraction, 1.0));
+      sample.messaging_host_count +=
+          std::min(report.session_count() / kMaxCohortCount, 1.0);
       token_rate += node.rates.generated_tokens;
       stalled_token_rate += node.rates.stalled_tokens;
     }
@@ -128,9 +133,7 @@ std::vector<HostThroughput> SampleHostThroughputs(
          .utilization = node.rates.smoothed_busy_seconds,
          .orchestrator_utilization =
              orchestrators[node.member.machine()].utilization,
-         .load_time_fraction = node.rates.load_seconds,
-         .network_seconds = node.rates.network_seconds /
-                            std::max(node.rates.call_messages, 1.0)});
+         .load_time_fraction = node.rates.load_seconds});
   }
   return hosts;
 }

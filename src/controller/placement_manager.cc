@@ -66,7 +66,9 @@ Rollout::Directives PlacementManager::UpdatePlacement(TimePoint now) {
     const Placement target = PlanPlacement(problem, rollout_.target());
     LogNewReplicas(problem, rollout_.target(), target);
     rollout_.SetTarget(target, now, /*is_urgent=*/NeedsRepair(hosts) ||
-                                        rollout_.is_in_progress());
+                                        (rollout_.is_in_progress() &&
+                                         (rollout_.is_urgent() ||
+                                          hosts.eligible != planned_hosts_)));
     next_plan_time_ = now + kPlanInterval;
     planned_scaling_ = scaling_;
     planned_hosts_ = hosts.eligible;
@@ -134,10 +136,13 @@ bool PlacementManager::ShouldPlan(const HostSets& hosts, TimePoint now) const {
   if (hosts.eligible.empty()) return false;
   if (NeedsRepair(hosts)) return true;
   if (hosts.has_unobserved_host || now < adoption_deadline_) return false;
-  // Replicas that are still loading count as capacity. But hosts that restart
-  // together connect one by one, and the plan for the first is soon obsolete.
-  if (rollout_.is_in_progress())
-    return hosts.eligible != planned_hosts_ && now < next_plan_time_;
+  // Replicas that are still loading count as capacity. But a plan is obsolete
+  // if the load needs more hosts, or if hosts connect one by one at a restart.
+  if (rollout_.is_in_progress()) {
+    return std::min<int>(scaling_.active_host_count, hosts.eligible.size()) >
+               planned_scaling_.active_host_count ||
+           (hosts.eligible != planned_hosts_ && now < next_plan_time_);
+  }
   // A block that is prewarmed in a pause may expire before its next call, and
   // would then be loaded twice.
   if (!has_calls_ && tracker_.HasResidentExperts()) return false;
@@ -180,7 +185,8 @@ PlacementProblem PlacementManager::MakeProblem(const HostSets& hosts) const {
       .replication = options_.replication,
       .may_replicate = scaling_.may_replicate,
       .min_replica_count = options_.min_replica_count,
-      .needs_spares = scaling_.needs_spares};
+      .needs_spares = scaling_.needs_spares,
+      .needs_latency_choices = scaling_.needs_latency_choices};
 }
 
 }  // namespace moeserve

@@ -15,6 +15,7 @@
 #include "base/status_macros.h"
 #include "model/kernels/instruction_set.h"
 #include "model/text/tokenizer.h"
+#include "protocol/cluster/cell.h"
 
 namespace moeserve {
 namespace {
@@ -85,15 +86,15 @@ absl::Status Orchestrator::Start() {
   agent_.emplace(
       runtime_,
       ClusterAgent::Identity{wire::ROLE_ORCHESTRATOR, address, thread_count_},
-      ClusterAgent::Handlers{.fill_heartbeat =
-                                 [this](wire::Heartbeat& heartbeat) {
-                                   FillReport(
-                                       *heartbeat.mutable_orchestrator());
-                                 },
-                             .on_table =
-                                 [this](const auto& table) {
-                                   expert_client_.UpdateTable(*table);
-                                 }});
+      ClusterAgent::Handlers{
+          .fill_heartbeat =
+              [this](wire::Heartbeat& heartbeat) {
+                FillReport(*heartbeat.mutable_orchestrator());
+              },
+          .on_table =
+              [this, address](const auto& table) {
+                expert_client_.UpdateTable(SelectCell(*table, address));
+              }});
   spdlog::info("listening on {} with {} threads using {}", address,
                thread_count_, GetInstructionSet());
   return absl::OkStatus();

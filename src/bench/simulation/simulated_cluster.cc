@@ -198,8 +198,16 @@ void SimulatedCluster::ResumeWorker(int index) {
 
 ClusterCounters SimulatedCluster::ReadCounters() {
   ClusterCounters counters;
-  for (const Machine& machine : machines_)
-    counters.cpu_seconds += ToSeconds(machine.busy_time());
+  const int controller_index = options_.GetWorkerCount();
+  for (int index = 0; index < std::ssize(machines_); ++index) {
+    const double seconds = ToSeconds(machines_[index].busy_time());
+    counters.cpu_seconds += seconds;
+    if (index == controller_index) counters.controller_cpu_seconds = seconds;
+    if (index > controller_index) counters.gateway_cpu_seconds += seconds;
+  }
+  const ModelConfig& config = decoder_.config();
+  const double model_bytes = GetExpertTensorByteSize(config) *
+                             config.expert_count * config.layer_count;
   for (const auto& [process, orchestrator] : orchestrators_) {
     wire::OrchestratorReport report;
     orchestrator->FillReport(report);
@@ -207,6 +215,7 @@ ClusterCounters SimulatedCluster::ReadCounters() {
     counters.prefilled_token_count += report.prefilled_tokens_total();
     counters.call_message_count += report.call_messages_total();
     counters.hedge_count += report.hedges_total();
+    counters.same_machine_call_count += report.same_machine_calls_total();
   }
   for (const auto& [process, host] : expert_hosts_) {
     const wire::ExpertHostReport report = host->MakeReport();
@@ -214,6 +223,8 @@ ClusterCounters SimulatedCluster::ReadCounters() {
     counters.expert_call_count += report.expert_calls_total();
     counters.expert_invocation_count += report.expert_invocations_total();
     counters.block_load_count += report.block_loads_total();
+    counters.resident_copy_seconds +=
+        report.resident_byte_seconds_total() / model_bytes;
   }
   return counters;
 }

@@ -61,12 +61,19 @@ struct ClusterCounters {
   double expert_call_count = 0;
   double expert_invocation_count = 0;
   double block_load_count = 0;
+  double same_machine_call_count = 0;
+  double resident_copy_seconds = 0;
+  // Of their own machines, with network processing.
+  double controller_cpu_seconds = 0;
+  double gateway_cpu_seconds = 0;
 };
 BOOST_DESCRIBE_STRUCT(ClusterCounters, (),
                       (cpu_seconds, attention_seconds, expert_seconds,
                        prefilled_token_count, call_message_count, hedge_count,
                        expert_call_count, expert_invocation_count,
-                       block_load_count))
+                       block_load_count, same_machine_call_count,
+                       resident_copy_seconds, controller_cpu_seconds,
+                       gateway_cpu_seconds))
 
 // The production controller, orchestrators, expert hosts and gateway routing,
 // on simulated machines. No event may run after its destruction.

@@ -36,7 +36,8 @@ SimulatedConnection::SimulatedConnection(EventQueue& events,
   liveness_timer_.emplace(
       process.runtime().event_loop(),
       options.liveness_timeout / kIntervalsPerLivenessTimeout,
-      [this] { CheckLiveness(); }, PeriodicTimer::Phase::kAligned);
+      [this] { CheckLiveness(); }, PeriodicTimer::Phase::kAligned,
+      events.random()());
 }
 
 void SimulatedConnection::Open(const std::shared_ptr<SimulatedConnection>& peer,

@@ -39,7 +39,8 @@ class Machine {
   // preemption. Returns the end time.
   TimePoint PreemptCore(int core_index, Duration duration);
 
-  // Runs `cpu_seconds` of network processing. Returns its end time.
+  // Runs `cpu_seconds` of network processing for one message. Returns its end
+  // time.
   TimePoint ProcessPackets(double cpu_seconds);
 
   // From now on, a hypervisor takes each core for `fraction` of the time.

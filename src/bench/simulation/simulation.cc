@@ -1,6 +1,7 @@
 #include "bench/simulation/simulation.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 
 #include <algorithm>
@@ -144,8 +145,15 @@ absl::StatusOr<SimulationResult> Simulate(const Scenario& scenario) {
     events.RunUntil(Clock::now() + std::chrono::seconds(1));
     result.second_counters.push_back(
         SubtractCounters(cluster.ReadCounters(), previous));
+    spdlog::info("simulated second {}: call_messages={} block_loads={}",
+                 result.second_counters.size(),
+                 result.second_counters.back().call_message_count,
+                 result.second_counters.back().block_load_count);
   }
-  events.RunUntil(Clock::now() + kReleaseTime);
+  const TimePoint release_deadline = Clock::now() + kReleaseTime;
+  while (!cluster.ListHeldResources().empty() &&
+         Clock::now() < release_deadline)
+    events.RunUntil(Clock::now() + std::chrono::seconds(1));
 
   result.run.violations = cluster.ListHeldResources();
   AddRequestViolations(result);

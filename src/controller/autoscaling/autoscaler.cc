@@ -89,12 +89,21 @@ ScalingDecision Autoscaler::Update(const LoadSample& sample, TimePoint now) {
   decision.may_replicate = now < load_deadline_;
   decision.needs_spares =
       now < spare_deadline_ && options_.spare_policy != SparePolicy::kNever;
+  decision.needs_latency_choices =
+      decision.needs_spares && sample.has_network_calls;
+  decision.avoids_same_machine_calls =
+      sample.has_shared_machines &&
+      options_.spare_policy != SparePolicy::kNever &&
+      (now < spread_deadline_ || decision.needs_spares);
 
   // Whatever the batch size, no host stays unused while the machines in use are
   // above the target.
   const double busy_host_demand = std::min<double>(
-      sample.busy_host_count /
-          std::max(target - sample.orchestrator_utilization, 1e-9),
+      std::max(sample.busy_host_count /
+                   std::max(target - sample.orchestrator_utilization, 1e-9),
+               decision.may_replicate && sample.has_network_calls
+                   ? sample.messaging_host_count
+                   : 0),
       sample.available_host_count);
   active_host_count_ =
       std::max({decision.needed_host_count,

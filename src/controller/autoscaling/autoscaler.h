@@ -51,6 +51,9 @@ struct LoadSample {
   double efficient_host_count = 0;
   // The number of orchestrators that the streams fill, in time or KV memory.
   double busy_orchestrator_count = 0;
+  // The number of hosts that the orchestrators' messages need, whatever their
+  // size. Busy time leaves messages out, and stops rising when they saturate.
+  double messaging_host_count = 0;
   double stalled_token_fraction = 0;
   double lowest_host_speed = 1;    // Relative to the median host.
   bool has_network_calls = false;  // Some calls leave their machine.
@@ -77,6 +80,9 @@ struct ScalingDecision {
   int needed_orchestrator_count = 0;
   bool may_replicate = false;
   bool needs_spares = false;
+  bool needs_latency_choices = false;  // As in PlacementProblem.
+  // False once the traffic has proved light, so that one copy serves it.
+  bool avoids_same_machine_calls = false;
 };
 
 // Follows a demand upward at once, and downward when its maximum over `delay`

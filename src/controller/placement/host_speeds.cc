@@ -5,8 +5,6 @@
 #include <utility>
 #include <vector>
 
-#include "protocol/expert/expert_messages.h"
-
 namespace moeserve {
 namespace {
 
@@ -21,10 +19,6 @@ constexpr double kMaxSpeedRatio = 4;
 // Loads take cores from calls and leave a backlog. Moving layers in response
 // would start more loads. A load of 2 s stays above this fraction for 14 s.
 constexpr double kMaxLoadTimeFraction = 0.02;
-// Round trips between equal machines differ by this ratio, and are reported in
-// units of this time.
-constexpr double kToleratedNetworkRatio = 1.25;
-constexpr double kToleratedNetworkSeconds = ToSeconds(kNetworkTimeUnit);
 
 double GetMedian(std::vector<double> values) {
   std::ranges::sort(values);
@@ -41,7 +35,6 @@ double MeasureSpeed(const HostThroughput& host) {
 
 void HostSpeeds::Update(std::span<const HostThroughput> hosts, TimePoint now) {
   std::vector<double> measurements;
-  std::vector<double> network_seconds;
   double peak_utilization = 0;
   for (const HostThroughput& host : hosts) {
     if (host.load_time_fraction > kMaxLoadTimeFraction) return;
@@ -49,16 +42,12 @@ void HostSpeeds::Update(std::span<const HostThroughput> hosts, TimePoint now) {
     peak_utilization = std::max(
         peak_utilization, host.utilization + host.orchestrator_utilization);
     measurements.push_back(MeasureSpeed(host));
-    network_seconds.push_back(host.network_seconds);
   }
   if (measurements.empty() ||
       (speeds_.empty() && peak_utilization < kMinPeakUtilization)) {
     return;
   }
   const double median = GetMedian(std::move(measurements));
-  const double tolerated_network_seconds =
-      kToleratedNetworkRatio * GetMedian(std::move(network_seconds)) +
-      kToleratedNetworkSeconds;
 
   // After a pause in the updates, one sample does not stand for all of it.
   const double weight =
@@ -72,12 +61,8 @@ void HostSpeeds::Update(std::span<const HostThroughput> hosts, TimePoint now) {
     // A host that has become too idle to measure must be able to regain calls.
     const double compute_speed =
         MeasureSpeed(host) == 0 ? 1 : MeasureSpeed(host) / median;
-    // Squared, so that twice the tolerated round trip leaves the smallest
-    // share.
-    const double network_slowdown = std::pow(
-        std::max(host.network_seconds / tolerated_network_seconds, 1.0), 2);
-    const double sample = std::clamp(compute_speed / network_slowdown,
-                                     1 / kMaxSpeedRatio, kMaxSpeedRatio);
+    const double sample =
+        std::clamp(compute_speed, 1 / kMaxSpeedRatio, kMaxSpeedRatio);
     speed.average += (is_new ? 1 : weight) * (sample - speed.average);
     if (std::abs(std::log(speed.average / speed.published)) > kSpeedDeadBand) {
       speed.published = speed.average;

@@ -16,12 +16,10 @@ struct HostThroughput {
   double utilization = 0;
   double orchestrator_utilization = 0;  // Of the orchestrators on its machine.
   double load_time_fraction = 0;        // During which blocks were loading.
-  double network_seconds = 0;           // Of the mean call.
 };
 
 // Estimates how fast the threads of each host are, relative to the median host.
 // Machines of one type differ, and the slowest host bounds the whole cluster.
-// A host whose network is much slower than the median counts as slower too.
 class HostSpeeds {
  public:
   // Starts when a machine is half busy, and then continues until Clear(), so

@@ -42,15 +42,14 @@ TEST_F(HostSpeedsTest, FollowsASlowHostAlsoAfterTheLoadFalls) {
   EXPECT_NEAR(speeds_.GetSpeed("a"), 1, 0.07);
 }
 
-TEST_F(HostSpeedsTest, CountsASlowNetworkButNoSampleDuringBlockLoads) {
+TEST_F(HostSpeedsTest, CountsNoSampleDuringBlockLoads) {
   std::vector<HostThroughput> hosts;
-  for (const auto& [address, network_seconds] :
-       {std::pair("a", 0.005), std::pair("b", 0.003), std::pair("c", 0.002)}) {
+  for (const auto& [address, work] :
+       {std::pair("a", 64.0), std::pair("b", 100.0), std::pair("c", 100.0)}) {
     hosts.push_back({.address = address,
-                     .work_per_thread_second = 100,
+                     .work_per_thread_second = work,
                      .utilization = 0.3,
-                     .orchestrator_utilization = 0.4,
-                     .network_seconds = network_seconds});
+                     .orchestrator_utilization = 0.4});
   }
   hosts[2].load_time_fraction = 0.1;
   speeds_.Update(hosts, now_);

@@ -55,6 +55,9 @@ struct PlacementProblem {
   // Every orchestrator gets full copies of each layer on two machines other
   // than its own, as far as they exist. On a single machine, two hosts get one.
   bool needs_spares = false;
+  // If `needs_spares`, each layer gets up to kLatencyChoiceCount copies, on at
+  // most half of the hosts.
+  bool needs_latency_choices = false;
 };
 
 }  // namespace moeserve

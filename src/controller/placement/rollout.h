@@ -47,6 +47,7 @@ class Rollout {
 
   const Placement& published() const { return published_; }
   const Placement& target() const { return target_; }
+  bool is_urgent() const { return is_urgent_; }
   bool is_in_progress() const { return published_ != target_; }
 
  private:

@@ -42,7 +42,13 @@ class SpareAssigner {
     }
     const int copy_count =
         std::ssize(covered_domains) - has_same_machine_caller;
-    if (copy_count >= kCopiesPerOrchestrator) return;
+    const int choice_count =
+        problem_.needs_latency_choices
+            ? std::min<int>(kLatencyChoiceCount, problem_.hosts.size() / 2)
+            : 0;
+    if (copy_count >= kCopiesPerOrchestrator &&
+        std::ssize(covered_domains) >= choice_count)
+      return;
     const bool takes_calls = copy_count == 0;
 
     // Prefers an existing copy. Otherwise divides the spares that take calls by
@@ -100,7 +106,7 @@ class SpareAssigner {
 void AddSpares(const PlacementProblem& problem, const Placement& current,
                Placement& placement) {
   SpareAssigner assigner(problem, placement);
-  for (int round = 0; round < kCopiesPerOrchestrator; ++round) {
+  for (int round = 0; round < kLatencyChoiceCount; ++round) {
     for (size_t layer = 0; layer < placement.size(); ++layer) {
       if (placement[layer].empty()) continue;
       assigner.AddSpare(layer, current[layer], placement[layer]);

@@ -17,13 +17,14 @@ class PeriodicTimer {
     kFromStart,
     // Expires at multiples of `interval` on the system clock, so that many
     // timers, and the messages that they send, share one wake-up. The first
-    // interval may be shorter.
+    // interval may be shorter. A `phase_key` shifts the multiples by that many
+    // clock ticks, so that timers with random keys cause no burst.
     kAligned,
   };
 
   PeriodicTimer(boost::asio::io_context& event_loop, Duration interval,
-                std::function<void()> callback,
-                Phase phase = Phase::kFromStart);
+                std::function<void()> callback, Phase phase = Phase::kFromStart,
+                uint64_t phase_key = 0);
   PeriodicTimer(const PeriodicTimer&) = delete;
   PeriodicTimer& operator=(const PeriodicTimer&) = delete;
 

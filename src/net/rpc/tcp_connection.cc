@@ -62,9 +62,11 @@ void TcpConnection::Start(tcp::socket socket, bool is_local) {
   const tcp::endpoint peer = socket_.remote_endpoint(ignored_error);
   peer_address_ = Endpoint{peer.address().to_string(), peer.port()}.ToString();
 
+  // A burst of keepalives between machines delays calls; see journal/cells.md.
   liveness_timer_.emplace(
       event_loop_, options_.liveness_timeout / kIntervalsPerLivenessTimeout,
-      [this] { CheckLiveness(); }, PeriodicTimer::Phase::kAligned);
+      [this] { CheckLiveness(); }, PeriodicTimer::Phase::kAligned,
+      is_local ? 0 : GenerateRandomUint64());
   codec_.emplace(side_, options_.cluster_secret, is_local);
   StartRead();
   WriteOrClose();

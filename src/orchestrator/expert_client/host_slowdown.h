@@ -1,6 +1,7 @@
 #ifndef MOESERVE_ORCHESTRATOR_EXPERT_CLIENT_HOST_SLOWDOWN_H_
 #define MOESERVE_ORCHESTRATOR_EXPERT_CLIENT_HOST_SLOWDOWN_H_
 
+#include <algorithm>
 #include <chrono>
 #include <cmath>
 
@@ -9,41 +10,35 @@
 namespace moeserve {
 
 // Predicts the latency of a host's calls, as a multiple of the latency of calls
-// of the same size on all hosts. The mean is arithmetic, because a pass through
-// the layers pays for every slow call. Without samples it returns to 1, so a
-// host that was avoided is tried again. Performs no I/O.
+// of the same size on all hosts. Without samples the prediction falls to 1 at a
+// constant rate, so a host is tried again the less often, the more a trial
+// costs. Performs no I/O.
 class HostSlowdown {
  public:
   void RecordLatency(Duration latency, Duration expected_latency,
                      TimePoint now) {
-    const double decay = GetDecay(now);
-    ratio_sum_ =
-        decay * ratio_sum_ + ToSeconds(latency + kLatencyOffset) /
-                                 ToSeconds(expected_latency + kLatencyOffset);
-    sample_count_ = decay * sample_count_ + 1;
+    const double sample = ToSeconds(latency + kLatencyOffset) /
+                          ToSeconds(expected_latency + kLatencyOffset);
+    // The mean covers about a second, but at least two and at most ten calls.
+    const double weight = std::clamp(ToSeconds(now - update_time_), 0.1, 0.5);
+    ratio_ = std::lerp(ratio_, std::min(sample, 2 * kMaxRatio), weight);
     update_time_ = now;
   }
 
   double PredictRatio(TimePoint now) const {
-    const double decay = GetDecay(now);
-    return (decay * ratio_sum_ + kPriorSampleCount) /
-           (decay * sample_count_ + kPriorSampleCount);
+    return std::max(std::min(ratio_, 1.0),
+                    std::min(ratio_, kMaxRatio) -
+                        kRecoveryPerSecond * ToSeconds(now - update_time_));
   }
 
  private:
   // Added to both latencies, so that fractions of a millisecond move no calls.
   static constexpr Duration kLatencyOffset = std::chrono::milliseconds(1);
-  // Covers tens of calls to each host. Steal time changes more slowly.
-  static constexpr double kAveragingSeconds = 2;
-  // Samples of ratio 1, so that one slow call does not decide.
-  static constexpr double kPriorSampleCount = 4;
+  // Together: even the slowest host is tried again within 20 s.
+  static constexpr double kMaxRatio = 2;
+  static constexpr double kRecoveryPerSecond = 0.05;
 
-  double GetDecay(TimePoint now) const {
-    return std::exp(-ToSeconds(now - update_time_) / kAveragingSeconds);
-  }
-
-  double ratio_sum_ = 0;
-  double sample_count_ = 0;
+  double ratio_ = 1;
   TimePoint update_time_;
 };
 

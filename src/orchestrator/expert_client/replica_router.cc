@@ -24,10 +24,16 @@ constexpr double kMaxSplitShare = 0.7;
 // Over a layer's fastest copy. Below it the table's weights hold, so that a
 // host keeps few layers in its caches. Hosts on the orchestrator's cores differ
 // more from one second to the next. See journal/latency-routing.md.
-constexpr double kToleratedLatencyRatio = 1.05;
+constexpr double kToleratedLatencyRatio = 1.02;
 constexpr double kToleratedLocalLatencyRatio = 1.5;
-// A host that is 20% above the tolerated latency keeps a ninth of its calls.
-constexpr int kLatencyExponent = 12;
+// A host that is 10% above the tolerated latency keeps a tenth of its calls.
+constexpr int kLatencyExponent = 24;
+// Prefill calls count the hosts that decode calls prefer as this much slower,
+// and so use the others.
+constexpr double kDecodeHostPenalty = 0.3;
+// The CPU time of a message between machines. A batch of experts that are read
+// faster than that is split only within a machine.
+constexpr double kRemoteMessageSeconds = 200e-6;
 
 // A stable sort of a few elements. std::stable_sort allocates.
 template <typename Element, typename GetKey>
@@ -88,10 +94,13 @@ CallTargets ReplicaRouter::AssignExperts(int layer, ExpertMask experts,
                                          const Candidates& replicas,
                                          TimePoint now) const {
   CallTargets targets;
-  const auto assign = [&](const Candidates& candidates) {
+  const auto assign = [&](const Candidates& candidates,
+                          bool may_use_same_machine) {
     for (const Candidate& candidate : candidates) {
       const ExpertMask assigned = candidate.experts & experts;
-      if (assigned == 0) continue;
+      if (assigned == 0 ||
+          (candidate.host->is_same_machine && !may_use_same_machine))
+        continue;
       experts &= ~assigned;
       // No row waits on a load while its expert is warm on another host.
       const ExpertMask cold =
@@ -104,8 +113,13 @@ CallTargets ReplicaRouter::AssignExperts(int layer, ExpertMask experts,
                                        : ColdPolicy::kLoadAndWait});
     }
   };
-  assign(replicas);
-  if (experts != 0) assign(ListFallbacks(layer, now));
+  assign(replicas,
+         /*may_use_same_machine=*/!table_.avoids_same_machine_calls());
+  if (experts == 0) return targets;
+  const Candidates fallbacks = ListFallbacks(layer, now);
+  assign(fallbacks, /*may_use_same_machine=*/false);
+  assign(replicas, /*may_use_same_machine=*/true);
+  assign(fallbacks, /*may_use_same_machine=*/true);
   return targets;
 }
 
@@ -118,7 +132,7 @@ CallTargets ReplicaRouter::RouteColdRows(int layer, ExpertMask experts,
   for (const Candidate& candidate : candidates) {
     const ExpertMask warm =
         experts & candidate.host->residency[layer].warm_experts;
-    if (warm == 0) continue;
+    if (warm == 0 || IsAvoided(*candidate.host)) continue;
     targets.push_back({candidate.host, warm, ColdPolicy::kRefuse});
     cold &= ~warm;
   }
@@ -135,7 +149,8 @@ CallTargets ReplicaRouter::RouteHedge(
     TimePoint now) const {
   Candidates candidates = ListReplicas(layer, now);
   const bool may_use_same_machine =
-      candidates.empty() || candidates[0].host->is_same_machine;
+      !table_.avoids_same_machine_calls() &&
+      (candidates.empty() || candidates[0].host->is_same_machine);
   if (!options_.enable_load_awareness) {
     std::ranges::copy(ListFallbacks(layer, now),
                       std::back_inserter(candidates));
@@ -147,7 +162,8 @@ CallTargets ReplicaRouter::RouteHedge(
         std::ranges::count(tried_hosts, host->machine, &HostState::machine));
   });
   CallTargets targets;
-  for (const auto& [host, experts, weight, is_stalled, slowdown] : candidates) {
+  for (const auto& [host, experts, weight, is_stalled, slowdown,
+                    kept_fraction] : candidates) {
     if (host == tried_hosts.back() || !host->IsResponsive() ||
         (host->is_same_machine && !may_use_same_machine)) {
       continue;
@@ -177,8 +193,8 @@ CallTargets ReplicaRouter::RoutePrefetch(int layer, ExpertMask waiting_experts,
                                 : recent_experts_[layer].GetExperts();
   CallTargets targets;
   ExpertMask remaining = likely;
-  for (const auto& [host, experts, weight, is_stalled, slowdown] :
-       ListReplicas(layer, now)) {
+  for (const auto& [host, experts, weight, is_stalled, slowdown,
+                    kept_fraction] : ListReplicas(layer, now)) {
     if (weight == 0 || (experts & likely) == 0) continue;
     targets.push_back({host, experts & likely});
     remaining &= ~experts;
@@ -199,15 +215,17 @@ ReplicaRouter::Candidates ReplicaRouter::ListReplicas(int layer, TimePoint now,
         {.host = host,
          .experts =
              replica.experts() & ~host->residency[layer].GetFailedExperts(now),
-         .weight = replica.weight()});
-    if (!options_.enable_latency_routing) continue;
-    replicas.back().is_stalled = host->liveness.IsStalled();
-    replicas.back().slowdown = host->slowdowns[priority].PredictRatio(now);
+         .weight = replica.weight(),
+         .is_stalled =
+             !host->is_connected ||
+             (options_.enable_latency_routing && host->liveness.IsStalled())});
   }
   if (replicas.empty()) return replicas;
   SortInPlace(std::span(replicas), std::mem_fn(&Candidate::GetTier));
   const std::span preferred = std::span(replicas).first(
       std::ranges::count(replicas, replicas[0].GetTier(), &Candidate::GetTier));
+  if (options_.enable_latency_routing)
+    PredictSlowdowns(preferred, priority, now);
   ShiftWeightToFastHosts(preferred);
   SortInPlace(preferred, [&](const Candidate& replica) {
     const bool is_unused = replica.weight == 0;
@@ -218,27 +236,37 @@ ReplicaRouter::Candidates ReplicaRouter::ListReplicas(int layer, TimePoint now,
   return replicas;
 }
 
-// The shift is gradual, so that orchestrators do not all move to one host.
-void ReplicaRouter::ShiftWeightToFastHosts(std::span<Candidate> replicas) {
-  // Spares come last, so only spares are left.
-  if (replicas[0].weight == 0) replicas[0].weight = 1;
+void ReplicaRouter::PredictSlowdowns(std::span<Candidate> replicas,
+                                     Priority priority, TimePoint now) {
+  const bool is_background = priority == Priority::kBackground;
+  if (is_background) PredictSlowdowns(replicas, Priority::kUrgent, now);
+  for (Candidate& replica : replicas) {
+    replica.slowdown = replica.host->slowdowns[priority].PredictRatio(now);
+    if (is_background)
+      replica.slowdown *= 1 + kDecodeHostPenalty * replica.kept_fraction;
+  }
   const double tolerated_slowdown =
       (replicas[0].host->is_local ? kToleratedLocalLatencyRatio
                                   : kToleratedLatencyRatio) *
       std::ranges::min(replicas, {}, &Candidate::slowdown).slowdown;
-  const auto get_kept_fraction = [&](const Candidate& replica) {
-    return std::pow(std::min(tolerated_slowdown / replica.slowdown, 1.0),
-                    kLatencyExponent);
-  };
+  for (Candidate& replica : replicas) {
+    replica.kept_fraction = std::pow(
+        std::min(tolerated_slowdown / replica.slowdown, 1.0), kLatencyExponent);
+  }
+}
+
+// The shift is gradual, so that orchestrators do not all move to one host.
+void ReplicaRouter::ShiftWeightToFastHosts(std::span<Candidate> replicas) {
+  // Spares come last, so only spares are left.
+  if (replicas[0].weight == 0) replicas[0].weight = 1;
   double shifted_weight = 0;
   double fraction_sum = 0;
   for (const Candidate& replica : replicas) {
-    const double fraction = get_kept_fraction(replica);
-    shifted_weight += (1 - fraction) * replica.weight;
-    fraction_sum += fraction;
+    shifted_weight += (1 - replica.kept_fraction) * replica.weight;
+    fraction_sum += replica.kept_fraction;
   }
   for (Candidate& replica : replicas) {
-    replica.weight = get_kept_fraction(replica) *
+    replica.weight = replica.kept_fraction *
                      (replica.weight + shifted_weight / fraction_sum);
   }
 }
@@ -292,7 +320,10 @@ void ReplicaRouter::UpdateRowDeficits(int layer, int row_count,
 // rows cost more than the weights, or if one replica would keep most experts.
 bool ReplicaRouter::ShouldSplit(const CallTarget& target, int row_count,
                                 const Candidates& serving) const {
-  if (serving[0].host != target.host) return false;
+  if (serving[0].host != target.host ||
+      (!target.host->is_local &&
+       expert_streaming_seconds_ < kRemoteMessageSeconds))
+    return false;
   double total_weight = 0;
   double max_weight = 0;
   for (const Candidate& replica : serving) {
@@ -351,7 +382,9 @@ ExpertMask ReplicaRouter::GetWarmExpertsOnOtherHosts(
     int layer, const HostState* excluded) const {
   ExpertMask warm = 0;
   for (const HostState* host : hosts_) {
-    if (host == nullptr || host == excluded || !host->IsResponsive()) continue;
+    if (host == nullptr || host == excluded || !host->IsResponsive() ||
+        IsAvoided(*host))
+      continue;
     warm |= host->residency[layer].warm_experts;
   }
   return warm;

@@ -42,7 +42,8 @@ class ReplicaRouter {
 
   // Gives each expert to one host: the replica or spare that is furthest behind
   // its latency-adjusted weight, else one on the orchestrator's machine, else a
-  // stalled one, else a fallback host.
+  // stalled one, else a fallback host. If the table avoids same-machine calls,
+  // the orchestrator's machine comes last.
   CallTargets RouteRetry(int layer, ExpertMask experts, TimePoint now) const;
 
   // Routes rows that a host refused as cold: to any host where they are warm,
@@ -73,14 +74,20 @@ class ReplicaRouter {
     ExpertMask experts;
     double weight;
     bool is_stalled = false;
-    double slowdown = 1;  // See HostSlowdown.
+    double slowdown = 1;       // See HostSlowdown.
+    double kept_fraction = 1;  // Of its weight, given the slowdowns.
   };
   using Candidates = absl::InlinedVector<Candidate, 16>;
 
+  bool IsAvoided(const HostState& host) const {
+    return host.is_same_machine && table_.avoids_same_machine_calls();
+  }
   // Both list usable hosts in order of preference.
   Candidates ListReplicas(int layer, TimePoint now,
                           Priority priority = Priority::kUrgent) const;
   Candidates ListFallbacks(int layer, TimePoint now) const;
+  static void PredictSlowdowns(std::span<Candidate> replicas, Priority priority,
+                               TimePoint now);
   static void ShiftWeightToFastHosts(std::span<Candidate> replicas);
   CallTargets AssignExperts(int layer, ExpertMask experts,
                             const Candidates& replicas, TimePoint now) const;

@@ -127,10 +127,41 @@ TEST_F(ReplicaRouterTest, CallsSameMachineOnlyIfNoOtherReplicaIsUsable) {
               ElementsAre(IsTarget(3, kLayer, ColdPolicy::kRefuse)));
 }
 
+TEST_F(ReplicaRouterTest, LoadsOnAFallbackIfTheTableAvoidsSameMachineCalls) {
+  table_.table().set_avoids_same_machine_calls(true);
+  AddReplica(3, 1);
+  hosts_[3].is_same_machine = true;
+  SetWarmExperts(3, kLayer);
+  EXPECT_THAT(
+      router_.RouteRetry(0, 0xf, kRoutingTime),
+      ElementsAre(IsTarget(GetFallbackHosts(table_.table(), 0)[0], 0xf)));
+
+  for (const int index : {0, 1, 2}) hosts_[index].is_connected = false;
+  EXPECT_THAT(router_.RouteRetry(0, 0xf, kRoutingTime),
+              ElementsAre(IsTarget(3, 0xf)));
+}
+
+TEST_F(ReplicaRouterTest, SendsPrefillToHostsThatDecodeAvoids) {
+  AddReplica(0, 1);
+  AddReplica(2, 0);
+  RecordCalls(0, 2ms);
+  RecordCalls(2, 3ms);
+
+  int spare_call_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    spare_call_count +=
+        router_.RouteBatch(0, kLayer, 256, kBackground, kRoutingTime)[0].host ==
+        &hosts_[2];
+  }
+
+  EXPECT_GT(spare_call_count, 95);
+  EXPECT_EQ(MeasureShare(0, kLayer), 1);
+}
+
 TEST_F(ReplicaRouterTest, KeepsTableWeightsWhileLatenciesAreSimilar) {
   AddReplica(0, 1);
   AddReplica(2, 0);
-  RecordCalls(0, 2100us);
+  RecordCalls(0, 2050us);
   RecordCalls(2, 2ms);
 
   EXPECT_EQ(MeasureShare(0, kLayer), 1);
@@ -139,7 +170,7 @@ TEST_F(ReplicaRouterTest, KeepsTableWeightsWhileLatenciesAreSimilar) {
 TEST_F(ReplicaRouterTest, MovesFewCallsOfASlightlySlowerHost) {
   AddReplica(0, 1);
   AddReplica(2, 0);
-  RecordCalls(0, 2300us);
+  RecordCalls(0, 2150us);
   RecordCalls(2, 2ms);
 
   EXPECT_NEAR(MeasureShare(2, kLayer), 0.25, 0.1);

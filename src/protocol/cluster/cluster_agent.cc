@@ -24,7 +24,8 @@ ClusterAgent::ClusterAgent(NodeRuntime& runtime, const Identity& identity,
       links_(runtime.options().controllers.size()),
       timer_(
           runtime.event_loop(), kHeartbeatInterval, [this] { HandleTimer(); },
-          PeriodicTimer::Phase::kAligned) {
+          PeriodicTimer::Phase::kAligned,
+          std::hash<std::string>()(runtime.options().machine)) {
   member_.set_address(identity.address);
   member_.set_role(identity.role);
   member_.set_machine(runtime.options().machine);

@@ -13,6 +13,10 @@ namespace moeserve {
 // Streaming an expert's weights from DRAM takes as long as this many rows.
 inline constexpr double kWeightStreamingRowCount = 22;
 
+// The warm copies of a layer among which an orchestrator chooses if calls cross
+// a network. With seven, 94% of layers have a host among the fastest third.
+inline constexpr int kLatencyChoiceCount = 7;
+
 bool IsNewerVersion(const wire::TableVersion& version,
                     const wire::TableVersion& other);
 
