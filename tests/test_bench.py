@@ -44,6 +44,16 @@ def test_workload_is_verified(cluster, workload):
     assert not report["passed"] and not report["conditions"]["measured_60_s"]
 
 
+def test_turns_of_a_conversation_wait_for_each_other_and_are_reused(cluster, tmp_path):
+    turn = {"conversation": 5}
+    trace_flag = write_trace(tmp_path, turn | {"prompt": list(range(2000, 2100))}, turn, turn)
+
+    report = run_bench(get_cluster_flag(cluster), trace_flag, "--duration=3")
+
+    assert_all_tokens_verified(report)
+    assert report["checks"]["billed_expert_calls"] == 4 * (23 * (99 + 3 + 3) + 24 * 3 * 8)
+
+
 def test_billed_calls_equal_executed_calls(start_cluster):
     cluster = start_cluster(expert_hosts=1)
 

@@ -4,7 +4,9 @@
 #include <deque>
 #include <list>
 #include <thread>
+#include <unordered_map>
 
+#include "absl/hash/hash.h"
 #include "net/rpc/periodic_timer.h"
 
 namespace moeserve::bench {
@@ -72,6 +74,11 @@ class LoadGenerator::Worker {
     bool is_miss_counted = false;
   };
   using ActiveIterator = std::list<ActiveRequest>::iterator;
+  struct Conversation {
+    const RequestRecord* last_turn = nullptr;
+    bool is_active = false;
+    std::list<TraceRequest> due_turns;  // They wait for the active one.
+  };
 
   void RunEventLoop() {
     while (event_loop_.run_one() > 0) {
@@ -112,9 +119,33 @@ class LoadGenerator::Worker {
     });
   }
 
+  Conversation* GetConversation(const TraceRequest& request) {
+    return request.conversation < 0 ? nullptr
+                                    : &conversations_[request.conversation];
+  }
+
+  void FinishTurn(Conversation& conversation) {
+    conversation.is_active = false;
+    if (conversation.due_turns.empty()) return;
+    TraceRequest next = std::move(conversation.due_turns.front());
+    conversation.due_turns.pop_front();
+    next.arrival_s = GetElapsedSeconds();
+    SendRequest(std::move(next));
+  }
+
   void SendRequest(TraceRequest request) {
+    Conversation* conversation = GetConversation(request);
+    if (conversation && std::exchange(conversation->is_active, true)) {
+      return conversation->due_turns.push_back(std::move(request));
+    }
     RequestRecord& record = records_.emplace_back();
     record.request = std::move(request);
+    if (conversation) {
+      const RequestRecord* previous =
+          std::exchange(conversation->last_turn, &record);
+      if (previous)
+        record.request.PrependTurn(previous->request, previous->tokens);
+    }
     const ActiveIterator entry = active_.emplace(active_.end());
     entry->server_index = owner_.selector_.AcquireServer(record.request.tenant);
     entry->stream = std::make_shared<RequestStream>(
@@ -137,7 +168,11 @@ class LoadGenerator::Worker {
     --owner_.progress_.active_count;
     owner_.progress_.active_measured_count -= IsMeasured(record);
     active_.erase(entry);
-    if (!owner_.generate_request_ || is_stopping_) return;
+    if (is_stopping_) return;
+    if (Conversation* conversation = GetConversation(record.request)) {
+      FinishTurn(*conversation);
+    }
+    if (!owner_.generate_request_) return;
 
     TraceRequest next = owner_.generate_request_(owner_.next_request_index_++);
     next.arrival_s = GetElapsedSeconds();
@@ -180,6 +215,7 @@ class LoadGenerator::Worker {
                             [this] { ScanActiveRequests(); }};
   std::deque<TraceRequest> queue_;  // In order of arrival.
   std::list<ActiveRequest> active_;
+  std::unordered_map<int64_t, Conversation> conversations_;
   bool is_stopping_ = false;
   std::atomic<bool> is_idle_ = false;
   std::thread thread_;
@@ -201,7 +237,10 @@ LoadGenerator::LoadGenerator(const Deployment& deployment, Load load,
         options.window.start_s / 2 * client / load.concurrency;
   }
   for (size_t i = 0; i < load.trace.size(); ++i) {
-    workers_[i % workers_.size()]->AddRequest(std::move(load.trace[i]));
+    const int64_t conversation = load.trace[i].conversation;
+    const size_t key =
+        conversation < 0 ? i : absl::Hash<int64_t>()(conversation);
+    workers_[key % workers_.size()]->AddRequest(std::move(load.trace[i]));
   }
   for (const auto& worker : workers_) worker->Start();
 }

@@ -128,6 +128,8 @@ json::object DescribeRequests(const RequestTotals& totals, double seconds) {
                                             totals.admitted_count)}}},
           {"cached_prompt_fraction",
            Divide(totals.usage.cached_tokens, totals.usage.prompt_tokens)},
+          {"reused_turn_fraction",
+           Divide(totals.reused_token_count, totals.reusable_token_count)},
           {"ttft_ms", DescribePercentiles(totals.first_token)},
           {"gap_ms", DescribePercentiles(totals.gap)},
           {"mean_gap_ms", DescribePercentiles(totals.mean_gap)}};

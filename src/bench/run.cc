@@ -284,6 +284,10 @@ absl::StatusOr<RunOutput> RunWorkload(const Deployment& deployment,
     return absl::InvalidArgumentError(
         "--concurrency must be omitted for the open-ended workload, whose stop "
         "strings are chosen before the run; use --rate");
+  } else if (workload_options.mean_turn_count > 1) {
+    return absl::InvalidArgumentError(
+        "--concurrency must be omitted for the multi-turn workload, whose "
+        "turns are scheduled before the run; use --rate");
   } else {
     const Shard shard{options.shard_index, options.settings.shard_count};
     load.concurrency =
@@ -312,7 +316,9 @@ Trace GenerateRunTrace(const WorkloadOptions& workload_options,
           ? kProbeOverrunSeconds
           : kMaxFirstTokenSeconds +
                 longest_output * settings.gap_limit_ms / 1e3;
-  return Workload(workload_options, settings.seed)
+  WorkloadOptions paced_options = workload_options;
+  paced_options.seconds_per_token = settings.gap_limit_ms / 1e3;
+  return Workload(paced_options, settings.seed)
       .GenerateTrace(settings.rate, settings.window.end_s + overrun_s,
                      /*trace_index=*/0,
                      {options.shard_index, settings.shard_count},

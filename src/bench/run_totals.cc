@@ -62,7 +62,12 @@ void AddMeasuredRequest(const RequestRecord& record, Verdict verdict,
     ++totals.admitted_count;
     totals.admitted_prompt_token_count += std::ssize(record.request.prompt);
   }
-  if (record.usage) AddTotals(totals.usage, *record.usage);
+  if (record.usage) {
+    AddTotals(totals.usage, *record.usage);
+    totals.reusable_token_count += record.request.reusable_token_count;
+    totals.reused_token_count += std::min(record.request.reusable_token_count,
+                                          record.usage->cached_tokens);
+  }
   if (verdict == Verdict::kThrottled || verdict == Verdict::kOverloaded) {
     totals.refusal.Record(record.end_time_s - record.request.arrival_s);
   }

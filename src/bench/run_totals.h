@@ -36,6 +36,8 @@ struct RequestTotals {
   int64_t offered_prompt_token_count = 0;
   int64_t admitted_count = 0;
   int64_t admitted_prompt_token_count = 0;
+  int64_t reusable_token_count = 0;
+  int64_t reused_token_count = 0;
   Usage usage;
   Histogram first_token;  // From the scheduled arrival.
   Histogram gap;
@@ -46,8 +48,9 @@ BOOST_DESCRIBE_STRUCT(RequestTotals, (),
                       (request_count, verdict_counts, output_token_count,
                        good_token_count, cut_off_count, cut_off_token_count,
                        offered_prompt_token_count, admitted_count,
-                       admitted_prompt_token_count, usage, first_token, gap,
-                       mean_gap, refusal))
+                       admitted_prompt_token_count, reusable_token_count,
+                       reused_token_count, usage, first_token, gap, mean_gap,
+                       refusal))
 
 // Of one second of the run, measured or not.
 struct SecondTotals {

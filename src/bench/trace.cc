@@ -40,6 +40,13 @@ absl::StatusOr<TraceRequest> ParseRequest(std::string_view line) {
       ReadOptionalField(root, "read_delay_ms", request.read_delay_ms));
   RETURN_IF_ERROR(ReadOptionalField(root, "open_ended", request.is_open_ended));
   RETURN_IF_ERROR(
+      ReadOptionalField(root, "conversation", request.conversation));
+  if (request.is_open_ended && request.conversation >= 0) {
+    return absl::InvalidArgumentError(fmt::format(
+        "conversation must be omitted if open_ended is true; got {}",
+        request.conversation));
+  }
+  RETURN_IF_ERROR(
       CheckRange("arrival_s", request.arrival_s, 0, kMaxArrivalSeconds));
   RETURN_IF_ERROR(CheckRange("tenant", request.tenant, 0, kMaxCount));
   RETURN_IF_ERROR(CheckRange("max_tokens", request.max_tokens, 1, kMaxCount));
@@ -56,6 +63,16 @@ void SortByArrival(Trace& trace) {
 }
 
 }  // namespace
+
+void TraceRequest::PrependTurn(const TraceRequest& previous_turn,
+                               std::span<const TokenId> output) {
+  prompt.insert(prompt.begin(), output.begin(), output.end());
+  prompt.insert(prompt.begin(), previous_turn.prompt.begin(),
+                previous_turn.prompt.end());
+  reusable_token_count = output.empty()
+                             ? previous_turn.reusable_token_count
+                             : previous_turn.prompt.size() + output.size() - 1;
+}
 
 absl::StatusOr<Trace> ParseTrace(std::string_view text) {
   const absl::string_view lines =
@@ -92,6 +109,9 @@ std::string FormatTrace(const Trace& trace) {
       text += fmt::format(R"(,"read_delay_ms":{})", request.read_delay_ms);
     }
     if (request.is_open_ended) text += R"(,"open_ended":true)";
+    if (request.conversation >= 0) {
+      text += fmt::format(R"(,"conversation":{})", request.conversation);
+    }
     text += "}\n";
   }
   return text;

@@ -3,6 +3,7 @@
 
 #include <boost/describe/class.hpp>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,6 +17,11 @@ namespace moeserve::bench {
 struct TraceRequest {
   friend bool operator==(const TraceRequest&, const TraceRequest&) = default;
 
+  // Puts the whole prompt of `previous_turn`, and its `output`, before
+  // `prompt`.
+  void PrependTurn(const TraceRequest& previous_turn,
+                   std::span<const TokenId> output);
+
   double arrival_s = 0;
   int tenant = 0;
   std::vector<TokenId> prompt;
@@ -27,6 +33,11 @@ struct TraceRequest {
   // Is sent as a chat without `max_tokens`, which is then the expected length.
   bool is_open_ended = false;
   std::string stop_string;  // Set by PrepareOpenEndedRequests().
+  // If not negative, `prompt` is appended to the prompt and the output of the
+  // previous request with this value.
+  int64_t conversation = -1;
+  // The positions that earlier turns paid for. Set by PrependTurn().
+  int64_t reusable_token_count = 0;
 };
 
 // From `time_s` on, requests arrive at `rate` per second.

@@ -8,6 +8,7 @@
 
 #include "base/machine.h"
 #include "base/task_pool.h"
+#include "bench/conversation_planner.h"
 
 namespace moeserve::bench {
 
@@ -97,6 +98,7 @@ const std::map<std::string, WorkloadOptions>& GetNamedWorkloads() {
         .output_sigma = 1.31,
         .max_output_length = 2000}},
       {"open-ended", {.format = {.is_chat = true}, .is_open_ended = true}},
+      {"multi-turn", {.mean_turn_count = 6}},
       {"no-prefix", {.shared_prefix_fraction = 0}},
       {"short", {.prompt_mean = 32, .output_mean = 16}},
       {"long-prompt",
@@ -167,6 +169,9 @@ Trace Workload::GenerateTrace(double rate, double duration_s, int trace_index,
   }
   if (!steps.empty())
     ApplyRateSteps(max_rate, rate, steps, duration_s, arrivals);
+  if (options_.mean_turn_count > 1) {
+    return GenerateConversations(arrivals, first_index, shard);
+  }
 
   Trace trace((arrivals.size() + shard.count - 1 - shard.index) / shard.count);
   const size_t thread_count = std::min<size_t>(
@@ -183,6 +188,34 @@ Trace Workload::GenerateTrace(double rate, double duration_s, int trace_index,
   return trace;
 }
 
+// Every shard plans all turns, and draws the content of its own.
+Trace Workload::GenerateConversations(
+    const std::vector<std::pair<double, int>>& arrivals, uint64_t first_index,
+    Shard shard) const {
+  Random random = CreateRandom(Stream::kConversations, first_index);
+  ConversationPlanner planner(options_, random());
+  Trace trace;
+  for (size_t i = 0; i < arrivals.size(); ++i) {
+    const auto [first_length, max_tokens] = DrawLengths(random);
+    const int message_length =
+        DrawLength(options_.message_mean, options_.prompt_sigma,
+                   options_.context_length, random);
+    TraceRequest request{.arrival_s = arrivals[i].first,
+                         .tenant = arrivals[i].second,
+                         .max_tokens = max_tokens};
+    const bool is_first =
+        planner.AssignConversation(first_length, message_length, request);
+    if (request.conversation % shard.count != shard.index) continue;
+    request.conversation += first_index;
+    Random content_random = CreateRandom(Stream::kRequest, first_index + i);
+    DrawContent(is_first ? first_length : message_length,
+                is_first ? options_.shared_prefix_fraction : 0, content_random,
+                request);
+    trace.push_back(std::move(request));
+  }
+  return trace;
+}
+
 TraceRequest Workload::GenerateRequest(uint64_t index) const {
   Random random = CreateRandom(Stream::kTenant, index);
   std::discrete_distribution<int> tenants(tenant_shares_.begin(),
@@ -192,27 +225,38 @@ TraceRequest Workload::GenerateRequest(uint64_t index) const {
 
 TraceRequest Workload::GenerateTenantRequest(int tenant, uint64_t index) const {
   Random random = CreateRandom(Stream::kRequest, index);
+  const auto [prompt_length, max_tokens] = DrawLengths(random);
+  TraceRequest request{.tenant = tenant,
+                       .max_tokens = max_tokens,
+                       .is_open_ended = options_.is_open_ended};
+  DrawContent(prompt_length, options_.shared_prefix_fraction, random, request);
+  return request;
+}
+
+std::pair<int, int> Workload::DrawLengths(Random& random) const {
   const int context_length =
       options_.context_length -
       (options_.format.is_chat ? kChatContextReserve : 0);
-  TraceRequest request{.tenant = tenant,
-                       .is_open_ended = options_.is_open_ended};
-  request.max_tokens = DrawLength(
+  const int output_length = DrawLength(
       options_.output_mean, options_.output_sigma,
       std::min(options_.max_output_length, context_length - 1), random);
-  const int prompt_length =
-      DrawLength(options_.prompt_mean, options_.prompt_sigma,
-                 context_length - request.max_tokens, random);
+  return {DrawLength(options_.prompt_mean, options_.prompt_sigma,
+                     context_length - output_length, random),
+          output_length};
+}
+
+void Workload::DrawContent(int prompt_length, double shared_prefix_fraction,
+                           Random& random, TraceRequest& request) const {
+  const int tenant = request.tenant;
   request.temperature = kTemperatures[random() % kTemperatures.size()];
   request.seed = random() >> 11;  // Exact as a JSON number.
 
-  const int prefix_length = static_cast<int>(
-      std::lround(prompt_length * options_.shared_prefix_fraction));
+  const int prefix_length =
+      static_cast<int>(std::lround(prompt_length * shared_prefix_fraction));
   Random prefix_random = CreateRandom(Stream::kPrefix, tenant);
   request.prompt.reserve(prompt_length);
   AppendTokens(tenant, prefix_length, prefix_random, request.prompt);
   AppendTokens(tenant, prompt_length - prefix_length, random, request.prompt);
-  return request;
 }
 
 Workload::Random Workload::CreateRandom(Stream stream, uint64_t index) const {

@@ -39,12 +39,18 @@ struct WorkloadOptions {
   double off_topic_fraction = 0.1;
   RequestFormat format;
   bool is_open_ended = false;  // See TraceRequest.
+  // Above 1, requests form conversations; see ConversationPlanner.
+  double mean_turn_count = 1;
+  double message_mean = 100;  // New prompt tokens of a turn after the first.
+  double mean_think_seconds = 10;
+  double seconds_per_token = 0.05;  // Assumed, to schedule the next turn.
 };
 
 // Returns `peak` and its variants.
 const std::map<std::string, WorkloadOptions>& GetNamedWorkloads();
 
-// Selects every `count`-th request of a trace, starting at `index`.
+// Selects every `count`-th request or conversation of a trace, starting at
+// `index`.
 struct Shard {
   int index = 0;
   int count = 1;
@@ -75,12 +81,28 @@ class Workload {
   using Random = std::mt19937_64;
 
   // The purposes for which independent random streams are derived.
-  enum class Stream { kTopics, kPrefix, kArrivals, kTenant, kRequest, kBursts };
+  enum class Stream {
+    kTopics,
+    kPrefix,
+    kArrivals,
+    kTenant,
+    kRequest,
+    kBursts,
+    kConversations
+  };
 
   Random CreateRandom(Stream stream, uint64_t index) const;
   // Returns sorted pairs of a time and a tenant, at a constant `rate`.
   std::vector<std::pair<double, int>> GenerateArrivals(
       double rate, double duration_s, uint64_t first_index) const;
+  Trace GenerateConversations(
+      const std::vector<std::pair<double, int>>& arrivals, uint64_t first_index,
+      Shard shard) const;
+  // Returns the lengths of a prompt and of its output.
+  std::pair<int, int> DrawLengths(Random& random) const;
+  // Draws the prompt and the sampling options of `request`.
+  void DrawContent(int prompt_length, double shared_prefix_fraction,
+                   Random& random, TraceRequest& request) const;
   void AppendTokens(int tenant, int count, Random& random,
                     std::vector<TokenId>& tokens) const;
 

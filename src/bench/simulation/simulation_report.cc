@@ -112,13 +112,14 @@ std::string FormatSummary(const Scenario& scenario,
   text += fmt::format(
       "per_core: goodput={:.1f} throughput={:.1f}\n"
       "prompts: mean_offered={:.0f} mean_admitted={:.0f} "
-      "cached_fraction={:.3f}\n"
+      "cached_fraction={:.3f} reused_turn_fraction={:.3f}\n"
       "tenants: worst_good_fraction={:.4f}\n",
       result.GetGoodputPerCore(),
       totals.window_token_count / scenario.window.GetSeconds() /
           result.run.server_cores,
       lengths.offered, lengths.admitted,
       Divide(workload.usage.cached_tokens, workload.usage.prompt_tokens),
+      Divide(workload.reused_token_count, workload.reusable_token_count),
       EvaluateConditions(result.run).worst_tenant_good_fraction);
   text += "first_token_ms: " + FormatPercentiles(workload.first_token);
   text += "gap_ms: " + FormatPercentiles(workload.gap);

@@ -1,7 +1,10 @@
 #include "bench/simulation/traffic.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
+
+#include "bench/simulation/simulated_model.h"
 
 namespace moeserve::simulation {
 namespace {
@@ -21,6 +24,24 @@ bench::Trace GenerateFlood(const Flood& flood, int tenant, uint64_t seed) {
     request.arrival_s = index / flood.rate;
   }
   return trace;
+}
+
+// The simulated model's output is known in advance, so a turn need not wait.
+void ExpandConversations(bench::Trace& trace) {
+  std::map<int64_t, const bench::TraceRequest*> last_turns;
+  for (bench::TraceRequest& request : trace) {
+    if (request.conversation < 0) continue;
+    const auto* previous =
+        std::exchange(last_turns[request.conversation], &request);
+    if (previous == nullptr) continue;
+    std::vector<TokenId> output;
+    for (TokenId token = previous->prompt.back();
+         std::ssize(output) < previous->max_tokens;) {
+      token = GetNextToken(token, previous->prompt.size() + output.size() - 1);
+      output.push_back(token);
+    }
+    request.PrependTurn(*previous, output);
+  }
 }
 
 }  // namespace
@@ -45,6 +66,7 @@ bench::Trace GenerateTraffic(const TrafficOptions& options, double end_s,
     bench::MergeTraces(trace, workload.GenerateTrace(rate, duration_s, index),
                        start_s);
   }
+  ExpandConversations(trace);
   // An open-ended request asks for the rest of the context, and its client
   // stops at the expected length, which the server cannot know.
   for (bench::TraceRequest& request : trace) {
