@@ -54,6 +54,15 @@ def test_promises_hold_with_pinned_threads_long_prompts_and_little_kv_memory(tmp
     assert history.counts["ledger completed"] > 0
 
 
+def test_promises_hold_for_conversations(tmp_path):
+    history = run_harness(
+        tmp_path, "--prompts=conversations", "--rate=20", "--nodes=2", "--fault-interval=2",
+        "--faults", "orchestrator:kill", "gateway:kill_without_ledger")
+
+    assert history.counts["cached tokens"] > 0
+    assert history.counts["ledger completed"] > 0
+
+
 def restart_cluster(cluster, **added_options):
     """Returns a client of the restarted cluster."""
     cluster.stop()

@@ -237,10 +237,15 @@ def test_only_a_faulty_gateway_may_raise_the_bill_of_a_cancelled_request(
 
 @pytest.mark.parametrize("source_fields, is_excused", [
     ({}, True), ({"shared_count": 63}, False), ({"tenant_offset": 1}, False),
-    ({"cached_count": 64}, False), ({"billed_count": 0}, False), ({"delay": 1000}, False)])
+    ({"cached_count": 64}, False), ({"billed_count": 0}, False), ({"delay": 1000}, False),
+    ({"prompt_length": 60, "billed_count": 5}, True),
+    ({"prompt_length": 60, "billed_count": 4}, False)])
 def test_cached_prefix_needs_an_earlier_request_of_the_tenant_that_paid_for_it(
         history, source_fields, is_excused):
-    def add_source(shared_count=64, tenant_offset=0, cached_count=0, billed_count=1, delay=-1):
+    def add_source(shared_count=64, tenant_offset=0, cached_count=0, billed_count=1, delay=-1,
+                   prompt_length=65):
+        tokens = [7] * shared_count + [8]
+        reference = history.requests[0][1] | {"token_ids": tokens[prompt_length:] + [9] * 300}
         row = copy.deepcopy(history.row) | {"seed": -1}
         row["usage"] |= {"completion_tokens": billed_count,
                          "prompt_tokens_details": {"cached_tokens": cached_count}}
@@ -248,8 +253,8 @@ def test_cached_prefix_needs_an_earlier_request_of_the_tenant_that_paid_for_it(
         history.run["tenants"][tenant]["rows"].append(row)
         log = history.log | {"start_time": history.log["start_time"] + delay}
         history.requests.append((history.record | {
-            "index": -1, "tenant": tenant, "body": {"prompt": [7] * shared_count + [8]},
-            "exchanges": [log]}, history.requests[0][1]))
+            "index": -1, "tenant": tenant, "body": {"prompt": tokens[:prompt_length]},
+            "exchanges": [log]}, reference))
 
     add_source(**source_fields)
     history.record["body"]["prompt"] = [7] * 65

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "gateway/request_errors.h"
+#include "protocol/session/page_hash.h"
 
 namespace moeserve {
 namespace {
@@ -277,10 +278,19 @@ void RequestRunner::Checkpoint(int delivered_count) {
   const auto& ownership = ownership_ ? ownership_ : superseded_ownership_;
   if (!ownership || delivered_count <= checkpoint_count_) return;
   std::function<void()> on_commit;
-  // The first token bills the prompt.
-  if (std::exchange(checkpoint_count_, delivered_count) == 0) {
-    on_commit = [weak_self = weak_from_this()] {
-      if (const auto self = weak_self.lock()) self->source_.PublishPrefix();
+  const auto count_pages = [this](int token_count) {
+    return (content_.generation.prompt.size() + token_count - 1) /
+           kHashedPageTokenCount;
+  };
+  // The first token bills the prompt. Later pages are published as they fill,
+  // because a cancel closes the session before the settlement.
+  const int previous_count = std::exchange(checkpoint_count_, delivered_count);
+  if (previous_count == 0 ||
+      count_pages(delivered_count) > count_pages(previous_count)) {
+    on_commit = [weak_self = weak_from_this(), delivered_count] {
+      if (const auto self = weak_self.lock()) {
+        self->source_.PublishPrefix(delivered_count);
+      }
     };
   }
   context_.ledger.Checkpoint(*ownership,
@@ -347,7 +357,7 @@ void RequestRunner::HandleSettlement(const absl::StatusOr<Outcome>& outcome) {
   spdlog::debug("settled request_id={} status={}", content_.header.id,
                 GetStatusName(outcome->status));
   if (outcome->status == RequestStatus::kCancelled) error_.reset();
-  if (delivered_count_ > 0) source_.PublishPrefix();
+  source_.PublishPrefix(outcome->usage.completion_tokens);
   const TokenUsage previous_usage =
       std::exchange(usage_, ConvertUsage(outcome->usage));
   context_.metrics.RecordSettlement(

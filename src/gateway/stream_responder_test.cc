@@ -44,7 +44,7 @@ TEST_F(StreamTest, SendsTerminalEventAfterAcknowledgementAndCommit) {
   WaitForEvents(client, 10);
   ExpectRecord(id_, "running", 0);
   EXPECT_EQ(client.terminal_events(), "");
-  EXPECT_EQ(orchestrator_->publish_count, 0);
+  EXPECT_THAT(orchestrator_->published_output_counts, testing::IsEmpty());
 
   client.SetAcknowledgementLimit(10);
 
@@ -52,7 +52,7 @@ TEST_F(StreamTest, SendsTerminalEventAfterAcknowledgementAndCommit) {
               EndsWith("data: [DONE]\n\n"));
   ExpectRecord(id_, "completed", CountCalls(10, 3));
   WaitUntil([this] { return orchestrator_->session_count() == 0; });
-  EXPECT_EQ(orchestrator_->publish_count, 1);
+  EXPECT_THAT(orchestrator_->published_output_counts, testing::ElementsAre(9));
 }
 
 TEST_F(StreamTest, PublishesPrefixOnlyAfterFirstTokenIsCommitted) {
@@ -63,11 +63,13 @@ TEST_F(StreamTest, PublishesPrefixOnlyAfterFirstTokenIsCommitted) {
     orchestrator_->SetTokenLimit(token_count);
     WaitForEvents(client, token_count);
   }
-  EXPECT_EQ(orchestrator_->publish_count, 0);
+  EXPECT_THAT(orchestrator_->published_output_counts, testing::IsEmpty());
 
   GetPostgres()->Unfreeze();
 
-  WaitUntil([this] { return orchestrator_->publish_count == 1; });
+  WaitUntil([this] {
+    return orchestrator_->published_output_counts == std::vector{5};
+  });
 }
 
 TEST_F(StreamTest, BillsOnlyAcknowledgedTokensAfterDisconnect) {

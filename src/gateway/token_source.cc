@@ -104,8 +104,8 @@ void TokenSource::Release() {
   if (!is_complete_) generation_.reset();
 }
 
-void TokenSource::PublishPrefix() {
-  if (generation_) generation_->PublishPrefix();
+void TokenSource::PublishPrefix(int billed_token_count) {
+  if (generation_) generation_->PublishPrefix(billed_token_count);
 }
 
 SampledToken TokenSource::GetToken(int position) const {

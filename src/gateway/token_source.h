@@ -45,7 +45,7 @@ class TokenSource : private Generation::Observer {
   // Takes a stream slot again after Release(), until the next Release().
   void ReacquireStreamSlot() { quota_.emplace(context_.quotas, tenant_id_); }
 
-  void PublishPrefix();
+  void PublishPrefix(int billed_token_count);
 
   // Requires position < tokens().size(), and not below `start_position`.
   SampledToken GetToken(int position) const;

@@ -65,7 +65,8 @@ absl::Status GatewayLink::HandleFrame(const Frame& frame) {
     } else if (command.has_publish()) {
       const auto session = sessions_.find(command.publish().session_id());
       if (session == sessions_.end()) continue;
-      dependencies_.scheduler.PublishPrefix(session->second->sequence());
+      dependencies_.scheduler.PublishPrefix(
+          session->second->sequence(), command.publish().output_token_count());
     } else if (command.has_close()) {
       sessions_.erase(command.close().session_id());
     }

@@ -6,7 +6,8 @@ import collections
 
 from faults.ledger_checks import get_cached_tokens
 
-# The request was accepted between start_time and accept_time.
+# The request was accepted between start_time and accept_time. token_ids has the prompt, followed
+# by the billed output without its last token, which no billed call has processed.
 Prompt = collections.namedtuple(
     "Prompt", "token_ids index cached_count start_time accept_time is_billed")
 
@@ -31,10 +32,12 @@ class PrefixCacheCheck:
     def add_request(self, request):
         if not isinstance(token_ids := request.body.get("prompt"), list):
             return
+        output = request.reference["token_ids"]
         accept_time = min([response.header_time for response in request.generations],
                           default=float("inf"))
         self._prompts_by_tenant[request.tenant] += [
-            Prompt(array.array("H", token_ids), request.index, get_cached_tokens(row["usage"]),
+            Prompt(array.array("H", token_ids + output[:row["usage"]["completion_tokens"]][:-1]),
+                   request.index, get_cached_tokens(row["usage"]),
                    request.attempts[0].start_time, accept_time,
                    row["usage"]["completion_tokens"] > 0)
             for row in request.rows]

@@ -22,6 +22,7 @@ from pathlib import Path
 
 from faults.client import RequestDriver
 from faults.connection import BlockingClient
+from faults.conversations import Conversations
 from faults.node_checks import list_active_nodes
 from faults.samples import Sampler
 from faults.workload import (BEHAVIOR_WEIGHTS, PROMPT_WEIGHTS, TENANT_LIMITS,
@@ -47,7 +48,8 @@ def add_load_arguments(parser):
     parser.add_argument("--behaviors", nargs="+", choices=BEHAVIOR_WEIGHTS,
                         default=list(BEHAVIOR_WEIGHTS), help="what clients do; default: all")
     parser.add_argument("--prompts", choices=PROMPT_WEIGHTS, default="short",
-                        help="long prompts share nested prefixes, and some fill the context")
+                        help="long prompts share nested prefixes, and some fill the context; "
+                             "conversations append to earlier prompts and their output")
 
 
 def call_any_gateway(cluster, api_key, method, path, body=None):
@@ -131,9 +133,11 @@ async def send_shard(arguments, cluster, api_keys, shard, start_time, faults_end
     monitor = asyncio.create_task(record_stalls(stalls))
     arrivals = random.Random(f"arrivals {arguments.seed} {shard}")
     path = arguments.output_directory / f"requests-{shard}.jsonl.gz"
+    conversations = Conversations()
 
     async def send_request(index):
         request = make_request(arguments.seed, index, arguments.behaviors, arguments.prompts)
+        conversations.add_request(request)
         await RequestDriver(request, cluster["gateways"], api_keys, load_end_event).run()
         history_file.write(json.dumps(request) + "\n")
         post_counts.update(int(log["start_time"]) for log in request["exchanges"]

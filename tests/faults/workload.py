@@ -34,7 +34,8 @@ WORDS = "the harbor river café night 東京 stone light über market 🙂 winte
 # Short enough to occur, and most of them span two tokens.
 STOP_STRINGS = ["n t", "e s", "r b", "s a", "t m", "ing ", "l d", "a k", "é"]
 PROMPT_WEIGHTS = {"short": {"chat": 25, "text": 20, "tokens": 43, "prefix": 12},
-                  "long": {"chat": 10, "tree": 87, "full_context": 3}}
+                  "long": {"chat": 10, "tree": 87, "full_context": 3},
+                  "conversations": {"chat": 10, "prefix": 25, "later_turn": 65}}
 # Branches of the prefix tree diverge within KV pages of 64 positions, and at their boundaries.
 SEGMENT_LENGTHS = [1, 63, 64, 65, 128, 256, 300, 512, 700]
 MAX_TREE_DEPTH = 8
@@ -55,7 +56,7 @@ def draw_tree_path(generator, name):
 
 
 def draw_prompt(generator, kind_weights, prefix_name):
-    """Returns the prompt's fields of a body."""
+    """Returns the prompt's fields of a body, and for a later turn also `is_later_turn`."""
     text = " ".join(generator.choices(WORDS, k=generator.randint(1, 5)))
     kind, = generator.choices(list(kind_weights), kind_weights.values())
     if kind == "chat":
@@ -63,6 +64,8 @@ def draw_prompt(generator, kind_weights, prefix_name):
     if kind == "text":
         return {"prompt": text}
     prefix, suffix_length = [], generator.randint(1, 16)
+    if kind == "later_turn":
+        return {"prompt": draw_tokens(generator, suffix_length), "is_later_turn": True}
     if kind == "prefix":
         prefix_generator = random.Random(prefix_name)
         prefix = draw_tokens(prefix_generator, prefix_generator.randint(64, 140))
@@ -80,6 +83,7 @@ def make_request(run_seed, index, behaviors, prompts):
     # All tenants use the same prefixes, so a cache that is shared between them would show.
     prefix_name = f"prefix {run_seed} {index // 1000} {generator.randrange(2)}"
     body = draw_prompt(generator, PROMPT_WEIGHTS[prompts], prefix_name)
+    is_later_turn = body.pop("is_later_turn", False)
     is_long = behavior.startswith("pause") or generator.random() < 0.04
     max_tokens = generator.randint(60, 260) if is_long else generator.randint(1, 30)
     if "prompt" in body:
@@ -95,7 +99,7 @@ def make_request(run_seed, index, behaviors, prompts):
     if behavior not in NON_STREAMING_BEHAVIORS or generator.random() < 0.8:
         body |= {"stream": True, "stream_options": {"include_usage": True}}
     has_key = behavior == "repeat" or generator.random() < 0.5
-    return {"index": index, "behavior": behavior, "body": body,
+    return {"index": index, "behavior": behavior, "body": body, "is_later_turn": is_later_turn,
             "tenant": generator.choices(range(len(TENANT_LIMITS)), TENANT_WEIGHTS)[0],
             "idempotency_key": f"key-{index}" if has_key else None,
             "trigger_position": generator.randrange(max(1, body["max_tokens"] // 2)),

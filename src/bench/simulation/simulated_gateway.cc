@@ -88,7 +88,7 @@ void SimulatedGateway::Client::HandleToken(SampledToken token, bool is_last) {
                                      is_last, tokens.size(),
                                      request_.max_tokens));
   }
-  if (tokens.size() == 1) generation_->PublishPrefix();
+  if (tokens.size() == 1 || is_last) generation_->PublishPrefix(tokens.size());
   if (is_last) return Finish(bench::Outcome::kCompleted);
   if (std::ssize(tokens) == record_.request.cancel_after_tokens)
     Finish(bench::Outcome::kCancelled);

@@ -46,7 +46,7 @@ class ClosedLoop {
           workload_.GenerateRequest(next_index_);
       const auto on_token = [this, &sequence, max_tokens = request.max_tokens](
                                 int position, const SampledToken& /*token*/) {
-        if (position == 0) scheduler_.PublishPrefix(*sequence);
+        if (position == 0) scheduler_.PublishPrefix(*sequence, 0);
         return position + 1 < max_tokens;
       };
       sequence = scheduler_.StartSequence(

@@ -84,7 +84,9 @@ absl::Status FakeOrchestrator::HandleFrame(Connection& connection,
   RETURN_IF_ERROR(ParseMessage(frame, message));
   wire::SessionEvents events;
   for (const wire::SessionCommand& command : message.commands()) {
-    if (command.has_publish()) ++publish_count;
+    if (command.has_publish()) {
+      published_output_counts.push_back(command.publish().output_token_count());
+    }
     if (command.has_close()) {
       sessions_.erase({&connection, command.close().session_id()});
     }

@@ -41,7 +41,7 @@ class FakeOrchestrator {
   int cached_token_count = 0;
   int position_error = 0;  // Added to the position of every token.
   std::vector<wire::StartSession> starts;
-  int publish_count = 0;
+  std::vector<int> published_output_counts;
 
  private:
   struct Session {

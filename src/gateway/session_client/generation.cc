@@ -92,7 +92,6 @@ void Generation::StartSession() {
   wire::StartSession command = MakeStartCommand();
   command.set_has_alternative(tried_addresses_.size() < kMaxAttemptCount &&
                               pool_.HasCapacity(tried_addresses_));
-  can_publish_ = !task_.is_recovery;
   session_id_ = link_->StartSession(std::move(command), routing_request, *this);
   // The orchestrator limits the wait of a new request.
   if (!task_.is_recovery) return ScheduleStallCheck();
@@ -149,10 +148,12 @@ void Generation::CloseSession() {
     std::exchange(link_, nullptr)->CloseSession(session_id_);
 }
 
-void Generation::PublishPrefix() {
-  if (link_ == nullptr || !std::exchange(can_publish_, false)) return;
-  link_->PublishPrefix(session_id_);
-  if (is_finished_) CloseSession();
+void Generation::PublishPrefix(int billed_token_count) {
+  if (link_ == nullptr || billed_token_count == 0) return;
+  link_->PublishPrefix(session_id_, billed_token_count - 1);
+  if (is_finished_ && billed_token_count >= task_.known_tokens.size()) {
+    CloseSession();
+  }
 }
 
 void Generation::HandleAdmission(int cached_token_count) {
@@ -185,10 +186,7 @@ absl::Status Generation::HandleToken(const wire::GeneratedToken& token) {
   }
   task_.known_tokens.push_back(token.token());
   is_finished_ = token.finish_reason() != wire::FINISH_REASON_NONE;
-  if (is_finished_) {
-    timer_.reset();
-    if (!can_publish_) CloseSession();
-  }
+  if (is_finished_) timer_.reset();
   RecordTokenTime();
   observer_.HandleToken(GetSampledToken(token), is_finished_);
   return absl::OkStatus();

@@ -68,8 +68,9 @@ class Generation : private SessionObserver {
   Generation& operator=(const Generation&) = delete;
   ~Generation() override { CloseSession(); }
 
-  // Lets the prompt enter the prefix cache. Call it once it is billed.
-  void PublishPrefix();
+  // Lets the positions behind the first `billed_token_count` output tokens
+  // enter the prefix cache. A finished session is kept until all are billed.
+  void PublishPrefix(int billed_token_count);
 
  private:
   RoutingRequest MakeRoutingRequest() const;
@@ -99,7 +100,6 @@ class Generation : private SessionObserver {
   OrchestratorLink* link_ = nullptr;  // Null without a session.
   uint64_t session_id_ = 0;
   bool is_admitted_ = false;  // The current session.
-  bool can_publish_ = false;
   bool is_finished_ = false;
 
   StreamPace pace_;

@@ -71,11 +71,13 @@ TEST_F(GenerationTest, KeepsFinishedSessionUntilPrefixIsPublished) {
   WaitForTokens(kMaxTokens);
   EXPECT_EQ(first_->session_count(), 1);
 
-  generation_->PublishPrefix();
+  generation_->PublishPrefix(1);
+  generation_->PublishPrefix(kMaxTokens);
 
   EXPECT_TRUE(
       RunUntil(event_loop_, [this] { return first_->session_count() == 0; }));
-  EXPECT_EQ(first_->publish_count, 1);
+  EXPECT_THAT(first_->published_output_counts,
+              testing::ElementsAre(0, kMaxTokens - 1));
 }
 
 TEST_F(GenerationTest, DestructionClosesSession) {
@@ -85,7 +87,7 @@ TEST_F(GenerationTest, DestructionClosesSession) {
 
   EXPECT_TRUE(
       RunUntil(event_loop_, [this] { return first_->session_count() == 0; }));
-  EXPECT_EQ(first_->publish_count, 0);
+  EXPECT_THAT(first_->published_output_counts, testing::IsEmpty());
 }
 
 TEST_F(GenerationTest, TriesEachOrchestratorOnceBeforeRefusing) {

@@ -64,8 +64,11 @@ uint64_t OrchestratorLink::StartSession(wire::StartSession command,
   return session_id;
 }
 
-void OrchestratorLink::PublishPrefix(uint64_t session_id) {
-  AddCommand().mutable_publish()->set_session_id(session_id);
+void OrchestratorLink::PublishPrefix(uint64_t session_id,
+                                     int output_token_count) {
+  wire::PublishPrefix& command = *AddCommand().mutable_publish();
+  command.set_session_id(session_id);
+  command.set_output_token_count(output_token_count);
 }
 
 void OrchestratorLink::CloseSession(uint64_t session_id) {

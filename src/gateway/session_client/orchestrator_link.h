@@ -41,7 +41,7 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   uint64_t StartSession(wire::StartSession command,
                         const RoutingRequest& request,
                         SessionObserver& observer);
-  void PublishPrefix(uint64_t session_id);
+  void PublishPrefix(uint64_t session_id, int output_token_count);
   void SetObserver(uint64_t session_id, SessionObserver& observer) {
     sessions_.at(session_id) = &observer;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <optional>
 #include <utility>
 
 namespace moeserve {
@@ -9,6 +10,7 @@ namespace {
 
 // The rest of the cache stays available to new prefixes.
 constexpr double kMaxProtectedFraction = 0.75;
+constexpr TokenId kPaddingToken = -1;
 
 static_assert(kHashedPageTokenCount == kKvPagePositionCount);
 
@@ -22,18 +24,26 @@ struct PrefixCache::Node {
   bool is_protected = false;
   LruList::iterator list_entry;
   TimePoint last_use_time;
-  PageHash hash = 0;
+  std::optional<PageHash> hash;  // Absent for a partial page, which is a leaf.
 };
 
 PrefixCache::PrefixCache(int page_capacity) : page_capacity_(page_capacity) {}
 
 PrefixCache::~PrefixCache() = default;
 
+int PrefixCache::Key::CountCommonTokens(const Key& other) const {
+  if (tenant != other.tenant) return 0;
+  return std::find(tokens.begin(),
+                   std::ranges::mismatch(tokens, other.tokens).in1,
+                   kPaddingToken) -
+         tokens.begin();
+}
+
 // Takes at most one page of `tokens`, padded with an invalid id.
 PrefixCache::Key PrefixCache::MakeKey(TenantId tenant,
                                       std::span<const TokenId> tokens) {
   Key key{tenant};
-  key.tokens.fill(-1);
+  key.tokens.fill(kPaddingToken);
   std::copy_n(tokens.begin(), std::min(tokens.size(), key.tokens.size()),
               key.tokens.begin());
   return key;
@@ -50,10 +60,8 @@ PrefixCache::Match PrefixCache::FindPrefix(TenantId tenant,
     Node* best_node = nullptr;
     int best_length = 0;
     const auto consider_entry = [&](const Children::value_type& entry) {
-      const int length =
-          std::ranges::mismatch(key.tokens, entry.first.tokens).in1 -
-          key.tokens.begin();
-      if (entry.first.tenant != tenant || length <= best_length) return;
+      const int length = key.CountCommonTokens(entry.first);
+      if (length <= best_length) return;
       best_node = entry.second.get();
       best_length = length;
     };
@@ -74,23 +82,40 @@ PrefixCache::Match PrefixCache::FindPrefix(TenantId tenant,
   return match;
 }
 
+// No key is a prefix of a sibling's, so only the neighbors of `key` can extend
+// it or be extended by it.
+PrefixCache::Node* PrefixCache::InsertChild(Node* parent, const Key& key,
+                                            const KvPage& page) {
+  Children& children = parent ? parent->children : roots_;
+  const auto successor = children.lower_bound(key);
+  if (successor != children.end() && key.IsPrefixOf(successor->first)) {
+    return successor->second.get();
+  }
+  if (successor != children.begin() &&
+      std::prev(successor)->first.IsPrefixOf(key)) {
+    RemoveSubtree(std::prev(successor)->second.get());
+  }
+  const auto entry = children.try_emplace(successor, key);
+  entry->second = std::make_unique<Node>(Node{page, parent, entry});
+  Node* node = entry->second.get();
+  node->list_entry = probation_.insert(probation_.end(), node);
+  return node;
+}
+
 void PrefixCache::Insert(TenantId tenant, std::span<const TokenId> tokens,
                          std::span<const KvPage> pages, TimePoint now) {
-  Node* parent = nullptr;
   const std::vector<PageHash> hashes = ComputePageHashes(tenant, tokens);
-  for (size_t index = 0; index < hashes.size(); ++index) {
-    const auto [entry, is_new] =
-        (parent ? parent->children : roots_)
-            .try_emplace(
-                MakeKey(tenant, tokens.subspan(index * kKvPagePositionCount)));
-    if (is_new) {
-      entry->second = std::make_unique<Node>(Node{pages[index], parent, entry});
-      entry->second->list_entry =
-          probation_.insert(probation_.end(), entry->second.get());
-      entry->second->hash = hashes[index];
+  if (hashes.empty()) return;
+  Node* parent = nullptr;
+  for (size_t index = 0; index * kKvPagePositionCount < tokens.size();
+       ++index) {
+    parent = InsertChild(
+        parent, MakeKey(tenant, tokens.subspan(index * kKvPagePositionCount)),
+        pages[index]);
+    if (index < hashes.size() && !parent->hash) {
+      parent->hash = hashes[index];
       page_changes_.push_back(hashes[index]);
     }
-    parent = entry->second.get();
   }
   MarkPathUsed(parent, now);
   while (GetPageCount() > page_capacity_) EvictPage();
@@ -117,7 +142,9 @@ void PrefixCache::EvictPagesUnusedSince(TimePoint time) {
 std::vector<PageHash> PrefixCache::ListPageHashes() const {
   std::vector<PageHash> hashes;
   for (const LruList* list : {&probation_, &protected_}) {
-    for (const Node* node : *list) hashes.push_back(node->hash);
+    for (const Node* node : *list) {
+      if (node->hash) hashes.push_back(*node->hash);
+    }
   }
   return hashes;
 }
@@ -143,7 +170,7 @@ void PrefixCache::RemoveSubtree(Node* node) {
   while (!node->children.empty()) {
     RemoveSubtree(node->children.begin()->second.get());
   }
-  page_changes_.push_back(node->hash | kPageRemovedBit);
+  if (node->hash) page_changes_.push_back(*node->hash | kPageRemovedBit);
   GetList(*node).erase(node->list_entry);
   (node->parent ? node->parent->children : roots_).erase(node->parent_entry);
 }

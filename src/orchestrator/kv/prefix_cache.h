@@ -18,9 +18,9 @@ namespace moeserve {
 
 using TenantId = int64_t;
 
-// Keeps the KV pages of recent prompts in one trie per tenant.
+// Keeps the KV pages of recent prompts and outputs in one trie per tenant.
 //
-// Most prompt pages are never reused, so eviction is segmented LRU: pages that
+// Most pages are never reused, so eviction is segmented LRU: pages that
 // had a hit are protected, and outlive those on probation. Not thread-safe.
 class PrefixCache {
  public:
@@ -38,7 +38,8 @@ class PrefixCache {
   Match FindPrefix(TenantId tenant, std::span<const TokenId> tokens,
                    TimePoint now);
 
-  // Adds the full pages of `tokens`, which must never be written again.
+  // Adds the pages of `tokens`, which must never be written again. The last
+  // may be partial, unless it is also the first.
   void Insert(TenantId tenant, std::span<const TokenId> tokens,
               std::span<const KvPage> pages, TimePoint now);
 
@@ -60,6 +61,11 @@ class PrefixCache {
     // NOLINTNEXTLINE(modernize-use-nullptr): a false positive.
     friend auto operator<=>(const Key&, const Key&) = default;
 
+    int CountCommonTokens(const Key& other) const;
+    bool IsPrefixOf(const Key& other) const {
+      return CountCommonTokens(other) == CountCommonTokens(*this);
+    }
+
     TenantId tenant;
     std::array<TokenId, kKvPagePositionCount> tokens;
   };
@@ -67,6 +73,7 @@ class PrefixCache {
   using LruList = std::list<Node*>;  // Least recently used first.
 
   static Key MakeKey(TenantId tenant, std::span<const TokenId> tokens);
+  Node* InsertChild(Node* parent, const Key& key, const KvPage& page);
   void MarkPathUsed(Node* last_node, TimePoint now);
   LruList& GetList(const Node& node);
   void RemoveSubtree(Node* node);

@@ -1,6 +1,8 @@
 #include "orchestrator/kv/prefix_cache.h"
 
+#include <algorithm>
 #include <numeric>
+#include <random>
 
 #include "gmock/gmock.h"
 
@@ -51,7 +53,7 @@ TEST(PrefixCacheTest, MatchesUpToFirstDifferentToken) {
   PrefixCache cache(100);
   std::vector<TokenId> tokens = MakeTokens(0, 200);
   const std::vector<KvPage> pages = InsertPrompt(cache, tokens);
-  EXPECT_EQ(CountCachedTokens(cache, tokens), 192);  // Only full pages.
+  EXPECT_EQ(CountCachedTokens(cache, tokens), 200);
   EXPECT_EQ(CountCachedTokens(cache, MakeTokens(0, 70)), 70);
 
   for (const TokenId different_token : {0, 5000}) {
@@ -60,6 +62,45 @@ TEST(PrefixCacheTest, MatchesUpToFirstDifferentToken) {
         cache.FindPrefix(kTenant, tokens, kStartTime);
     EXPECT_EQ(match.token_count, 100);
     EXPECT_THAT(match.pages, testing::ElementsAre(pages[0], pages[1]));
+  }
+}
+
+TEST(PrefixCacheTest, ReplacesAPartialPageByItsExtension) {
+  PrefixCache cache(100);
+  const std::vector<TokenId> conversation = MakeTokens(0, 500);
+  InsertPrompt(cache, MakeTokens(0, 63));
+  EXPECT_EQ(cache.GetPageCount(), 0);
+
+  for (const int token_count : {70, 100, 128}) {
+    InsertPrompt(cache, MakeTokens(0, token_count));
+    InsertPrompt(cache, MakeTokens(0, token_count - 1));
+    EXPECT_EQ(CountCachedTokens(cache, conversation), token_count);
+    EXPECT_EQ(cache.GetPageCount(), 2);
+  }
+
+  EXPECT_EQ(cache.TakePageChanges(),
+            ComputePageHashes(kTenant, MakeTokens(0, 128)));
+}
+
+TEST(PrefixCacheTest, FindsTheLongestPrefixOfRandomBranches) {
+  PrefixCache cache(100000);
+  std::mt19937 random(1);
+  std::vector<std::vector<TokenId>> inserted = {MakeTokens(0, 64)};
+  InsertPrompt(cache, inserted[0]);
+  while (inserted.size() < 500) {
+    std::vector<TokenId> tokens = inserted[random() % inserted.size()];
+    tokens.resize(std::max<int>(64, tokens.size() - random() % 3 * 10));
+    std::generate_n(std::back_inserter(tokens), random() % 40,
+                    [&] { return random() % 2; });
+    int expected_count = 0;
+    for (const std::vector<TokenId>& other : inserted) {
+      expected_count = std::max<int>(
+          expected_count,
+          std::ranges::mismatch(tokens, other).in1 - tokens.begin());
+    }
+
+    ASSERT_EQ(CountCachedTokens(cache, tokens), expected_count);
+    InsertPrompt(cache, inserted.emplace_back(tokens));
   }
 }
 

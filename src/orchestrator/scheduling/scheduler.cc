@@ -165,14 +165,22 @@ void Scheduler::ContinueSequence(const std::shared_ptr<Sequence>& sequence) {
   ScheduleLaunch(now);
 }
 
-void Scheduler::PublishPrefix(const Sequence& sequence) {
-  const GenerationRequest& request = sequence.request.generation;
-  if (sequence.request.is_recovery ||
-      sequence.tokens.size() == request.prompt.size()) {
+void Scheduler::PublishPrefix(const Sequence& sequence,
+                              size_t output_token_count) {
+  const SequenceRequest& request = sequence.request;
+  const size_t prompt_length = request.generation.prompt.size();
+  if (sequence.tokens.size() == prompt_length + request.known_tokens.size()) {
     return;
   }
-  kv_cache_.prefix_cache().Insert(sequence.request.tenant, request.prompt,
-                                  sequence.page_table.pages(), Clock::now());
+  size_t position_count =
+      std::min(prompt_length + output_token_count, sequence.tokens.size() - 1);
+  // A running sequence still writes to its last page.
+  if (!sequence.is_stopped()) {
+    position_count -= position_count % kKvPagePositionCount;
+  }
+  kv_cache_.prefix_cache().Insert(
+      request.tenant, std::span(sequence.tokens).first(position_count),
+      sequence.page_table.pages(), Clock::now());
 }
 
 SchedulerStatistics Scheduler::GetStatistics() const {

@@ -60,9 +60,9 @@ class Scheduler {
   // If memory is lacking, `on_failure` runs inside this call.
   void ContinueSequence(const std::shared_ptr<Sequence>& sequence);
 
-  // Adds the prompt of a sequence that has produced a token to the prefix
-  // cache.
-  void PublishPrefix(const Sequence& sequence);
+  // Adds the prompt of a sequence that has produced a token, and the computed
+  // ones of its first `output_token_count` output tokens, to the prefix cache.
+  void PublishPrefix(const Sequence& sequence, size_t output_token_count);
 
   SchedulerStatistics GetStatistics() const;
 

@@ -183,13 +183,13 @@ TEST_F(SchedulerTest, PrefixIsReusedOnlyAfterItIsPublished) {
   GenerationRequest request = MakeRequest(200, 4);
   const Stream* first = StartStream(request);
   RunUntil([&] { return !first->sequence->is_waiting(); });
-  scheduler_->PublishPrefix(*first->sequence);  // Ignored before a token.
+  scheduler_->PublishPrefix(*first->sequence, 0);  // Ignored before a token.
   RunUntilIdle();
   const Stream* unpublished = StartStream(request);
   EXPECT_EQ(unpublished->sequence->cached_token_count, 0);
   RunUntilIdle();
 
-  scheduler_->PublishPrefix(*first->sequence);
+  scheduler_->PublishPrefix(*first->sequence, 0);
   request.prompt[150] ^= 1;
   const Stream* diverging = StartStream(request);
   request.prompt.resize(128);

@@ -103,12 +103,12 @@ void RequestOwner::Checkpoint(const Ownership& ownership,
   const int token_count = tokens.size();
   if (token_count <= request->unconfirmed.start_position()) {
     if (on_commit) channel_.Post(std::move(on_commit));
-  } else if (on_commit) {
+    return;
+  }
+  if (on_commit) {
     request->commit_callbacks.push_back({token_count, std::move(on_commit)});
-    // Otherwise the batch in flight has these tokens.
-    if (has_new_tokens || request->is_checkpoint_queued)
-      EnqueueUrgently(*request);
-  } else if (has_new_tokens) {
+  }
+  if (has_new_tokens) {
     request->checkpoint_time == TimePoint() ? EnqueueUrgently(*request)
                                             : Enqueue(*request);
   }

@@ -1,0 +1,100 @@
+"""A later turn reuses the positions that earlier turns were billed for, and no others."""
+
+import pytest
+
+from harness.expectations import assert_stream_matches
+from harness.load import NO_ADMISSION_LIMITS, kill_processes, wait_for_health, wait_for_record
+from harness.program import wait_until
+
+BODY = {"prompt": list(range(300, 428)), "max_tokens": 256, "ignore_eos": True, "seed": 1}
+MESSAGE = list(range(900, 916))
+# A token takes at least 24 ms, so a fault precedes the end of the stream.
+SLOW_CALL_FLAGS = ["--fault-delay-fraction=1", "--fault-delay=0.001"]
+
+
+def get_cached_count(stream):
+    return stream.usage["prompt_tokens_details"]["cached_tokens"]
+
+
+def send_next_turn(cluster, client, reply):
+    """Checks the tokens and the bill of the turn after BODY, and returns its cached tokens."""
+    body = BODY | {"prompt": BODY["prompt"] + reply + MESSAGE, "max_tokens": 8}
+    stream = client.open_stream(body).read_to_end()
+    assert_stream_matches(stream, *cluster.run_reference([body]))
+    return get_cached_count(stream)
+
+
+@pytest.mark.sanitizer
+def test_next_turn_reuses_the_prompt_and_the_reply_up_to_a_difference(cluster):
+    client = cluster.create_tenant()
+    reply = client.open_stream(BODY).read_to_end().token_ids
+
+    assert send_next_turn(cluster, cluster.create_tenant(), reply) == 0
+    assert send_next_turn(cluster, client, reply) == 128 + 255
+    assert send_next_turn(cluster, client, reply[:100] + [reply[100] ^ 1] + reply[101:]) == 228
+
+
+def test_next_turn_finds_its_orchestrator_through_any_gateway(start_cluster):
+    cluster = start_cluster(gateways=3, orchestrators=3, orchestrator_flag=NO_ADMISSION_LIMITS)
+    prompts = [[1000 + index] + BODY["prompt"] for index in range(6)]
+
+    for turn in range(3):
+        client = cluster.make_client(gateway=turn)
+        for prompt in prompts:
+            stream = client.open_stream(BODY | {"prompt": prompt, "max_tokens": 20}).read_to_end()
+            assert get_cached_count(stream) == (len(prompt) - len(MESSAGE) - 1 if turn else 0)
+            prompt += stream.token_ids + MESSAGE
+
+
+@pytest.mark.parametrize("role", ["orchestrator", "gateway"])
+def test_reply_is_cached_after_a_failover_or_a_resume(start_cluster, role):
+    cluster = start_cluster(gateways=2, expert_host_flag=SLOW_CALL_FLAGS,
+                            orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.make_client(gateway=1)
+    body = BODY | {"max_tokens": 80}
+    stream = cluster.make_client(gateway=0).open_stream(body).read_tokens(5)
+
+    kill_processes(cluster.get_pids(role)[:1])
+    if role == "gateway":
+        stream.close()
+        stream = client.resume_stream(stream.request_id)
+
+    assert_stream_matches(stream.read_to_end(), *cluster.run_reference([body]))
+    assert get_cached_count(stream) == 0
+    assert send_next_turn(cluster, client, stream.token_ids) == 128 + 79
+
+
+def test_cancelled_reply_is_cached_only_as_far_as_it_was_billed(start_cluster):
+    cluster = start_cluster(expert_host_flag=SLOW_CALL_FLAGS, orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.make_client()
+    body = BODY | {"max_tokens": 600}
+    stream = client.open_stream(body)
+    prompt_bytes = wait_until(lambda: cluster.sum_counter("orchestrator", "prefix_cache_bytes"),
+                              "the cached prompt")
+    while cluster.sum_counter("orchestrator", "prefix_cache_bytes") == prompt_bytes:
+        stream.read_tokens(4)
+
+    client.post_json(f"/v1/requests/{stream.request_id}/cancel")
+
+    billed_count = stream.read_to_end().usage["completion_tokens"]
+    [reference] = cluster.run_reference([body])
+    assert 128 + 64 <= send_next_turn(cluster, client, reference["token_ids"]) < 128 + billed_count
+
+
+def test_reply_is_not_cached_before_its_bill_is_committed(start_cluster):
+    cluster = start_cluster(gateways=2, no_restart=True, expert_host_flag=SLOW_CALL_FLAGS,
+                            orchestrator_flag=NO_ADMISSION_LIMITS)
+    stream = cluster.make_client(gateway=0).open_stream(BODY)
+    wait_until(lambda: cluster.sum_counter("orchestrator", "prefix_cache_bytes"),
+               "the cached prompt")
+
+    with cluster.freeze_postgres():
+        stream.read_tokens(140)
+        kill_processes(cluster.get_pids("gateway")[:1])
+
+    stream.close()
+    client = cluster.make_client(gateway=1)
+    wait_for_health(client)
+    cached_count = send_next_turn(cluster, client, stream.token_ids)
+    usage = wait_for_record(client, stream.request_id, "failed")["usage"]
+    assert 128 <= cached_count < 128 + usage["completion_tokens"]
