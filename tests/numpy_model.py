@@ -239,6 +239,17 @@ def mix_bits(z: int) -> int:
     return z ^ (z >> 31)
 
 
+def adjust_logits(logits: Array, request: dict[str, Any], output: list[int]) -> Array:
+    adjusted = logits.copy()
+    for key, bias in request.get("logit_bias", {}).items():
+        adjusted[int(key)] += float32(bias)
+    frequency_penalty = float32(request.get("frequency_penalty", 0))
+    presence_penalty = float32(request.get("presence_penalty", 0))
+    for token in set(output):
+        adjusted[token] -= float32(output.count(token)) * frequency_penalty + presence_penalty
+    return adjusted
+
+
 def sample_token(logits: Array, request: dict[str, Any], output_position: int) -> int:
     ranking = rank_logits(logits)
     if request["temperature"] == 0:
@@ -265,7 +276,9 @@ def generate_tokens(
     *context, token = request["prompt"]
     for context_token in context:
         sequence.append_token(context_token)
+    output: list[int] = []
     for position in range(request["max_tokens"]):
         logits = sequence.compute_logits(sequence.append_token(token))
-        token = sample_token(logits, request, position)
+        token = sample_token(adjust_logits(logits, request, output), request, position)
+        output.append(token)
         yield token, compute_logprobs(logits)

@@ -55,6 +55,20 @@ def test_sdk_results_match_reference(cluster, client):
         assert choice["finish_reason"] == "length"
 
 
+def test_sdks_read_the_responses_api(cluster, client):
+    body = {"model": "moe-tiny", "input": "Hi", "max_output_tokens": 9, "temperature": 0}
+    (reference,) = cluster.run_reference([body])
+
+    for operation in ["createResponse", "streamResponse"]:
+        result = call_sdk(client, operation, body)["result"]
+        assert result["output"][0]["content"][0]["text"] == reference["text"]
+        assert result["usage"]["expert_calls"] == reference["expert_calls"]
+    options = {"model": "moe-tiny", "prompt": "Hi", "maxOutputTokens": 9, "temperature": 0}
+    for operation in ["generateVercelText", "streamVercelText"]:
+        assert call_sdk(client, operation, options)["result"] == {
+            "text": reference["text"], "finish_reason": "length", "output_tokens": 9}
+
+
 def test_sdk_accumulates_each_logprob_once_also_in_a_resume(cluster, client):
     body = CHAT_BODY | {"logprobs": True, "top_logprobs": 2}
     expected = cluster.run_reference([body])[0]["logprobs"]["content"]

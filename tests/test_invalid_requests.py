@@ -13,7 +13,9 @@ INVALID_FIELDS = [
     ("prompt", ["a"] * 33), ("max_tokens", 0), ("max_tokens", "4"), ("max_tokens", 2**40),
     ("temperature", -1), ("top_p", 1.5), ("top_k", 0.5), ("seed", "x"), ("stop", [7]),
     ("logprobs", 21), ("stream", "yes"), ("stream_options", True), ("ignore_eos", 1), ("n", 2),
-    ("best_of", 2), ("echo", True), ("frequency_penalty", 0.5), ("logit_bias", {"7": 1}),
+    ("best_of", 2), ("echo", True), ("frequency_penalty", 2.5), ("logit_bias", {"7": 101}),
+    ("logit_bias", {"8192": 1}), ("logit_bias", {"7x": 1}), ("logit_bias", [7]),
+    ("presence_penalty", -3), ("repetition_penalty", 1.1), ("tools", [{"type": "function"}]),
     ("temprature", 0.5)]
 MALFORMED_BODIES = [b"", b"{", b"[]", b"prompt=Hello", b'{"prompt": "\xff"}',
                     b'{"prompt": "\\ud800"}', b'{"prompt": ' + b"[" * 100_000]

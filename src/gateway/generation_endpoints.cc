@@ -28,6 +28,11 @@ std::string HashRequest(const ParsedRequest& parsed) {
   return ComputeSha256(content);
 }
 
+const char* GetRequestIdPrefix(const ResponseOptions& options) {
+  if (options.is_responses_api) return "resp-";
+  return options.is_chat ? "chatcmpl-" : "cmpl-";
+}
+
 PromptGroup MakePromptGroup(const ParsedRequest& parsed) {
   if (parsed.generations.size() == 1) return {};
   PromptGroup group{.id = GenerateRandomUint64() | 1};
@@ -62,6 +67,9 @@ void GenerationEndpoints::AddRoutes(Router& router) {
   router.AddRoute("POST", "/v1/chat/completions", kAccess,
                   std::bind_front(&GenerationEndpoints::HandleGeneration, this,
                                   RequestKind::kChat));
+  router.AddRoute("POST", "/v1/responses", kAccess,
+                  std::bind_front(&GenerationEndpoints::HandleGeneration, this,
+                                  RequestKind::kResponses));
   router.AddRoute("GET", "/v1/requests/*/stream", kAccess,
                   std::bind_front(&GenerationEndpoints::HandleResume, this));
 }
@@ -130,8 +138,7 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
   for (int index = 0; index < prompt_count; ++index) {
     runners[index]->source().set_group(group);
     RequestContent content{
-        .header = {GenerateRequestId(parsed.options.is_chat ? "chatcmpl-"
-                                                            : "cmpl-"),
+        .header = {GenerateRequestId(GetRequestIdPrefix(parsed.options)),
                    created_time, context_.config.name},
         .generation = std::move(parsed.generations[index]),
         .options = parsed.options};

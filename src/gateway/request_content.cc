@@ -1,6 +1,7 @@
 #include "gateway/request_content.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "gateway/request_payload.pb.h"
 #include "protocol/session/conversion.h"
@@ -9,7 +10,9 @@ namespace moeserve {
 
 std::string SerializePayload(const RequestContent& content) {
   wire::RequestPayload payload;
-  *payload.mutable_generation() = ConvertToWire(content.generation);
+  *(content.options.is_responses_api ? payload.mutable_responses_generation()
+                                     : payload.mutable_generation()) =
+      ConvertToWire(content.generation);
   payload.set_response_option_bits(content.options.ToBits());
   return payload.SerializeAsString();
 }
@@ -20,16 +23,19 @@ absl::StatusOr<RequestContent> RestoreContent(const RequestRecord& record,
     return token >= 0 && token < config.vocabulary_size;
   };
   wire::RequestPayload payload;
-  if (!payload.ParseFromString(record.payload) ||
-      payload.generation().prompt().empty() ||
-      !std::ranges::all_of(payload.generation().prompt(), is_in_vocabulary) ||
+  const bool is_parsed = payload.ParseFromString(record.payload);
+  GenerationRequest generation = ConvertFromWire(
+      payload.has_generation() ? payload.generation()
+                               : payload.responses_generation());
+  if (!is_parsed || generation.prompt.empty() ||
+      !std::ranges::all_of(generation.prompt, is_in_vocabulary) ||
       !std::ranges::all_of(record.tokens, is_in_vocabulary)) {
     return absl::DataLossError("the ledger record of request " + record.id +
                                " is damaged");
   }
   return RequestContent{
       .header = {record.id, record.created_time, config.name},
-      .generation = ConvertFromWire(payload.generation()),
+      .generation = std::move(generation),
       .options = ResponseOptions::FromBits(payload.response_option_bits())};
 }
 

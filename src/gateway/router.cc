@@ -42,6 +42,20 @@ ApiError MakeKeyError(const std::string& key, const char* description) {
           "invalid_api_key"};
 }
 
+std::optional<HttpResponse> RejectContentEncoding(const HttpRequest& request) {
+  const std::string encoding(request.GetHeader("content-encoding"));
+  if (request.body.empty() || encoding.empty() ||
+      absl::EqualsIgnoreCase(encoding, "identity")) {
+    return std::nullopt;
+  }
+  return MakeErrorResponse(
+      {415,
+       "the request body must not be compressed; got Content-Encoding " +
+           QuoteText(encoding),
+       "unsupported_content_encoding", "Content-Encoding"},
+      {{"Accept-Encoding", "identity"}});
+}
+
 }  // namespace
 
 void HttpCall::SendError(const ApiError& error) const {
@@ -99,6 +113,10 @@ void Router::Dispatch(HttpRequest request,
     call.path_arguments = *std::move(path_arguments);
     if (const auto error = Authorize(route.access, call)) {
       return call.SendError(*error);
+    }
+    if (const auto response = RejectContentEncoding(call.request)) {
+      call.exchange->SendResponse(*response);
+      return;
     }
     const absl::Status status = route.handler(call);
     if (!status.ok()) call.SendError(ToApiError(status));

@@ -112,7 +112,7 @@ void StreamResponder::SendTerminalEvent() {
   }
   std::string events;
   if (error) {
-    AppendErrorEvent(*error, events);
+    formatter_->AppendErrorEvent(*error, events);
   } else {
     formatter_->AppendFinalEvents(runner_.usage(), events);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <utility>
 
 #include "base/mapped_memory.h"
 #include "model/kernels/arithmetic.h"
@@ -23,6 +24,27 @@ std::span<const float> PadLogits(std::span<const float> logits) {
   std::fill(std::ranges::copy(logits, padded.begin()).out, padded.end(),
             -std::numeric_limits<float>::infinity());
   return padded;
+}
+
+std::span<const float> AdjustLogits(std::span<const float> logits,
+                                    const LogitAdjustments& adjustments,
+                                    std::span<const TokenId> previous_tokens) {
+  thread_local ScratchArray<float> scratch;
+  const std::span adjusted(scratch.Reserve(logits.size()), logits.size());
+  std::ranges::copy(logits, adjusted.begin());
+  for (const auto& [token, bias] : adjustments.biases) {
+    if (token >= 0 && token < adjusted.size()) adjusted[token] += bias;
+  }
+  thread_local std::vector<int> counts;  // All zero between calls.
+  counts.resize(logits.size());
+  for (const TokenId token : previous_tokens) ++counts[token];
+  for (const TokenId token : previous_tokens) {
+    const auto count = static_cast<float>(std::exchange(counts[token], 0));
+    if (count == 0) continue;
+    adjusted[token] -=
+        count * adjustments.frequency_penalty + adjustments.presence_penalty;
+  }
+  return adjusted;
 }
 
 // Here and below, `weights` is scratch memory.
@@ -63,16 +85,23 @@ std::vector<TokenId> FindTopTokens(std::span<const float> logits, int count,
 }  // namespace
 
 SampledToken SampleToken(std::span<const float> logits,
-                         const SamplingOptions& options, int output_position) {
+                         const SamplingOptions& options,
+                         std::span<const TokenId> previous_tokens) {
   const int vocabulary_size = logits.size();
   logits = PadLogits(logits);
   thread_local ScratchArray<uint32_t> scratch;
   const std::span weights(scratch.Reserve(logits.size()), logits.size());
   const TokenId first_token = FindMaxLogit(logits);
   SampledToken result{.token = first_token};
+  std::span<const float> adjusted_logits = logits;
+  if (!options.adjustments.empty()) {
+    adjusted_logits =
+        AdjustLogits(logits, options.adjustments, previous_tokens);
+    result.token = FindMaxLogit(adjusted_logits);
+  }
   if (options.temperature > 0) {
-    result.token =
-        DrawToken(logits, first_token, options, output_position, weights);
+    result.token = DrawToken(adjusted_logits, result.token, options,
+                             previous_tokens.size(), weights);
   }
   // Logits that are not finite can select a padding token.
   result.token = std::min(result.token, vocabulary_size - 1);

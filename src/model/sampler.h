@@ -2,6 +2,7 @@
 #define MOESERVE_MODEL_SAMPLER_H_
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -10,6 +11,20 @@
 
 namespace moeserve {
 
+inline constexpr float kMaxPenalty = 2;
+inline constexpr float kMaxLogitBias = 100;
+
+// Changes to the logits before a token is drawn; see docs/model.md.
+struct LogitAdjustments {
+  bool empty() const {
+    return frequency_penalty == 0 && presence_penalty == 0 && biases.empty();
+  }
+
+  float frequency_penalty = 0;
+  float presence_penalty = 0;
+  std::map<TokenId, float> biases;  // Ids outside the vocabulary are ignored.
+};
+
 struct SamplingOptions {
   float temperature = 1;  // 0 selects the largest logit.
   float top_p = 1;
@@ -17,6 +32,7 @@ struct SamplingOptions {
   uint64_t seed = 0;
   // If set, report the sampled token's logprob and this many alternatives.
   std::optional<int> top_logprob_count;
+  LogitAdjustments adjustments;
 };
 
 struct TokenLogprob {
@@ -26,7 +42,8 @@ struct TokenLogprob {
   float logprob = 0;
 };
 
-// Logprobs are those of the raw logits, before temperature and truncation.
+// Logprobs are those of the raw logits, before adjustments, temperature and
+// truncation.
 struct SampledToken {
   friend bool operator==(const SampledToken&, const SampledToken&) = default;
 
@@ -35,10 +52,11 @@ struct SampledToken {
   std::vector<TokenLogprob> top_logprobs;  // Most likely first.
 };
 
-// Samples the token at the zero-based `output_position`. A pure function of its
-// arguments. Thread-safe.
+// Samples the token that follows `previous_tokens`, the output so far. A pure
+// function of its arguments. Thread-safe.
 SampledToken SampleToken(std::span<const float> logits,
-                         const SamplingOptions& options, int output_position);
+                         const SamplingOptions& options,
+                         std::span<const TokenId> previous_tokens);
 
 }  // namespace moeserve
 

@@ -86,10 +86,11 @@ SampledToken SampleBySorting(std::span<const float> logits,
 std::vector<double> MeasureFrequencies(const std::vector<float>& logits,
                                        const SamplingOptions& options) {
   constexpr int kSampleCount = 40000;
+  const std::vector<TokenId> output(kSampleCount);
   std::vector<double> frequencies(logits.size());
   for (int position = 0; position < kSampleCount; ++position) {
-    frequencies[SampleToken(logits, options, position).token] +=
-        1.0 / kSampleCount;
+    frequencies[SampleToken(logits, options, std::span(output).first(position))
+                    .token] += 1.0 / kSampleCount;
   }
   return frequencies;
 }
@@ -115,7 +116,8 @@ TEST(SamplerTest, MatchesSortingImplementation) {
         .top_logprob_count = choose({std::optional<int>(), {0}, {1}, {20}})};
     const SampledToken expected = SampleBySorting(logits, options, trial);
     ForEachInstructionSet([&] {
-      EXPECT_EQ(SampleToken(logits, options, trial), expected)
+      EXPECT_EQ(SampleToken(logits, options, std::vector<TokenId>(trial)),
+                expected)
           << "trial " << trial;
     });
   }
@@ -141,13 +143,33 @@ TEST(SamplerTest, ReportsLogprobsOfRawLogits) {
   const std::vector<float> logits = {5, 5 + std::log(3.0F), 5};
 
   const SampledToken sampled = SampleToken(
-      logits, {.temperature = 0.1F, .top_k = 1, .top_logprob_count = 2}, 0);
+      logits, {.temperature = 0.1F, .top_k = 1, .top_logprob_count = 2}, {});
 
   EXPECT_EQ(sampled.token, 1);
   EXPECT_NEAR(sampled.logprob, std::log(0.6), 1e-6);
   ASSERT_EQ(sampled.top_logprobs.size(), 2);
   EXPECT_EQ(sampled.top_logprobs[1].token, 0);
   EXPECT_NEAR(sampled.top_logprobs[1].logprob, std::log(0.2), 1e-6);
+}
+
+TEST(SamplerTest, AdjustsTheTokenButNotItsLogprob) {
+  const std::vector<float> logits = {3, 1.5, 0};
+  const auto sample_token = [&](const LogitAdjustments& adjustments,
+                                const std::vector<TokenId>& output) {
+    return SampleToken(
+        logits,
+        {.temperature = 0, .top_logprob_count = 3, .adjustments = adjustments},
+        output);
+  };
+
+  EXPECT_EQ(sample_token({.frequency_penalty = 1}, {0}).token, 0);
+  EXPECT_EQ(sample_token({.frequency_penalty = 1}, {0, 0}).token, 1);
+  EXPECT_EQ(sample_token({.presence_penalty = 1}, {0, 0}).token, 0);
+  EXPECT_EQ(sample_token({.presence_penalty = 2}, {0}).token, 1);
+  const SampledToken biased =
+      sample_token({.biases = {{-1, 9}, {2, 4}, {3, 9}, {1000000, 9}}}, {});
+  EXPECT_EQ(biased.token, 2);
+  EXPECT_EQ(biased.logprob, sample_token({}, {}).top_logprobs[2].logprob);
 }
 
 TEST(SamplerTest, ReturnsTokenInRangeForLogitsThatAreNotFinite) {
@@ -158,7 +180,7 @@ TEST(SamplerTest, ReturnsTokenInRangeForLogitsThatAreNotFinite) {
       ForEachInstructionSet([&] {
         EXPECT_THAT(
             SampleToken(logits,
-                        {.top_p = 0.9F, .top_k = 7, .top_logprob_count = 3}, 0)
+                        {.top_p = 0.9F, .top_k = 7, .top_logprob_count = 3}, {})
                 .token,
             testing::AllOf(testing::Ge(0), testing::Lt(100)));
       });

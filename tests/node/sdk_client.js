@@ -1,7 +1,9 @@
-// Calls the official OpenAI SDK for tests/test_clients.py.
+// Calls the official OpenAI SDK and the Vercel AI SDK for the cluster tests.
 //
 // Usage: node sdk_client.js OPERATION BODY_JSON
 // Prints one JSON line per HTTP response, stream chunk, keep-alive comment, result or error.
+import { openai } from "@ai-sdk/openai";
+import { generateText, streamText } from "ai";
 import OpenAI from "openai";
 import { ChatCompletionStream } from "openai/lib/ChatCompletionStream";
 import { Agent, Response, fetch } from "undici";
@@ -29,6 +31,12 @@ const client = new OpenAI({
   },
 });
 
+const readVercelResult = async (result) => ({
+  text: await result.text,
+  finish_reason: await result.finishReason,
+  output_tokens: (await result.usage).outputTokens,
+});
+
 const operations = {
   listModels: async () => (await client.models.list()).data,
   createCompletion: (body) => client.completions.create(body),
@@ -49,6 +57,11 @@ const operations = {
       .stream(body)
       .on("chunk", (chunk) => print({ chunk }))
       .finalChatCompletion(),
+  createResponse: (body) => client.responses.create(body),
+  streamResponse: (body) => client.responses.stream(body).finalResponse(),
+  generateVercelText: async (body) =>
+    readVercelResult(await generateText({ ...body, model: openai(body.model) })),
+  streamVercelText: (body) => readVercelResult(streamText({ ...body, model: openai(body.model) })),
   resumeChatCompletion: async ({ id, ...query }) => {
     const stream = await client.get(`/requests/${id}/stream`, { query, stream: true });
     return ChatCompletionStream.fromReadableStream(stream.toReadableStream()).finalChatCompletion();

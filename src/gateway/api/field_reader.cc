@@ -28,6 +28,7 @@ constexpr std::string_view kIgnoredFields[] = {"annotations",
 // Unsupported fields, each with the values at which it has no effect.
 constexpr char kNeutralValues[] = R"({
   "add_generation_prompt": [true],
+  "background": [false],
   "bad_words": [[]],
   "best_of": [1],
   "chat_template_kwargs": [{}],
@@ -37,6 +38,7 @@ constexpr char kNeutralValues[] = R"({
   "frequency_penalty": [0],
   "function_call": ["none", "auto"],
   "functions": [[]],
+  "include": [[], ["reasoning.encrypted_content"]],
   "include_obfuscation": [false],
   "include_stop_str_in_output": [false],
   "length_penalty": [1],
@@ -47,6 +49,7 @@ constexpr char kNeutralValues[] = R"({
   "n": [1],
   "presence_penalty": [0],
   "priority": [0],
+  "reasoning": [{}, {"effort": "none"}],
   "reasoning_effort": ["none"],
   "repetition_penalty": [1],
   "response_format": [{"type": "text"}],
@@ -55,10 +58,12 @@ constexpr char kNeutralValues[] = R"({
   "stop_token_ids": [[]],
   "store": [false],
   "suffix": [""],
+  "text": [{"format": {"type": "text"}}, {}],
   "tool_calls": [[]],
   "tool_choice": ["none", "auto"],
   "tools": [[]],
   "top_logprobs": [0],
+  "truncation": ["disabled"],
   "typical_p": [1],
   "use_beam_search": [false]
 })";

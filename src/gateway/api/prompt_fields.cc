@@ -29,8 +29,10 @@ absl::StatusOr<std::string_view> ReadTextPart(const json::value& value,
                                               std::string path) {
   ASSIGN_OR_RETURN(FieldReader part, FieldReader::Open(value, std::move(path)));
   ASSIGN_OR_RETURN(const std::string_view type, part.RequireString("type"));
-  if (!absl::EqualsIgnoreCase(std::string(type), "text")) {
-    return MakeValueError(part.GetPath("type"), R"("text")",
+  const std::string name = absl::AsciiStrToLower(std::string(type));
+  if (name != "text" && name != "input_text" && name != "output_text") {
+    return MakeValueError(part.GetPath("type"),
+                          R"("text", "input_text" or "output_text")",
                           json::string(type));
   }
   return part.RequireString("text");
@@ -55,6 +57,46 @@ absl::StatusOr<std::string> ReadContent(FieldReader& message,
   return absl::StrJoin(texts, "\n");
 }
 
+absl::StatusOr<ChatMessage> ReadMessage(FieldReader& message) {
+  ASSIGN_OR_RETURN(const SpecialToken role, ReadRole(message));
+  ASSIGN_OR_RETURN(std::string content, ReadContent(message, role));
+  RETURN_IF_ERROR(message.RejectUnsupportedFields());
+  return ChatMessage{role, std::move(content)};
+}
+
+absl::StatusOr<ChatMessage> ReadInputItem(FieldReader& item) {
+  const json::value* type = item.Find("type");
+  if (type != nullptr && *type != "message") {
+    return MakeValueError(
+        item.GetPath("type"),
+        *type == "item_reference"
+            ? R"("message", because responses are not stored; set store to false)"
+            : R"("message")",
+        *type);
+  }
+  // An output item that is sent back has these fields.
+  for (const char* name : {"id", "status", "phase"}) item.Find(name);
+  return ReadMessage(item);
+}
+
+absl::StatusOr<std::vector<ChatMessage>> ReadMessageArray(
+    FieldReader& fields, std::string_view name,
+    absl::StatusOr<ChatMessage> (*read_element)(FieldReader&)) {
+  ASSIGN_OR_RETURN(const json::value* value, fields.Require(name));
+  if (!value->is_array() || value->get_array().empty()) {
+    return MakeValueError(name, "a non-empty array", *value);
+  }
+  std::vector<ChatMessage> messages;
+  for (const json::value& element : value->get_array()) {
+    ASSIGN_OR_RETURN(FieldReader reader,
+                     FieldReader::Open(element, fmt::format("{}[{}]", name,
+                                                            messages.size())));
+    ASSIGN_OR_RETURN(ChatMessage message, read_element(reader));
+    messages.push_back(std::move(message));
+  }
+  return messages;
+}
+
 }  // namespace
 
 absl::Status CheckModelField(FieldReader& fields,
@@ -72,19 +114,24 @@ absl::Status CheckModelName(std::string_view name,
 }
 
 absl::StatusOr<std::vector<ChatMessage>> ReadMessages(FieldReader& fields) {
-  ASSIGN_OR_RETURN(const json::value* value, fields.Require("messages"));
-  if (!value->is_array() || value->get_array().empty()) {
-    return MakeValueError("messages", "a non-empty array", *value);
-  }
+  return ReadMessageArray(fields, "messages", ReadMessage);
+}
+
+absl::StatusOr<std::vector<ChatMessage>> ReadInputMessages(
+    FieldReader& fields) {
+  ASSIGN_OR_RETURN(const json::value* input, fields.Require("input"));
   std::vector<ChatMessage> messages;
-  for (const json::value& element : value->get_array()) {
-    ASSIGN_OR_RETURN(FieldReader message,
-                     FieldReader::Open(element, fmt::format("messages[{}]",
-                                                            messages.size())));
-    ASSIGN_OR_RETURN(const SpecialToken role, ReadRole(message));
-    ASSIGN_OR_RETURN(std::string content, ReadContent(message, role));
-    RETURN_IF_ERROR(message.RejectUnsupportedFields());
-    messages.push_back({role, std::move(content)});
+  if (input->is_string()) {
+    messages.push_back({kUserToken, std::string(input->get_string())});
+  } else {
+    ASSIGN_OR_RETURN(messages,
+                     ReadMessageArray(fields, "input", ReadInputItem));
+  }
+  if (fields.Find("instructions") != nullptr) {
+    ASSIGN_OR_RETURN(const std::string_view instructions,
+                     fields.RequireString("instructions"));
+    messages.insert(messages.begin(),
+                    {kSystemToken, std::string(instructions)});
   }
   return messages;
 }

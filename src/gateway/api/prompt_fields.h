@@ -21,6 +21,9 @@ absl::Status CheckModelName(std::string_view name,
 // Reads the required, non-empty `messages`.
 absl::StatusOr<std::vector<ChatMessage>> ReadMessages(FieldReader& fields);
 
+// Reads the `instructions` and the required `input` of the Responses API.
+absl::StatusOr<std::vector<ChatMessage>> ReadInputMessages(FieldReader& fields);
+
 // Returns the total size of the contents in bytes.
 size_t GetContentSize(std::span<const ChatMessage> messages);
 

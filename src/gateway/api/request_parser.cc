@@ -1,6 +1,8 @@
 #include "gateway/api/request_parser.h"
 
 #include <algorithm>
+#include <charconv>
+#include <cmath>
 #include <limits>
 
 #include "base/status_macros.h"
@@ -24,9 +26,15 @@ constexpr double kMinTemperature = 1e-5;
 absl::StatusOr<ResponseOptions> ReadResponseOptions(FieldReader& fields,
                                                     RequestKind kind) {
   ResponseOptions options;
-  options.is_chat = kind == RequestKind::kEither
-                        ? fields.Find("messages") != nullptr
-                        : kind == RequestKind::kChat;
+  if (kind == RequestKind::kEither) {
+    if (fields.Find("messages") != nullptr) {
+      kind = RequestKind::kChat;
+    } else if (fields.Find("input") != nullptr) {
+      kind = RequestKind::kResponses;
+    }
+  }
+  options.is_responses_api = kind == RequestKind::kResponses;
+  options.is_chat = options.is_responses_api || kind == RequestKind::kChat;
   ASSIGN_OR_RETURN(options.stream, fields.ReadBool("stream", false));
   ASSIGN_OR_RETURN(options.return_token_ids,
                    fields.ReadBool("return_token_ids", false));
@@ -66,8 +74,61 @@ absl::StatusOr<std::optional<int>> ReadTopLogprobCount(FieldReader& fields,
   return MakeValueError("top_logprobs", "0 unless logprobs is true", *count);
 }
 
-absl::StatusOr<SamplingOptions> ReadSamplingOptions(FieldReader& fields,
-                                                    bool is_chat) {
+absl::StatusOr<LogitAdjustments> ReadLogitAdjustments(FieldReader& fields,
+                                                      int vocabulary_size) {
+  ASSIGN_OR_RETURN(
+      const auto frequency_penalty,
+      fields.ReadNumber("frequency_penalty", -kMaxPenalty, kMaxPenalty));
+  ASSIGN_OR_RETURN(
+      const auto presence_penalty,
+      fields.ReadNumber("presence_penalty", -kMaxPenalty, kMaxPenalty));
+  LogitAdjustments adjustments;
+  adjustments.frequency_penalty = frequency_penalty.value_or(0);
+  adjustments.presence_penalty = presence_penalty.value_or(0);
+  const json::value* biases = fields.Find("logit_bias");
+  if (biases == nullptr) return adjustments;
+  if (!biases->is_object()) {
+    return MakeValueError("logit_bias", "an object", *biases);
+  }
+  for (const auto& [key, value] : biases->get_object()) {
+    TokenId token = -1;
+    if (std::from_chars(key.begin(), key.end(), token).ptr != key.end() ||
+        token < 0 || token >= vocabulary_size) {
+      return MakeValueError(
+          "logit_bias",
+          fmt::format("keyed by token ids in [0, {}]", vocabulary_size - 1),
+          json::string(key));
+    }
+    if (value.is_null()) continue;
+    if (!value.is_number() ||
+        std::abs(value.to_number<double>()) > kMaxLogitBias) {
+      return MakeValueError("logit_bias",
+                            fmt::format("a number in [-{0}, {0}] for token {1}",
+                                        kMaxLogitBias, token),
+                            value);
+    }
+    const auto bias = static_cast<float>(value.to_number<double>());
+    if (bias != 0) adjustments.biases[token] = bias;
+  }
+  return adjustments;
+}
+
+// The chat template has no tools, so those that cannot be called are ignored.
+absl::Status CheckTools(FieldReader& fields) {
+  const json::value* tools = fields.Find("tools");
+  if (tools == nullptr) return absl::OkStatus();
+  if (!tools->is_array()) return MakeValueError("tools", "an array", *tools);
+  if (tools->get_array().empty()) return absl::OkStatus();
+  const json::value* choice = fields.Find("tool_choice");
+  if (choice != nullptr && *choice == "none") return absl::OkStatus();
+  return MakeParameterError(
+      "tools",
+      R"(tool calls are not supported; omit tools or set tool_choice to "none")",
+      "unsupported_parameter");
+}
+
+absl::StatusOr<SamplingOptions> ReadSamplingOptions(
+    FieldReader& fields, const ResponseOptions& options, int vocabulary_size) {
   ASSIGN_OR_RETURN(const auto temperature,
                    fields.ReadNumber("temperature", 0, 2));
   ASSIGN_OR_RETURN(const auto top_p, fields.ReadNumber("top_p", 0, 1));
@@ -83,8 +144,11 @@ absl::StatusOr<SamplingOptions> ReadSamplingOptions(FieldReader& fields,
     sampling.top_k = 1;
   }
   ASSIGN_OR_RETURN(sampling.seed, ReadSeed(fields));
+  ASSIGN_OR_RETURN(sampling.adjustments,
+                   ReadLogitAdjustments(fields, vocabulary_size));
+  if (options.is_responses_api) return sampling;
   ASSIGN_OR_RETURN(sampling.top_logprob_count,
-                   ReadTopLogprobCount(fields, is_chat));
+                   ReadTopLogprobCount(fields, options.is_chat));
   return sampling;
 }
 
@@ -117,11 +181,14 @@ class PromptReader {
       : context_length_(config.context_length), tokenizer_(tokenizer) {}
 
   absl::StatusOr<std::vector<Prompt>> ReadChatPrompt(
-      FieldReader& fields) const {
-    ASSIGN_OR_RETURN(const auto messages, ReadMessages(fields));
-    RETURN_IF_ERROR(CheckTextSize("messages", GetContentSize(messages)));
+      FieldReader& fields, bool is_responses_api) const {
+    const char* name = is_responses_api ? "input" : "messages";
+    ASSIGN_OR_RETURN(const auto messages, is_responses_api
+                                              ? ReadInputMessages(fields)
+                                              : ReadMessages(fields));
+    RETURN_IF_ERROR(CheckTextSize(name, GetContentSize(messages)));
     std::vector<Prompt> prompts = {ApplyChatTemplate(tokenizer_, messages)};
-    RETURN_IF_ERROR(CheckTokenCount("messages", prompts[0].size()));
+    RETURN_IF_ERROR(CheckTokenCount(name, prompts[0].size()));
     return prompts;
   }
 
@@ -206,24 +273,29 @@ absl::StatusOr<ParsedRequest> ParseGenerationRequest(
   ParsedRequest parsed;
   ASSIGN_OR_RETURN(parsed.options, ReadResponseOptions(fields, kind));
   const bool is_chat = parsed.options.is_chat;
+  const bool is_responses_api = parsed.options.is_responses_api;
   parsed.has_seed = fields.Find("seed") != nullptr;
 
   GenerationRequest common;
-  ASSIGN_OR_RETURN(common.sampling, ReadSamplingOptions(fields, is_chat));
+  ASSIGN_OR_RETURN(
+      common.sampling,
+      ReadSamplingOptions(fields, parsed.options, tokenizer.vocabulary_size()));
   ASSIGN_OR_RETURN(common.stop_strings, ReadStopStrings(fields));
   ASSIGN_OR_RETURN(common.ignore_eos, fields.ReadBool("ignore_eos", false));
 
-  const char* limit_name = "max_tokens";
+  const char* limit_name =
+      is_responses_api ? "max_output_tokens" : "max_tokens";
   ASSIGN_OR_RETURN(auto limit, fields.ReadInteger(limit_name, 1, kMaxInt));
-  if (fields.Find("max_completion_tokens") != nullptr) {
+  if (!is_responses_api && fields.Find("max_completion_tokens") != nullptr) {
     limit_name = "max_completion_tokens";
     ASSIGN_OR_RETURN(limit, fields.ReadInteger(limit_name, 1, kMaxInt));
   }
 
   const PromptReader reader(config, tokenizer);
   ASSIGN_OR_RETURN(std::vector<Prompt> prompts,
-                   is_chat ? reader.ReadChatPrompt(fields)
+                   is_chat ? reader.ReadChatPrompt(fields, is_responses_api)
                            : reader.ReadCompletionPrompts(fields));
+  RETURN_IF_ERROR(CheckTools(fields));
   RETURN_IF_ERROR(fields.RejectUnsupportedFields());
   if (parsed.options.stream && prompts.size() > 1) {
     return MakeParameterError(

@@ -19,7 +19,8 @@ inline constexpr int kMaxTopLogprobCount = 20;
 enum class RequestKind {
   kCompletions,
   kChat,
-  kEither,  // Chat if the body has `messages`.
+  kResponses,
+  kEither,  // Chat if the body has `messages`; responses if it has `input`.
 };
 
 struct ParsedRequest {

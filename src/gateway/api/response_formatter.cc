@@ -123,14 +123,23 @@ StreamFormatter::StreamFormatter(const Tokenizer& tokenizer,
                     FormatResponsePrefix(header, options.is_chat
                                                      ? "chat.completion.chunk"
                                                      : "text_completion")),
-      prompt_token_ids_field_(FormatPromptTokenIdsField(options, request)) {}
+      prompt_token_ids_field_(FormatPromptTokenIdsField(options, request)) {
+  if (options.is_responses_api) {
+    responses_formatter_ =
+        std::make_unique<ResponsesApiFormatter>(request, options, header);
+  }
+}
 
 void StreamFormatter::AppendTokenEvent(const SampledToken& token,
                                        std::string& output) {
-  AppendRoleEventOnce(output);
   const int position = token_count();
   const DecodedToken decoded = decoder_.DecodeToken(token.token);
+  if (responses_formatter_) {
+    return responses_formatter_->AppendTokenEvent(token.token, decoded.text,
+                                                  output);
+  }
 
+  AppendRoleEventOnce(output);
   output += event_prefix_;
   output += options_.is_chat ? R"([{"index":0,"delta":{"content":)"
                              : R"([{"index":0,"text":)";
@@ -158,11 +167,24 @@ void StreamFormatter::AppendTokenEvent(const SampledToken& token,
 
 void StreamFormatter::SkipToken(TokenId token) {
   TakePromptTokenIdsField();
-  decoder_.DecodeToken(token);
+  const DecodedToken decoded = decoder_.DecodeToken(token);
+  if (responses_formatter_) responses_formatter_->AddToken(token, decoded.text);
+}
+
+void StreamFormatter::AppendErrorEvent(const ApiError& error,
+                                       std::string& output) {
+  if (responses_formatter_) {
+    return responses_formatter_->AppendErrorEvent(error, output);
+  }
+  moeserve::AppendErrorEvent(error, output);
 }
 
 void StreamFormatter::AppendFinalEvents(const TokenUsage& usage,
                                         std::string& output) {
+  if (responses_formatter_) {
+    return responses_formatter_->AppendFinalEvents(finish_reason(), usage,
+                                                   output);
+  }
   AppendRoleEventOnce(output);
   output += event_prefix_;
   output += options_.is_chat ? R"([{"index":0,"delta":{})"
@@ -201,6 +223,15 @@ std::string FormatResponseBody(const Tokenizer& tokenizer,
                                const ResponseHeader& header,
                                std::span<const CompletedChoice> choices,
                                const TokenUsage& usage) {
+  if (options.is_responses_api) {
+    const CompletedChoice& choice = choices.front();
+    ResponsesApiFormatter formatter(*choice.request, options, header);
+    OutputDecoder decoder(tokenizer, *choice.request);
+    for (const SampledToken& token : choice.tokens) {
+      formatter.AddToken(token.token, decoder.DecodeToken(token.token).text);
+    }
+    return formatter.FormatBody(decoder.finish_reason(), usage);
+  }
   std::string body = FormatResponsePrefix(
       header, options.is_chat ? "chat.completion" : "text_completion");
   int index = 0;

@@ -2,31 +2,21 @@
 #define MOESERVE_GATEWAY_API_RESPONSE_FORMATTER_H_
 
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "gateway/api/error.h"
+#include "gateway/api/response_fields.h"
 #include "gateway/api/response_options.h"
+#include "gateway/api/responses_api_formatter.h"
 #include "model/generation_request.h"
 #include "model/text/output_decoder.h"
 #include "model/text/tokenizer.h"
 
 namespace moeserve {
-
-// The fields that every chunk of a request repeats, also after a resume.
-struct ResponseHeader {
-  std::string id;
-  int64_t created = 0;  // Unix seconds.
-  std::string model;
-};
-
-struct TokenUsage {
-  int64_t prompt_tokens = 0;
-  int64_t cached_tokens = 0;
-  int64_t completion_tokens = 0;
-  int64_t expert_calls = 0;
-};
 
 // Returns the JSON object of a `usage` field.
 std::string FormatUsage(const TokenUsage& usage);
@@ -53,6 +43,9 @@ class StreamFormatter {
   // sent even if it was not requested.
   void AppendFinalEvents(const TokenUsage& usage, std::string& output);
 
+  // Appends the event that ends the stream with `error`.
+  void AppendErrorEvent(const ApiError& error, std::string& output);
+
   // The number of tokens so far, which is also the next position.
   int token_count() const { return decoder_.token_count(); }
   FinishReason finish_reason() const { return decoder_.finish_reason(); }
@@ -69,6 +62,8 @@ class StreamFormatter {
   std::string event_prefix_;
   std::string prompt_token_ids_field_;
   bool has_role_event_ = false;
+  // Null unless `options_.is_responses_api`.
+  std::unique_ptr<ResponsesApiFormatter> responses_formatter_;
 };
 
 // The output of one prompt. If `tokens` ends before a stop condition, the

@@ -12,16 +12,19 @@ struct ResponseOptions {
 
   // The bit assignment is stored in the ledger and must not change.
   int32_t ToBits() const {
-    return is_chat | stream << 1 | include_usage << 2 | return_token_ids << 3;
+    return is_chat | stream << 1 | include_usage << 2 | return_token_ids << 3 |
+           is_responses_api << 4;
   }
   static ResponseOptions FromBits(int32_t bits) {
-    return {(bits & 1) != 0, (bits & 2) != 0, (bits & 4) != 0, (bits & 8) != 0};
+    return {(bits & 1) != 0, (bits & 2) != 0, (bits & 4) != 0, (bits & 8) != 0,
+            (bits & 16) != 0};
   }
 
   bool is_chat = false;
   bool stream = false;
   bool include_usage = false;
   bool return_token_ids = false;
+  bool is_responses_api = false;  // Implies `is_chat`.
 };
 
 }  // namespace moeserve

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <optional>
+#include <vector>
 
 #include "base/status_macros.h"
 #include "model/reference/reference_sequence.h"
@@ -49,11 +50,12 @@ absl::StatusOr<ReferenceOutput> RunReference(const ReferenceModel& model,
   if (tokenizer != nullptr) text_decoder.emplace(*tokenizer, request);
 
   ReferenceOutput output;
+  std::vector<TokenId> token_ids;
   while (output.finish_reason == FinishReason::kNone) {
     RETURN_IF_ERROR(sequence.Append(inputs, /*output_count=*/1));
-    output.tokens.push_back(SampleToken(
-        sequence.ComputeLogits(0, 1), request.sampling, output.tokens.size()));
-    const TokenId& token = output.tokens.back().token;
+    output.tokens.push_back(
+        SampleToken(sequence.ComputeLogits(0, 1), request.sampling, token_ids));
+    const TokenId& token = token_ids.emplace_back(output.tokens.back().token);
     inputs = {&token, 1};
     if (text_decoder) output.text += text_decoder->DecodeToken(token).text;
     output.finish_reason =

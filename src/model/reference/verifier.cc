@@ -67,7 +67,8 @@ absl::StatusOr<std::optional<Mismatch>> VerifyTokens(
           position, std::min(kLogitBatchSize, tokens.size() - position));
     }
     std::string difference = DescribeDifference(
-        SampleToken(logits.first(vocabulary_size), options, position),
+        SampleToken(logits.first(vocabulary_size), options,
+                    tokens.first(position)),
         tokens[position], logprobs.empty() ? nullptr : &logprobs[position]);
     if (!difference.empty()) return Mismatch{position, std::move(difference)};
     logits = logits.subspan(vocabulary_size);

@@ -289,7 +289,10 @@ void LayerStep::RunSampleTask(const Task& task) const {
     segment.sampled_token = SampleToken(
         std::span(logits).subspan((index - task.begin) * vocabulary_size,
                                   vocabulary_size),
-        request.sampling, segment.end - request.prompt.size());
+        request.sampling,
+        std::span(segment.sequence->tokens)
+            .first(segment.end)
+            .subspan(request.prompt.size()));
   }
 }
 

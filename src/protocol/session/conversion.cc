@@ -24,6 +24,17 @@ wire::GenerationRequest ConvertToWire(const GenerationRequest& request) {
     message.add_stop_strings(stop_string);
   }
   message.set_ignore_eos(request.ignore_eos);
+  const LogitAdjustments& adjustments = request.sampling.adjustments;
+  if (adjustments.empty()) return message;
+  wire::LogitAdjustments& wire_adjustments = *message.mutable_adjustments();
+  wire_adjustments.mutable_prompt()->Swap(message.mutable_prompt());
+  wire_adjustments.set_frequency_penalty(adjustments.frequency_penalty);
+  wire_adjustments.set_presence_penalty(adjustments.presence_penalty);
+  for (const auto& [token, bias] : adjustments.biases) {
+    wire::LogitBias& entry = *wire_adjustments.add_biases();
+    entry.set_token(token);
+    entry.set_bias(bias);
+  }
   return message;
 }
 
@@ -40,6 +51,16 @@ GenerationRequest ConvertFromWire(const wire::GenerationRequest& message) {
       .ignore_eos = message.ignore_eos()};
   if (message.has_top_logprob_count()) {
     request.sampling.top_logprob_count = message.top_logprob_count();
+  }
+  if (!message.has_adjustments()) return request;
+  const wire::LogitAdjustments& adjustments = message.adjustments();
+  request.prompt.assign(adjustments.prompt().begin(),
+                        adjustments.prompt().end());
+  request.sampling.adjustments = {
+      .frequency_penalty = adjustments.frequency_penalty(),
+      .presence_penalty = adjustments.presence_penalty()};
+  for (const wire::LogitBias& entry : adjustments.biases()) {
+    request.sampling.adjustments.biases[entry.token()] = entry.bias();
   }
   return request;
 }

@@ -1,0 +1,168 @@
+#include "gateway/api/responses_api_formatter.h"
+
+#include <utility>
+
+#include "boost/json.hpp"
+#include "fmt/format.h"
+
+namespace moeserve {
+namespace {
+
+namespace json = boost::json;
+
+constexpr int kOpeningEventCount = 4;
+
+void AppendTypedEvent(const char* type, int sequence_number,
+                      json::object fields, std::string& output) {
+  fields["type"] = type;
+  fields["sequence_number"] = sequence_number;
+  output +=
+      fmt::format("event: {}\ndata: {}\n\n", type, json::serialize(fields));
+}
+
+json::object MakeTextPart(const std::string& text) {
+  return {{"type", "output_text"},
+          {"text", text},
+          {"annotations", json::array()},
+          {"logprobs", json::array()}};
+}
+
+json::object MakeResponseUsage(const TokenUsage& usage) {
+  return {{"input_tokens", usage.prompt_tokens},
+          {"input_tokens_details",
+           json::object{{"cached_tokens", usage.cached_tokens}}},
+          {"output_tokens", usage.completion_tokens},
+          {"output_tokens_details", json::object{{"reasoning_tokens", 0}}},
+          {"total_tokens", usage.prompt_tokens + usage.completion_tokens},
+          {"expert_calls", usage.expert_calls}};
+}
+
+}  // namespace
+
+ResponsesApiFormatter::ResponsesApiFormatter(const GenerationRequest& request,
+                                             const ResponseOptions& options,
+                                             const ResponseHeader& header)
+    : initial_response_({{"id", header.id},
+                         {"object", "response"},
+                         {"created_at", header.created},
+                         {"model", header.model},
+                         {"status", "in_progress"},
+                         {"error", nullptr},
+                         {"incomplete_details", nullptr},
+                         {"output", json::array()},
+                         {"usage", nullptr},
+                         {"max_output_tokens", request.max_tokens},
+                         {"parallel_tool_calls", false},
+                         {"tool_choice", "none"},
+                         {"tools", json::array()},
+                         {"store", false}}),
+      message_id_("msg_" + header.id),
+      return_token_ids_(options.return_token_ids) {}
+
+void ResponsesApiFormatter::AddToken(TokenId token, std::string_view text) {
+  tokens_.push_back(token);
+  text_ += text;
+}
+
+void ResponsesApiFormatter::AppendTokenEvent(TokenId token,
+                                             std::string_view text,
+                                             std::string& output) {
+  AppendOpeningEventsOnce(output);
+  json::object fields = AddPartLocation({{"delta", json::string(text)},
+                                         {"logprobs", json::array()},
+                                         {"position", tokens_.size()}});
+  if (return_token_ids_)
+    fields["token_ids"].emplace_array().emplace_back(token);
+  AppendTypedEvent("response.output_text.delta", GetNextSequenceNumber(),
+                   std::move(fields), output);
+  AddToken(token, text);
+}
+
+// The specification has the error's fields at the top level, but SDKs raise
+// only for an `error` object.
+void ResponsesApiFormatter::AppendErrorEvent(const ApiError& error,
+                                             std::string& output) {
+  AppendOpeningEventsOnce(output);
+  const json::value details = json::parse(FormatErrorObject(error));
+  json::object fields = details.get_object();
+  fields["error"] = details;
+  AppendTypedEvent("error", GetNextSequenceNumber(), std::move(fields), output);
+}
+
+void ResponsesApiFormatter::AppendFinalEvents(FinishReason reason,
+                                              const TokenUsage& usage,
+                                              std::string& output) {
+  AppendOpeningEventsOnce(output);
+  const json::object response = MakeFinalResponse(reason, usage);
+  const int number = GetNextSequenceNumber();
+  AppendTypedEvent(
+      "response.output_text.done", number,
+      AddPartLocation({{"text", text_}, {"logprobs", json::array()}}), output);
+  AppendTypedEvent("response.content_part.done", number + 1,
+                   AddPartLocation({{"part", MakeTextPart(text_)}}), output);
+  AppendTypedEvent("response.output_item.done", number + 2,
+                   {{"output_index", 0}, {"item", response.at("output").at(0)}},
+                   output);
+  AppendTypedEvent(reason == FinishReason::kStop ? "response.completed"
+                                                 : "response.incomplete",
+                   number + 3, {{"response", response}}, output);
+}
+
+std::string ResponsesApiFormatter::FormatBody(FinishReason reason,
+                                              const TokenUsage& usage) const {
+  return json::serialize(MakeFinalResponse(reason, usage));
+}
+
+void ResponsesApiFormatter::AppendOpeningEventsOnce(std::string& output) {
+  if (std::exchange(has_opening_events_, true)) return;
+  AppendTypedEvent("response.created", 0, {{"response", initial_response_}},
+                   output);
+  AppendTypedEvent("response.in_progress", 1, {{"response", initial_response_}},
+                   output);
+  AppendTypedEvent(
+      "response.output_item.added", 2,
+      {{"output_index", 0}, {"item", MakeMessage("in_progress", {})}}, output);
+  AppendTypedEvent("response.content_part.added", 3,
+                   AddPartLocation({{"part", MakeTextPart("")}}), output);
+}
+
+int ResponsesApiFormatter::GetNextSequenceNumber() const {
+  return kOpeningEventCount + tokens_.size();
+}
+
+json::object ResponsesApiFormatter::AddPartLocation(json::object fields) const {
+  fields["item_id"] = message_id_;
+  fields["output_index"] = 0;
+  fields["content_index"] = 0;
+  return fields;
+}
+
+json::object ResponsesApiFormatter::MakeMessage(const char* status,
+                                                json::array content) const {
+  return {{"id", message_id_},
+          {"type", "message"},
+          {"role", "assistant"},
+          {"status", status},
+          {"content", std::move(content)}};
+}
+
+json::object ResponsesApiFormatter::MakeFinalResponse(
+    FinishReason reason, const TokenUsage& usage) const {
+  const char* status =
+      reason == FinishReason::kStop ? "completed" : "incomplete";
+  json::object response = initial_response_;
+  response["status"] = reason == FinishReason::kNone ? "cancelled" : status;
+  if (reason == FinishReason::kLength) {
+    response["incomplete_details"] =
+        json::object{{"reason", "max_output_tokens"}};
+  }
+  response["output"].get_array().emplace_back(
+      MakeMessage(status, json::array(1, MakeTextPart(text_))));
+  response["usage"] = MakeResponseUsage(usage);
+  if (return_token_ids_) {
+    response["token_ids"] = json::array(tokens_.begin(), tokens_.end());
+  }
+  return response;
+}
+
+}  // namespace moeserve
