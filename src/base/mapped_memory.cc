@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "absl/strings/str_cat.h"
+#include "base/timer.h"
 
 namespace moeserve {
 
@@ -25,8 +26,10 @@ absl::StatusOr<MappedMemory> MappedMemory::Reserve(size_t size,
   memory.size_ = size;
   if (padding > 0) munmap(mapping, padding);
   munmap(memory.data_ + size, kHugePageSize - padding);
-  madvise(memory.data_, size,
-          page_size == PageSize::kHuge ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+  // A simulation writes few bytes of its KV pages and weights.
+  const bool is_huge =
+      page_size == PageSize::kHuge && SimulatedTime::GetCurrent() == nullptr;
+  madvise(memory.data_, size, is_huge ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
   return memory;
 }
 

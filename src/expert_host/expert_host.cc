@@ -77,9 +77,9 @@ absl::Status ExpertHost::Listen() {
             processor_.DropAbandonedRows();
           }};
   ASSIGN_OR_RETURN(
-      server_,
-      RpcServer::Listen(runtime_.event_loop(), runtime_.options().listen,
-                        runtime_.connection_options(), std::move(handlers)));
+      server_, RpcServer::Listen(
+                   runtime_.event_loop(), runtime_.options().listen,
+                   runtime_.GetExpertConnectionOptions(), std::move(handlers)));
   address_ = runtime_.GetAdvertisedAddress(server_->GetPort());
   agent_.emplace(runtime_,
                  ClusterAgent::Identity{wire::ROLE_EXPERT_HOST, address_,

@@ -32,12 +32,16 @@ SimulatedConnection::SimulatedConnection(EventQueue& events,
     : events_(events),
       network_(network),
       process_(process),
+      options_(options),
       handlers_(std::move(handlers)) {
+  StartLivenessTimer(options.liveness_timeout);
+}
+
+void SimulatedConnection::StartLivenessTimer(Duration timeout) {
   liveness_timer_.emplace(
-      process.runtime().event_loop(),
-      options.liveness_timeout / kIntervalsPerLivenessTimeout,
+      process_.runtime().event_loop(), timeout / kIntervalsPerLivenessTimeout,
       [this] { CheckLiveness(); }, PeriodicTimer::Phase::kAligned,
-      events.random()());
+      events_.random()());
 }
 
 void SimulatedConnection::Open(const std::shared_ptr<SimulatedConnection>& peer,
@@ -45,6 +49,9 @@ void SimulatedConnection::Open(const std::shared_ptr<SimulatedConnection>& peer,
   peer_ = peer;
   peer_address_ = std::move(peer_address);
   is_local_ = &peer->process_.machine() == &process_.machine();
+  if (!is_closed_ && !is_local_ && options_.allows_slow_keepalives &&
+      peer->options_.allows_slow_keepalives)
+    StartLivenessTimer(kSlowKeepaliveFactor * options_.liveness_timeout);
   process_.Post([self = GetSharedPointer()] {
     if (self->is_closed_) return;
     self->was_opened_ = true;

@@ -46,12 +46,14 @@ class SimulatedConnection final : public Connection {
   void ReceiveFrame(Frame frame);
   size_t CountBytes(const Frame& frame) const;
   TimePoint ProcessPackets(size_t byte_count) const;
+  void StartLivenessTimer(Duration timeout);
   void CheckLiveness();
   std::shared_ptr<SimulatedConnection> GetSharedPointer();
 
   EventQueue& events_;
   const NetworkOptions& network_;
   Process& process_;
+  const ConnectionOptions options_;
   const ConnectionHandlers handlers_;
   std::weak_ptr<SimulatedConnection> peer_;
   std::string peer_address_;

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
-#include <sys/prctl.h>
 
 #include <algorithm>
 #include <utility>
@@ -114,9 +113,6 @@ absl::StatusOr<SimulationResult> Simulate(const Scenario& scenario) {
   ASSIGN_OR_RETURN(const ModelConfig config,
                    GetPresetConfig(scenario.cluster.model_preset));
   RETURN_IF_ERROR(ValidateScenario(scenario, config));
-  // Copying a cached prefix writes a KV page, which would otherwise make all of
-  // its huge page resident.
-  prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
   SimulationResult result;
   for (bench::TraceRequest& request : GenerateTraffic(
            scenario.traffic, scenario.window.end_s, scenario.seed)) {

@@ -61,6 +61,13 @@ class NodeRuntime {
   std::string GetAdvertisedAddress(uint16_t port) const;
 
   const NodeOptions& options() const { return options_; }
+  // Expert connections are many and mostly idle, and their callers detect a
+  // silent host by pings.
+  ConnectionOptions GetExpertConnectionOptions() const {
+    ConnectionOptions expert_options = connection_options();
+    expert_options.allows_slow_keepalives = true;
+    return expert_options;
+  }
   const ConnectionOptions& connection_options() const {
     return connection_options_;
   }

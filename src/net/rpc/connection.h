@@ -19,11 +19,16 @@ class Network;
 // The Network of TCP sockets.
 Network& GetTcpNetwork();
 
+inline constexpr int kSlowKeepaliveFactor = 5;
+
 struct ConnectionOptions {
   std::string cluster_secret;
   uint64_t model_fingerprint = 0;
   // Both sides send keepalives; a peer that is silent this long is closed.
   Duration liveness_timeout = std::chrono::milliseconds(1500);
+  // If both sides of a connection between machines set it, they multiply the
+  // timeout by kSlowKeepaliveFactor after the handshake.
+  bool allows_slow_keepalives = false;
   // A peer that leaves this much unread is closed.
   size_t max_queued_bytes = size_t{256} << 20;
   // Must outlive every RpcClient and RpcServer that has these options.

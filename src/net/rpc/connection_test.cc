@@ -156,6 +156,23 @@ TEST_F(ConnectionTest, ClosesSilentPeer) {
               HasError(absl::StatusCode::kDeadlineExceeded, "silent"));
 }
 
+TEST_F(ConnectionTest, KeepsItsTimeoutIfThePeerAllowsNoSlowKeepalives) {
+  StartServer(0, MakeOptions());
+  ConnectionOptions options = MakeOptions();
+  options.liveness_timeout = 1s;
+  options.allows_slow_keepalives = true;
+  tcp::socket socket(event_loop_);
+  socket.connect({boost::asio::ip::address_v4::loopback(), server_->GetPort()});
+  const auto connection = std::make_shared<TcpConnection>(
+      event_loop_, Connection::Side::kClient, options, MakeRecordingHandlers());
+
+  connection->Start(std::move(socket), /*is_local=*/false);
+  while (!close_reason_) event_loop_.run_one();
+
+  EXPECT_THAT(*close_reason_,
+              HasError(absl::StatusCode::kDeadlineExceeded, " 1000 ms"));
+}
+
 TEST(EndpointTest, ParsesAndFormats) {
   for (const std::string text : {"node-1:80", "[::1]:65535", "0.0.0.0:0"}) {
     ASSERT_OK_AND_ASSIGN(const Endpoint endpoint, Endpoint::Parse(text));

@@ -62,11 +62,7 @@ void TcpConnection::Start(tcp::socket socket, bool is_local) {
   const tcp::endpoint peer = socket_.remote_endpoint(ignored_error);
   peer_address_ = Endpoint{peer.address().to_string(), peer.port()}.ToString();
 
-  // A burst of keepalives between machines delays calls; see journal/cells.md.
-  liveness_timer_.emplace(
-      event_loop_, options_.liveness_timeout / kIntervalsPerLivenessTimeout,
-      [this] { CheckLiveness(); }, PeriodicTimer::Phase::kAligned,
-      is_local ? 0 : GenerateRandomUint64());
+  StartLivenessTimer(options_.liveness_timeout);
   codec_.emplace(side_, options_.cluster_secret, is_local);
   StartRead();
   WriteOrClose();
@@ -141,6 +137,8 @@ void TcpConnection::SendHello() {
   wire::Hello hello;
   hello.set_nonce(GenerateRandomBytes(16));
   hello.set_model_fingerprint(options_.model_fingerprint);
+  hello.set_allows_slow_keepalives(options_.allows_slow_keepalives &&
+                                   !is_local_);
   own_hello_ = hello.SerializeAsString();
   Send(MessageType::kHello, hello);
 }
@@ -167,6 +165,7 @@ absl::Status TcpConnection::HandleHello(const Frame& frame) {
   peer_hello_.assign(reinterpret_cast<const char*>(frame.payload.data()),
                      frame.payload.size());
   peer_fingerprint_ = hello.model_fingerprint();
+  peer_allows_slow_keepalives_ = hello.allows_slow_keepalives();
   state_ = State::kAwaitingProof;
   wire::Authentication authentication;
   authentication.set_proof(
@@ -191,6 +190,9 @@ absl::Status TcpConnection::HandleAuthentication(const Frame& frame) {
   }
   state_ = State::kOpen;
   was_opened_ = true;
+  if (options_.allows_slow_keepalives && !is_local_ &&
+      peer_allows_slow_keepalives_)
+    StartLivenessTimer(kSlowKeepaliveFactor * options_.liveness_timeout);
   silent_interval_count_ = 0;
   codec_->AllowLargeFrames();
   if (handlers_.on_open) handlers_.on_open(*this);
@@ -223,11 +225,18 @@ void TcpConnection::WriteOrClose() {
     Close(status);
 }
 
-void TcpConnection::CheckLiveness() {
+// A burst of keepalives between machines would delay calls.
+void TcpConnection::StartLivenessTimer(Duration timeout) {
+  liveness_timer_.emplace(
+      event_loop_, timeout / kIntervalsPerLivenessTimeout,
+      [this, timeout] { CheckLiveness(timeout); },
+      PeriodicTimer::Phase::kAligned, is_local_ ? 0 : GenerateRandomUint64());
+}
+
+void TcpConnection::CheckLiveness(Duration timeout) {
   if (++silent_interval_count_ > kIntervalsPerLivenessTimeout) {
     return Close(absl::DeadlineExceededError(
-        absl::StrCat("peer was silent for ",
-                     ToMilliseconds(options_.liveness_timeout), " ms")));
+        absl::StrCat("peer was silent for ", ToMilliseconds(timeout), " ms")));
   }
   if (is_open() && !has_sent_in_interval_) Send(MessageType::kKeepalive, {});
   has_sent_in_interval_ = false;

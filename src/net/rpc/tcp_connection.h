@@ -52,7 +52,8 @@ class TcpConnection final : public Connection {
   absl::Status HandleAuthentication(const Frame& frame);
   absl::Status WriteQueuedBytes();
   void WriteOrClose();
-  void CheckLiveness();
+  void StartLivenessTimer(Duration timeout);
+  void CheckLiveness(Duration timeout);
 
   boost::asio::io_context& event_loop_;
   boost::asio::ip::tcp::socket socket_;
@@ -68,6 +69,7 @@ class TcpConnection final : public Connection {
   std::string own_hello_;
   std::string peer_hello_;
   uint64_t peer_fingerprint_ = 0;
+  bool peer_allows_slow_keepalives_ = false;
 
   std::optional<WireCodec> codec_;  // Set by Start().
   TimePoint last_receive_time_;

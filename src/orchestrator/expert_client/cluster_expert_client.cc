@@ -48,7 +48,7 @@ void ClusterExpertClient::FillReport(wire::OrchestratorReport& report) const {
   report.set_late_calls_total(metrics_.late_calls.Value());
   report.set_stalled_calls_total(metrics_.stalled_calls.Value());
   report.set_stalled_tokens_total(stalled_row_count_);
-  for (std::string& address : hosts_.ListReachableHosts()) {
+  for (std::string& address : hosts_.ProbeUnreachableHosts()) {
     report.add_reachable_hosts(std::move(address));
   }
 }

@@ -49,11 +49,17 @@ bool HostConnections::HasConnectedHost() const {
       hosts_, [](const auto& entry) { return entry.second.is_connected; });
 }
 
-std::vector<std::string> HostConnections::ListReachableHosts() const {
+std::vector<std::string> HostConnections::ProbeUnreachableHosts() const {
   std::vector<std::string> addresses;
   for (const auto& [address, host] : hosts_) {
-    if (host.member_state == wire::MEMBER_STATE_UNREACHABLE &&
-        host.IsResponsive()) {
+    if (host.member_state != wire::MEMBER_STATE_UNREACHABLE ||
+        !host.IsResponsive())
+      continue;
+    SendControl(host, {ExpertControl::Kind::kPing});
+    const Connection* connection = GetConnection(host);
+    if (connection != nullptr &&
+        Clock::now() - connection->last_receive_time() <
+            runtime_.connection_options().liveness_timeout) {
       addresses.push_back(address);
     }
   }
@@ -102,7 +108,7 @@ void HostConnections::Connect(Host& host) {
   host.connect_deadline = Clock::now() + options_.suspect_timeout;
   host.client.emplace(
       runtime_.event_loop(), *std::move(endpoint),
-      runtime_.connection_options(),
+      runtime_.GetExpertConnectionOptions(),
       ConnectionHandlers{
           .on_open =
               [&host](Connection& connection) {

@@ -38,8 +38,9 @@ class HostConnections {
 
   bool HasConnectedHost() const;
 
-  // Returns the connected hosts that the table calls unreachable.
-  std::vector<std::string> ListReachableHosts() const;
+  // Pings the hosts that the table calls unreachable, and returns those that
+  // have sent a message within the liveness timeout.
+  std::vector<std::string> ProbeUnreachableHosts() const;
 
   // Returns the open connection of a host of the table, or null.
   static Connection* GetConnection(const HostState& host);
