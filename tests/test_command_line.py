@@ -38,7 +38,7 @@ def test_every_command_has_help():
     (f"model inspect --seed {2**64}", "--seed: must be a decimal integer"),
     ("bench --shard 010/09", "got 10/9"),
     ("gateway --event-loop-core 01024", "--event-loop-core: must be an integer in [0, 1023]"),
-    ("expert-host --idle-timeout nan", "--idle-timeout: must be a number"),
+    ("expert-host --idle-timeout nan", "--idle-timeout: must be a duration"),
     ("expert-host --memory-budget -1", "--memory-budget: must be a size"),
     ("expert-host --memory-budget 2apples", "--memory-budget: must be a size"),
     ("gateway --model-dir / --cluster-secret-file /proc/version", "--controllers is required"),

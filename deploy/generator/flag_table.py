@@ -12,6 +12,17 @@ VALUE_SYNTAX = {
     "BOOLEAN": (r"true|false|on|off|yes|no|0|1", "true or false"),
     "LIST": (r"\d+(-\d+)?( *, *\d+(-\d+)?)*", "a list of cores such as 0-3,8"),
     "SIZE": (r"(\d+\.?\d*|\.\d+) *([kmgtpe]i?)?b?", "a size such as 4096, 512MiB or 1.5GB")}
+SECONDS_BY_UNIT = {"us": 1e-6, "ms": 1e-3, "|s|sec|seconds?": 1, "m|min|minutes?": 60,
+                   "h|hours?": 3600, "d|days?": 86400}
+
+
+def parse_seconds(value: object) -> float:
+    """Returns NaN unless value is a number with an optional unit."""
+    for unit, seconds in SECONDS_BY_UNIT.items():
+        if match := re.fullmatch(rf"((\d+\.?\d*|\.\d+)(e[-+]?\d+)?) *({unit})",
+                                 str(value).strip().lower(), re.ASCII):
+            return float(match[1]) * seconds
+    return float("nan")
 
 
 def describe_unknown_flag(role: str, name: str) -> str:
@@ -33,6 +44,12 @@ def check_flag_value(role: str, name: str, value: object) -> tuple[bool, str]:
     if match := re.fullmatch(r"(an integer|a number) in \[(.+), (.+)\]", flag_type):
         return is_number_in_range(text, float(match[2]), float(match[3]),
                                   is_integer=match[1] == "an integer"), flag_type
+    if match := re.fullmatch(r"a duration in \[(.+), (.+)\]", flag_type):
+        return (float(match[1]) <= parse_seconds(text) <= float(match[2]),
+                f"{flag_type} seconds, such as 1.5, 250ms or 15min")
+    if flag_type == "DURATION":  # Of the flags that delete records; see retention_flags.cc.
+        return (parse_seconds(text) >= 0 and not is_number_in_range(text, 1e-9, 3660, False),
+                "a duration with a unit, such as 90d")
     if match := re.search(r"\{(.+)\}", flag_type):
         choices = match[1].split(",")
         return text in choices, f"one of {', '.join(choices)}"

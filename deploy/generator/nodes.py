@@ -4,6 +4,7 @@ import dataclasses
 import json
 import math
 
+from flag_table import parse_seconds
 from host_files import HostFiles
 from inventory import NODE_ROLES, Endpoint, Flags, Host, Inventory, InventoryError
 from ledger import LEDGER_PORTS, add_ledger_authority, format_ledger_url, list_monitor_addresses
@@ -104,9 +105,6 @@ def add_node(node: Node, inventory: Inventory, secrets: SecretStore, files: Host
     config_file = files.add_config(f"{node.name}.toml", "".join(
         f"{name} = {json.dumps(value, ensure_ascii=False)}\n" for name, value in flags.items()))
 
-    drain_timeout = flags.get("drain-timeout", DEFAULT_DRAIN_TIMEOUT_SECONDS)
-    if not isinstance(drain_timeout, (int, float)):
-        raise InventoryError(
-            f"flags.{node.role}.drain-timeout must be a number; got {drain_timeout!r}")
+    drain_timeout = parse_seconds(flags.get("drain-timeout", DEFAULT_DRAIN_TIMEOUT_SECONDS))
     files.add_service(node.name, f"{inventory.program} {node.role} --config {config_file}",
                       settings, stop_timeout_seconds=math.ceil(drain_timeout) + 30)

@@ -48,7 +48,7 @@ void AddTargetFlags(CLI::App& app, CommandOptions& options) {
   app.add_option("--server-cores", options.run.server_cores,
                  "Provisioned cores (default: the affinity masks of the "
                  "cluster's processes)")
-      ->transform(RequireRange<double>(0.01, 1e6))
+      ->transform(RequireDuration(0.01, 1e6))
       ->default_str("");
 }
 
@@ -153,11 +153,11 @@ void AddLoadFlags(CLI::App& app, CommandOptions& options) {
       ->excludes(search);
   app.add_option("--duration", options.duration_s,
                  "Measured seconds (default: 60, or the whole trace)")
-      ->transform(RequireRange<double>(0.01, 1e6));
+      ->transform(RequireDuration(0.01, 1e6));
   app.add_option("--warm-up,--warmup", options.warm_up_s,
                  "Seconds of load before those (default: half of --duration, "
                  "at most 30; 0 for a trace)")
-      ->transform(RequireRange<double>(0, 1e6));
+      ->transform(RequireDuration(0, 1e6));
   AddCoresFlag(
       app, "--cores", options.run.client_cores,
       "Cores of the load generator, such as 28-31; one thread runs on each");

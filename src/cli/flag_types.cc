@@ -49,6 +49,25 @@ absl::StatusOr<size_t> ParseByteSize(const std::string& text) {
       "must be a size such as 4096, 512MiB or 1.5GB; got \"{}\"", text));
 }
 
+// Returns NaN for anything but a number with an optional unit.
+// absl::ParseDuration() has no days, and CLI::AsNumberWithUnit rounds.
+double ParseSeconds(const std::string& text) {
+  static const std::map<std::string, double> kSecondsByUnit = {
+      {"", 1},        {"us", 1e-6},    {"ms", 1e-3},    {"s", 1},
+      {"sec", 1},     {"second", 1},   {"seconds", 1},  {"m", 60},
+      {"min", 60},    {"minute", 60},  {"minutes", 60}, {"h", 3600},
+      {"hour", 3600}, {"hours", 3600}, {"d", 86400},    {"day", 86400},
+      {"days", 86400}};
+  const std::string lowercase = absl::AsciiStrToLower(TrimListElement(text));
+  const size_t unit_index = lowercase.find_last_of("0123456789. ") + 1;
+  const auto unit = kSecondsByUnit.find(lowercase.substr(unit_index));
+  double count = 0;
+  if (unit == kSecondsByUnit.end() ||
+      !absl::SimpleAtod(lowercase.substr(0, unit_index), &count))
+    return NAN;
+  return count * unit->second;
+}
+
 }  // namespace
 
 CLI::Validator RequireUint64() {
@@ -113,6 +132,22 @@ CLI::Option* AddCoresFlag(CLI::App& app, const std::string& name,
       ->type_name("LIST");
 }
 
+CLI::Validator RequireDuration(double min_seconds, double max_seconds) {
+  const std::string range =
+      fmt::format("a duration in [{}, {}]", min_seconds, max_seconds);
+  const auto validate = [=](std::string& text) {
+    const double seconds = ParseSeconds(text);
+    if (seconds >= min_seconds && seconds <= max_seconds) {
+      text = fmt::to_string(seconds);
+      return std::string();
+    }
+    return fmt::format(
+        "must be {} seconds, such as 1.5, 250ms, 15min or 30d; got \"{}\"",
+        range, text);
+  };
+  return {validate, /*validator_desc=*/"", /*validator_name=*/range};
+}
+
 CLI::Option* AddSecondsFlag(CLI::App& app, const std::string& name,
                             Duration& duration, const std::string& help) {
   return app
@@ -120,9 +155,9 @@ CLI::Option* AddSecondsFlag(CLI::App& app, const std::string& name,
           name,
           [&duration](double seconds) { duration = FromSeconds(seconds); },
           help)
-      ->transform(RequireRange(1e-6, 1e9))
-      ->type_name("SECONDS")
-      ->default_str(fmt::format("{}", ToSeconds(duration)));
+      ->transform(RequireDuration(1e-6, 1e9))
+      ->type_name("DURATION")
+      ->default_str(fmt::format("{}s", ToSeconds(duration)));
 }
 
 CLI::Option* AddByteSizeFlag(CLI::App& app, const std::string& name,

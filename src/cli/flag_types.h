@@ -99,7 +99,11 @@ CLI::Option* AddSecretFileFlag(CLI::App& app, const std::string& name,
 CLI::Option* AddCoresFlag(CLI::App& app, const std::string& name,
                           CoreSet& cores, const std::string& help);
 
-// Declares a flag that takes a positive number of seconds.
+// A transform that converts a duration such as 1.5, 250ms, 15min or 30d to
+// seconds, the default unit, and requires that they are in [min, max].
+CLI::Validator RequireDuration(double min_seconds, double max_seconds);
+
+// Declares a flag that takes a positive duration, as in RequireDuration().
 CLI::Option* AddSecondsFlag(CLI::App& app, const std::string& name,
                             Duration& duration, const std::string& help);
 
