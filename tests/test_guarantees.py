@@ -89,7 +89,7 @@ def test_usage_outlasts_the_retention_of_its_requests(start_cluster):
     cluster = start_cluster()
     usage = cluster.make_client().open_stream(SHORT_BODY).read_to_end().usage
 
-    client = restart_cluster(cluster, gateway_flag=["--resume-window=1", "--retention=2"])
+    client = restart_cluster(cluster, gateway_flag=["--resume-window=1", "--retention=2s"])
     wait_until(lambda: not client.get_json("/v1/requests")["data"], "the deletion of the request")
 
     assert client.get_json("/v1/usage")["expert_calls"] == usage["expert_calls"] > 0

@@ -4,6 +4,7 @@
 
 #include "base/json/json_fields.h"
 #include "base/status_macros.h"
+#include "cli/admin/billing.h"
 #include "cli/flag_types.h"
 #include "storage/ledger/schema.h"
 
@@ -58,6 +59,26 @@ void AddAdminFlags(CLI::App& app, AdminFlags& flags) {
          "--json", [&] { flags.format = ReportFormat::kJson; },
          "The same as --format json")
       ->excludes(format_flag);
+}
+
+void AddPeriodFlags(CLI::App& app, Period& period) {
+  CLI::Option* start_flag =
+      AddParsedFlag(app, "--start", period.start_time, ParseUnixTime,
+                    "Only requests created at or after this time: Unix "
+                    "seconds, a UTC date or RFC 3339")
+          ->type_name("TIME");
+  CLI::Option* end_flag =
+      AddParsedFlag(app, "--end", period.end_time, ParseUnixTime,
+                    "Only requests created before this time")
+          ->type_name("TIME");
+  AddParsedFlag(app, "--month", period, ParseMonth,
+                "Only requests created in this UTC month")
+      ->type_name("YYYY-MM")
+      ->excludes(start_flag, end_flag);
+  app.parse_complete_callback([&period] {
+    if (period.end_time && period.start_time > period.end_time)
+      throw CLI::ValidationError("--start must not be after --end");
+  });
 }
 
 }  // namespace moeserve

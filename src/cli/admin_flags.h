@@ -5,7 +5,8 @@
 #include <filesystem>
 #include <string>
 
-#include "cli/admin/report.h"
+#include "base/json/report.h"
+#include "storage/ledger/request_record.h"
 #include "storage/postgres/connection.h"
 
 namespace moeserve {
@@ -25,6 +26,9 @@ void AddLedgerFlags(CLI::App& app, AdminFlags& flags);
 
 // Declares those and the output format.
 void AddAdminFlags(CLI::App& app, AdminFlags& flags);
+
+// Declares --start, --end and --month.
+void AddPeriodFlags(CLI::App& app, Period& period);
 
 }  // namespace moeserve
 

@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/flag_types.h"
 #include "cli/node_flags.h"
+#include "cli/retention_flags.h"
 #include "gateway/gateway.h"
 #include "model/config_file.h"
 #include "model/text/tokenizer.h"
@@ -113,11 +114,7 @@ CommandAction ConfigureGateway(CLI::App& app) {
                  "Time that a request waits for PostgreSQL");
   AddSecondsFlag(app, "--settlement-timeout", options.ledger.settlement_timeout,
                  "Time that a finished stream waits for its bill to commit");
-  AddSecondsFlag(app, "--resume-window", options.ledger.resume_window,
-                 "Time for which an ended request keeps its prompt and tokens");
-  AddSecondsFlag(
-      app, "--retention", options.ledger.retention,
-      "Time for which a request can be listed; usage is kept permanently");
+  AddRetentionFlags(app, options.ledger);
   AddSecondsFlag(app, "--finality-delay", options.ledger.finality_delay,
                  "Time after which the usage of a period is final");
   return [flags] { return RunGateway(*flags); };

@@ -6,8 +6,9 @@
 
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
-#include "absl/time/time.h"
 #include "base/status_macros.h"
+#include "base/text_file.h"
+#include "cli/admin/tenant_csv.h"
 #include "cli/admin_flags.h"
 #include "cli/command.h"
 #include "cli/flag_types.h"
@@ -26,6 +27,9 @@ struct TenantFlags {
   AdminFlags admin;
   TenantUpdate update;
   std::string key_id;
+  bool include_revoked = false;
+  std::filesystem::path csv_file;
+  TenantCsvOptions csv_options;
   Action action;
 };
 
@@ -44,13 +48,38 @@ Rows ListTenants(Connection& connection, const TenantFlags& /*flags*/) {
   return rows;
 }
 
+// The key is the sixth column, where scripts expect it.
+boost::json::object BuildRowWithKey(const PutTenantResult& result) {
+  boost::json::object row;
+  for (const auto& [name, value] : ConvertTenantToJson(result.tenant)) {
+    row[name] = value;
+    if (name == "suspended") row["api_key"] = nullptr;
+  }
+  if (result.api_key) row["api_key"] = *result.api_key;
+  return row;
+}
+
+Rows ImportCsvFile(Connection& connection, const TenantFlags& flags) {
+  ASSIGN_OR_RETURN(const std::string text, ReadTextFile(flags.csv_file));
+  ASSIGN_OR_RETURN(const auto updates, ParseTenantCsv(text, flags.csv_options));
+  ASSIGN_OR_RETURN(const auto results, ImportTenants(connection, updates));
+  boost::json::array rows;
+  for (const PutTenantResult& result : results)
+    rows.push_back(BuildRowWithKey(result));
+  return rows;
+}
+
+Rows DeleteNamedTenant(Connection& connection, const TenantFlags& flags) {
+  ASSIGN_OR_RETURN(const Tenant tenant,
+                   DeleteTenant(connection, flags.update.name));
+  return MakeRow(ConvertTenantToJson(tenant));
+}
+
 Rows CreateTenant(Connection& connection, const TenantFlags& flags) {
   const std::string api_key = GenerateApiKey();
   ASSIGN_OR_RETURN(const Tenant tenant,
                    InsertTenant(connection, flags.update, api_key));
-  boost::json::object row = ConvertTenantToJson(tenant);
-  row["api_key"] = api_key;
-  return MakeRow(std::move(row));
+  return MakeRow(BuildRowWithKey({tenant, api_key}));
 }
 
 Rows ChangeSettings(std::optional<bool> is_suspended, Connection& connection,
@@ -64,12 +93,15 @@ Rows ChangeSettings(std::optional<bool> is_suspended, Connection& connection,
 Rows ListKeys(Connection& connection, const TenantFlags& flags) {
   ASSIGN_OR_RETURN(const Tenant tenant,
                    ReadTenant(connection, flags.update.name));
-  ASSIGN_OR_RETURN(const auto keys, ReadApiKeys(connection, tenant.id));
+  ASSIGN_OR_RETURN(const auto keys,
+                   ReadApiKeys(connection, tenant.id, flags.include_revoked));
   boost::json::array rows;
   for (const ApiKeyInfo& key : keys) {
-    const std::string time = absl::FormatTime(
-        "%FT%TZ", absl::FromUnixSeconds(key.created_time), absl::UTCTimeZone());
-    rows.push_back({{"key_id", key.id}, {"created_at", time}});
+    boost::json::object row = {
+        {"key_id", key.id}, {"created_at", FormatUnixTime(key.created_time)}};
+    if (flags.include_revoked) row["revoked_at"] = nullptr;
+    if (key.revoked_time) row["revoked_at"] = FormatUnixTime(*key.revoked_time);
+    rows.push_back(std::move(row));
   }
   return rows;
 }
@@ -113,9 +145,36 @@ void AddLimitFlags(CLI::App& app, TenantUpdate& update) {
                 fmt::format("Sustained rate (new tenants: {})",
                             defaults.expert_calls_per_second))
       ->type_name("N|none");
+  AddParsedFlag(app, "--monthly-expert-calls", update.monthly_expert_calls,
+                ParseQuota, "Spend cap for each UTC month (new tenants: none)")
+      ->type_name("N|none");
   app.add_option("--weight", update.weight,
                  "Share of a busy cluster, relative to other tenants (new "
                  "tenants: 1)");
+}
+
+void AddImportCommand(CLI::App& app, TenantFlags& flags) {
+  CLI::App& command = *app.add_subcommand(
+      "import",
+      "Create or update the tenants of a CSV file, and print the new keys");
+  command.callback([&flags] { flags.action = ImportCsvFile; });
+  command
+      .add_option(
+          "file", flags.csv_file,
+          "CSV with the columns of `tenant list`; only name is required")
+      ->required();
+  command
+      .add_option(
+          "--ignore-columns", flags.csv_options.ignored_columns,
+          "Columns of the file that are not settings, separated by commas")
+      ->type_name("NAME")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->default_str("");
+  AddChoiceFlag<std::optional<char>>(
+      command, "--decimal-separator", flags.csv_options.decimal_separator,
+      {{"point", '.'}, {"comma", ','}},
+      "Required if the file can be read with both, as for 1,000");
 }
 
 void AddTenantCommands(CLI::App& app, TenantFlags& flags) {
@@ -143,7 +202,14 @@ void AddTenantCommands(CLI::App& app, TenantFlags& flags) {
               std::bind_front(ChangeSettings, true));
   add_command("unsuspend", "End a suspension",
               std::bind_front(ChangeSettings, false));
-  add_command("list-keys", "List the ids of the valid keys", ListKeys);
+  AddImportCommand(app, flags);
+  add_command("delete",
+              "Suspend a tenant, revoke its keys and delete its prompts; its "
+              "bills stay",
+              DeleteNamedTenant);
+  add_command("list-keys", "List the ids of the valid keys", ListKeys)
+      .add_flag("--include-revoked", flags.include_revoked,
+                "List the revoked keys too");
   add_command("add-key", "Print a new key, and keep the others valid",
               std::bind_front(CreateKey, OtherKeys::kKeep));
   add_command("rotate-key", "Print a new key, and revoke all others",

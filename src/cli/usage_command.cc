@@ -21,10 +21,6 @@ struct UsageFlags {
 };
 
 absl::Status PrintUsage(const UsageFlags& flags) {
-  const auto [start_time, end_time] = flags.period;
-  if (start_time && end_time && *start_time > *end_time) {
-    return absl::InvalidArgumentError("--start must not be after --end");
-  }
   ASSIGN_OR_RETURN(postgres::Connection connection, flags.admin.Connect());
   ASSIGN_OR_RETURN(const TenantDirectory directory, ReadTenants(connection));
   for (const std::string& name : flags.tenant_names) {
@@ -55,19 +51,7 @@ void AddUsageFlags(CLI::App& app, UsageFlags& flags) {
       ->delimiter(',')
       ->transform(TrimListElement)
       ->default_str("");
-  CLI::Option* start_flag =
-      AddParsedFlag(app, "--start", flags.period.start_time, ParseUnixTime,
-                    "Count requests created at or after this time: Unix "
-                    "seconds, a UTC date or RFC 3339")
-          ->type_name("TIME");
-  CLI::Option* end_flag =
-      AddParsedFlag(app, "--end", flags.period.end_time, ParseUnixTime,
-                    "Count requests created before this time")
-          ->type_name("TIME");
-  AddParsedFlag(app, "--month", flags.period, ParseMonth,
-                "Count requests created in this UTC month")
-      ->type_name("YYYY-MM")
-      ->excludes(start_flag, end_flag);
+  AddPeriodFlags(app, flags.period);
   AddParsedFlag(app, "--price-per-million", flags.price_millionths, ParsePrice,
                 "Price of one million expert calls; adds an amount column")
       ->type_name("DECIMAL");

@@ -38,7 +38,9 @@ absl::StatusOr<std::unique_ptr<ControllerServer>> ControllerServer::Start(
       controller->lease_,
       options.create_lease(
           runtime.event_loop(),
-          {.url = options.ledger_url, .address = controller->address_},
+          {.url = options.ledger_url,
+           .address = controller->address_,
+           .model_fingerprint = runtime.connection_options().model_fingerprint},
           std::bind_front(&ControllerServer::HandleLeadership, &*controller)));
   controller->ScheduleUpdate(kHeartbeatInterval);
   spdlog::info("listening on {}", controller->address_);

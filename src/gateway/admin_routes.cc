@@ -7,6 +7,7 @@
 #include "base/status_macros.h"
 #include "gateway/api/field_reader.h"
 #include "gateway/ledger_callback.h"
+#include "gateway/request_listing.h"
 
 namespace moeserve {
 namespace {
@@ -35,6 +36,8 @@ absl::Status ApplyField(std::string_view name, const json::value& value,
     ASSIGN_OR_RETURN(update.max_streams, ParseQuota(name, value));
   } else if (name == "expert_calls_per_second") {
     ASSIGN_OR_RETURN(update.expert_calls_per_second, ParseQuota(name, value));
+  } else if (name == "monthly_expert_calls") {
+    ASSIGN_OR_RETURN(update.monthly_expert_calls, ParseQuota(name, value));
   } else if (name == "weight") {
     if (value.is_number()) update.weight = value.to_number<double>();
     if (!update.weight && !value.is_null())
@@ -43,11 +46,14 @@ absl::Status ApplyField(std::string_view name, const json::value& value,
     if (value.is_bool()) update.is_suspended = value.get_bool();
     if (!update.is_suspended && !value.is_null())
       return MakeValueError(name, "a boolean", value);
+  } else if (name == "state") {
+    // Read-only, and accepted so that the body of a GET can be sent back.
   } else if (name != "name" || value != json::string(update.name)) {
-    return MakeValueError(name.substr(0, kMaxQuotedValueSize),
-                          "omitted; the settings are max_streams, "
-                          "expert_calls_per_second, weight and suspended",
-                          value);
+    return MakeValueError(
+        name.substr(0, kMaxQuotedValueSize),
+        "omitted; the settings are max_streams, "
+        "expert_calls_per_second, monthly_expert_calls, weight and suspended",
+        value);
   }
   return absl::OkStatus();
 }
@@ -106,15 +112,38 @@ absl::Status HandleGetTenant(Ledger& ledger, const HttpCall& call) {
   return absl::OkStatus();
 }
 
+absl::Status HandleDeleteTenant(Ledger& ledger, const HttpCall& call) {
+  ledger.DeleteTenant(call.path_arguments[0],
+                      MakeLedgerCallback(call, [](const Tenant& tenant) {
+                        return HttpResponse{.body = json::serialize(
+                                                ConvertTenantToJson(tenant))};
+                      }));
+  return absl::OkStatus();
+}
+
+absl::Status HandleListRequests(BodyWorker& worker, Ledger& ledger,
+                                const HttpCall& call) {
+  ASSIGN_OR_RETURN(const Tenant tenant, FindTenant(ledger, call));
+  return SendRequestListing(worker, ledger, tenant.id, call);
+}
+
 absl::Status HandleListKeys(Ledger& ledger, const HttpCall& call) {
   ASSIGN_OR_RETURN(const Tenant tenant, FindTenant(ledger, call));
+  const std::string include_revoked =
+      call.target.GetParameter("include_revoked");
+  if (!include_revoked.empty() && include_revoked != "true" &&
+      include_revoked != "false")
+    return MakeValueError("include_revoked", "true or false",
+                          json::string(include_revoked));
   ledger.ListApiKeys(
-      tenant.id,
+      tenant.id, include_revoked == "true",
       MakeLedgerCallback(call, [](const std::vector<ApiKeyInfo>& keys) {
         json::array data;
         for (const ApiKeyInfo& key : keys) {
-          data.push_back(json::object{{"key_id", key.id},
-                                      {"created_at", key.created_time}});
+          json::object item{{"key_id", key.id},
+                            {"created_at", key.created_time}};
+          if (key.revoked_time) item["revoked_at"] = *key.revoked_time;
+          data.push_back(std::move(item));
         }
         return MakeListResponse(std::move(data));
       }));
@@ -153,16 +182,18 @@ absl::Status HandleRevokeKey(Ledger& ledger, const HttpCall& call) {
 
 }  // namespace
 
-void AddTenantAdminRoutes(Router& router, Ledger& ledger) {
-  const auto add_route =
-      [&](const char* method, const char* pattern,
-          absl::Status (*handler)(Ledger&, const HttpCall&)) {
-        router.AddRoute(method, pattern, Router::Access::kAdmin,
-                        std::bind_front(handler, std::ref(ledger)));
-      };
+void AddTenantAdminRoutes(Router& router, Ledger& ledger, BodyWorker& worker) {
+  const auto add_route = [&](const char* method, const char* pattern,
+                             auto handler) {
+    router.AddRoute(method, pattern, Router::Access::kAdmin,
+                    std::bind_front(handler, std::ref(ledger)));
+  };
   add_route("GET", "/admin/tenants", HandleListTenants);
   add_route("GET", "/admin/tenants/*", HandleGetTenant);
   add_route("PUT", "/admin/tenants/*", HandlePutTenant);
+  add_route("DELETE", "/admin/tenants/*", HandleDeleteTenant);
+  add_route("GET", "/admin/tenants/*/requests",
+            std::bind_front(HandleListRequests, std::ref(worker)));
   add_route("GET", "/admin/tenants/*/keys", HandleListKeys);
   add_route("POST", "/admin/tenants/*/keys", HandleCreateKey);
   add_route("DELETE", "/admin/tenants/*/keys/*", HandleRevokeKey);

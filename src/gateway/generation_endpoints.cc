@@ -176,12 +176,6 @@ bool GenerationEndpoints::Admit(const HttpCall& call, int stream_count,
                                 std::function<void()> on_admission,
                                 TimePoint sync_deadline) {
   if (!call.exchange->IsConnected()) return false;
-  // The tenants may have changed while the request waited.
-  if (const auto error =
-          FindAccessError(*context_.ledger.tenants(), call.key_hash)) {
-    call.SendError(*error);
-    return false;
-  }
   if (!CheckLimits(call, stream_count)) return false;
   const TimePoint now = Clock::now();
   if (now >= sync_deadline ||
@@ -197,6 +191,12 @@ bool GenerationEndpoints::Admit(const HttpCall& call, int stream_count,
 }
 
 bool GenerationEndpoints::CheckLimits(const HttpCall& call, int stream_count) {
+  // The tenants may have changed while the request waited.
+  if (const auto error = FindGenerationAccessError(*context_.ledger.tenants(),
+                                                   call.key_hash)) {
+    Refuse(call, MakeErrorResponse(*error));
+    return false;
+  }
   const QuotaState state =
       context_.quotas.GetState(call.tenant.id, stream_count, Clock::now());
   if (state.excess != QuotaState::Excess::kNone) {
@@ -222,6 +222,7 @@ std::vector<std::shared_ptr<RequestRunner>> GenerationEndpoints::AddResponder(
   std::vector<std::shared_ptr<RequestRunner>> runners(runner_count);
   for (auto& runner : runners) {
     runner = std::make_shared<RequestRunner>(context_, call.tenant);
+    runner->set_key_id(ConvertKeyHashToId(call.key_hash));
   }
   GatewayMetrics& metrics = context_.metrics;
   responders_.AddResponder(

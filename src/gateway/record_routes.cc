@@ -7,50 +7,20 @@
 #include "absl/strings/str_cat.h"
 #include "base/status_macros.h"
 #include "gateway/ledger_callback.h"
-#include "gateway/request_content.h"
+#include "gateway/request_listing.h"
 
 namespace moeserve {
 namespace {
 
 namespace json = boost::json;
 
-constexpr int64_t kMaxUnixTime = 253402300799;  // The end of the year 9999.
 // The sizes of the ledger's queues. One tenant alone gets a quarter of each.
 constexpr int kMaxPendingReports = 1024;
 constexpr int kMaxPendingLookups = 16384;
 constexpr double kFreeCallMultiple = 1.0 / 3;
-constexpr size_t kEstimatedRecordSize = 256;  // As JSON, in bytes.
-
-json::object DescribeRecord(const RequestRecord& record) {
-  json::value error;
-  if (record.status == RequestStatus::kFailed) {
-    error = json::parse(FormatErrorObject(
-        MakeUnavailableError(record.error.code, record.error.message)));
-  }
-  return {{"id", record.id},
-          {"object", "request"},
-          {"created", record.created_time},
-          {"status", GetStatusName(record.status)},
-          {"seed", record.seed},
-          {"usage", json::parse(FormatUsage(ConvertUsage(record.usage)))},
-          {"error", std::move(error)}};
-}
 
 HttpResponse MakeRecordResponse(const RequestRecord& record) {
   return {.body = json::serialize(DescribeRecord(record))};
-}
-
-HttpResponse MakePageResponse(const RequestPage& page) {
-  json::array data;
-  for (const RequestRecord& record : page.requests) {
-    data.push_back(DescribeRecord(record));
-  }
-  json::value last_id;
-  if (!page.requests.empty()) last_id = page.requests.back().id;
-  return {.body = json::serialize(json::object{{"object", "list"},
-                                               {"data", std::move(data)},
-                                               {"last_id", std::move(last_id)},
-                                               {"has_more", page.has_more}})};
 }
 
 HttpResponse MakeUsageResponse(const PeriodUsage& usage) {
@@ -65,23 +35,6 @@ HttpResponse MakeUsageResponse(const PeriodUsage& usage) {
               {"period_status", usage.GetStatusName()}})};
 }
 
-absl::StatusOr<Period> ParsePeriod(const RequestTarget& target) {
-  const auto parse_time = [&target](const std::string& name) {
-    return ParseIntegerParameter(name, target.GetParameter(name), 0,
-                                 kMaxUnixTime);
-  };
-  Period period;
-  ASSIGN_OR_RETURN(period.start_time, parse_time("start_time"));
-  ASSIGN_OR_RETURN(period.end_time, parse_time("end_time"));
-  if (period.end_time && period.start_time > period.end_time) {
-    return MakeParameterError(
-        "start_time",
-        absl::StrCat("start_time must be at most end_time = ", *period.end_time,
-                     "; got ", *period.start_time));
-  }
-  return period;
-}
-
 absl::Status HandleUsage(Ledger& ledger, const HttpCall& call) {
   RETURN_IF_ERROR(call.RejectOtherParameters({"start_time", "end_time"}));
   ASSIGN_OR_RETURN(const Period period, ParsePeriod(call.target));
@@ -92,25 +45,7 @@ absl::Status HandleUsage(Ledger& ledger, const HttpCall& call) {
 
 absl::Status HandleList(BodyWorker& worker, Ledger& ledger,
                         const HttpCall& call) {
-  RETURN_IF_ERROR(
-      call.RejectOtherParameters({"start_time", "end_time", "after", "limit"}));
-  RequestListQuery query{.tenant_id = call.tenant.id,
-                         .after_id = call.target.GetParameter("after")};
-  ASSIGN_OR_RETURN(query.period, ParsePeriod(call.target));
-  ASSIGN_OR_RETURN(
-      const std::optional<int64_t> limit,
-      ParseIntegerParameter("limit", call.target.GetParameter("limit"), 1,
-                            RequestListQuery::kMaxLimit));
-  query.limit = limit.value_or(query.limit);
-  ledger.ListRequests(
-      std::move(query), [&worker, call](absl::StatusOr<RequestPage> page) {
-        if (!page.ok())
-          return call.SendError(ConvertLedgerError(page.status()));
-        const size_t size = page->requests.size() * kEstimatedRecordSize;
-        worker.SendResponse(
-            call, size, std::bind_front(MakePageResponse, *std::move(page)));
-      });
-  return absl::OkStatus();
+  return SendRequestListing(worker, ledger, call.tenant.id, call);
 }
 
 absl::Status HandleLookup(Ledger& ledger, const HttpCall& call) {

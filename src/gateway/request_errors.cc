@@ -94,4 +94,16 @@ std::optional<ApiError> FindAccessError(const TenantDirectory& tenants,
                   "tenant_suspended"};
 }
 
+std::optional<ApiError> FindGenerationAccessError(
+    const TenantDirectory& tenants, const std::string& key_hash) {
+  if (auto error = FindAccessError(tenants, key_hash)) return error;
+  const Tenant& tenant = *tenants.FindByKeyHash(key_hash);
+  if (!tenant.is_cap_reached) return std::nullopt;
+  return ApiError{429,
+                  fmt::format("tenant {} has reached its cap for this UTC "
+                              "month: monthly_expert_calls is {}",
+                              tenant.name, tenant.monthly_expert_calls),
+                  kInsufficientQuota};
+}
+
 }  // namespace moeserve

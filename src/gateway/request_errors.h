@@ -34,6 +34,10 @@ std::optional<ApiError> FindResumeError(const RequestRecord& record,
 std::optional<ApiError> FindAccessError(const TenantDirectory& tenants,
                                         const std::string& key_hash);
 
+// Like FindAccessError(), but also fails if the monthly cap is reached.
+std::optional<ApiError> FindGenerationAccessError(
+    const TenantDirectory& tenants, const std::string& key_hash);
+
 }  // namespace moeserve
 
 #endif  // MOESERVE_GATEWAY_REQUEST_ERRORS_H_

@@ -167,7 +167,8 @@ void RequestRunner::StartClaim() {
        .prompt_token_count =
            static_cast<int>(content_.generation.prompt.size()),
        .cached_token_count = *source_.cached_token_count(),
-       .payload = SerializePayload(content_)},
+       .payload = SerializePayload(content_),
+       .key_id = key_id_},
       MakeClaimCallback(&RequestRunner::HandleAcceptance));
 }
 

@@ -41,6 +41,9 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
     on_change_ = std::move(on_change);
   }
 
+  // The API key that a new request is recorded with.
+  void set_key_id(std::string key_id) { key_id_ = std::move(key_id); }
+
   // Call one of these two. A new request whose key is known to the ledger
   // becomes a resume of that request from position 0.
   void StartNew(RequestContent content, IdempotencyKey idempotency_key,
@@ -113,6 +116,7 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   TimePoint arrival_time_ = Clock::now();
   std::function<void()> on_change_;
   RequestContent content_;
+  std::string key_id_;
   IdempotencyKey idempotency_key_;
   TokenSource source_;
   int start_position_ = 0;

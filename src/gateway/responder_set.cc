@@ -46,7 +46,8 @@ void ResponderSet::InterruptUnauthorized() {
   const auto tenants = context_.ledger.tenants();
   for (const Group& group : groups_) {
     for (const auto& [key, responder] : group) {
-      if (const auto error = FindAccessError(*tenants, responder->key_hash())) {
+      if (const auto error =
+              FindGenerationAccessError(*tenants, responder->key_hash())) {
         responder->Interrupt(*error, /*should_wait_for_ledger=*/true);
       }
     }

@@ -12,6 +12,7 @@
 #include "base/crypto.h"
 #include "base/status_macros.h"
 #include "cli/admin/postgres_tool.h"
+#include "storage/ledger/schema.h"
 
 namespace moeserve {
 namespace {
@@ -80,13 +81,15 @@ constexpr const char* kRestoreEpilogue = R"(
     PERFORM setval('tenants_id_seq', greatest(
       (SELECT last_value FROM tenants_id_seq),
       (SELECT max(id) FROM previous_tenants)));
+    CREATE TEMPORARY TABLE added_tenants AS
+      SELECT * FROM previous_tenants AS previous
+      WHERE NOT EXISTS (SELECT FROM tenants WHERE name = previous.name);
     INSERT INTO tenants (id, name, max_streams, expert_calls_per_second, weight,
                          is_suspended) OVERRIDING SYSTEM VALUE
-      SELECT CASE WHEN EXISTS (SELECT FROM tenants WHERE id = previous.id)
+      SELECT CASE WHEN EXISTS (SELECT FROM tenants WHERE id = added.id)
                   THEN nextval('tenants_id_seq') ELSE id END,
              name, max_streams, expert_calls_per_second, weight, is_suspended
-      FROM previous_tenants AS previous
-      WHERE NOT EXISTS (SELECT FROM tenants WHERE name = previous.name);
+      FROM added_tenants AS added;
     -- The dump may be newer than the ledger. It then lacks an older key because
     -- that was revoked.
     INSERT INTO api_keys (hash, tenant_id, created_at)
@@ -94,6 +97,14 @@ constexpr const char* kRestoreEpilogue = R"(
       WHERE NOT is_same_ledger OR created_at > min_dump_time
       ON CONFLICT DO NOTHING;
   END $$;
+)";
+
+// Runs last, on the current schema.
+constexpr const char* kRestoreCommit = R"(
+  UPDATE tenants SET monthly_expert_calls = added.monthly_expert_calls
+    FROM added_tenants AS added WHERE tenants.name = added.name;
+  UPDATE tenants SET deleted_at = now() WHERE name IN (
+    SELECT name FROM previous_tenants WHERE deleted_at IS NOT NULL);
   COMMIT;
 )";
 
@@ -212,7 +223,8 @@ absl::StatusOr<boost::json::array> RestoreLedger(
       fmt::arg("should_refuse", unverified_keys == UnverifiedKeys::kRefuse),
       fmt::arg("should_keep", unverified_keys == UnverifiedKeys::kKeep));
   RETURN_IF_ERROR(
-      PipeDumpToPsql(connection.GetSettings(), prologue, dump_file, epilogue));
+      PipeDumpToPsql(connection.GetSettings(), prologue, dump_file,
+                     epilogue + BuildMigrationScript() + kRestoreCommit));
   return ConfirmRestore(connection);
 }
 

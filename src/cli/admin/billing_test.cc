@@ -1,7 +1,7 @@
 #include "cli/admin/billing.h"
 
+#include "base/json/report.h"
 #include "base/status_testing.h"
-#include "cli/admin/report.h"
 
 namespace moeserve {
 namespace {

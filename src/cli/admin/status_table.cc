@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "absl/strings/str_join.h"
-#include "cli/admin/report.h"
+#include "base/json/report.h"
 #include "protocol/cluster/status.pb.h"
 
 namespace moeserve {

@@ -32,7 +32,9 @@ int GetHttpStatus(absl::StatusCode code) {
   }
 }
 
-const char* GetErrorType(int http_status) {
+const char* GetErrorType(const ApiError& error) {
+  if (error.code == kInsufficientQuota) return kInsufficientQuota;
+  const int http_status = error.http_status;
   if (http_status == 401) return "authentication_error";
   if (http_status == 403) return "permission_error";
   if (http_status == 429) return "rate_limit_error";
@@ -68,7 +70,7 @@ ApiError ToApiError(const absl::Status& status) {
 std::string FormatErrorObject(const ApiError& error) {
   return boost::json::serialize(
       boost::json::object{{"message", ReplaceInvalidUtf8(error.message)},
-                          {"type", GetErrorType(error.http_status)},
+                          {"type", GetErrorType(error)},
                           {"param", ToStringOrNull(error.param)},
                           {"code", ToStringOrNull(error.code)},
                           {"retryable", error.retryable}});

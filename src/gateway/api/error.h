@@ -12,6 +12,9 @@ namespace moeserve {
 // Messages quote at most this many bytes of a value that a client sent.
 inline constexpr size_t kMaxQuotedValueSize = 80;
 
+// The one error code that is also its own `type`, as at OpenAI.
+inline constexpr char kInsufficientQuota[] = "insufficient_quota";
+
 // An error as clients see it. OpenAI's `type` follows from `http_status`.
 struct ApiError {
   int http_status = 500;

@@ -1,4 +1,4 @@
-add_module(ledger DEPENDS model node postgres Boost::json
+add_module(ledger DEPENDS model node postgres absl::time Boost::json
            TEST_DEPENDS base_testing supervisor)
 
 # Embeds the migrations, in the order of their names, as string literals.

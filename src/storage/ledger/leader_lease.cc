@@ -24,11 +24,12 @@ absl::StatusOr<Leadership> ClaimLeadership(const LeaderLeaseOptions& options,
                                            Connection& connection) {
   constexpr const char* kStatement = R"(
     SELECT epoch, address, candidate_id = $1
-    FROM claim_leadership($1, $2, $3 * interval '1 s'))";
+    FROM claim_leadership($1, $2, $3 * interval '1 s', $4))";
   Parameters parameters;
   parameters.Add(candidate_id)
       .Add(options.address)
-      .Add(ToSeconds(options.duration));
+      .Add(ToSeconds(options.duration))
+      .Add(static_cast<int64_t>(options.model_fingerprint));
   ASSIGN_OR_RETURN(const Result result,
                    connection.Execute(kStatement, parameters));
   postgres::RowReader row = result.GetRow(0);

@@ -17,6 +17,7 @@ struct LeaderLeaseOptions {
   std::string address;  // This candidate's identity.
   // A standby leads at most 7/6 of this after the leader's last renewal.
   Duration duration = std::chrono::seconds(3);
+  uint64_t model_fingerprint = 0;  // Each model has its own lease.
 };
 
 struct Leadership {

@@ -176,6 +176,15 @@ class PostgresLedger : public Ledger {
         std::move(callback));
   }
 
+  void DeleteTenant(const std::string& name,
+                    Callback<Tenant> callback) override {
+    tenant_watcher_.Write<Tenant>(
+        [name](auto& connection) {
+          return moeserve::DeleteTenant(connection, name);
+        },
+        std::move(callback));
+  }
+
   void CreateApiKey(TenantId tenant_id, OtherKeys other_keys,
                     Callback<std::string> callback) override {
     tenant_watcher_.Write<std::string>(
@@ -197,10 +206,12 @@ class PostgresLedger : public Ledger {
         std::move(callback));
   }
 
-  void ListApiKeys(TenantId tenant_id,
+  void ListApiKeys(TenantId tenant_id, bool include_revoked,
                    Callback<std::vector<ApiKeyInfo>> callback) override {
     report_worker_.Submit<std::vector<ApiKeyInfo>>(
-        [=](auto& connection) { return ReadApiKeys(connection, tenant_id); },
+        [=](auto& connection) {
+          return ReadApiKeys(connection, tenant_id, include_revoked);
+        },
         std::move(callback));
   }
 

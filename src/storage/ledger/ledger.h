@@ -36,8 +36,11 @@ struct LedgerOptions {
   Duration lease_duration = std::chrono::seconds(12);
   // Payloads and tokens are deleted this long after a request last ended.
   Duration resume_window = std::chrono::minutes(15);
-  // Request rows and idempotency keys are deleted this long after creation.
-  Duration retention = std::chrono::hours(30 * 24);
+  // Idempotency keys and the usage by second are deleted after this time.
+  Duration retention = std::chrono::days(30);
+  // A request is deleted once `retention` has passed and, unless this is zero,
+  // its UTC month has been over for this long.
+  Duration dispute_period = std::chrono::days(60);
   // The usage of a period is final this long after the period's end.
   Duration finality_delay = std::chrono::hours(1);
 };
@@ -196,6 +199,10 @@ class Ledger {
   virtual void PutTenant(TenantUpdate update,
                          Callback<PutTenantResult> callback) = 0;
 
+  // Like PutTenant(), for DeleteTenant() of tenant_store.h.
+  virtual void DeleteTenant(const std::string& name,
+                            Callback<Tenant> callback) = 0;
+
   // Like PutTenant(), for keys. CreateApiKey() returns the new key, and
   // RevokeApiKey() returns whether the tenant had a key with that id.
   virtual void CreateApiKey(TenantId tenant_id, OtherKeys other_keys,
@@ -203,7 +210,7 @@ class Ledger {
   virtual void RevokeApiKey(TenantId tenant_id, const std::string& key_id,
                             Callback<bool> callback) = 0;
 
-  virtual void ListApiKeys(TenantId tenant_id,
+  virtual void ListApiKeys(TenantId tenant_id, bool include_revoked,
                            Callback<std::vector<ApiKeyInfo>> callback) = 0;
 };
 

@@ -28,6 +28,9 @@ std::string GenerateRequestId(std::string_view prefix);
 // Returns true for 1 to 64 letters, digits, hyphens and underscores.
 bool IsValidRequestId(std::string_view id);
 
+// Returns an RFC 3339 time in UTC.
+std::string FormatUnixTime(int64_t unix_time);
+
 struct Usage {
   bool operator==(const Usage&) const = default;
   Usage& operator+=(const Usage& other);
@@ -67,6 +70,7 @@ struct NewRequest {
   int cached_token_count = 0;
   // Whatever a resume needs. Opaque, and deleted after the resume window.
   std::string payload;
+  std::string key_id;  // From GetApiKeyId().
 };
 
 struct RequestError {
@@ -88,16 +92,22 @@ struct RequestRecord {
   RequestError error;  // Set if kFailed.
   // This request's part of the tenant's usage; zero until it first ends.
   Usage usage;
+  // Set only in listings, and empty if 0.5.0 or earlier accepted the request.
+  std::string key_id;
 
-  // False after the resume window; the fields below are then empty.
+  // False in listings and after the resume window; the fields below are then
+  // empty.
   bool has_content = false;
   // The owner has yet to settle a cancel. The request cannot be taken over.
   bool is_cancel_requested = false;
-  // The delivered tokens, as of the last checkpoint or settlement. Left out of
-  // listings. `usage` counts more after the replay of a spool.
+  // The delivered tokens, as of the last checkpoint or settlement.
+  // `usage` counts more after the replay of a spool.
   std::vector<TokenId> tokens;
   std::string payload;  // Only with RequestQuery::include_payload.
 };
+
+// Returns the flat form of a listed request, for CSV and tables.
+boost::json::object BuildRequestRow(const RequestRecord& record);
 
 // Selects one request of a tenant by `id` or, if that is empty, by key.
 struct RequestQuery {
@@ -115,11 +125,17 @@ struct RequestListQuery {
   Period period;
   std::string after_id;  // The last id of the previous page, or empty.
   int limit = 100;       // In [1, kMaxLimit].
+  std::string key_id;    // Any bytes; empty selects all keys.
 };
 
 struct RequestPage {
+  // Explains `deleted_before`, which must be set.
+  std::string FormatRetentionWarning() const;
+
   std::vector<RequestRecord> requests;
   bool has_more = false;
+  // Set if the period reaches before this time, where requests are deleted.
+  std::optional<int64_t> deleted_before;
 };
 
 }  // namespace moeserve

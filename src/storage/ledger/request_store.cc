@@ -109,13 +109,48 @@ int64_t CountCallsPerToken(const NewRequest& request) {
   return CountCalls(request, 2) - CountCalls(request, 1);
 }
 
-// Adds the tenant and the bounds, with 0 <= start <= end.
-Parameters MakePeriodParameters(TenantId tenant_id, const Period& period) {
+// Returns the bounds, with 0 <= start <= end.
+std::pair<int64_t, int64_t> ClampPeriod(const Period& period) {
   const int64_t start_time =
       std::clamp<int64_t>(period.start_time.value_or(0), 0, kMaxTime);
-  const int64_t end_time =
-      std::clamp(period.end_time.value_or(kMaxTime), start_time, kMaxTime);
-  return Parameters().Add(tenant_id).Add(start_time).Add(end_time);
+  return {start_time,
+          std::clamp(period.end_time.value_or(kMaxTime), start_time, kMaxTime)};
+}
+
+// Calls a function that takes intervals and returns whether work remains.
+absl::StatusOr<bool> CallMaintenanceFunction(
+    Connection& connection, std::string_view function,
+    const std::vector<Duration>& durations) {
+  Parameters parameters;
+  std::vector<std::string> arguments;
+  for (const Duration duration : durations) {
+    parameters.Add(ToSeconds(duration));
+    arguments.push_back(
+        fmt::format("${} * interval '1 s'", arguments.size() + 1));
+  }
+  ASSIGN_OR_RETURN(const Result result,
+                   connection.Execute(fmt::format("SELECT {}({})", function,
+                                                  fmt::join(arguments, ", ")),
+                                      parameters));
+  return result.GetRow(0).ReadBool();
+}
+
+// An open start is past retention only if the tenant has usage from then.
+absl::StatusOr<std::optional<int64_t>> FindDeletionTime(
+    Connection& connection, const RequestListQuery& query) {
+  constexpr const char* kStatement = R"(
+    SELECT retained_since FROM archive_state
+    WHERE $2 < retained_since AND ($2 > 0 OR $3 <= retained_since OR EXISTS (
+      SELECT FROM usage_rollups WHERE tenant_id = $1 AND span_seconds = 900
+        AND start_time < retained_since)))";
+  const auto [start_time, end_time] = ClampPeriod(query.period);
+  ASSIGN_OR_RETURN(
+      const Result result,
+      connection.Execute(
+          kStatement,
+          Parameters().Add(query.tenant_id).Add(start_time).Add(end_time)));
+  if (result.GetRowCount() == 0) return std::nullopt;
+  return result.GetRow(0).ReadInteger();
 }
 
 template <typename Range>
@@ -192,7 +227,8 @@ BatchResult AcceptRequests(LeaseId lease_id, Connection& connection,
                   return HashIdempotencyKey(request.idempotency_key);
                 })
       .AddArray(items, [](Request request) { return Bytes{request.body_hash}; })
-      .AddArray(items, [](Request request) { return Bytes{request.payload}; });
+      .AddArray(items, [](Request request) { return Bytes{request.payload}; })
+      .AddArray(items, &NewRequest::key_id);
   ASSIGN_OR_RETURN(auto claims, CallBatchFunction(connection, "accept_requests",
                                                   parameters, items.size()));
   for (size_t index = 0; index < items.size(); ++index) {
@@ -307,17 +343,16 @@ absl::StatusOr<wire::OwnerReply> ExecuteOwnerCall(Connection& connection,
 
 absl::StatusOr<bool> RunMaintenance(Connection& connection,
                                     const LedgerOptions& options) {
-  constexpr const char* kStatement = R"(
-    SELECT run_maintenance($1 * interval '1 s', $2 * interval '1 s',
-                           $3 * interval '1 s', $4 * interval '1 s'))";
-  Parameters parameters;
-  parameters.Add(ToSeconds(options.lease_duration))
-      .Add(ToSeconds(options.resume_window))
-      .Add(ToSeconds(options.retention))
-      .Add(ToSeconds(options.finality_delay));
-  ASSIGN_OR_RETURN(const Result result,
-                   connection.Execute(kStatement, parameters));
-  return result.GetRow(0).ReadBool();
+  ASSIGN_OR_RETURN(
+      const bool has_ledger_work,
+      CallMaintenanceFunction(connection, "maintain_ledger",
+                              {options.lease_duration, options.resume_window,
+                               options.retention, options.finality_delay}));
+  // The archive would pass over requests whose streams are yet to be deleted.
+  if (has_ledger_work) return true;
+  return CallMaintenanceFunction(
+      connection, "maintain_archive",
+      {options.resume_window, options.retention, options.dispute_period});
 }
 
 absl::StatusOr<RequestPage> ReadRequestPage(Connection& connection,
@@ -327,7 +362,9 @@ absl::StatusOr<RequestPage> ReadRequestPage(Connection& connection,
         fmt::format("limit must be in [1, {}]; got {}",
                     RequestListQuery::kMaxLimit, query.limit));
   }
-  int64_t cursor_time = kMaxTime;
+  if (!query.key_id.empty()) RETURN_IF_ERROR(ValidateKeyId(query.key_id));
+  const auto [start_time, end_time] = ClampPeriod(query.period);
+  std::pair<int64_t, std::string> upper_bound(end_time, "");
   if (!query.after_id.empty()) {
     const RequestQuery cursor_query{query.tenant_id, query.after_id};
     ASSIGN_OR_RETURN(const auto cursor,
@@ -336,18 +373,21 @@ absl::StatusOr<RequestPage> ReadRequestPage(Connection& connection,
       return MakeParameterError(
           "after", "after must be the id of one of the tenant's requests");
     }
-    cursor_time = cursor[0]->record.created_time;
+    upper_bound =
+        std::min(upper_bound, {cursor[0]->record.created_time, query.after_id});
   }
   constexpr const char* kStatement = R"(
-    SELECT result.* FROM (
-      SELECT id, created_time FROM requests
-      WHERE tenant_id = $1 AND created_time >= $2 AND created_time < $3
-        AND created_time <= $4 AND (created_time, id) < ($4, $5)
-      ORDER BY created_time DESC, id DESC LIMIT $6
-    ) AS page, get_request(0, page.id, false, false) AS result
-    ORDER BY page.created_time DESC, page.id DESC)";
-  Parameters parameters = MakePeriodParameters(query.tenant_id, query.period);
-  parameters.Add(cursor_time).Add(query.after_id).Add(query.limit + 1);
+    SELECT result.*, key_id
+    FROM list_requests($1, nullif(lower($2), ''), $3, $4, $5, $6) AS request,
+         build_request_result(0, request, NULL, NULL, NULL, NULL) AS result
+    ORDER BY request.created_time DESC, request.id DESC)";
+  Parameters parameters;
+  parameters.Add(query.tenant_id)
+      .Add(query.key_id)
+      .Add(start_time)
+      .Add(upper_bound.first)
+      .Add(upper_bound.second)
+      .Add(query.limit + 1);
   ASSIGN_OR_RETURN(const Result result,
                    connection.Execute(kStatement, parameters));
   RequestPage page{.has_more = result.GetRowCount() > query.limit};
@@ -356,7 +396,9 @@ absl::StatusOr<RequestPage> ReadRequestPage(Connection& connection,
     RowReader row = result.GetRow(index);
     row.ReadInteger();  // item_number
     page.requests.push_back(ReadClaim(row).record);
+    page.requests.back().key_id = row.ReadString();
   }
+  ASSIGN_OR_RETURN(page.deleted_before, FindDeletionTime(connection, query));
   return page;
 }
 
@@ -367,9 +409,12 @@ absl::StatusOr<PeriodUsage> ReadUsage(Connection& connection,
     SELECT *, get_adjustment_calls($1, $2, $3),
            $3 <= (SELECT final_time FROM usage_detail)
     FROM get_usage($1, $2, $3))";
+  const auto [start_time, end_time] = ClampPeriod(period);
   ASSIGN_OR_RETURN(
       const Result result,
-      connection.Execute(kStatement, MakePeriodParameters(tenant_id, period)));
+      connection.Execute(
+          kStatement,
+          Parameters().Add(tenant_id).Add(start_time).Add(end_time)));
   RowReader row = result.GetRow(0);
   return PeriodUsage{{.requests = row.ReadInteger(),
                       .prompt_tokens = row.ReadInteger(),

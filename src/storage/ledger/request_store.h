@@ -65,8 +65,8 @@ BatchResult FindRequests(postgres::Connection& connection,
 absl::StatusOr<wire::OwnerReply> ExecuteOwnerCall(
     postgres::Connection& connection, const wire::OwnerCall& call);
 
-// Expires leases, deletes old rows, and rolls up and finalizes usage. Returns
-// true if work remains.
+// Expires leases, rolls up and finalizes usage, applies monthly caps, and
+// archives and deletes old rows. Returns true if work remains.
 absl::StatusOr<bool> RunMaintenance(postgres::Connection& connection,
                                     const LedgerOptions& options);
 

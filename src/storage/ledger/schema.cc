@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/status_macros.h"
@@ -17,6 +18,11 @@ constexpr std::array kMigrations = {
 #include "storage/ledger/migrations.inc"
 };
 
+// A program refuses a ledger whose table `migrations` has a version that it
+// does not know. Migrations after this one keep 0.5.0 working, so they are
+// recorded in `compatible_migrations`, which it does not read.
+constexpr size_t kLastBreakingMigration = 11;
+
 // The planner settings keep a plan that was cached while a table was empty from
 // scanning it when it is large. The TCP settings end the session of a client
 // that is cut off or does not read, and so release its locks.
@@ -31,30 +37,16 @@ constexpr const char* kSessionSettings = R"(
   SET tcp_keepalives_idle = '10s';
   SET tcp_keepalives_interval = '2s')";
 
-absl::StatusOr<int64_t> GetSchemaVersion(Connection& connection) {
+absl::StatusOr<int64_t> GetSchemaVersion(
+    Connection& connection, const std::string& table_name = "migrations") {
   ASSIGN_OR_RETURN(const Result table,
-                   connection.Execute("SELECT to_regclass('migrations')"));
+                   connection.Execute("SELECT to_regclass($1)",
+                                      postgres::Parameters().Add(table_name)));
   if (table.GetRow(0).IsNextNull()) return 0;
-  ASSIGN_OR_RETURN(const Result version,
-                   connection.Execute("SELECT max(version) FROM migrations"));
+  ASSIGN_OR_RETURN(
+      const Result version,
+      connection.Execute("SELECT max(version) FROM " + table_name));
   return version.GetRow(0).ReadInteger();
-}
-
-absl::Status ApplyMigrations(Connection& connection) {
-  std::string script = R"(
-    SELECT pg_advisory_xact_lock(hashtext('moeserve migrations'));
-    CREATE TABLE IF NOT EXISTS migrations (
-      version integer PRIMARY KEY, applied_at timestamptz DEFAULT now());)";
-  for (size_t index = 0; index < kMigrations.size(); ++index) {
-    script += fmt::format(R"(
-      DO $apply$ BEGIN
-        INSERT INTO migrations VALUES ({}) ON CONFLICT DO NOTHING;
-        IF FOUND THEN EXECUTE $migration${}$migration$; END IF;
-      END $apply$;)",
-                          index + 1, kMigrations[index]);
-  }
-  connection.set_deadline(Clock::now() + std::chrono::minutes(1));
-  return connection.ExecuteScript(script);
 }
 
 absl::Status PrepareConnection(Connection& connection) {
@@ -66,11 +58,35 @@ absl::Status PrepareConnection(Connection& connection) {
         "{}; upgrade moeserve",
         version, kMigrations.size()));
   }
-  if (version < kMigrations.size()) return ApplyMigrations(connection);
-  return absl::OkStatus();
+  ASSIGN_OR_RETURN(const int64_t compatible_version,
+                   GetSchemaVersion(connection, "compatible_migrations"));
+  if (std::max(version, compatible_version) >= kMigrations.size())
+    return absl::OkStatus();
+  connection.set_deadline(Clock::now() + std::chrono::minutes(1));
+  return connection.ExecuteScript(BuildMigrationScript());
 }
 
 }  // namespace
+
+std::string BuildMigrationScript() {
+  std::string script = R"(
+    SELECT pg_advisory_xact_lock(hashtext('moeserve migrations'));
+    CREATE TABLE IF NOT EXISTS migrations (
+      version integer PRIMARY KEY, applied_at timestamptz DEFAULT now());
+    CREATE TABLE IF NOT EXISTS compatible_migrations
+      (LIKE migrations INCLUDING ALL);)";
+  for (size_t index = 0; index < kMigrations.size(); ++index) {
+    script += fmt::format(
+        R"(
+      DO $apply$ BEGIN
+        INSERT INTO {} VALUES ({}) ON CONFLICT DO NOTHING;
+        IF FOUND THEN EXECUTE $migration${}$migration$; END IF;
+      END $apply$;)",
+        index < kLastBreakingMigration ? "migrations" : "compatible_migrations",
+        index + 1, kMigrations[index]);
+  }
+  return script;
+}
 
 absl::StatusOr<Connection> OpenLedger(const std::string& url) {
   ASSIGN_OR_RETURN(Connection connection, Connection::Open(url, "moeserve"));

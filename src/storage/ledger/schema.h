@@ -11,8 +11,11 @@ namespace moeserve {
 
 // Connects to the ledger and applies the migrations that it lacks; any number
 // of processes may do so at once. Returns FailedPrecondition if the schema is
-// newer than this program's.
+// newer than this program's and incompatible with it.
 absl::StatusOr<postgres::Connection> OpenLedger(const std::string& url);
+
+// Returns statements that apply the missing migrations.
+std::string BuildMigrationScript();
 
 // Opens a ledger of any schema version, and does not migrate it.
 absl::StatusOr<postgres::Connection> OpenExistingLedger(const std::string& url);

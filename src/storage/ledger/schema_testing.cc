@@ -24,4 +24,17 @@ absl::StatusOr<postgres::Connection> CreateLedgerAtVersion(
   return connection;
 }
 
+absl::Status AcceptWithoutKeyId(postgres::Connection& connection,
+                                const std::string& id, int64_t tenant_id,
+                                int64_t created_time) {
+  constexpr const char* kStatement = R"(
+    SELECT * FROM accept_requests(
+      1, ARRAY[$1], '{0}', ARRAY[$2], ARRAY[$3], '{-7}', '{-2}', '{10}', '{3}',
+      '{552}', '{96}', '{NULL}', '{hash}', '{payload}'))";
+  return connection
+      .Execute(kStatement,
+               postgres::Parameters().Add(id).Add(tenant_id).Add(created_time))
+      .status();
+}
+
 }  // namespace moeserve

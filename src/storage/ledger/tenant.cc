@@ -14,6 +14,7 @@ namespace moeserve {
 namespace {
 
 constexpr size_t kMaxNameLength = 64;
+constexpr size_t kKeyIdLength = 12;
 constexpr double kMinWeight = 1e-3;
 constexpr double kMaxWeight = 1e6;
 
@@ -22,6 +23,12 @@ absl::Status ValidateQuota(std::string_view field,
   if (quota.value_or(0) >= kUnlimited) return absl::OkStatus();
   return MakeParameterError(
       field, fmt::format("{} must be at least 0; got {}", field, *quota));
+}
+
+const char* GetStateName(const Tenant& tenant) {
+  if (tenant.is_deleted) return "deleted";
+  if (tenant.is_suspended) return "suspended";
+  return tenant.is_cap_reached ? "cap_reached" : "active";
 }
 
 }  // namespace
@@ -45,11 +52,24 @@ absl::Status ValidateTenantName(std::string_view name) {
           absl::CHexEscape(std::string(name.substr(0, 2 * kMaxNameLength)))));
 }
 
+absl::Status ValidateKeyId(std::string_view key_id) {
+  if (key_id.size() == kKeyIdLength &&
+      std::ranges::all_of(key_id, absl::ascii_isxdigit))
+    return absl::OkStatus();
+  // The value is not quoted, because it may be the key itself.
+  return MakeParameterError("key_id",
+                            fmt::format("key_id must be {} hexadecimal digits, "
+                                        "as in the list of the tenant's keys",
+                                        kKeyIdLength));
+}
+
 absl::Status ValidateTenantUpdate(const TenantUpdate& update) {
   RETURN_IF_ERROR(ValidateTenantName(update.name));
   RETURN_IF_ERROR(ValidateQuota("max_streams", update.max_streams));
   RETURN_IF_ERROR(
       ValidateQuota("expert_calls_per_second", update.expert_calls_per_second));
+  RETURN_IF_ERROR(
+      ValidateQuota("monthly_expert_calls", update.monthly_expert_calls));
   const double weight = update.weight.value_or(1);
   if (weight >= kMinWeight && weight <= kMaxWeight) return absl::OkStatus();
   return MakeParameterError(
@@ -60,7 +80,11 @@ absl::Status ValidateTenantUpdate(const TenantUpdate& update) {
 std::string GenerateApiKey() { return "sk-" + GenerateRandomHex(24); }
 
 std::string GetApiKeyId(std::string_view api_key) {
-  return absl::BytesToHexString(ComputeSha256(api_key).substr(0, 6));
+  return ConvertKeyHashToId(ComputeSha256(api_key));
+}
+
+std::string ConvertKeyHashToId(const std::string& key_hash) {
+  return absl::BytesToHexString(key_hash.substr(0, kKeyIdLength / 2));
 }
 
 boost::json::object ConvertTenantToJson(const Tenant& tenant) {
@@ -73,22 +97,23 @@ boost::json::object ConvertTenantToJson(const Tenant& tenant) {
           {"expert_calls_per_second",
            describe_quota(tenant.expert_calls_per_second)},
           {"weight", tenant.weight},
-          {"suspended", tenant.is_suspended}};
+          {"suspended", tenant.is_suspended},
+          {"monthly_expert_calls", describe_quota(tenant.monthly_expert_calls)},
+          {"state", GetStateName(tenant)}};
 }
 
-void TenantDirectory::AddTenant(Tenant tenant,
-                                const std::vector<std::string>& key_hashes) {
-  for (const std::string& key_hash : key_hashes) {
-    index_by_key_hash_[key_hash] = tenants_.size();
-  }
-  tenants_.push_back(std::move(tenant));
-}
-
-std::vector<std::vector<std::string>> TenantDirectory::ListKeyHashes() const {
-  std::vector<std::vector<std::string>> key_hashes(tenants_.size());
-  for (const auto& [key_hash, index] : index_by_key_hash_)
-    key_hashes[index].push_back(key_hash);
-  return key_hashes;
+void TenantDirectory::SetTenant(Tenant tenant,
+                                std::vector<std::string> key_hashes) {
+  const size_t index =
+      index_by_id_.try_emplace(tenant.id, tenants_.size()).first->second;
+  tenants_.resize(index_by_id_.size());
+  key_hashes_.resize(index_by_id_.size());
+  for (const std::string& key_hash : key_hashes_[index])
+    index_by_key_hash_.erase(key_hash);
+  for (const std::string& key_hash : key_hashes)
+    index_by_key_hash_[key_hash] = index;
+  tenants_[index] = std::move(tenant);
+  key_hashes_[index] = std::move(key_hashes);
 }
 
 const Tenant* TenantDirectory::FindByApiKey(std::string_view api_key) const {

@@ -26,15 +26,21 @@ struct Tenant {
   int64_t expert_calls_per_second = 2'000'000;
   double weight = 1;
   bool is_suspended = false;
+  int64_t monthly_expert_calls = kUnlimited;  // The cap for each UTC month.
+  bool is_cap_reached = false;
+  bool is_deleted = false;  // Implies `is_suspended`.
 };
 
 // Absent fields keep their value, or get the default in a new tenant.
 struct TenantUpdate {
+  bool operator==(const TenantUpdate&) const = default;
+
   std::string name;
   std::optional<int64_t> max_streams;
   std::optional<int64_t> expert_calls_per_second;
   std::optional<double> weight;
   std::optional<bool> is_suspended;
+  std::optional<int64_t> monthly_expert_calls;
 };
 
 struct PutTenantResult {
@@ -45,41 +51,49 @@ struct PutTenantResult {
 struct ApiKeyInfo {
   std::string id;  // From GetApiKeyId().
   int64_t created_time = 0;
+  std::optional<int64_t> revoked_time;
 };
 
 // What happens to a tenant's keys when it gets a new one.
 enum class OtherKeys { kKeep, kRevoke };
 
-// Both return InvalidArgument with the field and its value.
+// These return InvalidArgument with the field and its value.
 absl::Status ValidateTenantName(std::string_view name);
+absl::Status ValidateKeyId(std::string_view key_id);
 absl::Status ValidateTenantUpdate(const TenantUpdate& update);
 
 std::string GenerateApiKey();
 
 // Returns the first 12 hexadecimal digits of the key's SHA-256.
 std::string GetApiKeyId(std::string_view api_key);
+std::string ConvertKeyHashToId(const std::string& key_hash);
 
-// Returns the name, quotas, weight and suspension. No limit is null.
+// Returns the name, quotas, weight and state. No limit is null.
 boost::json::object ConvertTenantToJson(const Tenant& tenant);
 
 // A snapshot of all tenants and the hashes of their valid keys.
 class TenantDirectory {
  public:
-  // `key_hashes` are SHA-256 digests.
-  void AddTenant(Tenant tenant, const std::vector<std::string>& key_hashes);
+  // Adds `tenant`, or replaces the one with its id. `key_hashes` are SHA-256
+  // digests.
+  void SetTenant(Tenant tenant, std::vector<std::string> key_hashes);
 
   // These return null if there is no match. Suspended tenants are returned.
   const Tenant* FindByApiKey(std::string_view api_key) const;
   const Tenant* FindByKeyHash(const std::string& key_hash) const;
   const Tenant* FindByName(std::string_view name) const;  // In linear time.
 
-  // In the order of AddTenant().
+  // In the order in which they were added.
   const std::vector<Tenant>& tenants() const { return tenants_; }
   // Has an element for each of tenants().
-  std::vector<std::vector<std::string>> ListKeyHashes() const;
+  const std::vector<std::vector<std::string>>& key_hashes() const {
+    return key_hashes_;
+  }
 
  private:
   std::vector<Tenant> tenants_;
+  std::vector<std::vector<std::string>> key_hashes_;
+  absl::flat_hash_map<TenantId, size_t> index_by_id_;
   absl::flat_hash_map<std::string, size_t> index_by_key_hash_;
 };
 

@@ -18,8 +18,36 @@ using postgres::RowReader;
 
 constexpr size_t kKeyHashSize = 32;
 constexpr const char* kTenantColumns =
-    "id, name, max_streams, expert_calls_per_second, weight, is_suspended";
-constexpr const char* kKeyId = "left(encode(hash, 'hex'), 12)";
+    "id, name, max_streams, expert_calls_per_second, weight, is_suspended, "
+    "monthly_expert_calls, is_cap_reached, deleted_at IS NOT NULL";
+
+// One statement, so that it is atomic. Returns a row for each item.
+constexpr const char* kImportStatement = R"(
+  WITH items AS (
+    SELECT * FROM unnest($1, $2, $3, $4, $5, $6, $7) WITH ORDINALITY AS items (
+      new_name, new_streams, new_rate, new_weight, new_suspension, new_cap,
+      key_hash, number)
+  ), updated AS (
+    UPDATE tenants SET
+      max_streams = coalesce(new_streams, max_streams),
+      expert_calls_per_second = coalesce(new_rate, expert_calls_per_second),
+      weight = coalesce(new_weight, weight),
+      is_suspended = coalesce(new_suspension, is_suspended),
+      monthly_expert_calls = coalesce(new_cap, monthly_expert_calls)
+    FROM items WHERE name = new_name RETURNING tenants.*, false AS is_new
+  ), inserted AS (
+    INSERT INTO tenants (name, max_streams, expert_calls_per_second, weight,
+                         is_suspended, monthly_expert_calls)
+    SELECT new_name, coalesce(new_streams, $8), coalesce(new_rate, $9),
+           coalesce(new_weight, $10), coalesce(new_suspension, false),
+           coalesce(new_cap, $11)
+    FROM items WHERE new_name NOT IN (SELECT name FROM updated) ORDER BY number
+    RETURNING *, true
+  ), keys AS (
+    INSERT INTO api_keys
+    SELECT key_hash, id FROM inserted JOIN items ON name = new_name)
+  SELECT {}, is_new FROM (TABLE updated UNION ALL TABLE inserted) AS written
+    JOIN items ON name = new_name ORDER BY number)";
 
 Tenant ReadTenantColumns(RowReader& row) {
   return {.id = row.ReadInteger(),
@@ -27,28 +55,65 @@ Tenant ReadTenantColumns(RowReader& row) {
           .max_streams = row.ReadInteger(),
           .expert_calls_per_second = row.ReadInteger(),
           .weight = row.ReadDouble(),
-          .is_suspended = row.ReadBool()};
+          .is_suspended = row.ReadBool(),
+          .monthly_expert_calls = row.ReadInteger(),
+          .is_cap_reached = row.ReadBool(),
+          .is_deleted = row.ReadBool()};
+}
+
+// Returns `directory` with the tenants that match `condition`.
+absl::StatusOr<TenantDirectory> MergeTenants(Connection& connection,
+                                             std::string_view condition,
+                                             const Parameters& parameters,
+                                             TenantDirectory directory) {
+  const std::string statement = fmt::format(R"(
+    SELECT {}, (SELECT string_agg(hash, '') FROM api_keys
+                WHERE tenant_id = tenants.id)
+    FROM tenants WHERE {} ORDER BY id)",
+                                            kTenantColumns, condition);
+  ASSIGN_OR_RETURN(const Result result,
+                   connection.Execute(statement, parameters));
+  for (int index = 0; index < result.GetRowCount(); ++index) {
+    RowReader row = result.GetRow(index);
+    Tenant tenant = ReadTenantColumns(row);
+    directory.SetTenant(
+        std::move(tenant),
+        absl::StrSplit(row.ReadString(), absl::ByLength(kKeyHashSize),
+                       absl::SkipEmpty()));
+  }
+  return directory;
 }
 
 absl::Status MakeTenantNotFoundError(const std::string& name) {
   return absl::NotFoundError(fmt::format("no tenant is named \"{}\"", name));
 }
 
-// Returns $1 to $5, in the order of kTenantColumns after the id.
+absl::Status MakeNameConflictError(const std::string& existing_name,
+                                   const std::string& name) {
+  std::string message =
+      fmt::format("a tenant named \"{}\" already exists", existing_name);
+  if (existing_name != name)
+    message += fmt::format("; name \"{}\" differs only in letter case", name);
+  return absl::AlreadyExistsError(message);
+}
+
+// Returns $1 to $6, in the order of kTenantColumns after the id.
 Parameters MakeTenantParameters(const auto& settings) {
   Parameters parameters;
   parameters.Add(settings.name)
       .Add(settings.max_streams)
       .Add(settings.expert_calls_per_second)
       .Add(settings.weight)
-      .Add(settings.is_suspended);
+      .Add(settings.is_suspended)
+      .Add(settings.monthly_expert_calls);
   return parameters;
 }
 
 // Returns true if `update` suspends a tenant, or only ends a suspension.
 bool RequiresExistingTenant(const TenantUpdate& update) {
-  const bool has_limits =
-      update.max_streams || update.expert_calls_per_second || update.weight;
+  const bool has_limits = update.max_streams ||
+                          update.expert_calls_per_second || update.weight ||
+                          update.monthly_expert_calls;
   return update.is_suspended && (*update.is_suspended || !has_limits);
 }
 
@@ -61,22 +126,26 @@ absl::StatusOr<std::string> ReadTenantVersion(Connection& connection) {
 }
 
 absl::StatusOr<TenantDirectory> ReadTenants(Connection& connection) {
-  ASSIGN_OR_RETURN(const Result result,
-                   connection.Execute(fmt::format(R"(
-    SELECT {}, (SELECT string_agg(hash, '') FROM api_keys
-                WHERE tenant_id = tenants.id)
-    FROM tenants ORDER BY id)",
-                                                  kTenantColumns)));
-  TenantDirectory directory;
-  for (int index = 0; index < result.GetRowCount(); ++index) {
-    RowReader row = result.GetRow(index);
-    Tenant tenant = ReadTenantColumns(row);
-    directory.AddTenant(
-        std::move(tenant),
-        absl::StrSplit(row.ReadString(), absl::ByLength(kKeyHashSize),
-                       absl::SkipEmpty()));
-  }
-  return directory;
+  return MergeTenants(connection, "true", {}, {});
+}
+
+absl::StatusOr<TenantDirectory> RefreshTenants(
+    Connection& connection, const std::string& known_version,
+    const TenantDirectory& known_tenants) {
+  // Includes the last change of `known_version`, to show that the log has it.
+  constexpr const char* kStatement = R"(
+    SELECT DISTINCT tenant_id FROM tenant_changes WHERE number >= (
+      SELECT number FROM tenant_changes WHERE version = encode($1, 'hex')::uuid
+      ORDER BY number DESC LIMIT 1))";
+  ASSIGN_OR_RETURN(
+      const Result changes,
+      connection.Execute(kStatement, Parameters().Add(Bytes{known_version})));
+  if (changes.GetRowCount() == 0) return ReadTenants(connection);
+  std::vector<TenantId> ids(changes.GetRowCount());
+  for (int index = 0; index < changes.GetRowCount(); ++index)
+    ids[index] = changes.GetRow(index).ReadInteger();
+  return MergeTenants(connection, "id = ANY ($1)", Parameters().AddArray(ids),
+                      known_tenants);
 }
 
 absl::StatusOr<Tenant> ReadTenant(Connection& connection,
@@ -99,15 +168,19 @@ absl::StatusOr<Tenant> InsertTenant(Connection& connection,
   constexpr const char* kStatement = R"(
     WITH tenant AS (
       INSERT INTO tenants
-        (name, max_streams, expert_calls_per_second, weight, is_suspended)
-      VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING RETURNING id)
-    INSERT INTO api_keys SELECT $6, id FROM tenant RETURNING tenant_id)";
+        (name, max_streams, expert_calls_per_second, weight, is_suspended,
+         monthly_expert_calls)
+      VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING RETURNING id)
+    INSERT INTO api_keys SELECT $7, id FROM tenant RETURNING tenant_id)";
   Tenant tenant{.name = settings.name};
   tenant.max_streams = settings.max_streams.value_or(tenant.max_streams);
   tenant.expert_calls_per_second =
       settings.expert_calls_per_second.value_or(tenant.expert_calls_per_second);
   tenant.weight = settings.weight.value_or(tenant.weight);
   tenant.is_suspended = settings.is_suspended.value_or(tenant.is_suspended);
+  tenant.monthly_expert_calls =
+      settings.monthly_expert_calls.value_or(tenant.monthly_expert_calls);
+  tenant.is_cap_reached = tenant.monthly_expert_calls == 0;
   Parameters parameters = MakeTenantParameters(tenant);
   parameters.Add(Bytes{ComputeSha256(api_key)});
   ASSIGN_OR_RETURN(const Result inserted,
@@ -118,19 +191,13 @@ absl::StatusOr<Tenant> InsertTenant(Connection& connection,
   }
   // Only a new statement sees a tenant that was inserted concurrently.
   constexpr const char* kConflictQuery = R"(
-    SELECT coalesce(min(name) FILTER (WHERE name = $1), min(name))
-    FROM tenants WHERE lower(name) = lower($1 COLLATE "C"))";
+    SELECT coalesce((SELECT name FROM tenants WHERE name = $1), (
+      SELECT name FROM tenants
+      WHERE lower(name) = lower($1 COLLATE "C") AND NOT is_case_duplicate)))";
   ASSIGN_OR_RETURN(
       const Result conflict,
       connection.Execute(kConflictQuery, Parameters().Add(tenant.name)));
-  const std::string existing_name = conflict.GetRow(0).ReadString();
-  std::string message =
-      fmt::format("a tenant named \"{}\" already exists", existing_name);
-  if (existing_name != tenant.name) {
-    message +=
-        fmt::format("; name \"{}\" differs only in letter case", tenant.name);
-  }
-  return absl::AlreadyExistsError(message);
+  return MakeNameConflictError(conflict.GetRow(0).ReadString(), tenant.name);
 }
 
 absl::StatusOr<Tenant> UpdateTenant(Connection& connection,
@@ -141,7 +208,8 @@ absl::StatusOr<Tenant> UpdateTenant(Connection& connection,
       max_streams = coalesce($2, max_streams),
       expert_calls_per_second = coalesce($3, expert_calls_per_second),
       weight = coalesce($4, weight),
-      is_suspended = coalesce($5, is_suspended)
+      is_suspended = coalesce($5, is_suspended),
+      monthly_expert_calls = coalesce($6, monthly_expert_calls)
     WHERE name = $1 RETURNING {})",
                                             kTenantColumns);
   ASSIGN_OR_RETURN(const Result result,
@@ -178,6 +246,64 @@ absl::StatusOr<PutTenantResult> WriteTenant(Connection& connection,
   return result;
 }
 
+absl::StatusOr<std::vector<PutTenantResult>> ImportTenants(
+    Connection& connection, const std::vector<TenantUpdate>& updates) {
+  std::vector<std::string> api_keys;
+  for (const TenantUpdate& update : updates) {
+    RETURN_IF_ERROR(ValidateTenantUpdate(update));
+    api_keys.push_back(GenerateApiKey());
+  }
+  Parameters parameters;
+  parameters.AddArray(updates, &TenantUpdate::name);
+  constexpr const char* kConflictQuery = R"(
+    SELECT name, new_name FROM unnest($1) AS new_name, tenants
+    WHERE lower(name) = lower(new_name COLLATE "C") AND NOT is_case_duplicate
+      AND NOT EXISTS (SELECT FROM tenants WHERE name = new_name) LIMIT 1)";
+  ASSIGN_OR_RETURN(const Result conflict,
+                   connection.Execute(kConflictQuery, parameters));
+  if (conflict.GetRowCount() > 0) {
+    RowReader row = conflict.GetRow(0);
+    const std::string existing_name = row.ReadString();
+    return MakeNameConflictError(existing_name, row.ReadString());
+  }
+  const Tenant defaults;
+  parameters.AddArray(updates, &TenantUpdate::max_streams)
+      .AddArray(updates, &TenantUpdate::expert_calls_per_second)
+      .AddArray(updates, &TenantUpdate::weight)
+      .AddArray(updates, &TenantUpdate::is_suspended)
+      .AddArray(updates, &TenantUpdate::monthly_expert_calls)
+      .AddArray(
+          api_keys,
+          [](const std::string& key) { return Bytes{ComputeSha256(key)}; })
+      .Add(defaults.max_streams)
+      .Add(defaults.expert_calls_per_second)
+      .Add(defaults.weight)
+      .Add(defaults.monthly_expert_calls);
+  ASSIGN_OR_RETURN(
+      const Result result,
+      connection.Execute(fmt::format(kImportStatement, kTenantColumns),
+                         parameters));
+  std::vector<PutTenantResult> results(updates.size());
+  for (int index = 0; index < result.GetRowCount(); ++index) {
+    RowReader row = result.GetRow(index);
+    results[index].tenant = ReadTenantColumns(row);
+    if (row.ReadBool()) results[index].api_key = api_keys[index];
+  }
+  return results;
+}
+
+absl::StatusOr<Tenant> DeleteTenant(Connection& connection,
+                                    const std::string& name) {
+  RETURN_IF_ERROR(ValidateTenantName(name));
+  constexpr const char* kStatement = R"(
+    WITH tenant AS (UPDATE tenants SET is_suspended = true, deleted_at = now()
+                    WHERE name = $1 RETURNING id)
+    DELETE FROM api_keys WHERE tenant_id = (SELECT id FROM tenant))";
+  RETURN_IF_ERROR(
+      connection.Execute(kStatement, Parameters().Add(name)).status());
+  return ReadTenant(connection, name);
+}
+
 absl::Status AddApiKey(Connection& connection, TenantId tenant_id,
                        const std::string& api_key, OtherKeys other_keys) {
   constexpr const char* kStatement = R"(
@@ -193,29 +319,35 @@ absl::Status AddApiKey(Connection& connection, TenantId tenant_id,
 
 absl::StatusOr<bool> RevokeApiKey(Connection& connection, TenantId tenant_id,
                                   const std::string& key_id) {
-  const std::string statement = fmt::format(
-      "DELETE FROM api_keys WHERE tenant_id = $1 AND {}::bytea = $2 "
-      "RETURNING true",
-      kKeyId);
+  constexpr const char* kStatement = R"(
+    DELETE FROM api_keys WHERE tenant_id = $1 AND get_key_id(hash)::bytea = $2
+    RETURNING true)";
   Parameters parameters;
   parameters.Add(tenant_id).Add(Bytes{absl::AsciiStrToLower(key_id)});
   ASSIGN_OR_RETURN(const Result result,
-                   connection.Execute(statement, parameters));
+                   connection.Execute(kStatement, parameters));
   return result.GetRowCount() > 0;
 }
 
 absl::StatusOr<std::vector<ApiKeyInfo>> ReadApiKeys(Connection& connection,
-                                                    TenantId tenant_id) {
-  const std::string statement = fmt::format(
-      "SELECT {}, floor(extract(epoch FROM created_at))::bigint FROM api_keys "
-      "WHERE tenant_id = $1 ORDER BY created_at",
-      kKeyId);
-  ASSIGN_OR_RETURN(const Result result,
-                   connection.Execute(statement, Parameters().Add(tenant_id)));
+                                                    TenantId tenant_id,
+                                                    bool include_revoked) {
+  constexpr const char* kStatement = R"(
+    SELECT key_id, floor(extract(epoch FROM created_at))::bigint,
+           floor(extract(epoch FROM revoked_at))::bigint
+    FROM (SELECT * FROM revoked_api_keys WHERE $2 UNION ALL
+          SELECT get_key_id(hash), tenant_id, created_at, NULL FROM api_keys)
+      AS keys
+    WHERE tenant_id = $1 ORDER BY created_at)";
+  ASSIGN_OR_RETURN(
+      const Result result,
+      connection.Execute(kStatement,
+                         Parameters().Add(tenant_id).Add(include_revoked)));
   std::vector<ApiKeyInfo> keys;
   for (int index = 0; index < result.GetRowCount(); ++index) {
     RowReader row = result.GetRow(index);
     keys.push_back({.id = row.ReadString(), .created_time = row.ReadInteger()});
+    if (!row.IsNextNull()) keys.back().revoked_time = row.ReadInteger();
   }
   return keys;
 }

@@ -17,6 +17,12 @@ absl::StatusOr<std::string> ReadTenantVersion(postgres::Connection& connection);
 // The tenants are ordered by id.
 absl::StatusOr<TenantDirectory> ReadTenants(postgres::Connection& connection);
 
+// Like ReadTenants(), but reads only the changes since `known_tenants`, which
+// are those of `known_version`, if the ledger still has those changes.
+absl::StatusOr<TenantDirectory> RefreshTenants(
+    postgres::Connection& connection, const std::string& known_version,
+    const TenantDirectory& known_tenants);
+
 // Returns NotFound for an unknown name.
 absl::StatusOr<Tenant> ReadTenant(postgres::Connection& connection,
                                   const std::string& name);
@@ -38,6 +44,17 @@ absl::StatusOr<PutTenantResult> WriteTenant(postgres::Connection& connection,
                                             const TenantUpdate& update,
                                             const std::string& api_key);
 
+// Creates or updates all of `updates`, or none. They must have distinct names.
+// Returns AlreadyExists if a new name differs from a tenant's only in case.
+absl::StatusOr<std::vector<PutTenantResult>> ImportTenants(
+    postgres::Connection& connection, const std::vector<TenantUpdate>& updates);
+
+// Suspends the tenant and revokes its keys. Maintenance then deletes its
+// prompts and output. Its requests and usage stay. Returns NotFound for an
+// unknown name.
+absl::StatusOr<Tenant> DeleteTenant(postgres::Connection& connection,
+                                    const std::string& name);
+
 absl::Status AddApiKey(postgres::Connection& connection, TenantId tenant_id,
                        const std::string& api_key, OtherKeys other_keys);
 
@@ -48,7 +65,7 @@ absl::StatusOr<bool> RevokeApiKey(postgres::Connection& connection,
 
 // Oldest first.
 absl::StatusOr<std::vector<ApiKeyInfo>> ReadApiKeys(
-    postgres::Connection& connection, TenantId tenant_id);
+    postgres::Connection& connection, TenantId tenant_id, bool include_revoked);
 
 }  // namespace moeserve
 

@@ -12,7 +12,7 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 wire::OwnerReply EncodeSnapshot(const TenantWatcher::Snapshot& snapshot) {
   wire::OwnerReply reply;
   reply.set_tenant_version(snapshot.version);
-  const auto key_hashes = snapshot.tenants->ListKeyHashes();
+  const auto& key_hashes = snapshot.tenants->key_hashes();
   for (size_t index = 0; index < key_hashes.size(); ++index) {
     const Tenant& tenant = snapshot.tenants->tenants()[index];
     wire::RelayedTenant& message = *reply.add_tenants();
@@ -22,6 +22,9 @@ wire::OwnerReply EncodeSnapshot(const TenantWatcher::Snapshot& snapshot) {
     message.set_expert_calls_per_second(tenant.expert_calls_per_second);
     message.set_weight(tenant.weight);
     message.set_is_suspended(tenant.is_suspended);
+    message.set_monthly_expert_calls(tenant.monthly_expert_calls);
+    message.set_is_cap_reached(tenant.is_cap_reached);
+    message.set_is_deleted(tenant.is_deleted);
     for (const std::string& key_hash : key_hashes[index])
       message.add_key_hashes(key_hash);
   }
@@ -31,13 +34,18 @@ wire::OwnerReply EncodeSnapshot(const TenantWatcher::Snapshot& snapshot) {
 TenantWatcher::Snapshot DecodeSnapshot(const wire::OwnerReply& reply) {
   auto tenants = std::make_shared<TenantDirectory>();
   for (const wire::RelayedTenant& message : reply.tenants()) {
-    tenants->AddTenant(
+    tenants->SetTenant(
         {.id = message.id(),
          .name = message.name(),
          .max_streams = message.max_streams(),
          .expert_calls_per_second = message.expert_calls_per_second(),
          .weight = message.weight(),
-         .is_suspended = message.is_suspended()},
+         .is_suspended = message.is_suspended(),
+         .monthly_expert_calls = message.has_monthly_expert_calls()
+                                     ? message.monthly_expert_calls()
+                                     : kUnlimited,
+         .is_cap_reached = message.is_cap_reached(),
+         .is_deleted = message.is_deleted()},
         {message.key_hashes().begin(), message.key_hashes().end()});
   }
   return {reply.tenant_version(), std::move(tenants)};
@@ -50,7 +58,11 @@ absl::StatusOr<TenantWatcher::Snapshot> TenantWatcher::ReadSnapshot(
   // The version is read first, so a change between the reads causes a reload.
   ASSIGN_OR_RETURN(std::string version, ReadTenantVersion(connection));
   if (version == previous.version) return previous;
-  ASSIGN_OR_RETURN(TenantDirectory tenants, ReadTenants(connection));
+  ASSIGN_OR_RETURN(
+      TenantDirectory tenants,
+      previous.tenants
+          ? RefreshTenants(connection, previous.version, *previous.tenants)
+          : ReadTenants(connection));
   return Snapshot{std::move(version),
                   std::make_shared<TenantDirectory>(std::move(tenants))};
 }

@@ -12,7 +12,7 @@
 namespace moeserve {
 
 // The part of Ledger that keeps a copy of the tenants. It polls a one-row table
-// and reloads the tenants only when that row changes. While its own polls fail
+// and reads the changed tenants when that row changes. While its own polls fail
 // or stall, it also polls through another gateway.
 class TenantWatcher {
  public:

@@ -106,7 +106,9 @@ TEST_F(UsageFinalityTest, DeltasOfSchema9StayInTheirPeriod) {
   ASSERT_OK_AND_ASSIGN(options_.url, postgres_->CreateDatabase());
   ASSERT_OK_AND_ASSIGN(auto old_connection,
                        CreateLedgerAtVersion(options_.url, 9));
-  const std::string id = AcceptOldRequest(old_connection);
+  const std::string id = GenerateRequestId("cmpl-");
+  ASSERT_OK(
+      AcceptWithoutKeyId(old_connection, id, tenant_id_, boundary_time_ - 1));
   ReportTokens(old_connection, id, 3);
 
   ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));

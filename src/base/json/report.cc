@@ -1,4 +1,4 @@
-#include "cli/admin/report.h"
+#include "base/json/report.h"
 
 #include <fmt/format.h>
 
@@ -28,7 +28,30 @@ std::string FormatCell(const json::value& value, ReportFormat format) {
   return is_csv ? EscapeCsvText(text) : text;
 }
 
+std::vector<std::string> ListColumnNames(const json::object& row) {
+  std::vector<std::string> names;
+  for (const auto& field : row) names.emplace_back(field.key());
+  return names;
+}
+
+std::vector<std::string> FormatCells(const json::object& row,
+                                     ReportFormat format) {
+  std::vector<std::string> cells;
+  for (const auto& field : row)
+    cells.push_back(FormatCell(field.value(), format));
+  return cells;
+}
+
 }  // namespace
+
+std::string FormatCsvHeader(const json::object& row) {
+  return fmt::format("{}\n", fmt::join(ListColumnNames(row), ","));
+}
+
+std::string FormatCsvRow(const json::object& row) {
+  return fmt::format("{}\n",
+                     fmt::join(FormatCells(row, ReportFormat::kCsv), ","));
+}
 
 std::string FormatColumns(const std::vector<std::vector<std::string>>& rows) {
   std::vector<size_t> widths(rows[0].size());
@@ -51,22 +74,16 @@ std::string FormatColumns(const std::vector<std::vector<std::string>>& rows) {
 std::string FormatReport(const json::array& rows, ReportFormat format) {
   if (format == ReportFormat::kJson) return json::serialize(rows) + "\n";
   if (rows.empty()) return "";
-  std::vector<std::vector<std::string>> lines(1);
-  for (const auto& field : rows[0].as_object()) {
-    lines[0].emplace_back(field.key());
+  if (format == ReportFormat::kCsv) {
+    std::string csv = FormatCsvHeader(rows[0].as_object());
+    for (const json::value& row : rows) csv += FormatCsvRow(row.as_object());
+    return csv;
   }
-  for (const json::value& row : rows) {
-    std::vector<std::string>& cells = lines.emplace_back();
-    for (const auto& field : row.as_object()) {
-      cells.push_back(FormatCell(field.value(), format));
-    }
-  }
-  if (format == ReportFormat::kTable) return FormatColumns(lines);
-  std::string csv;
-  for (const auto& cells : lines) {
-    csv += fmt::format("{}\n", fmt::join(cells, ","));
-  }
-  return csv;
+  std::vector<std::vector<std::string>> lines = {
+      ListColumnNames(rows[0].as_object())};
+  for (const json::value& row : rows)
+    lines.push_back(FormatCells(row.as_object(), format));
+  return FormatColumns(lines);
 }
 
 }  // namespace moeserve

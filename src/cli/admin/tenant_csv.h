@@ -1,0 +1,27 @@
+#ifndef MOESERVE_CLI_ADMIN_TENANT_CSV_H_
+#define MOESERVE_CLI_ADMIN_TENANT_CSV_H_
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "storage/ledger/tenant.h"
+
+namespace moeserve {
+
+struct TenantCsvOptions {
+  // Any other unknown column is an error, since it may be a misspelled quota.
+  std::vector<std::string> ignored_columns;
+  // '.' or ','. If absent, the file must have only one valid reading.
+  std::optional<char> decimal_separator;
+};
+
+// Parses a table of tenants as spreadsheets save it; see docs/ledger.md. The
+// results are valid and have distinct names. An error names the row.
+absl::StatusOr<std::vector<TenantUpdate>> ParseTenantCsv(
+    const std::string& text, const TenantCsvOptions& options);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_CLI_ADMIN_TENANT_CSV_H_

@@ -1,0 +1,96 @@
+#include "storage/ledger/ledger_fixture_testing.h"
+#include "storage/ledger/schema.h"
+#include "storage/ledger/tenant_store.h"
+
+namespace moeserve {
+namespace {
+
+using TenantLifecycleTest = LedgerTest;
+
+TEST_F(TenantLifecycleTest, CapCountsEachDeliveredTokenOfTheMonthOnce) {
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  const auto is_cap_reached = [&] {
+    EXPECT_OK(connection.ExecuteScript(R"(
+      SELECT pg_advisory_xact_lock(hashtext('moeserve maintenance'));
+      UPDATE tenant_maintenance SET caps_updated_at = '-infinity';
+      SELECT update_caps(); SELECT roll_up_usage())"));
+    return ReadTenant(connection, "a").value().is_cap_reached;
+  };
+  const int64_t cap =
+      GetExpectedUsage(5).expert_calls + GetExpectedUsage(10).expert_calls;
+  ASSERT_OK(
+      UpdateTenant(connection, {.name = "a", .monthly_expert_calls = cap}));
+  Gateway& gateway = AddGateway();
+  ASSERT_OK(Settle(gateway, Accept(gateway), 5));
+  const Ownership first = Accept(gateway);
+  ASSERT_OK(Settle(gateway, first, 4, RequestStatus::kFailed));
+  const Ownership resumed =
+      TakeOver(gateway, first.request_id).ownership.value();
+
+  CommitCheckpoint(gateway, resumed, 9);
+  EXPECT_FALSE(is_cap_reached());
+  CommitCheckpoint(gateway, resumed, 10);
+  EXPECT_TRUE(is_cap_reached());
+  ASSERT_OK(Settle(gateway, resumed, 10));
+  EXPECT_TRUE(is_cap_reached());
+  EXPECT_FALSE(
+      UpdateTenant(connection, {.name = "a", .monthly_expert_calls = cap + 1})
+          ->is_cap_reached);
+  EXPECT_TRUE(
+      UpdateTenant(connection, {.name = "a", .monthly_expert_calls = cap})
+          ->is_cap_reached);
+
+  // Moves the usage to an earlier month.
+  ASSERT_OK(connection.Execute(
+      "UPDATE usage_rollups SET start_time = start_time - 31 * 86400"));
+  EXPECT_FALSE(is_cap_reached());
+}
+
+TEST_F(TenantLifecycleTest, DeletionPurgesContentAndStillBillsRunningRequests) {
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  // More streams than one batch precede those of the tenant.
+  ASSERT_OK(
+      connection.Execute("INSERT INTO streams SELECT n, NULL, 0, now() FROM "
+                         "generate_series(1, 4500) AS n"));
+  Gateway& gateway = AddGateway();
+  NewRequest foreign_request = MakeRequest();
+  foreign_request.tenant_id = PutTestTenant(options_.url, {"b"})->tenant.id;
+  ASSERT_OK(Settle(gateway, Accept(gateway, foreign_request), 1));
+  const Ownership ended = Accept(gateway);
+  ASSERT_OK(Settle(gateway, ended, 2));
+  const Ownership running = Accept(gateway);
+
+  ASSERT_OK(DeleteTenant(connection, "a"));
+  ASSERT_TRUE(
+      RunUntil([&] { return !Find(gateway, ended.request_id)->has_content; }));
+  ASSERT_OK(Settle(gateway, running, 3));
+  ASSERT_TRUE(RunUntil(
+      [&] { return !Find(gateway, running.request_id)->has_content; }));
+
+  EXPECT_EQ(QueryInteger("SELECT count(*) FROM payloads"), 1);
+  EXPECT_EQ(QueryInteger("SELECT count(*) FROM streams"), 4501);
+  EXPECT_EQ(GetUsage(gateway).completion_tokens, 5);
+}
+
+TEST_F(TenantLifecycleTest, RefreshReadsOnlyChangesUnlessTheVersionIsUnknown) {
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  for (const char* name : {"b", "c", "d"})
+    ASSERT_OK(InsertTenant(connection, {name}, name));
+  ASSERT_OK_AND_ASSIGN(const auto version, ReadTenantVersion(connection));
+  ASSERT_OK(InsertTenant(connection, {"e"}, "e"));
+  ASSERT_OK(AddApiKey(connection, tenant_id_, "new", OtherKeys::kRevoke));
+
+  ASSERT_OK_AND_ASSIGN(const auto changed,
+                       RefreshTenants(connection, version, {}));
+
+  EXPECT_NE(changed.FindByApiKey("e"), nullptr);
+  EXPECT_NE(changed.FindByApiKey("new"), nullptr);
+  EXPECT_EQ(changed.FindByName("b"), nullptr);
+  EXPECT_EQ(RefreshTenants(connection, std::string(16, 'x'), changed)
+                ->tenants()
+                .size(),
+            5);
+}
+
+}  // namespace
+}  // namespace moeserve
