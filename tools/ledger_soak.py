@@ -1,0 +1,214 @@
+#!/usr/bin/python3
+"""Loads a primary and a synchronous standby while requests are archived, partitions are dropped and
+pgBackRest backs up the standby. Run it as an ordinary user. Prints JSON lines; see docs/ledger.md.
+"""
+
+import argparse
+import concurrent.futures
+import contextlib
+import json
+import shutil
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+POSTGRES_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
+PRIMARY_PORT, STANDBY_PORT = 5432, 5433  # They only name the sockets in the private directory.
+HISTORY_DAY_COUNT = 20
+TOKENS_PER_REQUEST = 200
+MAX_ACCEPT_P99_MS = 50
+MIN_FREE_BYTES = 2**30
+
+SERVER_SETTINGS = """
+listen_addresses = ''
+unix_socket_directories = '{directory}'
+shared_buffers = 1GB
+max_wal_size = {max_wal_size}
+wal_compression = lz4
+archive_command = 'pgbackrest --config={directory}/pgbackrest.conf --stanza=soak archive-push %p'
+"""
+
+BACKUP_SETTINGS = """
+[global]
+repo1-path={directory}/repository
+repo1-retention-full=1
+lock-path={directory}/locks
+log-level-file=off
+backup-standby=y
+compress-type=zst
+compress-level=1
+[soak]
+pg1-path={directory}/primary
+pg1-socket-path={directory}
+pg2-path={directory}/standby
+pg2-socket-path={directory}
+pg2-port=5433
+"""
+
+# Tenants are log-uniform, as in the load.
+HISTORY_STATEMENT = """
+INSERT INTO archived_requests
+  SELECT tenant, time, n, 0, 55108, 1000, 400, 96, 200,
+         'cmpl-' || lpad(to_hex(time * 1000), 12, '0') || left(md5(n::text), 20),
+         left(md5(tenant::text), 12), 'completed'
+  FROM (SELECT n, floor(400 ^ random()), {midnight} + n * 86400 / {row_count}
+        FROM generate_series(0::bigint, {row_count} - 1) AS n) AS items (n, tenant, time)
+"""
+
+SIZE_QUERY = """
+SELECT json_object_agg(name, size) FROM (
+  SELECT coalesce(pg_partition_root(relid), relid)::regclass::text AS name,
+         round(sum(pg_total_relation_size(relid)) / 1e6) AS size
+  FROM pg_stat_user_tables GROUP BY 1 ORDER BY 1) AS sizes WHERE size > 0
+"""
+
+
+def run_program(*command: object) -> str:
+    return subprocess.run(list(map(str, command)), check=True, stdout=subprocess.PIPE,
+                          text=True).stdout.strip()
+
+
+class SoakLedger:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.url = f"host={directory} port={PRIMARY_PORT} dbname=postgres"
+
+    def run_sql(self, statement: str) -> str:
+        return run_program("psql", "-XAtq", self.url, "--command", statement)
+
+    def run_pgbackrest(self, *arguments: str) -> None:
+        run_program("pgbackrest", f"--config={self.directory}/pgbackrest.conf", "--stanza=soak",
+                    *arguments)
+
+    @contextlib.contextmanager
+    def run_server(self, name: str, options: str) -> Iterator[None]:
+        command = [POSTGRES_DIRECTORY / "pg_ctl", "--pgdata", self.directory / name]
+        run_program(*command, "start", "--log", self.directory / f"{name}.log", "-o", options)
+        try:
+            yield
+        finally:
+            run_program(*command, "stop", "--mode=fast")
+
+    def create_history(self, arguments: argparse.Namespace) -> None:
+        run_program(POSTGRES_DIRECTORY / "initdb", "--data-checksums", "--no-locale", "-EUTF8",
+                    "--auth=trust", self.directory / "primary")
+        with open(self.directory / "primary/postgresql.conf", "a") as file:
+            file.write(SERVER_SETTINGS.format(directory=self.directory,
+                                              max_wal_size=arguments.max_wal_size))
+        (self.directory / "pgbackrest.conf").write_text(
+            BACKUP_SETTINGS.format(directory=self.directory))
+        midnights = [(int(time.time()) // 86400 - age) * 86400
+                     for age in range(1, HISTORY_DAY_COUNT + 1)]
+        with self.run_server("primary", "-c fsync=off"):
+            run_program(arguments.program, self.url, 0, 1, 0, 0)  # Applies the migrations.
+            self.run_sql("INSERT INTO tenants (name, max_streams, expert_calls_per_second, weight, "
+                         "is_suspended, monthly_expert_calls) "
+                         "SELECT n, -1, -1, 1, false, 1e15 FROM generate_series(1, 400) AS n")
+            self.run_sql(f"SELECT create_partition(unnest(ARRAY{midnights}))")
+            with concurrent.futures.ThreadPoolExecutor(4) as executor:
+                list(executor.map(self.run_sql, (HISTORY_STATEMENT.format(
+                    midnight=midnight, row_count=arguments.rows // HISTORY_DAY_COUNT)
+                    for midnight in midnights)))
+            self.run_sql("VACUUM (FREEZE, ANALYZE) archived_requests")
+            self.run_sql("CHECKPOINT")
+
+    @contextlib.contextmanager
+    def run_replicated(self) -> Iterator[None]:
+        with self.run_server("primary", "-c archive_mode=on -c synchronous_standby_names=standby"):
+            run_program(POSTGRES_DIRECTORY / "pg_basebackup", "--checkpoint=fast", "-R",
+                        "--create-slot", "--slot=standby", "--pgdata", self.directory / "standby",
+                        "--dbname", f"{self.url} application_name=standby")
+            with self.run_server("standby", f"-p {STANDBY_PORT}"):
+                self.run_pgbackrest("stanza-create")
+                self.run_pgbackrest("check")
+                run_program("sync", "--file-system", self.directory)
+                self.run_sql("SELECT require_replication()")
+                yield
+
+
+def repeat_backups(ledger: SoakLedger, stop_event: threading.Event) -> int:
+    backup_count = 0
+    while not stop_event.is_set():
+        ledger.run_pgbackrest("--type=full", "backup")
+        backup_count += 1
+    return backup_count
+
+
+def expire_history(ledger: SoakLedger, interval_seconds: float,
+                   stop_event: threading.Event) -> None:
+    """Shortens the retention period by a day whenever a day's rows have arrived."""
+    for day_count in range(HISTORY_DAY_COUNT - 1, 0, -1):
+        if stop_event.wait(interval_seconds):
+            return
+        ledger.run_sql("SELECT pg_advisory_xact_lock(hashtext('moeserve archive'));"
+                       f"SELECT maintain_archive('15 min', '{day_count} days', '0')")
+
+
+def run_soak(ledger: SoakLedger, arguments: argparse.Namespace) -> dict[str, Any]:
+    """Returns the results of the whole run."""
+    command = [arguments.program, ledger.url, arguments.rate, arguments.resume_window, 60,
+               arguments.minutes]
+    stop_event = threading.Event()
+    with (concurrent.futures.ThreadPoolExecutor() as executor,
+          subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE) as load):
+        backups = executor.submit(repeat_backups, ledger, stop_event)
+        expiry = executor.submit(expire_history, ledger,
+                                 arguments.rows / HISTORY_DAY_COUNT / arguments.rate, stop_event)
+        try:
+            assert load.stdout
+            for minute in range(1, arguments.minutes + 1):
+                sample = {"minute": minute} | json.loads(load.stdout.readline())
+                free_bytes = shutil.disk_usage(ledger.directory).free
+                print(json.dumps(sample | {"free_mb": free_bytes // 10**6, "table_mb": json.loads(
+                    ledger.run_sql(SIZE_QUERY) or "{}")}), flush=True)
+                if free_bytes < MIN_FREE_BYTES:
+                    sys.exit(f"error: {ledger.directory} has only {free_bytes} bytes free")
+            totals: dict[str, Any] = json.loads(load.communicate()[0])
+        finally:
+            stop_event.set()
+            load.terminate()
+            ledger.run_sql("CHECKPOINT")  # The last backup may be waiting for a spread one.
+    expiry.result()
+    return totals | {"backup_count": backups.result()}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--program", default="build/ledger_soak_benchmark", help="the load")
+    parser.add_argument("--rate", type=int, default=3000, help="requests per second")
+    parser.add_argument("--minutes", type=int, default=30, help="duration of the load")
+    parser.add_argument("--rows", type=int, default=6_000_000, help="archived at the start")
+    parser.add_argument("--resume-window", type=int, default=30,
+                        help="in seconds; 900 needs 35 GB more of TMPDIR at the default rate")
+    parser.add_argument("--max-wal-size", default="1536MB", help="of each server")
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="ledger-soak-") as directory:
+        ledger = SoakLedger(Path(directory))
+        ledger.create_history(arguments)
+        with ledger.run_replicated():
+            start_time, start_lsn = int(time.time()), ledger.run_sql("SELECT pg_current_wal_lsn()")
+            results = run_soak(ledger, arguments)
+            results |= json.loads(ledger.run_sql(f"""SELECT json_build_object(
+              'wal_mb', round((pg_current_wal_lsn() - '{start_lsn}') / 1e6),
+              'history_row_count', (SELECT count(*) FROM archived_requests
+                                    WHERE created_time < {start_time}),
+              'new_row_count', (SELECT count(*) FROM requests) + (
+                SELECT count(*) FROM archived_requests WHERE created_time >= {start_time}),
+              'billed_token_count', (SELECT sum(completion_sum)
+                                     FROM tenants, get_usage(id, 0, 1::bigint << 40)))"""))
+    request_count = results["accepted_count"]
+    has_passed = (results["total_error_count"] == 0 and results["new_row_count"] == request_count
+                  and results["billed_token_count"] == request_count * TOKENS_PER_REQUEST
+                  and results["accept_p99_ms"] < MAX_ACCEPT_P99_MS)
+    print(json.dumps(results | {"has_passed": has_passed}))
+    sys.exit(0 if has_passed else 1)
+
+
+if __name__ == "__main__":
+    main()
