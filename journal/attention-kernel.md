@@ -148,6 +148,21 @@ Not built:
   time is waiting, so this is the largest remaining gain. The prefetcher can pace such a call, but urgent
   steps would wait for background work. Built later, it gained 1%; see [task-pairing.md](task-pairing.md).
 
+## Fewer instructions with AVX2, which was slower
+
+With AVX2, the keys take 47% of prefill attention, the values 37% and the softmax 13%. I replaced both products. Keys used `vpmaddubsw`, with a list of
+each head's overflowing pairs. Values added four groups in 16 bits, and groups whose weights could overflow that sum were multiplied separately.
+The bits were equal, and the inner loops had about a quarter fewer instructions.
+
+| Speed, by the method of [prefetch-level.md](prefetch-level.md) | Zen 3 | Zen 4 |
+|---|---|---|
+| Prefill at context 1,000 | ×0.97, 1.00, 0.99 | ×0.95; 0.90 with flatter attention |
+| Prefill at context 330 | ×0.93, 0.94, 0.94 | ×0.94 |
+| Decode | ×0.94, 0.96, 0.94 | ×0.93 |
+
+The key product has two multiplications per 32 products either way, and those pipes bound it. The value product lost its gain to
+finding and multiplying the outliers. Not kept.
+
 ## Cost
 
 Three head sizes, three group sizes and five targets make 45 unrolled instances. With full ASan and UBSan

@@ -160,6 +160,28 @@ The gain is larger when the core is shared (×1.20 for a layer in a run on a fas
 its rows are too short to repay the search. I accepted that for a preset that exists for tests. AVX2
 remains about four times slower than VNNI, which is the ratio of the multiply pipes' limits.
 
+### Longer sums for all inputs
+
+A 16-bit sum may wrap around if a constant per run first removes the bias of the weights. It is then exact whenever the magnitudes of its
+inputs total at most 255, which by estimate holds for 99% of the runs of two groups in a normalized row. By the count of multiplications
+I expected ×1.33. Inner loops in assembly on two cores of Zen 4, the first probably shared with another thread; median GMAC/s:
+
+| Groups per 16-bit sum | 1 | 2 | 4 | 8 | 16 |
+|---|---|---|---|---|---|
+| Without the constant | 70; 94 | 73; 115 | 85; 130 | 95; 139 | |
+| With it | | 64; 100 | 77; 118 | 89; 132 | 96; 141 |
+
+The addition and its broadcast cost what the multiplication saves, so it was not built. Unrolling the loop twice gave ×0.99 to 1.03.
+
+## Shorter parts for `large`
+
+A decode step waits for the prefill task on each core, and a part with 60 rows took about 0.6 ms with VNNI on Zen 4 and 1.4 ms with AVX2.
+Fewer rows per invocation would read the weights more often. The activations are therefore divided by columns, into up to six parts, and only
+the down projection by rows, into up to three. Calls of 24 and 256 rows run at ×0.99 to 1.01. Projections are divided by rows likewise.
+
+On 28 cores of Zen 3 with 10 clients, on a host with steal time, two runs each: the p99 gap fell from 87 and 88 ms to 79 and 75, and throughput
+was 5.7 and 4.9 tokens/s per core before, and 5.4 and 5.7 after.
+
 ## Work per row
 
 | Change | Before | After |

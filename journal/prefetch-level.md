@@ -45,3 +45,5 @@ profile shows the loads of the keys missing as if nothing had been prefetched. I
 | A second prefetch of the weights, into L1 | ×0.89 to 0.99 |
 | KV blocks 8 or 16 ahead instead of 4 | ×1.00; 0.97 |
 | Touching the 4 KB pages of 4 or 16 blocks at once, so that their page walks overlap | ×0.93; 0.96 |
+| The first panel of a task into L2 too; its first KV span | ×0.98 to 1.02; 0.97 to 1.00 |
+| Expert tasks of 400 instead of 160 µs, so that each has a hot expert | ×1.08 at 50 rows (AVX2: 1.02), 1.01 at 256. That is under 1% of a token, and leaves one task per thread, so a late thread would delay the layer |

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/status_testing.h"
+#include "model/kernels/instruction_set.h"
 #include "model/model_testing.h"
 #include "model/reference/token_loop.h"
 #include "orchestrator/execution/local_expert_client_testing.h"
@@ -200,6 +201,17 @@ TEST_F(SchedulerTest, PrefixIsReusedOnlyAfterItIsPublished) {
   EXPECT_EQ(contained->sequence->cached_token_count, 127);
   ExpectReferenceTokens(*diverging);
   ExpectReferenceTokens(*contained);
+}
+
+TEST_F(SchedulerTest, ProjectsSegmentInSeveralTasksIfArithmeticIsSlow) {
+  CreateScheduler(3);
+  OverrideNominalMacsPerSecond(1e8);
+
+  const Stream* stream = StartStream(MakeRequest(171, 3));
+  RunUntilIdle();
+
+  OverrideNominalMacsPerSecond(0);
+  ExpectReferenceTokens(*stream);
 }
 
 TEST_F(SchedulerTest, ReplayContinuesWithIdenticalTokens) {
