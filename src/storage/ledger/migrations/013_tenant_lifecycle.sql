@@ -34,12 +34,9 @@ CREATE INDEX ON tenant_changes (version, number);
 
 CREATE FUNCTION log_tenant_change(tenant bigint)
 RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  new_number bigint;
 BEGIN
   INSERT INTO tenant_changes (version, tenant_id)
-    SELECT version, tenant FROM tenant_version RETURNING number INTO new_number;
-  DELETE FROM tenant_changes WHERE number < new_number - 10000;
+    SELECT version, tenant FROM tenant_version;
 END $$;
 SELECT log_tenant_change(NULL);
 
@@ -48,6 +45,8 @@ RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   UPDATE tenant_version SET version = gen_random_uuid();
   PERFORM log_tenant_change(NULL);
+  DELETE FROM tenant_changes
+    WHERE number < (SELECT max(number) - 10000 FROM tenant_changes);
   RETURN NULL;
 END $$;
 
