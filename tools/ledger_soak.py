@@ -42,6 +42,7 @@ log-level-file=off
 backup-standby=y
 compress-type=zst
 compress-level=1
+process-max=2
 [soak]
 pg1-path={directory}/primary
 pg1-socket-path={directory}
@@ -183,7 +184,7 @@ def main() -> None:
     parser.add_argument("--program", default="build/ledger_soak_benchmark", help="the load")
     parser.add_argument("--rate", type=int, default=3000, help="requests per second")
     parser.add_argument("--minutes", type=int, default=30, help="duration of the load")
-    parser.add_argument("--rows", type=int, default=6_000_000, help="archived at the start")
+    parser.add_argument("--rows", type=int, default=3_000_000, help="archived at the start")
     parser.add_argument("--resume-window", type=int, default=30,
                         help="in seconds; 900 needs 35 GB more of TMPDIR at the default rate")
     parser.add_argument("--max-wal-size", default="1536MB", help="of each server")
