@@ -21,22 +21,22 @@ class HostSlowdown {
                           ToSeconds(expected_latency + kLatencyOffset);
     // The mean covers about a second, but at least two and at most ten calls.
     const double weight = std::clamp(ToSeconds(now - update_time_), 0.1, 0.5);
-    ratio_ = std::lerp(ratio_, std::min(sample, 2 * kMaxRatio), weight);
+    ratio_ = std::lerp(ratio_, std::min(sample, kMaxRatio), weight);
     update_time_ = now;
   }
 
   double PredictRatio(TimePoint now) const {
-    return std::max(std::min(ratio_, 1.0),
-                    std::min(ratio_, kMaxRatio) -
-                        kRecoveryPerSecond * ToSeconds(now - update_time_));
+    return std::max(
+        std::min(ratio_, 1.0),
+        ratio_ * std::exp(-kRecoveryPerSecond * ToSeconds(now - update_time_)));
   }
 
  private:
   // Added to both latencies, so that fractions of a millisecond move no calls.
   static constexpr Duration kLatencyOffset = std::chrono::milliseconds(1);
   // Together: even the slowest host is tried again within 20 s.
-  static constexpr double kMaxRatio = 2;
-  static constexpr double kRecoveryPerSecond = 0.05;
+  static constexpr double kMaxRatio = 4;
+  static constexpr double kRecoveryPerSecond = 0.07;
 
   double ratio_ = 1;
   TimePoint update_time_;

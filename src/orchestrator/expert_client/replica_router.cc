@@ -28,9 +28,10 @@ constexpr double kToleratedLatencyRatio = 1.02;
 constexpr double kToleratedLocalLatencyRatio = 1.5;
 // A host that is 10% above the tolerated latency keeps a tenth of its calls.
 constexpr int kLatencyExponent = 24;
-// Prefill calls count the hosts that decode calls prefer as this much slower,
-// and so use the others.
-constexpr double kDecodeHostPenalty = 0.3;
+// A host's prefill latency is divided by the square of its relative decode
+// latency, up to this factor, so that prefill leaves the hosts that decode
+// uses.
+constexpr double kMaxPrefillDiscount = 2;
 // The CPU time of a message between machines. A batch of experts that are read
 // faster than that is split only within a machine.
 constexpr double kRemoteMessageSeconds = 200e-6;
@@ -238,12 +239,20 @@ ReplicaRouter::Candidates ReplicaRouter::ListReplicas(int layer, TimePoint now,
 
 void ReplicaRouter::PredictSlowdowns(std::span<Candidate> replicas,
                                      Priority priority, TimePoint now) {
-  const bool is_background = priority == Priority::kBackground;
-  if (is_background) PredictSlowdowns(replicas, Priority::kUrgent, now);
-  for (Candidate& replica : replicas) {
-    replica.slowdown = replica.host->slowdowns[priority].PredictRatio(now);
-    if (is_background)
-      replica.slowdown *= 1 + kDecodeHostPenalty * replica.kept_fraction;
+  for (Candidate& replica : replicas)
+    replica.slowdown = replica.host->slowdowns.urgent.PredictRatio(now);
+  if (priority == Priority::kBackground) {
+    const double lowest =
+        std::ranges::min(replicas, {}, &Candidate::slowdown).slowdown;
+    for (Candidate& replica : replicas) {
+      const double discount =
+          replica.host->is_local
+              ? 1
+              : std::min(std::pow(replica.slowdown / lowest, 2),
+                         kMaxPrefillDiscount);
+      replica.slowdown =
+          replica.host->slowdowns[priority].PredictRatio(now) / discount;
+    }
   }
   const double tolerated_slowdown =
       (replicas[0].host->is_local ? kToleratedLocalLatencyRatio
