@@ -15,29 +15,31 @@ constexpr size_t kPrefixKeyTokenCount = 32;
 // Costs are in seconds of prefill delay. journal/session-routing.md has the
 // measurements behind these constants.
 
-// The prefill time that a cache hit saves counts this often, since a miss also
-// delays later requests.
-constexpr double kCachedTimeWeight = 10;
+// The prefill time that a cache hit saves counts this often, times the speedup
+// of the prefill. So a conversation stays where it is, while a tenant's prefix,
+// which is cached again after one miss, can follow its experts.
+constexpr double kCachedTimeWeight = 9;
+constexpr double kMaxCacheSpeedup = 5;
 // The cost of holding exactly one's share of the sessions. It grows with the
 // fourth power of the session count, so it bounds every affinity.
 constexpr double kFullShareSeconds = 1;
 constexpr double kSessionCountSlack = 8;
 // The cost of one nat of `expert_cross_entropy`. Unrelated requests add
 // about 1.
-constexpr double kDivergenceSeconds = 4;
+constexpr double kDivergenceSeconds = 8;
 // The cost of a link's token messages, which its sessions share.
 constexpr double kLinkSeconds = 0.1;
 // With fewer sessions per orchestrator, cohorts are too small to share weight
 // reads or messages, so these two costs fade.
 constexpr double kSharingSessionCount = 64;
 // The cost of having been full all of the last second.
-constexpr double kSaturationSeconds = 4;
+constexpr double kSaturationSeconds = 8;
 // The cost of not using the first orchestrator in a prefix's rendezvous order,
 // where its requests meet until one of them is reported as cached.
 constexpr double kRendezvousSeconds = 0.015;
 // In an overload, each orchestrator has room for moments. Requests that chased
 // these would lose every affinity, and so lower the capacity.
-constexpr double kMaxSpareFullFraction = 0.5;
+constexpr double kMaxSpareFullFraction = 0.25;
 // A full orchestrator still admits a recovery, unless it lacks memory.
 constexpr double kFullRecoverySeconds = 0.3;
 // All gateways replay a lost orchestrator's streams at once, from equal
@@ -121,15 +123,20 @@ double ComputeLoadSeconds(const OrchestratorCandidate& candidate,
 
 // Returns the cost of the work that depends on the choice of `candidate`.
 double ComputeAffinitySeconds(const OrchestratorCandidate& candidate,
+                              const RoutingRequest& request,
                               const ClusterLoad& cluster) {
   // An orchestrator without a profile suits any request.
   const double divergence =
       candidate.expert_cross_entropy.value_or(cluster.min_cross_entropy) -
       cluster.min_cross_entropy;
+  const double cache_speedup =
+      std::min(kMaxCacheSpeedup,
+               request.token_count /
+                   (request.token_count - candidate.cached_token_count + 1.0));
   return cluster.sharing_weight *
              (kDivergenceSeconds * divergence +
               kLinkSeconds / std::sqrt(1 + candidate.own_session_count)) -
-         kCachedTimeWeight * candidate.cached_token_count *
+         kCachedTimeWeight * cache_speedup * candidate.cached_token_count *
              cluster.mean_seconds_per_token;
 }
 
@@ -146,7 +153,7 @@ size_t SelectForNewRequest(std::span<const OrchestratorCandidate> candidates,
   for (const OrchestratorCandidate& candidate : candidates) {
     costs.emplace_back(candidate.is_full && cluster.has_spare_capacity,
                        ComputeLoadSeconds(candidate, request, cluster) +
-                           ComputeAffinitySeconds(candidate, cluster) +
+                           ComputeAffinitySeconds(candidate, request, cluster) +
                            (&candidate == &preferred ? 0 : kRendezvousSeconds));
   }
   return std::ranges::min_element(costs) - costs.begin();

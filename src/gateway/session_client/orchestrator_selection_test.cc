@@ -86,7 +86,7 @@ TEST(OrchestratorSelectionTest, SessionShareBoundsExpertAffinity) {
   AddSessions(30, candidates);
   EXPECT_EQ(candidates[3].session_count, 130);
   AddSessions(1370, candidates);
-  EXPECT_LT(candidates[3].session_count, 1.6 * 200);
+  EXPECT_LT(candidates[3].session_count, 1.9 * 200);
 }
 
 TEST(OrchestratorSelectionTest, SpreadsRecoveriesThatSeeEqualReports) {
@@ -131,6 +131,15 @@ TEST_F(PrefillDelaySelectionTest, LongerCachedPrefixIsWorthMoreDelay) {
   first_.cached_token_count = 128;
   EXPECT_FALSE(IsFirstSelected());
   first_.cached_token_count = 1280;
+  EXPECT_TRUE(IsFirstSelected());
+}
+
+TEST_F(PrefillDelaySelectionTest, ConversationStaysButPrefixFollowsExperts) {
+  first_.expert_cross_entropy = 6;
+
+  first_.cached_token_count = 1216;
+  EXPECT_FALSE(IsFirstSelected());
+  first_.cached_token_count = 2816;
   EXPECT_TRUE(IsFirstSelected());
 }
 
