@@ -52,7 +52,14 @@ void PlacementManager::UpdateScaling(TimePoint now) {
   has_calls_ = sample.has_calls;
   scaling_ = autoscaler_.Update(sample, now);
   rollout_.set_releases_early(autoscaler_.ShouldReleaseEarly(sample, now));
-  if (!scaling_.may_replicate || !options_.should_measure_host_speed) {
+  // Orchestrators then follow the hosts' speeds faster than a plan can.
+  const bool has_all_choices =
+      scaling_.needs_latency_choices &&
+      std::ranges::all_of(placement(), [](const LayerReplicas& replicas) {
+        return std::ssize(replicas) >= kLatencyChoiceCount;
+      });
+  if (!scaling_.may_replicate || has_all_choices ||
+      !options_.should_measure_host_speed) {
     host_speeds_.Clear();
   } else {
     host_speeds_.Update(SampleHostThroughputs(membership_), now);
