@@ -50,6 +50,21 @@ TEST_F(SchedulingTest, ClusterKeepsGoodputUnderOverload) {
       MakeClusterScenario(Layout::kBothRoles, /*worker_count=*/3, /*rate=*/18));
 }
 
+TEST_F(SchedulingTest, LargeTenantsShareByWeightAndLeaveOthersGood) {
+  Scenario scenario = MakeOneMachineScenario(/*core_count=*/8, /*rate=*/4.4);
+  scenario.window = {15, 75};
+  scenario.traffic.weighted_tenants = {{.rate = 33, .weight = 1},
+                                       {.rate = 33, .weight = 3}};
+
+  const SimulationResult result = RunScenario(scenario);
+
+  const int light_tenant = scenario.traffic.workload.tenant_count;
+  EXPECT_GE(SumWorkload(result).GetGoodFraction(), kMinGoodFraction);
+  EXPECT_NEAR(1.0 * CountComputedTokens(result, light_tenant + 1) /
+                  CountComputedTokens(result, light_tenant),
+              3, 0.6);
+}
+
 TEST_F(SchedulingTest, LongStreamsOfOneTenantLeaveOthersGood) {
   Scenario scenario = MakeOneMachineScenario(/*core_count=*/4, /*rate=*/3);
   scenario.window = {5, 150};

@@ -36,6 +36,13 @@ double FairQueue::GetStartTag(const TenantAccount& account,
          (is_replay ? kReplayCreditSeconds / account.weight : 0);
 }
 
+bool FairQueue::IsFarBehind(const TenantAccount& account, bool is_replay,
+                            const TenantAccount& other) const {
+  return GetStartTag(account, is_replay) +
+             kBurstCreditSeconds / 2 / account.weight <
+         GetStartTag(other, /*is_replay=*/false);
+}
+
 void FairQueue::RecordAdmission(TenantAccount& account, bool is_replay,
                                 double service_seconds) {
   const double start_tag = GetStartTag(account, is_replay);

@@ -37,6 +37,11 @@ class FairQueue {
   // requests until its tenant has used a fixed credit.
   double GetStartTag(const TenantAccount& account, bool is_replay) const;
 
+  // Returns whether `account` has had less service than `other` by over half of
+  // the burst credit.
+  bool IsFarBehind(const TenantAccount& account, bool is_replay,
+                   const TenantAccount& other) const;
+
   // Advances the virtual time to the request's tag, and charges its prefill.
   void RecordAdmission(TenantAccount& account, bool is_replay,
                        double service_seconds);

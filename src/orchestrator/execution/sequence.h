@@ -72,8 +72,8 @@ struct Sequence {
   int cached_token_count = 0;
   int scheduled_count = 0;  // Positions that are cached or have had a segment.
 
-  TimePoint arrival_time;
-  TimePoint deadline;  // Of the next token.
+  TimePoint arrival_time;  // At the gateway.
+  TimePoint deadline;      // Of the next token.
   // The time of the next token that gives a mean gap of one period.
   TimePoint mean_gap_deadline;
 

@@ -147,24 +147,19 @@ TimePoint DecodePlanner::GetLaunchTime(bool is_paced) const {
                                   (1 - 1 / std::max(1.0, load_.row_count))));
 }
 
-// The headroom is that of the time that round trips leave, twice: once for
-// changes of speed, and once so that prefill has time to give up.
+// Headroom applies to the time that round trips leave: once for changes of
+// speed, and again as far as that time is all there is for prefill too.
 double DecodePlanner::GetMaxPassSeconds() const {
-  return std::lerp(GetGapLimitSeconds(), cost_model_.GetMinNetworkSeconds(),
-                   2 * options_.headroom);
+  const double limit_seconds = GetGapLimitSeconds();
+  const double free_fraction =
+      1 - cost_model_.GetMinNetworkSeconds() / limit_seconds;
+  return limit_seconds *
+         (1 - options_.headroom * free_fraction * (1 + free_fraction));
 }
 
 bool DecodePlanner::IsFeasible(RowLoad load) const {
   return MakePlan(load, GetMaxPassSeconds()).pass_seconds <=
          GetMaxPassSeconds();
-}
-
-double DecodePlanner::GetUsedHeadroomFraction() const {
-  if (load_.empty()) return 0;
-  const double headroom_seconds = GetGapLimitSeconds() - GetMaxPassSeconds();
-  return std::clamp(
-      1 + (plan_.pass_seconds - GetMaxPassSeconds()) / headroom_seconds, 0.0,
-      1.0);
 }
 
 int DecodePlanner::GetMaxCohortRowCount() const {
@@ -233,7 +228,7 @@ DecodePlanner::RowLimits DecodePlanner::UpdateRowLimits() {
   if (!has_small_tenant) return limits;
   const double prompt_seconds =
       cost_model_.GetBusySeconds(Priority::kBackground, prompt_load) *
-      GetPeriodSeconds() / kPrefillWindowSeconds;
+      GetPeriodSeconds() / ToSeconds(options_.first_token_limit / 2);
   for (bool can_cut = !large_accounts.empty(); can_cut;
        level *= 1 - kMinShareFraction) {
     can_cut = false;

@@ -59,9 +59,6 @@ class DecodePlanner {
     return load_.empty() ? 0 : plan_.busy_seconds / GetPeriodSeconds();
   }
 
-  // Rises from 0 to 1 as a pass approaches the longest feasible one.
-  double GetUsedHeadroomFraction() const;
-
   int GetMaxCohortRowCount() const;
   bool empty() const { return queue_.empty(); }
 

@@ -8,6 +8,9 @@
 namespace moeserve {
 namespace {
 
+// Seconds of prefill work in flight, besides that on the network. Less would
+// idle cores or shrink the cohorts, and more would delay first tokens.
+constexpr double kPrefillWindowSeconds = 0.22;
 // Added to the deadline of a tenant that offers many times its quota, so that
 // it follows that of any other prompt.
 constexpr auto kFloodingTenantDelay = std::chrono::seconds(4);
@@ -17,17 +20,23 @@ constexpr int kMinCohortRowCount = 256;
 constexpr int kMaxCohortRowCount = 2048;
 // The same between machines, where each call has a fixed CPU cost, and a long
 // message delays decode calls.
-constexpr int kRemoteCohortRowCount = 512;
+constexpr int kRemoteCohortRowCount = 768;
 // Seconds of a prefill pass in queues, above which more work in flight would
 // only delay first tokens.
 constexpr double kMaxQueueSeconds = 0.13;
 // The least fraction of the machine that prefill plans with, and of the window
 // that queues can close. It keeps cohorts efficient at any load.
 constexpr double kMinPrefillFraction = 0.25;
-
-// Seconds of service that count in a prompt's rank for each second that it can
-// wait. Otherwise, an overload would favor the lengths that can wait longest.
-constexpr double kSlackRankWeight = 0.02;
+// Seconds of service by which a prompt ranks later once it has waited for the
+// first-token limit, so that an overload starts prompts with slack, and earlier
+// if all of it is cached. Their sum is below the burst credit, so a small
+// tenant stays ahead of a flood.
+constexpr double kWaitRankSeconds = 0.5;
+constexpr double kCacheRankSeconds = 0.3;
+// The rate, per admission, and the size of a token bucket of refusals. Once it
+// is empty, the excess load is an overload rather than a burst.
+constexpr double kBurstRefusalFraction = 0.02;
+constexpr double kMaxBurstRefusalCount = 30;
 
 }  // namespace
 
@@ -75,24 +84,21 @@ void PrefillPlanner::UpdateWindow() {
   window_seconds_ =
       free_fraction * (kPrefillWindowSeconds +
                        cost_model_.GetNetworkSeconds(Priority::kBackground));
-  if (!cost_model_.HasLocalExperts()) {
-    // Other orchestrators share the hosts, and decode messages the network.
+  const RowLoad row = {1, kPromptTokensWithinLimit};
+  if (cost_model_.HasLocalExperts()) {
+    cohort_load_ =
+        row * std::clamp<double>(window_seconds_ / 2 / GetServiceSeconds(row),
+                                 kMinCohortRowCount, kMaxCohortRowCount);
+  } else {
+    cohort_load_ = row * kRemoteCohortRowCount;
+    // The queue time shows what other orchestrators take of the hosts.
     const double queue_factor =
         kMaxQueueSeconds /
         std::max(kMaxQueueSeconds,
                  cost_model_.GetQueueSeconds(Priority::kBackground));
-    const double decode_factor = std::lerp(
-        1, kMinPrefillFraction, decode_planner_.GetUsedHeadroomFraction());
-    window_seconds_ *= std::max(kMinPrefillFraction,
-                                queue_factor * queue_factor * decode_factor);
+    window_seconds_ *=
+        std::max(kMinPrefillFraction, queue_factor * queue_factor);
   }
-  const RowLoad row = {1, kPromptTokensWithinLimit};
-  const double row_seconds = GetServiceSeconds(row);
-  cohort_load_ =
-      row * (cost_model_.HasLocalExperts()
-                 ? std::clamp<double>(window_seconds_ / 2 / row_seconds,
-                                      kMinCohortRowCount, kMaxCohortRowCount)
-                 : kRemoteCohortRowCount);
   window_seconds_ = std::max(window_seconds_, 2 * cohort_seconds());
   service_rate_ =
       std::min(free_fraction,
@@ -108,12 +114,22 @@ void PrefillPlanner::UpdatePlan() {
            sequence.GetUnscheduledLoad().empty();
   });
   queued_seconds_ = committed_seconds_ = 0;
+  // An overload would favor long prompts if they could wait longer than this.
+  const Duration max_wait_time =
+      options_.first_token_limit - PredictPrefillTime(RowLoad::FromRange(0, 1));
   for (Entry& entry : entries_) {
     const RowLoad load = entry.sequence->GetUnscheduledLoad();
     entry.can_expire &= entry.sequence->is_waiting();
     entry.service_seconds = GetServiceSeconds(load);
     entry.latest_start_time =
         entry.sequence->deadline - PredictPrefillTime(load);
+    if (IsOverloaded() && entry.can_expire &&
+        !entry.sequence->request.is_tenant_flooding) {
+      entry.latest_start_time =
+          std::min(entry.latest_start_time,
+                   entry.sequence->arrival_time + max_wait_time);
+    }
+    entry.launch_duration = FromSeconds(entry.service_seconds / service_rate_);
     queued_seconds_ += entry.service_seconds;
     if (!entry.can_expire) committed_seconds_ += entry.service_seconds;
   }
@@ -174,9 +190,7 @@ bool PrefillPlanner::HasExcessBacklog(const TenantAccount& account) const {
 bool PrefillPlanner::CanMeetDeadlines(const EntryList& entries,
                                       TimePoint start_time) const {
   return std::ranges::all_of(entries, [&](const Entry* entry) {
-    return std::exchange(start_time,
-                         start_time + FromSeconds(entry->service_seconds /
-                                                  service_rate_)) <=
+    return std::exchange(start_time, start_time + entry->launch_duration) <=
            entry->latest_start_time;
   });
 }
@@ -201,55 +215,94 @@ std::shared_ptr<Sequence> PrefillPlanner::SelectSequence(Predicate can_admit,
     }
   }
   if (candidates.empty()) return nullptr;
-  std::ranges::stable_sort(candidates, {}, &Entry::latest_start_time);
-  if (CanMeetDeadlines(candidates, now)) return candidates.front()->sequence;
+  std::ranges::stable_sort(candidates, {}, [](const Entry* entry) {
+    return entry->latest_start_time + entry->launch_duration;
+  });
+  const bool needs_fairness =
+      std::ranges::any_of(candidates, [this](const Entry* entry) {
+        return entry->sequence->request.is_recovery ||
+               HasExcessBacklog(*entry->sequence->account);
+      });
+  return (IsOverloaded() ||
+                  (needs_fairness && !CanMeetDeadlines(candidates, now))
+              ? SelectByFairShare(candidates, now)
+              : SelectForFewestRefusals(candidates, now))
+      ->sequence;
+}
 
+bool PrefillPlanner::IsOverloaded() const {
+  return refusal_debt_ > kMaxBurstRefusalCount;
+}
+
+// The Moore-Hodgson algorithm: in the order of deadlines, leave out the longest
+// prompt so far whenever one would be late.
+const PrefillPlanner::Entry* PrefillPlanner::SelectForFewestRefusals(
+    const EntryList& candidates, TimePoint start_time) {
+  EntryList schedule;
+  for (const Entry* entry : candidates) {
+    schedule.push_back(entry);
+    while (start_time > entry->latest_start_time) {
+      const Entry* longest =
+          std::ranges::max(schedule, {}, [](const Entry* scheduled) {
+            return std::pair(scheduled->can_expire, scheduled->launch_duration);
+          });
+      if (!longest->can_expire) break;
+      start_time -= longest->launch_duration;
+      std::erase(schedule, longest);
+      if (longest == entry) break;
+    }
+    start_time += entry->launch_duration;
+  }
+  return schedule.empty() ? candidates.front() : schedule.front();
+}
+
+double PrefillPlanner::GetFairRank(const Entry& entry, TimePoint now) const {
+  const Sequence& sequence = *entry.sequence;
+  const double wait_fraction =
+      std::min(1.0, ToSeconds(now - sequence.arrival_time) /
+                        ToSeconds(options_.first_token_limit));
+  return fair_queue_.GetStartTag(*sequence.account,
+                                 sequence.request.is_recovery) +
+         entry.can_expire *
+             (kWaitRankSeconds * wait_fraction -
+              kCacheRankSeconds * sequence.cached_token_count /
+                  sequence.tokens.size()) /
+             sequence.account->weight;
+}
+
+const PrefillPlanner::Entry* PrefillPlanner::SelectByFairShare(
+    const EntryList& candidates, TimePoint now) const {
   EntryList waiting;
   EntryList admitted;
   for (const Entry* entry : candidates) {
     (entry->sequence->is_waiting() ? waiting : admitted).push_back(entry);
   }
-  if (waiting.empty()) return admitted.front()->sequence;
-  const Entry* next = SelectByFairShare(waiting, now);
+  if (waiting.empty()) return admitted.front();
+  const auto get_rank = [&](const Entry* entry) {
+    return GetFairRank(*entry, now);
+  };
+  const Entry* next = std::ranges::min(waiting, {}, get_rank);
   // A tenant with more backlog than the limit allows cannot hold up the others.
   std::erase_if(admitted, [&](const Entry* entry) {
-    const auto& account = entry->sequence->account;
-    return HasExcessBacklog(*account) &&
+    return HasExcessBacklog(*entry->sequence->account) &&
            !HasExcessBacklog(*next->sequence->account);
   });
   const bool can_pass =
       admitted.empty() ||
-      (next->latest_start_time < admitted.front()->latest_start_time &&
-       CanMeetDeadlines(
-           admitted, now + FromSeconds(next->service_seconds / service_rate_)));
-  return can_pass ? next->sequence : admitted.front()->sequence;
+      (fair_queue_.IsFarBehind(*next->sequence->account,
+                               next->sequence->request.is_recovery,
+                               *admitted.front()->sequence->account) &&
+       next->latest_start_time < admitted.front()->latest_start_time &&
+       CanMeetDeadlines(admitted, now + next->launch_duration));
+  return can_pass ? next : admitted.front();
 }
 
-const PrefillPlanner::Entry* PrefillPlanner::SelectByFairShare(
-    const EntryList& waiting, TimePoint now) const {
-  const auto get_rank = [&](const Entry* entry) {
-    const Sequence& sequence = *entry->sequence;
-    const double slack_seconds =
-        ToSeconds(entry->latest_start_time - sequence.arrival_time);
-    return std::tuple(
-        fair_queue_.GetStartTag(*sequence.account,
-                                sequence.request.is_recovery) +
-            kSlackRankWeight * slack_seconds / sequence.account->weight,
-        entry->can_expire);
-  };
-  const Entry* first = std::ranges::min(waiting, {}, get_rank);
-  EntryList peers;
-  std::ranges::copy_if(
-      waiting, std::back_inserter(peers), [&](const Entry* entry) {
-        return entry->sequence->account == first->sequence->account &&
-               entry->can_expire == first->can_expire;
-      });
-  if (!first->can_expire || CanMeetDeadlines(peers, now)) return peers.front();
-  // Some of these will expire in any order. The newest has the most slack in
-  // which other tenants' prompts can pass it.
-  return std::ranges::max(peers, {}, [](const Entry* entry) {
-    return entry->sequence->arrival_time;
-  });
+void PrefillPlanner::RecordAdmission() {
+  refusal_debt_ = std::max(0.0, refusal_debt_ - kBurstRefusalFraction);
+}
+
+void PrefillPlanner::RecordRefusal() {
+  refusal_debt_ = std::min(refusal_debt_, kMaxBurstRefusalCount) + 1;
 }
 
 std::vector<std::shared_ptr<Sequence>> PrefillPlanner::ListExpiredSequences(

@@ -34,12 +34,16 @@ class PrefillPlanner {
   // Keeps the waiting prompts of a request with several from expiring.
   void CommitGroup(uint64_t group_id);
 
+  // The ratio of these calls distinguishes a burst from an overload.
+  void RecordAdmission();
+  void RecordRefusal();
+
   // Recomputes the limits below and the latest start times, and removes the
   // sequences that are stopped or fully launched.
   void UpdatePlan();
 
-  // Returns the sequence to launch next, or null: the one with the least slack
-  // if all can meet their deadlines, and otherwise the next of the fair queue.
+  // Returns the sequence to launch next, or null: the next of the fair queue
+  // in an overload, and otherwise of the order that refuses the fewest.
   // A waiting sequence must satisfy `can_admit`.
   std::shared_ptr<Sequence> SelectSequence(Predicate can_admit,
                                            RowLoad in_flight_load,
@@ -81,16 +85,23 @@ class PrefillPlanner {
     bool should_redirect = false;
     double service_seconds = 0;
     TimePoint latest_start_time;
+    Duration launch_duration{};  // From its first cohort to the next prompt's.
   };
   using EntryList = std::vector<const Entry*>;
 
   void UpdateWindow();
+  bool IsOverloaded() const;
   bool IsNearlyIdle(RowLoad in_flight_load) const;
   bool HasExcessBacklog(const TenantAccount& account) const;
   // Returns whether `entries`, launched in order from `start_time`, are all
   // likely to meet their deadlines.
   bool CanMeetDeadlines(const EntryList& entries, TimePoint start_time) const;
-  const Entry* SelectByFairShare(const EntryList& waiting, TimePoint now) const;
+  // `candidates` are in the order of their deadlines.
+  static const Entry* SelectForFewestRefusals(const EntryList& candidates,
+                                              TimePoint start_time);
+  const Entry* SelectByFairShare(const EntryList& candidates,
+                                 TimePoint now) const;
+  double GetFairRank(const Entry& entry, TimePoint now) const;
 
   const CostModel& cost_model_;
   const FairQueue& fair_queue_;
@@ -102,6 +113,7 @@ class PrefillPlanner {
   double window_seconds_ = 0;
   RowLoad cohort_load_;
   double service_rate_ = 1;
+  double refusal_debt_ = 0;  // Tokens taken from the bucket of refusals.
 };
 
 }  // namespace moeserve

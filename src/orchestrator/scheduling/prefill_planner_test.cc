@@ -16,6 +16,7 @@ class PrefillPlannerTest : public PlannerFixture {
     auto sequence = MakeSequence(std::move(request), prompt_size);
     sequence->deadline =
         prefill_planner_.ComputeDeadline(sequence->request, now_);
+    sequence->account->prompt_load += sequence->GetUnscheduledLoad();
     prefill_planner_.AddSequence(sequence, /*should_redirect=*/false);
     prefill_planner_.UpdatePlan();
     return sequence;
@@ -38,6 +39,33 @@ TEST_F(PrefillPlannerTest, ShortPromptOfBusiestTenantPassesLongOneIfBothFit) {
   fair_queue_.RecordService(*short_prompt->account, 100);
 
   EXPECT_EQ(SelectSequence(), short_prompt);
+}
+
+TEST_F(PrefillPlannerTest, FollowsDeadlinesInBurstAndFairSharesInOverload) {
+  const auto short_prompt = AddPrompt({.tenant = 0}, 100);
+  fair_queue_.RecordService(*short_prompt->account, 100);
+  now_ += std::chrono::milliseconds(300);
+  for (int tenant = 1; tenant < 100; ++tenant)
+    AddPrompt({.tenant = tenant}, 1000);
+  EXPECT_EQ(SelectSequence(), short_prompt);
+
+  for (int index = 0; index < 100; ++index) prefill_planner_.RecordRefusal();
+  EXPECT_NE(SelectSequence(), short_prompt);
+
+  for (int index = 0; index < 100; ++index) prefill_planner_.RecordAdmission();
+  EXPECT_EQ(SelectSequence(), short_prompt);
+}
+
+TEST_F(PrefillPlannerTest, BurstGivesUpOneLongPromptForSeveralShortOnes) {
+  const auto long_prompt = AddPrompt({.tenant = 0}, 1000);
+  now_ += std::chrono::milliseconds(200);
+  AddPrompt({.tenant = 1}, 300);
+  EXPECT_EQ(SelectSequence(), long_prompt);
+
+  for (int tenant = 2; tenant < 300; ++tenant)
+    AddPrompt({.tenant = tenant}, 300);
+
+  EXPECT_NE(SelectSequence(), long_prompt);
 }
 
 TEST_F(PrefillPlannerTest, SmallTenantPassesBacklogOfAnother) {

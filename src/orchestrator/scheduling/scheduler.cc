@@ -72,7 +72,7 @@ LayerPipeline Scheduler::CreatePipeline(boost::asio::io_context& event_loop,
 std::shared_ptr<Sequence> Scheduler::StartSequence(SequenceRequest request) {
   const TimePoint now = Clock::now();
   auto sequence = std::make_shared<Sequence>(std::move(request), kv_cache_);
-  sequence->arrival_time = now;
+  sequence->arrival_time = now - sequence->request.wait_time;
   sequence->deadline = prefill_planner_.ComputeDeadline(sequence->request, now);
   sequence->account = fair_queue_.GetAccount(sequence->request.tenant,
                                              sequence->request.tenant_weight);
@@ -125,6 +125,7 @@ bool Scheduler::TryAdmitSequence(const std::shared_ptr<Sequence>& sequence,
   fair_queue_.RecordAdmission(
       *sequence->account, request.is_recovery,
       prefill_planner_.GetServiceSeconds(sequence->GetUnscheduledLoad()));
+  prefill_planner_.RecordAdmission();
   if (request.group_id != 0) prefill_planner_.CommitGroup(request.group_id);
   statistics_.cached_token_count += sequence->cached_token_count;
   ++statistics_.admitted_request_count;
@@ -347,6 +348,7 @@ void Scheduler::RefuseExpiredSequences(TimePoint now) {
            [&](const Sequence& waiting) { return CanAdmit(policy, waiting); },
            GetActivity(Priority::kBackground).load, now)) {
     ++statistics_.refused_request_count;
+    if (!sequence->request.has_alternative) prefill_planner_.RecordRefusal();
     FailSequence(*sequence,
                  MakeRefusal(is_waiting_for_memory_
                                  ? Verdict::kKvMemoryFull

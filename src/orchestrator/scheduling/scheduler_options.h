@@ -5,10 +5,6 @@
 
 namespace moeserve {
 
-// Seconds of prefill work in flight, besides that on the network. Less would
-// idle cores or shrink the cohorts, and more would delay first tokens.
-inline constexpr double kPrefillWindowSeconds = 0.22;
-
 struct SchedulerOptions {
   ThreadOptions threads;
   // The limit on a stream's mean gap between tokens.
