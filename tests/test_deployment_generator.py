@@ -91,6 +91,19 @@ def test_hosts_get_only_the_secrets_of_their_roles(tmp_path):
     assert find_hosts("etcd-ca.key") == set()
 
 
+def test_durations_take_units(tmp_path):
+    files = generate_files(
+        EXAMPLE + '[flags.gateway]\ndrain-timeout = "2min"\nretention = "90d"\n', tmp_path)
+
+    assert "TimeoutStopSec=150" in files["edge-1", "etc/systemd/system/moeserve-gateway-0.service"]
+
+
+def test_ledger_admits_the_hosts_of_another_cluster(tmp_path):
+    files = generate_files(EXAMPLE + '[ledger]\nother-clients = ["10.0.1.21"]\n', tmp_path)
+
+    assert '"10.0.1.21"' in files["control-1", "etc/moeserve/ledger-member.json"]
+
+
 def test_removing_a_worker_changes_no_other_host(tmp_path):
     old_files = generate_files(EXAMPLE, tmp_path)
     inventory_text = EXAMPLE[:EXAMPLE.index("[hosts.worker-4]")]
@@ -134,6 +147,10 @@ def test_gateways_share_the_endpoint_and_the_spool(tmp_path, settings, expected_
     ("hosts.worker-4", 'hosts."../x"', "a host name must have 1 to 63"),
     ("gap-limit = 0.12", "gap-limit 0.12", "line 10"),
     ('["gateway"]', '["gateway", "load-balancer"]', "Remove that role, point the endpoint's DNS"),
+    ("[endpoint]", '[backup]\nrepository = "/b"\n[endpoint]', "backup.repository must be an"),
+    ("[endpoint]", '[backup]\nrepo1-type = "s3"\n[endpoint]', "backup.repo1-path must be set"),
+    ("[endpoint]", '[ledger]\nother-clients = ["a"]\n[endpoint]', "ledger.other-clients must be"),
+    ("gap-limit = 0.12", "[flags.gateway]\nretention = 90", "retention must be a duration with a"),
     (TLS_SETTINGS, "", "set endpoint.plain-http = true"),
     (TLS_SETTINGS, "plain-http = false\n", "endpoint.certificate-file is required"),
     ("[endpoint]", "[endpoint]\nplain-http = true", "endpoint.certificate-file must be absent"),

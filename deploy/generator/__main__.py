@@ -6,6 +6,7 @@ import os
 import sys
 from pathlib import Path
 
+from backup import add_backup
 from host_files import HostFiles
 from inventory import Host, Inventory, InventoryError, load_inventory
 from ledger import add_ledger, list_monitor_addresses
@@ -18,6 +19,8 @@ def build_host_files(host: Host, inventory: Inventory, secrets: SecretStore) -> 
     files = HostFiles()
     if "ledger" in host.roles:
         add_ledger(host, inventory, secrets, files)
+        if inventory.backup_options:
+            add_backup(host, inventory, secrets, files)
     for node in list_nodes([host]):
         add_node(node, inventory, secrets, files)
     return files

@@ -25,6 +25,7 @@ POSTGRES_CONNECTION_LIMIT = 262143
 GATEWAY_CONNECTION_COUNT = 7
 CONTROLLER_CONNECTION_COUNT = 2
 RESERVED_CONNECTION_COUNT = 30  # For Patroni, the monitors, backups and operators.
+BACKUP_OPTION_PATTERN = "(repo[1-4]|archive|compress)-[a-z0-9-]+|process-max|start-fast"
 
 FlagValue = str | int | float | bool | list[str | int]
 Flags = dict[str, FlagValue]
@@ -59,6 +60,13 @@ class Inventory:
     endpoint: Endpoint
     ports: dict[str, int]  # Has the keys of DEFAULT_PORTS.
     max_ledger_connections: int
+    other_ledger_clients: list[ipaddress.IPv4Address]
+    backup_options: dict[str, str]  # Of pgBackRest; empty without backups.
+
+    def list_backup_unit_settings(self) -> list[str]:
+        paths = [f"-{value}" for name, value in self.backup_options.items()
+                 if re.fullmatch(r"repo\d-path", name)]  # With "-", a path need not exist.
+        return [f"ReadWritePaths={' '.join(paths)}"] if paths else []
 
     def get_hosts(self, role: str) -> list[Host]:
         return [host for host in self.hosts if role in host.roles]
@@ -162,8 +170,28 @@ def parse_ports(table: Table) -> dict[str, int]:
 
 
 def parse_max_connections(table: Table) -> int:
-    table.check_keys(("max-connections",))
+    table.check_keys(("max-connections", "other-clients"))
     return table.get_integer("max-connections", DEFAULT_MAX_CONNECTIONS, POSTGRES_CONNECTION_LIMIT)
+
+
+def parse_other_clients(table: Table) -> list[ipaddress.IPv4Address]:
+    addresses: list[object] = table.get_value("other-clients", [])
+    try:
+        return [ipaddress.IPv4Address(str(address)) for address in addresses]
+    except ValueError as error:
+        raise InventoryError(f"ledger.other-clients must be IPv4 addresses: {error}") from error
+
+
+def parse_backup_options(table: Table) -> dict[str, str]:
+    for name, value in table.values.items():
+        table.check_value(bool(re.fullmatch(BACKUP_OPTION_PATTERN, name)), name,
+                          f"an option of pgBackRest that matches {BACKUP_OPTION_PATTERN}")
+        table.check_value(type(value) in (str, int) and str(value).isprintable(), name,
+                          'an integer or a string of one line, such as "y"')
+        if name.endswith("-path"):
+            table.get_path(name, "")
+    table.check_value(not table.values or bool(table.values.get("repo1-path")), "repo1-path", "set")
+    return {name: str(value) for name, value in table.values.items()}
 
 
 def check_ledger_connections(inventory: Inventory) -> None:
@@ -192,7 +220,8 @@ def check_topology(inventory: Inventory) -> None:
 
 def load_inventory(path: Path) -> Inventory:
     table = Table(tomllib.loads(path.read_text(encoding="utf-8-sig")))
-    table.check_keys(("program", "model-dir", "endpoint", "ports", "ledger", "flags", "hosts"))
+    table.check_keys(("program", "model-dir", "endpoint", "ports", "ledger", "backup", "flags",
+                      "hosts"))
     hosts = table.get_table("hosts")
     cluster_flags = parse_flags(table)
     inventory = Inventory(
@@ -201,7 +230,9 @@ def load_inventory(path: Path) -> Inventory:
         model_directory=table.get_path("model-dir", "/var/lib/moeserve/model"),
         endpoint=parse_endpoint(table.get_table("endpoint")),
         ports=parse_ports(table.get_table("ports")),
-        max_ledger_connections=parse_max_connections(table.get_table("ledger")))
+        max_ledger_connections=parse_max_connections(table.get_table("ledger")),
+        other_ledger_clients=parse_other_clients(table.get_table("ledger")),
+        backup_options=parse_backup_options(table.get_table("backup")))
     check_topology(inventory)
     check_ledger_connections(inventory)
     return inventory

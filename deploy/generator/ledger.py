@@ -3,17 +3,21 @@
 import json
 from pathlib import Path
 
-from host_files import HostFiles
+from host_files import CONFIG_DIRECTORY, HostFiles
 from inventory import Host, Inventory
 from secret_store import SecretStore
 
 POSTGRES_PORT = 5432
+BACKUP_PORT = 2376
 MONITOR_PORT = 2377
 PATRONI_PORT = 2378
 ETCD_CLIENT_PORT = 2379
 ETCD_PEER_PORT = 2380
-LEDGER_PORTS = (POSTGRES_PORT, MONITOR_PORT, PATRONI_PORT, ETCD_CLIENT_PORT, ETCD_PEER_PORT)
+LEDGER_PORTS = (POSTGRES_PORT, BACKUP_PORT, MONITOR_PORT, PATRONI_PORT, ETCD_CLIENT_PORT,
+                ETCD_PEER_PORT)
 
+STATE_DIRECTORY = "/var/lib/moeserve-ledger"
+MEMBER_COMMAND = f"/usr/bin/python3 -B {CONFIG_DIRECTORY}/ledger_member/main.py"
 MEMBER_SOURCE_DIRECTORY = Path(__file__).resolve().parents[1] / "ledger_member"
 
 
@@ -46,7 +50,7 @@ def add_member(host: Host, inventory: Inventory, tls_files: dict[str, str], secr
                      "monitor_port": MONITOR_PORT} for member in inventory.get_hosts("ledger")],
         "passwords": {user: secrets.get_password(f"{user}-password")
                       for user in ("postgres", "replicator", "patroni")},
-        "state_directory": "/var/lib/moeserve-ledger",
+        "state_directory": STATE_DIRECTORY,
         "etcd_directory": "/var/lib/moeserve-etcd",
         "postgres_directory": "/usr/lib/postgresql/15/bin",
         "authority_file": tls_files["cacert"],
@@ -57,15 +61,18 @@ def add_member(host: Host, inventory: Inventory, tls_files: dict[str, str], secr
         "default_parameters": {"max_connections": str(inventory.max_ledger_connections),
                                "shared_buffers": "1GB", "max_wal_size": "4GB"},
         "client_hosts": sorted({str(client.address) for role in ("controller", "gateway")
-                                for client in inventory.get_hosts(role)}),
+                                for client in inventory.get_hosts(role)}
+                               | set(map(str, inventory.other_ledger_clients))),
+        **({"backup_config_file": "pgbackrest.conf"} if inventory.backup_options else {}),
         "bootstrap_file": bootstrap_file}, indent=2), group="postgres")
-    paths = {source.name: files.add_config(f"ledger_member/{source.name}", source.read_text())
-             for source in MEMBER_SOURCE_DIRECTORY.iterdir() if source.suffix in (".py", ".sh")}
-    program = f"/usr/bin/python3 -B {paths['main.py']}"
-    files.add_service("etcd", f"{program} start-etcd",
+    for source in MEMBER_SOURCE_DIRECTORY.iterdir():
+        if source.suffix in (".py", ".sh"):
+            files.add_config(f"ledger_member/{source.name}", source.read_text())
+    files.add_service("etcd", f"{MEMBER_COMMAND} start-etcd",
                       ["User=postgres", "StateDirectory=moeserve-etcd"])
-    files.add_service("ledger", f"{program} start", [
-        "User=postgres", "StateDirectory=moeserve-ledger", "Environment=LC_ALL=C.UTF-8"])
+    files.add_service("ledger", f"{MEMBER_COMMAND} start", [
+        "User=postgres", "StateDirectory=moeserve-ledger", "Environment=LC_ALL=C.UTF-8",
+        *inventory.list_backup_unit_settings()])
 
 
 def add_etcdctl_script(members: list[Host], tls_files: dict[str, str], files: HostFiles) -> None:

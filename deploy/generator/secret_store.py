@@ -30,6 +30,13 @@ class SecretStore:
             "etcd-ca.key", "-addext", "basicConstraints=CA:FALSE", "-addext",
             f"subjectAltName=IP:{host.address}"])
 
+    def get_backup_key_pair(self, host: Host) -> tuple[str, str]:
+        """pgBackRest 2.45 identifies clients and servers by the common name."""
+        self.get_authority_certificate()
+        return self._get_key_pair(f"backup-{host.address}", [
+            "-subj", f"/O=moeserve/CN={host.address}", "-CA", "etcd-ca.crt", "-CAkey",
+            "etcd-ca.key", "-addext", "basicConstraints=CA:FALSE"])
+
     def _get_key_pair(self, name: str, arguments: list[str]) -> tuple[str, str]:
         certificate, key = self.directory / f"{name}.crt", self.directory / f"{name}.key"
         if not certificate.exists():

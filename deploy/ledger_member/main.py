@@ -1,11 +1,13 @@
 """Runs one member of a replicated ledger under Patroni; see docs/replication.md."""
 
 import argparse
+import datetime
 import logging
 import os
 import signal
 import threading
 
+from base_backup import restore_backup, run_backups
 from clone import clone_primary
 from epoch import set_aside_superseded_data
 from etcd_member import supervise_etcd
@@ -14,11 +16,22 @@ from promotion import accept_data_loss, check_promotion
 from startup import start_member
 
 
+def parse_target_time(text: str) -> str:
+    time = datetime.datetime.fromisoformat(text)
+    if time.tzinfo is None:
+        raise argparse.ArgumentTypeError(f"must have a time zone, such as Z or +01:00; got {text}")
+    return time.astimezone(datetime.UTC).strftime("%Y-%m-%d %H:%M:%S.%f+00")
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     commands.add_parser("start", help="run Patroni and its monitor")
     commands.add_parser("start-etcd", help="run etcd")
+    commands.add_parser("start-backups", help="run pgBackRest's server and the backup schedule")
+    restore = commands.add_parser("restore-backup", help="create the data directory from a backup")
+    restore.add_argument("--time", type=parse_target_time,
+                         help="such as 2027-01-31T09:00:00Z (default: the end of the archived WAL)")
     commands.add_parser("accept-data-loss", help="promote the reachable member with the newest "
                         "WAL, although it may lack confirmed commits")
     commands.add_parser("check-promotion", help="Patroni's pre_promote hook")
@@ -43,8 +56,12 @@ def run_command(arguments: argparse.Namespace) -> bool:
         return clone_primary(config, arguments.connstring)
     if arguments.command == "accept-data-loss":
         return accept_data_loss(config)
+    if arguments.command == "restore-backup":
+        return restore_backup(config, arguments.time)
     if arguments.command == "start-etcd":
         supervise_etcd(config)
+    elif arguments.command == "start-backups":
+        run_backups(config)
     elif arguments.command == "prepare-rewind":
         set_aside_superseded_data(config)
     else:

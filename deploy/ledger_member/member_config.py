@@ -38,6 +38,7 @@ class MemberConfig:
     default_parameters: dict[str, str]  # Of PostgreSQL; `patronictl edit-config` overrides them.
     client_hosts: list[str]  # May log in as moeserve.
     bootstrap_file: Path | None = None  # SQL to run in a new database.
+    backup_config_file: Path | None = None  # Of pgBackRest.
 
     @property
     def local_member(self) -> Member:

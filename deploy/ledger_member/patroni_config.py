@@ -11,6 +11,7 @@ from member_config import SOURCE_DIRECTORY, MemberConfig
 
 SCOPE = "moeserve"
 LEASE_SECONDS = 20
+BACKUP_PROGRAM = "/usr/bin/pgbackrest"
 
 
 def build_cluster_settings(parameters: dict[str, str]) -> dict[str, Any]:
@@ -27,6 +28,19 @@ def build_cluster_settings(parameters: dict[str, str]) -> dict[str, Any]:
         "postgresql": {"pre_promote": "/bin/false", "parameters": parameters}}
 
 
+def build_backup_command(config: MemberConfig, *arguments: str) -> list[str]:
+    return [BACKUP_PROGRAM, f"--config={config.backup_config_file}", "--stanza=moeserve",
+            *arguments]
+
+
+def build_archive_parameters(config: MemberConfig) -> dict[str, str]:
+    """Returns PostgreSQL's parameters. Without the program, retained WAL would fill the disk."""
+    command = shlex.join(build_backup_command(config, "archive-push", "%p"))
+    return {"archive_mode": "on", "archive_timeout": "60s",
+            "archive_command": f"test ! -e {BACKUP_PROGRAM} || {command}",
+            "unix_socket_directories": str(config.state_directory)}
+
+
 def build_required_parameters(config: MemberConfig) -> dict[str, str]:
     # With `*`, pg_basebackup and pg_receivewal would count as copies.
     names = ", ".join(f'"{member.name}"' for member in config.members)
@@ -41,6 +55,8 @@ def build_required_parameters(config: MemberConfig) -> dict[str, str]:
     if config.has_postgres_tls:
         parameters |= {"ssl": "on", "ssl_cert_file": str(config.certificate_file),
                        "ssl_key_file": str(config.key_file)}
+    if config.backup_config_file:
+        parameters |= build_archive_parameters(config)
     return parameters
 
 
@@ -49,7 +65,9 @@ def build_access_rules(config: MemberConfig) -> list[str]:
     rules += [(login, member.host) for login in ("all all", "replication replicator")
               for member in config.members]
     connection_type = "hostssl" if config.has_postgres_tls else "host"
-    return [f"{connection_type} {login} {host}/32 scram-sha-256" for login, host in rules]
+    local_rules = ["local all postgres peer"] if config.backup_config_file else []
+    return local_rules + [f"{connection_type} {login} {host}/32 scram-sha-256"
+                          for login, host in rules]
 
 
 def format_hook(subcommand: str) -> str:

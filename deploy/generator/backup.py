@@ -1,0 +1,48 @@
+"""Configures pgBackRest on the ledger hosts; see docs/backup.md."""
+
+from host_files import CONFIG_DIRECTORY, HostFiles
+from inventory import Host, Inventory
+from ledger import (BACKUP_PORT, MEMBER_COMMAND, POSTGRES_PORT, STATE_DIRECTORY,
+                    add_ledger_authority)
+from secret_store import SecretStore
+
+DEFAULT_OPTIONS = {
+    "backup-standby": "y",
+    "repo1-retention-full": "2",
+    "compress-type": "zst",
+    "compress-level": "1",
+    # While the repository fails, later WAL is discarded, so that the ledger's disk does not fill.
+    "archive-push-queue-max": "16GiB",
+    "lock-path": f"{STATE_DIRECTORY}/backup-locks",  # Each unit has its own /tmp.
+    "log-level-file": "off"}
+
+
+def format_section(name: str, options: dict[str, str]) -> str:
+    return f"[{name}]\n" + "".join(f"{key}={value}\n" for key, value in options.items())
+
+
+def add_backup(host: Host, inventory: Inventory, secrets: SecretStore, files: HostFiles) -> None:
+    certificate, key = secrets.get_backup_key_pair(host)
+    tls_files = {"ca-file": add_ledger_authority(secrets, files),
+                 "cert-file": files.add_config("backup.crt", certificate),
+                 "key-file": files.add_config("backup.key", key, group="postgres")}
+    config_file = f"{CONFIG_DIRECTORY}/pgbackrest.conf"
+    peers = [member for member in inventory.get_hosts("ledger") if member != host]
+    stanza: dict[str, str] = {}
+    for number, member in enumerate([host, *peers], 1):
+        options = {"path": f"{STATE_DIRECTORY}/data", "socket-path": STATE_DIRECTORY,
+                   "port": str(POSTGRES_PORT)}
+        if member != host:
+            options |= {"host": str(member.address), "host-type": "tls",
+                        "host-port": str(BACKUP_PORT), "host-config": config_file}
+            options |= {f"host-{name}": path for name, path in tls_files.items()}
+        stanza |= {f"pg{number}-{name}": value for name, value in options.items()}
+    server = {"address": str(host.address), "port": str(BACKUP_PORT)} | tls_files
+    files.add_config("pgbackrest.conf", "".join([
+        format_section("global", DEFAULT_OPTIONS | inventory.backup_options
+                       | {f"tls-server-{name}": value for name, value in server.items()}),
+        *(f"tls-server-auth={peer.address}=moeserve\n" for peer in peers),
+        format_section("moeserve", stanza)]), group="postgres")
+    files.add_service("backup", f"{MEMBER_COMMAND} start-backups", [
+        "User=postgres", "StateDirectory=moeserve-ledger", "Nice=10",
+        *inventory.list_backup_unit_settings()])
