@@ -6,8 +6,8 @@ SELECT pg_advisory_xact_lock(hashtext('moeserve maintenance'));
 
 -- With a fill factor of 10, a row that outgrew its page took a whole new one. The
 -- rows of these tables are replaced within minutes, so vacuum must keep pace.
-ALTER TABLE streams SET (fillfactor = 25, autovacuum_vacuum_cost_limit = 400);
-ALTER TABLE payloads SET (autovacuum_vacuum_cost_limit = 400);
+ALTER TABLE streams SET (fillfactor = 25, autovacuum_vacuum_cost_limit = 1000);
+ALTER TABLE payloads SET (autovacuum_vacuum_cost_limit = 1000);
 
 -- Of the key that created the request. NULL if 0.5.0 or earlier accepted it.
 ALTER TABLE requests ADD key_id text COLLATE "C";
