@@ -2,6 +2,7 @@
 
 import datetime
 import json
+import time
 
 import pytest
 
@@ -38,8 +39,11 @@ def test_restore_returns_to_a_time_after_the_base_backup(deployment):
     hosts = [deployment.hosts[name] for name in LEDGER_HOSTS]
     monitor_urls = [f"http://{host.address}:2377" for host in hosts]
     wait_for_redundancy(monitor_urls)
-    wait_until(lambda: json.loads(hosts[0].run(*PGBACKREST, "--output=json", "info").stdout)[0][
-        "backup"], "the first scheduled backup", timeout=120)
+    [backup] = wait_until(
+        lambda: json.loads(hosts[0].run(*PGBACKREST, "--output=json", "info").stdout)[0]["backup"],
+        "the first scheduled backup", timeout=120)
+    # pgBackRest selects a backup by whole seconds.
+    wait_until(lambda: int(time.time()) > backup["timestamp"]["stop"], "the next second")
     client = deployment.create_tenant("acme")
     kept = client.open_stream(SHORT_BODY).read_to_end()
     target_time = datetime.datetime.now(datetime.UTC).isoformat()
