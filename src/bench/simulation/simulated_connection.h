@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "bench/simulation/simulated_machine.h"
 #include "bench/simulation/simulated_network.h"
 #include "net/rpc/periodic_timer.h"
 

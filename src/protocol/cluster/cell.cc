@@ -59,7 +59,7 @@ std::vector<wire::Replica> SelectArc(const wire::ClusterTable& table, int layer,
   double start = -circumference * position.index / position.count;
   int index = 0;
   while (start + ring[index].weight() <= 0) start += ring[index++].weight();
-  std::ranges::rotate(ring, ring.begin() + index);
+  std::rotate(ring.begin(), ring.begin() + index, ring.end());
   const auto get_overlap = [&](double offset, double length) {
     return std::clamp(offset + length, 0.0, arc_length) -
            std::clamp(offset, 0.0, arc_length);
@@ -91,9 +91,9 @@ wire::LayerPlacement SelectLayerReplicas(const wire::ClusterTable& table,
     std::ranges::move(SelectArc(table, layer, std::move(ring), position),
                       std::back_inserter(replicas));
   }
-  std::ranges::stable_partition(replicas, [](const wire::Replica& replica) {
-    return replica.weight() > 0;
-  });
+  std::stable_partition(
+      replicas.begin(), replicas.end(),
+      [](const wire::Replica& replica) { return replica.weight() > 0; });
   wire::LayerPlacement placement;
   placement.mutable_replicas()->Add(replicas.begin(), replicas.end());
   return placement;
