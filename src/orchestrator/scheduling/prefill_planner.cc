@@ -32,11 +32,11 @@ constexpr double kMinPrefillFraction = 0.25;
 // if all of it is cached. Their sum is below the burst credit, so a small
 // tenant stays ahead of a flood.
 constexpr double kWaitRankSeconds = 0.5;
-constexpr double kCacheRankSeconds = 0.3;
+constexpr double kCacheRankSeconds = 0.2;
 // The rate, per admission, and the size of a token bucket of refusals. Once it
 // is empty, the excess load is an overload rather than a burst.
 constexpr double kBurstRefusalFraction = 0.02;
-constexpr double kMaxBurstRefusalCount = 30;
+constexpr double kMaxBurstRefusalCount = 20;
 
 }  // namespace
 
