@@ -193,9 +193,7 @@ def test_orchestrator_under_load_calls_only_other_machines(start_cluster):
 
     with run_verified_streams(cluster) as load:
         wait_for_cluster_status(cluster, has_copies_on_other_hosts, "copies on other machines")
-        wait_until(lambda: (count_same_machine_calls_after_progress()
-                            == count_same_machine_calls_after_progress() > 0),
-                   "the same-machine calls of the cold start to end")
+        assert count_same_machine_calls_after_progress() == 0
 
 
 def test_blocks_get_warm_spares_under_load_and_release_memory_in_silence(start_cluster):
