@@ -51,8 +51,8 @@ def test_spending_of_a_revoked_key_can_be_found(cluster):
     assert [row["expert_calls"] for row in totals if row["key_id"] == key_id] == [
         stream.usage["expert_calls"]]
     assert owner.request("GET", "/admin/tenants/leak/requests").status == 401
-    assert cluster.make_client().get_json(f"/v1/requests?key_id={key_id}")["data"] == []
-    assert owner.request("GET", "/v1/requests?key_id=%ff").status == 400
+    assert owner.request("GET", f"/v1/requests?key_id={key_id}").status == 400
+    assert admin.request("GET", "/admin/tenants/leak/requests?key_id=%ff").status == 400
 
 
 def test_last_month_is_listed_and_survives_a_restore(start_cluster, tmp_path):

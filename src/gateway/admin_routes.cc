@@ -124,6 +124,8 @@ absl::Status HandleDeleteTenant(Ledger& ledger, const HttpCall& call) {
 absl::Status HandleListRequests(BodyWorker& worker, Ledger& ledger,
                                 const HttpCall& call) {
   ASSIGN_OR_RETURN(const Tenant tenant, FindTenant(ledger, call));
+  RETURN_IF_ERROR(call.RejectOtherParameters(
+      {"start_time", "end_time", "after", "limit", "format", "key_id"}));
   return SendRequestListing(worker, ledger, tenant.id, call);
 }
 

@@ -45,6 +45,9 @@ absl::Status HandleUsage(Ledger& ledger, const HttpCall& call) {
 
 absl::Status HandleList(BodyWorker& worker, Ledger& ledger,
                         const HttpCall& call) {
+  // No key_id: a rare key scans all of the tenant's unarchived requests.
+  RETURN_IF_ERROR(call.RejectOtherParameters(
+      {"start_time", "end_time", "after", "limit", "format"}));
   return SendRequestListing(worker, ledger, call.tenant.id, call);
 }
 

@@ -87,8 +87,6 @@ absl::StatusOr<Period> ParsePeriod(const RequestTarget& target) {
 
 absl::Status SendRequestListing(BodyWorker& worker, Ledger& ledger,
                                 TenantId tenant_id, const HttpCall& call) {
-  RETURN_IF_ERROR(call.RejectOtherParameters(
-      {"start_time", "end_time", "after", "limit", "key_id", "format"}));
   RequestListQuery query{.tenant_id = tenant_id,
                          .after_id = call.target.GetParameter("after"),
                          .key_id = call.target.GetParameter("key_id")};
