@@ -6,6 +6,7 @@
 
 #include "base/status_macros.h"
 #include "controller/cluster_status.h"
+#include "controller/cluster_summary.h"
 #include "controller/message_json.h"
 #include "protocol/cluster/cluster_agent.h"
 
@@ -91,7 +92,7 @@ absl::Status ControllerServer::HandleFrame(Connection& connection,
                                       Clock::now());
   }
   if (message.has_status_request()) {
-    SendStatus(connection, message.status_request().request_id());
+    SendStatus(connection, message.status_request());
   }
   return absl::OkStatus();
 }
@@ -132,23 +133,29 @@ absl::Status ControllerServer::HandleHeartbeat(
   return absl::OkStatus();
 }
 
-void ControllerServer::SendStatus(Connection& connection, uint64_t request_id) {
-  if (const TimePoint now = Clock::now(); now >= status_expiry_time_) {
+void ControllerServer::SendStatus(Connection& connection,
+                                  const wire::StatusRequest& request) {
+  const bool is_summary = request.view() == wire::STATUS_VIEW_SUMMARY;
+  CachedJson& cache = is_summary ? summary_json_ : status_json_;
+  if (const TimePoint now = Clock::now(); now >= cache.expiry_time) {
     wire::ClusterStatus status = MakeClusterStatus(control_plane_, now);
     status.set_model(options_.model_name);
     status.mutable_controller()->set_address(address_);
     if (auto ledger = ledger_watcher_.GetStatus()) {
       *status.mutable_ledger() = *std::move(ledger);
     }
-    status_json_ = FormatMessageJson(status);
-    status_expiry_time_ = now + kStatusReuseFactor * (Clock::now() - now);
+    cache.text =
+        is_summary
+            ? FormatMessageJson(MakeClusterSummary(status, traffic_window_))
+            : FormatMessageJson(status);
+    cache.expiry_time = now + kStatusReuseFactor * (Clock::now() - now);
   }
   wire::ControllerMessage message;
   message.set_leader_epoch(control_plane_.leader_epoch());
-  message.mutable_status_reply()->set_request_id(request_id);
-  message.mutable_status_reply()->set_json(status_json_);
+  message.mutable_status_reply()->set_request_id(request.request_id());
+  message.mutable_status_reply()->set_json(cache.text);
   connection.Send(MessageType::kControllerMessage, message);
-  metrics_.RecordSentBytes(status_json_.size());
+  metrics_.RecordSentBytes(cache.text.size());
 }
 
 void ControllerServer::RemoveConnection(Connection& connection,
@@ -177,6 +184,7 @@ void ControllerServer::ScheduleEarlyUpdate() {
 
 void ControllerServer::Update() {
   const TimePoint now = Clock::now();
+  traffic_window_.UpdateSnapshots();
   for (const OutgoingMessage& outgoing : control_plane_.Update(now)) {
     const SharedBuffer payload = SerializeMessage(outgoing.message);
     for (const std::string& address : outgoing.addresses) {

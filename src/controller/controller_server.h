@@ -11,6 +11,7 @@
 #include "controller/control_plane.h"
 #include "controller/controller_metrics.h"
 #include "controller/ledger_watcher.h"
+#include "controller/traffic_window.h"
 #include "net/node/node_runtime.h"
 #include "net/rpc/rpc_server.h"
 #include "storage/ledger/leader_lease.h"
@@ -39,13 +40,18 @@ class ControllerServer {
   void Resign(std::function<void()> on_done);
 
  private:
+  struct CachedJson {
+    std::string text;
+    TimePoint expiry_time;
+  };
+
   ControllerServer(NodeRuntime& runtime, const ControllerOptions& options);
 
   void HandleLeadership(const Leadership& leadership);
   absl::Status HandleFrame(Connection& connection, const Frame& frame);
   absl::Status HandleHeartbeat(Connection& connection,
                                const wire::Heartbeat& heartbeat);
-  void SendStatus(Connection& connection, uint64_t request_id);
+  void SendStatus(Connection& connection, const wire::StatusRequest& request);
   void RemoveConnection(Connection& connection, const absl::Status& reason);
   // Runs Update() after `delay`, unless it is due earlier.
   void ScheduleUpdate(Duration delay);
@@ -62,8 +68,9 @@ class ControllerServer {
 
   Timer update_timer_;
   TimePoint next_update_time_ = TimePoint::max();
-  std::string status_json_;
-  TimePoint status_expiry_time_;
+  TrafficWindow traffic_window_{control_plane_.membership()};
+  CachedJson status_json_;
+  CachedJson summary_json_;
   bool has_resigned_ = false;
   std::unique_ptr<LeaderLease> lease_;
   std::unique_ptr<RpcServer> server_;

@@ -127,14 +127,24 @@ void Gateway::AddNodeRoutes() {
                         return absl::OkStatus();
                       });
   }
-  router_->AddRoute(
-      "GET", "/admin/status", Router::Access::kAdmin, [this](HttpCall& call) {
-        agent_->FetchStatus(
-            [exchange = call.exchange](absl::StatusOr<std::string> json) {
-              exchange->SendResponse(MakeJsonResponse(std::move(json)));
-            });
-        return absl::OkStatus();
-      });
+  const auto send_status = [this](wire::StatusView view, HttpCall& call) {
+    agent_->FetchStatus(
+        view, [exchange = call.exchange](absl::StatusOr<std::string> json) {
+          exchange->SendResponse(MakeJsonResponse(std::move(json)));
+        });
+    return absl::OkStatus();
+  };
+  router_->AddRoute("GET", "/admin/status", Router::Access::kAdmin,
+                    std::bind_front(send_status, wire::STATUS_VIEW_FULL));
+  router_->AddRoute("GET", "/admin/summary", Router::Access::kAdmin,
+                    std::bind_front(send_status, wire::STATUS_VIEW_SUMMARY));
+}
+
+void Gateway::FillHealthReport(wire::GatewayReport& report) const {
+  report.set_is_ledger_available(ledger_->IsAvailable());
+  if (const std::optional<ApiError> error = CheckDependencies()) {
+    report.set_dependency_error(error->message);
+  }
 }
 
 absl::Status Gateway::StartListening() {
@@ -171,6 +181,7 @@ absl::Status Gateway::StartListening() {
       ClusterAgent::Handlers{
           .fill_heartbeat =
               [this](wire::Heartbeat& heartbeat) {
+                FillHealthReport(*heartbeat.mutable_gateway());
                 metrics_.FillReport(*heartbeat.mutable_gateway());
               },
           .on_table = [this](const auto& table) { HandleTable(*table); }});

@@ -64,6 +64,7 @@ class Gateway {
   absl::Status CreateRequestServices(const ModelConfig& config,
                                      const Tokenizer& tokenizer);
   void AddNodeRoutes();
+  void FillHealthReport(wire::GatewayReport& report) const;
   absl::Status StartListening();
   absl::Status BindSharedPort();
   void ReloadCertificateOnSignal();

@@ -57,6 +57,16 @@ GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
                     "Accepted or resumed requests that have ended.",
                     {{"status", std::string(GetStatusName(status))}});
   }
+  const auto add_verdict = [&](RequestVerdict verdict, const char* name) {
+    verdicts_[verdict] = &AddCounter(
+        registry, "gateway_request_verdicts_total",
+        "Requests that have ended, by whether they met the latency limits.",
+        {{"verdict", name}});
+  };
+  add_verdict(RequestVerdict::kGood, "good");
+  add_verdict(RequestVerdict::kLateFirstToken, "late_first_token");
+  add_verdict(RequestVerdict::kLateGaps, "late_gaps");
+  add_verdict(RequestVerdict::kFailed, "failed");
 }
 
 wire::TenantReport& GatewayMetrics::GetTenantReport(const Tenant& tenant) {
@@ -104,6 +114,13 @@ void GatewayMetrics::FillReport(wire::GatewayReport& report) const {
   report.set_failovers_total(failovers.Value());
   *report.mutable_first_token_seconds() = ConvertHistogram(first_token_seconds);
   *report.mutable_token_gap_seconds() = ConvertHistogram(token_gap_seconds);
+  wire::VerdictReport& verdicts = *report.mutable_verdicts();
+  verdicts.set_good_total(verdicts_.at(RequestVerdict::kGood)->Value());
+  verdicts.set_late_first_token_total(
+      verdicts_.at(RequestVerdict::kLateFirstToken)->Value());
+  verdicts.set_late_gaps_total(
+      verdicts_.at(RequestVerdict::kLateGaps)->Value());
+  verdicts.set_failed_total(verdicts_.at(RequestVerdict::kFailed)->Value());
   for (const auto& [id, tenant] : tenants_) *report.add_tenants() = tenant;
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/clock.h"
+#include "gateway/request_latency.h"
 #include "net/node/metrics.h"
 #include "protocol/cluster/cluster.pb.h"
 #include "storage/ledger/request_record.h"
@@ -25,6 +26,9 @@ class GatewayMetrics {
   void RecordSettlement(wire::TenantReport& tenant, RequestStatus status,
                         int64_t token_count, int64_t expert_call_count,
                         Duration request_duration);
+  void RecordVerdict(RequestVerdict verdict) {
+    verdicts_.at(verdict)->Increment();
+  }
 
   void FillReport(wire::GatewayReport& report) const;
 
@@ -45,6 +49,7 @@ class GatewayMetrics {
   prometheus::Counter& unavailable_requests_;
   prometheus::Counter& invalid_requests_;
   std::map<RequestStatus, prometheus::Counter*> outcomes_;
+  std::map<RequestVerdict, prometheus::Counter*> verdicts_;
   std::map<TenantId, wire::TenantReport> tenants_;
 };
 

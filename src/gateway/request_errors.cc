@@ -26,6 +26,11 @@ ApiError MakeSupersededError() {
   return error;
 }
 
+bool IsServiceFault(const ApiError& error) {
+  return error.http_status >= 500 && error.code != MakeDisconnectError().code &&
+         error.code != MakeSupersededError().code;
+}
+
 ApiError MakeLedgerUnavailableError() {
   return MakeUnavailableError("ledger_unavailable",
                               "the ledger is unavailable");

@@ -38,6 +38,9 @@ std::optional<ApiError> FindAccessError(const TenantDirectory& tenants,
 std::optional<ApiError> FindGenerationAccessError(
     const TenantDirectory& tenants, const std::string& key_hash);
 
+// Returns true unless the client caused `error`.
+bool IsServiceFault(const ApiError& error);
+
 }  // namespace moeserve
 
 #endif  // MOESERVE_GATEWAY_REQUEST_ERRORS_H_

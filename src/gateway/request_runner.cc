@@ -39,6 +39,14 @@ RequestRunner::~RequestRunner() {
     ReleaseOwnership();  // The process is exiting; the lease will expire.
   context_.metrics.streams.Decrement();
   tenant_report_.set_stream_count(tenant_report_.stream_count() - 1);
+  if (const auto verdict = GetVerdict())
+    context_.metrics.RecordVerdict(*verdict);
+}
+
+std::optional<RequestVerdict> RequestRunner::GetVerdict() const {
+  if (!error_ || !IsServiceFault(*error_)) return source_.GetLatencyVerdict();
+  if (!is_recorded_) return std::nullopt;  // It counts as a refusal.
+  return RequestVerdict::kFailed;
 }
 
 void RequestRunner::StartNew(RequestContent content,

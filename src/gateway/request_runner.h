@@ -109,6 +109,7 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   void SendSettlement();
   void HandleSettlement(const absl::StatusOr<Outcome>& outcome);
   void Fail(ApiError error);
+  std::optional<RequestVerdict> GetVerdict() const;
 
   RequestContext& context_;
   const TenantId tenant_id_;

@@ -101,7 +101,24 @@ void TokenSource::StartGeneration(bool is_recovery) {
 
 void TokenSource::Release() {
   quota_.reset();
-  if (!is_complete_) generation_.reset();
+  if (is_complete_ || !generation_) return;
+  if (last_event_time_) {
+    UpdateLatencyLimits();
+    latency_.RecordWait(tokens_.empty(), Clock::now() - *last_event_time_);
+  }
+  generation_.reset();
+}
+
+void TokenSource::UpdateLatencyLimits() {
+  if (const wire::OrchestratorLoad* load = generation_->GetOrchestratorLoad()) {
+    latency_.SetLimits(FromSeconds(load->first_token_limit_seconds()),
+                       FromSeconds(load->gap_limit_seconds()));
+  }
+}
+
+std::optional<RequestVerdict> TokenSource::GetLatencyVerdict() const {
+  return latency_.GetVerdict(
+      std::max<int>(content_.generation.prompt.size(), group_.token_count));
 }
 
 void TokenSource::PublishPrefix(int billed_token_count) {
@@ -126,6 +143,8 @@ void TokenSource::HandleToken(SampledToken token, bool is_last) {
   if (const auto previous_time = std::exchange(last_event_time_, now)) {
     (tokens_.empty() ? metrics.first_token_seconds : metrics.token_gap_seconds)
         .Observe(ToSeconds(now - *previous_time));
+    UpdateLatencyLimits();
+    latency_.RecordToken(tokens_.empty(), now - *previous_time);
   }
   metrics.completion_tokens.Increment();
   quota_->UseCalls(calls_per_token_);

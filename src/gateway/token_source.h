@@ -50,6 +50,9 @@ class TokenSource : private Generation::Observer {
   // Requires position < tokens().size(), and not below `start_position`.
   SampledToken GetToken(int position) const;
 
+  // As in RequestLatency. Final after Release().
+  std::optional<RequestVerdict> GetLatencyVerdict() const;
+
   const std::vector<TokenId>& tokens() const { return tokens_; }
   bool is_complete() const { return is_complete_; }
   // Has a value after the admission or StartFromRecord().
@@ -60,6 +63,7 @@ class TokenSource : private Generation::Observer {
   void StartGeneration(bool is_recovery);
   int64_t CountPrefillCalls(int cached_token_count) const;
   int64_t EstimateDecodeCalls() const;
+  void UpdateLatencyLimits();
 
   void HandleAdmission(int cached_token_count) override;
   void HandleToken(SampledToken token, bool is_last) override;
@@ -84,6 +88,7 @@ class TokenSource : private Generation::Observer {
   absl::Status failure_;
   // The arrival of the last token or, before that, of a new request.
   std::optional<TimePoint> last_event_time_;
+  RequestLatency latency_;
 };
 
 }  // namespace moeserve

@@ -51,6 +51,7 @@ Orchestrator::Orchestrator(NodeRuntime& runtime,
     : runtime_(runtime),
       thread_count_(options.scheduler.threads.GetWorkerCount()),
       gap_limit_(options.scheduler.gap_limit),
+      first_token_limit_(options.scheduler.first_token_limit),
       kv_cache_(std::move(page_pool),
                 options.prefix_cache_fraction * options.kv_memory_bytes),
       expert_client_(runtime, decoder.config(), options.expert_client),
@@ -139,6 +140,7 @@ wire::OrchestratorLoad Orchestrator::GetLoad() const {
   load.set_session_capacity(statistics.stream_capacity);
   load.set_is_full(statistics.is_full);
   load.set_full_fraction(std::round(100 * full_fraction_) / 100);
+  load.set_first_token_limit_seconds(ToSeconds(first_token_limit_));
   load.set_gap_limit_seconds(ToSeconds(gap_limit_));
   load.set_min_gap_fraction(statistics.min_pass_seconds /
                             ToSeconds(gap_limit_));
@@ -193,6 +195,8 @@ void Orchestrator::FillReport(wire::OrchestratorReport& report) {
   report.set_cached_tokens_total(statistics.cached_token_count);
   report.set_admitted_sessions_total(statistics.admitted_request_count);
   report.set_refused_sessions_total(statistics.refused_request_count);
+  report.set_first_token_limit_seconds(ToSeconds(first_token_limit_));
+  report.set_gap_limit_seconds(ToSeconds(gap_limit_));
   report.set_busy_seconds_total(ToSeconds(statistics.busy_time) /
                                 thread_count_);
   report.set_session_count(statistics.running_sequence_count);

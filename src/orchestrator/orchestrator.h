@@ -52,6 +52,7 @@ class Orchestrator {
   OrchestratorMetrics metrics_{runtime_.metrics()};
   const int thread_count_;
   const Duration gap_limit_;
+  const Duration first_token_limit_;
   KvCache kv_cache_;
   ClusterExpertClient expert_client_;
   Scheduler scheduler_;

@@ -72,6 +72,11 @@ class Generation : private SessionObserver {
   // enter the prefix cache. A finished session is kept until all are billed.
   void PublishPrefix(int billed_token_count);
 
+  // Returns the last report of the session's orchestrator, or null without one.
+  const wire::OrchestratorLoad* GetOrchestratorLoad() const {
+    return link_ != nullptr ? &link_->load() : nullptr;
+  }
+
  private:
   RoutingRequest MakeRoutingRequest() const;
   OrchestratorLink* SelectLink(const RoutingRequest& request);

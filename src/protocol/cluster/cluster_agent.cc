@@ -62,8 +62,9 @@ void ClusterAgent::StartDrain(Duration timeout,
   drain_deadline_ = Clock::now() + timeout;
 }
 
-void ClusterAgent::FetchStatus(StatusCallback callback) {
+void ClusterAgent::FetchStatus(wire::StatusView view, StatusCallback callback) {
   wire::NodeMessage message;
+  message.mutable_status_request()->set_view(view);
   message.mutable_status_request()->set_request_id(++next_request_id_);
   TimePoint deadline = Clock::now();
   if (const ControllerLink* link = FindPreferredLink()) {

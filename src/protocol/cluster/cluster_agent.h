@@ -58,9 +58,9 @@ class ClusterAgent {
   // `timeout`. The node should serve until then.
   void StartDrain(Duration timeout, std::function<void()> on_drained);
 
-  // Fetches the body of GET /admin/status (see protocol/cluster/status.proto)
-  // from the leader, or else from a standby. Fails with Unavailable within 2 s.
-  void FetchStatus(StatusCallback callback);
+  // Fetches the body of GET /admin/status or /admin/summary from the leader, or
+  // else from a standby. Fails with Unavailable within 2 s.
+  void FetchStatus(wire::StatusView view, StatusCallback callback);
 
  private:
   struct ControllerLink {

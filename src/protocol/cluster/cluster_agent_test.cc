@@ -69,7 +69,8 @@ class ClusterAgentTest : public testing::Test {
 
   absl::StatusOr<std::string> FetchStatus() {
     std::optional<absl::StatusOr<std::string>> result;
-    agent_->FetchStatus([&](auto json) { result = std::move(json); });
+    agent_->FetchStatus(wire::STATUS_VIEW_FULL,
+                        [&](auto json) { result = std::move(json); });
     RunUntil([&] { return result.has_value(); });
     return result.value_or(absl::UnknownError("no callback"));
   }
