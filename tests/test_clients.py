@@ -69,6 +69,26 @@ def test_sdks_read_the_responses_api(cluster, client):
             "text": reference["text"], "finish_reason": "length", "output_tokens": 9}
 
 
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize("provider_options", [{}, {"openai": {"store": False}}])
+def test_vercel_chat_sends_back_its_result_messages(cluster, client, stream, provider_options):
+    questions = ["Hi", "More", "Why?"]
+
+    answers = call_sdk(client, "runVercelChat", {
+        "model": "moe-tiny", "maxOutputTokens": 9, "temperature": 0, "questions": questions,
+        "stream": stream, "providerOptions": provider_options})["result"]
+
+    messages = []
+    for question, answer in zip(questions, answers, strict=True):
+        messages.append({"role": "user", "content": question})
+        (reference,) = cluster.run_reference(
+            [{"messages": messages, "max_tokens": 9, "temperature": 0}])
+        prompt_token_count = client.post_json("/tokenize", {"messages": messages})["count"]
+        assert answer == {"text": reference["text"], "warnings": [],
+                          "input_tokens": prompt_token_count}
+        messages.append({"role": "assistant", "content": answer["text"]})
+
+
 def test_sdk_accumulates_each_logprob_once_also_in_a_resume(cluster, client):
     body = CHAT_BODY | {"logprobs": True, "top_logprobs": 2}
     expected = cluster.run_reference([body])[0]["logprobs"]["content"]

@@ -11,6 +11,7 @@ from harness.load import kill_processes
 PATH = "/v1/responses"
 SAMPLING = {"seed": 3, "ignore_eos": True, "return_token_ids": True}
 BODY = SAMPLING | {"instructions": "Be brief.", "input": "Hi", "max_output_tokens": 12}
+LONG_STREAM_BODY = BODY | {"stream": True, "max_output_tokens": 4000}
 
 
 def read_events(connection):
@@ -43,8 +44,9 @@ def test_stream_ends_with_completed_at_end_of_sequence(client):
 
     assert [event["type"].removeprefix("response.") for event in events] == [
         "created", "in_progress", "output_item.added", "content_part.added", "output_text.delta",
-        "output_text.done", "content_part.done", "output_item.done", "completed"]
-    assert [event["sequence_number"] for event in events] == list(range(9))
+        "output_text.done", "content_part.done", "output_item.done", "output_item.added",
+        "output_item.done", "completed"]
+    assert [event["sequence_number"] for event in events] == list(range(11))
 
 
 def test_resumes_on_another_gateway_and_bills_once(start_cluster):
@@ -71,9 +73,50 @@ def test_resumes_on_another_gateway_and_bills_once(start_cluster):
     ({"input": None}, "input"), ({"store": True}, "store"), ({"top_logprobs": 2}, "top_logprobs"),
     ({"previous_response_id": "a"}, "previous_response_id"),
     ({"text": {"format": {"type": "json_object"}}}, "text"),
-    ({"input": [{"type": "item_reference", "id": "a"}]}, "input[0].type")])
+    ({"input": [{"type": "function_call"}]}, "input[0].type"),
+    ({"input": [{"type": "reasoning"}]}, "input")])
 def test_unsupported_field_is_named(client, fields, param):
     assert_error(client.request("POST", PATH, BODY | fields), 400, param)
+
+
+@pytest.mark.parametrize("item_ids", [
+    ["msg_a"], ["msg_a", "rs_msg_b.IkhpIg"], ["msg_a", "rs_msg_a.!"],
+    ["msg_a.MQ"], ["msg_a.Iv8i"]])  # The last two contain a number and invalid UTF-8.
+def test_reference_without_its_text_is_refused(client, item_ids):
+    items = [{"type": "item_reference", "id": item_id} for item_id in item_ids]
+
+    for suffix in [[], [{"role": "user", "content": "More"}]]:
+        assert_error(client.request("POST", PATH, {"input": items + suffix}), 400, "input[0].id")
+
+
+def test_cancelled_stream_ends_with_its_text_and_bill(cluster):
+    client = cluster.create_tenant()
+    stream = read_events(client.send_request("POST", PATH, LONG_STREAM_BODY))
+    events = [next(stream) for _ in range(10)]
+
+    client.post_json(f"/v1/requests/{events[0]['response']['id']}/cancel")
+    events += stream
+
+    response = events[-1]["response"]
+    assert (events[-1]["type"], response["status"]) == ("response.incomplete", "cancelled")
+    assert [event["sequence_number"] for event in events] == list(range(len(events)))
+    deltas = [event["delta"] for event in events if "position" in event]
+    assert response["output"][0]["content"][0]["text"] == "".join(deltas)
+    assert response["usage"]["output_tokens"] == len(deltas)
+    assert client.get_json("/v1/usage")["expert_calls"] == response["usage"]["expert_calls"]
+
+
+def test_failed_stream_ends_with_a_retryable_error_event(start_cluster):
+    cluster = start_cluster(no_restart=True, gateway_flag="--recovery-timeout=1")
+    stream = read_events(cluster.make_client().send_request("POST", PATH, LONG_STREAM_BODY))
+    events = [next(stream) for _ in range(10)]
+
+    kill_processes(cluster.get_pids("orchestrator"))
+    events += stream
+
+    assert (events[-1]["type"], events[-1]["code"]) == ("error", "generation_failed")
+    assert events[-1]["error"]["retryable"]
+    assert [event["sequence_number"] for event in events] == list(range(len(events)))
 
 
 @pytest.mark.parametrize("path", [PATH, "/v1/completions", "/tokenize"])

@@ -67,12 +67,14 @@ def test_array_that_exceeds_the_kv_memory_prefills_each_prompt_once(start_cluste
     assert sum_metric(cluster, "gateway", "gateway_failovers_total") == 0
 
 
-@pytest.mark.sanitizer
-def test_preempted_streams_have_exact_tokens_and_bills(start_cluster):
+@pytest.mark.parametrize("sampling", [
+    pytest.param({"logprobs": 1}, marks=pytest.mark.sanitizer),
+    {"logprobs": 1, "frequency_penalty": 1.5, "presence_penalty": 0.5, "logit_bias": {"900": 12}}])
+def test_preempted_streams_have_exact_tokens_and_bills(start_cluster, sampling):
     cluster = start_cluster(orchestrator_flag=[SMALL_KV_MEMORY, *NO_ADMISSION_LIMITS],
                             gateway_flag="--recovery-timeout=300")
     clients = [cluster.make_client(tenant) for tenant in range(2)]
-    bodies = [make_body(seed, 1, 300) | {"logprobs": 1} for seed in range(32)]
+    bodies = [make_body(seed, 1, 300) | sampling for seed in range(32)]
 
     with concurrent.futures.ThreadPoolExecutor(len(bodies)) as executor:
         streams = list(executor.map(lambda client, body: client.open_stream(body).read_to_end(),

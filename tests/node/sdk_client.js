@@ -62,6 +62,23 @@ const operations = {
   generateVercelText: async (body) =>
     readVercelResult(await generateText({ ...body, model: openai(body.model) })),
   streamVercelText: (body) => readVercelResult(streamText({ ...body, model: openai(body.model) })),
+  // Returns the answers of a chat in which each turn sends back the earlier results' messages.
+  runVercelChat: async ({ questions, stream, ...body }) => {
+    const messages = [];
+    const answers = [];
+    for (const content of questions) {
+      messages.push({ role: "user", content });
+      const options = { ...body, messages, model: openai(body.model) };
+      const result = stream ? streamText(options) : await generateText(options);
+      answers.push({
+        text: await result.text,
+        warnings: await result.warnings,
+        input_tokens: (await result.usage).inputTokens,
+      });
+      messages.push(...(await result.response).messages);
+    }
+    return answers;
+  },
   resumeChatCompletion: async ({ id, ...query }) => {
     const stream = await client.get(`/requests/${id}/stream`, { query, stream: true });
     return ChatCompletionStream.fromReadableStream(stream.toReadableStream()).finalChatCompletion();

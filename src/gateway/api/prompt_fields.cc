@@ -1,13 +1,16 @@
 #include "gateway/api/prompt_fields.h"
 
+#include <optional>
 #include <string>
 
+#include "absl/functional/function_ref.h"
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
 #include "absl/strings/str_join.h"
 #include "base/status_macros.h"
 #include "fmt/format.h"
 #include "gateway/api/error.h"
+#include "gateway/api/output_item_id.h"
 
 namespace moeserve {
 namespace {
@@ -64,24 +67,59 @@ absl::StatusOr<ChatMessage> ReadMessage(FieldReader& message) {
   return ChatMessage{role, std::move(content)};
 }
 
-absl::StatusOr<ChatMessage> ReadInputItem(FieldReader& item) {
-  const json::value* type = item.Find("type");
-  if (type != nullptr && *type != "message") {
-    return MakeValueError(
-        item.GetPath("type"),
-        *type == "item_reference"
-            ? R"("message", because responses are not stored; set store to false)"
-            : R"("message")",
-        *type);
+// Reads the elements of `input`, in order; see output_item_id.h.
+class InputItemReader {
+ public:
+  // Returns nothing for an item that adds no message.
+  absl::StatusOr<std::optional<ChatMessage>> ReadItem(FieldReader& item) {
+    const json::value* type = item.Find("type");
+    if (type != nullptr && *type == "item_reference")
+      return ReadReference(item);
+    RETURN_IF_ERROR(CheckReferencesResolved());
+    if (type != nullptr && *type == "reasoning") return std::nullopt;
+    if (type != nullptr && *type != "message") {
+      return MakeValueError(item.GetPath("type"),
+                            R"("message", "item_reference" or "reasoning")",
+                            *type);
+    }
+    // An output item that is sent back has these fields.
+    for (const char* name : {"id", "status", "phase"}) item.Find(name);
+    return ReadMessage(item);
   }
-  // An output item that is sent back has these fields.
-  for (const char* name : {"id", "status", "phase"}) item.Find(name);
-  return ReadMessage(item);
-}
+
+  absl::Status CheckReferencesResolved() const {
+    if (unresolved_path_.empty()) return absl::OkStatus();
+    return MakeValueError(
+        unresolved_path_,
+        "the id of an output item, followed by that of its reasoning item if "
+        "it was streamed; otherwise send the message itself",
+        json::string(unresolved_id_));
+  }
+
+ private:
+  absl::StatusOr<std::optional<ChatMessage>> ReadReference(FieldReader& item) {
+    ASSIGN_OR_RETURN(const std::string_view id, item.RequireString("id"));
+    std::optional<std::string> text = ExtractTextFromId(id);
+    if (text && IsTrailerIdOf(id, unresolved_id_)) unresolved_path_.clear();
+    RETURN_IF_ERROR(CheckReferencesResolved());
+    if (text) {
+      unresolved_id_ = {};
+      return ChatMessage{kAssistantToken, *std::move(text)};
+    }
+    unresolved_id_ = id;
+    unresolved_path_ = item.GetPath("id");
+    return std::nullopt;
+  }
+
+  // Of the last reference, until its trailer has been read.
+  std::string_view unresolved_id_;
+  std::string unresolved_path_;
+};
 
 absl::StatusOr<std::vector<ChatMessage>> ReadMessageArray(
     FieldReader& fields, std::string_view name,
-    absl::StatusOr<ChatMessage> (*read_element)(FieldReader&)) {
+    absl::FunctionRef<absl::StatusOr<std::optional<ChatMessage>>(FieldReader&)>
+        read_element) {
   ASSIGN_OR_RETURN(const json::value* value, fields.Require(name));
   if (!value->is_array() || value->get_array().empty()) {
     return MakeValueError(name, "a non-empty array", *value);
@@ -91,8 +129,8 @@ absl::StatusOr<std::vector<ChatMessage>> ReadMessageArray(
     ASSIGN_OR_RETURN(FieldReader reader,
                      FieldReader::Open(element, fmt::format("{}[{}]", name,
                                                             messages.size())));
-    ASSIGN_OR_RETURN(ChatMessage message, read_element(reader));
-    messages.push_back(std::move(message));
+    ASSIGN_OR_RETURN(std::optional<ChatMessage> message, read_element(reader));
+    if (message) messages.push_back(*std::move(message));
   }
   return messages;
 }
@@ -124,8 +162,15 @@ absl::StatusOr<std::vector<ChatMessage>> ReadInputMessages(
   if (input->is_string()) {
     messages.push_back({kUserToken, std::string(input->get_string())});
   } else {
-    ASSIGN_OR_RETURN(messages,
-                     ReadMessageArray(fields, "input", ReadInputItem));
+    InputItemReader reader;
+    ASSIGN_OR_RETURN(messages, ReadMessageArray(fields, "input",
+                                                [&reader](FieldReader& item) {
+                                                  return reader.ReadItem(item);
+                                                }));
+    RETURN_IF_ERROR(reader.CheckReferencesResolved());
+    if (messages.empty()) {
+      return MakeValueError("input", "an array with a message", *input);
+    }
   }
   if (fields.Find("instructions") != nullptr) {
     ASSIGN_OR_RETURN(const std::string_view instructions,

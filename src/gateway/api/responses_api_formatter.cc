@@ -4,6 +4,7 @@
 
 #include "boost/json.hpp"
 #include "fmt/format.h"
+#include "gateway/api/output_item_id.h"
 
 namespace moeserve {
 namespace {
@@ -56,7 +57,7 @@ ResponsesApiFormatter::ResponsesApiFormatter(const GenerationRequest& request,
                          {"tool_choice", "none"},
                          {"tools", json::array()},
                          {"store", false}}),
-      message_id_("msg_" + header.id),
+      message_id_(MakeMessageId(header.id)),
       return_token_ids_(options.return_token_ids) {}
 
 void ResponsesApiFormatter::AddToken(TokenId token, std::string_view text) {
@@ -103,14 +104,24 @@ void ResponsesApiFormatter::AppendFinalEvents(FinishReason reason,
   AppendTypedEvent("response.output_item.done", number + 2,
                    {{"output_index", 0}, {"item", response.at("output").at(0)}},
                    output);
+  const json::object trailer{
+      {"output_index", 1},
+      {"item", json::object{{"id", MakeTrailerId(message_id_, text_)},
+                            {"type", "reasoning"},
+                            {"summary", json::array()},
+                            {"encrypted_content", ""}}}};
+  AppendTypedEvent("response.output_item.added", number + 3, trailer, output);
+  AppendTypedEvent("response.output_item.done", number + 4, trailer, output);
   AppendTypedEvent(reason == FinishReason::kStop ? "response.completed"
                                                  : "response.incomplete",
-                   number + 3, {{"response", response}}, output);
+                   number + 5, {{"response", response}}, output);
 }
 
 std::string ResponsesApiFormatter::FormatBody(FinishReason reason,
                                               const TokenUsage& usage) const {
-  return json::serialize(MakeFinalResponse(reason, usage));
+  json::object response = MakeFinalResponse(reason, usage);
+  response["output"].at(0).at("id") = AppendTextToId(message_id_, text_);
+  return json::serialize(response);
 }
 
 void ResponsesApiFormatter::AppendOpeningEventsOnce(std::string& output) {

@@ -1,0 +1,42 @@
+#include "gateway/api/output_item_id.h"
+
+#include "absl/strings/escaping.h"
+#include "boost/json.hpp"
+#include "fmt/format.h"
+
+namespace moeserve {
+
+std::string MakeMessageId(std::string_view request_id) {
+  return fmt::format("msg_{}", request_id);
+}
+
+std::string AppendTextToId(std::string_view id, std::string_view text) {
+  return fmt::format("{}.{}", id,
+                     absl::WebSafeBase64Escape(
+                         boost::json::serialize(boost::json::string(text))));
+}
+
+std::string MakeTrailerId(std::string_view message_id, std::string_view text) {
+  return "rs_" + AppendTextToId(message_id, text);
+}
+
+std::optional<std::string> ExtractTextFromId(std::string_view id) {
+  const size_t separator_index = id.find('.');
+  std::string quoted_text;
+  if (separator_index == std::string_view::npos ||
+      !absl::WebSafeBase64Unescape(std::string(id.substr(separator_index + 1)),
+                                   &quoted_text) ||
+      !quoted_text.starts_with('"')) {
+    return std::nullopt;
+  }
+  boost::system::error_code error;
+  const boost::json::value text = boost::json::parse(quoted_text, error);
+  if (error) return std::nullopt;
+  return std::string(text.get_string());
+}
+
+bool IsTrailerIdOf(std::string_view id, std::string_view message_id) {
+  return id.starts_with(fmt::format("rs_{}.", message_id));
+}
+
+}  // namespace moeserve

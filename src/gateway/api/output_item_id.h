@@ -1,0 +1,26 @@
+#ifndef MOESERVE_GATEWAY_API_OUTPUT_ITEM_ID_H_
+#define MOESERVE_GATEWAY_API_OUTPUT_ITEM_ID_H_
+
+// The ids of the output items of /v1/responses. A client may send back an id
+// instead of an earlier message. Responses are not stored, so an id contains
+// the text. A stream's message gets its id before the text exists, so it is
+// followed by a trailer: an empty reasoning item whose id has the text. See
+// journal/responses-api.md.
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace moeserve {
+
+std::string MakeMessageId(std::string_view request_id);
+std::string AppendTextToId(std::string_view id, std::string_view text);
+std::string MakeTrailerId(std::string_view message_id, std::string_view text);
+
+// Returns the text that `id` contains, which is valid UTF-8, or nothing.
+std::optional<std::string> ExtractTextFromId(std::string_view id);
+bool IsTrailerIdOf(std::string_view id, std::string_view message_id);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_API_OUTPUT_ITEM_ID_H_
