@@ -1,15 +1,17 @@
 """The dashboard, in headless Chromium."""
 
+import json
 import os
+import re
 import shutil
 
 import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
-from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
 
-from harness.load import SHORT_BODY, kill_processes, wait_for_status
+from harness.load import (NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes, kill_processes,
+                          wait_for_status)
 from harness.program import wait_until
 
 BODY = SHORT_BODY | {"max_tokens": 100}
@@ -52,6 +54,24 @@ def wait_for_text(browser, selector, text):
                f"{text!r} in {selector}", timeout=60)
 
 
+def send_until_text(browser, client, selector, text):
+    def check_after_request():
+        client.complete(SHORT_BODY)
+        return any(text in element for element in get_texts(browser, selector))
+    wait_until(check_after_request, f"{text!r} in {selector}", timeout=60)
+
+
+def test_key_with_a_curly_quote_keeps_the_sign_in_form(browser, cluster):
+    description = cluster.read_description()
+    browser.get(description["gateways"][0] + "/dashboard")
+
+    sign_in(browser, f"“{description['admin_key']}”")
+
+    wait_for_text(browser, "#error", "character 1 is “ (U+201C)")
+    sign_in(browser, description["admin_key"])
+    wait_for_text(browser, "#verdict", "Idle")
+
+
 def test_shows_nothing_without_the_admin_key(browser, cluster):
     description = cluster.read_description()
     browser.get(description["gateways"][0] + "/dashboard")
@@ -76,8 +96,11 @@ def test_shows_blocks_wake_replicate_and_go_to_zero(browser, start_cluster):
                 and all(text.endswith("s") for text in get_texts(browser, "#gap-chart b"))
                 and all(text.endswith("s") for text in get_texts(browser, "#first-token-chart b")))
     wait_until(check_after_request, "two warm copies and latencies", timeout=60)
+    host_addresses = [host["address"] for host in cluster.get_processes("expert-host")]
+    assert [any(address in row for address in host_addresses)
+            for row in get_texts(browser, "#hot-experts tbody tr")] == 10 * [True]
     cell = browser.find_elements(By.CSS_SELECTOR, "#expert-map td")[64 + 5]
-    ActionChains(browser).move_to_element(cell).perform()
+    cell.click()
     wait_for_text(browser, "#expert-details", "Layer 1, expert 5")
 
     wait_until(lambda: len(get_texts(browser, "[data-state=absent]")) == 24 * 64, "no weights")
@@ -94,9 +117,12 @@ def test_shows_throttled_tenant_failed_node_and_lost_controller(browser, start_c
     host = cluster.get_processes("expert-host")[0]
     kill_processes([host["pid"]])
     wait_for_text(browser, "#nodes tr:has(.unreachable)", host["address"])
+    state, *load = get_texts(browser, "#nodes tbody tr:first-child td")[3:]
+    assert re.fullmatch(r"lost, last seen \d+ s ago", state) and load == 3 * ["–"]
+    wait_for_text(browser, "#banner", "Lost 1 of 4 nodes")
 
     kill_processes(cluster.get_pids("controller"))
-    wait_for_text(browser, "#error", "Cannot read the status")
+    wait_for_text(browser, "#banner", "Cannot read the status")
     assert get_texts(browser, "main.stale")
 
 
@@ -105,3 +131,92 @@ def test_shows_machine_name_as_text(browser, start_cluster):
     open_dashboard(browser, start_cluster(orchestrator_flag=[f"--machine={machine}"]))
 
     wait_for_text(browser, "#nodes td", machine)
+
+
+def test_verdict_names_a_frozen_ledger_and_frozen_expert_hosts(browser, start_cluster):
+    cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.make_client()
+    open_dashboard(browser, cluster)
+
+    with cluster.freeze_postgres():
+        wait_for_text(browser, "#banner.critical", "1 of 1 gateways cannot write to the ledger")
+    wait_for_text(browser, "#verdict", "Idle")
+    send_until_text(browser, client, "#checks .good:first-child", "100%")
+    wait_for_text(browser, "#verdict", "Healthy")
+    with freeze_processes(cluster.get_pids("expert-host")):
+        wait_for_text(browser, "#banner.critical", "No expert-host is reachable")
+
+
+def test_verdict_shows_stalled_streams(browser, start_cluster):
+    cluster = start_cluster(expert_host_flag=["--fault-delay-fraction=1", "--fault-delay=2"])
+    open_dashboard(browser, cluster)
+
+    stream = cluster.make_client().open_stream(BODY)
+
+    wait_for_text(browser, "#banner.critical", "none receives tokens")
+    stream.close()
+
+
+def test_verdict_shows_late_and_refused_requests(browser, start_cluster):
+    cluster = start_cluster(no_restart=True,
+                            orchestrator_flag=["--first-token-limit=1000", "--gap-limit=0.02"],
+                            expert_host_flag=["--fault-delay-fraction=1", "--fault-delay=0.005"])
+    client = cluster.make_client()
+    open_dashboard(browser, cluster)
+
+    send_until_text(browser, client, "#banner.critical", "accepted requests exceed a gap limit")
+    wait_for_text(browser, "#checks .critical", "mean limit 20 ms")
+    kill_processes(cluster.get_pids("orchestrator"))
+    send_until_text(browser, client, "#banner.critical", "requests/s get 503")
+
+
+def test_lists_the_flooding_tenant_first_with_its_quota(browser, start_cluster):
+    cluster = start_cluster()
+    earlier = cluster.create_tenant("earlier", max_streams=0)
+    flooding = cluster.create_tenant("flooding", max_streams=7, expert_calls_per_second=None)
+    open_dashboard(browser, cluster)
+    first_row = "#tenants tbody tr:first-child"
+
+    send_until_text(browser, earlier, first_row, "earlier")
+    send_until_text(browser, flooding, first_row, "flooding")
+
+    assert re.search(r"/ 7\t.* / ∞", get_texts(browser, first_row)[0])
+    browser.find_element(By.ID, "tenants-search").send_keys("TENANT-1 ")
+    assert get_texts(browser, "#tenants td:first-child") == ["tenant-1"]
+
+
+def test_lost_gateway_leaves_a_fixed_notice_and_a_gap_in_the_charts(browser, start_cluster):
+    cluster = start_cluster()
+    browser.set_window_size(1400, 500)
+    open_dashboard(browser, cluster)
+
+    with freeze_processes(cluster.get_pids("gateway")):
+        wait_for_text(browser, "#banner.critical", "does not answer. The data below is")
+        assert browser.execute_script(
+            "scrollTo(0, 400); return [scrollY, banner.getBoundingClientRect().top]") == [400, 0]
+
+    wait_until(lambda: not get_texts(browser, "main.stale"), "current data")
+    assert browser.execute_script(
+        "return document.querySelector('#stream-chart path').getAttribute('d')").count("M") >= 2
+
+
+def test_finds_a_lost_node_among_200_machines(browser, cluster):
+    summary = cluster.make_admin_client().get_json("/admin/summary")
+    summary["nodes"] = [
+        {"role": role, "machine": f"worker-{index}", "address": f"worker-{index}:{port}",
+         "state": "active", "utilization": index / 200}
+        for index in range(200) for role, port in [("orchestrator", 7001), ("expert-host", 7002)]]
+    summary["nodes"][201]["stale_seconds"] = 300
+    open_dashboard(browser, cluster)
+
+    browser.execute_script("""
+        const [body, fetchFromGateway] = [arguments[0], fetch];
+        window.fetch = async (path, options) =>
+            path === "/admin/summary" ? new Response(body) : fetchFromGateway(path, options);
+        """, json.dumps(summary))
+
+    wait_for_text(browser, "#banner.warning", "Lost 1 of 400 nodes, on worker-100.")
+    addresses = get_texts(browser, "#nodes td:nth-child(2)")
+    assert len(addresses) == 50 and addresses[:2] == ["worker-100:7002", "worker-199:7001"]
+    browser.find_element(By.ID, "nodes-search").send_keys("orchestrator worker-3:")
+    assert get_texts(browser, "#nodes td:nth-child(2)") == ["worker-3:7001"]

@@ -10,7 +10,7 @@ namespace moeserve {
 
 // Returns the response to a GET of each path of the dashboard, which starts at
 // /dashboard. They hold no data and need no key: the page asks for the admin
-// key and reads GET /admin/status with it.
+// key and reads GET /admin/summary with it.
 std::map<std::string, HttpResponse> MakeDashboardResponses();
 
 }  // namespace moeserve

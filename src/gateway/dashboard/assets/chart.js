@@ -2,6 +2,8 @@
 
 const MIN_SPAN_SECONDS = 60;
 const MAX_SPAN_SECONDS = 600;
+// Samples that are further apart, as in a suspended tab, are not connected.
+const MAX_SAMPLE_INTERVAL_SECONDS = 4;
 const SERIES_COLORS = ["#58a6ff", "#f2b84b"];
 const PLOT_HEIGHT = 104;
 
@@ -32,12 +34,17 @@ export class Chart {
     document.getElementById(sectionId).append(this.#legend, this.#svg);
   }
 
-  // `values` has one entry for each series; null leaves a gap.
-  addSample(time, values) {
+  // `values` has one entry for each series; null leaves a gap. A positive `limit` is drawn as a
+  // line while it is within the scale.
+  addSample(time, values, limit = 0) {
     this.#samples = this.#samples.filter((sample) => time - sample.time < MAX_SPAN_SECONDS);
     this.#samples.push({time, values});
     this.#drawLegend(values);
-    this.#drawPlot(time);
+    this.#drawPlot(time, limit);
+  }
+
+  addGap(time) {
+    this.addSample(time, this.#seriesNames.map(() => null));
   }
 
   #drawLegend(values) {
@@ -51,7 +58,7 @@ export class Chart {
     }));
   }
 
-  #drawPlot(now) {
+  #drawPlot(now, limit) {
     const span = MIN_SPAN_SECONDS *
         Math.max(1, Math.ceil((now - this.#samples[0].time) / MIN_SPAN_SECONDS));
     const maxValue = Math.max(...this.#samples.flatMap((sample) => sample.values));
@@ -60,7 +67,9 @@ export class Chart {
       const commands = this.#samples.map(({time, values}, index) => {
         if (values[series] === null) return "";
         const point = `${1 - (now - time) / span},${1 - values[series] / scale}`;
-        const isConnected = index > 0 && this.#samples[index - 1].values[series] !== null;
+        const previous = this.#samples[index - 1];
+        const isConnected = previous && previous.values[series] !== null &&
+                            time - previous.time <= MAX_SAMPLE_INTERVAL_SECONDS;
         return isConnected ? `L${point}` : `M${point}h0`;
       });
       return createSvgElement("path", {d: commands.join(""), stroke: SERIES_COLORS[series]});
@@ -75,5 +84,10 @@ export class Chart {
             "svg",
             {y: top, height: PLOT_HEIGHT - top, viewBox: "0 0 1 1", preserveAspectRatio: "none"},
             ...paths));
+    if (maxValue > 0 && limit > 0 && limit <= scale) {
+      const y = PLOT_HEIGHT - (PLOT_HEIGHT - top) * limit / scale;
+      this.#svg.append(createSvgElement("line", {class: "limit", x2: "100%", y1: y, y2: y}),
+                       createSvgElement("text", {x: "25%", y: y - 3}, "limit"));
+    }
   }
 }

@@ -17,45 +17,51 @@ function describeReplica({host, share, state}) {
   return `${host} (${state}, ${share > 0 ? `${Math.round(100 * share)}% of calls` : "spare"})`;
 }
 
+function describeExpert(status, layer, expert) {
+  const block = status.blocks.findLast(
+      (candidate) => candidate.layer === layer && candidate.first_expert <= expert);
+  const rate = status.layers[layer].expert_calls_per_second[expert];
+  return `Layer ${layer}, expert ${expert} at ${new Date().toLocaleTimeString()}: ` +
+         `${formatCount(rate)} calls/s; ` +
+         (block.replicas.map(describeReplica).join(", ") || "no host");
+}
+
 export class ExpertMap {
   #table = document.getElementById("expert-map");
   #cells = [];  // Indexed by layer and expert.
-  #descriptions = new Map();  // For each cell, a function that returns its details.
-  #hoveredCell = null;
+  #fetchStatus;
 
-  constructor() {
-    this.#table.addEventListener("pointerover", (event) => {
-      this.#hoveredCell = event.target;
-      this.#showDetails();
+  // The summary names no hosts of ordinary experts, so a click calls `fetchStatus`.
+  constructor(fetchStatus) {
+    this.#fetchStatus = fetchStatus;
+    this.#table.addEventListener("click", ({target}) => {
+      if (target.tagName !== "TD") return;
+      this.#showDetails(target.parentElement.rowIndex - 1, target.cellIndex - 1);
     });
   }
 
-  update(status) {
-    if (this.#cells.length !== status.layer_count) this.#createCells(status);
-    const maxRate = Math.max(1, ...status.layers.flatMap((layer) => layer.expert_calls_per_second));
+  update(layers) {
+    if (this.#cells.length !== layers.length) {
+      this.#createCells(layers.length, layers[0].warm_copy_counts.length);
+    }
+    const maxRate = Math.max(1, ...layers.flatMap((layer) => layer.expert_calls_per_second));
     document.getElementById("max-rate").textContent = formatCount(maxRate);
-    for (const block of status.blocks) {
-      const warmCount = block.replicas.filter((replica) => replica.state === "warm").length;
-      const isLoading = block.replicas.some((replica) => replica.state === "loading");
-      const state = isLoading ? "loading" : warmCount > 0 ? "warm" : "absent";
-      for (let offset = 0; offset < block.expert_count; ++offset) {
-        const expert = block.first_expert + offset;
-        const rate = status.layers[block.layer].expert_calls_per_second[expert];
-        const heat = Math.sqrt(rate / maxRate);  // Keeps cold experts distinguishable.
-        const cell = this.#cells[block.layer][expert];
+    for (const [layerIndex, layer] of layers.entries()) {
+      for (const [expert, cell] of this.#cells[layerIndex].entries()) {
+        const warmCount = layer.warm_copy_counts[expert];
+        const isLoading = layer.loading_experts.includes(expert);
+        const state = isLoading ? "loading" : warmCount > 0 ? "warm" : "absent";
+        // The root keeps cold experts distinguishable.
+        const heat = Math.sqrt(layer.expert_calls_per_second[expert] / maxRate);
         cell.dataset.state = state;
         cell.style.background = state === "warm" ? getHeatColor(heat) : "";
         cell.classList.toggle("bright", heat > 0.6);
         cell.textContent = warmCount > 1 ? warmCount : "";
-        this.#descriptions.set(cell, () =>
-            `Layer ${block.layer}, expert ${expert}: ${formatCount(rate)} calls/s; ` +
-            (block.replicas.map(describeReplica).join(", ") || "no host"));
       }
     }
-    this.#showDetails();
   }
 
-  #createCells({layer_count: layerCount, expert_count: expertCount}) {
+  #createCells(layerCount, expertCount) {
     this.#table.replaceChildren();
     const addHeader = (row, text) => {
       row.appendChild(document.createElement("th")).textContent = text;
@@ -71,8 +77,8 @@ export class ExpertMap {
     });
   }
 
-  #showDetails() {
-    const describe = this.#descriptions.get(this.#hoveredCell);
-    if (describe) document.getElementById("expert-details").textContent = describe();
+  async #showDetails(layer, expert) {
+    document.getElementById("expert-details").textContent = await this.#fetchStatus().then(
+        (status) => describeExpert(status, layer, expert), (error) => error.message);
   }
 }

@@ -1,96 +1,130 @@
-// Signs in, polls GET /admin/status and updates the page.
+// Signs in, polls GET /admin/summary and updates the page.
 
+import {InvalidKeyError, fetchJson} from "./admin_api.js";
 import {Chart} from "./chart.js";
 import {ExpertMap} from "./expert_map.js";
-import {formatBytes, formatCount, formatSeconds} from "./format.js";
-import {LatencyWindow} from "./latency.js";
-import {updateNodeTable, updateTenantTable} from "./tables.js";
+import {formatAge, formatBytes, formatCount, formatSeconds} from "./format.js";
+import {HealthMonitor} from "./health.js";
+import {estimateQuantile} from "./latency.js";
+import {updateHotExpertTable, updateNodeTable, updateTenantTable} from "./tables.js";
+import {showBanner, showVerdict} from "./verdict.js";
 
 const POLL_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 5000;
+const QUOTA_POLL_INTERVAL_SECONDS = 10;
 const STORAGE_KEY = "moeserve-admin-key";
 
+const fetchAsAdmin = (path) => fetchJson(path, sessionStorage.getItem(STORAGE_KEY));
+// Unlike performance.now(), it advances while the computer is suspended.
+const getTimeSeconds = () => Date.now() / 1000;
+
 const main = document.querySelector("main");
-const expertMap = new ExpertMap();
-const memoryChart = new Chart("memory-chart", ["experts", "KV cache"], formatBytes);
-const streamChart = new Chart("stream-chart", ["streams"], formatCount);
-const latencyCharts = [
-  ["first-token-chart", "first_token_seconds"],
-  ["gap-chart", "token_gap_seconds"],
-].map(([sectionId, fieldName]) => ({
-  chart: new Chart(sectionId, ["p50", "p99"], formatSeconds),
-  latencies: new LatencyWindow(fieldName),
-}));
+const healthMonitor = new HealthMonitor();
+const expertMap = new ExpertMap(() => fetchAsAdmin("/admin/status"));
+const charts = {
+  requests: new Chart("request-chart", ["good", "refused, late or failed"], formatCount),
+  firstToken: new Chart("first-token-chart", ["p50", "p99"], formatSeconds),
+  gap: new Chart("gap-chart", ["p50", "p99"], formatSeconds),
+  streams: new Chart("stream-chart", ["streams"], formatCount),
+  memory: new Chart("memory-chart", ["experts", "KV cache"], formatBytes),
+};
+let lastSummaryTime = null;
+let tenantSettings = [];
+let nextQuotaPollTime = 0;
 
 function setText(elementId, text) {
   document.getElementById(elementId).textContent = text;
 }
 
-function showStatus(status) {
-  const {controller} = status;
-  const copyCount = status.resident_bytes / status.model_expert_bytes;
-  setText("summary", [
-    status.model,
-    `block size ${status.block_size}`,
-    `${copyCount.toFixed(2)} copies of the experts resident`,
-    `controller ${controller.address}`,
-  ].join(" · "));
-  setText("error", controller.is_leader ? "" : "No controller leads.");
-  setText("needed-nodes", `needed: expert hosts ${status.needed_expert_host_count}, ` +
-                          `orchestrators ${status.needed_orchestrator_count}`);
-  expertMap.update(status);
-  updateNodeTable(status.nodes);
-  updateTenantTable(status.tenants);
+function sumMemoryBytes(nodes, role) {
+  return nodes.reduce((sum, node) => sum + (node.role === role ? node.memory_bytes ?? 0 : 0), 0);
+}
 
-  const now = performance.now() / 1000;
-  const nodes = status.nodes.filter((node) => node.state !== "unreachable");
-  const sumNodes = (getValue) => nodes.reduce((sum, node) => sum + (getValue(node) ?? 0), 0);
-  memoryChart.addSample(
-      now, [status.resident_bytes, sumNodes((node) => node.orchestrator?.kv_bytes)]);
-  streamChart.addSample(now, [sumNodes((node) => node.gateway?.stream_count)]);
-  for (const {chart, latencies} of latencyCharts) {
-    chart.addSample(now, latencies.update(nodes.filter((node) => node.gateway), [0.5, 0.99]));
-  }
+function updateCharts({traffic, nodes}, now) {
+  const getQuantiles = (histogram) =>
+      [0.5, 0.99].map((quantile) => estimateQuantile(histogram, quantile));
+  const missRate = traffic.refused_per_second + traffic.late_first_token_per_second +
+                   traffic.late_gaps_per_second + traffic.failed_per_second;
+  charts.requests.addSample(now, [traffic.good_per_second, missRate]);
+  charts.firstToken.addSample(now, getQuantiles(traffic.first_token_seconds),
+                              traffic.first_token_limit_seconds);
+  charts.gap.addSample(now, getQuantiles(traffic.token_gap_seconds), traffic.gap_limit_seconds);
+  charts.streams.addSample(now, [traffic.stream_count]);
+  charts.memory.addSample(
+      now, [sumMemoryBytes(nodes, "expert-host"), sumMemoryBytes(nodes, "orchestrator")]);
+}
+
+function showSummary(summary, now) {
+  if (!summary.traffic) throw new Error("The controller is older than this gateway; upgrade it.");
+  const copyCount = sumMemoryBytes(summary.nodes, "expert-host") / summary.model_expert_bytes;
+  setText("summary", `${summary.model} · block size ${summary.block_size} · ` +
+                     `${copyCount.toFixed(2)} copies of the experts resident`);
+  setText("needed-nodes", `needed: expert hosts ${summary.needed_expert_host_count}, ` +
+                          `orchestrators ${summary.needed_orchestrator_count}`);
+  showVerdict(healthMonitor.runChecks(summary, now), summary.traffic);
+  updateCharts(summary, now);
+  updateNodeTable(summary.nodes);
+  updateTenantTable(summary.tenants, tenantSettings);
+  updateHotExpertTable(summary.hottest_experts, summary.nodes);
+  expertMap.update(summary.layers);
+  lastSummaryTime = now;
+  main.hidden = false;
+  main.classList.remove("stale");
+}
+
+function showPollFailure(error, now) {
+  const age = lastSummaryTime === null
+      ? "" : ` The data below is ${formatAge(now - lastSummaryTime)} old.`;
+  showBanner("critical", "No current data", `${error.message}${age} Retrying.`);
+  main.classList.add("stale");
+  for (const chart of Object.values(charts)) chart.addGap(now);
 }
 
 function showSignInForm(isShown) {
   document.getElementById("sign-in").hidden = !isShown;
   document.getElementById("sign-out").hidden = isShown;
-  main.hidden = isShown;
+  document.getElementById("banner").hidden = isShown;
+  document.title = "moeserve";
+  main.hidden = true;
 }
 
-// Polls until the key is rejected.
-async function pollStatus(adminKey) {
-  sessionStorage.setItem(STORAGE_KEY, adminKey);
-  document.getElementById("sign-in").hidden = true;
-  document.getElementById("sign-out").hidden = false;
+// A gateway that has never reached the ledger has no quotas; the ledger check reports that.
+async function refreshQuotas() {
+  if (getTimeSeconds() < nextQuotaPollTime) return;
+  nextQuotaPollTime = getTimeSeconds() + QUOTA_POLL_INTERVAL_SECONDS;
+  tenantSettings = await fetchAsAdmin("/admin/tenants").then(({data}) => data, () => tenantSettings);
+}
+
+// Polls until it throws an InvalidKeyError.
+async function pollSummary() {
   for (;;) {
     try {
-      const response = await fetch("/admin/status", {
-        headers: {Authorization: `Bearer ${adminKey}`},
-        signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-      });
-      if (response.status === 401 || response.status === 403) break;
-      const body = await response.json();
-      if (!response.ok) throw new Error(body.error.message);
-      showSignInForm(false);
-      showStatus(body);
-      main.classList.remove("stale");
+      const [summary] = await Promise.all([fetchAsAdmin("/admin/summary"), refreshQuotas()]);
+      showSummary(summary, getTimeSeconds());
     } catch (error) {
-      setText("error", `Cannot read the status: ${error.message}`);
-      main.classList.add("stale");
+      if (error instanceof InvalidKeyError) throw error;
+      showPollFailure(error, getTimeSeconds());
     }
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
-  sessionStorage.removeItem(STORAGE_KEY);
-  setText("error", "The admin key is not valid.");
-  showSignInForm(true);
+}
+
+async function signIn(adminKey) {
+  try {
+    sessionStorage.setItem(STORAGE_KEY, adminKey);
+    showSignInForm(false);
+    showBanner("unknown", "Connecting", "");
+    await pollSummary();
+  } catch (error) {
+    sessionStorage.removeItem(STORAGE_KEY);
+    setText("error", error.message);
+    showSignInForm(true);
+  }
 }
 
 document.getElementById("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   const input = document.getElementById("admin-key");
-  pollStatus(input.value.trim());
+  signIn(input.value.trim());
   input.value = "";
 });
 document.getElementById("sign-out").addEventListener("click", () => {
@@ -100,7 +134,7 @@ document.getElementById("sign-out").addEventListener("click", () => {
 
 const storedKey = sessionStorage.getItem(STORAGE_KEY);
 if (storedKey) {
-  pollStatus(storedKey);
+  signIn(storedKey);
 } else {
   showSignInForm(true);
 }

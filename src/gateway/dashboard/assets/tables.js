@@ -1,6 +1,10 @@
-// The node and tenant tables. Names are written as text, never as markup.
+// The tables of nodes, tenants and hot experts. Names are written as text, never as markup.
 
-import {formatBytes, formatCount} from "./format.js";
+import {
+  formatAge, formatBytes, formatCount, formatIfKnown, formatNames, formatPercent,
+} from "./format.js";
+
+const MAX_ROW_COUNT = 50;
 
 // A column has a title, getText(row), and optionally getClass(row) and isNumber.
 function fillTable(tableId, columns, rows) {
@@ -24,44 +28,113 @@ function fillTable(tableId, columns, rows) {
   }
 }
 
-function describeLoad({gateway, orchestrator, expert_host: expertHost}) {
-  if (gateway) return `${formatCount(gateway.stream_count)} streams`;
-  if (expertHost) return `${formatBytes(expertHost.resident_bytes)} resident`;
-  return `${formatCount(orchestrator.session_count)} sessions`;
+// Shows the first rows whose getSearchText(row) contains every word of the table's search box.
+class SearchableTable {
+  #tableId;
+  #columns;
+  #getSearchText;
+  #searchBox;
+  #rows = [];
+
+  constructor(tableId, getSearchText, columns) {
+    this.#tableId = tableId;
+    this.#columns = columns;
+    this.#getSearchText = getSearchText;
+    this.#searchBox = document.getElementById(`${tableId}-search`);
+    this.#searchBox.addEventListener("input", () => this.setRows(this.#rows));
+  }
+
+  setRows(rows) {
+    this.#rows = rows;
+    const words = this.#searchBox.value.toLowerCase().split(/\s+/);
+    const shownRows = rows
+        .filter((row) => words.every((word) => this.#getSearchText(row).toLowerCase().includes(word)))
+        .slice(0, MAX_ROW_COUNT);
+    fillTable(this.#tableId, this.#columns, shownRows);
+    document.getElementById(`${this.#tableId}-count`).textContent =
+        `${shownRows.length} of ${rows.length}`;
+  }
 }
+
+function makeNumberColumn(title, field, formatValue = formatCount) {
+  return {title, isNumber: true, getText: (row) => formatIfKnown(row[field], formatValue)};
+}
+
+function makeErrorRateColumn(title, field, severity) {
+  return {...makeNumberColumn(title, field), getClass: (row) => row[field] > 0 ? severity : ""};
+}
+
+function makeQuotaColumn(title, field, quotaField) {
+  const getQuota = ({settings}) => settings && (settings[quotaField] ?? Infinity);
+  return {
+    title: `${title} of quota`,
+    isNumber: true,
+    getText: (tenant) =>
+        `${formatCount(tenant[field])} / ${formatIfKnown(getQuota(tenant), formatCount)}`,
+    getClass: (tenant) => tenant[field] >= getQuota(tenant) ? "warning" : "",
+  };
+}
+
+const isLost = (node) => "stale_seconds" in node;
+const describeState = (node) =>
+    isLost(node) ? `lost, last seen ${formatAge(node.stale_seconds)} ago` : node.state;
+const describeTenant = ({name, settings}) =>
+    !settings || settings.state === "active" ? name : `${name} (${settings.state})`;
+
+const nodeTable = new SearchableTable(
+    "nodes", (node) => `${node.role} ${node.address} ${node.machine} ${describeState(node)}`, [
+      {title: "Role", getText: (node) => node.role},
+      {title: "Address", getText: (node) => node.address},
+      {title: "Machine", getText: (node) => node.machine},
+      {
+        title: "State",
+        getText: describeState,
+        getClass: (node) => isLost(node) ? "unreachable" : node.state,
+      },
+      makeNumberColumn("Busy", "utilization", formatPercent),
+      makeNumberColumn("Streams", "stream_count"),
+      makeNumberColumn("Memory", "memory_bytes", formatBytes),
+    ]);
+
+const tenantTable = new SearchableTable("tenants", describeTenant, [
+  {title: "Name", getText: describeTenant},
+  makeNumberColumn("Accepted/s", "accepted_per_second"),
+  makeErrorRateColumn("429/s", "throttled_per_second", "warning"),
+  makeErrorRateColumn("503/s", "refused_per_second", "critical"),
+  makeQuotaColumn("Streams", "stream_count", "max_streams"),
+  makeQuotaColumn("Calls/s", "expert_calls_per_second", "expert_calls_per_second"),
+]);
 
 export function updateNodeTable(nodes) {
-  const getSortKey = (node) => `${node.state === "active"} ${node.role} ${node.address}`;
-  fillTable("nodes", [
-    {title: "Role", getText: (node) => node.role},
-    {title: "Address", getText: (node) => node.address},
-    {title: "Machine", getText: (node) => node.machine},
-    {title: "State", getText: (node) => node.state, getClass: (node) => node.state},
-    {
-      title: "Busy",
-      isNumber: true,
-      getText: (node) => node.gateway ? "" : `${Math.round(100 * node.utilization)}%`,
-    },
-    {title: "Load", isNumber: true, getText: describeLoad},
-  ], [...nodes].sort((left, right) => getSortKey(left).localeCompare(getSortKey(right))));
+  const getRank = (node) => isLost(node) ? 3 : node.state === "active" ? node.utilization ?? 0 : 2;
+  nodeTable.setRows([...nodes].sort((left, right) => getRank(right) - getRank(left)));
 }
 
-export function updateTenantTable(tenants) {
-  const makeColumn = (title, field, isWarning = false) => ({
-    title,
-    isNumber: true,
-    getText: (tenant) => formatCount(tenant[field]),
-    getClass: (tenant) => isWarning && tenant[field] > 0 ? "warning" : "",
-  });
-  fillTable("tenants", [
-    {title: "Name", getText: (tenant) => tenant.name},
-    makeColumn("Streams", "stream_count"),
-    makeColumn("Requests", "accepted_requests_total"),
-    makeColumn("Tokens", "completion_tokens_total"),
-    makeColumn("Expert calls", "expert_calls_total"),
-    makeColumn("Throttled", "throttled_requests_total", true),
-    makeColumn("Refused", "refused_requests_total", true),
-  ], [...tenants].sort((left, right) =>
-      Math.sign(right.throttled_requests_total) - Math.sign(left.throttled_requests_total) ||
-      right.expert_calls_total - left.expert_calls_total));
+// `tenantSettings` is the list of GET /admin/tenants, which includes idle tenants.
+export function updateTenantTable(activeTenants, tenantSettings) {
+  const idleRates = {stream_count: 0, accepted_per_second: 0, throttled_per_second: 0,
+                     refused_per_second: 0, expert_calls_per_second: 0};
+  const tenants = new Map(tenantSettings.map(
+      (settings) => [settings.name, {...idleRates, name: settings.name, settings}]));
+  for (const rates of activeTenants) tenants.set(rates.name, {...tenants.get(rates.name), ...rates});
+  const getRequestRate = (tenant) =>
+      tenant.accepted_per_second + tenant.throttled_per_second + tenant.refused_per_second;
+  tenantTable.setRows([...tenants.values()].sort((left, right) =>
+      getRequestRate(right) - getRequestRate(left) || right.stream_count - left.stream_count));
+}
+
+export function updateHotExpertTable(experts, nodes) {
+  const machines = new Map(nodes.map((node) => [node.address, node.machine]));
+  const describeReplica = ({host, share}) =>
+      `${machines.get(host) ?? ""} ${host} (${formatPercent(share)})`;
+  fillTable("hot-experts", [
+    makeNumberColumn("Layer", "layer"),
+    makeNumberColumn("Expert", "expert"),
+    makeNumberColumn("Calls/s", "calls_per_second"),
+    {
+      title: "Hosts and their planned shares",
+      getText: (expert) =>
+          formatNames(expert.replicas.map(describeReplica), expert.serving_replica_count),
+    },
+  ], experts);
 }
