@@ -57,3 +57,23 @@ acknowledgements did not shorten calls either.
 
 Ten eight-core workers saturated at 1,750 tokens/s each, or 219 per core, against 250 for four cores at the 150 ms limit. They kept over two
 cores idle, because round trips grow with a machine's bytes, which reached 330 MB/s.
+
+On fourteen such workers, ten combinations of polling, reserved event loop cores and five to eight compute cores all gave a decode layer of
+4.54 to 4.70 ms. Whatever polling took off the step, it added to the round trip. Reno gave 4.56 ms against BBR's 4.54, and pacing the sockets at
+30 or 80 MB/s changed nothing on four cores. Round trips under load were no longer than between the idle machines, so the transport has nothing left to give.
+
+## What did help
+
+Seven warm choices for each layer, in place of three, raised the good requests at 60 requests/s from 49% to 91% in consecutive runs, and
+[cells](cells.md) adopted that.
+
+## A design that was not built
+
+A layer has two network hops. It would have one if the host handed its result to an orchestrator on its own machine, which held the next layer's KV cache.
+
+| Machines per stream | Estimated gain | Cost |
+|---|---|---|
+| Two, alternating | 1.4 ms of the 5 ms per layer, and half of the messages | Each host needs 12 layers: 120 copies of the experts on 240 workers |
+| A ring of 12 | 0.7 ms | The residual travels as floats, which doubles the bytes. A pass cannot avoid a slow machine, and a lost one stalls 12 times the streams |
+
+The first gives up the reason for remote experts, and the second gives up tolerance of unequal machines.
