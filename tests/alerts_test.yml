@@ -37,6 +37,32 @@ tests:
             exp_annotations:
               summary: No controller leads, so nodes cannot join and placement cannot change.
 
+  - name: the demand uses up the slack and then exceeds the workers, which fail to start
+    interval: 1m
+    input_series:
+      - series: moeserve_controller_is_leader{instance="leader"}
+        values: 1x20
+      - series: moeserve_controller_nodes{instance="leader",node_role="orchestrator",state="active"}
+        values: 12x20
+      - series: moeserve_controller_needed_nodes{instance="leader",node_role="orchestrator"}
+        values: 13x9 14x10
+      - series: moeserve_controller_worker_failures_total{instance="leader"}
+        values: 0x4 1x4 2+1x10
+    alert_rule_test:
+      - {eval_time: 9m, alertname: MoeserveCapacityLow}
+      - {eval_time: 9m, alertname: MoeserveWorkerCommandsFail}
+      - eval_time: 16m
+        alertname: MoeserveCapacityLow
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: leader, node_role: orchestrator}
+            exp_annotations: {summary: The load needs 14 nodes of role orchestrator.}
+      - eval_time: 16m
+        alertname: MoeserveWorkerCommandsFail
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: leader}
+            exp_annotations:
+              summary: Workers fail to start or stop; `moeserve status` lists the errors.
+
   - name: quota refusals are normal, and refusals for overload are not
     interval: 1m
     input_series:

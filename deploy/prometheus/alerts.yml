@@ -34,13 +34,20 @@ groups:
 
       - alert: MoeserveCapacityLow
         expr: >
-          moeserve_controller_needed_nodes
-          > ignoring (state) (1.5 * moeserve_controller_nodes{state="active"} + 1)
+          moeserve_controller_needed_nodes > ignoring (state) (
+          moeserve_controller_nodes{state="active",node_role="orchestrator"} + 1
+          or 1.5 * moeserve_controller_nodes{state="active"} + 1)
           and on (instance) moeserve_controller_is_leader == 1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The load needs {{ $value }} nodes of role {{ $labels.node_role }}."
+
+      - alert: MoeserveWorkerCommandsFail
+        expr: increase(moeserve_controller_worker_failures_total[10m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: Workers fail to start or stop; `moeserve status` lists the errors.
 
       - alert: MoeserveLedgerUnavailable
         expr: moeserve_ledger_available == 0

@@ -7,6 +7,7 @@
 #include "cli/flag_types.h"
 #include "cli/node_flags.h"
 #include "controller/controller_server.h"
+#include "controller/workers/command_provider.h"
 #include "model/config_file.h"
 #include "model/tensor_specs.h"
 
@@ -18,6 +19,8 @@ struct ControllerFlags {
   // Larger blocks leave almost nothing idle at night; see
   // journal/autoscaling.md.
   ControllerOptions controller{.placement = {.layout = {.block_size = 1}}};
+  std::string start_command;
+  std::string stop_command;
 };
 
 void AddPlacementFlags(CLI::App& app, PlacementOptions& options) {
@@ -63,14 +66,68 @@ void AddPlacementFlags(CLI::App& app, PlacementOptions& options) {
                  "Fewest expert hosts to pack the load onto")
       ->transform(RequireRange(1, 100000));
   app.add_option("--target-utilization", scaling.target_utilization,
-                 "Busy fraction for which hosts and orchestrators are counted")
+                 "Busy fraction for which expert hosts are counted")
       ->transform(RequireRange(0.01, 1.0));
   AddSecondsFlag(app, "--scale-down-delay", scaling.scale_down_delay,
                  "Time for which the load must stay low before replicas and "
                  "hosts are given up");
 }
 
+void AddWorkerFlags(CLI::App& app, ControllerFlags& flags) {
+  app.option_defaults()->group("Autoscaling");
+  WorkerOptions& options = flags.controller.workers;
+  const auto require_text = [](const std::string& text) {
+    return TrimListElement(text).empty() ? "must not be empty" : "";
+  };
+  CLI::Option* workers_flag =
+      app.add_option("--workers", options.machines,
+                     "The --machine of each worker to start and stop with the "
+                     "demand, separated by commas")
+          ->delimiter(',')
+          ->transform(TrimListElement)
+          ->check(require_text)
+          ->type_name("NAME")
+          ->default_str("");
+  for (const auto& [action, command] :
+       {std::pair("start", &flags.start_command),
+        std::pair("stop", &flags.stop_command)}) {
+    workers_flag->needs(
+        app.add_option(
+               fmt::format("--worker-{}-command", action), *command,
+               fmt::format(
+                   "Idempotent shell command that {}s the machine named $1",
+                   action))
+            ->check(require_text)
+            ->type_name("COMMAND")
+            ->needs(workers_flag));
+  }
+  app.add_option("--min-workers", options.min_count,
+                 "Fewest workers to keep running")
+      ->transform(RequireRange(2, 100000));
+  AddSecondsFlag(app, "--worker-start-time", options.start_time,
+                 "Expected time for a worker to start, by which a rising "
+                 "demand is extrapolated");
+  AddSecondsFlag(
+      app, "--worker-command-timeout", options.operation_timeout,
+      "Time after which a start or stop that has not taken effect has failed");
+  AddSecondsFlag(app, "--worker-stop-delay", options.stop_delay,
+                 "Time for which a worker must be surplus before it drains");
+  AddSecondsFlag(app, "--worker-drain-timeout", options.drain_timeout,
+                 "Time after which a draining worker is stopped, and its "
+                 "remaining streams fail over");
+}
+
 absl::Status RunController(ControllerFlags& flags) {
+  WorkerOptions& workers = flags.controller.workers;
+  if (!workers.machines.empty() &&
+      workers.operation_timeout <= workers.start_time) {
+    return absl::InvalidArgumentError(fmt::format(
+        "--worker-command-timeout must exceed --worker-start-time of {} s; got "
+        "{}",
+        ToSeconds(workers.start_time), ToSeconds(workers.operation_timeout)));
+  }
+  workers.provider =
+      MakeCommandProvider(flags.start_command, flags.stop_command);
   ASSIGN_OR_RETURN(const ModelConfig config,
                    LoadModelConfig(flags.node.model_directory));
   flags.controller.model_name = config.name;
@@ -101,6 +158,7 @@ const CommandRegistration kControllerCommand(
            app, "--ledger-monitors", flags->controller.ledger_monitors,
            "Monitors of a replicated ledger, for status and alerts");
        AddPlacementFlags(app, flags->controller.placement);
+       AddWorkerFlags(app, *flags);
        return [flags] { return RunController(*flags); };
      }});
 

@@ -1,2 +1,4 @@
-add_module(controller DEPENDS autoscaling client ledger placement Boost::json
+add_module(controller
+           PARTS workers
+           DEPENDS autoscaling client ledger placement supervisor Boost::json
            TEST_DEPENDS admin cluster_testing)

@@ -141,9 +141,9 @@ wire::ClusterStatus MakeClusterStatus(const ControlPlane& control_plane,
   status.set_expert_count(layout.expert_count);
   status.set_block_size(layout.block_size);
   status.set_model_expert_bytes(layout.GetModelBytes());
-  const ScalingDecision& scaling = control_plane.scaling();
-  status.set_needed_expert_host_count(scaling.needed_host_count);
-  status.set_needed_orchestrator_count(scaling.needed_orchestrator_count);
+  *status.mutable_capacity() = control_plane.capacity();
+  status.set_needed_expert_host_count(control_plane.GetNeededHostCount());
+  status.set_needed_orchestrator_count(status.capacity().needed_worker_count());
   for (const auto& [address, node] : control_plane.membership().nodes()) {
     AddNode(node, now, status);
   }

@@ -24,12 +24,23 @@ bool AreMessagesEqual(const Messages& left, const Messages& right) {
       });
 }
 
+// The number of workers follows the demand, so packing their hosts as well
+// would only unbalance them.
+PlacementOptions UseAllPoolHosts(PlacementOptions options,
+                                 const WorkerOptions& workers) {
+  int& count = options.autoscaler.min_host_count;
+  count = std::max<int>(count, workers.machines.size());
+  return options;
+}
+
 }  // namespace
 
-ControlPlane::ControlPlane(const PlacementOptions& options)
+ControlPlane::ControlPlane(const PlacementOptions& options,
+                           WorkerOptions worker_options)
     : layout_(options.layout),
       tracker_(options.layout),
-      manager_(options, membership_, tracker_) {}
+      manager_(UseAllPoolHosts(options, worker_options), membership_, tracker_),
+      workers_(std::move(worker_options), options.layout.GetModelBytes()) {}
 
 void ControlPlane::StartLeading(uint64_t lease_epoch, TimePoint now) {
   leader_epoch_ = std::max(lease_epoch, highest_epoch_ + 1);
@@ -96,6 +107,7 @@ std::vector<OutgoingMessage> ControlPlane::Update(TimePoint now) {
   membership_.ExpireNodes(now);
   tracker_.AdvanceTime(now);
   manager_.UpdateScaling(now);
+  workers_.Update(membership_, placement(), is_leader(), now);
   RequestTables(now, messages);
   if (is_leader()) {
     for (auto& [address, directive] : manager_.UpdatePlacement(now)) {
@@ -105,6 +117,7 @@ std::vector<OutgoingMessage> ControlPlane::Update(TimePoint now) {
     RefreshTable();
     SendTables(messages);
     CompleteDrains(messages);
+    CordonNodes(messages);
   }
   OutgoingMessage& announcement = messages.emplace_back();
   for (auto& [address, link] : links_) {
@@ -180,6 +193,16 @@ void ControlPlane::SendTables(std::vector<OutgoingMessage>& messages) {
     }
   }
   if (!outgoing.addresses.empty()) *outgoing.message.mutable_table() = table_;
+}
+
+void ControlPlane::CordonNodes(std::vector<OutgoingMessage>& messages) const {
+  for (const auto& [address, node] : membership_.nodes()) {
+    if (!node.is_connected || node.HasRole(wire::ROLE_GATEWAY)) continue;
+    const bool should_cordon = workers_.ShouldCordon(node.member.machine());
+    if (should_cordon == node.heartbeat.is_cordoned()) continue;
+    messages.push_back({{address}});
+    messages.back().message.set_should_cordon(should_cordon);
+  }
 }
 
 // A draining host is done when no orchestrator's table routes calls to it, or

@@ -9,6 +9,7 @@
 #include "controller/membership.h"
 #include "controller/placement/expert_tracker.h"
 #include "controller/placement_manager.h"
+#include "controller/workers/worker_autoscaler.h"
 #include "protocol/cluster/cluster.pb.h"
 
 namespace moeserve {
@@ -27,7 +28,8 @@ struct OutgoingMessage {
 // running placement and membership even if it started with no state.
 class ControlPlane {
  public:
-  explicit ControlPlane(const PlacementOptions& options);
+  explicit ControlPlane(const PlacementOptions& options,
+                        WorkerOptions worker_options = {});
 
   // Leads with an epoch of at least `lease_epoch`. The epoch is higher if nodes
   // have seen a higher one, as after a restore of the ledger from a backup.
@@ -53,6 +55,10 @@ class ControlPlane {
   const ExpertTracker& tracker() const { return tracker_; }
   const Placement& placement() const { return manager_.placement(); }
   const ScalingDecision& scaling() const { return manager_.scaling(); }
+  const wire::CapacityStatus& capacity() const { return workers_.status(); }
+  int GetNeededHostCount() const {
+    return workers_.GetNeededHostCount(scaling().needed_host_count);
+  }
   const wire::ClusterTable& table() const { return table_; }
 
  private:
@@ -69,11 +75,13 @@ class ControlPlane {
   void RefreshTable();
   void SendTables(std::vector<OutgoingMessage>& messages);
   void CompleteDrains(std::vector<OutgoingMessage>& messages) const;
+  void CordonNodes(std::vector<OutgoingMessage>& messages) const;
 
   const BlockLayout layout_;
   Membership membership_;
   ExpertTracker tracker_;
   PlacementManager manager_;
+  WorkerAutoscaler workers_;
   std::map<std::string, Link> links_;
 
   uint64_t leader_epoch_ = 0;

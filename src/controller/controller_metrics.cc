@@ -8,7 +8,7 @@ namespace {
 prometheus::Gauge& AddNeededNodesGauge(prometheus::Registry& registry,
                                        wire::Role role) {
   return AddGauge(registry, "controller_needed_nodes",
-                  "Nodes that the load needs at the target utilization.",
+                  "Nodes that the offered demand needs.",
                   {{"node_role", GetRoleName(role)}});
 }
 
@@ -31,6 +31,15 @@ ControllerMetrics::ControllerMetrics(prometheus::Registry& registry)
       needed_hosts_(AddNeededNodesGauge(registry, wire::ROLE_EXPERT_HOST)),
       needed_orchestrators_(
           AddNeededNodesGauge(registry, wire::ROLE_ORCHESTRATOR)),
+      worker_load_(AddGauge(registry, "controller_worker_load",
+                            "The offered demand, in average workers.")),
+      worker_starts_(AddCounter(registry, "controller_worker_starts_total",
+                                "Runs of the worker start command.")),
+      worker_stops_(AddCounter(registry, "controller_worker_stops_total",
+                               "Runs of the worker stop command.")),
+      worker_failures_(
+          AddCounter(registry, "controller_worker_failures_total",
+                     "Workers that failed to start or stop, or were lost.")),
       serving_replicas_(AddReplicasGauge(registry, "serving")),
       spare_replicas_(AddReplicasGauge(registry, "spare")),
       sent_bytes_(AddCounter(registry, "controller_sent_bytes_total",
@@ -58,8 +67,16 @@ void ControllerMetrics::RecordUpdate(const ControlPlane& control_plane,
   is_leader_.Set(control_plane.is_leader());
   table_epoch_.Set(control_plane.table().version().epoch());
   table_number_.Set(control_plane.table().version().number());
-  needed_hosts_.Set(control_plane.scaling().needed_host_count);
-  needed_orchestrators_.Set(control_plane.scaling().needed_orchestrator_count);
+  needed_hosts_.Set(control_plane.GetNeededHostCount());
+  const wire::CapacityStatus& capacity = control_plane.capacity();
+  needed_orchestrators_.Set(capacity.needed_worker_count());
+  worker_load_.Set(capacity.worker_load());
+  for (const auto& [counter, total] :
+       {std::pair(&worker_starts_, capacity.worker_starts_total()),
+        std::pair(&worker_stops_, capacity.worker_stops_total()),
+        std::pair(&worker_failures_, capacity.worker_failures_total())}) {
+    counter->Increment(total - counter->Value());
+  }
 
   int serving_count = 0;
   int spare_count = 0;

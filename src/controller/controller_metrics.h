@@ -26,6 +26,10 @@ class ControllerMetrics {
   prometheus::Gauge& table_number_;
   prometheus::Gauge& needed_hosts_;
   prometheus::Gauge& needed_orchestrators_;
+  prometheus::Gauge& worker_load_;
+  prometheus::Counter& worker_starts_;
+  prometheus::Counter& worker_stops_;
+  prometheus::Counter& worker_failures_;
   prometheus::Gauge& serving_replicas_;
   prometheus::Gauge& spare_replicas_;
   prometheus::Counter& sent_bytes_;

@@ -51,7 +51,7 @@ absl::StatusOr<std::unique_ptr<ControllerServer>> ControllerServer::Start(
 ControllerServer::ControllerServer(NodeRuntime& runtime,
                                    const ControllerOptions& options)
     : options_(options),
-      control_plane_(options.placement),
+      control_plane_(options.placement, options.workers),
       metrics_(runtime.metrics()),
       ledger_watcher_(options.ledger_monitors, runtime.metrics()),
       update_timer_(runtime.event_loop()) {}

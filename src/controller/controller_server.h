@@ -23,6 +23,7 @@ struct ControllerOptions {
   std::string ledger_url;
   std::vector<Endpoint> ledger_monitors;
   PlacementOptions placement;
+  WorkerOptions workers;
   // A simulation, which has no ledger, replaces it.
   decltype(&LeaderLease::Create) create_lease = LeaderLease::Create;
 };
@@ -35,6 +36,8 @@ class ControllerServer {
       NodeRuntime& runtime, const ControllerOptions& options);
 
   uint16_t GetPort() const { return server_->GetPort(); }
+
+  const ControlPlane& control_plane() const { return control_plane_; }
 
   // Hands the lease to a standby, and then calls `on_done`.
   void Resign(std::function<void()> on_done);

@@ -62,7 +62,6 @@ LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
   LoadSample sample;
   double host_count = 0;
   double thread_count = 0;
-  double token_rate = 0;
   double stalled_token_rate = 0;
   auto orchestrators = SampleOrchestrators(membership);
   std::set<std::string> host_machines;
@@ -83,14 +82,10 @@ LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
           threads * EstimateEfficientBusyTime(node.rates);
     } else if (node.IsConnectedAs(wire::ROLE_ORCHESTRATOR)) {
       const wire::OrchestratorReport& report = node.heartbeat.orchestrator();
-      const double kv_fraction =
-          report.kv_bytes() / std::max<double>(report.kv_budget_bytes(), 1);
       sample.stream_count += node.rates.sessions;
-      sample.busy_orchestrator_count +=
-          std::max(node.rates.busy_seconds, std::min(kv_fraction, 1.0));
       sample.messaging_host_count +=
           std::min(report.session_count() / kMaxCohortCount, 1.0);
-      token_rate += node.rates.generated_tokens;
+      sample.token_rate += node.rates.generated_tokens;
       stalled_token_rate += node.rates.stalled_tokens;
     }
   }
@@ -107,7 +102,7 @@ LoadSample SampleLoad(const BlockLayout& layout, const Membership& membership,
   }
   if (stalled_token_rate >= kMinStalledTokenRate) {
     sample.stalled_token_fraction =
-        stalled_token_rate / std::max(token_rate, stalled_token_rate);
+        stalled_token_rate / std::max(sample.token_rate, stalled_token_rate);
   }
   sample.model_load_time = EstimateModelLoadTime(layout, tracker);
   // Calls reach the last layer only after a cold start has passed the others.

@@ -183,6 +183,7 @@ absl::Status Gateway::StartListening() {
               [this](wire::Heartbeat& heartbeat) {
                 FillHealthReport(*heartbeat.mutable_gateway());
                 metrics_.FillReport(*heartbeat.mutable_gateway());
+                orchestrators_.FillReport(*heartbeat.mutable_gateway());
               },
           .on_table = [this](const auto& table) { HandleTable(*table); }});
   spdlog::info("listening on {}://{}", tls_context ? "https" : "http", address);

@@ -41,6 +41,25 @@ wire::RoutingReport MakeRoutingReport(std::span<const uint32_t> page_changes) {
   return report;
 }
 
+bool HasExpertHost(const wire::ClusterTable& table,
+                   const std::string& machine) {
+  return std::ranges::any_of(table.members(), [&](const wire::Member& member) {
+    return member.role() == wire::ROLE_EXPERT_HOST &&
+           member.machine() == machine;
+  });
+}
+
+wire::CapacityReport MakeCapacityReport(const SchedulerCapacity& capacity,
+                                        double full_fraction) {
+  wire::CapacityReport report;
+  report.set_max_output_tokens_per_second(
+      capacity.max_output_tokens_per_second);
+  report.set_seconds_per_output_token(capacity.seconds_per_output_token);
+  report.set_seconds_per_prompt_token(capacity.seconds_per_prompt_token);
+  report.set_full_fraction(full_fraction);
+  return report;
+}
+
 }  // namespace
 
 Orchestrator::Orchestrator(NodeRuntime& runtime,
@@ -204,6 +223,11 @@ void Orchestrator::FillReport(wire::OrchestratorReport& report) {
   report.set_kv_budget_bytes(budget_bytes);
   report.set_prefix_cache_bytes(kv_cache_.prefix_cache().GetPageCount() *
                                 pool.page_size());
+  const bool shares_machine =
+      agent_->table() &&
+      HasExpertHost(*agent_->table(), runtime_.options().machine);
+  *report.mutable_capacity() = MakeCapacityReport(
+      scheduler_.GetCapacity(shares_machine), full_fraction_);
   expert_client_.FillReport(report);
   metrics_.Update(report, statistics, pool.GetResidentBytes());
 }

@@ -159,14 +159,17 @@ void SignalWithDescendants(pid_t pid, int signal_number) {
 
 absl::StatusOr<std::unique_ptr<ChildProcess>> ChildProcess::Start(
     const ProcessOptions& options) {
-  ASSIGN_OR_RETURN(
-      const File log,
-      File::Open(options.log_file, O_WRONLY | O_CREAT | O_APPEND, 0600));
+  std::optional<File> log;
+  if (!options.log_file.empty()) {
+    ASSIGN_OR_RETURN(
+        log, File::Open(options.log_file, O_WRONLY | O_CREAT | O_APPEND, 0600));
+  }
   std::array<int, 2> pid_pipe = {-1, -1};
   const pid_t parent_pid = getpid();
   const pid_t child_pid = pipe2(pid_pipe.data(), O_CLOEXEC) == 0 ? fork() : -1;
   if (child_pid == 0) {
-    RunChild(options, parent_pid, log.descriptor(), pid_pipe[1]);
+    RunChild(options, parent_pid, log ? log->descriptor() : STDERR_FILENO,
+             pid_pipe[1]);
   }
   const int fork_error = errno;
   close(pid_pipe[1]);

@@ -22,7 +22,8 @@ inline constexpr int kInheritedDescriptor = 3;
 
 struct ProcessOptions {
   std::vector<std::string> command;  // Starts with an absolute path.
-  std::filesystem::path log_file;    // Gets stdout and stderr appended.
+  // Gets stdout and stderr appended. Empty means the stderr of this process.
+  std::filesystem::path log_file;
   // NAME=VALUE entries. Absent means the environment of this process.
   std::optional<std::vector<std::string>> environment;
   std::optional<Account> account;  // Requires root.

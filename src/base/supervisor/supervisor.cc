@@ -12,6 +12,7 @@ namespace moeserve {
 namespace {
 
 constexpr Duration kCheckInterval = std::chrono::milliseconds(20);
+constexpr Duration kEnabledCheckInterval = std::chrono::milliseconds(200);
 constexpr Duration kMinRestartDelay = std::chrono::milliseconds(100);
 constexpr Duration kMaxRestartDelay = std::chrono::seconds(3);
 // A service that fails sooner than this after its start is backed off.
@@ -29,7 +30,10 @@ Supervisor::Supervisor() {
 }
 
 absl::Status Supervisor::Start(Service service) {
-  ASSIGN_OR_RETURN(auto process, service.start());
+  std::unique_ptr<ChildProcess> process;
+  if (!service.is_enabled || service.is_enabled()) {
+    ASSIGN_OR_RETURN(process, service.start());
+  }
   entries_.push_back({std::move(service), std::move(process), Clock::now()});
   return absl::OkStatus();
 }
@@ -39,7 +43,7 @@ absl::Status Supervisor::WaitUntil(const std::function<absl::Status()>& check,
   const TimePoint deadline = Clock::now() + timeout;
   do {
     for (Entry& entry : entries_) {
-      if (entry.process->PollExitCode()) {
+      if (entry.process && entry.process->PollExitCode()) {
         return entry.process->DescribeExit();
       }
     }
@@ -55,11 +59,16 @@ absl::Status Supervisor::WaitUntil(const std::function<absl::Status()>& check,
 }
 
 void Supervisor::Run(bool should_restart,
-                     const std::function<void()>& on_restart) {
+                     const std::function<void()>& on_change) {
   Duration sleep_duration;
   do {
     sleep_duration = std::chrono::hours(1);
     for (Entry& entry : entries_) {
+      if (entry.service.is_enabled) {
+        sleep_duration = std::min(sleep_duration, kEnabledCheckInterval);
+        if (ApplyEnabledState(entry)) on_change();
+        if (!entry.process) continue;
+      }
       const std::optional<int> exit_code = entry.process->PollExitCode();
       if (!exit_code.has_value()) continue;
       if (!entry.restart_time.has_value()) {
@@ -69,13 +78,14 @@ void Supervisor::Run(bool should_restart,
         ScheduleRestart(entry, *exit_code);
       }
       if (!should_restart) continue;
-      if (Clock::now() >= *entry.restart_time && Restart(entry)) on_restart();
+      if (Clock::now() >= *entry.restart_time && Restart(entry)) on_change();
       sleep_duration = kCheckInterval;
     }
   } while (Sleep(sleep_duration));
 }
 
 void Supervisor::Stop() {
+  std::erase_if(entries_, [](const Entry& entry) { return !entry.process; });
   while (!entries_.empty()) {
     const Service& last_service = entries_.back().service;
     auto first = entries_.end();
@@ -109,6 +119,7 @@ void Supervisor::SignalAndWait(std::span<const Entry> entries,
 boost::json::array Supervisor::DescribeProcesses() const {
   boost::json::array processes;
   for (const auto& entry : entries_) {
+    if (!entry.process) continue;
     const ProcessOptions& options = entry.process->options();
     boost::json::object process = {
         {"role", entry.service.role},
@@ -138,6 +149,14 @@ void Supervisor::ScheduleRestart(Entry& entry, int exit_code) {
   entry.restart_time = Clock::now() + entry.restart_delay;
 }
 
+bool Supervisor::ApplyEnabledState(Entry& entry) {
+  if (entry.service.is_enabled()) return !entry.process && Restart(entry);
+  if (!entry.process) return false;
+  entry.process.reset();
+  spdlog::info("stopped {}", entry.service.name);
+  return true;
+}
+
 bool Supervisor::Restart(Entry& entry) {
   auto process = entry.service.start();
   entry.start_time = Clock::now();
@@ -147,10 +166,10 @@ bool Supervisor::Restart(Entry& entry) {
     ScheduleRestart(entry, /*exit_code=*/1);
     return false;
   }
+  spdlog::info("{} {} as pid {}", entry.process ? "restarted" : "started",
+               entry.service.name, (*process)->pid());
   entry.process = *std::move(process);
   entry.restart_time.reset();
-  spdlog::info("restarted {} as pid {}", entry.service.name,
-               entry.process->pid());
   return true;
 }
 

@@ -26,6 +26,8 @@ struct Service {
   // It is killed this long after the last signal. The default suits a service
   // without state.
   Duration stop_timeout = std::chrono::milliseconds(300);
+  // If set, the service runs only while this returns true.
+  std::function<bool()> is_enabled;
 };
 
 // Runs services and restarts those that exit. It blocks SIGCHLD, SIGINT and
@@ -42,20 +44,22 @@ class Supervisor {
   absl::Status WaitUntil(const std::function<absl::Status()>& check,
                          Duration timeout);
 
-  // Runs until SIGINT or SIGTERM, and calls `on_restart` after each restart.
-  void Run(bool should_restart, const std::function<void()>& on_restart);
+  // Runs until SIGINT or SIGTERM, and calls `on_change` when
+  // DescribeProcesses() has changed.
+  void Run(bool should_restart, const std::function<void()>& on_change);
 
   // Stops the services one role at a time, in the reverse order of Start().
   // Another SIGINT or SIGTERM ends the current drain or stop timeout.
   void Stop();
 
-  // Returns the role, name, pid and command of each service's latest process.
+  // Returns the role, name, pid and command of each enabled service's latest
+  // process.
   boost::json::array DescribeProcesses() const;
 
  private:
   struct Entry {
     Service service;
-    std::unique_ptr<ChildProcess> process;
+    std::unique_ptr<ChildProcess> process;  // Null while it is disabled.
     TimePoint start_time;
     Duration restart_delay{};
     std::optional<TimePoint> restart_time;  // Set once the exit is seen.
@@ -67,6 +71,9 @@ class Supervisor {
   void SignalAndWait(std::span<const Entry> entries, Duration timeout);
   static void ScheduleRestart(Entry& entry, int exit_code);
   static bool Restart(Entry& entry);
+  // Starts or kills the service if `is_enabled` has changed, and returns
+  // whether it did.
+  static bool ApplyEnabledState(Entry& entry);
 
   sigset_t signals_{};
   std::vector<Entry> entries_;

@@ -250,7 +250,7 @@ TEST(ScalingTest, PacksFallingLoadAndSpreadsRisingLoadWithoutColdCalls) {
   const ScalingDecision valley = simulator.controller(0).scaling();
   EXPECT_LE(simulator.CountServingHosts(), 4);
   EXPECT_EQ(simulator.CountServingHosts(), valley.needed_host_count);
-  EXPECT_LT(valley.needed_orchestrator_count, peak.needed_orchestrator_count);
+  EXPECT_LT(valley.needed_host_count, peak.needed_host_count);
 
   simulator.Run(4s, {1600});
   EXPECT_EQ(simulator.CountServingHosts(), 16);

@@ -49,6 +49,15 @@ std::string FormatNodes(const wire::ClusterStatus& status) {
   return FormatColumns(rows);
 }
 
+std::string FormatWorkers(const wire::CapacityStatus& capacity) {
+  if (capacity.workers().empty()) return "";
+  std::vector<Row> rows{{"WORKER", "STATE", "ERROR"}};
+  for (const wire::WorkerStatus& worker : capacity.workers()) {
+    rows.push_back({worker.machine(), worker.state(), worker.error()});
+  }
+  return FormatColumns(rows) + "\n";
+}
+
 std::string FormatLedger(const wire::LedgerStatus& ledger) {
   std::vector<Row> rows = {Row{"LEDGER MEMBER", "STATE", "ETCD"}};
   for (const wire::LedgerMemberStatus& member : ledger.members()) {
@@ -127,7 +136,8 @@ absl::StatusOr<std::string> FormatStatusTable(const std::string& status_json) {
   }
   return summary + "\n" +
          (status.has_ledger() ? FormatLedger(status.ledger()) : "") +
-         FormatNodes(status) + "\n" + FormatColumns(layers);
+         FormatWorkers(status.capacity()) + FormatNodes(status) + "\n" +
+         FormatColumns(layers);
 }
 
 }  // namespace moeserve

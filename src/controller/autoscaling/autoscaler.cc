@@ -9,6 +9,7 @@ namespace {
 // A new capacity is this multiple of the demand, so noise causes no next step.
 constexpr double kHeadroom = 1.15;
 constexpr double kScaleDownFraction = 0.7;
+constexpr double kScaleDownTokenFraction = 0.8;
 // Machines this busy delay calls enough to limit the traffic, so their load
 // understates the demand.
 constexpr double kSaturatedUtilization = 0.7;
@@ -21,12 +22,14 @@ int CeilToInt(double value) { return static_cast<int>(std::ceil(value)); }
 
 }  // namespace
 
-double PeakFollower::Update(double demand, TimePoint now) {
-  while (!peaks_.empty() && peaks_.back().second <= demand) peaks_.pop_back();
-  peaks_.emplace_back(now, demand);
-  while (now - peaks_.front().first > delay_) peaks_.pop_front();
-  const double peak = peaks_.front().second;
-  if (peak > capacity_ || peak < kScaleDownFraction * capacity_) {
+double PeakFollower::Update(double demand, double token_rate, TimePoint now) {
+  const double peak = peak_demand_.AddValue(demand, now);
+  const double peak_token_rate = peak_token_rate_.AddValue(token_rate, now);
+  highest_token_rate_ = std::max(highest_token_rate_, token_rate);
+  if (peak > capacity_ ||
+      (peak < kScaleDownFraction * capacity_ &&
+       peak_token_rate <= kScaleDownTokenFraction * highest_token_rate_)) {
+    highest_token_rate_ = peak_token_rate;
     capacity_ = kHeadroom * peak;
   }
   return capacity_;
@@ -36,8 +39,7 @@ Autoscaler::Autoscaler(const AutoscalerOptions& options, int layer_count)
     : options_(options),
       layer_count_(layer_count),
       host_demand_(options.scale_down_delay),
-      busy_host_demand_(options.scale_down_delay),
-      orchestrator_demand_(options.scale_down_delay) {}
+      busy_host_demand_(options.scale_down_delay) {}
 
 ScalingDecision Autoscaler::Update(const LoadSample& sample, TimePoint now) {
   const TimePoint deadline = now + options_.scale_down_delay;
@@ -51,11 +53,8 @@ ScalingDecision Autoscaler::Update(const LoadSample& sample, TimePoint now) {
 
   ScalingDecision decision;
   decision.needed_host_count = std::max(
-      CeilToInt(host_demand_.Update(host_demand, now)), min_host_count);
-  decision.needed_orchestrator_count =
-      std::max(CeilToInt(orchestrator_demand_.Update(
-                   sample.busy_orchestrator_count / target, now)),
-               1);
+      CeilToInt(host_demand_.Update(host_demand, sample.token_rate, now)),
+      min_host_count);
 
   if (now >= traffic_deadline_) spread_deadline_ = deadline;
   // Orchestrators are on all of their machines, so a host has only the
@@ -107,7 +106,8 @@ ScalingDecision Autoscaler::Update(const LoadSample& sample, TimePoint now) {
       sample.available_host_count);
   active_host_count_ =
       std::max({decision.needed_host_count,
-                CeilToInt(busy_host_demand_.Update(busy_host_demand, now)),
+                CeilToInt(busy_host_demand_.Update(busy_host_demand,
+                                                   sample.token_rate, now)),
                 reload_host_count_,
                 decision.needs_spares && sample.has_shared_machines
                     ? kMinSharedMachineCount

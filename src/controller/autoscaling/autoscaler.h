@@ -1,10 +1,8 @@
 #ifndef MOESERVE_CONTROLLER_AUTOSCALING_AUTOSCALER_H_
 #define MOESERVE_CONTROLLER_AUTOSCALING_AUTOSCALER_H_
 
-#include <deque>
-#include <utility>
-
 #include "base/clock.h"
+#include "controller/autoscaling/sliding_maximum.h"
 
 namespace moeserve {
 
@@ -19,7 +17,7 @@ enum class SparePolicy {
 };
 
 struct AutoscalerOptions {
-  // Hosts and orchestrators are counted so that they are this busy.
+  // Hosts are counted so that they are this busy.
   double target_utilization = 0.5;
   int min_host_count = 2;
   // Longer than the idle timeout, so that traffic whose period is near the idle
@@ -44,13 +42,12 @@ struct AutoscalerOptions {
 struct LoadSample {
   bool has_calls = false;  // Tokens have passed through all layers just now.
   double stream_count = 0;
+  double token_rate = 0;  // Output tokens per second.
   // The number of average expert hosts that the calls keep busy.
   double busy_host_count = 0;
   // The same if every batch were large. Small batches stream their weights from
   // DRAM, so a busy host can take more calls at little cost.
   double efficient_host_count = 0;
-  // The number of orchestrators that the streams fill, in time or KV memory.
-  double busy_orchestrator_count = 0;
   // The number of hosts that the orchestrators' messages need, whatever their
   // size. Busy time leaves messages out, and stops rising when they saturate.
   double messaging_host_count = 0;
@@ -77,7 +74,6 @@ struct ScalingDecision {
   // layer, and while the hosts' machines are saturated.
   int active_host_count = 0;
   int needed_host_count = 0;
-  int needed_orchestrator_count = 0;
   bool may_replicate = false;
   bool needs_spares = false;
   bool needs_latency_choices = false;  // As in PlacementProblem.
@@ -86,18 +82,20 @@ struct ScalingDecision {
 };
 
 // Follows a demand upward at once, and downward when its maximum over `delay`
-// has fallen clearly.
+// has fallen clearly. The demand is busy time, which also varies with the speed
+// of the machines, so the token rate must have fallen too.
 class PeakFollower {
  public:
-  explicit PeakFollower(Duration delay) : delay_(delay) {}
+  explicit PeakFollower(Duration delay)
+      : peak_demand_(delay), peak_token_rate_(delay) {}
 
   // Returns a capacity of at least `demand`.
-  double Update(double demand, TimePoint now);
+  double Update(double demand, double token_rate, TimePoint now);
 
  private:
-  Duration delay_;
-  // Ascending in time and descending in demand.
-  std::deque<std::pair<TimePoint, double>> peaks_;
+  SlidingMaximum peak_demand_;
+  SlidingMaximum peak_token_rate_;
+  double highest_token_rate_ = 0;  // Since the last change of `capacity_`.
   double capacity_ = 0;
 };
 
@@ -120,7 +118,6 @@ class Autoscaler {
   int layer_count_;
   PeakFollower host_demand_;
   PeakFollower busy_host_demand_;
-  PeakFollower orchestrator_demand_;
   // Each state holds until its deadline.
   TimePoint traffic_deadline_ = TimePoint::min();
   TimePoint spread_deadline_ = TimePoint::min();

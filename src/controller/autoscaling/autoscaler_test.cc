@@ -47,6 +47,17 @@ TEST_F(AutoscalerTest, ScalesUpAtOnceAndDownAfterDelay) {
   EXPECT_EQ(Advance(10s, MakeSample(4, 4)).needed_host_count, 10);
 }
 
+TEST_F(AutoscalerTest, KeepsItsHostsWhileOnlyTheBusyTimeFalls) {
+  const auto count_hosts = [this](double busy_hosts, double token_rate) {
+    LoadSample sample = MakeSample(busy_hosts, busy_hosts);
+    sample.token_rate = token_rate;
+    return Advance(100s, sample).active_host_count;
+  };
+  EXPECT_EQ(count_hosts(1.7, 1000), 4);
+  EXPECT_EQ(count_hosts(0.8, 950), 4);
+  EXPECT_EQ(count_hosts(0.8, 500), 2);
+}
+
 TEST_F(AutoscalerTest, SmallBatchesDoNotRaiseNeededHostsBeyondOnePerLayer) {
   EXPECT_EQ(Advance(1s, MakeSample(22, 3)).needed_host_count, kLayerCount);
 }

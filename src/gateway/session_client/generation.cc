@@ -29,6 +29,9 @@ Generation::Generation(OrchestratorPool& pool, const GenerationOptions& options,
       observer_(observer),
       prefix_key_(ComputePrefixKey(task_.tenant_id, task_.request->prompt)),
       recovery_deadline_(Clock::now() + options.recovery_timeout) {
+  if (!task_.is_recovery) {
+    pool_.RecordOfferedPrompt(task_.request->prompt.size());
+  }
   StartSession();
 }
 

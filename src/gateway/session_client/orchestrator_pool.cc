@@ -29,11 +29,6 @@ bool IsHealthy(const OrchestratorLink& link, TimePoint now) {
   return link.IsAvailable(now) && !link.IsSuspected(now);
 }
 
-bool CanTakeMoreLoad(const OrchestratorLink& link, TimePoint now) {
-  return IsHealthy(link, now) &&
-         HasSpareCapacity(link.load().is_full(), link.load().full_fraction());
-}
-
 }  // namespace
 
 OrchestratorPool::OrchestratorPool(boost::asio::io_context& event_loop,
@@ -42,13 +37,40 @@ OrchestratorPool::OrchestratorPool(boost::asio::io_context& event_loop,
       options_(std::move(options)),
       timer_(event_loop, kMaintenanceInterval, [this] { MaintainLinks(); }) {}
 
+bool OrchestratorPool::IsLastResort(const OrchestratorLink& link,
+                                    TimePoint now) const {
+  return link.IsSuspected(now) ||
+         (!draining_addresses_.empty() &&
+          draining_addresses_.contains(link.address()));
+}
+
+bool OrchestratorPool::CanTakeMoreLoad(const OrchestratorLink& link,
+                                       TimePoint now) const {
+  return link.IsAvailable(now) && !IsLastResort(link, now) &&
+         HasSpareCapacity(link.load().is_full(), link.load().full_fraction());
+}
+
+void OrchestratorPool::RecordOfferedPrompt(size_t token_count) {
+  ++offered_prompt_count_;
+  offered_token_count_ += token_count;
+}
+
+void OrchestratorPool::FillReport(wire::GatewayReport& report) const {
+  report.set_offered_prompts_total(offered_prompt_count_);
+  report.set_offered_prompt_tokens_total(offered_token_count_);
+}
+
 void OrchestratorPool::SetMembers(const wire::ClusterTable& table) {
+  draining_addresses_.clear();
   for (auto& [address, entry] : entries_) entry.is_member = false;
   for (const wire::Member& member : table.members()) {
     const absl::StatusOr<Endpoint> endpoint = Endpoint::Parse(member.address());
     if (member.role() != wire::ROLE_ORCHESTRATOR || !endpoint.ok()) continue;
     Entry& entry = entries_[member.address()];
     entry.is_member = true;
+    if (member.state() == wire::MEMBER_STATE_DRAINING) {
+      draining_addresses_.insert(member.address());
+    }
     if (entry.link) continue;
     entry.link =
         std::make_shared<OrchestratorLink>(event_loop_, *endpoint, options_);
@@ -59,11 +81,11 @@ OrchestratorLink* OrchestratorPool::SelectLink(
     const RoutingRequest& request,
     std::span<const std::string> excluded_addresses) const {
   const TimePoint now = Clock::now();
-  for (const bool is_suspected : {false, true}) {
+  for (const bool is_last_resort : {false, true}) {
     OrchestratorLink* selected =
         SelectLinkIf(request, [&](const OrchestratorLink& link) {
           return IsEligible(link, excluded_addresses, now) &&
-                 link.IsSuspected(now) == is_suspected;
+                 IsLastResort(link, now) == is_last_resort;
         });
     if (selected != nullptr) return selected;
   }

@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 
+#include "absl/container/flat_hash_set.h"
 #include "absl/functional/function_ref.h"
 #include "gateway/session_client/orchestrator_link.h"
 #include "gateway/session_client/signature_table.h"
@@ -26,7 +27,8 @@ class OrchestratorPool {
   void SetMembers(const wire::ClusterTable& table);
 
   // Returns the link for a new session, or null if none but those of
-  // `excluded_addresses` can take one. Suspected links come last.
+  // `excluded_addresses` can take one. Suspected links, and those that the
+  // table lists as draining, come last.
   OrchestratorLink* SelectLink(
       const RoutingRequest& request,
       std::span<const std::string> excluded_addresses = {}) const;
@@ -47,6 +49,10 @@ class OrchestratorPool {
   // session of the request, or null.
   OrchestratorLink* TakeDetachedSession(const std::string& request_id);
 
+  // Counts a new prompt toward the demand of FillReport().
+  void RecordOfferedPrompt(size_t token_count);
+  void FillReport(wire::GatewayReport& report) const;
+
   boost::asio::io_context& event_loop() const { return event_loop_; }
   SignatureTable& signatures() { return signatures_; }
 
@@ -61,12 +67,17 @@ class OrchestratorPool {
 
   OrchestratorLink* SelectLinkIf(const RoutingRequest& request,
                                  LinkPredicate predicate) const;
+  bool IsLastResort(const OrchestratorLink& link, TimePoint now) const;
+  bool CanTakeMoreLoad(const OrchestratorLink& link, TimePoint now) const;
   bool HasLink(LinkPredicate predicate) const;
   void MaintainLinks();
 
   boost::asio::io_context& event_loop_;
   const ConnectionOptions options_;
-  std::map<std::string, Entry> entries_;  // By address.
+  std::map<std::string, Entry> entries_;                 // By address.
+  absl::flat_hash_set<std::string> draining_addresses_;  // As in the table.
+  uint64_t offered_prompt_count_ = 0;
+  uint64_t offered_token_count_ = 0;
   SignatureTable signatures_;
   PeriodicTimer timer_;
 };

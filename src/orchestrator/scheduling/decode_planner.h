@@ -48,6 +48,11 @@ class DecodePlanner {
     return !account.decode_load.empty() && row_limits_.contains(&account);
   }
 
+  // Returns the plan by which IsFeasible() judges `load`.
+  DecodePlan PlanLoad(RowLoad load) const {
+    return MakePlan(load, GetMaxPassSeconds());
+  }
+
   // Returns whether streams of that load would meet the gap limit.
   bool IsFeasible(RowLoad load) const;
 

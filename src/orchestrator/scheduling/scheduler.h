@@ -8,6 +8,7 @@
 #include "orchestrator/admission/reservations.h"
 #include "orchestrator/execution/layer_pipeline.h"
 #include "orchestrator/kv/kv_cache.h"
+#include "orchestrator/scheduling/capacity_model.h"
 #include "orchestrator/scheduling/prefill_planner.h"
 #include "orchestrator/scheduling/scheduler_options.h"
 
@@ -65,6 +66,13 @@ class Scheduler {
   void PublishPrefix(const Sequence& sequence, size_t output_token_count);
 
   SchedulerStatistics GetStatistics() const;
+
+  SchedulerCapacity GetCapacity(bool shares_machine_with_host) const {
+    return PredictCapacity(
+        cost_model_, decode_planner_, reservations_.load(),
+        (1 - options_.headroom) * kv_cache_.GetPositionCapacity(),
+        shares_machine_with_host);
+  }
 
  private:
   LayerPipeline CreatePipeline(boost::asio::io_context& event_loop,

@@ -93,6 +93,10 @@ wire::NodeMessage ClusterAgent::MakeHeartbeat() const {
   wire::Heartbeat& heartbeat = *message.mutable_heartbeat();
   if (handlers_.fill_heartbeat) handlers_.fill_heartbeat(heartbeat);
   *heartbeat.mutable_member() = member_;
+  if (is_cordoned_ && member_.state() == wire::MEMBER_STATE_ACTIVE) {
+    heartbeat.set_is_cordoned(true);
+    heartbeat.mutable_member()->set_state(wire::MEMBER_STATE_DRAINING);
+  }
   heartbeat.set_process_id(process_id_);
   heartbeat.set_uptime_seconds(ToSeconds(Clock::now() - start_time_));
   heartbeat.set_highest_epoch(highest_epoch_);
@@ -126,6 +130,8 @@ absl::Status ClusterAgent::HandleMessage(ControllerLink& link,
   } else if (message.has_status_reply()) {
     wire::StatusReply& reply = *message.mutable_status_reply();
     CompleteStatusRequest(reply.request_id(), std::move(*reply.mutable_json()));
+  } else if (message.has_should_cordon() && is_from_leader) {
+    is_cordoned_ = message.should_cordon();
   } else if (message.has_drain_complete() && is_from_leader) {
     CompleteDrain();
   }

@@ -91,6 +91,7 @@ class ClusterAgent {
   wire::Member member_;
   std::shared_ptr<const wire::ClusterTable> table_;
   uint64_t highest_epoch_ = 0;
+  bool is_cordoned_ = false;
 
   std::function<void()> on_drained_;
   TimePoint drain_deadline_;

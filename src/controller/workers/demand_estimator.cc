@@ -1,0 +1,182 @@
+#include "controller/workers/demand_estimator.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace moeserve {
+namespace {
+
+constexpr double kMaxAveragingSeconds = 60;
+constexpr double kRecentTimeFraction = 0.25;
+// The variance of a count of requests over its mean, with the variance of their
+// lengths.
+constexpr double kDispersionIndex = 3;
+// At a constant demand, the recent rate stays within this multiple of the mean
+// rate's error.
+constexpr double kSurgeErrorCount = 6;
+// The fraction of its saturation throughput at which a cluster meets its
+// service levels.
+constexpr double kSustainableFraction = 0.85;
+// An orchestrator that is full for this fraction of the time is saturated.
+constexpr double kSaturatedFullFraction = 0.5;
+// Bounds the load while orchestrators are full and make no progress.
+constexpr double kMinCapacityFraction = 0.1;
+
+void BlendCapacity(const wire::CapacityReport& sample, double gain,
+                   wire::CapacityReport& mean) {
+  const auto blend = [gain](double average, double value) {
+    return std::isfinite(value) && value >= 0 ? std::lerp(average, value, gain)
+                                              : average;
+  };
+  mean.set_max_output_tokens_per_second(
+      blend(mean.max_output_tokens_per_second(),
+            sample.max_output_tokens_per_second()));
+  mean.set_seconds_per_output_token(blend(mean.seconds_per_output_token(),
+                                          sample.seconds_per_output_token()));
+  mean.set_seconds_per_prompt_token(blend(mean.seconds_per_prompt_token(),
+                                          sample.seconds_per_prompt_token()));
+  mean.set_full_fraction(blend(mean.full_fraction(), sample.full_fraction()));
+}
+
+}  // namespace
+
+void DemandEstimator::Counts::AddScaled(const Counts& other, double factor) {
+  for (const auto member :
+       {&Counts::offered_requests, &Counts::offered_prompt_tokens,
+        &Counts::admitted_requests, &Counts::prefilled_tokens,
+        &Counts::cached_tokens, &Counts::output_tokens}) {
+    const double sum = this->*member + factor * other.*member;
+    this->*member = sum < 1e-9 ? 0 : sum;
+  }
+}
+
+DemandEstimator::DemandEstimator(const WorkerOptions& options)
+    : averaging_seconds_(
+          std::min(kMaxAveragingSeconds, ToSeconds(options.stop_delay) / 2)),
+      start_seconds_(ToSeconds(options.start_time)) {}
+
+DemandEstimator::Counts DemandEstimator::ReadCounters(
+    const wire::Heartbeat& heartbeat) {
+  const wire::OrchestratorReport& report = heartbeat.orchestrator();
+  Counts counters;
+  counters.offered_requests = heartbeat.gateway().offered_prompts_total();
+  counters.offered_prompt_tokens =
+      heartbeat.gateway().offered_prompt_tokens_total();
+  counters.admitted_requests = report.admitted_sessions_total();
+  counters.prefilled_tokens = report.prefilled_tokens_total();
+  counters.cached_tokens = report.cached_tokens_total();
+  counters.output_tokens = report.generated_tokens_total();
+  return counters;
+}
+
+void DemandEstimator::AddSamples(const Membership& membership, double seconds) {
+  const double decay = std::exp(-seconds / averaging_seconds_);
+  const double recent_decay = std::pow(decay, 1 / kRecentTimeFraction);
+  sums_.AddScaled(sums_, decay - 1);
+  seconds_ = decay * seconds_ + seconds;
+  recent_request_count_ *= recent_decay;
+  recent_seconds_ = recent_decay * recent_seconds_ + seconds;
+  std::erase_if(nodes_, [&](const auto& entry) {
+    const NodeRecord* record = membership.FindNode(entry.first);
+    return record == nullptr || !record->is_connected ||
+           record->heartbeat.process_id() != entry.second.process_id;
+  });
+  for (const auto& [address, record] : membership.nodes()) {
+    if (!record.is_connected || record.HasRole(wire::ROLE_EXPERT_HOST)) {
+      continue;
+    }
+    const auto [entry, is_new] = nodes_.try_emplace(address);
+    Node& node = entry->second;
+    node.process_id = record.heartbeat.process_id();
+    Counts increase = ReadCounters(record.heartbeat);
+    increase.AddScaled(std::exchange(node.counters, increase), -1);
+    if (is_new) continue;
+    node.sums.AddScaled(node.sums, decay - 1);
+    node.sums.AddScaled(increase, 1);
+    node.seconds = decay * node.seconds + seconds;
+    BlendCapacity(record.heartbeat.orchestrator().capacity(),
+                  seconds / node.seconds, node.capacity);
+    sums_.AddScaled(increase, 1);
+    recent_request_count_ += increase.offered_requests;
+  }
+}
+
+// The prediction counts for less as the orchestrator approaches saturation,
+// where its throughput is its capacity.
+double DemandEstimator::GetCapacityFraction(const Node& node,
+                                            const Counts& demand) {
+  const wire::CapacityReport& capacity = node.capacity;
+  const auto get_seconds = [&](const Counts& counts) {
+    return counts.output_tokens * capacity.seconds_per_output_token() +
+           counts.prefilled_tokens * capacity.seconds_per_prompt_token();
+  };
+  const double served =
+      get_seconds(node.sums) / node.seconds / get_seconds(demand);
+  const double predicted =
+      kModeledTimeFraction * std::min(1 / get_seconds(demand),
+                                      capacity.max_output_tokens_per_second() /
+                                          std::max(demand.output_tokens, 1e-9));
+  const double saturation =
+      std::min(1.0, capacity.full_fraction() / kSaturatedFullFraction);
+  return std::max({served, std::lerp(predicted, served, saturation),
+                   kMinCapacityFraction * predicted});
+}
+
+DemandEstimate DemandEstimator::Update(const Membership& membership,
+                                       TimePoint now) {
+  const Duration elapsed_time =
+      now - std::exchange(update_time_, now).value_or(now);
+  if (elapsed_time > Duration::zero()) {
+    AddSamples(membership, ToSeconds(elapsed_time));
+  }
+  DemandEstimate estimate;
+  if (seconds_ == 0) return estimate;
+  const double request_count = std::max(sums_.offered_requests, 1.0);
+  estimate.requests_per_second = recent_request_count_ / recent_seconds_;
+  estimate.relative_error = std::sqrt(kDispersionIndex / (2 * request_count));
+  // One request may be waiting for its admission.
+  estimate.offered_over_admitted =
+      std::max(1.0, sums_.offered_requests / (sums_.admitted_requests + 1));
+  // Refused requests have the output length and the cached fraction of the
+  // admitted ones.
+  const double prompt_factor =
+      std::max(1.0, sums_.offered_prompt_tokens /
+                        (sums_.prefilled_tokens + sums_.cached_tokens + 1));
+  const Counts demand{
+      .prefilled_tokens = prompt_factor * sums_.prefilled_tokens / seconds_,
+      .output_tokens =
+          estimate.offered_over_admitted * sums_.output_tokens / seconds_};
+  if (demand.prefilled_tokens + demand.output_tokens == 0) return estimate;
+
+  double capacity_sum = 0;
+  int worker_count = 0;
+  for (const auto& [address, node] : nodes_) {
+    const NodeRecord* record = membership.FindNode(address);
+    if (record == nullptr ||
+        record->member.state() != wire::MEMBER_STATE_ACTIVE ||
+        node.capacity.seconds_per_output_token() == 0 ||
+        node.capacity.seconds_per_prompt_token() == 0) {
+      continue;
+    }
+    const double fraction = GetCapacityFraction(node, demand);
+    estimate.capacities[record->member.machine()] += fraction;
+    capacity_sum += fraction;
+    ++worker_count;
+  }
+  estimate.is_load_known = capacity_sum > 0;
+  if (!estimate.is_load_known) return estimate;
+
+  const double surge =
+      std::max(0.0, estimate.requests_per_second * seconds_ / request_count -
+                        1 - kSurgeErrorCount * estimate.relative_error);
+  // In a linear rise, each mean lags by its averaging time.
+  const double forecast_gain = (averaging_seconds_ + start_seconds_) /
+                               (averaging_seconds_ * (1 - kRecentTimeFraction));
+  const double mean_load = worker_count / (kSustainableFraction * capacity_sum);
+  estimate.load = mean_load * (1 + surge);
+  estimate.forecast_load = mean_load * (1 + forecast_gain * surge);
+  return estimate;
+}
+
+}  // namespace moeserve

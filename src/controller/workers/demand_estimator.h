@@ -1,0 +1,79 @@
+#ifndef MOESERVE_CONTROLLER_WORKERS_DEMAND_ESTIMATOR_H_
+#define MOESERVE_CONTROLLER_WORKERS_DEMAND_ESTIMATOR_H_
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "controller/membership.h"
+#include "controller/workers/worker_provider.h"
+
+namespace moeserve {
+
+// The fraction of a wire::CapacityReport's throughput that a saturated worker
+// reaches. The rest of its time goes to messages and queues.
+inline constexpr double kModeledTimeFraction = 0.72;
+
+struct DemandEstimate {
+  double requests_per_second = 0;  // Offered.
+  // The number of average workers that serve the offered demand in time.
+  double load = 0;
+  bool is_load_known = true;  // False if no orchestrator reports a capacity.
+  // The same after WorkerOptions::start_time, if the demand keeps rising.
+  double forecast_load = 0;
+  // The standard deviation of `load` at a constant demand, relative to it.
+  double relative_error = 0;
+  double offered_over_admitted = 1;
+  // By machine, relative to each other.
+  std::map<std::string, double> capacities;
+};
+
+// Compares the demand that the gateways are offered with the capacities that
+// the orchestrators report. See journal/worker-autoscaling.md. Performs no I/O.
+class DemandEstimator {
+ public:
+  explicit DemandEstimator(const WorkerOptions& options);
+
+  DemandEstimate Update(const Membership& membership, TimePoint now);
+
+ private:
+  // Counters, or their sums with exponentially decaying weights.
+  struct Counts {
+    void AddScaled(const Counts& other, double factor);
+
+    double offered_requests = 0;
+    double offered_prompt_tokens = 0;
+    double admitted_requests = 0;
+    double prefilled_tokens = 0;
+    double cached_tokens = 0;
+    double output_tokens = 0;
+  };
+
+  struct Node {
+    uint64_t process_id = 0;
+    Counts counters;  // Of the last heartbeat.
+    Counts sums;
+    double seconds = 0;             // The weight of `sums`.
+    wire::CapacityReport capacity;  // A moving average.
+  };
+
+  static Counts ReadCounters(const wire::Heartbeat& heartbeat);
+  // Returns the fraction of `demand`, which is per second, that saturates
+  // `node`.
+  static double GetCapacityFraction(const Node& node, const Counts& demand);
+  void AddSamples(const Membership& membership, double seconds);
+
+  const double averaging_seconds_;
+  const double start_seconds_;
+  std::optional<TimePoint> update_time_;
+  std::map<std::string, Node> nodes_;  // By address.
+  Counts sums_;
+  double seconds_ = 0;
+  // The same over a shorter time.
+  double recent_request_count_ = 0;
+  double recent_seconds_ = 0;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_CONTROLLER_WORKERS_DEMAND_ESTIMATOR_H_
