@@ -66,6 +66,26 @@ void AddClusterFlags(CLI::App& app, ClusterOptions& options) {
   AddRoleFlags(app, "orchestrator", options.orchestrators);
   AddRoleFlags(app, "expert-host", options.expert_hosts);
   AddRoleFlags(app, "controller", options.controllers);
+  CLI::Option* workers_flag =
+      app.add_option_function<int>(
+             "--workers",
+             [&options](int count) {
+               options.has_workers = true;
+               options.orchestrators.count = options.expert_hosts.count = count;
+             },
+             "Number of machines with one orchestrator and one expert host "
+             "each")
+          ->transform(RequireRange(2, kMaxProcessCount))
+          ->excludes("--orchestrators", "--expert-hosts");
+  CLI::Option* autoscale_flag =
+      app.add_flag("--autoscale", options.should_autoscale,
+                   "Run only as many of the workers as the demand needs")
+          ->needs(workers_flag);
+  app.add_option("--worker-start-time", options.worker_start_seconds,
+                 "Seconds by which to delay the start of a worker, like the "
+                 "boot of a machine")
+      ->transform(RequireRange(0.0, 3600.0))
+      ->needs(autoscale_flag);
   app.add_option("--ledger-replicas", options.ledger_replica_count,
                  "Number of PostgreSQL servers; more than 1 runs Patroni and "
                  "etcd with synchronous replication")

@@ -29,6 +29,10 @@ struct ClusterOptions {
   RoleOptions orchestrators;
   RoleOptions expert_hosts;
   RoleOptions controllers;
+  // Orchestrator N and expert host N are one machine. Their counts are equal.
+  bool has_workers = false;
+  bool should_autoscale = false;  // The workers.
+  double worker_start_seconds = 0;
   bool is_restart_disabled = false;
   // A row never changes cores, which saves a third of the CPU time on `tiny`.
   // Off by default, because larger models need the batches and the latency of

@@ -35,6 +35,10 @@ class DataDirectory {
       const std::string& service_name) const {
     return path() / "spool" / service_name;
   }
+  // Has an empty file for each autoscaled worker that should run.
+  std::filesystem::path GetWorkerDirectory() const {
+    return path() / "running-workers";
+  }
   std::filesystem::path GetClusterFile() const {
     return path() / "cluster.json";
   }

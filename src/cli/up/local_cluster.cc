@@ -15,6 +15,7 @@
 #include "cli/up/data_directory.h"
 #include "cli/up/demo.h"
 #include "cli/up/ledger_services.h"
+#include "cli/up/local_workers.h"
 #include "cli/up/node_services.h"
 #include "model/config_file.h"
 #include "model/generator/generator.h"
@@ -152,8 +153,15 @@ class LocalCluster {
     ASSIGN_OR_RETURN(const auto admin_key, directory_.ReadSecret(kAdminKey));
     ASSIGN_OR_RETURN(const auto metrics_password,
                      directory_.ReadSecret(kMetricsPassword));
+    if (options_.should_autoscale) {
+      RETURN_IF_ERROR(EnableInitialWorkers(directory_.GetWorkerDirectory()));
+    }
     RETURN_IF_ERROR(StartServices(nodes.services, nodes));
-    const int node_count = nodes.services.size() - options_.controllers.count;
+    const int node_count =
+        std::ranges::count_if(nodes.services, [](const Service& service) {
+          return service.role != "controller" &&
+                 (!service.is_enabled || service.is_enabled());
+        });
     RETURN_IF_ERROR(supervisor_.WaitUntil(
         std::bind_front(CheckReadiness, nodes.gateway_urls, admin_key,
                         node_count),

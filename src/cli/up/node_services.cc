@@ -8,6 +8,7 @@
 
 #include "base/machine.h"
 #include "base/status_macros.h"
+#include "cli/up/local_workers.h"
 #include "cli/up/sizing.h"
 
 namespace moeserve {
@@ -103,6 +104,9 @@ std::vector<Role> DescribeRoles(const ClusterOptions& options,
   if (options.block_size.has_value()) {
     controller_flags["--block-size"] = std::to_string(*options.block_size);
   }
+  if (options.should_autoscale) {
+    controller_flags.merge(GetLocalWorkerFlags(options, directory));
+  }
   return {{"controller", options.controllers, controller_flags},
           {"expert-host", options.expert_hosts, {}, layout.expert_hosts},
           {"orchestrator",
@@ -159,7 +163,12 @@ absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
       Service service{role.name, fmt::format("{}-{}", role.name, index)};
       flags["--listen"] = role.addresses[index];
       flags["--metrics-listen"] = metrics_addresses[index];
-      flags["--machine"] = service.name;
+      const bool is_worker = options.has_workers && !role.cores.empty();
+      flags["--machine"] = is_worker ? GetWorkerName(index) : service.name;
+      if (is_worker && options.should_autoscale) {
+        service.is_enabled = std::bind_front(
+            IsWorkerEnabled, directory.GetWorkerDirectory(), index);
+      }
       Flags process_flags = flags;
       if (!role.cores.empty()) {
         process_flags.merge(

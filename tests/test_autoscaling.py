@@ -1,0 +1,96 @@
+"""Workers of `up --autoscale` follow the demand."""
+
+import psutil
+
+from harness.background_load import BackgroundLoad
+from harness.load import kill_processes
+from harness.program import wait_until
+
+BODY = {"prompt": list(range(1, 901)), "max_tokens": 100, "ignore_eos": True, "seed": 3}
+# An orchestrator holds only a few of those requests, whatever the machine's speed.
+OPTIONS = {"orchestrators": [], "expert_hosts": [], "workers": 4, "autoscale": True,
+           "no_pinning": True, "expert_host_flag": "--threads=1",
+           "orchestrator_flag": ["--threads=1", "--kv-memory=8MiB", "--first-token-limit=0.05"]}
+
+
+def start_load(cluster, client, client_count):
+    """Each client repeats BODY at once if it is refused, and fails on a wrong answer."""
+    [reference] = cluster.run_reference([BODY])
+
+    def send_request():
+        response = client.request("POST", "/v1/completions", BODY)
+        if response.status in (429, 503):
+            return None
+        assert response.parse_json()["choices"][0]["text"] == reference["text"]
+        return response
+    return BackgroundLoad([send_request] * client_count)
+
+
+def wait_for_capacity(cluster, predicate, description):
+    """Returns the leader's status."""
+    def check_status():
+        response = cluster.make_admin_client().request("GET", "/admin/status")
+        status = response.status == 200 and response.parse_json()
+        return (status and status["controller"]["is_leader"] and predicate(status["capacity"])
+                and status)
+    return wait_until(check_status, description, timeout=120)
+
+
+def count_workers(capacity, state):
+    return sum(worker["state"] == state for worker in capacity["workers"])
+
+
+def test_workers_follow_the_demand_through_a_controller_failover(start_cluster):
+    cluster = start_cluster(**OPTIONS, controllers=2, controller_flag="--worker-stop-delay=4")
+    assert len(cluster.get_pids("orchestrator")) == 2
+
+    with start_load(cluster, cluster.make_client(), 32):
+        status = wait_for_capacity(
+            cluster, lambda capacity: count_workers(capacity, "serving") == 4, "four workers")
+    pids = cluster.get_pids("orchestrator") + cluster.get_pids("expert-host")
+    kill_processes([process["pid"] for process in cluster.get_processes("controller")
+                    if process["address"] == status["controller"]["address"]])
+
+    wait_for_capacity(cluster, lambda capacity: count_workers(capacity, "stopped") == 2,
+                      "two stopped workers")
+    assert sum(map(psutil.pid_exists, pids)) == 4
+    with start_load(cluster, cluster.make_client(), 1) as load:
+        load.wait_for_progress()
+
+
+def test_throttled_requests_are_no_demand(start_cluster):
+    cluster = start_cluster(**OPTIONS)
+    client = cluster.create_tenant(expert_calls_per_second=100)
+
+    with start_load(cluster, client, 8):
+        wait_until(lambda: cluster.sum_counter("gateway", "throttled_requests_total") > 200,
+                   "throttled requests")
+
+    def has_counted_only_unthrottled_requests():
+        [report] = cluster.fetch_reports("gateway").values()
+        return report["offered_prompts_total"] == (
+            report["accepted_requests_total"] + report["refused_requests_total"]) > 0
+    wait_until(has_counted_only_unthrottled_requests, "equal counts")
+
+
+def test_commands_that_fail_or_hang_are_replaced(start_cluster, tmp_path):
+    # The working directory of the controller is the parent of the data directory.
+    command = (f'case "$1" in worker-2) exit 3;; worker-3) sleep 999 & echo $! > {tmp_path}/pid; '
+               'wait;; *) touch "data/running-workers/$1";; esac')
+    cluster = start_cluster(**OPTIONS | {"workers": 5}, controller_flag=[
+        "--min-workers=3", "--worker-command-timeout=3", f"--worker-start-command={command}"])
+
+    status = wait_for_capacity(
+        cluster, lambda capacity: count_workers(capacity, "serving") == 3, "three workers")
+
+    assert [worker["error"] for worker in status["capacity"]["workers"][2:]] == [
+        "starting failed: the command exited with code 3",
+        "starting failed: the command exceeded its timeout", ""]
+    wait_until(lambda: has_exited(int((tmp_path / "pid").read_text())), "the command to be killed")
+
+
+def has_exited(pid):
+    try:
+        return psutil.Process(pid).status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
