@@ -39,6 +39,19 @@ def test_host_flags_override_cluster_flags(tmp_path):
         assert flags["controllers"] == ["10.0.0.11:7400", "10.0.0.12:7400"]
 
 
+def test_only_dedicated_workers_are_autoscaled(tmp_path):
+    inventory = EXAMPLE.replace('roles = ["gateway"]',
+                                'roles = ["gateway", "orchestrator", "expert-host"]')
+    section = "[autoscaling]\nstart-command = 'vm start \"$1\"'\n"
+    assert "autoscaling.stop-command must be" in run_generator(inventory + section, tmp_path).stderr
+
+    files = generate_files(inventory + section + "stop-command = 'vm stop $1'", tmp_path)
+
+    flags = tomllib.loads(files["control-1", "etc/moeserve/controller.toml"])
+    assert flags["workers"] == ["worker-1", "worker-2", "worker-3", "worker-4"]
+    assert flags["worker-start-command"] == 'vm start "$1"'
+
+
 def test_flag_table_matches_the_program():
     path = "deploy/generator/flag_table.toml"
 

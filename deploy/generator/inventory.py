@@ -11,6 +11,7 @@ from flag_table import FLAG_TABLE, check_flag_value, describe_unknown_flag
 
 NODE_ROLES = ("controller", "expert-host", "orchestrator", "gateway")
 ROLES = ("ledger", *NODE_ROLES)
+WORKER_ROLES = {"orchestrator", "expert-host"}
 MAX_GATEWAY_COUNT = 64
 MIN_LEDGER_HOST_COUNT = 3
 MAX_PORT = 65535
@@ -60,6 +61,7 @@ class Inventory:
     endpoint: Endpoint
     ports: dict[str, int]  # Has the keys of DEFAULT_PORTS.
     max_ledger_connections: int
+    autoscaling_flags: Flags  # Of the controllers; empty without autoscaling.
     other_ledger_clients: list[ipaddress.IPv4Address]
     backup_options: dict[str, str]  # Of pgBackRest; empty without backups.
 
@@ -194,6 +196,25 @@ def parse_backup_options(table: Table) -> dict[str, str]:
     return {name: str(value) for name, value in table.values.items()}
 
 
+def parse_autoscaling(table: Table, hosts: list[Host]) -> Flags:
+    """Only hosts with both compute roles and no other are started and stopped."""
+    if not table.values:
+        return {}
+    command_keys = ("start-command", "stop-command")
+    table.check_keys(command_keys)
+    names: list[str | int] = [host.name for host in hosts if set(host.roles) == WORKER_ROLES]
+    if not names:
+        raise InventoryError(
+            "autoscaling needs a host whose roles are exactly orchestrator and expert-host")
+    flags: Flags = {"workers": names}
+    for key in command_keys:
+        command = table.get_value(key, "")
+        table.check_value("$1" in command or "${1" in command, key,
+                          "a shell command that uses $1, the host's name")
+        flags[f"worker-{key}"] = command
+    return flags
+
+
 def check_ledger_connections(inventory: Inventory) -> None:
     gateway_count = sum(host.gateway_count for host in inventory.get_hosts("gateway"))
     required_count = (GATEWAY_CONNECTION_COUNT * gateway_count + RESERVED_CONNECTION_COUNT
@@ -221,11 +242,13 @@ def check_topology(inventory: Inventory) -> None:
 def load_inventory(path: Path) -> Inventory:
     table = Table(tomllib.loads(path.read_text(encoding="utf-8-sig")))
     table.check_keys(("program", "model-dir", "endpoint", "ports", "ledger", "backup", "flags",
-                      "hosts"))
+                      "autoscaling", "hosts"))
     hosts = table.get_table("hosts")
     cluster_flags = parse_flags(table)
+    host_list = [parse_host(name, hosts.get_table(name), cluster_flags) for name in hosts.values]
     inventory = Inventory(
-        hosts=[parse_host(name, hosts.get_table(name), cluster_flags) for name in hosts.values],
+        hosts=host_list,
+        autoscaling_flags=parse_autoscaling(table.get_table("autoscaling"), host_list),
         program=table.get_path("program", "/usr/bin/moeserve"),
         model_directory=table.get_path("model-dir", "/var/lib/moeserve/model"),
         endpoint=parse_endpoint(table.get_table("endpoint")),

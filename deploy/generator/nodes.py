@@ -12,6 +12,9 @@ from secret_store import SecretStore
 
 DEFAULT_DRAIN_TIMEOUT_SECONDS = 30
 MIN_DRAIN_TIME_SECONDS = 2  # For the health check of an operator's load balancer.
+# The tools of cloud providers need a writable home directory.
+AUTOSCALING_SETTINGS = ["StateDirectory=moeserve-provider", "StateDirectoryMode=0700",
+                        "Environment=HOME=/var/lib/moeserve-provider"]
 GATEWAY_SETTINGS = [
     "StateDirectory=moeserve-spool", "StateDirectoryMode=0700",
     "AmbientCapabilities=CAP_NET_BIND_SERVICE",
@@ -82,6 +85,9 @@ def add_node(node: Node, inventory: Inventory, secrets: SecretStore, files: Host
                                                         add_ledger_authority(secrets, files))
     if node.role == "controller":
         flags["ledger-monitors"] = [*list_monitor_addresses(inventory)]
+        flags |= inventory.autoscaling_flags
+        if inventory.autoscaling_flags:
+            settings += AUTOSCALING_SETTINGS
     if node.role == "gateway":
         secret_values["admin-key"] = secrets.get_password("admin-key")
         flags["peer-listen"] = node.format_address(inventory, "-peer")
