@@ -126,6 +126,12 @@ absl::Status ScenarioCluster::RestartProcess(const std::string& role,
   return child->PollExitCode() ? child->DescribeExit() : absl::OkStatus();
 }
 
+void ScenarioCluster::ForgetComputeProcesses() {
+  std::erase_if(deployment_.processes, [](const ServerProcess& process) {
+    return process.role == "orchestrator" || process.role == "expert-host";
+  });
+}
+
 absl::Status ScenarioCluster::CheckProcesses() const {
   for (const ServerProcess& process : deployment_.processes) {
     if (IsRunning(process.pid)) continue;

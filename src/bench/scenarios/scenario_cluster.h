@@ -53,6 +53,12 @@ class ScenarioCluster {
   // Restarts the first process of `role` with one more flag.
   absl::Status RestartProcess(const std::string& role, const std::string& flag);
 
+  pid_t GetUpPid() const { return children_.front()->pid(); }
+
+  // Removes the orchestrators and expert hosts from deployment(), so that they
+  // may exit.
+  void ForgetComputeProcesses();
+
   // Returns an error if a process has exited.
   absl::Status CheckProcesses() const;
 

@@ -23,6 +23,7 @@ const std::map<std::string, Scenario>& GetScenarios() {
       {"scale-to-zero", {RunScaleToZero}},
       {"quiet-night", {.run = RunQuietNight, .has_parts = true}},
       {"office-day", {.run = RunOfficeDay, .has_parts = true}},
+      {"autoscaling", {.run = RunAutoscaling, .has_parts = true}},
       {"noisy-tenant",
        {.run = RunNoisyTenant, .has_parts = true, .concurrent_case_count = 2}},
       {"fairness", {RunFairness}},

@@ -71,6 +71,9 @@ absl::Status RunParserFlood(ScenarioRunner& runner);
 absl::Status RunKvMemory(ScenarioRunner& runner);
 absl::Status RunLightLoad(ScenarioRunner& runner);
 
+// autoscaling_scenario.cc
+absl::Status RunAutoscaling(ScenarioRunner& runner);
+
 // membership_scenarios.cc
 absl::Status RunMembership(ScenarioRunner& runner);
 
