@@ -96,6 +96,20 @@ A fast worker carries more than a tenth of the capacity, and an orchestrator tha
 Destroying the fastest of 14 workers at 70 requests/s **misses its target**: replays stalled up to 2.7 s, also for prompts of 200 to 450
 tokens, and 14 of 1,070 other requests missed. The cause is not isolated; the loss of a host without an orchestrator makes no stream miss.
 
+## 100,000 streams on 500 machines: not shown
+
+A window of `peak` would take over an hour to simulate. I ran a ramp of 8 s instead, which took 13 minutes:
+
+```sh
+build/simulation_benchmark --layout both-roles --machines 500 --cores 8 --gateways 48 --gap-limit 0.12 --shared-vms \
+  --rate 22000 --warm-up 6 --duration 2 --prompt-mean 16 --output-mean 55 --output-sigma 0.1 --timeline
+```
+
+It reached 138,000 open streams and 870,000 tokens/s, with 19.7 resident copies, no same-machine call and no broken invariant. But
+**no request of the window was good**: the median first token took 2.1 s. All cores together were 23% busy, and the controller's machine
+used 1.4 cores. Each gateway's machine used 1.9, so I suspect that the gateways' event loops saturated: with 48 × 451 links, a message carries
+few tokens. I did not confirm that. The request rate is five times that of `peak` at this size, and the ledger is not simulated.
+
 ## Other patterns at 500 machines
 
 | Pattern | Load |
