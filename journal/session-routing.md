@@ -1,5 +1,7 @@
 # Choosing an orchestrator
 
+These are the rules up to release 0.5.0; [routing-by-reports.md](routing-by-reports.md) has their successor.
+
 A prefix is cached per orchestrator, so a tenant's prompts should meet. But tenant sizes are Zipf(1.1),
 and the busiest orchestrator sets the rate that the cluster can sustain, so a plain hash will not do.
 

@@ -12,7 +12,7 @@ namespace {
 
 constexpr size_t kPrefixKeyTokenCount = 32;
 
-// Costs are in seconds of prefill delay. journal/session-routing.md has the
+// Costs are in seconds of prefill delay. journal/routing-by-reports.md has the
 // measurements behind these constants.
 
 // The prefill time that a cache hit saves counts this often, times the speedup
