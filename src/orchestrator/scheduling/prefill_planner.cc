@@ -68,7 +68,10 @@ void PrefillPlanner::AddSequence(std::shared_ptr<Sequence> sequence,
                                  bool should_redirect) {
   queued_seconds_ += GetServiceSeconds(sequence->GetUnscheduledLoad());
   const bool can_expire = !sequence->request.is_recovery;
-  entries_.push_back({std::move(sequence), can_expire, should_redirect});
+  const bool has_wait_limit =
+      IsOverloaded() && !sequence->request.is_tenant_flooding;
+  entries_.push_back(
+      {std::move(sequence), can_expire, should_redirect, has_wait_limit});
 }
 
 void PrefillPlanner::CommitGroup(uint64_t group_id) {
@@ -123,8 +126,7 @@ void PrefillPlanner::UpdatePlan() {
     entry.service_seconds = GetServiceSeconds(load);
     entry.latest_start_time =
         entry.sequence->deadline - PredictPrefillTime(load);
-    if (IsOverloaded() && entry.can_expire &&
-        !entry.sequence->request.is_tenant_flooding) {
+    if (entry.has_wait_limit && entry.can_expire) {
       entry.latest_start_time =
           std::min(entry.latest_start_time,
                    entry.sequence->arrival_time + max_wait_time);

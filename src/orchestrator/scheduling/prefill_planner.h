@@ -83,6 +83,7 @@ class PrefillPlanner {
     std::shared_ptr<Sequence> sequence;
     bool can_expire = false;
     bool should_redirect = false;
+    bool has_wait_limit = false;  // It arrived during an overload.
     double service_seconds = 0;
     TimePoint latest_start_time;
     Duration launch_duration{};  // From its first cohort to the next prompt's.

@@ -68,6 +68,16 @@ TEST_F(PrefillPlannerTest, BurstGivesUpOneLongPromptForSeveralShortOnes) {
   EXPECT_NE(SelectSequence(), long_prompt);
 }
 
+TEST_F(PrefillPlannerTest, OverloadLimitsOnlyTheWaitOfLaterPrompts) {
+  AddPrompt({}, 4000);
+  for (int index = 0; index < 100; ++index) prefill_planner_.RecordRefusal();
+  AddPrompt({}, 4000);
+
+  now_ += std::chrono::seconds(1);
+
+  EXPECT_EQ(CountExpired(), 1);
+}
+
 TEST_F(PrefillPlannerTest, SmallTenantPassesBacklogOfAnother) {
   for (int index = 0; index < 100; ++index) AddPrompt({.tenant = 0}, 500);
   fair_queue_.RecordAdmission(*SelectSequence()->account, /*is_replay=*/false,
