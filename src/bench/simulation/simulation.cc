@@ -114,8 +114,11 @@ absl::StatusOr<SimulationResult> Simulate(const Scenario& scenario) {
                    GetPresetConfig(scenario.cluster.model_preset));
   RETURN_IF_ERROR(ValidateScenario(scenario, config));
   SimulationResult result;
-  for (bench::TraceRequest& request : GenerateTraffic(
-           scenario.traffic, scenario.window.end_s, scenario.seed)) {
+  TrafficOptions traffic = scenario.traffic;
+  traffic.workload.seconds_per_token =
+      ToSeconds(scenario.cluster.orchestrator.scheduler.gap_limit);
+  for (bench::TraceRequest& request :
+       GenerateTraffic(traffic, scenario.window.end_s, scenario.seed)) {
     result.records.push_back({.request = std::move(request)});
   }
 
