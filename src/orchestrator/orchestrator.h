@@ -25,7 +25,7 @@ struct OrchestratorOptions {
   ExpertClientOptions expert_client;
   size_t kv_memory_bytes = 0;
   // The part of `kv_memory_bytes` that cached prefixes may keep.
-  double prefix_cache_fraction = 0.125;
+  double prefix_cache_fraction = 0.5;
 };
 
 // Connects the scheduler to gateways, expert hosts and controllers.

@@ -79,7 +79,7 @@ absl::Status RunBenchmark(const Options& options) {
   ASSIGN_OR_RETURN(
       auto page_pool,
       KvPagePool::Create(decoder->GetKvPageByteSize(), kv_memory_bytes));
-  KvCache kv_cache(std::move(page_pool), kv_memory_bytes / 8);
+  KvCache kv_cache(std::move(page_pool), kv_memory_bytes / 2);
   ASSIGN_OR_RETURN(const auto experts,
                    InProcessExperts::Load(event_loop, options.model_directory,
                                           options.scheduler.threads));

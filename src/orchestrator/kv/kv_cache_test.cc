@@ -67,7 +67,7 @@ TEST(KvPagePoolTest, PrefaultsNextSlabUntilAllPagesAreFree) {
 }
 
 TEST(KvCacheTest, SequenceTakesMemoryFromPrefixCache) {
-  KvCache cache(CreatePool(), kPageCapacity * kPageSize);
+  KvCache cache(CreatePool(), 4 * kPageCapacity * kPageSize);
   const int position_count = (kPageCapacity - 1) * kKvPagePositionCount;
   {
     KvCache::PageTable table(cache, position_count);

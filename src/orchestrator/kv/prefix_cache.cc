@@ -8,8 +8,8 @@
 namespace moeserve {
 namespace {
 
-// The rest of the cache stays available to new prefixes.
-constexpr double kMaxProtectedFraction = 0.75;
+// Bounds the memory of traffic without reuse. See journal/conversations.md.
+constexpr double kProbationFraction = 0.25;
 constexpr TokenId kPaddingToken = -1;
 
 static_assert(kHashedPageTokenCount == kKvPagePositionCount);
@@ -118,13 +118,15 @@ void PrefixCache::Insert(TenantId tenant, std::span<const TokenId> tokens,
     }
   }
   MarkPathUsed(parent, now);
+  while (probation_.size() > kProbationFraction * page_capacity_) {
+    RemoveSubtree(probation_.front());
+  }
   while (GetPageCount() > page_capacity_) EvictPage();
 }
 
 bool PrefixCache::EvictPage() {
   const bool evicts_protected =
-      probation_.empty() ||
-      protected_.size() > kMaxProtectedFraction * page_capacity_;
+      probation_.size() <= kProbationFraction * GetPageCount();
   const LruList& list = evicts_protected ? protected_ : probation_;
   if (list.empty()) return false;
   RemoveSubtree(list.front());

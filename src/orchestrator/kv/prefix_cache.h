@@ -21,7 +21,8 @@ using TenantId = int64_t;
 // Keeps the KV pages of recent prompts and outputs in one trie per tenant.
 //
 // Most pages are never reused, so eviction is segmented LRU: pages that
-// had a hit are protected, and outlive those on probation. Not thread-safe.
+// had a hit are protected, and outlive those on probation, which get only
+// a quarter of the capacity. Not thread-safe.
 class PrefixCache {
  public:
   struct Match {

@@ -35,7 +35,7 @@ int CountCachedTokens(PrefixCache& cache, const std::vector<TokenId>& tokens) {
 }
 
 TEST(PrefixCacheTest, ReportsInsertedAndEvictedPagesInOrder) {
-  PrefixCache cache(2);
+  PrefixCache cache(4 * 2);
   const std::vector<TokenId> tokens = MakeTokens(0, 200);
   const std::vector<PageHash> hashes = ComputePageHashes(kTenant, tokens);
 
@@ -114,7 +114,7 @@ TEST(PrefixCacheTest, SharesNothingBetweenTenants) {
 }
 
 TEST(PrefixCacheTest, ReusedPrefixSurvivesOneTimePrompts) {
-  PrefixCache cache(8);
+  PrefixCache cache(4 * 6);
   const std::vector<TokenId> reused = MakeTokens(0, 128);
   const std::vector<TokenId> unused = MakeTokens(500, 128);
   InsertPrompt(cache, reused);
@@ -130,8 +130,23 @@ TEST(PrefixCacheTest, ReusedPrefixSurvivesOneTimePrompts) {
   EXPECT_EQ(CountCachedTokens(cache, unused), 0);
 }
 
+TEST(PrefixCacheTest, OnlyReusedPagesFillTheWholeCapacity) {
+  PrefixCache cache(16);
+  for (int index = 0; index < 20; ++index) {
+    InsertPrompt(cache, MakeTokens(100 * index, 64));
+  }
+  EXPECT_EQ(cache.GetPageCount(), 4);
+
+  for (int index = 20; index < 60; ++index) {
+    InsertPrompt(cache, MakeTokens(100 * index, 64));
+    EXPECT_EQ(CountCachedTokens(cache, MakeTokens(100 * index, 64)), 64);
+  }
+
+  EXPECT_EQ(cache.GetPageCount(), 16);
+}
+
 TEST(PrefixCacheTest, EvictsEndOfPromptFirst) {
-  PrefixCache cache(2);
+  PrefixCache cache(4 * 2);
   const std::vector<TokenId> tokens = MakeTokens(0, 256);
 
   const std::vector<KvPage> pages = InsertPrompt(cache, tokens);
