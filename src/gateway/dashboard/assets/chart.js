@@ -87,7 +87,7 @@ export class Chart {
     if (maxValue > 0 && limit > 0 && limit <= scale) {
       const y = PLOT_HEIGHT - (PLOT_HEIGHT - top) * limit / scale;
       this.#svg.append(createSvgElement("line", {class: "limit", x2: "100%", y1: y, y2: y}),
-                       createSvgElement("text", {x: "25%", y: y - 3}, "limit"));
+                       createSvgElement("text", {x: 45, y: y - 3}, "limit"));
     }
   }
 }

@@ -43,11 +43,11 @@ function checkRefusals({traffic}) {
   };
 }
 
-function checkLatency({title, histogram, limitName, limitSeconds, lateFraction, symptom}) {
+function checkLatency({title, seconds, limitName, limitSeconds, lateFraction, symptom}) {
   const limit = formatIfKnown(limitSeconds || null, formatSeconds);
   return {
     title,
-    value: formatIfKnown(estimateQuantile(histogram, 0.99), formatSeconds),
+    value: formatIfKnown(seconds, formatSeconds),
     detail: `${limitName} ${limit}` + (lateFraction ? `; ${formatPercent(lateFraction)} late` : ""),
     severity: classifyMissFraction(lateFraction),
     problem: `${formatPercent(lateFraction)} of accepted requests ${symptom}.`,
@@ -57,7 +57,7 @@ function checkLatency({title, histogram, limitName, limitSeconds, lateFraction, 
 function checkFirstTokens({traffic}) {
   return checkLatency({
     title: "First token, p99",
-    histogram: traffic.first_token_seconds,
+    seconds: estimateQuantile(traffic.first_token_seconds, 0.99),
     limitName: "limit",
     limitSeconds: traffic.first_token_limit_seconds,
     lateFraction: traffic.late_first_token_per_second / sumEndedRates(traffic),
@@ -67,8 +67,8 @@ function checkFirstTokens({traffic}) {
 
 function checkTokenGaps({traffic}) {
   return checkLatency({
-    title: "Token gap, p99",
-    histogram: traffic.token_gap_seconds,
+    title: "Token gap, p50",
+    seconds: estimateQuantile(traffic.token_gap_seconds, 0.5),
     limitName: "mean limit",
     limitSeconds: traffic.gap_limit_seconds,
     lateFraction: traffic.late_gaps_per_second / sumEndedRates(traffic),
