@@ -35,6 +35,7 @@ def test_status_command_prints_table_and_json(cluster, client, temporary_directo
 
     assert status["model"] == description["model"]
     assert len(status["nodes"]) == 5
+    assert "ledger" not in table.lower()  # It is not replicated.
     for node in status["nodes"]:
         assert re.search(rf"^{node['role']} +{node['address']} .* active", table, re.MULTILINE)
     key_file.write_text("the-key-of-another-cluster")

@@ -59,6 +59,8 @@ std::string FormatWorkers(const wire::CapacityStatus& capacity) {
 }
 
 std::string FormatLedger(const wire::LedgerStatus& ledger) {
+  // Without --ledger-monitors, the JSON has an object with empty fields.
+  if (ledger.members().empty() && ledger.reason().empty()) return "";
   std::vector<Row> rows = {Row{"LEDGER MEMBER", "STATE", "ETCD"}};
   for (const wire::LedgerMemberStatus& member : ledger.members()) {
     rows.push_back({member.name(), member.state(),
@@ -134,8 +136,7 @@ absl::StatusOr<std::string> FormatStatusTable(const std::string& status_json) {
   for (int layer = 0; layer < status.layers_size(); ++layer) {
     layers.push_back(DescribeLayer(status, layer));
   }
-  return summary + "\n" +
-         (status.has_ledger() ? FormatLedger(status.ledger()) : "") +
+  return summary + "\n" + FormatLedger(status.ledger()) +
          FormatWorkers(status.capacity()) + FormatNodes(status) + "\n" +
          FormatColumns(layers);
 }
