@@ -5,6 +5,8 @@
 #include <numeric>
 #include <utility>
 
+#include "base/latency_limits.h"
+
 namespace moeserve {
 namespace {
 
@@ -24,8 +26,6 @@ constexpr double kPromptOverStreamTime = 2;
 // Two full contexts. A tenant with more prompt tokens waiting is overloading
 // the queue, so no stream is slowed for them.
 constexpr int kMaxSmallBacklogTokenCount = 8192;
-// The limit on any one gap.
-constexpr Duration kMaxGap = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -62,13 +62,14 @@ void DecodePlanner::SetNextDeadline(Sequence& sequence, TimePoint now) const {
                           period_seconds);
   }
   // A stream that has missed the longest gap hurries the others only briefly.
-  sequence.mean_gap_deadline = std::max(
-      sequence.mean_gap_deadline + FromSeconds(period_seconds), now - kMaxGap);
+  sequence.mean_gap_deadline =
+      std::max(sequence.mean_gap_deadline + FromSeconds(period_seconds),
+               now - kMaxTokenGap);
   const bool is_paced =
       sequence.tokens.size() >=
       request.generation.prompt.size() + request.unpaced_token_count;
-  const Duration max_gap =
-      std::min(kMaxGap / 2, FromSeconds(kMaxGapFactor * GetGapLimitSeconds()));
+  const Duration max_gap = std::min(
+      kMaxTokenGap / 2, FromSeconds(kMaxGapFactor * GetGapLimitSeconds()));
   sequence.deadline =
       std::min(sequence.mean_gap_deadline, is_paced ? now + max_gap : now);
 }
