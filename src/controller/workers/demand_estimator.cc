@@ -113,10 +113,9 @@ double DemandEstimator::GetCapacityFraction(const Node& node,
   };
   const double served =
       get_seconds(node.sums) / node.seconds / get_seconds(demand);
-  const double predicted =
-      kModeledTimeFraction * std::min(1 / get_seconds(demand),
-                                      capacity.max_output_tokens_per_second() /
-                                          std::max(demand.output_tokens, 1e-9));
+  const double predicted = std::min(1 / get_seconds(demand),
+                                    capacity.max_output_tokens_per_second() /
+                                        std::max(demand.output_tokens, 1e-9));
   const double saturation =
       std::min(1.0, capacity.full_fraction() / kSaturatedFullFraction);
   return std::max({served, std::lerp(predicted, served, saturation),

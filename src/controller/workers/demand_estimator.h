@@ -10,10 +10,6 @@
 
 namespace moeserve {
 
-// The fraction of a wire::CapacityReport's throughput that a saturated worker
-// reaches. The rest of its time goes to messages and queues.
-inline constexpr double kModeledTimeFraction = 0.72;
-
 struct DemandEstimate {
   double requests_per_second = 0;  // Offered.
   // The number of average workers that serve the offered demand in time.

@@ -12,7 +12,10 @@ constexpr int kStreamSearchStepCount = 10;
 constexpr double kTypicalPrefillRowCount = 256;
 // The part of the most feasible streams that run while prompts take the rest of
 // the time.
-constexpr double kTypicalStreamFraction = 0.5;
+constexpr double kTypicalStreamFraction = 0.7;
+// The fraction of the cost model's throughput that a saturated machine reaches.
+// The rest of its time goes to messages and queues.
+constexpr double kModeledTimeFraction = 0.72;
 
 }  // namespace
 
@@ -26,8 +29,9 @@ SchedulerCapacity PredictCapacity(const CostModel& cost_model,
   double upper_bound = std::max(1.0, max_position_count / row.position_count);
   for (int step = 0; step < kStreamSearchStepCount; ++step) {
     const double count = std::sqrt(stream_count * upper_bound);
-    (decode_planner.IsFeasible(row * count) ? stream_count : upper_bound) =
-        count;
+    const bool is_feasible =
+        decode_planner.IsFeasible(row * (count / kModeledTimeFraction));
+    (is_feasible ? stream_count : upper_bound) = count;
   }
   const auto get_seconds_per_row = [&](Priority priority, double row_count) {
     const RowLoad cohort = row * std::max(1.0, row_count);
@@ -37,7 +41,7 @@ SchedulerCapacity PredictCapacity(const CostModel& cost_model,
                   cost_model.GetNetworkSeconds(priority) -
                   cost_model.GetQueueSeconds(priority)
             : cost_model.GetBusySeconds(priority, cohort);
-    return seconds / cohort.row_count;
+    return seconds / (kModeledTimeFraction * cohort.row_count);
   };
   const double typical_count = kTypicalStreamFraction * stream_count;
   const int cohort_count =
