@@ -268,6 +268,11 @@ void AddScenarioFlags(CLI::App& app, ScenarioOptions& options) {
                  "Run only the cases whose names contain this text, in a "
                  "scenario whose cases are independent")
       ->needs(scenario);
+  app.add_option("--max-workers", options.max_worker_count,
+                 "Workers of autoscaling (default: one for each server core)")
+      ->transform(RequireRange(4, 1000))
+      ->default_str("")
+      ->needs(scenario);
   app.add_option("--block-sizes", options.block_sizes,
                  "Block sizes of block-size and quiet-night")
       ->delimiter(',')

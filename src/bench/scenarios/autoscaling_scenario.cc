@@ -44,7 +44,12 @@ struct WorkerRun {
   }
 };
 
-// Each worker has one core, whatever the number that may run.
+int GetMaxWorkerCount(const ScenarioRunner& runner) {
+  const int count = runner.options().max_worker_count;
+  return count > 0 ? count : std::ssize(runner.server_cores());
+}
+
+// Each worker has the same cores, whatever the number that may run.
 ClusterSpec MakeWorkerCluster(const ScenarioRunner& runner, int min_count,
                               int max_count) {
   std::vector<std::string> names(max_count);
@@ -53,8 +58,7 @@ ClusterSpec MakeWorkerCluster(const ScenarioRunner& runner, int min_count,
   }
   return {
       .flags = {
-          fmt::format("--workers={}", runner.server_cores().size()),
-          "--autoscale",
+          fmt::format("--workers={}", GetMaxWorkerCount(runner)), "--autoscale",
           fmt::format(
               "--worker-start-time={}",
               min_count < max_count ? runner.Scale(kWorkerStartSeconds) : 0),
@@ -224,8 +228,7 @@ absl::Status RunWorkerOverload(ScenarioRunner& runner, double worker_rate,
 }  // namespace
 
 absl::Status RunAutoscaling(ScenarioRunner& runner) {
-  const int static_count =
-      std::ssize(runner.server_cores()) - kExtraWorkerCount;
+  const int static_count = GetMaxWorkerCount(runner) - kExtraWorkerCount;
   if (static_count < kMinWorkerCount) {
     return absl::FailedPreconditionError(fmt::format(
         "autoscaling needs {} server cores; got {}",

@@ -24,6 +24,7 @@ struct ScenarioOptions {
   // Multiplies all durations and the idle timeout, for a short trial run.
   double time_scale = 1;
   std::vector<int> block_sizes = {1, 2, 4, 8, 16, 32, 64};
+  int max_worker_count = 0;  // 0 is one for each server core.
   WorkloadOptions workload;
   // `settings.rate` is the capacity, which is searched for if it is 0.
   RunOptions run;
