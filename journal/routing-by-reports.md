@@ -79,6 +79,10 @@ save. With 30 gateways I estimate 600 token messages a second for each orchestra
 that sends a tenant to few gateways, or cohorts grouped by gateway. Neither was tried. Slower keepalives on these
 links would delay the detachment that a resume relies on.
 
+**The full size is not shown.** One run with 240 workers, 30 gateways and a message weight of 2 had 64% good at 880 requests/s,
+with 100 orchestrators per gateway. It predates cells, so every orchestrator could call every host, and I did not separate that
+from routing. The run with the default weight did not finish.
+
 ## A silent orchestrator
 
 The connection's timeout alone took 1.5 to 1.8 s. An orchestrator with sessions now sends a message at least every 0.16 s, so
