@@ -29,6 +29,12 @@ def test_every_command_has_help():
     assert run_moeserve("help", "up").stdout == run_moeserve("up", "--help").stdout
 
 
+@pytest.mark.parametrize("role", ROLES)
+def test_help_omits_fault_injection_flags(role):
+    help_text = run_moeserve(role, "--help").stdout
+    assert "--listen" in help_text and "--fault-" not in help_text
+
+
 @pytest.mark.parametrize("arguments, expected_error", [
     ("up --datadir data", "--datadir"),
     ("tenant creat acme", "creat"),

@@ -32,21 +32,21 @@ absl::Status RunExpertHost(const Flags& flags) {
 }
 
 void AddFaultFlags(CLI::App& app, FaultInjectionOptions& faults) {
-  constexpr char kGroup[] = "Fault injection";
+  constexpr char kHiddenGroup[] = "";  // Omitted from --help.
   app.add_option("--fault-delay-fraction", faults.delay_fraction,
                  "Fraction of call messages that are delayed")
       ->transform(RequireRange(0.0, 1.0))
-      ->group(kGroup);
+      ->group(kHiddenGroup);
   AddSecondsFlag(app, "--fault-delay", faults.delay,
                  "Delay of each of those messages")
-      ->group(kGroup);
+      ->group(kHiddenGroup);
   app.add_option("--fault-slowdown", faults.slowdown,
                  "Factor by which every computation takes longer")
       ->transform(RequireRange(1.0, 1000.0))
-      ->group(kGroup);
+      ->group(kHiddenGroup);
   AddByteSizeFlag(app, "--fault-load-bandwidth", faults.load_bandwidth,
                   "Bytes per second at which each block loads (0: no limit)")
-      ->group(kGroup);
+      ->group(kHiddenGroup);
 }
 
 CommandAction ConfigureExpertHost(CLI::App& app) {

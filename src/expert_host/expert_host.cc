@@ -120,8 +120,8 @@ absl::Status ExpertHost::HandleCall(Connection& connection,
   requested_expert_counts_[call->header.layer] += std::popcount(call->experts);
   last_call_time_ = call->start_time;
   is_heap_in_use_ = true;
-  if (std::bernoulli_distribution(options_.faults.delay_fraction)(
-          fault_random_)) {
+  if (const double fraction = options_.faults.delay_fraction;
+      fraction > 0 && std::bernoulli_distribution(fraction)(fault_random_)) {
     DelayCall(std::move(call));
   } else {
     processor_.ProcessCall(std::move(call));
