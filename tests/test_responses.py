@@ -74,6 +74,7 @@ def test_resumes_on_another_gateway_and_bills_once(start_cluster):
     ({"previous_response_id": "a"}, "previous_response_id"),
     ({"text": {"format": {"type": "json_object"}}}, "text"),
     ({"input": [{"type": "function_call"}]}, "input[0].type"),
+    ({"input": [{"type": "reasoning"}, {"type": "function_call"}]}, "input[1].type"),
     ({"input": [{"type": "reasoning"}]}, "input")])
 def test_unsupported_field_is_named(client, fields, param):
     assert_error(client.request("POST", PATH, BODY | fields), 400, param)

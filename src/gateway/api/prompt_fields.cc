@@ -125,10 +125,9 @@ absl::StatusOr<std::vector<ChatMessage>> ReadMessageArray(
     return MakeValueError(name, "a non-empty array", *value);
   }
   std::vector<ChatMessage> messages;
-  for (const json::value& element : value->get_array()) {
-    ASSIGN_OR_RETURN(FieldReader reader,
-                     FieldReader::Open(element, fmt::format("{}[{}]", name,
-                                                            messages.size())));
+  for (int index = 0; const json::value& element : value->get_array()) {
+    const std::string path = fmt::format("{}[{}]", name, index++);
+    ASSIGN_OR_RETURN(FieldReader reader, FieldReader::Open(element, path));
     ASSIGN_OR_RETURN(std::optional<ChatMessage> message, read_element(reader));
     if (message) messages.push_back(*std::move(message));
   }
