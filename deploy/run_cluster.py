@@ -14,8 +14,9 @@ from typing import Callable
 
 from runner.admin_client import AdminClient
 from runner.bundle import Bundle, RunnerError, format_inventory, pack_program, write_deployment
-from runner.load_host import prepare_load_host, run_shard, wait_for_cluster, wait_for_shards
+from runner.load_host import prepare_load_host, run_shard, wait_for_shards
 from runner.merge import build_report
+from runner.readiness import wait_for_cluster
 from runner.report_text import format_report
 from runner.server_host import LOG_DIRECTORY, NODE_PATTERNS, start_host, start_sampler, stop_units
 

@@ -1,12 +1,11 @@
 #include "gateway/record_routes.h"
 
 #include <boost/json.hpp>
-#include <memory>
-#include <utility>
+#include <functional>
 
-#include "absl/strings/str_cat.h"
 #include "base/status_macros.h"
 #include "gateway/ledger_callback.h"
+#include "gateway/pending_call_limit.h"
 #include "gateway/request_listing.h"
 
 namespace moeserve {
@@ -14,10 +13,9 @@ namespace {
 
 namespace json = boost::json;
 
-// The sizes of the ledger's queues. One tenant alone gets a quarter of each.
+// The sizes of the ledger's queues.
 constexpr int kMaxPendingReports = 1024;
 constexpr int kMaxPendingLookups = 16384;
-constexpr double kFreeCallMultiple = 1.0 / 3;
 
 HttpResponse MakeRecordResponse(const RequestRecord& record) {
   return {.body = json::serialize(DescribeRecord(record))};
@@ -63,37 +61,6 @@ absl::Status HandleCancel(Ledger& ledger, const HttpCall& call) {
                 MakeLedgerCallback(call, MakeRecordResponse));
   return absl::OkStatus();
 }
-
-// Divides `capacity` calls in progress among the tenants. Copies share it.
-class PendingCallLimit {
- public:
-  PendingCallLimit(int capacity, const char* description)
-      : capacity_(capacity), description_(description) {}
-
-  Router::Handler LimitHandler(Router::Handler handler) const {
-    return [*this, handler = std::move(handler)](HttpCall& call) {
-      const TenantId tenant_id = call.tenant.id;
-      if (!shares_->CanAcquire(tenant_id, capacity_)) {
-        return absl::ResourceExhaustedError(
-            absl::StrCat("the tenant has its share of the gateway's limit of ",
-                         capacity_, " ", description_, " in progress"));
-      }
-      // The count falls when the last holder releases the exchange.
-      shares_->Acquire(tenant_id, 1);
-      call.exchange = std::shared_ptr<HttpExchange>(
-          call.exchange.get(),
-          [exchange = call.exchange, shares = shares_,
-           tenant_id](HttpExchange*) { shares->Release(tenant_id, 1); });
-      return handler(call);
-    };
-  }
-
- private:
-  int capacity_;
-  const char* description_;
-  std::shared_ptr<TenantShares> shares_ =
-      std::make_shared<TenantShares>(kFreeCallMultiple);
-};
 
 }  // namespace
 

@@ -4,102 +4,34 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/tokenizer.hpp>
 #include <cmath>
 #include <map>
-#include <regex>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/escaping.h"
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
-#include "absl/strings/str_replace.h"
-#include "absl/strings/str_split.h"
 #include "base/status_macros.h"
+#include "cli/admin/csv_table.h"
 
 namespace moeserve {
 namespace {
 
-using Cells = std::vector<std::string>;
-
 constexpr size_t kMaxTenantCount = 100'000;
-constexpr size_t kMaxNumberLength = 40;
 constexpr std::array<std::string_view, 6> kSettingColumns = {
     "name",   "max_streams", "expert_calls_per_second", "monthly_expert_calls",
     "weight", "suspended"};
 // The read-only column of `tenant list`. Ignored columns are renamed to it.
 constexpr char kIgnoredColumn[] = "state";
 
-struct CsvTable {
-  size_t header_row_number = 0;
-  Cells columns;
-  std::vector<Cells> rows;  // Those below the header.
-};
-
 std::string QuoteCell(const std::string& text) {
   return '"' + absl::Utf8SafeCEscape(text.substr(0, 80)) + '"';
-}
-
-absl::Status MakeRowError(size_t row_number, absl::string_view message) {
-  return absl::InvalidArgumentError(
-      fmt::format("row {}: {}", row_number, std::string(message)));
 }
 
 absl::Status MakeCellError(const std::string& column, const char* expected,
                            const std::string& text) {
   return absl::InvalidArgumentError(
       fmt::format("{} must be {}; got {}", column, expected, QuoteCell(text)));
-}
-
-// Splits at the line breaks outside quotes. No-break spaces become spaces.
-absl::StatusOr<std::vector<std::string>> SplitRecords(const std::string& text) {
-  const std::vector<std::string> lines = absl::StrSplit(
-      absl::StrReplaceAll(
-          text,
-          {{"\r\n", "\n"}, {"\r", "\n"}, {"\u00a0", " "}, {"\u202f", " "}}),
-      '\n');
-  std::vector<std::string> records;
-  bool is_quoted = false;
-  for (const std::string& line : lines) {
-    if (!is_quoted) records.emplace_back();
-    records.back() += line + '\n';
-    is_quoted ^= std::ranges::count(line, '"') % 2 == 1;
-  }
-  if (is_quoted) return MakeRowError(records.size(), "a quote is not closed");
-  return records;
-}
-
-Cells SplitCells(const std::string& record, const std::string& delimiter) {
-  using Separator = boost::escaped_list_separator<char>;
-  Cells cells;
-  for (const std::string& cell :
-       boost::tokenizer<Separator>(record, Separator("", delimiter, "\"")))
-    cells.emplace_back(absl::StripAsciiWhitespace(cell));
-  return cells;
-}
-
-std::string NormalizeColumnName(std::string name) {
-  absl::RemoveExtraAsciiWhitespace(&name);
-  return absl::StrReplaceAll(absl::AsciiStrToLower(name),
-                             {{" ", "_"}, {"\n", "_"}, {"-", "_"}});
-}
-
-// The header is the first row with a cell "name". Titles may precede it.
-absl::StatusOr<CsvTable> ReadTable(const std::string& text) {
-  ASSIGN_OR_RETURN(const auto records, SplitRecords(text));
-  for (size_t index = 0; index < records.size(); ++index) {
-    for (const char* delimiter : {",", ";", "\t"}) {
-      CsvTable table{index + 1, SplitCells(records[index], delimiter)};
-      std::ranges::transform(table.columns, table.columns.begin(),
-                             NormalizeColumnName);
-      if (std::ranges::count(table.columns, "name") == 0) continue;
-      while (++index < records.size())
-        table.rows.push_back(SplitCells(records[index], delimiter));
-      return table;
-    }
-  }
-  return absl::InvalidArgumentError(
-      "the file must have a header row with a column \"name\"");
 }
 
 absl::Status ResolveColumns(Cells ignored_columns, CsvTable& table) {
@@ -121,25 +53,6 @@ absl::Status ResolveColumns(Cells ignored_columns, CsvTable& table) {
                           "two columns are named " + column);
   }
   return absl::OkStatus();
-}
-
-// Returns NaN unless `text` is a number, optionally in groups of three digits.
-double ParseCellNumber(const std::string& text, char decimal_separator) {
-  static const std::regex kWithPoint(
-      R"((\d*|[1-9]\d{0,2}([, ']\d{3})+)(\.\d+)?([eE][-+]?\d+)?)");
-  static const std::regex kWithComma(
-      R"((\d*|[1-9]\d{0,2}([. ']\d{3})+)(,\d+)?([eE][-+]?\d+)?)");
-  const bool has_point = decimal_separator == '.';
-  if (text.size() > kMaxNumberLength ||
-      !std::regex_match(text, has_point ? kWithPoint : kWithComma))
-    return NAN;
-  const std::string digits =
-      absl::StrReplaceAll(text, {{" ", ""},
-                                 {"'", ""},
-                                 {".", has_point ? "." : ""},
-                                 {",", has_point ? "" : "."}});
-  double value = 0;
-  return absl::SimpleAtod(digits, &value) ? value : NAN;
 }
 
 absl::StatusOr<int64_t> ParseQuotaCell(const std::string& column,
@@ -180,7 +93,7 @@ absl::Status ApplyCell(const std::string& column, const std::string& text,
 }
 
 // The tenants of a table under one decimal separator, up to the first error.
-struct TableReading {
+struct ParsedTenants {
   std::map<size_t, TenantUpdate> updates;  // By row number.
   absl::Status status;
 };
@@ -202,8 +115,8 @@ absl::StatusOr<TenantUpdate> ParseRow(const Cells& columns, const Cells& cells,
   return update;
 }
 
-TableReading ParseRows(const CsvTable& table, char decimal_separator) {
-  TableReading reading;
+ParsedTenants ParseRows(const CsvTable& table, char decimal_separator) {
+  ParsedTenants parsed;
   std::map<std::string, size_t> row_number_by_name;
   size_t row_number = table.header_row_number;
   for (const Cells& cells : table.rows) {
@@ -211,7 +124,7 @@ TableReading ParseRows(const CsvTable& table, char decimal_separator) {
     if (std::ranges::all_of(cells, &std::string::empty)) continue;
     absl::StatusOr<TenantUpdate> update =
         ParseRow(table.columns, cells, decimal_separator);
-    if (reading.updates.size() == kMaxTenantCount) {
+    if (parsed.updates.size() == kMaxTenantCount) {
       update = absl::InvalidArgumentError(fmt::format(
           "the file must have at most {} tenants", kMaxTenantCount));
     } else if (update.ok()) {
@@ -223,19 +136,19 @@ TableReading ParseRows(const CsvTable& table, char decimal_separator) {
                         entry->second));
     }
     if (!update.ok()) {
-      reading.status = MakeRowError(row_number, update.status().message());
+      parsed.status = MakeRowError(row_number, update.status().message());
       break;
     }
-    reading.updates[row_number] = *std::move(update);
+    parsed.updates[row_number] = *std::move(update);
   }
-  return reading;
+  return parsed;
 }
 
-// Returns the only valid reading, or else the error of the one that got
-// further.
-TableReading ParseRowsUnambiguously(const CsvTable& table) {
-  TableReading with_point = ParseRows(table, '.');
-  TableReading with_comma = ParseRows(table, ',');
+// Returns the result under the only valid decimal separator, or else the error
+// with the higher row number.
+ParsedTenants ParseRowsUnambiguously(const CsvTable& table) {
+  ParsedTenants with_point = ParseRows(table, '.');
+  ParsedTenants with_comma = ParseRows(table, ',');
   if (with_comma.updates.size() > with_point.updates.size()) return with_comma;
   if (!with_comma.status.ok()) return with_point;
   const auto difference =
@@ -259,18 +172,18 @@ TableReading ParseRowsUnambiguously(const CsvTable& table) {
 
 absl::StatusOr<std::vector<TenantUpdate>> ParseTenantCsv(
     const std::string& text, const TenantCsvOptions& options) {
-  ASSIGN_OR_RETURN(CsvTable table, ReadTable(text));
+  ASSIGN_OR_RETURN(CsvTable table, ParseCsvTable(text, "name"));
   RETURN_IF_ERROR(ResolveColumns(options.ignored_columns, table));
-  TableReading reading = options.decimal_separator
+  ParsedTenants parsed = options.decimal_separator
                              ? ParseRows(table, *options.decimal_separator)
                              : ParseRowsUnambiguously(table);
-  RETURN_IF_ERROR(reading.status);
-  if (reading.updates.empty())
+  RETURN_IF_ERROR(parsed.status);
+  if (parsed.updates.empty())
     return absl::InvalidArgumentError(
         "the file has no tenant below its header row");
   std::vector<TenantUpdate> updates;
-  updates.reserve(reading.updates.size());
-  for (auto& [row_number, update] : reading.updates)
+  updates.reserve(parsed.updates.size());
+  for (auto& [row_number, update] : parsed.updates)
     updates.push_back(std::move(update));
   return updates;
 }

@@ -13,7 +13,7 @@ namespace moeserve {
 struct TenantCsvOptions {
   // Any other unknown column is an error, since it may be a misspelled quota.
   std::vector<std::string> ignored_columns;
-  // '.' or ','. If absent, the file must have only one valid reading.
+  // '.' or ','. If absent, the file's numbers must be unambiguous.
   std::optional<char> decimal_separator;
 };
 
