@@ -10,8 +10,8 @@
 namespace moeserve::bench {
 namespace {
 
-constexpr double kOfficeHourSeconds =
-    300;  // The morning ramp lasts 20 minutes.
+// The morning ramp lasts 20 minutes.
+constexpr double kOfficeHourSeconds = 300;
 constexpr double kWorkerStartSeconds = 60;
 constexpr double kWorkerStopDelaySeconds = 120;
 constexpr double kSettlingSeconds = 600;
@@ -111,12 +111,7 @@ absl::StatusOr<WorkerRun> RunWorkerCase(ScenarioRunner& runner, Case run_case) {
 int CountScaleDownDisruptions(const WorkerRun& run) {
   return std::ranges::count_if(
       run.result.output.records, [&](const RequestRecord& record) {
-        const std::vector<double> times(record.token_times_s.begin(),
-                                        record.token_times_s.end());
-        const bool has_stall =
-            std::ranges::adjacent_find(times, [](double first, double second) {
-              return second - first > kMaxGapSeconds;
-            }) != times.end();
+        const bool has_stall = GetMaxGapSeconds(record) > kMaxGapSeconds;
         return (has_stall || record.outcome == Outcome::kError) &&
                std::ranges::any_of(
                    run.samples, [&](const WorkerSample& sample) {

@@ -1,5 +1,7 @@
 #include "gateway/session_client/signature_table.h"
 
+#include <cmath>
+
 #include "gtest/gtest.h"
 
 namespace moeserve {
@@ -7,6 +9,14 @@ namespace {
 
 constexpr ExpertSignature kFirstExpert = {1, 0};
 constexpr ExpertSignature kSecondExpert = {0, 1};
+
+float ComputeCosineSimilarity(const ExpertSignature& left,
+                              const ExpertSignature& right) {
+  const float product = ComputeDotProduct(left, right);
+  if (product == 0) return 0;
+  return product / std::sqrt(ComputeDotProduct(left, left) *
+                             ComputeDotProduct(right, right));
+}
 
 TEST(SignatureTableTest, PrefersPrefixToTenant) {
   SignatureTable table;
@@ -28,9 +38,9 @@ TEST(SignatureTableTest, FollowsChangedTraffic) {
   for (int index = 0; index < 8; ++index)
     table.RecordSignature(1, 100, kSecondExpert);
 
-  EXPECT_GT(
-      ComputeSimilarity(table.PredictSignature(1, 100).value(), kSecondExpert),
-      0.99);
+  EXPECT_GT(ComputeCosineSimilarity(table.PredictSignature(1, 100).value(),
+                                    kSecondExpert),
+            0.99);
 }
 
 TEST(SignatureTableTest, EvictsOnlyKeysThatAreNotRecordedAgain) {

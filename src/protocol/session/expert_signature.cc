@@ -35,14 +35,6 @@ float ComputeDotProduct(const ExpertSignature& left,
   return std::transform_reduce(left.begin(), left.end(), right.begin(), 0.0F);
 }
 
-float ComputeSimilarity(const ExpertSignature& left,
-                        const ExpertSignature& right) {
-  const float product = ComputeDotProduct(left, right);
-  if (product == 0) return 0;
-  return product / std::sqrt(ComputeDotProduct(left, left) *
-                             ComputeDotProduct(right, right));
-}
-
 std::string EncodeSignature(const ExpertSignature& signature) {
   const float max_value = std::ranges::max(signature);
   std::string bytes;

@@ -30,10 +30,6 @@ void BlendSignature(const ExpertSignature& sample, float weight,
 float ComputeDotProduct(const ExpertSignature& left,
                         const ExpertSignature& right);
 
-// Returns the cosine similarity, or 0 if either signature is zero.
-float ComputeSimilarity(const ExpertSignature& left,
-                        const ExpertSignature& right);
-
 // The wire format has one byte per element, relative to the largest.
 std::string EncodeSignature(const ExpertSignature& signature);
 // Returns fractions. Missing bytes count as zero, and excess ones are ignored.

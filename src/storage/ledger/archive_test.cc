@@ -26,18 +26,6 @@ class ArchiveTest : public LedgerTest {
     return fmt::format("cmpl-{:012x}{:020x}", created_time * 1000, random_());
   }
 
-  static void ReportTokens(postgres::Connection& connection,
-                           const std::string& id, int token_count) {
-    const std::vector<TokenId> tokens = MakeTokens(token_count);
-    wire::RequestProgress item;
-    item.set_request_id(id);
-    item.set_epoch(1);
-    item.mutable_tokens()->Add(tokens.begin(), tokens.end());
-    item.set_status("failed");
-    item.set_error_code("code");
-    ASSERT_OK(RecordProgress(connection, {&item, 1}));
-  }
-
   // Adds a request that has failed after 3 tokens.
   std::string AddRequest(int64_t age_seconds,
                          const std::string& key_id = "aaaaaaaaaaaa",

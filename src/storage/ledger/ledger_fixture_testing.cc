@@ -3,6 +3,7 @@
 #include <ctime>
 #include <numeric>
 
+#include "storage/ledger/request_store.h"
 #include "storage/ledger/schema.h"
 
 namespace moeserve {
@@ -20,6 +21,18 @@ std::vector<TokenId> MakeTokens(int token_count) {
   std::vector<TokenId> tokens(token_count);
   std::iota(tokens.begin(), tokens.end(), 100);
   return tokens;
+}
+
+void ReportTokens(postgres::Connection& connection, const std::string& id,
+                  int token_count) {
+  const std::vector<TokenId> tokens = MakeTokens(token_count);
+  wire::RequestProgress item;
+  item.set_request_id(id);
+  item.set_epoch(1);
+  item.mutable_tokens()->Add(tokens.begin(), tokens.end());
+  item.set_status("failed");
+  item.set_error_code("code");
+  ASSERT_OK(RecordProgress(connection, {&item, 1}));
 }
 
 Usage GetExpectedUsage(int token_count) {

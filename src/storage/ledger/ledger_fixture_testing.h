@@ -11,11 +11,16 @@
 #include "base/temporary_directory_testing.h"
 #include "storage/ledger/ledger.h"
 #include "storage/ledger/postgres_testing.h"
+#include "storage/postgres/connection.h"
 
 namespace moeserve {
 
 // Returns the tokens 100, 101, ...
 std::vector<TokenId> MakeTokens(int token_count);
+
+// Settles the request `id` as failed with the error code "code", under epoch 1.
+void ReportTokens(postgres::Connection& connection, const std::string& id,
+                  int token_count);
 
 // Returns the usage of a request from LedgerTest::MakeRequest().
 Usage GetExpectedUsage(int token_count);

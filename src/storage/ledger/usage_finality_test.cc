@@ -19,17 +19,6 @@ class UsageFinalityTest : public LedgerTest {
     return item.id;
   }
 
-  static void ReportTokens(postgres::Connection& connection,
-                           const std::string& id, int token_count) {
-    const std::vector<TokenId> tokens = MakeTokens(token_count);
-    wire::RequestProgress item;
-    item.set_request_id(id);
-    item.set_epoch(1);
-    item.mutable_tokens()->Add(tokens.begin(), tokens.end());
-    item.set_status("failed");
-    ASSERT_OK(RecordProgress(connection, {&item, 1}));
-  }
-
   PeriodUsage ReadPeriod(postgres::Connection& connection,
                          const Period& period) const {
     return ReadUsage(connection, tenant_id_, period).value();
