@@ -14,6 +14,7 @@ VALUE_SYNTAX = {
     "SIZE": (r"(\d+\.?\d*|\.\d+) *([kmgtpe]i?)?b?", "a size such as 4096, 512MiB or 1.5GB")}
 SECONDS_BY_UNIT = {"us": 1e-6, "ms": 1e-3, "|s|sec|seconds?": 1, "m|min|minutes?": 60,
                    "h|hours?": 3600, "d|days?": 86400}
+MAX_AMBIGUOUS_DAY_COUNT = 3660  # A number up to this without a unit may be meant as days.
 
 
 def parse_seconds(value: object) -> float:
@@ -37,7 +38,7 @@ def is_number_in_range(text: str, minimum: float, maximum: float, is_integer: bo
         return False
 
 
-def check_flag_value(role: str, name: str, value: object) -> tuple[bool, str]:
+def validate_flag_value(role: str, name: str, value: object) -> tuple[bool, str]:
     """Returns whether value is valid, and a description of the valid values."""
     flag_type = FLAG_TABLE[role][name]
     text = ",".join(map(str, value if isinstance(value, list) else [value])).strip().lower()
@@ -48,8 +49,8 @@ def check_flag_value(role: str, name: str, value: object) -> tuple[bool, str]:
         return (float(match[1]) <= parse_seconds(text) <= float(match[2]),
                 f"{flag_type} seconds, such as 1.5, 250ms or 15min")
     if flag_type == "DURATION":  # Of the flags that delete records; see retention_flags.cc.
-        return (parse_seconds(text) >= 0 and not is_number_in_range(text, 1e-9, 3660, False),
-                "a duration with a unit, such as 90d")
+        is_ambiguous = is_number_in_range(text, 1e-9, MAX_AMBIGUOUS_DAY_COUNT, is_integer=False)
+        return parse_seconds(text) >= 0 and not is_ambiguous, "a duration with a unit, such as 90d"
     if match := re.search(r"\{(.+)\}", flag_type):
         choices = match[1].split(",")
         return text in choices, f"one of {', '.join(choices)}"

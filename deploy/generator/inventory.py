@@ -7,7 +7,7 @@ import tomllib
 from pathlib import Path
 from typing import Any, Collection, TypeVar
 
-from flag_table import FLAG_TABLE, check_flag_value, describe_unknown_flag
+from flag_table import FLAG_TABLE, validate_flag_value, describe_unknown_flag
 
 NODE_ROLES = ("controller", "expert-host", "orchestrator", "gateway")
 ROLES = ("ledger", *NODE_ROLES)
@@ -124,7 +124,7 @@ def parse_flags(parent: Table) -> dict[str, Flags]:
                     f"unknown flag {flags.prefix}{name}; {describe_unknown_flag(role, name)}")
             flags.check_value(isinstance(value, (str, int, float, list)), name,
                               "a string, number, boolean or array")
-            is_valid, expected = check_flag_value(role, name, value)
+            is_valid, expected = validate_flag_value(role, name, value)
             flags.check_value(is_valid, name, expected)
     return {role: roles.get_table(role).values for role in NODE_ROLES}
 

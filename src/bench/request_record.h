@@ -76,9 +76,9 @@ struct RequestRecord {
   double send_time_s = 0;
   double end_time_s = 0;
   Outcome outcome = Outcome::kPending;
-  bool is_cut_off =
-      false;            // Is kUnfinished because RunSettings::overrun_s ended.
-  int http_status = 0;  // Of the last response; 0 if there was none.
+  // Whether `outcome` is kUnfinished because RunSettings::overrun_s elapsed.
+  bool is_cut_off = false;
+  int http_status = 0;     // Of the last response; 0 if there was none.
   int retry_after_s = -1;  // The Retry-After header; -1 if there was none.
   int resume_count = 0;
   std::string id;  // Empty until the server accepts the request.

@@ -10,7 +10,7 @@
 namespace moeserve {
 namespace {
 
-// A worker that vanishes is not replaced before its processes could restart.
+// A worker that disconnects is not replaced before its processes could restart.
 constexpr Duration kProcessRestartTime = std::chrono::seconds(10);
 // A worker without work is drained once all nodes have had time to learn that.
 constexpr Duration kDrainQuietTime = std::chrono::seconds(2);
@@ -29,14 +29,14 @@ WorkerPool::WorkerPool(const WorkerOptions& options) : options_(options) {
   }
 }
 
-const char* WorkerPool::GetName(State state) {
+const char* WorkerPool::GetStateName(State state) {
   constexpr std::array kNames = {"unknown", "stopped",  "starting",
                                  "serving", "draining", "stopping"};
   return kNames[static_cast<int>(state)];
 }
 
 void WorkerPool::SetState(Worker& worker, State state, TimePoint now) const {
-  spdlog::info("worker {} is {}", worker.machine, GetName(state));
+  spdlog::info("worker {} is {}", worker.machine, GetStateName(state));
   worker.state = state;
   worker.state_time = now;
   worker.deadline =
@@ -74,11 +74,11 @@ void WorkerPool::Observe(const WorkerObservations& observations, bool is_leader,
 
 void WorkerPool::AdvanceWorker(Worker& worker, TimePoint now) {
   const WorkerObservation& observation = worker.observation;
-  const bool is_late = now >= worker.deadline;
+  const bool is_past_deadline = now >= worker.deadline;
   absl::Status result;
   if (worker.operation) {
     const std::optional<absl::Status> polled = worker.operation();
-    if (polled || is_late) {
+    if (polled || is_past_deadline) {
       worker.operation = nullptr;
       result = polled.value_or(
           absl::DeadlineExceededError("the command exceeded its timeout"));
@@ -94,7 +94,7 @@ void WorkerPool::AdvanceWorker(Worker& worker, TimePoint now) {
                  now);
       } else if (!result.ok()) {
         RecordFailure(worker, std::string(result.message()), now);
-      } else if (worker.state == State::kStarting && is_late) {
+      } else if (worker.state == State::kStarting && is_past_deadline) {
         RecordFailure(worker, "its nodes did not connect in time", now);
       }
       break;
@@ -113,7 +113,7 @@ void WorkerPool::AdvanceWorker(Worker& worker, TimePoint now) {
         RecordFailure(worker, std::string(result.message()), now);
       } else if (!worker.operation && !observation.is_connected) {
         SetState(worker, State::kStopped, now);
-      } else if (is_late) {
+      } else if (is_past_deadline) {
         RecordFailure(worker, "its nodes did not exit in time", now);
       }
       break;
@@ -132,7 +132,8 @@ void WorkerPool::StartOperation(Worker& worker, WorkerAction action,
 void WorkerPool::RecordFailure(Worker& worker, std::string_view reason,
                                TimePoint now) {
   ++failure_count_;
-  worker.error = fmt::format("{} failed: {}", GetName(worker.state), reason);
+  worker.error =
+      fmt::format("{} failed: {}", GetStateName(worker.state), reason);
   spdlog::warn("worker {}: {}", worker.machine, worker.error);
   worker.backoff = std::clamp(2 * worker.backoff, kMinBackoff, kMaxBackoff);
   worker.retry_time = now + worker.backoff;
@@ -208,8 +209,8 @@ void WorkerPool::DrainWorkers(int count, TimePoint now) {
   }
 }
 
-// If most workers have vanished, this controller is more likely cut off from
-// machines that still serve.
+// If most workers have disconnected, this controller is more likely partitioned
+// from machines that still serve.
 void WorkerPool::StopUnknownWorkers(TimePoint now) {
   const std::vector<Worker*> workers = ListWorkers({State::kUnknown});
   if (std::ranges::count(workers, true, &Worker::was_lost) >
@@ -241,7 +242,7 @@ void WorkerPool::FillStatus(wire::CapacityStatus& status) const {
   for (const auto& [machine, worker] : workers_) {
     wire::WorkerStatus& entry = *status.add_workers();
     entry.set_machine(machine);
-    entry.set_state(GetName(worker.state));
+    entry.set_state(GetStateName(worker.state));
     entry.set_error(worker.error);
   }
 }

@@ -65,13 +65,13 @@ class WorkerPool {
     TimePoint deadline;    // Of the state.
     TimePoint use_time;    // When `observation` was last in use.
     WorkerOperation operation;
-    bool was_lost = false;  // It vanished while it served.
+    bool was_lost = false;  // It disconnected while it served.
     Duration backoff{};     // Zero unless the last operation failed.
     TimePoint retry_time;
     std::string error;
   };
 
-  static const char* GetName(State state);
+  static const char* GetStateName(State state);
   void SetState(Worker& worker, State state, TimePoint now) const;
   void AdvanceWorker(Worker& worker, TimePoint now);
   void StartOperation(Worker& worker, WorkerAction action, TimePoint now);

@@ -21,7 +21,7 @@ LedgerLoad::LedgerLoad(LedgerOptions options, double request_rate)
 
 void LedgerLoad::RunFor(Duration duration) {
   const PeriodicTimer timer(event_loop_, std::chrono::milliseconds(1),
-                            [this] { Tick(); });
+                            [this] { SendDueOperations(); });
   event_loop_.run_for(duration);
 }
 
@@ -32,7 +32,7 @@ void LedgerLoad::Drain() {
     RunFor(std::chrono::milliseconds(100));
 }
 
-void LedgerLoad::Tick() {
+void LedgerLoad::SendDueOperations() {
   const TimePoint now = Clock::now();
   for (; request_count_ < ToSeconds(now - start_time_) * request_rate_;
        ++request_count_) {

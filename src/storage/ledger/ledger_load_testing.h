@@ -46,7 +46,7 @@ class LedgerLoad {
     TimePoint due_time;
   };
 
-  void Tick();
+  void SendDueOperations();
   void Accept(Ledger& ledger, TimePoint arrival_time);
   void RecordLatency(bool is_ok, TimePoint start_time,
                      std::vector<double>& latencies);
