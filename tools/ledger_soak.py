@@ -35,7 +35,7 @@ archive_command = 'pgbackrest --config={directory}/pgbackrest.conf --stanza=soak
 
 BACKUP_SETTINGS = """
 [global]
-repo1-path={directory}/repository
+repo1-path={remote_directory}/repository
 repo1-retention-full=1
 lock-path={directory}/locks
 log-level-file=off
@@ -46,7 +46,7 @@ process-max=2
 [soak]
 pg1-path={directory}/primary
 pg1-socket-path={directory}
-pg2-path={directory}/standby
+pg2-path={remote_directory}/standby
 pg2-socket-path={directory}
 pg2-port=5433
 """
@@ -75,8 +75,9 @@ def run_program(*command: object) -> str:
 
 
 class SoakLedger:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, remote_directory: Path) -> None:
         self.directory = directory
+        self.remote_directory = remote_directory
         self.url = f"host={directory} port={PRIMARY_PORT} dbname=postgres"
 
     def run_sql(self, statement: str) -> str:
@@ -87,9 +88,9 @@ class SoakLedger:
                     *arguments)
 
     @contextlib.contextmanager
-    def run_server(self, name: str, options: str) -> Iterator[None]:
-        command = [POSTGRES_DIRECTORY / "pg_ctl", "--pgdata", self.directory / name]
-        run_program(*command, "start", "--log", self.directory / f"{name}.log", "-o", options)
+    def run_server(self, data_directory: Path, options: str) -> Iterator[None]:
+        command = [POSTGRES_DIRECTORY / "pg_ctl", "--pgdata", data_directory]
+        run_program(*command, "start", "--log", f"{data_directory}.log", "-o", options)
         try:
             yield
         finally:
@@ -102,10 +103,11 @@ class SoakLedger:
             file.write(SERVER_SETTINGS.format(directory=self.directory,
                                               max_wal_size=arguments.max_wal_size))
         (self.directory / "pgbackrest.conf").write_text(
-            BACKUP_SETTINGS.format(directory=self.directory))
+            BACKUP_SETTINGS.format(directory=self.directory,
+                                   remote_directory=self.remote_directory))
         midnights = [(int(time.time()) // 86400 - age) * 86400
                      for age in range(1, HISTORY_DAY_COUNT + 1)]
-        with self.run_server("primary", "-c fsync=off"):
+        with self.run_server(self.directory / "primary", "-c fsync=off"):
             run_program(arguments.program, self.url, 0, 1, 0, 0)  # Applies the migrations.
             self.run_sql("INSERT INTO tenants (name, max_streams, expert_calls_per_second, weight, "
                          "is_suspended, monthly_expert_calls) "
@@ -120,11 +122,13 @@ class SoakLedger:
 
     @contextlib.contextmanager
     def run_replicated(self) -> Iterator[None]:
-        with self.run_server("primary", "-c archive_mode=on -c synchronous_standby_names=standby"):
+        standby_directory = self.remote_directory / "standby"
+        with self.run_server(self.directory / "primary",
+                             "-c archive_mode=on -c synchronous_standby_names=standby"):
             run_program(POSTGRES_DIRECTORY / "pg_basebackup", "--checkpoint=fast", "-R",
-                        "--create-slot", "--slot=standby", "--pgdata", self.directory / "standby",
+                        "--create-slot", "--slot=standby", "--pgdata", standby_directory,
                         "--dbname", f"{self.url} application_name=standby")
-            with self.run_server("standby", f"-p {STANDBY_PORT}"):
+            with self.run_server(standby_directory, f"-p {STANDBY_PORT}"):
                 self.run_pgbackrest("stanza-create")
                 self.run_pgbackrest("check")
                 run_program("sync", "--file-system", self.directory)
@@ -188,9 +192,12 @@ def main() -> None:
     parser.add_argument("--resume-window", type=int, default=30,
                         help="in seconds; 900 needs 35 GB more of TMPDIR at the default rate")
     parser.add_argument("--max-wal-size", default="1536MB", help="of each server")
+    parser.add_argument("--remote-dir", help="for the standby and the backup repository, which "
+                        "otherwise share the primary's disk")
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory(prefix="ledger-soak-") as directory:
-        ledger = SoakLedger(Path(directory))
+    with (tempfile.TemporaryDirectory(prefix="ledger-soak-") as directory,
+          tempfile.TemporaryDirectory(dir=arguments.remote_dir) as remote_directory):
+        ledger = SoakLedger(Path(directory), Path(remote_directory))
         ledger.create_history(arguments)
         with ledger.run_replicated():
             start_time, start_lsn = int(time.time()), ledger.run_sql("SELECT pg_current_wal_lsn()")
