@@ -23,6 +23,10 @@ constexpr double kSaturatedFullFraction = 0.5;
 // Bounds the load while orchestrators are full and make no progress.
 constexpr double kMinCapacityFraction = 0.1;
 
+double GetRelativeError(double request_count) {
+  return std::sqrt(kDispersionIndex / (2 * std::max(request_count, 1.0)));
+}
+
 void BlendCapacity(const wire::CapacityReport& sample, double gain,
                    wire::CapacityReport& mean) {
   const auto blend = [gain](double average, double value) {
@@ -70,13 +74,28 @@ DemandEstimator::Counts DemandEstimator::ReadCounters(
   return counters;
 }
 
+void DemandEstimator::RequestRate::AddSample(double new_count,
+                                             double new_seconds, double decay) {
+  count = (count < 1e-9 ? 0 : decay * count) + new_count;
+  seconds = decay * seconds + new_seconds;
+}
+
+double DemandEstimator::GetSurgeRate() const {
+  const double noise = kSurgeErrorCount * GetRelativeError(mean_rate_.count);
+  return std::max(0.0,
+                  recent_rate_.GetRate() - (1 + noise) * mean_rate_.GetRate());
+}
+
 void DemandEstimator::AddSamples(const Membership& membership, double seconds) {
-  const double decay = std::exp(-seconds / averaging_seconds_);
-  const double recent_decay = std::pow(decay, 1 / kRecentTimeFraction);
+  const double mean_decay = std::exp(-seconds / averaging_seconds_);
+  const double recent_decay = std::pow(mean_decay, 1 / kRecentTimeFraction);
+  // A surge makes the older samples obsolete.
+  const double decay = GetSurgeRate() > 0
+                           ? recent_decay * recent_rate_.seconds / seconds_
+                           : mean_decay;
   sums_.AddScaled(sums_, decay - 1);
   seconds_ = decay * seconds_ + seconds;
-  recent_request_count_ *= recent_decay;
-  recent_seconds_ = recent_decay * recent_seconds_ + seconds;
+  double request_count = 0;
   std::erase_if(nodes_, [&](const auto& entry) {
     const NodeRecord* record = membership.FindNode(entry.first);
     return record == nullptr || !record->is_connected ||
@@ -98,8 +117,10 @@ void DemandEstimator::AddSamples(const Membership& membership, double seconds) {
     BlendCapacity(record.heartbeat.orchestrator().capacity(),
                   seconds / node.seconds, node.capacity);
     sums_.AddScaled(increase, 1);
-    recent_request_count_ += increase.offered_requests;
+    request_count += increase.offered_requests;
   }
+  mean_rate_.AddSample(request_count, seconds, mean_decay);
+  recent_rate_.AddSample(request_count, seconds, recent_decay);
 }
 
 // The prediction counts for less as the orchestrator approaches saturation,
@@ -130,10 +151,11 @@ DemandEstimate DemandEstimator::Update(const Membership& membership,
     AddSamples(membership, ToSeconds(elapsed_time));
   }
   DemandEstimate estimate;
-  if (seconds_ == 0) return estimate;
-  const double request_count = std::max(sums_.offered_requests, 1.0);
-  estimate.requests_per_second = recent_request_count_ / recent_seconds_;
-  estimate.relative_error = std::sqrt(kDispersionIndex / (2 * request_count));
+  const double recent_seconds = kRecentTimeFraction * averaging_seconds_;
+  // A new controller's first samples are too noisy to start machines for.
+  if (mean_rate_.seconds < recent_seconds) return estimate;
+  estimate.requests_per_second = recent_rate_.GetRate();
+  estimate.relative_error = GetRelativeError(mean_rate_.count);
   // One request may be waiting for its admission.
   estimate.offered_over_admitted =
       std::max(1.0, sums_.offered_requests / (sums_.admitted_requests + 1));
@@ -166,15 +188,14 @@ DemandEstimate DemandEstimator::Update(const Membership& membership,
   estimate.is_load_known = capacity_sum > 0;
   if (!estimate.is_load_known) return estimate;
 
-  const double surge =
-      std::max(0.0, estimate.requests_per_second * seconds_ / request_count -
-                        1 - kSurgeErrorCount * estimate.relative_error);
+  estimate.load = worker_count / (kSustainableFraction * capacity_sum);
   // In a linear rise, each mean lags by its averaging time.
-  const double forecast_gain = (averaging_seconds_ + start_seconds_) /
-                               (averaging_seconds_ * (1 - kRecentTimeFraction));
-  const double mean_load = worker_count / (kSustainableFraction * capacity_sum);
-  estimate.load = mean_load * (1 + surge);
-  estimate.forecast_load = mean_load * (1 + forecast_gain * surge);
+  const double rate_increase = GetSurgeRate() *
+                               (recent_seconds + start_seconds_) /
+                               (averaging_seconds_ - recent_seconds);
+  estimate.forecast_load =
+      estimate.load *
+      (1 + rate_increase / std::max(estimate.requests_per_second, 1e-9));
   return estimate;
 }
 

@@ -45,6 +45,14 @@ class DemandEstimator {
     double output_tokens = 0;
   };
 
+  struct RequestRate {
+    void AddSample(double new_count, double new_seconds, double decay);
+    double GetRate() const { return count == 0 ? 0 : count / seconds; }
+
+    double count = 0;
+    double seconds = 0;
+  };
+
   struct Node {
     uint64_t process_id = 0;
     Counts counters;  // Of the last heartbeat.
@@ -57,6 +65,9 @@ class DemandEstimator {
   // Returns the fraction of `demand`, which is per second, that saturates
   // `node`.
   static double GetCapacityFraction(const Node& node, const Counts& demand);
+  // Returns the requests/s by which the recent rate exceeds the mean rate and
+  // its noise.
+  double GetSurgeRate() const;
   void AddSamples(const Membership& membership, double seconds);
 
   const double averaging_seconds_;
@@ -65,9 +76,8 @@ class DemandEstimator {
   std::map<std::string, Node> nodes_;  // By address.
   Counts sums_;
   double seconds_ = 0;
-  // The same over a shorter time.
-  double recent_request_count_ = 0;
-  double recent_seconds_ = 0;
+  RequestRate mean_rate_;
+  RequestRate recent_rate_;
 };
 
 }  // namespace moeserve
