@@ -20,7 +20,8 @@ A rate limit is no cap: a request may overdraw the bucket, so one chat at 1,000 
 | Count in the gateways' gossip | Not built. That state is lost at a restart, and two clusters do not share it |
 | **Maintenance adds the checkpoints of running requests, and flags the tenant** | Built. The flag travels like a suspension and ends streams like one. A refusal needs no query |
 
-The 4 s of the bound are derived, not measured: 1 s for a checkpoint, 2 s until maintenance, and 0.3 s for the tenant poll.
+The 4 s of the bound cover 1 s for a checkpoint, 2 s until maintenance, and 0.3 s for the tenant poll. An audit measured 1.2 to
+1.8 s, but 7.3 s during an import of 100,000 tenants, which locks out other changes. With 10,000, now the limit, it was 1.9 s.
 
 ## Creating a tenant
 

@@ -118,6 +118,7 @@ def test_monthly_cap_ends_a_running_stream(start_cluster):
     assert stream.error["code"] == "insufficient_quota"
     wait_until(lambda: client.get_json("/v1/usage")["completion_tokens"] == len(stream.positions),
                "the bill of the delivered tokens")
+    assert client.get_json(f"/v1/requests/{stream.request_id}")["error"] == stream.error
 
 
 def test_deletion_removes_keys_and_prompts_and_keeps_bills(cluster):

@@ -56,8 +56,10 @@ HttpResponse MakeCsvPage(const RequestPage& page) {
 json::object DescribeRecord(const RequestRecord& record) {
   json::value error;
   if (record.status == RequestStatus::kFailed) {
-    error = json::parse(FormatErrorObject(
-        MakeUnavailableError(record.error.code, record.error.message)));
+    ApiError failure =
+        MakeUnavailableError(record.error.code, record.error.message);
+    failure.retryable = failure.code != kInsufficientQuota;
+    error = json::parse(FormatErrorObject(failure));
   }
   return {{"id", record.id},
           {"object", "request"},

@@ -17,7 +17,8 @@
 namespace moeserve {
 namespace {
 
-constexpr size_t kMaxTenantCount = 100'000;
+// Revocations and monthly caps wait for an import's transaction.
+constexpr size_t kMaxTenantCount = 10'000;
 constexpr std::array<std::string_view, 6> kSettingColumns = {
     "name",   "max_streams", "expert_calls_per_second", "monthly_expert_calls",
     "weight", "suspended"};
