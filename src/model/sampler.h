@@ -2,9 +2,9 @@
 #define MOESERVE_MODEL_SAMPLER_H_
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "model/config.h"
@@ -22,7 +22,8 @@ struct LogitAdjustments {
 
   float frequency_penalty = 0;
   float presence_penalty = 0;
-  std::map<TokenId, float> biases;  // Ids outside the vocabulary are ignored.
+  // Sorted by distinct ids. Those outside the vocabulary are ignored.
+  std::vector<std::pair<TokenId, float>> biases;
 };
 
 struct SamplingOptions {

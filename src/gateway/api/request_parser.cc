@@ -4,6 +4,7 @@
 #include <charconv>
 #include <cmath>
 #include <limits>
+#include <map>
 
 #include "base/status_macros.h"
 #include "fmt/format.h"
@@ -90,6 +91,7 @@ absl::StatusOr<LogitAdjustments> ReadLogitAdjustments(FieldReader& fields,
   if (!biases->is_object()) {
     return MakeValueError("logit_bias", "an object", *biases);
   }
+  std::map<TokenId, float> bias_by_token;
   for (const auto& [key, value] : biases->get_object()) {
     TokenId token = -1;
     if (std::from_chars(key.begin(), key.end(), token).ptr != key.end() ||
@@ -108,8 +110,9 @@ absl::StatusOr<LogitAdjustments> ReadLogitAdjustments(FieldReader& fields,
                             value);
     }
     const auto bias = static_cast<float>(value.to_number<double>());
-    if (bias != 0) adjustments.biases[token] = bias;
+    if (bias != 0) bias_by_token[token] = bias;
   }
+  adjustments.biases.assign(bias_by_token.begin(), bias_by_token.end());
   return adjustments;
 }
 

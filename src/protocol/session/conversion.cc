@@ -60,7 +60,8 @@ GenerationRequest ConvertFromWire(const wire::GenerationRequest& message) {
       .frequency_penalty = adjustments.frequency_penalty(),
       .presence_penalty = adjustments.presence_penalty()};
   for (const wire::LogitBias& entry : adjustments.biases()) {
-    request.sampling.adjustments.biases[entry.token()] = entry.bias();
+    request.sampling.adjustments.biases.emplace_back(entry.token(),
+                                                     entry.bias());
   }
   return request;
 }
