@@ -2,8 +2,11 @@
 // docs/placement.md for the meaning of the counters.
 
 #include <benchmark/benchmark.h>
+#include <spdlog/spdlog.h>
 
+#include "bench/office_load.h"
 #include "bench/simulation/cluster_simulator.h"
+#include "bench/simulation/fleet_simulator.h"
 #include "bench/simulation/office_day.h"
 
 namespace moeserve {
@@ -130,6 +133,61 @@ void SimulateOfficeDay(benchmark::State& state) {
 BENCHMARK(SimulateOfficeDay)
     ->ArgNames({"hosts", "spares"})
     ->ArgsProduct({{4, 16}, {1, 2}})
+    ->Iterations(1)
+    ->Unit(benchmark::kSecond);
+
+// See docs/autoscaling.md.
+void SimulateAutoscaledDay(benchmark::State& state) {
+  spdlog::set_level(spdlog::level::off);
+  const double peak_rate = state.range(0);
+  const int seconds_per_hour = state.range(1);
+  const double seconds = bench::kHoursPerDay * seconds_per_hour;
+  for (auto iteration : state) {
+    benchmark::DoNotOptimize(iteration);
+    const int static_count = FindStaticWorkerCount(peak_rate, /*seed=*/1);
+    FleetSimulator simulator(static_count * 3 / 2, 2 + static_count / 25,
+                             /*should_autoscale=*/true, /*seed=*/1);
+    const auto [totals, ramp_good_fraction] =
+        RunFleetDay(simulator, peak_rate, seconds_per_hour);
+    auto& counters = state.counters;
+    counters["static_workers"] = static_count;
+    counters["over_static"] = totals.worker_seconds / seconds / static_count;
+    counters["good"] = 1 - totals.refused_count / totals.request_count;
+    counters["ramp_good"] = ramp_good_fraction;
+    counters["broken_streams"] = totals.broken_stream_count;
+    counters["mean_copies"] = totals.copy_seconds / seconds;
+    counters["peak_copies"] = totals.peak_copy_count;
+    counters["starts_and_stops"] = totals.operation_count;
+  }
+}
+BENCHMARK(SimulateAutoscaledDay)
+    ->ArgNames({"rate", "hour"})
+    ->ArgsProduct({{55, 110, 300, 1400}, {300, 3600}})
+    ->Iterations(1)
+    ->Unit(benchmark::kSecond);
+
+// Ten loads near the given one, each for 30 minutes after 10 of settling.
+void SimulateConstantLoads(benchmark::State& state) {
+  spdlog::set_level(spdlog::level::off);
+  for (auto iteration : state) {
+    benchmark::DoNotOptimize(iteration);
+    for (int seed = 0; seed < 10; ++seed) {
+      const double rate = state.range(0) * (1 + 0.03 * seed);
+      FleetSimulator simulator(4 + rate / 2, 2 + rate / 8,
+                               /*should_autoscale=*/true, seed);
+      simulator.Run(600, rate);
+      const int settled_count = simulator.totals().operation_count;
+      simulator.Run(1800, rate);
+      const int change_count =
+          simulator.totals().operation_count - settled_count;
+      state.counters["runs_with_changes"] += change_count > 0;
+      state.counters["starts_and_stops"] += change_count;
+    }
+  }
+}
+BENCHMARK(SimulateConstantLoads)
+    ->ArgName("rate")
+    ->ArgsProduct({{8, 25, 55, 300}})
     ->Iterations(1)
     ->Unit(benchmark::kSecond);
 

@@ -28,6 +28,11 @@ absl::Status ValidateCluster(const ClusterOptions& cluster,
   }
   RETURN_IF_ERROR(CheckRange("spare_core_count", cluster.spare_core_count, 0,
                              cluster.core_count - 1));
+  RETURN_IF_ERROR(CheckRange("initial_worker_count",
+                             cluster.initial_worker_count, 0,
+                             cluster.layout == Layout::kBothRoles
+                                 ? std::max(cluster.GetWorkerCount(), 0)
+                                 : 0));
   if (cluster.layout == Layout::kOneMachine) return absl::OkStatus();
   const int min_worker_count = cluster.layout == Layout::kBothRoles ? 1 : 2;
   RETURN_IF_ERROR(CheckRange("machine_count", cluster.machine_count,

@@ -49,7 +49,10 @@ SimulatedCluster::SimulatedCluster(EventQueue& events, ClusterOptions options,
   const int orchestrator_count = options_.orchestrator_count > 0
                                      ? options_.orchestrator_count
                                      : worker_count / 2;
-  for (int index = 0; index < worker_count; ++index) {
+  const int running_count = options_.initial_worker_count > 0
+                                ? options_.initial_worker_count
+                                : worker_count;
+  for (int index = 0; index < running_count; ++index) {
     if (options_.layout != Layout::kSeparateRoles) {
       StartOrchestrator(machines_[index], PlaceThreads(0, 2));
       StartExpertHost(machines_[index], PlaceThreads(1, 2));
@@ -113,6 +116,24 @@ ThreadPlacement SimulatedCluster::PlaceThreads(int process_index,
   return threads;
 }
 
+WorkerOperation SimulatedCluster::StartWorkerOperation(
+    WorkerAction action, const std::string& name) {
+  const int index =
+      std::ranges::find(machines_, name, &Machine::name) - machines_.begin();
+  if (action == WorkerAction::kStop) {
+    events_.Schedule(Clock::now(), [this, index] { PauseWorker(index); });
+  } else {
+    events_.Schedule(Clock::now() + options_.workers.start_time, [this, index] {
+      StartOrchestrator(machines_[index], PlaceThreads(0, 2));
+      StartExpertHost(machines_[index], PlaceThreads(1, 2));
+      TakeChargedCpuSeconds();
+      orchestrators_.back().process->Post([] {});
+      expert_hosts_.back().process->Post([] {});
+    });
+  }
+  return [] { return absl::OkStatus(); };
+}
+
 void SimulatedCluster::StartController(Machine& machine) {
   // The only controller leads from the start.
   class PermanentLease final : public LeaderLease {
@@ -121,7 +142,15 @@ void SimulatedCluster::StartController(Machine& machine) {
   };
   const ModelConfig& config = decoder_.config();
   ControllerOptions options{.model_name = config.name,
-                            .placement = options_.placement};
+                            .placement = options_.placement,
+                            .workers = options_.workers};
+  options.workers.provider =
+      std::bind_front(&SimulatedCluster::StartWorkerOperation, this);
+  if (options_.initial_worker_count > 0) {
+    for (int index = 0; index < options_.GetWorkerCount(); ++index) {
+      options.workers.machines.push_back(machines_[index].name());
+    }
+  }
   options.placement.layout.layer_count = config.layer_count;
   options.placement.layout.expert_count = config.expert_count;
   options.placement.layout.expert_bytes = GetExpertTensorByteSize(config);

@@ -48,6 +48,10 @@ struct ClusterOptions {
   OrchestratorOptions orchestrator{.kv_memory_bytes = size_t{8} << 30};
   ExpertHostOptions expert_host;
   PlacementOptions placement{.layout = {.block_size = 1}};
+  // If positive, only this many workers of kBothRoles run at first, and the
+  // controller starts and stops them. A start takes `workers.start_time`.
+  int initial_worker_count = 0;
+  WorkerOptions workers;  // The cluster sets the machines and the provider.
 };
 
 // Sums over the cluster since its start.
@@ -93,6 +97,9 @@ class SimulatedCluster {
 
   int GetCoreCount() const { return machines_.size() * options_.core_count; }
   ClusterCounters ReadCounters();
+  const wire::CapacityStatus& GetCapacity() const {
+    return controller_->control_plane().capacity();
+  }
   // Describes the sessions, KV memory, queued calls and jobs that the running
   // processes hold.
   std::vector<std::string> ListHeldResources();
@@ -111,6 +118,9 @@ class SimulatedCluster {
                       const ThreadPlacement& threads = {});
   // `process_index` is among the `process_count` of one worker.
   ThreadPlacement PlaceThreads(int process_index, int process_count) const;
+  // A stop is a loss of power, and a start creates new processes.
+  WorkerOperation StartWorkerOperation(WorkerAction action,
+                                       const std::string& name);
   void StartController(Machine& machine);
   void StartOrchestrator(Machine& machine, const ThreadPlacement& threads);
   void StartExpertHost(Machine& machine, const ThreadPlacement& threads);

@@ -21,14 +21,15 @@ SimulatedGateway::SimulatedGateway(Process& process, const ModelConfig& config,
       generation_options_{.vocabulary_size = config.vocabulary_size},
       pool_(process.runtime().event_loop(),
             process.runtime().connection_options()),
-      agent_(
-          process.runtime(),
-          {.role = wire::ROLE_GATEWAY,
-           .address = process.runtime().options().listen.ToString()},
-          {.fill_heartbeat =
-               [](wire::Heartbeat& heartbeat) { heartbeat.mutable_gateway(); },
-           .on_table =
-               [this](const auto& table) { pool_.SetMembers(*table); }}) {}
+      agent_(process.runtime(),
+             {.role = wire::ROLE_GATEWAY,
+              .address = process.runtime().options().listen.ToString()},
+             {.fill_heartbeat =
+                  [this](wire::Heartbeat& heartbeat) {
+                    pool_.FillReport(*heartbeat.mutable_gateway());
+                  },
+              .on_table =
+                  [this](const auto& table) { pool_.SetMembers(*table); }}) {}
 
 void SimulatedGateway::ScheduleRequest(bench::RequestRecord& record,
                                        double tenant_weight) {

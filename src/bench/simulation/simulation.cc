@@ -144,6 +144,7 @@ absl::StatusOr<SimulationResult> Simulate(const Scenario& scenario) {
     events.RunUntil(Clock::now() + std::chrono::seconds(1));
     result.second_counters.push_back(
         SubtractCounters(cluster.ReadCounters(), previous));
+    result.second_capacities.push_back(cluster.GetCapacity());
     spdlog::info("simulated second {}: call_messages={} block_loads={}",
                  result.second_counters.size(),
                  result.second_counters.back().call_message_count,

@@ -74,6 +74,7 @@ struct SimulationResult {
   bench::RunResult run;
   ClusterCounters window_counters;               // The increase in the window.
   std::vector<ClusterCounters> second_counters;  // The increase in each second.
+  std::vector<wire::CapacityStatus> second_capacities;  // At each second's end.
 };
 
 // Runs until every request has ended. The result is a pure function of

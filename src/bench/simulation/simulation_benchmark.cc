@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/heap.h"
+#include "bench/office_load.h"
 #include "bench/simulation/shared_vms.h"
 #include "bench/simulation/simulation_report.h"
 #include "cli/flag_types.h"
@@ -103,6 +104,13 @@ void AddClusterFlags(CLI::App& app, ClusterOptions& cluster) {
   app.add_option("--memory-budget", cluster.expert_host.memory_budget,
                  "Expert memory of each host; 0 is no limit")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
+  AddNumberFlag(app, "--initial-workers", cluster.initial_worker_count, 0, 1000,
+                "Start with this many workers of both-roles, and autoscale; 0 "
+                "keeps all running");
+  AddDurationFlag(app, "--worker-start-time", cluster.workers.start_time,
+                  "Seconds that a worker takes to start");
+  AddDurationFlag(app, "--worker-stop-delay", cluster.workers.stop_delay,
+                  "As for the controller");
   AutoscalerOptions& scaling = cluster.placement.autoscaler;
   AddNumberFlag(app, "--min-expert-hosts", scaling.min_host_count, 1, 100000,
                 "As for the controller");
@@ -172,6 +180,7 @@ int RunProgram(int argc, char** argv) {
   Scenario scenario;
   double duration_s = scenario.window.GetSeconds();
   bool has_timeline = false;
+  bool is_office_day = false;
   bool has_log = false;
   bool has_shared_vms = false;
   bool has_noise_episodes = false;
@@ -182,6 +191,8 @@ int RunProgram(int argc, char** argv) {
   AddNumberFlag(app, "--duration", duration_s, 1.0, 86400.0,
                 "Seconds of the measured window");
   app.add_flag("--timeline", has_timeline, "Print a row for each second");
+  app.add_flag("--office-day", is_office_day,
+               "Make the whole run an office day whose peak is --rate");
   app.add_flag("--log", has_log, "Print the log of all nodes");
   app.add_flag("--shared-vms", has_shared_vms,
                "Model unequal VMs on shared hosts; overrides the delay and CPU "
@@ -194,6 +205,13 @@ int RunProgram(int argc, char** argv) {
   AddFaultFlags(app, scenario);
   CLI11_PARSE(app, argc, argv);
   scenario.window.end_s = scenario.window.start_s + duration_s;
+  if (is_office_day) {
+    for (const auto& [start_s, rate] : bench::MakeOfficeRateSteps(
+             scenario.traffic.rate,
+             scenario.window.end_s / bench::kHoursPerDay)) {
+      scenario.traffic.rate_steps.push_back({start_s, rate});
+    }
+  }
   if (has_shared_vms) UseSharedVms(scenario);
   if (has_noise_episodes) AddNoiseEpisodes(scenario);
   spdlog::set_level(has_log ? spdlog::level::info : spdlog::level::off);

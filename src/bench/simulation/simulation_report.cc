@@ -53,6 +53,22 @@ std::string FormatCounters(const SimulationResult& result) {
       counters.resident_copy_seconds / seconds);
 }
 
+std::string FormatCapacity(const SimulationResult& result) {
+  const bench::Window window = result.run.settings.window;
+  const size_t end_index = std::ceil(window.end_s);
+  double worker_seconds = 0;
+  for (size_t index = window.start_s; index < end_index; ++index) {
+    worker_seconds += CountRunningWorkers(result.second_capacities[index]);
+  }
+  const wire::CapacityStatus& last = result.second_capacities[end_index - 1];
+  return fmt::format(
+      "workers: final_load={:.2f} final_needed={} mean_running={:.2f} "
+      "starts={} stops={}\n",
+      last.worker_load(), last.needed_worker_count(),
+      worker_seconds / window.GetSeconds(), last.worker_starts_total(),
+      last.worker_stops_total());
+}
+
 std::string FormatErrors(const SimulationResult& result) {
   std::map<std::string, int> error_counts;
   for (const bench::RequestRecord& record : result.records) {
@@ -76,6 +92,13 @@ std::string FormatErrors(const SimulationResult& result) {
 }
 
 }  // namespace
+
+int CountRunningWorkers(const wire::CapacityStatus& capacity) {
+  return std::ranges::count_if(
+      capacity.workers(), [](const wire::WorkerStatus& worker) {
+        return worker.state() != "stopped" && worker.state() != "unknown";
+      });
+}
 
 MeanPromptLengths GetMeanPromptLengths(const SimulationResult& result) {
   int64_t offered_token_count = 0;
@@ -124,7 +147,8 @@ std::string FormatSummary(const Scenario& scenario,
   text += "first_token_ms: " + FormatPercentiles(workload.first_token);
   text += "gap_ms: " + FormatPercentiles(workload.gap);
   text += "mean_gap_ms: " + FormatPercentiles(workload.mean_gap);
-  return text + FormatCounters(result) + FormatErrors(result);
+  return text + FormatCounters(result) + FormatCapacity(result) +
+         FormatErrors(result);
 }
 
 std::string FormatTimeline(const SimulationResult& result) {
@@ -136,21 +160,23 @@ std::string FormatTimeline(const SimulationResult& result) {
   }
   std::string text =
       "second arrivals  good refused streams  tokens prefilled gap_p50 gap_p99 "
-      "  cpu rows_per_run block_loads\n";
+      "  cpu rows_per_run block_loads   load needed workers\n";
   for (size_t index = 0;
        index < std::min(seconds.size(), result.second_counters.size());
        ++index) {
     const bench::SecondTotals& second = seconds[index];
     const ClusterCounters& counters = result.second_counters[index];
+    const wire::CapacityStatus& capacity = result.second_capacities[index];
     text += fmt::format(
         "{:6} {:8} {:5} {:7} {:7} {:7} {:9} {:7.1f} {:7.1f} {:5.2f} {:12.1f} "
-        "{:11}\n",
+        "{:11} {:6.2f} {:6} {:7}\n",
         index, second.arrival_count, second.good_count, refusal_counts[index],
         second.stream_count, second.token_count, counters.prefilled_token_count,
         second.gap.GetPercentileMs(50), second.gap.GetPercentileMs(99),
         counters.cpu_seconds / result.run.server_cores,
         Divide(counters.expert_call_count, counters.expert_invocation_count),
-        counters.block_load_count);
+        counters.block_load_count, capacity.worker_load(),
+        capacity.needed_worker_count(), CountRunningWorkers(capacity));
   }
   return text;
 }

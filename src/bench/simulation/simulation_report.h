@@ -24,6 +24,9 @@ std::string FormatSummary(const Scenario& scenario,
 // Returns a table with one row for each second.
 std::string FormatTimeline(const SimulationResult& result);
 
+// Returns the autoscaled workers that are starting, running or stopping.
+int CountRunningWorkers(const wire::CapacityStatus& capacity);
+
 }  // namespace moeserve::simulation
 
 #endif  // MOESERVE_BENCH_SIMULATION_SIMULATION_REPORT_H_
