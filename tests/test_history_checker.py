@@ -18,9 +18,11 @@ RELEASE_EXCERPTS_FILE = Path(__file__).with_name("faults") / "violations-0.4.0.j
 
 @pytest.fixture(scope="module")
 def recorded_history(tmp_path_factory):
+    """The flags exclude hedges, retries and migrations, which execute unbilled calls."""
     history = run_harness(tmp_path_factory.mktemp("checker"), "--rate=20", "--duration=6",
                           "--nodes=2", "--behaviors=read", "--orchestrator-flag=--no-hedging",
-                          "--orchestrator-flag=--suspect-timeout=60", "--faults")
+                          "--orchestrator-flag=--suspect-timeout=60",
+                          "--orchestrator-flag=--gap-limit=60", "--faults")
     return types.SimpleNamespace(run=history.run, requests=list(add_references(
         read_requests(history.directory), history.directory / "model")))
 
