@@ -63,6 +63,19 @@ def test_promises_hold_for_conversations(tmp_path):
     assert history.counts["ledger completed"] > 0
 
 
+def test_promises_hold_while_workers_are_autoscaled(tmp_path):
+    """Slow expert calls and little KV memory need more than two workers of any speed."""
+    history = run_harness(
+        tmp_path, "--workers=3", "--extended-api", "--rate=60", "--duration=6", "--nodes=2",
+        "--orchestrator-flag=--kv-memory=7MiB", "--expert-host-flag=--fault-delay-fraction=1",
+        "--expert-host-flag=--fault-delay=0.002", "--fault-interval=1",
+        "--faults", "controller:kill", "orchestrator:slow")
+
+    assert any("worker worker-2 is serving" in path.read_text()
+               for path in history.directory.glob("logs/controller-*.log"))
+    assert history.counts["ledger completed"] > 0
+
+
 def restart_cluster(cluster, **added_options):
     """Returns a client of the restarted cluster."""
     cluster.stop()

@@ -56,6 +56,7 @@ class Checker:
         self._count_request(request)
         self._add_violations(itertools.chain(
             stream_checks.check_order(request), stream_checks.check_tokens(request),
+            stream_checks.check_repeated_output(request),
             stream_checks.check_endings(request, self._fault_log),
             stream_checks.check_statuses(request), stream_checks.check_cancellation(request),
             ledger_checks.check_rows(request, self._fault_log),
@@ -90,6 +91,10 @@ class Checker:
             for fault in self._fault_log.find_faults(run["start_time"], self._last_arrival_time))
         self.counts["hedges since the last restart"] = ledger_checks.sum_counter(
             run["status_after"], "orchestrator", "hedges_total")
+        self.counts["failovers since the last restart"] = ledger_checks.sum_counter(
+            run["status_after"], "gateway", "failovers_total")
+        if run.get("worker_stop_count"):
+            self.counts["stopped workers"] = run["worker_stop_count"]
         self.counts["highest percent of KV memory"] = max(
             [100 * resident_bytes // budget_bytes
              for _, resident_bytes, budget_bytes in run["kv_samples"] if budget_bytes], default=0)

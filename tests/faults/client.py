@@ -7,6 +7,7 @@ import random
 import time
 
 from faults.exchange import Exchange
+from faults.responses_api import is_final_event
 from faults.workload import ABORTING_BEHAVIORS
 from harness.client import get_generation_path
 
@@ -185,4 +186,4 @@ def is_successful(log):
     """Whether the exchange read a completion up to its successful end."""
     if log["kind"] not in ("post", "resume") or log["status"] != 200:
         return False
-    return log["content"] is not None or any(data == "[DONE]" for _, data in log["events"][-1:])
+    return log["content"] is not None or any(is_final_event(data) for _, data in log["events"][-1:])

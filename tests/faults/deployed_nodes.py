@@ -27,6 +27,9 @@ def signal_processes(processes, signal_number):
 class Unit:
     """A running systemd unit. Gateways that share a host and its endpoint have the same name."""
 
+    is_powered = True
+    power_off_count = 0
+
     def __init__(self, host, unit, index=0):
         self.host = host
         self.unit = unit
@@ -59,6 +62,9 @@ class Unit:
         self.host.start_unit(self.unit)
         self.process = self.host.get_unit_process(self.unit)
 
+    def has_exited(self):
+        return self.process.poll() is not None
+
     def send_signal(self, signal_number, is_recursive=False):
         if self.process.poll() is None:
             # `process` is nsenter, which stops itself while its child is stopped.
@@ -81,6 +87,7 @@ class LedgerHost:
     """All units of a ledger host. Signals reach PostgreSQL too, which detaches from Patroni."""
 
     role = "postgres"
+    is_powered = True
 
     def __init__(self, host):
         self.host = host
@@ -95,6 +102,9 @@ class LedgerHost:
     @property
     def process(self):
         return self._patroni.process
+
+    def has_exited(self):
+        return self._patroni.has_exited()
 
     def start(self):
         """Starts the units that are not running, as Restart=always and KillMode=mixed do."""

@@ -4,6 +4,8 @@ import collections
 import gzip
 import json
 
+from faults.responses_api import is_final_event, parse_message
+
 # A gateway settles within 1 s, and needs a moment to reconnect after a fault.
 SETTLEMENT_SECONDS = 3
 LEDGER_RECOVERY_SECONDS = 15
@@ -33,10 +35,10 @@ class Response:
     def __init__(self, log):
         vars(self).update(log)
         self.request_id = self.headers.get("x-request-id")
-        self.json = json.loads(self.content) if self.content else {}
-        self.is_done = any(data == "[DONE]" for _, data in self.events)
-        self.chunks = [json.loads(data) | {"time": time} for time, data in self.events
-                       if data != "[DONE]"]
+        self.json = parse_message(self.content) if self.content else {}
+        self.is_done = any(is_final_event(data) for _, data in self.events)
+        self.chunks = [chunk | {"time": time} for time, data in self.events
+                       if data != "[DONE]" and (chunk := parse_message(data)) is not None]
         self.tokens = [
             Token(chunk["position"], *choice["token_ids"], get_choice_text(choice),
                   choice["logprobs"], chunk["time"])

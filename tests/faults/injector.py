@@ -16,7 +16,7 @@ from faults import ledger_faults, network
 from faults.connection import BlockingClient
 from faults.schedule import (ISOLATED_EXIT_SECONDS, ISOLATION_SECONDS, KINDS_BY_ROLE, NETWORK_KINDS,
                              PEER_ROLES)
-from harness.program import run_moeserve, wait_until
+from harness.program import BINARY, run_moeserve, wait_until
 
 MODEL_KINDS = ("other_model", "corrupt_weights", "truncated_weights")
 # These faults last until a log reports them with this text.
@@ -26,6 +26,9 @@ REPORT_TIMEOUT_SECONDS = 60
 MIN_RECOVERY_SECONDS = 1  # Between faults of a role that is behind its schedule.
 DAMAGED_BYTE_COUNT = 400
 DAMAGED_PACKET_PERCENT = 5
+# A slow node stops for less than the 0.2 s after which a gateway suspects it.
+SLOW_STOP_SECONDS = 0.06
+SLOW_RUN_SECONDS = 0.002
 
 
 def create_faulty_models(preset, model_directory, output_directory):
@@ -49,7 +52,7 @@ def wait_until_listening(node):
             node.start()  # It refuses to start until its killed children are gone.
         with socket.socket() as connection:
             return (connection.connect_ex((node.address.partition(":")[0], node.port)) == 0
-                    or (node.role != "postgres" and node.process.poll() is not None))
+                    or (node.role != "postgres" and (node.has_exited() or not node.is_powered)))
     wait_until(try_connect, f"{node.name} to listen")
 
 
@@ -96,7 +99,7 @@ class Injector:
     def _restart_crashed_nodes(self, nodes):
         logs = []
         for node in nodes:
-            if node not in self._ledger.members and node.process.poll() is not None:
+            if node not in self._ledger.members and node.has_exited():
                 logs.append({"kind": "crash", "role": node.role, "nodes": [node.name],
                              "exit_status": node.process.returncode, "start_time": time.time(),
                              "end_time": time.time()})
@@ -113,7 +116,11 @@ class Injector:
             if not self._ledger.is_recovered:  # No promise covers a further fault.
                 return []
             earlier_logs = self._restart_crashed_nodes(nodes)
-            if fault["kind"] != "kill_all":
+            nodes = [node for node in nodes if node.is_powered]
+            if "upgraded_node" in fault:
+                nodes = [node for node in nodes if node.name == fault["upgraded_node"]]
+                nodes[0].command = [str(BINARY), *nodes[0].command[1:]]
+            elif fault["kind"] != "kill_all":
                 nodes = [self._select_node(nodes, generator)]
             if fault["kind"] == "empty_disk":  # The gateways of a host share their spool.
                 nodes = [node for node in self._nodes if node.name == nodes[0].name]
@@ -163,6 +170,8 @@ class Injector:
             peers = [peer for peer in peers if peer.role != "postgres"]
         elif kind == "freeze":
             return self._freeze_node(node)
+        elif kind == "slow":
+            return self._slow_node(node)
         elif node in self._ledger.members and kind in ledger_faults.FAULTS:
             return ledger_faults.FAULTS[kind](self._ledger, node, generator, log)
         else:
@@ -192,13 +201,29 @@ class Injector:
         node.send_signal(signal.SIGCONT)
 
     @contextlib.contextmanager
+    def _slow_node(self, node):
+        end_event = threading.Event()
+
+        def freeze_repeatedly():
+            while not end_event.wait(SLOW_RUN_SECONDS):
+                with self._freeze_node(node):
+                    time.sleep(SLOW_STOP_SECONDS)
+
+        thread = threading.Thread(target=freeze_repeatedly, daemon=True)
+        thread.start()
+        yield
+        end_event.set()
+        thread.join()
+
+    @contextlib.contextmanager
     def _stop_nodes(self, nodes, log):
         if log["kind"] == "drain":
             log["exit_status"] = nodes[0].drain()
+        processes = [node.process for node in nodes]  # The autoscaler may start new ones.
         for node in nodes:
             node.send_signal(signal.SIGKILL)
-        for node in nodes:
-            node.process.wait()
+        for node, process in zip(nodes, processes):
+            process.wait()
             if log["kind"] in MODEL_KINDS:
                 node.start(self._faulty_model_directory / log["kind"])
             elif log["kind"] == "empty_disk":

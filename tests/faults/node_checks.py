@@ -1,5 +1,7 @@
 """Checks of the nodes' exits, memory and logs. Each yields (rule, message)."""
 
+import re
+
 from faults.ledger_checks import sum_counter
 
 # Resident memory is rounded up to a multiple of this.
@@ -17,8 +19,9 @@ def check_faults(run):
 
 
 def list_active_nodes(status):
-    return sorted((node["role"], node["machine"]) for node in status["nodes"]
-                  if node["state"] == "active")
+    """Returns (role, machine) of each. The autoscaler may replace one worker with another."""
+    return sorted((node["role"], re.sub(r"^worker-\d+$", "worker", node["machine"]))
+                  for node in status["nodes"] if node["state"] == "active")
 
 
 def check_membership(run):

@@ -6,13 +6,15 @@ import os
 import shutil
 import signal
 import subprocess
+import threading
 import urllib.parse
 
 import psutil
 
 from faults import network
+from faults.workers import prepare_autoscaling, run_provider
 from harness.cluster import Cluster
-from harness.program import BINARY, TIMEOUT_SECONDS, wait_until
+from harness.program import TIMEOUT_SECONDS, wait_until
 
 # Each node has its own group id, by which packet filters recognize its outgoing connections.
 FIRST_GROUP_ID = 50000
@@ -42,6 +44,9 @@ class Node:
         self.command = description["command"]
         self.log_path = description["log_file"]
         self.process = None
+        self.is_powered = False
+        self.power_off_count = 0
+        self._power_lock = threading.RLock()
         if self.role == "gateway":
             self.internal_port = FIRST_PEER_PORT + index
             self.command = replace_flag(self.command, "--peer-listen",
@@ -51,14 +56,31 @@ class Node:
         command = self.command
         if model_directory:
             command = replace_flag(command, "--model-dir", model_directory)
-        with open(self.log_path, "a") as log:
-            self.process = subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd="/",
-                user="postgres" if self.role == "postgres" else None, group=self.group_id)
+        with self._power_lock, open(self.log_path, "a") as log:
+            if self.has_exited():
+                self.process = subprocess.Popen(
+                    command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd="/",
+                    user="postgres" if self.role == "postgres" else None, group=self.group_id)
+
+    def has_exited(self):
+        """Whether its machine is powered, but has no running process."""
+        with self._power_lock:
+            return self.is_powered and (not self.process or self.process.poll() is not None)
+
+    def set_power(self, is_powered):
+        with self._power_lock:
+            if is_powered == self.is_powered:
+                return
+            self.is_powered = is_powered
+            if is_powered:
+                self.start()
+            else:
+                self.power_off_count += 1
+                self.kill()
 
     def send_signal(self, signal_number):
         """Returns the pids that were signaled."""
-        if self.process.poll() is not None:
+        if not self.process or self.process.poll() is not None:
             return []
         pid = self.process.pid
         pids = [pid]
@@ -74,8 +96,9 @@ class Node:
         return pids
 
     def kill(self):
-        self.send_signal(signal.SIGKILL)
-        self.process.wait()
+        with self._power_lock:
+            if self.send_signal(signal.SIGKILL):
+                self.process.wait()
 
     def erase_disk(self):
         """Requires a stopped gateway."""
@@ -83,8 +106,13 @@ class Node:
 
     def drain(self):
         """Returns the exit status. For PostgreSQL, SIGINT is the shutdown that ends sessions."""
-        self.process.send_signal(signal.SIGINT if self.role == "postgres" else signal.SIGTERM)
-        return self.process.wait(TIMEOUT_SECONDS)
+        with self._power_lock:
+            if not self.is_powered:
+                return 0
+            process, power_off_count = self.process, self.power_off_count
+        process.send_signal(signal.SIGINT if self.role == "postgres" else signal.SIGTERM)
+        exit_status = process.wait(TIMEOUT_SECONDS)
+        return exit_status if self.power_off_count == power_off_count else 0
 
 
 def pin_command(command, cores):
@@ -103,14 +131,15 @@ def set_placement(process, thread_count, server_cores):
 
 
 @contextlib.contextmanager
-def run_nodes(directory, thread_count, server_cores, **options):
+def run_nodes(directory, thread_count, server_cores, binary, **options):
     """Yields cluster.json and the Nodes of a cluster that `moeserve up` has provisioned.
 
     With server_cores, threads are sized and pinned as `up` does by default on those cores.
     Otherwise each compute role has thread_count threads, which the kernel places.
+    The controller autoscales the machines of the option `workers`.
     """
-    options |= ({"command": pin_command([BINARY], server_cores)} if server_cores else
-                {"no_pinning": True})
+    options |= ({"command": pin_command([binary], server_cores)} if server_cores else
+                {"command": [binary], "no_pinning": True})
     cluster = Cluster(directory, **options).start()
     description = cluster.read_description()
     for process in description["processes"]:
@@ -122,7 +151,15 @@ def run_nodes(directory, thread_count, server_cores, **options):
     with contextlib.ExitStack() as stack:
         stack.callback(shutil.rmtree, cluster.data_directory / "postgres")
         network.mark_connections(nodes)
+        worker_nodes = []
+        if "workers" in options:
+            worker_nodes = [node for node in nodes if node.role in COMPUTE_ROLES]
+            flags = prepare_autoscaling(directory / "workers", options["workers"])
+            for node in nodes:
+                if node.role == "controller":
+                    node.command = node.command + flags
         for node in sorted(nodes, key=lambda node: node.role != "postgres"):
-            node.start()
+            node.set_power(node not in worker_nodes)
             stack.callback(node.kill)
+        stack.enter_context(run_provider(directory / "workers", worker_nodes))
         yield description, nodes

@@ -12,6 +12,7 @@ import gzip
 import http.client
 import itertools
 import json
+import math
 import multiprocessing
 import random
 import resource
@@ -26,11 +27,12 @@ from faults.conversations import Conversations
 from faults.node_checks import list_active_nodes
 from faults.samples import Sampler
 from faults.workload import (BEHAVIOR_WEIGHTS, PROMPT_WEIGHTS, TENANT_LIMITS,
-                             UNINTERRUPTED_BEHAVIORS, make_request)
+                             UNINTERRUPTED_BEHAVIORS, extend_request, make_request)
 from harness.program import wait_until
 
 # --rate is this fraction of the capacity. The retries after an outage can exceed the capacity.
 LOAD_FRACTION = 0.7
+LOW_RATE_FRACTION = 0.05
 SETTLEMENT_TIMEOUT_SECONDS = 90
 REJOIN_TIMEOUT_SECONDS = 30
 CLIENT_STALL_SECONDS = 0.05
@@ -50,6 +52,10 @@ def add_load_arguments(parser):
     parser.add_argument("--prompts", choices=PROMPT_WEIGHTS, default="short",
                         help="long prompts share nested prefixes, and some fill the context; "
                              "conversations append to earlier prompts and their output")
+    parser.add_argument("--extended-api", action="store_true",
+                        help="also use /v1/responses, penalties and logit_bias")
+    parser.add_argument("--rate-period", type=float, default=math.inf, metavar="SECONDS",
+                        help="in the second half of each period, the rate falls to a twentieth")
 
 
 def call_any_gateway(cluster, api_key, method, path, body=None):
@@ -137,6 +143,8 @@ async def send_shard(arguments, cluster, api_keys, shard, start_time, faults_end
 
     async def send_request(index):
         request = make_request(arguments.seed, index, arguments.behaviors, arguments.prompts)
+        if arguments.extended_api:
+            extend_request(arguments.seed, request)
         conversations.add_request(request)
         await RequestDriver(request, cluster["gateways"], api_keys, load_end_event).run()
         history_file.write(json.dumps(request) + "\n")
@@ -149,7 +157,9 @@ async def send_shard(arguments, cluster, api_keys, shard, start_time, faults_end
             for index in itertools.count(shard, arguments.client_processes):
                 if index >= arguments.rate * arguments.duration and faults_end_event.is_set():
                     break
-                arrival_time += arrivals.expovariate(arguments.rate / arguments.client_processes)
+                is_peak = (arrival_time - start_time) / arguments.rate_period % 1 < 0.5
+                rate = arguments.rate * (1 if is_peak else LOW_RATE_FRACTION)
+                arrival_time += arrivals.expovariate(rate / arguments.client_processes)
                 await asyncio.sleep(arrival_time - time.time())
                 tasks.create_task(send_request(index))
             load_end_event.set()

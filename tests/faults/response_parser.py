@@ -53,6 +53,8 @@ class ResponseParser:
                     if event.startswith(b":"):
                         self.comment_times.append(self._receive_time)
                     else:
+                        if event.startswith(b"event: "):
+                            event = event.partition(b"\n")[2]
                         self.events.append(
                             (self._receive_time, event.removeprefix(b"data: ").decode()))
             yield from self._parse_until(b"\r\n")

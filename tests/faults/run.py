@@ -18,14 +18,16 @@ from faults import network
 from faults.check import add_check_arguments, check_directory
 from faults.connection import BlockingClient
 from faults.deployed_nodes import run_deployed_nodes
-from faults.injector import Injector, create_faulty_models
+from faults.injector import REPORT_TEXTS, Injector, create_faulty_models
 from faults.node_checks import list_active_nodes
-from faults.nodes import run_nodes
+from faults.nodes import COMPUTE_ROLES, run_nodes
 from faults.probes import find_logged_secrets, measure_session_release, wait_for_idle_release
 from faults.record import (add_load_arguments, create_tenants, get_status, list_gateway_processes,
                            record_history)
-from faults.schedule import ALL_FAULTS, REPLICA_FAULTS, draw_schedule
-from harness.program import wait_until
+from faults.schedule import (ALL_FAULTS, REPLICA_FAULTS, SLOW_FAULT, draw_schedule,
+                             make_upgrade_schedule)
+from faults.workers import INITIAL_WORKER_COUNT
+from harness.program import BINARY, wait_until
 
 # An orchestrator keeps the KV memory of a lost gateway's sessions for this long, for resumes.
 COOL_DOWN_SECONDS = 10
@@ -44,10 +46,16 @@ def parse_arguments():
     add_check_arguments(parser)
     parser.add_argument("--faults", nargs="*", default=["*"], metavar="ROLE:KIND",
                         help="glob patterns over: " + " ".join(map(":".join, ALL_FAULTS))
-                        + "; with --deployment, also " + " ".join(map(":".join, REPLICA_FAULTS)))
+                        + "; with --deployment, also " + " ".join(map(":".join, REPLICA_FAULTS))
+                        + "; by its full name, also " + ":".join(SLOW_FAULT))
     parser.add_argument("--deployment", action="store_true",
                         help="install the output of deploy/generator on hosts made of namespaces, "
                         "with TLS and three ledger hosts, instead of using `moeserve up`")
+    parser.add_argument("--workers", type=int,
+                        help="autoscale this many machines, each with an orchestrator and an "
+                        "expert host")
+    parser.add_argument("--upgrade-from", type=os.path.abspath, metavar="BINARY",
+                        help="start with this release, and upgrade one node at a time")
     parser.add_argument("--fault-count", type=int,
                         help="default: one of each type. The load lasts until the last has ended")
     parser.add_argument("--fault-interval", type=float, default=3,
@@ -72,11 +80,18 @@ def parse_arguments():
     arguments.fault_types = [
         fault_type for fault_type in ALL_FAULTS + REPLICA_FAULTS * arguments.deployment
         if any(fnmatch.fnmatch(":".join(fault_type), pattern) for pattern in arguments.faults)]
+    if ":".join(SLOW_FAULT) in arguments.faults:
+        arguments.fault_types.append(SLOW_FAULT)
+    if arguments.workers:  # A worker may be stopped before it has reported the damage.
+        arguments.fault_types = [(role, kind) for role, kind in arguments.fault_types
+                                 if role not in COMPUTE_ROLES or kind not in REPORT_TEXTS]
+    if arguments.upgrade_from and (arguments.server_cores or arguments.workers):
+        parser.error("--upgrade-from supports neither --server-cores nor --workers")
     if arguments.faults and not arguments.fault_types:
         parser.error(f"--faults matches no fault type; got {arguments.faults}")
     if arguments.deployment:
         for name in ("preset", "server_cores", "orchestrator_flag", "expert_host_flag",
-                     "controller_flag"):
+                     "controller_flag", "workers", "upgrade_from"):
             if getattr(arguments, name) != parser.get_default(name):
                 parser.error(f"--deployment does not support --{name.replace('_', '-')}")
     return arguments
@@ -85,7 +100,7 @@ def parse_arguments():
 def wait_until_healthy(cluster, nodes):
     def is_healthy(url):
         for node in nodes:
-            assert node.process.poll() is None, f"{node.name} exited; see its log in the history"
+            assert not node.has_exited(), f"{node.name} exited; see its log in the history"
         try:
             return BlockingClient(url, None).request("GET", "/health").status == 200
         except OSError:
@@ -95,7 +110,8 @@ def wait_until_healthy(cluster, nodes):
 
 def wait_until_joined(cluster, nodes):
     wait_until(lambda: len(list_active_nodes(get_status(cluster)))
-               == sum(node.role not in ("controller", "postgres") for node in nodes),
+               == sum(node.role not in ("controller", "postgres") and node.is_powered
+                      for node in nodes),
                "every node to join")
 
 
@@ -108,17 +124,22 @@ def avoid_cores(cores):
     os.sched_setaffinity(0, affinity)
 
 
-def record_run(arguments, cluster, inject_faults):
+def record_run(arguments, cluster, nodes, inject_faults):
     """Writes the history, with the times at which memory is released before and after the load."""
     probe_key = create_tenants(cluster)[0]
     session_release_seconds = {ending: measure_session_release(cluster, probe_key, ending)
                                for ending in ("disconnect", "cancel")}
+    if arguments.workers:  # Rule `lost_node` compares the nodes at the end with these.
+        wait_until(lambda: list_active_nodes(get_status(cluster)).count(("orchestrator", "worker"))
+                   == INITIAL_WORKER_COUNT, "the workers that the probes started to drain")
     api_keys = create_tenants(cluster)
     run = record_history(arguments, cluster, api_keys, inject_faults)
     run |= {"session_release_seconds": session_release_seconds,
             "idle_timeout": arguments.idle_timeout,
             "release_time": wait_for_idle_release(cluster, arguments.idle_timeout),
             "logged_secrets": list(find_logged_secrets(cluster, api_keys)),
+            "worker_stop_count": sum(node.power_off_count for node in nodes
+                                     if node.role == "orchestrator"),
             "commands": [process["command"] for process in cluster["processes"]]}
     (arguments.output_directory / "run.json").write_text(json.dumps(run))
 
@@ -131,7 +152,10 @@ def start_cluster(arguments, directory):
         return run_deployed_nodes(directory, node_counts, {
             "threads": arguments.threads, "idle-timeout": arguments.idle_timeout})
     idle_flag = f"--idle-timeout={arguments.idle_timeout}"
-    return run_nodes(directory, arguments.threads, arguments.server_cores, preset=arguments.preset,
+    if arguments.workers:
+        node_counts |= {"worker": arguments.workers, "orchestrator": [], "expert-host": []}
+    return run_nodes(directory, arguments.threads, arguments.server_cores,
+                     arguments.upgrade_from or BINARY, preset=arguments.preset,
                      **{f"{role}s".replace("-", "_"): count for role, count in node_counts.items()},
                      model_dir=directory / "model",
                      expert_host_flag=[idle_flag, *arguments.expert_host_flag],
@@ -165,7 +189,10 @@ def main():
                 create_faulty_models(arguments.preset, model_directory, directory)
                 wait_until_healthy(cluster, nodes)
                 wait_until_joined(cluster, nodes)
-                record_run(arguments, cluster,
+                if arguments.upgrade_from:
+                    schedule = sorted(schedule + make_upgrade_schedule(nodes),
+                                      key=lambda fault: fault["offset"])
+                record_run(arguments, cluster, nodes,
                            lambda: inject_faults(cluster, nodes, directory, schedule))
             finally:
                 (arguments.output_directory / "logs").mkdir()

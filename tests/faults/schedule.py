@@ -31,6 +31,10 @@ ALL_FAULTS += TOTAL_FAULTS
 REPLICA_FAULTS = [("postgres", kind) for kind in (
     "cut_link", "kill_unit", "freeze_unit", "old_disk", "empty_disk", "old_disk_in_quorum",
     "empty_disk_in_quorum")]
+# Makes passes too slow for the gap limit, so that streams migrate. No glob pattern selects it.
+SLOW_FAULT = ("orchestrator", "slow")
+UPGRADE_ORDER = ("controller", "expert-host", "orchestrator", "gateway")
+UPGRADE_INTERVAL_SECONDS = 6
 WARM_UP_SECONDS = 3
 RECOVERY_SECONDS = 3
 LONG_FAULT_FRACTION = 0.08
@@ -45,6 +49,14 @@ def draw_duration(generator, is_replica):
     if generator.random() < LONG_FAULT_FRACTION:
         return generator.uniform(13, 16)
     return generator.uniform(0.3, 4)
+
+
+def make_upgrade_schedule(nodes):
+    """Returns a drain of each node, in the documented order, that restarts it with BINARY."""
+    ordered_nodes = [node for role in UPGRADE_ORDER for node in nodes if node.role == role]
+    return [{"offset": number * UPGRADE_INTERVAL_SECONDS, "duration": 0, "role": node.role,
+             "kind": "drain", "seed": 0, "upgraded_node": node.name}
+            for number, node in enumerate(ordered_nodes, 1)]
 
 
 def draw_schedule(seed, fault_types, fault_count, mean_interval, is_replicated):

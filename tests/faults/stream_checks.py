@@ -61,6 +61,21 @@ def check_tokens(request):
         yield "wrong_text", f"expected {reference['text']!r}; got {text!r}"
 
 
+def check_repeated_output(request):
+    """The last event of /v1/responses has the delivered output, also after a resume."""
+    reference = request.reference
+    for response in request.generations:
+        if not (response.chunks and response.chunks[-1].get("has_whole_output")):
+            continue
+        choice, = response.chunks[-1]["choices"]
+        token_count = max(response.received_count, response.starting_after + 1)
+        if choice["token_ids"] != reference["token_ids"][:token_count]:
+            yield "wrong_token", f"expected {reference['token_ids'][:token_count]}; got {choice}"
+        length = len(choice["text"]) if token_count < len(reference["token_ids"]) else None
+        if choice["text"] != reference["text"][:length]:
+            yield "wrong_text", f"expected {reference['text']!r}; got {choice}"
+
+
 def check_endings(request, fault_log):
     is_cancelled = any(response.kind == "cancel" for response in request.responses)
     token_count = len(request.reference["token_ids"])

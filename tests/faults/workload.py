@@ -76,6 +76,22 @@ def draw_prompt(generator, kind_weights, prefix_name):
     return {"prompt": prefix + draw_tokens(generator, suffix_length)}
 
 
+def extend_request(run_seed, request):
+    """Adds logit adjustments to some requests, and sends most chats to /v1/responses."""
+    generator = random.Random(f"extension {run_seed} {request['index']}")
+    body = request["body"]
+    if generator.random() < 0.3:
+        # The biases make tokens repeat, so that the penalties change the output.
+        body |= {"frequency_penalty": generator.uniform(-2, 2),
+                 "presence_penalty": generator.uniform(-2, 2),
+                 "logit_bias": {str(token): generator.uniform(2, 12)
+                                for token in draw_tokens(generator, 4)}}
+    if "messages" in body and "logprobs" not in body and generator.random() < 0.7:
+        body["input"] = body.pop("messages")
+        body["max_output_tokens"] = body.pop("max_tokens")
+        body.pop("stream_options", None)
+
+
 def make_request(run_seed, index, behaviors, prompts):
     """Returns request `index` of a run. Its `seed` is `index`, which identifies its ledger row."""
     generator = random.Random(f"request {run_seed} {index}")

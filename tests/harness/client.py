@@ -12,6 +12,8 @@ KEEP_ALIVE_LINE = b": keep-alive\n"
 
 
 def get_generation_path(body):
+    if "input" in body:
+        return "/v1/responses"
     return "/v1/chat/completions" if "messages" in body else "/v1/completions"
 
 
