@@ -35,15 +35,20 @@ Generation::Generation(OrchestratorPool& pool, const GenerationOptions& options,
   StartSession();
 }
 
+int Generation::GetReplayTokenCount() const {
+  return task_.request->prompt.size() + task_.known_tokens.size();
+}
+
 RoutingRequest Generation::MakeRoutingRequest() const {
   const std::vector<TokenId>& prompt = task_.request->prompt;
   return {.prefix_key = prefix_key_,
-          .token_count =
-              static_cast<int>(prompt.size() + task_.known_tokens.size()),
+          .token_count = GetReplayTokenCount(),
           .page_hashes = ComputePageHashes(task_.tenant_id, prompt),
           .signature =
               pool_.signatures().PredictSignature(task_.tenant_id, prefix_key_),
           .is_recovery = task_.is_recovery,
+          .is_redirected =
+              !tried_addresses_.empty() && pool_.HasCapacity(tried_addresses_),
           .id_hash = std::hash<std::string>()(task_.request_id)};
 }
 

@@ -95,6 +95,7 @@ class Generation : private SessionObserver {
   void HandleRefusal(const std::string& reason) override;
   void HandleFailure(const std::string& reason) override;
   void HandleLoss() override;
+  int GetReplayTokenCount() const final;
 
   OrchestratorPool& pool_;
   const GenerationOptions& options_;

@@ -83,6 +83,10 @@ void OrchestratorLink::EvictSessions(size_t count, uint64_t min_session_id) {
     if (session_ids.size() == count) break;
     if (session_id >= min_session_id) session_ids.push_back(session_id);
   }
+  // Longest processing time first: the longest replays get the shortest queues.
+  std::ranges::stable_sort(session_ids, std::greater(), [this](uint64_t id) {
+    return FindSession(id)->GetReplayTokenCount();
+  });
   for (const uint64_t session_id : session_ids) {
     if (SessionObserver* observer = FindSession(session_id)) {
       CloseSession(session_id);

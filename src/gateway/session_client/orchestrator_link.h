@@ -28,6 +28,8 @@ class SessionObserver {
   virtual void HandleRefusal(const std::string& reason) = 0;
   virtual void HandleFailure(const std::string& reason) = 0;
   virtual void HandleLoss() = 0;  // The orchestrator is gone or draining.
+  // Returns the positions that another orchestrator would prefill after a loss.
+  virtual int GetReplayTokenCount() const { return 0; }
 };
 
 // The connection to one orchestrator, and the sessions on it. Commands of one

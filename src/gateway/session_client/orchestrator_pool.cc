@@ -10,6 +10,7 @@ namespace moeserve {
 namespace {
 
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(100);
+constexpr Duration kProbeInterval = std::chrono::seconds(1);
 // Spreads the replays of a drain over 3 s.
 constexpr size_t kEvictionBatchCount = 30;
 // A migration must gain this fraction of the gap limit, so none starts when all
@@ -35,7 +36,8 @@ OrchestratorPool::OrchestratorPool(boost::asio::io_context& event_loop,
                                    ConnectionOptions options)
     : event_loop_(event_loop),
       options_(std::move(options)),
-      timer_(event_loop, kMaintenanceInterval, [this] { MaintainLinks(); }) {}
+      timer_(event_loop, kMaintenanceInterval, [this] { MaintainLinks(); }),
+      probe_timer_(event_loop, kProbeInterval, [this] { ProbeSlowLinks(); }) {}
 
 bool OrchestratorPool::IsLastResort(const OrchestratorLink& link,
                                     TimePoint now) const {
@@ -145,6 +147,26 @@ OrchestratorLink* OrchestratorPool::TakeDetachedSession(
     }
   }
   return nullptr;
+}
+
+// Without new requests there are no probes, so that experts can scale to zero.
+void OrchestratorPool::ProbeSlowLinks() {
+  const TimePoint now = Clock::now();
+  const auto is_fast = [](const OrchestratorLink& link) {
+    return !IsSlow(link.load().min_gap_fraction());
+  };
+  if (std::exchange(probed_prompt_count_, offered_prompt_count_) ==
+          offered_prompt_count_ ||
+      !HasLink(is_fast)) {
+    return;
+  }
+  for (auto& [address, entry] : entries_) {
+    OrchestratorLink& link = *entry.link;
+    if (!is_fast(link) && IsHealthy(link, now) && link.session_count() == 0 &&
+        link.load().session_count() == 0) {
+      entry.probe.emplace(link);
+    }
+  }
 }
 
 void OrchestratorPool::MaintainLinks() {

@@ -4,6 +4,7 @@
 #include <boost/asio/io_context.hpp>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -11,6 +12,7 @@
 #include "absl/functional/function_ref.h"
 #include "gateway/session_client/orchestrator_link.h"
 #include "gateway/session_client/signature_table.h"
+#include "gateway/session_client/speed_probe.h"
 #include "net/rpc/periodic_timer.h"
 #include "protocol/cluster/cluster.pb.h"
 
@@ -59,6 +61,7 @@ class OrchestratorPool {
  private:
   struct Entry {
     std::shared_ptr<OrchestratorLink> link;
+    std::optional<SpeedProbe> probe;
     bool is_member = true;
     size_t eviction_batch_size = 0;
   };
@@ -71,6 +74,7 @@ class OrchestratorPool {
   bool CanTakeMoreLoad(const OrchestratorLink& link, TimePoint now) const;
   bool HasLink(LinkPredicate predicate) const;
   void MaintainLinks();
+  void ProbeSlowLinks();
 
   boost::asio::io_context& event_loop_;
   const ConnectionOptions options_;
@@ -78,8 +82,10 @@ class OrchestratorPool {
   absl::flat_hash_set<std::string> draining_addresses_;  // As in the table.
   uint64_t offered_prompt_count_ = 0;
   uint64_t offered_token_count_ = 0;
+  uint64_t probed_prompt_count_ = 0;  // Offered before the last probes.
   SignatureTable signatures_;
   PeriodicTimer timer_;
+  PeriodicTimer probe_timer_;
 };
 
 }  // namespace moeserve

@@ -23,6 +23,8 @@ constexpr double kMaxCacheSpeedup = 5;
 // The cost of holding exactly one's share of the sessions. It grows with the
 // fourth power of the session count, so it bounds every affinity.
 constexpr double kFullShareSeconds = 1;
+// The same for a replay or a redirected request, which has no time to queue.
+constexpr double kUrgentFullShareSeconds = 0.1;
 constexpr double kSessionCountSlack = 8;
 // The cost of one nat of `expert_cross_entropy`. Unrelated requests add
 // about 1.
@@ -40,8 +42,6 @@ constexpr double kRendezvousSeconds = 0.015;
 // In an overload, each orchestrator has room for moments. Requests that chased
 // these would lose every affinity, and so lower the capacity.
 constexpr double kMaxSpareFullFraction = 0.25;
-// A full orchestrator still admits a recovery, unless it lacks memory.
-constexpr double kFullRecoverySeconds = 0.3;
 // All gateways replay a lost orchestrator's streams at once, from equal
 // reports. With a choice among all candidates, they would pick the same few.
 constexpr size_t kRecoveryChoiceCount = 4;
@@ -49,7 +49,7 @@ constexpr size_t kRecoveryChoiceCount = 4;
 // An orchestrator is bound by latency if a pass leaves less than this fraction
 // of the gap limit for its rows.
 constexpr double kSufficientGapFraction = 0.5;
-// Without any, it gets about one stream, which measures whether it recovers.
+// Without any, its share is about one stream.
 constexpr double kMinCapacityFraction = 0.005;
 
 double GetUsableCapacity(const OrchestratorCandidate& candidate) {
@@ -65,6 +65,10 @@ struct ClusterLoad {
                           : candidate.thread_count / thread_count;
   }
 
+  bool ShouldAvoidAsSlow(const OrchestratorCandidate& candidate) const {
+    return has_fast_spare_capacity && IsSlow(candidate.min_gap_fraction);
+  }
+
   double session_count = 0;
   double session_count_slack = 0;
   double session_capacity = 0;
@@ -72,6 +76,7 @@ struct ClusterLoad {
   double mean_seconds_per_token = 0;
   double sharing_weight = 0;
   bool has_spare_capacity = false;
+  bool has_fast_spare_capacity = false;
   bool has_capacities = true;
   double min_cross_entropy = std::numeric_limits<double>::max();
 };
@@ -83,8 +88,10 @@ ClusterLoad SumLoads(std::span<const OrchestratorCandidate> candidates) {
     load.session_capacity += GetUsableCapacity(candidate);
     load.mean_seconds_per_token +=
         candidate.prefill_seconds_per_token / candidates.size();
-    load.has_spare_capacity |=
-        HasSpareCapacity(candidate.is_full, candidate.full_fraction);
+    if (HasSpareCapacity(candidate.is_full, candidate.full_fraction)) {
+      load.has_spare_capacity = true;
+      load.has_fast_spare_capacity |= !IsSlow(candidate.min_gap_fraction);
+    }
     load.session_count_slack += kSessionCountSlack;
     load.thread_count += candidate.thread_count;
     load.has_capacities &= candidate.session_capacity > 0;
@@ -114,10 +121,14 @@ double ComputeLoadSeconds(const OrchestratorCandidate& candidate,
       candidate.session_count /
       (cluster.GetShare(candidate) *
        (cluster.session_count + cluster.session_count_slack));
-  return candidate.prefill_delay_seconds +
-         (request.token_count - candidate.cached_token_count) *
-             candidate.prefill_seconds_per_token +
-         kFullShareSeconds * std::pow(share_ratio, 4) +
+  const double finish_seconds =
+      candidate.prefill_delay_seconds +
+      (request.token_count - candidate.cached_token_count) *
+          candidate.prefill_seconds_per_token;
+  if (request.is_recovery || request.is_redirected) {
+    return finish_seconds + kUrgentFullShareSeconds * std::pow(share_ratio, 4);
+  }
+  return finish_seconds + kFullShareSeconds * std::pow(share_ratio, 4) +
          kSaturationSeconds * candidate.full_fraction;
 }
 
@@ -151,10 +162,14 @@ size_t SelectForNewRequest(std::span<const OrchestratorCandidate> candidates,
   std::vector<std::pair<bool, double>> costs;
   costs.reserve(candidates.size());
   for (const OrchestratorCandidate& candidate : candidates) {
-    costs.emplace_back(candidate.is_full && cluster.has_spare_capacity,
-                       ComputeLoadSeconds(candidate, request, cluster) +
-                           ComputeAffinitySeconds(candidate, request, cluster) +
-                           (&candidate == &preferred ? 0 : kRendezvousSeconds));
+    costs.emplace_back(
+        (candidate.is_full && cluster.has_spare_capacity) ||
+            cluster.ShouldAvoidAsSlow(candidate),
+        ComputeLoadSeconds(candidate, request, cluster) +
+            (request.is_redirected
+                 ? 0
+                 : ComputeAffinitySeconds(candidate, request, cluster)) +
+            (&candidate == &preferred ? 0 : kRendezvousSeconds));
   }
   return std::ranges::min_element(costs) - costs.begin();
 }
@@ -165,20 +180,18 @@ size_t SelectForRecovery(std::span<const OrchestratorCandidate> candidates,
                          const ClusterLoad& cluster) {
   std::vector<std::pair<double, size_t>> choices;
   choices.reserve(candidates.size());
-  for (const OrchestratorCandidate& candidate : candidates) {
-    choices.emplace_back(ComputeRendezvousRank(candidate, request.id_hash),
-                         choices.size());
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    if (cluster.ShouldAvoidAsSlow(candidates[index])) continue;
+    choices.emplace_back(
+        ComputeRendezvousRank(candidates[index], request.id_hash), index);
   }
   std::ranges::sort(choices);
   choices.resize(std::min(choices.size(), kRecoveryChoiceCount));
-  return std::ranges::min(
-             choices, {},
-             [&](const auto& choice) {
-               const OrchestratorCandidate& candidate =
-                   candidates[choice.second];
-               return ComputeLoadSeconds(candidate, request, cluster) +
-                      (candidate.is_full ? kFullRecoverySeconds : 0);
-             })
+  return std::ranges::min(choices, {},
+                          [&](const auto& choice) {
+                            return ComputeLoadSeconds(candidates[choice.second],
+                                                      request, cluster);
+                          })
       .second;
 }
 

@@ -19,6 +19,8 @@ struct RoutingRequest {
   std::vector<PageHash> page_hashes;
   std::optional<ExpertSignature> signature;  // Predicted.
   bool is_recovery = false;
+  // An orchestrator has refused it, and another has spare capacity.
+  bool is_redirected = false;
   uint64_t id_hash = 0;  // Of the request id.
 };
 
@@ -45,6 +47,9 @@ uint64_t ComputePrefixKey(int64_t tenant_id, std::span<const TokenId> prompt);
 
 // Returns whether requests should leave a full orchestrator for this one.
 bool HasSpareCapacity(bool is_full, double full_fraction);
+
+// Returns whether even a single stream would miss the gap limit.
+inline bool IsSlow(double min_gap_fraction) { return min_gap_fraction > 1; }
 
 // Returns the index of the candidate for the session, by the costs that
 // docs/routing.md lists. `candidates` must not be empty.

@@ -68,14 +68,14 @@ TEST(OrchestratorSelectionTest, SlowCandidateGetsFewerSessions) {
   EXPECT_NEAR(candidates[2].session_count, 100, 6);
 }
 
-TEST(OrchestratorSelectionTest, CandidateOverGapLimitGetsOnlyAProbe) {
+TEST(OrchestratorSelectionTest, CandidateOverGapLimitGetsNoSession) {
   auto candidates = MakeCandidates();
   for (auto& candidate : candidates) candidate.session_capacity = 400;
   candidates[2].min_gap_fraction = 1.1;
 
   AddSessions(300, candidates);
 
-  EXPECT_EQ(candidates[2].session_count, 1);
+  EXPECT_EQ(candidates[2].session_count, 0);
 }
 
 TEST(OrchestratorSelectionTest, SessionShareBoundsExpertAffinity) {
