@@ -75,6 +75,14 @@ TEST_F(CellsTest, LossOfTheFastestHostMakesNoStreamMiss) {
   EXPECT_EQ(SumWorkload(RunScenario(scenario)).GetGoodFraction(), 1);
 }
 
+TEST_F(CellsTest, LossOfTheFastestWorkerStallsOnlyItsStreamsForTwoSeconds) {
+  Scenario scenario = MakeScenario(/*worker_count=*/14, /*rate=*/62, {3, 12});
+  scenario.worker_losses = {
+      {.worker_index = GetFastestWorker(scenario), .time_s = 9}};
+
+  ExpectOnlyShortStallsOfLostStreams(scenario);
+}
+
 TEST_F(CellsTest, KeepsGoodputWhileATenthOfTheWorkersIsCutOffAndReturns) {
   Scenario scenario =
       MakeScenario(/*worker_count=*/10, 10 * kPeakRatePerWorker, {20, 40});

@@ -73,17 +73,7 @@ class RoutingFaultTest : public LongSimulationTest {
 TEST_F(RoutingFaultTest, LostOrchestratorStallsOnlyItsStreamsForTwoSeconds) {
   scenario_.worker_losses = {{.worker_index = 0, .time_s = kFaultTimeSeconds}};
 
-  const SimulationResult result = RunScenario(scenario_);
-
-  EXPECT_GE(result.run.totals.resume_count, 10);
-  for (const bench::RequestRecord& record : result.records) {
-    if (!scenario_.window.Contains(record.request.arrival_s)) continue;
-    EXPECT_NE(record.outcome, bench::Outcome::kError);
-    EXPECT_LE(GetMaxGapSeconds(record), 2);
-    if (record.resume_count > 0 || !record.usage) continue;
-    EXPECT_EQ(ClassifyRequest(record, 0.12), bench::Verdict::kGood)
-        << record.id;
-  }
+  ExpectOnlyShortStallsOfLostStreams(scenario_);
 }
 
 TEST_F(RoutingFaultTest, StreamsLeaveSlowOrchestratorBeforeTheyMiss) {
@@ -96,6 +86,34 @@ TEST_F(RoutingFaultTest, StreamsLeaveSlowOrchestratorBeforeTheyMiss) {
 
   EXPECT_GE(result.run.totals.resume_count, 10);
   EXPECT_GE(SumWorkload(result).GetGoodFraction(), bench::kMinGoodFraction);
+}
+
+TEST_F(RoutingFaultTest, DistantOrchestratorCausesNoLongGapAndGetsNoStream) {
+  scenario_.slowdowns = {{.worker_index = 0,
+                          .added_round_trip_s = 0.01,
+                          .start_s = kFaultTimeSeconds}};
+
+  const SimulationResult result = RunScenario(scenario_);
+
+  for (const bench::RequestRecord& record : result.records) {
+    if (!scenario_.window.Contains(record.request.arrival_s)) continue;
+    SCOPED_TRACE(record.id);
+    EXPECT_LE(GetMaxGapSeconds(record), 0.5);
+    if (record.request.arrival_s < kFaultTimeSeconds + 2) continue;
+    EXPECT_EQ(record.resume_count, 0);
+  }
+}
+
+TEST_F(RoutingFaultTest, DistantOrchestratorGetsStreamsAfterItRecovers) {
+  scenario_.slowdowns = {{.worker_index = 0,
+                          .added_round_trip_s = 0.01,
+                          .start_s = 2,
+                          .duration_s = 5}};
+  // The loss shows how many streams it has.
+  scenario_.worker_losses = {{.worker_index = 0, .time_s = 19}};
+  scenario_.window = {10, 20};
+
+  ExpectOnlyShortStallsOfLostStreams(scenario_);
 }
 
 }  // namespace

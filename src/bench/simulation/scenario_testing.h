@@ -38,6 +38,20 @@ inline bench::RequestTotals SumWorkload(const SimulationResult& result) {
   return result.run.totals.SumTenants(0, result.run.settings.tenant_count);
 }
 
+// `scenario` must destroy an orchestrator with at least ten streams.
+inline void ExpectOnlyShortStallsOfLostStreams(const Scenario& scenario) {
+  const SimulationResult result = RunScenario(scenario);
+  EXPECT_GE(result.run.totals.resume_count, 10);
+  for (const bench::RequestRecord& record : result.records) {
+    if (!scenario.window.Contains(record.request.arrival_s)) continue;
+    SCOPED_TRACE(record.id);
+    EXPECT_EQ(record.outcome, bench::Outcome::kCompleted) << record.error;
+    EXPECT_LE(GetMaxGapSeconds(record), 2);
+    if (record.resume_count > 0) continue;
+    EXPECT_EQ(ClassifyRequest(record, 0.12), bench::Verdict::kGood);
+  }
+}
+
 class LongSimulationTest : public testing::Test {
  protected:
   void SetUp() override {

@@ -43,6 +43,11 @@ bool FairQueue::IsFarBehind(const TenantAccount& account, bool is_replay,
          GetStartTag(other, /*is_replay=*/false);
 }
 
+bool FairQueue::HasReplayCredit(const TenantAccount& account) const {
+  return GetStartTag(account, /*is_replay=*/true) <
+         virtual_time_ - kBurstCreditSeconds / account.weight;
+}
+
 void FairQueue::RecordAdmission(TenantAccount& account, bool is_replay,
                                 double service_seconds) {
   const double start_tag = GetStartTag(account, is_replay);

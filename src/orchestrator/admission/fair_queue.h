@@ -42,6 +42,9 @@ class FairQueue {
   bool IsFarBehind(const TenantAccount& account, bool is_replay,
                    const TenantAccount& other) const;
 
+  // Returns whether a replay of `account` precedes an idle tenant's request.
+  bool HasReplayCredit(const TenantAccount& account) const;
+
   // Advances the virtual time to the request's tag, and charges its prefill.
   void RecordAdmission(TenantAccount& account, bool is_replay,
                        double service_seconds);

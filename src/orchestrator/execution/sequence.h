@@ -76,6 +76,7 @@ struct Sequence {
   TimePoint deadline;      // Of the next token.
   // The time of the next token that gives a mean gap of one period.
   TimePoint mean_gap_deadline;
+  TimePoint last_token_time;
 
   std::shared_ptr<TenantAccount> account;
   // Its parts of the sums in `account`.

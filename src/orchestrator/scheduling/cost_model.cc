@@ -15,6 +15,8 @@ constexpr double kFitGain = 0.03;
 // Passes over which latencies are averaged. A stream's mean gap spans many
 // passes, but a first token depends on one.
 constexpr ByPriority<double> kAveragedPassCounts = {16, 1};
+// Layers from which the current time of a pass is extrapolated.
+constexpr double kCurrentLayerCount = 6;
 // Seconds by which a layer's sample may exceed the mean. A longer stall is a
 // retransmission or a failover, which less load would not shorten.
 constexpr double kMaxSampleExcessSeconds = 0.02;
@@ -23,6 +25,11 @@ constexpr double kMaxSampleExcessSeconds = 0.02;
 constexpr double kErrorQuantile = 0.95;
 // The resolution of that quantile, which starts at ten steps.
 constexpr auto kErrorStep = std::chrono::milliseconds(10);
+
+void AddLatency(double& mean_seconds, double gain, Duration latency) {
+  mean_seconds += gain * std::clamp(ToSeconds(latency) - mean_seconds,
+                                    -mean_seconds, kMaxSampleExcessSeconds);
+}
 
 }  // namespace
 
@@ -86,14 +93,10 @@ void CostModel::RecordLayer(Priority priority, const LayerSample& sample) {
       kAveragedPassCounts[priority] * layer_count_ * sample.cohort_count;
   const double gain =
       1 / std::min<double>(++phase.sample_count, averaged_count);
-  const auto add_latency = [gain](double& mean, Duration latency) {
-    mean += gain * std::clamp(ToSeconds(latency) - mean, -mean,
-                              kMaxSampleExcessSeconds);
-  };
-  add_latency(phase.network_seconds, call.network_time);
-  add_latency(phase.queue_seconds, sample.latency - call.network_time -
-                                       call.load_time - call.compute_time -
-                                       sample.task_time / thread_count_);
+  AddLatency(phase.network_seconds, gain, call.network_time);
+  AddLatency(phase.queue_seconds, gain,
+             sample.latency - call.network_time - call.load_time -
+                 call.compute_time - sample.task_time / thread_count_);
   phase.half_coverage_row_count =
       std::lerp(phase.half_coverage_row_count,
                 row_count * (expert_count_ / called_count - 1), gain);
@@ -101,6 +104,8 @@ void CostModel::RecordLayer(Priority priority, const LayerSample& sample) {
       host_thread_ratio_, 1.0 * call.host_thread_count / thread_count_, gain);
   local_call_fraction_ = std::lerp(local_call_fraction_, call.is_local, gain);
   if (priority == Priority::kBackground) return;
+  AddLatency(current_layer_seconds_, 1 / kCurrentLayerCount,
+             sample.latency - call.load_time);
   // Once the mean has settled, this rises far more slowly than a load drains.
   min_network_seconds_ = std::min(
       phase.network_seconds,

@@ -45,6 +45,11 @@ class CostModel {
 
   double PredictPassSeconds(Priority priority, RowLoad cohort) const;
 
+  // Unlike the prediction, this follows a slowdown within a part of one pass.
+  double GetCurrentDecodePassSeconds() const {
+    return layer_count_ * current_layer_seconds_;
+  }
+
   // Recent means of a pass.
   double GetNetworkSeconds(Priority priority) const {
     return layer_count_ * phases_[priority].network_seconds;
@@ -97,6 +102,7 @@ class CostModel {
   const int thread_count_;
   ByPriority<Phase> phases_;
   double min_network_seconds_ = 0;
+  double current_layer_seconds_ = 0;
   double host_thread_ratio_ = 1;
   double local_call_fraction_ = 0;
   Duration prefill_error_;

@@ -26,6 +26,9 @@ constexpr double kPromptOverStreamTime = 2;
 // Two full contexts. A tenant with more prompt tokens waiting is overloading
 // the queue, so no stream is slowed for them.
 constexpr int kMaxSmallBacklogTokenCount = 8192;
+// The range of pass times in which one pass fits kMaxTokenGap and two may not.
+constexpr Duration kMinSlowPassTime = kMaxTokenGap * 4 / 10;
+constexpr Duration kMaxSlowPassTime = kMaxTokenGap * 9 / 10;
 
 }  // namespace
 
@@ -76,6 +79,7 @@ void DecodePlanner::SetNextDeadline(Sequence& sequence, TimePoint now) const {
 
 void DecodePlanner::AddSequence(std::shared_ptr<Sequence> sequence,
                                 TimePoint now) {
+  sequence->last_token_time = now;
   SetNextDeadline(*sequence, now);
   RemoveSequence(*sequence);
   sequence->decode_load = sequence->GetUnscheduledLoad();
@@ -146,6 +150,19 @@ TimePoint DecodePlanner::GetLaunchTime(bool is_paced) const {
                       FromSeconds(excess_seconds * cost_model_.thread_count() /
                                   plan_.cohort_count *
                                   (1 - 1 / std::max(1.0, load_.row_count))));
+}
+
+// With local experts, another cohort lengthens a pass by as much as it saves.
+bool DecodePlanner::IsLaunchOverdue(TimePoint now) const {
+  const Duration pass_time =
+      FromSeconds(cost_model_.GetCurrentDecodePassSeconds());
+  if (queue_.empty() || cost_model_.HasLocalExperts() ||
+      pass_time < kMinSlowPassTime || pass_time > kMaxSlowPassTime) {
+    return false;
+  }
+  // The other half covers the error of `pass_time`.
+  return now - queue_.front()->last_token_time >=
+         (kMaxTokenGap - pass_time) / 2;
 }
 
 // Headroom applies to the time that round trips leave: once for changes of

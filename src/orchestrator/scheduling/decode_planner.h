@@ -39,6 +39,10 @@ class DecodePlanner {
   // `is_paced`, and otherwise the earliest that is worth a pass.
   TimePoint GetLaunchTime(bool is_paced) const;
 
+  // Returns whether a stream that waited any longer for a cohort in flight
+  // would exceed the limit on one gap.
+  bool IsLaunchOverdue(TimePoint now) const;
+
   // Removes the streams of the next cohort from the queue. A tenant over its
   // share gets only some of its streams in, if other tenants need the time.
   std::vector<std::shared_ptr<Sequence>> TakeCohort(TimePoint now);

@@ -11,6 +11,10 @@ namespace {
 // Seconds of prefill work in flight, besides that on the network. Less would
 // idle cores or shrink the cohorts, and more would delay first tokens.
 constexpr double kPrefillWindowSeconds = 0.22;
+// In a burst between machines, a prompt whose slack is below this fraction of
+// the first-token limit is urgent: it may fill this many windows, unpaced.
+constexpr double kUrgentSlackFraction = 0.25;
+constexpr double kUrgentWindowCount = 1.5;
 // Added to the deadline of a tenant that offers many times its quota, so that
 // it follows that of any other prompt.
 constexpr auto kFloodingTenantDelay = std::chrono::seconds(4);
@@ -22,8 +26,10 @@ constexpr int kMaxCohortRowCount = 2048;
 // message delays decode calls.
 constexpr int kRemoteCohortRowCount = 768;
 // Seconds of a prefill pass in queues, above which more work in flight would
-// only delay first tokens.
-constexpr double kMaxQueueSeconds = 0.13;
+// only delay first tokens. An overload starts prompts with less slack than a
+// burst.
+constexpr double kMaxBurstQueueSeconds = 0.25;
+constexpr double kMaxOverloadQueueSeconds = 0.13;
 // The least fraction of the machine that prefill plans with, and of the window
 // that queues can close. It keeps cohorts efficient at any load.
 constexpr double kMinPrefillFraction = 0.25;
@@ -55,7 +61,12 @@ TimePoint PrefillPlanner::ComputeDeadline(const SequenceRequest& request,
                                           TimePoint now) const {
   const TimePoint deadline =
       now - request.wait_time + options_.first_token_limit;
-  if (request.is_recovery) return deadline;
+  // A stream's stall includes the detection of the loss, so it has twice the
+  // limit.
+  if (request.is_recovery) {
+    return request.known_tokens.empty() ? deadline
+                                        : deadline + options_.first_token_limit;
+  }
   const int token_count = std::max<int>(request.generation.prompt.size(),
                                         request.group_token_count);
   return deadline +
@@ -95,9 +106,11 @@ void PrefillPlanner::UpdateWindow() {
   } else {
     cohort_load_ = row * kRemoteCohortRowCount;
     // The queue time shows what other orchestrators take of the hosts.
+    const double max_queue_seconds =
+        IsOverloaded() ? kMaxOverloadQueueSeconds : kMaxBurstQueueSeconds;
     const double queue_factor =
-        kMaxQueueSeconds /
-        std::max(kMaxQueueSeconds,
+        max_queue_seconds /
+        std::max(max_queue_seconds,
                  cost_model_.GetQueueSeconds(Priority::kBackground));
     window_seconds_ *=
         std::max(kMinPrefillFraction, queue_factor * queue_factor);
@@ -135,6 +148,40 @@ void PrefillPlanner::UpdatePlan() {
     queued_seconds_ += entry.service_seconds;
     if (!entry.can_expire) committed_seconds_ += entry.service_seconds;
   }
+}
+
+std::optional<Duration> PrefillPlanner::GetMaxLaunchSlack(
+    int active_cohort_count, RowLoad active_load, TimePoint now) const {
+  const auto has_room = [&](double window_seconds) {
+    // The count makes short prompts wait to share a cohort.
+    return GetServiceSeconds(active_load) +
+                   std::min(queued_seconds_, cohort_seconds()) / 2 <=
+               window_seconds &&
+           active_cohort_count <= window_seconds / cohort_seconds() + 0.5;
+  };
+  const bool is_paced = !cost_model_.HasLocalExperts() && !IsOverloaded();
+  if (has_room(window_seconds_) &&
+      (!is_paced || active_load.empty() || now >= paced_launch_time_)) {
+    return Duration::max();
+  }
+  if (is_paced && has_room(kUrgentWindowCount * window_seconds_)) {
+    return FromSeconds(kUrgentSlackFraction *
+                       ToSeconds(options_.first_token_limit));
+  }
+  return std::nullopt;
+}
+
+// A window that is filled at once stays closed for a whole pass, which is
+// longer than a new prompt can wait. So launches are paced, with a burst of one
+// cohort.
+void PrefillPlanner::RecordLaunch(RowLoad load, TimePoint now) {
+  const double pacing_rate =
+      std::max(1.0, window_seconds_ / cost_model_.PredictPassSeconds(
+                                          Priority::kBackground, cohort_load_));
+  const Duration interval = FromSeconds(cohort_seconds() / pacing_rate);
+  paced_launch_time_ =
+      std::clamp(paced_launch_time_, now - interval, now + interval) +
+      FromSeconds(GetServiceSeconds(load) / pacing_rate);
 }
 
 Duration PrefillPlanner::PredictPrefillTime(RowLoad load) const {
@@ -197,9 +244,9 @@ bool PrefillPlanner::CanMeetDeadlines(const EntryList& entries,
   });
 }
 
-std::shared_ptr<Sequence> PrefillPlanner::SelectSequence(Predicate can_admit,
-                                                         RowLoad in_flight_load,
-                                                         TimePoint now) const {
+std::shared_ptr<Sequence> PrefillPlanner::SelectSequence(
+    Predicate can_admit, RowLoad in_flight_load, TimePoint now,
+    Duration max_slack) const {
   const bool is_nearly_idle = IsNearlyIdle(in_flight_load);
   EntryList candidates;
   for (const Entry& entry : entries_) {
@@ -211,7 +258,8 @@ std::shared_ptr<Sequence> PrefillPlanner::SelectSequence(Predicate can_admit,
     const bool is_late =
         entry.can_expire && slack < Duration::zero() && !is_nearly_idle;
     if (!entry.should_redirect && !is_deferred && !is_late &&
-        !sequence.is_stopped() && !sequence.GetUnscheduledLoad().empty() &&
+        slack <= max_slack && !sequence.is_stopped() &&
+        !sequence.GetUnscheduledLoad().empty() &&
         (!sequence.is_waiting() || can_admit(sequence))) {
       candidates.push_back(&entry);
     }
@@ -222,8 +270,10 @@ std::shared_ptr<Sequence> PrefillPlanner::SelectSequence(Predicate can_admit,
   });
   const bool needs_fairness =
       std::ranges::any_of(candidates, [this](const Entry* entry) {
-        return entry->sequence->request.is_recovery ||
-               HasExcessBacklog(*entry->sequence->account);
+        const TenantAccount& account = *entry->sequence->account;
+        return HasExcessBacklog(account) ||
+               (entry->sequence->request.is_recovery &&
+                !fair_queue_.HasReplayCredit(account));
       });
   return (IsOverloaded() ||
                   (needs_fairness && !CanMeetDeadlines(candidates, now))

@@ -2,6 +2,7 @@
 #define MOESERVE_ORCHESTRATOR_SCHEDULING_PREFILL_PLANNER_H_
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "absl/functional/function_ref.h"
@@ -42,12 +43,19 @@ class PrefillPlanner {
   // sequences that are stopped or fully launched.
   void UpdatePlan();
 
+  // Returns the most slack with which a prompt may be launched beside the
+  // active cohorts, or nothing if none may.
+  std::optional<Duration> GetMaxLaunchSlack(int active_cohort_count,
+                                            RowLoad active_load,
+                                            TimePoint now) const;
+  void RecordLaunch(RowLoad load, TimePoint now);
+
   // Returns the sequence to launch next, or null: the next of the fair queue
   // in an overload, and otherwise of the order that refuses the fewest.
   // A waiting sequence must satisfy `can_admit`.
-  std::shared_ptr<Sequence> SelectSequence(Predicate can_admit,
-                                           RowLoad in_flight_load,
-                                           TimePoint now) const;
+  std::shared_ptr<Sequence> SelectSequence(
+      Predicate can_admit, RowLoad in_flight_load, TimePoint now,
+      Duration max_slack = Duration::max()) const;
 
   // Returns whether `sequence` must be selected again to add to `cohort_load`.
   bool ShouldYield(const Sequence& sequence, RowLoad cohort_load) const;
@@ -114,6 +122,7 @@ class PrefillPlanner {
   double window_seconds_ = 0;
   RowLoad cohort_load_;
   double service_rate_ = 1;
+  TimePoint paced_launch_time_;
   double refusal_debt_ = 0;  // Tokens taken from the bucket of refusals.
 };
 

@@ -252,9 +252,11 @@ void Scheduler::LaunchDecodeCohorts(TimePoint now) {
       prefill_planner_.HasBacklog(GetActivity(Priority::kBackground).load);
   const int cohort_count = decode_planner_.UpdatePlan().cohort_count;
   while (!decode_planner_.empty() &&
-         GetActivity(Priority::kUrgent).cohort_count < cohort_count) {
+         (GetActivity(Priority::kUrgent).cohort_count < cohort_count ||
+          decode_planner_.IsLaunchOverdue(now))) {
     const TimePoint launch_time = decode_planner_.GetLaunchTime(is_paced);
-    if (launch_time > now) return ScheduleLaunch(launch_time);
+    if (launch_time > now && !decode_planner_.IsLaunchOverdue(now))
+      return ScheduleLaunch(launch_time);
     SegmentList segments;
     for (std::shared_ptr<Sequence>& sequence :
          decode_planner_.TakeCohort(now)) {
@@ -274,16 +276,10 @@ void Scheduler::LaunchPrefillCohorts(TimePoint now) {
   const PrefillPlanner& planner = prefill_planner_;
   while (planner.queued_seconds() > 0) {
     const auto [cohort_count, active_load] = GetActivity(Priority::kBackground);
-    const double next_seconds =
-        std::min(planner.queued_seconds(), planner.cohort_seconds());
-    // The count makes short prompts wait to share a cohort.
-    if (planner.GetServiceSeconds(active_load) + next_seconds / 2 >
-            std::max(planner.window_seconds(), planner.cohort_seconds()) ||
-        cohort_count >
-            planner.window_seconds() / planner.cohort_seconds() + 0.5) {
-      return;
-    }
-    SegmentList segments = FormPrefillCohort(active_load, now);
+    const std::optional<Duration> max_slack =
+        planner.GetMaxLaunchSlack(cohort_count, active_load, now);
+    if (!max_slack) return;
+    SegmentList segments = FormPrefillCohort(active_load, now, *max_slack);
     if (segments.empty()) return;
     ++statistics_.cohort_count;
     pipelines_.background.set_max_row_count(planner.cohort_row_count());
@@ -293,7 +289,8 @@ void Scheduler::LaunchPrefillCohorts(TimePoint now) {
   }
 }
 
-SegmentList Scheduler::FormPrefillCohort(RowLoad active_load, TimePoint now) {
+SegmentList Scheduler::FormPrefillCohort(RowLoad active_load, TimePoint now,
+                                         Duration max_slack) {
   const PrefillPlanner& planner = prefill_planner_;
   SegmentList segments;
   RowLoad load;
@@ -308,7 +305,7 @@ SegmentList Scheduler::FormPrefillCohort(RowLoad active_load, TimePoint now) {
     const AdmissionPolicy policy = MakeAdmissionPolicy();
     const std::shared_ptr<Sequence> sequence = planner.SelectSequence(
         [&](const Sequence& waiting) { return CanAdmit(policy, waiting); },
-        active_load + load, now);
+        active_load + load, now, max_slack);
     if (!sequence) break;
     if (sequence->is_waiting() && !TryAdmitSequence(sequence, now)) {
       is_waiting_for_memory_ = true;
@@ -324,6 +321,7 @@ SegmentList Scheduler::FormPrefillCohort(RowLoad active_load, TimePoint now) {
   const TimePoint end_time = now + FromSeconds(cost_model_.PredictPassSeconds(
                                        Priority::kBackground, load));
   for (const auto& segment : segments) segment->predicted_end_time = end_time;
+  if (!load.empty()) prefill_planner_.RecordLaunch(load, now);
   statistics_.prefilled_token_count += load.row_count;
   return segments;
 }

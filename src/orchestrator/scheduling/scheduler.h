@@ -91,7 +91,8 @@ class Scheduler {
   void LaunchCohorts();
   void LaunchDecodeCohorts(TimePoint now);
   void LaunchPrefillCohorts(TimePoint now);
-  SegmentList FormPrefillCohort(RowLoad active_load, TimePoint now);
+  SegmentList FormPrefillCohort(RowLoad active_load, TimePoint now,
+                                Duration max_slack);
   LayerPipeline::Activity GetActivity(Priority priority) const;
   void CompletePass(Priority priority, const SegmentList& segments,
                     Duration sampling_time);
