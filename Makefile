@@ -11,7 +11,7 @@
 JOBS ?= $(shell tools/count_jobs.sh)
 JOBS := $(JOBS)
 # Each test worker runs a cluster of several processes.
-TEST_JOBS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
+TEST_JOBS ?= $(shell echo $$((($(JOBS) + 1) / 3)))
 # Each build ends with a few slow files, so large machines overlap the builds.
 BUILD_PHASE_FLAGS := $(shell [ $(JOBS) -lt 16 ] || \
   echo --jobs 4 JOBS=$$(($(JOBS) / 3)))

@@ -1,5 +1,6 @@
 add_module(ledger DEPENDS model node postgres absl::time Boost::json
-           TEST_DEPENDS base_testing supervisor)
+           TEST_DEPENDS base_testing supervisor
+           TEST_SHARDS 4)
 
 # Embeds the migrations, in the order of their names, as string literals.
 file(GLOB migration_files CONFIGURE_DEPENDS migrations/*.sql)
