@@ -212,14 +212,17 @@ ReplicaRouter::Candidates ReplicaRouter::ListReplicas(int layer, TimePoint now,
   for (const wire::Replica& replica : table_.layers(layer).replicas()) {
     HostState* host = hosts_[replica.member_index()];
     if (!IsUsable(*host, now)) continue;
+    // Rows wait for a first connection only if there is no warm copy.
+    const bool is_bypassed =
+        !host->is_connected &&
+        (replica.experts() & GetWarmExpertsOnOtherHosts(layer, host)) != 0;
     replicas.push_back(
         {.host = host,
          .experts =
              replica.experts() & ~host->residency[layer].GetFailedExperts(now),
          .weight = replica.weight(),
-         .is_stalled =
-             !host->is_connected ||
-             (options_.enable_latency_routing && host->liveness.IsStalled())});
+         .is_stalled = is_bypassed || (options_.enable_latency_routing &&
+                                       host->liveness.IsStalled())});
   }
   if (replicas.empty()) return replicas;
   SortInPlace(std::span(replicas), std::mem_fn(&Candidate::GetTier));

@@ -323,5 +323,21 @@ TEST_F(ReplicaRouterTest, PrefetchesRecentExpertsOrAllWithoutSpares) {
               ElementsAre(IsTarget(0, kLayer)));
 }
 
+TEST_F(ReplicaRouterTest, WaitsForFirstConnectionUnlessAnotherCopyIsWarm) {
+  AddReplica(0, 1);
+  AddReplica(2, 0);
+  hosts_[0].is_connected = false;
+  hosts_[0].connect_deadline = kRoutingTime + 1s;
+  EXPECT_THAT(router_.RouteRetry(0, kLayer, kRoutingTime),
+              ElementsAre(IsTarget(0, kLayer)));
+  EXPECT_THAT(router_.RouteRetry(0, kLayer, kRoutingTime + 1s),
+              ElementsAre(IsTarget(2, kLayer)));
+
+  SetWarmExperts(2, kLayer);
+
+  EXPECT_THAT(router_.RouteRetry(0, kLayer, kRoutingTime),
+              ElementsAre(IsTarget(2, kLayer)));
+}
+
 }  // namespace
 }  // namespace moeserve
