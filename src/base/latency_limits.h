@@ -10,9 +10,13 @@ namespace moeserve {
 // The limit on any single gap between two tokens of a stream.
 inline constexpr Duration kMaxTokenGap = std::chrono::milliseconds(500);
 
-// Returns what a prompt adds to --first-token-limit: 1 ms per token past 1,000.
+// The prompt tokens that --first-token-limit covers.
+inline constexpr int kPromptTokensWithinLimit = 1000;
+
+// Returns what a prompt adds to --first-token-limit: 1 ms per further token.
 constexpr Duration GetLongPromptAllowance(int prompt_token_count) {
-  return std::chrono::milliseconds(std::max(0, prompt_token_count - 1000));
+  return std::chrono::milliseconds(
+      std::max(0, prompt_token_count - kPromptTokensWithinLimit));
 }
 
 }  // namespace moeserve

@@ -50,6 +50,20 @@ TEST_F(SchedulingTest, ClusterKeepsGoodputUnderOverload) {
       MakeClusterScenario(Layout::kBothRoles, /*worker_count=*/3, /*rate=*/18));
 }
 
+TEST_F(SchedulingTest, AdmittedRequestsAreGoodWhenFewStreamsFillTheMachine) {
+  Scenario scenario = MakeOneMachineScenario(/*core_count=*/8, /*rate=*/10);
+  scenario.window = {20, 120};
+  scenario.cluster.model_preset = "large";
+  scenario.cluster.speed = 0.5;
+  scenario.traffic.workload.prompt_mean = 250;
+  scenario.traffic.workload.output_mean = 50;
+
+  const bench::RequestTotals totals = SumWorkload(RunScenario(scenario));
+
+  EXPECT_GE(totals.usage.requests, 100);
+  EXPECT_GE(totals.GetAdmittedGoodFraction(), kMinGoodFraction);
+}
+
 TEST_F(SchedulingTest, LargeTenantsShareByWeightAndLeaveOthersGood) {
   Scenario scenario = MakeOneMachineScenario(/*core_count=*/8, /*rate=*/4.4);
   scenario.window = {15, 75};

@@ -70,7 +70,9 @@ bool AdmissionPolicy::CanDecode(RowLoad load) const {
                                          {1, context_length_}) &&
       cost_model_.GetBusySeconds(Priority::kUrgent, load) <=
           2 * decode_planner_.GetMinShareSeconds();
-  return load.empty() || is_small || decode_planner_.IsFeasible(load);
+  // The new stream is assumed to have the mean length.
+  return load.empty() || is_small ||
+         decode_planner_.IsFeasible(load * (1 + 1 / load.row_count));
 }
 
 }  // namespace moeserve

@@ -225,18 +225,20 @@ DecodePlanner::RowLimits DecodePlanner::UpdateRowLimits() {
   };
   const double min_share_seconds = GetMinShareSeconds();
   bool has_small_tenant = false;
+  bool has_prompt_flood = false;
   RowLoad prompt_load;
   double level = 0;
   const auto large_accounts =
       fair_queue_.ListAccounts([&](const TenantAccount& account) {
+        const bool is_flooding =
+            account.prompt_load.row_count > kMaxSmallBacklogTokenCount;
+        has_prompt_flood |= is_flooding;
         const double seconds = get_seconds(account.decode_load);
         if (seconds > min_share_seconds) {
           level = std::max(level, seconds / account.weight);
           return true;
         }
-        if (account.prompt_load.row_count <= kMaxSmallBacklogTokenCount) {
-          prompt_load += account.prompt_load;
-        }
+        if (!is_flooding) prompt_load += account.prompt_load;
         has_small_tenant |=
             !(account.decode_load + account.prompt_load).empty();
         return false;
@@ -244,9 +246,17 @@ DecodePlanner::RowLimits DecodePlanner::UpdateRowLimits() {
   RowLimits limits;
   const bool was_slowing = std::exchange(served_fraction_, 1) < 1;
   if (!has_small_tenant) return limits;
+  // Beside a flood of prompts, these also take its prefill time. Otherwise all
+  // of it comes from streams.
+  const Duration prompt_time =
+      options_.first_token_limit / (has_prompt_flood ? 2 : 5);
   const double prompt_seconds =
       cost_model_.GetBusySeconds(Priority::kBackground, prompt_load) *
-      GetPeriodSeconds() / ToSeconds(options_.first_token_limit / 2);
+      GetPeriodSeconds() / ToSeconds(prompt_time);
+  const double slowed_limit_seconds =
+      cost_model_.HasLocalExperts() && !has_prompt_flood
+          ? (1 - 2 * options_.headroom) * GetGapLimitSeconds()
+          : GetMaxPassSeconds();
   for (bool can_cut = !large_accounts.empty(); can_cut;
        level *= 1 - kMinShareFraction) {
     can_cut = false;
@@ -268,7 +278,7 @@ DecodePlanner::RowLimits DecodePlanner::UpdateRowLimits() {
     const double max_seconds =
         (1 - options_.headroom) * (limits.empty() && !was_slowing
                                        ? GetGapLimitSeconds()
-                                       : GetMaxPassSeconds());
+                                       : slowed_limit_seconds);
     if (std::max(plan.pass_seconds,
                  plan.busy_seconds +
                      std::min(prompt_seconds,

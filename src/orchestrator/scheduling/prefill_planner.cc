@@ -70,9 +70,8 @@ TimePoint PrefillPlanner::ComputeDeadline(const SequenceRequest& request,
   const int token_count = std::max<int>(request.generation.prompt.size(),
                                         request.group_token_count);
   return deadline +
-         std::max<Duration>(
-             std::chrono::milliseconds(token_count - kPromptTokensWithinLimit),
-             request.is_tenant_flooding * kFloodingTenantDelay);
+         std::max<Duration>(GetLongPromptAllowance(token_count),
+                            request.is_tenant_flooding * kFloodingTenantDelay);
 }
 
 void PrefillPlanner::AddSequence(std::shared_ptr<Sequence> sequence,
@@ -226,6 +225,8 @@ bool PrefillPlanner::HasBacklog(RowLoad in_flight_load) const {
 
 // A late request then delays no other, so it is served instead of refused.
 bool PrefillPlanner::IsNearlyIdle(RowLoad in_flight_load) const {
+  // Its stream would displace that of a request that can be on time.
+  if (IsOverloaded() && decode_planner_.GetUtilization() > 0) return false;
   return in_flight_load.empty() ||
          GetServiceSeconds(in_flight_load) + queued_seconds_ <
              kMinPrefillFraction * kPrefillWindowSeconds;

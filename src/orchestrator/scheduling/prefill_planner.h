@@ -6,13 +6,10 @@
 #include <vector>
 
 #include "absl/functional/function_ref.h"
+#include "base/latency_limits.h"
 #include "orchestrator/scheduling/decode_planner.h"
 
 namespace moeserve {
-
-// The first-token limit covers this many prompt tokens, and grows by 1 ms for
-// each further one.
-inline constexpr int kPromptTokensWithinLimit = 1000;
 
 // Orders the prompts that have positions to launch. A request is admitted only
 // when its first chunk is launched, so no prediction of its wait can refuse it.
