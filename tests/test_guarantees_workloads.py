@@ -1,0 +1,53 @@
+"""Safety promises under particular workloads, with a few faults. No time bound is checked."""
+
+import os
+
+from faults.testing import run_harness
+from harness.load import NO_ADMISSION_LIMITS
+
+
+def test_promises_hold_under_overload(tmp_path):
+    """Slow expert calls and little KV memory overload a machine of any speed."""
+    history = run_harness(
+        tmp_path, "--rate=100", "--duration=6", "--nodes=2", "--orchestrator-flag=--kv-memory=7MiB",
+        "--expert-host-flag=--fault-delay-fraction=1", "--expert-host-flag=--fault-delay=0.002",
+        "--faults", "orchestrator:kill")
+
+    assert history.counts["post 503 overloaded"] > 0
+    assert history.counts["post 429 rate_limit_exceeded"] > 0
+    assert history.counts["ledger completed"] > 0
+
+
+def test_promises_hold_with_pinned_threads_long_prompts_and_little_kv_memory(tmp_path):
+    cores = sorted(os.sched_getaffinity(0))[-4:]
+    history = run_harness(
+        tmp_path, "--prompts=long", "--rate=8", "--duration=10", "--nodes=2",
+        f"--server-cores={cores[0]}-{cores[-1]}", "--orchestrator-flag=--kv-memory=16MiB",
+        "--orchestrator-flag=--prefix-cache-fraction=0.75", "--fault-interval=2",
+        *(f"--orchestrator-flag={flag}" for flag in NO_ADMISSION_LIMITS),
+        "--faults", "orchestrator:kill", "gateway:kill", "expert-host:freeze")
+
+    assert history.counts["cached tokens"] > 0
+    assert history.counts["ledger completed"] > 0
+
+
+def test_promises_hold_for_conversations(tmp_path):
+    history = run_harness(
+        tmp_path, "--prompts=conversations", "--rate=20", "--nodes=2", "--fault-interval=2",
+        "--faults", "orchestrator:kill", "gateway:kill_without_ledger")
+
+    assert history.counts["cached tokens"] > 0
+    assert history.counts["ledger completed"] > 0
+
+
+def test_promises_hold_while_workers_are_autoscaled(tmp_path):
+    """Slow expert calls and little KV memory need more than two workers of any speed."""
+    history = run_harness(
+        tmp_path, "--workers=3", "--extended-api", "--rate=60", "--duration=6", "--nodes=2",
+        "--orchestrator-flag=--kv-memory=7MiB", "--expert-host-flag=--fault-delay-fraction=1",
+        "--expert-host-flag=--fault-delay=0.002", "--fault-interval=1",
+        "--faults", "controller:kill", "orchestrator:slow")
+
+    assert any("worker worker-2 is serving" in path.read_text()
+               for path in history.directory.glob("logs/controller-*.log"))
+    assert history.counts["ledger completed"] > 0
