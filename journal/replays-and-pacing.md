@@ -78,3 +78,18 @@ A refusal is a certain miss, so I let a prompt without an alternative spend the 
 
 Neither was kept: with the first, admitted prompts at five times the capacity were 11% shorter than the offered ones.
 Letting urgent prompts fill 1.5 windows doubled the refusals at 8 requests/s: one machine has no idle cores to give them.
+
+## `chat` and `non-streaming` in an overload
+
+On a real machine, they had 27% and 20% less goodput than 0.4.0. The simulation has only their lengths and arrivals, and shows a similar loss, with a different mix of prompts.
+Eight cores at speed 0.4, 50 requests/s, prompts of about 970 tokens, five seeds:
+
+| Goodput; mean admitted prompt | `chat` | `non-streaming` |
+|---|---|---|
+| The scheduler of 0.4.0 | 190; 604 | 192; 597 |
+| This one | 148; 869 | 144; 887 |
+
+## Long streams
+
+Beside 250 and 500 long streams on a VM, only 97.3% and 93.9% of the small tenants' requests were good. Without a flood of prompts, these tenants now have about the margins of 0.5.0
+again. A similar simulated case went only from 98.8% to 99.0%, so the cause on the VM is not confirmed.
