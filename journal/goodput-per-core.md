@@ -195,3 +195,86 @@ Steal time was emulated by a real-time process on each core, in bursts of 10 ms.
 
 `light-load --rate 18 --time-scale 0.5` passed with seeds 1 and 2: 1.82 and 3.06 busy cores at 4% (8 and 12 requests), 9.89 and 7.20 at
 20% (49 and 40 requests), and 4.00 and 3.98 ms per token for one stream. The peer was not measured again.
+
+## Earlier commits
+
+These have not been measured with the present scheduler. They are single runs on Zen 5 (AVX-512 VNNI), on a shared host whose
+speed varied by a factor of two within minutes.
+
+| | Commit | Measured |
+|---|---|---|
+| Goodput, 28 cores, every token verified; the target is 550 | 984b763 | 515 at `--rate 74`, or 54% of the roofline of 957; 305 from `--search` with 1% of steal time |
+| The same, 8 cores | 984b763 | 441 at `--rate 19` |
+| Goodput of `no-prefix`, 28 cores, on a busy host | 984b763 | 242 at `--rate 37` |
+| Throughput of `long-prompt`, 8 cores, `--concurrency 24` | 984b763 | 54, and 2,500 prompt tokens |
+| One idle stream after 1,000 prompt tokens, 28 cores | 984b763 | 3.5 ms per token; first token after 32 ms |
+| `moeserve model generate`, 8 cores | 984b763 | 0.5 s for `standard` and 4.3 s for `large`; `up` is then ready in 1.3 to 2.4 s |
+
+![Latency against load](../docs/images/latency.png)
+
+The plot shows 25 s runs of release 0.2.0 on an 8-vCPU VM; the last two had 83% and 75% good requests. Long prompts have
+first-token limits above the dashed line.
+
+### Against the baseline
+
+`baseline` is commit a5556cb, the first complete system. The two versions alternated on 28 cores of a Zen 3 VM,
+which has only AVX2, with `--rate 26 --seed 8 --warm-up 20 --duration 20 --verify-fraction 0.01`.
+
+| | `baseline` | 984b763 |
+|---|---|---|
+| Goodput | 36, 58, 52 | 172, 172, 164 |
+| Good requests | 21%, 31%, 28% | 100%, 100%, 94% |
+
+### Against one process and against the peer
+
+The peer is ik_llama.cpp 08f38a35, serving the same weights from `tools/export_gguf.py` and the same
+workload; its tokens are not verified. The three closed-loop runs ran one after the other on the same 8
+cores, once each, with `--warm-up 25 --duration 35`.
+
+| 8 cores | Throughput |
+|---|---|
+| moeserve 956ba00, `--concurrency 300`, `--first-token-limit=60`, 5% verified | 460 |
+| `single_process_benchmark --concurrency 300` | 490 |
+| Peer, 8 servers of one thread, `--routing tenant --concurrency 24` | 83; 52 with three slots per server |
+
+The peer's commit 8337e4cd reached 104 on another VM, where 0.2.0 reached 496. Its goodput was measured on three 8-vCPU VMs, with 4 servers of two threads and
+`--routing least-loaded --rate 0.6 --duration 150`: **10.5**, **14.8**, and 16.6 with 97.3% good. At `--rate 1` it
+gave 24.1 with 98.8% good. Each server is pinned to its cores. More threads or more slots per server met the
+limits less often.
+
+```sh
+llama-server -m standard-q8_0.gguf -t 2 -tb 2 -np 1 -c 4096 -rtr -thp -ctk q8_0 -ctv q8_0 \
+  -cram 2048 -crs 0.05 -sps 0.05 -ctx-ckpt 0 --min-p 0 --threads-http 64 --log-disable
+```
+
+## Is 0.6.0 slower than 0.4.0 at saturation?
+
+On three Zen 5 VMs with 213 clients on 8 cores, commit b4cf045 delivered 510, 488, 488; 385, 318, 325; and 594, 541, 546 tokens/s per core.
+Release 0.4.0, which always ran first, delivered 501, 641, 550; 404, 377, 368; and 599, 569, 587. Yields and context switches had 13 to 17% of the profile,
+so I suspected the yield between prefill tasks.
+
+One Zen 3 cluster of 8 cores switched between variants every 68 ms for 110 s. Rows per second have a standard error of 2 to 3%.
+
+| Variant | 55 clients: rows/s; cores in tasks | 100 clients | `tiny`, 300 clients |
+|---|---|---|---|
+| Unchanged | 4,738; 6.14 | 5,568; 6.63 | 24,121; 5.83 |
+| A yield between prefill tasks only each millisecond | 4,768; 6.14 | 5,640; 6.67 | 24,114; 5.85 |
+| Polling with `pause` instead of yields | 4,639; 6.10 | 5,546; 6.67 | 24,737; 5.89 |
+| Event loops start prefill tasks at any time | 4,791; 6.16 | 5,645; 6.67 | 23,784; 5.79 |
+| Event loops have no cores of their own | 4,858; 6.04 | 5,379; 6.50 | 23,488; 5.58 |
+| No repeated tasks | 5,027; 6.24 | 5,498; 6.64 | 25,748; 5.93 |
+
+The last row looked like 6%, but whole runs on rotated cores did not repeat it. Mean output tokens/s:
+
+| | 0.4.0 | Unchanged | The first three variants together | No repeated tasks |
+|---|---|---|---|---|
+| `tiny`, four runs | 5,613 | 5,440 | 5,412 | 5,362 |
+| 55 clients, two runs | 1,016 | 977 | 985 | 956 |
+
+So the yields are idle polling, not a cost. Release 0.4.0 spends 13% of its samples there with 55 clients, and this version 15%. With 110 clients, which keep prompts queued,
+that falls to 5 to 7% and 7 to 11%, and the throughputs are within 2% on average. Starting unpaced decode passes without a delay changed nothing there (124, 123 and 128 per core,
+against 124, 117 and 133). Nothing was kept, and the cause of the remaining two points of idle time was not found.
+
+The kernels leave little: on Zen 4, a large expert call runs at 83% of a loop of bare dot products, and prefill attention at 76%. What limits searched
+goodput is the first refusal in a burst. In five of twelve searches, this version failed a probe and ended at 54 to 72% of the rate of 0.4.0. The logs that were kept
+show one to six refusals per failed step.
