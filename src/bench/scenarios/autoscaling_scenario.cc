@@ -57,15 +57,18 @@ ClusterSpec MakeWorkerCluster(const ScenarioRunner& runner, int min_count,
     names[index] = fmt::format("worker-{}", index);
   }
   return {
-      .flags = {
-          fmt::format("--workers={}", GetMaxWorkerCount(runner)), "--autoscale",
-          fmt::format(
-              "--worker-start-time={}",
-              min_count < max_count ? runner.Scale(kWorkerStartSeconds) : 0),
-          fmt::format("--controller-flag=--workers={}", fmt::join(names, ",")),
-          fmt::format("--controller-flag=--min-workers={}", min_count),
-          fmt::format("--controller-flag=--worker-stop-delay={}",
-                      runner.Scale(kWorkerStopDelaySeconds))}};
+      .flags = {fmt::format("--workers={}", GetMaxWorkerCount(runner)),
+                "--autoscale",
+                fmt::format("--worker-start-time={}",
+                            min_count < max_count
+                                ? runner.Scale(kWorkerStartSeconds)
+                                : 0),
+                fmt::format("--controller-flag=--workers={}",
+                            fmt::join(names, ",")),
+                fmt::format("--controller-flag=--min-workers={}", min_count),
+                fmt::format("--controller-flag=--worker-stop-delay={}",
+                            runner.Scale(kWorkerStopDelaySeconds))},
+      .min_worker_count = min_count};
 }
 
 WorkerSample MakeWorkerSample(const ServerSnapshot& snapshot, pid_t up_pid) {

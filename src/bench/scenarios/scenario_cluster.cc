@@ -88,7 +88,12 @@ absl::StatusOr<std::unique_ptr<ScenarioCluster>> ScenarioCluster::Start(
     if (up->PollExitCode()) return up->DescribeExit();
     std::this_thread::sleep_for(kPollInterval);
   }
-  ASSIGN_OR_RETURN(cluster->deployment_, Deployment::Load(cluster_file));
+  do {
+    if (up->PollExitCode()) return up->DescribeExit();
+    ASSIGN_OR_RETURN(cluster->deployment_, Deployment::Load(cluster_file));
+    if (spec.min_worker_count > 0) std::this_thread::sleep_for(kRejoinDelay);
+  } while (std::ranges::count(cluster->deployment_.processes, "orchestrator",
+                              &ServerProcess::role) < spec.min_worker_count);
   return cluster;
 }
 

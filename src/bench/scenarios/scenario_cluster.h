@@ -29,6 +29,8 @@ struct ClusterSpec {
   double idle_timeout_s = 0;
   int extra_tenant_count = 0;      // Beyond those of the workload.
   std::vector<std::string> flags;  // Of `moeserve up`.
+  // Start() waits until the autoscaler has started this many workers.
+  int min_worker_count = 0;
 };
 
 // A new cluster, run by `moeserve up` until this object is destroyed.
