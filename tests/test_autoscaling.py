@@ -46,13 +46,16 @@ def test_workers_follow_the_demand_through_a_controller_failover(start_cluster):
 
     with start_load(cluster, cluster.make_client(), 32):
         status = wait_for_capacity(
-            cluster, lambda capacity: count_workers(capacity, "serving") == 4, "four workers")
+            cluster, lambda capacity: (count_workers(capacity, "serving") == 4
+                                       and capacity["needed_worker_count"] >= 4), "four workers")
     pids = cluster.get_pids("orchestrator") + cluster.get_pids("expert-host")
     kill_processes([process["pid"] for process in cluster.get_processes("controller")
                     if process["address"] == status["controller"]["address"]])
 
-    wait_for_capacity(cluster, lambda capacity: count_workers(capacity, "stopped") == 2,
-                      "two stopped workers")
+    idle_status = wait_for_capacity(
+        cluster, lambda capacity: count_workers(capacity, "stopped") == 2, "two stopped workers")
+    for field in ("needed_orchestrator_count", "needed_expert_host_count"):
+        assert idle_status[field] < status[field]
     assert sum(map(psutil.pid_exists, pids)) == 4
     with start_load(cluster, cluster.make_client(), 1) as load:
         load.wait_for_progress()
