@@ -172,11 +172,11 @@ absl::Status Gateway::StartListening() {
       *peers_, std::bind_front(&Ledger::ServeRelayedCall, ledger_.get()));
   peer_address_ = runtime_.GetAdvertisedAddress(peers_->GetPort());
   gossip_.emplace(*peers_, quotas_, peer_address_);
-  const std::string address = runtime_.GetAdvertisedAddress(GetPort());
+  address_ = runtime_.GetAdvertisedAddress(GetPort());
   agent_.emplace(
       runtime_,
       ClusterAgent::Identity{.role = wire::ROLE_GATEWAY,
-                             .address = address,
+                             .address = address_,
                              .peer_address = peer_address_},
       ClusterAgent::Handlers{
           .fill_heartbeat =
@@ -186,7 +186,8 @@ absl::Status Gateway::StartListening() {
                 orchestrators_.FillReport(*heartbeat.mutable_gateway());
               },
           .on_table = [this](const auto& table) { HandleTable(*table); }});
-  spdlog::info("listening on {}://{}", tls_context ? "https" : "http", address);
+  spdlog::info("listening on {}://{}", tls_context ? "https" : "http",
+               address_);
   return absl::OkStatus();
 }
 
@@ -224,7 +225,7 @@ void Gateway::ReloadCertificateOnSignal() {
 }
 
 void Gateway::HandleTable(const wire::ClusterTable& table) {
-  orchestrators_.SetMembers(table);
+  orchestrators_.SetMembers(table, address_);
   peers_->SetMembers(table, peer_address_);
   has_expert_host_ = std::ranges::count(table.members(), wire::ROLE_EXPERT_HOST,
                                         &wire::Member::role) > 0;

@@ -94,6 +94,7 @@ class Gateway {
   std::unique_ptr<PeerMesh> peers_;
   std::optional<QuotaGossip> gossip_;
   std::optional<LedgerRelay> ledger_relay_;
+  std::string address_;
   std::string peer_address_;
   std::optional<ClusterAgent> agent_;
   bool has_expert_host_ = false;

@@ -29,7 +29,10 @@ SimulatedGateway::SimulatedGateway(Process& process, const ModelConfig& config,
                     pool_.FillReport(*heartbeat.mutable_gateway());
                   },
               .on_table =
-                  [this](const auto& table) { pool_.SetMembers(*table); }}) {}
+                  [this](const auto& table) {
+                    pool_.SetMembers(
+                        *table, process_.runtime().options().listen.ToString());
+                  }}) {}
 
 void SimulatedGateway::ScheduleRequest(bench::RequestRecord& record,
                                        double tenant_weight) {

@@ -25,7 +25,7 @@ class FakeFleet {
     wire::Member& member = *table.add_members();
     member.set_role(wire::ROLE_ORCHESTRATOR);
     member.set_address(orchestrator->GetAddress());
-    pool_.SetMembers(table);
+    pool_.SetMembers(table, "gateway:1");
     EXPECT_TRUE(RunUntil(pool_.event_loop(), [this] {
       return pool_.SelectLink({}, addresses_) != nullptr;
     }));

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/mapped_memory.h"
+#include "gateway/session_client/gateway_group.h"
 
 namespace moeserve {
 namespace {
@@ -41,7 +42,7 @@ OrchestratorPool::OrchestratorPool(boost::asio::io_context& event_loop,
 
 bool OrchestratorPool::IsLastResort(const OrchestratorLink& link,
                                     TimePoint now) const {
-  return link.IsSuspected(now) ||
+  return link.IsSuspected(now) || foreign_addresses_.contains(link.address()) ||
          (!draining_addresses_.empty() &&
           draining_addresses_.contains(link.address()));
 }
@@ -62,12 +63,18 @@ void OrchestratorPool::FillReport(wire::GatewayReport& report) const {
   report.set_offered_prompt_tokens_total(offered_token_count_);
 }
 
-void OrchestratorPool::SetMembers(const wire::ClusterTable& table) {
+void OrchestratorPool::SetMembers(const wire::ClusterTable& table,
+                                  const std::string& gateway_address) {
+  foreign_addresses_ = ListForeignOrchestrators(table, gateway_address);
   draining_addresses_.clear();
   for (auto& [address, entry] : entries_) entry.is_member = false;
   for (const wire::Member& member : table.members()) {
     const absl::StatusOr<Endpoint> endpoint = Endpoint::Parse(member.address());
     if (member.role() != wire::ROLE_ORCHESTRATOR || !endpoint.ok()) continue;
+    if (foreign_addresses_.contains(member.address()) &&
+        !entries_.contains(member.address())) {
+      continue;
+    }
     Entry& entry = entries_[member.address()];
     entry.is_member = true;
     if (member.state() == wire::MEMBER_STATE_DRAINING) {
@@ -170,10 +177,14 @@ void OrchestratorPool::ProbeSlowLinks() {
 }
 
 void OrchestratorPool::MaintainLinks() {
-  std::erase_if(entries_, [](const auto& item) {
+  const bool has_own_link = HasLink([this](const OrchestratorLink& link) {
+    return link.is_connected() && !foreign_addresses_.contains(link.address());
+  });
+  std::erase_if(entries_, [&](const auto& item) {
     const Entry& entry = item.second;
-    return !entry.is_member && !entry.link->is_connected() &&
-           entry.link->session_count() == 0;
+    return entry.link->session_count() == 0 &&
+           ((!entry.is_member && !entry.link->is_connected()) ||
+            (has_own_link && foreign_addresses_.contains(item.first)));
   });
   for (auto& [address, entry] : entries_) {
     entry.link->ExpireDetachedSessions(Clock::now());

@@ -18,19 +18,21 @@
 
 namespace moeserve {
 
-// A gateway's links to all orchestrators. It moves sessions off draining
-// orchestrators over a few seconds. Use it only on `event_loop`.
+// A gateway's links to its group's orchestrators. It moves sessions off
+// draining orchestrators over a few seconds. Use it only on `event_loop`.
 class OrchestratorPool {
  public:
   OrchestratorPool(boost::asio::io_context& event_loop,
                    ConnectionOptions options);
 
   // An orchestrator that has left `table` keeps its link while it is connected.
-  void SetMembers(const wire::ClusterTable& table);
+  // One that moves to another group keeps it until its sessions end.
+  void SetMembers(const wire::ClusterTable& table,
+                  const std::string& gateway_address);
 
   // Returns the link for a new session, or null if none but those of
   // `excluded_addresses` can take one. Suspected links, and those that the
-  // table lists as draining, come last.
+  // table lists as draining or in another group, come last.
   OrchestratorLink* SelectLink(
       const RoutingRequest& request,
       std::span<const std::string> excluded_addresses = {}) const;
@@ -80,6 +82,7 @@ class OrchestratorPool {
   const ConnectionOptions options_;
   std::map<std::string, Entry> entries_;                 // By address.
   absl::flat_hash_set<std::string> draining_addresses_;  // As in the table.
+  absl::flat_hash_set<std::string> foreign_addresses_;   // Of other groups.
   uint64_t offered_prompt_count_ = 0;
   uint64_t offered_token_count_ = 0;
   uint64_t probed_prompt_count_ = 0;  // Offered before the last probes.
