@@ -28,7 +28,8 @@ back to back. One run each; no run had an error.
 
 | Machine | Storage | Minutes | Accept p99 (ms) |
 |---|---|---|---|
-| Quiet 8-core VM | Primary, standby and repository on one disk | The first 19 of 30 | 91 to 454, by minute |
+| Quiet 8-core VM | Primary, standby and repository on one disk | 30 | 205; 91 to 454 by minute |
+| Another such VM | Primary on its disk, the rest on tmpfs | The first 11 of 30 | 18 to 211, by minute |
 | Shared 32-core VM, load average 30 to 50 | The same | 10 | 382 |
 | The same | Primary on the shared disk, the rest on tmpfs | 3 | 176 |
 | The same | All on tmpfs | 8 | 12 |
