@@ -278,3 +278,6 @@ against 124, 117 and 133). Nothing was kept, and the cause of the remaining two 
 The kernels leave little: on Zen 4, a large expert call runs at 83% of a loop of bare dot products, and prefill attention at 76%. What limits searched
 goodput is the first refusal in a burst. In five of twelve searches, this version failed a probe and ended at 54 to 72% of the rate of 0.4.0. The logs that were kept
 show one to six refusals per failed step.
+
+With 360 clients and both orders, six more pairs on Zen 5 gave 0.96, 0.92, 0.82, 0.98, 1.11 and 1.06 times the throughput of 0.4.0. Polling had 9 to 12% of the samples
+against 6 to 9%, and row operations and copies 6% against 5%. So a loss of about 3% is probably real there.

@@ -34,6 +34,9 @@ On Zen 5, `prefetcht1` had lost 6 to 30%; see [expert-kernel.md](expert-kernel.m
 | And each tile prefetches the next into L1 | **×1.51 to 1.60**; `large` ×1.44 | About ×0.9 | ×1.03 |
 | The same: prefill attention | ×0.985 | | |
 
+On three Zen 5 VMs with VNNI, L2 gave ×0.95 to 1.00 for experts and ×0.93 to 0.96 for prefill attention. With L1, the tiles' prefetch alone gave ×1.04 to 1.10
+for decode attention.
+
 The level therefore depends on the CPU family, and attention uses L2 only with VNNI. I do not know why AVX2 attention loses: its
 profile shows the loads of the keys missing as if nothing had been prefetched. Intel CPUs were not measured, and keep L1.
 
