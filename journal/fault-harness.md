@@ -447,3 +447,106 @@ Every run since the new election rule, in order. None checked time rules.
 
 The `crash` was an expert host that died of SIGHUP while frozen, in the second in which the shell that had started the
 harness in the background exited. A stopped `sleep` died in the same way, so the signal came from outside the cluster.
+
+## Sixth audit
+
+0.6.0 added promises that the harness did not exercise. Each became an option, so that existing seeds draw the same requests and faults.
+
+| Promise | Choice | Alternative |
+|---|---|---|
+| `/v1/responses` | The history keeps its events, and the checker converts them to chat chunks | A second set of rules would duplicate every one |
+| Autoscaling | The harness is the provider, so the fault log stays known | `faults.record` against `up --autoscale` passed too, but allowed 6,786 unbilled tokens instead of 249 |
+| Migration | Repeated stops of 60 ms, below the 0.2 s at which a gateway suspects an orchestrator. Eight such faults caused 22 failovers | A `freeze` causes a replay without a second session |
+
+### Findings
+
+Scripted scenarios under load covered caps, deletion, archiving, two clusters, restores across releases, and the loss of 42 of 44 expert hosts.
+
+| Finding | Outcome |
+|---|---|
+| A stream's `insufficient_quota` was not retryable, but the same error in its record was | Fixed (16b5a79) |
+| A cap took effect after 7.3 s instead of 4 s, during an import of 100,000 tenants | An import is limited to 10,000 (16b5a79). The delay is then at most 2.3 s |
+| A changed test left `needed_orchestrator_count` without any | Tested (7da6bd8) |
+| A resume has no priority over its tenant's new requests at `max_streams`, so five were refused for 240 s | Open. The rule is unchanged |
+
+### Wrong guesses
+
+- `long` accepted 227,574 requests, and 372,574 with 0.5.0, which looked like a regression. Side by side for 10 s without faults, 0.5.0 and 2291cca
+  accepted 9,054 and 9,045 at 980 requests/s, and passed every time rule. Overloaded, they accepted 10,963 and 10,910, then 12,353 and 12,422.
+  They were not compared under faults.
+- The first autoscaling run had one `crash`. It was again the SIGHUP that a frozen process gets when the starting shell exits.
+
+### Earlier results
+
+These runs were not repeated for 0.6.0.
+
+#### The long run and `standard`
+
+Each command ran once, at commit 2ec08ac, on an AMD EPYC VM with 32 vCPUs. Builds and the test suite ran beside them,
+so the cores were not idle, as the time rules require. **`long` failed**, and has not been repeated on an idle machine.
+The causes of its `unexpected_status` and `underbilled` violations are fixed, and covered by `test_http_limits.py` and `client_socket_test.cc`.
+
+```sh
+run_faults() { PYTHONPATH=tests nice -n -10 unshare --net python3 -m faults.run --fault-interval 2 "$@"; }
+STANDARD="--preset standard --prompts long --server-cores 0-15 --nodes 2 --client-processes 2 --idle-timeout 10"
+
+run_faults --output-directory long --seed 41 --fault-count 205 --rate 980 --client-processes 16 \
+  --expert-hosts 3 --time-bounds
+run_faults --output-directory timed --seed 44 $STANDARD --rate 7 --time-bounds
+run_faults --output-directory full --seed 42 $STANDARD --rate 25 \
+  --orchestrator-flag=--kv-memory=192MiB --orchestrator-flag=--prefix-cache-fraction=0.75
+```
+
+| | `long` | `timed` | `full` |
+|---|---|---|---|
+| Model; gateways, orchestrators and expert hosts | `tiny`; three each | `standard`; two each, pinned | The same |
+| Duration of the load | 11 minutes | 3 minutes | 2.5 minutes |
+| Faults | 205 | 47, one of each type | The same |
+| Highest use of KV memory | 2% | 1% | 100% |
+| Requests sent; accepted | 634,828; 372,574 | 1,206; 1,048 | 3,467; 2,710 |
+| Tokens compared with the reference | 8,001,172 | 18,772 | 49,639 |
+| Violations of rules that measure no time | **3,158** | **0** | **0** |
+| Violations of time rules | **122** | **0** | Not checked: they allow no refusal for KV memory |
+| Overloaded seconds | 522 of 664 | 81 of 181 | |
+| Load average | 23 to 75, with no idle core for 3 minutes | 13 to 38 | 40 to 62 |
+
+| Rule that `long` violated | Count | What happened |
+|---|---|---|
+| `unexpected_status` | 3,157 | Lookups and cancel calls got the 429 of the [limit on queries in progress](../docs/limits.md#http-limits), which the rule does not allow |
+| `underbilled`, `checkpoint age` | 1 each | A client stopped reading and cancelled, and the gateway reset its connection. It received 23 tokens and was billed 17, with no fault of that gateway or the ledger |
+| `refused_without_overload` | 38 | A 503 outside the overloaded seconds |
+| Other time rules | 83 | The bold times below |
+
+| Longest time | Limit | `long` | `timed` |
+|---|---|---|---|
+| Gap during a fault of an expert host, a controller, PostgreSQL or another gateway | 0.5 s | **2.3 s** | 0.45 s |
+| Gap; first token during a fault of an orchestrator | 5 s | 3.8 s; 4.6 s | 1.0 s; 1.7 s |
+| First token with the allowance for overload | 5 s | 4.4 s | 1.8 s |
+| Any other first token of a new request | 1 s, or more for a long prompt | **4.5 s** | 0.37 s |
+| First token of a resume; its replay; the end of a pause | 5 s | 4.8 s; 2.1 s; 2.7 s | 0.46 s; 0.43 s; 0.18 s |
+| Status; the same if the ledger was unreachable | 5 s; 11 s | **11.8 s; 11.7 s** | 1.6 s; 5.1 s |
+| Without an event or keep-alive comment | 2.5 s | **2.52 s** | 2.0 s |
+| Until a lost gateway's requests are `failed` | 30 s | 15 s | 7.1 s |
+| Until a standby controller leads | 5 s | 1.2 s | Not measured |
+| From a cancel call to the end of the stream | 1 s | **2.2 s** | 0.10 s |
+| Until a disconnect or cancel has freed the KV memory, on an idle cluster | 1 s, reported within 0.25 s | 0.23 s | 0.26 s |
+| From the end of the last response until no weights or prefixes are resident | `--idle-timeout` plus 1 s | 59.8 s of 61 s | 10.2 s of 11 s |
+
+The rates of `long` and `timed` are 70% of the highest that passed every rule with one node fewer of each role and
+no faults, at commit 984b763 (`--seed 40 --time-bounds --faults`):
+
+| For | Further flags | Passed, requests/s | Failed |
+|---|---|---|---|
+| `long` | `--nodes 2 --duration 12 --idle-timeout 8` | 1,200; 1,400 | 1,500, with 11% steal time; 1,600 |
+| `timed` | `--nodes 1 --server-cores 0-7 --duration 25` | 10 | 15 |
+
+#### Losing an orchestrator of `standard`
+
+`moeserve up --tenants 400 --orchestrators 3 --expert-hosts 2 --no-restart` on a VM with 8 vCPUs passed
+`moeserve bench --search` at 13.8 requests/s of `peak` with one orchestrator dead. At 70% of that
+(`--rate 9.6 --warm-up 15 --duration 25`), one of the three gets a signal. Each cell has two runs.
+
+| Signal | Longest gap (limit 5 s) | Longest first token | Good requests |
+|---|---|---|---|
+| SIGKILL | 1.1 s; 1.4 s | 2.3 s; 1.4 s | 92.7%; 94.8% |
+| SIGSTOP | 2.3 s; 3.7 s | 2.7 s; 3.5 s | 92.3%; 90.5% |
