@@ -24,6 +24,7 @@ from pathlib import Path
 from faults.client import RequestDriver
 from faults.connection import BlockingClient
 from faults.conversations import Conversations
+from faults.ledger_checks import sum_counter
 from faults.node_checks import list_active_nodes
 from faults.samples import Sampler
 from faults.workload import (BEHAVIOR_WEIGHTS, PROMPT_WEIGHTS, TENANT_LIMITS,
@@ -34,6 +35,7 @@ from harness.program import wait_until
 LOAD_FRACTION = 0.7
 LOW_RATE_FRACTION = 0.05
 SETTLEMENT_TIMEOUT_SECONDS = 90
+REPORT_DELAY_SECONDS = 0.6  # Over two heartbeat intervals.
 REJOIN_TIMEOUT_SECONDS = 30
 CLIENT_STALL_SECONDS = 0.05
 # Heartbeats carry the counters, and an outcome other than [DONE] may take 1 s to be billed.
@@ -78,6 +80,19 @@ def list_gateway_processes(cluster):
 def get_status(cluster):
     status = call_any_gateway(cluster, cluster["admin_key"], "GET", "/admin/status")
     return {"nodes": status["nodes"]}
+
+
+def get_idle_status(cluster):
+    """Waits until heartbeats have reported the expert calls of all earlier requests."""
+    previous_count = None
+    for _ in range(20):  # A cluster with other clients is never idle.
+        status = get_status(cluster)
+        count = sum_counter(status, "expert_host", "expert_calls_total")
+        if count == previous_count:
+            break
+        previous_count = count
+        time.sleep(REPORT_DELAY_SECONDS)
+    return status
 
 
 def create_tenants(cluster):
@@ -180,7 +195,7 @@ def record_history(arguments, cluster, api_keys, inject_faults=lambda: None):
     inject_faults() runs during the load, and returns the fault log.
     """
     run = {"gateway_count": len(list_gateway_processes(cluster)),
-           "status_before": get_status(cluster),
+           "status_before": get_idle_status(cluster),
            "is_uninterrupted": set(arguments.behaviors) <= UNINTERRUPTED_BEHAVIORS,
            "start_time": time.time() + 1}
     context = multiprocessing.get_context("spawn")
