@@ -34,3 +34,9 @@ cache hits for conversations, whose turns reach any gateway. Forwarding a tenant
 - The controller asked for 136 to 177 workers during the third load. Whether that many would pass is not known.
 
 The five-minute window and the surge were not run at this size.
+
+## Power loss on 16 machines
+
+After the autoscaled ramp of cbfc4e8, at 42 requests/s: the host of the primary, a gateway and the leading controller lost power and its unsynced writes.
+Then another ledger host and a worker were cut off for 25 s. Then all three ledger hosts and both gateways lost power together. Every request was good again 46 s after that.
+The load generator found no violation in 3.5 million tokens and 11,599 resumes; it compared 1,500 streams with the reference.
