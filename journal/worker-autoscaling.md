@@ -62,3 +62,9 @@ requests/s for 12 workers, although four served 31. The "3× overload" was then 
 
 One worker of slack and rounding cost 1.5 workers, 12% of a cluster of 12, and the delays about 5%. So 60% of the core-hours is marginal at
 12 workers and out of reach at 5. Expert memory hardly follows the machines below 24 workers, since any load takes three copies.
+
+## On quiet machines
+
+The 14-worker day on a quiet VM was 99.7% good, against 92% on the busy machine, and took 68% of the core-hours, against 63%. It still changed size
+three times under constant load. On 16 VMs, the load read 5.0 workers at 29 requests/s during a ramp, and 7.7 to 9.0 at a steady 42, where 14 workers pass at
+about 56. So the estimate is 15 to 30% low between machines.
