@@ -11,6 +11,8 @@ void RetainFreedHeapMemory() {
   mallopt(M_TOP_PAD, 32 << 20);
 }
 
+void MapLargeBuffersSeparately() { mallopt(M_MMAP_THRESHOLD, 256 << 10); }
+
 void UseSingleHeapArena() { mallopt(M_ARENA_MAX, 1); }
 
 void ReleaseFreedHeapMemory() { malloc_trim(0); }

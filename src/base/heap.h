@@ -8,6 +8,10 @@ namespace moeserve {
 // Call it before starting threads.
 void RetainFreedHeapMemory();
 
+// Makes malloc map each large buffer separately, so that only its written pages
+// are resident, and only until it is freed. Call it before starting threads.
+void MapLargeBuffersSeparately();
+
 // Makes all threads allocate from one arena, which unlike the others can be
 // trimmed completely. For processes in which few threads allocate often.
 void UseSingleHeapArena();

@@ -17,7 +17,11 @@ struct Flags {
 };
 
 absl::Status RunExpertHost(const Flags& flags) {
-  RetainFreedHeapMemory();
+  if (flags.host.memory_budget > 0) {
+    MapLargeBuffersSeparately();
+  } else {
+    RetainFreedHeapMemory();
+  }
   UseSingleHeapArena();
   ASSIGN_OR_RETURN(const auto store,
                    ExpertStore::Open(flags.node.model_directory));
