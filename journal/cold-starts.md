@@ -103,3 +103,9 @@ first token is bound by how well the loads keep seven cores busy. Alternating ru
 
 The breadth of the waiting call now also decides what is prefetched. Before, one slow load with no
 history loaded the whole model, even for a prompt that needed a quarter of it.
+
+## The heap of a host with a memory budget
+
+The peak of a host with a budget of 100 MiB twice exceeded the allowed 32 MiB of overhead, by 8 kB, beside the other tests. Alone it was
+28.7 to 30.5 MiB, against 27.9 to 29.8 in 0.5.0. I guessed that the new monitoring server was the cause, but idle memory was equal; the cause is not known.
+Mapping buffers from 256 KiB separately gave 26.2 to 27.3 MiB, against 28.7 to 29.7 beside it, in four runs each. Its cost in speed is not measured.
