@@ -22,7 +22,7 @@ struct BodyJob {
   std::function<void()> work;
   // Returns true if the tenant's quota pays for the request.
   std::function<bool()> on_done;
-  // Runs instead of both.
+  // Runs instead of both, or instead of `on_done` if `work` throws.
   std::function<void(const HttpResponse&)> on_refusal;
 };
 

@@ -3,20 +3,17 @@
 #include <boost/asio/post.hpp>
 #include <utility>
 
+#include "base/catch_exceptions.h"
 #include "gateway/http_responses.h"
 #include "gateway/request_errors.h"
 
 namespace moeserve {
-namespace {
 
-// Returns the CPU time of the work.
-Duration RunWork(const BodyJob& job) {
+BodyWorker::WorkResult BodyWorker::RunWork(const BodyJob& job) {
   const Duration start_time = GetThreadCpuTime();
-  job.work();
-  return GetThreadCpuTime() - start_time;
+  absl::Status status = CatchExceptions(job.work);
+  return {std::move(status), GetThreadCpuTime() - start_time};
 }
-
-}  // namespace
 
 void BodyWorker::Submit(BodyJob job) {
   const TimePoint now = Clock::now();
@@ -68,10 +65,10 @@ void BodyWorker::DispatchJobs() {
 
 void BodyWorker::StartJob(Thread& thread) {
   const auto run_task = [this, &thread](int /*task_index*/) {
-    const Duration cpu_time = RunWork(*thread.running_job);
-    boost::asio::post(event_loop_, [this, &thread, cpu_time] {
+    const WorkResult result = RunWork(*thread.running_job);
+    boost::asio::post(event_loop_, [this, &thread, result] {
       scheduler_.ReleaseJob(*thread.running_job);
-      FinishJob(*thread.running_job, cpu_time);
+      FinishJob(*thread.running_job, result);
       thread.running_job.reset();
       DispatchJobs();
     });
@@ -79,9 +76,10 @@ void BodyWorker::StartJob(Thread& thread) {
   thread.pool.Submit({.task_count = 1, .run_task = run_task});
 }
 
-void BodyWorker::FinishJob(const BodyJob& job, Duration cpu_time) {
-  const bool is_paid = job.on_done();
-  scheduler_.RecordCpuTime(job.tenant, cpu_time, is_paid, Clock::now());
+void BodyWorker::FinishJob(const BodyJob& job, const WorkResult& result) {
+  if (!result.status.ok()) job.on_refusal(MakeJsonResponse(result.status));
+  const bool is_paid = result.status.ok() && job.on_done();
+  scheduler_.RecordCpuTime(job.tenant, result.cpu_time, is_paid, Clock::now());
 }
 
 }  // namespace moeserve

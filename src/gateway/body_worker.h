@@ -30,15 +30,21 @@ class BodyWorker {
                     std::function<HttpResponse()> make_response);
 
  private:
+  struct WorkResult {
+    absl::Status status;
+    Duration cpu_time;
+  };
+
   struct Thread {
     Priority priority;
     std::optional<BodyJob> running_job;
     TaskPool pool{1, "parser"};
   };
 
+  static WorkResult RunWork(const BodyJob& job);
   void DispatchJobs();
   void StartJob(Thread& thread);
-  void FinishJob(const BodyJob& job, Duration cpu_time);
+  void FinishJob(const BodyJob& job, const WorkResult& result);
 
   boost::asio::io_context& event_loop_;
   boost::asio::steady_timer wake_timer_;

@@ -10,6 +10,7 @@
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_join.h"
+#include "base/catch_exceptions.h"
 #include "base/crypto.h"
 #include "gateway/http_responses.h"
 #include "gateway/request_errors.h"
@@ -97,8 +98,8 @@ void Router::AddRoute(std::string method, std::string pattern, Access access,
 void Router::Dispatch(HttpRequest request,
                       std::shared_ptr<HttpExchange> exchange) const {
   HttpCall call{.request = std::move(request), .exchange = std::move(exchange)};
-  absl::StatusOr<RequestTarget> target =
-      RequestTarget::Parse(call.request.target);
+  absl::StatusOr<RequestTarget> target = CatchExceptions(
+      [&] { return RequestTarget::Parse(call.request.target); });
   if (!target.ok()) return call.SendError(ToApiError(target.status()));
   call.target = *std::move(target);
 

@@ -8,6 +8,7 @@
 namespace moeserve {
 
 struct HttpLimits {
+  // Of the request line and the headers together, and of a trailer.
   size_t max_header_bytes = size_t{16} << 10;
   size_t max_body_bytes = size_t{2} << 20;
   // Incomplete requests and unsent responses of all connections.

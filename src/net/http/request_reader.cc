@@ -2,10 +2,13 @@
 
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
+#include <optional>
 #include <utility>
 
+#include "absl/status/statusor.h"
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
+#include "base/catch_exceptions.h"
 
 namespace moeserve {
 namespace {
@@ -27,7 +30,24 @@ RequestReader::Invalid DescribeError(const boost::system::error_code& error,
 
 }  // namespace
 
-struct RequestReader::Parser : http::request_parser<http::string_body> {};
+struct RequestReader::Parser : http::request_parser<http::string_body> {
+  // Copied at the end of the head, because Beast merges trailers into it.
+  std::optional<Complete> head;
+
+  void CopyHead() {
+    const auto& message = get();
+    head = {.request = {.method = message.method_string(),
+                        .target = message.target()},
+            .supports_chunks = message.version() >= 11,
+            .is_keep_alive = message.keep_alive()};
+    for (const auto& field : message) {
+      absl::AsciiStrToLower(
+          &head->request.headers
+               .emplace_back(field.name_string(), field.value())
+               .first);
+    }
+  }
+};
 
 RequestReader::RequestReader(const HttpLimits& limits) : limits_(limits) {}
 
@@ -40,6 +60,14 @@ void RequestReader::Reset() {
 }
 
 RequestReader::Result RequestReader::Parse() {
+  absl::StatusOr<Result> result = CatchExceptions(
+      [this]() -> absl::StatusOr<Result> { return ParseInput(); });
+  if (result.ok()) return *std::move(result);
+  return Invalid{500, absl::StrCat("cannot parse the HTTP request: ",
+                                   result.status().message())};
+}
+
+RequestReader::Result RequestReader::ParseInput() {
   if (!parser_) {
     // RFC 9112 section 2.2: empty lines may precede a request.
     input_.erase(0, input_.find_first_not_of("\r\n"));
@@ -57,16 +85,22 @@ RequestReader::Result RequestReader::Parse() {
         (rest == "0\r\n" || rest == "0\r\n\r")) {
       break;
     }
-    rest.remove_prefix(parser_->put(boost::asio::buffer(rest), error));
+    // Beast applies its limit to each piece of the head and not to a chunk
+    // header or trailer, and it throws on a field of 64 KiB.
+    const size_t max_size =
+        limits_.max_header_bytes - (parser_->head ? 0 : parsed_size_);
+    const size_t size =
+        parser_->put(boost::asio::buffer(rest, max_size), error);
+    if (error == http::error::need_more && rest.size() >= max_size) {
+      error = http::error::header_limit;
+    }
+    rest.remove_prefix(size);
+    parsed_size_ += size;
+    if (parser_->is_header_done() && !parser_->head) parser_->CopyHead();
   }
-  parsed_size_ += input_.size() - rest.size();
   input_.erase(0, input_.size() - rest.size());
 
   if (parser_->is_done()) return TakeRequest();
-  if (error == http::error::need_more &&
-      input_.size() > limits_.max_header_bytes) {
-    error = http::error::header_limit;  // A chunk header or a trailer.
-  }
   if (error && error != http::error::need_more) {
     return DescribeError(error, limits_);
   }
@@ -80,17 +114,8 @@ RequestReader::Result RequestReader::Parse() {
 }
 
 RequestReader::Result RequestReader::TakeRequest() {
-  auto& message = parser_->get();
-  Complete complete{.request = {.method = message.method_string(),
-                                .target = message.target(),
-                                .body = std::move(message.body())},
-                    .supports_chunks = message.version() >= 11,
-                    .is_keep_alive = message.keep_alive()};
-  for (const auto& field : message) {
-    absl::AsciiStrToLower(&complete.request.headers
-                               .emplace_back(field.name_string(), field.value())
-                               .first);
-  }
+  Complete complete = *std::move(parser_->head);
+  complete.request.body = std::move(parser_->get().body());
   parser_.reset();
   parsed_size_ = 0;
   input_.shrink_to_fit();

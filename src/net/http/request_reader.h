@@ -51,6 +51,7 @@ class RequestReader {
  private:
   struct Parser;
 
+  Result ParseInput();
   Result TakeRequest();
 
   const HttpLimits& limits_;

@@ -91,5 +91,48 @@ TEST_F(RequestReaderTest, RefusesInvalidAndOversizedRequests) {
   }
 }
 
+TEST_F(RequestReaderTest, RefusesLongTrailerThatIsCompleteInOneRead) {
+  for (const size_t value_size : {300, 70'000}) {
+    reader_.Reset();
+    Parse("PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nX: x");
+
+    const auto result = Parse(std::string(value_size, 'x') + "\r\n\r\n");
+
+    EXPECT_EQ(std::get<Invalid>(result).status, 431);
+  }
+}
+
+TEST_F(RequestReaderTest, IgnoresTrailerFields) {
+  const auto complete = std::get<Complete>(
+      Parse("PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+            "0\r\nAuthorization: x\r\n\r\n"));
+
+  EXPECT_EQ(complete.request.GetHeader("authorization"), "");
+}
+
+TEST_F(RequestReaderTest, LimitsWholeHeadAtEveryReadSize) {
+  std::string start = "GET /" + std::string(80, 'x') + " HTTP/1.1\r\n";
+  for (int index = 0; index < 10; ++index) start += "A: b\r\n";
+  start += "X: ";
+  for (const size_t head_size : {200, 201}) {
+    const std::string head =
+        start + std::string(head_size - start.size() - 4, 'x') + "\r\n\r\n";
+    for (size_t read_size = 1; read_size <= head_size; ++read_size) {
+      reader_.Reset();
+      RequestReader::Result result;
+      for (size_t offset = 0;
+           offset < head_size && !std::holds_alternative<Invalid>(result);
+           offset += read_size) {
+        result = Parse(head.substr(offset, read_size));
+      }
+      if (head_size == limits_.max_header_bytes) {
+        EXPECT_TRUE(std::holds_alternative<Complete>(result)) << read_size;
+      } else {
+        EXPECT_EQ(std::get<Invalid>(result).status, 431) << read_size;
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace moeserve
