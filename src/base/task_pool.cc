@@ -2,11 +2,13 @@
 
 #include <immintrin.h>
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <future>
 #include <utility>
 
+#include "base/catch_exceptions.h"
 #include "base/core_arbiter.h"
 
 namespace moeserve {
@@ -94,18 +96,25 @@ TaskPool::TaskPool(const ThreadOptions& options, std::string thread_name)
     : worker_count_(options.GetWorkerCount()),
       thread_name_(std::move(thread_name)),
       arbiter_(std::make_unique<CoreArbiter>(options)) {
-  StartThreads();
+  if (!StartThreads()) Drain();
 }
 
 TaskPool::~TaskPool() { Drain(); }
 
-void TaskPool::StartThreads() {
-  if (is_started_.exchange(true)) return;
-  threads_.reserve(worker_count_);
-  for (int index = 0; index < worker_count_; ++index) {
-    threads_.emplace_back([this, index] { RunWorker(index); });
-    pthread_setname_np(threads_.back().native_handle(), thread_name_.c_str());
+bool TaskPool::StartThreads() {
+  if (is_started_.exchange(true)) return true;
+  const absl::Status status = CatchExceptions([this] {
+    threads_.reserve(worker_count_);
+    for (int index = 0; index < worker_count_; ++index) {
+      threads_.emplace_back([this, index] { RunWorker(index); });
+      pthread_setname_np(threads_.back().native_handle(), thread_name_.c_str());
+    }
+  });
+  if (!std::exchange(has_start_failed_, !status.ok()) && !status.ok()) {
+    spdlog::error("cannot create {} {} threads; running their jobs inline: {}",
+                  worker_count_, thread_name_, std::string(status.message()));
   }
+  return status.ok();
 }
 
 void TaskPool::Drain() {
@@ -140,7 +149,7 @@ void TaskPool::RunInline(Job job) {
 }
 
 void TaskPool::Enqueue(Job job, bool is_first) {
-  if (!is_started_) StartThreads();
+  const bool has_threads = is_started_ || StartThreads();
   arbiter_->RecordSubmission(last_job_time_ = Clock::now());
   if (job.priority == Priority::kUrgent) ++unfinished_urgent_job_count_;
   auto queued_job = std::make_shared<QueuedJob>(std::move(job));
@@ -151,6 +160,8 @@ void TaskPool::Enqueue(Job job, bool is_first) {
     jobs.insert(is_first ? jobs.begin() : jobs.end(), std::move(queued_job));
     UpdateQueues();
   }
+  // The arbiter assigns cores to all workers, so a part of them cannot serve.
+  if (!has_threads) return Drain();
   arbiter_->WakeWorkers(queued_task_count_);
 }
 

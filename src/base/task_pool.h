@@ -20,7 +20,8 @@ class CoreArbiter;
 
 // Runs jobs on a fixed set of threads. The
 // tasks of a job start in index order. There is no barrier: a thread that finds
-// no unclaimed task in one job continues with the next. Thread-safe.
+// no unclaimed task in one job continues with the next. While the threads
+// cannot be created, a job runs on the thread that submits it. Thread-safe.
 class TaskPool final : public Executor {
  public:
   // There can be at most CPU_SETSIZE threads.
@@ -73,7 +74,8 @@ class TaskPool final : public Executor {
   struct QueuedJob;
 
   void Enqueue(Job job, bool is_first);
-  void StartThreads();
+  // Returns false if a thread cannot be created. Call Drain() then.
+  bool StartThreads();
   void RunWorker(int worker_index);
   // Returns the first job of at least `lowest_priority` with a task to start.
   std::shared_ptr<QueuedJob> FindJob(Priority lowest_priority);
@@ -91,6 +93,7 @@ class TaskPool final : public Executor {
   const std::unique_ptr<CoreArbiter> arbiter_;
   std::vector<std::thread> threads_;
   std::atomic<bool> is_started_ = false;
+  bool has_start_failed_ = false;
   alignas(64) std::mutex mutex_;
   ByPriority<std::deque<std::shared_ptr<QueuedJob>>> jobs_;
   // Repeatable jobs whose tasks have all started.

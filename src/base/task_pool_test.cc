@@ -3,8 +3,10 @@
 #include <atomic>
 #include <future>
 #include <memory>
+#include <thread>
 #include <vector>
 
+#include "base/thread_failure_testing.h"
 #include "gmock/gmock.h"
 
 namespace moeserve {
@@ -168,6 +170,23 @@ TEST(TaskPoolTest, CompletesAfterLastTask) {
   }
 
   EXPECT_EQ(count_at_completion, 100);
+}
+
+TEST(TaskPoolTest, RunsJobsInlineWhileThreadsCannotBeCreated) {
+  TaskPool pool(2, "test");
+  const auto get_task_thread_id = [&] {
+    std::thread::id id;
+    pool.RunAndWait(1, [&](int) { id = std::this_thread::get_id(); });
+    return id;
+  };
+  pool.Drain();
+  {
+    const ScopedThreadCreationFailure failure;
+    EXPECT_EQ(get_task_thread_id(), std::this_thread::get_id());
+    EXPECT_EQ(get_task_thread_id(), std::this_thread::get_id());
+  }
+
+  EXPECT_NE(get_task_thread_id(), std::this_thread::get_id());
 }
 
 }  // namespace

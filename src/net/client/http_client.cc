@@ -6,6 +6,7 @@
 #include <boost/url/parse.hpp>
 
 #include "absl/strings/strip.h"
+#include "base/catch_exceptions.h"
 #include "base/status_macros.h"
 #include "net/client/client_connection.h"
 #include "net/rpc/endpoint.h"
@@ -18,6 +19,28 @@ using boost::asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr size_t kMaxBodySize = size_t{256} << 20;
+
+// Asio throws if it gets no file descriptor, and Beast on a trailer of 64 KiB.
+absl::Status ExchangeMessages(
+    const RemoteServer& server, const ClientRequest& request,
+    size_t first_address_index, Duration timeout,
+    http::response_parser<http::string_body>& parser) {
+  boost::asio::io_context event_loop;
+  ClientConnection connection(event_loop);
+  boost::beast::flat_buffer buffer;
+  error_code result = boost::asio::error::timed_out;
+  const auto on_finish = [&](error_code error) { result = error; };
+  const auto on_write = [&](error_code error) {
+    if (error) return on_finish(error);
+    connection.ReadResponse(buffer, parser, on_finish);
+  };
+  connection.Connect(server, first_address_index, [&](error_code error) {
+    if (error) return on_finish(error);
+    connection.WriteRequest(request, on_write);
+  });
+  event_loop.run_for(timeout);
+  return result ? absl::UnavailableError(result.message()) : absl::OkStatus();
+}
 
 }  // namespace
 
@@ -77,27 +100,18 @@ absl::StatusOr<json::value> FetchJson(const RemoteServer& server,
                                       const ClientRequest& request,
                                       size_t first_address_index,
                                       Duration timeout) {
-  boost::asio::io_context event_loop;
-  ClientConnection connection(event_loop);
-  boost::beast::flat_buffer buffer;
   http::response_parser<http::string_body> parser;
   parser.body_limit(kMaxBodySize);
-  error_code result = boost::asio::error::timed_out;
-  const auto on_finish = [&](error_code error) { result = error; };
-  const auto on_write = [&](error_code error) {
-    if (error) return on_finish(error);
-    connection.ReadResponse(buffer, parser, on_finish);
-  };
-  connection.Connect(server, first_address_index, [&](error_code error) {
-    if (error) return on_finish(error);
-    connection.WriteRequest(request, on_write);
+  const absl::Status status = CatchExceptions([&] {
+    return ExchangeMessages(server, request, first_address_index, timeout,
+                            parser);
   });
-  event_loop.run_for(timeout);
 
   const std::string url = (server.has_tls ? "https://" : "http://") +
                           server.authority + std::string(request.target());
-  if (result) {
-    return absl::UnavailableError(fmt::format("{}: {}", url, result.message()));
+  if (!status.ok()) {
+    return absl::UnavailableError(
+        fmt::format("{}: {}", url, std::string(status.message())));
   }
   const auto& response = parser.get();
   if (http::to_status_class(response.result()) !=

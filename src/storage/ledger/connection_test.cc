@@ -7,6 +7,7 @@
 #include <future>
 
 #include "absl/strings/str_replace.h"
+#include "base/thread_failure_testing.h"
 #include "storage/ledger/ledger_fixture_testing.h"
 #include "storage/ledger/schema.h"
 
@@ -35,6 +36,17 @@ TEST_F(PostgresConnectionTest, DoesNotWaitForASilentHost) {
 
   ASSERT_OK(connection);
   EXPECT_TRUE(connection->ExecuteScript("SELECT 1").ok());
+}
+
+TEST_F(PostgresConnectionTest, ConnectsWhileThreadsCannotBeCreated) {
+  const std::string url = GetUrlWithSilentHost();
+  silent_host_.close();
+  const ScopedThreadCreationFailure failure;
+
+  auto connection = postgres::Connection::Open(url, "test");
+
+  ASSERT_OK(connection);
+  EXPECT_OK(connection->ExecuteScript("SELECT 1"));
 }
 
 TEST_F(PostgresConnectionTest, ReportsTheErrorOfEveryHost) {

@@ -5,6 +5,7 @@
 
 #include "absl/strings/str_join.h"
 #include "absl/strings/str_split.h"
+#include "base/catch_exceptions.h"
 
 namespace moeserve::postgres {
 namespace {
@@ -30,17 +31,19 @@ std::vector<ConnectionSettings> SplitByHost(ConnectionSettings settings) {
 }  // namespace
 
 PrimarySearch::PrimarySearch(const ConnectionSettings& settings) {
-  for (ConnectionSettings& host : SplitByHost(settings)) {
-    threads_.emplace_back(
-        [this, host = std::move(host)] { ConnectToHost(host); });
+  for (const ConnectionSettings& host : SplitByHost(settings)) {
+    ++host_count_;
+    const auto connect = [this, host] { ConnectToHost(host); };
+    if (!CatchExceptions([&] { threads_.emplace_back(connect); }).ok()) {
+      connect();
+    }
   }
 }
 
 absl::StatusOr<ConnectionHandle> PrimarySearch::WaitForConnection() {
   std::unique_lock lock(mutex_);
-  attempt_finished_.wait(lock, [this] {
-    return has_succeeded_ || errors_.size() == threads_.size();
-  });
+  attempt_finished_.wait(
+      lock, [this] { return has_succeeded_ || errors_.size() == host_count_; });
   if (has_succeeded_) return std::move(connection_);
   return absl::UnavailableError(absl::StrJoin(errors_, " "));
 }

@@ -22,6 +22,7 @@ using ConnectionSettings = std::map<std::string, std::string>;
 
 // Connects to all hosts of a connection string at once. libpq alone tries them
 // in order, so a lost host would delay every connection by `connect_timeout`.
+// A host whose thread cannot be created is tried by the constructor itself.
 // The destructor waits for the attempts that are still running.
 class PrimarySearch {
  public:
@@ -38,6 +39,7 @@ class PrimarySearch {
   std::condition_variable attempt_finished_;
   ConnectionHandle connection_{nullptr, &PQfinish};
   bool has_succeeded_ = false;
+  size_t host_count_ = 0;
   std::vector<std::string> errors_;
   std::vector<std::jthread> threads_;
 };
