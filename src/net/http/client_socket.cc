@@ -2,6 +2,7 @@
 
 #include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
@@ -69,6 +70,11 @@ bool ClientSocket::Read(std::string& data) {
   const bool is_open = tls_->Decrypt(received, data, unsent_);
   Flush();
   return is_open;
+}
+
+bool ClientSocket::HasClientClosed() {
+  pollfd request{.fd = socket_.native_handle(), .events = POLLRDHUP};
+  return poll(&request, 1, /*timeout=*/0) > 0;
 }
 
 uint64_t ClientSocket::Write(std::string_view data, bool is_last) {
@@ -151,12 +157,15 @@ bool ClientSocket::TryStopTransmission() {
   return action == kReset;
 }
 
-void ClientSocket::Close(bool should_reset) {
+void ClientSocket::SetResetOnClose(bool should_reset) {
   boost::system::error_code ignored_error;
-  if (should_reset) {
-    socket_.set_option(boost::asio::socket_base::linger(true, 0),
-                       ignored_error);
-  }
+  socket_.set_option(boost::asio::socket_base::linger(should_reset, 0),
+                     ignored_error);
+}
+
+void ClientSocket::Close(bool should_reset) {
+  if (should_reset) SetResetOnClose(true);
+  boost::system::error_code ignored_error;
   socket_.close(ignored_error);
   DiscardWrites();
 }

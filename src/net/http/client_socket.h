@@ -29,6 +29,9 @@ class ClientSocket {
   // false if the client has closed or reset the connection.
   bool Read(std::string& data);
 
+  // Returns true if a FIN or a reset has arrived, even behind unread bytes.
+  bool HasClientClosed();
+
   // Sends what the kernel takes and buffers the rest. Returns the end offset.
   // A failure shows in the next Read(). With `is_last`, also calls
   // ShutdownWrite() unless bytes remain buffered.
@@ -46,6 +49,9 @@ class ClientSocket {
   // Returns true if the delivered offset is final, provided that a reset
   // follows at once. Otherwise, write nothing more and call it again later.
   bool TryStopTransmission();
+
+  // Makes any close a reset, including the kernel's when the process dies.
+  void SetResetOnClose(bool should_reset);
 
   // Discards all unsent bytes if `should_reset`.
   void Close(bool should_reset);

@@ -20,7 +20,7 @@ constexpr Duration kLingerTimeout = std::chrono::seconds(5);
 // An acknowledgement raises no event, so it is polled with backoff.
 constexpr Duration kMinDeliveryPollDelay = std::chrono::microseconds(250);
 constexpr Duration kMaxDeliveryPollDelay = std::chrono::milliseconds(50);
-constexpr int kChecksPerSendTimeout = 4;
+constexpr Duration kClosePollInterval = std::chrono::milliseconds(200);
 constexpr std::string_view kLineEnd = "\r\n";
 
 // Returns `data` as a chunk. The result is reused by the next call, so that a
@@ -38,7 +38,8 @@ HttpConnection::HttpConnection(HttpServer& server, tcp::socket socket)
     : server_(server),
       socket_(std::move(socket), server.tls_context_),
       reader_(server.limits_),
-      delivery_timer_(socket_.socket().get_executor()) {}
+      delivery_timer_(socket_.socket().get_executor()),
+      close_poll_timer_(socket_.socket().get_executor()) {}
 
 void HttpConnection::Start() {
   SetState(State::kIdle);
@@ -84,7 +85,6 @@ void HttpConnection::CheckTimeout(TimePoint now) {
   if (state_ == State::kIdle || state_ == State::kLingering) {
     return Close(/*should_reset=*/false);
   }
-  deadline_ = now + limits.send_timeout / kChecksPerSendTimeout;
   const uint64_t offset = socket_.GetDeliveredOffset();
   if (offset == socket_.written_offset()) {
     stalled_offset_.reset();
@@ -97,19 +97,37 @@ void HttpConnection::CheckTimeout(TimePoint now) {
 }
 
 void HttpConnection::WaitUntilReadable() {
+  if (is_waiting_until_readable_ || !IsActive()) return;
   // Pipelined requests wait in the kernel. After a failed write, reading on is
   // how the disconnect is observed.
-  if (is_waiting_until_readable_ || !IsActive() ||
-      (reader_.GetUnparsedByteCount() > server_.limits_.max_header_bytes &&
-       !socket_.has_failed())) {
-    return;
+  if (reader_.GetUnparsedByteCount() > server_.limits_.max_header_bytes &&
+      !socket_.has_failed()) {
+    return PollForClose();
   }
   is_waiting_until_readable_ = true;
   socket_.socket().async_wait(tcp::socket::wait_read,
-                              [self = shared_from_this()](error_code) {
-                                self->is_waiting_until_readable_ = false;
-                                if (self->IsActive()) self->HandleReadable();
+                              [this, self = shared_from_this()](error_code) {
+                                if (!IsActive()) return;
+                                const auto read = [this, self] {
+                                  is_waiting_until_readable_ = false;
+                                  if (IsActive()) HandleReadable();
+                                };
+                                if (state_ == State::kResponding) return read();
+                                server_.input_queue_->AddTask(read);
                               });
+}
+
+// Asio has no event for a FIN behind unread bytes.
+void HttpConnection::PollForClose() {
+  if (std::exchange(is_polling_for_close_, true)) return;
+  close_poll_timer_.expires_after(kClosePollInterval);
+  close_poll_timer_.async_wait([this, self = shared_from_this()](error_code) {
+    is_polling_for_close_ = false;
+    if (state_ == State::kResponding && socket_.HasClientClosed()) {
+      return Abort();
+    }
+    WaitUntilReadable();
+  });
 }
 
 void HttpConnection::HandleReadable() {
@@ -175,6 +193,7 @@ void HttpConnection::ReleaseExchange() {
 void HttpConnection::FinishResponse() {
   if (IsWriteBlocked()) return SetState(State::kFlushing);
   if (!is_keep_alive_) {
+    if (!supports_chunks_) socket_.SetResetOnClose(false);
     socket_.ShutdownWrite();
     SetState(State::kLingering);
     // Such a client sends no further request (RFC 9112, section 9.6).
@@ -187,10 +206,9 @@ void HttpConnection::FinishResponse() {
   }
   SetState(State::kIdle);
   if (reader_.GetBufferedByteCount() == 0) return;
-  boost::asio::post(delivery_timer_.get_executor(),
-                    [self = shared_from_this()] {
-                      if (self->state_ == State::kIdle) self->ParseRequest();
-                    });
+  server_.input_queue_->AddTask([self = shared_from_this()] {
+    if (self->state_ == State::kIdle) self->ParseRequest();
+  });
 }
 
 void HttpConnection::Refuse(int status, const std::string& message) {
@@ -235,7 +253,12 @@ uint64_t HttpConnection::SendResponse(const HttpResponse& response) {
 }
 
 void HttpConnection::StartStream(const HttpResponse& head) {
-  if (!supports_chunks_) is_keep_alive_ = false;
+  if (!supports_chunks_) {
+    is_keep_alive_ = false;
+    // A FIN completes this response, so the kernel must send none if the
+    // process dies.
+    socket_.SetResetOnClose(true);
+  }
   if (IsConnected()) Write(FormatHead(head, std::nullopt));
 }
 

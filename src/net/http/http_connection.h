@@ -71,6 +71,7 @@ class HttpConnection
   void SetState(State state);
   bool IsActive() const { return state_ < State::kAborting; }
   void WaitUntilReadable();
+  void PollForClose();
   void HandleReadable();
   void ParseRequest();
   void Dispatch(RequestReader::Complete complete);
@@ -94,6 +95,7 @@ class HttpConnection
   size_t buffered_byte_count_ = 0;
   bool is_waiting_until_readable_ = false;
   bool is_waiting_until_writable_ = false;
+  bool is_polling_for_close_ = false;
 
   Observer* observer_ = nullptr;
   bool supports_chunks_ = true;
@@ -103,6 +105,7 @@ class HttpConnection
   bool is_response_complete_ = false;
   std::optional<uint64_t> watched_offset_;
   boost::asio::steady_timer delivery_timer_;
+  boost::asio::steady_timer close_poll_timer_;
   // The delivered offset at the last check, if bytes were outstanding then.
   std::optional<uint64_t> stalled_offset_;
   TimePoint stall_start_time_;

@@ -11,6 +11,9 @@
 namespace moeserve {
 namespace {
 
+// About two P-384 handshakes, or hundreds of requests without TLS.
+constexpr Duration kInputTimeSlice = std::chrono::milliseconds(5);
+
 Duration GetTimeoutCheckInterval(const HttpLimits& limits) {
   constexpr Duration kMaxInterval = std::chrono::seconds(1);
   return std::min({kMaxInterval, limits.idle_timeout / 4,
@@ -49,6 +52,8 @@ HttpServer::HttpServer(boost::asio::io_context& event_loop,
     : limits_(limits),
       tls_context_(std::move(tls_context)),
       handlers_(std::move(handlers)),
+      input_queue_(
+          std::make_shared<TimeSlicedQueue>(event_loop, kInputTimeSlice)),
       eviction_timer_(event_loop),
       timeout_timer_(event_loop, GetTimeoutCheckInterval(limits), [this] {
         UpdateConnectionLimit();

@@ -11,6 +11,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "net/http/http_connection.h"
+#include "net/http/time_sliced_queue.h"
 #include "net/rpc/listener.h"
 #include "net/rpc/periodic_timer.h"
 
@@ -75,6 +76,9 @@ class HttpServer {
   TlsContext tls_context_;
   const HttpHandlers handlers_;
   std::shared_ptr<Listener> listener_;
+  // The TLS handshakes, reads and dispatches of new requests. They need no API
+  // key, so a burst of them must not delay the responses in progress.
+  const std::shared_ptr<TimeSlicedQueue> input_queue_;
   absl::flat_hash_set<std::shared_ptr<HttpConnection>> connections_;
   // Oldest first.
   boost::intrusive::list<HttpConnection,

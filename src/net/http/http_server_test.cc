@@ -2,9 +2,12 @@
 
 #include <netinet/tcp.h>
 
+#include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 #include <deque>
 #include <string>
+#include <thread>
+#include <vector>
 
 #include "base/status_testing.h"
 #include "net/rpc/event_loop_testing.h"
@@ -30,6 +33,7 @@ class HttpServerTest : public testing::Test, protected HttpExchange::Observer {
                   {.on_request =
                        [this](const HttpRequest&,
                               std::shared_ptr<HttpExchange> exchange) {
+                         std::this_thread::sleep_for(request_cost_);
                          exchange->SetObserver(this);
                          exchanges_.push_back(std::move(exchange));
                        },
@@ -101,6 +105,7 @@ class HttpServerTest : public testing::Test, protected HttpExchange::Observer {
   boost::asio::io_context event_loop_;
   std::unique_ptr<HttpServer> server_;
   std::deque<std::shared_ptr<HttpExchange>> exchanges_;
+  Duration request_cost_{};
   bool is_disconnected_ = false;
   bool is_writable_ = false;
   bool is_delivered_ = false;
@@ -143,6 +148,38 @@ TEST_F(HttpServerTest, LeavesPipelinedRequestsInKernel) {
     ASSERT_LE(server_->buffered_byte_count(), kMaxBufferedBytes);
     exchange->SendResponse({.body = "end"});
     Read(client, "end");
+  }
+}
+
+TEST_F(HttpServerTest, NoticesCloseBehindPipelinedRequests) {
+  StartServer({.max_header_bytes = 100});
+  tcp::socket client = Connect(kRequest + std::string(1000, 'x'));
+  const auto exchange = TakeExchange();
+
+  client.close();
+
+  EXPECT_TRUE(RunUntil(event_loop_, [this] { return is_disconnected_; }));
+}
+
+TEST_F(HttpServerTest, RunsOtherHandlersBetweenExpensiveRequests) {
+  constexpr size_t kClientCount = 20;
+  request_cost_ = std::chrono::milliseconds(6);  // Above the time slice.
+  StartServer();
+  std::vector<tcp::socket> clients;
+  while (clients.size() < kClientCount) clients.push_back(Connect(""));
+  ASSERT_TRUE(RunUntil(event_loop_, [this] {
+    return server_->connection_count() == kClientCount;
+  }));
+  for (tcp::socket& client : clients) {
+    boost::asio::write(client, boost::asio::buffer(std::string(kRequest)));
+  }
+
+  while (exchanges_.size() < kClientCount) {
+    const size_t previous_count = exchanges_.size();
+    bool has_run = false;
+    boost::asio::post(event_loop_, [&] { has_run = true; });
+    ASSERT_TRUE(RunUntil(event_loop_, [&] { return has_run; }));
+    ASSERT_LE(exchanges_.size(), previous_count + 1);
   }
 }
 
@@ -276,6 +313,32 @@ TEST_F(HttpServerTest, DisconnectsClientThatStopsReading) {
   EXPECT_LT(exchange->GetDeliveredOffset(), offset);
   EXPECT_GE(Read(client).size(), exchange->GetDeliveredOffset());
   EXPECT_EQ(server_->buffered_byte_count(), 0);
+}
+
+TEST_F(HttpServerTest, StartsSendTimeoutAtFirstCheck) {
+  const HttpLimits limits;
+  StartServer(limits);
+  tcp::acceptor acceptor(event_loop_,
+                         {boost::asio::ip::address_v4::loopback(), 0});
+  tcp::socket client(event_loop_);
+  client.connect(acceptor.local_endpoint());
+  boost::asio::write(client, boost::asio::buffer(std::string(kRequest)));
+  const auto connection =
+      std::make_shared<HttpConnection>(*server_, acceptor.accept());
+  connection->Start();
+  const auto exchange = TakeExchange();
+  exchange->SetObserver(nullptr);  // An abort then closes at once.
+  const TimePoint start_time = Clock::now();
+  connection->CheckTimeout(start_time);
+  SetSegmentsDropped(client.native_handle(), true);
+  exchange->StartStream({});
+
+  const TimePoint stall_time = start_time + std::chrono::seconds(1);
+  connection->CheckTimeout(stall_time);
+  connection->CheckTimeout(stall_time + limits.send_timeout - kShortTimeout);
+  EXPECT_TRUE(exchange->IsConnected());
+  connection->CheckTimeout(stall_time + limits.send_timeout);
+  EXPECT_FALSE(exchange->IsConnected());
 }
 
 TEST_F(HttpServerTest, TimesOutIncompleteRequest) {

@@ -1,0 +1,82 @@
+"""Connections that are malformed, too many or cut off end alone, and visibly."""
+
+import http.client
+import http.server
+import json
+import resource
+import socket
+import threading
+import urllib.parse
+
+import psutil
+import pytest
+
+from harness.load import LONG_BODY, SHORT_BODY, kill_processes
+from harness.program import TIMEOUT_SECONDS, wait_until
+
+
+def connect(url_text):
+    url = urllib.parse.urlsplit(url_text)
+    return socket.create_connection((url.hostname, url.port), TIMEOUT_SECONDS)
+
+
+def test_trailer_of_66_kb_gets_431(client):
+    with connect(client.base_url) as connection:
+        connection.sendall(b"POST /health HTTP/1.1\r\nTransfer-Encoding: chunked\r\n"
+                           b"Expect: 100-continue\r\n\r\n0\r\nX-Trailer: " + b"x" * 15000)
+        assert connection.recv(100) == b"HTTP/1.1 100 Continue\r\n\r\n"
+        connection.sendall(b"x" * 51000 + b"\r\n\r\n")
+        response = http.client.HTTPResponse(connection)
+        response.begin()
+
+    assert response.status == 431
+    assert client.complete(SHORT_BODY).status == 200
+
+
+def test_http_1_0_stream_is_reset_when_its_gateway_dies(start_cluster):
+    cluster = start_cluster(expert_host_flag=["--fault-delay-fraction=1", "--fault-delay=0.004"])
+    client = cluster.make_client()
+    body = json.dumps(LONG_BODY | {"stream": True})
+    with connect(client.base_url) as connection, connection.makefile("rb") as response:
+        connection.sendall(f"POST /v1/completions HTTP/1.0\r\nContent-Length: {len(body)}\r\n"
+                           f"Authorization: Bearer {client.api_key}\r\n\r\n{body}".encode())
+        assert response.readline() == b"HTTP/1.1 200 OK\r\n"
+
+        kill_processes(cluster.get_pids("gateway"))
+
+        with pytest.raises(ConnectionResetError):
+            response.read()
+
+
+class LedgerMonitorHandler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(b'{"primary": "a", "members": [{"name": "a", "state": "primary"}]}')
+
+
+@pytest.fixture
+def ledger_monitor_port():
+    with http.server.HTTPServer(("127.0.0.1", 0), LedgerMonitorHandler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        yield server.server_port
+        server.shutdown()
+
+
+def test_controller_survives_polls_without_file_descriptors(ledger_monitor_port, start_cluster):
+    cluster = start_cluster(no_restart=True,
+                            controller_flag=[f"--ledger-monitors=127.0.0.1:{ledger_monitor_port}"])
+    [controller] = map(psutil.Process, cluster.get_pids("controller"))
+    admin = cluster.make_admin_client()
+
+    def has_primary(name):
+        assert controller.is_running()
+        response = admin.request("GET", "/admin/status")
+        return response.status == 200 and response.parse_json()["ledger"]["primary"] == name
+
+    wait_until(lambda: has_primary("a"), "a successful poll")
+    limits = controller.rlimit(resource.RLIMIT_NOFILE)
+    controller.rlimit(resource.RLIMIT_NOFILE, (3, limits[1]))
+    wait_until(lambda: has_primary(""), "a failed poll")
+    controller.rlimit(resource.RLIMIT_NOFILE, limits)
+    wait_until(lambda: has_primary("a"), "another successful poll")
