@@ -5,6 +5,19 @@
 #include <utility>
 
 namespace moeserve {
+namespace {
+
+constexpr char kInvalidApiKey[] = "invalid_api_key";
+constexpr char kTenantSuspended[] = "tenant_suspended";
+
+}  // namespace
+
+ApiError ConvertRequestError(const RequestError& error) {
+  if (error.code == kInvalidApiKey) return {401, error.message, error.code};
+  if (error.code == kTenantSuspended) return {403, error.message, error.code};
+  if (error.code == kInsufficientQuota) return {429, error.message, error.code};
+  return MakeUnavailableError(error.code, error.message);
+}
 
 ApiError MakeUnavailableError(std::string code, std::string message) {
   return {.http_status = 503,
@@ -91,12 +104,12 @@ std::optional<ApiError> FindAccessError(const TenantDirectory& tenants,
                                         const std::string& key_hash) {
   const Tenant* tenant = tenants.FindByKeyHash(key_hash);
   if (tenant == nullptr) {
-    return ApiError{401, "the API key is invalid or revoked",
-                    "invalid_api_key"};
+    return ConvertRequestError(
+        {kInvalidApiKey, "the API key is invalid or revoked"});
   }
   if (!tenant->is_suspended) return std::nullopt;
-  return ApiError{403, "tenant " + tenant->name + " is suspended",
-                  "tenant_suspended"};
+  return ConvertRequestError(
+      {kTenantSuspended, "tenant " + tenant->name + " is suspended"});
 }
 
 std::optional<ApiError> FindGenerationAccessError(
@@ -104,11 +117,11 @@ std::optional<ApiError> FindGenerationAccessError(
   if (auto error = FindAccessError(tenants, key_hash)) return error;
   const Tenant& tenant = *tenants.FindByKeyHash(key_hash);
   if (!tenant.is_cap_reached) return std::nullopt;
-  return ApiError{429,
-                  fmt::format("tenant {} has reached its cap for this UTC "
-                              "month: monthly_expert_calls is {}",
-                              tenant.name, tenant.monthly_expert_calls),
-                  kInsufficientQuota};
+  return ConvertRequestError(
+      {kInsufficientQuota,
+       fmt::format("tenant {} has reached its cap for this UTC "
+                   "month: monthly_expert_calls is {}",
+                   tenant.name, tenant.monthly_expert_calls)});
 }
 
 }  // namespace moeserve

@@ -13,6 +13,9 @@ namespace moeserve {
 // Returns a retryable error with HTTP status 503.
 ApiError MakeUnavailableError(std::string code, std::string message);
 
+// Returns `error` with the HTTP status and retryability that its code implies.
+ApiError ConvertRequestError(const RequestError& error);
+
 ApiError MakeDisconnectError();
 ApiError MakeSupersededError();
 ApiError MakeParserQueueError();

@@ -55,12 +55,8 @@ HttpResponse MakeCsvPage(const RequestPage& page) {
 
 json::object DescribeRecord(const RequestRecord& record) {
   json::value error;
-  if (record.status == RequestStatus::kFailed) {
-    ApiError failure =
-        MakeUnavailableError(record.error.code, record.error.message);
-    failure.retryable = failure.code != kInsufficientQuota;
-    error = json::parse(FormatErrorObject(failure));
-  }
+  if (record.status == RequestStatus::kFailed)
+    error = json::parse(FormatErrorObject(ConvertRequestError(record.error)));
   return {{"id", record.id},
           {"object", "request"},
           {"created", record.created_time},
