@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cstring>
 #include <ctime>
 #include <utility>
 
@@ -26,6 +27,20 @@ std::string HashRequest(const ParsedRequest& parsed) {
         SerializePayload({.generation = generation, .options = parsed.options});
   }
   return ComputeSha256(content);
+}
+
+// Each prompt of an array has its own record, and concurrent repeats may each
+// create a part of them. So all repeats must select the same seed.
+uint64_t SelectSeed(const ParsedRequest& parsed, TenantId tenant_id,
+                    const std::string& key, const std::string& body_hash) {
+  if (parsed.has_seed) return parsed.generations.front().sampling.seed;
+  uint64_t bits = GenerateRandomUint64();
+  if (!key.empty() && parsed.generations.size() > 1) {
+    const std::string hash =
+        ComputeSha256(fmt::format("{}\n{}\n{}", tenant_id, key, body_hash));
+    std::memcpy(&bits, hash.data(), sizeof(bits));
+  }
+  return bits >> (64 - kSeedBitCount);
 }
 
 const char* GetRequestIdPrefix(const ResponseOptions& options) {
@@ -129,13 +144,11 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
   const int prompt_count = parsed.generations.size();
   const std::string key(call.request.GetHeader("idempotency-key"));
   const std::string body_hash = key.empty() ? "" : HashRequest(parsed);
-  const uint64_t seed = parsed.has_seed
-                            ? parsed.generations.front().sampling.seed
-                            : GenerateRandomUint64() >> (64 - kSeedBitCount);
+  const uint64_t seed = SelectSeed(parsed, call.tenant.id, key, body_hash);
   const int64_t created_time = std::time(nullptr);
   const auto runners = AddResponder(call, prompt_count, parsed.options.stream);
   const PromptGroup group = MakePromptGroup(parsed);
-  for (int index = 0; index < prompt_count; ++index) {
+  const auto start_runner = [&](int index) {
     runners[index]->source().set_group(group);
     RequestContent content{
         .header = {GenerateRequestId(GetRequestIdPrefix(parsed.options)),
@@ -149,7 +162,10 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
         {key.empty() || index == 0 ? key : fmt::format("{}\n{}", key, index),
          body_hash},
         pending.arrival_time);
-  }
+  };
+  context_.ledger.GroupCalls([&] {
+    for (int index = 0; index < prompt_count; ++index) start_runner(index);
+  });
 }
 
 absl::Status GenerationEndpoints::HandleResume(HttpCall& call) {

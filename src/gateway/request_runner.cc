@@ -54,6 +54,7 @@ void RequestRunner::StartNew(RequestContent content,
                              TimePoint arrival_time) {
   arrival_time_ = arrival_time;
   content_ = std::move(content);
+  new_header_ = content_.header;
   idempotency_key_ = std::move(idempotency_key);
   source_.ReserveQuota();
   if (idempotency_key_.key.empty()) return source_.StartNew(arrival_time_);
@@ -155,6 +156,13 @@ void RequestRunner::HandleSourceChange() {
   on_change_();
 }
 
+void RequestRunner::StartClaims(
+    std::span<const std::shared_ptr<RequestRunner>> runners) {
+  runners.front()->context_.ledger.GroupCalls([runners] {
+    for (const auto& runner : runners) runner->StartClaim();
+  });
+}
+
 void RequestRunner::StartClaim() {
   is_claim_requested_ = true;
   phase_ = Phase::kClaiming;
@@ -178,6 +186,17 @@ void RequestRunner::StartClaim() {
        .payload = SerializePayload(content_),
        .key_id = key_id_},
       MakeClaimCallback(&RequestRunner::HandleAcceptance));
+}
+
+void RequestRunner::HandleClaimError(const absl::Status& status) {
+  if (!absl::IsNotFound(status) || idempotency_key_.key.empty() ||
+      phase_ != Phase::kClaiming || superseded_ownership_) {
+    return Fail(ConvertLedgerError(status));
+  }
+  // The first attempt was undone after the lookup, so the repeat replaces it.
+  is_recorded_ = false;
+  content_.header = new_header_;
+  StartClaim();
 }
 
 void RequestRunner::HandleAcceptance(const Claim& claim) {
@@ -310,6 +329,11 @@ void RequestRunner::Checkpoint(int delivered_count) {
 void RequestRunner::Settle(int delivered_count,
                            const std::optional<ApiError>& error) {
   const bool is_claiming = phase_ == Phase::kClaiming && !error_;
+  // The client gets this error as a refusal.
+  if (phase_ == Phase::kClaiming && !is_recorded_ && error &&
+      error->code != MakeDisconnectError().code) {
+    context_.ledger.WithdrawAccept(content_.header.id);
+  }
   // The client has resumed past these tokens, and its retry can skip them.
   if (is_recorded_ && phase_ < Phase::kReady && start_position_ > 0 && error &&
       error->retryable) {
@@ -404,7 +428,7 @@ Ledger::Callback<Claim> RequestRunner::MakeClaimCallback(
       if (claim.ok()) {
         (*self.*handler)(*claim);
       } else {
-        self->Fail(ConvertLedgerError(claim.status()));
+        self->HandleClaimError(claim.status());
       }
       self->on_change_();
     } else if (claim.ok() && claim->ownership) {

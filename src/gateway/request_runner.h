@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "gateway/api/error.h"
@@ -24,7 +25,7 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
  public:
   enum class Phase {
     kPreparing,  // For an admission, or for the tokens up to a resume position.
-    kPrepared,   // The ledger is unchanged. Waits for StartClaim().
+    kPrepared,   // The ledger is unchanged. Waits for StartClaims().
     kClaiming,   // For the commit, the takeover, or the end of another owner.
     kReady,      // Tokens may be delivered.
     kSettling,
@@ -50,7 +51,9 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
                 TimePoint arrival_time);
   void StartResume(const std::string& request_id, int start_position);
 
-  void StartClaim();
+  // Claims the requests of one response in one transaction.
+  static void StartClaims(
+      std::span<const std::shared_ptr<RequestRunner>> runners);
 
   // Records that `delivered_count` tokens have reached the client.
   void Checkpoint(int delivered_count);
@@ -97,6 +100,8 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   void ScheduleReread();
   void SkipRecordedTokens(const RequestRecord& record);
   void HandleSourceChange();
+  void StartClaim();
+  void HandleClaimError(const absl::Status& status);
   void HandleAcceptance(const Claim& claim);
   void HandleTakeover(const Claim& claim);
   void TakeOwnership(const Ownership& ownership);
@@ -117,6 +122,7 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   TimePoint arrival_time_ = Clock::now();
   std::function<void()> on_change_;
   RequestContent content_;
+  ResponseHeader new_header_;  // Of StartNew(); a record replaces `content_`.
   std::string key_id_;
   IdempotencyKey idempotency_key_;
   TokenSource source_;

@@ -49,9 +49,8 @@ bool Responder::ClaimRequests() {
     return std::ranges::count(runners(), phase, &RequestRunner::phase);
   };
   if (count_phase(Phase::kReady) == runners().size()) return true;
-  if (count_phase(Phase::kPrepared) == runners().size()) {
-    for (const auto& runner : runners()) runner->StartClaim();
-  }
+  if (count_phase(Phase::kPrepared) == runners().size())
+    RequestRunner::StartClaims(runners());
   return false;
 }
 

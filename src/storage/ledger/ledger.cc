@@ -1,13 +1,16 @@
 #include "storage/ledger/ledger.h"
 
+#include <type_traits>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/strings/str_cat.h"
 #include "base/crypto.h"
 #include "base/status_macros.h"
 #include "net/node/metrics.h"
 #include "net/rpc/periodic_timer.h"
 #include "storage/ledger/cancel_policy.h"
+#include "storage/ledger/claim_undoer.h"
 #include "storage/ledger/request_owner.h"
 #include "storage/ledger/request_store.h"
 #include "storage/ledger/schema.h"
@@ -48,7 +51,6 @@ class PostgresLedger : public Ledger {
                  const TenantWatcher::Snapshot& tenants,
                  std::unique_ptr<Spool> spool, SpoolReplayer replayer)
       : options_(options),
-        lease_id_(lease_id),
         spool_(std::move(spool)),
         replayer_(std::move(replayer)),
         available_gauge_(AddGauge(metrics, "ledger_available",
@@ -61,7 +63,7 @@ class PostgresLedger : public Ledger {
             {0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 5})),
         tenant_watcher_(event_loop, options, tenants,
                         std::move(listener.on_tenants_changed), listener.relay),
-        owner_channel_(event_loop, options, std::move(listener.relay)),
+        owner_channel_(event_loop, options, listener.relay),
         owner_(owner_channel_, options, lease_id, *spool_,
                std::move(listener.on_owner_notice)),
         claim_worker_(event_loop, GetWorkerOptions(options.url,
@@ -76,7 +78,7 @@ class PostgresLedger : public Ledger {
             GetWorkerOptions(options.url, "maintenance", 2 * options.timeout)),
         accepts_(claim_worker_, std::bind_front(AcceptRequests, lease_id)),
         takeovers_(claim_worker_, std::bind_front(TakeOverRequests, lease_id)),
-        releases_(claim_worker_, ReleaseClaims),
+        undoer_(claim_worker_, lease_id, *spool_, std::move(listener.relay)),
         cancels_(query_worker_, CancelRequests),
         lookups_(query_worker_, FindRequests),
         timer_(event_loop, kTickInterval, [this] { Tick(); }) {
@@ -84,11 +86,11 @@ class PostgresLedger : public Ledger {
   }
 
   bool IsAvailable() const override {
-    return unreleased_claim_count_ == 0 && owner_.IsHealthy(Clock::now());
+    return !undoer_.HasFailedClaims() && owner_.IsHealthy(Clock::now());
   }
 
   bool HasPendingWrites() const override {
-    return owner_.HasPendingWrites() || unreleased_claim_count_ > 0 ||
+    return owner_.HasPendingWrites() || !undoer_.IsIdle() ||
            !accepts_.IsIdle() || !takeovers_.IsIdle();
   }
 
@@ -100,6 +102,16 @@ class PostgresLedger : public Ledger {
     RequestReference reference{request.tenant_id, request.id, GenerateId()};
     AddClaim(accepts_, AcceptItem{std::move(request), reference.claim_id},
              reference, std::move(callback));
+  }
+
+  void WithdrawAccept(const std::string& request_id) override {
+    const auto accept = open_accepts_.find(request_id);
+    if (accept != open_accepts_.end()) undoer_.RecordUndo(accept->second);
+  }
+
+  void GroupCalls(absl::FunctionRef<void()> make_calls) override {
+    accepts_.AddGroup(
+        [&] { takeovers_.AddGroup([&] { lookups_.AddGroup(make_calls); }); });
   }
 
   void TakeOver(TenantId tenant_id, const std::string& request_id,
@@ -226,41 +238,23 @@ class PostgresLedger : public Ledger {
       return;
     }
     owner_.BeginClaim(reference.id);
+    if (std::is_same_v<Item, AcceptItem>)
+      open_accepts_[reference.id] = reference;
     batcher.Add(
         std::move(item), [this, reference, start_time = Clock::now(),
                           callback = std::move(callback)](ItemResult result) {
           claim_histogram_.Observe(ToSeconds(Clock::now() - start_time));
-          if (!result.ok()) StartRelease(reference);
+          if (std::is_same_v<Item, AcceptItem>)
+            open_accepts_.erase(reference.id);
+          if (!result.ok()) undoer_.RecordUndo(reference);
+          if (undoer_.StartUndo(reference, /*has_failed=*/!result.ok()) &&
+              result.ok()) {
+            result = absl::CancelledError("the accept was withdrawn");
+          }
           absl::StatusOr<Claim> claim = GetClaim(std::move(result));
           owner_.EndClaim(reference.id, claim.ok() ? &*claim : nullptr);
           callback(std::move(claim));
         });
-  }
-
-  // Takes the spool slot that the claim's ownership would have had.
-  void StartRelease(const RequestReference& reference) {
-    ++unreleased_claim_count_;
-    std::optional<Spool::Slot> slot = spool_->AllocateSlot();
-    if (slot) {
-      spool_->WriteRecord(*slot, {.request_id = reference.id,
-                                  .lease_id = lease_id_,
-                                  .failed_claim_id = reference.claim_id});
-    }
-    Release(reference, slot);
-  }
-
-  // Runs on the worker of the claim, and so after the claim's statement has
-  // committed or can no longer commit.
-  void Release(const RequestReference& reference,
-               std::optional<Spool::Slot> slot) {
-    releases_.Add(reference, [=, this](const ItemResult& result) {
-      if (result.ok()) {
-        --unreleased_claim_count_;
-        if (slot) spool_->FreeSlot(*slot);
-      } else {
-        retries_.emplace_back([=, this] { Release(reference, slot); });
-      }
-    });
   }
 
   void RepeatCancel(const RequestReference& reference, TimePoint deadline,
@@ -301,12 +295,12 @@ class PostgresLedger : public Ledger {
     if (now >= maintenance_time_) Maintain();
     available_gauge_.Set(IsAvailable() ? 1 : 0);
     queue_gauge_.Set(owner_.GetQueueSize());
+    undoer_.Tick(now);
     owner_channel_.Advance(now);
     owner_.Tick(now);
   }
 
   const LedgerOptions options_;
-  const LeaseId lease_id_;
   const std::unique_ptr<Spool> spool_;
   SpoolReplayer replayer_;  // Used by the thread of `maintenance_worker_`.
   prometheus::Gauge& available_gauge_;
@@ -321,10 +315,10 @@ class PostgresLedger : public Ledger {
   postgres::Worker maintenance_worker_;
   RequestBatcher<AcceptItem> accepts_;
   RequestBatcher<RequestReference> takeovers_;
-  RequestBatcher<RequestReference> releases_;
+  ClaimUndoer undoer_;
   RequestBatcher<CancelItem> cancels_;
   RequestBatcher<RequestQuery> lookups_;
-  int unreleased_claim_count_ = 0;
+  absl::flat_hash_map<std::string, RequestReference> open_accepts_;  // By id.
   std::vector<std::function<void()>> retries_;  // Run at the next tick.
   TimePoint maintenance_time_;
   PeriodicTimer timer_;

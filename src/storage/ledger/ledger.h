@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "base/clock.h"
 #include "storage/ledger/owner.pb.h"
@@ -130,6 +131,14 @@ class Ledger {
   // After an error the request is not accepted: should the commit have
   // happened, the ledger deletes it when PostgreSQL is back.
   virtual void Accept(NewRequest request, Callback<Claim> callback) = 0;
+
+  // Makes the Accept() of `request_id` fail, if its callback has yet to run.
+  // The undo is in the spool when this returns.
+  virtual void WithdrawAccept(const std::string& request_id) = 0;
+
+  // The calls of Accept() that `make_calls` makes share one transaction, and so
+  // do those of TakeOver(), and those of FindRequest().
+  virtual void GroupCalls(absl::FunctionRef<void()> make_calls) = 0;
 
   // Makes a running or failed request run under a new epoch. The claim has no
   // ownership if the request is completed, cancelled, being cancelled or past

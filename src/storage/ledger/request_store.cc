@@ -95,7 +95,12 @@ BatchResult CallBatchFunction(Connection& connection, std::string_view function,
   for (int index = 0; index < result.GetRowCount(); ++index) {
     RowReader row = result.GetRow(index);
     const int64_t item_number = row.ReadInteger();
-    claims.at(item_number - 1) = ReadClaim(row);
+    if (item_number < 1 || item_number > std::ssize(claims)) {
+      return absl::InternalError(
+          fmt::format("{} returned item_number {}; expected 1 to {}", function,
+                      item_number, item_count));
+    }
+    claims[item_number - 1] = ReadClaim(row);
   }
   return claims;
 }
@@ -324,6 +329,14 @@ BatchResult FindRequests(Connection& connection,
 
 absl::StatusOr<wire::OwnerReply> ExecuteOwnerCall(Connection& connection,
                                                   const wire::OwnerCall& call) {
+  if (!call.failed_claims().empty()) {
+    std::vector<RequestReference> items;
+    for (const wire::FailedClaim& claim : call.failed_claims())
+      items.push_back({.id = claim.request_id(), .claim_id = claim.claim_id()});
+    RETURN_IF_ERROR(
+        ReleaseOrphanedClaims(call.lease_id(), connection, items).status());
+    return wire::OwnerReply();
+  }
   if (call.progress().empty()) return PollNotices(connection, call);
   ASSIGN_OR_RETURN(const auto claims,
                    RecordProgressRange(connection, call.progress()));

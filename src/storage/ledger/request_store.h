@@ -47,8 +47,9 @@ BatchResult TakeOverRequests(LeaseId lease_id, postgres::Connection& connection,
 // Undoes the accepts and takeovers of `items`, if they happened.
 BatchResult ReleaseClaims(postgres::Connection& connection,
                           std::span<const RequestReference> items);
-// Does so for the exited gateway with `lease_id`. Returns false if the ledger
-// does not know that lease, so that the claims may belong to another ledger.
+// Does so for the exited or cut-off gateway with `lease_id`. Returns false if
+// the ledger does not know that lease, so that the claims may belong to another
+// ledger.
 absl::StatusOr<bool> ReleaseOrphanedClaims(
     LeaseId lease_id, postgres::Connection& connection,
     std::span<const RequestReference> items);

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "storage/postgres/worker.h"
 
@@ -30,25 +31,41 @@ class Batcher {
       : worker_(worker), statement_(std::move(statement)) {}
 
   void Add(Item item, Callback callback) {
-    if (queue_.size() >= kMaxQueuedItems) {
+    if (queue_.size() >= kMaxQueuedItems && !has_group_item_) {
       worker_.Post(
           std::bind_front(std::move(callback),
                           absl::UnavailableError("the ledger queue is full")));
       return;
     }
-    queue_.emplace_back(std::move(item), std::move(callback));
-    if (in_flight_.empty()) SubmitBatch();
+    queue_.push_back({std::move(item), std::move(callback),
+                      std::exchange(has_group_item_, is_group_open_)});
+    if (in_flight_.empty() && !is_group_open_) SubmitBatch();
+  }
+
+  // The items that `add_items` adds go into one statement.
+  void AddGroup(absl::FunctionRef<void()> add_items) {
+    is_group_open_ = true;
+    add_items();
+    is_group_open_ = has_group_item_ = false;
+    if (in_flight_.empty() && !queue_.empty()) SubmitBatch();
   }
 
   bool IsIdle() const { return in_flight_.empty(); }
 
  private:
+  struct Entry {
+    Item item;
+    Callback callback;
+    bool continues_group = false;
+  };
+
   void SubmitBatch() {
     std::vector<Item> items;
-    for (; !queue_.empty() && items.size() < kMaxBatchSize;
+    for (; !queue_.empty() &&
+           (items.size() < kMaxBatchSize || queue_.front().continues_group);
          queue_.pop_front()) {
-      items.push_back(std::move(queue_.front().first));
-      in_flight_.push_back(std::move(queue_.front().second));
+      items.push_back(std::move(queue_.front().item));
+      in_flight_.push_back(std::move(queue_.front().callback));
     }
     worker_.Submit<std::vector<Output>>(
         [statement = statement_, items = std::move(items)](
@@ -59,8 +76,8 @@ class Batcher {
   void FinishBatch(absl::StatusOr<std::vector<Output>> outputs) {
     std::vector<Callback> callbacks = std::exchange(in_flight_, {});
     if (!outputs.ok()) {
-      for (auto& [item, callback] : std::exchange(queue_, {})) {
-        callbacks.push_back(std::move(callback));
+      for (Entry& entry : std::exchange(queue_, {})) {
+        callbacks.push_back(std::move(entry.callback));
       }
       for (const Callback& callback : callbacks) callback(outputs.status());
       return;
@@ -73,8 +90,10 @@ class Batcher {
 
   Worker& worker_;
   Statement statement_;
-  std::deque<std::pair<Item, Callback>> queue_;
+  std::deque<Entry> queue_;
   std::vector<Callback> in_flight_;
+  bool is_group_open_ = false;
+  bool has_group_item_ = false;  // Of the open group.
 };
 
 }  // namespace moeserve::postgres

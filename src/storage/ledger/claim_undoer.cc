@@ -1,0 +1,72 @@
+#include "storage/ledger/claim_undoer.h"
+
+#include <utility>
+
+namespace moeserve {
+namespace {
+
+constexpr Duration kUndoRelayInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+ClaimUndoer::ClaimUndoer(postgres::Worker& worker, LeaseId lease_id,
+                         Spool& spool, Ledger::Relay relay)
+    : lease_id_(lease_id),
+      spool_(spool),
+      relay_(std::move(relay)),
+      releases_(worker, ReleaseClaims) {}
+
+void ClaimUndoer::RecordUndo(const RequestReference& claim) {
+  if (undos_.contains(claim.claim_id)) return;
+  // Takes the slot that the claim's ownership would have had.
+  std::optional<Spool::Slot> slot = spool_.AllocateSlot();
+  if (slot) {
+    spool_.WriteRecord(*slot, {.request_id = claim.id,
+                               .lease_id = lease_id_,
+                               .failed_claim_id = claim.claim_id});
+  }
+  undos_[claim.claim_id] = {claim, slot};
+}
+
+bool ClaimUndoer::StartUndo(const RequestReference& claim, bool has_failed) {
+  const auto undo = undos_.find(claim.claim_id);
+  if (undo == undos_.end()) return false;
+  undo->second.has_failed = has_failed;
+  failed_claim_count_ += has_failed;
+  SubmitUndo(claim.claim_id);
+  return true;
+}
+
+void ClaimUndoer::SubmitUndo(int64_t claim_id) {
+  releases_.Add(undos_.at(claim_id).claim,
+                [this, claim_id](const auto& result) {
+                  if (!result.ok()) return retry_claim_ids_.push_back(claim_id);
+                  const Undo undo = undos_.extract(claim_id).mapped();
+                  failed_claim_count_ -= undo.has_failed;
+                  if (undo.spool_slot) spool_.FreeSlot(*undo.spool_slot);
+                });
+}
+
+void ClaimUndoer::Tick(TimePoint now) {
+  if (relay_ && !retry_claim_ids_.empty() && now >= relay_time_) {
+    relay_time_ = now + kUndoRelayInterval;
+    RelayUndos();
+  }
+  for (const int64_t claim_id : std::exchange(retry_claim_ids_, {}))
+    SubmitUndo(claim_id);
+}
+
+// The reply is ignored: an undo ends only on this gateway's own connection,
+// which the gateway also needs for its next claim.
+void ClaimUndoer::RelayUndos() {
+  wire::OwnerCall call;
+  call.set_lease_id(lease_id_);
+  for (const int64_t claim_id : retry_claim_ids_) {
+    wire::FailedClaim& claim = *call.add_failed_claims();
+    claim.set_request_id(undos_.at(claim_id).claim.id);
+    claim.set_claim_id(claim_id);
+  }
+  relay_(call, [](const auto& /*reply*/) {});
+}
+
+}  // namespace moeserve
