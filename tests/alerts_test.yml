@@ -80,6 +80,37 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: More than 1% of requests get status 503.}
 
+  - name: a backup repository fails, WAL is discarded, and no base backup follows
+    interval: 1m
+    input_series:
+      - series: moeserve_controller_ledger_archive_delay_seconds{instance="a"}
+        values: 1x4 60+60x5 0x80
+      - series: moeserve_controller_ledger_archive_gap{instance="a"}
+        values: 0x10 1 0x80
+      - series: moeserve_controller_ledger_backup_age_seconds{instance="a"}
+        values: 107400+60x90
+    alert_rule_test:
+      - {eval_time: 6m, alertname: MoeserveLedgerArchiveFailing}
+      - eval_time: 9m
+        alertname: MoeserveLedgerArchiveFailing
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: The ledger's WAL does not reach the backup repository.}
+      - {eval_time: 10m, alertname: MoeserveLedgerArchiveGap}
+      - eval_time: 20m
+        alertname: MoeserveLedgerArchiveGap
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: WAL is missing, so no time from the gap to the next base backup can be restored.
+      - {eval_time: 30m, alertname: MoeserveLedgerArchiveGap}
+      - {eval_time: 60m, alertname: MoeserveLedgerBackupOverdue}
+      - eval_time: 75m
+        alertname: MoeserveLedgerBackupOverdue
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: A backup repository has no base backup of the last 30 hours.}
+
   - name: a ledger standby is cloned again, and then an election is refused
     interval: 1m
     input_series:

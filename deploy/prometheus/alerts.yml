@@ -84,6 +84,26 @@ groups:
         annotations:
           summary: A ledger standby fell behind the retained WAL and is cloned again.
 
+      - alert: MoeserveLedgerArchiveFailing
+        expr: max(moeserve_controller_ledger_archive_delay_seconds) > 120
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The ledger's WAL does not reach the backup repository.
+
+      - alert: MoeserveLedgerArchiveGap
+        expr: max(max_over_time(moeserve_controller_ledger_archive_gap[15m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: WAL is missing, so no time from the gap to the next base backup can be restored.
+
+      - alert: MoeserveLedgerBackupOverdue
+        expr: max(moeserve_controller_ledger_backup_age_seconds) > 30 * 3600
+        for: 1h
+        labels: {severity: critical}
+        annotations:
+          summary: A backup repository has no base backup of the last 30 hours.
+
       - alert: MoeserveRequestsRefused
         expr: >
           sum(rate(moeserve_gateway_refused_requests_total{reason="unavailable"}[5m]))

@@ -48,7 +48,16 @@ LedgerWatcher::LedgerWatcher(const std::vector<Endpoint>& monitors,
                    "Ledger members whose etcd fails quorum reads.")),
       clones_(AddCounter(registry, "controller_ledger_clones_total",
                          "Clones of standbys that fell too far behind.")),
-      views_(monitors.size()) {
+      backup_age_(
+          AddGauge(registry, "controller_ledger_backup_age_seconds",
+                   "Age of the newest base backup; 0 without backups.")),
+      archive_delay_(AddGauge(registry,
+                              "controller_ledger_archive_delay_seconds",
+                              "Age of the oldest WAL file to be archived.")),
+      archive_gap_(AddGauge(registry, "controller_ledger_archive_gap",
+                            "1 if WAL since the last base backup is missing.")),
+      views_(monitors.size()),
+      backup_views_(monitors.size()) {
   for (const char* state : {"primary", "standby", "restarted", "empty",
                             "starting", "unreachable"}) {
     members_by_state_[state] =
@@ -64,6 +73,16 @@ LedgerWatcher::LedgerWatcher(const std::vector<Endpoint>& monitors,
 std::optional<wire::LedgerStatus> LedgerWatcher::GetStatus() const {
   const std::lock_guard lock(mutex_);
   return status_;
+}
+
+std::optional<LedgerWatcher::BackupView> LedgerWatcher::ParseBackupView(
+    const json::value& body) {
+  const json::value* has_gap = FindJson(body, "/backup/has_gap");
+  if (has_gap == nullptr) return std::nullopt;
+  return BackupView{.age_seconds = GetJsonNumber(body, "/backup/age_seconds"),
+                    .archive_delay_seconds =
+                        GetJsonNumber(body, "/backup/archive_delay_seconds"),
+                    .has_gap = *has_gap == true};
 }
 
 void LedgerWatcher::PollMonitor(const std::stop_token& stop_token,
@@ -82,7 +101,9 @@ void LedgerWatcher::PollMonitor(const std::stop_token& stop_token,
     }
     std::unique_lock lock(mutex_);
     views_[index] = ConvertLedgerStatus(body.value_or(json::value()));
+    backup_views_[index] = ParseBackupView(body.value_or(json::value()));
     UpdateStatus();
+    UpdateBackupMetrics();
     stop_condition_.wait_for(lock, stop_token, kPollInterval,
                              [] { return false; });
   }
@@ -99,6 +120,23 @@ void LedgerWatcher::UpdateStatus() {
     gauge->Set(CountMembers(status, state));
   }
   status_ = std::move(status);
+}
+
+// A member whose own check has stopped overstates the age of the backup.
+void LedgerWatcher::UpdateBackupMetrics() {
+  std::optional<double> age_seconds;
+  double delay_seconds = 0;
+  bool has_gap = false;
+  for (const std::optional<BackupView>& view : backup_views_) {
+    if (!view.has_value()) continue;
+    age_seconds =
+        std::min(view->age_seconds, age_seconds.value_or(view->age_seconds));
+    delay_seconds = std::max(delay_seconds, view->archive_delay_seconds);
+    has_gap = has_gap || view->has_gap;
+  }
+  backup_age_.Set(age_seconds.value_or(0));
+  archive_delay_.Set(delay_seconds);
+  archive_gap_.Set(has_gap);
 }
 
 }  // namespace moeserve
