@@ -77,16 +77,24 @@ TimePoint PrefillPlanner::ComputeDeadline(const SequenceRequest& request,
 void PrefillPlanner::AddSequence(std::shared_ptr<Sequence> sequence,
                                  bool should_redirect) {
   queued_seconds_ += GetServiceSeconds(sequence->GetUnscheduledLoad());
-  const bool can_expire = !sequence->request.is_recovery;
+  const auto group = committed_groups_.find(sequence->request.group_id);
+  const bool can_expire =
+      !sequence->request.is_recovery &&
+      (group == committed_groups_.end() || group->second.expired());
   const bool has_wait_limit =
       IsOverloaded() && !sequence->request.is_tenant_flooding;
-  entries_.push_back(
-      {std::move(sequence), can_expire, should_redirect, has_wait_limit});
+  entries_.push_back({std::move(sequence), can_expire,
+                      can_expire && should_redirect, has_wait_limit});
 }
 
 void PrefillPlanner::CommitGroup(uint64_t group_id) {
+  absl::erase_if(committed_groups_,
+                 [](const auto& group) { return group.second.expired(); });
   for (Entry& entry : entries_) {
-    if (entry.sequence->request.group_id == group_id) entry.can_expire = false;
+    if (entry.sequence->request.group_id != group_id) continue;
+    entry.can_expire = entry.should_redirect = false;
+    if (entry.sequence->state == Sequence::State::kPrefilling)
+      committed_groups_[group_id] = entry.sequence;
   }
 }
 

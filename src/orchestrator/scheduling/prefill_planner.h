@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
 #include "base/latency_limits.h"
 #include "orchestrator/scheduling/decode_planner.h"
@@ -26,10 +27,12 @@ class PrefillPlanner {
   TimePoint ComputeDeadline(const SequenceRequest& request,
                             TimePoint now) const;
 
-  // With `should_redirect`, the sequence expires at once.
+  // With `should_redirect`, the sequence expires at once, unless its group is
+  // committed first.
   void AddSequence(std::shared_ptr<Sequence> sequence, bool should_redirect);
 
-  // Keeps the waiting prompts of a request with several from expiring.
+  // Call it when a prompt of a request with several is admitted. While its
+  // sequence exists, the others do not expire, even if they arrive later.
   void CommitGroup(uint64_t group_id);
 
   // The ratio of these calls distinguishes a burst from an overload.
@@ -114,6 +117,8 @@ class PrefillPlanner {
   const DecodePlanner& decode_planner_;
   const SchedulerOptions& options_;
   std::vector<Entry> entries_;
+  // An admitted sequence of each committed group, by group id.
+  absl::flat_hash_map<uint64_t, std::weak_ptr<Sequence>> committed_groups_;
   double queued_seconds_ = 0;
   double committed_seconds_ = 0;  // The part that cannot expire.
   double window_seconds_ = 0;

@@ -11,13 +11,13 @@ class PrefillPlannerTest : public PlannerFixture {
 
   static bool AdmitAny(const Sequence& /*sequence*/) { return true; }
 
-  std::shared_ptr<Sequence> AddPrompt(SequenceRequest request,
-                                      int prompt_size) {
+  std::shared_ptr<Sequence> AddPrompt(SequenceRequest request, int prompt_size,
+                                      bool should_redirect = false) {
     auto sequence = MakeSequence(std::move(request), prompt_size);
     sequence->deadline =
         prefill_planner_.ComputeDeadline(sequence->request, now_);
     sequence->account->prompt_load += sequence->GetUnscheduledLoad();
-    prefill_planner_.AddSequence(sequence, /*should_redirect=*/false);
+    prefill_planner_.AddSequence(sequence, should_redirect);
     prefill_planner_.UpdatePlan();
     return sequence;
   }
@@ -66,6 +66,34 @@ TEST_F(PrefillPlannerTest, BurstGivesUpOneLongPromptForSeveralShortOnes) {
     AddPrompt({.tenant = tenant}, 300);
 
   EXPECT_NE(SelectSequence(), long_prompt);
+}
+
+TEST_F(PrefillPlannerTest, AdmissionOfAnArrayCancelsTheRedirectOfItsPrompts) {
+  const auto first = AddPrompt({.group_id = 1}, 100);
+  const auto second = AddPrompt({.group_id = 1}, 100, /*should_redirect=*/true);
+  first->state = Sequence::State::kPrefilling;
+
+  prefill_planner_.CommitGroup(1);
+
+  first->state = Sequence::State::kDecoding;
+  prefill_planner_.UpdatePlan();
+  EXPECT_EQ(SelectSequence(), second);
+}
+
+TEST_F(PrefillPlannerTest, LatePromptOfAnAdmittedArrayDoesNotExpire) {
+  auto first = AddPrompt({.group_id = 1}, 100);
+  first->state = Sequence::State::kPrefilling;
+  prefill_planner_.CommitGroup(1);
+  first->state = Sequence::State::kDecoding;
+
+  const auto second = AddPrompt({.group_id = 1}, 100, /*should_redirect=*/true);
+  now_ += std::chrono::seconds(10);
+
+  EXPECT_EQ(CountExpired(), 0);
+  EXPECT_EQ(SelectSequence(), second);
+  first.reset();
+  AddPrompt({.group_id = 1}, 100, /*should_redirect=*/true);
+  EXPECT_EQ(CountExpired(), 1);
 }
 
 TEST_F(PrefillPlannerTest, OverloadLimitsOnlyTheWaitOfLaterPrompts) {
