@@ -14,6 +14,14 @@ void BodyResponder::Advance() {
     return runner->source().is_complete() || runner->is_cancel_requested();
   };
   if (state_ == State::kGenerating) {
+    // The cancel of one prompt cannot wait for the others, so the prompt is
+    // settled at once and its choice is empty.
+    for (const auto& runner : runners()) {
+      if (runners().size() > 1 && runner->is_cancel_requested() &&
+          !runner->is_ending() && !runner->error()) {
+        runner->Settle(/*delivered_count=*/0, /*error=*/std::nullopt);
+      }
+    }
     unsent_error_ = FindError();
     if (unsent_error_) {
       SettleRequests(unsent_error_);
@@ -49,7 +57,7 @@ void BodyResponder::SendBody() {
     TokenSource& source = runner->source();
     source.Release();
     std::vector<SampledToken>& tokens = outputs[choices.size()];
-    while (tokens.size() < source.tokens().size()) {
+    while (!runner->is_ending() && tokens.size() < source.tokens().size()) {
       tokens.push_back(source.GetToken(tokens.size()));
     }
     const GenerationRequest& request = runner->content().generation;
@@ -72,6 +80,7 @@ void BodyResponder::SendBody() {
 void BodyResponder::SettleRequests(const std::optional<ApiError>& error) {
   state_ = State::kSettling;
   for (const auto& runner : runners()) {
+    if (runner->is_ending()) continue;
     runner->Settle(error ? 0 : runner->source().tokens().size(), error);
   }
 }

@@ -17,6 +17,7 @@ constexpr Duration kOwnerStallTimeout = std::chrono::seconds(2);
 constexpr Duration kRereadInterval = std::chrono::seconds(1);
 // Decoding fewer tokens is faster than another replay.
 constexpr int kMinSkippedTokenCount = 16;
+constexpr int kHttpLocked = 423;
 
 Settlement MakeFailedSettlement(const ApiError& error) {
   return {RequestStatus::kFailed, {error.code, error.message}};
@@ -253,7 +254,14 @@ void RequestRunner::HandleNotice(OwnerNotice notice) {
     is_cancel_requested_ = true;
     source_.Release();
   } else if (idempotency_key_.key.empty() || is_cancel_requested_) {
-    Fail(MakeSupersededError());
+    ApiError error = MakeSupersededError();
+    // A retry of this POST would be billed as a second request, and SDKs that
+    // ignore x-should-retry repeat 408, 409, 429 and 5xx.
+    if (!new_header_.id.empty() && idempotency_key_.key.empty() &&
+        !content_.options.stream) {
+      error.http_status = kHttpLocked;
+    }
+    Fail(std::move(error));
   } else {
     superseded_ownership_ = ReleaseOwnership();
     phase_ = Phase::kClaiming;
@@ -294,12 +302,22 @@ void RequestRunner::ClaimIfEndedOrStalled(const RequestRecord& record) {
       record.tokens.size()) {
     other_owner_progress_time_ = Clock::now();
   }
-  if (record.status == RequestStatus::kRunning &&
-      Clock::now() - other_owner_progress_time_ < kOwnerStallTimeout) {
-    return PollOtherOwner();
-  }
+  if (!ShouldClaimAgain(record)) return PollOtherOwner();
   context_.ledger.TakeOver(tenant_id_, record.id,
                            MakeClaimCallback(&RequestRunner::HandleTakeover));
+}
+
+// A takeover ends a resume, so it must let this connection make progress.
+bool RequestRunner::ShouldClaimAgain(const RequestRecord& record) const {
+  if (record.status == RequestStatus::kCompleted ||
+      record.status == RequestStatus::kCancelled) {
+    return true;  // The claim changes no owner.
+  }
+  const bool is_delivered = phase_ == Phase::kSettling;
+  if (!is_delivered && !is_client_current_()) return false;
+  return record.status == RequestStatus::kFailed ||
+         (Clock::now() - other_owner_progress_time_ >= kOwnerStallTimeout &&
+          (is_delivered || std::ssize(source_.tokens()) > checkpoint_count_));
 }
 
 void RequestRunner::Checkpoint(int delivered_count) {

@@ -42,6 +42,12 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
     on_change_ = std::move(on_change);
   }
 
+  // A runner that waits for another owner takes the request back only while
+  // `is_client_current` says that its client has acknowledged all bytes.
+  void set_client_check(std::function<bool()> is_client_current) {
+    is_client_current_ = std::move(is_client_current);
+  }
+
   // The API key that a new request is recorded with.
   void set_key_id(std::string key_id) { key_id_ = std::move(key_id); }
 
@@ -70,6 +76,7 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   void HandleNotice(OwnerNotice notice);
 
   Phase phase() const { return phase_; }
+  bool is_ending() const { return phase_ >= Phase::kSettling; }
   // Why the request cannot continue or, in kSettled, why it has not succeeded.
   const std::optional<ApiError>& error() const { return error_; }
   bool is_cancel_requested() const { return is_cancel_requested_; }
@@ -110,6 +117,7 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   void WaitForOtherOwner();
   void PollOtherOwner();
   void ClaimIfEndedOrStalled(const RequestRecord& record);
+  bool ShouldClaimAgain(const RequestRecord& record) const;
   void MarkReady();
   void SendSettlement();
   void HandleSettlement(const absl::StatusOr<Outcome>& outcome);
@@ -121,6 +129,7 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   wire::TenantReport& tenant_report_;
   TimePoint arrival_time_ = Clock::now();
   std::function<void()> on_change_;
+  std::function<bool()> is_client_current_ = [] { return true; };
   RequestContent content_;
   ResponseHeader new_header_;  // Of StartNew(); a record replaces `content_`.
   std::string key_id_;

@@ -96,5 +96,63 @@ TEST_F(RequestRunnerTest, RepeatOfAPartlyRecordedArrayHasOneSeed) {
             repeat.GetHeader("x-seed"));
 }
 
+TEST_F(RequestRunnerTest, CancelOfOnePromptDoesNotWaitForItsArray) {
+  orchestrator_->SetTokenLimit(2);
+  FakeExchange& client = SendArray();
+  WaitUntil([this] { return context_->owners.size() == 3; });
+  const std::string id = context_->owners.begin()->first.first;
+
+  const FakeExchange& cancel =
+      WaitForEnd(Send("POST", "/v1/requests/" + id + "/cancel"));
+
+  EXPECT_EQ(cancel.GetBodyField("/status"), "cancelled");
+  orchestrator_->SetTokenLimit(4);
+  EXPECT_THAT(WaitForEnd(client).response().body,
+              testing::HasSubstr(R"("finish_reason":"cancelled")"));
+  EXPECT_EQ(client.GetBodyField("/usage/completion_tokens"), 8);
+  ExpectRecord(id, "cancelled", 0);
+  EXPECT_EQ(WaitForEnd(Send("GET", "/v1/usage")).GetBodyField("/expert_calls"),
+            client.GetBodyField("/usage/expert_calls"));
+}
+
+TEST_F(RequestRunnerTest, SupersededPostWithoutAKeyGetsAStatusWithoutRetries) {
+  orchestrator_->SetTokenLimit(2);
+  FakeExchange& client =
+      Send("POST", "/v1/completions", MakeBody(4, R"("stream":false)"));
+  WaitUntil([this] { return context_->owners.size() == 1; });
+
+  Resume(context_->owners.begin()->first.first, -1);
+
+  EXPECT_EQ(WaitForEnd(client).response().status, 423);
+  EXPECT_EQ(client.GetBodyField("/error/code"), "request_superseded");
+}
+
+// The parameter is the number of the 6 tokens that the first connection has
+// acknowledged: it is either lost, or has nothing more to deliver.
+class PausedConnectionTest : public RequestRunnerTest,
+                             public testing::WithParamInterface<int> {};
+
+TEST_P(PausedConnectionTest, DoesNotSupersedeAStalledResume) {
+  orchestrator_->SetTokenLimit(6);
+  FakeExchange& original = StartStream(10, MakeKeyHeader());
+  original.SetAcknowledgementLimit(GetParam());
+  WaitForEvents(original, 6);
+  FakeExchange& resume = Resume(original.GetHeader("x-request-id"), 2);
+  WaitUntil(
+      [&] { return resume.has_response() && context_->owners.size() == 1; });
+
+  const TimePoint stall_end_time = Clock::now() + std::chrono::seconds(4);
+  WaitUntil([&] { return Clock::now() >= stall_end_time; });
+  orchestrator_->SetTokenLimit(10);
+
+  EXPECT_THAT(WaitForEnd(resume).terminal_events(),
+              testing::EndsWith("[DONE]\n\n"));
+  original.SetAcknowledgementLimit(FakeExchange::kNoLimit);
+  EXPECT_EQ(WaitForEnd(original).events().size(), 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(Acknowledged, PausedConnectionTest,
+                         testing::Values(3, 6));
+
 }  // namespace
 }  // namespace moeserve

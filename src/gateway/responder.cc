@@ -45,13 +45,13 @@ void Responder::ScheduleAdvance() {
 }
 
 bool Responder::ClaimRequests() {
-  const auto count_phase = [this](Phase phase) {
-    return std::ranges::count(runners(), phase, &RequestRunner::phase);
-  };
-  if (count_phase(Phase::kReady) == runners().size()) return true;
-  if (count_phase(Phase::kPrepared) == runners().size())
+  if (std::ranges::count(runners(), Phase::kPrepared, &RequestRunner::phase) ==
+      runners().size()) {
     RequestRunner::StartClaims(runners());
-  return false;
+  }
+  return std::ranges::all_of(runners(), [](const auto& runner) {
+    return runner->phase() >= Phase::kReady;
+  });
 }
 
 std::optional<ApiError> Responder::FindError() const {
@@ -77,9 +77,11 @@ bool Responder::PollFlush(uint64_t end_offset) {
         });
   }
   // The bill cannot wait any longer, and the client must not read past it.
+  const auto has_pending_cancel = [](const auto& runner) {
+    return runner->is_cancel_requested() && !runner->is_ending();
+  };
   if (is_flush_overdue_ &&
-      (FindError() ||
-       std::ranges::all_of(runners(), &RequestRunner::is_cancel_requested))) {
+      (FindError() || std::ranges::any_of(runners(), has_pending_cancel))) {
     exchange().Abort();
   }
   return false;

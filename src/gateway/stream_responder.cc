@@ -23,7 +23,13 @@ StreamResponder::StreamResponder(RequestContext& context, Setup setup)
     : Responder(context.event_loop, std::move(setup)),
       tokenizer_(context.tokenizer),
       runner_(*runners().front()),
-      keep_alive_timer_(context.event_loop) {}
+      keep_alive_timer_(context.event_loop) {
+  runner_.set_client_check([this] {
+    return exchange().GetDeliveredOffset() >=
+           std::max(keep_alive_offset_,
+                    end_offsets_.empty() ? 0 : end_offsets_.back());
+  });
+}
 
 void StreamResponder::Advance() {
   if (state_ < State::kFlushing) {
@@ -74,7 +80,8 @@ void StreamResponder::ScheduleKeepAlive() {
     if (error || weak_self.expired() || state_ == State::kEnded) return;
     if (last_write_time_ == write_time) {
       if (!exchange().IsWriteBlocked()) {
-        exchange().WriteStream(kKeepAliveComment, /*is_urgent=*/false);
+        keep_alive_offset_ =
+            exchange().WriteStream(kKeepAliveComment, /*is_urgent=*/false);
       }
       last_write_time_ = Clock::now();
     }
