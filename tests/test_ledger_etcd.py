@@ -11,7 +11,7 @@ import subprocess
 import pytest
 
 from harness.program import run_moeserve, wait_until
-from harness.replicated_ledger import (check_ledger, complete_requests, kill_members,
+from harness.replicated_ledger import (check_ledger, complete_requests, kill_members, run_etcdctl,
                                        wait_for_replication)
 
 CONFIG_KEY = "/service/moeserve/config"
@@ -21,15 +21,6 @@ SETTINGS_OF_0_4_0 = {
     "postgresql": {"use_pg_rewind": True, "remove_data_directory_on_rewind_failure": True,
                    "remove_data_directory_on_diverged_timelines": True,
                    "parameters": {"max_connections": "400", "work_mem": "5MB"}}}
-
-
-def run_etcdctl(etcd, *arguments):
-    directory = etcd.data_directory.parent
-    return subprocess.run(
-        ["/usr/bin/etcdctl", "--no-sync", f"--endpoints=https://{etcd.describe()['address']}",
-         f"--ca-file={directory}/etcd.crt", f"--cert-file={directory}/etcd.crt",
-         f"--key-file={directory}/etcd.key", *arguments],
-        env={"ETCDCTL_API": "2"}, capture_output=True, text=True).stdout
 
 
 def wait_for_etcd(etcd):

@@ -1,25 +1,59 @@
-"""Patroni's method for creating a standby."""
+"""Patroni's method for creating a standby. It also replaces pg_rewind, which damages the only copy
+of the data while it runs."""
 
-import os
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 from epoch import set_aside_superseded_data
-from member_config import MemberConfig, format_slot_name
+from member_config import MemberConfig, format_slot_name, sync_directory
+from observer import NEW_LEDGER_FILE
 
 RETRY_DELAY_SECONDS = 1
 
 
-def clone_primary(config: MemberConfig, connection_string: str) -> bool:
-    """Replaces the data directory once a complete copy exists. Returns whether the directory holds
-    a database, new or old, because Patroni deletes it after a failure."""
+def get_clone_directories(config: MemberConfig) -> tuple[Path, Path]:
+    """Returns the paths of the new and the old data. Both exist only once the new is complete."""
+    return config.data_directory.with_suffix(".new"), config.data_directory.with_suffix(".old")
+
+
+def finish_interrupted_clone(config: MemberConfig) -> None:
+    """Completes a replacement that stopped between its two renames."""
+    new_directory, old_directory = get_clone_directories(config)
+    if new_directory.exists() and old_directory.exists() and not config.data_directory.exists():
+        new_directory.rename(config.data_directory)
+        sync_directory(config.state_directory)
+
+
+def prepare_new_directory(config: MemberConfig) -> Path:
+    """Removes what earlier attempts have left, and returns the path for the new data."""
+    finish_interrupted_clone(config)
+    new_directory, old_directory = get_clone_directories(config)
+    for directory in (old_directory, new_directory):
+        if directory.exists():
+            shutil.rmtree(directory)
+            sync_directory(config.state_directory)
+    return new_directory
+
+
+def install_new_directory(config: MemberConfig) -> None:
+    new_directory, old_directory = get_clone_directories(config)
+    sync_directory(new_directory)
+    if config.data_directory.exists():
+        config.data_directory.rename(old_directory)
+    new_directory.rename(config.data_directory)
+    sync_directory(config.state_directory)
+    shutil.rmtree(old_directory, ignore_errors=True)
+
+
+def clone_primary(config: MemberConfig, connection_string: str) -> None:
+    """Replaces the data directory once a complete copy exists. `connection_string` is empty if
+    Patroni knows no leader."""
+    new_directory = prepare_new_directory(config)
+    if not connection_string:
+        return
     set_aside_superseded_data(config)
-    data_directory = config.data_directory
-    new_directory = data_directory.with_suffix(".new")
-    old_directory = data_directory.with_suffix(".old")
-    for directory in (new_directory, old_directory):
-        shutil.rmtree(directory, ignore_errors=True)
     # The holder of the leader key may be a candidate. A copy of it would hide that this member is
     # empty. The slot retains the WAL that is written until this member streams.
     result = subprocess.run([
@@ -27,11 +61,7 @@ def clone_primary(config: MemberConfig, connection_string: str) -> bool:
         f"--pgdata={new_directory}", f"--slot={format_slot_name(config.name)}",
         f"--dbname={connection_string} target_session_attrs=primary"])
     if result.returncode == 0:
-        if data_directory.exists():
-            data_directory.rename(old_directory)
-        new_directory.rename(data_directory)
-        os.fsync(os.open(config.state_directory, os.O_RDONLY))
-        shutil.rmtree(old_directory, ignore_errors=True)
+        (new_directory / NEW_LEDGER_FILE).unlink(missing_ok=True)
+        install_new_directory(config)
     else:
         time.sleep(RETRY_DELAY_SECONDS)
-    return (data_directory / "global/pg_control").exists()

@@ -46,6 +46,7 @@ class Report:
     position: WalPosition | None = None
     # The members to which it sends, or is configured to send, acknowledgements.
     upstream_names: frozenset[str] = frozenset()
+    is_new: bool = False  # Has created the ledger, and has never admitted a standby.
 
 
 class Action(enum.Enum):
@@ -84,12 +85,25 @@ def list_possible_losses(supporters: Sequence[Report]) -> list[str]:
     return [f"{' or '.join(restarted_names)} may have restarted with an old disk"]
 
 
+def are_all_others_empty(name: str, reports: Sequence[Report]) -> bool:
+    return all(report.state is State.EMPTY for report in reports if report.name != name)
+
+
+def may_create_ledger(name: str, reports: Sequence[Report]) -> bool:
+    """Applies to an empty member. That etcd knows no ledger is no evidence, because empty hosts
+    form a new etcd cluster."""
+    return name == reports[0].name and are_all_others_empty(name, reports)
+
+
 def decide_promotion(candidate: Report, reports: Sequence[Report],
                      is_loss_accepted: bool = False) -> Decision:
     """`reports` has one entry for each configured member, `candidate` included."""
     position = candidate.position
     if position is None:
-        return Decision(Action.WAIT, f"{candidate.name} is {candidate.state.value}")
+        return Decision(Action.WAIT, "; ".join(f"{report.name} is {report.state.value}"
+                                               for report in reports if not report.position))
+    if candidate.is_new and are_all_others_empty(candidate.name, reports):
+        return Decision(Action.PROMOTE, f"{candidate.name} has confirmed no commit yet")
     objections = {report: find_objection(report, candidate.name, position) for report in reports}
     risks = [objection for objection in objections.values() if objection]
     risks += list_possible_losses([report for report in reports if not objections[report]])
@@ -103,6 +117,10 @@ def decide_promotion(candidate: Report, reports: Sequence[Report],
         if report.position and report.position.sort_key > position.sort_key:
             return Decision(Action.YIELD, f"{report.name} has newer WAL than {candidate.name}")
     if is_loss_accepted:
+        for report in reports:  # The member with the most WAL is the last to report a position.
+            if report.state in (State.STARTING, State.PRIMARY):
+                return Decision(Action.WAIT, f"{report.name} is {report.state.value} and may have "
+                                             f"newer WAL than {candidate.name}")
         return Decision(Action.PROMOTE, "the operator accepts data loss: " + "; ".join(risks),
                         may_lose_data=True)
     return Decision(Action.WAIT, f"{candidate.name} cannot be shown to hold every confirmed "
@@ -116,3 +134,28 @@ def should_leave_race(member: Report, reports: Sequence[Report]) -> bool:
         return False
     return any(len(report.position.switch_points) > len(member.position.switch_points)
                for report in reports if report.position)
+
+
+def get_admission_lsn(primary_position: WalPosition, segment_bytes: int) -> int:
+    """Returns the end of the segment in which the primary's timeline began. A standby that has
+    diverged within that segment can still connect, and acknowledges the end of its own WAL."""
+    if not primary_position.switch_points:
+        return 0
+    return (primary_position.switch_points[-1] // segment_bytes + 1) * segment_bytes
+
+
+def may_admit(standby: Report, primary_position: WalPosition, segment_bytes: int) -> bool:
+    """Returns whether the primary may count `standby` from now on. An old disk may later take it
+    back to diverged WAL, so it must already hold every commit that such WAL could confirm."""
+    position = standby.position
+    return (position is not None and position.switch_points == primary_position.switch_points
+            and position.lsn >= get_admission_lsn(primary_position, segment_bytes))
+
+
+def has_diverged(position: WalPosition, primary_position: WalPosition) -> bool:
+    """Returns true if `position` is on a branch that the primary's history has left."""
+    count = len(position.switch_points)
+    if count > len(primary_position.switch_points):
+        return False  # The primary may be deposed.
+    return (primary_position.switch_points[:count] != position.switch_points
+            or any(position.lsn > lsn for lsn in primary_position.switch_points[count:count + 1]))

@@ -3,6 +3,7 @@
 import http.client
 import json
 import logging
+import math
 import ssl
 import time
 import urllib.parse
@@ -40,9 +41,10 @@ def request_etcd(config: MemberConfig, member: Member, method: str, path: str, b
     return json.loads(content or "{}")
 
 
-def call_etcd(config: MemberConfig, method: str, path: str, body: object = None) -> Any:
-    """Like request_etcd(), but tries the members in turn, the local one first, until one
-    answers."""
+def call_etcd(config: MemberConfig, method: str, path: str, body: object = None,
+              deadline: float = math.inf) -> Any:
+    """Like request_etcd(), but tries the members in turn, the local one first, until one answers.
+    Raises TimeoutError if none has by `deadline`, a monotonic time."""
     while True:
         errors = []
         for member in sorted(config.members, key=lambda member: member.name != config.name):
@@ -50,14 +52,20 @@ def call_etcd(config: MemberConfig, method: str, path: str, body: object = None)
                 return request_etcd(config, member, method, path, body)
             except OSError as error:
                 errors.append(f"{member.name}: {error}")
+        if time.monotonic() > deadline:
+            raise TimeoutError("etcd has no quorum: " + "; ".join(errors))
         logging.info("waiting for etcd: %s", "; ".join(errors))
         time.sleep(RETRY_DELAY_SECONDS)
 
 
+def format_key_path(key: str, **parameters: str) -> str:
+    return f"/v2/keys/service/{SCOPE}/{key}?{urllib.parse.urlencode(parameters)}"
+
+
 def access_key(config: MemberConfig, method: str, key: str, **parameters: str) -> str:
     """Returns the value of one of Patroni's keys, or "" if it has none."""
-    path = f"/v2/keys/service/{SCOPE}/{key}?{urllib.parse.urlencode(parameters)}"
-    return str(call_etcd(config, method, path).get("node", {}).get("value", ""))
+    response = call_etcd(config, method, format_key_path(key, **parameters))
+    return str(response.get("node", {}).get("value", ""))
 
 
 def fetch_keyspace(config: MemberConfig, member: Member) -> Keyspace | None:

@@ -9,11 +9,12 @@ import threading
 
 from base_backup import restore_backup, run_backups
 from clone import clone_primary
-from epoch import set_aside_superseded_data
 from etcd_member import supervise_etcd
 from member_config import load_member_config
+from new_ledger import create_database
 from promotion import accept_data_loss, check_promotion
 from startup import start_member
+from timeline_history import remove_unreached_timelines
 
 
 def parse_target_time(text: str) -> str:
@@ -35,10 +36,11 @@ def parse_arguments() -> argparse.Namespace:
     commands.add_parser("accept-data-loss", help="promote the reachable member with the newest "
                         "WAL, although it may lack confirmed commits")
     commands.add_parser("check-promotion", help="Patroni's pre_promote hook")
-    commands.add_parser("prepare-rewind", help="the hook that precedes pg_rewind")
+    commands.add_parser("prepare-start", help="the hook that precedes each start of PostgreSQL")
+    commands.add_parser("create-database", help="the hook that replaces Patroni's initdb")
     clone = commands.add_parser("clone", help="Patroni's method for creating a standby")
-    for name in ("connstring", "datadir", "keep_data", "role", "scope"):  # Patroni passes these.
-        clone.add_argument(f"--{name}", required=True)
+    for name in ("connstring", "datadir", "keep_data", "no_leader", "role", "scope"):
+        clone.add_argument(f"--{name}")  # Patroni passes these.
     return parser.parse_args()
 
 
@@ -52,8 +54,8 @@ def run_command(arguments: argparse.Namespace) -> bool:
     config = load_member_config()
     if arguments.command == "check-promotion":
         return check_promotion(config)
-    if arguments.command == "clone":
-        return clone_primary(config, arguments.connstring)
+    if arguments.command == "create-database":
+        return create_database(config)
     if arguments.command == "accept-data-loss":
         return accept_data_loss(config)
     if arguments.command == "restore-backup":
@@ -62,8 +64,10 @@ def run_command(arguments: argparse.Namespace) -> bool:
         supervise_etcd(config)
     elif arguments.command == "start-backups":
         run_backups(config)
-    elif arguments.command == "prepare-rewind":
-        set_aside_superseded_data(config)
+    elif arguments.command == "clone":
+        clone_primary(config, arguments.connstring)
+    elif arguments.command == "prepare-start":
+        remove_unreached_timelines(config)
     else:
         start_member(config)
     return True

@@ -73,3 +73,11 @@ def load_client_hosts() -> list[str]:
 def format_slot_name(member_name: str) -> str:
     """Returns the name that Patroni gives to the member's replication slot."""
     return re.sub("[-.]", "_", member_name.lower())
+
+
+def sync_directory(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -8,13 +8,15 @@ import os
 import threading
 import time
 
-from election_rule import State, WalPosition, should_leave_race
+from admission import admit_standbys
+from election_rule import State, WalPosition, has_diverged, may_create_ledger, should_leave_race
 from epoch import watch_epoch
 from lease_guard import guard_lease
 from member_config import MemberConfig, load_client_hosts
 from observer import (CAUGHT_UP_MARKER, Observation, Observer, call_patroni, find_primary,
                       list_reports, observe_member)
 from patroni_config import write_patroni_config
+from progress import ProgressTracker, find_startup_process
 from sql_session import SqlSession
 from status_server import serve_status
 
@@ -27,12 +29,15 @@ WHERE NOT active AND pg_is_in_recovery()
 """
 
 
-def needs_clone(position: WalPosition, primary_position: WalPosition, oldest_lsn: int) -> bool:
-    """Returns true if the primary, whose WAL starts at `oldest_lsn`, cannot continue `position`.
-    Patroni rewinds a diverged standby only if its timeline has another number."""
-    return position.lsn < oldest_lsn or (
-        len(position.switch_points) == len(primary_position.switch_points)
-        and position.switch_points != primary_position.switch_points)
+def find_clone_reason(local: Observation, primary: Observation) -> str | None:
+    """Returns why `primary`, which the local member follows, can never continue its WAL."""
+    position, primary_position = local.report.position, primary.report.position
+    if not position or not primary_position or local.report.upstream_names != {primary.report.name}:
+        return None
+    # Both standbys may have received the start of a record, which a promotion then drops.
+    if has_diverged(dataclasses.replace(position, lsn=local.replay_lsn), primary_position):
+        return "this member's WAL has diverged"
+    return "it lacks the WAL that this member needs" if position.lsn < primary.oldest_lsn else None
 
 
 class Monitor:
@@ -41,35 +46,48 @@ class Monitor:
         self._session = SqlSession(config, config.local_member)
         self._target = WalPosition((), 0)
         self._target_key: object = None  # The session and the timeline to which _target applies.
-        self._is_candidate = True
+        self._roles = (True, False)  # is_candidate and may_bootstrap, as Patroni has them.
+        self.progress = ProgressTracker()
         self.clone_count = 0
 
     def update_patroni_config(self, observations: dict[str, Observation]) -> None:
         """Applies this member's candidacy, and the client hosts of a newly installed inventory."""
-        is_candidate = not should_leave_race(observations[self._config.name].report,
-                                             list_reports(observations))
+        name, reports = self._config.name, list_reports(observations)
+        roles = (not should_leave_race(observations[name].report, reports),
+                 may_create_ledger(name, reports))
         config = dataclasses.replace(self._config, client_hosts=load_client_hosts())
-        if (config, is_candidate) != (self._config, self._is_candidate):
-            write_patroni_config(config, is_candidate)
+        if (config, roles) != (self._config, self._roles):
+            write_patroni_config(config, *roles)
             call_patroni(config, config.local_member, "POST", "/reload")
-            self._config, self._is_candidate = config, is_candidate
+            self._config, self._roles = config, roles
 
     def update_standby(self, primary: Observation) -> None:
         """Marks the local server as caught up with `primary`, or has it cloned if it cannot."""
         member = self._config.local_member
-        local = observe_member(self._config, member, self._session).report  # Later than `primary`.
-        if not local.position or not primary.report.position or local.state is State.PRIMARY:
+        local = observe_member(self._config, member, self._session)  # Later than `primary`.
+        if local.report.state in (State.PRIMARY, State.EMPTY, State.UNREACHABLE):
+            self.progress.reset()
             return
-        if primary.start_time < self._session.connect_time:
+        if primary.start_time < self._session.connect_time and local.report.position:
             return  # The target must cover all that was confirmed before the local server started.
-        if needs_clone(local.position, primary.report.position, primary.oldest_lsn):
+        is_stalled = self.progress.is_stalled(local, primary, find_startup_process(self._config))
+        if reason := find_clone_reason(local, primary) or (
+                is_stalled and "this member makes no progress"):
+            self._request_clone(f"cloning {primary.report.name}: {reason}")
+        elif (local.report.position and primary.report.position
+              and local.report.upstream_names == {primary.report.name}):
+            if member.name in primary.admitted_names:
+                self._mark_if_caught_up(local.report.position, primary.report.position)
+            self._session.execute(DROP_SLOTS_STATEMENT)
+
+    def _request_clone(self, message: str) -> None:
+        self.progress.reset()
+        member = self._config.local_member
+        # An operator who has paused Patroni may have stopped PostgreSQL.
+        if not json.loads(call_patroni(self._config, member, "GET", "/patroni")).get("pause"):
             call_patroni(self._config, member, "POST", "/reinitialize")
             self.clone_count += 1
-            logging.warning("cloning %s, which lacks the WAL that this member needs",
-                            primary.report.name)
-        elif local.upstream_names == {primary.report.name}:
-            self._mark_if_caught_up(local.position, primary.report.position)
-            self._session.execute(DROP_SLOTS_STATEMENT)
+            logging.warning("%s", message)
 
     def _mark_if_caught_up(self, position: WalPosition, primary_position: WalPosition) -> None:
         # The target is fixed, because under load the primary may always be slightly ahead.
@@ -83,7 +101,7 @@ class Monitor:
 def run_monitor(config: MemberConfig, patroni_pid: int) -> None:
     """Returns when Patroni, the parent process, has exited."""
     observer = Observer(config, POLL_INTERVAL_SECONDS)
-    for target in (guard_lease, watch_epoch):
+    for target in (admit_standbys, guard_lease, watch_epoch):
         threading.Thread(target=target, args=[config], daemon=True).start()
     monitor = Monitor(config)
     threading.Thread(target=serve_status, args=[config, observer, lambda: monitor.clone_count],
@@ -95,4 +113,6 @@ def run_monitor(config: MemberConfig, patroni_pid: int) -> None:
             monitor.update_patroni_config(observations)
             if (primary := find_primary(observations)) and primary.report.name != config.name:
                 monitor.update_standby(primary)
+            else:
+                monitor.progress.reset()
         time.sleep(POLL_INTERVAL_SECONDS)

@@ -4,6 +4,7 @@ import base64
 import dataclasses
 import http.client
 import json
+import re
 import threading
 import time
 
@@ -12,10 +13,11 @@ import psycopg2.extensions  # type: ignore[import]
 from election_rule import Report, State, WalPosition
 from member_config import Member, MemberConfig
 from sql_session import TIMEOUT_SECONDS, SqlSession
+from timeline_history import WAL_SEGMENT_BYTES, list_switch_points, parse_lsn
 
 CAUGHT_UP_MARKER = "moeserve-caught-up"
 LOSS_ACCEPTED_MARKER = "moeserve-loss-accepted"
-WAL_SEGMENT_BYTES = 16 << 20
+NEW_LEDGER_FILE = "moeserve-new-ledger"  # In the data directory; see Report.is_new.
 
 # A WAL receiver that is still connecting has no sender yet.
 UPSTREAM_QUERY = """
@@ -27,16 +29,22 @@ SELECT current_setting('primary_conninfo'),
 
 # A standby knows the end of its WAL only after it has replayed all that it had at its start. It
 # then requests streaming, or waits for a source.
-POSITION_QUERY = """
+LSN_QUERY = """
 SELECT pg_is_in_recovery(),
        CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_flush_lsn()
-            WHEN pg_last_wal_receive_lsn() IS NOT NULL OR EXISTS (
-                SELECT FROM pg_stat_activity WHERE wait_event = 'RecoveryRetrieveRetryInterval')
+            WHEN pg_last_wal_receive_lsn() IS NOT NULL OR is_waiting
             THEN greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) END,
-       coalesce(pg_read_file('pg_wal/' || left(max(name), 8) || '.history', 0, 1 << 24, true), ''),
-       min(right(name, 16)),
-       ARRAY(SELECT application_name FROM pg_stat_activity WHERE usename = current_user)
-FROM pg_ls_dir('pg_wal') AS name WHERE name ~ '^[0-9A-F]{24}$'
+       coalesce(pg_last_wal_replay_lsn(), '0/0'), is_waiting
+FROM (SELECT count(*) > 0 AS is_waiting FROM pg_stat_activity
+      WHERE wait_event IN ('RecoveryRetrieveRetryInterval', 'RecoveryWalStream')) AS startup
+"""
+
+DETAILS_QUERY = """
+SELECT coalesce(max(left(name, 8)) FILTER (WHERE name ~ '^[0-9A-F]{8}[.]history$'), '1'),
+       min(right(name, 16)) FILTER (WHERE name ~ '^[0-9A-F]{24}$'),
+       ARRAY(SELECT application_name FROM pg_stat_activity WHERE usename = current_user),
+       current_setting('synchronous_standby_names'), (pg_stat_file(%s, true)).size IS NOT NULL
+FROM pg_ls_dir('pg_wal') AS name
 """
 
 
@@ -46,6 +54,9 @@ class Observation:
     start_time: float  # Monotonic.
     oldest_lsn: int = 0  # The start of the WAL that the member retains.
     is_loss_accepted: bool = False
+    timeline: int = 0  # The number of the one that it replays or writes.
+    replay_lsn: int = 0
+    admitted_names: frozenset[str] = frozenset()  # See admission.py.
 
 
 def call_patroni(config: MemberConfig, member: Member, method: str, path: str) -> bytes:
@@ -66,17 +77,43 @@ def call_patroni(config: MemberConfig, member: Member, method: str, path: str) -
     return body
 
 
-def parse_lsn(text: str) -> int:
-    high, low = text.split("/")
-    return int(high, 16) << 32 | int(low, 16)
-
-
 def fetch_upstream_names(config: MemberConfig, session: SqlSession) -> frozenset[str]:
     [(connection_string, addresses)] = session.execute(UPSTREAM_QUERY)
     if options := psycopg2.extensions.parse_dsn(connection_string):
         addresses.append(f"{options.get('host')}:{options.get('port')}")
     names = {f"{member.host}:{member.postgres_port}": member.name for member in config.members}
     return frozenset(names.get(address, address) for address in addresses)
+
+
+def fetch_switch_points(session: SqlSession, timeline: int) -> tuple[int, ...]:
+    if timeline == 1:
+        return ()
+    [(history,)] = session.execute("SELECT pg_read_file(%s)", f"pg_wal/{timeline:08X}.history")
+    return tuple(map(parse_lsn, list_switch_points(history)))
+
+
+def observe_server(config: MemberConfig, name: str, session: SqlSession) -> Observation:
+    """Asks PostgreSQL alone. Raises ConnectionError."""
+    start_time = time.monotonic()
+    # In this order, the position covers all that earlier upstreams were acknowledged, and no LSN
+    # of a later timeline is attributed to an earlier one.
+    upstream_names = fetch_upstream_names(config, session)
+    [(is_standby, lsn, replay_lsn, is_waiting)] = session.execute(LSN_QUERY)
+    [(latest_timeline, oldest_segment, markers, standby_names, is_new)] = session.execute(
+        DETAILS_QUERY, NEW_LEDGER_FILE)
+    timeline = session.fetch_replayed_timeline(int(latest_timeline, 16))
+    if is_standby and lsn and timeline < int(latest_timeline, 16):
+        # What it has received but not replayed may belong to either timeline.
+        lsn = replay_lsn if is_waiting or lsn == replay_lsn else None
+    if lsn is None:
+        return Observation(Report(name, State.STARTING), start_time)
+    state = State.STANDBY if CAUGHT_UP_MARKER in markers else State.RESTARTED
+    report = Report(name, state if is_standby else State.PRIMARY,
+                    WalPosition(fetch_switch_points(session, timeline), parse_lsn(lsn)),
+                    upstream_names, is_new)
+    oldest_lsn = int(oldest_segment[:8], 16) << 32 | int(oldest_segment[8:], 16) * WAL_SEGMENT_BYTES
+    return Observation(report, start_time, oldest_lsn, LOSS_ACCEPTED_MARKER in markers, timeline,
+                       parse_lsn(replay_lsn), frozenset(re.findall('"([^"]+)"', standby_names)))
 
 
 def observe_member(config: MemberConfig, member: Member, session: SqlSession) -> Observation:
@@ -87,19 +124,10 @@ def observe_member(config: MemberConfig, member: Member, session: SqlSession) ->
         return Observation(Report(member.name, State.UNREACHABLE), start_time)
     if role == "uninitialized":
         return Observation(Report(member.name, State.EMPTY), start_time)
-    try:  # In this order, the position covers all that earlier upstreams were acknowledged.
-        upstream_names = fetch_upstream_names(config, session)
-        [(is_standby, lsn, history, oldest_segment, markers)] = session.execute(POSITION_QUERY)
+    try:
+        return observe_server(config, member.name, session)
     except ConnectionError:
-        lsn = None
-    if lsn is None:
         return Observation(Report(member.name, State.STARTING), start_time)
-    state = State.STANDBY if CAUGHT_UP_MARKER in markers else State.RESTARTED
-    switch_points = tuple(parse_lsn(line.split()[1]) for line in history.splitlines() if line)
-    report = Report(member.name, state if is_standby else State.PRIMARY,
-                    WalPosition(switch_points, parse_lsn(lsn)), upstream_names)
-    oldest_lsn = int(oldest_segment[:8], 16) << 32 | int(oldest_segment[8:], 16) * WAL_SEGMENT_BYTES
-    return Observation(report, start_time, oldest_lsn, LOSS_ACCEPTED_MARKER in markers)
 
 
 class Observer:

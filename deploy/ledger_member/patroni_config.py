@@ -3,6 +3,7 @@
 import json
 import shlex
 import sys
+from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
@@ -41,11 +42,15 @@ def build_archive_parameters(config: MemberConfig) -> dict[str, str]:
             "unix_socket_directories": str(config.state_directory)}
 
 
+def format_standby_names(names: Collection[str]) -> str:
+    quoted_names = ", ".join(f'"{name}"' for name in sorted(names))
+    return f"ANY {COPY_COUNT - 1} ({quoted_names})"
+
+
 def build_required_parameters(config: MemberConfig) -> dict[str, str]:
-    # With `*`, pg_basebackup and pg_receivewal would count as copies.
-    names = ", ".join(f'"{member.name}"' for member in config.members)
     parameters = {
-        "synchronous_standby_names": f"ANY {COPY_COUNT - 1} ({names})",
+        # No standby has this name, so commits wait until admission.py has added one.
+        "synchronous_standby_names": format_standby_names([config.name]),
         "wal_sender_timeout": "5s",
         "wal_receiver_timeout": "5s",
         "wal_retrieve_retry_interval": "500ms",  # Commits wait until a standby has reconnected.
@@ -74,19 +79,21 @@ def format_hook(subcommand: str) -> str:
     return shlex.join([sys.executable, "-B", str(SOURCE_DIRECTORY / "main.py"), subcommand])
 
 
-def build_patroni_config(config: MemberConfig, is_candidate: bool) -> dict[str, Any]:
+def format_clone_command(config: MemberConfig) -> str:
+    """Patroni deletes the data directory after a failure, so the command succeeds whenever that
+    holds a database, even if the hook is killed."""
+    control_file = shlex.quote(str(config.data_directory / "global/pg_control"))
+    return shlex.join(["sh", "-c", f'{format_hook("clone")} "$@"; test -e {control_file}', "sh"])
+
+
+def build_patroni_config(config: MemberConfig, is_candidate: bool,
+                         may_bootstrap: bool) -> dict[str, Any]:
     def describe_user(name: str) -> dict[str, str]:
         return {"username": name, "password": config.passwords[name]}
 
     member = config.local_member
     api_address = f"{member.host}:{member.patroni_port}"
     postgres_address = f"{member.host}:{member.postgres_port}"
-    bootstrap: dict[str, Any] = {
-        "dcs": build_cluster_settings(config.default_parameters),
-        "initdb": ["data-checksums", "no-locale", {"encoding": "UTF8"}]}
-    if config.bootstrap_file:
-        bootstrap["post_bootstrap"] = shlex.join(
-            ["psql", "--set=ON_ERROR_STOP=1", f"--file={config.bootstrap_file}", "--dbname"])
     return {
         "scope": SCOPE,
         "name": config.name,
@@ -101,7 +108,7 @@ def build_patroni_config(config: MemberConfig, is_candidate: bool) -> dict[str, 
         "etcd": {"hosts": [f"{peer.host}:{peer.etcd_port}" for peer in config.members],
                  "protocol": "https", "cacert": str(config.authority_file),
                  "cert": str(config.certificate_file), "key": str(config.key_file)},
-        "bootstrap": bootstrap,
+        **({"bootstrap": {}} if may_bootstrap else {}),  # See pg_ctl_wrapper.sh.
         "postgresql": {
             "listen": postgres_address,
             "connect_address": postgres_address,
@@ -110,10 +117,10 @@ def build_patroni_config(config: MemberConfig, is_candidate: bool) -> dict[str, 
             "pgpass": str(config.state_directory / "pgpass"),
             "pre_promote": format_hook("check-promotion"),
             "create_replica_methods": ["clone"],
-            "clone": {"command": format_hook("clone"), "keep_data": True},
-            # Patroni rewinds only from a primary, which has passed the election rule.
-            "use_pg_rewind": True,
-            "remove_data_directory_on_rewind_failure": True,
+            # Without no_leader, Patroni deletes the data if the leader's address has expired.
+            "clone": {"command": format_clone_command(config), "keep_data": True,
+                      "no_leader": True},
+            "use_pg_rewind": False,  # The monitor has a diverged member cloned.
             # The unit makes Patroni 3.0 refresh primary_conninfo of a standby that is still
             # starting, which may otherwise never follow a leader. See journal/deployment.md.
             "recovery_conf": {"recovery_min_apply_delay": "0ms"},
@@ -123,7 +130,8 @@ def build_patroni_config(config: MemberConfig, is_candidate: bool) -> dict[str, 
                                "replication": describe_user("replicator") | config.tls_options}}}
 
 
-def write_patroni_config(config: MemberConfig, is_candidate: bool = True) -> Path:
+def write_patroni_config(config: MemberConfig, is_candidate: bool = True,
+                         may_bootstrap: bool = False) -> Path:
     path = config.state_directory / "patroni.new"
-    path.write_text(json.dumps(build_patroni_config(config, is_candidate), indent=2))
+    path.write_text(json.dumps(build_patroni_config(config, is_candidate, may_bootstrap), indent=2))
     return path.replace(path.with_suffix(".yml"))  # JSON is valid YAML.

@@ -4,4 +4,5 @@
 # from it would overwrite its own WAL. Without that step, Patroni starts the server as a standby,
 # whose recovery appends nothing.
 [ "$1" = --single ] && exit 0
+sh -c "exec $MOESERVE_PRE_START_COMMAND" || exit
 exec "$MOESERVE_POSTGRES_DIRECTORY/postgres" "$@"

@@ -1,5 +1,6 @@
 """Prepares etcd and the state directory, and starts Patroni and its monitor."""
 
+import fcntl
 import json
 import logging
 import os
@@ -7,15 +8,16 @@ import shutil
 import signal
 import time
 
+from clone import finish_interrupted_clone
 from epoch import set_aside_superseded_data
-from etcd_client import RETRY_DELAY_SECONDS, access_key
+from etcd_client import RETRY_DELAY_SECONDS, access_key, call_etcd, format_key_path
 from member_config import SOURCE_DIRECTORY, MemberConfig
 from monitor import run_monitor
 from patroni_config import build_cluster_settings, format_hook, write_patroni_config
 
 DEFAULT_PARAMETERS = {"max_slot_wal_keep_size": "8GB"}
 
-# Without these, pg_rewind and pg_basebackup wait 15 minutes or more for a source that is lost.
+# Without these, pg_basebackup waits 15 minutes or more for a source that is lost.
 CONNECTION_SERVICE = """\
 [timeouts]
 connect_timeout=10
@@ -23,6 +25,13 @@ keepalives_idle=5
 keepalives_interval=1
 tcp_user_timeout=10000
 """
+
+
+def cancel_interrupted_bootstrap(config: MemberConfig) -> None:
+    """Patroni's key `initialize` is empty during a bootstrap, which only the first member runs."""
+    node = call_etcd(config, "GET", format_key_path("initialize", quorum="true")).get("node")
+    if config.local_member == config.members[0] and node and not node.get("value"):
+        access_key(config, "DELETE", "initialize", prevIndex=str(node["modifiedIndex"]))
 
 
 def prepare_etcd(config: MemberConfig) -> None:
@@ -54,22 +63,32 @@ def prepare_state_directory(config: MemberConfig) -> dict[str, str]:
     service_file = config.state_directory / "pg_service.conf"
     service_file.write_text(CONNECTION_SERVICE)
     return {"MOESERVE_POSTGRES_DIRECTORY": str(config.postgres_directory),
-            "MOESERVE_PRE_REWIND_COMMAND": format_hook("prepare-rewind"),
+            "MOESERVE_PRE_START_COMMAND": format_hook("prepare-start"),
+            "MOESERVE_INITDB_COMMAND": format_hook("create-database"),
             "PGSERVICEFILE": str(service_file), "PGSERVICE": "timeouts"}
 
 
+def terminate_on_close(read_descriptor: int) -> None:
+    """Has the kernel send SIGTERM to this process, even after exec, once the writer exits."""
+    os.set_inheritable(read_descriptor, True)
+    fcntl.fcntl(read_descriptor, fcntl.F_SETOWN, os.getpid())
+    fcntl.fcntl(read_descriptor, fcntl.F_SETSIG, signal.SIGTERM)
+    fcntl.fcntl(read_descriptor, fcntl.F_SETFL, os.O_ASYNC)
+
+
 def start_member(config: MemberConfig) -> None:
-    """This process becomes Patroni, and a child becomes the monitor."""
+    """This process becomes Patroni, and a child becomes the monitor. Each exits after the other,
+    and the service manager restarts both."""
     os.umask(0o077)
     os.environ.update(prepare_state_directory(config))
     config_file = write_patroni_config(config)
     prepare_etcd(config)
+    cancel_interrupted_bootstrap(config)
+    finish_interrupted_clone(config)
     set_aside_superseded_data(config)
     patroni_pid = os.getpid()
+    read_descriptor, _ = os.pipe()  # The write end is closed by exec, and stays open in the child.
+    terminate_on_close(read_descriptor)
     if os.fork() != 0:
         os.execv("/usr/bin/patroni", ["patroni", str(config_file)])
-    try:
-        run_monitor(config, patroni_pid)
-    except BaseException:
-        os.kill(patroni_pid, signal.SIGTERM)  # The service manager restarts both.
-        raise
+    run_monitor(config, patroni_pid)

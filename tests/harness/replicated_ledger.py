@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -17,6 +18,7 @@ from harness.load import freeze_processes
 from harness.program import TIMEOUT_SECONDS, wait_until
 
 BODY = {"prompt": "Hello", "max_tokens": 8, "seed": 1, "ignore_eos": True}
+LEADER_KEY = "/service/moeserve/leader"
 
 
 class Load(BackgroundLoad):
@@ -92,6 +94,20 @@ def kill_members(*members):
             fcntl.flock(member.lock, fcntl.LOCK_EX)
 
 
+def run_etcdctl(etcd, *arguments):
+    directory = etcd.data_directory.parent
+    return subprocess.run(
+        ["/usr/bin/etcdctl", "--no-sync", f"--endpoints=https://{etcd.describe()['address']}",
+         f"--ca-file={directory}/etcd.crt", f"--cert-file={directory}/etcd.crt",
+         f"--key-file={directory}/etcd.key", *arguments],
+        env={"ETCDCTL_API": "2"}, capture_output=True, text=True).stdout
+
+
+def expire_leader_key(member):
+    """Saves the wait for the lease of a primary that is down."""
+    run_etcdctl(member.get_etcd_member(), "rm", LEADER_KEY)
+
+
 class Member:
     """A Patroni and its PostgreSQL server, or an etcd member."""
 
@@ -151,6 +167,14 @@ class Member:
         shutil.rmtree(self.data_directory)
         if old_copy:
             old_copy.rename(self.data_directory)
+
+    def find_processes(self, pattern):
+        """Returns the member's processes whose command line matches the regular expression."""
+        processes = []
+        for process in psutil.Process(self.describe()["pid"]).parent().children(recursive=True):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                processes += [process] * bool(re.search(pattern, " ".join(process.cmdline())))
+        return processes
 
     @contextlib.contextmanager
     def freeze(self):

@@ -1,0 +1,52 @@
+"""Detects a local standby that makes no progress toward streaming from the primary."""
+
+import contextlib
+import re
+
+import psutil  # type: ignore[import]
+
+from member_config import MemberConfig
+from observer import Observation
+
+# Polls, not seconds, so that a frozen machine does not time out. At least 40 s, which exceeds
+# max_standby_streaming_delay.
+MAX_STALLED_POLL_COUNT = 80
+
+
+def find_startup_process(config: MemberConfig) -> tuple[int, str] | None:
+    """Returns its PID and the WAL segment that it replays, which is "" until the first one."""
+    with contextlib.suppress(OSError, ValueError, psutil.Error):
+        pid = int((config.data_directory / "postmaster.pid").read_text().partition("\n")[0])
+        for process in psutil.Process(pid).children():
+            with contextlib.suppress(psutil.Error):
+                if match := re.search(r": startup\b.*?([0-9A-F]{16})?\s*$",
+                                      " ".join(process.cmdline())):
+                    return process.pid, match[1] or ""
+    return None
+
+
+class ProgressTracker:
+    def __init__(self) -> None:
+        self._marks: dict[str, object] = {}
+        self._startup_process: tuple[int, str] | None = None
+        self._stalled_poll_count = 0
+
+    def reset(self) -> None:
+        self._stalled_poll_count = 0
+
+    def is_stalled(self, local: Observation, primary: Observation,
+                   startup_process: tuple[int, str] | None) -> bool:
+        """Records one poll. Returns true after MAX_STALLED_POLL_COUNT without progress."""
+        position, primary_position = local.report.position, primary.report.position
+        is_current = (position and primary_position and local.timeline == primary.timeline
+                      and position.contains(primary_position))
+        # Before the replay, PostgreSQL syncs the data directory, which may take long.
+        is_syncing = (startup_process and startup_process == self._startup_process
+                      and not startup_process[1])
+        current = {"position": position, "replay_lsn": local.replay_lsn,
+                   "segment": startup_process and startup_process[1]}
+        marks = self._marks | {name: value for name, value in current.items() if value}
+        has_progressed = is_current or is_syncing or marks != self._marks
+        self._marks, self._startup_process = marks, startup_process
+        self._stalled_poll_count = 0 if has_progressed else self._stalled_poll_count + 1
+        return self._stalled_poll_count >= MAX_STALLED_POLL_COUNT
