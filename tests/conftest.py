@@ -1,6 +1,7 @@
 """Fixtures shared by the cluster tests. MOESERVE_BINARY selects the program under test."""
 
 import contextlib
+import re
 
 import pytest
 
@@ -8,6 +9,7 @@ pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
 from harness.files import create_temporary_directory  # noqa: E402
+from harness.ledger import Ledger, get_ledger  # noqa: E402
 
 
 @contextlib.contextmanager
@@ -44,3 +46,21 @@ def cluster():
 @pytest.fixture
 def client(cluster):
     return cluster.make_client()
+
+
+@pytest.fixture
+def dump_file(tmp_path):
+    return tmp_path / "ledger's backup.dump"
+
+
+@pytest.fixture
+def create_ledger(cluster, tmp_path):
+    """A function that creates an empty database. As in a deployment, no superuser owns it."""
+    def create(suffix):
+        server = get_ledger(cluster)
+        name = f"{tmp_path.name}_{suffix}".lower()
+        server.run_sql(f"CREATE ROLE {name} LOGIN PASSWORD 'a#b=c d'; "
+                       f"CREATE DATABASE {name} OWNER {name}")
+        url = re.sub("//.*@", f"//{name}:a%23b%3Dc%20d@", server.url)
+        return Ledger(url.replace("/postgres?", f"/{name}?"), tmp_path / name)
+    return create

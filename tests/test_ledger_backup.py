@@ -1,6 +1,5 @@
 """`moeserve backup` and `moeserve restore`, on running clusters."""
 
-import json
 import re
 import stat
 import subprocess
@@ -8,58 +7,12 @@ import subprocess
 import pytest
 
 from harness.client import Client
+from harness.ledger import Ledger, get_ledger
 from harness.load import wait_for_status
-from harness.program import run_moeserve, wait_until
+from harness.program import wait_until
 from harness.replication import interrupt_replication_waits, open_session, stall_replication
 
 BODY = {"prompt": "Hello", "max_tokens": 8, "seed": 1, "ignore_eos": True, "stream": True}
-
-
-class Ledger:
-    """Runs the administration commands with one URL."""
-
-    def __init__(self, url, url_file):
-        self.url = url
-        self.url_file = url_file
-        url_file.write_text(url)
-
-    def run_command(self, *arguments, check=True):
-        return run_moeserve(*arguments, "--ledger-url-file", self.url_file, check=check)
-
-    def read_report(self, *arguments):
-        return json.loads(self.run_command(*arguments, "--json").stdout)
-
-    def list_key_ids(self, tenant):
-        return [key["key_id"] for key in self.read_report("tenant", "list-keys", tenant)]
-
-    def count_requests(self):
-        return sum(row["requests"] for row in self.read_report("usage"))
-
-    def run_sql(self, statement):
-        with open_session(self.url) as session:
-            return session.run_sql(statement)
-
-
-def get_ledger(cluster):
-    return Ledger(cluster.read_description()["ledger_url"], cluster.directory / "url")
-
-
-@pytest.fixture
-def dump_file(tmp_path):
-    return tmp_path / "ledger's backup.dump"
-
-
-@pytest.fixture
-def create_ledger(cluster, tmp_path):
-    """A function that creates an empty database. As in a deployment, no superuser owns it."""
-    def create(suffix):
-        server = get_ledger(cluster)
-        name = f"{tmp_path.name}_{suffix}".lower()
-        server.run_sql(f"CREATE ROLE {name} LOGIN PASSWORD 'a#b=c d'; "
-                       f"CREATE DATABASE {name} OWNER {name}")
-        url = re.sub("//.*@", f"//{name}:a%23b%3Dc%20d@", server.url)
-        return Ledger(url.replace("/postgres?", f"/{name}?"), tmp_path / name)
-    return create
 
 
 def test_a_backup_restores_tenants_requests_and_usage(start_cluster, dump_file):
@@ -149,8 +102,11 @@ def test_a_dump_that_is_newer_than_the_ledger_applies_its_revocations(create_led
     target.run_command("tenant", "suspend", "acme")
     target.run_command("backup", tmp_path / "newer")
 
-    assert source.read_report("restore", tmp_path / "newer") == \
-        [{"tenant": "acme", "suspended": True, "valid_keys": 0}]
+    # The ledger cannot tell whether the dump's new key is still valid.
+    assert source.run_command("restore", tmp_path / "newer", check=False).returncode == 1
+    assert source.read_report("restore", tmp_path / "newer", "--unverified-keys=keep") == \
+        [{"tenant": "acme", "suspended": True, "valid_keys": 1}]
+    assert source.list_key_ids("acme") == target.list_key_ids("acme")
 
 
 @pytest.mark.parametrize("statement, removed_byte_count, expected_error", [

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <boost/json.hpp>
 #include <iostream>
@@ -20,6 +21,8 @@ namespace {
 using postgres::Connection;
 using Rows = absl::StatusOr<boost::json::array>;
 
+constexpr Duration kImportTimeout = std::chrono::minutes(1);
+
 struct TenantFlags;
 using Action = std::function<Rows(Connection&, const TenantFlags&)>;
 
@@ -30,7 +33,7 @@ struct TenantFlags {
   bool include_revoked = false;
   std::filesystem::path csv_file;
   TenantCsvOptions csv_options;
-  Action action;
+  Action action;  // Empty for `import`.
 };
 
 Rows MakeRow(boost::json::object row) {
@@ -59,14 +62,41 @@ boost::json::object BuildRowWithKey(const PutTenantResult& result) {
   return row;
 }
 
-Rows ImportCsvFile(Connection& connection, const TenantFlags& flags) {
+// An import reads an empty cell as "unchanged", so in CSV no limit is "none".
+void PrintRows(boost::json::array rows, ReportFormat format) {
+  for (boost::json::value& row : rows) {
+    for (const char* column :
+         {"max_streams", "expert_calls_per_second", "monthly_expert_calls"}) {
+      boost::json::value* limit = row.as_object().if_contains(column);
+      if (format == ReportFormat::kCsv && limit != nullptr && limit->is_null())
+        *limit = "none";
+    }
+  }
+  std::cout << FormatReport(rows, format);
+}
+
+// The keys exist only in the output, so that is durable before the commit.
+absl::Status ImportCsvFile(Connection& connection, const TenantFlags& flags) {
   ASSIGN_OR_RETURN(const std::string text, ReadTextFile(flags.csv_file));
   ASSIGN_OR_RETURN(const auto updates, ParseTenantCsv(text, flags.csv_options));
-  ASSIGN_OR_RETURN(const auto results, ImportTenants(connection, updates));
+  ASSIGN_OR_RETURN(const auto plan, PlanImport(connection, updates));
   boost::json::array rows;
-  for (const PutTenantResult& result : results)
+  for (const PutTenantResult& result : plan)
     rows.push_back(BuildRowWithKey(result));
-  return rows;
+  PrintRows(std::move(rows), flags.admin.format);
+  // EINVAL means a pipe or a terminal.
+  if (!std::cout.flush() || (fsync(STDOUT_FILENO) != 0 && errno != EINVAL)) {
+    return absl::DataLossError(
+        "cannot write standard output; nothing was imported");
+  }
+  connection.set_deadline(Clock::now() + kImportTimeout);
+  absl::Status status = SetTenantWriteDeadline(connection);
+  if (status.ok()) status = ImportTenants(connection, updates, plan);
+  if (status.ok()) return status;
+  return absl::UnavailableError(
+      "the import is not confirmed; the printed keys are valid only if `tenant "
+      "list-keys` shows them: " +
+      std::string(status.message()));
 }
 
 Rows DeleteNamedTenant(Connection& connection, const TenantFlags& flags) {
@@ -157,7 +187,6 @@ void AddImportCommand(CLI::App& app, TenantFlags& flags) {
   CLI::App& command = *app.add_subcommand(
       "import",
       "Create or update the tenants of a CSV file, and print the new keys");
-  command.callback([&flags] { flags.action = ImportCsvFile; });
   command
       .add_option(
           "file", flags.csv_file,
@@ -221,8 +250,10 @@ void AddTenantCommands(CLI::App& app, TenantFlags& flags) {
 
 absl::Status RunTenantCommand(const TenantFlags& flags) {
   ASSIGN_OR_RETURN(Connection connection, flags.admin.Connect());
-  ASSIGN_OR_RETURN(const auto rows, flags.action(connection, flags));
-  std::cout << FormatReport(rows, flags.admin.format);
+  if (!flags.action) return ImportCsvFile(connection, flags);
+  RETURN_IF_ERROR(SetTenantWriteDeadline(connection));
+  ASSIGN_OR_RETURN(auto rows, flags.action(connection, flags));
+  PrintRows(std::move(rows), flags.admin.format);
   return absl::OkStatus();
 }
 

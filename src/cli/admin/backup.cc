@@ -12,101 +12,12 @@
 #include "base/crypto.h"
 #include "base/status_macros.h"
 #include "cli/admin/postgres_tool.h"
-#include "storage/ledger/schema.h"
+#include "cli/admin/restore_script.h"
 
 namespace moeserve {
 namespace {
 
 constexpr Duration kConfirmationTimeout = std::chrono::minutes(1);
-
-// Runs before the statements of the dump. A new session reads `migrations`
-// first. So with that table locked and the other sessions terminated, nothing
-// can deadlock with the restore, revoke a key unnoticed, or skip the migration
-// of the restored schema.
-constexpr const char* kRestorePrologue = R"(
-  BEGIN ISOLATION LEVEL READ COMMITTED;
-  SET client_min_messages = warning;
-  LOCK migrations;
-  SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-    WHERE datname = current_database() AND usename = current_user
-      AND application_name LIKE 'moeserve%'
-      AND pid NOT IN (pg_backend_pid(), {caller_pid});
-  LOCK tenants, api_keys;
-  CREATE TEMPORARY TABLE previous_migrations AS TABLE migrations;
-  CREATE TEMPORARY TABLE previous_tenants AS TABLE tenants;
-  CREATE TEMPORARY TABLE previous_keys AS
-    SELECT hash, name, created_at FROM api_keys JOIN tenants ON id = tenant_id;
-  DROP SCHEMA public CASCADE;
-  CREATE SCHEMA public;
-)";
-
-// Runs after them, on any released schema. The time of its first migration
-// identifies a ledger.
-constexpr const char* kRestoreEpilogue = R"(
-  SET search_path = public;
-  DO $$
-  DECLARE
-    dump_version integer := (SELECT max(version) FROM migrations);
-    max_version integer := (SELECT max(version) FROM previous_migrations);
-    is_same_ledger boolean := EXISTS (
-      SELECT FROM migrations JOIN previous_migrations USING (version, applied_at)
-      WHERE version = 1);
-    min_dump_time timestamptz := greatest(
-      (SELECT last_renewal_time FROM availability),
-      (SELECT max(created_at) FROM api_keys));
-    unverified_count bigint;
-  BEGIN
-    IF dump_version IS NULL OR dump_version > max_version THEN
-      RAISE 'the schema version of the dump must be in [1, %]; got %',
-        max_version, coalesce(dump_version, 0);
-    END IF;
-
-    CREATE TEMPORARY TABLE dump_only_keys AS
-      SELECT hash, is_same_ledger AND name IN (SELECT name FROM previous_tenants)
-                   AS is_revoked
-      FROM api_keys JOIN tenants ON id = tenant_id
-      WHERE NOT EXISTS (SELECT FROM previous_keys WHERE hash = api_keys.hash);
-    SELECT count(*) INTO unverified_count FROM dump_only_keys
-      WHERE NOT is_revoked;
-    IF {should_refuse} AND unverified_count > 0 THEN
-      RAISE 'this ledger cannot tell whether % keys of the dump were revoked '
-        'since; nothing was restored. Pass --unverified-keys=revoke or '
-        '--unverified-keys=keep', unverified_count;
-    END IF;
-    DELETE FROM api_keys WHERE hash IN (
-      SELECT hash FROM dump_only_keys WHERE is_revoked OR NOT {should_keep});
-
-    UPDATE tenants SET is_suspended = true
-      WHERE name IN (SELECT name FROM previous_tenants WHERE is_suspended);
-    PERFORM setval('tenants_id_seq', greatest(
-      (SELECT last_value FROM tenants_id_seq),
-      (SELECT max(id) FROM previous_tenants)));
-    CREATE TEMPORARY TABLE added_tenants AS
-      SELECT * FROM previous_tenants AS previous
-      WHERE NOT EXISTS (SELECT FROM tenants WHERE name = previous.name);
-    INSERT INTO tenants (id, name, max_streams, expert_calls_per_second, weight,
-                         is_suspended) OVERRIDING SYSTEM VALUE
-      SELECT CASE WHEN EXISTS (SELECT FROM tenants WHERE id = added.id)
-                  THEN nextval('tenants_id_seq') ELSE id END,
-             name, max_streams, expert_calls_per_second, weight, is_suspended
-      FROM added_tenants AS added;
-    -- The dump may be newer than the ledger. It then lacks an older key because
-    -- that was revoked.
-    INSERT INTO api_keys (hash, tenant_id, created_at)
-      SELECT hash, id, created_at FROM previous_keys JOIN tenants USING (name)
-      WHERE NOT is_same_ledger OR created_at > min_dump_time
-      ON CONFLICT DO NOTHING;
-  END $$;
-)";
-
-// Runs last, on the current schema.
-constexpr const char* kRestoreCommit = R"(
-  UPDATE tenants SET monthly_expert_calls = added.monthly_expert_calls
-    FROM added_tenants AS added WHERE tenants.name = added.name;
-  UPDATE tenants SET deleted_at = now() WHERE name IN (
-    SELECT name FROM previous_tenants WHERE deleted_at IS NOT NULL);
-  COMMIT;
-)";
 
 absl::Status RunPostgresTool(
     std::vector<std::string> command, int file_descriptor,
@@ -216,15 +127,10 @@ absl::StatusOr<boost::json::array> RestoreLedger(
   ASSIGN_OR_RETURN(const File null_device, File::Open("/dev/null", O_WRONLY));
   RETURN_IF_ERROR(WriteDumpAsSql(dump_file, null_device.descriptor()));
 
-  const std::string prologue = fmt::format(
-      kRestorePrologue, fmt::arg("caller_pid", connection.GetBackendPid()));
-  const std::string epilogue = fmt::format(
-      kRestoreEpilogue,
-      fmt::arg("should_refuse", unverified_keys == UnverifiedKeys::kRefuse),
-      fmt::arg("should_keep", unverified_keys == UnverifiedKeys::kKeep));
   RETURN_IF_ERROR(
-      PipeDumpToPsql(connection.GetSettings(), prologue, dump_file,
-                     epilogue + BuildMigrationScript() + kRestoreCommit));
+      PipeDumpToPsql(connection.GetSettings(),
+                     BuildRestorePrologue(connection.GetBackendPid()),
+                     dump_file, BuildRestoreEpilogue(unverified_keys)));
   return ConfirmRestore(connection);
 }
 

@@ -9,7 +9,7 @@
 namespace moeserve {
 
 // What a restore does with a key of the dump if the ledger cannot tell whether
-// it was revoked since: the dump is of another ledger, or of an unknown tenant.
+// it was revoked since: the ledger has neither the key nor its revocation.
 enum class UnverifiedKeys { kRefuse, kRevoke, kKeep };
 
 // Replaces `dump_file` durably with a snapshot of the ledger, in pg_dump's
@@ -18,9 +18,9 @@ absl::Status BackUpLedger(const postgres::Connection& connection,
                           const std::filesystem::path& dump_file);
 
 // Replaces the ledger with `dump_file` in one transaction, and keeps its
-// revocations, its suspensions and its newer tenants and keys. Returns a report
-// row for each tenant once the commit is replicated. `connection` comes from
-// OpenLedger(). See journal/restore.md.
+// tenant ids, tenants, keys, revocations, suspensions and final periods.
+// Returns a report row for each tenant once the commit is replicated.
+// `connection` comes from OpenLedger(). See journal/restore.md.
 absl::StatusOr<boost::json::array> RestoreLedger(
     postgres::Connection& connection, const std::filesystem::path& dump_file,
     UnverifiedKeys unverified_keys);

@@ -38,9 +38,15 @@ absl::Status MakeCellError(const std::string& column, const char* expected,
 absl::Status ResolveColumns(Cells ignored_columns, CsvTable& table) {
   std::ranges::transform(ignored_columns, ignored_columns.begin(),
                          NormalizeColumnName);
+  const bool has_suspended_column =
+      std::ranges::count(table.columns, "suspended") > 0;
   for (std::string& column : table.columns) {
     if (std::ranges::count(ignored_columns, column) > 0)
       column = kIgnoredColumn;
+    else if (column == kIgnoredColumn && !has_suspended_column)
+      return MakeRowError(table.header_row_number,
+                          "the column state is read-only; use suspended, or "
+                          "list state in --ignore-columns");
     if (column.empty() || column == kIgnoredColumn) continue;
     if (std::ranges::count(kSettingColumns, column) == 0) {
       return MakeRowError(

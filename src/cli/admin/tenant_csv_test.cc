@@ -49,6 +49,7 @@ TEST(TenantCsvTest, ErrorsNameTheRowAndTheCause) {
            {"name,max_streams\na,1.5", "row 2: max_streams must be"},
            {"name;weight\na;1,5\nb;1.5", "row 3: weight must be"},
            {"name;max_streams\na;1.000", "row 2: \"1.000\" is ambiguous"},
+           {"name,state\na,suspended", "row 1: the column state is read-only"},
            {"name,suspended\na,maybe", "row 2: suspended must be"},
            {"name\n\"a\nb", "row 2: a quote is not closed"}}) {
     EXPECT_THAT(ParseTenantCsv(text, {}),

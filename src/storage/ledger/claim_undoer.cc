@@ -1,5 +1,6 @@
 #include "storage/ledger/claim_undoer.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace moeserve {
@@ -35,6 +36,12 @@ bool ClaimUndoer::StartUndo(const RequestReference& claim, bool has_failed) {
   failed_claim_count_ += has_failed;
   SubmitUndo(claim.claim_id);
   return true;
+}
+
+bool ClaimUndoer::HasUndo(const std::string& request_id) const {
+  return std::ranges::any_of(undos_, [&](const auto& entry) {
+    return entry.second.claim.id == request_id;
+  });
 }
 
 void ClaimUndoer::SubmitUndo(int64_t claim_id) {

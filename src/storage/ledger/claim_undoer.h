@@ -36,6 +36,7 @@ class ClaimUndoer {
   // Returns true until every claim whose statement failed is undone.
   bool HasFailedClaims() const { return failed_claim_count_ > 0; }
   bool IsIdle() const { return undos_.empty(); }
+  bool HasUndo(const std::string& request_id) const;
 
  private:
   struct Undo {

@@ -11,6 +11,7 @@
 #include "net/rpc/periodic_timer.h"
 #include "storage/ledger/cancel_policy.h"
 #include "storage/ledger/claim_undoer.h"
+#include "storage/ledger/orphan_sweeper.h"
 #include "storage/ledger/request_owner.h"
 #include "storage/ledger/request_store.h"
 #include "storage/ledger/schema.h"
@@ -81,6 +82,12 @@ class PostgresLedger : public Ledger {
         undoer_(claim_worker_, lease_id, *spool_, std::move(listener.relay)),
         cancels_(query_worker_, CancelRequests),
         lookups_(query_worker_, FindRequests),
+        sweeper_(event_loop, maintenance_worker_, lease_id,
+                 options.lease_duration / 2,
+                 [this](const Ownership& ownership) {
+                   return owner_.IsOwnedOrClaimed(ownership) ||
+                          undoer_.HasUndo(ownership.request_id);
+                 }),
         timer_(event_loop, kTickInterval, [this] { Tick(); }) {
     if (tenants.tenants != nullptr) owner_channel_.RecordRenewal(Clock::now());
   }
@@ -318,6 +325,7 @@ class PostgresLedger : public Ledger {
   ClaimUndoer undoer_;
   RequestBatcher<CancelItem> cancels_;
   RequestBatcher<RequestQuery> lookups_;
+  OrphanSweeper sweeper_;
   absl::flat_hash_map<std::string, RequestReference> open_accepts_;  // By id.
   std::vector<std::function<void()>> retries_;  // Run at the next tick.
   TimePoint maintenance_time_;

@@ -49,6 +49,10 @@ class RequestOwner {
   // Returns true if the lease was renewed recently without a relay, the
   // last write has not failed, and the spool has a slot for another claim.
   bool IsHealthy(TimePoint now) const;
+  bool IsOwnedOrClaimed(const Ownership& ownership) const {
+    return requests_.contains(GetKey(ownership)) ||
+           open_claim_counts_.contains(ownership.request_id);
+  }
   bool HasPendingWrites() const { return is_writing_ || GetQueueSize() > 0; }
   size_t GetQueueSize() const {
     return settlement_queue_.size() + checkpoint_queue_.size();

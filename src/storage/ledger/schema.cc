@@ -37,6 +37,36 @@ constexpr const char* kSessionSettings = R"(
   SET tcp_keepalives_idle = '10s';
   SET tcp_keepalives_interval = '2s')";
 
+// Other statements queue behind one that waits for a lock, so the migrations
+// release their locks and try again. lock_timeout exceeds deadlock_timeout,
+// after which PostgreSQL cancels an autovacuum. A dump holds a lock on every
+// table until it ends, so the next attempt waits for that.
+constexpr const char* kMigrationScript = R"(
+  SET LOCAL client_connection_check_interval = '1s';
+  SELECT pg_advisory_xact_lock(hashtext('moeserve migrations'));
+  CREATE TABLE IF NOT EXISTS migrations (
+    version integer PRIMARY KEY, applied_at timestamptz DEFAULT now());
+  CREATE TABLE IF NOT EXISTS compatible_migrations
+    (LIKE migrations INCLUDING ALL);
+  DO $apply$ BEGIN
+    LOOP
+      BEGIN
+        SET LOCAL lock_timeout = '1200ms';
+        {}
+        SET LOCAL lock_timeout = 0;
+        EXIT;
+      EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+        LOOP
+          PERFORM pg_sleep(2);
+          EXIT WHEN NOT EXISTS (
+            SELECT FROM pg_locks JOIN pg_database ON database = pg_database.oid
+            WHERE datname = current_database() AND pid <> pg_backend_pid()
+              AND relation = 'migrations'::regclass AND granted);
+        END LOOP;
+      END;
+    END LOOP;
+  END $apply$;)";
+
 absl::StatusOr<int64_t> GetSchemaVersion(
     Connection& connection, const std::string& table_name = "migrations") {
   ASSIGN_OR_RETURN(const Result table,
@@ -69,23 +99,16 @@ absl::Status PrepareConnection(Connection& connection) {
 }  // namespace
 
 std::string BuildMigrationScript() {
-  std::string script = R"(
-    SELECT pg_advisory_xact_lock(hashtext('moeserve migrations'));
-    CREATE TABLE IF NOT EXISTS migrations (
-      version integer PRIMARY KEY, applied_at timestamptz DEFAULT now());
-    CREATE TABLE IF NOT EXISTS compatible_migrations
-      (LIKE migrations INCLUDING ALL);)";
+  std::string statements;
   for (size_t index = 0; index < kMigrations.size(); ++index) {
-    script += fmt::format(
+    statements += fmt::format(
         R"(
-      DO $apply$ BEGIN
         INSERT INTO {} VALUES ({}) ON CONFLICT DO NOTHING;
-        IF FOUND THEN EXECUTE $migration${}$migration$; END IF;
-      END $apply$;)",
+        IF FOUND THEN EXECUTE $migration${}$migration$; END IF;)",
         index < kLastBreakingMigration ? "migrations" : "compatible_migrations",
         index + 1, kMigrations[index]);
   }
-  return script;
+  return fmt::format(kMigrationScript, statements);
 }
 
 absl::StatusOr<Connection> OpenLedger(const std::string& url) {

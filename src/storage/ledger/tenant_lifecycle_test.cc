@@ -61,15 +61,64 @@ TEST_F(TenantLifecycleTest, DeletionPurgesContentAndStillBillsRunningRequests) {
   const Ownership running = Accept(gateway);
 
   ASSERT_OK(DeleteTenant(connection, "a"));
-  ASSERT_TRUE(
-      RunUntil([&] { return !Find(gateway, ended.request_id)->has_content; }));
+  ASSERT_TRUE(RunUntil(
+      [&] { return QueryInteger("SELECT count(*) FROM payloads") == 2; }));
+  EXPECT_FALSE(Find(gateway, ended.request_id)->has_content);
   ASSERT_OK(Settle(gateway, running, 3));
   ASSERT_TRUE(RunUntil(
-      [&] { return !Find(gateway, running.request_id)->has_content; }));
+      [&] { return QueryInteger("SELECT count(*) FROM payloads") == 1; }));
 
-  EXPECT_EQ(QueryInteger("SELECT count(*) FROM payloads"), 1);
+  EXPECT_FALSE(Find(gateway, running.request_id)->has_content);
   EXPECT_EQ(QueryInteger("SELECT count(*) FROM streams"), 4501);
   EXPECT_EQ(GetUsage(gateway).completion_tokens, 5);
+}
+
+TEST_F(TenantLifecycleTest, UnsuspensionRevivesNoDeletedContent) {
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  Gateway& gateway = AddGateway();
+  const auto accept_with_key = [&](const char* api_key) {
+    NewRequest request = MakeRequest();
+    request.key_id = GetApiKeyId(api_key);
+    return Accept(gateway, request);
+  };
+  ASSERT_OK(AddApiKey(connection, tenant_id_, "rotated", OtherKeys::kRevoke));
+  const Ownership ended = accept_with_key("rotated");
+  ASSERT_OK(Settle(gateway, ended, 2));
+  ASSERT_OK(AddApiKey(connection, tenant_id_, "old", OtherKeys::kRevoke));
+  const Ownership running = accept_with_key("old");
+
+  ASSERT_OK(DeleteTenant(connection, "a"));
+  ASSERT_OK(UpdateTenant(connection, {.name = "a", .is_suspended = false}));
+  ASSERT_OK(AddApiKey(connection, tenant_id_, "new", OtherKeys::kKeep));
+  const Ownership later = accept_with_key("new");
+  ASSERT_OK(Settle(gateway, later, 1));
+
+  EXPECT_FALSE(Find(gateway, ended.request_id)->has_content);
+  EXPECT_FALSE(Find(gateway, running.request_id)->has_content);
+  ASSERT_OK(Settle(gateway, running, 3));
+  ASSERT_TRUE(RunUntil(
+      [&] { return QueryInteger("SELECT count(*) FROM payloads") == 1; }));
+  EXPECT_TRUE(Find(gateway, later.request_id)->has_content);
+  EXPECT_EQ(GetUsage(gateway).completion_tokens, 6);
+}
+
+TEST_F(TenantLifecycleTest, DeletionThatCommitsLongAfterItsStartIsPurged) {
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  ASSERT_OK(InsertTenant(connection, {"b"}, "b"));
+  ASSERT_OK(connection.Execute(
+      "UPDATE tenants SET is_suspended = true, "
+      "deleted_at = now() - interval '1 hour' WHERE name = 'b'"));
+  ASSERT_OK(connection.Execute("SELECT purge_deleted_tenants(100)"));
+  Gateway& gateway = AddGateway();
+  ASSERT_OK(Settle(gateway, Accept(gateway), 2));
+
+  // now() is the start of a transaction, which may then wait for its lock.
+  ASSERT_OK(connection.Execute(
+      "UPDATE tenants SET is_suspended = true, "
+      "deleted_at = now() - interval '1 min' WHERE name = 'a'"));
+
+  EXPECT_TRUE(RunUntil(
+      [&] { return QueryInteger("SELECT count(*) FROM payloads") == 0; }));
 }
 
 TEST_F(TenantLifecycleTest, RefreshReadsOnlyChangesUnlessTheVersionIsUnknown) {

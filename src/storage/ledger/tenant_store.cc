@@ -21,10 +21,34 @@ constexpr const char* kTenantColumns =
     "id, name, max_streams, expert_calls_per_second, weight, is_suspended, "
     "monthly_expert_calls, is_cap_reached, deleted_at IS NOT NULL";
 
-// One statement, so that it is atomic. Returns a row for each item.
+// Returns each item as an import would leave it, and the name of a tenant that
+// differs from a new one only in letter case.
+constexpr const char* kImportPlanQuery = R"(
+  SELECT id, new_name, coalesce(new_streams, max_streams, $7),
+         coalesce(new_rate, expert_calls_per_second, $8),
+         coalesce(new_weight, weight, $9), coalesce(new_suspension, is_suspended),
+         coalesce(new_cap, monthly_expert_calls, $10),
+         CASE WHEN id IS NULL OR new_cap < 0 THEN new_cap = 0
+              WHEN new_cap <> monthly_expert_calls THEN new_cap <= (
+                SELECT coalesce(expert_call_sum, 0)
+                FROM get_usage(id, get_month_start(), 1::bigint << 62))
+              ELSE is_cap_reached END,
+         deleted_at IS NOT NULL AND new_suspension IS NOT false,
+         CASE WHEN id IS NULL THEN (
+           SELECT name FROM tenants
+           WHERE lower(name) = lower(new_name COLLATE "C") AND NOT is_case_duplicate)
+         END
+  FROM unnest($1, $2, $3, $4, $5, $6) WITH ORDINALITY AS items (
+         new_name, new_streams, new_rate, new_weight, new_suspension, new_cap, number)
+    LEFT JOIN tenants ON name = new_name
+  ORDER BY number)";
+
+// One statement, so that it is atomic. Only new tenants have a key. The main
+// query runs before the writes, so at most one import at a time holds or awaits
+// the lock that revocations need.
 constexpr const char* kImportStatement = R"(
   WITH items AS (
-    SELECT * FROM unnest($1, $2, $3, $4, $5, $6, $7) WITH ORDINALITY AS items (
+    SELECT * FROM unnest($1, $2, $3, $4, $5, $6, $11) WITH ORDINALITY AS items (
       new_name, new_streams, new_rate, new_weight, new_suspension, new_cap,
       key_hash, number)
   ), updated AS (
@@ -34,20 +58,19 @@ constexpr const char* kImportStatement = R"(
       weight = coalesce(new_weight, weight),
       is_suspended = coalesce(new_suspension, is_suspended),
       monthly_expert_calls = coalesce(new_cap, monthly_expert_calls)
-    FROM items WHERE name = new_name RETURNING tenants.*, false AS is_new
+    FROM items WHERE name = new_name AND key_hash = ''
   ), inserted AS (
     INSERT INTO tenants (name, max_streams, expert_calls_per_second, weight,
                          is_suspended, monthly_expert_calls)
-    SELECT new_name, coalesce(new_streams, $8), coalesce(new_rate, $9),
-           coalesce(new_weight, $10), coalesce(new_suspension, false),
-           coalesce(new_cap, $11)
-    FROM items WHERE new_name NOT IN (SELECT name FROM updated) ORDER BY number
-    RETURNING *, true
+    SELECT new_name, coalesce(new_streams, $7), coalesce(new_rate, $8),
+           coalesce(new_weight, $9), coalesce(new_suspension, false),
+           coalesce(new_cap, $10)
+    FROM items WHERE key_hash <> '' ORDER BY number
+    RETURNING id, name
   ), keys AS (
     INSERT INTO api_keys
     SELECT key_hash, id FROM inserted JOIN items ON name = new_name)
-  SELECT {}, is_new FROM (TABLE updated UNION ALL TABLE inserted) AS written
-    JOIN items ON name = new_name ORDER BY number)";
+  SELECT pg_advisory_xact_lock(hashtext('moeserve import')))";
 
 Tenant ReadTenantColumns(RowReader& row) {
   return {.id = row.ReadInteger(),
@@ -109,6 +132,23 @@ Parameters MakeTenantParameters(const auto& settings) {
   return parameters;
 }
 
+// Returns $1 to $10 of kImportPlanQuery and kImportStatement.
+Parameters MakeImportParameters(const std::vector<TenantUpdate>& updates) {
+  const Tenant defaults;
+  Parameters parameters;
+  parameters.AddArray(updates, &TenantUpdate::name)
+      .AddArray(updates, &TenantUpdate::max_streams)
+      .AddArray(updates, &TenantUpdate::expert_calls_per_second)
+      .AddArray(updates, &TenantUpdate::weight)
+      .AddArray(updates, &TenantUpdate::is_suspended)
+      .AddArray(updates, &TenantUpdate::monthly_expert_calls)
+      .Add(defaults.max_streams)
+      .Add(defaults.expert_calls_per_second)
+      .Add(defaults.weight)
+      .Add(defaults.monthly_expert_calls);
+  return parameters;
+}
+
 // Returns true if `update` suspends a tenant, or only ends a suspension.
 bool RequiresExistingTenant(const TenantUpdate& update) {
   const bool has_limits = update.max_streams ||
@@ -123,6 +163,22 @@ absl::StatusOr<std::string> ReadTenantVersion(Connection& connection) {
   ASSIGN_OR_RETURN(const Result result,
                    connection.Execute("SELECT version FROM tenant_version"));
   return result.GetRow(0).ReadString();
+}
+
+// The server's clock is read first, so its deadline is not the later one.
+absl::Status SetTenantWriteDeadline(Connection& connection) {
+  ASSIGN_OR_RETURN(
+      const Result server_time,
+      connection.Execute(
+          "SELECT (extract(epoch FROM clock_timestamp()) * 1e6)::bigint"));
+  const int64_t deadline = server_time.GetRow(0).ReadInteger() +
+                           std::chrono::floor<std::chrono::microseconds>(
+                               connection.deadline() - Clock::now())
+                               .count();
+  return connection
+      .Execute("SELECT set_config('moeserve.write_deadline', $1::text, false)",
+               Parameters().Add(deadline))
+      .status();
 }
 
 absl::StatusOr<TenantDirectory> ReadTenants(Connection& connection) {
@@ -246,87 +302,68 @@ absl::StatusOr<PutTenantResult> WriteTenant(Connection& connection,
   return result;
 }
 
-absl::StatusOr<std::vector<PutTenantResult>> ImportTenants(
+absl::StatusOr<std::vector<PutTenantResult>> PlanImport(
     Connection& connection, const std::vector<TenantUpdate>& updates) {
-  std::vector<std::string> api_keys;
-  for (const TenantUpdate& update : updates) {
+  for (const TenantUpdate& update : updates)
     RETURN_IF_ERROR(ValidateTenantUpdate(update));
-    api_keys.push_back(GenerateApiKey());
-  }
-  Parameters parameters;
-  parameters.AddArray(updates, &TenantUpdate::name);
-  constexpr const char* kConflictQuery = R"(
-    SELECT name, new_name FROM unnest($1) AS new_name, tenants
-    WHERE lower(name) = lower(new_name COLLATE "C") AND NOT is_case_duplicate
-      AND NOT EXISTS (SELECT FROM tenants WHERE name = new_name) LIMIT 1)";
-  ASSIGN_OR_RETURN(const Result conflict,
-                   connection.Execute(kConflictQuery, parameters));
-  if (conflict.GetRowCount() > 0) {
-    RowReader row = conflict.GetRow(0);
-    const std::string existing_name = row.ReadString();
-    return MakeNameConflictError(existing_name, row.ReadString());
-  }
-  const Tenant defaults;
-  parameters.AddArray(updates, &TenantUpdate::max_streams)
-      .AddArray(updates, &TenantUpdate::expert_calls_per_second)
-      .AddArray(updates, &TenantUpdate::weight)
-      .AddArray(updates, &TenantUpdate::is_suspended)
-      .AddArray(updates, &TenantUpdate::monthly_expert_calls)
-      .AddArray(
-          api_keys,
-          [](const std::string& key) { return Bytes{ComputeSha256(key)}; })
-      .Add(defaults.max_streams)
-      .Add(defaults.expert_calls_per_second)
-      .Add(defaults.weight)
-      .Add(defaults.monthly_expert_calls);
   ASSIGN_OR_RETURN(
       const Result result,
-      connection.Execute(fmt::format(kImportStatement, kTenantColumns),
-                         parameters));
-  std::vector<PutTenantResult> results(updates.size());
+      connection.Execute(kImportPlanQuery, MakeImportParameters(updates)));
+  std::vector<PutTenantResult> plan(updates.size());
   for (int index = 0; index < result.GetRowCount(); ++index) {
     RowReader row = result.GetRow(index);
-    results[index].tenant = ReadTenantColumns(row);
-    if (row.ReadBool()) results[index].api_key = api_keys[index];
+    if (row.IsNextNull()) plan[index].api_key = GenerateApiKey();
+    plan[index].tenant = ReadTenantColumns(row);
+    if (!row.IsNextNull())
+      return MakeNameConflictError(row.ReadString(), updates[index].name);
   }
-  return results;
+  return plan;
+}
+
+absl::Status ImportTenants(Connection& connection,
+                           const std::vector<TenantUpdate>& updates,
+                           const std::vector<PutTenantResult>& plan) {
+  Parameters parameters = MakeImportParameters(updates);
+  parameters.AddArray(plan, [](const PutTenantResult& result) {
+    return Bytes{result.api_key ? ComputeSha256(*result.api_key) : ""};
+  });
+  return connection.Execute(kImportStatement, parameters).status();
 }
 
 absl::StatusOr<Tenant> DeleteTenant(Connection& connection,
                                     const std::string& name) {
   RETURN_IF_ERROR(ValidateTenantName(name));
-  constexpr const char* kStatement = R"(
-    WITH tenant AS (UPDATE tenants SET is_suspended = true, deleted_at = now()
-                    WHERE name = $1 RETURNING id)
-    DELETE FROM api_keys WHERE tenant_id = (SELECT id FROM tenant))";
-  RETURN_IF_ERROR(
-      connection.Execute(kStatement, Parameters().Add(name)).status());
-  return ReadTenant(connection, name);
+  // The trigger record_deletion revokes the keys.
+  const std::string statement = fmt::format(R"(
+    UPDATE tenants SET is_suspended = true, deleted_at = now()
+    WHERE name = $1 RETURNING {})",
+                                            kTenantColumns);
+  ASSIGN_OR_RETURN(const Result result,
+                   connection.Execute(statement, Parameters().Add(name)));
+  if (result.GetRowCount() == 0) return MakeTenantNotFoundError(name);
+  RowReader row = result.GetRow(0);
+  return ReadTenantColumns(row);
 }
 
 absl::Status AddApiKey(Connection& connection, TenantId tenant_id,
                        const std::string& api_key, OtherKeys other_keys) {
-  constexpr const char* kStatement = R"(
-    WITH revoked AS (
-      DELETE FROM api_keys WHERE $3 AND tenant_id = $2 AND hash <> $1)
-    INSERT INTO api_keys VALUES ($1, $2) ON CONFLICT DO NOTHING)";
   Parameters parameters;
   parameters.Add(Bytes{ComputeSha256(api_key)})
       .Add(tenant_id)
       .Add(other_keys == OtherKeys::kRevoke);
-  return connection.Execute(kStatement, parameters).status();
+  return connection.Execute("SELECT add_api_key($1, $2, $3)", parameters)
+      .status();
 }
 
 absl::StatusOr<bool> RevokeApiKey(Connection& connection, TenantId tenant_id,
                                   const std::string& key_id) {
-  constexpr const char* kStatement = R"(
-    DELETE FROM api_keys WHERE tenant_id = $1 AND get_key_id(hash)::bytea = $2
-    RETURNING true)";
+  if (!ValidateKeyId(key_id).ok()) return false;
   Parameters parameters;
-  parameters.Add(tenant_id).Add(Bytes{absl::AsciiStrToLower(key_id)});
-  ASSIGN_OR_RETURN(const Result result,
-                   connection.Execute(kStatement, parameters));
-  return result.GetRowCount() > 0;
+  parameters.Add(tenant_id).Add(absl::AsciiStrToLower(key_id));
+  ASSIGN_OR_RETURN(
+      const Result result,
+      connection.Execute("SELECT revoke_api_key($1, $2)", parameters));
+  return result.GetRow(0).ReadBool();
 }
 
 absl::StatusOr<std::vector<ApiKeyInfo>> ReadApiKeys(Connection& connection,

@@ -14,6 +14,11 @@ namespace moeserve {
 // Returns a value that changes with every change of a tenant or key.
 absl::StatusOr<std::string> ReadTenantVersion(postgres::Connection& connection);
 
+// Makes the server refuse this session's changes of tenants and keys after the
+// current deadline of `connection`, so that one which has timed out cannot
+// override a later one.
+absl::Status SetTenantWriteDeadline(postgres::Connection& connection);
+
 // The tenants are ordered by id.
 absl::StatusOr<TenantDirectory> ReadTenants(postgres::Connection& connection);
 
@@ -44,10 +49,17 @@ absl::StatusOr<PutTenantResult> WriteTenant(postgres::Connection& connection,
                                             const TenantUpdate& update,
                                             const std::string& api_key);
 
-// Creates or updates all of `updates`, or none. They must have distinct names.
-// Returns AlreadyExists if a new name differs from a tenant's only in case.
-absl::StatusOr<std::vector<PutTenantResult>> ImportTenants(
+// Changes nothing. Returns the tenants as `updates` would leave them, with a
+// key for each new one. `updates` must have distinct names. Returns
+// AlreadyExists if a new name differs from a tenant's only in case.
+absl::StatusOr<std::vector<PutTenantResult>> PlanImport(
     postgres::Connection& connection, const std::vector<TenantUpdate>& updates);
+
+// Creates or updates all of `updates`, or none. `plan` is from PlanImport().
+// Fails if one of its new names has been taken since.
+absl::Status ImportTenants(postgres::Connection& connection,
+                           const std::vector<TenantUpdate>& updates,
+                           const std::vector<PutTenantResult>& plan);
 
 // Suspends the tenant and revokes its keys. Maintenance then deletes its
 // prompts and output. Its requests and usage stay. Returns NotFound for an
@@ -55,10 +67,11 @@ absl::StatusOr<std::vector<PutTenantResult>> ImportTenants(
 absl::StatusOr<Tenant> DeleteTenant(postgres::Connection& connection,
                                     const std::string& name);
 
+// A repeat changes nothing, even if `api_key` has been revoked since.
 absl::Status AddApiKey(postgres::Connection& connection, TenantId tenant_id,
                        const std::string& api_key, OtherKeys other_keys);
 
-// Returns false if the tenant has no key with the id `key_id`.
+// Returns false if the tenant never had a key with the id `key_id`. Idempotent.
 absl::StatusOr<bool> RevokeApiKey(postgres::Connection& connection,
                                   TenantId tenant_id,
                                   const std::string& key_id);

@@ -1,7 +1,10 @@
 #include "storage/ledger/tenant_store.h"
 
+#include <boost/json.hpp>
 #include <future>
+#include <thread>
 
+#include "base/status_macros.h"
 #include "storage/ledger/ledger_fixture_testing.h"
 #include "storage/ledger/schema.h"
 #include "storage/ledger/schema_testing.h"
@@ -10,7 +13,213 @@ namespace moeserve {
 namespace {
 
 using absl::StatusCode;
-using TenantStoreTest = LedgerTest;
+using testing::Each;
+using testing::ElementsAre;
+
+class TenantStoreTest : public LedgerTest {
+ protected:
+  using Write = std::function<absl::Status(postgres::Connection&)>;
+
+  // Each write takes its snapshot and queues for the lock on tenant_version.
+  // `before_release` runs once all have. The first write commits first.
+  std::vector<absl::Status> RunQueuedWrites(
+      const std::vector<Write>& writes,
+      const std::function<void()>& before_release = [] {}) {
+    const auto wait_for_blocked_sessions = [this](size_t session_count) {
+      EXPECT_TRUE(RunUntil([&] {
+        return QueryInteger(
+                   "SELECT count(*) FROM pg_locks WHERE NOT granted") ==
+               session_count;
+      }));
+    };
+    const auto start_write = [this](const Write& write) {
+      return std::async(std::launch::async, [this, write]() -> absl::Status {
+        ASSIGN_OR_RETURN(auto connection, OpenLedger(options_.url));
+        return write(connection);
+      });
+    };
+    auto control = OpenLedger(options_.url).value();
+    EXPECT_OK(control.ExecuteScript("SELECT pg_advisory_lock(4242)"));
+    auto blocker = start_write([](auto& connection) {
+      return connection.ExecuteScript(
+          "SELECT FROM tenant_version FOR UPDATE; "
+          "SELECT pg_advisory_xact_lock(4242)");
+    });
+    wait_for_blocked_sessions(1);
+    std::vector<std::future<absl::Status>> futures;
+    for (const Write& write : writes) {
+      futures.push_back(start_write(write));
+      wait_for_blocked_sessions(1 + futures.size());
+    }
+    before_release();
+    EXPECT_OK(control.ExecuteScript("SELECT pg_advisory_unlock(4242)"));
+    EXPECT_OK(blocker.get());
+    std::vector<absl::Status> statuses;
+    statuses.reserve(futures.size());
+    for (auto& future : futures) statuses.push_back(future.get());
+    return statuses;
+  }
+
+  Write MakeKeyWrite(const std::string& api_key, OtherKeys other_keys) {
+    return [=, this](auto& connection) {
+      return AddApiKey(connection, tenant_id_, api_key, other_keys);
+    };
+  }
+
+  static Write MakeImport(const std::vector<TenantUpdate>& updates) {
+    return [=](auto& connection) -> absl::Status {
+      ASSIGN_OR_RETURN(const auto plan, PlanImport(connection, updates));
+      return ImportTenants(connection, updates, plan);
+    };
+  }
+
+  std::vector<std::string> ListValidKeyIds() {
+    auto connection = OpenLedger(options_.url).value();
+    const auto keys = ReadApiKeys(connection, tenant_id_, false).value();
+    std::vector<std::string> ids;
+    ids.reserve(keys.size());
+    for (const ApiKeyInfo& key : keys) ids.push_back(key.id);
+    return ids;
+  }
+};
+
+TEST_F(TenantStoreTest, RotationRevokesAKeyThatIsCommittedWhileItWaits) {
+  for (const OtherKeys first : {OtherKeys::kKeep, OtherKeys::kRevoke}) {
+    const std::string last_key = GenerateApiKey();
+    EXPECT_THAT(RunQueuedWrites({MakeKeyWrite(GenerateApiKey(), first),
+                                 MakeKeyWrite(last_key, OtherKeys::kRevoke)}),
+                Each(absl::OkStatus()));
+    EXPECT_THAT(ListValidKeyIds(), ElementsAre(GetApiKeyId(last_key)));
+  }
+}
+
+TEST_F(TenantStoreTest, DeletionRevokesAKeyThatIsCommittedWhileItWaits) {
+  const auto delete_tenant = [](auto& connection) {
+    return DeleteTenant(connection, "a").status();
+  };
+  for (const OtherKeys first : {OtherKeys::kKeep, OtherKeys::kRevoke}) {
+    EXPECT_THAT(
+        RunQueuedWrites({MakeKeyWrite(GenerateApiKey(), first), delete_tenant}),
+        Each(absl::OkStatus()));
+    EXPECT_THAT(ListValidKeyIds(), testing::IsEmpty());
+  }
+}
+
+TEST_F(TenantStoreTest, ConcurrentAndRepeatedRevocationsSucceed) {
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  const std::string key_id = ListValidKeyIds().at(0);
+  const auto revoke = [&](auto& session) -> absl::Status {
+    ASSIGN_OR_RETURN(const bool is_revoked,
+                     RevokeApiKey(session, tenant_id_, key_id));
+    return is_revoked ? absl::OkStatus() : absl::NotFoundError(key_id);
+  };
+
+  EXPECT_THAT(RunQueuedWrites({revoke, revoke}), Each(absl::OkStatus()));
+
+  EXPECT_OK(revoke(connection));
+  EXPECT_FALSE(RevokeApiKey(connection, tenant_id_ + 1, key_id).value());
+  EXPECT_FALSE(RevokeApiKey(connection, tenant_id_, "\xff").value());
+  EXPECT_EQ(ReadApiKeys(connection, tenant_id_, true)->size(), 1);
+}
+
+TEST_F(TenantStoreTest, RepeatedRotationDoesNotUndoLaterChanges) {
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  for (const OtherKeys later : {OtherKeys::kKeep, OtherKeys::kRevoke}) {
+    const Write rotate = MakeKeyWrite(GenerateApiKey(), OtherKeys::kRevoke);
+    ASSERT_OK(rotate(connection));
+    ASSERT_OK(MakeKeyWrite(GenerateApiKey(), later)(connection));
+    const std::vector<std::string> expected = ListValidKeyIds();
+
+    ASSERT_OK(rotate(connection));
+
+    EXPECT_EQ(ListValidKeyIds(), expected);
+  }
+}
+
+TEST_F(TenantStoreTest, RotationThatTimedOutDoesNotTakeEffectLater) {
+  const std::vector<std::string> expected = ListValidKeyIds();
+  std::promise<TimePoint> deadline;
+  const auto rotate = [&](auto& connection) -> absl::Status {
+    connection.set_deadline(Clock::now() + std::chrono::seconds(3));
+    deadline.set_value(connection.deadline());
+    RETURN_IF_ERROR(SetTenantWriteDeadline(connection));
+    // Stays connected to see the server's result.
+    connection.set_deadline(TimePoint::max());
+    return MakeKeyWrite("late", OtherKeys::kRevoke)(connection);
+  };
+
+  const auto statuses = RunQueuedWrites({rotate}, [&] {
+    std::this_thread::sleep_until(deadline.get_future().get());
+  });
+
+  EXPECT_THAT(statuses[0], HasError(StatusCode::kUnavailable, "has passed"));
+  EXPECT_EQ(ListValidKeyIds(), expected);
+}
+
+TEST_F(TenantStoreTest, ImportKeepsASuspensionThatIsCommittedWhileItWaits) {
+  const auto suspend = [](auto& connection) {
+    return UpdateTenant(connection, {.name = "a", .is_suspended = true})
+        .status();
+  };
+
+  EXPECT_THAT(RunQueuedWrites({suspend, MakeImport({{"a", 7}, {"b"}})}),
+              Each(absl::OkStatus()));
+
+  EXPECT_EQ(QueryInteger("SELECT max_streams FROM tenants WHERE is_suspended"),
+            7);
+}
+
+TEST_F(TenantStoreTest, ImportChangesNothingIfANewNameIsTakenWhileItWaits) {
+  const auto statuses = RunQueuedWrites(
+      {MakeImport({{"b"}}), MakeImport({{"a", 7}, {"b", 7}, {"c", 7}})});
+
+  EXPECT_OK(statuses[0]);
+  EXPECT_FALSE(statuses[1].ok());
+  EXPECT_EQ(QueryInteger("SELECT count(*) FROM tenants WHERE max_streams = 7"),
+            0);
+  EXPECT_EQ(QueryInteger("SELECT count(*) FROM api_keys"), 2);
+}
+
+TEST_F(TenantStoreTest, ImportPlanEqualsItsResult) {
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  Gateway& gateway = AddGateway();
+  ASSERT_OK(Settle(gateway, Accept(gateway), 5));
+  for (const char* name : {"b", "c", "d"}) {
+    ASSERT_OK(InsertTenant(connection,
+                           {.name = name, .monthly_expert_calls = 0}, name));
+    ASSERT_OK(DeleteTenant(connection, name));
+  }
+  const std::vector<TenantUpdate> updates = {
+      {.name = "a", .monthly_expert_calls = GetExpectedUsage(5).expert_calls},
+      {.name = "b", .weight = 2},
+      {.name = "c", .is_suspended = false},
+      {.name = "d", .is_suspended = false, .monthly_expert_calls = kUnlimited},
+      {.name = "e", .monthly_expert_calls = 0},
+      {.name = "f", .max_streams = kUnlimited, .is_suspended = true},
+      {.name = "g"}};
+
+  ASSERT_OK_AND_ASSIGN(const auto plan, PlanImport(connection, updates));
+  ASSERT_OK(ImportTenants(connection, updates, plan));
+
+  ASSERT_OK_AND_ASSIGN(const auto directory, ReadTenants(connection));
+  for (const auto& [tenant, api_key] : plan) {
+    const Tenant* stored = directory.FindByName(tenant.name);
+    EXPECT_EQ(ConvertTenantToJson(tenant), ConvertTenantToJson(*stored));
+    EXPECT_EQ(directory.FindByApiKey(api_key.value_or("")),
+              tenant.name >= "e" ? stored : nullptr);
+  }
+}
+
+TEST_F(TenantStoreTest, RewoundSequenceIssuesNoIdAgain) {
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  ASSERT_OK_AND_ASSIGN(const Tenant lost,
+                       InsertTenant(connection, {"lost"}, "1"));
+  ASSERT_OK(connection.ExecuteScript(R"(
+    DELETE FROM api_keys; DELETE FROM tenants WHERE name = 'lost';
+    SELECT setval('tenants_id_seq', max(id)) FROM tenants)"));
+
+  EXPECT_GT(InsertTenant(connection, {"new"}, "2")->id, lost.id);
+}
 
 TEST_F(TenantStoreTest, ConcurrentCaseVariantsCreateOneTenant) {
   ASSERT_OK_AND_ASSIGN(auto blocker, OpenLedger(options_.url));

@@ -5,8 +5,10 @@
 #include <memory>
 #include <string>
 
+#include "base/status_macros.h"
 #include "net/rpc/periodic_timer.h"
 #include "storage/ledger/ledger.h"
+#include "storage/ledger/tenant_store.h"
 #include "storage/postgres/worker.h"
 
 namespace moeserve {
@@ -35,8 +37,13 @@ class TenantWatcher {
   void Write(std::function<absl::StatusOr<Value>(postgres::Connection&)> job,
              Ledger::Callback<Value> callback) {
     worker_.Submit<Value>(
-        std::move(job), [this, callback = std::move(callback)](
-                            const absl::StatusOr<Value>& result) {
+        [job = std::move(job)](
+            postgres::Connection& connection) -> absl::StatusOr<Value> {
+          RETURN_IF_ERROR(SetTenantWriteDeadline(connection));
+          return job(connection);
+        },
+        [this,
+         callback = std::move(callback)](const absl::StatusOr<Value>& result) {
           result.ok() ? Refresh(std::bind_front(callback, result))
                       : callback(result);
         });

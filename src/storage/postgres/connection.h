@@ -62,6 +62,7 @@ class Connection {
 
   // Statements fail after `deadline`. The default is one minute after Open().
   void set_deadline(TimePoint deadline) { deadline_ = deadline; }
+  TimePoint deadline() const { return deadline_; }
 
   // A commit whose replication wait was interrupted is visible, although a
   // failover may undo it. After this call, Execute() succeeds only once the

@@ -1,0 +1,38 @@
+"""`moeserve tenant import` with the output of `tenant list`, and with an output that fails."""
+
+import subprocess
+
+from harness.program import BINARY
+
+
+def test_an_exported_list_restores_every_setting(create_ledger, tmp_path):
+    source, target = create_ledger("source"), create_ledger("target")
+    source.run_command("tenant", "create", "unlimited", "--max-streams=none",
+                       "--expert-calls-per-second=none")
+    source.run_command("tenant", "create", "limited", "--max-streams=0", "--weight=0.25",
+                       "--monthly-expert-calls=1000")
+    source.run_command("tenant", "suspend", "limited")
+    expected = source.read_report("tenant", "list")
+    csv_file = tmp_path / "tenants.csv"
+    csv_file.write_text(source.run_command("tenant", "list", "--format=csv").stdout)
+    source.run_command("tenant", "update", "unlimited", "--monthly-expert-calls=5")
+
+    for ledger in [source, target]:
+        ledger.run_command("tenant", "import", csv_file)
+        assert ledger.read_report("tenant", "list") == expected
+
+
+def test_an_import_that_cannot_print_its_keys_changes_nothing(create_ledger, tmp_path):
+    ledger = create_ledger("target")
+    csv_file = tmp_path / "tenants.csv"
+    csv_file.write_text("name\nacme\nglobex\n")
+
+    with open("/dev/full", "w") as full_device:
+        result = subprocess.run(
+            [BINARY, "tenant", "import", csv_file, "--ledger-url-file", ledger.url_file],
+            stdout=full_device, stderr=subprocess.PIPE, text=True)
+
+    assert result.returncode == 1 and "nothing was imported" in result.stderr
+    assert ledger.read_report("tenant", "list") == []
+    assert [bool(row["api_key"]) for row in ledger.read_report("tenant", "import", csv_file)] == \
+        [True, True]
