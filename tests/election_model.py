@@ -41,6 +41,7 @@ class World(NamedTuple):
     excess_lsn: int = 0
     commit_count: int = 0
     promotion_count: int = 0
+    min_copy_count: int = 2
 
     def update_node(self, index, **fields):
         nodes = list(self.nodes)
@@ -120,6 +121,7 @@ class Model(NamedTuple):
     acknowledging_indexes: tuple = tuple(INDEXES)
     has_disk_faults: bool = True  # Of one member at a time.
     has_replaced_hosts: bool = False  # Any disk may be emptied, except the last with the commits.
+    has_simultaneous_disk_faults: bool = False  # A commit that they erase no longer counts.
     deletes_after_failed_rewind: bool = False
     keeps_unreached_timelines: bool = False
 
@@ -130,7 +132,10 @@ class Model(NamedTuple):
             return
         damaged_world = world._replace(damaged=index)
         emptied_world = restart_node(damaged_world, index, None)
-        if self.has_disk_faults and world.damaged in (None, index):
+        if self.has_simultaneous_disk_faults:
+            for wal in (None, node.wal[:-1], node.replaced_wal):
+                yield f"restarts with {wal}", drop_erased_commits(restart_node(world, index, wal))
+        elif self.has_disk_faults and world.damaged in (None, index):
             yield "restarts empty", emptied_world
             for wal in (node.wal[:-1], node.replaced_wal):  # Repeated steps give older disks.
                 yield "restarts old", restart_node(damaged_world, index, wal)
@@ -253,9 +258,15 @@ def count_copies(world):
     return sum(world.confirmed.issubset(node.wal or ()) for node in world.nodes)
 
 
+def drop_erased_commits(world):
+    """Keeps the confirmed commits that some disk still holds."""
+    records = {record for node in world.nodes for record in node.wal or ()}
+    return world._replace(confirmed=world.confirmed & records)
+
+
 def has_lost_commit(world):
     """Also true if the loss of one disk could now lose a commit."""
     primary = world.nodes[world.latest_primary]
     if primary.state is State.PRIMARY and not world.confirmed.issubset(primary.wal):
         return True
-    return count_copies(world) < (2 if world.damaged is None else 1)
+    return count_copies(world) < (world.min_copy_count if world.damaged is None else 1)

@@ -139,6 +139,34 @@ def test_postgres_accepts_only_the_inventory_over_verified_tls(deployment):
                      log_in(deployment.create_client_host(), f"{url}&sslmode=require"))
 
 
+def fetch_patroni_status_codes(hosts, scheme):
+    return {fetch_status_code(host, f"{scheme}://{host.address}:2378/patroni") for host in hosts}
+
+
+def test_patroni_takes_commands_only_over_tls_with_a_client_certificate(deployment):
+    primary, standby, _ = hosts = wait_for_replication(deployment)
+
+    assert fetch_patroni_status_codes(hosts, "http") == {0}
+    assert "client certificate required" in standby.run(
+        "curl", "--cacert", "/etc/moeserve/ledger-ca.crt", "--request", "POST", "--user",
+        f"patroni:{deployment.read_secret('patroni-password')}",
+        f"https://{primary.address}:2378/reload").stdout
+    assert "Reload request received" in standby.run(
+        "env", "LC_ALL=C.UTF-8", "patronictl", "-c", "/var/lib/moeserve-ledger/patroni.yml",
+        "reload", "--force", "moeserve", primary.name).stdout
+
+
+def test_patroni_uses_tls_once_no_member_of_an_earlier_release_is_registered(deployment):
+    hosts = wait_for_replication(deployment)
+    key = "/service/moeserve/members/earlier-release"
+
+    for arguments, scheme in ((["set", key, "{}"], "http"), (["rm", key], "https")):
+        hosts[0].run("sh", "/etc/moeserve/etcdctl.sh", *arguments)
+
+        wait_until(lambda: fetch_patroni_status_codes(hosts, scheme) == {200}, scheme)
+        assert wait_for_replication(deployment) == hosts
+
+
 def test_rolling_restart_fails_no_request(deployment, client):
     with make_verified_load(client, deployment.model_directory) as load:
         for name in ("control-1", "control-2", "worker-1", "worker-2"):

@@ -6,7 +6,8 @@ import itertools
 
 import pytest
 
-from election_model import EMPTY_WORLD, INDEXES, LostCommit, Model, build_reports, restart_node
+from election_model import (EMPTY_WORLD, INDEXES, LostCommit, Model, World, build_reports,
+                            restart_node)
 from election_rule import (Action, Report, State, WalPosition, decide_promotion, has_diverged,
                            may_create_ledger, should_leave_race)
 
@@ -86,6 +87,22 @@ def test_the_model_rejects_a_rule_that_ignores(distort):
     with pytest.raises(LostCommit):
         build_election_model(may_promote_distorted, max_commit_count=3,
                              max_promotion_count=2).explore()
+
+
+def test_simultaneous_disk_faults_lose_only_commits_that_no_disk_holds():
+    model = build_election_model(may_promote, max_commit_count=2, max_promotion_count=1,
+                                 has_simultaneous_disk_faults=True,
+                                 initial_world=World(min_copy_count=1))
+
+    assert any(world.promotion_count and len(world.confirmed) == 2 for world in model.explore())
+
+
+def test_a_candidate_that_lacks_the_confirmed_position_needs_an_accepted_loss():
+    reports = [Report(name, State.RESTARTED, WalPosition((), 5), frozenset("a")) for name in "abc"]
+
+    assert decide_promotion(reports[0], reports, False, WalPosition((), 5)).action is Action.PROMOTE
+    assert decide_promotion(reports[0], reports, False, WalPosition((), 6)).action is Action.WAIT
+    assert decide_promotion(reports[0], reports, True, WalPosition((), 6)).may_lose_data
 
 
 def test_no_diverged_acknowledgement_confirms_a_commit():

@@ -96,18 +96,23 @@ def may_create_ledger(name: str, reports: Sequence[Report]) -> bool:
 
 
 def decide_promotion(candidate: Report, reports: Sequence[Report],
-                     is_loss_accepted: bool = False) -> Decision:
-    """`reports` has one entry for each configured member, `candidate` included."""
+                     is_loss_accepted: bool = False,
+                     confirmed_position: WalPosition | None = None) -> Decision:
+    """`reports` has one entry for each configured member, `candidate` included.
+    `confirmed_position` may be stale, so it can only prevent a promotion."""
     position = candidate.position
     if position is None:
         return Decision(Action.WAIT, "; ".join(f"{report.name} is {report.state.value}"
                                                for report in reports if not report.position))
-    if candidate.is_new and are_all_others_empty(candidate.name, reports):
+    is_behind = confirmed_position is not None and not position.contains(confirmed_position)
+    if candidate.is_new and not is_behind and are_all_others_empty(candidate.name, reports):
         return Decision(Action.PROMOTE, f"{candidate.name} has confirmed no commit yet")
     objections = {report: find_objection(report, candidate.name, position) for report in reports}
     risks = [objection for objection in objections.values() if objection]
     risks += list_possible_losses([report for report in reports if not objections[report]])
-    if len(risks) < COPY_COUNT:
+    if is_behind:
+        risks.append(f"{candidate.name} lacks WAL that was confirmed")
+    elif len(risks) < COPY_COUNT:
         # Unaware of this promotion, they could elect one of themselves, whose timeline would get
         # the same number.
         if all(report.state is State.STANDBY for report in reports if report != candidate):

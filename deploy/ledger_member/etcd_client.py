@@ -4,7 +4,6 @@ import http.client
 import json
 import logging
 import math
-import ssl
 import time
 import urllib.parse
 from typing import Any
@@ -23,10 +22,8 @@ def request_etcd(config: MemberConfig, member: Member, method: str, path: str, b
                  timeout: float = REQUEST_TIMEOUT_SECONDS) -> Any:
     """Returns the JSON body, also if the key or member is absent or a precondition fails. Raises
     OSError if the request must be repeated."""
-    context = ssl.create_default_context(cafile=config.authority_file)
-    context.load_cert_chain(config.certificate_file, config.key_file)
-    connection = http.client.HTTPSConnection(member.host, member.etcd_port, context=context,
-                                             timeout=timeout)
+    connection = http.client.HTTPSConnection(member.host, member.etcd_port, timeout=timeout,
+                                             context=config.create_tls_context())
     try:
         connection.request(method, path, json.dumps(body) if body else None,
                            {"Content-Type": "application/json"})

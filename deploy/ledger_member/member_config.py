@@ -4,6 +4,7 @@ import dataclasses
 import json
 import os
 import re
+import ssl
 from pathlib import Path
 
 # `moeserve up` may pass the directory as a descriptor, which Patroni's children do not inherit.
@@ -54,6 +55,12 @@ class MemberConfig:
         if not self.has_postgres_tls:
             return {"sslmode": "disable"}
         return {"sslmode": "verify-full", "sslrootcert": str(self.authority_file)}
+
+    def create_tls_context(self) -> ssl.SSLContext:
+        """Returns the context of a client that presents this member's certificate."""
+        context = ssl.create_default_context(cafile=self.authority_file)
+        context.load_cert_chain(self.certificate_file, self.key_file)
+        return context
 
 
 def load_member_config() -> MemberConfig:

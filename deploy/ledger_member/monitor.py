@@ -5,17 +5,20 @@ import dataclasses
 import json
 import logging
 import os
+import signal
 import threading
 import time
 
 from admission import admit_standbys
+from api_encryption import should_encrypt_api
+from confirmed_position import publish_confirmed_positions
 from election_rule import State, WalPosition, has_diverged, may_create_ledger, should_leave_race
 from epoch import watch_epoch
 from lease_guard import guard_lease
 from member_config import MemberConfig, load_client_hosts
 from observer import (CAUGHT_UP_MARKER, Observation, Observer, call_patroni, find_primary,
                       list_reports, observe_member)
-from patroni_config import write_patroni_config
+from patroni_config import is_api_encrypted, write_patroni_config
 from progress import ProgressTracker, find_startup_process
 from sql_session import SqlSession
 from status_server import serve_status
@@ -41,25 +44,36 @@ def find_clone_reason(local: Observation, primary: Observation) -> str | None:
 
 
 class Monitor:
-    def __init__(self, config: MemberConfig) -> None:
+    def __init__(self, config: MemberConfig, patroni_pid: int) -> None:
         self._config = config
+        self._patroni_pid = patroni_pid
         self._session = SqlSession(config, config.local_member)
         self._target = WalPosition((), 0)
         self._target_key: object = None  # The session and the timeline to which _target applies.
-        self._roles = (True, False)  # is_candidate and may_bootstrap, as Patroni has them.
+        self._should_encrypt_api = is_api_encrypted(config)
+        self._options = (self._should_encrypt_api, True, False)  # Of write_patroni_config().
         self.progress = ProgressTracker()
         self.clone_count = 0
+
+    def watch_api_encryption(self) -> None:
+        """Needs a thread of its own, because it waits for etcd."""
+        while True:
+            self._should_encrypt_api = should_encrypt_api(self._config)
+            time.sleep(POLL_INTERVAL_SECONDS)
 
     def update_patroni_config(self, observations: dict[str, Observation]) -> None:
         """Applies this member's candidacy, and the client hosts of a newly installed inventory."""
         name, reports = self._config.name, list_reports(observations)
-        roles = (not should_leave_race(observations[name].report, reports),
-                 may_create_ledger(name, reports))
+        options = (self._should_encrypt_api,
+                   not should_leave_race(observations[name].report, reports),
+                   may_create_ledger(name, reports))
         config = dataclasses.replace(self._config, client_hosts=load_client_hosts())
-        if (config, roles) != (self._config, self._roles):
-            write_patroni_config(config, *roles)
-            call_patroni(config, config.local_member, "POST", "/reload")
-            self._config, self._roles = config, roles
+        if (config, options) != (self._config, self._options):
+            # Raises until Patroni has started, and so handles SIGHUP.
+            call_patroni(config, config.local_member, "GET", "/patroni")
+            write_patroni_config(config, *options)
+            os.kill(self._patroni_pid, signal.SIGHUP)
+            self._config, self._options = config, options
 
     def update_standby(self, primary: Observation) -> None:
         """Marks the local server as caught up with `primary`, or has it cloned if it cannot."""
@@ -101,9 +115,10 @@ class Monitor:
 def run_monitor(config: MemberConfig, patroni_pid: int) -> None:
     """Returns when Patroni, the parent process, has exited."""
     observer = Observer(config, POLL_INTERVAL_SECONDS)
-    for target in (admit_standbys, guard_lease, watch_epoch):
+    for target in (admit_standbys, guard_lease, publish_confirmed_positions, watch_epoch):
         threading.Thread(target=target, args=[config], daemon=True).start()
-    monitor = Monitor(config)
+    monitor = Monitor(config, patroni_pid)
+    threading.Thread(target=monitor.watch_api_encryption, daemon=True).start()
     threading.Thread(target=serve_status, args=[config, observer, lambda: monitor.clone_count],
                      daemon=True).start()
     while os.getppid() == patroni_pid:

@@ -5,6 +5,7 @@ import logging
 import time
 
 from admission import revoke_admissions
+from confirmed_position import fetch_confirmed_position
 from election_rule import Action, State, decide_promotion
 from epoch import has_superseded_data, start_epoch
 from etcd_client import access_key, call_etcd, format_key_path
@@ -47,6 +48,7 @@ def check_promotion(config: MemberConfig) -> bool:
     session = SqlSession(config, config.local_member)
     observer = Observer(config, POLL_INTERVAL_SECONDS)
     revoke_admissions(session)
+    confirmed_position = fetch_confirmed_position(config)
     last_decision = None
     while True:
         session.execute(CREATE_SLOTS_STATEMENT, slot_names)  # Raises if this server has stopped.
@@ -56,7 +58,10 @@ def check_promotion(config: MemberConfig) -> bool:
         has_polled_all = all(observation.start_time for observation in observations.values())
         is_loss_accepted = (local.is_loss_accepted and has_polled_all
                             and bool(access_key(config, "GET", CONSENT_KEY, quorum="true")))
-        decision = decide_promotion(local.report, list_reports(observations), is_loss_accepted)
+        decision = decide_promotion(local.report, list_reports(observations), is_loss_accepted,
+                                    confirmed_position)
+        if decision.action is Action.PROMOTE:  # This may block, so it precedes the log line.
+            access_key(config, "DELETE", CONSENT_KEY)
         if decision != last_decision:
             logging.info("election: %s: %s", decision.action.name.lower(), decision.reason)
         if decision.may_lose_data and (position := local.report.position):
@@ -67,7 +72,6 @@ def check_promotion(config: MemberConfig) -> bool:
         elif decision.action is Action.YIELD:
             return False
         elif decision.action is Action.PROMOTE:
-            access_key(config, "DELETE", CONSENT_KEY)
             return True
         last_decision = decision
 

@@ -8,6 +8,7 @@ import shutil
 import signal
 import time
 
+from api_encryption import should_encrypt_api
 from clone import finish_interrupted_clone
 from epoch import set_aside_superseded_data
 from etcd_client import RETRY_DELAY_SECONDS, access_key, call_etcd, format_key_path
@@ -81,8 +82,8 @@ def start_member(config: MemberConfig) -> None:
     and the service manager restarts both."""
     os.umask(0o077)
     os.environ.update(prepare_state_directory(config))
-    config_file = write_patroni_config(config)
     prepare_etcd(config)
+    config_file = write_patroni_config(config, should_encrypt_api(config))
     cancel_interrupted_bootstrap(config)
     finish_interrupted_clone(config)
     set_aside_superseded_data(config)

@@ -1,0 +1,41 @@
+"""Tests that the loss of both copies of a commit stops the ledger instead of going unnoticed."""
+
+import json
+import re
+
+from harness.program import wait_until
+from harness.replicated_ledger import (check_ledger, complete_requests, kill_members, run_etcdctl,
+                                       wait_for_replication)
+
+# All members have reported, so nothing else prevents the promotion.
+REFUSAL_PATTERN = r"commit: \S+ or \S+ or [^;]*; \S+ lacks WAL that was confirmed"
+
+
+def test_two_old_disks_lead_only_if_the_loss_is_accepted(start_cluster):
+    cluster = start_cluster(ledger_replicas=3)
+    primary, standby, lagging = members = wait_for_replication(cluster)
+    kept_streams = complete_requests(cluster)
+    check_ledger(cluster.make_client(), kept_streams)
+    kill_members(lagging)
+    old_copies = {member: member.copy_disk() for member in (primary, standby)}
+    complete_requests(cluster)
+    lsn = int(primary.run_sql("SELECT pg_current_wal_flush_lsn() - '0/0'"))
+    wait_until(lambda: json.loads(run_etcdctl(primary.get_etcd_member(), "get",
+                                              "/service/moeserve/confirmed-") or "[0]")[-1] >= lsn,
+               "the position in etcd")
+    kill_members(primary, standby)
+
+    for member, old_copy in old_copies.items():
+        member.replace_disk(old_copy)
+    for member in members:
+        member.start()
+
+    wait_until(lambda: any(re.search(REFUSAL_PATTERN, member.read_log()) for member in members),
+               "the refusal")
+    result = primary.accept_data_loss()
+    assert result.returncode == 0, result.stderr
+    # The next election must not depend on the discarded position.
+    successor = wait_for_replication(cluster)[0]
+    kill_members(successor)
+    successor.start()
+    check_ledger(cluster.make_client(), kept_streams + complete_requests(cluster))
