@@ -59,7 +59,8 @@ def test_last_month_is_listed_and_survives_a_restore(start_cluster, tmp_path):
     cluster = start_cluster()
     created_time = int(time.time()) - 45 * 86400
     run_sql(cluster, f"""INSERT INTO requests
-      SELECT 'cmpl-{created_time * 1000:012x}' || left(md5(n::text), 20), 1,
+      SELECT 'cmpl-{created_time * 1000:012x}' || left(md5(n::text), 20),
+             (SELECT id FROM tenants WHERE name = 'tenant-0'),
              {created_time} + n / 7, 0, 0, 1, 0, 0, 96, 1, 'completed', NULL, NULL, NULL, ''
       FROM generate_series(1, {ARCHIVED_ROW_COUNT}) AS n""")
     wait_until(lambda: run_sql(cluster, "SELECT count(*) FROM requests") == ["0"], "the archiving")
@@ -103,8 +104,9 @@ def test_monthly_cap_refuses_without_a_retry_hint(cluster):
     assert response.headers["x-should-retry"] == "false" and "retry-after" not in response.headers
     assert client.get_json("/v1/usage")["expert_calls"] > 0
     admin = cluster.make_admin_client()
+    wait_until(lambda: admin.get_json("/admin/tenants/capped")["state"] == "cap_reached",
+               "the state cap_reached", timeout=30)
     settings = admin.get_json("/admin/tenants/capped")
-    assert settings["state"] == "cap_reached"
     admin.request("PUT", "/admin/tenants/capped", settings | {"monthly_expert_calls": 10**9})
     assert client.complete(BODY).status == 200
 
