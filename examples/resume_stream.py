@@ -23,7 +23,17 @@ READ_TIMEOUT_SECONDS = 6
 # A resume gets its status line after any replay of the prompt, with no keep-alive before it.
 RESUME_STATUS_TIMEOUT_SECONDS = 30
 RETRY_DELAY_SECONDS = 0.5
-MAX_CONSECUTIVE_FAILURES = 20
+# Without a token. A failover of the ledger takes about 25 s.
+RETRY_TIMEOUT_SECONDS = 90
+
+
+class RefusalError(ConnectionError):
+    """A retryable HTTP status."""
+
+    def __init__(self, response: http.client.HTTPResponse) -> None:
+        super().__init__(f"HTTP status {response.status}")
+        retry_after = response.getheader("Retry-After", "")
+        self.delay_seconds = int(retry_after) if retry_after.isdecimal() else RETRY_DELAY_SECONDS
 
 
 class Gateway(NamedTuple):
@@ -66,9 +76,10 @@ def read_events(gateway: Gateway, path: str, data: bytes | None,
         with connection.getresponse() as response:
             stream_socket.settimeout(READ_TIMEOUT_SECONDS)
             if response.status >= 500:  # Possibly a proxy's page, which is not JSON.
-                raise ConnectionError(f"HTTP status {response.status}")
+                raise RefusalError(response)
             if response.status != 200:
-                raise_error(json.load(response)["error"])
+                error = json.load(response)["error"]
+                raise RefusalError(response) if error["retryable"] else ValueError(error["message"])
             for line in response:
                 if line == b"data: [DONE]\n":
                     return
@@ -78,13 +89,13 @@ def read_events(gateway: Gateway, path: str, data: bytes | None,
 
 
 def stream_text(gateways: list[Gateway], api_key: str, body: dict[str, object]) -> Iterator[str]:
-    """Yields the text of each token exactly once."""
+    """Yields the text of each token exactly once. Raises ValueError if it is cancelled."""
     # The key makes it safe to repeat a POST whose outcome is unknown.
     headers = {"Authorization": f"Bearer {api_key}", "Content-Type": "application/json",
                "Idempotency-Key": uuid.uuid4().hex}
     path = "/v1/completions"
     data: bytes | None = json.dumps(body | {"stream": True}).encode()
-    failure_count = 0
+    deadline = None
     for gateway in itertools.cycle(gateways):
         try:
             for event in map(json.loads, read_events(gateway, path, data, headers)):
@@ -93,15 +104,19 @@ def stream_text(gateways: list[Gateway], api_key: str, body: dict[str, object]) 
                 if "position" in event:
                     path = f"/v1/requests/{event['id']}/stream?starting_after={event['position']}"
                     data = None
-                    failure_count = 0
-                    yield event["choices"][0]["text"]
+                    deadline = None
+                choice = event["choices"][0]
+                yield choice["text"]
+                if choice["finish_reason"] == "cancelled":
+                    raise ValueError(f"request {event['id']} was cancelled")
             return
         except (OSError, http.client.HTTPException) as error:
-            failure_count += 1
-            if failure_count == MAX_CONSECUTIVE_FAILURES:
+            deadline = deadline or time.monotonic() + RETRY_TIMEOUT_SECONDS
+            delay = error.delay_seconds if isinstance(error, RefusalError) else RETRY_DELAY_SECONDS
+            if time.monotonic() + delay > deadline:
                 raise
             print(f"[{gateway.address}: {error}; retrying]", file=sys.stderr)
-            time.sleep(RETRY_DELAY_SECONDS)
+            time.sleep(delay)
 
 
 def main() -> None:

@@ -1,7 +1,6 @@
 """The official OpenAI Node SDK and the example client, also across process failures."""
 
 import contextlib
-import json
 import os
 import runpy
 import signal
@@ -16,31 +15,12 @@ import pytest
 from harness.client import Client
 from harness.files import generate_certificate
 from harness.load import LONG_BODY, NO_ADMISSION_LIMITS, freeze_processes
-from harness.program import REPOSITORY_ROOT, TIMEOUT_SECONDS, wait_until
+from harness.program import TIMEOUT_SECONDS, wait_until
+from harness.sdk import EXAMPLE_PATH, call_sdk, start_sdk
 
-EXAMPLE_PATH = REPOSITORY_ROOT / "examples/resume_stream.py"
 SAMPLING = {"model": "moe-tiny", "max_tokens": 20, "seed": 11, "ignore_eos": True}
 BODY = SAMPLING | {"prompt": "Once upon a time"}
 CHAT_BODY = SAMPLING | {"messages": [{"role": "user", "content": [{"type": "text", "text": "Hi"}]}]}
-
-
-@contextlib.contextmanager
-def start_sdk(client, operation, body=None, read_timeout_seconds=TIMEOUT_SECONDS):
-    """Yields an iterator over the records that node/sdk_client.js prints."""
-    environment = {"OPENAI_BASE_URL": client.base_url + "/v1", "OPENAI_API_KEY": client.api_key,
-                   "READ_TIMEOUT_MS": str(1000 * read_timeout_seconds)}
-    with subprocess.Popen(
-            ["node", REPOSITORY_ROOT / "tests/node/sdk_client.js", operation, json.dumps(body)],
-            env=os.environ | environment, stdout=subprocess.PIPE) as process:
-        try:
-            yield map(json.loads, process.stdout)
-        finally:
-            process.kill()
-
-
-def call_sdk(client, operation, body=None):
-    with start_sdk(client, operation, body) as records:
-        return list(records)[-1]
 
 
 def test_sdk_results_match_reference(cluster, client):

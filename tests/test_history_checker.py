@@ -182,6 +182,17 @@ def test_nothing_excuses_a_bill_above_what_the_tcp_stack_received(
                                    unread_count=1, **fields) == expected_rules
 
 
+@pytest.mark.parametrize("content_size, excess, expected_rules", [
+    (None, 0, set()), (None, 1, {"overbilled"}), (-3, 0, {"overbilled"}), (9, 0, {"overbilled"})])
+def test_part_of_a_body_excuses_only_the_tokens_of_its_text(
+        history, content_size, excess, expected_rules):
+    reference = next(result for record, result in history.requests if record is history.record)
+    text = json.dumps(reference["text"], ensure_ascii=False)
+    unread = {"events": [], "partial_content": f'{{"text":{text},'[:content_size]}
+    assert find_billing_violations(history, len(reference["token_ids"]) + excess, events=[],
+                                   unread=unread) == expected_rules
+
+
 LEDGER_OUTAGE = ("postgres", "freeze", 101.5, 120)
 
 

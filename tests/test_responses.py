@@ -1,27 +1,17 @@
 """POST /v1/responses. test_clients.py calls it through SDKs."""
 
 import gzip
-import json
 
 import pytest
 
 from harness.expectations import assert_error
 from harness.load import kill_processes
+from harness.typed_events import read_events
 
 PATH = "/v1/responses"
 SAMPLING = {"seed": 3, "ignore_eos": True, "return_token_ids": True}
 BODY = SAMPLING | {"instructions": "Be brief.", "input": "Hi", "max_output_tokens": 12}
 LONG_STREAM_BODY = BODY | {"stream": True, "max_output_tokens": 4000}
-
-
-def read_events(connection):
-    response = connection.getresponse()
-    assert response.status == 200, response.read()
-    for line in response:
-        if line.startswith(b"event: "):
-            event = json.loads(response.readline().removeprefix(b"data: "))
-            assert line.decode() == f"event: {event['type']}\n"
-            yield event
 
 
 def test_conversation_has_the_tokens_of_the_same_chat(cluster, client):

@@ -43,6 +43,12 @@ void BodyResponder::Advance() {
 // next request sees the bill. A slow ledger must not hold it for long. The
 // first tick can come at once, so the second one ends the wait.
 void BodyResponder::HandleTick() {
+  if (state_ == State::kFlushing) {
+    for (size_t index = 0; index < runners().size(); ++index) {
+      if (runners()[index]->is_ending()) continue;
+      runners()[index]->Checkpoint(CountDeliveredTokens(index));
+    }
+  }
   if (state_ == State::kSettling && end_offset_ &&
       ++settling_tick_count_ == 2) {
     ReleaseExchange();
@@ -72,16 +78,29 @@ void BodyResponder::SendBody() {
   const RequestContent& content = runners().front()->content();
   end_offset_ = exchange().SendResponse(
       {.headers = MakeHeaders(),
-       .body = FormatResponseBody(context_.tokenizer, content.options,
-                                  content.header, choices, usage)});
+       .body =
+           FormatResponseBody(context_.tokenizer, content.options,
+                              content.header, choices, usage, text_offsets_)});
   state_ = State::kFlushing;
+}
+
+int BodyResponder::CountDeliveredTokens(size_t runner_index) {
+  if (!end_offset_) return 0;
+  RequestRunner& runner = *runners()[runner_index];
+  const auto& tokens = runner.source().tokens();
+  if (exchange().GetDeliveredOffset() >= *end_offset_) return tokens.size();
+  const size_t body_size = exchange().GetDeliveredBodySize();
+  if (body_size <= text_offsets_[runner_index]) return 0;
+  return CountTokensInTextPrefix(context_.tokenizer,
+                                 runner.content().generation, tokens,
+                                 body_size - text_offsets_[runner_index]);
 }
 
 void BodyResponder::SettleRequests(const std::optional<ApiError>& error) {
   state_ = State::kSettling;
-  for (const auto& runner : runners()) {
-    if (runner->is_ending()) continue;
-    runner->Settle(error ? 0 : runner->source().tokens().size(), error);
+  for (size_t index = 0; index < runners().size(); ++index) {
+    if (runners()[index]->is_ending()) continue;
+    runners()[index]->Settle(CountDeliveredTokens(index), error);
   }
 }
 

@@ -19,6 +19,8 @@ class FakeExchange : public HttpExchange {
 
   // Acknowledges the first `write_count` writes, present or future.
   void SetAcknowledgementLimit(uint64_t write_count);
+  // Acknowledges a part of a body whose write is not acknowledged.
+  void set_delivered_body_size(size_t size) { delivered_body_size_ = size; }
   // Blocks after `write_count` writes.
   void SetWriteLimit(uint64_t write_count);
   void Disconnect();
@@ -50,6 +52,7 @@ class FakeExchange : public HttpExchange {
   bool IsWriteBlocked() const override { return write_count_ >= write_limit_; }
   bool IsConnected() const override { return is_connected_; }
   uint64_t GetDeliveredOffset() override;
+  size_t GetDeliveredBodySize() override { return delivered_body_size_; }
   void WatchDelivery(uint64_t offset) override { watched_offset_ = offset; }
   void Abort() override { is_aborting_ = true; }
 
@@ -60,6 +63,7 @@ class FakeExchange : public HttpExchange {
   bool is_released_ = false;
   uint64_t write_count_ = 0;
   uint64_t acknowledgement_limit_ = kNoLimit;
+  size_t delivered_body_size_ = 0;
   uint64_t write_limit_ = kNoLimit;
   std::optional<uint64_t> watched_offset_;
   std::optional<HttpResponse> response_;

@@ -62,7 +62,9 @@ PromptGroup MakePromptGroup(const ParsedRequest& parsed) {
 struct GenerationEndpoints::PendingRequest {
   HttpCall call;
   TimePoint arrival_time;
+  RequestKind kind;
   absl::StatusOr<ParsedRequest> parsed;
+  ReferencedAnswers answers;
 };
 
 GenerationEndpoints::GenerationEndpoints(RequestContext& context,
@@ -99,11 +101,18 @@ absl::Status GenerationEndpoints::HandleGeneration(RequestKind kind,
                     kMaxIdempotencyKeySize, key_size));
   }
   if (!CheckLimits(call, 1)) return absl::OkStatus();
-  const auto pending = std::make_shared<PendingRequest>(
-      PendingRequest{std::move(call), Clock::now(), ParsedRequest()});
-  const auto parse_body = [this, pending, kind] {
+  ParseRequest(std::make_shared<PendingRequest>(
+      PendingRequest{std::move(call), Clock::now(), kind, ParsedRequest()}));
+  return absl::OkStatus();
+}
+
+void GenerationEndpoints::ParseRequest(
+    const std::shared_ptr<PendingRequest>& pending) {
+  const auto parse_body = [this, pending] {
     pending->parsed = ParseGenerationRequest(
-        pending->call.request.body, kind, context_.config, context_.tokenizer);
+        pending->call.request.body, pending->kind, context_.config,
+        context_.tokenizer,
+        std::bind_front(&ReferencedAnswers::FindAnswer, &pending->answers));
   };
   worker_.Submit(
       {.tenant = pending->call.tenant,
@@ -115,12 +124,20 @@ absl::Status GenerationEndpoints::HandleGeneration(RequestKind kind,
            [this, pending](const HttpResponse& response) {
              Refuse(pending->call, response);
            }});
-  return absl::OkStatus();
 }
 
 bool GenerationEndpoints::HandleParsedRequest(
     const std::shared_ptr<PendingRequest>& pending) {
   const HttpCall& call = pending->call;
+  if (pending->answers.needs_load()) {
+    answer_loader_.LoadAnswers(
+        call.tenant.id, pending->answers,
+        [this, pending](const std::optional<ApiError>& error) {
+          if (error) return Refuse(pending->call, MakeErrorResponse(*error));
+          ParseRequest(pending);
+        });
+    return true;
+  }
   if (!pending->parsed.ok()) {
     Refuse(call, MakeErrorResponse(ToApiError(pending->parsed.status())));
     return false;
@@ -143,7 +160,12 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
   ParsedRequest& parsed = *pending.parsed;
   const int prompt_count = parsed.generations.size();
   const std::string key(call.request.GetHeader("idempotency-key"));
-  const std::string body_hash = key.empty() ? "" : HashRequest(parsed);
+  std::string body_hash;
+  if (!key.empty()) {
+    // A referenced answer can grow or expire before a repeat.
+    body_hash = pending.answers.is_loaded() ? ComputeSha256(call.request.body)
+                                            : HashRequest(parsed);
+  }
   const uint64_t seed = SelectSeed(parsed, call.tenant.id, key, body_hash);
   const int64_t created_time = std::time(nullptr);
   const auto runners = AddResponder(call, prompt_count, parsed.options.stream);

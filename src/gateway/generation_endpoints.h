@@ -6,6 +6,7 @@
 
 #include "gateway/api/request_parser.h"
 #include "gateway/body_worker.h"
+#include "gateway/referenced_answers.h"
 #include "gateway/responder_set.h"
 #include "gateway/router.h"
 
@@ -30,6 +31,7 @@ class GenerationEndpoints {
 
   absl::Status HandleGeneration(RequestKind kind, HttpCall& call);
   absl::Status HandleResume(HttpCall& call);
+  void ParseRequest(const std::shared_ptr<PendingRequest>& pending);
   // Returns false if it refused the request.
   bool HandleParsedRequest(const std::shared_ptr<PendingRequest>& pending);
   void StartGeneration(PendingRequest& pending);
@@ -50,6 +52,7 @@ class GenerationEndpoints {
   BodyWorker& worker_;
   ResponderSet& responders_;
   const AvailabilityCheck check_availability_;
+  AnswerLoader answer_loader_{context_};
 };
 
 }  // namespace moeserve

@@ -4,6 +4,9 @@ The upper bound has no allowance. The lower bound omits only tokens whose acknow
 been hidden by a reset, lost in the network, or destroyed with a gateway.
 """
 
+import json
+import re
+
 from faults.history import affects_ledger
 from faults.time_bounds import CHECKPOINT_LIMIT_SECONDS, LEDGER_RECOVERY_SECONDS
 
@@ -12,6 +15,9 @@ KILL_KINDS = ("kill", "kill_all", "empty_disk", "crash")
 ACKNOWLEDGEMENT_SECONDS = 0.3
 # A token's time is when the client read it. Unless the client paused, it had just arrived.
 READ_DELAY_SECONDS = 1
+# Ids below this are special tokens, which have no text.
+SPECIAL_TOKEN_COUNT = 6
+TEXT_FIELD = re.compile(r'"(?:text|content)":"((?:[^"\\]|\\.)*)')
 
 
 def may_hide_acknowledgement(response, receive_time):
@@ -67,10 +73,24 @@ def count_proven_tokens(response, fault_log):
                      for fault in faults)), resumed_count)
 
 
+def count_tokens_in_partial_body(response, reference):
+    """Returns the most tokens whose text an incomplete body that is not streamed can contain."""
+    match = TEXT_FIELD.search(response.partial_content or "")
+    if not match or not match[1]:
+        return 0
+    token_ids = reference["token_ids"]
+    if match[1] == json.dumps(reference["text"], ensure_ascii=False)[1:-1]:
+        return len(token_ids)
+    return min(len(token_ids) - 1,
+               len(match[1].encode()) + sum(token < SPECIAL_TOKEN_COUNT for token in token_ids))
+
+
 def get_delivery_bounds(request, request_id, fault_log):
     """Returns the least and the most tokens that the ledger row request_id may bill."""
     responses = [response for attempt in request.attempts
                  if (response := attempt.include_unread_data()).is_generation
                  and response.request_id == request_id]
     return (max([count_proven_tokens(response, fault_log) for response in responses], default=0),
-            max([response.received_count for response in responses], default=0))
+            max([response.received_count
+                 or count_tokens_in_partial_body(response, request.reference)
+                 for response in responses], default=0))

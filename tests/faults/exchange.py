@@ -76,8 +76,10 @@ class Exchange:
         log |= {"ending": ending, "end_time": end_time, "is_aborted": self.connection.is_aborted,
                 "comment_times": parser.comment_times, "tls_error": self.connection.tls_error}
         events = parser.events[len(log["events"]):]
-        if events or parser.content != log["content"]:
-            log["unread"] = parser.head | {"events": events, "content": parser.content}
+        partial_content = parser.get_partial_content()
+        if events or partial_content or parser.content != log["content"]:
+            log["unread"] = parser.head | {"events": events, "content": parser.content,
+                                           "partial_content": partial_content}
 
     async def _read_response(self, handle_progress):
         parser, events = self._parser, self.log["events"]

@@ -28,7 +28,7 @@ def get_choice_text(choice):
 class Response:
     """One exchange. Besides the attributes below, it has the fields of Exchange.log."""
 
-    header_time = half_close_time = unread = tls_error = None
+    header_time = half_close_time = unread = tls_error = partial_content = None
     is_paused = is_taken_over = is_aborted = False
     comment_times = ()
 

@@ -14,6 +14,12 @@ class ResponseParser:
         self._receive_time = None
         self._steps = self._parse_response()
 
+    def get_partial_content(self):
+        """Returns what has been fed of an incomplete body with a Content-Length, or None."""
+        if self.is_complete or "content-length" not in self.head.get("headers", {}):
+            return None
+        return self._buffer.decode(errors="replace")
+
     def feed(self, data, receive_time):
         self._buffer += data
         self._receive_time = receive_time

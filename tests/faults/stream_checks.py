@@ -71,8 +71,13 @@ def check_repeated_output(request):
         token_count = max(response.received_count, response.starting_after + 1)
         if choice["token_ids"] != reference["token_ids"][:token_count]:
             yield "wrong_token", f"expected {reference['token_ids'][:token_count]}; got {choice}"
-        length = len(choice["text"]) if token_count < len(reference["token_ids"]) else None
-        if choice["text"] != reference["text"][:length]:
+        texts = [reference["text"]]
+        if token_count < len(reference["token_ids"]):
+            # A cancelled output can end inside the stop string that would have ended it.
+            texts += [reference["text"] + stop[:-1] for stop in request.body.get("stop", [])
+                      if reference["finish_reason"] == "stop"]
+            texts = [text[:len(choice["text"])] for text in texts]
+        if choice["text"] not in texts:
             yield "wrong_text", f"expected {reference['text']!r}; got {choice}"
 
 

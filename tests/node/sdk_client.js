@@ -3,7 +3,7 @@
 // Usage: node sdk_client.js OPERATION BODY_JSON
 // Prints one JSON line per HTTP response, stream chunk, keep-alive comment, result or error.
 import { openai } from "@ai-sdk/openai";
-import { generateText, streamText } from "ai";
+import { convertToModelMessages, generateText, readUIMessageStream, streamText } from "ai";
 import OpenAI from "openai";
 import { ChatCompletionStream } from "openai/lib/ChatCompletionStream";
 import { Agent, Response, fetch } from "undici";
@@ -78,6 +78,20 @@ const operations = {
       messages.push(...(await result.response).messages);
     }
     return answers;
+  },
+  // As useChat does, stops the first answer after it has text, and keeps it in the history.
+  stopAndContinueVercelChat: async ({ model, ...body }) => {
+    const question = { role: "user", parts: [{ type: "text", text: "Hi" }] };
+    const controller = new AbortController();
+    const result = streamText({ ...body, model: openai(model), prompt: "Hi",
+                                abortSignal: controller.signal });
+    let answer;
+    for await (answer of readUIMessageStream({ stream: result.toUIMessageStream() })) {
+      if (answer.parts.some((part) => part.text)) controller.abort();
+    }
+    const messages = await convertToModelMessages([question, answer, question]);
+    return readVercelResult(
+      await generateText({ ...body, model: openai(model), messages, maxOutputTokens: 1 }));
   },
   resumeChatCompletion: async ({ id, ...query }) => {
     const stream = await client.get(`/requests/${id}/stream`, { query, stream: true });

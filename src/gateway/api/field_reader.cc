@@ -77,9 +77,22 @@ std::string QuoteValue(const json::value& value) {
   return serializer.done() ? text : text + "...";
 }
 
-bool AreEquivalent(const json::value& left, const json::value& right) {
-  if (!left.is_number() || !right.is_number()) return left == right;
-  return left.to_number<double>() == right.to_number<double>();
+// A null member of `value` equals a missing one. `neutral_value` has none.
+bool AreEquivalent(const json::value& value, const json::value& neutral_value) {
+  if (value.is_number() && neutral_value.is_number()) {
+    return value.to_number<double>() == neutral_value.to_number<double>();
+  }
+  if (!value.is_object() || !neutral_value.is_object()) {
+    return value == neutral_value;
+  }
+  size_t member_count = 0;
+  for (const auto& [name, member] : value.get_object()) {
+    if (member.is_null()) continue;
+    const json::value* expected = neutral_value.get_object().if_contains(name);
+    if (expected == nullptr || !AreEquivalent(member, *expected)) return false;
+    ++member_count;
+  }
+  return member_count == neutral_value.get_object().size();
 }
 
 absl::Status CheckIsNeutral(std::string_view name, const std::string& path,

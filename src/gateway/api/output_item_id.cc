@@ -5,9 +5,15 @@
 #include "fmt/format.h"
 
 namespace moeserve {
+namespace {
+
+constexpr std::string_view kMessageIdPrefix = "msg_";
+constexpr std::string_view kTrailerIdPrefix = "rs_";
+
+}  // namespace
 
 std::string MakeMessageId(std::string_view request_id) {
-  return fmt::format("msg_{}", request_id);
+  return fmt::format("{}{}", kMessageIdPrefix, request_id);
 }
 
 std::string AppendTextToId(std::string_view id, std::string_view text) {
@@ -17,7 +23,8 @@ std::string AppendTextToId(std::string_view id, std::string_view text) {
 }
 
 std::string MakeTrailerId(std::string_view message_id, std::string_view text) {
-  return "rs_" + AppendTextToId(message_id, text);
+  return fmt::format("{}{}", kTrailerIdPrefix,
+                     AppendTextToId(message_id, text));
 }
 
 std::optional<std::string> ExtractTextFromId(std::string_view id) {
@@ -35,8 +42,17 @@ std::optional<std::string> ExtractTextFromId(std::string_view id) {
   return std::string(text.get_string());
 }
 
+std::string_view ExtractRequestId(std::string_view message_id) {
+  if (!message_id.starts_with(kMessageIdPrefix)) return "";
+  return message_id.substr(kMessageIdPrefix.size());
+}
+
+bool IsTrailerId(std::string_view id) {
+  return id.starts_with(kTrailerIdPrefix);
+}
+
 bool IsTrailerIdOf(std::string_view id, std::string_view message_id) {
-  return id.starts_with(fmt::format("rs_{}.", message_id));
+  return id.starts_with(fmt::format("{}{}.", kTrailerIdPrefix, message_id));
 }
 
 }  // namespace moeserve

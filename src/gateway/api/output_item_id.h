@@ -7,11 +7,17 @@
 // followed by a trailer: an empty reasoning item whose id has the text. See
 // journal/responses-api.md.
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
 
 namespace moeserve {
+
+// Returns the delivered text of a request, or nothing if it is unknown. It
+// resolves the message id of a stream that ended before its trailer.
+using AnswerFinder =
+    std::function<std::optional<std::string>(std::string_view request_id)>;
 
 std::string MakeMessageId(std::string_view request_id);
 std::string AppendTextToId(std::string_view id, std::string_view text);
@@ -19,6 +25,9 @@ std::string MakeTrailerId(std::string_view message_id, std::string_view text);
 
 // Returns the text that `id` contains, which is valid UTF-8, or nothing.
 std::optional<std::string> ExtractTextFromId(std::string_view id);
+// The inverse of MakeMessageId(). Returns "" for any other id.
+std::string_view ExtractRequestId(std::string_view message_id);
+bool IsTrailerId(std::string_view id);
 bool IsTrailerIdOf(std::string_view id, std::string_view message_id);
 
 }  // namespace moeserve

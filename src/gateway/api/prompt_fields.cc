@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "absl/functional/function_ref.h"
 #include "absl/strings/ascii.h"
@@ -70,68 +71,98 @@ absl::StatusOr<ChatMessage> ReadMessage(FieldReader& message) {
 // Reads the elements of `input`, in order; see output_item_id.h.
 class InputItemReader {
  public:
-  // Returns nothing for an item that adds no message.
-  absl::StatusOr<std::optional<ChatMessage>> ReadItem(FieldReader& item) {
+  explicit InputItemReader(const AnswerFinder& find_answer)
+      : find_answer_(find_answer) {}
+
+  absl::Status ReadItem(FieldReader& item) {
     const json::value* type = item.Find("type");
-    if (type != nullptr && *type == "item_reference")
+    const json::value* id = item.Find("id");
+    if (type == nullptr ? id != nullptr && item.Find("role") == nullptr &&
+                              item.Find("content") == nullptr
+                        : *type == "item_reference") {
       return ReadReference(item);
-    RETURN_IF_ERROR(CheckReferencesResolved());
-    if (type != nullptr && *type == "reasoning") return std::nullopt;
+    }
+    if (type != nullptr && *type == "reasoning") {
+      if (id != nullptr && id->is_string()) ReadTrailer(id->get_string());
+      return absl::OkStatus();
+    }
+    RETURN_IF_ERROR(ResolveReference());
     if (type != nullptr && *type != "message") {
       return MakeValueError(item.GetPath("type"),
                             R"("message", "item_reference" or "reasoning")",
                             *type);
     }
     // An output item that is sent back has these fields.
-    for (const char* name : {"id", "status", "phase"}) item.Find(name);
-    return ReadMessage(item);
+    for (const char* name : {"status", "phase"}) item.Find(name);
+    ASSIGN_OR_RETURN(messages_.emplace_back(), ReadMessage(item));
+    return absl::OkStatus();
   }
 
-  absl::Status CheckReferencesResolved() const {
-    if (unresolved_path_.empty()) return absl::OkStatus();
-    return MakeValueError(
-        unresolved_path_,
-        "the id of an output item, followed by that of its reasoning item if "
-        "it was streamed; otherwise send the message itself",
-        json::string(unresolved_id_));
+  absl::StatusOr<std::vector<ChatMessage>> TakeMessages() {
+    RETURN_IF_ERROR(ResolveReference());
+    return std::move(messages_);
   }
 
  private:
-  absl::StatusOr<std::optional<ChatMessage>> ReadReference(FieldReader& item) {
+  struct Reference {
+    std::string_view id;
+    std::string path;
+    std::optional<std::string> text;
+  };
+
+  absl::Status ReadReference(FieldReader& item) {
     ASSIGN_OR_RETURN(const std::string_view id, item.RequireString("id"));
-    std::optional<std::string> text = ExtractTextFromId(id);
-    if (text && IsTrailerIdOf(id, unresolved_id_)) unresolved_path_.clear();
-    RETURN_IF_ERROR(CheckReferencesResolved());
-    if (text) {
-      unresolved_id_ = {};
-      return ChatMessage{kAssistantToken, *std::move(text)};
-    }
-    unresolved_id_ = id;
-    unresolved_path_ = item.GetPath("id");
-    return std::nullopt;
+    if (IsTrailerId(id) && ReadTrailer(id)) return absl::OkStatus();
+    RETURN_IF_ERROR(ResolveReference());
+    reference_ = Reference{id, item.GetPath("id"), ExtractTextFromId(id)};
+    return absl::OkStatus();
   }
 
-  // Of the last reference, until its trailer has been read.
-  std::string_view unresolved_id_;
-  std::string unresolved_path_;
+  // A trailer only supplies the text of the preceding reference. A message that
+  // was sent whole, or omitted, may have been edited. Returns false if `id` has
+  // no text.
+  bool ReadTrailer(std::string_view id) {
+    std::optional<std::string> text = ExtractTextFromId(id);
+    if (!text) return false;
+    if (reference_ && IsTrailerIdOf(id, reference_->id)) {
+      reference_->text = std::move(text);
+    }
+    return true;
+  }
+
+  absl::Status ResolveReference() {
+    if (!reference_) return absl::OkStatus();
+    auto [id, path, text] = *std::exchange(reference_, std::nullopt);
+    if (!text && find_answer_) text = find_answer_(ExtractRequestId(id));
+    if (!text) {
+      return MakeValueError(
+          path,
+          "the id of an output item, followed by that of its reasoning item if "
+          "it was streamed; otherwise send the message itself",
+          json::string(id));
+    }
+    messages_.push_back({kAssistantToken, *std::move(text)});
+    return absl::OkStatus();
+  }
+
+  const AnswerFinder& find_answer_;
+  std::vector<ChatMessage> messages_;
+  std::optional<Reference> reference_;  // Until no further trailer can follow.
 };
 
-absl::StatusOr<std::vector<ChatMessage>> ReadMessageArray(
+absl::Status ReadObjectArray(
     FieldReader& fields, std::string_view name,
-    absl::FunctionRef<absl::StatusOr<std::optional<ChatMessage>>(FieldReader&)>
-        read_element) {
+    absl::FunctionRef<absl::Status(FieldReader&)> read_element) {
   ASSIGN_OR_RETURN(const json::value* value, fields.Require(name));
   if (!value->is_array() || value->get_array().empty()) {
     return MakeValueError(name, "a non-empty array", *value);
   }
-  std::vector<ChatMessage> messages;
   for (int index = 0; const json::value& element : value->get_array()) {
     const std::string path = fmt::format("{}[{}]", name, index++);
     ASSIGN_OR_RETURN(FieldReader reader, FieldReader::Open(element, path));
-    ASSIGN_OR_RETURN(std::optional<ChatMessage> message, read_element(reader));
-    if (message) messages.push_back(*std::move(message));
+    RETURN_IF_ERROR(read_element(reader));
   }
-  return messages;
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -151,22 +182,27 @@ absl::Status CheckModelName(std::string_view name,
 }
 
 absl::StatusOr<std::vector<ChatMessage>> ReadMessages(FieldReader& fields) {
-  return ReadMessageArray(fields, "messages", ReadMessage);
+  std::vector<ChatMessage> messages;
+  RETURN_IF_ERROR(ReadObjectArray(
+      fields, "messages", [&messages](FieldReader& message) -> absl::Status {
+        ASSIGN_OR_RETURN(messages.emplace_back(), ReadMessage(message));
+        return absl::OkStatus();
+      }));
+  return messages;
 }
 
 absl::StatusOr<std::vector<ChatMessage>> ReadInputMessages(
-    FieldReader& fields) {
+    FieldReader& fields, const AnswerFinder& find_answer) {
   ASSIGN_OR_RETURN(const json::value* input, fields.Require("input"));
   std::vector<ChatMessage> messages;
   if (input->is_string()) {
     messages.push_back({kUserToken, std::string(input->get_string())});
   } else {
-    InputItemReader reader;
-    ASSIGN_OR_RETURN(messages, ReadMessageArray(fields, "input",
-                                                [&reader](FieldReader& item) {
-                                                  return reader.ReadItem(item);
-                                                }));
-    RETURN_IF_ERROR(reader.CheckReferencesResolved());
+    InputItemReader reader(find_answer);
+    RETURN_IF_ERROR(ReadObjectArray(
+        fields, "input",
+        [&reader](FieldReader& item) { return reader.ReadItem(item); }));
+    ASSIGN_OR_RETURN(messages, reader.TakeMessages());
     if (messages.empty()) {
       return MakeValueError("input", "an array with a message", *input);
     }

@@ -6,6 +6,7 @@
 
 #include "absl/status/statusor.h"
 #include "gateway/api/field_reader.h"
+#include "gateway/api/output_item_id.h"
 #include "model/text/chat_template.h"
 #include "model/text/tokenizer.h"
 
@@ -22,7 +23,8 @@ absl::Status CheckModelName(std::string_view name,
 absl::StatusOr<std::vector<ChatMessage>> ReadMessages(FieldReader& fields);
 
 // Reads the `instructions` and the required `input` of the Responses API.
-absl::StatusOr<std::vector<ChatMessage>> ReadInputMessages(FieldReader& fields);
+absl::StatusOr<std::vector<ChatMessage>> ReadInputMessages(
+    FieldReader& fields, const AnswerFinder& find_answer);
 
 // Returns the total size of the contents in bytes.
 size_t GetContentSize(std::span<const ChatMessage> messages);

@@ -102,8 +102,9 @@ absl::StatusOr<LogitAdjustments> ReadLogitAdjustments(FieldReader& fields,
           json::string(key));
     }
     if (value.is_null()) continue;
+    // Boost.JSON parses 0e999 as NaN, which fails every comparison.
     if (!value.is_number() ||
-        std::abs(value.to_number<double>()) > kMaxLogitBias) {
+        !(std::abs(value.to_number<double>()) <= kMaxLogitBias)) {
       return MakeValueError("logit_bias",
                             fmt::format("a number in [-{0}, {0}] for token {1}",
                                         kMaxLogitBias, token),
@@ -184,11 +185,12 @@ class PromptReader {
       : context_length_(config.context_length), tokenizer_(tokenizer) {}
 
   absl::StatusOr<std::vector<Prompt>> ReadChatPrompt(
-      FieldReader& fields, bool is_responses_api) const {
+      FieldReader& fields, bool is_responses_api,
+      const AnswerFinder& find_answer) const {
     const char* name = is_responses_api ? "input" : "messages";
-    ASSIGN_OR_RETURN(const auto messages, is_responses_api
-                                              ? ReadInputMessages(fields)
-                                              : ReadMessages(fields));
+    ASSIGN_OR_RETURN(const auto messages,
+                     is_responses_api ? ReadInputMessages(fields, find_answer)
+                                      : ReadMessages(fields));
     RETURN_IF_ERROR(CheckTextSize(name, GetContentSize(messages)));
     std::vector<Prompt> prompts = {ApplyChatTemplate(tokenizer_, messages)};
     RETURN_IF_ERROR(CheckTokenCount(name, prompts[0].size()));
@@ -268,7 +270,7 @@ class PromptReader {
 
 absl::StatusOr<ParsedRequest> ParseGenerationRequest(
     std::string_view body, RequestKind kind, const ModelConfig& config,
-    const Tokenizer& tokenizer) {
+    const Tokenizer& tokenizer, const AnswerFinder& find_answer) {
   ASSIGN_OR_RETURN(const json::object object, ParseJsonBody(body));
   FieldReader fields(object);
   RETURN_IF_ERROR(CheckModelField(fields, config.name));
@@ -295,9 +297,10 @@ absl::StatusOr<ParsedRequest> ParseGenerationRequest(
   }
 
   const PromptReader reader(config, tokenizer);
-  ASSIGN_OR_RETURN(std::vector<Prompt> prompts,
-                   is_chat ? reader.ReadChatPrompt(fields, is_responses_api)
-                           : reader.ReadCompletionPrompts(fields));
+  ASSIGN_OR_RETURN(
+      std::vector<Prompt> prompts,
+      is_chat ? reader.ReadChatPrompt(fields, is_responses_api, find_answer)
+              : reader.ReadCompletionPrompts(fields));
   RETURN_IF_ERROR(CheckTools(fields));
   RETURN_IF_ERROR(fields.RejectUnsupportedFields());
   if (parsed.options.stream && prompts.size() > 1) {

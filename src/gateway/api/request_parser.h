@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "gateway/api/output_item_id.h"
 #include "gateway/api/response_options.h"
 #include "model/generation_request.h"
 #include "model/text/tokenizer.h"
@@ -37,7 +38,7 @@ struct ParsedRequest {
 // Thread-safe.
 absl::StatusOr<ParsedRequest> ParseGenerationRequest(
     std::string_view body, RequestKind kind, const ModelConfig& config,
-    const Tokenizer& tokenizer);
+    const Tokenizer& tokenizer, const AnswerFinder& find_answer = nullptr);
 
 }  // namespace moeserve
 

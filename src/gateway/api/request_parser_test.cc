@@ -169,5 +169,53 @@ TEST(RequestParserTest, UnknownModelIsNotFoundWithValidJson) {
       "model_not_found");
 }
 
+TEST(RequestParserTest, RefusesLogitBiasThatParsesAsNan) {
+  EXPECT_EQ(GetError(R"({"prompt": "a", "logit_bias": {"9": 0e999}})").param,
+            "logit_bias");
+}
+
+TEST(RequestParserTest, TreatsNestedNullAsMissing) {
+  for (const std::string field :
+       {R"("reasoning": {"effort": null})",
+        R"("text": {"format": {"type": "text", "a": null}, "verbosity": null})",
+        R"("response_format": {"type": "text", "json_schema": null})"}) {
+    EXPECT_OK(Parse(R"({"input": "a", )" + field + "}"));
+  }
+  for (const std::string field :
+       {R"("reasoning": {"effort": "low", "summary": null})",
+        R"("response_format": {"type": null, "json_schema": {}})"}) {
+    EXPECT_EQ(GetError(R"({"input": "a", )" + field + "}").code,
+              "unsupported_parameter");
+  }
+}
+
+TEST(RequestParserTest, AddsEachEarlierAnswerOnce) {
+  using boost::json::array;
+  using boost::json::object;
+  const auto parse_prompt = [](array input) {
+    input.push_back(object{{"role", "user"}, {"content", "b"}});
+    return ParseSingle(boost::json::serialize(object{{"input", input}})).prompt;
+  };
+  const auto make_reference = [](const std::string& id) {
+    return object{{"type", "item_reference"}, {"id", id}};
+  };
+  const object message{{"role", "assistant"}, {"content", "answer"}};
+  const object reference = make_reference("msg_a");
+  const std::string trailer_id = MakeTrailerId("msg_a", "answer");
+  const object other_trailer = make_reference(MakeTrailerId("msg_a", "ans"));
+
+  for (const array& input :
+       {array{reference, make_reference(trailer_id)},
+        array{message, make_reference(trailer_id)},
+        array{message, other_trailer},
+        array{reference, other_trailer, make_reference(trailer_id)},
+        array{reference, object{{"type", "reasoning"}, {"id", trailer_id}}},
+        array{object{{"id", "msg_a"}},
+              object{{"id", trailer_id}, {"type", nullptr}}}}) {
+    EXPECT_EQ(parse_prompt(input), parse_prompt(array(1, message))) << input;
+  }
+  EXPECT_EQ(parse_prompt(array(1, other_trailer)), parse_prompt({}));
+}
+
 }  // namespace
 }  // namespace moeserve

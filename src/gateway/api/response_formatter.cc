@@ -1,5 +1,6 @@
 #include "gateway/api/response_formatter.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "fmt/format.h"
@@ -68,6 +69,7 @@ DecodedChoice DecodeChoice(const Tokenizer& tokenizer, bool is_chat,
     decoded.text += decoded_token.text;
     text_offsets.push_back(decoded_token.text_offset);
   }
+  decoded.text += decoder.withheld_text();
   decoded.finish_reason = decoder.finish_reason();
   if (choice.request->sampling.top_logprob_count) {
     AppendLogprobs(tokenizer, is_chat, choice.tokens, text_offsets,
@@ -76,15 +78,17 @@ DecodedChoice DecodeChoice(const Tokenizer& tokenizer, bool is_chat,
   return decoded;
 }
 
-void AppendChoice(const Tokenizer& tokenizer, const ResponseOptions& options,
-                  const CompletedChoice& choice, int index,
-                  std::string& output) {
+// Returns the offset in `output` at which the text starts.
+size_t AppendChoice(const Tokenizer& tokenizer, const ResponseOptions& options,
+                    const CompletedChoice& choice, int index,
+                    std::string& output) {
   const DecodedChoice decoded =
       DecodeChoice(tokenizer, options.is_chat, choice);
   output += R"({"index":)";
   AppendJsonInteger(index, output);
   output += options.is_chat ? R"(,"message":{"role":"assistant","content":)"
                             : R"(,"text":)";
+  const size_t text_offset = output.size() + 1;  // After the quote.
   AppendJsonString(decoded.text, output);
   if (options.is_chat) output += R"(,"refusal":null})";
   output += R"(,"logprobs":)";
@@ -98,6 +102,21 @@ void AppendChoice(const Tokenizer& tokenizer, const ResponseOptions& options,
     output += FormatPromptTokenIdsField(options, *choice.request);
   }
   output += '}';
+  return text_offset;
+}
+
+// Returns the size of the longest prefix of `text` that is escaped to at most
+// `byte_count` bytes.
+size_t GetUnescapedSize(std::string_view text, size_t byte_count) {
+  std::string escaped;
+  for (size_t size = 0; size < text.size(); ++size) {
+    escaped.clear();
+    AppendJsonString(text.substr(size, 1), escaped);
+    const size_t escaped_size = escaped.size() - 2;  // Without the quotes.
+    if (escaped_size > byte_count) return size;
+    byte_count -= escaped_size;
+  }
+  return text.size();
 }
 
 }  // namespace
@@ -182,13 +201,17 @@ void StreamFormatter::AppendErrorEvent(const ApiError& error,
 void StreamFormatter::AppendFinalEvents(const TokenUsage& usage,
                                         std::string& output) {
   if (responses_formatter_) {
-    return responses_formatter_->AppendFinalEvents(finish_reason(), usage,
-                                                   output);
+    return responses_formatter_->AppendFinalEvents(decoder_, usage, output);
   }
   AppendRoleEventOnce(output);
   output += event_prefix_;
-  output += options_.is_chat ? R"([{"index":0,"delta":{})"
-                             : R"([{"index":0,"text":"")";
+  const std::string& text = decoder_.withheld_text();
+  output += options_.is_chat ? R"([{"index":0,"delta":{)" : R"([{"index":0,)";
+  if (!options_.is_chat || !text.empty()) {
+    output += options_.is_chat ? R"("content":)" : R"("text":)";
+    AppendJsonString(text, output);
+  }
+  if (options_.is_chat) output += '}';
   output += R"(,"logprobs":null)";
   output += FormatFinishReasonField(finish_reason());
   output += "}]";
@@ -222,7 +245,8 @@ std::string FormatResponseBody(const Tokenizer& tokenizer,
                                const ResponseOptions& options,
                                const ResponseHeader& header,
                                std::span<const CompletedChoice> choices,
-                               const TokenUsage& usage) {
+                               const TokenUsage& usage,
+                               std::vector<size_t>& text_offsets) {
   if (options.is_responses_api) {
     const CompletedChoice& choice = choices.front();
     ResponsesApiFormatter formatter(*choice.request, options, header);
@@ -230,18 +254,41 @@ std::string FormatResponseBody(const Tokenizer& tokenizer,
     for (const SampledToken& token : choice.tokens) {
       formatter.AddToken(token.token, decoder.DecodeToken(token.token).text);
     }
-    return formatter.FormatBody(decoder.finish_reason(), usage);
+    std::string body = formatter.FormatBody(decoder, usage);
+    text_offsets.push_back(ResponsesApiFormatter::FindTextOffset(body));
+    return body;
   }
   std::string body = FormatResponsePrefix(
       header, options.is_chat ? "chat.completion" : "text_completion");
   int index = 0;
   AppendJsonList(choices, body, [&](const CompletedChoice& choice) {
-    AppendChoice(tokenizer, options, choice, index++, body);
+    text_offsets.push_back(
+        AppendChoice(tokenizer, options, choice, index++, body));
   });
   if (options.is_chat) {
     body += FormatPromptTokenIdsField(options, *choices.front().request);
   }
   return body + R"(,"usage":)" + FormatUsage(usage) + "}";
+}
+
+int CountTokensInTextPrefix(const Tokenizer& tokenizer,
+                            const GenerationRequest& request,
+                            std::span<const TokenId> tokens,
+                            size_t byte_count) {
+  OutputDecoder decoder(tokenizer, request);
+  std::string text;
+  std::vector<size_t> end_offsets;
+  size_t previous_end = 0;
+  for (const TokenId token : tokens) {
+    text += decoder.DecodeToken(token).text;
+    const size_t end = text.size() + decoder.GetWithheldByteCount();
+    end_offsets.push_back(std::max(end, previous_end + 1));
+    previous_end = std::max(end, previous_end);
+  }
+  text += decoder.withheld_text();
+  return std::ranges::upper_bound(end_offsets,
+                                  GetUnescapedSize(text, byte_count)) -
+         end_offsets.begin();
 }
 
 std::string FormatReferenceResult(const Tokenizer& tokenizer,

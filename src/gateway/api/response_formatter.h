@@ -39,8 +39,8 @@ class StreamFormatter {
   void SkipToken(TokenId token);
 
   // Appends the chunk with the finish_reason, the usage chunk if requested, and
-  // [DONE]. Before the last token, the reason is "cancelled" and the usage is
-  // sent even if it was not requested.
+  // [DONE]. Before the last token, the reason is "cancelled", the chunk has any
+  // withheld text, and the usage is sent even if it was not requested.
   void AppendFinalEvents(const TokenUsage& usage, std::string& output);
 
   // Appends the event that ends the stream with `error`.
@@ -74,12 +74,21 @@ struct CompletedChoice {
 };
 
 // Returns the body of a non-streaming response. `usage` is the sum over
-// `choices`.
+// `choices`. `text_offsets` receives the offset in the body at which the text
+// of each choice starts.
 std::string FormatResponseBody(const Tokenizer& tokenizer,
                                const ResponseOptions& options,
                                const ResponseHeader& header,
                                std::span<const CompletedChoice> choices,
-                               const TokenUsage& usage);
+                               const TokenUsage& usage,
+                               std::vector<size_t>& text_offsets);
+
+// Returns how many leading tokens have all of their text within the first
+// `byte_count` bytes of a choice's text, as it is escaped in a body. A token
+// without text, or inside the stop string, counts only with later text.
+int CountTokensInTextPrefix(const Tokenizer& tokenizer,
+                            const GenerationRequest& request,
+                            std::span<const TokenId> tokens, size_t byte_count);
 
 // Returns one line of `moeserve reference`, without the newline: `token_ids`,
 // `text`, `finish_reason`, `expert_calls` and, if requested, `logprobs` exactly

@@ -41,10 +41,23 @@ class ResponseFormatterTest : public ::testing::Test {
     return absl::StrSplit(output, "\n\ndata: ", absl::SkipEmpty());
   }
 
-  std::string FormatBody() const {
+  std::string FormatBody() {
     const CompletedChoice choice = {&request_, tokens_};
+    text_offsets_.clear();
     return FormatResponseBody(tokenizer_, options_, header_, {&choice, 1},
-                              kUsage);
+                              kUsage, text_offsets_);
+  }
+
+  // Returns the token count of each prefix of the escaped text.
+  std::vector<int> CountTokensInPrefixes(const std::vector<TokenId>& tokens,
+                                         size_t max_byte_count) {
+    request_.max_tokens = tokens.size();
+    std::vector<int> counts;
+    while (counts.size() <= max_byte_count) {
+      counts.push_back(
+          CountTokensInTextPrefix(tokenizer_, request_, tokens, counts.size()));
+    }
+    return counts;
   }
 
   const Tokenizer& tokenizer_ = GetTestTokenizer();
@@ -52,6 +65,7 @@ class ResponseFormatterTest : public ::testing::Test {
   GenerationRequest request_ = {.prompt = {1, 9}, .max_tokens = 5};
   ResponseOptions options_;
   std::vector<SampledToken> tokens_;
+  std::vector<size_t> text_offsets_;
 };
 
 TEST_F(ResponseFormatterTest, FormatsCompletionChunks) {
@@ -152,6 +166,55 @@ TEST_F(ResponseFormatterTest, LogprobsRoundTripExactly) {
     ASSERT_EQ(std::strtof(&body[body.find(kKey) + kKey.size()], nullptr),
               logprob);
   }
+}
+
+TEST_F(ResponseFormatterTest, CancelledOutputEndsWithWithheldText) {
+  request_.stop_strings = {"\"\n never"};
+  tokens_.resize(4);
+
+  EXPECT_EQ(json::parse(FormatStream(0, 4)[4]).at_pointer("/choices/0/text"),
+            "\"\n");
+  EXPECT_EQ(json::parse(FormatBody()).at_pointer("/choices/0/text"), "é\"\n");
+  options_ = {.is_chat = true};
+  EXPECT_EQ(
+      json::parse(FormatStream(0, 4)[5]).at_pointer("/choices/0/delta/content"),
+      "\"\n");
+  options_.is_responses_api = true;
+  EXPECT_THAT(FormatStream(0, 4)[0],
+              ::testing::AllOf(::testing::HasSubstr(R"("delta":"\"\n")"),
+                               ::testing::HasSubstr(R"("text":"é\"\n")")));
+  EXPECT_EQ(json::parse(FormatBody()).at_pointer("/output/0/content/0/text"),
+            "é\"\n");
+}
+
+TEST_F(ResponseFormatterTest, ReportsOffsetOfFirstCopyOfText) {
+  for (const bool is_chat : {false, true}) {
+    for (const bool is_responses_api : {false, true}) {
+      options_ = {.is_chat = is_chat, .is_responses_api = is_responses_api};
+
+      const std::string body = FormatBody();
+
+      EXPECT_THAT(text_offsets_, ::testing::ElementsAre(body.find("é")));
+      EXPECT_GT(body.find("msg_"), text_offsets_[0]);
+    }
+  }
+}
+
+TEST_F(ResponseFormatterTest, CountsTokensInEachPrefixOfEscapedText) {
+  using ::testing::ElementsAre;
+  // Two bytes of one character, two escaped characters, and " the".
+  std::vector<TokenId> tokens = tokenizer_.Encode("é\"\n the");
+  const auto expected = ElementsAre(0, 1, 2, 2, 3, 3, 4, 4, 4, 4, 5, 5);
+
+  EXPECT_THAT(CountTokensInPrefixes(tokens, 11), expected);
+  request_.stop_strings = {"\"\n never"};
+  EXPECT_THAT(CountTokensInPrefixes(tokens, 11), expected);
+  request_.stop_strings = {"\n th"};
+  EXPECT_THAT(CountTokensInPrefixes(tokens, 11),
+              ElementsAre(0, 1, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3));
+  request_.stop_strings = {};
+  tokens.push_back(kEosToken);
+  EXPECT_THAT(CountTokensInPrefixes(tokens, 11), expected);
 }
 
 }  // namespace

@@ -12,6 +12,7 @@ namespace {
 namespace json = boost::json;
 
 constexpr int kOpeningEventCount = 4;
+constexpr char kDeltaEventType[] = "response.output_text.delta";
 
 void AppendTypedEvent(const char* type, int sequence_number,
                       json::object fields, std::string& output) {
@@ -69,13 +70,12 @@ void ResponsesApiFormatter::AppendTokenEvent(TokenId token,
                                              std::string_view text,
                                              std::string& output) {
   AppendOpeningEventsOnce(output);
-  json::object fields = AddPartLocation({{"delta", json::string(text)},
-                                         {"logprobs", json::array()},
-                                         {"position", tokens_.size()}});
+  json::object fields = MakeDelta(text);
+  fields["position"] = tokens_.size();
   if (return_token_ids_)
     fields["token_ids"].emplace_array().emplace_back(token);
-  AppendTypedEvent("response.output_text.delta", GetNextSequenceNumber(),
-                   std::move(fields), output);
+  AppendTypedEvent(kDeltaEventType, GetNextSequenceNumber(), std::move(fields),
+                   output);
   AddToken(token, text);
 }
 
@@ -87,41 +87,71 @@ void ResponsesApiFormatter::AppendErrorEvent(const ApiError& error,
   const json::value details = json::parse(FormatErrorObject(error));
   json::object fields = details.get_object();
   fields["error"] = details;
-  AppendTypedEvent("error", GetNextSequenceNumber(), std::move(fields), output);
+  int number = GetNextSequenceNumber();
+  AppendTrailerEvents(number, output);
+  AppendTypedEvent("error", number, std::move(fields), output);
 }
 
-void ResponsesApiFormatter::AppendFinalEvents(FinishReason reason,
+void ResponsesApiFormatter::AppendFinalEvents(const OutputDecoder& decoder,
                                               const TokenUsage& usage,
                                               std::string& output) {
   AppendOpeningEventsOnce(output);
+  int number = GetNextSequenceNumber();
+  if (!decoder.withheld_text().empty()) {
+    AppendTypedEvent(kDeltaEventType, number++,
+                     MakeDelta(decoder.withheld_text()), output);
+    text_ += decoder.withheld_text();
+  }
+  const FinishReason reason = decoder.finish_reason();
   const json::object response = MakeFinalResponse(reason, usage);
-  const int number = GetNextSequenceNumber();
   AppendTypedEvent(
-      "response.output_text.done", number,
+      "response.output_text.done", number++,
       AddPartLocation({{"text", text_}, {"logprobs", json::array()}}), output);
-  AppendTypedEvent("response.content_part.done", number + 1,
+  AppendTypedEvent("response.content_part.done", number++,
                    AddPartLocation({{"part", MakeTextPart(text_)}}), output);
-  AppendTypedEvent("response.output_item.done", number + 2,
+  AppendTypedEvent("response.output_item.done", number++,
                    {{"output_index", 0}, {"item", response.at("output").at(0)}},
                    output);
+  AppendTrailerEvents(number, output);
+  AppendTypedEvent(reason == FinishReason::kStop ? "response.completed"
+                                                 : "response.incomplete",
+                   number, {{"response", response}}, output);
+}
+
+std::string ResponsesApiFormatter::FormatBody(const OutputDecoder& decoder,
+                                              const TokenUsage& usage) {
+  text_ += decoder.withheld_text();
+  json::object response = MakeFinalResponse(decoder.finish_reason(), usage);
+  // The id contains the text too, so it follows the copy that is billed.
+  json::object& message = response["output"].at(0).get_object();
+  message.erase("id");
+  message["id"] = AppendTextToId(message_id_, text_);
+  return json::serialize(response);
+}
+
+size_t ResponsesApiFormatter::FindTextOffset(std::string_view body) {
+  // No string contains this, because its quotes would be escaped.
+  constexpr std::string_view kTextKey = R"("text":")";
+  return body.find(kTextKey) + kTextKey.size();
+}
+
+void ResponsesApiFormatter::AppendTrailerEvents(int& sequence_number,
+                                                std::string& output) const {
   const json::object trailer{
       {"output_index", 1},
       {"item", json::object{{"id", MakeTrailerId(message_id_, text_)},
                             {"type", "reasoning"},
                             {"summary", json::array()},
                             {"encrypted_content", ""}}}};
-  AppendTypedEvent("response.output_item.added", number + 3, trailer, output);
-  AppendTypedEvent("response.output_item.done", number + 4, trailer, output);
-  AppendTypedEvent(reason == FinishReason::kStop ? "response.completed"
-                                                 : "response.incomplete",
-                   number + 5, {{"response", response}}, output);
+  for (const char* type :
+       {"response.output_item.added", "response.output_item.done"}) {
+    AppendTypedEvent(type, sequence_number++, trailer, output);
+  }
 }
 
-std::string ResponsesApiFormatter::FormatBody(FinishReason reason,
-                                              const TokenUsage& usage) const {
-  json::object response = MakeFinalResponse(reason, usage);
-  response["output"].at(0).at("id") = AppendTextToId(message_id_, text_);
-  return json::serialize(response);
+json::object ResponsesApiFormatter::MakeDelta(std::string_view text) const {
+  return AddPartLocation(
+      {{"delta", json::string(text)}, {"logprobs", json::array()}});
 }
 
 void ResponsesApiFormatter::AppendOpeningEventsOnce(std::string& output) {
@@ -163,9 +193,11 @@ json::object ResponsesApiFormatter::MakeFinalResponse(
       reason == FinishReason::kStop ? "completed" : "incomplete";
   json::object response = initial_response_;
   response["status"] = reason == FinishReason::kNone ? "cancelled" : status;
-  if (reason == FinishReason::kLength) {
-    response["incomplete_details"] =
-        json::object{{"reason", "max_output_tokens"}};
+  // The Vercel AI SDK reports any response without a reason as complete.
+  if (reason != FinishReason::kStop) {
+    response["incomplete_details"] = json::object{
+        {"reason",
+         reason == FinishReason::kLength ? "max_output_tokens" : "cancelled"}};
   }
   response["output"].get_array().emplace_back(
       MakeMessage(status, json::array(1, MakeTextPart(text_))));

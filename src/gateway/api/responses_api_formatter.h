@@ -11,6 +11,7 @@
 #include "gateway/api/response_fields.h"
 #include "gateway/api/response_options.h"
 #include "model/generation_request.h"
+#include "model/text/output_decoder.h"
 
 namespace moeserve {
 
@@ -30,13 +31,20 @@ class ResponsesApiFormatter {
                         std::string& output);
   void AppendErrorEvent(const ApiError& error, std::string& output);
 
-  // In both, FinishReason::kNone means that the request was cancelled.
-  void AppendFinalEvents(FinishReason reason, const TokenUsage& usage,
+  // Both end the output where `decoder`, which has decoded the same tokens, is.
+  // Before a stop condition, the request was cancelled.
+  void AppendFinalEvents(const OutputDecoder& decoder, const TokenUsage& usage,
                          std::string& output);
-  std::string FormatBody(FinishReason reason, const TokenUsage& usage) const;
+  std::string FormatBody(const OutputDecoder& decoder, const TokenUsage& usage);
+
+  // Returns the offset of the text, after its opening quote, in FormatBody().
+  static size_t FindTextOffset(std::string_view body);
 
  private:
   void AppendOpeningEventsOnce(std::string& output);
+  // Advances `sequence_number` past the events.
+  void AppendTrailerEvents(int& sequence_number, std::string& output) const;
+  boost::json::object MakeDelta(std::string_view text) const;
   int GetNextSequenceNumber() const;
   // Returns `fields` with the ids of the message and of its text part.
   boost::json::object AddPartLocation(boost::json::object fields) const;

@@ -33,6 +33,13 @@ class OutputDecoder {
   // Requires finish_reason() == FinishReason::kNone.
   DecodedToken DecodeToken(TokenId token);
 
+  // The text that may begin a stop string. It ends a cancelled output.
+  const std::string& withheld_text() const { return withheld_text_; }
+  // Also counts the bytes of an incomplete character.
+  size_t GetWithheldByteCount() const {
+    return withheld_text_.size() + utf8_decoder_.incomplete_byte_count();
+  }
+
   int token_count() const { return token_count_; }
   FinishReason finish_reason() const { return finish_reason_; }
 

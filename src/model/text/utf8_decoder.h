@@ -22,6 +22,8 @@ class Utf8Decoder {
   // first byte of `next_bytes`. Empty `next_bytes` do not end a character.
   int GetCharacterIndex(std::string_view next_bytes) const;
 
+  size_t incomplete_byte_count() const { return incomplete_character_.size(); }
+
  private:
   bool ContinuesCharacter(char byte) const;
 

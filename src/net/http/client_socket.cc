@@ -47,6 +47,14 @@ std::optional<TcpSenderState> ReadSenderState(int descriptor) {
       .retransmission_count = info.base.tcpi_total_retrans};
 }
 
+// With the shortest user timeout, the retransmission timer ends the connection
+// instead of repeating a retransmission, however late the caller resets it.
+void SetRetransmissionStopped(int descriptor, bool is_stopped) {
+  const int timeout_milliseconds = is_stopped ? 1 : 0;
+  setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_milliseconds,
+             sizeof timeout_milliseconds);
+}
+
 }  // namespace
 
 ClientSocket::ClientSocket(boost::asio::ip::tcp::socket socket,
@@ -153,11 +161,16 @@ bool ClientSocket::TryStopTransmission() {
   const ResetPolicy::Action action = reset_policy_.ChooseAction(*state, now);
   if (action == kDropSegments || action == kAcceptSegments) {
     SetSegmentsDropped(socket_.native_handle(), action == kDropSegments);
+    SetRetransmissionStopped(
+        socket_.native_handle(),
+        action == kDropSegments && state->has_segments_in_flight);
   }
   return action == kReset;
 }
 
 void ClientSocket::SetResetOnClose(bool should_reset) {
+  if (std::exchange(should_reset_on_close_, should_reset) == should_reset)
+    return;
   boost::system::error_code ignored_error;
   socket_.set_option(boost::asio::socket_base::linger(should_reset, 0),
                      ignored_error);

@@ -83,6 +83,7 @@ class ClientSocket {
   uint64_t discarded_byte_count_ = 0;
   bool is_discarding_ = false;
   bool is_write_shut_down_ = false;
+  bool should_reset_on_close_ = false;
 };
 
 }  // namespace moeserve

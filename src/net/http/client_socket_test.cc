@@ -11,6 +11,7 @@
 #include "base/clock.h"
 #include "gtest/gtest.h"
 #include "net/rpc/event_loop_testing.h"
+#include "net/rpc/listener.h"
 
 namespace moeserve {
 namespace {
@@ -95,6 +96,27 @@ TEST(ClientSocketTest, CountsBytesThatAConcurrentWindowUpdateReleases) {
     EXPECT_EQ(connection.server->GetDeliveredOffset(),
               connection.received_byte_count);
   }
+}
+
+TEST(ClientSocketTest, RetransmitsNothingIfTheResetIsDelayed) {
+  boost::asio::io_context event_loop;
+  tcp::acceptor acceptor(event_loop,
+                         {boost::asio::ip::address_v4::loopback(), 0});
+  tcp::socket client(event_loop);
+  client.connect(acceptor.local_endpoint());
+  ClientSocket server(acceptor.accept(), nullptr);
+  SetSegmentsDropped(client.native_handle(), true);
+  server.Write("lost", /*is_last=*/false);
+  ASSERT_TRUE(
+      RunUntil(event_loop, [&] { return server.TryStopTransmission(); }));
+
+  SetSegmentsDropped(client.native_handle(), false);
+
+  // The second condition holds once the kernel has ended the connection.
+  ASSERT_TRUE(RunUntil(event_loop, [&] {
+    return client.available() > 0 || server.HasClientClosed();
+  }));
+  EXPECT_EQ(client.available(), server.GetDeliveredOffset());
 }
 
 }  // namespace

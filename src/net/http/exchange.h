@@ -79,6 +79,10 @@ class HttpExchange {
   // system call. Stays valid after a disconnect.
   virtual uint64_t GetDeliveredOffset() = 0;
 
+  // Like GetDeliveredOffset(), in bytes of the body given to SendResponse().
+  // With TLS, only whole records count. Requires an observer.
+  virtual size_t GetDeliveredBodySize() = 0;
+
   // Requests one HandleDelivery(). Replaces an earlier request.
   virtual void WatchDelivery(uint64_t offset) = 0;
 

@@ -21,6 +21,7 @@ constexpr Duration kLingerTimeout = std::chrono::seconds(5);
 constexpr Duration kMinDeliveryPollDelay = std::chrono::microseconds(250);
 constexpr Duration kMaxDeliveryPollDelay = std::chrono::milliseconds(50);
 constexpr Duration kClosePollInterval = std::chrono::milliseconds(200);
+constexpr size_t kMaxTlsRecordSize = size_t{16} << 10;  // Of plaintext.
 constexpr std::string_view kLineEnd = "\r\n";
 
 // Returns `data` as a chunk. The result is reused by the next call, so that a
@@ -93,7 +94,14 @@ void HttpConnection::CheckTimeout(TimePoint now) {
     stall_start_time_ = now;
   } else if (now - stall_start_time_ >= limits.send_timeout) {
     Abort();
+  } else {
+    DiscardBacklogIfProcessDies();
   }
+}
+
+// The kernel would go on delivering it, with nobody left to bill it.
+void HttpConnection::DiscardBacklogIfProcessDies() {
+  if (observer_ != nullptr) socket_.SetResetOnClose(true);
 }
 
 void HttpConnection::WaitUntilReadable() {
@@ -184,6 +192,7 @@ void HttpConnection::Dispatch(RequestReader::Complete complete) {
 void HttpConnection::ReleaseExchange() {
   observer_ = nullptr;
   watched_offset_.reset();
+  body_parts_.clear();
   if (!IsConnected()) return;
   if (!is_response_complete_ || !IsActive())
     return Close(/*should_reset=*/true);
@@ -192,8 +201,8 @@ void HttpConnection::ReleaseExchange() {
 
 void HttpConnection::FinishResponse() {
   if (IsWriteBlocked()) return SetState(State::kFlushing);
+  socket_.SetResetOnClose(false);
   if (!is_keep_alive_) {
-    if (!supports_chunks_) socket_.SetResetOnClose(false);
     socket_.ShutdownWrite();
     SetState(State::kLingering);
     // Such a client sends no further request (RFC 9112, section 9.6).
@@ -245,11 +254,39 @@ uint64_t HttpConnection::SendResponse(const HttpResponse& response) {
   is_response_complete_ = true;
   if (!IsConnected()) return Write(kLineEnd);
   std::string bytes = FormatHead(response, response.body.size());
+  const size_t head_size = bytes.size();
   if (!is_head_request_) bytes.append(response.body);
   if (observer_ == nullptr) return Write(bytes, /*is_last=*/!is_keep_alive_);
   // A FIN would distort the delivered offset, which an observer reads.
-  WriteInTwoSegments(bytes, /*tail_size=*/1);
+  WriteInParts(bytes, head_size);
   return socket_.written_offset();
+}
+
+// Each part is one TLS record. The last byte is a segment of its own, for the
+// reason given in WriteStream().
+void HttpConnection::WriteInParts(std::string_view bytes, size_t head_size) {
+  const size_t max_part_size =
+      socket_.has_tls() ? kMaxTlsRecordSize : bytes.size();
+  for (size_t size = 0; size < bytes.size();) {
+    const std::string_view part = bytes.substr(
+        size, std::clamp<size_t>(bytes.size() - size - 1, 1, max_part_size));
+    size += part.size();
+    body_parts_.push_back({Write(part), size - std::min(size, head_size)});
+  }
+}
+
+size_t HttpConnection::GetDeliveredBodySize() {
+  const uint64_t offset = GetDeliveredOffset();
+  size_t body_size = 0;
+  for (const BodyPart& part : body_parts_) {
+    if (offset < part.end_offset) {
+      if (socket_.has_tls()) break;
+      return part.body_size -
+             std::min(part.body_size, part.end_offset - offset);
+    }
+    body_size = part.body_size;
+  }
+  return body_size;
 }
 
 void HttpConnection::StartStream(const HttpResponse& head) {
@@ -265,19 +302,17 @@ void HttpConnection::StartStream(const HttpResponse& head) {
 uint64_t HttpConnection::WriteStream(std::string_view data, bool is_urgent) {
   if (!supports_chunks_) return Write(data);
   const std::string& chunk = FormatChunk(data);
-  if (is_urgent) return WriteInTwoSegments(chunk, kLineEnd.size());
+  if (is_urgent) {
+    // Linux acknowledges as soon as its application has read two small
+    // segments, but delays the acknowledgement of a single one by up to 40 ms,
+    // in which a reset would hide it.
+    const uint64_t end_offset =
+        Write({chunk.data(), chunk.size() - kLineEnd.size()});
+    Write(kLineEnd);
+    return end_offset;
+  }
   // A client can use `data` without the line end, but not part of a TLS record.
   return Write(chunk) - (socket_.has_tls() ? 0 : kLineEnd.size());
-}
-
-// Linux acknowledges as soon as its application has read two small segments,
-// but delays the acknowledgement of a single one by up to 40 ms, in which a
-// reset would hide it.
-uint64_t HttpConnection::WriteInTwoSegments(std::string_view data,
-                                            size_t tail_size) {
-  const uint64_t tail_offset = Write(data.substr(0, data.size() - tail_size));
-  Write(data.substr(data.size() - tail_size));
-  return tail_offset;
 }
 
 void HttpConnection::EndStream(std::string_view data) {
@@ -302,6 +337,7 @@ void HttpConnection::WaitUntilWritable() {
   if (!IsWriteBlocked() || std::exchange(is_waiting_until_writable_, true)) {
     return;
   }
+  DiscardBacklogIfProcessDies();
   socket_.socket().async_wait(tcp::socket::wait_write,
                               [this, self = shared_from_this()](error_code) {
                                 is_waiting_until_writable_ = false;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "net/http/client_socket.h"
 #include "net/http/exchange.h"
@@ -54,6 +55,7 @@ class HttpConnection
   uint64_t GetDeliveredOffset() override {
     return socket_.GetDeliveredOffset();
   }
+  size_t GetDeliveredBodySize() override;
   void WatchDelivery(uint64_t offset) override;
   void Abort() override;
 
@@ -68,8 +70,15 @@ class HttpConnection
     kClosed,
   };
 
+  // One write of a response.
+  struct BodyPart {
+    uint64_t end_offset;
+    size_t body_size;  // Up to its end.
+  };
+
   void SetState(State state);
   bool IsActive() const { return state_ < State::kAborting; }
+  void DiscardBacklogIfProcessDies();
   void WaitUntilReadable();
   void PollForClose();
   void HandleReadable();
@@ -80,8 +89,7 @@ class HttpConnection
   std::string FormatHead(const HttpResponse& response,
                          std::optional<size_t> content_length);
   uint64_t Write(std::string_view data, bool is_last = false);
-  // Returns the offset at which the last `tail_size` bytes start.
-  uint64_t WriteInTwoSegments(std::string_view data, size_t tail_size);
+  void WriteInParts(std::string_view bytes, size_t head_size);
   void WaitUntilWritable();
   void PollDelivery(Duration delay);
   bool NotifyIfDelivered();
@@ -103,6 +111,7 @@ class HttpConnection
   bool has_client_requested_close_ = false;
   bool is_head_request_ = false;
   bool is_response_complete_ = false;
+  std::vector<BodyPart> body_parts_;
   std::optional<uint64_t> watched_offset_;
   boost::asio::steady_timer delivery_timer_;
   boost::asio::steady_timer close_poll_timer_;

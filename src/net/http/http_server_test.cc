@@ -1,6 +1,7 @@
 #include "net/http/http_server.h"
 
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
@@ -243,6 +244,33 @@ TEST_F(HttpServerTest, ReportsDeliveryOnlyAfterClientReads) {
 
   EXPECT_TRUE(
       RunUntil(event_loop_, [this] { return is_delivered_ && is_writable_; }));
+}
+
+TEST_F(HttpServerTest, CountsDeliveredPartOfBody) {
+  StartServer();
+  tcp::socket client = Connect(kRequest);
+  const auto exchange = TakeExchange();
+  exchange->SendResponse({.body = std::string(200'000, 'x')});
+
+  exchange->Abort();
+
+  ASSERT_TRUE(RunUntil(event_loop_, [this] { return is_disconnected_; }));
+  const std::string text = Read(client);
+  EXPECT_EQ(exchange->GetDeliveredBodySize(),
+            text.size() - text.find("\r\n\r\n") - 4);
+}
+
+TEST_F(HttpServerTest, DiscardsBacklogIfSocketsCloseWithoutAbort) {
+  StartServer();
+  tcp::socket client = Connect(kRequest);
+  const auto exchange = TakeExchange();
+  WriteUntilBlocked(*exchange);
+
+  server_.reset();  // Closes as the kernel does for a dead process.
+
+  pollfd request{.fd = client.native_handle()};
+  EXPECT_TRUE(RunUntil(event_loop_, [&] { return poll(&request, 1, 0) > 0; }));
+  EXPECT_TRUE(request.revents & POLLERR);
 }
 
 TEST_F(HttpServerTest, DoesNotCountResetAsDelivery) {

@@ -1,0 +1,23 @@
+# References to earlier answers were refused, or doubled the answer
+
+The clients tester, a model, found both with the Vercel AI SDK's defaults.
+
+**After an interrupted stream, every later turn got 400.** A streamed message gets its id before its text, so the text is in the id of a
+trailer item ([responses-api.md](responses-api.md)). A stream that was stopped, failed or lost its gateway had no trailer, and the SDK keeps
+the lone reference in the chat's history.
+
+An `error` event now follows a trailer. For the other endings nobody can send one, so the gateway reads the delivered tokens from the ledger.
+Parsing runs on a worker thread and the ledger is asynchronous, so a first parse collects the ids, and a second one gets the texts.
+
+| Case | Decision |
+|---|---|
+| The tokens have expired, and the request was interrupted | The answer is empty. A 400 would end the chat for good |
+| They have expired, and it was completed | 400, as before. That client drops trailers, and would silently lose every answer |
+| A keyed repeat, after the referenced answer has grown | The same request: its hash covers the body's bytes, not the prompt |
+
+**A message sent whole, with its trailer by reference, was in the prompt twice** (95 input tokens instead of 53). Every id with text became
+a message. A trailer now only supplies the text of the reference before it.
+
+**Cost.** One ledger lookup for each lone reference, at most 64 in a request, and a second parse.
+
+**Tests.** `test_interrupted_responses.py`, and `RequestParserTest.AddsEachEarlierAnswerOnce`.

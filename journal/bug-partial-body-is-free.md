@@ -1,0 +1,18 @@
+# The text of an incomplete body was free
+
+The delivery tester, a model, read the text of non-streamed responses and closed before their logprobs. Ten answers worth 1,445,520 calls
+were billed 0, past a monthly cap of 100,000.
+
+**Cause.** A body was billed only with its last byte, and the client chooses how many bytes follow the text.
+
+**Fix.** The formatter reports where each choice's text starts, and the acknowledged offset is mapped back to tokens, through JSON escapes
+and withheld text. With TLS, only whole records count. A stalled body is checkpointed like a stream. In `/v1/responses` the item's id
+has a copy of the text, so it now follows the text.
+
+The same mistake elsewhere: after a gateway's death, its kernel went on sending a backlog that nobody could bill. A connection with a
+backlog now has a linger time of 0, so that close is a reset.
+
+The fault checker's upper bound follows the new rule. It has no tokenizer, so for a text that is cut it allows one token for each byte.
+
+**Tests.** `test_interrupted_responses.py`, `ResponseFormatterTest.CountsTokensInEachPrefixOfEscapedText`, and in `HttpServerTest`,
+`CountsDeliveredPartOfBody` and `DiscardsBacklogIfSocketsCloseWithoutAbort`.

@@ -1,0 +1,83 @@
+#include "gateway/referenced_answers.h"
+
+#include <utility>
+
+#include "gateway/request_content.h"
+#include "gateway/request_errors.h"
+#include "model/text/output_decoder.h"
+
+namespace moeserve {
+namespace {
+
+constexpr size_t kMaxReferencedAnswerCount = 64;  // In one body.
+constexpr int kMaxPendingAnswerLookups = 2048;
+
+// Returns the text of the recorded tokens. Once those have expired, an
+// interrupted answer is empty, so that its conversation can continue. A
+// completed one is unknown: its client has dropped the trailers, and would
+// silently lose every answer.
+std::optional<std::string> DecodeAnswer(const RequestContext& context,
+                                        const RequestRecord& record) {
+  if (!record.has_content ||
+      record.model_fingerprint != context.config.fingerprint) {
+    if (record.status == RequestStatus::kCompleted) return std::nullopt;
+    return "";
+  }
+  const auto content = RestoreContent(record, context.config);
+  if (!content.ok()) return std::nullopt;
+  OutputDecoder decoder(context.tokenizer, content->generation);
+  std::string text;
+  for (const TokenId token : record.tokens) {
+    text += decoder.DecodeToken(token).text;
+  }
+  return text;
+}
+
+}  // namespace
+
+std::optional<std::string> ReferencedAnswers::FindAnswer(
+    std::string_view request_id) {
+  if (!IsValidRequestId(request_id)) return std::nullopt;
+  if (is_loaded_) {
+    const auto entry = texts_.find(request_id);
+    if (entry == texts_.end()) return std::nullopt;
+    return entry->second;
+  }
+  if (unloaded_ids_.size() < kMaxReferencedAnswerCount) {
+    unloaded_ids_.emplace(request_id);
+  }
+  return "";
+}
+
+void AnswerLoader::LoadAnswers(TenantId tenant_id, ReferencedAnswers& answers,
+                               Callback on_done) {
+  if (!answers.needs_load()) {
+    answers.is_loaded_ = true;
+    return on_done(std::nullopt);
+  }
+  if (!shares_.CanAcquire(tenant_id, kMaxPendingAnswerLookups)) {
+    return on_done(MakeUnavailableError(
+        "overloaded",
+        "the tenant has its share of the lookups of referenced items"));
+  }
+  shares_.Acquire(tenant_id, 1);
+  auto& ids = answers.unloaded_ids_;
+  context_.ledger.FindRequest(
+      {.tenant_id = tenant_id,
+       .id = ids.extract(ids.begin()).value(),
+       .include_payload = true},
+      [this, tenant_id, &answers, on_done = std::move(on_done)](
+          const absl::StatusOr<RequestRecord>& record) {
+        shares_.Release(tenant_id, 1);
+        if (record.ok()) {
+          if (auto text = DecodeAnswer(context_, *record)) {
+            answers.texts_.emplace(record->id, *std::move(text));
+          }
+        } else if (!absl::IsNotFound(record.status())) {
+          return on_done(ConvertLedgerError(record.status()));
+        }
+        LoadAnswers(tenant_id, answers, on_done);
+      });
+}
+
+}  // namespace moeserve

@@ -1,0 +1,55 @@
+#ifndef MOESERVE_GATEWAY_REFERENCED_ANSWERS_H_
+#define MOESERVE_GATEWAY_REFERENCED_ANSWERS_H_
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "gateway/api/error.h"
+#include "gateway/request_context.h"
+#include "gateway/tenant_shares.h"
+
+namespace moeserve {
+
+// The earlier answers that one body of /v1/responses refers to without their
+// text, because their streams were interrupted. A first parse collects the ids,
+// an AnswerLoader reads the ledger, and a second parse gets the texts. See
+// journal/bug-interrupted-stream-breaks-chat.md.
+class ReferencedAnswers {
+ public:
+  // An AnswerFinder. Until the answers are loaded, each is empty.
+  std::optional<std::string> FindAnswer(std::string_view request_id);
+
+  bool needs_load() const { return !unloaded_ids_.empty(); }
+  bool is_loaded() const { return is_loaded_; }
+
+ private:
+  friend class AnswerLoader;
+
+  std::set<std::string> unloaded_ids_;
+  std::map<std::string, std::string, std::less<>> texts_;
+  bool is_loaded_ = false;
+};
+
+// Reads ReferencedAnswers from the ledger, with one lookup at a time for each.
+class AnswerLoader {
+ public:
+  using Callback = std::function<void(const std::optional<ApiError>&)>;
+
+  explicit AnswerLoader(RequestContext& context) : context_(context) {}
+
+  // `on_done` must own `answers`. It may run before this returns.
+  void LoadAnswers(TenantId tenant_id, ReferencedAnswers& answers,
+                   Callback on_done);
+
+ private:
+  RequestContext& context_;
+  TenantShares shares_{/*free_multiple=*/1};  // Half, alone.
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_REFERENCED_ANSWERS_H_
