@@ -27,6 +27,8 @@ GATEWAY_CONNECTION_COUNT = 7
 CONTROLLER_CONNECTION_COUNT = 2
 RESERVED_CONNECTION_COUNT = 30  # For Patroni, the monitors, backups and operators.
 BACKUP_OPTION_PATTERN = "(repo[1-4]|archive|compress)-[a-z0-9-]+|process-max|start-fast"
+PROTECTED_PATH_PATTERNS = {"ProtectSystem": "/(usr|boot|efi|etc)/",  # By systemd's setting.
+                           "ProtectHome": "/(home|root|run/user)/", "PrivateTmp": "(/var)?/tmp/"}
 
 FlagValue = str | int | float | bool | list[str | int]
 Flags = dict[str, FlagValue]
@@ -66,9 +68,16 @@ class Inventory:
     backup_options: dict[str, str]  # Of pgBackRest; empty without backups.
 
     def list_backup_unit_settings(self) -> list[str]:
-        paths = [f"-{value}" for name, value in self.backup_options.items()
-                 if re.fullmatch(r"repo\d-path", name)]  # With "-", a path need not exist.
-        return [f"ReadWritePaths={' '.join(paths)}"] if paths else []
+        """Relaxes the sandbox for mounted repositories. ReadWritePaths is resolved when a unit
+        starts: a failed mount would prevent that, and a later one would stay read-only."""
+        paths = [value for name, value in self.backup_options.items()
+                 if re.fullmatch(r"repo\d-path", name)
+                 and self.backup_options.get(f"{name[:5]}-type", "posix") in ("posix", "cifs")]
+        settings = {"ProtectSystem": "full"} if paths else {}
+        for name, pattern in PROTECTED_PATH_PATTERNS.items():
+            if any(re.match(pattern, f"{path}/") for path in paths):
+                settings[name] = "no"
+        return [f"{name}={value}" for name, value in settings.items()]
 
     def get_hosts(self, role: str) -> list[Host]:
         return [host for host in self.hosts if role in host.roles]

@@ -66,7 +66,7 @@ def add_member(host: Host, inventory: Inventory, tls_files: dict[str, str], secr
         **({"backup_config_file": "pgbackrest.conf"} if inventory.backup_options else {}),
         "bootstrap_file": bootstrap_file}, indent=2), group="postgres")
     for source in MEMBER_SOURCE_DIRECTORY.iterdir():
-        if source.suffix in (".py", ".sh"):
+        if source.suffix in (".py", ".sh", ".sql"):
             files.add_config(f"ledger_member/{source.name}", source.read_text())
     files.add_service("etcd", f"{MEMBER_COMMAND} start-etcd",
                       ["User=postgres", "StateDirectory=moeserve-etcd"])

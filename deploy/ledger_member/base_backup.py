@@ -1,93 +1,149 @@
-"""Takes and restores base backups with pgBackRest; see docs/backup.md."""
+"""Checks that each repository can restore the present, and takes base backups; see
+docs/backup.md."""
 
-import json
 import logging
 import os
-import signal
 import subprocess
 import time
-from typing import Any
+from collections.abc import Sequence
 
+from backup_repository import Backup, Repository, fetch_repositories
+from backup_status import write_backup_status
 from election_rule import State
-from epoch import EPOCH_KEY, format_epoch_file_name
 from etcd_client import access_key
 from member_config import MemberConfig
-from observer import Observer, list_reports
+from observer import Observer, find_primary, list_reports
 from patroni_config import BACKUP_PROGRAM, build_backup_command
+from sql_session import SqlSession
+from wal_archiver import CONFLICT_KEY, fetch_first_unarchived_name
+from wal_history import History, format_history_file_name, get_segment_number, get_timeline
 
 POLL_INTERVAL_SECONDS = 2
 CHECK_INTERVAL_SECONDS = 30
 DAY_SECONDS = 86400
+SEGMENTS_PER_DIRECTORY = 256
+FAILOVER_REASON = "no recovery target specified"  # In a history file.
 
 
-def select_backup_type(backups: list[dict[str, Any]], now: float) -> str | None:
-    """Returns the type of the backup that is due, given those of `pgbackrest info`."""
-    def get_age(*types: str) -> float:
-        return now - max((float(backup["timestamp"]["start"]) for backup in backups
-                          if backup["type"] in types), default=0)
-
-    if get_age("full") >= 7 * DAY_SECONDS:
+def select_backup_type(backups: Sequence[Backup], history: History, has_gap: bool,
+                       now: float) -> str | None:
+    """Returns the type of the backup that is due. A gap or a restore needs no full one, which
+    would expire older backups."""
+    if all(now - backup.start_time >= 7 * DAY_SECONDS for backup in backups
+           if backup.type == "full"):
         return "full"
-    return "diff" if get_age("full", "diff") >= DAY_SECONDS else None
+    last = backups[-1]
+    was_restored = not last.is_part_of(history) or any(
+        timeline >= last.timeline and reason != FAILOVER_REASON
+        for timeline, _, reason in history.list_entries())
+    is_recent = any(now - backup.start_time < DAY_SECONDS for backup in backups
+                    if backup.type in ("full", "diff"))
+    return None if is_recent and not has_gap and not was_restored else "diff"
 
 
-def take_due_backup(config: MemberConfig) -> None:
-    [stanza] = json.loads(
-        subprocess.check_output(build_backup_command(config, "--output=json", "info")))
-    if backup_type := select_backup_type(stanza["backup"], time.time()):
-        subprocess.check_call(build_backup_command(config, "stanza-create"))
-        subprocess.check_call(build_backup_command(config, f"--type={backup_type}", "backup"))
-        logging.info("finished a backup of type %s", backup_type)
+class GapFinder:
+    """Lists a complete directory only once, since a day has up to 300,000 segments."""
+
+    def __init__(self) -> None:
+        self._complete_directories: set[tuple[int, str]] = set()  # With the repository's key.
+
+    def find_missing_file(self, repository: Repository, backup: Backup, history: History,
+                          end_segment: str, conflicting_segment: str) -> str | None:
+        """Returns a file that the replay from `backup` up to `end_segment`, exclusive, lacks."""
+        history_file = format_history_file_name(history.timeline)
+        if history.timeline != backup.timeline and history_file not in repository.list_archive():
+            return history_file
+        directory, segments = "", []
+        for number in range(get_segment_number(backup.first_segment),
+                            get_segment_number(end_segment)):
+            segment = history.format_segment(number)
+            if segment == conflicting_segment:
+                return segment
+            if (repository.key, segment[:16]) in self._complete_directories:
+                continue
+            if directory != segment[:16]:
+                directory, segments = segment[:16], repository.list_segments(segment[:16])
+            if segment not in segments:
+                return segment
+            if len(segments) == SEGMENTS_PER_DIRECTORY:
+                self._complete_directories.add((repository.key, directory))
+        return None
+
+
+def fetch_history(primary: SqlSession) -> History:
+    [(segment,)] = primary.execute("SELECT pg_walfile_name(pg_current_wal_lsn())")
+    [(content,)] = primary.execute("SELECT pg_read_file(%s, 0, 1 << 24, true)",
+                                   f"pg_wal/{format_history_file_name(get_timeline(segment))}")
+    return History(get_timeline(segment), content or "")
+
+
+def check_repositories(config: MemberConfig, primary: SqlSession,
+                       gap_finder: GapFinder) -> dict[int, str]:
+    """Records the status for alerts. Returns the type of each due backup by repository key."""
+    history = fetch_history(primary)
+    end_segment = fetch_first_unarchived_name(primary)
+    conflicting_segment = access_key(config, "GET", CONFLICT_KEY, quorum="true")
+    due_types, backup_times, has_any_gap = {}, [], False
+    [(system_id,)] = primary.execute("SELECT system_identifier FROM pg_control_system()")
+    for repository in fetch_repositories(config):
+        # The empty ledger of replaced hosts must not claim an empty repository before a restore.
+        if repository.error or repository.system_id not in (None, system_id % 2**64):
+            raise OSError(f"repo{repository.key} "
+                          + ("is unreadable" if repository.error else "belongs to another ledger"))
+        usable = [backup for backup in repository.backups if backup.is_part_of(history)]
+        backup_times.append(usable[-1].stop_time if usable else 0)
+        missing_file = usable and end_segment and gap_finder.find_missing_file(
+            repository, usable[-1], history, end_segment, conflicting_segment)
+        if missing_file:
+            logging.error("repo%d lacks %s, so no later time can be restored until the next base "
+                          "backup", repository.key, missing_file)
+            has_any_gap = True
+        if backup_type := select_backup_type(repository.backups, history, bool(missing_file),
+                                             time.time()):
+            due_types[repository.key] = backup_type
+    write_backup_status(config, min(backup_times), has_any_gap)
+    return due_types
+
+
+def take_backup(config: MemberConfig, repository_key: int, backup_type: str) -> None:
+    if all(subprocess.call(build_backup_command(config, *arguments)) == 0 for arguments in (
+            ["stanza-create"], [f"--repo={repository_key}", f"--type={backup_type}", "backup"])):
+        logging.info("finished a backup of type %s in repo%d", backup_type, repository_key)
+    else:
+        logging.error("the backup of type %s in repo%d failed", backup_type, repository_key)
 
 
 def run_backups(config: MemberConfig) -> None:
     """Serves the other members' pgBackRest, and takes backups while this is the first standby."""
     while not os.path.exists(BACKUP_PROGRAM):
         logging.error("no backup is taken and no WAL is archived: install the package pgbackrest")
+        write_backup_status(config, backup_time=0, has_gap=False)
         time.sleep(CHECK_INTERVAL_SECONDS)
     observer = Observer(config, POLL_INTERVAL_SECONDS)
+    members = {member.name: member for member in config.members}
+    gap_finder = GapFinder()
+    check_time, was_first_standby = 0.0, False
     server = subprocess.Popen([BACKUP_PROGRAM, f"--config={config.backup_config_file}", "server"])
     try:
         while server.poll() is None:
             time.sleep(POLL_INTERVAL_SECONDS)
-            standby_names = [report.name for report in list_reports(observer.get_observations())
-                             if report.state is State.STANDBY]
-            if standby_names[:1] == [config.name]:
-                try:
-                    take_due_backup(config)
-                except subprocess.CalledProcessError as error:
-                    logging.error("the backup failed: %s", error)
-                time.sleep(CHECK_INTERVAL_SECONDS)
+            observations = observer.get_observations()
+            primary = find_primary(observations)
+            is_first_standby = [report.name for report in list_reports(observations)
+                                if report.state is State.STANDBY][:1] == [config.name]
+            if not primary or (time.monotonic() < check_time
+                               and is_first_standby == was_first_standby):
+                continue
+            try:
+                due_types = check_repositories(
+                    config, SqlSession(config, members[primary.report.name]), gap_finder)
+            except OSError as error:
+                logging.error("the check of the backups failed: %s", error)
+                due_types = {}
+            for repository_key, backup_type in due_types.items() if is_first_standby else ():
+                take_backup(config, repository_key, backup_type)
+            check_time = time.monotonic() + CHECK_INTERVAL_SECONDS
+            was_first_standby = is_first_standby
     finally:
         server.terminate()
     raise OSError(f"pgbackrest server exited with status {server.returncode}")
-
-
-def replay_archived_wal(config: MemberConfig) -> bool:
-    """Runs a server that no other host can reach until it has reached the recovery target."""
-    with subprocess.Popen([config.postgres_directory / "postgres", "-D", config.data_directory,
-                           "--listen_addresses=", "--hot_standby=off"]) as server:
-        while server.poll() is None and subprocess.call([
-                config.postgres_directory / "pg_isready", "--quiet",
-                f"--host={config.state_directory}", f"--port={config.local_member.postgres_port}"]):
-            time.sleep(POLL_INTERVAL_SECONDS)
-        server.send_signal(signal.SIGINT)
-    return server.returncode == 0
-
-
-def restore_backup(config: MemberConfig, target_time: str | None) -> bool:
-    """Requires a quorum of etcd."""
-    if not config.backup_config_file:
-        raise OSError("the inventory has no table [backup]")
-    if config.data_directory.exists():
-        raise OSError(f"{config.data_directory} exists; stop moeserve-ledger and rename that "
-                      "directory on every ledger host first")
-    os.chdir(config.state_directory)
-    epoch = access_key(config, "GET", EPOCH_KEY, quorum="true")
-    target = [] if target_time is None else ["--type=time", f"--target={target_time}",
-                                             "--target-action=promote"]
-    if subprocess.call(build_backup_command(config, *target, "restore")) != 0:
-        return False
-    if epoch:  # Otherwise a backup from before an accepted loss would count as superseded.
-        (config.data_directory / format_epoch_file_name(epoch)).touch()
-    return replay_archived_wal(config)

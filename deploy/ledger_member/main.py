@@ -7,21 +7,22 @@ import os
 import signal
 import threading
 
-from base_backup import restore_backup, run_backups
+from base_backup import run_backups
 from clone import clone_primary
 from etcd_member import supervise_etcd
 from member_config import load_member_config
 from new_ledger import create_database
+from point_in_time_restore import restore_backup
 from promotion import accept_data_loss, check_promotion
 from startup import start_member
 from timeline_history import remove_unreached_timelines
 
 
-def parse_target_time(text: str) -> str:
+def parse_target_time(text: str) -> datetime.datetime:
     time = datetime.datetime.fromisoformat(text)
     if time.tzinfo is None:
         raise argparse.ArgumentTypeError(f"must have a time zone, such as Z or +01:00; got {text}")
-    return time.astimezone(datetime.UTC).strftime("%Y-%m-%d %H:%M:%S.%f+00")
+    return time.astimezone(datetime.UTC)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -33,6 +34,8 @@ def parse_arguments() -> argparse.Namespace:
     restore = commands.add_parser("restore-backup", help="create the data directory from a backup")
     restore.add_argument("--time", type=parse_target_time,
                          help="such as 2027-01-31T09:00:00Z (default: the end of the archived WAL)")
+    restore.add_argument("--unverified-keys", choices=["revoke", "keep"],
+                         help="what to do with all keys if later revocations cannot be read")
     commands.add_parser("accept-data-loss", help="promote the reachable member with the newest "
                         "WAL, although it may lack confirmed commits")
     commands.add_parser("check-promotion", help="Patroni's pre_promote hook")
@@ -59,7 +62,7 @@ def run_command(arguments: argparse.Namespace) -> bool:
     if arguments.command == "accept-data-loss":
         return accept_data_loss(config)
     if arguments.command == "restore-backup":
-        return restore_backup(config, arguments.time)
+        return restore_backup(config, arguments.time, arguments.unverified_keys)
     if arguments.command == "start-etcd":
         supervise_etcd(config)
     elif arguments.command == "start-backups":

@@ -36,9 +36,11 @@ def build_backup_command(config: MemberConfig, *arguments: str) -> list[str]:
 
 
 def build_archive_parameters(config: MemberConfig) -> dict[str, str]:
-    """Returns PostgreSQL's parameters. Without the program, retained WAL would fill the disk."""
-    command = shlex.join(build_backup_command(config, "archive-push", "%p"))
-    return {"archive_mode": "on", "archive_timeout": "60s",
+    """Returns PostgreSQL's parameters. Without the program, retained WAL would fill the disk.
+    Patroni runs the command without a shell on a crashed primary, where it fails, as it should."""
+    command = shlex.join([sys.executable, "-B", str(SOURCE_DIRECTORY / "wal_archiver.py"),
+                          *build_backup_command(config, "archive-push", "%p")])
+    return {"archive_mode": "always", "archive_timeout": "60s",
             "archive_command": f"test ! -e {BACKUP_PROGRAM} || {command}",
             "unix_socket_directories": str(config.state_directory)}
 

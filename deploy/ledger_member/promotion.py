@@ -13,6 +13,7 @@ from member_config import MemberConfig, format_slot_name
 from observer import CAUGHT_UP_MARKER, LOSS_ACCEPTED_MARKER, Observer, find_primary, list_reports
 from patroni_config import LEASE_SECONDS
 from sql_session import SqlSession
+from timeline_reservation import reserve_timeline
 
 POLL_INTERVAL_SECONDS = 0.2
 # Patroni excludes a member that has yielded for one lease, and an old leader key lasts another.
@@ -72,6 +73,7 @@ def check_promotion(config: MemberConfig) -> bool:
         elif decision.action is Action.YIELD:
             return False
         elif decision.action is Action.PROMOTE:
+            reserve_timeline(config)
             return True
         last_decision = decision
 

@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
+from backup_status import read_backup_status
 from election_rule import Action, Report, State, decide_promotion
 from etcd_client import fetch_keyspace
 from member_config import Member, MemberConfig
@@ -70,7 +71,8 @@ def serve_status(config: MemberConfig, observer: Observer,
                 self.send_error(404)
                 return
             status = build_status(observer.get_observations(), etcd_names)
-            body = json.dumps(status | {"clone_count": get_clone_count()}).encode()
+            body = json.dumps(status | {"clone_count": get_clone_count()}
+                              | read_backup_status(config)).encode()
             is_failing = self.path == "/health" and not is_member_healthy(status, config.name)
             self.send_response(503 if is_failing else 200)
             self.send_header("Content-Type", "application/json")

@@ -1,0 +1,106 @@
+"""Selects the base backup and the timeline of a restore.
+
+Each restore and accepted loss forks the archived WAL. The state at a time is on the timeline that
+was in use then, which need not be an ancestor of the newest.
+"""
+
+import dataclasses
+import datetime
+import logging
+import os
+import re
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+from backup_repository import Backup, fetch_repositories, read_output
+from member_config import MemberConfig
+from timeline_history import WAL_SEGMENT_BYTES
+from wal_history import History, format_history_file_name, get_segment_number, get_timeline
+
+
+@dataclasses.dataclass(frozen=True)
+class Branch:
+    history: History
+    last_segment: str
+
+    @property
+    def end_lsn(self) -> int:
+        return (get_segment_number(self.last_segment) + 1) * WAL_SEGMENT_BYTES
+
+    def get_timeline_end(self, timeline: int) -> int:
+        """Returns the LSN up to which this branch follows `timeline`, or -1."""
+        return (self.end_lsn if timeline == self.history.timeline
+                else self.history.get_switch_points().get(timeline, -1))
+
+
+class Archive:
+    """The contents of all readable repositories, which `archive-get` searches too."""
+
+    def __init__(self, config: MemberConfig) -> None:
+        self._config = config
+        self._listings = [(repository, repository.list_archive())
+                          for repository in fetch_repositories(config) if repository.archive_id]
+        self.highest_timeline = max((get_timeline(name) for _, names in self._listings
+                                     for name in names if re.match("[0-9A-F]{8}", name)), default=0)
+        self.last_segment = max((repository.last_segment for repository, _ in self._listings),
+                                default="")
+
+    def list_system_ids(self) -> set[int]:
+        return {backup.system_id for backup in self.list_backups(None)}
+
+    def list_backups(self, target_time: datetime.datetime | None) -> list[Backup]:
+        """Returns those that were complete at `target_time`, the newest first."""
+        return sorted((backup for repository, _ in self._listings for backup in repository.backups
+                       if not target_time or backup.stop_time + 1 <= target_time.timestamp()),
+                      key=lambda backup: -backup.stop_time)
+
+    def list_branches(self, min_timeline: int) -> list[Branch]:
+        """Returns one for each timeline that has a segment, the newest first."""
+        return [Branch(self._fetch_history(timeline), segment)
+                for timeline in range(self.highest_timeline, min_timeline - 1, -1)
+                if (segment := next(self._list_segments(timeline, reverse=True), None))]
+
+    def find_first_commit_time(self, history: History,
+                               data_directory: Path) -> datetime.datetime | None:
+        """Reads the timeline's own WAL. pgBackRest needs a restored `data_directory` for that."""
+        start_lsn = history.get_start_lsn()
+        for segment in self._list_segments(history.timeline):
+            path = data_directory.parent / segment
+            try:
+                read_output(self._config, *list_get_arguments(data_directory), segment, str(path))
+            except OSError as error:  # A replay that needs this segment fails too.
+                logging.warning("%s", error)
+                continue
+            is_first = get_segment_number(segment) == start_lsn // WAL_SEGMENT_BYTES
+            records = subprocess.run(
+                [self._config.postgres_directory / "pg_waldump", "--rmgr=Transaction", str(path),
+                 *[f"--start={start_lsn >> 32:X}/{start_lsn & 0xFFFFFFFF:X}"] * is_first],
+                capture_output=True, text=True, env=os.environ | {"TZ": "UTC"}).stdout
+            path.unlink()
+            if match := re.search(r"desc: (?:COMMIT|ABORT) (\S+ \S+) UTC", records):
+                return datetime.datetime.fromisoformat(match[1] + "Z")
+        return None
+
+    def _list_segments(self, timeline: int, reverse: bool = False) -> Iterator[str]:
+        for directory in sorted({name for _, names in self._listings for name in names
+                                 if re.fullmatch(f"{timeline:08X}[0-9A-F]{{8}}", name)},
+                                reverse=reverse):
+            yield from sorted({segment for repository, names in self._listings if directory in names
+                               for segment in repository.list_segments(directory)}, reverse=reverse)
+
+    def _fetch_history(self, timeline: int) -> History:
+        """Without its history file, a timeline can be restored from its own backups."""
+        return next((repository.fetch_history(timeline) for repository, names in self._listings
+                     if format_history_file_name(timeline) in names), History(timeline))
+
+
+def list_get_arguments(data_directory: Path) -> list[str]:
+    return [f"--pg1-path={data_directory}", "--no-archive-async", "archive-get"]
+
+
+def select_branch(branches: list[Branch], live_timeline: int) -> Branch:
+    """Returns the branch that has the most of `live_timeline`, and of those the newest. After a
+    failover, only the next timeline's first segment holds the last commits."""
+    return max(branches, key=lambda branch: (branch.get_timeline_end(live_timeline),
+                                             branch.history.timeline))

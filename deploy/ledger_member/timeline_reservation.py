@@ -1,0 +1,42 @@
+"""Keeps a promotion from reusing the number of a timeline that may be in a backup repository.
+
+PostgreSQL takes the first number for which it has no history file. It lacks those of timelines
+that were abandoned by a restore, an accepted loss, or a primary that nobody followed.
+"""
+
+import logging
+from pathlib import Path
+
+from backup_repository import fetch_repositories
+from etcd_client import access_key
+from member_config import MemberConfig
+from wal_history import format_history_file_name, get_timeline, read_latest_history
+
+TIMELINE_KEY = "timeline"  # The highest number that was reserved.
+REPOSITORY_TIMEOUT_SECONDS = 3
+
+
+def skip_used_timelines(config: MemberConfig, wal_directory: Path, archived_timeline: int) -> None:
+    """Reserves the next number, and writes an empty history file for each one to be skipped.
+    Standbys fetch those too."""
+    local_timeline = read_latest_history(wal_directory).timeline
+    used_timeline = max(local_timeline, archived_timeline,
+                        int(access_key(config, "GET", TIMELINE_KEY, quorum="true") or 0))
+    access_key(config, "PUT", TIMELINE_KEY, value=str(used_timeline + 1))
+    for timeline in range(local_timeline + 1, used_timeline + 1):
+        (wal_directory / format_history_file_name(timeline)).touch()
+
+
+def reserve_timeline(config: MemberConfig) -> None:
+    """Precedes each promotion. The repositories matter if etcd has lost data, and must not
+    prevent a failover."""
+    if not config.backup_config_file:
+        return
+    try:
+        segments = [repository.last_segment
+                    for repository in fetch_repositories(config, REPOSITORY_TIMEOUT_SECONDS)]
+    except OSError as error:
+        logging.warning("choosing a timeline without the backup repositories: %s", error)
+        segments = []
+    skip_used_timelines(config, config.data_directory / "pg_wal",
+                        max(map(get_timeline, filter(None, segments)), default=0))

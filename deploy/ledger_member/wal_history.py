@@ -1,0 +1,56 @@
+"""Tells which WAL files make up a timeline, given its history file."""
+
+import dataclasses
+import re
+from pathlib import Path
+
+from timeline_history import WAL_SEGMENT_BYTES, parse_lsn
+
+SEGMENT_PATTERN = "[0-9A-F]{24}"
+
+
+def get_timeline(file_name: str) -> int:
+    return int(file_name[:8], 16)
+
+
+def get_segment_number(segment: str) -> int:
+    return (int(segment[8:16], 16) << 32) // WAL_SEGMENT_BYTES + int(segment[16:24], 16)
+
+
+def format_history_file_name(timeline: int) -> str:
+    return f"{timeline:08X}.history"
+
+
+@dataclasses.dataclass(frozen=True)
+class History:
+    timeline: int
+    content: str = ""  # Of the history file. Timeline 1 has none.
+
+    def list_entries(self) -> list[tuple[int, int, str]]:
+        """Returns each ancestor's timeline, end LSN and reason for ending, the oldest first."""
+        return [(int(timeline), parse_lsn(lsn), reason) for timeline, lsn, reason
+                in re.findall(r"^(\d+)\t(\S+)\t(.*)$", self.content, re.MULTILINE)]
+
+    def get_switch_points(self) -> dict[int, int]:
+        return {timeline: lsn for timeline, lsn, _ in self.list_entries()}
+
+    def get_start_lsn(self) -> int:
+        return max(self.get_switch_points().values(), default=0)
+
+    def contains_position(self, timeline: int, lsn: int) -> bool:
+        return timeline == self.timeline or lsn <= self.get_switch_points().get(timeline, -1)
+
+    def contains_segment(self, segment: str) -> bool:
+        """The segment in which a timeline ends belongs to the next one, which has a copy of it."""
+        return self.format_segment(get_segment_number(segment)) == segment
+
+    def format_segment(self, number: int) -> str:
+        timeline = next((timeline for timeline, lsn in self.get_switch_points().items()
+                         if number < lsn // WAL_SEGMENT_BYTES), self.timeline)
+        high, low = divmod(number * WAL_SEGMENT_BYTES, 1 << 32)
+        return f"{timeline:08X}{high:08X}{low // WAL_SEGMENT_BYTES:08X}"
+
+
+def read_latest_history(wal_directory: Path) -> History:
+    path = max(wal_directory.glob("????????.history"), default=None)
+    return History(get_timeline(path.name), path.read_text()) if path else History(1)

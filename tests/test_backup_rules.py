@@ -1,0 +1,119 @@
+"""Which WAL files are archived, when a base backup is due, and which branch a restore follows."""
+
+import sys
+import types
+
+import pytest
+
+import wal_archiver
+from backup_repository import Backup, run_with_timeout
+from base_backup import DAY_SECONDS, GapFinder, select_backup_type
+from restore_plan import Branch, select_branch
+from wal_history import History, get_segment_number
+
+# Timeline 2 was abandoned.
+FAILOVER = History(3, "1\t0/5000100\tno recovery target specified\n")
+RESTORE = History(4, FAILOVER.content + "\n3\t1/2000000\tbefore 2027-01-31 09:00:00+00\n")
+NOW = 100 * DAY_SECONDS
+
+
+def format_segment(timeline, number):
+    return History(timeline).format_segment(number)
+
+
+def make_backup(backup_type, age_days, timeline=1, segment_number=3):
+    start_time = NOW - int(age_days * DAY_SECONDS)
+    return Backup(1, "label", backup_type, start_time, start_time + 1,
+                  format_segment(timeline, segment_number), timeline, segment_number << 24, 7)
+
+
+def test_segment_with_a_switch_point_belongs_to_the_later_timeline():
+    segments = [RESTORE.format_segment(number) for number in (4, 5, 257, 258)]
+    assert segments == ["000000010000000000000004", "000000030000000000000005",
+                        "000000030000000100000001", "000000040000000100000002"]
+    assert list(map(get_segment_number, segments)) == [4, 5, 257, 258]
+
+
+@pytest.fixture
+def wal_directory(tmp_path):
+    """That of a crashed primary, without status files, just after its promotion."""
+    (tmp_path / "archive_status").mkdir()
+    for name in (format_segment(1, 4), format_segment(1, 5), format_segment(1, 6),
+                 format_segment(3, 5), format_segment(3, 6), "00000002.history"):
+        (tmp_path / name).touch()
+    (tmp_path / "00000003.history").write_text(FAILOVER.content)
+    return tmp_path
+
+
+def push_file(path, exit_code):
+    return wal_archiver.push_file(None, path, ["sh", "-c", f"exit {exit_code}"])
+
+
+def test_promotion_queues_only_the_complete_segments_of_earlier_timelines(wal_directory):
+    assert not push_file(wal_directory / "00000003.history", exit_code=1)
+
+    assert sorted(path.name for path in (wal_directory / "archive_status").iterdir()) == [
+        "000000010000000000000004.ready", "000000010000000000000005.done",
+        "000000010000000000000006.done", "00000002.history.done"]
+
+
+@pytest.mark.parametrize("name, is_pushed", [
+    (format_segment(1, 4), True), (format_segment(3, 5), True), ("00000003.history", True),
+    (format_segment(3, 5) + ".00000028.backup", True), (format_segment(1, 5), False),
+    (format_segment(1, 5) + ".partial", False), (format_segment(2, 4), False),
+    ("00000002.history", False)])
+def test_files_that_may_conflict_are_not_pushed(wal_directory, name, is_pushed):
+    assert push_file(wal_directory / name, exit_code=1) != is_pushed
+
+
+def test_conflict_is_recorded_and_blocks_nothing(wal_directory, monkeypatch):
+    values = []
+    monkeypatch.setattr(wal_archiver, "access_key", lambda *_, value: values.append(value))
+
+    assert push_file(wal_directory / format_segment(3, 5), wal_archiver.CONFLICT_EXIT_CODE)
+    assert values == [format_segment(3, 5)]
+
+
+def test_command_that_hangs_times_out():
+    with pytest.raises(TimeoutError):
+        run_with_timeout([sys.executable, "-c", "import signal; signal.pause()"], 0.1)
+
+
+@pytest.mark.parametrize("backups, history, has_gap, expected", [
+    ([], FAILOVER, False, "full"),
+    ([make_backup("full", 7), make_backup("diff", 0.5)], FAILOVER, False, "full"),
+    ([make_backup("full", 1)], FAILOVER, False, "diff"),
+    ([make_backup("full", 6), make_backup("diff", 0.5)], FAILOVER, False, None),
+    ([make_backup("full", 0.5)], FAILOVER, True, "diff"),
+    ([make_backup("full", 0.5, timeline=2)], FAILOVER, False, "diff"),
+    ([make_backup("full", 0.5, segment_number=6)], FAILOVER, False, "diff"),
+    ([make_backup("full", 0.5)], RESTORE, False, "diff"),
+    ([make_backup("full", 0.5, 4, 300)], RESTORE, False, None)])
+def test_backup_is_due(backups, history, has_gap, expected):
+    assert select_backup_type(backups, history, has_gap, NOW) == expected
+
+
+@pytest.mark.parametrize("missing_file, conflicting_segment, expected", [
+    (None, format_segment(2, 5), None), (format_segment(3, 600), "", None),
+    (format_segment(1, 4), "", format_segment(1, 4)),
+    (format_segment(3, 599), "", format_segment(3, 599)),
+    ("00000003.history", "", "00000003.history"),
+    (None, format_segment(3, 300), format_segment(3, 300))])
+def test_gap_is_found(missing_file, conflicting_segment, expected):
+    files = {"00000003.history", *map(FAILOVER.format_segment, range(601))} - {missing_file}
+    repository = types.SimpleNamespace(
+        key=1, list_archive=lambda: files,
+        list_segments=lambda directory: [name for name in files if name.startswith(directory)])
+    finder = GapFinder()
+
+    for _ in range(2):
+        assert finder.find_missing_file(repository, make_backup("full", 0), FAILOVER,
+                                        format_segment(3, 600), conflicting_segment) == expected
+
+
+@pytest.mark.parametrize("last_number, expected_timeline", [(4, 3), (5, 1)])
+def test_restore_follows_the_branch_with_most_of_the_live_timeline(last_number, expected_timeline):
+    branches = [Branch(FAILOVER, format_segment(3, 9)),
+                Branch(History(1), format_segment(1, last_number))]
+
+    assert select_branch(branches, 1).history.timeline == expected_timeline

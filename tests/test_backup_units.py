@@ -1,0 +1,32 @@
+"""The sandbox of the generated units neither depends on a backup repository nor hides it."""
+
+import tarfile
+
+import pytest
+
+from harness.deployment import run_generator
+from harness.program import REPOSITORY_ROOT
+
+
+@pytest.mark.parametrize("options, expected", [
+    ('repo1-path = "/mnt/backup/moeserve"', ["full", "yes", "yes"]),
+    ('repo1-path = "/homes"', ["full", "yes", "yes"]),
+    ('repo1-path = "/usr/local/backup"', ["no", "yes", "yes"]),
+    ('repo1-path = "/home/backup"\nrepo2-path = "/var/tmp"', ["full", "no", "no"]),
+    ('repo1-path = "/home"\nrepo1-type = "s3"', ["strict", "yes", "yes"])])
+def test_sandbox_admits_repository_without_naming_it(tmp_path, options, expected):
+    inventory = (REPOSITORY_ROOT / "deploy/inventory.toml").read_text()
+    result = run_generator(f"{inventory}\n[backup]\n{options}\n", tmp_path)
+    assert result.returncode == 0, result.stderr
+
+    units = []
+    for path in (tmp_path / "output/hosts").iterdir():
+        with tarfile.open(path) as archive:
+            units += [archive.extractfile(member).read().decode() for member in archive
+                      if member.name.endswith(("-ledger.service", "-backup.service"))]
+    assert len(units) == 6
+    for unit in units:
+        settings = dict(line.split("=", 1) for line in unit.splitlines() if "=" in line)
+        assert [settings[name]
+                for name in ("ProtectSystem", "ProtectHome", "PrivateTmp")] == expected
+        assert not settings.keys() & {"ReadWritePaths", "BindPaths", "RequiresMountsFor"}

@@ -1,0 +1,86 @@
+"""A point-in-time restore reaches its target, or fails and changes nothing."""
+
+import datetime
+import re
+import shutil
+
+import pytest
+
+from harness.backups import DATA_DIRECTORY, run_backed_up_ledger
+from harness.namespaces import can_create_hosts
+from harness.program import wait_until
+
+pytestmark = pytest.mark.skipif(not can_create_hosts(), reason="needs root and namespaces")
+
+
+def list_files(repository):
+    return {path: path.stat().st_mtime_ns for path in repository.rglob("*") if path.is_file()}
+
+
+def run_failing_restore(ledger, *flags):
+    """Returns the error message."""
+    result = ledger.run_restore(*flags, check=False)
+    assert result.returncode == 1, result.stderr
+    assert ledger.hosts[0].run("test", "-e", DATA_DIRECTORY, check=False).returncode == 1
+    return result.stderr.splitlines()[-1]
+
+
+def test_trials_and_failures_change_nothing_and_name_the_last_time():
+    with run_backed_up_ledger() as ledger:
+        [repository] = ledger.repositories
+        first_bills = ledger.complete_requests(2)
+        first_time = ledger.mark_time()
+        ledger.write_wal_segments(1)
+        damaged_segment = ledger.write_wal_segments(1)
+        ledger.complete_requests(2)
+        ledger.archive_wal()
+        ledger.stop_for_restore()
+        files = list_files(repository)
+
+        ledger.run_restore(f"--time={first_time}")
+        ledger.hosts[0].run("rm", "-r", DATA_DIRECTORY)
+        future_time = datetime.datetime.now(datetime.UTC).isoformat()
+        assert "the last time that it reached is" in run_failing_restore(
+            ledger, f"--time={future_time}")
+        last_file = max(repository.glob("archive/*/*/*/*.zst"))
+        last_file.chmod(0o000)
+        assert f"ended before the end of {last_file.name[:24]}" in run_failing_restore(ledger)
+        last_file.chmod(0o640)
+        assert list_files(repository) == files
+
+        [damaged_file] = repository.glob(f"archive/*/*/*/{damaged_segment}-*")
+        damaged_file.unlink()
+        [last_time] = re.findall(r"the last time that it reached is (\S+)$",
+                                 run_failing_restore(ledger))
+        assert "Pass --unverified-keys" in run_failing_restore(ledger, f"--time={last_time}")
+        ledger.run_restore(f"--time={last_time}", "--unverified-keys=revoke")
+        ledger.start_restored_ledger()
+
+        assert ledger.fetch_bills() == first_bills
+        assert ledger.client.request("GET", "/v1/usage").status == 401
+
+
+def test_second_repository_restores_on_replaced_hosts():
+    with run_backed_up_ledger(repository_count=2) as ledger:
+        bills = ledger.complete_requests(2)
+        ledger.archive_wal()
+        for host in ledger.hosts:
+            host.destroy()
+        for path in ledger.repositories[0].iterdir():
+            shutil.rmtree(path)
+        for old_host in ledger.hosts:  # They create an empty ledger.
+            host = ledger.deployment.create_host(old_host.name, old_host.address)
+            for unit in host.list_units():
+                host.start_unit(unit)
+        for host in ledger.hosts:
+            log_file = host.get_log_file("moeserve-backup.service")
+            wait_until(lambda: "repo2 belongs to another ledger" in log_file.read_text(),
+                       "the refusal to back up the empty ledger")
+
+        ledger.stop_for_restore()
+        ledger.run_restore()
+        ledger.start_restored_ledger()
+
+        assert ledger.fetch_bills() == bills
+        ledger.wait_for_backups(2)
+        ledger.archive_wal()

@@ -1,0 +1,57 @@
+"""The archive has no gap and no conflict across changes of the primary."""
+
+import pytest
+
+from harness.backups import DATA_DIRECTORY, LEDGER_UNIT, PGBACKREST, run_backed_up_ledger
+from harness.namespaces import can_create_hosts
+from harness.program import wait_until
+from harness.replicated_ledger import fetch_ledger_status
+
+pytestmark = pytest.mark.skipif(not can_create_hosts(), reason="needs root and namespaces")
+
+
+def test_successors_archive_what_a_primary_has_left():
+    with run_backed_up_ledger() as ledger:
+        [repository] = ledger.repositories
+        repository.chmod(0o000)
+        bills = ledger.complete_requests(2)
+        ledger.write_wal_segments(12)  # More than wal_keep_size.
+        for host in [ledger.wait_for_primary(), *ledger.hosts]:
+            ledger.run_sql(host, "CHECKPOINT")
+        wait_until(lambda: ledger.fetch_metric("archive_delay_seconds") >= 3, "the delay's metric")
+        ledger.switch_over()
+        bills |= ledger.complete_requests(2)
+        ledger.write_wal_segments(2)
+        ledger.restart_primary_after_crash()
+        bills |= ledger.complete_requests(2)
+        target_time = ledger.mark_time()  # No later base backup can hide a gap.
+        repository.chmod(0o777)
+        ledger.archive_wal()
+        for host in ledger.hosts:
+            wait_until(lambda: ".ready" not in host.run(
+                "ls", f"{DATA_DIRECTORY}/pg_wal/archive_status").stdout, "the release of the WAL")
+
+        ledger.restore(f"--time={target_time}")
+
+        assert ledger.fetch_bills() == bills
+
+
+def test_accepted_loss_takes_an_unused_timeline():
+    with run_backed_up_ledger() as ledger:
+        bills = ledger.complete_requests(2)
+        first = ledger.wait_for_primary()
+        others = [host for host in ledger.hosts if host is not first]
+        first.stop_unit(LEDGER_UNIT)
+        wait_until(lambda: fetch_ledger_status(f"http://{others[0].address}:2377")["primary"]
+                   not in ("", first.name), "a successor")
+        ledger.complete_requests(2)
+        others[0].run(*PGBACKREST, "check")
+        for host in others:
+            ledger.crash_member(host)
+            host.run("rm", "-r", DATA_DIRECTORY)
+        ledger.start_after_loss(first)
+        bills |= ledger.complete_requests(2)
+
+        ledger.restore()
+
+        assert ledger.fetch_bills() == bills
