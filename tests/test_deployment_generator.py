@@ -1,6 +1,8 @@
 """Tests deploy/generator without starting its output; see also test_deployment.py."""
 
+import itertools
 import json
+import subprocess
 import tarfile
 import tomllib
 
@@ -50,6 +52,38 @@ def test_only_dedicated_workers_are_autoscaled(tmp_path):
     flags = tomllib.loads(files["control-1", "etc/moeserve/controller.toml"])
     assert flags["workers"] == ["worker-1", "worker-2", "worker-3", "worker-4"]
     assert flags["worker-start-command"] == 'vm start "$1"'
+
+
+def test_no_secret_is_incomplete_after_a_full_disk(tmp_path):
+    disk = tmp_path / "output"
+    disk.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "tmpfs", disk]).returncode != 0:
+        pytest.skip("needs permission to mount a tmpfs")
+    try:
+        # Each file takes one page, so the disk fills at each secret in turn.
+        for page_count in itertools.count(1):
+            subprocess.run(["mount", "-o", f"remount,nr_blocks={page_count}", disk], check=True)
+            assert run_generator(EXAMPLE, tmp_path).returncode == 1
+            if (disk / "hosts").exists():
+                break
+        subprocess.run(["mount", "-o", "remount,size=64m", disk], check=True)
+
+        generate_files(EXAMPLE, tmp_path)
+
+        sizes = {path.name: path.stat().st_size for path in (disk / "secrets").iterdir()}
+        assert len(sizes) > 10 and min(sizes.values()) >= 48, sizes
+    finally:
+        subprocess.run(["umount", disk], check=True)
+
+
+@pytest.mark.parametrize("name", ["patroni-password", "etcd-ca.key"])
+def test_empty_secret_is_refused(tmp_path, name):
+    generate_files(EXAMPLE, tmp_path)
+    (tmp_path / "output/secrets" / name).write_text("")
+
+    result = run_generator(EXAMPLE, tmp_path)
+
+    assert result.returncode == 1 and f"{name} has fewer than 16 characters" in result.stderr
 
 
 def test_flag_table_matches_the_program():

@@ -1,10 +1,31 @@
 """Creates secrets on first use, and returns the same values on later runs."""
 
+import os
 import secrets
 import subprocess
 from pathlib import Path
 
 from inventory import Host
+
+MIN_SECRET_LENGTH = 16
+
+
+def write_secret(path: Path, text: str) -> None:
+    """A full disk or a power loss leaves either the whole file or none."""
+    temporary_path = path.with_name(f"{path.name}.tmp")
+    with temporary_path.open("w") as file:
+        file.write(text)
+        file.flush()
+        os.fsync(file.fileno())
+    temporary_path.replace(path)
+
+
+def read_secret(path: Path) -> str:
+    text = path.read_text()
+    if len(text.strip()) < MIN_SECRET_LENGTH:
+        raise OSError(f"{path} has fewer than {MIN_SECRET_LENGTH} characters; restore it, or "
+                      "delete it to generate a new secret")
+    return text
 
 
 class SecretStore:
@@ -15,8 +36,8 @@ class SecretStore:
     def get_password(self, name: str) -> str:
         path = self.directory / name
         if not path.exists():
-            path.write_text(secrets.token_hex(24))
-        return path.read_text().strip()
+            write_secret(path, secrets.token_hex(24))
+        return read_secret(path).strip()
 
     def get_authority_certificate(self) -> str:
         """Returns the PEM certificate of the authority that signs the ledger hosts' keys."""
@@ -42,8 +63,12 @@ class SecretStore:
         if not certificate.exists():
             result = subprocess.run(
                 ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
-                 "-nodes", "-days", "36500", "-keyout", key.name, "-out", certificate.name,
-                 *arguments], cwd=self.directory, capture_output=True, text=True)
+                 "-nodes", "-days", "36500", "-keyout", "-", *arguments],
+                cwd=self.directory, capture_output=True, text=True)
             if result.returncode != 0:
                 raise OSError(f"openssl could not create {certificate}: {result.stderr}")
-        return certificate.read_text(), key.read_text()
+            # openssl exits with 0 if it cannot write a file.
+            certificate_offset = result.stdout.index("-----BEGIN CERTIFICATE-----")
+            write_secret(key, result.stdout[:certificate_offset])
+            write_secret(certificate, result.stdout[certificate_offset:])
+        return read_secret(certificate), read_secret(key)
