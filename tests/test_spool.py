@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.cluster import Cluster
 from harness.expectations import assert_stream_matches, assert_usage
 from harness.load import (LONG_BODY, freeze_processes, kill_processes, wait_for_health,
                           wait_for_record)
@@ -43,6 +44,25 @@ def test_responses_delivered_during_an_outage_are_billed_after_a_restart(start_c
         # The spool holds no tokens, so this regenerates them.
         assert_stream_matches(client.resume_stream(stream.request_id).read_to_end(), reference)
     assert client.get_json("/v1/usage")["completion_tokens"] == 800
+
+
+def test_restart_with_fewer_gateways_replays_every_spool(temporary_directory):
+    cluster = Cluster(temporary_directory, gateways=2, no_restart=True,
+                      gateway_flag="--settlement-timeout=1").start()
+    try:
+        with freeze_processes(cluster.get_pids("expert-host")):
+            stream = cluster.make_client(gateway=1).open_stream(BODY)
+        with cluster.freeze_postgres():
+            assert stream.read_to_end().error["code"] == "ledger_unavailable"
+            kill_processes(cluster.get_pids("gateway"))
+        cluster.stop()
+
+        cluster = Cluster(temporary_directory, gateways=1).start()
+
+        record = wait_for_record(cluster.make_client(), stream.request_id, "completed")
+        assert_usage(record["usage"], 400)
+    finally:
+        cluster.stop()
 
 
 def test_killed_gateway_bills_the_acknowledged_tokens_of_running_streams(start_cluster):

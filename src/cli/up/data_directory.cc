@@ -1,5 +1,7 @@
 #include "cli/up/data_directory.h"
 
+#include <set>
+
 #include "base/crypto.h"
 #include "base/status_macros.h"
 #include "base/supervisor/server_directory.h"
@@ -26,6 +28,22 @@ absl::StatusOr<DataDirectory> DataDirectory::Open(const fs::path& path) {
   }
   RETURN_IF_ERROR(directory.lock_.Sync());
   return directory;
+}
+
+void DataDirectory::MoveOrphanedSpools(int gateway_count) const {
+  std::set<fs::path> directories(fs::directory_iterator(path() / "spool"), {});
+  for (int index = 0; index < gateway_count; ++index) {
+    directories.erase(GetSpoolDirectory("gateway-" + std::to_string(index)));
+  }
+  const fs::path destination = GetSpoolDirectory("gateway-0");
+  for (const fs::path& directory : directories) {
+    if (!fs::is_directory(directory)) continue;
+    for (const fs::path& file :
+         std::set<fs::path>(fs::directory_iterator(directory), {})) {
+      fs::create_directory(destination, directory);
+      fs::rename(file, destination / file.filename());
+    }
+  }
 }
 
 absl::StatusOr<std::string> DataDirectory::ReadSecret(

@@ -23,6 +23,10 @@ class DataDirectory {
   // Creates whatever is missing, and removes a stale cluster.json.
   static absl::StatusOr<DataDirectory> Open(const std::filesystem::path& path);
 
+  // Gives the first gateway the spool files of those from `gateway_count` on,
+  // which an earlier start had. No other process would replay them.
+  void MoveOrphanedSpools(int gateway_count) const;
+
   absl::StatusOr<std::string> ReadSecret(const std::string& name) const;
 
   std::filesystem::path GetSecretFile(const std::string& name) const {

@@ -268,6 +268,7 @@ absl::Status RunLocalCluster(const ClusterOptions& options) {
   try {
     ASSIGN_OR_RETURN(auto directory,
                      DataDirectory::Open(options.data_directory));
+    directory.MoveOrphanedSpools(options.gateways.count);
     return LocalCluster(options, std::move(directory)).Run();
   } catch (const fs::filesystem_error& error) {
     return absl::FailedPreconditionError(
