@@ -16,7 +16,10 @@ FIRST_DELTA_INDEX = 4
 def recorded_stream(tmp_path_factory):
     """The run, and the record and reference result of one completed stream of /v1/responses."""
     history = run_harness(tmp_path_factory.mktemp("responses"), "--extended-api", "--rate=20",
-                          "--duration=4", "--nodes=1", "--behaviors=read", "--faults")
+                          "--duration=4", "--nodes=1", "--behaviors=read",
+                          # Hedged and retried calls are executed but not billed.
+                          "--orchestrator-flag=--no-hedging",
+                          "--orchestrator-flag=--suspect-timeout=60", "--faults")
     return next((history.run, record, reference) for record, reference in add_references(
         read_requests(history.directory), history.directory / "model")
         if "input" in record["body"] and record["exchanges"][0]["events"])
