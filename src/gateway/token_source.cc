@@ -86,27 +86,31 @@ void TokenSource::Continue() {
 void TokenSource::StartGeneration(bool is_recovery) {
   generation_.emplace(
       context_.orchestrators, context_.generation_options,
-      Generation::Task{.request_id = content_.header.id,
-                       .tenant_id = tenant_id_,
-                       .tenant_weight = tenant_weight_,
-                       .request = &content_.generation,
-                       .known_tokens = tokens_,
-                       .is_recovery = is_recovery,
-                       .client_token_count = start_position_,
-                       .is_tenant_flooding =
-                           context_.quotas.IsFlooding(tenant_id_, Clock::now()),
-                       .group = group_},
+      Generation::Task{
+          .request_id = content_.header.id,
+          .tenant_id = tenant_id_,
+          .tenant_weight = tenant_weight_,
+          .request = &content_.generation,
+          .known_tokens = tokens_,
+          .is_recovery = is_recovery,
+          .client_token_count = start_position_,
+          .is_tenant_flooding =
+              context_.quotas.IsFlooding(tenant_id_, Clock::now()),
+          .group = group_,
+          .publication_time = content_.options.stream && !is_recovery
+                                  ? wire::PUBLICATION_TIME_EVERY_TOKEN
+                                  : wire::PUBLICATION_TIME_LAST_TOKEN},
       static_cast<Generation::Observer&>(*this));
 }
 
 void TokenSource::Release() {
   quota_.reset();
   if (is_complete_ || !generation_) return;
-  if (last_event_time_) {
+  if (const auto time = std::exchange(last_event_time_, std::nullopt)) {
     UpdateLatencyLimits();
-    latency_.RecordWait(tokens_.empty(), Clock::now() - *last_event_time_);
+    latency_.RecordWait(tokens_.empty(), Clock::now() - *time);
   }
-  generation_.reset();
+  generation_->Stop();
 }
 
 void TokenSource::UpdateLatencyLimits() {

@@ -39,7 +39,7 @@ class TokenSource : private Generation::Observer {
   void Continue();
 
   // Stops permanently and releases the quota. PublishPrefix() stays effective
-  // if the last token has been generated.
+  // as in Generation::Stop().
   void Release();
 
   // Takes a stream slot again after Release(), until the next Release().

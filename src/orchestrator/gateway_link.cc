@@ -78,6 +78,13 @@ void GatewayLink::QueueReport(const wire::RoutingReport& report) {
   pending_events_.mutable_routing()->MergeFrom(report);
 }
 
+void GatewayLink::SendReport(const wire::RoutingReport& report) {
+  QueueReport(report);
+  wire::SessionEvents events;
+  events.mutable_routing()->Swap(pending_events_.mutable_routing());
+  connection_->Send(MessageType::kSessionEvents, events);
+}
+
 void GatewayLink::SendReportIfDue(TimePoint now) {
   if (sessions_.empty() && !pending_events_.has_routing()) return;
   const Duration delay = sessions_.empty() ? kReportDelayWithoutSessions
@@ -168,7 +175,8 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
                           .unpaced_token_count = start.unpaced_token_count(),
                           .is_tenant_flooding = start.is_tenant_flooding(),
                           .group_id = start.group_id(),
-                          .group_token_count = start.group_token_count()};
+                          .group_token_count = start.group_token_count(),
+                          .publication_time = start.publication_time()};
   RETURN_IF_ERROR(ValidateRequest(request, dependencies_.config));
   return Session::Start(dependencies_.scheduler, dependencies_.tokenizer,
                         start.request_id(), std::move(request));
@@ -199,7 +207,8 @@ Session::Receiver GatewayLink::MakeReceiver(uint64_t session_id) {
           },
       .on_token = std::bind_front(&GatewayLink::SendToken, this, session_id),
       .on_failure =
-          std::bind_front(&GatewayLink::HandleFailure, this, session_id)};
+          std::bind_front(&GatewayLink::HandleFailure, this, session_id),
+      .on_pending_prefix = [this] { dependencies_.on_pending_prefix(this); }};
 }
 
 wire::SessionEvents& GatewayLink::GetPendingEvents() {

@@ -29,6 +29,8 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
     std::function<wire::OrchestratorLoad()> get_load;
     // Receives the router counts of each new request.
     std::function<void(const ExpertSignature&)> on_prefill_complete;
+    // As in SequenceRequest. It receives the link that is sending the token.
+    std::function<void(const GatewayLink*)> on_pending_prefix;
   };
 
   GatewayLink(const Dependencies& dependencies,
@@ -38,6 +40,9 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
 
   // Adds `report` to the next message, and makes SendReportIfDue() send one.
   void QueueReport(const wire::RoutingReport& report);
+
+  // Sends `report` and the queued ones now, ahead of the pending tokens.
+  void SendReport(const wire::RoutingReport& report);
 
   // Sends a message unless one was sent recently, or the gateway has neither a
   // session nor a queued report. Call it every 100 ms.

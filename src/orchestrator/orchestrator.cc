@@ -83,7 +83,8 @@ Orchestrator::Orchestrator(NodeRuntime& runtime,
           scheduler_,
           detached_sessions_,
           [this] { return GetLoad(); },
-          std::bind_front(&Orchestrator::UpdateExpertProfile, this)},
+          std::bind_front(&Orchestrator::UpdateExpertProfile, this),
+          std::bind_front(&Orchestrator::ReportPageChanges, this)},
       load_timer_(runtime.event_loop(), kLoadReportInterval,
                   [this] { ReportLoad(); }) {}
 
@@ -175,6 +176,17 @@ void Orchestrator::UpdateExpertProfile(const ExpertSignature& counts) {
   BlendSignature(NormalizeSignature(counts), 1.0F / request_count,
                  expert_profile_);
   has_profile_changed_ = true;
+}
+
+// The other gateways are told first, since the client may use any of them next.
+void Orchestrator::ReportPageChanges(const GatewayLink* token_link) {
+  const wire::RoutingReport report =
+      MakeRoutingReport(kv_cache_.prefix_cache().TakePageChanges());
+  if (report.page_changes().empty()) return;
+  for (const auto& link : links_) {
+    link.get() == token_link ? link->QueueReport(report)
+                             : link->SendReport(report);
+  }
 }
 
 void Orchestrator::ReportLoad() {

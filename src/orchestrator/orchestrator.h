@@ -46,6 +46,7 @@ class Orchestrator {
   void RemoveLink(Connection& connection);
   wire::OrchestratorLoad GetLoad() const;
   void UpdateExpertProfile(const ExpertSignature& counts);
+  void ReportPageChanges(const GatewayLink* token_link);
   void ReportLoad();
 
   NodeRuntime& runtime_;

@@ -22,6 +22,9 @@ absl::StatusOr<std::unique_ptr<Session>> Session::Start(
   request.on_admission = [self = session.get()](int cached_token_count) {
     self->receiver_.on_admission(cached_token_count);
   };
+  request.on_pending_prefix = [self = session.get()] {
+    if (self->receiver_.on_pending_prefix) self->receiver_.on_pending_prefix();
+  };
   request.on_failure = std::bind_front(&Session::HandleFailure, session.get());
   session->sequence_ = scheduler.StartSequence(std::move(request));
   return session;

@@ -22,6 +22,7 @@ class Session {
     std::function<void(int position, const SampledToken&, FinishReason)>
         on_token;
     std::function<void(const absl::Status&)> on_failure;
+    std::function<void()> on_pending_prefix;  // As in SequenceRequest.
   };
 
   // Sets the handlers of `request` and queues it. Attach the session before the

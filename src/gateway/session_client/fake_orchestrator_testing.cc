@@ -124,7 +124,10 @@ void FakeOrchestrator::SendEvents(Connection& connection,
       }
     }
   }
-  if (sends_routing_reports) events.mutable_routing();
+  if (sends_routing_reports) {
+    events.mutable_routing()->mutable_page_changes()->Add(page_hashes.begin(),
+                                                          page_hashes.end());
+  }
   events.mutable_load()->set_min_gap_fraction(min_gap_fraction);
   events.mutable_load()->set_thread_count(1);
   events.mutable_load()->set_session_count(sessions_.size());

@@ -18,6 +18,9 @@ constexpr Duration kRecoveryRetryDelay = std::chrono::milliseconds(200);
 constexpr int kPacedCatchUpTokenCount = 20;
 // Its first tokens are unpaced, to overtake and to recover the mean gap.
 constexpr int kUnpacedMigrationTokenCount = 20;
+// The wait of a stopped session for its settlement. A cancel must free the KV
+// memory within 1 s, also in a ledger outage.
+constexpr Duration kStoppedSessionLifetime = std::chrono::milliseconds(600);
 
 }  // namespace
 
@@ -74,6 +77,11 @@ wire::StartSession Generation::MakeStartCommand() const {
   command.set_wait_seconds(ToSeconds(Clock::now() - last_token_time_));
   command.set_group_id(task_.group.id);
   command.set_group_token_count(task_.group.token_count);
+  // A replay's first token bills nothing new, so no publication follows it.
+  command.set_publication_time(
+      task_.known_tokens.empty() ? task_.publication_time
+                                 : std::min(task_.publication_time,
+                                            wire::PUBLICATION_TIME_LAST_TOKEN));
   command.set_is_tenant_flooding(task_.is_tenant_flooding);
   command.set_unpaced_token_count(
       std::max(0, task_.client_token_count - kPacedCatchUpTokenCount));
@@ -156,8 +164,27 @@ void Generation::CloseSession() {
     std::exchange(link_, nullptr)->CloseSession(session_id_);
 }
 
+int Generation::CountBilledPages(int billed_token_count) const {
+  if (billed_token_count == 0) return 0;
+  return (task_.request->prompt.size() + billed_token_count - 1) /
+         kHashedPageTokenCount;
+}
+
+void Generation::Stop() {
+  if (std::exchange(is_finished_, true)) return;
+  is_stopped_ = true;
+  migration_.reset();
+  timer_.reset();
+  if (link_ == nullptr || !is_admitted_ ||
+      CountBilledPages(task_.known_tokens.size()) <= published_page_count_) {
+    return CloseSession();
+  }
+  Schedule(kStoppedSessionLifetime, [this] { CloseSession(); });
+}
+
 void Generation::PublishPrefix(int billed_token_count) {
   if (link_ == nullptr || billed_token_count == 0) return;
+  published_page_count_ = CountBilledPages(billed_token_count);
   link_->PublishPrefix(session_id_, billed_token_count - 1);
   if (is_finished_ && billed_token_count >= task_.known_tokens.size()) {
     CloseSession();
@@ -166,6 +193,7 @@ void Generation::PublishPrefix(int billed_token_count) {
 
 void Generation::HandleAdmission(int cached_token_count) {
   is_admitted_ = true;
+  published_page_count_ = 0;
   tried_addresses_ = {};
   refusal_reason_.clear();
   ScheduleStallCheck();
@@ -178,6 +206,7 @@ absl::Status Generation::HandleToken(const wire::GeneratedToken& token) {
   const auto is_in_vocabulary = [this](TokenId id) {
     return id >= 0 && id < options_.vocabulary_size;
   };
+  if (is_stopped_) return absl::OkStatus();
   if (!is_admitted_ || is_finished_ ||
       token.position() != task_.known_tokens.size() ||
       !is_in_vocabulary(token.token()) ||

@@ -59,6 +59,7 @@ class Generation : private SessionObserver {
     int client_token_count = 0;
     bool is_tenant_flooding = false;  // As in wire::StartSession.
     PromptGroup group;
+    wire::PublicationTime publication_time{};
   };
 
   // `pool`, `options` and `observer` must outlive the generation.
@@ -71,6 +72,10 @@ class Generation : private SessionObserver {
   // Lets the positions behind the first `billed_token_count` output tokens
   // enter the prefix cache. A finished session is kept until all are billed.
   void PublishPrefix(int billed_token_count);
+
+  // Calls the observer no more. An unfinished session with pages that may yet
+  // be billed stays open briefly, for PublishPrefix().
+  void Stop();
 
   // Returns the last report of the session's orchestrator, or null without one.
   const wire::OrchestratorLoad* GetOrchestratorLoad() const {
@@ -85,6 +90,7 @@ class Generation : private SessionObserver {
   void StartMigration();
   absl::Status HandleMigrationToken(const wire::GeneratedToken& token);
   void RecordTokenTime();
+  int CountBilledPages(int billed_token_count) const;
   void CloseSession();
   void ScheduleFailure(Duration delay, std::string message);
   void ScheduleStallCheck();
@@ -106,7 +112,9 @@ class Generation : private SessionObserver {
   OrchestratorLink* link_ = nullptr;  // Null without a session.
   uint64_t session_id_ = 0;
   bool is_admitted_ = false;  // The current session.
-  bool is_finished_ = false;
+  bool is_finished_ = false;  // By the last token, or by Stop().
+  bool is_stopped_ = false;
+  int published_page_count_ = 0;
 
   StreamPace pace_;
   bool has_received_token_ = false;

@@ -80,6 +80,43 @@ TEST_F(GenerationTest, KeepsFinishedSessionUntilPrefixIsPublished) {
               testing::ElementsAre(0, kMaxTokens - 1));
 }
 
+TEST_F(GenerationTest, StoppedSessionPublishesItsPromptAndThenCloses) {
+  const GenerationRequest request{.prompt = std::vector<TokenId>(64, 1),
+                                  .max_tokens = kMaxTokens};
+  first_->SetTokenLimit(1);
+  Generation generation(fleet_.pool(), options_, {.request = &request}, *this);
+  WaitForTokens(1);
+
+  generation.Stop();
+  first_->SetTokenLimit(4);
+  generation.PublishPrefix(1);
+
+  EXPECT_TRUE(
+      RunUntil(event_loop_, [this] { return first_->session_count() == 0; }));
+  EXPECT_THAT(first_->published_output_counts, testing::ElementsAre(0));
+  EXPECT_EQ(tokens_.size(), 1);
+  EXPECT_EQ(failover_count_, 0);
+}
+
+TEST_F(GenerationTest, ReplayPromisesNoPublicationBeforeItsLastToken) {
+  first_->SetTokenLimit(4);
+  const Generation generation(
+      fleet_.pool(), options_,
+      {.request = &request_,
+       .publication_time = wire::PUBLICATION_TIME_EVERY_TOKEN},
+      *this);
+  WaitForTokens(4);
+
+  first_->PreemptSessions();
+
+  ASSERT_TRUE(
+      RunUntil(event_loop_, [&] { return first_->starts.size() == 2; }));
+  EXPECT_EQ(first_->starts[0].publication_time(),
+            wire::PUBLICATION_TIME_EVERY_TOKEN);
+  EXPECT_EQ(first_->starts[1].publication_time(),
+            wire::PUBLICATION_TIME_LAST_TOKEN);
+}
+
 TEST_F(GenerationTest, DestructionClosesSession) {
   StartPartialGeneration();
 
@@ -214,6 +251,21 @@ TEST_F(GenerationTest, AvoidsLinkThatIsSuspected) {
   EXPECT_TRUE(link->IsSuspected(close_time));
   EXPECT_EQ(fleet_.pool().SelectLink({}, std::array{second->GetAddress()}),
             link);
+}
+
+TEST_F(GenerationTest, ReturnsToSuspectedLinkThatHasTheLongestPrefix) {
+  OrchestratorLink* link = fleet_.pool().SelectLink({});
+  const auto second = fleet_.AddOrchestrator();
+  first_->sends_routing_reports = true;
+  first_->page_hashes = {2, 4};
+  first_->CloseConnections();
+  ASSERT_TRUE(RunUntil(event_loop_, [&] { return !link->is_connected(); }));
+  ASSERT_TRUE(
+      RunUntil(event_loop_, [&] { return link->IsAvailable(Clock::now()); }));
+
+  EXPECT_EQ(
+      fleet_.pool().SelectLink({.token_count = 130, .page_hashes = {2, 4}}),
+      link);
 }
 
 TEST_F(GenerationTest, LeavesSilentOrchestratorBeforeItsConnectionCloses) {

@@ -106,6 +106,12 @@ bool OrchestratorLink::IsSuspected(TimePoint now) const {
          (failure_time_ && now - *failure_time_ < kFailedLinkPenalty);
 }
 
+bool OrchestratorLink::HasRecovered() const {
+  const Connection* connection = client_.GetConnection();
+  return silence_ < stall_timeout_ / 2 && connection != nullptr &&
+         failure_time_ && connection->last_receive_time() > *failure_time_;
+}
+
 void OrchestratorLink::EvictStalledSessions() {
   if (silence_ < stall_timeout_ / 2) return;
   if (silence_ < stall_timeout_) {

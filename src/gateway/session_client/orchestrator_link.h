@@ -70,6 +70,9 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   // reconnects at once, and would lose its new sessions too.
   bool IsSuspected(TimePoint now) const;
 
+  // Returns true if the link has lost its sessions, and responds again.
+  bool HasRecovered() const;
+
   // Evicts the sessions of a silent orchestrator before its connection times
   // out: first those that it has not acknowledged, since they need no replay.
   void EvictStalledSessions();

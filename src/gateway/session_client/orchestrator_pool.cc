@@ -42,9 +42,25 @@ OrchestratorPool::OrchestratorPool(boost::asio::io_context& event_loop,
 
 bool OrchestratorPool::IsLastResort(const OrchestratorLink& link,
                                     TimePoint now) const {
-  return link.IsSuspected(now) || foreign_addresses_.contains(link.address()) ||
+  return link.IsSuspected(now) || IsLeaving(link);
+}
+
+bool OrchestratorPool::IsLeaving(const OrchestratorLink& link) const {
+  return foreign_addresses_.contains(link.address()) ||
          (!draining_addresses_.empty() &&
           draining_addresses_.contains(link.address()));
+}
+
+// Any other orchestrator would bill the tenant again for those tokens.
+bool OrchestratorPool::HasLongestPrefix(const OrchestratorLink& link,
+                                        const RoutingRequest& request,
+                                        TimePoint now) const {
+  const int token_count = link.MakeCandidate(request).cached_token_count;
+  return token_count > 0 && !HasLink([&](const OrchestratorLink& other) {
+           return IsHealthy(other, now) &&
+                  other.MakeCandidate(request).cached_token_count >=
+                      token_count;
+         });
 }
 
 bool OrchestratorPool::CanTakeMoreLoad(const OrchestratorLink& link,
@@ -90,11 +106,16 @@ OrchestratorLink* OrchestratorPool::SelectLink(
     const RoutingRequest& request,
     std::span<const std::string> excluded_addresses) const {
   const TimePoint now = Clock::now();
+  const auto should_avoid = [&](const OrchestratorLink& link) {
+    return IsLastResort(link, now) &&
+           (request.is_recovery || !link.HasRecovered() || IsLeaving(link) ||
+            !HasLongestPrefix(link, request, now));
+  };
   for (const bool is_last_resort : {false, true}) {
     OrchestratorLink* selected =
         SelectLinkIf(request, [&](const OrchestratorLink& link) {
           return IsEligible(link, excluded_addresses, now) &&
-                 IsLastResort(link, now) == is_last_resort;
+                 should_avoid(link) == is_last_resort;
         });
     if (selected != nullptr) return selected;
   }

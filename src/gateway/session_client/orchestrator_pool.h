@@ -32,7 +32,9 @@ class OrchestratorPool {
 
   // Returns the link for a new session, or null if none but those of
   // `excluded_addresses` can take one. Suspected links, and those that the
-  // table lists as draining or in another group, come last.
+  // table lists as draining or in another group, come last. A suspected link
+  // that responds again does not, for a new request of which it has most
+  // cached.
   OrchestratorLink* SelectLink(
       const RoutingRequest& request,
       std::span<const std::string> excluded_addresses = {}) const;
@@ -73,6 +75,9 @@ class OrchestratorPool {
   OrchestratorLink* SelectLinkIf(const RoutingRequest& request,
                                  LinkPredicate predicate) const;
   bool IsLastResort(const OrchestratorLink& link, TimePoint now) const;
+  bool IsLeaving(const OrchestratorLink& link) const;
+  bool HasLongestPrefix(const OrchestratorLink& link,
+                        const RoutingRequest& request, TimePoint now) const;
   bool CanTakeMoreLoad(const OrchestratorLink& link, TimePoint now) const;
   bool HasLink(LinkPredicate predicate) const;
   void MaintainLinks();

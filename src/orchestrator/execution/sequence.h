@@ -10,6 +10,7 @@
 #include "orchestrator/admission/fair_queue.h"
 #include "orchestrator/kv/kv_cache.h"
 #include "protocol/session/expert_signature.h"
+#include "protocol/session/session.pb.h"
 
 namespace moeserve {
 
@@ -32,10 +33,14 @@ struct SequenceRequest {
   bool is_tenant_flooding = false;
   uint64_t group_id = 0;
   int group_token_count = 0;
+  wire::PublicationTime publication_time{};
 
   std::function<void(int cached_token_count)> on_admission;
   // Receives each new token and returns whether to generate another.
   std::function<bool(int output_position, const SampledToken&)> on_token;
+  // Optional. The client may see the first or the last token next, so gateways
+  // need the prefix cache's page changes now.
+  std::function<void()> on_pending_prefix;
   // The sequence has stopped, and its owner must release it. ResourceExhausted
   // means that it was refused or preempted.
   std::function<void(const absl::Status&)> on_failure;

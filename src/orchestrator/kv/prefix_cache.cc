@@ -114,7 +114,7 @@ void PrefixCache::Insert(TenantId tenant, std::span<const TokenId> tokens,
         pages[index]);
     if (index < hashes.size() && !parent->hash) {
       parent->hash = hashes[index];
-      page_changes_.push_back(hashes[index]);
+      RetainPageHash(hashes[index]);
     }
   }
   MarkPathUsed(parent, now);
@@ -141,12 +141,21 @@ void PrefixCache::EvictPagesUnusedSince(TimePoint time) {
   }
 }
 
+void PrefixCache::RetainPageHash(PageHash hash) {
+  if (++hash_reference_counts_[hash] == 1) page_changes_.push_back(hash);
+}
+
+void PrefixCache::ReleasePageHash(PageHash hash) {
+  if (--hash_reference_counts_[hash] > 0) return;
+  hash_reference_counts_.erase(hash);
+  page_changes_.push_back(hash | kPageRemovedBit);
+}
+
 std::vector<PageHash> PrefixCache::ListPageHashes() const {
   std::vector<PageHash> hashes;
-  for (const LruList* list : {&probation_, &protected_}) {
-    for (const Node* node : *list) {
-      if (node->hash) hashes.push_back(*node->hash);
-    }
+  hashes.reserve(hash_reference_counts_.size());
+  for (const auto& [hash, count] : hash_reference_counts_) {
+    hashes.push_back(hash);
   }
   return hashes;
 }
@@ -172,7 +181,7 @@ void PrefixCache::RemoveSubtree(Node* node) {
   while (!node->children.empty()) {
     RemoveSubtree(node->children.begin()->second.get());
   }
-  if (node->hash) page_changes_.push_back(*node->hash | kPageRemovedBit);
+  if (node->hash) ReleasePageHash(*node->hash);
   GetList(*node).erase(node->list_entry);
   (node->parent ? node->parent->children : roots_).erase(node->parent_entry);
 }

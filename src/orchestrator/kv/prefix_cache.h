@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "base/clock.h"
 #include "model/decoder.h"
 #include "orchestrator/kv/kv_page_pool.h"
@@ -51,6 +52,11 @@ class PrefixCache {
 
   int GetPageCount() const { return probation_.size() + protected_.size(); }
 
+  // A hash is reported to gateways while it is retained, as that of each cached
+  // page is.
+  void RetainPageHash(PageHash hash);
+  void ReleasePageHash(PageHash hash);
+
   std::vector<PageHash> ListPageHashes() const;
 
   // Returns the changes since the last call, as in wire::RoutingReport.
@@ -83,6 +89,7 @@ class PrefixCache {
   Children roots_;
   LruList probation_;
   LruList protected_;
+  absl::flat_hash_map<PageHash, int> hash_reference_counts_;
   std::vector<uint32_t> page_changes_;
 };
 

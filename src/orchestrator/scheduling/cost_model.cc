@@ -115,7 +115,9 @@ void CostModel::RecordLayer(Priority priority, const LayerSample& sample) {
 
 void CostModel::RecordSampling(int row_count, Duration task_time) {
   double& seconds = phases_.urgent.sampling_seconds;
-  seconds = std::lerp(seconds, ToSeconds(task_time) / row_count,
+  seconds = std::lerp(seconds,
+                      std::min(ToSeconds(task_time) / row_count,
+                               seconds + kMaxSampleExcessSeconds),
                       1 / kAveragedPassCounts.urgent);
 }
 

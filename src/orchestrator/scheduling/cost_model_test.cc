@@ -57,6 +57,15 @@ TEST_F(CostModelTest, BlockLoadsAndOneStallAreNotLoad) {
   EXPECT_NEAR(PredictPass(kTrainingLoad), pass_seconds, 0.002);
 }
 
+TEST_F(CostModelTest, PauseDuringSamplingIsNotLoad) {
+  TrainModel();
+  const double pass_seconds = PredictPass({1, 1000});
+
+  cost_model_.RecordSampling(/*row_count=*/1, std::chrono::seconds(1));
+
+  EXPECT_NEAR(PredictPass({1, 1000}), pass_seconds, 0.002);
+}
+
 TEST_F(CostModelTest, TracksHighQuantileOfPrefillErrors) {
   std::mt19937 random(1);
   for (int index = 0; index < 5000; ++index) {

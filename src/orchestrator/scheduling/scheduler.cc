@@ -36,6 +36,19 @@ void RemovePromptLoad(Sequence& sequence) {
       sequence.state == State::kPrefilling;
 }
 
+// Returns the positions that may be cached along with `output_token_count`
+// output tokens.
+size_t CountCacheablePositions(const Sequence& sequence,
+                               size_t output_token_count) {
+  const size_t position_count =
+      std::min(sequence.request.generation.prompt.size() + output_token_count,
+               sequence.tokens.size() - 1);
+  // A running sequence still writes to its last page.
+  return sequence.is_stopped()
+             ? position_count
+             : position_count - position_count % kKvPagePositionCount;
+}
+
 }  // namespace
 
 Scheduler::Scheduler(boost::asio::io_context& event_loop,
@@ -51,8 +64,12 @@ Scheduler::Scheduler(boost::asio::io_context& event_loop,
       reservations_(kv_cache,
                     std::bind_front(&Scheduler::PreemptSequence, this)),
       launch_timer_(event_loop),
+      deferral_timer_(event_loop),
       memory_timer_(event_loop, kMemoryCheckInterval,
-                    [this] { ReleaseUnusedMemory(); }),
+                    [this] {
+                      ReleaseUnusedMemory();
+                      ScheduleDeferredSequences();
+                    }),
       pipelines_{CreatePipeline(event_loop, Priority::kUrgent),
                  CreatePipeline(event_loop, Priority::kBackground)} {}
 
@@ -70,13 +87,24 @@ LayerPipeline Scheduler::CreatePipeline(boost::asio::io_context& event_loop,
 }
 
 std::shared_ptr<Sequence> Scheduler::StartSequence(SequenceRequest request) {
-  const TimePoint now = Clock::now();
   auto sequence = std::make_shared<Sequence>(std::move(request), kv_cache_);
-  sequence->arrival_time = now - sequence->request.wait_time;
-  sequence->deadline = prefill_planner_.ComputeDeadline(sequence->request, now);
   sequence->account = fair_queue_.GetAccount(sequence->request.tenant,
                                              sequence->request.tenant_weight);
+  if (!TryQueueSequence(sequence)) deferred_sequences_.push_back(sequence);
+  return sequence;
+}
+
+// The wait for a pending prefix does not count toward the deadline, so it
+// causes no refusal.
+bool Scheduler::TryQueueSequence(const std::shared_ptr<Sequence>& sequence) {
+  const TimePoint now = Clock::now();
   FindPrefix(*sequence, now);
+  if (!sequence->request.is_recovery &&
+      pending_prefixes_.ShouldWait(*sequence, now)) {
+    return false;
+  }
+  sequence->arrival_time = now - sequence->request.wait_time;
+  sequence->deadline = prefill_planner_.ComputeDeadline(sequence->request, now);
   sequence->prompt_load = sequence->GetUnscheduledLoad();
   sequence->account->prompt_load += sequence->prompt_load;
   const bool should_redirect =
@@ -85,7 +113,37 @@ std::shared_ptr<Sequence> Scheduler::StartSequence(SequenceRequest request) {
                    prefill_planner_.PredictPrefillTime(sequence->prompt_load));
   prefill_planner_.AddSequence(sequence, should_redirect);
   ScheduleLaunch(now);
-  return sequence;
+  return true;
+}
+
+// The plan must not change during a launch, which may release sequences.
+void Scheduler::ScheduleDeferredSequences() {
+  if (deferred_sequences_.empty()) return;
+  deferral_timer_.expires_at(Clock::now());
+  deferral_timer_.async_wait([this](boost::system::error_code error) {
+    if (error) return;
+    std::erase_if(deferred_sequences_, [this](const auto& sequence) {
+      return sequence->is_stopped() || TryQueueSequence(sequence);
+    });
+  });
+}
+
+void Scheduler::AddPendingPrefix(const std::shared_ptr<Sequence>& sequence) {
+  const SequenceRequest& request = sequence->request;
+  if (sequence->is_released ||
+      request.publication_time < (sequence->is_stopped()
+                                      ? wire::PUBLICATION_TIME_LAST_TOKEN
+                                      : wire::PUBLICATION_TIME_EVERY_TOKEN)) {
+    return;
+  }
+  const size_t output_count =
+      sequence->tokens.size() - request.generation.prompt.size();
+  pending_prefixes_.Add(sequence,
+                        CountCacheablePositions(*sequence, output_count));
+  if (request.on_pending_prefix &&
+      (output_count == 1 || sequence->is_stopped())) {
+    request.on_pending_prefix();
+  }
 }
 
 // Returns whether a new request would be launched within `slack`.
@@ -152,6 +210,7 @@ void Scheduler::FailSequence(Sequence& sequence, const absl::Status& status) {
 void Scheduler::ReleaseSequence(Sequence& sequence) {
   StopSequence(sequence);
   sequence.is_released = true;
+  ScheduleDeferredSequences();
 }
 
 void Scheduler::PreemptSequence(Sequence& sequence) {
@@ -173,15 +232,13 @@ void Scheduler::PublishPrefix(const Sequence& sequence,
   if (sequence.tokens.size() == prompt_length + request.known_tokens.size()) {
     return;
   }
-  size_t position_count =
-      std::min(prompt_length + output_token_count, sequence.tokens.size() - 1);
-  // A running sequence still writes to its last page.
-  if (!sequence.is_stopped()) {
-    position_count -= position_count % kKvPagePositionCount;
-  }
+  const size_t position_count =
+      CountCacheablePositions(sequence, output_token_count);
   kv_cache_.prefix_cache().Insert(
       request.tenant, std::span(sequence.tokens).first(position_count),
       sequence.page_table.pages(), Clock::now());
+  pending_prefixes_.RecordPublication(sequence, position_count);
+  ScheduleDeferredSequences();
 }
 
 SchedulerStatistics Scheduler::GetStatistics() const {
@@ -375,6 +432,7 @@ void Scheduler::CompletePass(Priority priority, const SegmentList& segments,
     } else {
       StopSequence(sequence);
     }
+    AddPendingPrefix(segment->sequence);
   }
   LaunchCohorts();
 }
@@ -390,6 +448,7 @@ void Scheduler::EnqueueDecode(const std::shared_ptr<Sequence>& sequence,
 void Scheduler::ReleaseUnusedMemory() {
   fair_queue_.RemoveIdleAccounts();
   reservations_.RemoveDestroyedSequences();
+  pending_prefixes_.RemoveDestroyedSequences();
   const TimePoint now = Clock::now();
   const bool is_idle = reservations_.load().empty() &&
                        now - last_activity_time_ >=

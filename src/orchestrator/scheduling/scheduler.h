@@ -2,6 +2,7 @@
 #define MOESERVE_ORCHESTRATOR_SCHEDULING_SCHEDULER_H_
 
 #include <memory>
+#include <vector>
 
 #include "base/timer.h"
 #include "orchestrator/admission/admission_policy.h"
@@ -9,6 +10,7 @@
 #include "orchestrator/execution/layer_pipeline.h"
 #include "orchestrator/kv/kv_cache.h"
 #include "orchestrator/scheduling/capacity_model.h"
+#include "orchestrator/scheduling/pending_prefixes.h"
 #include "orchestrator/scheduling/prefill_planner.h"
 #include "orchestrator/scheduling/scheduler_options.h"
 
@@ -49,8 +51,8 @@ class Scheduler {
             const SchedulerOptions& options);
   ~Scheduler() { executor_.Drain(); }  // Tasks use the cohorts.
 
-  // Queues `request`, which must be valid for the model, for admission. Its
-  // handlers never run inside this call.
+  // Queues `request`, which must be valid for the model, for admission, after
+  // any PendingPrefixes that it extends. Its handlers never run in this call.
   std::shared_ptr<Sequence> StartSequence(SequenceRequest request);
 
   // Stops `sequence` and its handlers. Its KV memory is freed with the last
@@ -77,6 +79,10 @@ class Scheduler {
  private:
   LayerPipeline CreatePipeline(boost::asio::io_context& event_loop,
                                Priority priority);
+  // Returns false if the sequence must wait for a pending prefix.
+  bool TryQueueSequence(const std::shared_ptr<Sequence>& sequence);
+  void ScheduleDeferredSequences();
+  void AddPendingPrefix(const std::shared_ptr<Sequence>& sequence);
   AdmissionPolicy MakeAdmissionPolicy() const;
   bool CanAdmit(const AdmissionPolicy& policy, const Sequence& sequence) const;
   bool HasCapacity(Duration slack) const;
@@ -110,11 +116,14 @@ class Scheduler {
   DecodePlanner decode_planner_{cost_model_, fair_queue_, options_};
   PrefillPlanner prefill_planner_{cost_model_, fair_queue_, decode_planner_,
                                   options_};
+  PendingPrefixes pending_prefixes_{kv_cache_.prefix_cache()};
+  std::vector<std::shared_ptr<Sequence>> deferred_sequences_;
   bool is_waiting_for_memory_ = false;  // The next request to admit is.
   TimePoint last_activity_time_;
   SchedulerStatistics statistics_;
   Timer launch_timer_;
   TimePoint launch_time_ = TimePoint::max();  // Of the pending timer.
+  Timer deferral_timer_;
   PeriodicTimer memory_timer_;
   ByPriority<LayerPipeline> pipelines_;
 };

@@ -65,6 +65,7 @@ class SchedulerTest : public testing::Test {
         .unpaced_token_count = request_.unpaced_token_count,
         .is_tenant_flooding = request_.is_tenant_flooding,
         .group_id = request_.group_id,
+        .publication_time = request_.publication_time,
         .on_admission = [](int /*cached_token_count*/) {},
         .on_token =
             [&stream](int position, const SampledToken& token) {
@@ -201,6 +202,56 @@ TEST_F(SchedulerTest, PrefixIsReusedOnlyAfterItIsPublished) {
   EXPECT_EQ(contained->sequence->cached_token_count, 127);
   ExpectReferenceTokens(*diverging);
   ExpectReferenceTokens(*contained);
+}
+
+TEST_F(SchedulerTest, ReportsPagesFromTheLastTokenOn) {
+  CreateScheduler(2);
+  request_.publication_time = wire::PUBLICATION_TIME_LAST_TOKEN;
+  const Stream* stream = StartStream(MakeRequest(126, 4));
+  RunUntil([&] { return stream->tokens.size() == 1; });
+  EXPECT_THAT(kv_cache_->prefix_cache().ListPageHashes(), testing::IsEmpty());
+
+  RunUntilIdle();
+
+  EXPECT_EQ(kv_cache_->prefix_cache().TakePageChanges(),
+            ComputePageHashes(request_.tenant, stream->sequence->tokens));
+  EXPECT_EQ(kv_cache_->prefix_cache().GetPageCount(), 0);
+  streams_.clear();
+  RunUntil([&] { return kv_cache_->prefix_cache().ListPageHashes().empty(); });
+}
+
+TEST_F(SchedulerTest, NextTurnWaitsForThePublicationOfItsPrefix) {
+  CreateScheduler(2);
+  request_.publication_time = wire::PUBLICATION_TIME_LAST_TOKEN;
+  GenerationRequest request = MakeRequest(100, 4);
+  const Stream* first = StartStream(request);
+  RunUntilIdle();
+  request.prompt = first->sequence->tokens;
+  const Stream* next_turn = StartStream(request);
+  event_loop_.poll();
+  EXPECT_TRUE(next_turn->sequence->is_waiting());
+
+  scheduler_->PublishPrefix(*first->sequence, 3);
+  RunUntilIdle();
+
+  EXPECT_EQ(next_turn->sequence->cached_token_count, 103);
+  ExpectReferenceTokens(*next_turn);
+}
+
+TEST_F(SchedulerTest, WaitForAPublicationThatNeverComesEnds) {
+  CreateScheduler(2);
+  request_.publication_time = wire::PUBLICATION_TIME_LAST_TOKEN;
+  const GenerationRequest request = MakeRequest(100, 4);
+  StartStream(request);
+  RunUntilIdle();
+  const TimePoint start_time = Clock::now();
+
+  const Stream* repeat = StartStream(request);
+  RunUntilIdle();
+
+  EXPECT_GE(Clock::now() - start_time, PendingPrefixes::kWaitTimeout);
+  EXPECT_EQ(repeat->sequence->cached_token_count, 0);
+  ExpectReferenceTokens(*repeat);
 }
 
 TEST_F(SchedulerTest, ProjectsSegmentInSeveralTasksIfArithmeticIsSlow) {

@@ -1,0 +1,26 @@
+# An immediate next turn paid again for its history
+
+**Found by** the clients tester and the core tester, both models.
+
+**How it showed.** The next non-streamed turn came on another connection, as with the Node SDK, and a commit took 5 ms: 18 of 20
+turns had no cached token. A stream's `[DONE]` could also reach its client before the orchestrator had published the prefix.
+
+**Cause.** A prefix is published after its bill is committed, but the client sees the token before that. Only a request on
+the same connection waited for the commit.
+
+**Fix.** The orchestrator tracks the positions that a client may have seen (`PendingPrefixes`). A request that extends them is
+deferred until they are published or their session ends, for at most 2 s. `StartSession.publication_time` says whether the gateway
+publishes after every token or only the last. A gateway of 0.6.0 does not set it, and nothing waits for its sessions.
+
+**Rejected.** Crediting the bill without the cache would bill fewer calls than were executed. Hidden nodes in the cache's trie
+needed eviction rules of their own.
+
+**A mistake on the way.** A replay at first also promised a publication after its first token, which bills nothing new. Requests
+with the same prefix then waited the whole 2 s after each failover. The simulation showed it.
+
+**Cost.** A next turn waits for the rest of one commit. In the simulation, with the field set (6 machines, 90 requests/s, six
+seeds), mean goodput per core was 111.0 against 109.7, and 99.02% of admitted requests were good against 99.06%. The simulated gateway
+has no ledger, and does not set the field. If it does, three simulation tests that pass narrowly on their one seed fail: both
+`KeepsGoodputUnderOverload` cases and the loss of the fastest worker. 0.6.0 meets the cluster case on only one of those six seeds.
+
+**Tests.** `test_next_turn.py`; `NextTurnWaitsForThePublicationOfItsPrefix` and `WaitForAPublicationThatNeverComesEnds` in `scheduler_test.cc`.

@@ -1,0 +1,51 @@
+#ifndef MOESERVE_ORCHESTRATOR_SCHEDULING_PENDING_PREFIXES_H_
+#define MOESERVE_ORCHESTRATOR_SCHEDULING_PENDING_PREFIXES_H_
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "orchestrator/execution/sequence.h"
+
+namespace moeserve {
+
+// The positions that a client may have seen, and that enter the prefix cache
+// once the ledger has billed them. The client's next request can arrive before
+// that. So their pages are reported as cached, and that request waits for them.
+class PendingPrefixes {
+ public:
+  // Bounds the wait for a client that acknowledges nothing, or a slow ledger.
+  static constexpr Duration kWaitTimeout = std::chrono::seconds(2);
+
+  explicit PendingPrefixes(PrefixCache& cache) : cache_(cache) {}
+
+  // Makes the first `position_count` positions of `sequence` pending.
+  void Add(const std::shared_ptr<Sequence>& sequence, size_t position_count);
+  void RecordPublication(const Sequence& sequence, size_t position_count);
+
+  // Returns whether pending positions would raise `waiting.cached_token_count`.
+  // Those of a sequence stop counting once requests have waited kWaitTimeout
+  // for its next publication.
+  bool ShouldWait(const Sequence& waiting, TimePoint now);
+
+  void RemoveDestroyedSequences();
+
+ private:
+  struct Entry {
+    std::weak_ptr<Sequence> sequence;  // Keeps the key from being reused.
+    size_t position_count = 0;
+    size_t published_count = 0;
+    std::vector<PageHash> page_hashes;  // Retained in `cache_`.
+    std::optional<TimePoint> wait_deadline;
+  };
+
+  void SetPageHashes(Entry& entry, std::vector<PageHash> page_hashes);
+
+  PrefixCache& cache_;
+  std::map<std::pair<TenantId, const Sequence*>, Entry> entries_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_ORCHESTRATOR_SCHEDULING_PENDING_PREFIXES_H_
