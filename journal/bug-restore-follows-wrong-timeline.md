@@ -12,6 +12,10 @@ target, which is the newest whose first commit precedes it, and a backup in that
 but no times, so `pg_waldump` reads that commit. A differential backup follows each restore; a full one would expire an older backup
 that the operator may need next.
 
+**A mistake in the first fix.** It passed the target on the command line. A promoted member's `postgresql.conf` has empty
+`recovery_target` settings, so no backup from after a failover could be restored to a time. The tester's script showed it; the new
+tests had restored only the first primary's backups to a time. The replay now removes those settings.
+
 **Tests.** `test_restore_branches.py`; `test_backup_sequences.py` compares seeded sequences with a model.
 
 **Cost.** One more differential backup for each restore.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.backups import run_backed_up_ledger
+from harness.backups import DATA_DIRECTORY, run_backed_up_ledger
 from harness.namespaces import can_create_hosts
 
 pytestmark = pytest.mark.skipif(not can_create_hosts(), reason="needs root and namespaces")
@@ -25,8 +25,14 @@ def test_restores_follow_the_timeline_of_their_target_and_keep_restrictions():
         # This normally precedes the new timeline's first backup.
         third_time = ledger.mark_time()
         ledger.wait_for_backups(3)
+        fourth_time = ledger.mark_time()  # Its backup has the settings of a promoted member.
 
-        ledger.restore(f"--time={second_time}")
+        ledger.archive_wal()
+        ledger.stop_for_restore()
+        ledger.run_restore(f"--time={fourth_time}")
+        ledger.hosts[0].run("rm", "-r", DATA_DIRECTORY)
+        ledger.run_restore(f"--time={second_time}")
+        ledger.start_restored_ledger()
         assert ledger.fetch_bills() == first_bills | second_bills
 
         ledger.restore(f"--time={third_time}")

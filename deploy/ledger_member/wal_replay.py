@@ -50,6 +50,13 @@ def restore_files(config: MemberConfig, backups: list[Backup], directory: Path) 
     raise RestoreError("no base backup for the target is readable")
 
 
+def remove_recovery_targets(directory: Path) -> None:
+    """Patroni leaves empty ones on a promoted member. PostgreSQL would count them as a second
+    target, since it reads them after its command line."""
+    for path in directory.glob("postgresql*.conf"):
+        path.write_bytes(re.sub(rb"(?m)^recovery_target.*\n", b"", path.read_bytes()))
+
+
 def prepare_replay(config: MemberConfig, archive: Archive, target_time: datetime.datetime | None,
                    directory: Path) -> tuple[Backup, Branch]:
     """Restores a base backup to `directory`. Returns it, and the branch to replay."""
@@ -71,6 +78,7 @@ def prepare_replay(config: MemberConfig, archive: Archive, target_time: datetime
     if branch.history.timeline > 1:
         (directory / "pg_wal" / format_history_file_name(branch.history.timeline)).write_text(
             branch.history.content)
+    remove_recovery_targets(directory)
     return backup, branch
 
 
