@@ -1,6 +1,7 @@
 """Tests that the ledger survives single failures, a full restart and a full disk."""
 
 import contextlib
+import re
 import subprocess
 
 import pytest
@@ -8,7 +9,8 @@ import pytest
 from harness.cluster import Cluster
 from harness.load import freeze_processes, kill_processes
 from harness.program import wait_until
-from harness.replicated_ledger import Load, kill_members, wait_for_replication
+from harness.replicated_ledger import (Load, check_ledger, complete_requests, kill_members,
+                                       wait_for_replication)
 
 
 def restart_with_disk(member, old_copy=None):
@@ -113,3 +115,23 @@ def test_a_full_disk_refuses_requests_and_loses_nothing(temporary_directory):
             (disk / "filler").unlink()
             load.wait_for_progress()
         load.check_ledger(cluster.make_client())
+
+
+def test_the_documented_steps_lower_max_connections(start_cluster):
+    cluster = start_cluster(ledger_replicas=3)
+    members = wait_for_replication(cluster)
+    command = ["patronictl", "-c", members[0].data_directory.parent / "patroni.yml"]
+
+    subprocess.run([*command, "edit-config", "--force", "--quiet", "-p", "max_connections=150"],
+                   check=True)
+    for member in members:
+        wait_until(lambda: "max_connections = '150'" in (
+            member.data_directory / "postgresql.conf").read_text(), "the new setting")
+    for member in members:
+        subprocess.run([*command, "restart", "--force", "moeserve", member.name], check=True)
+        wait_until(lambda: all(re.search(r"max_connections setting: +150\n", subprocess.getoutput(
+            f"{other.data_directory.parent}/bin/pg_controldata {other.data_directory}"))
+            for other in members), "the standbys to replay the change")
+
+    assert [member.run_sql("SHOW max_connections") for member in members] == ["150"] * 3
+    check_ledger(cluster.make_client(), complete_requests(cluster))

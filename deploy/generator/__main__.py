@@ -5,6 +5,7 @@ import json
 import os
 import sys
 from pathlib import Path
+from typing import Any
 
 from backup import add_backup
 from host_files import HostFiles
@@ -26,7 +27,7 @@ def build_host_files(host: Host, inventory: Inventory, secrets: SecretStore) -> 
     return files
 
 
-def list_health_targets(inventory: Inventory) -> list[dict[str, object]]:
+def list_health_targets(inventory: Inventory) -> list[dict[str, Any]]:
     """Returns every process's health URL, in the format of Prometheus's file_sd_configs."""
     entries = [(host, "ledger", f"http://{address}/health") for host, address
                in zip(inventory.get_hosts("ledger"), list_monitor_addresses(inventory))]
@@ -36,7 +37,22 @@ def list_health_targets(inventory: Inventory) -> list[dict[str, object]]:
             for host, role, url in entries]
 
 
+def check_ledger_hosts(inventory: Inventory, health_targets_file: Path) -> None:
+    """The election rule is safe only if all members have the same list of members."""
+    if not health_targets_file.exists():
+        return
+    previous, current = ({target["labels"]["machine"]: target["targets"] for target in targets
+                          if target["labels"]["role"] == "ledger"} for targets in (
+        json.loads(health_targets_file.read_text()), list_health_targets(inventory)))
+    if previous != current and any(urls in previous.values() for urls in current.values()):
+        raise InventoryError(
+            f"the ledger hosts must stay {', '.join(previous)}, with the same addresses; got "
+            f"{', '.join(current)}. For a new ledger, use a new --output-dir, with a copy of "
+            "secrets/ if you will restore a backup")
+
+
 def write_deployment(inventory: Inventory, output_directory: Path) -> None:
+    check_ledger_hosts(inventory, output_directory / "health-targets.json")
     secrets = SecretStore(output_directory / "secrets")
     files_by_name = {host.name: build_host_files(host, inventory, secrets)
                      for host in inventory.hosts}

@@ -7,14 +7,25 @@ although another member may have led meanwhile.
 import contextlib
 import json
 import logging
-import subprocess
+import signal
 import time
+
+import psutil  # type: ignore[import]
 
 from member_config import MemberConfig
 from observer import call_patroni
 from patroni_config import LEASE_SECONDS
+from progress import list_server_processes
 
 POLL_INTERVAL_SECONDS = 0.5
+
+
+def stop_server(config: MemberConfig) -> None:
+    """Requests an immediate shutdown. The postmaster writes to its disk before it signals its
+    children, so they are signaled directly."""
+    for process in list_server_processes(config):
+        with contextlib.suppress(psutil.Error):
+            process.send_signal(signal.SIGQUIT)
 
 
 def guard_lease(config: MemberConfig) -> None:
@@ -25,8 +36,7 @@ def guard_lease(config: MemberConfig) -> None:
         if expiry_time is not None and now > expiry_time:
             logging.warning("stopping the primary: Patroni has not reached etcd for %d s",
                             LEASE_SECONDS)
-            subprocess.run([config.postgres_directory / "pg_ctl", "stop", "--mode=immediate",
-                            "--no-wait", f"--pgdata={config.data_directory}"])
+            stop_server(config)
             expiry_time = None
         with contextlib.suppress(OSError, ValueError):
             status = json.loads(call_patroni(config, config.local_member, "GET", "/patroni"))

@@ -12,8 +12,10 @@ import time
 from admission import admit_standbys
 from api_encryption import should_encrypt_api
 from confirmed_position import publish_confirmed_positions
+from disk_guard import guard_disk
 from election_rule import State, WalPosition, has_diverged, may_create_ledger, should_leave_race
 from epoch import watch_epoch
+from etcd_leader import keep_etcd_leadership
 from lease_guard import guard_lease
 from member_config import MemberConfig, load_client_hosts
 from observer import (CAUGHT_UP_MARKER, Observation, Observer, call_patroni, find_primary,
@@ -117,6 +119,8 @@ def run_monitor(config: MemberConfig, patroni_pid: int) -> None:
     observer = Observer(config, POLL_INTERVAL_SECONDS)
     for target in (admit_standbys, guard_lease, publish_confirmed_positions, watch_epoch):
         threading.Thread(target=target, args=[config], daemon=True).start()
+    for function in (guard_disk, keep_etcd_leadership):
+        threading.Thread(target=function, args=[config, observer], daemon=True).start()
     monitor = Monitor(config, patroni_pid)
     threading.Thread(target=monitor.watch_api_encryption, daemon=True).start()
     threading.Thread(target=serve_status, args=[config, observer, lambda: monitor.clone_count],

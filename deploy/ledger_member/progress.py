@@ -13,15 +13,22 @@ from observer import Observation
 MAX_STALLED_POLL_COUNT = 80
 
 
-def find_startup_process(config: MemberConfig) -> tuple[int, str] | None:
-    """Returns its PID and the WAL segment that it replays, which is "" until the first one."""
+def list_server_processes(config: MemberConfig) -> list[psutil.Process]:
+    """Returns the postmaster, followed by its children."""
     with contextlib.suppress(OSError, ValueError, psutil.Error):
         pid = int((config.data_directory / "postmaster.pid").read_text().partition("\n")[0])
-        for process in psutil.Process(pid).children():
-            with contextlib.suppress(psutil.Error):
-                if match := re.search(r": startup\b.*?([0-9A-F]{16})?\s*$",
-                                      " ".join(process.cmdline())):
-                    return process.pid, match[1] or ""
+        if (postmaster := psutil.Process(pid)).name() == "postgres":  # The file may be stale.
+            return [postmaster, *postmaster.children()]
+    return []
+
+
+def find_startup_process(config: MemberConfig) -> tuple[int, str] | None:
+    """Returns its PID and the WAL segment that it replays, which is "" until the first one."""
+    for process in list_server_processes(config):
+        with contextlib.suppress(psutil.Error):
+            if match := re.search(r": startup\b.*?([0-9A-F]{16})?\s*$",
+                                  " ".join(process.cmdline())):
+                return process.pid, match[1] or ""
     return None
 
 

@@ -1,0 +1,20 @@
+# Packet loss on a standby's host demoted the primary
+
+Found by the replication tester, a model. A standby's host led etcd and lost 45% of its packets. In 2 of 15 trials the primary could not
+renew its lease, and the election then needed a report from the faulty host.
+
+## Cause and fix
+
+Every renewal passes through etcd's leader, which keeps its role as long as some heartbeats arrive. The primary's monitor now moves that
+leadership to its own host, so a standby's host is only ever a follower, which a quorum does not need. It waits for 5 s of good reads after an outage, since a
+transfer may delay a request. A host that turns lossy before the transfer can still cause the demotion.
+
+Patroni's `failsafe_mode` does not help: it needs an answer from every member, the lossy one included.
+
+My first version started that wait after any single failed read. The tester's script, which forces the leadership to the standby 2 s before
+each fault, then still caused a demotion in trial 38. One failed read is now tolerated.
+
+## Tests and cost
+
+`test_the_leadership_of_etcd_returns_to_the_host_of_the_primary`. The loss of the primary's host now always includes an election in etcd, which
+ends long before the lease.
