@@ -28,6 +28,9 @@ A dump can also be newer than its ledger, after a rollback. A key of the ledger 
 is kept only if it was created after the dump's last lease renewal and newest key. Ambiguous cases
 end as revoked or suspended, and the report shows them.
 
+Both inferences from a missing key proved wrong. The restore now uses
+[records of revocations](bug-restore-infers-revocations.md), and compares only for dumps from before 0.6.0.
+
 ## One transaction
 
 - `pg_restore --clean` drops only what the dump has, and leaves the objects of later migrations.

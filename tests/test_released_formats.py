@@ -17,6 +17,13 @@ from harness.replication import open_session
 RELEASE_DIRECTORIES = sorted((REPOSITORY_ROOT / "tests/releases").iterdir())
 
 
+def read_expected(release_directory):
+    expected = json.loads((release_directory / "expected.json").read_text())
+    # Up to 0.6.0, the requests of one second were listed by endpoint instead of newest first.
+    expected["account"]["requests"].sort(key=lambda request: request["id"][-32:], reverse=True)
+    return expected
+
+
 def separate_role_chunk(chat_events):
     """Before 0.5.0, the role and the prompt were in the chunk of position 0."""
     first = chat_events[0]
@@ -49,7 +56,7 @@ def restore_ledger(server_url, release_directory, url_file):
 
 @pytest.mark.parametrize("release_directory", RELEASE_DIRECTORIES, ids=lambda path: path.name)
 def test_released_data_opens_whole(release_directory, start_cluster, tmp_path):
-    expected = json.loads((release_directory / "expected.json").read_text())
+    expected = read_expected(release_directory)
     server = start_cluster().read_description()
     # The weights are too large to commit. Equal hashes make these the released files.
     assert hash_files(server["model_dir"]) == expected["model_files"]
@@ -92,7 +99,7 @@ def test_released_data_opens_whole(release_directory, start_cluster, tmp_path):
 
 @pytest.mark.parametrize("release_directory", RELEASE_DIRECTORIES, ids=lambda path: path.name)
 def test_released_backup_replaces_a_newer_ledger(release_directory, start_cluster):
-    expected = json.loads((release_directory / "expected.json").read_text())
+    expected = read_expected(release_directory)
     cluster = start_cluster(gateway_flag=RETENTION_FLAGS)
     cluster_flags = ["--cluster", cluster.description_file, "--json"]
     dump_file = release_directory / "ledger.dump"

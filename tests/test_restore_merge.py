@@ -212,6 +212,25 @@ def test_final_periods_do_not_change(start_cluster, dump_file, is_old):
         assert ledger.count_requests() == 3
 
 
+def test_usage_that_a_final_period_lacks_becomes_an_adjustment(start_cluster, tmp_path):
+    cluster = start_cluster()
+    ledger = get_ledger(cluster)
+    ledger.run_command("backup", tmp_path / "older")
+    complete_request(cluster.make_client())
+    ledger.run_command("backup", tmp_path / "newer")
+    [total] = ledger.read_report("usage", "--tenant=tenant-0")
+    ledger.run_command("restore", tmp_path / "older")
+    end_time = int(time.time()) + 1
+    ledger.run_sql(f"UPDATE usage_detail SET final_time = {end_time}")
+    final_usage = ledger.read_report("usage", f"--end={end_time}")
+
+    for _ in range(2):
+        ledger.run_command("restore", tmp_path / "newer")
+        assert ledger.read_report("usage", f"--end={end_time}") == final_usage
+        assert ledger.read_report("usage", "--tenant=tenant-0") == \
+            [total | {"adjustment_expert_calls": total["expert_calls"]}]
+
+
 def test_a_final_request_that_runs_in_the_dump_is_billed_once(start_cluster, dump_file):
     cluster = start_cluster()
     ledger, client = get_ledger(cluster), cluster.make_client()

@@ -21,6 +21,21 @@ def test_key_is_returned_only_on_creation(admin):
     assert_error(admin.request("PUT", path, {"max_stream": 1}), 400, "max_stream")
 
 
+def test_state_is_accepted_only_beside_suspended(admin):
+    path = "/admin/tenants/stateful"
+    admin.request("PUT", path).parse_json(201)
+    assert_error(admin.request("PUT", path, {"state": "suspended"}), 400, "state")
+    settings = admin.get_json(path) | {"suspended": True}
+    assert admin.request("PUT", path, settings).parse_json()["state"] == "suspended"
+
+
+@pytest.mark.parametrize("method, path, parameter", [
+    ("GET", "", "state"), ("PUT", "/tenant-1", "suspended"), ("DELETE", "/tenant-1", "key_id"),
+    ("GET", "/tenant-1/keys", "revoked"), ("POST", "/tenant-1/keys", "revoke_others")])
+def test_unknown_query_parameter_is_refused(admin, method, path, parameter):
+    assert_error(admin.request(method, f"/admin/tenants{path}?{parameter}=true"), 400, parameter)
+
+
 @pytest.mark.sanitizer
 def test_keys_can_be_added_rotated_and_revoked(cluster, admin):
     original = cluster.create_tenant("rotating")

@@ -1,8 +1,11 @@
-"""`moeserve tenant import` with the output of `tenant list`, and with an output that fails."""
+"""`moeserve tenant import` with an exported list, a failing output, and a concurrent revocation."""
 
 import subprocess
 
-from harness.program import BINARY
+import pytest
+
+from harness.program import BINARY, wait_until
+from harness.replication import open_session
 
 
 def test_an_exported_list_restores_every_setting(create_ledger, tmp_path):
@@ -36,3 +39,22 @@ def test_an_import_that_cannot_print_its_keys_changes_nothing(create_ledger, tmp
     assert ledger.read_report("tenant", "list") == []
     assert [bool(row["api_key"]) for row in ledger.read_report("tenant", "import", csv_file)] == \
         [True, True]
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired,
+                   reason="one lock orders all changes of tenants and keys")
+def test_a_revocation_does_not_wait_for_an_import(request, create_ledger, tmp_path):
+    ledger = create_ledger("target")
+    ledger.run_command("tenant", "create", "acme")
+    csv_file = tmp_path / "tenants.csv"
+    csv_file.write_text("name,monthly_expert_calls\nglobex,5\n")
+    url_flag = f"--ledger-url-file={ledger.url_file}"
+    with open_session(ledger.url) as blocker:
+        blocker.run_sql("BEGIN; LOCK usage_rollups")  # Pauses the import at its cap.
+        importer = subprocess.Popen([BINARY, "tenant", "import", csv_file, url_flag])
+        request.addfinalizer(importer.wait)
+        wait_until(lambda: blocker.run_sql(
+            "SELECT pid FROM pg_locks WHERE relation = 'usage_rollups'::regclass AND NOT granted"),
+            "the import's transaction")
+
+        subprocess.run([BINARY, "tenant", "rotate-key", "acme", url_flag], check=True, timeout=5)

@@ -192,6 +192,32 @@ def test_startup_errors_name_their_cause(temporary_directory):
     assert "--ledger-replicas must be 1" in run_up("--port=0", "--ledger-replicas=3")
 
 
+def test_a_rotated_key_hides_no_other_tenant(start_cluster):
+    cluster = start_cluster(tenants=5)
+    tenants = cluster.read_description()["tenants"]
+    run_moeserve("tenant", "rotate-key", "tenant-3", "--cluster", cluster.description_file)
+    cluster.stop()
+
+    cluster.command = Cluster(cluster.directory, tenants=2).command
+    cluster.start()
+
+    assert cluster.read_description()["tenants"] == tenants[:3] + tenants[4:]
+
+
+@pytest.mark.parametrize("arguments", [
+    ["rotate-key"], ["suspend"], ["update", "--monthly-expert-calls=0"]])
+def test_demo_keeps_serving_if_its_tenant_is_refused(start_cluster, arguments):
+    cluster = start_cluster(demo=True)
+    wait_until(lambda: "Serving until" in cluster.read_logs(), "the end of the demo")
+    run_moeserve("tenant", *arguments, "tenant-0", "--cluster", cluster.description_file)
+    cluster.stop()
+
+    cluster.start()
+
+    wait_until(lambda: "The sample is skipped" in cluster.read_logs(), "the end of the demo")
+    assert cluster.make_client(tenant=1).complete(BODY).status == 200
+
+
 def test_demo_checks_a_sample_and_prints_a_working_command(start_cluster):
     cluster = start_cluster(demo=True)
     wait_until(lambda: "Serving until" in cluster.read_logs(), "the end of the demo")

@@ -13,6 +13,8 @@
 namespace moeserve {
 namespace {
 
+constexpr Duration kTenantTimeout = std::chrono::minutes(1);
+
 struct UsageFlags {
   AdminFlags admin;
   std::vector<std::string> tenant_names;
@@ -24,12 +26,14 @@ absl::Status PrintUsage(const UsageFlags& flags) {
   ASSIGN_OR_RETURN(postgres::Connection connection, flags.admin.Connect());
   ASSIGN_OR_RETURN(const TenantDirectory directory, ReadTenants(connection));
   for (const std::string& name : flags.tenant_names) {
+    connection.set_deadline(Clock::now() + kTenantTimeout);
     RETURN_IF_ERROR(ReadTenant(connection, name).status());
   }
   std::vector<TenantUsage> tenants;
   for (const Tenant& tenant : directory.tenants()) {
     if (flags.tenant_names.empty() ||
         std::ranges::count(flags.tenant_names, tenant.name) > 0) {
+      connection.set_deadline(Clock::now() + kTenantTimeout);
       ASSIGN_OR_RETURN(const PeriodUsage usage,
                        ReadUsage(connection, tenant.id, flags.period));
       tenants.push_back({tenant.name, usage});

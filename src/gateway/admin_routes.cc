@@ -65,6 +65,11 @@ absl::Status HandlePutTenant(Ledger& ledger, const HttpCall& call) {
   for (const auto& [name, value] : fields) {
     RETURN_IF_ERROR(ApplyField(name, value, update));
   }
+  const json::value* state = fields.if_contains("state");
+  if (state != nullptr && !state->is_null() && !update.is_suspended) {
+    return MakeValueError("state", "omitted, as it is read-only; set suspended",
+                          *state);
+  }
   ledger.PutTenant(std::move(update),
                    MakeLedgerCallback(call, [](const PutTenantResult& result) {
                      json::object body = ConvertTenantToJson(result.tenant);
@@ -124,8 +129,6 @@ absl::Status HandleDeleteTenant(Ledger& ledger, const HttpCall& call) {
 absl::Status HandleListRequests(BodyWorker& worker, Ledger& ledger,
                                 const HttpCall& call) {
   ASSIGN_OR_RETURN(const Tenant tenant, FindTenant(ledger, call));
-  RETURN_IF_ERROR(call.RejectOtherParameters(
-      {"start_time", "end_time", "after", "limit", "format", "key_id"}));
   return SendRequestListing(worker, ledger, tenant.id, call);
 }
 
@@ -185,18 +188,26 @@ absl::Status HandleRevokeKey(Ledger& ledger, const HttpCall& call) {
 }  // namespace
 
 void AddTenantAdminRoutes(Router& router, Ledger& ledger, BodyWorker& worker) {
-  const auto add_route = [&](const char* method, const char* pattern,
-                             auto handler) {
-    router.AddRoute(method, pattern, Router::Access::kAdmin,
-                    std::bind_front(handler, std::ref(ledger)));
-  };
+  const auto add_route =
+      [&](const char* method, const char* pattern, auto handler,
+          const std::vector<std::string>& parameter_names = {}) {
+        router.AddRoute(
+            method, pattern, Router::Access::kAdmin,
+            [&ledger, handler,
+             parameter_names](const HttpCall& call) -> absl::Status {
+              RETURN_IF_ERROR(call.RejectOtherParameters(parameter_names));
+              return handler(ledger, call);
+            });
+      };
   add_route("GET", "/admin/tenants", HandleListTenants);
   add_route("GET", "/admin/tenants/*", HandleGetTenant);
   add_route("PUT", "/admin/tenants/*", HandlePutTenant);
   add_route("DELETE", "/admin/tenants/*", HandleDeleteTenant);
   add_route("GET", "/admin/tenants/*/requests",
-            std::bind_front(HandleListRequests, std::ref(worker)));
-  add_route("GET", "/admin/tenants/*/keys", HandleListKeys);
+            std::bind_front(HandleListRequests, std::ref(worker)),
+            {"start_time", "end_time", "after", "limit", "format", "key_id"});
+  add_route("GET", "/admin/tenants/*/keys", HandleListKeys,
+            {"include_revoked"});
   add_route("POST", "/admin/tenants/*/keys", HandleCreateKey);
   add_route("DELETE", "/admin/tenants/*/keys/*", HandleRevokeKey);
 }

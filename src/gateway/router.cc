@@ -69,8 +69,10 @@ absl::Status HttpCall::RejectOtherParameters(
     if (std::ranges::count(names, name) > 0) continue;
     return MakeParameterError(
         EscapeText(name),
-        fmt::format("a query parameter must be one of {}; got {}",
-                    absl::StrJoin(names, ", "), QuoteText(name)),
+        names.empty()
+            ? "this endpoint takes no query parameter; got " + QuoteText(name)
+            : fmt::format("a query parameter must be one of {}; got {}",
+                          absl::StrJoin(names, ", "), QuoteText(name)),
         "unsupported_parameter");
   }
   return absl::OkStatus();

@@ -3,46 +3,48 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <boost/tokenizer.hpp>
 #include <cmath>
+#include <cstdint>
 #include <regex>
+#include <utility>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_replace.h"
-#include "absl/strings/str_split.h"
-#include "base/status_macros.h"
 
 namespace moeserve {
 namespace {
 
 constexpr size_t kMaxNumberLength = 40;
 
-// Splits at the line breaks outside quotes. No-break spaces become spaces.
-absl::StatusOr<std::vector<std::string>> SplitRecords(const std::string& text) {
-  const std::vector<std::string> lines = absl::StrSplit(
-      absl::StrReplaceAll(
-          text,
-          {{"\r\n", "\n"}, {"\r", "\n"}, {"\u00a0", " "}, {"\u202f", " "}}),
-      '\n');
-  std::vector<std::string> records;
-  bool is_quoted = false;
-  for (const std::string& line : lines) {
-    if (!is_quoted) records.emplace_back();
-    records.back() += line + '\n';
-    is_quoted ^= std::ranges::count(line, '"') % 2 == 1;
-  }
-  if (is_quoted) return MakeRowError(records.size(), "a quote is not closed");
-  return records;
-}
+struct Records {
+  std::vector<Cells> rows;
+  bool has_open_quote = false;
+};
 
-Cells SplitCells(const std::string& record, const std::string& delimiter) {
-  using Separator = boost::escaped_list_separator<char>;
+// `text` ends each line with LF. Only a quote at the start of a cell opens a
+// quoted section.
+Records SplitRecords(const std::string& text, char delimiter) {
+  Records records;
   Cells cells;
-  for (const std::string& cell :
-       boost::tokenizer<Separator>(record, Separator("", delimiter, "\"")))
-    cells.emplace_back(absl::StripAsciiWhitespace(cell));
-  return cells;
+  std::string cell;
+  for (size_t index = 0; index < text.size(); ++index) {
+    const char character = text[index];
+    if (records.has_open_quote) {
+      records.has_open_quote = character != '"' || text[index + 1] == '"';
+      if (records.has_open_quote) cell += character;
+      if (records.has_open_quote && character == '"') ++index;
+    } else if (character == delimiter || character == '\n') {
+      cells.emplace_back(absl::StripAsciiWhitespace(cell));
+      cell.clear();
+      if (character == '\n') records.rows.push_back(std::exchange(cells, {}));
+    } else if (character == '"' && cell.empty()) {
+      records.has_open_quote = true;
+    } else if (!cell.empty() || !absl::ascii_isspace(character)) {
+      cell += character;
+    }
+  }
+  return records;
 }
 
 }  // namespace
@@ -55,20 +57,31 @@ std::string NormalizeColumnName(std::string name) {
 
 absl::StatusOr<CsvTable> ParseCsvTable(const std::string& text,
                                        const std::string& key_column) {
-  ASSIGN_OR_RETURN(const auto records, SplitRecords(text));
-  for (size_t index = 0; index < records.size(); ++index) {
-    for (const char* delimiter : {",", ";", "\t"}) {
-      CsvTable table{index + 1, SplitCells(records[index], delimiter)};
-      std::ranges::transform(table.columns, table.columns.begin(),
-                             NormalizeColumnName);
-      if (std::ranges::count(table.columns, key_column) == 0) continue;
-      while (++index < records.size())
-        table.rows.push_back(SplitCells(records[index], delimiter));
-      return table;
+  const std::string lines =
+      absl::StrReplaceAll(
+          text,
+          {{"\r\n", "\n"}, {"\r", "\n"}, {"\u00a0", " "}, {"\u202f", " "}}) +
+      '\n';
+  absl::StatusOr<CsvTable> table = absl::InvalidArgumentError(fmt::format(
+      "the file must have a header row with a column \"{}\"", key_column));
+  // The delimiter is the one that gives the earliest header.
+  size_t header_index = SIZE_MAX;
+  for (const char delimiter : {',', ';', '\t'}) {
+    Records records = SplitRecords(lines, delimiter);
+    std::vector<Cells>& rows = records.rows;
+    for (size_t index = 0; index < std::min(rows.size(), header_index);
+         ++index) {
+      Cells& columns = rows[index];
+      std::ranges::transform(columns, columns.begin(), NormalizeColumnName);
+      if (std::ranges::count(columns, key_column) == 0) continue;
+      header_index = index;
+      table =
+          CsvTable{index + 1, columns, {rows.begin() + index + 1, rows.end()}};
+      if (records.has_open_quote)
+        table = MakeRowError(rows.size() + 1, "a quote is not closed");
     }
   }
-  return absl::InvalidArgumentError(fmt::format(
-      "the file must have a header row with a column \"{}\"", key_column));
+  return table;
 }
 
 double ParseCellNumber(const std::string& text, char decimal_separator) {

@@ -138,12 +138,13 @@ constexpr const char* kMergeKeys = R"(
 )";
 
 // The periods that have become final since the dump keep the ledger's usage,
-// and their requests its records and adjustments. Only what the ledger lacks
-// comes from the dump.
+// and their requests its records and adjustments. Only a dump of another
+// ledger can add usage to them.
 constexpr const char* kKeepFinalPeriods = R"(
   DO $$
   DECLARE
     ledger previous.usage_detail := (SELECT detail FROM previous.usage_detail AS detail);
+    is_same_ledger boolean := (SELECT dump.is_same_ledger FROM dump);
     dump_final_time bigint := (SELECT final_time FROM usage_detail);
     -- Before ledger.start_time, the usage has a resolution of 900 seconds.
     end_time bigint := greatest(ledger.final_time, least(
@@ -151,28 +152,34 @@ constexpr const char* kKeepFinalPeriods = R"(
   BEGIN
     IF ledger.final_time <= dump_final_time THEN RETURN; END IF;
 
+    DELETE FROM usage_adjustments WHERE is_same_ledger
+      AND start_time >= dump_final_time AND start_time < end_time;
     CREATE TEMPORARY TABLE kept_adjustments AS
       SELECT * FROM previous.usage_adjustments
       WHERE created_time < end_time AND start_time >= dump_final_time
       EXCEPT ALL TABLE usage_adjustments;
     INSERT INTO usage_adjustments TABLE kept_adjustments;
-    WITH deltas AS (
+    CREATE TEMPORARY TABLE differences AS
       SELECT tenant_id, start_time,
-             kept.requests - coalesce(dumped.requests, 0) AS requests,
-             kept.prompt_tokens - coalesce(dumped.prompt_tokens, 0) AS prompt_tokens,
-             kept.cached_tokens - coalesce(dumped.cached_tokens, 0) AS cached_tokens,
-             kept.completion_tokens - coalesce(dumped.completion_tokens, 0)
-               AS completion_tokens,
-             kept.expert_calls - coalesce(dumped.expert_calls, 0) AS expert_calls
+             coalesce(kept.requests, 0) - coalesce(dumped.requests, 0) AS requests,
+             coalesce(kept.prompt_tokens, 0) - coalesce(dumped.prompt_tokens, 0)
+               AS prompt_tokens,
+             coalesce(kept.cached_tokens, 0) - coalesce(dumped.cached_tokens, 0)
+               AS cached_tokens,
+             coalesce(kept.completion_tokens, 0)
+               - coalesce(dumped.completion_tokens, 0) AS completion_tokens,
+             coalesce(kept.expert_calls, 0) - coalesce(dumped.expert_calls, 0)
+               AS expert_calls
       FROM previous.usage_rollups AS kept
-        LEFT JOIN usage_rollups AS dumped USING (tenant_id, span_seconds, start_time)
+        FULL JOIN usage_rollups AS dumped USING (tenant_id, span_seconds, start_time)
       WHERE span_seconds = CASE WHEN start_time < ledger.start_time THEN 900 ELSE 1 END
         AND start_time + span_seconds > dump_final_time AND start_time < end_time
-      UNION ALL
+        AND (is_same_ledger OR kept.requests IS NOT NULL);
+    INSERT INTO usage_deltas
+      TABLE differences UNION ALL
       SELECT tenant_id, start_time, requests, prompt_tokens, cached_tokens,
              completion_tokens, expert_calls
-      FROM kept_adjustments WHERE start_time >= end_time)
-    INSERT INTO usage_deltas SELECT * FROM deltas;
+      FROM kept_adjustments WHERE start_time >= end_time;
     -- Posts each delta at its start_time.
     UPDATE usage_detail SET final_time = 0;
     DELETE FROM capped_months;
@@ -180,6 +187,16 @@ constexpr const char* kKeepFinalPeriods = R"(
     INSERT INTO capped_months TABLE previous.capped_months;
     UPDATE usage_detail SET final_time = ledger.final_time,
       start_time = greatest(start_time, ledger.start_time);
+    -- What the ledger has billed in no period becomes an adjustment.
+    INSERT INTO usage_deltas
+      SELECT tenant_id, start_time, -sum(requests), -sum(prompt_tokens),
+             -sum(cached_tokens), -sum(completion_tokens), -sum(expert_calls)
+      FROM (TABLE differences UNION ALL
+            SELECT tenant_id, round_period_bound(created_time), requests,
+                   prompt_tokens, cached_tokens, completion_tokens, expert_calls
+            FROM kept_adjustments) AS parts
+      GROUP BY tenant_id, start_time
+      HAVING sum(requests) < 0 AND sum(expert_calls) <= 0;
 
     CREATE TEMPORARY TABLE kept_ids AS SELECT id FROM (
       (SELECT id, status, billed_tokens FROM previous.requests

@@ -28,6 +28,14 @@ TEST(TenantCsvTest, ReadsSpreadsheetVariants) {
   }
 }
 
+TEST(TenantCsvTest, QuoteInsideACellHidesNoRow) {
+  ASSERT_OK_AND_ASSIGN(
+      const auto updates,
+      ParseTenantCsv("name\tnotes\na\t27\" screens\nb\t\nc\t32\" screens\n",
+                     {{"notes"}}));
+  EXPECT_EQ(updates, (std::vector<TenantUpdate>{{"a"}, {"b"}, {"c"}}));
+}
+
 TEST(TenantCsvTest, DecimalSeparatorResolvesAnAmbiguousNumber) {
   const std::string text = "name;max_streams\na;1.000";
   EXPECT_EQ(ParseTenantCsv(text, {{}, '.'}).value()[0].max_streams, 1);

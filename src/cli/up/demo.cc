@@ -19,10 +19,11 @@ namespace {
 
 constexpr const char* kPrompt = "Once upon a time";
 
-// Prints each token as it arrives. Throws if the connection fails.
-bench::RequestRecord StreamCompletion(const Deployment& cluster,
-                                      const std::string& body,
-                                      const Tokenizer& tokenizer) {
+// Prints each token as it arrives. Throws if the connection fails. Returns
+// PermissionDenied if the tenant's key, state or limits refuse the request.
+absl::StatusOr<bench::RequestRecord> StreamCompletion(
+    const Deployment& cluster, const std::string& body,
+    const Tokenizer& tokenizer) {
   boost::asio::io_context io_context;
   boost::asio::ip::tcp::socket socket(io_context);
   boost::asio::connect(socket, cluster.servers[0].endpoints);
@@ -43,6 +44,11 @@ bench::RequestRecord StreamCompletion(const Deployment& cluster,
       std::cout << tokenizer.GetBytes(record.tokens[printed_count++])
                 << std::flush;
     }
+  }
+  if (response.result() == http::status::unauthorized ||
+      response.result() == http::status::forbidden ||
+      response.result() == http::status::too_many_requests) {
+    return absl::PermissionDeniedError(response.body());
   }
   if (response.result() != http::status::ok) record.error = response.body();
   return record;
@@ -87,7 +93,16 @@ absl::Status RunDemo(const std::filesystem::path& cluster_file) {
   std::cout << "\nSample completion (the weights are random):\n\n  " << kPrompt;
   bench::RequestRecord record;
   try {
-    record = StreamCompletion(cluster, body, tokenizer);
+    auto result = StreamCompletion(cluster, body, tokenizer);
+    if (!result.ok()) {
+      std::cout << "\n\nThe sample is skipped, because "
+                << cluster.tenants[0].name
+                << " was refused: " << result.status().message()
+                << "\n\nServing until Ctrl-C.\n"
+                << std::flush;
+      return absl::OkStatus();
+    }
+    record = *std::move(result);
   } catch (const boost::system::system_error& error) {
     record.error = error.code().message();
   }

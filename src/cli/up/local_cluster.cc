@@ -68,8 +68,10 @@ absl::StatusOr<json::array> PrepareTenants(const std::string& ledger_url,
         "sk-" +
         absl::BytesToHexString(ComputeHmacSha256(key_seed, name).substr(0, 24));
     if (existing.FindByApiKey(api_key) == nullptr) {
-      if (index >= min_count) return tenants;
-      if (existing.FindByName(name) != nullptr) {
+      const bool has_tenant = existing.FindByName(name) != nullptr;
+      if (index >= min_count && !has_tenant) return tenants;
+      if (index >= min_count) continue;
+      if (has_tenant) {
         spdlog::warn("the key of {} in cluster.json is not valid", name);
       } else {
         RETURN_IF_ERROR(

@@ -1,10 +1,12 @@
 #include <fmt/format.h>
 
+#include <array>
 #include <ctime>
 #include <random>
 #include <thread>
 
 #include "storage/ledger/ledger_fixture_testing.h"
+#include "storage/ledger/open_transaction_testing.h"
 #include "storage/ledger/request_store.h"
 #include "storage/ledger/schema.h"
 #include "storage/ledger/schema_testing.h"
@@ -93,6 +95,41 @@ TEST_F(ArchiveTest, ListingsAreUnchangedByArchiving) {
     EXPECT_EQ(ListIds({now_ - 2 * kDaySeconds, now_ - kDaySeconds}).size(), 12);
     FinishMaintenance();
   }
+}
+
+TEST_F(ArchiveTest, ListingsAreNewestFirstWithinASecond) {
+  constexpr std::array kPrefixes = {"resp-", "cmpl-", "chatcmpl-"};
+  std::vector<std::string> ids;
+  for (int index = 0; index < 20; ++index) {
+    AcceptItem item{MakeRequest()};
+    item.created_time = now_ - kDaySeconds;
+    item.id = fmt::format("{}{:012x}{:020x}", kPrefixes[index % 3],
+                          item.created_time * 1000 + index, random_());
+    ASSERT_OK(AcceptRequests(/*lease_id=*/1, *connection_, {&item, 1}));
+    ReportTokens(*connection_, item.id, 3);
+    ids.insert(ids.begin(), item.id);
+  }
+
+  for (const int expected_archived_count : {0, 20}) {
+    EXPECT_EQ(CountArchivedRows(), expected_archived_count);
+    EXPECT_EQ(ListIds(), ids);
+    FinishMaintenance();
+  }
+}
+
+TEST_F(ArchiveTest, BacklogOfAnotherGatewayIsNotSkipped) {
+  AddRequest(3600);
+  ASSERT_OK(connection_->Execute(
+      "UPDATE streams SET ended_at = ended_at - interval '1 hour'"));
+  OpenTransaction other_gateway(
+      options_.url,
+      "SELECT pg_advisory_xact_lock(hashtext('moeserve maintenance'))");
+  FinishMaintenance();
+  other_gateway.Commit();
+
+  FinishMaintenance();
+
+  EXPECT_EQ(CountArchivedRows(), 1);
 }
 
 TEST_F(ArchiveTest, OnlyItsTenantFindsAnArchivedRequest) {
@@ -219,14 +256,27 @@ TEST_F(ArchiveTest, PageReadsFewRowsOfALargePartition) {
     INSERT INTO archived_requests
       SELECT 1, {0} + n / 4, 0, 0, 0, 0, 0, 0, 0, n, n % 100, 'completed'
       FROM generate_series(1, 20000) AS n;
-    SELECT count(*) FROM list_requests(1, NULL, 0, {1}, '', 10);
-    SELECT count(*) FROM list_requests(1, '7', 0, {1}, '', 10);
+    SELECT count(*) FROM list_newest_requests(1, NULL, 0, {1}, '', 10);
+    SELECT count(*) FROM list_newest_requests(1, '7', 0, {1}, '', 10);
     SELECT seq_tup_read + idx_tup_fetch AS row_count INTO reads
       FROM pg_stat_xact_user_tables WHERE relname = format_partition_name({0}))",
                                                    midnight, now_)));
 
   EXPECT_THAT(QueryInteger("SELECT row_count FROM reads"),
               testing::AllOf(testing::Ge(20), testing::Le(100)));
+}
+
+TEST_F(ArchiveTest, PageReadsFewOfManyRecentRequests) {
+  ASSERT_OK(connection_->ExecuteScript(R"(
+    INSERT INTO requests
+      SELECT n, 1, n / 4, 0, 0, 1, 0, 0, 96, 1, 'completed', NULL, NULL, NULL, ''
+      FROM generate_series(1, 20000) AS n;
+    SELECT count(*) FROM list_newest_requests(1, NULL, 0, 10000, '', 10);
+    SELECT seq_tup_read + idx_tup_fetch AS row_count INTO reads
+      FROM pg_stat_xact_user_tables WHERE relname = 'requests')"));
+
+  EXPECT_THAT(QueryInteger("SELECT row_count FROM reads"),
+              testing::AllOf(testing::Ge(10), testing::Le(50)));
 }
 
 TEST_F(ArchiveTest, RowsOfSchema11AreArchivedOnceNoOldGatewayRuns) {

@@ -391,9 +391,10 @@ absl::StatusOr<RequestPage> ReadRequestPage(Connection& connection,
   }
   constexpr const char* kStatement = R"(
     SELECT result.*, key_id
-    FROM list_requests($1, nullif(lower($2), ''), $3, $4, $5, $6) AS request,
+    FROM list_newest_requests($1, nullif(lower($2), ''), $3, $4, $5, $6)
+           AS request,
          build_request_result(0, request, NULL, NULL, NULL, NULL) AS result
-    ORDER BY request.created_time DESC, request.id DESC)";
+    ORDER BY request.created_time DESC, get_id_suffix(request.id) DESC)";
   Parameters parameters;
   parameters.Add(query.tenant_id)
       .Add(query.key_id)

@@ -3,6 +3,8 @@
 #include <future>
 
 #include "storage/ledger/ledger_fixture_testing.h"
+#include "storage/ledger/open_transaction_testing.h"
+#include "storage/ledger/schema_testing.h"
 
 namespace moeserve {
 namespace {
@@ -19,6 +21,28 @@ TEST_F(SchemaTest, ConcurrentNodesMigrateOnce) {
   }
   for (auto& result : results) EXPECT_OK(result.get());
   EXPECT_EQ(QueryInteger("SELECT count(*) FROM leadership"), 1);
+}
+
+TEST_F(SchemaTest, MigrationThatWaitsForADumpBlocksNoRequest) {
+  ASSERT_OK_AND_ASSIGN(options_.url, postgres_->CreateDatabase());
+  ASSERT_OK_AND_ASSIGN(auto old_connection,
+                       CreateLedgerAtVersion(options_.url, 11));
+  OpenTransaction dump(options_.url,
+                       "LOCK migrations, requests IN ACCESS SHARE MODE");
+  auto migration = std::async(
+      std::launch::async, [this] { return OpenLedger(options_.url).status(); });
+  ASSERT_TRUE(RunUntil([&] {
+    const auto waiters = old_connection.Execute(
+        "SELECT pid FROM pg_stat_activity WHERE datname = current_database() "
+        "AND wait_event IN ('relation', 'PgSleep')");
+    return waiters.value().GetRowCount() > 0;
+  }));
+
+  old_connection.set_deadline(Clock::now() + std::chrono::seconds(20));
+  EXPECT_OK(AcceptWithoutKeyId(old_connection, "cmpl-1", 1, 1));
+
+  dump.Commit();
+  EXPECT_OK(migration.get());
 }
 
 TEST_F(SchemaTest, RefusesANewerSchema) {

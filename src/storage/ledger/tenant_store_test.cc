@@ -180,6 +180,19 @@ TEST_F(TenantStoreTest, ImportChangesNothingIfANewNameIsTakenWhileItWaits) {
   EXPECT_EQ(QueryInteger("SELECT count(*) FROM api_keys"), 2);
 }
 
+TEST_F(TenantStoreTest, OnlyOneImportQueuesForTheLockOfRevocations) {
+  const auto check_queue = [this] {
+    EXPECT_EQ(QueryInteger("SELECT count(*) FROM pg_locks WHERE NOT granted "
+                           "AND locktype <> 'advisory'"),
+              1);
+  };
+
+  EXPECT_THAT(RunQueuedWrites({MakeImport({{"b"}}), MakeImport({{"c"}}),
+                               MakeImport({{"d"}})},
+                              check_queue),
+              Each(absl::OkStatus()));
+}
+
 TEST_F(TenantStoreTest, ImportPlanEqualsItsResult) {
   ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
   Gateway& gateway = AddGateway();

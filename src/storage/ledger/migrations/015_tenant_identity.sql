@@ -1,5 +1,6 @@
--- Tenant ids, revocations and deletions that stay valid across a restore, and
--- changes of keys that read only after they have their lock.
+-- Tenant ids, revocations and deletions that stay valid across a restore,
+-- changes of keys that read only after they have their lock, and the order of
+-- listing and archiving requests.
 
 -- Maintenance locks the same tables in another order.
 SELECT pg_advisory_xact_lock(hashtext('moeserve maintenance'));
@@ -191,4 +192,63 @@ BEGIN
     PERFORM end_without_owner(stream);
     UPDATE streams SET lease_id = NULL WHERE id = item.id;
   END LOOP;
+END $$;
+
+-- The part of a request id after its prefix, which starts with the time.
+CREATE FUNCTION get_id_suffix(id text) RETURNS text LANGUAGE sql IMMUTABLE
+  AS $$ SELECT right(id, 32) $$;
+
+-- As list_requests(), whose callers in 0.6.0 sort each page by the whole id, but
+-- also newest first within a second.
+CREATE FUNCTION list_newest_requests(tenant bigint, key text, period_start bigint,
+                                     cursor_time bigint, cursor_id text,
+                                     row_limit integer)
+RETURNS SETOF requests LANGUAGE plpgsql STABLE SET enable_sort = off AS $$
+BEGIN
+  RETURN QUERY
+    WITH archived AS NOT MATERIALIZED (
+      SELECT (convert_from_archived(archived_requests)).* FROM archived_requests
+      WHERE tenant_id = tenant
+        AND created_time BETWEEN period_start AND cursor_time
+        AND (created_time, get_id_suffix(id))
+            < (cursor_time, get_id_suffix(cursor_id)))
+    SELECT * FROM (
+      (SELECT * FROM requests
+       WHERE tenant_id = tenant AND (key IS NULL OR key_id = key)
+         AND created_time BETWEEN period_start AND cursor_time
+         AND (created_time, get_id_suffix(id))
+             < (cursor_time, get_id_suffix(cursor_id))
+       ORDER BY created_time DESC, get_id_suffix(id) DESC LIMIT row_limit)
+      UNION ALL
+      (SELECT * FROM archived WHERE key IS NULL
+       ORDER BY created_time DESC, get_id_suffix(id) DESC LIMIT row_limit)
+      UNION ALL
+      (SELECT * FROM archived WHERE key IS NOT NULL AND key_id = key
+       ORDER BY created_time DESC, get_id_suffix(id) DESC LIMIT row_limit)) AS pages
+    ORDER BY created_time DESC, get_id_suffix(id) DESC LIMIT row_limit;
+END $$;
+
+-- Visits each request before `end_time` once, in whole seconds. One that has a
+-- stream or an idempotency key stays until the retention period ends. So the
+-- visits stay 5 minutes behind the deletion of streams, which can have a backlog.
+-- Returns true if work remains.
+CREATE OR REPLACE FUNCTION archive_recent_requests(end_time bigint,
+                                                   row_limit integer)
+RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  batch_start bigint := (SELECT next_created_time FROM archive_state);
+  batch_end bigint;
+BEGIN
+  end_time := least(end_time, (
+    SELECT extract(epoch FROM min(ended_at) - interval '5 min') FROM streams));
+  batch_end := least(end_time, (
+    SELECT created_time + 1 FROM requests
+    WHERE created_time >= batch_start AND created_time < end_time
+    ORDER BY created_time OFFSET row_limit LIMIT 1));
+  IF batch_end <= batch_start THEN RETURN false; END IF;
+  PERFORM archive_requests(ARRAY(
+    SELECT id FROM requests WHERE idempotency_hash IS NULL
+      AND created_time >= batch_start AND created_time < batch_end));
+  UPDATE archive_state SET next_created_time = batch_end;
+  RETURN batch_end < end_time;
 END $$;
