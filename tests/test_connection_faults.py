@@ -4,13 +4,16 @@ import http.client
 import http.server
 import json
 import resource
+import signal
 import socket
+import subprocess
 import threading
 import urllib.parse
 
 import psutil
 import pytest
 
+from harness.files import generate_certificate
 from harness.load import LONG_BODY, SHORT_BODY, kill_processes
 from harness.program import TIMEOUT_SECONDS, wait_until
 
@@ -80,3 +83,25 @@ def test_controller_survives_polls_without_file_descriptors(ledger_monitor_port,
     wait_until(lambda: has_primary(""), "a failed poll")
     controller.rlimit(resource.RLIMIT_NOFILE, limits)
     wait_until(lambda: has_primary("a"), "another successful poll")
+
+
+@pytest.mark.parametrize("path", ["/v1/usage?", "/v1/requests?", "/v1/requests?&limit=1&"])
+def test_empty_query_parameter_is_ignored(client, path):
+    assert client.request("GET", path).status == 200
+
+
+def test_reload_of_an_encrypted_key_asks_for_no_passphrase(
+        start_cluster, temporary_directory, monkeypatch):
+    certificate, key = generate_certificate(temporary_directory)
+    monkeypatch.setenv("SSL_CERT_FILE", str(certificate))
+    cluster = start_cluster(
+        gateway_flag=[f"--tls-certificate-file={certificate}", f"--tls-key-file={key}"])
+    key.write_bytes(subprocess.check_output(
+        ["openssl", "pkey", "-in", key, "-aes256", "-passout", "pass:secret"]))
+
+    kill_processes(cluster.get_pids("gateway"), signal.SIGHUP)
+
+    wait_until(lambda: "keeping the previous" in cluster.read_logs(), "the reload")
+    assert "Enter PEM pass phrase" not in cluster.read_logs()
+    assert "have no passphrase" in cluster.read_logs()
+    assert cluster.make_client().complete(SHORT_BODY).status == 200

@@ -53,6 +53,7 @@ class FakeExchange : public HttpExchange {
   bool IsConnected() const override { return is_connected_; }
   uint64_t GetDeliveredOffset() override;
   size_t GetDeliveredBodySize() override { return delivered_body_size_; }
+  Duration GetRoundTripTime() override { return Duration::zero(); }
   void WatchDelivery(uint64_t offset) override { watched_offset_ = offset; }
   void Abort() override { is_aborting_ = true; }
 

@@ -43,6 +43,8 @@ std::optional<TcpSenderState> ReadSenderState(int descriptor) {
       .is_window_open = info.extended.send_window > 0,
       .time_since_transmission =
           std::chrono::milliseconds(info.base.tcpi_last_data_sent),
+      .round_trip_time = std::chrono::microseconds(info.base.tcpi_rtt),
+      .round_trip_deviation = std::chrono::microseconds(info.base.tcpi_rttvar),
       .retransmission_timeout = std::chrono::microseconds(info.base.tcpi_rto),
       .retransmission_count = info.base.tcpi_total_retrans};
 }
@@ -99,10 +101,12 @@ uint64_t ClientSocket::Write(std::string_view data, bool is_last) {
 
 void ClientSocket::Flush() {
   if (unsent_.empty()) return;
-  unsent_.erase(0, SendToKernel(unsent_));
-  if (unsent_.empty() && unsent_.capacity() > kMaxKernelUnsentBytes) {
-    unsent_.shrink_to_fit();
-  }
+  sent_prefix_size_ +=
+      SendToKernel(std::string_view(unsent_).substr(sent_prefix_size_));
+  // Erasing after every send would take quadratic time.
+  if (sent_prefix_size_ < unsent_byte_count()) return;
+  unsent_.erase(0, std::exchange(sent_prefix_size_, 0));
+  if (unsent_.capacity() > kMaxKernelUnsentBytes) unsent_.shrink_to_fit();
 }
 
 size_t ClientSocket::SendToKernel(std::string_view data, bool is_last) {
@@ -136,6 +140,11 @@ uint64_t ClientSocket::GetDeliveredOffset() {
   return delivered_offset_;
 }
 
+Duration ClientSocket::GetRoundTripTime() {
+  const auto state = ReadSenderState(socket_.native_handle());
+  return state ? state->round_trip_time : Duration::zero();
+}
+
 void ClientSocket::ShutdownWrite() {
   if (std::exchange(is_write_shut_down_, true)) return;
   if (tls_) {
@@ -148,7 +157,8 @@ void ClientSocket::ShutdownWrite() {
 
 void ClientSocket::DiscardWrites() {
   is_discarding_ = true;
-  discarded_byte_count_ += unsent_.size();
+  discarded_byte_count_ += unsent_byte_count();
+  sent_prefix_size_ = 0;
   std::string().swap(unsent_);
 }
 

@@ -60,10 +60,15 @@ class ClientSocket {
   // nothing. After Close(), returns the last result.
   uint64_t GetDeliveredOffset();
 
+  // Returns 0 once the connection has ended.
+  Duration GetRoundTripTime();
+
   uint64_t written_offset() const {
-    return kernel_offset_ + discarded_byte_count_ + unsent_.size();
+    return kernel_offset_ + discarded_byte_count_ + unsent_byte_count();
   }
-  size_t unsent_byte_count() const { return unsent_.size(); }
+  size_t unsent_byte_count() const {
+    return unsent_.size() - sent_prefix_size_;
+  }
   bool has_tls() const { return tls_.has_value(); }
   bool has_failed() const { return is_discarding_; }
   bool is_open() const { return socket_.is_open(); }
@@ -76,6 +81,7 @@ class ClientSocket {
   boost::asio::ip::tcp::socket socket_;
   std::optional<TlsSession> tls_;
   std::string unsent_;
+  size_t sent_prefix_size_ = 0;  // Of `unsent_`; less than half of it.
   ResetPolicy reset_policy_;
   uint64_t kernel_offset_ = 0;  // Bytes that the kernel has taken.
   uint64_t delivered_offset_ = 0;

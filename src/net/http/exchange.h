@@ -7,6 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/clock.h"
+
 namespace moeserve {
 
 using HttpHeaders = std::vector<std::pair<std::string, std::string>>;
@@ -82,6 +84,9 @@ class HttpExchange {
   // Like GetDeliveredOffset(), in bytes of the body given to SendResponse().
   // With TLS, only whole records count. Requires an observer.
   virtual size_t GetDeliveredBodySize() = 0;
+
+  // Returns the kernel's estimate. Costs a system call.
+  virtual Duration GetRoundTripTime() = 0;
 
   // Requests one HandleDelivery(). Replaces an earlier request.
   virtual void WatchDelivery(uint64_t offset) = 0;

@@ -56,6 +56,7 @@ class HttpConnection
     return socket_.GetDeliveredOffset();
   }
   size_t GetDeliveredBodySize() override;
+  Duration GetRoundTripTime() override { return socket_.GetRoundTripTime(); }
   void WatchDelivery(uint64_t offset) override;
   void Abort() override;
 

@@ -21,6 +21,8 @@ absl::StatusOr<RequestTarget> RequestTarget::Parse(std::string_view target) {
     if (!segment.empty()) result.segments.push_back(std::move(segment));
   }
   for (const auto& parameter : url->params()) {
+    // Boost.URL reports an empty parameter for "?" and for a trailing "&".
+    if (parameter.key.empty() && !parameter.has_value) continue;
     result.parameters.emplace(parameter.key, parameter.value);
   }
   return result;

@@ -1,12 +1,13 @@
 #include "net/http/reset_policy.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace moeserve {
 namespace {
 
-// Above the longest delay of an acknowledgement (200 ms) plus a round trip.
-constexpr Duration kAcknowledgementTimeout = std::chrono::milliseconds(400);
+constexpr Duration kMaxAcknowledgementDelay = std::chrono::milliseconds(200);
+constexpr Duration kMinRoundTripAllowance = std::chrono::milliseconds(200);
 // How long the caller may be descheduled between the snapshot and the reset.
 constexpr Duration kRetransmissionMargin = std::chrono::milliseconds(200);
 // Another core may hold a segment that it admitted before the drop began.
@@ -32,8 +33,12 @@ ResetPolicy::Action ResetPolicy::ChooseAction(const TcpSenderState& state,
 
 bool ResetPolicy::IsSenderIdle(const TcpSenderState& state) const {
   if (!state.has_segments_in_flight) return !state.is_window_open;
+  const Duration acknowledgement_timeout =
+      kMaxAcknowledgementDelay +
+      std::max(kMinRoundTripAllowance,
+               state.round_trip_time + 4 * state.round_trip_deviation);
   return state.retransmission_count >= min_retransmission_count_ &&
-         state.time_since_transmission >= kAcknowledgementTimeout &&
+         state.time_since_transmission >= acknowledgement_timeout &&
          state.time_since_transmission + kRetransmissionMargin <=
              state.retransmission_timeout;
 }

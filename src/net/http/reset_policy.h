@@ -13,6 +13,8 @@ struct TcpSenderState {
   bool has_segments_in_flight = false;
   bool is_window_open = false;
   Duration time_since_transmission{};
+  Duration round_trip_time{};  // Smoothed.
+  Duration round_trip_deviation{};
   Duration retransmission_timeout{};
   uint32_t retransmission_count = 0;
 };

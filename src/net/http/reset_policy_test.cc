@@ -48,6 +48,19 @@ TEST(ResetPolicyTest, ResetsOnlyBetweenRetransmissions) {
   EXPECT_EQ(choose_action(601ms), Action::kWait);
 }
 
+TEST(ResetPolicyTest, WaitsForTheAcknowledgementOfADistantClient) {
+  const auto choose_action = [](Duration time_since_transmission) {
+    TcpSenderState state = MakeInFlightState(time_since_transmission);
+    state.round_trip_time = 900ms;
+    state.round_trip_deviation = 25ms;
+    state.retransmission_timeout = 2200ms;
+    return ResetPolicy().ChooseAction(state, kStartTime);
+  };
+
+  EXPECT_EQ(choose_action(1199ms), Action::kWait);
+  EXPECT_EQ(choose_action(1200ms), Action::kDropSegments);
+}
+
 TEST(ResetPolicyTest, WaitsForARetransmissionAfterDroppingAnAcknowledgement) {
   ResetPolicy policy;
   policy.ChooseAction(kClosedWindow, kStartTime);

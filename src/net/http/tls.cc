@@ -11,13 +11,14 @@ namespace moeserve {
 namespace {
 
 absl::Status MakeLoadError(const std::string& description,
-                           const std::filesystem::path& path) {
+                           const std::filesystem::path& path,
+                           const char* hint = "") {
   std::array<char, 256> reason{};
   ERR_error_string_n(ERR_get_error(), reason.data(), reason.size());
   ERR_clear_error();
   return absl::InvalidArgumentError(
       absl::StrCat("cannot load the ", description, " ", path.string(), ": ",
-                   reason.data()));
+                   reason.data(), hint));
 }
 
 }  // namespace
@@ -29,6 +30,9 @@ absl::StatusOr<TlsContext> LoadTlsContext(
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
   SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
+  // The default callback waits for a passphrase on the terminal.
+  SSL_CTX_set_default_passwd_cb(context.get(),
+                                [](char*, int, int, void*) { return -1; });
   if (SSL_CTX_use_certificate_chain_file(context.get(),
                                          certificate_path.c_str()) != 1) {
     return MakeLoadError("TLS certificate", certificate_path);
@@ -36,7 +40,9 @@ absl::StatusOr<TlsContext> LoadTlsContext(
   if (SSL_CTX_use_PrivateKey_file(context.get(), key_path.c_str(),
                                   SSL_FILETYPE_PEM) != 1 ||
       SSL_CTX_check_private_key(context.get()) != 1) {
-    return MakeLoadError("TLS key", key_path);
+    return MakeLoadError(
+        "TLS key", key_path,
+        "; it must match the certificate and have no passphrase");
   }
   return context;
 }

@@ -1,1 +1,1 @@
-add_module(node DEPENDS rpc civetweb::civetweb PkgConfig::prometheus)
+add_module(node DEPENDS http rpc PkgConfig::prometheus)

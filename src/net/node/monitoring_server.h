@@ -3,39 +3,49 @@
 
 #include <prometheus/registry.h>
 
+#include <boost/asio/io_context.hpp>
 #include <functional>
 #include <memory>
 #include <string>
+#include <thread>
 
 #include "absl/status/status.h"
+#include "net/http/exchange.h"
 #include "net/rpc/endpoint.h"
-
-struct mg_connection;
-struct mg_context;
 
 namespace moeserve {
 
+class HttpServer;
+
 // Serves /metrics, behind HTTP basic authentication, and /health. It has its
-// own threads, so it answers while the event loop hangs.
+// own thread, so it answers while the node's event loop hangs.
 class MonitoringServer {
  public:
-  // Is called on the server's threads. An error is the body of a 503.
+  // Is called on `node_event_loop`. An error is the body of a 503.
   using HealthCheck = std::function<absl::Status()>;
 
-  // `registry` must outlive the server.
+  // `registry` and `node_event_loop` must outlive the server. The loop must not
+  // run after the server's destruction.
   MonitoringServer(const prometheus::Registry& registry, std::string password,
+                   boost::asio::io_context& node_event_loop,
                    HealthCheck check_health);
+  ~MonitoringServer();
 
   absl::Status Listen(const Endpoint& endpoint);
 
  private:
-  void HandleRequest(mg_connection* connection) const;
-  bool IsAuthorized(const mg_connection* connection) const;
+  void HandleRequest(const HttpRequest& request,
+                     const std::shared_ptr<HttpExchange>& exchange);
+  void SendHealth(const std::shared_ptr<HttpExchange>& exchange);
+  bool IsAuthorized(const HttpRequest& request) const;
 
   const prometheus::Registry& registry_;
   const std::string password_;
+  boost::asio::io_context& node_event_loop_;
   const HealthCheck check_health_;
-  std::unique_ptr<mg_context, void (*)(mg_context*)> context_;
+  boost::asio::io_context event_loop_{1};
+  std::unique_ptr<HttpServer> server_;
+  std::jthread thread_;
 };
 
 }  // namespace moeserve

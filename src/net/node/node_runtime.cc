@@ -2,10 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
-#include <future>
 #include <utility>
 
 #include "base/event_loop_worker.h"
@@ -22,6 +20,7 @@ absl::StatusOr<std::unique_ptr<NodeRuntime>> NodeRuntime::Create(
   if (metrics_listen.host.empty()) return runtime;
   runtime->monitoring_server_.emplace(
       runtime->metrics_, runtime->options_.metrics_password,
+      runtime->event_loop_,
       std::bind_front(&NodeRuntime::CheckHealth, runtime.get()));
   RETURN_IF_ERROR(runtime->monitoring_server_->Listen(metrics_listen));
   return runtime;
@@ -65,18 +64,9 @@ void NodeRuntime::Run(const std::function<void()>& start_drain,
   }
 }
 
-absl::Status NodeRuntime::CheckHealth() {
-  constexpr std::chrono::seconds kTimeout(1);
-  const auto promise = std::make_shared<std::promise<bool>>();
-  std::future<bool> is_draining = promise->get_future();
-  boost::asio::post(event_loop_,
-                    [this, promise] { promise->set_value(is_draining_); });
-  if (is_draining.wait_for(kTimeout) != std::future_status::ready) {
-    return absl::UnavailableError(fmt::format(
-        "the event loop did not respond within {} s", kTimeout.count()));
-  }
-  return is_draining.get() ? absl::UnavailableError("the node is draining")
-                           : absl::OkStatus();
+absl::Status NodeRuntime::CheckHealth() const {
+  return is_draining_ ? absl::UnavailableError("the node is draining")
+                      : absl::OkStatus();
 }
 
 std::string NodeRuntime::GetAdvertisedAddress(uint16_t port) const {

@@ -77,8 +77,7 @@ class NodeRuntime {
  private:
   NodeRuntime(NodeOptions options, uint64_t model_fingerprint);
 
-  // Waits for the event loop, so it must run on another thread.
-  absl::Status CheckHealth();
+  absl::Status CheckHealth() const;
 
   NodeOptions options_;
   ConnectionOptions connection_options_;

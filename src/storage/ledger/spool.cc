@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -12,6 +11,7 @@
 #include <cstdlib>
 #include <mutex>
 #include <numeric>
+#include <utility>
 
 #include "base/clock.h"
 #include "base/crypto.h"
@@ -39,8 +39,7 @@ absl::Status CreatePrivateDirectories(const std::filesystem::path& path) {
 }
 
 // Locks the file while it is still empty, which SpoolReplayer skips.
-absl::StatusOr<std::span<EncodedSpoolRecord>> MapRecords(const File& file,
-                                                         size_t record_count) {
+absl::Status AllocateRecords(const File& file, size_t record_count) {
   const size_t byte_count = record_count * kSpoolRecordSize;
   if (TEMP_FAILURE_RETRY(flock(file.descriptor(), LOCK_EX)) != 0) {
     return absl::ErrnoToStatus(errno, "cannot lock " + file.path().string());
@@ -51,14 +50,7 @@ absl::StatusOr<std::span<EncodedSpoolRecord>> MapRecords(const File& file,
         error_number, fmt::format("cannot allocate {} bytes for {}", byte_count,
                                   file.path().string()));
   }
-  RETURN_IF_ERROR(SyncDirectory(file.path().parent_path()));
-  void* data = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_SHARED,
-                    file.descriptor(), 0);
-  if (data == MAP_FAILED) {
-    return absl::ErrnoToStatus(errno, "cannot map " + file.path().string());
-  }
-  madvise(data, byte_count, MADV_RANDOM);  // No readahead in a page fault.
-  return std::span(static_cast<EncodedSpoolRecord*>(data), record_count);
+  return SyncDirectory(file.path().parent_path());
 }
 
 }  // namespace
@@ -83,28 +75,26 @@ absl::StatusOr<std::unique_ptr<Spool>> Spool::Create(
   RETURN_IF_ERROR(CreatePrivateDirectories(path.parent_path()));
   ASSIGN_OR_RETURN(File file,
                    File::Open(path, O_RDWR | O_CREAT | O_EXCL, 0600));
-  const auto records = MapRecords(file, slot_count * kRecordsPerSlot);
-  if (!records.ok()) {
+  const absl::Status status =
+      AllocateRecords(file, slot_count * kRecordsPerSlot);
+  if (!status.ok()) {
     unlink(path.c_str());
-    return records.status();
+    return status;
   }
-  return std::unique_ptr<Spool>(new Spool(std::move(file), *records));
+  return std::unique_ptr<Spool>(new Spool(std::move(file), slot_count));
 }
 
-Spool::Spool(File file, std::span<EncodedSpoolRecord> records)
+Spool::Spool(File file, size_t slot_count)
     : file_(std::move(file)),
-      records_(records),
-      free_slot_indices_(records.size() / kRecordsPerSlot),
+      slot_count_(slot_count),
+      free_slot_indices_(slot_count),
       sync_thread_(
           [this](const std::stop_token& token) { SyncPeriodically(token); }) {
   std::iota(free_slot_indices_.rbegin(), free_slot_indices_.rend(), 0);
 }
 
 Spool::~Spool() {
-  if (GetFreeSlotCount() * kRecordsPerSlot == records_.size()) {
-    unlink(file_.path().c_str());
-  }
-  munmap(records_.data(), records_.size_bytes());
+  if (GetFreeSlotCount() == slot_count_) unlink(file_.path().c_str());
 }
 
 std::optional<Spool::Slot> Spool::AllocateSlot() {
@@ -115,15 +105,27 @@ std::optional<Spool::Slot> Spool::AllocateSlot() {
 }
 
 void Spool::WriteRecord(Slot& slot, const SpoolRecord& record) {
-  records_[slot.next_record_index] = EncodeSpoolRecord(record);
+  const EncodedSpoolRecord encoded = EncodeSpoolRecord(record);
+  WriteEncodedRecords(slot.next_record_index, {&encoded, 1});
   slot.next_record_index ^= 1;
   is_dirty_.store(true, std::memory_order_release);
 }
 
 void Spool::FreeSlot(Slot slot) {
-  records_[slot.next_record_index] = {};
-  records_[slot.next_record_index ^ 1] = {};
-  free_slot_indices_.push_back(slot.next_record_index / kRecordsPerSlot);
+  const size_t slot_index = slot.next_record_index / kRecordsPerSlot;
+  WriteEncodedRecords(slot_index * kRecordsPerSlot,
+                      std::array<EncodedSpoolRecord, kRecordsPerSlot>{});
+  free_slot_indices_.push_back(slot_index);
+}
+
+void Spool::WriteEncodedRecords(size_t record_index,
+                                std::span<const EncodedSpoolRecord> records) {
+  const absl::Status status =
+      file_.WriteAt(record_index * kSpoolRecordSize, std::as_bytes(records));
+  if (!std::exchange(has_write_failed_, !status.ok()) && !status.ok()) {
+    spdlog::error("{}; deliveries are recorded only in the ledger",
+                  status.ToString());
+  }
 }
 
 void Spool::SyncPeriodically(const std::stop_token& stop_token) {

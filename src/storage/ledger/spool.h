@@ -23,9 +23,10 @@ absl::StatusOr<std::filesystem::path> GetDefaultSpoolDirectory();
 // Returns an unused name for a spool file in `directory`.
 std::filesystem::path GenerateSpoolPath(const std::filesystem::path& directory);
 
-// One process's deliveries, in a preallocated, memory-mapped file with one slot
-// per ownership. A write makes no system call and survives the process at once;
-// a thread syncs it within about 250 ms. The file is locked while this object
+// One process's deliveries, in a preallocated file with one slot
+// per ownership. A write survives the process at once;
+// a thread syncs it within about 250 ms. A failed write is only logged, because
+// the ledger still gets the checkpoints. The file is locked while this object
 // exists, and afterwards belongs to SpoolReplayer. Not thread-safe. See
 // journal/delivery-spool.md.
 class Spool {
@@ -49,13 +50,16 @@ class Spool {
   void FreeSlot(Slot slot);
 
  private:
-  Spool(File file, std::span<EncodedSpoolRecord> records);
+  Spool(File file, size_t slot_count);
 
+  void WriteEncodedRecords(size_t record_index,
+                           std::span<const EncodedSpoolRecord> records);
   void SyncPeriodically(const std::stop_token& stop_token);
 
   const File file_;
-  const std::span<EncodedSpoolRecord> records_;
+  const size_t slot_count_;
   std::vector<uint32_t> free_slot_indices_;
+  bool has_write_failed_ = false;
   std::atomic<bool> is_dirty_ = false;
   std::jthread sync_thread_;
 };

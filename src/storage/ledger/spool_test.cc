@@ -116,5 +116,26 @@ TEST_F(SpoolTest, CreationFailsWithoutSpaceAndLeavesNoFile) {
   EXPECT_TRUE(std::filesystem::is_empty(directory_));
 }
 
+// Without its blocks and with this limit, the file fails as on a broken disk.
+TEST_F(SpoolTest, SurvivesFailedWritesAndRecordsAgainAfterwards) {
+  ASSERT_OK_AND_ASSIGN(auto spool, Spool::Create(directory_, 1));
+  Spool::Slot slot = spool->AllocateSlot().value();
+  std::filesystem::resize_file(GetFilePath(), 0);
+  rlimit original_limit = {};
+  getrlimit(RLIMIT_FSIZE, &original_limit);
+  const rlimit zero_limit = {0, original_limit.rlim_max};
+  const auto original_handler = std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &zero_limit);
+
+  spool->WriteRecord(slot, MakeRecord(1));
+
+  setrlimit(RLIMIT_FSIZE, &original_limit);
+  std::signal(SIGXFSZ, original_handler);
+  EXPECT_EQ(std::filesystem::file_size(GetFilePath()), 0);
+  spool->WriteRecord(slot, MakeRecord(2));
+  EXPECT_THAT(ParseSpool(ReadFile(GetFilePath()).value()).records,
+              testing::ElementsAre(MakeRecord(2)));
+}
+
 }  // namespace
 }  // namespace moeserve

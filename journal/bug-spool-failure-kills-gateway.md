@@ -1,0 +1,16 @@
+# A failed spool file system killed the gateway
+
+The documents admitted it, and the delivery tester, a model, showed it by shutting down an XFS image: SIGBUS ended every stream.
+
+**Cause.** Records were stored through a shared mapping, which can report an error only by a signal.
+
+**Fix.** They are written with `pwrite`. An error is logged, and the gateway continues: the ledger still gets checkpoints and settlements,
+so bills stay exact unless the gateway dies too, which equals a lost disk. [delivery-spool.md](delivery-spool.md) assumed that such a
+gateway has to stop, but stopping destroys the evidence in its memory. A SIGBUS handler that replaces the mapping was rejected as fragile.
+
+A file system that blocks, as under `fsfreeze`, still pauses the gateway, which clients handle as a frozen one. A writer thread would avoid
+that, but a record would no longer survive the process at once.
+
+**Cost.** 1.5 µs for each record instead of 0.2, by the measurement in that entry.
+
+**Test.** `SpoolTest.SurvivesFailedWritesAndRecordsAgainAfterwards`.
