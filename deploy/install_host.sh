@@ -10,3 +10,5 @@ tar --extract --file "$1" --directory /
 systemd-sysusers /etc/sysusers.d/moeserve.conf
 systemd-tmpfiles --create /etc/tmpfiles.d/moeserve.conf
 systemctl enable moeserve.target
+# A power loss would otherwise leave empty files.
+sync --file-system /etc/moeserve /etc/systemd/system
