@@ -3,13 +3,14 @@
 import json
 import os
 import re
+import signal
 import subprocess
 
 import pytest
 
 from harness.files import generate_certificate
-from harness.load import SHORT_BODY
-from harness.program import BINARY, TIMEOUT_SECONDS, run_moeserve
+from harness.load import SHORT_BODY, kill_processes
+from harness.program import BINARY, TIMEOUT_SECONDS, run_moeserve, wait_until
 
 # Not a loopback address, so that the client checks the certificate.
 ADDRESS = "192.0.2.1"
@@ -69,3 +70,15 @@ def test_checks_the_certificate_of_a_remote_gateway(tmp_path, certified_address,
                             timeout=TIMEOUT_SECONDS)
 
     assert expected_error in result.stderr
+
+
+@pytest.mark.parametrize("role", ["orchestrator", "gateway"])
+def test_idle_node_leaves_the_table_after_sigterm(start_cluster, role):
+    cluster = start_cluster(no_restart=True, gateways=2, orchestrators=2)
+    admin = cluster.make_admin_client()
+    node_count = len(admin.get_json("/admin/status")["nodes"])
+
+    kill_processes(cluster.get_pids(role)[1:], signal.SIGTERM)
+
+    wait_until(lambda: len(admin.get_json("/admin/status")["nodes"]) == node_count - 1,
+               "the node's removal", timeout=30)

@@ -60,6 +60,7 @@ void ClusterAgent::StartDrain(Duration timeout,
   member_.set_state(wire::MEMBER_STATE_DRAINING);
   on_drained_ = std::move(on_drained);
   drain_deadline_ = Clock::now() + timeout;
+  BroadcastHeartbeat();  // An idle node exits before the next one.
 }
 
 void ClusterAgent::FetchStatus(wire::StatusView view, StatusCallback callback) {
