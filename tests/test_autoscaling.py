@@ -56,7 +56,7 @@ def test_workers_follow_the_demand_through_a_controller_failover(start_cluster):
         cluster, lambda capacity: count_workers(capacity, "stopped") == 2, "two stopped workers")
     for field in ("needed_orchestrator_count", "needed_expert_host_count"):
         assert idle_status[field] < status[field]
-    assert sum(map(psutil.pid_exists, pids)) == 4
+    wait_until(lambda: sum(map(psutil.pid_exists, pids)) == 4, "their processes to exit")
     with start_load(cluster, cluster.make_client(), 1) as load:
         load.wait_for_progress()
 

@@ -13,7 +13,7 @@ import pytest
 
 from harness.client import Response, Stream
 from harness.files import generate_certificate
-from harness.load import LONG_BODY, SHORT_BODY
+from harness.load import LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY
 from harness.program import TIMEOUT_SECONDS, wait_until
 
 
@@ -129,10 +129,16 @@ def test_unbilled_parsing_is_limited_per_tenant(cluster, path, served_status):
     flooding_client = cluster.create_tenant(expert_calls_per_second=100)
     body = {"prompt": "one two three four " * 2500}
 
+    statuses = set()
     with ThreadPoolExecutor(64) as pool:
-        responses = list(pool.map(lambda _: flooding_client.request("POST", path, body), range(64)))
+        # The limit is CPU time, of which one burst takes too little on a fast machine.
+        for _ in range(3):
+            statuses.update(pool.map(lambda _: flooding_client.request("POST", path, body).status,
+                                     range(64)))
+            if 429 in statuses:
+                break
 
-    assert {response.status for response in responses} == {served_status, 429}
+    assert statuses == {served_status, 429}
     assert cluster.create_tenant().request("POST", path, body).status == served_status
 
 
@@ -156,7 +162,8 @@ def test_a_slow_ledger_limits_reports_but_not_lookups_or_cancels(start_cluster):
 
 
 def test_one_tenant_cannot_take_every_stream(start_cluster):
-    cluster = start_cluster(gateway_flag=["--max-connections=19"])  # 18 streams.
+    cluster = start_cluster(gateway_flag=["--max-connections=19"],  # 18 streams.
+                            orchestrator_flag=NO_ADMISSION_LIMITS)
     client = cluster.make_client()
     with contextlib.ExitStack() as stack:
         for _ in range(17):
