@@ -16,6 +16,10 @@ that the operator may need next.
 `recovery_target` settings, so no backup from after a failover could be restored to a time. The tester's script showed it; the new
 tests had restored only the first primary's backups to a time. The replay now removes those settings.
 
+**A second mistake.** It assumed that the positions in a history file ascend. After a restore to before a failover they do not, because
+PostgreSQL records the target timeline as the parent. A check of a repository of 0.6.0 showed it: the next restore followed the
+wrong timeline. A timeline now ends at the lowest of its own and all later positions.
+
 **Tests.** `test_restore_branches.py`; `test_backup_sequences.py` compares seeded sequences with a model.
 
 **Cost.** One more differential backup for each restore.

@@ -34,6 +34,15 @@ def test_segment_with_a_switch_point_belongs_to_the_later_timeline():
     assert list(map(get_segment_number, segments)) == [4, 5, 257, 258]
 
 
+def test_restore_to_before_a_failover_overrides_its_switch_point():
+    history = History(4, FAILOVER.content + "\n3\t0/3000100\tbefore 2027-01-31 09:00:00+00\n")
+
+    assert history.get_start_lsn() == 0x3000100
+    assert [history.format_segment(number) for number in (2, 3, 5)] == [
+        format_segment(1, 2), format_segment(4, 3), format_segment(4, 5)]
+    assert not make_backup("full", 0, segment_number=4).is_part_of(history)
+
+
 @pytest.fixture
 def wal_directory(tmp_path):
     """That of a crashed primary, without status files, just after its promotion."""

@@ -32,7 +32,11 @@ class History:
                 in re.findall(r"^(\d+)\t(\S+)\t(.*)$", self.content, re.MULTILINE)]
 
     def get_switch_points(self) -> dict[int, int]:
-        return {timeline: lsn for timeline, lsn, _ in self.list_entries()}
+        """A recovery that stops before its target timeline begins still lists that timeline, and
+        then a later entry has a lower LSN."""
+        entries = self.list_entries()
+        return {timeline: min(lsn for _, lsn, _ in entries[index:])
+                for index, (timeline, _, _) in enumerate(entries)}
 
     def get_start_lsn(self) -> int:
         return max(self.get_switch_points().values(), default=0)
