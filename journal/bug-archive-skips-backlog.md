@@ -9,4 +9,5 @@ for "no stream remains to be deleted".
 
 **Fix.** The archive stays 5 minutes behind the oldest ended stream, whichever gateway runs it.
 
-**Tests.** `BacklogOfAnotherGatewayIsNotSkipped`.
+**Tests.** `BacklogOfAnotherGatewayIsNotSkipped`. The tester's script now fails for another reason: it waits 20 s, but archiving
+[pauses for 15 minutes](bug-clock-step.md) after such a stop. A copy that ends the pause archived all 28,800 requests.

@@ -17,6 +17,6 @@ the files of a ledger that may be unreadable, and still rewinds the periods afte
 are used. Two ledgers' usage for one tenant in one second is not added up, since a repeat would then add it again.
 
 **Tests.** `test_final_periods_do_not_change`, `test_usage_that_a_final_period_lacks_becomes_an_adjustment`,
-`test_a_final_request_that_runs_in_the_dump_is_billed_once`.
+`test_a_final_request_that_runs_in_the_dump_is_billed_once`. `test_a_final_period_keeps_its_usage`, for a point-in-time restore, is an expected failure.
 
 **Cost.** The restore copies the requests of those periods. To discard them, empty the ledger first.

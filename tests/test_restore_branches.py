@@ -1,9 +1,13 @@
 """Each time can be restored, also after restores have forked the archived WAL."""
 
+import time
+
 import pytest
 
 from harness.backups import DATA_DIRECTORY, run_backed_up_ledger
+from harness.deployment import try_get_json
 from harness.namespaces import can_create_hosts
+from harness.program import wait_until
 
 pytestmark = pytest.mark.skipif(not can_create_hosts(), reason="needs root and namespaces")
 
@@ -40,3 +44,20 @@ def test_restores_follow_the_timeline_of_their_target_and_keep_restrictions():
         revoked_client = ledger.deployment.make_client(key["api_key"])
         assert [client.request("POST", "/v1/completions", {"prompt": "Hi", "max_tokens": 1}).status
                 for client in (ledger.client, revoked_client, suspended_client)] == [200, 401, 403]
+
+
+@pytest.mark.xfail(strict=True, reason="a point-in-time restore rewinds final periods")
+def test_a_final_period_keeps_its_usage():
+    with run_backed_up_ledger() as ledger:
+        target_time = ledger.mark_time()
+        ledger.complete_requests(1)
+        end_time = int(time.time()) + 1
+        ledger.run_sql(ledger.wait_for_primary(), r"\connect moeserve",
+                       "SELECT pg_advisory_lock(hashtext('moeserve maintenance'))",
+                       "SELECT roll_up_usage()", f"UPDATE usage_detail SET final_time = {end_time}")
+        path = f"/v1/usage?end_time={end_time}"
+        final_usage = ledger.client.get_json(path)
+
+        ledger.restore(f"--time={target_time}")
+
+        assert wait_until(lambda: try_get_json(ledger.client, path), "the usage") == final_usage
