@@ -25,6 +25,11 @@ it knows no address of the leader and therefore skips the hook. A shell now repo
 and `no_leader` makes the hook run in both cases. A crash between the clone's two renames left no `data`, and the next clone
 deleted both copies; the start now completes that replacement.
 
+The fix caused a regression, which the operator's tools tester, a model, found. Between the installation of the new archive and its restart, a
+member of 0.6.0 calls the new `main.py` before a rewind, and never rejoined because that subcommand was gone. It now clones. A single
+attempt was not enough, because Patroni does not call it again. Nor could it find the primary through Patroni's API, which the
+upgraded members had switched to TLS meanwhile.
+
 ## Tests and cost
 
 `test_a_diverged_member_keeps_its_data_until_the_clone_is_complete`, `test_a_clone_that_stopped_between_its_renames_is_completed`,

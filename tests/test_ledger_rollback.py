@@ -32,6 +32,8 @@ def test_two_old_disks_lead_only_if_the_loss_is_accepted(start_cluster):
 
     wait_until(lambda: any(re.search(REFUSAL_PATTERN, member.read_log()) for member in members),
                "the refusal")
+    wait_until(lambda: "lacks WAL that was confirmed" in primary.fetch_status()["reason"],
+               "the reason in the status")
     result = primary.accept_data_loss()
     assert result.returncode == 0, result.stderr
     # The next election must not depend on the discarded position.

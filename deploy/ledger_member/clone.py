@@ -1,14 +1,19 @@
 """Patroni's method for creating a standby. It also replaces pg_rewind, which damages the only copy
 of the data while it runs."""
 
+import contextlib
+import os
 import shutil
 import subprocess
 import time
 from pathlib import Path
 
+import psycopg2.extensions  # type: ignore[import]
+
 from epoch import set_aside_superseded_data
-from member_config import MemberConfig, format_slot_name, sync_directory
+from member_config import Member, MemberConfig, format_slot_name, sync_directory
 from observer import NEW_LEDGER_FILE
+from sql_session import SqlSession
 
 RETRY_DELAY_SECONDS = 1
 
@@ -47,12 +52,12 @@ def install_new_directory(config: MemberConfig) -> None:
     shutil.rmtree(old_directory, ignore_errors=True)
 
 
-def clone_primary(config: MemberConfig, connection_string: str) -> None:
-    """Replaces the data directory once a complete copy exists. `connection_string` is empty if
-    Patroni knows no leader."""
+def clone_primary(config: MemberConfig, connection_string: str) -> bool:
+    """Replaces the data directory once a complete copy exists, and returns whether it did.
+    `connection_string` is empty if Patroni knows no leader."""
     new_directory = prepare_new_directory(config)
     if not connection_string:
-        return
+        return False
     set_aside_superseded_data(config)
     # The holder of the leader key may be a candidate. A copy of it would hide that this member is
     # empty. The slot retains the WAL that is written until this member streams.
@@ -65,3 +70,23 @@ def clone_primary(config: MemberConfig, connection_string: str) -> None:
         install_new_directory(config)
     else:
         time.sleep(RETRY_DELAY_SECONDS)
+    return result.returncode == 0
+
+
+def find_primary_member(config: MemberConfig) -> Member | None:
+    """Asks PostgreSQL alone, because the others may have switched Patroni's API to TLS."""
+    for member in config.members:
+        with contextlib.suppress(ConnectionError):
+            if SqlSession(config, member).execute("SELECT pg_is_in_recovery()") == [(False,)]:
+                return member
+    return None
+
+
+def clone_current_primary(config: MemberConfig) -> None:
+    """Repeats clone_primary() until it succeeds or there is no primary."""
+    os.environ["PGPASSWORD"] = config.passwords["replicator"]
+    while primary := find_primary_member(config):
+        if clone_primary(config, psycopg2.extensions.make_dsn(
+                host=primary.host, port=primary.postgres_port, user="replicator",
+                **config.tls_options)):
+            return

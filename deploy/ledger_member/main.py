@@ -8,7 +8,7 @@ import signal
 import threading
 
 from base_backup import run_backups
-from clone import clone_primary
+from clone import clone_current_primary, clone_primary
 from etcd_member import supervise_etcd
 from member_config import load_member_config
 from new_ledger import create_database
@@ -40,6 +40,7 @@ def parse_arguments() -> argparse.Namespace:
                         "WAL, although it may lack confirmed commits")
     commands.add_parser("check-promotion", help="Patroni's pre_promote hook")
     commands.add_parser("prepare-start", help="the hook that precedes each start of PostgreSQL")
+    commands.add_parser("prepare-rewind", help="the hook of a member that still runs 0.6.0")
     commands.add_parser("create-database", help="the hook that replaces Patroni's initdb")
     clone = commands.add_parser("clone", help="Patroni's method for creating a standby")
     for name in ("connstring", "datadir", "keep_data", "no_leader", "role", "scope"):
@@ -59,6 +60,9 @@ def run_command(arguments: argparse.Namespace) -> bool:
         return check_promotion(config)
     if arguments.command == "create-database":
         return create_database(config)
+    if arguments.command == "prepare-rewind":
+        clone_current_primary(config)
+        return False  # Its caller then skips pg_rewind.
     if arguments.command == "accept-data-loss":
         return accept_data_loss(config)
     if arguments.command == "restore-backup":

@@ -2,15 +2,15 @@
 
 import contextlib
 import re
+import time
 
 import psutil  # type: ignore[import]
 
 from member_config import MemberConfig
 from observer import Observation
 
-# Polls, not seconds, so that a frozen machine does not time out. At least 40 s, which exceeds
-# max_standby_streaming_delay.
-MAX_STALLED_POLL_COUNT = 80
+STALL_TIMEOUT_SECONDS = 40  # Exceeds max_standby_streaming_delay.
+MAX_SECONDS_PER_POLL = 3  # So that a frozen machine does not time out.
 
 
 def list_server_processes(config: MemberConfig) -> list[psutil.Process]:
@@ -36,14 +36,15 @@ class ProgressTracker:
     def __init__(self) -> None:
         self._marks: dict[str, object] = {}
         self._startup_process: tuple[int, str] | None = None
-        self._stalled_poll_count = 0
+        self._stalled_seconds = 0.0
+        self._poll_time = time.monotonic()
 
     def reset(self) -> None:
-        self._stalled_poll_count = 0
+        self._stalled_seconds = 0.0
 
     def is_stalled(self, local: Observation, primary: Observation,
                    startup_process: tuple[int, str] | None) -> bool:
-        """Records one poll. Returns true after MAX_STALLED_POLL_COUNT without progress."""
+        """Records one poll. Returns true after STALL_TIMEOUT_SECONDS without progress."""
         position, primary_position = local.report.position, primary.report.position
         is_current = (position and primary_position and local.timeline == primary.timeline
                       and position.contains(primary_position))
@@ -55,5 +56,8 @@ class ProgressTracker:
         marks = self._marks | {name: value for name, value in current.items() if value}
         has_progressed = is_current or is_syncing or marks != self._marks
         self._marks, self._startup_process = marks, startup_process
-        self._stalled_poll_count = 0 if has_progressed else self._stalled_poll_count + 1
-        return self._stalled_poll_count >= MAX_STALLED_POLL_COUNT
+        previous_time, self._poll_time = self._poll_time, time.monotonic()
+        self._stalled_seconds += min(self._poll_time - previous_time, MAX_SECONDS_PER_POLL)
+        if has_progressed:
+            self.reset()
+        return self._stalled_seconds >= STALL_TIMEOUT_SECONDS

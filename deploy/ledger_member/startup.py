@@ -1,5 +1,6 @@
 """Prepares etcd and the state directory, and starts Patroni and its monitor."""
 
+import ctypes
 import fcntl
 import json
 import logging
@@ -17,6 +18,7 @@ from monitor import run_monitor
 from patroni_config import build_cluster_settings, format_hook, write_patroni_config
 
 DEFAULT_PARAMETERS = {"max_slot_wal_keep_size": "8GB"}
+PR_SET_PDEATHSIG = 1
 
 # Without these, pg_basebackup waits 15 minutes or more for a source that is lost.
 CONNECTION_SERVICE = """\
@@ -92,4 +94,6 @@ def start_member(config: MemberConfig) -> None:
     terminate_on_close(read_descriptor)
     if os.fork() != 0:
         os.execv("/usr/bin/patroni", ["patroni", str(config_file)])
+    # Frees the monitor's port before the next start.
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
     run_monitor(config, patroni_pid)

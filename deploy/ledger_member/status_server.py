@@ -9,7 +9,8 @@ from collections.abc import Callable
 from typing import Any
 
 from backup_status import read_backup_status
-from election_rule import Action, Report, State, decide_promotion
+from confirmed_position import fetch_confirmed_position
+from election_rule import Action, Report, State, WalPosition, decide_promotion
 from etcd_client import fetch_keyspace
 from member_config import Member, MemberConfig
 from observer import Observation, Observer, find_newest, find_primary, list_reports
@@ -27,18 +28,20 @@ def poll_etcd(config: MemberConfig, member: Member, reachable_names: set[str]) -
         time.sleep(ETCD_POLL_INTERVAL_SECONDS)
 
 
-def explain_missing_primary(reports: list[Report]) -> str:
+def explain_missing_primary(reports: list[Report], confirmed_position: WalPosition | None) -> str:
     followed = [report for report in reports if report.position
                 and any(report.name in other.upstream_names for other in reports)]
-    decision = decide_promotion(find_newest(followed or reports), reports)
+    decision = decide_promotion(find_newest(followed or reports), reports,
+                                confirmed_position=confirmed_position)
     return decision.reason if decision.action is Action.WAIT else "an election is in progress"
 
 
-def build_status(observations: dict[str, Observation], etcd_names: set[str]) -> dict[str, Any]:
+def build_status(observations: dict[str, Observation], etcd_names: set[str],
+                 confirmed_position: WalPosition | None) -> dict[str, Any]:
     reports = list_reports(observations)
     primary = find_primary(observations)
     return {"primary": primary.report.name if primary else "",
-            "reason": "" if primary else explain_missing_primary(reports),
+            "reason": "" if primary else explain_missing_primary(reports, confirmed_position),
             "members": [{"name": report.name, "state": report.state.value,
                          "is_etcd_reachable": report.name in etcd_names} for report in reports]}
 
@@ -62,6 +65,16 @@ def serve_status(config: MemberConfig, observer: Observer,
     etcd_names: set[str] = set()  # The members whose etcd passes quorum reads.
     for member in config.members:
         threading.Thread(target=poll_etcd, args=[config, member, etcd_names], daemon=True).start()
+    confirmed_position: WalPosition | None = None
+
+    def poll_confirmed_position() -> None:
+        nonlocal confirmed_position
+        while True:
+            has_primary = find_primary(observer.get_observations()) is not None
+            confirmed_position = None if has_primary else fetch_confirmed_position(config)
+            time.sleep(ETCD_POLL_INTERVAL_SECONDS)
+
+    threading.Thread(target=poll_confirmed_position, daemon=True).start()
 
     class Handler(http.server.BaseHTTPRequestHandler):
         timeout = TIMEOUT_SECONDS
@@ -70,7 +83,7 @@ def serve_status(config: MemberConfig, observer: Observer,
             if self.path not in ("/status", "/health"):
                 self.send_error(404)
                 return
-            status = build_status(observer.get_observations(), etcd_names)
+            status = build_status(observer.get_observations(), etcd_names, confirmed_position)
             body = json.dumps(status | {"clone_count": get_clone_count()}
                               | read_backup_status(config)).encode()
             is_failing = self.path == "/health" and not is_member_healthy(status, config.name)
