@@ -40,7 +40,7 @@ def observe_confirmed_position(config: MemberConfig, session: SqlSession) -> Wal
     if report.state is not State.PRIMARY or not report.position or not text:
         return None
     switch_points, lsn = report.position.switch_points, min(parse_lsn(text), report.position.lsn)
-    return WalPosition(switch_points, lsn) if lsn > max(switch_points, default=0) else None
+    return WalPosition(switch_points, lsn) if lsn > max(switch_points[-1:], default=0) else None
 
 
 def publish_confirmed_positions(config: MemberConfig) -> None:

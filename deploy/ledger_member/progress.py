@@ -38,9 +38,11 @@ class ProgressTracker:
         self._startup_process: tuple[int, str] | None = None
         self._stalled_seconds = 0.0
         self._poll_time = time.monotonic()
+        self._segments: set[str] = set()  # A replay that keeps failing repeats these.
 
     def reset(self) -> None:
         self._stalled_seconds = 0.0
+        self._segments.clear()
 
     def is_stalled(self, local: Observation, primary: Observation,
                    startup_process: tuple[int, str] | None) -> bool:
@@ -51,13 +53,16 @@ class ProgressTracker:
         # Before the replay, PostgreSQL syncs the data directory, which may take long.
         is_syncing = (startup_process and startup_process == self._startup_process
                       and not startup_process[1])
-        current = {"position": position, "replay_lsn": local.replay_lsn,
-                   "segment": startup_process and startup_process[1]}
+        current = {"position": position, "replay_lsn": local.replay_lsn}
+        segment = startup_process[1] if startup_process else ""
+        is_new_segment = not position and segment and segment not in self._segments
+        self._segments = set() if position else self._segments | {segment}
         marks = self._marks | {name: value for name, value in current.items() if value}
-        has_progressed = is_current or is_syncing or marks != self._marks
+        has_progressed = is_current or is_new_segment or marks != self._marks
         self._marks, self._startup_process = marks, startup_process
         previous_time, self._poll_time = self._poll_time, time.monotonic()
-        self._stalled_seconds += min(self._poll_time - previous_time, MAX_SECONDS_PER_POLL)
         if has_progressed:
-            self.reset()
+            self._stalled_seconds = 0.0
+        elif not is_syncing:
+            self._stalled_seconds += min(self._poll_time - previous_time, MAX_SECONDS_PER_POLL)
         return self._stalled_seconds >= STALL_TIMEOUT_SECONDS
