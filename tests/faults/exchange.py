@@ -9,7 +9,8 @@ from faults.connection import Connection
 from faults.response_parser import ResponseParser
 
 CONNECT_TIMEOUT_SECONDS = 2
-# Above the longest promised stall and the gateway's settlement timeout. Comments do not restart it.
+# Above the longest promised stall and the settlement timeout of a failed request. Comments do not
+# restart it, so a complete stream that waits for the ledger is resumed.
 READ_TIMEOUT_SECONDS = 12
 # A response that is not streamed is silent for all of its generation.
 NON_STREAMING_TIMEOUT_SECONDS = 60

@@ -155,7 +155,8 @@ class PostgresLedger : public Ledger {
   void Cancel(TenantId tenant_id, const std::string& request_id,
               Callback<RequestRecord> callback) override {
     const TimePoint now = Clock::now();
-    RepeatCancel({tenant_id, request_id}, now + options_.timeout,
+    RepeatCancel({tenant_id, request_id},
+                 now + options_.lease_duration + options_.timeout,
                  CancelPolicy(now), callback);
   }
 
@@ -271,7 +272,7 @@ class PostgresLedger : public Ledger {
     cancels_.Add(item, [=, this](ItemResult result) mutable {
       policy.RecordReply(Clock::now());
       absl::StatusOr<RequestRecord> record = GetRecord(std::move(result));
-      if (record.ok() && record->status == RequestStatus::kRunning &&
+      if (record.ok() && record->is_cancel_requested &&
           Clock::now() < deadline) {
         retries_.emplace_back(
             [=, this] { RepeatCancel(reference, deadline, policy, callback); });

@@ -31,8 +31,9 @@ struct LedgerOptions {
   size_t spool_slot_count = 131072;
   // Every callback runs within about this time, even if PostgreSQL is frozen.
   Duration timeout = std::chrono::seconds(5);
-  // The same for Settle(), which retries and so outlasts a short outage.
-  Duration settlement_timeout = std::chrono::seconds(10);
+  // The same for Settle(), which retries and so outlasts a failover. A kFailed
+  // settlement waits for at most 10 s, because its client has to resume.
+  Duration settlement_timeout = std::chrono::seconds(60);
   // The requests of an owner that is silent for this long become kFailed.
   Duration lease_duration = std::chrono::seconds(12);
   // Payloads and tokens are deleted this long after a request last ended.
@@ -186,8 +187,9 @@ class Ledger {
   // Cancels a running or failed request, whichever gateway owns it, and returns
   // its record once it has ended. A live owner gets kCancelRequested and
   // settles; one that stays silent for 3 s is superseded, unless it may be
-  // reconnecting after an outage. If the owner has not settled by the timeout,
-  // the record is kRunning with is_cancel_requested.
+  // reconnecting after an outage. Superseded owners get 3 s to settle too. If
+  // the owner has not settled within `lease_duration` plus `timeout`, the
+  // record is kRunning with is_cancel_requested.
   virtual void Cancel(TenantId tenant_id, const std::string& request_id,
                       Callback<RequestRecord> callback) = 0;
 

@@ -14,6 +14,7 @@ constexpr Duration kMinCheckpointInterval = std::chrono::milliseconds(800);
 constexpr Duration kMaxRenewalInterval = std::chrono::seconds(1);
 // A renewal that is this late marks the ledger as unavailable.
 constexpr Duration kMaxRenewalDelay = std::chrono::seconds(2);
+constexpr Duration kMaxFailedSettlementTimeout = std::chrono::seconds(10);
 
 int GetEndPosition(const wire::RequestProgress& item) {
   return item.start_position() + item.tokens_size();
@@ -142,8 +143,13 @@ void RequestOwner::Settle(const Ownership& ownership,
   request->spool_record.error_code = settlement.error.code;
   WriteToSpool(*request);
   request->on_settled = std::move(callback);
-  settlement_deadlines_.emplace_back(Clock::now() + settlement_timeout_,
-                                     GetKey(ownership));
+  request->settlement_deadline =
+      Clock::now() +
+      (settlement.status == RequestStatus::kFailed
+           ? std::min(settlement_timeout_, kMaxFailedSettlementTimeout)
+           : settlement_timeout_);
+  settlement_deadlines_.emplace(request->settlement_deadline,
+                                GetKey(ownership));
   EnqueueUrgently(*request);
 }
 
@@ -245,6 +251,7 @@ void RequestOwner::ConfirmProgress(const wire::RequestProgress& item,
   if (item.has_status() ||
       (item.epoch() == kUnownedEpoch && !request.is_checkpoint_queued)) {
     on_settled = std::move(request.on_settled);
+    settlement_deadlines_.erase({request.settlement_deadline, entry->first});
     if (request.spool_slot) spool_.FreeSlot(*request.spool_slot);
     requests_.erase(entry);
   } else {
@@ -292,9 +299,9 @@ void RequestOwner::HandleNotice(const wire::LedgerNotice& notice) {
 
 void RequestOwner::ExpireSettlementCallbacks(TimePoint now) {
   while (!settlement_deadlines_.empty() &&
-         settlement_deadlines_.front().first <= now) {
-    const auto entry = requests_.find(settlement_deadlines_.front().second);
-    settlement_deadlines_.pop_front();
+         settlement_deadlines_.begin()->first <= now) {
+    const auto entry = requests_.find(settlement_deadlines_.begin()->second);
+    settlement_deadlines_.erase(settlement_deadlines_.begin());
     if (entry == requests_.end() || !entry->second.on_settled) continue;
     std::exchange(entry->second.on_settled, nullptr)(absl::UnavailableError(
         "the ledger did not commit the settlement in time"));

@@ -75,6 +75,7 @@ class RequestOwner {
     std::vector<CommitCallback> commit_callbacks;
     std::optional<OwnerNotice> last_notice;
     Ledger::Callback<Outcome> on_settled;
+    TimePoint settlement_deadline;
   };
 
   static Key GetKey(const Ownership& ownership) {
@@ -111,7 +112,7 @@ class RequestOwner {
   size_t open_claim_count_ = 0;  // The sum of `open_claim_counts_`.
   std::deque<Key> settlement_queue_;
   std::set<std::pair<TimePoint, Key>> checkpoint_queue_;  // By checkpoint_time.
-  std::deque<std::pair<TimePoint, Key>> settlement_deadlines_;
+  std::set<std::pair<TimePoint, Key>> settlement_deadlines_;
   std::vector<int64_t> handled_notice_ids_;
   bool is_writing_ = false;
   bool has_urgent_write_ = false;

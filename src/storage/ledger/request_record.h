@@ -99,6 +99,7 @@ struct RequestRecord {
   // empty.
   bool has_content = false;
   // The owner has yet to settle a cancel. The request cannot be taken over.
+  // From CancelRequests(), it also covers superseded owners that are alive.
   bool is_cancel_requested = false;
   // The delivered tokens, as of the last checkpoint or settlement.
   // `usage` counts more after the replay of a spool.

@@ -1,5 +1,5 @@
--- Claims that race with an undo, undos after the resume window, caps across a
--- month's end, and steps of the wall clock.
+-- Claims that race with an undo, cancels that follow a takeover, undos after the
+-- resume window, caps across a month's end, and steps of the wall clock.
 
 SELECT pg_advisory_xact_lock(hashtext('moeserve maintenance'));
 
@@ -53,6 +53,16 @@ BEGIN
   END LOOP;
 END $$;
 
+-- The ownerships that a takeover has ended, until they settle. Their clients may
+-- have acknowledged tokens that are not recorded yet.
+CREATE TABLE superseded_owners (
+  request_id text COLLATE "C" NOT NULL,
+  epoch integer NOT NULL,
+  lease_id bigint NOT NULL,
+  superseded_at timestamptz NOT NULL DEFAULT now()
+);
+CREATE INDEX ON superseded_owners (request_id);
+
 CREATE OR REPLACE FUNCTION take_over_requests(
   owner_lease_id bigint, ids text[], claim_ids bigint[], tenant_ids bigint[])
 RETURNS SETOF request_result LANGUAGE plpgsql AS $$
@@ -77,6 +87,8 @@ BEGIN
     ELSIF result.status IN ('running', 'failed')
           AND NOT stream.is_cancel_requested THEN
       PERFORM notify_owner(stream, true);
+      INSERT INTO superseded_owners SELECT item.id, stream.epoch, stream.lease_id
+        WHERE stream.lease_id IS NOT NULL;
       UPDATE streams SET epoch = epoch + 1, lease_id = owner_lease_id,
         claim_id = item.claim_id, ended_at = NULL WHERE id = item.id;
       UPDATE requests SET status = 'running', error_code = NULL,
@@ -88,6 +100,7 @@ BEGIN
   END LOOP;
 END $$;
 
+-- The caller repeats the call while the result has `is_cancel_requested`.
 CREATE OR REPLACE FUNCTION cancel_requests(
   ids text[], tenant_ids bigint[], supersede_flags boolean[])
 RETURNS SETOF request_result LANGUAGE plpgsql AS $$
@@ -104,7 +117,10 @@ BEGIN
   LOOP
     CONTINUE WHEN item.tenant_id IS DISTINCT FROM
       (read_request(item.id)).tenant_id;
-    SELECT * INTO stream FROM streams WHERE id = item.id FOR UPDATE;
+    -- A repeat that only waits takes no lock, which expire_leases() would skip.
+    SELECT * INTO stream FROM streams WHERE id = item.id
+      AND (NOT is_cancel_requested OR ended_at IS NOT NULL
+           OR (item.can_supersede AND is_owner_silent(streams))) FOR UPDATE;
     IF FOUND AND (SELECT status FROM requests WHERE id = item.id)
                  IN ('running', 'failed') THEN
       -- An owner that has come back after its lease expired can still settle.
@@ -127,8 +143,142 @@ BEGIN
     END IF;
     result := get_request(item.number, item.id, true, false);
     CONTINUE WHEN result.id IS NULL;  -- Undone before the lock was granted.
+    IF result.status = 'cancelled' AND NOT item.can_supersede THEN
+      result.is_cancel_requested := EXISTS (
+        SELECT FROM superseded_owners JOIN leases ON leases.id = lease_id
+        WHERE request_id = item.id AND renewed_at > now() - interval '3 s');
+    END IF;
     RETURN NEXT result;
   END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION record_progress(
+  ids text[], epochs integer[], start_positions integer[], suffixes bytea[],
+  statuses text[], codes bytea[], messages bytea[])
+RETURNS SETOF request_result LANGUAGE plpgsql AS $$
+DECLARE
+  item record;
+  stream streams;
+  token_count integer;
+BEGIN
+  PERFORM require_replication();
+  FOR item IN
+    WITH locked AS MATERIALIZED (
+      SELECT * FROM (
+        SELECT * FROM unnest(ids, epochs, start_positions, suffixes, statuses,
+                             codes, messages)
+          WITH ORDINALITY AS items (id, epoch, start_position, suffix, status,
+                                    code, message, number)
+        ORDER BY id COLLATE "C", epoch, number) AS items
+      LEFT JOIN LATERAL (
+        SELECT ctid AS row_id,
+               length(tokens) + length(recent_tokens)
+                 < 4 * items.start_position AS has_gap,
+               items.status IS NULL AND epoch = items.epoch
+                 AND lease_id IS NOT NULL AND ended_at IS NULL
+                 AND length(recent_tokens) < 192 AS is_plain_append
+        FROM streams WHERE id = items.id FOR UPDATE) AS locked_row ON true
+    ), appended AS (
+      UPDATE streams SET recent_tokens = append_tokens(
+          recent_tokens, start_position - length(tokens) / 4, suffix)
+        FROM locked
+        WHERE streams.ctid = row_id AND is_plain_append AND NOT has_gap
+        RETURNING number)
+    SELECT * FROM locked WHERE number NOT IN (SELECT number FROM appended)
+    ORDER BY id COLLATE "C", epoch, number
+  LOOP
+    token_count := item.start_position + length(item.suffix) / 4;
+    IF item.row_id IS NULL THEN
+      PERFORM bill_after_resume_window(item.id, token_count, item.epoch,
+                                       item.status);
+      CONTINUE;
+    END IF;
+    -- Epoch 0 is a resume that delivered nothing itself, and so must not change
+    -- the bill that a cancel has reported.
+    IF item.epoch = 0 THEN
+      CONTINUE WHEN (SELECT is_cancel_requested FROM streams WHERE id = item.id);
+    END IF;
+    IF item.has_gap THEN
+      UPDATE requests SET reported_tokens = token_count
+        WHERE id = item.id AND coalesce(reported_tokens, 0) < token_count;
+    END IF;
+    UPDATE streams SET recent_tokens = '',
+        tokens = append_tokens(tokens || recent_tokens, item.start_position,
+                               item.suffix),
+        lease_id = CASE WHEN item.status IS NULL THEN lease_id END,
+        ended_at = CASE WHEN item.status IS NOT NULL OR ended_at IS NOT NULL
+                        THEN now() END
+      WHERE id = item.id AND epoch = item.epoch AND lease_id IS NOT NULL
+      RETURNING * INTO stream;
+    IF NOT FOUND THEN
+      PERFORM raise_position(item.id, item.start_position, item.suffix);
+      DELETE FROM superseded_owners WHERE request_id = item.id
+        AND epoch = item.epoch AND item.status IS NOT NULL;
+      CONTINUE WHEN NOT EXISTS (SELECT FROM streams
+                                WHERE id = item.id AND epoch = item.epoch);
+    ELSIF item.status IS NOT NULL THEN
+      PERFORM bill_request(stream, item.status, item.code, item.message);
+    ELSIF stream.ended_at IS NOT NULL THEN
+      -- After its lease has expired, a request stays failed until it settles.
+      PERFORM end_without_owner(stream);
+    END IF;
+    IF item.status IS NOT NULL THEN
+      RETURN NEXT get_request(item.number, item.id, false, false);
+    END IF;
+  END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION replay_deliveries(
+  ids text[], lease_ids bigint[], epochs integer[], token_counts integer[],
+  statuses text[], codes bytea[])
+RETURNS SETOF request_result LANGUAGE plpgsql AS $$
+DECLARE
+  dimensions integer[] := ARRAY[cardinality(ids)];
+  message bytea := 'the gateway of this request exited after the error';
+BEGIN
+  -- No takeover may come between the checks of the lease and of the epoch.
+  PERFORM FROM streams WHERE id = ANY (ids) ORDER BY id FOR UPDATE;
+  epochs := ARRAY(
+    SELECT CASE WHEN epoch = 0 OR status <> 'running' AND lease_id =
+                  (SELECT lease_id FROM streams WHERE streams.id = items.id)
+                THEN epoch ELSE -1 END
+    FROM unnest(ids, lease_ids, epochs, statuses)
+      WITH ORDINALITY AS items (id, lease_id, epoch, status, number)
+    ORDER BY number);
+  PERFORM record_progress(
+    ids, epochs, token_counts, array_fill(''::bytea, dimensions),
+    array_replace(statuses, 'running', NULL), codes,
+    array_fill(message, dimensions));
+  RETURN QUERY
+    SELECT result.* FROM unnest(ids) WITH ORDINALITY AS items (id, number),
+                         get_request(number, items.id, false, false) AS result
+    WHERE result.id IS NOT NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION expire_leases(duration interval, row_limit integer)
+RETURNS integer LANGUAGE plpgsql AS $$
+DECLARE
+  lease leases;
+  stream streams;
+  row_count integer := 0;
+BEGIN
+  FOR lease IN SELECT * FROM leases WHERE is_lease_expired(renewed_at, duration)
+  LOOP
+    FOR stream IN
+      SELECT * FROM streams WHERE lease_id = lease.id AND ended_at IS NULL
+        -- The lease may have been renewed since the outer loop read it.
+        AND (SELECT renewed_at FROM leases WHERE id = lease.id) = lease.renewed_at
+      LIMIT row_limit - row_count FOR UPDATE SKIP LOCKED
+    LOOP
+      PERFORM end_without_owner(stream);
+      row_count := row_count + 1;
+    END LOOP;
+    IF is_lease_expired(lease.renewed_at, '1 hour') AND row_count = 0 THEN
+      DELETE FROM leases WHERE id = lease.id AND renewed_at = lease.renewed_at;
+      IF FOUND THEN DELETE FROM notices WHERE lease_id = lease.id; END IF;
+    END IF;
+  END LOOP;
+  RETURN row_count;
 END $$;
 
 -- The accepts whose stream was deleted although their gateway never settled.
@@ -346,6 +496,9 @@ BEGIN
   PERFORM observe_clock(row_limit);
   row_count := greatest(expire_leases(lease_duration, row_limit),
                         purge_deleted_tenants(row_limit));
+  DELETE FROM superseded_owners WHERE ctid = ANY (ARRAY(
+    SELECT ctid FROM superseded_owners WHERE superseded_at < now() - resume_window
+    LIMIT row_limit FOR UPDATE SKIP LOCKED));
   PERFORM roll_up_usage();
   IF is_clock_stable() THEN
     row_count := greatest(row_count, delete_content(resume_window, row_limit),
