@@ -19,3 +19,6 @@ the month of its settlement would move the bills of tenants that are far from th
 **Tests.** `MonthEndTest`.
 
 **Cost.** In the first hour of a month, the cap query runs twice.
+
+The tester's script waits for the tenant to become active between its rounds. The resumes now reach the new month's cap, so a copy with one round
+was run, with the same expectation.

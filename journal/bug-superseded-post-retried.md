@@ -17,3 +17,5 @@ The reproduction reads the usage from curl's response, which is now the 423. A c
 **Test.** `RequestRunnerTest.SupersededPostWithoutAKeyGetsAStatusWithoutRetries`.
 
 **Cost.** One new status code.
+
+The tester's script takes the expected bill from the repeat's response, which no longer exists. A copy that takes it from the first record was run.

@@ -7,7 +7,11 @@ import pytest
 
 from harness.expectations import count_expert_calls
 from harness.client import Client
-from harness.load import LONG_BODY, SHORT_BODY, kill_processes, wait_for_status
+from harness.load import (LONG_BODY, SHORT_BODY, freeze_processes, kill_processes,
+                          wait_for_record, wait_for_status)
+from harness.program import wait_until
+
+RESUME_RESERVATION_SECONDS = 3
 
 
 @pytest.fixture
@@ -70,6 +74,53 @@ def test_dead_gateway_releases_its_streams(cluster):
     kill_processes(cluster.get_pids("gateway")[:1])
 
     wait_for_status(second, SHORT_BODY, 200)
+    stream.close()
+
+
+def test_resume_precedes_new_requests_at_max_streams(cluster):
+    first, second = create_clients(cluster, max_streams=1)
+    interrupted = first.open_stream(LONG_BODY).read_tokens(1)
+    interrupted.close()
+    wait_for_record(first, interrupted.request_id, "failed")
+    running = first.open_stream(LONG_BODY)
+    wait_for_status(second, SHORT_BODY, 429)
+    path = f"/v1/requests/{interrupted.request_id}/stream"
+    refusal_time = time.monotonic()
+    assert first.request("GET", path).status == 429
+
+    running.close()
+
+    # The resume is not repeated, so its reservation expires.
+    wait_for_status(second, SHORT_BODY, 200)
+    assert time.monotonic() - refusal_time >= RESUME_RESERVATION_SECONDS
+
+
+@pytest.mark.parametrize("gateway", [0, 1])
+def test_unread_connection_does_not_block_its_own_resume(cluster, gateway):
+    clients = create_clients(cluster, max_streams=1)
+    stream = clients[0].open_stream(LONG_BODY).read_tokens(1)
+    wait_for_status(clients[gateway], SHORT_BODY, 429)
+
+    def try_resume():
+        response = clients[gateway].request("GET", f"/v1/requests/{stream.request_id}/stream")
+        return response.status == 200 and response
+
+    # The timeout is below --send-timeout, which would free the slot.
+    assert wait_until(try_resume, "the resume", timeout=30).content.endswith(b"[DONE]\n\n")
+    stream.close()
+
+
+def test_dead_gateway_releases_its_unused_expert_calls(start_cluster):
+    cluster = start_cluster(gateways=2, no_restart=True, gateway_flag=["--quota-burst=10000"])
+    first, second = create_clients(cluster, expert_calls_per_second=1)
+    with freeze_processes(cluster.get_pids("expert-host")):
+        stream = first.open_stream(LONG_BODY | {"max_tokens": 200})
+        wait_for_status(second, {}, 429)
+
+        kill_processes(cluster.get_pids("gateway")[:1])
+
+    wait_for_status(second, {}, 400)
+    assert second.resume_stream(stream.request_id).read_to_end().is_done
     stream.close()
 
 

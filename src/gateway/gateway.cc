@@ -251,9 +251,11 @@ std::optional<ApiError> Gateway::CheckAvailability(TenantId tenant_id) const {
     return MakeDrainError();
   if (!ledger_->IsAvailable()) return MakeLedgerUnavailableError();
   const size_t connection_limit = server_->connection_limit();
-  const size_t stream_limit =
+  // The rest of the spool is for settlements that outlast their responses.
+  const size_t stream_limit = std::min<size_t>(
       connection_limit -
-      DivideRoundingUp(connection_limit, kConnectionsPerReservedConnection);
+          DivideRoundingUp(connection_limit, kConnectionsPerReservedConnection),
+      options_.ledger.spool_slot_count / 2);
   if (!responders_->HasCapacity(tenant_id, stream_limit)) {
     return MakeUnavailableError(
         "overloaded",

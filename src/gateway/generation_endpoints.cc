@@ -50,7 +50,8 @@ const char* GetRequestIdPrefix(const ResponseOptions& options) {
 
 PromptGroup MakePromptGroup(const ParsedRequest& parsed) {
   if (parsed.generations.size() == 1) return {};
-  PromptGroup group{.id = GenerateRandomUint64() | 1};
+  PromptGroup group{.id = GenerateRandomUint64() | 1,
+                    .generated_token_count = std::make_shared<size_t>()};
   for (const GenerationRequest& generation : parsed.generations) {
     group.token_count += generation.prompt.size();
   }
@@ -151,7 +152,7 @@ bool GenerationEndpoints::HandleParsedRequest(
                                      call.tenant.max_streams, prompt_count))));
     return false;
   }
-  return Admit(call, prompt_count,
+  return Admit(call, prompt_count, /*resume_hash=*/std::nullopt,
                [this, pending] { StartGeneration(*pending); });
 }
 
@@ -201,44 +202,64 @@ absl::Status GenerationEndpoints::HandleResume(HttpCall& call) {
                            : event_id,
           -1, context_.config.context_length));
   const auto pending = std::make_shared<HttpCall>(std::move(call));
-  Admit(*pending, 1, [this, pending, last_position] {
+  const auto start_resume = [this, pending, last_position] {
     AddResponder(*pending, 1, /*is_stream=*/true)
         .front()
         ->StartResume(pending->path_arguments[0],
                       last_position.value_or(-1) + 1);
-  });
+  };
+  const RequestHash hash = HashRequestId(pending->path_arguments[0]);
+  const auto admit_resume = [this, pending, hash, start_resume] {
+    Admit(*pending, 1, hash, start_resume);
+  };
+  if (context_.quotas.ReserveForResume(pending->tenant.id, hash,
+                                       Clock::now())) {
+    context_.quotas.WaitForSync(admit_resume);
+  } else {
+    admit_resume();
+  }
   return absl::OkStatus();
 }
 
 bool GenerationEndpoints::Admit(const HttpCall& call, int stream_count,
+                                std::optional<RequestHash> resume_hash,
                                 std::function<void()> on_admission,
                                 TimePoint sync_deadline) {
   if (!call.exchange->IsConnected()) return false;
-  if (!CheckLimits(call, stream_count)) return false;
+  if (!CheckLimits(call, stream_count, resume_hash)) return false;
   const TimePoint now = Clock::now();
   if (now >= sync_deadline ||
-      !context_.quotas.GetState(call.tenant.id, stream_count, now).needs_sync) {
+      !context_.quotas.GetState(call.tenant.id, stream_count, now, resume_hash)
+           .needs_sync) {
+    if (resume_hash)
+      context_.quotas.RecordResumeAdmission(call.tenant.id, *resume_hash);
     on_admission();
     return true;
   }
-  context_.quotas.WaitForSync([this, &call, stream_count, sync_deadline,
+  context_.quotas.WaitForSync([this, &call, stream_count, resume_hash,
+                               sync_deadline,
                                on_admission = std::move(on_admission)] {
-    Admit(call, stream_count, on_admission, sync_deadline);
+    Admit(call, stream_count, resume_hash, on_admission, sync_deadline);
   });
   return true;
 }
 
-bool GenerationEndpoints::CheckLimits(const HttpCall& call, int stream_count) {
+bool GenerationEndpoints::CheckLimits(const HttpCall& call, int stream_count,
+                                      std::optional<RequestHash> resume_hash) {
   // The tenants may have changed while the request waited.
-  if (const auto error = FindGenerationAccessError(*context_.ledger.tenants(),
-                                                   call.key_hash)) {
+  if (const auto error = FindGenerationAccessError(
+          *context_.ledger.tenants(), context_.spending, call.key_hash)) {
     Refuse(call, MakeErrorResponse(*error));
     return false;
   }
-  const QuotaState state =
-      context_.quotas.GetState(call.tenant.id, stream_count, Clock::now());
+  const QuotaState state = context_.quotas.GetState(
+      call.tenant.id, stream_count, Clock::now(), resume_hash);
   if (state.excess != QuotaState::Excess::kNone) {
     context_.quotas.RecordRefusal(call.tenant.id, Clock::now());
+    if (resume_hash) {
+      context_.quotas.ReserveForResume(call.tenant.id, *resume_hash,
+                                       Clock::now());
+    }
     Refuse(call,
            MakeQuotaRefusal(call.tenant, state, context_.config.layer_count));
     return false;

@@ -36,11 +36,13 @@ class GenerationEndpoints {
   bool HandleParsedRequest(const std::shared_ptr<PendingRequest>& pending);
   void StartGeneration(PendingRequest& pending);
   // Returns true, or else sends a refusal.
-  bool CheckLimits(const HttpCall& call, int stream_count);
+  bool CheckLimits(const HttpCall& call, int stream_count,
+                   std::optional<RequestHash> resume_hash = std::nullopt);
   // Runs `on_admission`, which must own `call`, or else sends a refusal. Until
   // `sync_deadline`, it may first wait for the other gateways' use of the
   // quota. Returns false if it refused the request without waiting.
   bool Admit(const HttpCall& call, int stream_count,
+             std::optional<RequestHash> resume_hash,
              std::function<void()> on_admission,
              TimePoint sync_deadline = Clock::now() + kQuotaSyncTimeout);
   void Refuse(const HttpCall& call, const HttpResponse& response);

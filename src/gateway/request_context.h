@@ -2,14 +2,17 @@
 #define MOESERVE_GATEWAY_REQUEST_CONTEXT_H_
 
 #include <boost/asio/io_context.hpp>
+#include <memory>
 #include <string>
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
 #include "gateway/gateway_metrics.h"
+#include "gateway/monthly_spending.h"
 #include "gateway/quota/quota_tracker.h"
 #include "gateway/session_client/generation.h"
 #include "model/text/tokenizer.h"
+#include "net/http/time_sliced_queue.h"
 #include "storage/ledger/ledger.h"
 
 namespace moeserve {
@@ -28,6 +31,11 @@ struct RequestContext {
   GenerationOptions generation_options;
   // The receivers of the ledger's notices, by request id and epoch.
   absl::flat_hash_map<std::pair<std::string, int>, RequestRunner*> owners;
+  MonthlySpending spending{ledger};
+  // By tenant, the work on recorded tokens, which no orchestrator paces.
+  std::shared_ptr<TimeSlicedQueue> backlog_queue =
+      std::make_shared<TimeSlicedQueue>(event_loop,
+                                        std::chrono::milliseconds(1));
 };
 
 }  // namespace moeserve

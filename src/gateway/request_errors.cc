@@ -88,7 +88,7 @@ std::optional<ApiError> FindResumeError(const RequestRecord& record,
   if (record.status == RequestStatus::kCancelled ||
       (record.is_cancel_requested &&
        record.status != RequestStatus::kCompleted)) {
-    return make_error(409, "request_cancelled", "it was cancelled");
+    return make_error(409, kRequestCancelled, "it was cancelled");
   }
   if (!record.has_content) {
     return make_error(410, "resume_window_expired",
@@ -113,10 +113,11 @@ std::optional<ApiError> FindAccessError(const TenantDirectory& tenants,
 }
 
 std::optional<ApiError> FindGenerationAccessError(
-    const TenantDirectory& tenants, const std::string& key_hash) {
+    const TenantDirectory& tenants, MonthlySpending& spending,
+    const std::string& key_hash) {
   if (auto error = FindAccessError(tenants, key_hash)) return error;
   const Tenant& tenant = *tenants.FindByKeyHash(key_hash);
-  if (!tenant.is_cap_reached) return std::nullopt;
+  if (!spending.IsCapReached(tenant)) return std::nullopt;
   return ConvertRequestError(
       {kInsufficientQuota,
        fmt::format("tenant {} has reached its cap for this UTC "

@@ -6,9 +6,12 @@
 #include <string>
 
 #include "gateway/api/error.h"
+#include "gateway/monthly_spending.h"
 #include "storage/ledger/request_record.h"
 
 namespace moeserve {
+
+inline constexpr char kRequestCancelled[] = "request_cancelled";
 
 // Returns a retryable error with HTTP status 503.
 ApiError MakeUnavailableError(std::string code, std::string message);
@@ -39,7 +42,8 @@ std::optional<ApiError> FindAccessError(const TenantDirectory& tenants,
 
 // Like FindAccessError(), but also fails if the monthly cap is reached.
 std::optional<ApiError> FindGenerationAccessError(
-    const TenantDirectory& tenants, const std::string& key_hash);
+    const TenantDirectory& tenants, MonthlySpending& spending,
+    const std::string& key_hash);
 
 // Returns true unless the client caused `error`.
 bool IsServiceFault(const ApiError& error);

@@ -23,7 +23,28 @@ Settlement MakeFailedSettlement(const ApiError& error) {
   return {RequestStatus::kFailed, {error.code, error.message}};
 }
 
+bool HasRecordedTokens(const RequestRecord& record) {
+  return !record.tokens.empty();
+}
+
+// A claim with an ownership cannot wait, because its notices would be lost.
+bool IsReread(const Claim& claim) {
+  return !claim.ownership && HasRecordedTokens(claim.record);
+}
+
 }  // namespace
+
+template <typename Value>
+Ledger::Callback<Value> RequestRunner::DeferCallback(
+    Ledger::Callback<Value> callback, bool (*should_defer)(const Value&)) {
+  return [weak_self = weak_from_this(), callback = std::move(callback),
+          should_defer](absl::StatusOr<Value> result) {
+    const auto self = weak_self.lock();
+    if (!self || !result.ok() || !should_defer(*result))
+      return callback(std::move(result));
+    self->AddBacklogTask(std::bind_front(callback, std::move(result)));
+  };
+}
 
 RequestRunner::RequestRunner(RequestContext& context, const Tenant& tenant)
     : context_(context),
@@ -64,8 +85,10 @@ void RequestRunner::StartNew(RequestContent content,
       {.tenant_id = tenant_id_,
        .idempotency_key = idempotency_key_.key,
        .include_payload = true},
-      MakeRecordCallback(&RequestRunner::ResumeRecord,
-                         [this] { source_.StartNew(arrival_time_); }));
+      DeferCallback(
+          MakeRecordCallback(&RequestRunner::ResumeRecord,
+                             [this] { source_.StartNew(arrival_time_); }),
+          HasRecordedTokens));
 }
 
 void RequestRunner::StartResume(const std::string& request_id,
@@ -73,7 +96,19 @@ void RequestRunner::StartResume(const std::string& request_id,
   start_position_ = start_position;
   context_.ledger.FindRequest(
       {.tenant_id = tenant_id_, .id = request_id, .include_payload = true},
-      MakeRecordCallback(&RequestRunner::ResumeRecord));
+      DeferCallback(MakeRecordCallback(&RequestRunner::ResumeRecord),
+                    HasRecordedTokens));
+}
+
+std::optional<ApiError> RequestRunner::CheckRecord(
+    const RequestRecord& record) {
+  auto error = FindResumeError(record, context_.config.fingerprint);
+  if (!is_array_prompt_ || !record.has_content || !error ||
+      error->code != kRequestCancelled) {
+    return error;
+  }
+  is_cancel_requested_ = true;
+  return std::nullopt;
 }
 
 void RequestRunner::ResumeRecord(const RequestRecord& record) {
@@ -86,7 +121,7 @@ void RequestRunner::ResumeRecord(const RequestRecord& record) {
                  .code = "idempotency_key_reused",
                  .param = "Idempotency-Key"});
   }
-  if (auto error = FindResumeError(record, context_.config.fingerprint)) {
+  if (auto error = CheckRecord(record)) {
     return Fail(*std::move(error));
   }
   absl::StatusOr<RequestContent> content =
@@ -160,7 +195,9 @@ void RequestRunner::HandleSourceChange() {
 void RequestRunner::StartClaims(
     std::span<const std::shared_ptr<RequestRunner>> runners) {
   runners.front()->context_.ledger.GroupCalls([runners] {
-    for (const auto& runner : runners) runner->StartClaim();
+    for (const auto& runner : runners) {
+      if (!runner->is_ending()) runner->StartClaim();
+    }
   });
 }
 
@@ -170,7 +207,8 @@ void RequestRunner::StartClaim() {
   if (is_recorded_) {
     return context_.ledger.TakeOver(
         tenant_id_, content_.header.id,
-        MakeClaimCallback(&RequestRunner::HandleTakeover));
+        DeferCallback(MakeClaimCallback(&RequestRunner::HandleTakeover),
+                      IsReread));
   }
   context_.ledger.Accept(
       {.id = content_.header.id,
@@ -213,11 +251,14 @@ void RequestRunner::HandleTakeover(const Claim& claim) {
   if (claim.ownership) {
     context_.metrics.resumed_requests.Increment();
     TakeOwnership(*claim.ownership);
+    spent_token_count_ =
+        std::max<int64_t>({start_position_, std::ssize(claim.record.tokens),
+                           claim.record.usage.completion_tokens});
     Checkpoint(start_position_);
-  } else if (auto error =
-                 FindResumeError(claim.record, context_.config.fingerprint)) {
+  } else if (auto error = CheckRecord(claim.record)) {
     return Fail(*std::move(error));
-  } else if (claim.record.status != RequestStatus::kCompleted) {
+  } else if (claim.record.status != RequestStatus::kCompleted &&
+             !is_cancel_requested_) {
     return Fail(MakeSupersededError());
   }
   MarkReady();
@@ -233,6 +274,11 @@ void RequestRunner::TakeOwnership(const Ownership& ownership) {
                 ownership.epoch);
   SettleSupersededOwnership(checkpoint_count_);
   ownership_ = ownership;
+  source_.MarkOwned();
+  // A previous owner on this gateway may not have its notice yet.
+  const auto previous = context_.owners.find(
+      std::pair(ownership.request_id, ownership.epoch - 1));
+  if (previous != context_.owners.end()) previous->second->WithdrawSpending();
   checkpoint_count_ = 0;
   context_.owners[std::pair(ownership.request_id, ownership.epoch)] = this;
 }
@@ -249,7 +295,29 @@ void RequestRunner::SettleSupersededOwnership(int delivered_count) {
                          MakeFailedSettlement(MakeSupersededError()), nullptr);
 }
 
+void RequestRunner::AddSpending(int delivered_count) {
+  if (!ownership_ || delivered_count <= spent_token_count_) return;
+  const auto count_calls = [this](int token_count) {
+    return CountExpertCalls(
+        context_.config.layer_count, content_.generation.prompt.size(),
+        source_.cached_token_count().value_or(0), token_count);
+  };
+  const int64_t call_count =
+      count_calls(delivered_count) - count_calls(spent_token_count_);
+  spent_token_count_ = delivered_count;
+  spent_call_count_ += call_count;
+  context_.spending.AddCalls(tenant_id_, content_.header.created, call_count);
+}
+
+// The next owner may deliver and count the same positions.
+void RequestRunner::WithdrawSpending() {
+  spent_token_count_ = content_.generation.max_tokens;
+  context_.spending.AddCalls(tenant_id_, content_.header.created,
+                             -std::exchange(spent_call_count_, 0));
+}
+
 void RequestRunner::HandleNotice(OwnerNotice notice) {
+  if (notice == OwnerNotice::kSuperseded) WithdrawSpending();
   if (notice == OwnerNotice::kCancelRequested) {
     is_cancel_requested_ = true;
     source_.Release();
@@ -315,14 +383,18 @@ bool RequestRunner::ShouldClaimAgain(const RequestRecord& record) const {
   }
   const bool is_delivered = phase_ == Phase::kSettling;
   if (!is_delivered && !is_client_current_()) return false;
+  const bool has_unsent_tokens =
+      content_.options.stream &&
+      std::ssize(source_.tokens()) > checkpoint_count_;
   return record.status == RequestStatus::kFailed ||
          (Clock::now() - other_owner_progress_time_ >= kOwnerStallTimeout &&
-          (is_delivered || std::ssize(source_.tokens()) > checkpoint_count_));
+          (is_delivered || has_unsent_tokens));
 }
 
 void RequestRunner::Checkpoint(int delivered_count) {
   const auto& ownership = ownership_ ? ownership_ : superseded_ownership_;
   if (!ownership || delivered_count <= checkpoint_count_) return;
+  AddSpending(delivered_count);
   std::function<void()> on_commit;
   const auto count_pages = [this](int token_count) {
     return (content_.generation.prompt.size() + token_count - 1) /
@@ -374,6 +446,7 @@ void RequestRunner::SendSettlement() {
     phase_ = Phase::kSettled;
     return;
   }
+  AddSpending(delivered_count_);
   Settlement settlement;
   if (source_.is_complete() && delivered_count_ == source_.tokens().size()) {
     error_.reset();  // The last token was delivered first.
@@ -394,6 +467,7 @@ void RequestRunner::SendSettlement() {
 }
 
 void RequestRunner::HandleSettlement(const absl::StatusOr<Outcome>& outcome) {
+  if (absl::IsAborted(outcome.status())) WithdrawSpending();
   if (absl::IsAborted(outcome.status()) && !error_ && !is_cancel_requested_ &&
       !idempotency_key_.key.empty()) {
     return WaitForOtherOwner();

@@ -51,13 +51,19 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   // The API key that a new request is recorded with.
   void set_key_id(std::string key_id) { key_id_ = std::move(key_id); }
 
+  // The repeat of an array gets an empty choice for a cancelled prompt, and no
+  // error.
+  void set_is_array_prompt(bool is_array_prompt) {
+    is_array_prompt_ = is_array_prompt;
+  }
+
   // Call one of these two. A new request whose key is known to the ledger
   // becomes a resume of that request from position 0.
   void StartNew(RequestContent content, IdempotencyKey idempotency_key,
                 TimePoint arrival_time);
   void StartResume(const std::string& request_id, int start_position);
 
-  // Claims the requests of one response in one transaction.
+  // Claims the prepared requests of one response in one transaction.
   static void StartClaims(
       std::span<const std::shared_ptr<RequestRunner>> runners);
 
@@ -75,8 +81,19 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
 
   void HandleNotice(OwnerNotice notice);
 
+  // Runs `task` in its tenant's turn of RequestContext::backlog_queue.
+  void AddBacklogTask(std::function<void()> task) {
+    context_.backlog_queue->AddTask(std::move(task), tenant_id_);
+  }
+
   Phase phase() const { return phase_; }
   bool is_ending() const { return phase_ >= Phase::kSettling; }
+  // A whole response needs no ownership once it has had one. Two connections
+  // could otherwise each own a part of an array indefinitely.
+  bool can_deliver() const {
+    return phase_ >= Phase::kReady ||
+           (superseded_ownership_ && !content_.options.stream);
+  }
   // Why the request cannot continue or, in kSettled, why it has not succeeded.
   const std::optional<ApiError>& error() const { return error_; }
   bool is_cancel_requested() const { return is_cancel_requested_; }
@@ -99,9 +116,17 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   Ledger::Callback<Claim> MakeClaimCallback(
       void (RequestRunner::*handler)(const Claim&));
 
+  // Returns a callback that passes its result to `callback` as a backlog task
+  // if `should_defer` is true for the value, and otherwise at once.
+  template <typename Value>
+  Ledger::Callback<Value> DeferCallback(Ledger::Callback<Value> callback,
+                                        bool (*should_defer)(const Value&));
+
   // Reads the record after `delay`, unless the runner is gone by then.
   void ScheduleLookup(Duration delay, Ledger::Callback<RequestRecord> callback);
 
+  // Like FindResumeError(), but applies the cancel of an array's prompt.
+  std::optional<ApiError> CheckRecord(const RequestRecord& record);
   void ResumeRecord(const RequestRecord& record);
   void UpdatePreparation();
   void ScheduleReread();
@@ -114,6 +139,8 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   void TakeOwnership(const Ownership& ownership);
   Ownership ReleaseOwnership();
   void SettleSupersededOwnership(int delivered_count);
+  void AddSpending(int delivered_count);
+  void WithdrawSpending();
   void WaitForOtherOwner();
   void PollOtherOwner();
   void ClaimIfEndedOrStalled(const RequestRecord& record);
@@ -138,6 +165,7 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   int start_position_ = 0;
 
   Phase phase_ = Phase::kPreparing;
+  bool is_array_prompt_ = false;
   bool is_recorded_ = false;
   bool is_claim_requested_ = false;
   bool is_cancel_requested_ = false;
@@ -151,6 +179,9 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   size_t other_owner_position_ = 0;
   TimePoint other_owner_progress_time_;
   int checkpoint_count_ = 0;
+  // What this runner has added to MonthlySpending, and up to which position.
+  int64_t spent_call_count_ = 0;
+  int spent_token_count_ = 0;
   int delivered_count_ = 0;  // The argument of Settle().
   TokenUsage usage_;         // As last seen in the ledger.
   boost::asio::steady_timer poll_timer_;

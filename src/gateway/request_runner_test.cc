@@ -115,6 +115,48 @@ TEST_F(RequestRunnerTest, CancelOfOnePromptDoesNotWaitForItsArray) {
             client.GetBodyField("/usage/expert_calls"));
 }
 
+TEST_F(RequestRunnerTest, RepeatOfAnArrayLeavesOutItsCancelledPrompt) {
+  orchestrator_->SetTokenLimit(2);
+  FakeExchange& original = SendArray(MakeKeyHeader());
+  WaitUntil([this] { return context_->owners.size() == 3; });
+  const std::string id = context_->owners.begin()->first.first;
+  FakeExchange& early_repeat = SendArray(MakeKeyHeader());
+  WaitUntil([this] { return metrics_.resumed_requests.Value() == 3; });
+  WaitForEnd(Send("POST", "/v1/requests/" + id + "/cancel"));
+
+  FakeExchange& late_repeat = SendArray(MakeKeyHeader());
+  orchestrator_->SetTokenLimit(4);
+
+  for (FakeExchange* client : {&original, &early_repeat, &late_repeat}) {
+    ASSERT_EQ(WaitForEnd(*client).response().status, 200);
+    EXPECT_EQ(client->GetBodyField("/usage/completion_tokens"), 8);
+  }
+  ExpectRecord(id, "cancelled", 0);
+}
+
+TEST_F(RequestRunnerTest, SupersededArrayIsSentWithoutTakingItsPromptsBack) {
+  orchestrator_->SetTokenLimit(2);
+  FakeExchange& client = SendArray(MakeKeyHeader());
+  WaitUntil([this] { return context_->owners.size() == 3; });
+  OpenTransaction(ledger_url_,
+                  "SELECT take_over_requests(2, ARRAY[id], '{5}', "
+                  "ARRAY[tenant_id]) FROM requests")
+      .Commit();
+  OpenTransaction lock(ledger_url_, "SELECT FROM streams FOR UPDATE");
+  WaitUntil([this] { return context_->owners.empty(); });
+
+  orchestrator_->SetTokenLimit(4);
+
+  WaitUntil([&] { return client.has_response(); });
+  ASSERT_EQ(client.response().status, 200);
+  lock.Commit();
+  WaitUntil([this] { return responders_->size() == 0; });
+  EXPECT_EQ(
+      QueryInteger(
+          "SELECT sum(billed_tokens) FROM requests WHERE status = 'completed'"),
+      12);
+}
+
 TEST_F(RequestRunnerTest, SupersededPostWithoutAKeyGetsAStatusWithoutRetries) {
   orchestrator_->SetTokenLimit(2);
   FakeExchange& client =
@@ -125,6 +167,69 @@ TEST_F(RequestRunnerTest, SupersededPostWithoutAKeyGetsAStatusWithoutRetries) {
 
   EXPECT_EQ(WaitForEnd(client).response().status, 423);
   EXPECT_EQ(client.GetBodyField("/error/code"), "request_superseded");
+}
+
+TEST_F(RequestRunnerTest, EachPromptOfAnArrayCountsAgainstTheStreamShare) {
+  orchestrator_->SetTokenLimit(0);
+  SendArray();
+  WaitUntil([this] { return context_->owners.size() == 3; });
+
+  EXPECT_FALSE(responders_->HasCapacity(tenant_.tenant.id, /*capacity=*/3));
+}
+
+TEST_F(RequestRunnerTest, RereadsTakeTurnsWithTheBacklogOfAnotherTenant) {
+  const std::string id = WaitForEnd(StartStream(400)).GetHeader("x-request-id");
+  std::vector<FakeExchange*> rereads(20);
+  for (FakeExchange*& reread : rereads) reread = &Resume(id, -1);
+  // The events of all rereads at each turn of the other tenant.
+  size_t event_count = 0;
+  size_t max_events_per_turn = 0;
+  std::function<void()> take_turn = [&] {
+    const size_t previous_count = std::exchange(event_count, 0);
+    for (const FakeExchange* reread : rereads)
+      event_count += reread->events().size();
+    max_events_per_turn =
+        std::max(max_events_per_turn, event_count - previous_count);
+    if (event_count < 400 * rereads.size())
+      context_->backlog_queue->AddTask(take_turn, tenant_.tenant.id + 1);
+  };
+
+  take_turn();
+
+  WaitUntil([&] { return event_count == 400 * rereads.size(); });
+  EXPECT_LE(max_events_per_turn, 16);
+}
+
+TEST_F(RequestRunnerTest, PauseOfASlowReaderIsNotChargedToTheQuota) {
+  orchestrator_->SetTokenLimit(200);
+  FakeExchange& client = StartStream(300);
+  client.SetWriteLimit(1);
+  WaitUntil([this] {
+    return orchestrator_->starts.size() == 1 &&
+           orchestrator_->session_count() == 0;
+  });
+
+  orchestrator_->SetTokenLimit(300);
+  client.SetWriteLimit(FakeExchange::kNoLimit);
+
+  WaitForEnd(client);
+  EXPECT_EQ(quotas_.TakeReports().at(0).expert_call_delta, CountCalls(300));
+}
+
+TEST_F(RequestRunnerTest, CachedPrefixOfAResumeIsRefunded) {
+  orchestrator_->SetTokenLimit(2);
+  FakeExchange& client = StartStream(4);
+  WaitForEvents(client, 2);
+  client.Disconnect();
+  const std::string id = WaitForEnd(client).GetHeader("x-request-id");
+  quotas_.TakeReports();
+  orchestrator_->SetTokenLimit(4);
+  orchestrator_->cached_token_count = kPromptTokenCount + 1;
+
+  WaitForEnd(Resume(id, 1));
+
+  EXPECT_EQ(quotas_.TakeReports().at(0).expert_call_delta,
+            CountCalls(4) - CountCalls(2));
 }
 
 // The parameter is the number of the 6 tokens that the first connection has

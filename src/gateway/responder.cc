@@ -1,7 +1,6 @@
 #include "gateway/responder.h"
 
 #include <algorithm>
-#include <boost/asio/post.hpp>
 #include <utility>
 
 #include "gateway/http_responses.h"
@@ -23,6 +22,7 @@ Responder::Responder(boost::asio::io_context& event_loop, Setup setup)
   exchange().SetObserver(this);
   for (const auto& runner : runners()) {
     runner->set_on_change([this] { AdvanceUnlessFinished(); });
+    runner->set_is_array_prompt(runners().size() > 1);
   }
 }
 
@@ -36,7 +36,7 @@ void Responder::Interrupt(const ApiError& error, bool should_wait_for_ledger) {
 
 void Responder::ScheduleAdvance() {
   if (std::exchange(is_advance_scheduled_, true)) return;
-  boost::asio::post(event_loop_, [weak_self = weak_from_this()] {
+  runners().front()->AddBacklogTask([weak_self = weak_from_this()] {
     if (const auto self = weak_self.lock()) {
       self->is_advance_scheduled_ = false;
       self->AdvanceUnlessFinished();
@@ -45,13 +45,13 @@ void Responder::ScheduleAdvance() {
 }
 
 bool Responder::ClaimRequests() {
-  if (std::ranges::count(runners(), Phase::kPrepared, &RequestRunner::phase) ==
-      runners().size()) {
+  const auto is_prepared_or_ending = [](const auto& runner) {
+    return runner->phase() == Phase::kPrepared || runner->is_ending();
+  };
+  if (std::ranges::all_of(runners(), is_prepared_or_ending)) {
     RequestRunner::StartClaims(runners());
   }
-  return std::ranges::all_of(runners(), [](const auto& runner) {
-    return runner->phase() >= Phase::kReady;
-  });
+  return std::ranges::all_of(runners(), &RequestRunner::can_deliver);
 }
 
 std::optional<ApiError> Responder::FindError() const {

@@ -52,7 +52,7 @@ class Responder : private HttpExchange::Observer,
     if (!is_finished_) Advance();
   }
 
-  // Calls Advance() after the other handlers that are ready.
+  // Calls Advance() from the backlog queue.
   void ScheduleAdvance();
 
   // Claims the requests once all are prepared, so that the ledger records all

@@ -9,15 +9,23 @@
 
 namespace moeserve {
 
+ResponderSet::ResponderSet(RequestContext& context) : context_(context) {
+  context_.spending.set_on_cap_reached([this] {
+    boost::asio::post(context_.event_loop, [this] { InterruptUnauthorized(); });
+  });
+}
+
 void ResponderSet::AddResponder(TenantId tenant_id, Responder::Setup setup,
                                 bool is_stream) {
   Group& group = groups_[added_count_++ % kGroupCount];
-  setup.on_finish = [this, &group, tenant_id](Responder& responder) {
-    boost::asio::post(context_.event_loop,
-                      [this, &group, tenant_id, key = &responder] {
-                        group.erase(key);
-                        shares_.Release(tenant_id, 1);
-                      });
+  const int64_t stream_count = std::ssize(setup.runners);
+  setup.on_finish = [this, &group, tenant_id,
+                     stream_count](Responder& responder) {
+    boost::asio::post(context_.event_loop, [this, &group, tenant_id,
+                                            stream_count, key = &responder] {
+      group.erase(key);
+      shares_.Release(tenant_id, stream_count);
+    });
   };
   std::shared_ptr<Responder> responder;
   if (is_stream) {
@@ -26,7 +34,7 @@ void ResponderSet::AddResponder(TenantId tenant_id, Responder::Setup setup,
     responder = std::make_shared<BodyResponder>(context_, std::move(setup));
   }
   group.emplace(responder.get(), responder);
-  shares_.Acquire(tenant_id, 1);
+  shares_.Acquire(tenant_id, stream_count);
   if (!timer_) {
     timer_.emplace(context_.event_loop, kTickInterval,
                    [this] { TickNextGroup(); });
@@ -46,8 +54,8 @@ void ResponderSet::InterruptUnauthorized() {
   const auto tenants = context_.ledger.tenants();
   for (const Group& group : groups_) {
     for (const auto& [key, responder] : group) {
-      if (const auto error =
-              FindGenerationAccessError(*tenants, responder->key_hash())) {
+      if (const auto error = FindGenerationAccessError(
+              *tenants, context_.spending, responder->key_hash())) {
         responder->Interrupt(*error, /*should_wait_for_ledger=*/true);
       }
     }

@@ -16,7 +16,7 @@ namespace moeserve {
 // that checkpoints reach the ledger evenly and stall no stream.
 class ResponderSet {
  public:
-  explicit ResponderSet(RequestContext& context) : context_(context) {}
+  explicit ResponderSet(RequestContext& context);
 
   // Creates a responder. The caller then starts the runners of `setup`.
   void AddResponder(TenantId tenant_id, Responder::Setup setup, bool is_stream);
@@ -24,10 +24,12 @@ class ResponderSet {
   // See Responder::Interrupt().
   void InterruptAll(const ApiError& error, bool should_wait_for_ledger);
 
-  // Interrupts the requests of revoked keys and suspended tenants.
+  // Interrupts the requests of revoked keys, and of suspended or capped
+  // tenants.
   void InterruptUnauthorized();
 
-  // Returns true if the tenant may take one more of `capacity` responders.
+  // Returns true if the tenant may take one more of `capacity` streams. Each
+  // prompt of an array is one, because it takes a slot of the spool.
   bool HasCapacity(TenantId tenant_id, size_t capacity) const {
     return shares_.CanAcquire(tenant_id, static_cast<int64_t>(capacity));
   }

@@ -47,6 +47,11 @@ void TokenSource::ReserveQuota() {
   quota_->SetUnusedCalls(CountPrefillCalls(0) + EstimateDecodeCalls());
 }
 
+void TokenSource::MarkOwned() {
+  owned_hash_ = HashRequestId(content_.header.id);
+  if (quota_) quota_->SetOwnedRequest(owned_hash_);
+}
+
 void TokenSource::StartNew(TimePoint arrival_time) {
   last_event_time_ = arrival_time;
   StartGeneration(/*is_recovery=*/false);
@@ -72,13 +77,15 @@ void TokenSource::StartFromRecord(std::span<const TokenId> recorded_tokens,
         decoder.DecodeToken(token).finish_reason != FinishReason::kNone;
   }
   sampled_tokens_.assign(has_logprobs ? tokens_.size() : 0, {});
+  if (is_complete_) return;
+  ReserveQuota();
+  quota_->UseCalls(CountPrefillCalls(0));
+  is_replay_charged_ = true;
   Continue();
 }
 
 void TokenSource::Continue() {
   if (generation_ || is_complete_ || !quota_ || !failure_.ok()) return;
-  ReserveQuota();
-  quota_->UseCalls(CountPrefillCalls(0));
   last_event_time_.reset();
   StartGeneration(/*is_recovery=*/true);
 }
@@ -139,6 +146,13 @@ void TokenSource::HandleAdmission(int cached_token_count) {
   quota_->UseCalls(CountPrefillCalls(cached_token_count));
   if (cached_token_count > 0) quota_->SetUnusedCalls(EstimateDecodeCalls());
   on_change_();
+}
+
+void TokenSource::HandleReplayAdmission(int cached_token_count) {
+  if (!std::exchange(is_replay_charged_, false) || !quota_) return;
+  quota_->UseCalls(CountPrefillCalls(cached_token_count) -
+                   CountPrefillCalls(0));
+  quota_->SetUnusedCalls(EstimateDecodeCalls());
 }
 
 void TokenSource::HandleToken(SampledToken token, bool is_last) {

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "gateway/quota/quota_reservation.h"
@@ -24,7 +25,7 @@ class TokenSource : private Generation::Observer {
   // Charges the quota for the expected work of a new request.
   void ReserveQuota();
 
-  void set_group(PromptGroup group) { group_ = group; }
+  void set_group(PromptGroup group) { group_ = std::move(group); }
 
   // Starts a new request, which an orchestrator may refuse.
   void StartNew(TimePoint arrival_time);
@@ -43,7 +44,13 @@ class TokenSource : private Generation::Observer {
   void Release();
 
   // Takes a stream slot again after Release(), until the next Release().
-  void ReacquireStreamSlot() { quota_.emplace(context_.quotas, tenant_id_); }
+  void ReacquireStreamSlot() {
+    quota_.emplace(context_.quotas, tenant_id_).SetOwnedRequest(owned_hash_);
+  }
+
+  // Call it after a claim. The stream slot then blocks no resume of the
+  // request.
+  void MarkOwned();
 
   void PublishPrefix(int billed_token_count);
 
@@ -66,6 +73,7 @@ class TokenSource : private Generation::Observer {
   void UpdateLatencyLimits();
 
   void HandleAdmission(int cached_token_count) override;
+  void HandleReplayAdmission(int cached_token_count) override;
   void HandleToken(SampledToken token, bool is_last) override;
   void HandleGenerationFailure(const absl::Status& error) override;
   void HandleFailover() override { context_.metrics.failovers.Increment(); }
@@ -77,6 +85,8 @@ class TokenSource : private Generation::Observer {
   const RequestContent& content_;
   const std::function<void()> on_change_;
   std::optional<QuotaReservation> quota_;
+  std::optional<RequestHash> owned_hash_;
+  bool is_replay_charged_ = false;  // In full, until its admission.
   PromptGroup group_;
   std::optional<Generation> generation_;
   std::vector<TokenId> tokens_;

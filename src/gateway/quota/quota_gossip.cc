@@ -21,7 +21,29 @@ void AppendReports(const std::vector<QuotaReport>& reports,
     entry.set_tenant_id(report.tenant_id);
     entry.set_stream_count(report.stream_count);
     entry.set_expert_call_delta(report.expert_call_delta);
+    entry.set_unused_call_count(report.unused_call_count);
+    const auto copy_hashes = [](const auto& hashes, auto* field) {
+      field->Add(hashes.begin(), hashes.end());
+    };
+    const ResumeReport& resumes = report.resumes;
+    copy_hashes(resumes.waiting_hashes, entry.mutable_waiting_hashes());
+    entry.set_is_rate_limited(resumes.is_rate_limited);
+    copy_hashes(resumes.owned_hashes, entry.mutable_owned_hashes());
+    copy_hashes(resumes.admitted_hashes, entry.mutable_admitted_hashes());
   }
+}
+
+QuotaReport ConvertReport(const wire::QuotaReport& entry) {
+  const auto copy_hashes = [](const auto& field) {
+    return std::vector<RequestHash>(field.begin(), field.end());
+  };
+  return {entry.tenant_id(),
+          entry.stream_count(),
+          entry.expert_call_delta(),
+          entry.unused_call_count(),
+          {copy_hashes(entry.waiting_hashes()), entry.is_rate_limited(),
+           copy_hashes(entry.owned_hashes()),
+           copy_hashes(entry.admitted_hashes())}};
 }
 
 QuotaTracker::PeerId GetPeerId(const Connection& connection) {
@@ -38,8 +60,10 @@ QuotaGossip::QuotaGossip(PeerMesh& mesh, QuotaTracker& tracker,
       sync_timeout_(sync_timeout),
       broadcast_timer_(mesh.event_loop()),
       sync_timer_(mesh.event_loop()),
-      background_timer_(mesh.event_loop(), kBackgroundInterval,
-                        [this] { BroadcastReports(); }) {
+      background_timer_(mesh.event_loop(), kBackgroundInterval, [this] {
+        tracker_.ExpireResumes(Clock::now());
+        BroadcastReports();
+      }) {
   tracker_.set_on_urgent_report([this] { ScheduleBroadcast(); });
   tracker_.set_on_sync_needed([this] { ScheduleSync(); });
   mesh_.AddHandlers(
@@ -74,10 +98,7 @@ absl::Status QuotaGossip::HandleFrame(Connection& connection,
   RETURN_IF_ERROR(ParseMessage(frame, message));
   const TimePoint now = Clock::now();
   for (const wire::QuotaReport& entry : message.reports()) {
-    tracker_.ApplyReport(
-        GetPeerId(connection),
-        {entry.tenant_id(), entry.stream_count(), entry.expert_call_delta()},
-        now);
+    tracker_.ApplyReport(GetPeerId(connection), ConvertReport(entry), now);
   }
   if (message.sync_id() != 0) AnswerSync(message);
   if (sync_id_ != 0 && message.answered_sync_id() == sync_id_ &&

@@ -2,6 +2,7 @@
 #define MOESERVE_GATEWAY_QUOTA_QUOTA_RESERVATION_H_
 
 #include <cstdint>
+#include <optional>
 
 #include "gateway/quota/quota_tracker.h"
 
@@ -19,12 +20,22 @@ class QuotaReservation {
   QuotaReservation(const QuotaReservation&) = delete;
   QuotaReservation& operator=(const QuotaReservation&) = delete;
   ~QuotaReservation() {
+    SetOwnedRequest(std::nullopt);
+    tracker_.AddUnusedCalls(tenant_id_, -unused_call_count_);
     tracker_.AddUsage(tenant_id_, -1, -unused_call_count_, Clock::now());
+  }
+
+  // The slot does not block a resume of the request `hash`.
+  void SetOwnedRequest(std::optional<RequestHash> hash) {
+    if (owned_hash_) tracker_.AddOwnedSlots(tenant_id_, *owned_hash_, -1);
+    owned_hash_ = hash;
+    if (owned_hash_) tracker_.AddOwnedSlots(tenant_id_, *owned_hash_, 1);
   }
 
   // Charges or refunds the difference between `call_count` and the unused
   // calls.
   void SetUnusedCalls(int64_t call_count) {
+    tracker_.AddUnusedCalls(tenant_id_, call_count - unused_call_count_);
     tracker_.AddUsage(tenant_id_, 0, call_count - unused_call_count_,
                       Clock::now());
     unused_call_count_ = call_count;
@@ -32,6 +43,7 @@ class QuotaReservation {
 
   // Uses `call_count` calls, and reserves more if too few are left.
   void UseCalls(int64_t call_count) {
+    tracker_.AddUnusedCalls(tenant_id_, -call_count);
     unused_call_count_ -= call_count;
     if (unused_call_count_ < 0) SetUnusedCalls(kIncrementCallCount);
   }
@@ -42,6 +54,7 @@ class QuotaReservation {
   QuotaTracker& tracker_;
   const int64_t tenant_id_;
   int64_t unused_call_count_ = 0;
+  std::optional<RequestHash> owned_hash_;
 };
 
 }  // namespace moeserve

@@ -1,6 +1,7 @@
 #include "gateway/quota/quota_tracker.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 namespace moeserve {
@@ -15,6 +16,11 @@ constexpr int kFloodRefusalsPerAdmission = 10;
 constexpr int kMinFloodScore = 50;
 constexpr int kMaxFloodScore = 100;
 constexpr Duration kFloodTimeout = std::chrono::seconds(5);
+
+// A refused resume keeps its reservation for its retry hint, which is at most
+// the first of these, and for the second more.
+constexpr Duration kMaxResumeRetryDelay = std::chrono::seconds(60);
+constexpr Duration kResumeRetryMargin = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -48,13 +54,21 @@ bool QuotaTracker::ExceedsShare(const UnsyncedUse& use, int64_t addition,
 }
 
 QuotaState QuotaTracker::GetState(int64_t tenant_id, int stream_count,
-                                  TimePoint now) {
+                                  TimePoint now,
+                                  std::optional<RequestHash> resume_hash) {
   Account& account = accounts_[tenant_id];
   QuotaState state;
   if (const auto max_streams = account.limits.max_streams) {
-    state.remaining_streams =
-        std::max<int64_t>(0, *max_streams - account.local_stream_count -
-                                 account.remote_stream_count);
+    int64_t limit = *max_streams;
+    if (!resume_hash) {
+      limit -= account.resumes.reserved_slot_count();
+    } else if (account.resumes.HasSlot(*resume_hash)) {
+      // It ends that slot's stream, whose connection may be lost and linger.
+      limit +=
+          std::min<int64_t>(limit, std::numeric_limits<int64_t>::max() - limit);
+    }
+    state.remaining_streams = std::max<int64_t>(
+        0, limit - account.local_stream_count - account.remote_stream_count);
     if (state.remaining_streams < stream_count) {
       state.excess = QuotaState::Excess::kStreams;
     }
@@ -69,12 +83,56 @@ QuotaState QuotaTracker::GetState(int64_t tenant_id, int stream_count,
       state.refill_delay = FromSeconds(
           *rate > 0 ? std::min(-account.balance / *rate, kMaxRefillSeconds)
                     : kMaxRefillSeconds);
+    } else if (!resume_hash && account.resumes.is_balance_reserved()) {
+      state.excess = QuotaState::Excess::kExpertCalls;
+      state.refill_delay = std::chrono::seconds(1);
     }
     state.needs_sync |=
         ExceedsShare(account.unsynced_calls, 1, state.remaining_expert_calls);
   }
   state.needs_sync &= state.excess == QuotaState::Excess::kNone;
   return state;
+}
+
+bool QuotaTracker::ReserveForResume(int64_t tenant_id, RequestHash hash,
+                                    TimePoint now) {
+  const QuotaState state = GetState(tenant_id, 1, now, hash);
+  if (state.excess == QuotaState::Excess::kNone) return false;
+  const bool is_rate_limited = state.excess == QuotaState::Excess::kExpertCalls;
+  Account& account = accounts_[tenant_id];
+  const bool is_new = account.resumes.AddResume(
+      hash, is_rate_limited,
+      now + std::min(state.refill_delay, kMaxResumeRetryDelay) +
+          kResumeRetryMargin);
+  resuming_tenants_.insert(tenant_id);
+  ScheduleReport(tenant_id, account);
+  return is_new && !is_rate_limited && gateway_count_ > 1;
+}
+
+void QuotaTracker::RecordResumeAdmission(int64_t tenant_id, RequestHash hash) {
+  Account& account = accounts_[tenant_id];
+  if (account.resumes.RecordAdmission(hash)) ScheduleReport(tenant_id, account);
+}
+
+void QuotaTracker::ExpireResumes(TimePoint now) {
+  absl::erase_if(resuming_tenants_, [&](int64_t tenant_id) {
+    Account& account = accounts_[tenant_id];
+    if (account.resumes.RemoveExpiredResumes(now))
+      ScheduleReport(tenant_id, account);
+    return !account.resumes.has_local_resumes();
+  });
+}
+
+void QuotaTracker::AddOwnedSlots(int64_t tenant_id, RequestHash hash,
+                                 int slot_delta) {
+  Account& account = accounts_[tenant_id];
+  if (account.resumes.AddOwnedSlots(hash, slot_delta))
+    ScheduleReport(tenant_id, account);
+}
+
+void QuotaTracker::AddUnusedCalls(int64_t tenant_id, int64_t call_delta) {
+  accounts_[tenant_id].unused_call_count += call_delta;
+  changed_tenants_.insert(tenant_id);
 }
 
 void QuotaTracker::AddUsage(int64_t tenant_id, int stream_delta,
@@ -89,6 +147,10 @@ void QuotaTracker::AddUsage(int64_t tenant_id, int stream_delta,
   account.unsynced_streams.Add(stream_delta);
   account.unsynced_calls.Add(expert_call_delta);
   Charge(account, expert_call_delta, now);
+  ScheduleReport(tenant_id, account);
+}
+
+void QuotaTracker::ScheduleReport(int64_t tenant_id, const Account& account) {
   changed_tenants_.insert(tenant_id);
   if (on_urgent_report_ &&
       (account.limits.max_streams || account.limits.expert_calls_per_second)) {
@@ -113,8 +175,11 @@ std::vector<QuotaReport> QuotaTracker::TakeReports() {
   std::vector<QuotaReport> reports;
   for (const int64_t tenant_id : std::exchange(changed_tenants_, {})) {
     Account& account = accounts_[tenant_id];
+    account.reported_unused_call_count = account.unused_call_count;
     reports.push_back({tenant_id, account.local_stream_count,
-                       std::exchange(account.unreported_call_count, 0)});
+                       std::exchange(account.unreported_call_count, 0),
+                       account.unused_call_count,
+                       account.resumes.TakeReport()});
   }
   return reports;
 }
@@ -123,7 +188,9 @@ std::vector<QuotaReport> QuotaTracker::ListStreamCounts() const {
   std::vector<QuotaReport> reports;
   for (const auto& [tenant_id, account] : accounts_) {
     if (account.local_stream_count == 0) continue;
-    reports.push_back({tenant_id, account.local_stream_count, 0});
+    reports.push_back({tenant_id, account.local_stream_count, 0,
+                       account.reported_unused_call_count,
+                       account.resumes.MakeReport()});
   }
   return reports;
 }
@@ -131,18 +198,28 @@ std::vector<QuotaReport> QuotaTracker::ListStreamCounts() const {
 void QuotaTracker::ApplyReport(PeerId peer, const QuotaReport& report,
                                TimePoint now) {
   Account& account = accounts_[report.tenant_id];
+  const auto [entry, is_first] = peer_uses_[peer].try_emplace(report.tenant_id);
   account.remote_stream_count +=
-      report.stream_count -
-      std::exchange(peer_stream_counts_[peer][report.tenant_id],
-                    report.stream_count);
-  Charge(account, report.expert_call_delta, now);
+      report.stream_count - entry->second.stream_count;
+  entry->second = {report.stream_count, report.unused_call_count};
+  // Calls that were reserved before this connection may be refunded during it.
+  Charge(account,
+         is_first ? std::max(report.expert_call_delta, report.unused_call_count)
+                  : report.expert_call_delta,
+         now);
+  if (account.resumes.ApplyReport(peer, report.resumes))
+    ScheduleReport(report.tenant_id, account);
 }
 
 void QuotaTracker::RemovePeer(PeerId peer) {
-  for (const auto& [tenant_id, stream_count] : peer_stream_counts_[peer]) {
-    accounts_[tenant_id].remote_stream_count -= stream_count;
+  for (const auto& [tenant_id, use] : peer_uses_[peer]) {
+    Account& account = accounts_[tenant_id];
+    account.remote_stream_count -= use.stream_count;
+    account.balance += use.unused_call_count;  // The next Charge() caps it.
+    if (account.resumes.ApplyReport(peer, {}))
+      changed_tenants_.insert(tenant_id);
   }
-  peer_stream_counts_.erase(peer);
+  peer_uses_.erase(peer);
 }
 
 void QuotaTracker::WaitForSync(std::function<void()> callback) {

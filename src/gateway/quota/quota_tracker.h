@@ -11,6 +11,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "base/clock.h"
+#include "gateway/quota/waiting_resumes.h"
 
 namespace moeserve {
 
@@ -27,7 +28,7 @@ inline constexpr Duration kQuotaSyncTimeout = std::chrono::milliseconds(50);
 struct QuotaState {
   enum class Excess { kNone, kStreams, kExpertCalls };
 
-  // The limit that a new request would exceed.
+  // The limit that the request would exceed.
   Excess excess = Excess::kNone;
   // Each is meaningful only if its limit is set.
   int64_t remaining_streams = 0;
@@ -44,6 +45,8 @@ struct QuotaReport {
   int64_t tenant_id = 0;
   int64_t stream_count = 0;       // Now.
   int64_t expert_call_delta = 0;  // Since the last report; refunds subtract.
+  int64_t unused_call_count = 0;  // Charged ahead of their use, now.
+  ResumeReport resumes;
 };
 
 // One gateway's replica of all tenants' quotas. Each tenant has a stream count
@@ -81,7 +84,20 @@ class QuotaTracker {
   void SetLimits(int64_t tenant_id, const QuotaLimits& limits, TimePoint now);
 
   // Returns the state that a request for `stream_count` streams would meet.
-  QuotaState GetState(int64_t tenant_id, int stream_count, TimePoint now);
+  // Without `resume_hash` it is new, and leaves room for the waiting resumes.
+  QuotaState GetState(int64_t tenant_id, int stream_count, TimePoint now,
+                      std::optional<RequestHash> resume_hash = std::nullopt);
+
+  // If the quota refuses the resume `hash`, keeps new requests from taking what
+  // its retry needs. Returns true if a sync may find its slot on a peer.
+  bool ReserveForResume(int64_t tenant_id, RequestHash hash, TimePoint now);
+  void RecordResumeAdmission(int64_t tenant_id, RequestHash hash);
+  // Ends the reservations whose retry is overdue. Call it twice a second.
+  void ExpireResumes(TimePoint now);
+
+  // For QuotaReservation.
+  void AddOwnedSlots(int64_t tenant_id, RequestHash hash, int slot_delta);
+  void AddUnusedCalls(int64_t tenant_id, int64_t call_delta);
 
   // Records this gateway's use. Negative values release or refund.
   void AddUsage(int64_t tenant_id, int stream_delta, int64_t expert_call_delta,
@@ -99,7 +115,7 @@ class QuotaTracker {
   std::vector<QuotaReport> ListStreamCounts() const;
 
   void ApplyReport(PeerId peer, const QuotaReport& report, TimePoint now);
-  // Releases the streams of `peer`.
+  // Releases the streams and reservations of `peer`.
   void RemovePeer(PeerId peer);
 
   // `callback` runs in the next FinishSync().
@@ -123,6 +139,11 @@ class QuotaTracker {
     int64_t since_sync = 0;
   };
 
+  struct PeerUse {
+    int64_t stream_count = 0;
+    int64_t unused_call_count = 0;
+  };
+
   struct Account {
     QuotaLimits limits;
     int64_t local_stream_count = 0;
@@ -130,6 +151,9 @@ class QuotaTracker {
     double balance = 0;
     TimePoint refill_time;
     int64_t unreported_call_count = 0;
+    int64_t unused_call_count = 0;
+    int64_t reported_unused_call_count = 0;
+    WaitingResumes resumes;
     UnsyncedUse unsynced_streams;
     UnsyncedUse unsynced_calls;
     // Refusals raise it and admissions lower it.
@@ -137,6 +161,7 @@ class QuotaTracker {
     TimePoint refusal_time;
   };
 
+  void ScheduleReport(int64_t tenant_id, const Account& account);
   void Charge(Account& account, int64_t call_count, TimePoint now) const;
   bool ExceedsShare(const UnsyncedUse& use, int64_t addition,
                     int64_t remaining) const;
@@ -145,12 +170,12 @@ class QuotaTracker {
   int gateway_count_ = 1;
   absl::flat_hash_map<int64_t, Account> accounts_;
   absl::flat_hash_set<int64_t> changed_tenants_;
+  absl::flat_hash_set<int64_t> resuming_tenants_;
   std::function<void()> on_urgent_report_;
   std::function<void()> on_sync_needed_;
   std::vector<std::function<void()>> sync_callbacks_;
   // By peer, then by tenant.
-  absl::flat_hash_map<PeerId, absl::flat_hash_map<int64_t, int64_t>>
-      peer_stream_counts_;
+  absl::flat_hash_map<PeerId, absl::flat_hash_map<int64_t, PeerUse>> peer_uses_;
 };
 
 }  // namespace moeserve

@@ -100,6 +100,29 @@ TEST(QuotaTrackerTest, DistinguishesFloodFromRetries) {
   EXPECT_FALSE(tracker.IsFlooding(kTenant, kStart));
 }
 
+TEST(QuotaReservationTest, PeerRefundsUnusedCallsOfALostGatewayOnce) {
+  QuotaTracker tracker(seconds(2));
+  QuotaTracker peer(seconds(2));
+  peer.SetLimits(kTenant, {.expert_calls_per_second = 1000}, kStart);
+  const auto apply_reports = [&peer](const std::vector<QuotaReport>& reports) {
+    for (const auto& report : reports) peer.ApplyReport(1, report, kStart);
+    return peer.GetState(kTenant, 1, kStart).remaining_expert_calls;
+  };
+  std::optional<QuotaReservation> reservation(std::in_place, tracker, kTenant);
+  reservation->SetUnusedCalls(1500);
+  reservation->UseCalls(300);
+  ASSERT_EQ(apply_reports(tracker.TakeReports()), 500);
+
+  peer.RemovePeer(1);
+
+  EXPECT_EQ(apply_reports({}), 1700);
+  // The gateway was alive, and reconnects.
+  reservation->UseCalls(100);
+  EXPECT_EQ(apply_reports(tracker.ListStreamCounts()), 500);
+  reservation.reset();
+  EXPECT_EQ(apply_reports(tracker.TakeReports()), 1600);
+}
+
 TEST(QuotaReservationTest, ChargesOnlyUsedCallsAfterRelease) {
   QuotaTracker tracker(seconds(2));
   {

@@ -93,6 +93,7 @@ absl::Status FakeOrchestrator::HandleFrame(Connection& connection,
     if (!command.has_start()) continue;
     const wire::StartSession& start = starts.emplace_back(command.start());
     events.set_received_session_id(start.session_id());
+    if (is_queueing) continue;
     if (is_refusing) {
       wire::SessionRefused& event = *events.add_refused();
       event.set_session_id(start.session_id());

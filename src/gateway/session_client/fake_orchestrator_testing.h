@@ -35,6 +35,7 @@ class FakeOrchestrator {
   size_t session_count() const { return sessions_.size(); }
 
   bool is_refusing = false;
+  bool is_queueing = false;  // New sessions are neither admitted nor refused.
   bool is_ignoring_commands = false;
   float min_gap_fraction = 0;  // Of a gap limit that every gap exceeds.
   bool sends_routing_reports = false;

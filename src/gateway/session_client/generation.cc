@@ -109,11 +109,9 @@ void Generation::StartSession() {
   command.set_has_alternative(tried_addresses_.size() < kMaxAttemptCount &&
                               pool_.HasCapacity(tried_addresses_));
   session_id_ = link_->StartSession(std::move(command), routing_request, *this);
-  // The orchestrator limits the wait of a new request.
+  // The orchestrator limits the wait of a new request, except within an array.
   if (!task_.is_recovery) return ScheduleStallCheck();
-  ScheduleFailure(remaining_time,
-                  "no orchestrator admitted the request within "
-                  "the recovery timeout");
+  ScheduleRecoveryCheck();
 }
 
 void Generation::RecordTokenTime() {
@@ -197,7 +195,10 @@ void Generation::HandleAdmission(int cached_token_count) {
   tried_addresses_ = {};
   refusal_reason_.clear();
   ScheduleStallCheck();
-  if (std::exchange(task_.is_recovery, true)) return;
+  if (std::exchange(task_.is_recovery, true)) {
+    return observer_.HandleReplayAdmission(
+        std::clamp(cached_token_count, 0, GetReplayTokenCount() - 1));
+  }
   observer_.HandleAdmission(
       std::clamp<int>(cached_token_count, 0, task_.request->prompt.size() - 1));
 }
@@ -222,6 +223,7 @@ absl::Status Generation::HandleToken(const wire::GeneratedToken& token) {
         DecodeSignature(token.expert_signature()));
   }
   task_.known_tokens.push_back(token.token());
+  if (task_.group.generated_token_count) ++*task_.group.generated_token_count;
   is_finished_ = token.finish_reason() != wire::FINISH_REASON_NONE;
   if (is_finished_) timer_.reset();
   RecordTokenTime();
@@ -262,21 +264,41 @@ void Generation::HandleLoss() {
   StartSession();
 }
 
+// A prompt that is not admitted may be waiting for the others of its array.
+size_t Generation::GetProgressCount() const {
+  return !is_admitted_ && task_.group.generated_token_count
+             ? *task_.group.generated_token_count
+             : task_.known_tokens.size();
+}
+
+void Generation::ScheduleRecoveryCheck() {
+  Schedule(recovery_deadline_ - Clock::now(), [this, token_count =
+                                                         GetProgressCount()] {
+    if (GetProgressCount() == token_count) {
+      return ScheduleFailure(
+          Duration::zero(),
+          "no orchestrator admitted the request within the recovery timeout");
+    }
+    recovery_deadline_ = Clock::now() + options_.recovery_timeout;
+    ScheduleRecoveryCheck();
+  });
+}
+
 void Generation::ScheduleStallCheck() {
   // Comparing counts twice per timeout keeps timers off the path of a token.
-  Schedule(options_.stall_timeout / 2, [this, token_count =
-                                                  task_.known_tokens.size()] {
-    if (task_.known_tokens.size() > token_count) {
-      return ScheduleStallCheck();
-    }
-    Schedule(options_.stall_timeout / 2, [this, token_count] {
-      if (task_.known_tokens.size() > token_count) {
-        return ScheduleStallCheck();
-      }
-      ScheduleFailure(Duration::zero(),
-                      "no token was generated within the stall timeout");
-    });
-  });
+  Schedule(
+      options_.stall_timeout / 2, [this, token_count = GetProgressCount()] {
+        if (GetProgressCount() > token_count) {
+          return ScheduleStallCheck();
+        }
+        Schedule(options_.stall_timeout / 2, [this, token_count] {
+          if (GetProgressCount() > token_count) {
+            return ScheduleStallCheck();
+          }
+          ScheduleFailure(Duration::zero(),
+                          "no token was generated within the stall timeout");
+        });
+      });
 }
 
 void Generation::ScheduleFailure(Duration delay, std::string message) {

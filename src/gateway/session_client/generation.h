@@ -27,6 +27,8 @@ struct GenerationOptions {
 struct PromptGroup {
   uint64_t id = 0;
   int token_count = 0;
+  // Shared by the prompts' generations. Null without a group.
+  std::shared_ptr<size_t> generated_token_count;
 };
 
 // Produces the tokens of one prompt, each exactly once and in order, from as
@@ -40,6 +42,8 @@ class Generation : private SessionObserver {
     virtual ~Observer() = default;
     // Runs once, before the first token, unless the task is a recovery.
     virtual void HandleAdmission(int cached_token_count) = 0;
+    // Runs for every other admission. Must not destroy the generation.
+    virtual void HandleReplayAdmission(int /*cached_token_count*/) {}
     virtual void HandleToken(SampledToken token, bool is_last) = 0;
     // Nothing follows. `error` is retryable.
     virtual void HandleGenerationFailure(const absl::Status& error) = 0;
@@ -93,6 +97,8 @@ class Generation : private SessionObserver {
   int CountBilledPages(int billed_token_count) const;
   void CloseSession();
   void ScheduleFailure(Duration delay, std::string message);
+  size_t GetProgressCount() const;
+  void ScheduleRecoveryCheck();
   void ScheduleStallCheck();
   void Schedule(Duration delay, std::function<void()> action);
 

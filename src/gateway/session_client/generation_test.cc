@@ -367,6 +367,35 @@ TEST_F(GenerationTest, FailsAtStallTimeout) {
   EXPECT_THAT(WaitForFailure(), HasError(kUnavailable, "stall timeout"));
 }
 
+class ArrayGenerationTest : public GenerationTest,
+                            public testing::WithParamInterface<bool> {};
+
+TEST_P(ArrayGenerationTest, WaitingPromptFailsOnlyOnceItsArrayStalls) {
+  options_.stall_timeout = options_.recovery_timeout = std::chrono::seconds(6);
+  const Generation::Task task{
+      .request_id = "id",
+      .request = &request_,
+      .is_recovery = GetParam(),
+      .group = {.id = 1, .generated_token_count = std::make_shared<size_t>()}};
+  auto& observer = static_cast<Generation::Observer&>(*this);
+  first_->SetTokenLimit(1);
+  generation_.emplace(fleet_.pool(), options_, task, observer);
+  WaitForTokens(1);
+  first_->is_queueing = true;
+  Generation waiting(fleet_.pool(), options_, task, observer);
+
+  for (int token_count = 2; token_count <= kMaxTokens; ++token_count) {
+    event_loop_.run_for(options_.stall_timeout / 8);
+    first_->SetTokenLimit(token_count);
+    WaitForTokens(token_count);
+  }
+
+  EXPECT_OK(failure_);
+  EXPECT_THAT(WaitForFailure(), HasError(kUnavailable, "timeout"));
+}
+
+INSTANTIATE_TEST_SUITE_P(IsRecovery, ArrayGenerationTest, testing::Bool());
+
 TEST_F(GenerationTest, RetriesFailedSessionOnAnotherOrchestrator) {
   StartPartialGeneration();
   const auto second = fleet_.AddOrchestrator();

@@ -53,18 +53,14 @@ bool OutputDecoder::TruncateAtStopString(std::string& text) const {
   return true;
 }
 
+// Each size that fails releases a byte, so the work is linear in the output.
 size_t OutputDecoder::GetPartialMatchSize(std::string_view text) const {
-  size_t match_size = 0;
-  for (const std::string_view stop_string : stop_strings_) {
-    for (size_t size = std::min(text.size(), stop_string.size());
-         size > match_size; --size) {
-      if (text.ends_with(stop_string.substr(0, size))) {
-        match_size = size;
-        break;
-      }
+  for (; !text.empty(); text.remove_prefix(1)) {
+    for (const std::string& stop_string : stop_strings_) {
+      if (stop_string.starts_with(text)) return text.size();
     }
   }
-  return match_size;
+  return 0;
 }
 
 }  // namespace moeserve

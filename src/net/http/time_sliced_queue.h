@@ -2,8 +2,10 @@
 #define MOESERVE_NET_HTTP_TIME_SLICED_QUEUE_H_
 
 #include <boost/asio/io_context.hpp>
+#include <cstdint>
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "base/clock.h"
@@ -18,7 +20,8 @@ class TimeSlicedQueue : public std::enable_shared_from_this<TimeSlicedQueue> {
   TimeSlicedQueue(boost::asio::io_context& event_loop, Duration time_slice)
       : event_loop_(event_loop), time_slice_(time_slice) {}
 
-  void AddTask(std::function<void()> task);
+  // The order holds for each `group_id`. Groups take turns.
+  void AddTask(std::function<void()> task, int64_t group_id = 0);
 
  private:
   void ScheduleSlice();
@@ -26,7 +29,10 @@ class TimeSlicedQueue : public std::enable_shared_from_this<TimeSlicedQueue> {
 
   boost::asio::io_context& event_loop_;
   const Duration time_slice_;
-  std::deque<std::function<void()>> tasks_;
+  // By group id. No queue is empty.
+  std::map<int64_t, std::deque<std::function<void()>>> tasks_;
+  size_t task_count_ = 0;
+  int64_t last_group_id_ = 0;
   bool is_slice_scheduled_ = false;
 };
 

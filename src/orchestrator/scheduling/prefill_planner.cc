@@ -44,6 +44,10 @@ constexpr double kCacheRankSeconds = 0.2;
 constexpr double kBurstRefusalFraction = 0.02;
 constexpr double kMaxBurstRefusalCount = 20;
 
+bool IsDeferrable(const SequenceRequest& request) {
+  return request.is_tenant_flooding && !request.is_recovery;
+}
+
 }  // namespace
 
 PrefillPlanner::PrefillPlanner(const CostModel& cost_model,
@@ -217,7 +221,7 @@ Duration PrefillPlanner::PredictWaitTime(RowLoad in_flight_load) const {
 // A cohort cannot be interrupted, so that of a flooding tenant is small.
 bool PrefillPlanner::ShouldYield(const Sequence& sequence,
                                  RowLoad cohort_load) const {
-  return sequence.request.is_tenant_flooding &&
+  return IsDeferrable(sequence.request) &&
          cohort_load.row_count >= kMinCohortRowCount;
 }
 
@@ -261,7 +265,7 @@ std::shared_ptr<Sequence> PrefillPlanner::SelectSequence(
   for (const Entry& entry : entries_) {
     const Sequence& sequence = *entry.sequence;
     const Duration slack = entry.latest_start_time - now;
-    const bool is_deferred = sequence.request.is_tenant_flooding &&
+    const bool is_deferred = IsDeferrable(sequence.request) &&
                              slack > options_.first_token_limit &&
                              !in_flight_load.empty();
     const bool is_late =

@@ -179,6 +179,17 @@ TEST_F(PrefillPlannerTest, FloodingTenantWaitsForOtherPrefillButDoesNotStarve) {
   EXPECT_EQ(SelectSequence(), deferred);
 }
 
+TEST_F(PrefillPlannerTest, ReplayOfFloodingTenantIsNotDeferred) {
+  SequenceRequest request{.is_recovery = true};
+  request.known_tokens = {900};
+  request.is_tenant_flooding = true;
+  const auto replay = AddPrompt(request, 500);
+
+  EXPECT_EQ(SelectSequence(), replay);
+  EXPECT_FALSE(
+      prefill_planner_.ShouldYield(*replay, RowLoad::FromRange(0, 512)));
+}
+
 TEST_F(PrefillPlannerTest, OnlyFloodingTenantYieldsWithinACohort) {
   const auto flooding = AddPrompt({.is_tenant_flooding = true}, 3000);
   const auto ordinary = AddPrompt({}, 3000);

@@ -1,0 +1,23 @@
+# A monthly cap was overshot by seconds of output, and without bound in an outage
+
+**Found by** the audits of 0.6.0, by models. The documents accepted it.
+
+**Symptom.** 32 streams against a cap of 20,000 calls were billed 1.1 million. While the ledger was down, running streams had no cap.
+
+**Cause.** Only the ledger compared a bill with its cap: after a checkpoint, a run of maintenance and a poll.
+
+**What is unavoidable.** Two gateways that cannot communicate each have a stream of the tenant, and R calls remain. Neither can tell
+whether the other's client still reads. If each stops before R, a tenant below its cap is refused; otherwise the bill reaches 2R.
+An exact cap therefore needs a commit before each token, or reservations that refuse a tenant below its cap. Clamping the bill would
+break the billing formula. The delivery that crosses the cap is kept for the same reason: without it, the cap is never reached.
+
+**Fix.** `MonthlySpending` adds a gateway's own deliveries to the usage that it has read, and ends the tenant's requests when that reaches
+the cap. The count must never exceed the bill, because the error is not retryable. So a read is combined by maximum, not by sum, and a
+superseded owner withdraws its count: its successor may deliver the same positions again.
+
+**What remains.** A gateway learns of the others' deliveries only through the ledger, within 4 s. In an outage, each can deliver what
+remained at its last read. Gossip could narrow this while gateways reach each other; it was not built.
+
+**Tests.** `MonthlySpendingTest`, and `test_monthly_cap_ends_streams_during_an_outage`, whose case with two gateways is an expected failure.
+
+**Cost.** One usage query every 5 s for each active tenant with a cap, on each gateway. A tenant's `state` can follow its first 429 by 4 s.

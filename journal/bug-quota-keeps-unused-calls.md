@@ -1,0 +1,17 @@
+# The rate quota kept calls that were never made
+
+**Found by** the clients tester and the stress tester, both models.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After a gateway was killed, the resume got 429 for 18 s | Gossip had copied the charge for the expected output, and only the dead process could refund it | Reports carry the unused calls. A peer refunds them when the connection closes, and charges them again if it reopens |
+| A slow reader was charged ten times its bill | Each continuation after a pause was charged as an uncached resume | A pause is the gateway's decision, so it is free, like a failover |
+| A resume's cached prefix was not refunded | The admission of a replay was not reported | It is |
+
+Refunding the cached prefix alone would have left the slow reader at four times its bill, because its output is mostly not cached.
+
+**Tests.** `QuotaReservationTest.PeerRefundsUnusedCallsOfALostGatewayOnce`, `test_dead_gateway_releases_its_unused_expert_calls`,
+`RequestRunnerTest.PauseOfASlowReaderIsNotChargedToTheQuota` and `CachedPrefixOfAResumeIsRefunded`.
+
+**Cost.** A slow reader can cause one replay for each 128 tokens outside its quota. The orchestrator still counts it in the tenant's
+fair share. A lost gateway's last 0.5 s of output is refunded too.

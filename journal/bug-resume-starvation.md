@@ -1,0 +1,21 @@
+# A tenant's quota starved its resumes
+
+**Found by** the fault harness, and by the stress, control and clients testers, all models.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| At `max_streams`, a resume got 429 for minutes while new requests completed | A free slot went to whoever asked first, and the resume obeyed its retry hint. The same held for the balance | A refused resume reserves a slot, or the balance, on all gateways (`WaitingResumes`). New requests cannot take that until it is admitted, or its retry is 3 s overdue |
+| A lost connection blocked its own resume until the send timeout | It kept the tenant's last slot | A resume may exceed `max_streams`, up to twice, if its request holds a slot. It learns of a peer's slot in one sync |
+| After many 429s, resumes waited 0.75 s in the orchestrator | The planner deferred every prompt of a flooding tenant | It defers no replay |
+
+Exempting resumes from the quota was rejected: a tenant could start and drop any number of requests, and resume them all. So was admitting
+any request whose record is `running`: that costs a query for each refusal, and includes the requests of a dead gateway, whose slots are
+already reused. A reservation only takes from the tenant's own new requests, so its id needs no validation. A resume beyond the limit
+ends its predecessor before it delivers, so the number of delivering streams stays within `max_streams`.
+
+A repeated POST has no priority. Without a query, a gateway cannot tell its `Idempotency-Key` from a new one.
+
+**Tests.** `WaitingResumesTest`, `PrefillPlannerTest.ReplayOfFloodingTenantIsNotDeferred`, and in `test_quotas.py`
+`test_resume_precedes_new_requests_at_max_streams` and `test_unread_connection_does_not_block_its_own_resume`.
+
+**Cost.** A resume that is not repeated leaves its slot unused for 3 s. Gateways of 0.6.0 ignore the new fields of the gossip.

@@ -1,0 +1,85 @@
+#include "gateway/monthly_spending.h"
+
+#include <algorithm>
+#include <chrono>
+
+namespace moeserve {
+namespace {
+
+constexpr Duration kUsageReadInterval = std::chrono::seconds(5);
+// Leaves most of the ledger's queue of reports to the tenants' own queries.
+constexpr int kMaxPendingUsageReads = 16;
+
+int64_t GetMonthStartTime() {
+  namespace chrono = std::chrono;
+  const chrono::year_month_day date(
+      chrono::floor<chrono::days>(chrono::system_clock::now()));
+  return chrono::system_clock::to_time_t(
+      chrono::sys_days(date.year() / date.month() / 1));
+}
+
+}  // namespace
+
+bool MonthlySpending::IsCapReached(const Tenant& tenant) {
+  if (tenant.monthly_expert_calls == kUnlimited) {
+    accounts_.erase(tenant.id);
+    return false;
+  }
+  if (tenant.is_cap_reached) return true;
+  Account& account = accounts_[tenant.id];
+  const int64_t month_start_time = GetMonthStartTime();
+  if (account.month_start_time != month_start_time)
+    account = {.month_start_time = month_start_time};
+  account.cap = tenant.monthly_expert_calls;
+  ReadUsageIfDue(tenant.id, account);
+  return account.call_count >= account.cap;
+}
+
+void MonthlySpending::AddCalls(TenantId tenant_id, int64_t created_time,
+                               int64_t call_delta) {
+  const auto entry = accounts_.find(tenant_id);
+  if (entry == accounts_.end() || created_time < entry->second.month_start_time)
+    return;
+  Account& account = entry->second;
+  account.last_delivery_time = Clock::now();
+  ReadUsageIfDue(tenant_id, account);
+  SetCallCount(account, account.call_count + call_delta);
+}
+
+void MonthlySpending::ReadUsageIfDue(TenantId tenant_id, Account& account) {
+  const TimePoint now = Clock::now();
+  if (now < account.next_read_time ||
+      pending_read_count_ == kMaxPendingUsageReads)
+    return;
+  account.next_read_time = now + kUsageReadInterval;
+  ++pending_read_count_;
+  const int64_t start_time = account.month_start_time;
+  ledger_.GetUsage(tenant_id, {.start_time = start_time},
+                   [this, tenant_id, start_time,
+                    now](const absl::StatusOr<PeriodUsage>& usage) {
+                     --pending_read_count_;
+                     const auto entry = accounts_.find(tenant_id);
+                     if (!usage.ok() || entry == accounts_.end() ||
+                         entry->second.month_start_time != start_time) {
+                       return;
+                     }
+                     // The usage omits running requests. Older deliveries are
+                     // left to the ledger's own count, because a restore may
+                     // have lowered the bill.
+                     Account& current = entry->second;
+                     const bool is_recent =
+                         now - current.last_delivery_time < kUsageReadInterval;
+                     SetCallCount(current,
+                                  std::max(usage->expert_calls,
+                                           is_recent ? current.call_count : 0));
+                   });
+}
+
+void MonthlySpending::SetCallCount(Account& account, int64_t call_count) {
+  if (std::exchange(account.call_count, call_count) < account.cap &&
+      call_count >= account.cap) {
+    on_cap_reached_();
+  }
+}
+
+}  // namespace moeserve

@@ -1,0 +1,71 @@
+#include "base/status_testing.h"
+#include "gateway/gateway_fixture_testing.h"
+#include "storage/ledger/open_transaction_testing.h"
+
+namespace moeserve {
+namespace {
+
+// Maintenance is locked out, so the ledger never reports a cap as reached.
+class MonthlySpendingTest : public GatewayFixture {
+ protected:
+  void SetCap(int64_t call_count) {
+    maintenance_lock_.emplace(
+        ledger_url_,
+        "SELECT pg_advisory_xact_lock(hashtext('moeserve maintenance'))");
+    ASSERT_OK(PutTestTenant(
+        ledger_url_, {.name = "tenant", .monthly_expert_calls = call_count}));
+    WaitUntil([&] { return GetTenant().monthly_expert_calls == call_count; });
+  }
+
+  Tenant GetTenant() { return ledger_->tenants()->tenants().front(); }
+
+  std::optional<OpenTransaction> maintenance_lock_;
+};
+
+TEST_F(MonthlySpendingTest, DeliveriesOfAllStreamsReachTheCap) {
+  SetCap(2 * CountCalls(3));
+  orchestrator_->SetTokenLimit(3);
+  FakeExchange& first = StartStream(100);
+  WaitForEvents(first, 3);
+
+  FakeExchange& second = StartStream(100);
+
+  for (FakeExchange* client : {&first, &second}) {
+    EXPECT_THAT(WaitForEnd(*client).terminal_events(),
+                testing::HasSubstr(kInsufficientQuota));
+    EXPECT_EQ(client->events().size(), 3);
+  }
+  EXPECT_EQ(WaitForEnd(StartStream(1)).response().status, 429);
+}
+
+TEST_F(MonthlySpendingTest, StartsFromTheRecordedUsage) {
+  WaitForEnd(StartStream(5));
+  SetCap(CountCalls(5) + CountCalls(2));
+  EXPECT_FALSE(context_->spending.IsCapReached(GetTenant()));
+  WaitForEnd(Send("GET", "/v1/usage"));  // It follows the gateway's own read.
+
+  WaitForEnd(Send("POST", "/v1/completions", MakeBody(2, R"("stream":false)")));
+
+  EXPECT_EQ(WaitForEnd(StartStream(1)).response().status, 429);
+}
+
+TEST_F(MonthlySpendingTest, CountsNoPositionTwice) {
+  SetCap(CountCalls(8) + 1);
+  orchestrator_->SetTokenLimit(1);
+  FakeExchange& original = StartStream(8);
+  WaitForEvents(original, 1);
+  orchestrator_->SetTokenLimit(6);
+  WaitForEvents(original, 6);
+  const std::string id = original.GetHeader("x-request-id");
+
+  FakeExchange& resume = Resume(id, -1);
+  WaitForEnd(original);
+  orchestrator_->SetTokenLimit(8);
+
+  EXPECT_EQ(WaitForEnd(resume).events().size(), 8);
+  EXPECT_EQ(WaitForEnd(Resume(id, -1)).events().size(), 8);
+  EXPECT_FALSE(context_->spending.IsCapReached(GetTenant()));
+}
+
+}  // namespace
+}  // namespace moeserve

@@ -1,0 +1,83 @@
+#ifndef MOESERVE_GATEWAY_QUOTA_WAITING_RESUMES_H_
+#define MOESERVE_GATEWAY_QUOTA_WAITING_RESUMES_H_
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
+#include "base/clock.h"
+
+namespace moeserve {
+
+// Identifies a request among gateways.
+using RequestHash = uint64_t;
+RequestHash HashRequestId(std::string_view request_id);
+
+// One gateway's part of WaitingResumes. It replaces the previous report.
+struct ResumeReport {
+  friend bool operator==(const ResumeReport&, const ResumeReport&) = default;
+
+  std::vector<RequestHash> waiting_hashes;
+  bool is_rate_limited = false;  // One of those waits for a positive balance.
+  // The requests that have a stream slot here, and wait on any gateway.
+  std::vector<RequestHash> owned_hashes;
+  // The waiting resumes that were admitted here since the previous report.
+  std::vector<RequestHash> admitted_hashes;
+};
+
+// The resumes of one tenant that its quota has refused on any gateway, until
+// they are admitted or their retry is overdue. See
+// journal/bug-resume-starvation.md.
+class WaitingResumes {
+ public:
+  // Returns true if the resume was not waiting here, and now is.
+  bool AddResume(RequestHash hash, bool is_rate_limited, TimePoint expiry_time);
+
+  // These return true if TakeReport() may have changed.
+  bool RecordAdmission(RequestHash hash);
+  bool RemoveExpiredResumes(TimePoint now);
+  // Counts a stream slot of a request that this gateway has claimed.
+  bool AddOwnedSlots(RequestHash hash, int slot_delta);
+  bool ApplyReport(uintptr_t peer, const ResumeReport& report);
+
+  // Only TakeReport() has `admitted_hashes`.
+  ResumeReport MakeReport() const;
+  ResumeReport TakeReport();
+
+  // Peers report a slot only after they have learned that its request waits.
+  bool HasSlot(RequestHash hash) const {
+    return slot_counts_.contains(hash) || remote_owned_hashes_.contains(hash);
+  }
+
+  bool has_local_resumes() const { return !resumes_.empty(); }
+  // One for each waiting resume that has no slot.
+  int64_t reserved_slot_count() const { return reserved_slot_count_; }
+  bool is_balance_reserved() const { return is_balance_reserved_; }
+
+ private:
+  struct Resume {
+    bool is_rate_limited = false;
+    TimePoint expiry_time;
+  };
+
+  // Returns true if `reported_owned_hashes_` has changed.
+  bool UpdateReservations();
+
+  absl::flat_hash_map<RequestHash, Resume> resumes_;
+  absl::flat_hash_map<RequestHash, int> slot_counts_;
+  absl::flat_hash_set<RequestHash> admitted_hashes_;
+  absl::flat_hash_map<uintptr_t, ResumeReport> peer_reports_;  // None is empty.
+
+  // Derived by UpdateReservations().
+  absl::flat_hash_set<RequestHash> waiting_hashes_;
+  absl::flat_hash_set<RequestHash> remote_owned_hashes_;
+  absl::flat_hash_set<RequestHash> reported_owned_hashes_;
+  int64_t reserved_slot_count_ = 0;
+  bool is_balance_reserved_ = false;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_GATEWAY_QUOTA_WAITING_RESUMES_H_

@@ -1,0 +1,68 @@
+"""How streams, cancels and monthly caps end across an outage of the ledger."""
+
+import contextlib
+import time
+
+import pytest
+
+from harness.client import Client
+from harness.expectations import count_expert_calls
+from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, freeze_processes, kill_processes,
+                          wait_for_health)
+from harness.program import wait_until
+
+BODY = {"prompt": [1, 900, 901], "max_tokens": 20, "ignore_eos": True}
+PROMOTION_SECONDS = 23  # From the loss of a primary until a standby accepts writes.
+DETECTED_OUTAGE_SECONDS = 4
+
+
+def test_complete_stream_outlasts_a_promotion(start_cluster):
+    cluster = start_cluster()
+    with contextlib.ExitStack() as outage:
+        with freeze_processes(cluster.get_pids("expert-host")):
+            stream = cluster.make_client().open_stream(BODY)
+            outage.enter_context(cluster.freeze_postgres())
+        stream.read_tokens(BODY["max_tokens"])
+
+        time.sleep(PROMOTION_SECONDS)
+
+    assert stream.read_to_end().is_done
+
+
+def test_cancel_waits_for_the_lease_of_a_gateway_that_died_in_an_outage(start_cluster):
+    cluster = start_cluster(gateways=2, no_restart=True)
+    client = cluster.make_client(gateway=1)
+    stream = cluster.make_client().open_stream(LONG_BODY).read_tokens(1)
+    with cluster.freeze_postgres():
+        kill_processes(cluster.get_pids("gateway")[:1])
+        time.sleep(DETECTED_OUTAGE_SECONDS)
+    wait_for_health(client)
+
+    def try_cancel():
+        response = client.request("POST", f"/v1/requests/{stream.request_id}/cancel")
+        return response.status != 503 and response
+
+    assert wait_until(try_cancel, "the cancel").parse_json()["status"] == "cancelled"
+    stream.close()
+
+
+@pytest.mark.parametrize("gateway_count", [1, pytest.param(2, marks=pytest.mark.xfail(
+    strict=True, reason="without the ledger, each gateway counts only its own deliveries"))])
+def test_monthly_cap_ends_streams_during_an_outage(start_cluster, gateway_count):
+    cap_token_count = 100
+    cluster = start_cluster(gateways=gateway_count, gateway_flag=["--settlement-timeout=1"],
+                            orchestrator_flag=NO_ADMISSION_LIMITS,
+                            expert_host_flag=["--fault-delay=2ms", "--fault-delay-fraction=1"])
+    api_key = cluster.create_tenant(
+        monthly_expert_calls=count_expert_calls(len(BODY["prompt"]), 0, cap_token_count)).api_key
+    clients = [Client(url, api_key) for url in cluster.read_description()["gateways"]]
+    with contextlib.ExitStack() as outage:
+        with freeze_processes(cluster.get_pids("expert-host")):
+            streams = [client.open_stream(BODY | {"max_tokens": 2 * cap_token_count})
+                       for client in clients]
+            outage.enter_context(cluster.freeze_postgres())
+
+        token_count = sum(len(stream.read_to_end().positions) for stream in streams)
+
+    assert {stream.error["code"] for stream in streams} == {"insufficient_quota"}
+    assert token_count < 1.5 * cap_token_count
