@@ -16,7 +16,8 @@ publishes after every token or only the last. A gateway of 0.6.0 does not set it
 needed eviction rules of their own.
 
 **A mistake on the way.** A replay at first also promised a publication after its first token, which bills nothing new. Requests
-with the same prefix then waited the whole 2 s after each failover. The simulation showed it.
+with the same prefix then waited the whole 2 s after each failover. The simulation showed it. And the 2 s at first applied to each
+pending prefix, so a request behind a running array waited for each of its prompts in turn, as the gateway tester, a model, showed.
 
 **Cost.** A next turn waits for the rest of one commit. In the simulation, with the field set (6 machines, 90 requests/s, six
 seeds), mean goodput per core was 111.0 against 109.7, and 99.02% of admitted requests were good against 99.06%. The simulated gateway

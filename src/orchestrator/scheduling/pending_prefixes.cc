@@ -30,6 +30,7 @@ void PendingPrefixes::RecordPublication(const Sequence& sequence,
 }
 
 bool PendingPrefixes::ShouldWait(const Sequence& waiting, TimePoint now) {
+  if (now >= waiting.arrival_time + kWaitTimeout) return false;
   const TenantId tenant = waiting.request.tenant;
   // The last prompt token is always computed.
   const auto prompt =

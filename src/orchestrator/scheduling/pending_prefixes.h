@@ -26,7 +26,7 @@ class PendingPrefixes {
 
   // Returns whether pending positions would raise `waiting.cached_token_count`.
   // Those of a sequence stop counting once requests have waited kWaitTimeout
-  // for its next publication.
+  // for its next publication. No request waits longer in total.
   bool ShouldWait(const Sequence& waiting, TimePoint now);
 
   void RemoveDestroyedSequences();

@@ -90,6 +90,7 @@ std::shared_ptr<Sequence> Scheduler::StartSequence(SequenceRequest request) {
   auto sequence = std::make_shared<Sequence>(std::move(request), kv_cache_);
   sequence->account = fair_queue_.GetAccount(sequence->request.tenant,
                                              sequence->request.tenant_weight);
+  sequence->arrival_time = Clock::now();
   if (!TryQueueSequence(sequence)) deferred_sequences_.push_back(sequence);
   return sequence;
 }

@@ -254,6 +254,22 @@ TEST_F(SchedulerTest, WaitForAPublicationThatNeverComesEnds) {
   ExpectReferenceTokens(*repeat);
 }
 
+TEST_F(SchedulerTest, PartialPublicationDoesNotExtendTheWait) {
+  CreateScheduler(2);
+  const Stream* first = StartStream(MakeRequest(100, 4));
+  const Stream* repeat = StartStream(first->sequence->request.generation);
+  RunUntilIdle();
+  PendingPrefixes prefixes(kv_cache_->prefix_cache());
+  prefixes.Add(first->sequence, 100);
+  const TimePoint start_time = repeat->sequence->arrival_time;
+  ASSERT_TRUE(prefixes.ShouldWait(*repeat->sequence, start_time));
+
+  prefixes.RecordPublication(*first->sequence, 64);
+
+  EXPECT_FALSE(prefixes.ShouldWait(*repeat->sequence,
+                                   start_time + PendingPrefixes::kWaitTimeout));
+}
+
 TEST_F(SchedulerTest, ProjectsSegmentInSeveralTasksIfArithmeticIsSlow) {
   CreateScheduler(3);
   OverrideNominalMacsPerSecond(1e8);
