@@ -36,20 +36,19 @@ absl::StatusOr<ModelConfig> PrepareModel(const ClusterOptions& options,
                                          const fs::path& model_directory) {
   const bool is_specified = options.preset || options.seed;
   absl::StatusOr<ModelConfig> config = LoadModelConfig(model_directory);
-  const bool should_keep = options.model_directory.empty()
-                               ? config.ok() && !is_specified
-                               : !absl::IsNotFound(config.status());
+  const bool should_keep = !options.model_directory.empty() || !is_specified;
   if (should_keep && is_specified && config.ok()) {
     spdlog::warn("--preset and --seed are ignored, because {} holds {}",
                  model_directory.string(), config->name);
   }
-  if (should_keep) return config;
+  if (should_keep && !absl::IsNotFound(config.status())) return config;
   GeneratorOptions generator;
   generator.preset = options.preset.value_or(generator.preset);
   generator.seed = options.seed.value_or(generator.seed);
   spdlog::info("preparing the {} model in {}", generator.preset,
                model_directory.string());
-  RETURN_IF_ERROR(GenerateModelIfAbsent(generator, model_directory));
+  RETURN_IF_ERROR(
+      GenerateModelIfAbsent(generator, model_directory, should_keep));
   return LoadModelConfig(model_directory);
 }
 

@@ -172,12 +172,14 @@ absl::Status GenerateModel(const GeneratorOptions& options,
 }
 
 absl::Status GenerateModelIfAbsent(const GeneratorOptions& options,
-                                   const fs::path& model_directory) {
+                                   const fs::path& model_directory,
+                                   bool should_keep_any) {
   ASSIGN_OR_RETURN(const ModelManifest manifest, DescribeModel(options));
   ASSIGN_OR_RETURN(const File directory,
                    CreateAndLockDirectory(model_directory));
   const absl::StatusOr<ModelManifest> existing = LoadManifest(model_directory);
-  if (existing.ok() && existing->origin == manifest.origin) {
+  if (should_keep_any ? !absl::IsNotFound(existing.status())
+                      : existing.ok() && existing->origin == manifest.origin) {
     return absl::OkStatus();
   }
   return WriteModel(options, manifest, directory);

@@ -25,10 +25,11 @@ absl::Status GenerateModel(const GeneratorOptions& options,
                            const std::filesystem::path& model_directory);
 
 // Like GenerateModel(), but keeps a model that this version generated from the
-// same options. Processes may call it concurrently on one directory.
-absl::Status GenerateModelIfAbsent(
-    const GeneratorOptions& options,
-    const std::filesystem::path& model_directory);
+// same options, or with `should_keep_any` whatever has a config.json. Processes
+// may call it concurrently on one directory.
+absl::Status GenerateModelIfAbsent(const GeneratorOptions& options,
+                                   const std::filesystem::path& model_directory,
+                                   bool should_keep_any = false);
 
 }  // namespace moeserve
 
