@@ -1,4 +1,4 @@
-"""The bill of a client that closes its connection during a partition."""
+"""The bill of a client that closes its connection during a partition, or is distant."""
 
 import contextlib
 import os
@@ -9,8 +9,10 @@ import subprocess
 import pytest
 
 from faults import network
+from harness.client import Client
+from harness.delayed_link import LOCAL_ADDRESS, TUN_PATH, create_delayed_link
 from harness.deployment import CLIENT_ADDRESS
-from harness.load import LONG_BODY, freeze_processes, wait_for_record
+from harness.load import LONG_BODY, freeze_processes, wait_for_health, wait_for_record
 from harness.namespaces import enter_private_network
 from harness.program import wait_until
 
@@ -69,3 +71,33 @@ def test_a_reset_does_not_bill_a_response_that_never_arrived(private_network, st
     wait_until(lambda: client.get_json("/v1/usage")["requests"] == 1, "the settlement")
     record = client.get_json(f"/v1/requests/{record['id']}")
     assert (record["status"], record["usage"]["expert_calls"]) == ("failed", 0)
+
+
+@pytest.fixture
+def distant_cancel(private_network, start_cluster):
+    """The stream of a distant client after its cancel, and its record."""
+    if not os.path.exists(TUN_PATH):
+        pytest.skip("the delay needs a TUN device")
+    with create_delayed_link(round_trip_seconds=1.2) as address:
+        client = start_cluster(expert_host_flag=SLOW_CALL_FLAGS,
+                               gateway_flag=f"--shared-listen={LOCAL_ADDRESS}:80").make_client()
+        wait_for_health(client)
+        stream = Client(f"http://{address}", client.api_key).open_stream(LONG_BODY)
+        stream.read_tokens(20)
+
+        client.request("POST", f"/v1/requests/{stream.request_id}/cancel")
+
+        with contextlib.suppress(ConnectionResetError):
+            stream.read_to_end()
+        return stream, wait_for_record(client, stream.request_id, "cancelled")
+
+
+def test_cancel_bills_a_distant_client_what_it_reads(distant_cancel):
+    stream, record = distant_cancel
+    assert record["usage"]["completion_tokens"] == len(stream.positions)
+
+
+@pytest.mark.xfail(strict=True, reason="the flush timeout of 0.6 s ignores the round trip")
+def test_cancel_does_not_reset_a_distant_client(distant_cancel):
+    stream, _ = distant_cancel
+    assert stream.is_done

@@ -1,5 +1,6 @@
 """Connections that are malformed, too many or cut off end alone, and visibly."""
 
+import ctypes
 import http.client
 import http.server
 import json
@@ -8,13 +9,16 @@ import signal
 import socket
 import subprocess
 import threading
+import time
 import urllib.parse
+from pathlib import Path
 
 import psutil
 import pytest
 
 from harness.files import generate_certificate
-from harness.load import LONG_BODY, SHORT_BODY, kill_processes
+from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
+                          kill_processes)
 from harness.program import TIMEOUT_SECONDS, wait_until
 
 
@@ -105,3 +109,37 @@ def test_reload_of_an_encrypted_key_asks_for_no_passphrase(
     assert "Enter PEM pass phrase" not in cluster.read_logs()
     assert "have no passphrase" in cluster.read_logs()
     assert cluster.make_client().complete(SHORT_BODY).status == 200
+
+
+@pytest.mark.xfail(strict=True, reason="an unreachable expert host counts as present")
+def test_health_names_killed_expert_hosts(start_cluster):
+    cluster = start_cluster(no_restart=True)
+    client = cluster.make_client()
+
+    kill_processes(cluster.get_pids("expert-host"))
+
+    wait_until(lambda: b"no expert host is available" in client.request("GET", "/health").content,
+               "the cause in /health", timeout=15)
+
+
+def get_cpu_seconds_of_exited_threads(pid):
+    clock = ctypes.c_int()
+    assert ctypes.CDLL(None).clock_getcpuclockid(pid, ctypes.byref(clock)) == 0
+    with freeze_processes([pid]):
+        return time.clock_gettime(clock.value) - sum(
+            int(path.read_text().split()[0]) / 1e9
+            for path in Path(f"/proc/{pid}/task").glob("*/schedstat"))
+
+
+def test_large_body_is_formatted_off_the_event_loop(start_cluster):
+    cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.make_client()
+    body = LONG_BODY | {"prompt": "Hi", "max_tokens": 1000, "logprobs": 20}
+    [pid] = cluster.get_pids("gateway")
+    initial_seconds = get_cpu_seconds_of_exited_threads(pid)
+
+    choices = client.complete(body | {"prompt": ["Hi"] * 4}).parse_json()["choices"]
+
+    [reference] = cluster.run_reference([body])
+    assert choices[0]["logprobs"] == reference["logprobs"]
+    assert get_cpu_seconds_of_exited_threads(pid) > initial_seconds + 0.003

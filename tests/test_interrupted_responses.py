@@ -16,7 +16,7 @@ import pytest
 
 from harness.expectations import assert_error
 from harness.files import generate_certificate
-from harness.load import NO_ADMISSION_LIMITS, kill_processes, wait_for_record
+from harness.load import NO_ADMISSION_LIMITS, kill_processes, wait_for_record, wait_for_status
 from harness.program import TIMEOUT_SECONDS, wait_until
 from harness.sdk import EXAMPLE_PATH, call_sdk, start_sdk
 from harness.typed_events import read_events
@@ -172,7 +172,7 @@ def test_example_client_follows_retry_after_through_an_outage(monkeypatch):
     assert delays == [2] * 30
 
 
-def read_text_of_large_body(client):
+def read_text_of_large_body(client, **fields):
     """Returns the connection, which has not received the end of the body, and the request id."""
     url = urllib.parse.urlsplit(client.base_url)
     connection = socket.socket()
@@ -182,7 +182,7 @@ def read_text_of_large_body(client):
     if url.scheme == "https":
         connection = ssl.create_default_context().wrap_socket(connection,
                                                               server_hostname=url.hostname)
-    body = json.dumps(LARGE_BODY)
+    body = json.dumps(LARGE_BODY | fields)
     connection.sendall(f"POST /v1/completions HTTP/1.1\r\nContent-Length: {len(body)}\r\n"
                        f"Authorization: Bearer {client.api_key}\r\n\r\n{body}".encode())
     content = b""
@@ -193,6 +193,23 @@ def read_text_of_large_body(client):
         content += data
     assert b'"logprobs"' in content
     return connection, re.search(rb"x-request-id: (\S+)", content)[1].decode()
+
+
+def read_end_of_body(connection):
+    content = b""
+    while not re.search(rb'"expert_calls":\d+}}', content[-100:]):
+        data = connection.recv(65536)
+        assert data
+        content += data
+
+
+def test_cancel_of_a_delivered_prompt_leaves_the_rest_of_the_body(client):
+    connection, request_id = read_text_of_large_body(client, prompt=["Once", "Twice"])
+
+    with connection:
+        client.post_json(f"/v1/requests/{request_id}/cancel")
+        wait_for_record(client, request_id, "completed")
+        read_end_of_body(connection)
 
 
 @pytest.mark.parametrize("has_tls", [False, True])
@@ -216,8 +233,10 @@ def test_text_of_a_stalled_body_counts_toward_the_cap_before_its_end(start_clust
     client = cluster.create_tenant(monthly_expert_calls=1000)
     connection, request_id = read_text_of_large_body(client)
 
-    with connection:  # The cap ends the request.
-        wait_until(lambda: client.get_json(f"/v1/requests/{request_id}")["status"] != "running",
-                   "the settlement", timeout=120)
+    with connection:
+        wait_for_status(client, {}, 429)  # An invalid body is free.
+        read_end_of_body(connection)
+
+    wait_for_record(client, request_id, "completed")
 
     assert client.get_json("/v1/usage")["completion_tokens"] == LARGE_BODY["max_tokens"]

@@ -1,13 +1,17 @@
 """Promises about slow readers, late resumes and quotas that the fault harness does not reach."""
 
 import concurrent.futures
+import json
+import socket
 import time
+
+import pytest
 
 from harness.cluster import format_flags
 from harness.expectations import assert_error, assert_stream_matches
 from harness.load import (LONG_BODY, SHORT_BODY, freeze_processes, wait_for_record,
                           wait_for_status)
-from harness.program import wait_until
+from harness.program import TIMEOUT_SECONDS, wait_until
 
 
 def get_orchestrator_node(cluster):
@@ -41,6 +45,30 @@ def test_stream_that_is_not_read_frees_its_kv_memory_and_continues_later(cluster
 
     assert wait_until(count_tokens_until_release, "the release") < LONG_BODY["max_tokens"]
     assert_stream_matches(stream.read_to_end(), *cluster.run_reference([LONG_BODY]))
+
+
+@pytest.mark.parametrize("is_stream, token_count", [(True, 100), (False, 600)])
+def test_complete_unread_output_frees_its_kv_memory(start_cluster, is_stream, token_count):
+    cluster = start_cluster(gateway_flag="--send-timeout=1000")
+    client = cluster.make_client()
+    body = LONG_BODY | {"max_tokens": token_count, "logprobs": 20, "stream": is_stream}
+    connection = client.create_connection()
+    connection.sock = socket.socket()
+    connection.sock.settimeout(TIMEOUT_SECONDS)
+    connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    connection.sock.connect((connection.host, connection.port))
+    connection.request("POST", "/v1/completions", json.dumps(body),
+                       {"Authorization": f"Bearer {client.api_key}"})
+
+    def is_memory_released():
+        report = get_orchestrator_report(cluster)
+        return report["generated_tokens_total"] == token_count and report["kv_bytes"] == 0
+
+    wait_until(is_memory_released, "the release")
+    response = connection.getresponse()
+    response.read()
+    record = wait_for_record(client, response.getheader("x-request-id"), "completed")
+    assert record["usage"]["completion_tokens"] == token_count
 
 
 def test_prefix_of_a_request_that_delivered_no_token_is_not_cached(cluster):

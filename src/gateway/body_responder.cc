@@ -1,10 +1,40 @@
 #include "gateway/body_responder.h"
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
+#include <memory>
 #include <utility>
 #include <vector>
 
 namespace moeserve {
+namespace {
+
+// Formatting this many tokens and logprobs takes about 1 ms.
+constexpr int64_t kMaxInlineEntryCount = 4096;
+
+}  // namespace
+
+// A copy of the runners' output, which another thread can format.
+struct BodyResponder::Output {
+  void FormatBody(const Tokenizer& tokenizer) {
+    const auto choice_tokens = std::exchange(tokens, {});  // Freed here.
+    std::vector<CompletedChoice> choices;
+    choices.reserve(requests.size());
+    for (const GenerationRequest& request : requests) {
+      choices.push_back({&request, choice_tokens[choices.size()]});
+    }
+    body = FormatResponseBody(tokenizer, options, header, choices, usage,
+                              text_offsets);
+  }
+
+  ResponseOptions options;
+  ResponseHeader header;
+  std::vector<GenerationRequest> requests;
+  std::vector<std::vector<SampledToken>> tokens;
+  TokenUsage usage;
+  std::string body;
+  std::vector<size_t> text_offsets;
+};
 
 BodyResponder::BodyResponder(RequestContext& context, Setup setup)
     : Responder(context.event_loop, std::move(setup)), context_(context) {}
@@ -26,10 +56,21 @@ void BodyResponder::Advance() {
     if (unsent_error_) {
       SettleRequests(unsent_error_);
     } else if (ClaimRequests() && std::ranges::all_of(runners(), has_ended)) {
-      SendBody();
+      StartFormatting();
     }
   }
-  if (state_ == State::kFlushing && PollFlush(*end_offset_)) {
+  if (state_ == State::kFormatting && formatted_output_) {
+    formatter_.reset();
+    unsent_error_ = FindError();
+    if (unsent_error_) {
+      SettleRequests(unsent_error_);
+    } else {
+      SendBody(*std::exchange(formatted_output_, nullptr));
+    }
+  }
+  if (state_ == State::kFlushing) SettleDeliveredCancels();
+  if (state_ == State::kFlushing && !ShouldIgnoreCap() &&
+      PollFlush(*end_offset_)) {
     const bool is_delivered = exchange().GetDeliveredOffset() >= *end_offset_;
     SettleRequests(is_delivered ? std::nullopt : FindError());
   }
@@ -48,6 +89,9 @@ void BodyResponder::HandleTick() {
       if (runners()[index]->is_ending()) continue;
       runners()[index]->Checkpoint(CountDeliveredTokens(index));
     }
+    if (++unread_tick_count_ > kMaxUnreadTickCount) {
+      for (const auto& runner : runners()) runner->source().Pause();
+    }
   }
   if (state_ == State::kSettling && end_offset_ &&
       ++settling_tick_count_ == 2) {
@@ -55,19 +99,20 @@ void BodyResponder::HandleTick() {
   }
 }
 
-void BodyResponder::SendBody() {
-  std::vector<std::vector<SampledToken>> outputs(runners().size());
-  std::vector<CompletedChoice> choices;
-  TokenUsage usage;
+void BodyResponder::StartFormatting() {
+  state_ = State::kFormatting;
+  const RequestContent& content = runners().front()->content();
+  const auto output =
+      std::make_shared<Output>(Output{content.options, content.header});
+  TokenUsage& usage = output->usage;
   for (const auto& runner : runners()) {
-    TokenSource& source = runner->source();
-    source.Release();
-    std::vector<SampledToken>& tokens = outputs[choices.size()];
+    const TokenSource& source = runner->source();
+    std::vector<SampledToken>& tokens = output->tokens.emplace_back();
     while (!runner->is_ending() && tokens.size() < source.tokens().size()) {
       tokens.push_back(source.GetToken(tokens.size()));
     }
     const GenerationRequest& request = runner->content().generation;
-    choices.push_back({&request, tokens});
+    output->requests.push_back(request);
     usage.prompt_tokens += request.prompt.size();
     usage.cached_tokens += *source.cached_token_count();
     usage.completion_tokens += tokens.size();
@@ -75,13 +120,55 @@ void BodyResponder::SendBody() {
         CountExpertCalls(context_.config.layer_count, request.prompt.size(),
                          *source.cached_token_count(), tokens.size());
   }
-  const RequestContent& content = runners().front()->content();
+  const int logprob_count =
+      content.generation.sampling.top_logprob_count.value_or(0);
+  if (usage.completion_tokens * (1 + logprob_count) <= kMaxInlineEntryCount) {
+    output->FormatBody(context_.tokenizer);
+    formatted_output_ = output;
+    return;
+  }
+  const auto format_body = [this, weak_self = weak_from_this(), output,
+                            &context = context_](int /*task_index*/) {
+    output->FormatBody(context.tokenizer);
+    boost::asio::post(context.event_loop, [this, weak_self, output] {
+      if (weak_self.expired()) return;
+      formatted_output_ = output;
+      AdvanceUnlessFinished();
+    });
+  };
+  formatter_.emplace(1, "formatter");
+  formatter_->Submit({.task_count = 1, .run_task = format_body});
+}
+
+void BodyResponder::SendBody(Output& output) {
+  for (const auto& runner : runners()) runner->source().Release();
+  text_offsets_ = std::move(output.text_offsets);
   end_offset_ = exchange().SendResponse(
-      {.headers = MakeHeaders(),
-       .body =
-           FormatResponseBody(context_.tokenizer, content.options,
-                              content.header, choices, usage, text_offsets_)});
+      {.headers = MakeHeaders(), .body = std::move(output.body)});
   state_ = State::kFlushing;
+}
+
+// Their bill is final without a reset, which would fail the other prompts.
+void BodyResponder::SettleDeliveredCancels() {
+  for (size_t index = 0; index < runners().size(); ++index) {
+    RequestRunner& runner = *runners()[index];
+    const int token_count = runner.source().tokens().size();
+    if (runners().size() > 1 && runner.is_cancel_requested() &&
+        !runner.is_ending() && CountDeliveredTokens(index) == token_count) {
+      runner.Settle(token_count, /*error=*/std::nullopt);
+    }
+  }
+}
+
+// A body is one delivery, and its own checkpoint can reach the monthly cap.
+bool BodyResponder::ShouldIgnoreCap() {
+  const std::optional<ApiError> error = FindError();
+  return error && error->code == "insufficient_quota" &&
+         exchange().IsConnected() &&
+         exchange().GetDeliveredOffset() < *end_offset_ &&
+         std::ranges::none_of(runners(), [](const auto& runner) {
+           return runner->is_cancel_requested() && !runner->is_ending();
+         });
 }
 
 int BodyResponder::CountDeliveredTokens(size_t runner_index) {
@@ -91,6 +178,10 @@ int BodyResponder::CountDeliveredTokens(size_t runner_index) {
   if (exchange().GetDeliveredOffset() >= *end_offset_) return tokens.size();
   const size_t body_size = exchange().GetDeliveredBodySize();
   if (body_size <= text_offsets_[runner_index]) return 0;
+  if (runner_index + 1 < text_offsets_.size() &&
+      body_size >= text_offsets_[runner_index + 1]) {
+    return tokens.size();  // The whole choice has arrived.
+  }
   return CountTokensInTextPrefix(context_.tokenizer,
                                  runner.content().generation, tokens,
                                  body_size - text_offsets_[runner_index]);

@@ -2,9 +2,11 @@
 #define MOESERVE_GATEWAY_BODY_RESPONDER_H_
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <vector>
 
+#include "base/task_pool.h"
 #include "gateway/responder.h"
 
 namespace moeserve {
@@ -18,14 +20,25 @@ class BodyResponder : public Responder {
   void HandleTick() override;
 
  private:
-  enum class State { kGenerating, kFlushing, kSettling };
+  // Until then, a slow client's output can still enter the prefix cache.
+  static constexpr int kMaxUnreadTickCount = 8;
+
+  struct Output;
+  enum class State { kGenerating, kFormatting, kFlushing, kSettling };
 
   void Advance() override;
-  void SendBody();
+  void StartFormatting();
+  void SendBody(Output& output);
+  void SettleDeliveredCancels();
+  bool ShouldIgnoreCap();
   int CountDeliveredTokens(size_t runner_index);
   void SettleRequests(const std::optional<ApiError>& error);
 
   RequestContext& context_;
+  // Formats a large body, which would block the event loop.
+  std::optional<TaskPool> formatter_;
+  std::shared_ptr<Output> formatted_output_;  // Until it is sent.
+  int unread_tick_count_ = 0;
   State state_ = State::kGenerating;
   int settling_tick_count_ = 0;
   std::optional<uint64_t> end_offset_;    // Of the body, once it is sent.

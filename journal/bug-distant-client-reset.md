@@ -1,0 +1,15 @@
+# A cancel reset a distant client, and billed too little
+
+The core tester, a model, cancelled streams over a link with a long round trip. A client that was reading got a reset instead of
+`[DONE]`, and a bill for fewer tokens than it had received.
+
+**Cause.** Two constants assumed a round trip below 200 ms. Tokens that stayed unacknowledged for 600 ms meant a stopped reader, and a
+segment that stayed so for 400 ms counted as lost. The gateway then dropped the acknowledgements that were on their way.
+
+**Fix.** The second is now 200 ms plus the kernel's round trip and four times its deviation, and at least 400 ms. The reset itself is
+still open, with the expected failure `test_cancel_does_not_reset_a_distant_client`.
+
+**Cost.** A distant client's cancel takes longer.
+
+**Tests.** `test_cancel_bills_a_distant_client_what_it_reads`, and `ResetPolicyTest.WaitsForTheAcknowledgementOfADistantClient`. A proxy
+cannot delay acknowledgements, and a kernel may lack netem, so the test reflects packets through a TUN device.

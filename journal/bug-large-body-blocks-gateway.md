@@ -1,0 +1,12 @@
+# One large body stopped the gateway's event loop
+
+The billing tester, a model, requested 32 prompts of 4,000 tokens with 20 logprobs. The gateway answered nothing for 0.7 s.
+
+**Cause.** The body of 57 MB was formatted on the event loop. The send buffer also moved its whole remainder after each `send`.
+
+**Fix.** A body with over 4,096 tokens and logprobs is formatted from a copy, on its own thread. The parsers' threads were not used, because
+their queue can refuse a job, and other tenants' prompts would wait. The send buffer is compacted only once half of it is sent.
+
+Copying and encrypting the body remain on the loop.
+
+**Test.** `test_large_body_is_formatted_off_the_event_loop`, which measures no time.
