@@ -162,7 +162,7 @@ def test_sdk_does_not_repeat_a_request_that_was_resumed_elsewhere(deployment, cl
 
     assert stream.is_done
     assert list(map(json.loads, read_output(sdk).splitlines())) == [
-        {"status": 503}, {"error": "InternalServerError", "param": None}]
+        {"status": 423}, {"error": "APIError", "param": None}]
     (record,) = list_requests(client)
     assert_usage(record["usage"], 1000)
 
