@@ -10,6 +10,7 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
+from harness.known_issues import mark_known_issue
 from harness.load import (NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes, kill_processes,
                           wait_for_status)
 from harness.program import wait_until
@@ -220,3 +221,30 @@ def test_finds_a_lost_node_among_200_machines(browser, cluster):
     assert len(addresses) == 50 and addresses[:2] == ["worker-100:7002", "worker-199:7001"]
     browser.find_element(By.ID, "nodes-search").send_keys("orchestrator worker-3:")
     assert get_texts(browser, "#nodes td:nth-child(2)") == ["worker-3:7001"]
+
+
+@mark_known_issue("a key that cannot be sent is stored as signed in")
+def test_oversized_key_is_not_stored(browser, cluster):
+    browser.get(cluster.read_description()["gateways"][0] + "/dashboard")
+    browser.execute_script("document.getElementById('admin-key').value = 'k'.repeat(70000)")
+
+    sign_in(browser, "")
+
+    wait_until(lambda: browser.find_element(By.ID, "admin-key").is_displayed()
+               and any(get_texts(browser, "#error"))
+               and browser.execute_script("return sessionStorage.length") == 0,
+               "a refusal", timeout=5)
+
+
+@mark_known_issue("the dashboard does not watch standby controllers")
+def test_shows_a_frozen_standby_controller(browser, start_cluster):
+    cluster = start_cluster(controllers=2)
+    open_dashboard(browser, cluster)
+    leader = cluster.make_admin_client().get_json("/admin/status")["controller"]["address"]
+    [standby] = [process for process in cluster.get_processes("controller")
+                 if process["address"] != leader]
+
+    with freeze_processes([standby["pid"]]):
+        wait_until(lambda: any(standby["address"] in row
+                               for row in get_texts(browser, "#nodes tr:has(.unreachable)")),
+                   "the lost controller", timeout=10)

@@ -1,0 +1,61 @@
+"""Blocks that cannot be loaded, or that nobody calls, affect no other request."""
+
+import subprocess
+import time
+from pathlib import Path
+
+from harness.known_issues import mark_known_issue
+from harness.load import NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes, kill_processes
+from harness.program import BINARY, run_moeserve, wait_until
+from test_expert_host_faults import corrupt_first_layer
+
+
+def wait_for_completion(client, timeout):
+    wait_until(lambda: client.complete(SHORT_BODY).status == 200, "a completion", timeout)
+
+
+@mark_known_issue("a host keeps reading a weights file that was replaced")
+def test_regenerated_weights_are_read(start_cluster):
+    cluster = start_cluster(orchestrator_flag=[*NO_ADMISSION_LIMITS, "--expert-deadline=2"])
+    model_directory = Path(cluster.read_description()["model_dir"])
+    corrupt_first_layer(model_directory)
+    assert cluster.make_client().complete(SHORT_BODY).status != 200
+
+    run_moeserve("model", "generate", "--preset=tiny", "--seed=1", "--model-dir", model_directory)
+
+    wait_for_completion(cluster.make_client(), timeout=10)
+
+
+@mark_known_issue("calls do not move away from a host whose loads hang")
+def test_hung_loads_move_to_another_host(start_cluster):
+    cluster = start_cluster(expert_hosts=1, no_restart=True, orchestrator_flag=NO_ADMISSION_LIMITS,
+                            expert_host_flag="--fault-load-bandwidth=1")
+    [process] = cluster.get_processes("expert-host")
+    command = [BINARY, "expert-host"]
+    for flag in ["--model-dir", "--cluster-secret-file", "--controllers"]:
+        command += [flag, process["command"][process["command"].index(flag) + 1]]
+    with subprocess.Popen(command) as healthy_host:
+        try:
+            wait_until(lambda: len(cluster.fetch_reports("expert_host")) == 2, "the second host")
+
+            assert cluster.make_client().complete(SHORT_BODY).status == 200
+        finally:
+            kill_processes([healthy_host.pid, process["pid"]])
+
+
+@mark_known_issue("a controller takes the heartbeats that queued during its pause for new calls")
+def test_controller_that_wakes_loads_no_idle_block(start_cluster):
+    cluster = start_cluster(expert_host_flag="--idle-timeout=3")
+
+    def is_any_block_resident():
+        return any("moeserve_expert_host_resident_bytes 0\n" not in cluster.fetch_metrics(host)
+                   for host in cluster.get_processes("expert-host"))
+
+    wait_for_completion(cluster.make_client(), timeout=30)
+    with freeze_processes(cluster.get_pids("controller")):
+        cluster.make_client().complete(SHORT_BODY | {"prompt": list(range(300, 8000, 20))})
+        wait_until(lambda: not is_any_block_resident(), "the release of all blocks")
+
+    deadline = time.monotonic() + 10
+    while time.monotonic() < deadline:
+        assert not is_any_block_resident()
