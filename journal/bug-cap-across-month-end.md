@@ -20,5 +20,5 @@ the month of its settlement would move the bills of tenants that are far from th
 
 **Cost.** In the first hour of a month, the cap query runs twice.
 
-The tester's script waits for the tenant to become active between its rounds. The resumes now reach the new month's cap, so a copy with one round
-was run, with the same expectation.
+The tester's script waits for the tenant to become active between its rounds. The resumes now reach the new month's cap, so it stops in its
+second round. Its first left the old month's bill unchanged in two of two runs.

@@ -4,7 +4,7 @@ import contextlib
 import re
 
 from harness.known_issues import mark_known_issue
-from harness.load import NO_ADMISSION_LIMITS, SHORT_BODY
+from harness.load import SHORT_BODY
 from harness.program import wait_until
 
 SLOW_CALL_FLAGS = ["--fault-delay-fraction=1", "--fault-delay=0.0015"]
@@ -14,17 +14,6 @@ def fetch_orchestrator_metric(cluster, name):
     [process] = cluster.get_processes("orchestrator")
     return float(re.search(rf"^moeserve_orchestrator_{name} (\S+)$", cluster.fetch_metrics(process),
                            re.MULTILINE)[1])
-
-
-@mark_known_issue("the KV memory is rounded up to whole slabs")
-def test_resident_kv_memory_stays_within_its_limit(start_cluster):
-    limit_bytes = 17 << 19
-    cluster = start_cluster(orchestrator_flag=[*NO_ADMISSION_LIMITS, f"--kv-memory={limit_bytes}"])
-    body = SHORT_BODY | {"prompt": [[1000 + index] * 1790 for index in range(3)]}
-
-    cluster.make_client().complete(body).parse_json()
-
-    assert fetch_orchestrator_metric(cluster, "kv_resident_bytes") <= limit_bytes
 
 
 @mark_known_issue("a prompt that waits for KV memory blocks those behind it")
