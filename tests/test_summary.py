@@ -19,9 +19,11 @@ def test_totals_cover_all_gateways_and_survive_a_controller_failover(start_clust
                             orchestrator_flag=NO_ADMISSION_LIMITS)
     admin = cluster.make_admin_client()
     clients = [cluster.make_client(gateway=index) for index in range(3)]
-    for client in 2 * clients:
-        client.complete(SHORT_BODY).parse_json()
-    expected_calls = clients[0].get_json("/v1/usage")["expert_calls"]
+    expected_calls = sum(client.complete(SHORT_BODY).parse_json()["usage"]["expert_calls"]
+                         for client in 2 * clients)
+    # A body is billed after the client has acknowledged it.
+    wait_until(lambda: clients[0].get_json("/v1/usage")["expert_calls"] == expected_calls,
+               "the bills")
     streams = [client.open_stream(LONG_BODY).read_tokens(1) for client in clients]
 
     def find_leader_with_totals(stream_count):
