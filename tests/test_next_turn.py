@@ -27,7 +27,7 @@ def count_cached_tokens(client, prompt):
 
 @pytest.fixture
 def slow_commit_cluster(start_cluster):
-    cluster = start_cluster(gateways=2, orchestrator_flag=NO_ADMISSION_LIMITS)
+    cluster = start_cluster(gateways=2, orchestrators=3, orchestrator_flag=NO_ADMISSION_LIMITS)
     delay_commits(cluster)
     return cluster
 

@@ -15,10 +15,10 @@ constexpr size_t kPrefixKeyTokenCount = 32;
 // Costs are in seconds of prefill delay. journal/routing-by-reports.md has the
 // measurements behind these constants.
 
-// The prefill time that a cache hit saves counts this often, times the speedup
-// of the prefill. So a conversation stays where it is, while a tenant's prefix,
-// which is cached again after one miss, can follow its experts.
-constexpr double kCachedTimeWeight = 9;
+// The cost of not using the longest cached prefix, times the speedup that it
+// gives. The tenant pays for a miss, so this does not depend on the machine's
+// speed. A tenant's prefix spreads under load before a conversation moves.
+constexpr double kCacheMissSeconds = 4;
 constexpr double kMaxCacheSpeedup = 5;
 // The cost of holding exactly one's share of the sessions. It grows with the
 // fourth power of the session count, so it bounds every affinity.
@@ -73,7 +73,6 @@ struct ClusterLoad {
   double session_count_slack = 0;
   double session_capacity = 0;
   double thread_count = 0;
-  double mean_seconds_per_token = 0;
   double sharing_weight = 0;
   bool has_spare_capacity = false;
   bool has_fast_spare_capacity = false;
@@ -86,8 +85,6 @@ ClusterLoad SumLoads(std::span<const OrchestratorCandidate> candidates) {
   for (const OrchestratorCandidate& candidate : candidates) {
     load.session_count += candidate.session_count;
     load.session_capacity += GetUsableCapacity(candidate);
-    load.mean_seconds_per_token +=
-        candidate.prefill_seconds_per_token / candidates.size();
     if (HasSpareCapacity(candidate.is_full, candidate.full_fraction)) {
       load.has_spare_capacity = true;
       load.has_fast_spare_capacity |= !IsSlow(candidate.min_gap_fraction);
@@ -132,23 +129,34 @@ double ComputeLoadSeconds(const OrchestratorCandidate& candidate,
          kSaturationSeconds * candidate.full_fraction;
 }
 
-// Returns the cost of the work that depends on the choice of `candidate`.
-double ComputeAffinitySeconds(const OrchestratorCandidate& candidate,
-                              const RoutingRequest& request,
-                              const ClusterLoad& cluster) {
+// Returns the cost of the work that the candidate's streams do not share.
+double ComputeSharingSeconds(const OrchestratorCandidate& candidate,
+                             const ClusterLoad& cluster) {
   // An orchestrator without a profile suits any request.
   const double divergence =
       candidate.expert_cross_entropy.value_or(cluster.min_cross_entropy) -
       cluster.min_cross_entropy;
+  return cluster.sharing_weight *
+         (kDivergenceSeconds * divergence +
+          kLinkSeconds / std::sqrt(1 + candidate.own_session_count));
+}
+
+// `preferred` has the longest cached prefix. Only load may cause a cache miss,
+// so a candidate with a shorter one gains nothing by sharing.
+double ComputeAffinitySeconds(const OrchestratorCandidate& candidate,
+                              const OrchestratorCandidate& preferred,
+                              const RoutingRequest& request,
+                              const ClusterLoad& cluster) {
+  const double sharing_seconds = ComputeSharingSeconds(candidate, cluster);
+  if (candidate.cached_token_count == preferred.cached_token_count) {
+    return sharing_seconds;
+  }
   const double cache_speedup =
       std::min(kMaxCacheSpeedup,
-               request.token_count /
-                   (request.token_count - candidate.cached_token_count + 1.0));
-  return cluster.sharing_weight *
-             (kDivergenceSeconds * divergence +
-              kLinkSeconds / std::sqrt(1 + candidate.own_session_count)) -
-         kCachedTimeWeight * cache_speedup * candidate.cached_token_count *
-             cluster.mean_seconds_per_token;
+               (request.token_count - candidate.cached_token_count) /
+                   (request.token_count - preferred.cached_token_count + 1.0));
+  return std::max(sharing_seconds, ComputeSharingSeconds(preferred, cluster)) +
+         kCacheMissSeconds * cache_speedup;
 }
 
 size_t SelectForNewRequest(std::span<const OrchestratorCandidate> candidates,
@@ -162,14 +170,14 @@ size_t SelectForNewRequest(std::span<const OrchestratorCandidate> candidates,
   std::vector<std::pair<bool, double>> costs;
   costs.reserve(candidates.size());
   for (const OrchestratorCandidate& candidate : candidates) {
-    costs.emplace_back(
-        (candidate.is_full && cluster.has_spare_capacity) ||
-            cluster.ShouldAvoidAsSlow(candidate),
-        ComputeLoadSeconds(candidate, request, cluster) +
-            (request.is_redirected
-                 ? 0
-                 : ComputeAffinitySeconds(candidate, request, cluster)) +
-            (&candidate == &preferred ? 0 : kRendezvousSeconds));
+    costs.emplace_back((candidate.is_full && cluster.has_spare_capacity) ||
+                           cluster.ShouldAvoidAsSlow(candidate),
+                       ComputeLoadSeconds(candidate, request, cluster) +
+                           (request.is_redirected
+                                ? 0
+                                : ComputeAffinitySeconds(candidate, preferred,
+                                                         request, cluster)) +
+                           (&candidate == &preferred ? 0 : kRendezvousSeconds));
   }
   return std::ranges::min_element(costs) - costs.begin();
 }

@@ -125,21 +125,34 @@ class PrefillDelaySelectionTest : public testing::Test {
   OrchestratorCandidate& first_ = candidates_[0];
 };
 
-TEST_F(PrefillDelaySelectionTest, LongerCachedPrefixIsWorthMoreDelay) {
-  first_.prefill_delay_seconds = 0.5;
+TEST_F(PrefillDelaySelectionTest, PrefixSpreadsBeforeAConversationMoves) {
+  first_.session_count = 300;
 
-  first_.cached_token_count = 128;
-  EXPECT_FALSE(IsFirstSelected());
   first_.cached_token_count = 1280;
+  EXPECT_FALSE(IsFirstSelected());
+  first_.cached_token_count = 2816;
   EXPECT_TRUE(IsFirstSelected());
 }
 
-TEST_F(PrefillDelaySelectionTest, ConversationStaysButPrefixFollowsExperts) {
-  first_.expert_cross_entropy = 6;
+TEST_F(PrefillDelaySelectionTest, ExpertsAndMachineSpeedCauseNoCacheMiss) {
+  first_.expert_cross_entropy = 7;
+  first_.prefill_delay_seconds = 0.5;
+  first_.cached_token_count = 128;
 
-  first_.cached_token_count = 1216;
+  for (const double seconds_per_token : {1e-4, 1e-6}) {
+    for (OrchestratorCandidate& candidate : candidates_) {
+      candidate.prefill_seconds_per_token = seconds_per_token;
+    }
+    EXPECT_TRUE(IsFirstSelected());
+  }
+}
+
+TEST_F(PrefillDelaySelectionTest, ExpertsDecideAmongEqualCachedPrefixes) {
+  first_.cached_token_count = candidates_[1].cached_token_count = 1216;
+
+  first_.expert_cross_entropy = 6;
   EXPECT_FALSE(IsFirstSelected());
-  first_.cached_token_count = 2816;
+  first_.expert_cross_entropy = 4;
   EXPECT_TRUE(IsFirstSelected());
 }
 
