@@ -21,3 +21,6 @@ remained at its last read. Gossip could narrow this while gateways reach each ot
 **Tests.** `MonthlySpendingTest`, and `test_monthly_cap_ends_streams_during_an_outage`, whose case with two gateways is an expected failure.
 
 **Cost.** One usage query every 5 s for each active tenant with a cap, on each gateway. A tenant's `state` can follow its first 429 by 4 s.
+
+**A regression.** A gateway then refused a tenant up to 4 s before its admin API said `cap_reached`, and a test was changed to wait for that.
+The admin API now reports the state that its gateway enforces, and the test is as before.

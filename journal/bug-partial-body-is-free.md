@@ -20,3 +20,8 @@ settled alone.
 
 **Tests.** `test_interrupted_responses.py`, `ResponseFormatterTest.CountsTokensInEachPrefixOfEscapedText`, and in `HttpServerTest`,
 `CountsDeliveredPartOfBody` and `DiscardsBacklogIfSocketsCloseWithoutAbort`.
+
+**The checker's rule.** Its first version allowed one token for each byte of a cut text, and required none. A reviewer, a model, pointed out that
+both were looser than the promise. `tests/faults/partial_body.py` now finds each token's bytes with the SentencePiece library, so the upper
+bound is exact, and the lower one has the same three exceptions as a stream's. Likewise, a delta of `/v1/responses` without a position was
+ignored; it now needs a cancel and a stop string that starts with it, and the deltas must add up to the last event's text.

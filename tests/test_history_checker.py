@@ -182,14 +182,19 @@ def test_nothing_excuses_a_bill_above_what_the_tcp_stack_received(
                                    unread_count=1, **fields) == expected_rules
 
 
-@pytest.mark.parametrize("content_size, excess, expected_rules", [
-    (None, 0, set()), (None, 1, {"overbilled"}), (-3, 0, {"overbilled"}), (9, 0, {"overbilled"})])
-def test_part_of_a_body_excuses_only_the_tokens_of_its_text(
-        history, content_size, excess, expected_rules):
+@pytest.mark.parametrize("excess, expected_rules", [
+    (-1, {"underbilled"}), (0, set()), (1, {"overbilled"})])
+@pytest.mark.parametrize("received_text, token_count", [
+    (b"abc", 1), (b"abc\\", 1), (b"abc\\n", 2), (b"abc\\n\xc3", 4), (b"abc\\n\xc3\xa9 lon", 5),
+    (b'abc\\n\xc3\xa9 long",', 6)])
+def test_part_of_a_body_is_billed_exactly_the_tokens_of_its_text(
+        history, received_text, token_count, excess, expected_rules):
     reference = next(result for record, result in history.requests if record is history.record)
-    text = json.dumps(reference["text"], ensure_ascii=False)
-    unread = {"events": [], "partial_content": f'{{"text":{text},'[:content_size]}
-    assert find_billing_violations(history, len(reference["token_ids"]) + excess, events=[],
+    reference |= {"text": "abc\né long",
+                  "token_bytes": [b"abc", b"\n", b"", b"\xc3", b"\xa9", b" long", b""]}
+    unread = {"events": [],
+              "partial_content": [(101, '{"text":"'), (102, received_text.decode("latin-1"))]}
+    assert find_billing_violations(history, token_count + excess, events=[],
                                    unread=unread) == expected_rules
 
 

@@ -129,16 +129,10 @@ def test_unbilled_parsing_is_limited_per_tenant(cluster, path, served_status):
     flooding_client = cluster.create_tenant(expert_calls_per_second=100)
     body = {"prompt": "one two three four " * 2500}
 
-    statuses = set()
     with ThreadPoolExecutor(64) as pool:
-        # The limit is CPU time, of which one burst takes too little on a fast machine.
-        for _ in range(3):
-            statuses.update(pool.map(lambda _: flooding_client.request("POST", path, body).status,
-                                     range(64)))
-            if 429 in statuses:
-                break
+        responses = list(pool.map(lambda _: flooding_client.request("POST", path, body), range(64)))
 
-    assert statuses == {served_status, 429}
+    assert {response.status for response in responses} == {served_status, 429}
     assert cluster.create_tenant().request("POST", path, body).status == served_status
 
 

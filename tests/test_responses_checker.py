@@ -48,3 +48,27 @@ def test_catches_falsified_field(recorded_stream, event_index, path, value, expe
     checker.check_request(record, reference)
 
     assert expected_rule in checker.violations
+
+
+@pytest.mark.parametrize("text", ["", "x"])
+def test_catches_delta_without_a_position_or_a_cancel(recorded_stream, text):
+    run, record, reference = copy.deepcopy(recorded_stream)
+    events = record["exchanges"][0]["events"]
+    delta = {"type": "response.output_text.delta", "delta": text}
+    events.insert(-1, (events[-1][0], json.dumps(delta)))
+    checker = Checker(run)
+
+    checker.check_request(record, reference)
+
+    assert "wrong_text" in checker.violations
+
+
+def test_rules_hold_with_hedges(tmp_path):
+    """Delayed calls force hedges. With `reread`, executed calls need not equal billed ones."""
+    history = run_harness(tmp_path, "--extended-api", "--rate=20", "--duration=8", "--nodes=1",
+                          "--behaviors", "read", "reread", "--controller-flag=--spares=under-load",
+                          "--controller-flag=--loaded-streams=1",
+                          "--expert-host-flag=--fault-delay-fraction=0.01",
+                          "--expert-host-flag=--fault-delay=100ms", "--faults")
+
+    assert history.counts["hedges since the last restart"] > 0

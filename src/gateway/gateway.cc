@@ -103,7 +103,7 @@ absl::Status Gateway::CreateRequestServices(const ModelConfig& config,
   generation_endpoints_->AddRoutes(*router_);
   AddRecordRoutes(*router_, *ledger_, worker_);
   AddModelRoutes(*router_, config, tokenizer, worker_);
-  AddTenantAdminRoutes(*router_, *ledger_, worker_);
+  AddTenantAdminRoutes(*router_, *ledger_, context_->spending, worker_);
   AddNodeRoutes();
   return absl::OkStatus();
 }

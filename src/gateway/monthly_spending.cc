@@ -35,6 +35,16 @@ bool MonthlySpending::IsCapReached(const Tenant& tenant) {
   return account.call_count >= account.cap;
 }
 
+Tenant MonthlySpending::ApplyCapState(Tenant tenant) const {
+  const auto entry = accounts_.find(tenant.id);
+  if (tenant.monthly_expert_calls != kUnlimited && entry != accounts_.end() &&
+      entry->second.month_start_time == GetMonthStartTime() &&
+      entry->second.call_count >= tenant.monthly_expert_calls) {
+    tenant.is_cap_reached = true;
+  }
+  return tenant;
+}
+
 void MonthlySpending::AddCalls(TenantId tenant_id, int64_t created_time,
                                int64_t call_delta) {
   const auto entry = accounts_.find(tenant_id);

@@ -27,6 +27,9 @@ class MonthlySpending {
   // Also starts to count for a tenant that has a cap.
   bool IsCapReached(const Tenant& tenant);
 
+  // Returns `tenant` with the cap state that this gateway enforces.
+  Tenant ApplyCapState(Tenant tenant) const;
+
   // Adds billable calls of a request that was created at `created_time`, in
   // Unix seconds. A negative `call_delta` withdraws them.
   void AddCalls(TenantId tenant_id, int64_t created_time, int64_t call_delta);

@@ -15,6 +15,7 @@ from pathlib import Path
 from faults import ledger_checks, node_checks, quota_checks, stream_checks, time_checks
 from faults.delivery_bounds import get_delivery_bounds
 from faults.history import FaultLog, Request, read_requests
+from faults.partial_body import read_token_bytes
 from faults.prefix_checks import PrefixCacheCheck
 from faults.time_bounds import TimeBounds
 from harness.program import run_reference
@@ -57,6 +58,7 @@ class Checker:
         self._add_violations(itertools.chain(
             stream_checks.check_order(request), stream_checks.check_tokens(request),
             stream_checks.check_repeated_output(request),
+            stream_checks.check_withheld_text(request),
             stream_checks.check_endings(request, self._fault_log),
             stream_checks.check_statuses(request), stream_checks.check_cancellation(request),
             ledger_checks.check_rows(request, self._fault_log),
@@ -140,8 +142,13 @@ def split_into_batches(records):
 
 def add_references(records, model_directory):
     """Yields each record with the result of `moeserve reference`, which runs one batch ahead."""
+    token_bytes = read_token_bytes(model_directory)
+
     def run_batch(batch):
-        return zip(batch, run_reference(model_directory, [record["body"] for record in batch]))
+        results = run_reference(model_directory, [record["body"] for record in batch])
+        for result in results:
+            result["token_bytes"] = [token_bytes[token] for token in result["token_ids"]]
+        return zip(batch, results)
 
     with concurrent.futures.ThreadPoolExecutor() as threads:
         futures = (threads.submit(run_batch, batch) for batch in split_into_batches(records))

@@ -4,10 +4,8 @@ The upper bound has no allowance. The lower bound omits only tokens whose acknow
 been hidden by a reset, lost in the network, or destroyed with a gateway.
 """
 
-import json
-import re
-
 from faults.history import affects_ledger
+from faults.partial_body import list_body_deliveries
 from faults.time_bounds import CHECKPOINT_LIMIT_SECONDS, LEDGER_RECOVERY_SECONDS
 
 KILL_KINDS = ("kill", "kill_all", "empty_disk", "crash")
@@ -15,9 +13,6 @@ KILL_KINDS = ("kill", "kill_all", "empty_disk", "crash")
 ACKNOWLEDGEMENT_SECONDS = 0.3
 # A token's time is when the client read it. Unless the client paused, it had just arrived.
 READ_DELAY_SECONDS = 1
-# Ids below this are special tokens, which have no text.
-SPECIAL_TOKEN_COUNT = 6
-TEXT_FIELD = re.compile(r'"(?:text|content)":"((?:[^"\\]|\\.)*)')
 
 
 def may_hide_acknowledgement(response, receive_time):
@@ -54,7 +49,16 @@ def may_destroy_acknowledgement(response, receive_time, fault, fault_log):
             < receive_time + ACKNOWLEDGEMENT_SECONDS + CHECKPOINT_LIMIT_SECONDS)
 
 
-def count_proven_tokens(response, fault_log):
+def list_deliveries(response, reference):
+    """Returns (token_count, receive_time) for each arrival of tokens, in order."""
+    if response.whole_choice:
+        return [(response.received_count, response.header_time)]
+    if response.partial_content:
+        return list_body_deliveries(response.partial_content, reference)
+    return [(token.position + 1, token.time) for token in response.tokens]
+
+
+def count_proven_tokens(response, reference, fault_log):
     """Returns the number of leading tokens for which evidence of delivery must have survived."""
     resumed_count = response.starting_after + 1
     if response.is_done:
@@ -63,26 +67,12 @@ def count_proven_tokens(response, fault_log):
         return resumed_count
     faults = [fault for fault in fault_log.faults
               if f"gateway-{response.gateway}" in fault["nodes"]]
-    deliveries = ([(response.received_count, response.header_time)] if response.whole_choice else
-                  [(token.position + 1, token.time) for token in response.tokens])
     # Acknowledgements are cumulative.
-    return next((count for count, time in reversed(deliveries)
+    return next((count for count, time in reversed(list_deliveries(response, reference))
                  if not may_hide_acknowledgement(response, time) and not any(
                      may_lose_acknowledgement(response, time, fault)
                      or may_destroy_acknowledgement(response, time, fault, fault_log)
                      for fault in faults)), resumed_count)
-
-
-def count_tokens_in_partial_body(response, reference):
-    """Returns the most tokens whose text an incomplete body that is not streamed can contain."""
-    match = TEXT_FIELD.search(response.partial_content or "")
-    if not match or not match[1]:
-        return 0
-    token_ids = reference["token_ids"]
-    if match[1] == json.dumps(reference["text"], ensure_ascii=False)[1:-1]:
-        return len(token_ids)
-    return min(len(token_ids) - 1,
-               len(match[1].encode()) + sum(token < SPECIAL_TOKEN_COUNT for token in token_ids))
 
 
 def get_delivery_bounds(request, request_id, fault_log):
@@ -90,7 +80,7 @@ def get_delivery_bounds(request, request_id, fault_log):
     responses = [response for attempt in request.attempts
                  if (response := attempt.include_unread_data()).is_generation
                  and response.request_id == request_id]
-    return (max([count_proven_tokens(response, fault_log) for response in responses], default=0),
-            max([response.received_count
-                 or count_tokens_in_partial_body(response, request.reference)
-                 for response in responses], default=0))
+    return (max([count_proven_tokens(response, request.reference, fault_log)
+                 for response in responses], default=0),
+            max([count for response in responses
+                 for count, _ in list_deliveries(response, request.reference)], default=0))

@@ -28,9 +28,9 @@ def get_choice_text(choice):
 class Response:
     """One exchange. Besides the attributes below, it has the fields of Exchange.log."""
 
-    header_time = half_close_time = unread = tls_error = partial_content = None
+    header_time = half_close_time = unread = tls_error = None
     is_paused = is_taken_over = is_aborted = False
-    comment_times = ()
+    comment_times = partial_content = ()
 
     def __init__(self, log):
         vars(self).update(log)

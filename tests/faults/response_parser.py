@@ -11,14 +11,18 @@ class ResponseParser:
         self.content = None
         self.is_complete = False
         self._buffer = b""
+        self._body_parts = []
         self._receive_time = None
         self._steps = self._parse_response()
 
     def get_partial_content(self):
-        """Returns what has been fed of an incomplete body with a Content-Length, or None."""
-        if self.is_complete or "content-length" not in self.head.get("headers", {}):
-            return None
-        return self._buffer.decode(errors="replace")
+        """Returns (receive_time, data) for each part of an incomplete body with a Content-Length.
+
+        Each character of `data` is one byte.
+        """
+        if self.is_complete:
+            return []
+        return [(time, data.decode("latin-1")) for time, data in self._body_parts]
 
     def feed(self, data, receive_time):
         self._buffer += data
@@ -39,7 +43,11 @@ class ResponseParser:
         self.head = {"status": int(status_line.split()[1]), "headers": headers,
                      "header_time": self._receive_time}
         if "content-length" in headers:
+            recorded_size = 0
             while len(self._buffer) < int(headers["content-length"]):
+                if len(self._buffer) > recorded_size:
+                    self._body_parts.append((self._receive_time, self._buffer[recorded_size:]))
+                    recorded_size = len(self._buffer)
                 yield
             self.content = self._buffer.decode()
         else:

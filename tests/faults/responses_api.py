@@ -37,9 +37,9 @@ def parse_message(data: str) -> Message | None:
         return convert_response(message)
     if message.get("type") in FINAL_EVENT_TYPES:
         return convert_response(message["response"]) | {"has_whole_output": True}
-    # The withheld text of a cancelled stream has no position, and is in the last event too.
-    if message.get("type") == "response.output_text.delta" and (
-            "position" in message or "token_ids" in message):
+    if message.get("type") == "response.output_text.delta":
+        if "position" not in message and "token_ids" not in message:
+            return {"withheld_text": message["delta"]}
         return {"position": message["position"],
                 "choices": [{"text": message["delta"], "token_ids": message["token_ids"],
                              "logprobs": None, "finish_reason": None}]}

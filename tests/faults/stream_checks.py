@@ -81,6 +81,24 @@ def check_repeated_output(request):
             yield "wrong_text", f"expected {reference['text']!r}; got {choice}"
 
 
+def check_withheld_text(request):
+    """A delta without a position is the rest of a cancelled text, and no other text is added."""
+    is_cancelled = any(response.kind == "cancel" for response in request.responses)
+    for response in request.generations:
+        texts = [chunk["withheld_text"] for chunk in response.chunks if "withheld_text" in chunk]
+        may_be_cancelled = response.finish_reason == "cancelled" or (
+            is_cancelled and response.ending != "complete" and not response.finish_reason)
+        if texts and not (may_be_cancelled and len(texts) == 1 and texts[0] and any(
+                stop[:-1].startswith(texts[0]) for stop in request.body.get("stop", []))):
+            yield "wrong_text", f"no cancel explains the deltas without a position {texts}"
+        if response.chunks and response.chunks[-1].get("has_whole_output"):
+            whole_text = response.chunks[-1]["choices"][0]["text"]
+            text = "".join([*(token.text for token in response.tokens), *texts])
+            if not (whole_text == text if response.starting_after < 0
+                    else whole_text.endswith(text)):
+                yield "wrong_text", f"the deltas have {text!r}; the last event has {whole_text!r}"
+
+
 def check_endings(request, fault_log):
     is_cancelled = any(response.kind == "cancel" for response in request.responses)
     token_count = len(request.reference["token_ids"])

@@ -1,0 +1,57 @@
+"""Finds the tokens whose text is in the received part of a body that is not streamed."""
+
+import bisect
+import codecs
+import json
+import re
+from pathlib import Path
+
+import sentencepiece  # type: ignore[import]
+
+# It ends before an incomplete escape sequence.
+TEXT_FIELD = re.compile(r'"(?:text|content)":"((?:[^"\\]|\\u[0-9a-f]{4}|\\[^u])*)')
+
+
+def read_token_bytes(model_directory):
+    """Returns the bytes of each token id. It shares no code with the gateway's tokenizer."""
+    tokenizer = sentencepiece.SentencePieceProcessor(
+        model_file=str(Path(model_directory) / "tokenizer.model"))
+
+    def get_bytes(token):
+        piece = tokenizer.id_to_piece(token)
+        if tokenizer.is_byte(token):
+            return bytes([int(piece[1:-1], 16)])
+        if tokenizer.is_control(token) or tokenizer.is_unknown(token):
+            return b""
+        return piece.replace("\u2581", " ").encode()
+
+    return [get_bytes(token) for token in range(tokenizer.get_piece_size())]
+
+
+def list_required_sizes(reference):
+    """Returns the number of bytes of text that deliver each token.
+
+    A token without text needs the next byte, and so does one that is all in the stop string.
+    """
+    decoder = codecs.getincrementaldecoder("utf-8")(errors="replace")
+    required_sizes, decoded_size, start = [], 0, 0
+    for position, token_bytes in enumerate(reference["token_bytes"], 1):
+        decoded_size += len(decoder.decode(token_bytes).encode())
+        end = decoded_size + len(decoder.getstate()[0])
+        if position == len(reference["token_bytes"]):
+            end = len(reference["text"].encode())
+        required_sizes.append(max(end, start + 1))
+        start = max(start, end)
+    return required_sizes
+
+
+def list_body_deliveries(partial_content, reference):
+    """Returns (token_count, receive_time) for each part of ResponseParser.get_partial_content()."""
+    required_sizes = list_required_sizes(reference)
+    deliveries, body = [], ""
+    for receive_time, data in partial_content:
+        body += data
+        if match := TEXT_FIELD.search(body):
+            text_size = len(json.loads(f'"{match[1]}"'))
+            deliveries.append((bisect.bisect_right(required_sizes, text_size), receive_time))
+    return deliveries
