@@ -21,3 +21,7 @@ a message. A trailer now only supplies the text of the reference before it.
 **Cost.** One ledger lookup for each lone reference, at most 64 in a request, and a second parse.
 
 **Tests.** `test_interrupted_responses.py`, and `RequestParserTest.AddsEachEarlierAnswerOnce`.
+
+**A regression of that fix.** It also dropped a trailer that was sent without its message, which 0.6.0 had rightly read as that message, so
+the tokens of a valid request changed. Now only a trailer that directly follows its own message adds nothing. An assistant message without a
+`msg_` id counts as its own, because the SDK sends an edited answer so. That input, whose answer 0.6.0 doubled, is the only one whose prompt differs.

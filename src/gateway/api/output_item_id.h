@@ -29,6 +29,9 @@ std::optional<std::string> ExtractTextFromId(std::string_view id);
 std::string_view ExtractRequestId(std::string_view message_id);
 bool IsTrailerId(std::string_view id);
 bool IsTrailerIdOf(std::string_view id, std::string_view message_id);
+// `answer_id` may contain text, or may have been dropped or replaced by the
+// client, in which case any trailer matches.
+bool MayBeTrailerOf(std::string_view id, std::string_view answer_id);
 
 }  // namespace moeserve
 

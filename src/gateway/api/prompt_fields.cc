@@ -95,6 +95,12 @@ class InputItemReader {
     // An output item that is sent back has these fields.
     for (const char* name : {"status", "phase"}) item.Find(name);
     ASSIGN_OR_RETURN(messages_.emplace_back(), ReadMessage(item));
+    answer_id_.reset();
+    if (messages_.back().role == kAssistantToken) {
+      answer_id_ = id != nullptr && id->is_string()
+                       ? std::string_view(id->get_string())
+                       : "";
+    }
     return absl::OkStatus();
   }
 
@@ -112,15 +118,18 @@ class InputItemReader {
 
   absl::Status ReadReference(FieldReader& item) {
     ASSIGN_OR_RETURN(const std::string_view id, item.RequireString("id"));
-    if (IsTrailerId(id) && ReadTrailer(id)) return absl::OkStatus();
+    if (answer_id_ && MayBeTrailerOf(id, *answer_id_) && ReadTrailer(id)) {
+      return absl::OkStatus();
+    }
     RETURN_IF_ERROR(ResolveReference());
+    answer_id_.reset();
+    if (!IsTrailerId(id)) answer_id_ = id;
     reference_ = Reference{id, item.GetPath("id"), ExtractTextFromId(id)};
     return absl::OkStatus();
   }
 
   // A trailer only supplies the text of the preceding reference. A message that
-  // was sent whole, or omitted, may have been edited. Returns false if `id` has
-  // no text.
+  // was sent whole may have been edited. Returns false if `id` has no text.
   bool ReadTrailer(std::string_view id) {
     std::optional<std::string> text = ExtractTextFromId(id);
     if (!text) return false;
@@ -148,6 +157,9 @@ class InputItemReader {
   const AnswerFinder& find_answer_;
   std::vector<ChatMessage> messages_;
   std::optional<Reference> reference_;  // Until no further trailer can follow.
+  // Set while the last message is an answer that a trailer may follow. Any
+  // other reference to a trailer stands for its message.
+  std::optional<std::string_view> answer_id_;
 };
 
 absl::Status ReadObjectArray(

@@ -214,7 +214,22 @@ TEST(RequestParserTest, AddsEachEarlierAnswerOnce) {
               object{{"id", trailer_id}, {"type", nullptr}}}}) {
     EXPECT_EQ(parse_prompt(input), parse_prompt(array(1, message))) << input;
   }
-  EXPECT_EQ(parse_prompt(array(1, other_trailer)), parse_prompt({}));
+
+  // A trailer that does not follow its message stands for it.
+  const object trailer = make_reference(trailer_id);
+  const object second_trailer =
+      make_reference(MakeTrailerId("msg_b", "answer"));
+  const object whole_reference =
+      make_reference(AppendTextToId("msg_a", "answer"));
+  object item = message;
+  item["id"] = "msg_a";
+  EXPECT_EQ(parse_prompt(array(1, trailer)), parse_prompt(array(1, message)));
+  for (const array& input :
+       {array{reference, trailer, second_trailer}, array{item, second_trailer},
+        array{whole_reference, trailer, second_trailer},
+        array{trailer, second_trailer}}) {
+    EXPECT_EQ(parse_prompt(input), parse_prompt(array(2, message))) << input;
+  }
 }
 
 }  // namespace
