@@ -551,3 +551,13 @@ BEGIN
   PERFORM drop_partition(retention_start);  -- Last, as it locks out readers.
   RETURN row_limit IN (deleted_count, archived_count);
 END $$;
+
+-- How many nodes each controller reaches. A leader resigns for one that reaches
+-- more.
+CREATE TABLE controller_reports (
+  model_fingerprint bigint NOT NULL,
+  address text NOT NULL,
+  node_count integer NOT NULL,
+  reported_at timestamptz NOT NULL,
+  PRIMARY KEY (model_fingerprint, address)
+);
