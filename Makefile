@@ -29,6 +29,15 @@ NINJA := ninja -j $(JOBS)
 NO_ASLR := setarch --addr-no-randomize
 INSTALL := tools/install_packages.sh
 
+# The rolling upgrade's test starts on this commit, which is 0.6.0.
+PREVIOUS_RELEASE := 0445284
+# A source archive has no history, and Debian has no micromamba. The tests that
+# need them are then reported as skipped.
+PREVIOUS_BINARY = $(shell git cat-file -e $(PREVIOUS_RELEASE) && \
+  echo build/previous/moeserve)
+PYTHON_SDK_TEST = $(shell command -v micromamba >/dev/null && \
+  echo test-python-sdk)
+
 CXX_FILES = $(shell find src -name '*.cc' -o -name '*.h')
 TYPED_PYTHON_FILES = $(shell find deploy tools examples -name '*.py')
 
@@ -45,7 +54,8 @@ CMAKE_FLAGS_build/tsan := $(SANITIZER_FLAGS) -DMOESERVE_SANITIZER=thread \
   -DMOESERVE_BUILD_TESTS=OFF
 
 .PHONY: build run package test test-unit test-cluster test-sanitizers fuzz \
-  lint format clean build-tests build-asan build-tsan generated-headers
+  test-python-sdk lint format clean build-tests build-asan build-tsan \
+  generated-headers
 
 build: build/build.ninja packages-build
 	$(NINJA) -C build moeserve
@@ -59,14 +69,19 @@ package: packages-package build
 	rm -r build/dist/_CPack_Packages
 
 test: packages-build packages-run packages-test packages-lint packages-sanitizers
-	$(MAKE) $(BUILD_PHASE_FLAGS) lint build-tests build-asan build-tsan
-	$(MAKE) test-unit test-cluster test-sanitizers fuzz
+	$(MAKE) $(BUILD_PHASE_FLAGS) lint build-tests build-asan build-tsan \
+	  $(PREVIOUS_BINARY)
+	$(MAKE) test-unit test-cluster $(PYTHON_SDK_TEST) test-sanitizers fuzz
 
 test-unit: packages-run build-tests
 	$(CTEST) --test-dir build
 
-test-cluster: packages-run packages-test package tests/node/node_modules
+test-cluster: packages-run packages-test package tests/node/node_modules \
+  $(PREVIOUS_BINARY)
 	$(PYTEST)
+
+test-python-sdk: packages-run build build/python-sdk/bin/python
+	build/python-sdk/bin/python -m pytest tests/test_python_sdk.py
 
 test-sanitizers: packages-run packages-test build-asan build-tsan \
   tests/node/node_modules
@@ -112,6 +127,18 @@ packages-%:
 
 %/build.ninja: | packages-build
 	cmake --fresh -S . -B $* -G Ninja $(UNITY_FLAGS) $(CMAKE_FLAGS_$*)
+
+build/previous/moeserve: | packages-build
+	rm -rf $(@D) && mkdir -p $(@D)/source
+	git archive $(PREVIOUS_RELEASE) | tar --extract --directory $(@D)/source
+	cmake -S $(@D)/source -B $(@D) -G Ninja $(UNITY_FLAGS) \
+	  -DMOESERVE_BUILD_TESTS=OFF
+	$(NINJA) -C $(@D) moeserve
+
+build/python-sdk/bin/python:
+	micromamba create --yes --quiet --prefix $(CURDIR)/build/python-sdk \
+	  --override-channels --channel conda-forge \
+	  python=3.11 openai=2.29 psutil pytest pytest-xdist
 
 tests/node/node_modules: tests/node/package-lock.json | packages-test
 	cd tests/node && npm ci --no-audit --no-fund

@@ -1,4 +1,4 @@
-"""/v1/responses through the official Python SDK, which Debian lacks; see docs/api.md."""
+"""/v1/responses through the official Python SDK, which Debian lacks: `make test-python-sdk`."""
 
 import pytest
 

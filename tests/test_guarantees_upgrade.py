@@ -1,0 +1,21 @@
+"""Safety promises during the rolling upgrade from the previous release."""
+
+import pytest
+
+from faults.testing import run_harness
+from harness.program import REPOSITORY_ROOT
+
+PREVIOUS_BINARY = REPOSITORY_ROOT / "build/previous/moeserve"
+
+
+@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="needs `make build/previous/moeserve`")
+def test_promises_hold_during_a_rolling_upgrade(tmp_path):
+    history = run_harness(
+        tmp_path, f"--upgrade-from={PREVIOUS_BINARY}", "--prompts=conversations", "--rate=20",
+        "--nodes=2", "--fault-interval=10",
+        "--faults", "controller:kill", "expert-host:kill", "orchestrator:kill", "gateway:kill")
+
+    upgraded_nodes = [fault for fault in history.run["faults"] if "upgraded_node" in fault]
+    assert len(upgraded_nodes) == 8
+    assert history.counts["faults under load"] == 8 + 4
+    assert history.counts["ledger completed"] > 0
