@@ -51,3 +51,13 @@ def test_promises_hold_while_workers_are_autoscaled(tmp_path):
     assert any("worker worker-2 is serving" in path.read_text()
                for path in history.directory.glob("logs/controller-*.log"))
     assert history.counts["ledger completed"] > 0
+    assert history.counts["stopped workers"] > 0
+
+
+def test_promises_hold_for_repeated_arrays_and_suspensions(tmp_path):
+    history = run_harness(
+        tmp_path, "--rate=30", "--array-rate=3", "--suspensions", "--duration=20", "--nodes=2",
+        "--fault-interval=4", "--faults", "gateway:kill", "orchestrator:kill", "postgres:freeze")
+
+    assert history.counts["prompts of arrays"] > 0
+    assert history.counts["post 403 tenant_suspended"] > 0

@@ -228,3 +228,15 @@ def test_catches_tenant_above_its_stream_quota():
         check.add_request(make_request(make_stream(), tenant=tenant))
     assert [rule for rule, _ in check.check(gateway_count=1)] == ["quota_exceeded"]
     assert not list(check.check(gateway_count=2))
+
+
+@pytest.mark.parametrize("suspension, faults, expected_rules", [
+    ((100, 103), [], set()),
+    ((99, 103), [], {"end after suspension"}),
+    ((98, 99.9), [], set()),
+    ((99, 103), [make_fault("gateway-0", "freeze", 99, 100)], set())])
+def test_suspension_ends_a_stream(suspension, faults, expected_rules):
+    violations = time_checks.check_suspension_time(
+        TimeBounds(FaultLog(faults), ()), make_request(make_stream()), [suspension])
+
+    assert {rule for rule, _ in violations} == expected_rules

@@ -13,6 +13,7 @@ import sys
 from pathlib import Path
 
 from faults import ledger_checks, node_checks, quota_checks, stream_checks, time_checks
+from faults.array_checks import add_array_references, check_arrays
 from faults.delivery_bounds import get_delivery_bounds
 from faults.history import FaultLog, Request, read_requests
 from faults.partial_body import read_token_bytes
@@ -64,6 +65,8 @@ class Checker:
             ledger_checks.check_rows(request, self._fault_log),
             ledger_checks.check_reports(request, self._fault_log),
             time_checks.check_request_times(self._bounds, request) if self._bounds else (),
+            time_checks.check_suspension_time(self._bounds, request, self._run["suspensions"])
+            if self._bounds and request.may_be_suspended else (),
             time_checks.check_keep_alive(self._bounds, request) if self._bounds else ()),
             f"request {request.index} ({request.behavior}): ")
 
@@ -104,6 +107,9 @@ class Checker:
         self._add_violations(self._usage_delay_check.check(run["usage_samples"]))
         self._add_violations(node_checks.check_nodes(run))
         self._add_violations(self._prefix_check.check())
+        if arrays := run.get("arrays"):
+            self.counts["prompts of arrays"] = len(arrays["rows"])
+            self._add_violations(check_arrays(arrays, self._fault_log))
         self._add_violations(("unknown_row", f"no client sent {rows}")
                              for rows in self._rows.values())
         if self.counts["requests"] != run["request_count"] or not self.counts["accepted"]:
@@ -162,6 +168,8 @@ def check_directory(directory, model_directory, has_time_bounds):
     run = json.loads((directory / "run.json").read_text())
     if has_time_bounds and run["faults"] is None:
         sys.exit("--time-bounds needs the fault log that faults.run records")
+    if "arrays" in run:
+        add_array_references(run["arrays"]["requests"], model_directory)
     checker = Checker(run, has_time_bounds)
     for record, reference in add_references(read_requests(directory), model_directory):
         checker.check_request(record, reference)

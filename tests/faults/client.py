@@ -100,7 +100,7 @@ class RequestDriver:
     async def _cancel(self):
         while time.time() < self._deadline:
             log = await self._send("cancel", "POST", f"/v1/requests/{self._request_id}/cancel")
-            if log["status"] not in (None, 503):
+            if log["status"] not in (None, 403, 503):
                 return
             await asyncio.sleep(RETRY_DELAY_SECONDS)
 
@@ -108,7 +108,7 @@ class RequestDriver:
         while time.time() < self._deadline:
             await asyncio.sleep(OUTCOME_LOOKUP_DELAY_SECONDS)
             log = await self._look_up()
-            if log["content"] and log["status"] != 503:
+            if log["content"] and log["status"] not in (403, 503):
                 if json.loads(log["content"]).get("status") != "running":
                     return
 
@@ -123,7 +123,7 @@ class RequestDriver:
         while time.time() < self._deadline:
             should_post = self._request_id is None or (has_key and self._random.random() < 0.3)
             log = await (self._post() if should_post else self._resume(self._position))
-            if is_successful(log) or log["status"] not in (None, 200, 429, 503):
+            if is_successful(log) or log["status"] not in (None, 200, 403, 429, 503):
                 return
             if log["status"] in (None, 200) and log["ending"] != "unconnected":
                 is_possibly_accepted = True

@@ -68,6 +68,8 @@ class Response:
 class Request:
     """A request of the workload, with its fields, its reference result and its ledger rows."""
 
+    may_be_suspended = False
+
     def __init__(self, record, reference, rows):
         vars(self).update(record)
         self.reference = reference
@@ -80,6 +82,10 @@ class Request:
         self.row = next((row for row in rows if row["id"] == self.request_id), None)
         self.received_count = max([response.received_count for response in self.generations],
                                   default=0)
+
+    def is_suspension(self, error):
+        return self.may_be_suspended and bool(error) and (
+            (error["code"], error["retryable"]) == ("tenant_suspended", False))
 
 
 def affects_ledger(fault, gateway_name):

@@ -32,7 +32,8 @@ def check_bill(request, row, fault_log):
                f"expected {least} to {most} tokens; got {billed_count}, status {row['status']}")
     if row["status"] == "completed" and billed_count != token_count:
         yield "wrong_status", f"completed with {billed_count} of {token_count} tokens"
-    if row["status"] == "running" or (row["status"] == "failed" and not row["error"]["retryable"]):
+    if row["status"] == "running" or (row["status"] == "failed" and not (
+            row["error"]["retryable"] or request.is_suspension(row["error"]))):
         yield "no_outcome", f"expected a terminal state that is retryable if failed; got {row}"
 
 
@@ -49,6 +50,7 @@ def check_rows(request, fault_log):
     unknown_attempts = [
         response for response in request.attempts if response.kind == "post" and (
             (response.status is None and response.ending != "unconnected")
+            or (response.status == 403 and response.request_id)
             or (response.status == 503 and (response.request_id
                                             or fault_log.may_lose_undo(response))))]
     other_rows = [row for row in request.rows if row is not request.row]

@@ -21,14 +21,15 @@ import time
 import uuid
 from pathlib import Path
 
+from faults.arrays import send_arrays
 from faults.client import RequestDriver
 from faults.connection import BlockingClient
 from faults.conversations import Conversations
 from faults.ledger_checks import sum_counter
 from faults.node_checks import list_active_nodes
 from faults.samples import Sampler
-from faults.workload import (BEHAVIOR_WEIGHTS, PROMPT_WEIGHTS, TENANT_LIMITS,
-                             UNINTERRUPTED_BEHAVIORS, extend_request, make_request)
+from faults.workload import (BEHAVIOR_WEIGHTS, PROMPT_WEIGHTS, SUSPENDED_TENANT, TENANT_LIMITS,
+                             UNINTERRUPTED_BEHAVIORS, UNLIMITED, extend_request, make_request)
 from harness.program import wait_until
 
 # --rate is this fraction of the capacity. The retries after an outage can exceed the capacity.
@@ -40,9 +41,12 @@ REJOIN_TIMEOUT_SECONDS = 30
 CLIENT_STALL_SECONDS = 0.05
 # Heartbeats carry the counters, and an outcome other than [DONE] may take 1 s to be billed.
 COUNTER_DELAY_SECONDS = 2
+SUSPENSION_SECONDS = (0.1, 3)
+SUSPENSION_INTERVAL_SECONDS = (1, 6)
 
 
 def add_load_arguments(parser):
+    parser.set_defaults(tenant_path=make_tenant_path())
     parser.add_argument("--output-directory", type=Path, required=True,
                         help="new directory for the history")
     parser.add_argument("--seed", type=int, default=1, help="seed of the requests and faults")
@@ -56,6 +60,11 @@ def add_load_arguments(parser):
                              "conversations append to earlier prompts and their output")
     parser.add_argument("--extended-api", action="store_true",
                         help="also use /v1/responses, penalties and logit_bias")
+    parser.add_argument("--array-rate", type=float, default=0,
+                        help="further requests per second: arrays of prompts without a seed, "
+                             "repeated with an Idempotency-Key")
+    parser.add_argument("--suspensions", action="store_true",
+                        help="suspend one tenant every few seconds")
     parser.add_argument("--rate-period", type=float, default=math.inf, metavar="SECONDS",
                         help="in the second half of each period, the rate falls to a twentieth")
 
@@ -95,14 +104,35 @@ def get_idle_status(cluster):
     return status
 
 
-def create_tenants(cluster):
+def make_tenant_path():
+    return f"/admin/tenants/audit-{uuid.uuid4().hex[:8]}"
+
+
+def create_tenants(cluster, path_prefix=None, tenant_limits=TENANT_LIMITS):
     """Returns the keys of new tenants, so that their usage is that of this run alone."""
-    prefix = f"/admin/tenants/audit-{uuid.uuid4().hex[:8]}"
+    prefix = path_prefix or make_tenant_path()
     api_keys = [call_any_gateway(cluster, cluster["admin_key"], "PUT", f"{prefix}-{index}",
-                                 limits)["api_key"] for index, limits in enumerate(TENANT_LIMITS)]
+                                 limits)["api_key"] for index, limits in enumerate(tenant_limits)]
     for url in list_gateway_processes(cluster):
         call_any_gateway({"gateways": [url]}, api_keys[-1], "GET", "/v1/usage")
     return api_keys
+
+
+def suspend_repeatedly(arguments, cluster, is_finished):
+    """Returns (start_time, end_time) of each period in which the suspension was committed."""
+    def set_suspended(is_suspended):
+        call_any_gateway(cluster, cluster["admin_key"], "PUT",
+                         f"{arguments.tenant_path}-{SUSPENDED_TENANT}", {"suspended": is_suspended})
+
+    periods, generator = [], random.Random(f"suspensions {arguments.seed}")
+    while arguments.suspensions and not is_finished():
+        time.sleep(generator.uniform(*SUSPENSION_INTERVAL_SECONDS))
+        set_suspended(True)
+        start_time = time.time()
+        time.sleep(generator.uniform(*SUSPENSION_SECONDS))
+        periods.append((start_time, time.time()))
+        set_suspended(False)
+    return periods
 
 
 def read_tenant_ledger(cluster, api_key):
@@ -160,6 +190,8 @@ async def send_shard(arguments, cluster, api_keys, shard, start_time, faults_end
         request = make_request(arguments.seed, index, arguments.behaviors, arguments.prompts)
         if arguments.extended_api:
             extend_request(arguments.seed, request)
+        request["may_be_suspended"] = (arguments.suspensions
+                                       and request["tenant"] == SUSPENDED_TENANT)
         conversations.add_request(request)
         await RequestDriver(request, cluster["gateways"], api_keys, load_end_event).run()
         history_file.write(json.dumps(request) + "\n")
@@ -194,9 +226,11 @@ def record_history(arguments, cluster, api_keys, inject_faults=lambda: None):
 
     inject_faults() runs during the load, and returns the fault log.
     """
+    array_keys = create_tenants(cluster, tenant_limits=[UNLIMITED]) if arguments.array_rate else []
     run = {"gateway_count": len(list_gateway_processes(cluster)),
            "status_before": get_idle_status(cluster),
-           "is_uninterrupted": set(arguments.behaviors) <= UNINTERRUPTED_BEHAVIORS,
+           "is_uninterrupted": set(arguments.behaviors) <= UNINTERRUPTED_BEHAVIORS
+           and not (arguments.suspensions or arguments.array_rate),
            "start_time": time.time() + 1}
     context = multiprocessing.get_context("spawn")
     with context.Manager() as manager, concurrent.futures.ProcessPoolExecutor(
@@ -206,8 +240,14 @@ def record_history(arguments, cluster, api_keys, inject_faults=lambda: None):
         shards = [processes.submit(run_shard, arguments, cluster, api_keys, shard,
                                    run["start_time"], faults_end_event)
                   for shard in range(arguments.client_processes)]
-        samples = threads.submit(asyncio.run, Sampler(cluster, api_keys).run(
-            lambda: all(shard.done() for shard in shards)))
+
+        def is_finished():
+            return all(shard.done() for shard in shards)
+
+        samples = threads.submit(asyncio.run, Sampler(cluster, api_keys).run(is_finished))
+        suspensions = threads.submit(suspend_repeatedly, arguments, cluster, is_finished)
+        arrays = [threads.submit(asyncio.run, send_arrays(
+            arguments, cluster["gateways"], api_key, is_finished)) for api_key in array_keys]
         try:
             run["faults"] = inject_faults()
         finally:
@@ -218,10 +258,13 @@ def record_history(arguments, cluster, api_keys, inject_faults=lambda: None):
         post_counts = sum(shard_post_counts, collections.Counter())
         run["overloaded_seconds"] = [second for second, count in post_counts.items()
                                      if count > arguments.rate / LOAD_FRACTION]
-        run |= samples.result() | {"end_time": time.time()}
+        run |= samples.result() | {"suspensions": suspensions.result(), "end_time": time.time()}
     print("The load has ended; reading the ledger", file=sys.stderr)
     run |= {"tenants": read_settled_ledger(cluster, api_keys),
             "status_after": read_recovered_status(cluster, run["status_before"])}
+    if arrays:
+        run["arrays"] = {"requests": arrays[0].result(),
+                         "rows": read_settled_ledger(cluster, array_keys)[0]["rows"]}
     return run
 
 
@@ -233,7 +276,7 @@ def main():
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True)
     cluster = json.loads(arguments.cluster.read_text())
-    run = record_history(arguments, cluster, create_tenants(cluster))
+    run = record_history(arguments, cluster, create_tenants(cluster, arguments.tenant_path))
     (arguments.output_directory / "run.json").write_text(json.dumps(run))
 
 

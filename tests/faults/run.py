@@ -132,8 +132,11 @@ def record_run(arguments, cluster, nodes, inject_faults):
     if arguments.workers:  # Rule `lost_node` compares the nodes at the end with these.
         wait_until(lambda: list_active_nodes(get_status(cluster)).count(("orchestrator", "worker"))
                    == INITIAL_WORKER_COUNT, "the workers that the probes started to drain")
-    api_keys = create_tenants(cluster)
+    api_keys = create_tenants(cluster, arguments.tenant_path)
     run = record_history(arguments, cluster, api_keys, inject_faults)
+    if arguments.workers:
+        wait_until(lambda: sum(node.is_powered for node in nodes if node.role == "orchestrator")
+                   == INITIAL_WORKER_COUNT, "the stop of the idle workers")
     run |= {"session_release_seconds": session_release_seconds,
             "idle_timeout": arguments.idle_timeout,
             "release_time": wait_for_idle_release(cluster, arguments.idle_timeout),

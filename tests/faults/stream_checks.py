@@ -113,7 +113,8 @@ def check_endings(request, fault_log):
                 yield "wrong_ending", (f"expected {request.reference['finish_reason']} after "
                                        f"{token_count} tokens; got {ending}")
         elif response.error:
-            if not response.error["retryable"] and not is_cancelled:
+            if not (response.error["retryable"] or is_cancelled
+                    or request.is_suspension(response.error)):
                 yield "wrong_ending", f"the error is not retryable: {response.error}"
         elif response.ending == "complete":
             yield "silent_ending", "the response ended without a terminal event"
@@ -134,7 +135,9 @@ def check_statuses(request):
     for response in request.responses:
         if response.tls_error:
             yield "tls_error", f"{response.kind} got {response.tls_error}"
-        if response.status is None:
+        if response.status is None or (response.status == 403 and (
+                request.is_suspension(response.error)
+                or request.may_be_suspended and response.ending != "complete")):
             continue
         description = f"{response.kind} got {response.status}: {response.content}"
         if response.status == 404 and response.kind != "foreign_call":

@@ -19,12 +19,28 @@ RELEASE_DELAY_SECONDS = 1
 def check_request_times(bounds, request):
     yield from check_waits(bounds, request)
     for response in request.generations:
-        yield from check_interruption(bounds, response)
+        if not request.is_suspension(response.error):
+            yield from check_interruption(bounds, response)
     yield from check_cancel_time(bounds, request)
     if request.row:
         yield from check_outcome_time(bounds, request)
         for response in request.generations:
             yield from check_checkpoint_age(bounds, request, response)
+
+
+def check_suspension_time(bounds, request, suspensions):
+    """Bounds the time for which a suspended tenant gets status 200 or tokens."""
+    for response in request.generations:
+        times = [response.start_time]
+        if not response.is_paused:
+            times += [token.time for token in response.tokens]
+        for start_time, end_time in suspensions:
+            last_time = max((time for time in times if time < end_time), default=0)
+            if last_time > start_time and response.header_time < end_time and not (
+                    bounds.is_ledger_affected(response, start_time, last_time)
+                    or bounds.fault_log.find_gateway_faults(response, last_time)):
+                yield from bounds.check_bound("end after suspension", last_time - start_time,
+                                              OUTCOME_LIMIT_SECONDS)
 
 
 def check_keep_alive(bounds, request):

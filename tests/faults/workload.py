@@ -10,6 +10,7 @@ UNLIMITED = {"max_streams": None, "expert_calls_per_second": None}
 TENANT_LIMITS = [UNLIMITED] * 8 + [UNLIMITED | {"max_streams": 2},
                                    UNLIMITED | {"expert_calls_per_second": 10000}]
 TENANT_WEIGHTS = [30, 15, 10, 8, 6, 5, 4, 4, 3, 3]
+SUSPENDED_TENANT = 2  # With --suspensions.
 BEHAVIOR_WEIGHTS = {
     "read": 52,  # Reads to the end, and resumes after every failure.
     "abandon": 12,  # Reads to the end, but never resumes.
