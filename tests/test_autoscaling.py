@@ -1,9 +1,10 @@
 """Workers of `up --autoscale` follow the demand."""
 
-import psutil
+from pathlib import Path
 
 from harness.background_load import BackgroundLoad
-from harness.load import kill_processes
+from harness.known_issues import mark_known_issue
+from harness.load import SHORT_BODY, freeze_processes, kill_processes
 from harness.program import wait_until
 
 BODY = {"prompt": list(range(1, 901)), "max_tokens": 100, "ignore_eos": True, "seed": 3}
@@ -11,6 +12,7 @@ BODY = {"prompt": list(range(1, 901)), "max_tokens": 100, "ignore_eos": True, "s
 OPTIONS = {"orchestrators": [], "expert_hosts": [], "workers": 4, "autoscale": True,
            "no_pinning": True, "expert_host_flag": "--threads=1",
            "orchestrator_flag": ["--threads=1", "--kv-memory=8MiB", "--first-token-limit=0.05"]}
+PF_EXITING = 0x4  # In the flags of /proc/PID/stat.
 
 
 def start_load(cluster, client, client_count):
@@ -56,7 +58,7 @@ def test_workers_follow_the_demand_through_a_controller_failover(start_cluster):
         cluster, lambda capacity: count_workers(capacity, "stopped") == 2, "two stopped workers")
     for field in ("needed_orchestrator_count", "needed_expert_host_count"):
         assert idle_status[field] < status[field]
-    wait_until(lambda: sum(map(psutil.pid_exists, pids)) == 4, "their processes to exit")
+    assert sum(map(has_exited, pids)) == len(pids) - 4
     with start_load(cluster, cluster.make_client(), 1) as load:
         load.wait_for_progress()
 
@@ -92,8 +94,65 @@ def test_commands_that_fail_or_hang_are_replaced(start_cluster, tmp_path):
     wait_until(lambda: has_exited(int((tmp_path / "pid").read_text())), "the command to be killed")
 
 
+def test_timeout_kills_other_process_groups_and_success_kills_nothing(start_cluster, tmp_path):
+    command = (f'setsid sleep 200 & echo $! > {tmp_path}/"$1"; '
+               'case "$1" in worker-2) wait;; *) touch "data/running-workers/$1";; esac')
+    cluster = start_cluster(**OPTIONS, controller_flag=[
+        "--min-workers=3", "--worker-command-timeout=3", f"--worker-start-command={command}"])
+
+    wait_for_capacity(
+        cluster, lambda capacity: count_workers(capacity, "serving") == 3, "three workers")
+
+    background_pid = read_pid(tmp_path / "worker-3")
+    assert not has_exited(background_pid)
+    kill_processes([background_pid])
+    wait_until(lambda: has_exited(read_pid(tmp_path / "worker-2")), "the command to be killed",
+               timeout=30)
+
+
+def test_leader_runs_commands_only_while_its_lease_is_certain(start_cluster, tmp_path):
+    pid_file = tmp_path / "pid"
+    cluster = start_cluster(**OPTIONS, controllers=1, controller_flag=[
+        "--min-workers=3", "--worker-command-timeout=900",
+        f"--worker-start-command=echo $$ > {pid_file}; exec sleep 200"])
+    wait_until(lambda: read_pid(pid_file), "a start command", timeout=60)
+
+    with cluster.freeze_postgres():
+        wait_until(lambda: has_exited(read_pid(pid_file)), "the command to be killed", timeout=30)
+        wait_for_capacity(cluster, lambda capacity: count_workers(capacity, "starting") == 0,
+                          "no start in progress")
+        pid_file.unlink()
+
+    wait_until(lambda: read_pid(pid_file), "the command to be repeated", timeout=60)
+
+
+@mark_known_issue("an orchestrator ignores StopAdmission")
+def test_stopping_worker_takes_no_request(start_cluster):
+    cluster = start_cluster(**OPTIONS | {"workers": 3}, controller_flag=[
+        "--worker-stop-delay=1", "--worker-command-timeout=900", "--worker-stop-command=true"])
+    client = cluster.make_client()
+    (cluster.data_directory / "running-workers/worker-2").touch()
+    status = wait_for_capacity(
+        cluster, lambda capacity: (count_workers(capacity, "stopping") == 1
+                                   and count_workers(capacity, "serving") == 2), "a stop")
+    serving_addresses = {node["address"] for node in status["nodes"] if node["state"] == "active"}
+
+    with freeze_processes([process["pid"] for process in cluster.get_processes("orchestrator")
+                           if process["address"] in serving_addresses]):
+        wait_until(lambda: client.request("GET", "/health").status == 503, "no orchestrator",
+                   timeout=30)
+        assert client.complete(SHORT_BODY).status == 503
+
+
+def read_pid(path):
+    """Returns 0 until a command has written the file."""
+    return int(path.read_text() or 0) if path.exists() else 0
+
+
 def has_exited(pid):
+    """Linux sets PF_EXITING before it closes the sockets, and frees the pid only later."""
     try:
-        return psutil.Process(pid).status() == psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    except (FileNotFoundError, ProcessLookupError):
         return True
+    return bool(int(fields[6]) & PF_EXITING)

@@ -1,8 +1,5 @@
 """A gateway that is cut off from PostgreSQL acts for its streams through another gateway."""
 
-import contextlib
-import socket
-import socketserver
 import subprocess
 import threading
 import urllib.parse
@@ -14,30 +11,7 @@ from harness.client import Client
 from harness.expectations import assert_usage
 from harness.load import LONG_BODY, SHORT_BODY, kill_processes, wait_for_health, wait_for_status
 from harness.program import wait_until
-
-
-class LedgerProxy(socketserver.ThreadingTCPServer):
-    """Forwards TCP connections to the port on loopback while `is_forwarding` is set."""
-
-    daemon_threads = True
-
-    def __init__(self, port):
-        super().__init__(("127.0.0.1", 0), None)
-        self.is_forwarding = threading.Event()
-        self.is_forwarding.set()
-        self._port = port
-
-    def finish_request(self, request, client_address):
-        with socket.create_connection(("127.0.0.1", self._port)) as upstream:
-            threading.Thread(target=self._forward, args=(upstream, request), daemon=True).start()
-            self._forward(request, upstream)
-
-    def _forward(self, source, destination):
-        with contextlib.suppress(OSError):
-            while data := source.recv(65536):
-                self.is_forwarding.wait()
-                destination.sendall(data)
-            destination.shutdown(socket.SHUT_WR)
+from harness.proxy import TcpProxy
 
 
 @pytest.fixture
@@ -54,7 +28,7 @@ def gateways(two_gateway_cluster):
     gateway = cluster.get_processes("gateway")[0]
     kill_processes([gateway["pid"]])
     wait_until(lambda: not Path(f"/proc/{gateway['pid']}").exists(), "the gateway's exit")
-    with LedgerProxy(port) as proxy:
+    with TcpProxy(port) as proxy:
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
         url_path = cluster.directory / "proxy-url"
         url_path.write_text(

@@ -46,6 +46,7 @@ void ControlPlane::StartLeading(uint64_t lease_epoch, TimePoint now) {
   leader_epoch_ = std::max(lease_epoch, highest_epoch_ + 1);
   highest_epoch_ = leader_epoch_;
   leadership_start_time_ = now;
+  adoption_deadline_ = TimePoint::max();
 }
 
 absl::StatusOr<bool> ControlPlane::HandleHeartbeat(
@@ -53,7 +54,9 @@ absl::StatusOr<bool> ControlPlane::HandleHeartbeat(
   RETURN_IF_ERROR(Membership::ValidateHeartbeat(heartbeat));
   if (heartbeat.highest_epoch() > highest_epoch_) {
     highest_epoch_ = heartbeat.highest_epoch();
-    leader_epoch_ = is_leader() && CanAdopt(now) ? ++highest_epoch_ : 0;
+    const bool is_taking_over =
+        is_leader() && now - leadership_start_time_ < kTakeoverTime;
+    leader_epoch_ = is_taking_over ? ++highest_epoch_ : 0;
   }
   const std::string& address = heartbeat.member().address();
   const bool is_new = links_.try_emplace(address).second;
@@ -62,7 +65,8 @@ absl::StatusOr<bool> ControlPlane::HandleHeartbeat(
                     heartbeat.member().state();
   membership_.RecordHeartbeat(heartbeat, now);
   if (heartbeat.member().role() == wire::ROLE_EXPERT_HOST) {
-    tracker_.RecordReport(address, heartbeat.expert_host(), now);
+    tracker_.RecordReport(address, heartbeat.expert_host(), now,
+                          membership_.FindNode(address)->heartbeat_delay);
   }
   return has_changed;
 }
@@ -102,12 +106,15 @@ void ControlPlane::HandleDisconnect(const std::string& address, TimePoint now) {
   tracker_.RemoveHost(address);
 }
 
-std::vector<OutgoingMessage> ControlPlane::Update(TimePoint now) {
+std::vector<OutgoingMessage> ControlPlane::Update(TimePoint now,
+                                                  bool may_manage_workers) {
   std::vector<OutgoingMessage> messages;
+  ConfirmMembers(now);
   membership_.ExpireNodes(now);
   tracker_.AdvanceTime(now);
   manager_.UpdateScaling(now);
-  workers_.Update(membership_, placement(), is_leader(), now);
+  workers_.Update(membership_, placement(), is_leader() && may_manage_workers,
+                  now);
   RequestTables(now, messages);
   if (is_leader()) {
     for (auto& [address, directive] : manager_.UpdatePlacement(now)) {
@@ -117,7 +124,7 @@ std::vector<OutgoingMessage> ControlPlane::Update(TimePoint now) {
     RefreshTable();
     SendTables(messages);
     CompleteDrains(messages);
-    CordonNodes(messages);
+    if (may_manage_workers) CordonNodes(now, messages);
   }
   OutgoingMessage& announcement = messages.emplace_back();
   for (auto& [address, link] : links_) {
@@ -135,7 +142,24 @@ std::vector<OutgoingMessage> ControlPlane::Update(TimePoint now) {
 }
 
 bool ControlPlane::CanAdopt(TimePoint now) const {
-  return !is_leader() || now - leadership_start_time_ < kTakeoverTime;
+  return !is_leader() || now < adoption_deadline_;
+}
+
+// A member has not failed while an orchestrator or the leader reaches it.
+void ControlPlane::ConfirmMembers(TimePoint now) {
+  for (const auto& [address, node] : membership_.nodes()) {
+    if (!node.IsConnectedAs(wire::ROLE_ORCHESTRATOR)) continue;
+    for (const std::string& host :
+         node.heartbeat.orchestrator().reachable_hosts()) {
+      membership_.ConfirmMember(host, now);
+    }
+  }
+  if (is_leader()) return;
+  for (const wire::Member& member : table_.members()) {
+    if (member.state() == wire::MEMBER_STATE_ACTIVE) {
+      membership_.ConfirmMember(member.address(), now);
+    }
+  }
 }
 
 void ControlPlane::RequestTables(TimePoint now,
@@ -145,6 +169,9 @@ void ControlPlane::RequestTables(TimePoint now,
   request.message.mutable_table_request();
   for (auto& [address, link] : links_) {
     const NodeRecord& node = *membership_.FindNode(address);
+    if (node.HasRole(wire::ROLE_ORCHESTRATOR)) {
+      adoption_deadline_ = std::min(adoption_deadline_, now + kTakeoverTime);
+    }
     const wire::TableVersion& version = node.heartbeat.table_version();
     // A standby needs one copy of each table, and can wait for it.
     const bool should_skip =
@@ -195,13 +222,20 @@ void ControlPlane::SendTables(std::vector<OutgoingMessage>& messages) {
   if (!outgoing.addresses.empty()) *outgoing.message.mutable_table() = table_;
 }
 
-void ControlPlane::CordonNodes(std::vector<OutgoingMessage>& messages) const {
+void ControlPlane::CordonNodes(TimePoint now,
+                               std::vector<OutgoingMessage>& messages) const {
   for (const auto& [address, node] : membership_.nodes()) {
     if (!node.is_connected || node.HasRole(wire::ROLE_GATEWAY)) continue;
     const bool should_cordon = workers_.ShouldCordon(node.member.machine());
-    if (should_cordon == node.heartbeat.is_cordoned()) continue;
-    messages.push_back({{address}});
-    messages.back().message.set_should_cordon(should_cordon);
+    if (should_cordon != node.heartbeat.is_cordoned()) {
+      messages.push_back({{address}});
+      messages.back().message.set_should_cordon(should_cordon);
+    }
+    if (const auto stop = workers_.GetStopAdmission(node.member.machine(), now);
+        stop && node.heartbeat.orchestrator().is_admitting()) {
+      messages.push_back({{address}});
+      *messages.back().message.mutable_stop_admission() = *stop;
+    }
   }
 }
 

@@ -45,8 +45,11 @@ class ControlPlane {
                            const wire::ClusterTable& table, TimePoint now);
   void HandleDisconnect(const std::string& address, TimePoint now);
 
-  // Call it a few times per second.
-  std::vector<OutgoingMessage> Update(TimePoint now);
+  // Call it a few times per second. Nodes ignore a superseded leader's
+  // messages, but no epoch guards a provider, so `may_manage_workers` must be
+  // false unless the lease is certain.
+  std::vector<OutgoingMessage> Update(TimePoint now,
+                                      bool may_manage_workers = true);
 
   bool is_leader() const { return leader_epoch_ != 0; }
   uint64_t leader_epoch() const { return leader_epoch_; }
@@ -71,11 +74,12 @@ class ControlPlane {
   };
 
   bool CanAdopt(TimePoint now) const;
+  void ConfirmMembers(TimePoint now);
   void RequestTables(TimePoint now, std::vector<OutgoingMessage>& messages);
   void RefreshTable();
   void SendTables(std::vector<OutgoingMessage>& messages);
   void CompleteDrains(std::vector<OutgoingMessage>& messages) const;
-  void CordonNodes(std::vector<OutgoingMessage>& messages) const;
+  void CordonNodes(TimePoint now, std::vector<OutgoingMessage>& messages) const;
 
   const BlockLayout layout_;
   Membership membership_;
@@ -87,6 +91,8 @@ class ControlPlane {
   uint64_t leader_epoch_ = 0;
   uint64_t highest_epoch_ = 0;
   TimePoint leadership_start_time_;
+  // Only orchestrators have the placement, so a leader waits for the first.
+  TimePoint adoption_deadline_;
   wire::ClusterTable table_;
   wire::TableVersion members_version_;  // When the members last changed.
   wire::TableVersion adopted_version_;  // The source of the last placement.

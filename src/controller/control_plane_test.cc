@@ -39,6 +39,25 @@ class ControlPlaneTest : public testing::Test {
     return {};
   }
 
+  // Connects "orchestrator:1", whose table has all layers on "old:1".
+  void ConnectRunningOrchestrator() {
+    TableBuilder builder(/*layer_count=*/2, /*block_size=*/4);
+    builder.AddReplicaToAllLayers(
+        builder.AddMember(wire::ROLE_EXPERT_HOST, "old:1"), 1);
+    const auto table = builder.Build();
+    auto heartbeat = MakeHeartbeat(wire::ROLE_ORCHESTRATOR, "orchestrator:1");
+    *heartbeat.mutable_table_version() = table->version();
+    Connect(heartbeat);
+    EXPECT_THAT(Update(), testing::IsEmpty());
+    ASSERT_OK(control_plane_.HandleTable("orchestrator:1", *table, now_));
+  }
+
+  void ExpectRunningPlacement() {
+    const LayerReplicas expected = {{"old:1", 0xff, 1}};
+    EXPECT_THAT(control_plane_.placement(), testing::Each(expected));
+    EXPECT_NE(control_plane_.membership().FindNode("old:1"), nullptr);
+  }
+
   TimePoint now_ = TimePoint(3600s);
   ControlPlane control_plane_{{.layout = {.layer_count = 2,
                                           .expert_count = 8,
@@ -65,20 +84,69 @@ TEST_F(ControlPlaneTest, AdoptsRunningTableAlthoughANewNodeConnectsFirst) {
   control_plane_.StartLeading(2, now_);
   Connect(MakeHeartbeat(wire::ROLE_EXPERT_HOST, "new:1"));
   Update();
-  TableBuilder builder(/*layer_count=*/2, /*block_size=*/4);
-  builder.AddReplicaToAllLayers(
-      builder.AddMember(wire::ROLE_EXPERT_HOST, "old:1"), 1);
-  const auto running_table = builder.Build();
-  auto heartbeat = MakeHeartbeat(wire::ROLE_ORCHESTRATOR, "orchestrator:1");
-  *heartbeat.mutable_table_version() = running_table->version();
 
-  Connect(heartbeat);
-  EXPECT_THAT(Update(), testing::IsEmpty());
-  ASSERT_OK(control_plane_.HandleTable("orchestrator:1", *running_table, now_));
+  ConnectRunningOrchestrator();
 
   EXPECT_THAT(Update(), testing::ElementsAre("orchestrator:1"));
-  const LayerReplicas expected = {{"old:1", 0xff, 1}};
-  EXPECT_THAT(control_plane_.placement(), testing::Each(expected));
+  ExpectRunningPlacement();
+}
+
+TEST_F(ControlPlaneTest, AdoptsRunningTableAfterAPartition) {
+  control_plane_.StartLeading(2, now_);
+  Update(60s);
+
+  ConnectRunningOrchestrator();
+
+  EXPECT_THAT(Update(), testing::ElementsAre("orchestrator:1"));
+  ExpectRunningPlacement();
+}
+
+TEST_F(ControlPlaneTest, KeepsUnreachableHostWhileAnOrchestratorReachesIt) {
+  control_plane_.StartLeading(2, now_);
+  ConnectRunningOrchestrator();
+  auto heartbeat = MakeHeartbeat(wire::ROLE_ORCHESTRATOR, "orchestrator:1");
+  heartbeat.mutable_orchestrator()->add_reachable_hosts("old:1");
+  Connect(heartbeat);
+
+  Update(3600s);
+  ExpectRunningPlacement();
+
+  Connect(MakeHeartbeat(wire::ROLE_ORCHESTRATOR, "orchestrator:1"));
+  Update(601s);
+  EXPECT_EQ(control_plane_.membership().FindNode("old:1"), nullptr);
+}
+
+TEST_F(ControlPlaneTest, StandbyKeepsHostThatOnlyTheLeaderReaches) {
+  ConnectRunningOrchestrator();
+  Update(3600s);
+
+  control_plane_.StartLeading(2, now_);
+
+  EXPECT_THAT(Update(), testing::ElementsAre("orchestrator:1"));
+  ExpectRunningPlacement();
+}
+
+TEST_F(ControlPlaneTest, PrewarmsNothingForHeartbeatsThatWaitedDuringAPause) {
+  control_plane_.StartLeading(1, now_);
+  auto heartbeat = MakeHeartbeat(wire::ROLE_EXPERT_HOST, "host:1");
+  heartbeat.mutable_expert_host()->set_idle_timeout_seconds(60);
+  auto& layer = *heartbeat.mutable_expert_host()->add_layers();
+  layer.add_expert_call_counts(0);
+  const auto report_call = [&](double uptime_seconds) {
+    heartbeat.set_uptime_seconds(uptime_seconds);
+    layer.set_expert_call_counts(0, layer.expert_call_counts(0) + 1);
+    Connect(heartbeat);
+    return std::ranges::count_if(
+        control_plane_.Update(now_), [](const OutgoingMessage& outgoing) {
+          return outgoing.message.directive().prewarm_size() > 0;
+        });
+  };
+  report_call(1);
+
+  now_ += 100s;
+  EXPECT_EQ(report_call(1.25), 0);
+  EXPECT_EQ(report_call(1.5), 0);
+  EXPECT_EQ(report_call(101), 1);
 }
 
 TEST_F(ControlPlaneTest, ListsLostNodeAsUnreachableAndRemovesItLater) {

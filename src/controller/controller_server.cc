@@ -41,7 +41,11 @@ absl::StatusOr<std::unique_ptr<ControllerServer>> ControllerServer::Start(
           runtime.event_loop(),
           {.url = options.ledger_url,
            .address = controller->address_,
-           .model_fingerprint = runtime.connection_options().model_fingerprint},
+           .model_fingerprint = runtime.connection_options().model_fingerprint,
+           .get_node_count =
+               [&connections = controller->connections_] {
+                 return static_cast<int>(connections.size());
+               }},
           std::bind_front(&ControllerServer::HandleLeadership, &*controller)));
   controller->ScheduleUpdate(kHeartbeatInterval);
   spdlog::info("listening on {}", controller->address_);
@@ -185,7 +189,10 @@ void ControllerServer::ScheduleEarlyUpdate() {
 void ControllerServer::Update() {
   const TimePoint now = Clock::now();
   traffic_window_.UpdateSnapshots();
-  for (const OutgoingMessage& outgoing : control_plane_.Update(now)) {
+  // Without any node, this controller is cut off, and no worker is missing.
+  const bool may_manage_workers = lease_->IsHeld(now) && !connections_.empty();
+  for (const OutgoingMessage& outgoing :
+       control_plane_.Update(now, may_manage_workers)) {
     const SharedBuffer payload = SerializeMessage(outgoing.message);
     for (const std::string& address : outgoing.addresses) {
       connections_.at(address)->Send(MessageType::kControllerMessage,

@@ -18,6 +18,8 @@ constexpr Duration kAdoptionTimeout = std::chrono::seconds(2);
 constexpr Duration kRemovalDelay = std::chrono::minutes(10);
 constexpr int kMaxThreadCount = 4096;
 constexpr double kMaxIdleTimeoutSeconds = 1e9;
+// Of this clock to a node's. With it, an error of a delay estimate decays.
+constexpr double kMaxClockRateRatio = 1.1;
 
 // Time constants of the exponential moving averages.
 constexpr double kFastRateSeconds = 1.5;
@@ -71,6 +73,18 @@ void UpdateRates(const wire::Heartbeat& previous, const wire::Heartbeat& next,
   rates.busy_seconds = std::min(rates.busy_seconds, 1.0);
 }
 
+// Returns NodeRecord::heartbeat_delay for `next`.
+Duration EstimateDelay(const NodeRecord& node, const wire::Heartbeat& next,
+                       TimePoint now) {
+  const double seconds =
+      next.uptime_seconds() - node.heartbeat.uptime_seconds();
+  if (!(seconds > 0)) return {};
+  const double elapsed_seconds =
+      ToSeconds(now - node.heartbeat_time + node.heartbeat_delay);
+  return FromSeconds(
+      std::max(elapsed_seconds - kMaxClockRateRatio * seconds, 0.0));
+}
+
 }  // namespace
 
 absl::Status Membership::ValidateHeartbeat(const wire::Heartbeat& heartbeat) {
@@ -103,7 +117,9 @@ void Membership::RecordHeartbeat(const wire::Heartbeat& heartbeat,
   if (node.is_connected &&
       node.heartbeat.process_id() == heartbeat.process_id()) {
     UpdateRates(node.heartbeat, heartbeat, node.rates);
+    node.heartbeat_delay = EstimateDelay(node, heartbeat, now);
   } else {
+    node.heartbeat_delay = {};
     node.rates = {};
   }
   node.member = heartbeat.member();
@@ -125,6 +141,12 @@ void Membership::AdoptMember(const wire::Member& member, TimePoint now) {
                      NodeRecord{.member = member,
                                 .heartbeat_time = now,
                                 .unreachable_time = now + kAdoptionTimeout});
+}
+
+void Membership::ConfirmMember(const std::string& address, TimePoint now) {
+  const auto node = nodes_.find(address);
+  if (node == nodes_.end()) return;
+  node->second.unreachable_time = std::max(node->second.unreachable_time, now);
 }
 
 void Membership::ExpireNodes(TimePoint now) {

@@ -36,6 +36,8 @@ struct NodeRecord {
   wire::Member member;        // As the table lists it.
   wire::Heartbeat heartbeat;  // The last; empty if known only from a table.
   TimePoint heartbeat_time;
+  // How long it waited to be read, as during a pause of this process.
+  Duration heartbeat_delay{};
   NodeRates rates;
   bool is_connected = false;
   TimePoint unreachable_time;  // When a disconnected node counts as failed.
@@ -53,6 +55,9 @@ class Membership {
   // Adds a member of another controller's table, unless it is known. It keeps
   // its state for long enough to connect.
   void AdoptMember(const wire::Member& member, TimePoint now);
+
+  // Another process reaches the member, so its failure counts from `now`.
+  void ConfirmMember(const std::string& address, TimePoint now);
 
   // Marks disconnected nodes unreachable. Removes those that were draining, and
   // after a long time the others.

@@ -52,7 +52,8 @@ void KillDescendants() {
 
 // SIGTERM reports the death of the parent. SIGQUIT then gives PostgreSQL up to
 // 1 s to remove its System V shared memory, which outlives SIGKILL.
-[[noreturn]] void RunReaper(pid_t program_pid, int kept_descriptor) {
+[[noreturn]] void RunReaper(pid_t program_pid, const ProcessOptions& options) {
+  const int kept_descriptor = options.descriptor;
   if (kept_descriptor > 0) close_range(0, kept_descriptor - 1, 0);
   close_range(kept_descriptor + 1, ~0U, 0);
   sigset_t signals;
@@ -74,7 +75,9 @@ void KillDescendants() {
       if (pid == program_pid) exit_code = GetExitCode(status);
     }
   }
-  KillDescendants();
+  if (*exit_code != 0 || !options.keeps_descendants_on_success) {
+    KillDescendants();
+  }
   _exit(*exit_code);
 }
 
@@ -141,7 +144,7 @@ bool SwitchAccount(const Account& account) {
     parent_pid = getpid();
     const pid_t program_pid = fork();
     if (program_pid < 0) _exit(kStartFailureExitCode);
-    if (program_pid > 0) RunReaper(program_pid, options.descriptor);
+    if (program_pid > 0) RunReaper(program_pid, options);
   }
   const pid_t pid = getpid();
   if (write(pid_pipe, &pid, sizeof(pid)) < 0) _exit(kStartFailureExitCode);

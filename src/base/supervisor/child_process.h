@@ -33,6 +33,8 @@ struct ProcessOptions {
   // process and the program, and kills the descendants when either one ends.
   // It keeps `descriptor` open until all of them have exited.
   bool has_descendants = false;
+  // With `has_descendants`: they keep running if the program exits with code 0.
+  bool keeps_descendants_on_success = false;
 };
 
 // A program in its own process group. It shares the session, because Linux

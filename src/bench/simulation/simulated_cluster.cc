@@ -137,6 +137,7 @@ WorkerOperation SimulatedCluster::StartWorkerOperation(
 void SimulatedCluster::StartController(Machine& machine) {
   // The only controller leads from the start.
   class PermanentLease final : public LeaderLease {
+    bool IsHeld(TimePoint /*now*/) const override { return true; }
     void RestartCandidacy() override {}
     void Resign(std::function<void()> on_done) override { on_done(); }
   };

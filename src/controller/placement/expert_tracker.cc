@@ -33,9 +33,11 @@ void UpdateLoadRate(const wire::ExpertHostReport& report,
 
 }  // namespace
 
-void ExpertTimes::Record(ExpertMask experts, TimePoint now) {
-  if (experts != 0) latest_time_ = now;
-  ForEachExpert(experts, [&](int expert) { times_[expert] = now; });
+void ExpertTimes::Record(ExpertMask experts, TimePoint time) {
+  if (experts != 0) latest_time_ = std::max(latest_time_, time);
+  ForEachExpert(experts, [&](int expert) {
+    times_[expert] = std::max(times_[expert], time);
+  });
 }
 
 ExpertMask ExpertTimes::GetExpertsAfter(TimePoint time) const {
@@ -52,7 +54,7 @@ ExpertTracker::ExpertTracker(const BlockLayout& layout)
 
 void ExpertTracker::RecordReport(const std::string& address,
                                  const wire::ExpertHostReport& report,
-                                 TimePoint now) {
+                                 TimePoint now, Duration delay) {
   Host& host = hosts_[address];
   host.idle_timeout = FromSeconds(report.idle_timeout_seconds());
   host.layers.resize(layout_.layer_count);
@@ -93,8 +95,8 @@ void ExpertTracker::RecordReport(const std::string& address,
                                   (requested_count - previous_count) /
                                   kWorkRateSeconds;
     }
-    state.call_times.Record(called_experts, now);
-    layers_[layer].call_times.Record(called_experts, now);
+    state.call_times.Record(called_experts, now - delay);
+    layers_[layer].call_times.Record(called_experts, now - delay);
   }
   UpdateLoadRate(report, host);
   host.has_baseline = true;

@@ -17,7 +17,7 @@ class ExpertTimes {
  public:
   ExpertTimes() { times_.fill(TimePoint::min()); }
 
-  void Record(ExpertMask experts, TimePoint now);
+  void Record(ExpertMask experts, TimePoint time);
   // Returns the experts whose last event was after `time`.
   ExpertMask GetExpertsAfter(TimePoint time) const;
 
@@ -62,8 +62,10 @@ class ExpertTracker {
 
   explicit ExpertTracker(const BlockLayout& layout);
 
+  // The host sent `report` at `now - delay`.
   void RecordReport(const std::string& address,
-                    const wire::ExpertHostReport& report, TimePoint now);
+                    const wire::ExpertHostReport& report, TimePoint now,
+                    Duration delay = {});
   void RemoveHost(const std::string& address) { hosts_.erase(address); }
 
   // Ages the call rates. Call it a few times per second.

@@ -22,6 +22,7 @@ WorkerObservations ObserveWorkers(const Membership& membership,
     const bool is_active = node.member.state() == wire::MEMBER_STATE_ACTIVE;
     worker.is_connected = true;
     worker.is_cordoned |= is_cordoned;
+    worker.is_admitting |= node.heartbeat.orchestrator().is_admitting();
     worker.is_in_use |=
         is_active || node.heartbeat.orchestrator().session_count() > 0;
     (node.HasRole(wire::ROLE_ORCHESTRATOR) ? worker.has_orchestrator

@@ -28,6 +28,11 @@ class WorkerAutoscaler {
     return pool_.ShouldCordon(machine);
   }
 
+  std::optional<wire::StopAdmission> GetStopAdmission(
+      const std::string& machine, TimePoint now) const {
+    return pool_.GetStopAdmission(machine, now);
+  }
+
   const wire::CapacityStatus& status() const { return status_; }
 
   // Returns the expert hosts that the offered demand needs, given those that

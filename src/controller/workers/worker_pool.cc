@@ -161,7 +161,8 @@ void WorkerPool::Resize(int target_count, bool may_shrink, TimePoint now) {
   for (Worker* worker : ListWorkers({State::kDraining})) {
     // A former leader may have begun to stop a drained worker, so one returns
     // to service only after a failed stop.
-    if (IsDrained(*worker, now) && now >= worker->retry_time) {
+    if (IsDrained(*worker, now) && now >= worker->retry_time &&
+        (!worker->observation.is_admitting || now >= worker->deadline)) {
       StartOperation(*worker, WorkerAction::kStop, now);
     } else if (serving_count < target_count &&
                worker->observation.is_complete()) {
@@ -231,8 +232,25 @@ void WorkerPool::StopUnknownWorkers(TimePoint now) {
 
 bool WorkerPool::ShouldCordon(const std::string& machine) const {
   const auto entry = workers_.find(machine);
-  return entry != workers_.end() && (entry->second.state == State::kDraining ||
-                                     entry->second.state == State::kStopping);
+  if (entry == workers_.end()) return false;
+  const Worker& worker = entry->second;
+  // A former leader may be stopping a worker of unknown state.
+  return worker.state == State::kDraining || worker.state == State::kStopping ||
+         (worker.state == State::kUnknown && worker.observation.is_cordoned);
+}
+
+std::optional<wire::StopAdmission> WorkerPool::GetStopAdmission(
+    const std::string& machine, TimePoint now) const {
+  const auto entry = workers_.find(machine);
+  if (entry == workers_.end()) return std::nullopt;
+  const Worker& worker = entry->second;
+  wire::StopAdmission message;
+  message.set_is_forced(worker.state == State::kStopping);
+  if (message.is_forced() ||
+      (worker.state == State::kDraining && IsDrained(worker, now))) {
+    return message;
+  }
+  return std::nullopt;
 }
 
 void WorkerPool::FillStatus(wire::CapacityStatus& status) const {

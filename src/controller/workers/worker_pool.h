@@ -2,10 +2,12 @@
 #define MOESERVE_CONTROLLER_WORKERS_WORKER_POOL_H_
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "controller/workers/worker_provider.h"
+#include "protocol/cluster/cluster.pb.h"
 #include "protocol/cluster/status.pb.h"
 
 namespace moeserve {
@@ -21,7 +23,8 @@ struct WorkerObservation {
   bool is_cordoned = false;  // Any of its nodes.
   // It has sessions or replicas, or a node that is not cordoned.
   bool is_in_use = false;
-  double capacity = 0;  // As in DemandEstimate.
+  bool is_admitting = false;  // Its orchestrator would take a new session.
+  double capacity = 0;        // As in DemandEstimate.
 };
 
 using WorkerObservations = std::map<std::string, WorkerObservation>;
@@ -45,6 +48,9 @@ class WorkerPool {
     return workers_.contains(machine);
   }
   bool ShouldCordon(const std::string& machine) const;
+  // Returns the message for the orchestrator of a worker that is due to stop.
+  std::optional<wire::StopAdmission> GetStopAdmission(
+      const std::string& machine, TimePoint now) const;
   void FillStatus(wire::CapacityStatus& status) const;
 
  private:

@@ -8,6 +8,8 @@ namespace {
 using std::chrono_literals::operator""s;
 using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::Optional;
+using testing::Property;
 
 constexpr WorkerObservation kServingWorker{.is_connected = true,
                                            .has_orchestrator = true,
@@ -86,9 +88,26 @@ TEST_F(WorkerPoolTest, StopsSlowestWorkerOnlyWhenItIsUnused) {
   EXPECT_THAT(RunPool(3s, 3), ElementsAre("stop c"));
 }
 
+TEST_F(WorkerPoolTest, StopsWorkerOnlyWhenItAdmitsNoSession) {
+  StartDrain();
+  EXPECT_FALSE(pool_->GetStopAdmission("c", now_));
+  observations_["c"].is_in_use = false;
+  observations_["c"].is_admitting = true;
+
+  EXPECT_THAT(RunPool(10s, 3), IsEmpty());
+  EXPECT_THAT(pool_->GetStopAdmission("c", now_),
+              Optional(Property(&wire::StopAdmission::is_forced, false)));
+
+  observations_["c"].is_admitting = false;
+  EXPECT_THAT(RunPool(1s, 3), ElementsAre("stop c"));
+}
+
 TEST_F(WorkerPoolTest, StopsWorkerAtDrainTimeout) {
   StartDrain();
+  observations_["c"].is_admitting = true;
   EXPECT_THAT(RunPool(600s, 3), ElementsAre("stop c"));
+  EXPECT_THAT(pool_->GetStopAdmission("c", now_),
+              Optional(Property(&wire::StopAdmission::is_forced, true)));
 }
 
 TEST_F(WorkerPoolTest, CancelsDrainWhenAnotherWorkerIsLost) {

@@ -133,6 +133,9 @@ absl::Status ClusterAgent::HandleMessage(ControllerLink& link,
     CompleteStatusRequest(reply.request_id(), std::move(*reply.mutable_json()));
   } else if (message.has_should_cordon() && is_from_leader) {
     is_cordoned_ = message.should_cordon();
+  } else if (message.has_stop_admission() && is_from_leader && is_cordoned_ &&
+             handlers_.on_stop_admission) {
+    handlers_.on_stop_admission(message.stop_admission());
   } else if (message.has_drain_complete() && is_from_leader) {
     CompleteDrain();
   }

@@ -39,6 +39,8 @@ class ClusterAgent {
     std::function<void(std::shared_ptr<const wire::ClusterTable>)> on_table;
     // Expert hosts only. Directives of superseded leaders are dropped.
     std::function<void(const wire::HostDirective&)> on_directive;
+    // Orchestrators only, while is_cordoned().
+    std::function<void(const wire::StopAdmission&)> on_stop_admission;
   };
 
   using StatusCallback = std::function<void(absl::StatusOr<std::string> json)>;
@@ -52,6 +54,8 @@ class ClusterAgent {
   const std::shared_ptr<const wire::ClusterTable>& table() const {
     return table_;
   }
+
+  bool is_cordoned() const { return is_cordoned_; }
 
   // Marks the node as draining. Calls `on_drained` once: when the leader has
   // moved the node's work elsewhere, when there is no leader, or after

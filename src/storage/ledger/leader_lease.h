@@ -18,6 +18,9 @@ struct LeaderLeaseOptions {
   // A standby leads at most 7/6 of this after the leader's last renewal.
   Duration duration = std::chrono::seconds(3);
   uint64_t model_fingerprint = 0;  // Each model has its own lease.
+  // Returns the number of nodes that this candidate reaches. One that reaches
+  // fewer than another for `duration` gives up the lease and does not claim it.
+  std::function<int()> get_node_count = [] { return 0; };
 };
 
 struct Leadership {
@@ -42,6 +45,10 @@ class LeaderLease {
       std::function<void(const Leadership&)> on_change);
 
   virtual ~LeaderLease() = default;
+
+  // Returns true if no other candidate can have the lease at `now`: the ledger
+  // has confirmed a renewal that was sent less than `duration` ago.
+  virtual bool IsHeld(TimePoint now) const = 0;
 
   // Competes as a new candidate at the same address, without blocking.
   // `on_change` runs when the ledger next answers, with a new epoch if this

@@ -10,6 +10,7 @@ class LeaderLeaseTest : public LedgerTest {
   struct Candidate {
     std::unique_ptr<LeaderLease> lease;
     Leadership leadership;
+    int node_count = 0;
   };
 
   // Returns once `candidate` knows the leader.
@@ -17,10 +18,15 @@ class LeaderLeaseTest : public LedgerTest {
              Candidate& candidate) {
     ASSERT_OK_AND_ASSIGN(
         candidate.lease,
-        LeaderLease::Create(host.event_loop, {options_.url, address, duration},
-                            [&](const Leadership& leadership) {
-                              candidate.leadership = leadership;
-                            }));
+        LeaderLease::Create(
+            host.event_loop,
+            {.url = options_.url,
+             .address = address,
+             .duration = duration,
+             .get_node_count = [&] { return candidate.node_count; }},
+            [&](const Leadership& leadership) {
+              candidate.leadership = leadership;
+            }));
     ASSERT_TRUE(RunUntil([&] { return candidate.leadership.epoch > 0; }));
   }
 };
@@ -42,6 +48,37 @@ TEST_F(LeaderLeaseTest, AStandbySucceedsAFrozenLeaderWhichThenStepsDown) {
   first_host.is_frozen = false;
   ASSERT_TRUE(RunUntil([&] { return !first.leadership.is_leader; }));
   EXPECT_EQ(first.leadership.leader_address, "b:1");
+}
+
+TEST_F(LeaderLeaseTest, AFrozenLeaderKnowsThatItsLeaseHasExpired) {
+  Gateway& first_host = AddGateway();
+  Candidate first;
+  Candidate second;
+  Start(first_host, "a:1", std::chrono::seconds(3), first);
+  Start(AddGateway(), "b:1", std::chrono::seconds(3), second);
+  ASSERT_TRUE(RunUntil([&] { return first.lease->IsHeld(Clock::now()); }));
+  EXPECT_FALSE(second.lease->IsHeld(Clock::now()));
+
+  first_host.is_frozen = true;
+  ASSERT_TRUE(RunUntil([&] { return second.leadership.is_leader; }));
+
+  EXPECT_TRUE(first.leadership.is_leader);
+  EXPECT_FALSE(first.lease->IsHeld(Clock::now()));
+}
+
+TEST_F(LeaderLeaseTest, TheCandidateThatReachesMoreNodesLeadsWhileItRuns) {
+  Candidate first{.node_count = 4};
+  Candidate second{.node_count = 4};
+  Start(AddGateway(), "a:1", std::chrono::seconds(3), first);
+  Start(AddGateway(), "b:1", std::chrono::seconds(3), second);
+
+  first.node_count = 3;
+  ASSERT_TRUE(RunUntil([&] {
+    return second.leadership.is_leader && !first.leadership.is_leader;
+  }));
+
+  second.lease.reset();
+  EXPECT_TRUE(RunUntil([&] { return first.lease->IsHeld(Clock::now()); }));
 }
 
 TEST_F(LeaderLeaseTest, ARestartedCandidacyLeadsWithANewEpoch) {
