@@ -10,9 +10,8 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
-from harness.known_issues import mark_known_issue
-from harness.load import (NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes, kill_processes,
-                          wait_for_status)
+from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
+                          kill_processes, wait_for_status)
 from harness.program import wait_until
 
 BODY = SHORT_BODY | {"max_tokens": 100}
@@ -60,6 +59,20 @@ def send_until_text(browser, client, selector, text):
         client.complete(SHORT_BODY)
         return any(text in element for element in get_texts(browser, selector))
     wait_until(check_after_request, f"{text!r} in {selector}", timeout=60)
+
+
+def replace_summary(browser, summary):
+    browser.execute_script("""
+        const [body, fetchFromGateway] = [arguments[0], fetch];
+        window.fetch = async (path, options) =>
+            path === "/admin/summary" ? new Response(body) : fetchFromGateway(path, options);
+        """, json.dumps(summary))
+
+
+def get_stream_chart_path(browser):
+    """Returns the command of each sample: M starts a line, and L continues it."""
+    return re.findall("[ML]", browser.execute_script(
+        "return document.querySelector('#stream-chart path').getAttribute('d')"))
 
 
 def test_key_with_a_curly_quote_keeps_the_sign_in_form(browser, cluster):
@@ -197,8 +210,7 @@ def test_lost_gateway_leaves_a_fixed_notice_and_a_gap_in_the_charts(browser, sta
             "scrollTo(0, 400); return [scrollY, banner.getBoundingClientRect().top]") == [400, 0]
 
     wait_until(lambda: not get_texts(browser, "main.stale"), "current data")
-    assert browser.execute_script(
-        "return document.querySelector('#stream-chart path').getAttribute('d')").count("M") >= 2
+    assert get_stream_chart_path(browser).count("M") >= 2
 
 
 def test_finds_a_lost_node_among_200_machines(browser, cluster):
@@ -207,14 +219,11 @@ def test_finds_a_lost_node_among_200_machines(browser, cluster):
         {"role": role, "machine": f"worker-{index}", "address": f"worker-{index}:{port}",
          "state": "active", "utilization": index / 200}
         for index in range(200) for role, port in [("orchestrator", 7001), ("expert-host", 7002)]]
+    summary["traffic"]["is_incomplete"] = False
     summary["nodes"][201]["stale_seconds"] = 300
     open_dashboard(browser, cluster)
 
-    browser.execute_script("""
-        const [body, fetchFromGateway] = [arguments[0], fetch];
-        window.fetch = async (path, options) =>
-            path === "/admin/summary" ? new Response(body) : fetchFromGateway(path, options);
-        """, json.dumps(summary))
+    replace_summary(browser, summary)
 
     wait_for_text(browser, "#banner.warning", "Lost 1 of 400 nodes, on worker-100.")
     addresses = get_texts(browser, "#nodes td:nth-child(2)")
@@ -223,20 +232,20 @@ def test_finds_a_lost_node_among_200_machines(browser, cluster):
     assert get_texts(browser, "#nodes td:nth-child(2)") == ["worker-3:7001"]
 
 
-@mark_known_issue("a key that cannot be sent is stored as signed in")
-def test_oversized_key_is_not_stored(browser, cluster):
+@pytest.mark.parametrize("key, message", [
+    ("k" * 70000, "too long"), ("k" * 16300, "too long"), ("a\0b", "U+0000"), ("a\x1bb", "U+001B")],
+    ids=["70-kB", "16-kB", "nul", "escape"])
+def test_key_that_cannot_be_sent_is_not_stored(browser, cluster, key, message):
     browser.get(cluster.read_description()["gateways"][0] + "/dashboard")
-    browser.execute_script("document.getElementById('admin-key').value = 'k'.repeat(70000)")
+    browser.execute_script("document.getElementById('admin-key').value = arguments[0]", key)
 
-    sign_in(browser, "")
+    browser.find_element(By.CSS_SELECTOR, "#sign-in button").click()
 
-    wait_until(lambda: browser.find_element(By.ID, "admin-key").is_displayed()
-               and any(get_texts(browser, "#error"))
-               and browser.execute_script("return sessionStorage.length") == 0,
-               "a refusal", timeout=5)
+    wait_for_text(browser, "#error", message)
+    assert browser.find_element(By.ID, "admin-key").is_displayed()
+    assert browser.execute_script("return sessionStorage.length") == 0
 
 
-@mark_known_issue("the dashboard does not watch standby controllers")
 def test_shows_a_frozen_standby_controller(browser, start_cluster):
     cluster = start_cluster(controllers=2)
     open_dashboard(browser, cluster)
@@ -248,3 +257,75 @@ def test_shows_a_frozen_standby_controller(browser, start_cluster):
         wait_until(lambda: any(standby["address"] in row
                                for row in get_texts(browser, "#nodes tr:has(.unreachable)")),
                    "the lost controller", timeout=10)
+        wait_for_text(browser, "#banner", "Lost 1 of 5 nodes")
+    wait_for_text(browser, "#verdict", "Idle")
+
+
+def test_shows_a_node_that_restarted_before_it_counted_as_lost(browser, start_cluster):
+    cluster = start_cluster()
+    open_dashboard(browser, cluster)
+    host = cluster.get_processes("expert-host")[0]
+
+    kill_processes([host["pid"]])
+
+    wait_for_text(browser, "#banner", f"Restarted after a failure: expert-host {host['address']}")
+    wait_for_text(browser, "#nodes tbody tr:first-child .warning", "restarted")
+
+
+@pytest.mark.parametrize("gap_limit, delay, problem", [
+    (0.02, 0.002, "The mean gap between tokens is"), (0.5, 0.025, "exceed a gap limit")])
+def test_verdict_shows_slow_streams_before_they_end(browser, start_cluster, gap_limit, delay,
+                                                    problem):
+    cluster = start_cluster(
+        orchestrator_flag=["--first-token-limit=1000", f"--gap-limit={gap_limit}"],
+        expert_host_flag=["--fault-delay-fraction=1", f"--fault-delay={delay}"])
+    open_dashboard(browser, cluster)
+
+    stream = cluster.make_client().open_stream(LONG_BODY).read_tokens(2)
+
+    wait_for_text(browser, "#banner.critical", problem)
+    wait_for_text(browser, "#checks .critical", "Token gap")
+    assert sum(cluster.fetch_reports("gateway").popitem()[1]["verdicts"].values()) == 0
+    stream.close()
+
+
+def test_client_that_stops_reading_raises_no_alarm(browser, start_cluster):
+    cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS,
+                            gateway_flag="--send-timeout=600")
+    admin = cluster.make_admin_client()
+    stream = cluster.make_client().open_stream(LONG_BODY | {"max_tokens": 1000}).read_tokens(1)
+    wait_until(lambda: admin.get_json("/admin/summary")["traffic"]["tokens_per_second"], "tokens")
+    wait_until(lambda: not admin.get_json("/admin/summary")["traffic"]["tokens_per_second"],
+               "the end of the generation")
+    open_dashboard(browser, cluster)
+
+    sample_count = len(get_stream_chart_path(browser))
+    wait_until(lambda: len(get_stream_chart_path(browser)) > sample_count + 6, "six polls")
+
+    assert get_texts(browser, "#stream-chart b") == ["1"]
+    assert "none receives tokens" not in get_texts(browser, "#banner")[0]
+    stream.close()
+
+
+def test_shows_the_requests_of_a_suspended_tenant(browser, start_cluster):
+    cluster = start_cluster()
+    client = cluster.create_tenant("unpaid")
+    cluster.make_admin_client().request(
+        "PUT", "/admin/tenants/unpaid", {"suspended": True}).parse_json()
+    wait_for_status(client, SHORT_BODY, 403)
+    open_dashboard(browser, cluster)
+
+    send_until_text(browser, client, "#banner", "Suspended tenants get 403")
+    send_until_text(browser, client, "#tenants tbody tr:first-child:has(.warning)", "unpaid")
+
+
+def test_incomplete_rates_of_a_restarted_controller_leave_a_gap(browser, start_cluster):
+    cluster = start_cluster()
+    open_dashboard(browser, cluster)
+    summary = cluster.make_admin_client().get_json("/admin/summary")
+    summary["traffic"]["is_incomplete"] = True
+
+    replace_summary(browser, summary)
+
+    wait_for_text(browser, "#banner", "The controller has just started.")
+    assert get_texts(browser, "#request-chart b") == ["–", "–"]

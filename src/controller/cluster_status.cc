@@ -2,11 +2,14 @@
 
 #include <algorithm>
 #include <map>
+#include <vector>
 
 namespace moeserve {
 namespace {
 
 using google::protobuf::FieldDescriptor;
+
+constexpr double kLostControllerSeconds = 2;
 
 void AddNode(const NodeRecord& node, TimePoint now,
              wire::ClusterStatus& status) {
@@ -20,6 +23,9 @@ void AddNode(const NodeRecord& node, TimePoint now,
   entry.set_uptime_seconds(heartbeat.uptime_seconds());
   entry.set_heartbeat_age_seconds(ToSeconds(now - node.heartbeat_time));
   entry.set_utilization(node.rates.busy_seconds);
+  if (node.restart_time) {
+    entry.set_restart_age_seconds(ToSeconds(now - *node.restart_time));
+  }
   if (node.HasRole(wire::ROLE_GATEWAY)) {
     *entry.mutable_gateway() = heartbeat.gateway();
     entry.mutable_gateway()->clear_tenants();
@@ -32,6 +38,28 @@ void AddNode(const NodeRecord& node, TimePoint now,
       status.set_resident_bytes(status.resident_bytes() +
                                 heartbeat.expert_host().resident_bytes());
     }
+  }
+}
+
+void AddLostControllers(const Membership& membership,
+                        wire::ClusterStatus& status) {
+  std::map<std::string, std::vector<double>> stale_seconds;  // By address.
+  size_t node_count = 0;
+  for (const auto& [address, node] : membership.nodes()) {
+    if (!node.is_connected) continue;
+    ++node_count;
+    for (const auto& controller : node.heartbeat.lost_controllers()) {
+      if (controller.stale_seconds() >= kLostControllerSeconds) {
+        stale_seconds[controller.address()].push_back(
+            controller.stale_seconds());
+      }
+    }
+  }
+  for (const auto& [address, values] : stale_seconds) {
+    if (2 * values.size() <= node_count) continue;
+    wire::LostController& entry = *status.add_lost_controllers();
+    entry.set_address(address);
+    entry.set_stale_seconds(std::ranges::max(values));
   }
 }
 
@@ -147,6 +175,7 @@ wire::ClusterStatus MakeClusterStatus(const ControlPlane& control_plane,
   for (const auto& [address, node] : control_plane.membership().nodes()) {
     AddNode(node, now, status);
   }
+  AddLostControllers(control_plane.membership(), status);
   AddTenants(control_plane.membership(), status);
   AddLayers(control_plane, status);
   for (int layer = 0; layer < layout.layer_count; ++layer) {

@@ -9,6 +9,7 @@ namespace moeserve {
 namespace {
 
 constexpr double kStaleHeartbeatSeconds = 2;
+constexpr double kRecentRestartSeconds = 30;
 constexpr size_t kHotExpertCount = 10;
 constexpr size_t kHotExpertReplicaCount = 4;
 
@@ -28,6 +29,11 @@ void AddNodeSummary(const wire::NodeStatus& node,
   entry.set_role(node.role());
   entry.set_machine(node.machine());
   entry.set_state(node.state());
+  if (node.has_restart_age_seconds() &&
+      node.restart_age_seconds() < kRecentRestartSeconds) {
+    entry.set_restart_age_seconds(
+        RoundToHundredths(node.restart_age_seconds()));
+  }
   if (node.state() == "unreachable" ||
       node.heartbeat_age_seconds() >= kStaleHeartbeatSeconds) {
     entry.set_stale_seconds(RoundToHundredths(node.heartbeat_age_seconds()));
@@ -116,6 +122,13 @@ wire::ClusterSummary MakeClusterSummary(const wire::ClusterStatus& status,
   for (const wire::NodeStatus& node : status.nodes()) {
     AddNodeSummary(node, summary);
   }
+  for (const wire::LostController& controller : status.lost_controllers()) {
+    wire::NodeSummary& entry = *summary.add_nodes();
+    entry.set_address(controller.address());
+    entry.set_role("controller");
+    entry.set_state("unreachable");
+    entry.set_stale_seconds(RoundToHundredths(controller.stale_seconds()));
+  }
   for (wire::TenantSummary& tenant : traffic_window.SummarizeTenants()) {
     tenant.set_accepted_per_second(
         RoundToHundredths(tenant.accepted_per_second()));
@@ -123,6 +136,7 @@ wire::ClusterSummary MakeClusterSummary(const wire::ClusterStatus& status,
         RoundToHundredths(tenant.throttled_per_second()));
     tenant.set_refused_per_second(
         RoundToHundredths(tenant.refused_per_second()));
+    tenant.set_denied_per_second(RoundToHundredths(tenant.denied_per_second()));
     tenant.set_expert_calls_per_second(
         std::round(tenant.expert_calls_per_second()));
     *summary.add_tenants() = std::move(tenant);

@@ -106,6 +106,37 @@ TEST_F(ClusterSummaryTest, OmitsTheCountersOfDeadProcesses) {
   EXPECT_FALSE(summary.nodes(0).has_stream_count());
 }
 
+TEST_F(ClusterSummaryTest, RatesAreIncompleteOnlyAfterTheControllersStart) {
+  wire::GatewayReport& gateway = StartGateway("first");
+  EXPECT_TRUE(AdvanceSeconds(1).traffic().is_incomplete());
+  EXPECT_FALSE(AdvanceSeconds(1).traffic().is_incomplete());
+
+  StartGateway("second");
+  control_plane_.HandleDisconnect("first:7001", now_);
+  window_.UpdateSnapshots();
+  gateway.set_accepted_requests_total(10);
+  const wire::ClusterSummary summary = AdvanceSeconds(1);
+
+  EXPECT_FALSE(summary.traffic().is_incomplete());
+  EXPECT_EQ(summary.traffic().accepted_per_second(), 5);
+}
+
+TEST_F(ClusterSummaryTest, ListsAFailedProcessFor30SecondsAfterItsRestart) {
+  StartGateway("drained");
+  heartbeats_["drained:7001"].mutable_member()->set_state(
+      wire::MEMBER_STATE_DRAINING);
+  StartGateway("killed");
+  AdvanceSeconds(1);
+  StartGateway("drained");
+  StartGateway("killed");
+
+  const wire::ClusterSummary summary = AdvanceSeconds(3);
+
+  EXPECT_FALSE(summary.nodes(0).has_restart_age_seconds());
+  EXPECT_EQ(summary.nodes(1).restart_age_seconds(), 2);
+  EXPECT_FALSE(AdvanceSeconds(30).nodes(1).has_restart_age_seconds());
+}
+
 TEST_F(ClusterSummaryTest, GatewayWithoutVerdictsLeavesTheHealthUnknown) {
   wire::GatewayReport& gateway = StartGateway("old");
   AdvanceSeconds(1);

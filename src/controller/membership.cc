@@ -122,6 +122,11 @@ void Membership::RecordHeartbeat(const wire::Heartbeat& heartbeat,
     node.heartbeat_delay = {};
     node.rates = {};
   }
+  if (node.heartbeat.has_member() &&
+      node.heartbeat.process_id() != heartbeat.process_id() &&
+      node.heartbeat.member().state() != wire::MEMBER_STATE_DRAINING) {
+    node.restart_time = now;
+  }
   node.member = heartbeat.member();
   node.heartbeat = heartbeat;
   node.heartbeat_time = now;

@@ -2,6 +2,7 @@
 #define MOESERVE_CONTROLLER_MEMBERSHIP_H_
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "absl/status/status.h"
@@ -39,6 +40,8 @@ struct NodeRecord {
   // How long it waited to be read, as during a pause of this process.
   Duration heartbeat_delay{};
   NodeRates rates;
+  // When it replaced a process that had not drained.
+  std::optional<TimePoint> restart_time;
   bool is_connected = false;
   TimePoint unreachable_time;  // When a disconnected node counts as failed.
 };

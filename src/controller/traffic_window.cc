@@ -1,6 +1,7 @@
 #include "controller/traffic_window.h"
 
 #include <algorithm>
+#include <numeric>
 #include <string_view>
 #include <unordered_map>
 #include <utility>
@@ -12,9 +13,8 @@ constexpr double kSnapshotIntervalSeconds = 5;
 // Bounds the rates of a gateway that has just connected.
 constexpr double kMinWindowSeconds = 1;
 
-bool IsSameConnectedProcess(const NodeRecord* node,
-                            const wire::Heartbeat& snapshot) {
-  return node != nullptr && node->is_connected &&
+bool IsSameProcess(const NodeRecord* node, const wire::Heartbeat& snapshot) {
+  return node != nullptr &&
          node->heartbeat.process_id() == snapshot.process_id();
 }
 
@@ -41,6 +41,12 @@ void AddHistogramIncrease(const wire::Histogram& start,
     (*sum.mutable_bucket_counts())[index] +=
         end.bucket_counts(index) - start.bucket_counts(index);
   }
+  sum.set_sum(sum.sum() + end.sum() - start.sum());
+}
+
+uint64_t CountSamples(const wire::Histogram& histogram) {
+  return std::reduce(histogram.bucket_counts().begin(),
+                     histogram.bucket_counts().end());
 }
 
 void AddVerdictRates(const wire::VerdictReport& start,
@@ -71,17 +77,24 @@ void AddRequestRates(const Report& start, const Report& end, double seconds,
                                get_rate(&Report::throttled_requests_total));
   sum.set_refused_per_second(sum.refused_per_second() +
                              get_rate(&Report::refused_requests_total));
+  sum.set_denied_per_second(sum.denied_per_second() +
+                            get_rate(&Report::denied_requests_total));
 }
 
 }  // namespace
 
 void TrafficWindow::UpdateSnapshots() {
   std::erase_if(snapshots_, [this](const auto& entry) {
-    return !IsSameConnectedProcess(membership_.FindNode(entry.first),
-                                   entry.second.window_start);
+    return !IsSameProcess(membership_.FindNode(entry.first),
+                          entry.second.window_start);
   });
+  bool has_short_window = false;
   for (const auto& [address, node] : membership_.nodes()) {
-    if (!node.IsConnectedAs(wire::ROLE_GATEWAY)) continue;
+    if (!node.HasRole(wire::ROLE_GATEWAY)) continue;
+    if (!node.is_connected) {
+      has_short_window |= node.member.state() == wire::MEMBER_STATE_ACTIVE;
+      continue;
+    }
     const auto [entry, is_new] = snapshots_.try_emplace(address);
     auto& [start, next_start] = entry->second;
     if (is_new) {
@@ -89,8 +102,13 @@ void TrafficWindow::UpdateSnapshots() {
     } else if (node.heartbeat.uptime_seconds() - next_start.uptime_seconds() >=
                kSnapshotIntervalSeconds) {
       start = std::exchange(next_start, node.heartbeat);
+      is_complete_ = true;  // Even if another gateway keeps restarting.
     }
+    has_short_window |=
+        node.heartbeat.uptime_seconds() - start.uptime_seconds() <
+        kMinWindowSeconds;
   }
+  is_complete_ |= !snapshots_.empty() && !has_short_window;
 }
 
 std::vector<TrafficWindow::Interval> TrafficWindow::ListIntervals() const {
@@ -98,7 +116,7 @@ std::vector<TrafficWindow::Interval> TrafficWindow::ListIntervals() const {
   for (const auto& [address, snapshots] : snapshots_) {
     const NodeRecord* node = membership_.FindNode(address);
     const wire::Heartbeat& start = snapshots.window_start;
-    if (!IsSameConnectedProcess(node, start)) continue;
+    if (!IsSameProcess(node, start) || !node->is_connected) continue;
     intervals.push_back(
         {start.gateway(), node->heartbeat.gateway(),
          std::max(kMinWindowSeconds,
@@ -112,6 +130,7 @@ wire::TrafficSummary TrafficWindow::SummarizeTraffic() const {
   wire::TrafficSummary sum;
   // Without verdicts, a gateway's refusals would bias the good fraction.
   double counted_refusal_rate = 0;
+  double late_first_token_count = 0;
   for (const auto& [start, end, seconds] : ListIntervals()) {
     const auto get_rate = MakeRateGetter(start, end, seconds);
     AddRequestRates(start, end, seconds, sum);
@@ -122,6 +141,12 @@ wire::TrafficSummary TrafficWindow::SummarizeTraffic() const {
                          *sum.mutable_first_token_seconds());
     AddHistogramIncrease(start.token_gap_seconds(), end.token_gap_seconds(),
                          *sum.mutable_token_gap_seconds());
+    sum.set_generating_stream_count(sum.generating_stream_count() +
+                                    (end.has_generating_stream_count()
+                                         ? end.generating_stream_count()
+                                         : end.stream_count()));
+    late_first_token_count +=
+        end.late_first_tokens_total() - start.late_first_tokens_total();
     if (end.has_verdicts()) {
       counted_refusal_rate += get_rate(&Report::refused_requests_total);
     }
@@ -131,6 +156,13 @@ wire::TrafficSummary TrafficWindow::SummarizeTraffic() const {
                             sum.late_gaps_per_second() +
                             sum.failed_per_second() + counted_refusal_rate;
   if (total_rate > 0) sum.set_good_fraction(sum.good_per_second() / total_rate);
+  if (const uint64_t count = CountSamples(sum.first_token_seconds())) {
+    sum.set_late_first_token_fraction(late_first_token_count / count);
+  }
+  if (const uint64_t count = CountSamples(sum.token_gap_seconds())) {
+    sum.set_mean_gap_seconds(sum.token_gap_seconds().sum() / count);
+  }
+  sum.set_is_incomplete(!is_complete_);
   return sum;
 }
 

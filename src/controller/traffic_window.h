@@ -44,6 +44,7 @@ class TrafficWindow {
 
   const Membership& membership_;
   std::map<std::string, Snapshots> snapshots_;  // By gateway address.
+  bool is_complete_ = false;  // All gateways have once had a full window.
 };
 
 }  // namespace moeserve

@@ -88,6 +88,11 @@ void GatewayMetrics::RecordRefusal(wire::TenantReport& tenant,
   }
 }
 
+void GatewayMetrics::RecordDenial(wire::TenantReport& tenant) {
+  ++denied_request_count_;
+  tenant.set_denied_requests_total(tenant.denied_requests_total() + 1);
+}
+
 void GatewayMetrics::RecordAcceptance(wire::TenantReport& tenant) {
   accepted_requests.Increment();
   tenant.set_accepted_requests_total(tenant.accepted_requests_total() + 1);
@@ -107,6 +112,9 @@ void GatewayMetrics::RecordSettlement(wire::TenantReport& tenant,
 
 void GatewayMetrics::FillReport(wire::GatewayReport& report) const {
   report.set_stream_count(streams.Value());
+  report.set_generating_stream_count(generating_stream_count);
+  report.set_late_first_tokens_total(late_first_token_count);
+  report.set_denied_requests_total(denied_request_count_);
   report.set_accepted_requests_total(accepted_requests.Value());
   report.set_throttled_requests_total(throttled_requests_.Value());
   report.set_refused_requests_total(unavailable_requests_.Value());

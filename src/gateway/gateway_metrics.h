@@ -21,6 +21,8 @@ class GatewayMetrics {
 
   // Counts a request that was not accepted, by the status of its response.
   void RecordRefusal(wire::TenantReport& tenant, int http_status);
+  // Counts a request of a suspended tenant.
+  void RecordDenial(wire::TenantReport& tenant);
   void RecordAcceptance(wire::TenantReport& tenant);
   // The counts are those that the settlement added to the request's bill.
   void RecordSettlement(wire::TenantReport& tenant, RequestStatus status,
@@ -43,11 +45,15 @@ class GatewayMetrics {
   prometheus::Histogram& first_token_seconds;
   prometheus::Histogram& token_gap_seconds;
   prometheus::Histogram& request_seconds;
+  // As in GatewayReport.
+  int64_t generating_stream_count = 0;
+  uint64_t late_first_token_count = 0;
 
  private:
   prometheus::Counter& throttled_requests_;
   prometheus::Counter& unavailable_requests_;
   prometheus::Counter& invalid_requests_;
+  uint64_t denied_request_count_ = 0;
   std::map<RequestStatus, prometheus::Counter*> outcomes_;
   std::map<RequestVerdict, prometheus::Counter*> verdicts_;
   std::map<TenantId, wire::TenantReport> tenants_;

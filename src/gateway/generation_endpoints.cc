@@ -78,6 +78,10 @@ GenerationEndpoints::GenerationEndpoints(RequestContext& context,
       check_availability_(std::move(check_availability)) {}
 
 void GenerationEndpoints::AddRoutes(Router& router) {
+  router.set_denial_handler(
+      [&metrics = context_.metrics](const Tenant& tenant) {
+        metrics.RecordDenial(metrics.GetTenantReport(tenant));
+      });
   constexpr auto kAccess = Router::Access::kTenant;
   router.AddRoute("POST", "/v1/completions", kAccess,
                   std::bind_front(&GenerationEndpoints::HandleGeneration, this,

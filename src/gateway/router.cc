@@ -152,8 +152,12 @@ std::optional<ApiError> Router::Authorize(Access access, HttpCall& call) const {
   if (!tenants) return MakeLedgerUnavailableError();
   if (key.empty()) return MakeKeyError(key, "API key");
   call.key_hash = ComputeSha256(key);
-  if (auto error = FindAccessError(*tenants, call.key_hash)) return error;
-  call.tenant = *tenants->FindByKeyHash(call.key_hash);
+  const Tenant* tenant = tenants->FindByKeyHash(call.key_hash);
+  if (auto error = FindAccessError(*tenants, call.key_hash)) {
+    if (tenant != nullptr && on_denial_) on_denial_(*tenant);
+    return error;
+  }
+  call.tenant = *tenant;
   return std::nullopt;
 }
 

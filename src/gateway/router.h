@@ -56,6 +56,11 @@ class Router {
   void AddRoute(std::string method, std::string pattern, Access access,
                 Handler handler);
 
+  // `handler` runs for each request with the key of a suspended tenant.
+  void set_denial_handler(std::function<void(const Tenant&)> handler) {
+    on_denial_ = std::move(handler);
+  }
+
   void Dispatch(HttpRequest request,
                 std::shared_ptr<HttpExchange> exchange) const;
 
@@ -72,6 +77,7 @@ class Router {
   const Ledger& ledger_;
   const std::string admin_key_;
   std::vector<Route> routes_;
+  std::function<void(const Tenant&)> on_denial_;
 };
 
 }  // namespace moeserve

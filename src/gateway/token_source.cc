@@ -59,7 +59,7 @@ void TokenSource::StartNew(TimePoint arrival_time) {
 
 void TokenSource::StartFromRecord(std::span<const TokenId> recorded_tokens,
                                   int cached_token_count, int start_position) {
-  generation_.reset();
+  Pause();
   failure_ = absl::OkStatus();
   quota_->SetUnusedCalls(0);
   cached_token_count_ = cached_token_count;
@@ -84,6 +84,16 @@ void TokenSource::StartFromRecord(std::span<const TokenId> recorded_tokens,
   Continue();
 }
 
+void TokenSource::SetGenerating(bool is_generating) {
+  if (std::exchange(is_generating_, is_generating) == is_generating) return;
+  context_.metrics.generating_stream_count += is_generating ? 1 : -1;
+}
+
+void TokenSource::Pause() {
+  generation_.reset();
+  SetGenerating(false);
+}
+
 void TokenSource::Continue() {
   if (generation_ || is_complete_ || !quota_ || !failure_.ok()) return;
   last_event_time_.reset();
@@ -91,6 +101,7 @@ void TokenSource::Continue() {
 }
 
 void TokenSource::StartGeneration(bool is_recovery) {
+  SetGenerating(true);
   generation_.emplace(
       context_.orchestrators, context_.generation_options,
       Generation::Task{
@@ -112,6 +123,7 @@ void TokenSource::StartGeneration(bool is_recovery) {
 
 void TokenSource::Release() {
   quota_.reset();
+  SetGenerating(false);
   if (is_complete_ || !generation_) return;
   if (const auto time = std::exchange(last_event_time_, std::nullopt)) {
     UpdateLatencyLimits();
@@ -163,6 +175,10 @@ void TokenSource::HandleToken(SampledToken token, bool is_last) {
         .Observe(ToSeconds(now - *previous_time));
     UpdateLatencyLimits();
     latency_.RecordToken(tokens_.empty(), now - *previous_time);
+    if (tokens_.empty() &&
+        GetLatencyVerdict() == RequestVerdict::kLateFirstToken) {
+      ++metrics.late_first_token_count;
+    }
   }
   metrics.completion_tokens.Increment();
   quota_->UseCalls(calls_per_token_);
@@ -171,12 +187,13 @@ void TokenSource::HandleToken(SampledToken token, bool is_last) {
     sampled_tokens_.push_back(std::move(token));
   }
   is_complete_ = is_last;
+  if (is_last) SetGenerating(false);
   on_change_();
 }
 
 void TokenSource::HandleGenerationFailure(const absl::Status& error) {
   failure_ = error;
-  generation_.reset();
+  Pause();
   on_change_();
 }
 

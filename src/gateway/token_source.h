@@ -21,6 +21,7 @@ class TokenSource : private Generation::Observer {
   // method. `context` and `content` must outlive the source.
   TokenSource(RequestContext& context, const Tenant& tenant,
               const RequestContent& content, std::function<void()> on_change);
+  ~TokenSource() override { SetGenerating(false); }
 
   // Charges the quota for the expected work of a new request.
   void ReserveQuota();
@@ -36,7 +37,7 @@ class TokenSource : private Generation::Observer {
                        int cached_token_count, int start_position);
 
   // Stop and restart the generation. Each does nothing if it is repeated.
-  void Pause() { generation_.reset(); }
+  void Pause();
   void Continue();
 
   // Stops permanently and releases the quota. PublishPrefix() stays effective
@@ -68,6 +69,7 @@ class TokenSource : private Generation::Observer {
 
  private:
   void StartGeneration(bool is_recovery);
+  void SetGenerating(bool is_generating);
   int64_t CountPrefillCalls(int cached_token_count) const;
   int64_t EstimateDecodeCalls() const;
   void UpdateLatencyLimits();
@@ -94,6 +96,7 @@ class TokenSource : private Generation::Observer {
   std::vector<SampledToken> sampled_tokens_;
   int start_position_ = 0;
   bool is_complete_ = false;
+  bool is_generating_ = false;  // Counted in the metrics.
   std::optional<int> cached_token_count_;
   absl::Status failure_;
   // The arrival of the last token or, before that, of a new request.

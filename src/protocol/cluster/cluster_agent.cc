@@ -48,7 +48,12 @@ ClusterAgent::ClusterAgent(NodeRuntime& runtime, const Identity& identity,
         },
         .on_close =
             [&link](Connection& /*connection*/,
-                    const absl::Status& /*reason*/) { link.leader_epoch = 0; }};
+                    const absl::Status& /*reason*/) {
+              link.leader_epoch = 0;
+              link.close_time = Clock::now();
+            }};
+    link.address = runtime.options().controllers[index].ToString();
+    link.close_time = start_time_;
     link.client = std::make_unique<RpcClient>(
         runtime.event_loop(), runtime.options().controllers[index],
         runtime.connection_options(), std::move(link_handlers));
@@ -102,6 +107,12 @@ wire::NodeMessage ClusterAgent::MakeHeartbeat() const {
   heartbeat.set_uptime_seconds(ToSeconds(Clock::now() - start_time_));
   heartbeat.set_highest_epoch(highest_epoch_);
   if (table_) *heartbeat.mutable_table_version() = table_->version();
+  for (const ControllerLink& link : links_) {
+    if (link.client->GetConnection() != nullptr) continue;
+    wire::LostController& controller = *heartbeat.add_lost_controllers();
+    controller.set_address(link.address);
+    controller.set_stale_seconds(ToSeconds(Clock::now() - link.close_time));
+  }
   return message;
 }
 

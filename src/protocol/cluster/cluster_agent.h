@@ -70,6 +70,8 @@ class ClusterAgent {
   struct ControllerLink {
     std::unique_ptr<RpcClient> client;
     uint64_t leader_epoch = 0;  // Zero unless it is connected and leads.
+    std::string address;
+    TimePoint close_time;  // Or the start of the agent.
   };
 
   struct PendingStatusRequest {

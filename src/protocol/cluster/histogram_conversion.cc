@@ -17,6 +17,7 @@ wire::Histogram ConvertHistogram(const prometheus::Histogram& histogram) {
     result.add_bucket_counts(bucket.cumulative_count - previous_count);
     previous_count = bucket.cumulative_count;
   }
+  result.set_sum(metric.histogram.sample_sum);
   return result;
 }
 

@@ -6,6 +6,8 @@ import {estimateQuantile} from "./latency.js";
 
 const WARNING_MISS_FRACTION = 0.01;
 const CRITICAL_MISS_FRACTION = 0.1;
+const MAX_GAP_SECONDS = 0.5;
+const MAX_WINDOW_SECONDS = 10;
 
 function classifyMissFraction(fraction) {
   if (Number.isNaN(fraction)) return "unknown";
@@ -43,6 +45,12 @@ function checkRefusals({traffic}) {
   };
 }
 
+// Returns NaN if all are unknown.
+function getMaxKnown(...values) {
+  const knownValues = values.filter(Number.isFinite);
+  return knownValues.length > 0 ? Math.max(...knownValues) : NaN;
+}
+
 function checkLatency({title, seconds, limitName, limitSeconds, lateFraction, symptom}) {
   const limit = formatIfKnown(limitSeconds || null, formatSeconds);
   return {
@@ -58,22 +66,38 @@ function checkFirstTokens({traffic}) {
   return checkLatency({
     title: "First token, p99",
     seconds: estimateQuantile(traffic.first_token_seconds, 0.99),
-    limitName: "limit",
+    limitName: "short prompts' limit",
     limitSeconds: traffic.first_token_limit_seconds,
-    lateFraction: traffic.late_first_token_per_second / sumEndedRates(traffic),
+    lateFraction: getMaxKnown(traffic.late_first_token_per_second / sumEndedRates(traffic),
+                              traffic.late_first_token_fraction),
     symptom: "get their first token late",
   });
 }
 
+// Estimates the fraction of the window's requests, open ones included, that had too long a gap.
+function estimateLongGapFraction(traffic) {
+  const {upper_bounds: upperBounds, bucket_counts: counts} = traffic.token_gap_seconds;
+  const limitSeconds = Math.max(MAX_GAP_SECONDS, traffic.gap_limit_seconds);
+  const longGapCount = counts.reduce(
+      (sum, count, index) => sum + (upperBounds[index - 1] >= limitSeconds ? count : 0), 0);
+  const requestCount = traffic.stream_count + MAX_WINDOW_SECONDS * sumEndedRates(traffic);
+  return counts.some(Boolean) ? Math.min(longGapCount / requestCount, 1) : NaN;
+}
+
 function checkTokenGaps({traffic}) {
-  return checkLatency({
-    title: "Token gap, p50",
-    seconds: estimateQuantile(traffic.token_gap_seconds, 0.5),
+  const {mean_gap_seconds: seconds, gap_limit_seconds: limitSeconds} = traffic;
+  const check = checkLatency({
+    title: "Token gap, mean",
+    seconds,
     limitName: "mean limit",
-    limitSeconds: traffic.gap_limit_seconds,
-    lateFraction: traffic.late_gaps_per_second / sumEndedRates(traffic),
+    limitSeconds,
+    lateFraction: getMaxKnown(traffic.late_gaps_per_second / sumEndedRates(traffic),
+                              estimateLongGapFraction(traffic)),
     symptom: "exceed a gap limit",
   });
+  if (check.severity === "critical" || !(limitSeconds > 0 && seconds > limitSeconds)) return check;
+  return {...check, severity: "critical",
+          problem: `The mean gap between tokens is ${formatSeconds(seconds)}.`};
 }
 
 // Stalled streams do not end, so no rate of requests shows them.
@@ -121,8 +145,14 @@ function checkNodes({nodes}) {
       (role) => !liveNodes.some((node) => node.role === role));
   const problems = missingRoles.map((role) => `No ${role} is reachable.`);
   if (lostNodes.length > 0) {
-    const machines = formatNames([...new Set(lostNodes.map((node) => node.machine))]);
+    const machines = formatNames(
+        [...new Set(lostNodes.map((node) => node.machine || node.address))]);
     problems.push(`Lost ${lostNodes.length} of ${nodes.length} nodes, on ${machines}.`);
+  }
+  const restartedNodes = liveNodes.filter((node) => "restart_age_seconds" in node);
+  if (restartedNodes.length > 0) {
+    const names = formatNames(restartedNodes.map((node) => `${node.role} ${node.address}`));
+    problems.push(`Restarted after a failure: ${names}.`);
   }
   const isolatedNodes = nodes.filter((node) => node.is_ledger_available && node.dependency_error);
   if (isolatedNodes.length > 0 && missingRoles.length === 0) {
@@ -131,8 +161,9 @@ function checkNodes({nodes}) {
   }
   return {
     title: "Lost nodes",
-    value: lostNodes.length,
-    detail: `${liveNodes.length} of ${nodes.length} report`,
+    value: lostNodes.length + restartedNodes.length,
+    detail: `${liveNodes.length} of ${nodes.length} report` +
+            (restartedNodes.length > 0 ? `; ${restartedNodes.length} restarted` : ""),
     severity: missingRoles.length > 0 ? "critical" : problems.length > 0 ? "warning" : "good",
     problem: problems.join(" "),
   };
@@ -154,7 +185,8 @@ export class HealthMonitor {
 
   // Returns the checks of a summary that arrived at `now`, in seconds.
   runChecks(summary, now) {
-    const {stream_count: streamCount, tokens_per_second: tokenRate} = summary.traffic;
+    const {tokens_per_second: tokenRate} = summary.traffic;
+    const streamCount = summary.traffic.generating_stream_count ?? summary.traffic.stream_count;
     this.#stallStartTime = streamCount > 0 && tokenRate === 0 ? this.#stallStartTime ?? now : null;
     const isStalled = now - (this.#stallStartTime ?? now) >= HealthMonitor.#STALL_SECONDS;
     return [checkGoodFraction(summary), checkRefusals(summary), checkFirstTokens(summary),

@@ -1,6 +1,6 @@
 // Signs in, polls GET /admin/summary and updates the page.
 
-import {InvalidKeyError, fetchJson} from "./admin_api.js";
+import {InvalidKeyError, fetchJson, validateKey} from "./admin_api.js";
 import {Chart} from "./chart.js";
 import {ExpertMap} from "./expert_map.js";
 import {formatAge, formatBytes, formatCount, formatSeconds} from "./format.js";
@@ -55,6 +55,7 @@ function updateCharts({traffic, nodes}, now) {
 
 function showSummary(summary, now) {
   if (!summary.traffic) throw new Error("The controller is older than this gateway; upgrade it.");
+  if (summary.traffic.is_incomplete) throw new Error("The controller has just started.");
   const copyCount = sumMemoryBytes(summary.nodes, "expert-host") / summary.model_expert_bytes;
   setText("summary", `${summary.model} · block size ${summary.block_size} · ` +
                      `${copyCount.toFixed(2)} copies of the experts resident`);
@@ -110,6 +111,7 @@ async function pollSummary() {
 
 async function signIn(adminKey) {
   try {
+    validateKey(adminKey);
     sessionStorage.setItem(STORAGE_KEY, adminKey);
     showSignInForm(false);
     showBanner("unknown", "Connecting", "");

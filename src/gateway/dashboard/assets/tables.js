@@ -76,8 +76,13 @@ function makeQuotaColumn(title, field, quotaField) {
 }
 
 const isLost = (node) => "stale_seconds" in node;
-const describeState = (node) =>
-    isLost(node) ? `lost, last seen ${formatAge(node.stale_seconds)} ago` : node.state;
+const hasRestarted = (node) => "restart_age_seconds" in node;
+
+function describeState(node) {
+  if (isLost(node)) return `lost, last seen ${formatAge(node.stale_seconds)} ago`;
+  return hasRestarted(node) ? `restarted ${formatAge(node.restart_age_seconds)} ago` : node.state;
+}
+
 const describeTenant = ({name, settings}) =>
     !settings || settings.state === "active" ? name : `${name} (${settings.state})`;
 
@@ -89,7 +94,7 @@ const nodeTable = new SearchableTable(
       {
         title: "State",
         getText: describeState,
-        getClass: (node) => isLost(node) ? "unreachable" : node.state,
+        getClass: (node) => isLost(node) ? "unreachable" : hasRestarted(node) ? "warning" : node.state,
       },
       makeNumberColumn("Busy", "utilization", formatPercent),
       makeNumberColumn("Streams", "stream_count"),
@@ -99,6 +104,7 @@ const nodeTable = new SearchableTable(
 const tenantTable = new SearchableTable("tenants", describeTenant, [
   {title: "Name", getText: describeTenant},
   makeNumberColumn("Accepted/s", "accepted_per_second"),
+  makeErrorRateColumn("403/s", "denied_per_second", "warning"),
   makeErrorRateColumn("429/s", "throttled_per_second", "warning"),
   makeErrorRateColumn("503/s", "refused_per_second", "critical"),
   makeQuotaColumn("Streams", "stream_count", "max_streams"),
@@ -106,19 +112,20 @@ const tenantTable = new SearchableTable("tenants", describeTenant, [
 ]);
 
 export function updateNodeTable(nodes) {
-  const getRank = (node) => isLost(node) ? 3 : node.state === "active" ? node.utilization ?? 0 : 2;
+  const getRank = (node) =>
+      isLost(node) ? 4 : hasRestarted(node) ? 3 : node.state === "active" ? node.utilization ?? 0 : 2;
   nodeTable.setRows([...nodes].sort((left, right) => getRank(right) - getRank(left)));
 }
 
 // `tenantSettings` is the list of GET /admin/tenants, which includes idle tenants.
 export function updateTenantTable(activeTenants, tenantSettings) {
   const idleRates = {stream_count: 0, accepted_per_second: 0, throttled_per_second: 0,
-                     refused_per_second: 0, expert_calls_per_second: 0};
+                     refused_per_second: 0, denied_per_second: 0, expert_calls_per_second: 0};
   const tenants = new Map(tenantSettings.map(
       (settings) => [settings.name, {...idleRates, name: settings.name, settings}]));
   for (const rates of activeTenants) tenants.set(rates.name, {...tenants.get(rates.name), ...rates});
-  const getRequestRate = (tenant) =>
-      tenant.accepted_per_second + tenant.throttled_per_second + tenant.refused_per_second;
+  const getRequestRate = (tenant) => tenant.accepted_per_second + tenant.denied_per_second +
+                                     tenant.throttled_per_second + tenant.refused_per_second;
   tenantTable.setRows([...tenants.values()].sort((left, right) =>
       getRequestRate(right) - getRequestRate(left) || right.stream_count - left.stream_count));
 }

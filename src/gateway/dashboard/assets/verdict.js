@@ -1,5 +1,7 @@
 // The banner that stays at the top of the page, and the tiles of the health checks.
 
+import {formatCount} from "./format.js";
+
 export function showBanner(severity, verdict, explanation) {
   document.getElementById("banner").className = severity;
   document.title = `${verdict} · moeserve`;
@@ -27,6 +29,9 @@ export function showVerdict(checks, traffic) {
     const {severity} = failedChecks[0];
     showBanner(severity, severity === "critical" ? "Failing" : "Degraded",
                failedChecks.map((check) => check.problem).join(" "));
+  } else if (traffic.denied_per_second > 0) {
+    showBanner("good", "Healthy", "All checks pass. Suspended tenants get 403 for " +
+                                  `${formatCount(traffic.denied_per_second)} requests/s.`);
   } else if (traffic.stream_count + traffic.tokens_per_second + traffic.throttled_per_second > 0) {
     showBanner("good", "Healthy", "All checks pass.");
   } else {
