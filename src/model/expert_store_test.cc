@@ -91,6 +91,19 @@ TEST_F(ExpertStoreTest, KeepsItsWeightsWhenDirectoryIsRegenerated) {
   EXPECT_TRUE(std::ranges::equal(weights_, expected));
 }
 
+TEST_F(ExpertStoreTest, ReadsReplacedFileOnlyIfItRepairsTheFailedExpert) {
+  std::filesystem::resize_file(path_, std::filesystem::file_size(path_) - 100);
+  ASSERT_OK(GenerateModel({.preset = "tiny", .seed = 2}, directory_.path()));
+  EXPECT_FALSE(store_->ReadExpert(23, 63, weights_).ok());
+  EXPECT_OK(store_->ReadExpert(0, 0, weights_));
+
+  ASSERT_OK(GenerateModel({.preset = "tiny"}, directory_.path()));
+  EXPECT_OK(store_->ReadExpert(23, 63, weights_));
+
+  std::filesystem::remove(path_);
+  EXPECT_OK(store_->ReadExpert(23, 63, weights_));
+}
+
 TEST_F(ExpertStoreTest, RejectsInvalidArguments) {
   EXPECT_THAT(store_->ReadExpert(24, 0, weights_),
               HasError(StatusCode::kInvalidArgument, "got 24 and 0"));
