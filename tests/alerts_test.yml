@@ -156,3 +156,18 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: No ledger member can be promoted safely; `moeserve status` says why.
+
+  - name: the disk of a host hangs during a load
+    interval: 1m
+    input_series:
+      - series: moeserve_expert_host_load_seconds_total{instance="host"}
+        values: 0+60x10
+      - series: moeserve_expert_host_loaded_bytes_total{instance="host"}
+        values: 0+1000x5 5000x4
+    alert_rule_test:
+      - {eval_time: 5m, alertname: MoeserveWeightLoadsStalled}
+      - eval_time: 9m
+        alertname: MoeserveWeightLoadsStalled
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: host}
+            exp_annotations: {summary: host has loaded nothing for 2 minutes; check its disk.}

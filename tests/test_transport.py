@@ -1,6 +1,7 @@
 """What nodes put on the wire, and how they treat damaged bytes and peers of an old release."""
 
 import contextlib
+import re
 import socket
 import subprocess
 
@@ -9,7 +10,8 @@ import pytest
 from faults.network import TCP_HEADER_BYTES, add_table, run_nft
 from harness.background_load import make_verified_load
 from harness.deployment import CLIENT_ADDRESS, run_deployment
-from harness.load import SHORT_BODY
+from harness.expectations import assert_stream_matches
+from harness.load import NO_ADMISSION_LIMITS, SHORT_BODY, kill_processes
 from harness.namespaces import can_create_hosts, enter_private_network
 from harness.program import wait_until
 
@@ -81,6 +83,35 @@ def test_prompt_is_not_encrypted_within_one_machine(start_cluster):
         packets = capture_request(start_cluster().make_client())
 
     assert any(PROMPT in packet for packet in packets)
+
+
+@needs_namespaces
+def test_connection_with_a_damaged_window_scale_is_replaced(start_cluster):
+    """The orchestrator then sees windows of at most 512 bytes, for the life of the connection."""
+    body = {"prompt": list(range(300, 2300)), "max_tokens": 2, "ignore_eos": True, "seed": 1}
+    with enter_private_network(CLIENT_ADDRESS):
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        cluster = start_cluster(expert_hosts=1, orchestrator_flag=NO_ADMISSION_LIMITS)
+        [host] = cluster.get_processes("expert-host")
+        port = host["address"].split(":")[1]
+        # In a SYN, this byte precedes the window scale option.
+        add_table("damage", "input", [f"tcp sport {port} tcp flags & syn == syn "
+                                      f"@th,{8 * (TCP_HEADER_BYTES + 4)},8 set 0xa5"])
+        kill_processes([host["pid"]])
+
+        def has_unscaled_connection():
+            sockets = subprocess.check_output(
+                ["ss", "-Hti", "state", "established", f"dport = :{port}"], text=True)
+            # The handshake has fewer bytes, so keepalives have followed it.
+            sent = re.search(r"bytes_sent:(\d+)", sockets)
+            return sent and int(sent[1]) > 250 and "wscale" not in sockets
+
+        wait_until(has_unscaled_connection, "the damaged connection")
+        run_nft("delete", "table", "ip", "damage")
+        stream = cluster.make_client().open_stream(body).read_to_end()
+
+    assert_stream_matches(stream, cluster.run_reference([body])[0])
+    assert "while a new connection worked" in cluster.read_logs()
 
 
 def test_node_of_an_old_release_is_refused_and_logged(cluster):

@@ -14,7 +14,6 @@ def wait_for_completion(client, timeout):
     wait_until(lambda: client.complete(SHORT_BODY).status == 200, "a completion", timeout)
 
 
-@mark_known_issue("a host keeps reading a weights file that was replaced")
 def test_regenerated_weights_are_read(start_cluster):
     cluster = start_cluster(orchestrator_flag=[*NO_ADMISSION_LIMITS, "--expert-deadline=2"])
     model_directory = Path(cluster.read_description()["model_dir"])
@@ -26,7 +25,6 @@ def test_regenerated_weights_are_read(start_cluster):
     wait_for_completion(cluster.make_client(), timeout=10)
 
 
-@mark_known_issue("calls do not move away from a host whose loads hang")
 def test_hung_loads_move_to_another_host(start_cluster):
     cluster = start_cluster(expert_hosts=1, no_restart=True, orchestrator_flag=NO_ADMISSION_LIMITS,
                             expert_host_flag="--fault-load-bandwidth=1")

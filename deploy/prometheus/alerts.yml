@@ -142,3 +142,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot load weights; run `moeserve model check` there."
+
+      - alert: MoeserveWeightLoadsStalled
+        expr: >-
+          rate(moeserve_expert_host_load_seconds_total[2m]) > 0.9
+          and rate(moeserve_expert_host_loaded_bytes_total[2m]) == 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has loaded nothing for 2 minutes; check its disk."

@@ -48,6 +48,7 @@ void ClusterExpertClient::HandleTimer() {
   CheckBatches(now);
   for (auto& [call_id, call] : calls_) {
     CountStall(call, evaluation_time);
+    CountTimeout(call, counted_time);
     if (!call.owns_rows || FindBatch(call.batch_id) == nullptr) continue;
     CheckCall(call, evaluation_time);
     if (call.hedge_time > now)
@@ -71,8 +72,37 @@ void ClusterExpertClient::CountStall(Call& call, TimePoint now) {
   stalled_row_count_ += call.unanswered_row_count;
 }
 
+void ClusterExpertClient::CountTimeout(Call& call, Duration elapsed) {
+  HostState& host = *call.host;
+  if (call.timeout_counter != nullptr || host.liveness.IsSuspected()) return;
+  call.unanswered_time += elapsed;
+  if (call.unanswered_time < options_.GetCallTimeout()) return;
+  call.timeout_counter = call.is_waiting_for_load ? &host.timed_out_load_count
+                                                  : &host.timed_out_call_count;
+  const std::string error =
+      fmt::format("{} did not {} layer {} within {:.0f} ms", host.address,
+                  call.is_waiting_for_load ? "load" : "compute", call.layer,
+                  ToMilliseconds(options_.GetCallTimeout()));
+  if (++*call.timeout_counter == 1) spdlog::warn("expert host {}", error);
+  if (PendingBatch* batch = FindBatch(call.batch_id)) batch->last_error = error;
+}
+
+// Returns whether the call depends on a host with a timed-out call, and can go
+// to hosts without one.
+bool ClusterExpertClient::ShouldLeaveHost(const Call& call,
+                                          TimePoint now) const {
+  const ExpertMask available = call.host->GetAvailableExperts(call.layer);
+  if (available == kAllExperts) return false;
+  ExpertMask experts = GetRequestedExperts(call.requests);
+  if (IsSubset(experts, available)) return false;
+  for (const CallTarget& target : router_.RouteRetry(call.layer, experts, now))
+    experts &= ~(target.experts & target.host->GetAvailableExperts(call.layer));
+  return experts == 0;
+}
+
 void ClusterExpertClient::CheckCall(Call& call, TimePoint now) {
-  if (call.host->liveness.IsSuspected()) return MoveCall(call, now);
+  if (call.host->liveness.IsSuspected() || ShouldLeaveHost(call, now))
+    return MoveCall(call, now);
   if (call.is_waiting_for_load) {
     CheckWaitingCall(call, now);
   } else if (now >= call.hedge_time && now >= load_backlog_deadline_) {

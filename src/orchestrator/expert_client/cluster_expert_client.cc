@@ -191,12 +191,14 @@ absl::Status ClusterExpertClient::HandleReply(HostState& host,
   const uint64_t batch_id = call.batch_id;
   const bool owns_rows = call.owns_rows;
   call.unanswered_row_count -= answered.size();
+  call.unanswered_time = {};
   if (call.unanswered_row_count == 0) {
     if (header.outcome == RowOutcome::kComputed &&
         answered.size() == call.requests.size() && !call.is_waiting_for_load) {
       RecordLatency(call);
     }
     --host.outstanding_call_count;
+    if (call.timeout_counter != nullptr) --*call.timeout_counter;
     calls_.erase(entry);
   }
   if (FindBatch(batch_id) == nullptr) return absl::OkStatus();
@@ -274,6 +276,8 @@ void ClusterExpertClient::HandleRefusal(uint64_t batch_id,
 void ClusterExpertClient::HandleDisconnect(HostState& host,
                                            const absl::Status& reason) {
   host.outstanding_call_count = 0;
+  host.timed_out_load_count = 0;
+  host.timed_out_call_count = 0;
   for (auto entry = calls_.begin(); entry != calls_.end();) {
     Call& call = entry->second;
     if (call.host != &host) {

@@ -35,6 +35,7 @@ class ClusterExpertClient : public ExpertClient {
   }
 
   bool HasConnectedHost() const { return hosts_.HasConnectedHost(); }
+  bool HasResponsiveHost() const { return hosts_.HasResponsiveHost(); }
 
   // Sets the fields about expert calls and expert hosts.
   void FillReport(wire::OrchestratorReport& report) const;
@@ -73,6 +74,9 @@ class ClusterExpertClient : public ExpertClient {
     TimePoint hedge_time;
     int late_count = 0;
     bool is_stalled = false;
+    // Since the call or its last reply, without pauses of this process.
+    Duration unanswered_time{};
+    int* timeout_counter = nullptr;  // The counter of `host` that includes it.
     std::vector<const HostState*> hedge_hosts;  // In order.
   };
 
@@ -102,7 +106,9 @@ class ClusterExpertClient : public ExpertClient {
   void ScheduleTimer(TimePoint time, TimePoint now);
   void HandleTimer();
   void CountStall(Call& call, TimePoint now);
+  void CountTimeout(Call& call, Duration elapsed);
   void CheckCall(Call& call, TimePoint now);
+  bool ShouldLeaveHost(const Call& call, TimePoint now) const;
   void CheckWaitingCall(const Call& call, TimePoint now);
   void MoveCall(Call& call, TimePoint now);
   void HedgeCall(Call& call, TimePoint now);

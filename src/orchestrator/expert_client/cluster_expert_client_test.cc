@@ -297,6 +297,60 @@ TEST_F(ClusterExpertClientTest, CallsAndCountsSameMachineOnlyAsLastReplica) {
   EXPECT_EQ(GetClientReport().same_machine_calls_total(), 1);
 }
 
+class CallTimeoutTest : public ClusterExpertClientTest {
+ protected:
+  CallTimeoutTest() {
+    options_.suspect_timeout = 1000ms;
+    options_.deadline = 12000ms;  // A call times out after 2 s.
+  }
+
+  // Runs each layer on a spare of a replica that never answers a call.
+  void ExpectCallsToMove(const FaultInjectionOptions& faults) {
+    table_.AddReplicaToAllLayers(AddHost(ExpertHostOptions{.faults = faults}),
+                                 1);
+    table_.AddReplicaToAllLayers(AddHost(), 0);
+    StartClient();
+    for (int layer = 0; layer < 4; ++layer) RunBatch(layer, 10);
+
+    EXPECT_EQ(CountExecutedCalls(1), 4 * 4 * 10);
+    EXPECT_EQ(hosts_[0]->GetReport().call_messages_total(), 1);
+  }
+};
+
+TEST_F(CallTimeoutTest, AvoidsHostWhoseLoadsHangForAllLayers) {
+  ExpectCallsToMove({.load_bandwidth = 1});
+}
+
+TEST_F(CallTimeoutTest, AvoidsHostThatAnswersOnlyPings) {
+  ExpectCallsToMove({.delay_fraction = 1, .delay = 1h});
+}
+
+TEST_F(CallTimeoutTest, CallsHostAgainOnceItsLoadFinishes) {
+  ExpertHostOptions slow;  // A block of four experts takes 4 s.
+  slow.faults.load_bandwidth = store_.GetExpertByteSize();
+  table_.AddReplicaToAllLayers(AddHost(slow), 1);
+  AddHost();
+  StartClient();
+  RunBatch(0, 1, 0xf);
+
+  WaitUntil([&] {
+    RunBatch(1, 1, 0xf);
+    return hosts_[0]->GetReport().block_loads_total() == 2;
+  });
+}
+
+TEST_F(CallTimeoutTest, OnlyHostKeepsItsCallsAndIsNamedAtDeadline) {
+  options_.deadline = 6000ms;
+  table_.AddReplicaToAllLayers(
+      AddHost(ExpertHostOptions{.faults = {.load_bandwidth = 1}}), 1);
+  StartClient();
+
+  EXPECT_THAT(WaitForBatch(StartBatch(3, 1)),
+              HasError(absl::StatusCode::kUnavailable,
+                       hosts_[0]->address() + " did not load layer 3"));
+  EXPECT_EQ(GetClientReport().call_messages_total(), 1);
+}
+
 class SlowLoadTest : public ClusterExpertClientTest {
  protected:
   // Makes three hosts on which a block takes 0.6 s, and calls `experts`.

@@ -1,6 +1,7 @@
 #ifndef MOESERVE_ORCHESTRATOR_EXPERT_CLIENT_EXPERT_CLIENT_OPTIONS_H_
 #define MOESERVE_ORCHESTRATOR_EXPERT_CLIENT_EXPERT_CLIENT_OPTIONS_H_
 
+#include <algorithm>
 #include <chrono>
 
 #include "base/clock.h"
@@ -10,6 +11,12 @@ namespace moeserve {
 // See docs/experts.md. The switches exist to reproduce the failure that each
 // defense prevents.
 struct ExpertClientOptions {
+  // A call without a reply for this long moves, although its host answers
+  // pings. That leaves time for several more hosts before the deadline.
+  Duration GetCallTimeout() const {
+    return std::max(deadline / 6, suspect_timeout);
+  }
+
   // A batch whose rows are not all complete after this time fails. It allows
   // for the restart of a machine.
   Duration deadline = std::chrono::seconds(30);

@@ -49,6 +49,11 @@ bool HostConnections::HasConnectedHost() const {
       hosts_, [](const auto& entry) { return entry.second.is_connected; });
 }
 
+bool HostConnections::HasResponsiveHost() const {
+  return std::ranges::any_of(
+      hosts_, [](const auto& entry) { return entry.second.IsResponsive(); });
+}
+
 std::vector<std::string> HostConnections::ProbeUnreachableHosts() const {
   std::vector<std::string> addresses;
   for (const auto& [address, host] : hosts_) {
@@ -80,14 +85,20 @@ void HostConnections::SendControl(const HostState& host,
 }
 
 void HostConnections::ProbeHost(HostState& host, bool has_late_call) {
+  std::optional<Duration>& ping_age = static_cast<Host&>(host).ping_age;
   if (host.liveness.StartPing(has_late_call)) {
+    ping_age = ping_age.value_or(Duration::zero());
     SendControl(host, {ExpertControl::Kind::kPing});
   }
 }
 
 void HostConnections::CheckHosts(Duration elapsed) {
+  bool has_new_suspect = false;
   for (auto& [address, host] : hosts_) {
-    if (host.outstanding_call_count == 0 || host.liveness.IsSuspected()) {
+    CheckConnection(host, elapsed);
+    if ((host.outstanding_call_count == 0 &&
+         !host.liveness.HasUnansweredPing()) ||
+        host.liveness.IsSuspected()) {
       continue;
     }
     host.liveness.AddUnresponsiveTime(elapsed);
@@ -95,8 +106,33 @@ void HostConnections::CheckHosts(Duration elapsed) {
     if (host.liveness.IsSuspected()) {
       spdlog::warn("expert host {} was silent for {} ms", address,
                    ToMilliseconds(options_.suspect_timeout));
+      has_new_suspect = true;
     }
   }
+  if (!has_new_suspect) return;
+  // If this orchestrator is cut off, calls would find that out host by host.
+  for (auto& [address, host] : hosts_) {
+    if (host.is_connected) ProbeHost(host, /*has_late_call=*/true);
+  }
+}
+
+// A connection can stay open and pass almost nothing: after a damaged TCP
+// handshake, in retransmission backoff, or on a bad path.
+void HostConnections::CheckConnection(Host& host, Duration elapsed) {
+  if (!host.ping_age) return;
+  Connection* connection = GetConnection(host);
+  *host.ping_age += elapsed;
+  if (connection == nullptr || *host.ping_age < options_.suspect_timeout)
+    return;
+  if (!host.probe) {
+    host.probe.emplace(runtime_.event_loop(), *Endpoint::Parse(host.address),
+                       runtime_.GetExpertConnectionOptions());
+  }
+  if (host.probe->UpdateResponsiveTime(elapsed) < options_.suspect_timeout)
+    return;
+  connection->Close(absl::DeadlineExceededError(fmt::format(
+      "a ping was unanswered for {:.0f} ms, while a new connection worked",
+      ToMilliseconds(*host.ping_age))));
 }
 
 void HostConnections::Connect(Host& host) {
@@ -129,6 +165,7 @@ void HostConnections::Connect(Host& host) {
 
 absl::Status HostConnections::HandleFrame(Host& host, Frame frame) {
   host.liveness.RecordMessage();
+  if (frame.type == MessageType::kExpertControl) host.ClearPing();
   if (frame.type != MessageType::kExpertReply) return absl::OkStatus();
   ASSIGN_OR_RETURN(const ExpertReply reply,
                    ParseExpertReply(std::move(frame.payload)));
@@ -137,6 +174,7 @@ absl::Status HostConnections::HandleFrame(Host& host, Frame frame) {
 
 void HostConnections::HandleDisconnect(Host& host, const absl::Status& reason) {
   host.is_connected = false;
+  host.ClearPing();
   host.liveness.RecordMessage();
   std::ranges::fill(host.residency, LayerResidency());
   handlers_.on_disconnect(host, reason);

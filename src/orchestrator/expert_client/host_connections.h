@@ -9,6 +9,7 @@
 
 #include "net/node/node_runtime.h"
 #include "net/rpc/rpc_client.h"
+#include "orchestrator/expert_client/connection_probe.h"
 #include "orchestrator/expert_client/expert_client_options.h"
 #include "orchestrator/expert_client/host_state.h"
 #include "protocol/cluster/cluster.pb.h"
@@ -37,6 +38,7 @@ class HostConnections {
   void UpdateTable(const wire::ClusterTable& table);
 
   bool HasConnectedHost() const;
+  bool HasResponsiveHost() const;
 
   // Pings the hosts that the table calls unreachable, and returns those that
   // have sent a message within the liveness timeout.
@@ -57,11 +59,21 @@ class HostConnections {
   struct Host : HostState {
     using HostState::HostState;
 
+    void ClearPing() {
+      ping_age.reset();
+      probe.reset();
+    }
+
     wire::MemberState member_state = wire::MEMBER_STATE_ACTIVE;
     std::optional<RpcClient> client;
+    // Of the first ping since the last pong. Unlike `liveness`, replies do not
+    // reset it.
+    std::optional<Duration> ping_age;
+    std::optional<ConnectionProbe> probe;  // While that ping is overdue.
   };
 
   void Connect(Host& host);
+  void CheckConnection(Host& host, Duration elapsed);
   absl::Status HandleFrame(Host& host, Frame frame);
   void HandleDisconnect(Host& host, const absl::Status& reason);
 

@@ -32,6 +32,14 @@ struct HostState {
 
   bool IsResponsive() const { return is_connected && !liveness.IsSuspected(); }
 
+  // Returns the experts that the host is expected to serve within the call
+  // timeout. It gets the others only if no other host can serve them.
+  ExpertMask GetAvailableExperts(int layer) const {
+    if (timed_out_call_count > 0) return 0;
+    return timed_out_load_count > 0 ? residency[layer].warm_experts
+                                    : kAllExperts;
+  }
+
   std::string address;
   std::string machine;
   bool is_same_machine = false;  // `machine` is the orchestrator's.
@@ -42,6 +50,10 @@ struct HostState {
   // blocks on another host.
   TimePoint connect_deadline;
   int outstanding_call_count = 0;
+  // Outstanding calls past the call timeout: those that wait on a load, and the
+  // others.
+  int timed_out_load_count = 0;
+  int timed_out_call_count = 0;
   Duration network_time{};  // Of the last urgent call.
   LivenessMonitor liveness;
   ByPriority<HostSlowdown> slowdowns;

@@ -36,6 +36,7 @@ class LivenessMonitor {
     return true;
   }
 
+  bool HasUnansweredPing() const { return silence_at_ping_.has_value(); }
   bool IsStalled() const { return GetUnansweredTime() >= kStallTimeout; }
   bool IsSuspected() const { return silence_ >= suspect_timeout_; }
 

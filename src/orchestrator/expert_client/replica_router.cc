@@ -96,9 +96,12 @@ CallTargets ReplicaRouter::AssignExperts(int layer, ExpertMask experts,
                                          TimePoint now) const {
   CallTargets targets;
   const auto assign = [&](const Candidates& candidates,
-                          bool may_use_same_machine) {
+                          bool may_use_same_machine,
+                          bool ignores_timeouts = false) {
     for (const Candidate& candidate : candidates) {
-      const ExpertMask assigned = candidate.experts & experts;
+      ExpertMask assigned = candidate.experts & experts;
+      if (!ignores_timeouts)
+        assigned &= candidate.host->GetAvailableExperts(layer);
       if (assigned == 0 ||
           (candidate.host->is_same_machine && !may_use_same_machine))
         continue;
@@ -121,6 +124,8 @@ CallTargets ReplicaRouter::AssignExperts(int layer, ExpertMask experts,
   assign(fallbacks, /*may_use_same_machine=*/false);
   assign(replicas, /*may_use_same_machine=*/true);
   assign(fallbacks, /*may_use_same_machine=*/true);
+  assign(replicas, /*may_use_same_machine=*/true, /*ignores_timeouts=*/true);
+  assign(fallbacks, /*may_use_same_machine=*/true, /*ignores_timeouts=*/true);
   return targets;
 }
 
@@ -131,8 +136,9 @@ CallTargets ReplicaRouter::RouteColdRows(int layer, ExpertMask experts,
   CallTargets targets;
   ExpertMask cold = experts;
   for (const Candidate& candidate : candidates) {
-    const ExpertMask warm =
-        experts & candidate.host->residency[layer].warm_experts;
+    const ExpertMask warm = experts &
+                            candidate.host->residency[layer].warm_experts &
+                            candidate.host->GetAvailableExperts(layer);
     if (warm == 0 || IsAvoided(*candidate.host)) continue;
     targets.push_back({candidate.host, warm, ColdPolicy::kRefuse});
     cold &= ~warm;
@@ -198,7 +204,7 @@ CallTargets ReplicaRouter::RoutePrefetch(int layer, ExpertMask waiting_experts,
                     kept_fraction] : ListReplicas(layer, now)) {
     if (weight == 0 || (experts & likely) == 0) continue;
     targets.push_back({host, experts & likely});
-    remaining &= ~experts;
+    remaining &= ~(experts & host->GetAvailableExperts(layer));
   }
   std::ranges::copy(RouteRetry(layer, remaining, now),
                     std::back_inserter(targets));
@@ -221,8 +227,9 @@ ReplicaRouter::Candidates ReplicaRouter::ListReplicas(int layer, TimePoint now,
          .experts =
              replica.experts() & ~host->residency[layer].GetFailedExperts(now),
          .weight = replica.weight(),
-         .is_stalled = is_bypassed || (options_.enable_latency_routing &&
-                                       host->liveness.IsStalled())});
+         .is_stalled =
+             is_bypassed || host->timed_out_call_count > 0 ||
+             (options_.enable_latency_routing && host->liveness.IsStalled())});
   }
   if (replicas.empty()) return replicas;
   SortInPlace(std::span(replicas), std::mem_fn(&Candidate::GetTier));
@@ -397,7 +404,8 @@ ExpertMask ReplicaRouter::GetWarmExpertsOnOtherHosts(
     if (host == nullptr || host == excluded || !host->IsResponsive() ||
         IsAvoided(*host))
       continue;
-    warm |= host->residency[layer].warm_experts;
+    warm |=
+        host->residency[layer].warm_experts & host->GetAvailableExperts(layer);
   }
   return warm;
 }

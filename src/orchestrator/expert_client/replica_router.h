@@ -43,7 +43,8 @@ class ReplicaRouter {
   // Gives each expert to one host: the replica or spare that is furthest behind
   // its latency-adjusted weight, else one on the orchestrator's machine, else a
   // stalled one, else a fallback host. If the table avoids same-machine calls,
-  // the orchestrator's machine comes last.
+  // the orchestrator's machine comes last. Hosts with a timed-out call follow
+  // all others.
   CallTargets RouteRetry(int layer, ExpertMask experts, TimePoint now) const;
 
   // Routes rows that a host refused as cold: to any host where they are warm,
