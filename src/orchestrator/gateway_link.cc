@@ -17,6 +17,12 @@ namespace {
 // it takes the place of the transport's keepalive.
 constexpr Duration kReportDelayWithSessions = std::chrono::milliseconds(60);
 constexpr Duration kReportDelayWithoutSessions = std::chrono::milliseconds(250);
+// Under 2 MiB with 20 logprobs each. A reattached session sends all that it
+// has.
+constexpr int kMaxTokensPerFrame = 2048;
+// Recoveries are refused above it, and so arrive no faster than the gateway
+// reads their tokens. ConnectionOptions::max_queued_bytes would close the link.
+constexpr size_t kMaxRecoveryBacklogBytes = size_t{32} << 20;
 
 // Gateways validate requests; this only protects the orchestrator's memory.
 absl::Status ValidateRequest(const SequenceRequest& request,
@@ -160,6 +166,10 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
     return absl::InvalidArgumentError(
         fmt::format("session_id {} is in use", start.session_id()));
   }
+  if (start.is_recovery() &&
+      connection_->GetQueuedByteCount() > kMaxRecoveryBacklogBytes) {
+    return absl::UnavailableError("the gateway has too many unread tokens");
+  }
   if (auto session = dependencies_.detached_sessions.Take(
           start.request_id(), start.tenant_id(), start.known_tokens_size())) {
     return session;
@@ -184,6 +194,7 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
 
 void GatewayLink::SendToken(uint64_t session_id, int position,
                             const SampledToken& token, FinishReason reason) {
+  if (pending_events_.tokens_size() == kMaxTokensPerFrame) SendPendingEvents();
   wire::GeneratedToken& message = *GetPendingEvents().add_tokens();
   message.set_session_id(session_id);
   message.set_position(position);
@@ -211,15 +222,19 @@ Session::Receiver GatewayLink::MakeReceiver(uint64_t session_id) {
       .on_pending_prefix = [this] { dependencies_.on_pending_prefix(this); }};
 }
 
+void GatewayLink::SendPendingEvents() {
+  last_send_time_ = Clock::now();
+  connection_->Send(MessageType::kSessionEvents, pending_events_);
+  pending_events_.Clear();
+}
+
 wire::SessionEvents& GatewayLink::GetPendingEvents() {
   if (std::exchange(is_send_scheduled_, true)) return pending_events_;
   boost::asio::post(dependencies_.event_loop, [weak_self = weak_from_this()] {
     const std::shared_ptr<GatewayLink> self = weak_self.lock();
     if (!self) return;
     *self->pending_events_.mutable_load() = self->dependencies_.get_load();
-    self->last_send_time_ = Clock::now();
-    self->connection_->Send(MessageType::kSessionEvents, self->pending_events_);
-    self->pending_events_.Clear();
+    self->SendPendingEvents();
     self->is_send_scheduled_ = false;
   });
   return pending_events_;

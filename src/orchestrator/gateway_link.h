@@ -68,6 +68,7 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
   void SendToken(uint64_t session_id, int position, const SampledToken& token,
                  FinishReason reason);
   Session::Receiver MakeReceiver(uint64_t session_id);
+  void SendPendingEvents();
   // Returns the message that is sent after the current handler, so that all
   // tokens of a cohort share one frame.
   wire::SessionEvents& GetPendingEvents();

@@ -9,6 +9,40 @@
 namespace moeserve {
 namespace {
 
+// A connection whose peer reads nothing until TakeEvents().
+class RecordingConnection : public Connection {
+ public:
+  std::vector<wire::SessionEvents> TakeEvents() {
+    std::vector<wire::SessionEvents> events;
+    for (const Frame& frame : std::exchange(frames_, {})) {
+      EXPECT_LE(frame.payload.size(), kMaxFramePayloadSize);
+      EXPECT_OK(ParseMessage(frame, events.emplace_back()));
+    }
+    queued_byte_count_ = 0;
+    return events;
+  }
+
+  void Close(const absl::Status& /*reason*/) override {}
+  void Abandon() override {}
+  bool is_open() const override { return true; }
+  bool was_opened() const override { return true; }
+  bool is_local() const override { return true; }
+  const std::string& peer_address() const override { return peer_address_; }
+  TimePoint last_receive_time() const override { return {}; }
+  size_t GetQueuedByteCount() const override { return queued_byte_count_; }
+
+ private:
+  void SendParts(MessageType type, std::span<const SharedBuffer> parts,
+                 Priority /*priority*/) override {
+    frames_.push_back({type, parts[0]});
+    queued_byte_count_ += parts[0].size();
+  }
+
+  std::vector<Frame> frames_;
+  size_t queued_byte_count_ = 0;
+  std::string peer_address_;
+};
+
 class GatewayLinkTest : public testing::Test {
  protected:
   void RunUntil(const std::function<bool()>& condition) {
@@ -65,6 +99,53 @@ TEST_F(GatewayLinkTest, RemovesDetachedSessionThatLacksMemoryToContinue) {
 
   EXPECT_EQ(link->GetSessionCount(), 0);
   EXPECT_EQ(kv_cache_.pool().used_page_count(), 0);
+}
+
+TEST_F(GatewayLinkTest, ReattachesInBoundedFramesAsFastAsTheGatewayReads) {
+  constexpr int kTokenCount = 3100;
+  wire::SessionCommands commands;
+  // 1,024 logprobs make 18 MB of each session's tokens.
+  for (const std::string request_id : {"first", "second", "third"}) {
+    ASSERT_OK_AND_ASSIGN(
+        std::unique_ptr<Session> session,
+        Session::Start(scheduler_, tokenizer_, request_id,
+                       {.generation = {.prompt = {1},
+                                       .max_tokens = kTokenCount,
+                                       .sampling = {.top_logprob_count = 1024},
+                                       .ignore_eos = true},
+                        .unpaced_token_count = kTokenCount}));
+    int token_count = 0;
+    session->Attach(0,
+                    {.on_admission = [](int /*cached_token_count*/) {},
+                     .on_token = [&](auto&&... /*token*/) { ++token_count; }});
+    RunUntil([&] { return token_count == kTokenCount; });
+    ASSERT_TRUE(detached_sessions_.Add(std::move(session), Clock::now()));
+    wire::StartSession& start = *commands.add_commands()->mutable_start();
+    start.set_session_id(commands.commands_size());
+    start.set_request_id(request_id);
+    start.set_is_recovery(true);
+  }
+  const auto connection = std::make_shared<RecordingConnection>();
+  const auto link = std::make_shared<GatewayLink>(
+      GatewayLink::Dependencies{event_loop_, model_.config(), tokenizer_,
+                                scheduler_, detached_sessions_,
+                                [] { return wire::OrchestratorLoad(); },
+                                [](const ExpertSignature& /*counts*/) {}},
+      connection);
+
+  ASSERT_OK(link->HandleFrame(
+      {MessageType::kSessionCommands, SerializeMessage(commands)}));
+  event_loop_.restart();
+  event_loop_.poll();
+
+  int token_count = 0;
+  for (const wire::SessionEvents& events : connection->TakeEvents()) {
+    for (const wire::GeneratedToken& token : events.tokens())
+      ASSERT_EQ(token.position(), token_count++ % kTokenCount);
+  }
+  EXPECT_EQ(token_count, 2 * kTokenCount);
+  EXPECT_THAT(detached_sessions_.ListRequestIds(),
+              testing::ElementsAre("third"));
 }
 
 }  // namespace

@@ -79,6 +79,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual bool is_local() const = 0;
   virtual const std::string& peer_address() const = 0;
   virtual TimePoint last_receive_time() const = 0;
+  // Returns the bytes that count toward ConnectionOptions::max_queued_bytes.
+  virtual size_t GetQueuedByteCount() const { return 0; }
 
  private:
   virtual void SendParts(MessageType type, std::span<const SharedBuffer> parts,

@@ -29,6 +29,9 @@ class TcpConnection final : public Connection {
   bool is_local() const override { return is_local_; }
   const std::string& peer_address() const override { return peer_address_; }
   TimePoint last_receive_time() const override { return last_receive_time_; }
+  size_t GetQueuedByteCount() const override {
+    return codec_ ? codec_->queued_byte_count() : 0;
+  }
 
  private:
   enum class State {
