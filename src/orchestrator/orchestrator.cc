@@ -24,7 +24,8 @@ constexpr auto kLoadReportInterval = std::chrono::milliseconds(100);
 // Sessions that remain after this time fail over as if the process had crashed.
 constexpr auto kDrainTimeout = std::chrono::seconds(20);
 
-// Without an expert host for this long, gateways are told to go elsewhere.
+// Without a responsive expert host for this long, gateways are told to go
+// elsewhere. Without a connected one, sessions are refused too.
 constexpr auto kIsolationTimeout = std::chrono::milliseconds(500);
 
 // The profile averages as many requests as there are streams, and at least
@@ -71,6 +72,7 @@ Orchestrator::Orchestrator(NodeRuntime& runtime,
       thread_count_(options.scheduler.threads.GetWorkerCount()),
       gap_limit_(options.scheduler.gap_limit),
       first_token_limit_(options.scheduler.first_token_limit),
+      expert_deadline_(options.expert_client.deadline),
       kv_cache_(std::move(page_pool),
                 options.prefix_cache_fraction * options.kv_memory_bytes),
       expert_client_(runtime, decoder.config(), options.expert_client),
@@ -166,6 +168,10 @@ wire::OrchestratorLoad Orchestrator::GetLoad() const {
                             ToSeconds(gap_limit_));
   load.set_is_draining(drain_deadline_.has_value() ||
                        Clock::now() - last_connected_time_ > kIsolationTimeout);
+  if (isolation_time_ >= kIsolationTimeout) {
+    load.set_is_isolated(true);
+    load.set_expert_deadline_seconds(ToSeconds(expert_deadline_));
+  }
   return load;
 }
 
@@ -192,6 +198,9 @@ void Orchestrator::ReportPageChanges(const GatewayLink* token_link) {
 void Orchestrator::ReportLoad() {
   detached_sessions_.RemoveExpired(Clock::now());
   if (expert_client_.HasConnectedHost()) last_connected_time_ = Clock::now();
+  isolation_time_ = expert_client_.HasResponsiveHost()
+                        ? Duration::zero()
+                        : isolation_time_ + kLoadReportInterval;
   const wire::OrchestratorLoad load = GetLoad();
   full_fraction_ = std::lerp(full_fraction_, load.is_full() ? 1 : 0,
                              ToSeconds(kLoadReportInterval));

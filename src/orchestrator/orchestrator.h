@@ -54,6 +54,7 @@ class Orchestrator {
   const int thread_count_;
   const Duration gap_limit_;
   const Duration first_token_limit_;
+  const Duration expert_deadline_;
   KvCache kv_cache_;
   ClusterExpertClient expert_client_;
   Scheduler scheduler_;
@@ -71,6 +72,7 @@ class Orchestrator {
   ExpertSignature expert_profile_{};
   bool has_profile_changed_ = false;  // Since the last report.
   TimePoint last_connected_time_;     // To any expert host.
+  Duration isolation_time_{};         // Without a responsive expert host.
   std::optional<TimePoint> drain_deadline_;
 };
 

@@ -42,6 +42,11 @@ void FakeOrchestrator::SetDraining() {
   SetTokenLimit(token_limit_);
 }
 
+void FakeOrchestrator::SetIsolated(float expert_deadline_seconds) {
+  expert_deadline_seconds_ = expert_deadline_seconds;
+  SetTokenLimit(token_limit_);
+}
+
 void FakeOrchestrator::SetPrefillDelay(double seconds) {
   prefill_delay_seconds_ = seconds;
   SetTokenLimit(token_limit_);
@@ -130,6 +135,8 @@ void FakeOrchestrator::SendEvents(Connection& connection,
                                                           page_hashes.end());
   }
   events.mutable_load()->set_min_gap_fraction(min_gap_fraction);
+  events.mutable_load()->set_is_isolated(expert_deadline_seconds_ > 0);
+  events.mutable_load()->set_expert_deadline_seconds(expert_deadline_seconds_);
   events.mutable_load()->set_thread_count(1);
   events.mutable_load()->set_session_count(sessions_.size());
   events.mutable_load()->set_prefill_delay_seconds(prefill_delay_seconds_);

@@ -26,6 +26,8 @@ class FakeOrchestrator {
   // Sessions generate up to `token_count` tokens, and then wait.
   void SetTokenLimit(int token_count);
   void SetDraining();
+  // Zero ends the isolation.
+  void SetIsolated(float expert_deadline_seconds);
   void SetPrefillDelay(double seconds);
   void SendDetachedRequestId(const std::string& request_id);
   void CloseConnections();
@@ -57,6 +59,7 @@ class FakeOrchestrator {
   int token_limit_ = std::numeric_limits<int>::max();
   double prefill_delay_seconds_ = 0;
   bool is_draining_ = false;
+  float expert_deadline_seconds_ = 0;
   absl::flat_hash_set<Connection*> connections_;
   std::map<std::pair<Connection*, uint64_t>, Session> sessions_;
   std::unique_ptr<RpcServer> server_;

@@ -90,7 +90,7 @@ wire::StartSession Generation::MakeStartCommand() const {
 
 void Generation::StartSession() {
   is_admitted_ = false;
-  const Duration remaining_time = recovery_deadline_ - Clock::now();
+  const Duration remaining_time = GetRecoveryDeadline() - Clock::now();
   const RoutingRequest routing_request = MakeRoutingRequest();
   link_ = SelectLink(routing_request);
   if (link_ == nullptr) {
@@ -271,15 +271,24 @@ size_t Generation::GetProgressCount() const {
              : task_.known_tokens.size();
 }
 
+// The stall timeout bounds the extension if outages follow each other.
+TimePoint Generation::GetRecoveryDeadline() const {
+  return std::clamp(pool_.GetMinRecoveryDeadline(options_.recovery_timeout),
+                    recovery_deadline_,
+                    recovery_deadline_ + options_.stall_timeout);
+}
+
 void Generation::ScheduleRecoveryCheck() {
-  Schedule(recovery_deadline_ - Clock::now(), [this, token_count =
-                                                         GetProgressCount()] {
-    if (GetProgressCount() == token_count) {
+  Schedule(GetRecoveryDeadline() - Clock::now(), [this,
+                                                  token_count =
+                                                      GetProgressCount()] {
+    if (GetProgressCount() != token_count) {
+      recovery_deadline_ = Clock::now() + options_.recovery_timeout;
+    } else if (Clock::now() >= GetRecoveryDeadline()) {
       return ScheduleFailure(
           Duration::zero(),
           "no orchestrator admitted the request within the recovery timeout");
     }
-    recovery_deadline_ = Clock::now() + options_.recovery_timeout;
     ScheduleRecoveryCheck();
   });
 }

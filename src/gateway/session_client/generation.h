@@ -98,6 +98,7 @@ class Generation : private SessionObserver {
   void CloseSession();
   void ScheduleFailure(Duration delay, std::string message);
   size_t GetProgressCount() const;
+  TimePoint GetRecoveryDeadline() const;
   void ScheduleRecoveryCheck();
   void ScheduleStallCheck();
   void Schedule(Duration delay, std::function<void()> action);

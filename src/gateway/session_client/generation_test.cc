@@ -1,6 +1,7 @@
 #include "gateway/session_client/generation.h"
 
 #include <array>
+#include <deque>
 #include <optional>
 
 #include "base/status_testing.h"
@@ -358,6 +359,78 @@ TEST_F(GenerationTest, FailsAtRecoveryTimeout) {
   first_.reset();
 
   EXPECT_THAT(WaitForFailure(), HasError(kUnavailable, "no orchestrator"));
+}
+
+TEST_F(GenerationTest, LeavesIsolatedOrchestratorOnlyForOneThatIsNot) {
+  StartPartialGeneration();
+  const auto second = fleet_.AddOrchestrator();
+  second->SetIsolated(3600);
+  first_->SetIsolated(3600);
+  first_->SetDraining();
+  event_loop_.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(failover_count_, 0);
+
+  second->SetIsolated(0);
+
+  WaitForTokens(kMaxTokens);
+  EXPECT_EQ(second->starts.at(0).known_tokens_size(), 4);
+}
+
+// The parameter says whether the orchestrator refuses the replay or queues it.
+class ExpertOutageTest : public GenerationTest,
+                         public testing::WithParamInterface<bool> {
+ protected:
+  void StartRecoveryInOutage(float expert_deadline_seconds) {
+    StartPartialGeneration();
+    first_->SetIsolated(expert_deadline_seconds);
+    ASSERT_TRUE(RunUntil(event_loop_, [&] {
+      return fleet_.pool().GetMinRecoveryDeadline({}) > TimePoint::min();
+    }));
+    options_.recovery_timeout = std::chrono::milliseconds(1);
+    (GetParam() ? first_->is_refusing : first_->is_queueing) = true;
+    first_->PreemptSessions();
+  }
+};
+
+TEST_P(ExpertOutageTest, RecoveryOutlastsItsTimeout) {
+  StartRecoveryInOutage(3600);
+  event_loop_.run_for(std::chrono::seconds(1));
+  ASSERT_OK(failure_);
+
+  options_.recovery_timeout = std::chrono::hours(1);
+  first_->is_refusing = first_->is_queueing = false;
+  first_->SetIsolated(0);
+  first_->SetTokenLimit(kMaxTokens);
+  first_->CloseConnections();
+
+  WaitForTokens(kMaxTokens);
+}
+
+TEST_P(ExpertOutageTest, RecoveryFailsAtTheExpertDeadline) {
+  const TimePoint start_time = Clock::now();
+  StartRecoveryInOutage(1);
+
+  EXPECT_EQ(WaitForFailure().code(), kUnavailable);
+  EXPECT_GE(Clock::now() - start_time, std::chrono::seconds(1));
+}
+
+INSTANTIATE_TEST_SUITE_P(IsRefusing, ExpertOutageTest, testing::Bool());
+
+TEST_F(GenerationTest, DividesLargeStartCommandsAmongFrames) {
+  const GenerationRequest request{.prompt = std::vector<TokenId>(100'000, 8000),
+                                  .max_tokens = kMaxTokens};
+  first_->is_queueing = true;
+  std::deque<Generation> generations;
+  for (int index = 0; index < 100; ++index) {
+    generations.emplace_back(fleet_.pool(), options_,
+                             Generation::Task{.request = &request},
+                             static_cast<Generation::Observer&>(*this));
+  }
+
+  EXPECT_TRUE(RunUntil(event_loop_, [&] {
+    return first_->starts.size() == generations.size() || !failure_.ok();
+  }));
+  EXPECT_OK(failure_);
 }
 
 TEST_F(GenerationTest, FailsAtStallTimeout) {

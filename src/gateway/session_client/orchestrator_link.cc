@@ -14,8 +14,9 @@
 namespace moeserve {
 namespace {
 
-// Keeps a frame of full-context prompts below kMaxFramePayloadSize.
+// A frame is sent once it reaches either, far below kMaxFramePayloadSize.
 constexpr int kMaxCommandsPerFrame = 128;
+constexpr size_t kMaxStartBytesPerFrame = size_t{4} << 20;
 constexpr Duration kFailedLinkPenalty = std::chrono::seconds(3);
 
 }  // namespace
@@ -60,7 +61,9 @@ uint64_t OrchestratorLink::StartSession(wire::StartSession command,
   view_.RecordStart(session_id, request);
   sessions_.emplace(session_id, &observer);
   command.set_session_id(session_id);
+  const size_t byte_count = command.ByteSizeLong();
   *AddCommand().mutable_start() = std::move(command);
+  start_byte_count_ += byte_count;
   return session_id;
 }
 
@@ -102,14 +105,15 @@ void OrchestratorLink::ExpireDetachedSessions(TimePoint now) {
 }
 
 bool OrchestratorLink::IsSuspected(TimePoint now) const {
-  return silence_ >= stall_timeout_ / 2 ||
+  return silence_ >= stall_timeout_ / 2 || is_isolated() ||
          (failure_time_ && now - *failure_time_ < kFailedLinkPenalty);
 }
 
 bool OrchestratorLink::HasRecovered() const {
   const Connection* connection = client_.GetConnection();
-  return silence_ < stall_timeout_ / 2 && connection != nullptr &&
-         failure_time_ && connection->last_receive_time() > *failure_time_;
+  return silence_ < stall_timeout_ / 2 && !is_isolated() &&
+         connection != nullptr && failure_time_ &&
+         connection->last_receive_time() > *failure_time_;
 }
 
 void OrchestratorLink::EvictStalledSessions() {
@@ -140,8 +144,12 @@ void OrchestratorLink::CheckResponsiveness(Duration interval) {
 }
 
 wire::SessionCommand& OrchestratorLink::AddCommand() {
-  if (commands_.commands_size() == kMaxCommandsPerFrame) FlushCommands();
+  if (commands_.commands_size() == kMaxCommandsPerFrame ||
+      start_byte_count_ >= kMaxStartBytesPerFrame) {
+    FlushCommands();
+  }
   if (commands_.commands().empty()) {
+    start_byte_count_ = 0;
     boost::asio::post(event_loop_, [weak_self = weak_from_this()] {
       if (const auto self = weak_self.lock()) self->FlushCommands();
     });

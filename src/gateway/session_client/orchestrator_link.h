@@ -65,9 +65,10 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   }
   void ExpireDetachedSessions(TimePoint now);
 
-  // Returns true while the orchestrator's messages are overdue, and for a few
-  // seconds after the link has lost its sessions. A link that damages frames
-  // reconnects at once, and would lose its new sessions too.
+  // Returns true while the orchestrator is isolated or its messages are
+  // overdue, and for a few seconds after the link has lost its sessions. A link
+  // that damages frames reconnects at once, and would lose its new sessions
+  // too.
   bool IsSuspected(TimePoint now) const;
 
   // Returns true if the link has lost its sessions, and responds again.
@@ -81,6 +82,7 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   bool is_connected() const { return client_.GetConnection() != nullptr; }
   const wire::OrchestratorLoad& load() const { return view_.load(); }
   bool is_draining() const { return load().is_draining(); }
+  bool is_isolated() const { return load().is_isolated(); }
   size_t session_count() const { return sessions_.size(); }
 
   // Measures the orchestrator's silence, and closes the connection if
@@ -113,7 +115,8 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   // Unlike an Abseil map, it iterates in the same order in every run.
   std::unordered_map<uint64_t, SessionObserver*> sessions_;
   wire::SessionCommands commands_;
-  wire::SessionEvents events_;  // Reused, so that parsing does not allocate.
+  size_t start_byte_count_ = 0;  // Of the StartSession commands in `commands_`.
+  wire::SessionEvents events_;   // Reused, so that parsing does not allocate.
   OrchestratorView view_;
   absl::flat_hash_map<std::string, TimePoint> detachment_times_;
   std::optional<TimePoint> failure_time_;

@@ -14,6 +14,9 @@ constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(100);
 constexpr Duration kProbeInterval = std::chrono::seconds(1);
 // Spreads the replays of a drain over 3 s.
 constexpr size_t kEvictionBatchCount = 30;
+// When all expert hosts fail or return, orchestrators notice it at different
+// times, up to a reconnection delay apart. No session should move then.
+constexpr Duration kIsolationEvictionDelay = std::chrono::milliseconds(700);
 // A migration must gain this fraction of the gap limit, so none starts when all
 // orchestrators are slow.
 constexpr double kMinMigrationGain = 0.15;
@@ -215,16 +218,46 @@ void OrchestratorPool::MaintainLinks() {
       HasLink([now = Clock::now()](const OrchestratorLink& link) {
         return IsHealthy(link, now);
       });
-  for (auto& [address, entry] : entries_) {
-    if (has_healthy_link) entry.link->EvictStalledSessions();
-    if (!entry.link->is_draining()) {
-      entry.eviction_batch_size = 0;
-    } else if (HasAvailableLink()) {
-      entry.eviction_batch_size = std::max(
-          entry.eviction_batch_size,
-          DivideRoundingUp(entry.link->session_count(), kEvictionBatchCount));
-      entry.link->EvictSessions(entry.eviction_batch_size);
+  UpdateExpertOutage();
+  for (auto& [address, entry] : entries_) MoveSessions(entry, has_healthy_link);
+}
+
+void OrchestratorPool::UpdateExpertOutage() {
+  const TimePoint now = Clock::now();
+  float deadline_seconds = 0;
+  for (const auto& [address, entry] : entries_) {
+    const OrchestratorLink& link = *entry.link;
+    if (link.IsAvailable(now) && !link.is_isolated()) {
+      if (std::exchange(expert_outage_deadline_, std::nullopt))
+        expert_outage_end_time_ = now;
+      return;
     }
+    deadline_seconds =
+        std::max(deadline_seconds, link.load().expert_deadline_seconds());
+  }
+  if (deadline_seconds > 0 && !expert_outage_deadline_)
+    expert_outage_deadline_ = now + FromSeconds(deadline_seconds);
+}
+
+TimePoint OrchestratorPool::GetMinRecoveryDeadline(Duration timeout) const {
+  return expert_outage_deadline_.value_or(expert_outage_end_time_ + timeout);
+}
+
+void OrchestratorPool::MoveSessions(Entry& entry, bool has_healthy_link) {
+  OrchestratorLink& link = *entry.link;
+  if (has_healthy_link) link.EvictStalledSessions();
+  entry.isolation_time = link.is_isolated() && has_healthy_link
+                             ? entry.isolation_time + kMaintenanceInterval
+                             : Duration::zero();
+  if (entry.isolation_time >= kIsolationEvictionDelay)
+    link.EvictSessions(link.session_count());
+  if (!link.is_draining() || link.is_isolated()) {
+    entry.eviction_batch_size = 0;
+  } else if (HasAvailableLink()) {
+    entry.eviction_batch_size =
+        std::max(entry.eviction_batch_size,
+                 DivideRoundingUp(link.session_count(), kEvictionBatchCount));
+    link.EvictSessions(entry.eviction_batch_size);
   }
 }
 

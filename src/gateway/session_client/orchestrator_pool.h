@@ -55,6 +55,10 @@ class OrchestratorPool {
   // session of the request, or null.
   OrchestratorLink* TakeDetachedSession(const std::string& request_id);
 
+  // Returns the time before which no recovery may fail, because no orchestrator
+  // reaches an expert host or because that ended less than `timeout` ago.
+  TimePoint GetMinRecoveryDeadline(Duration timeout) const;
+
   // Counts a new prompt toward the demand of FillReport().
   void RecordOfferedPrompt(size_t token_count);
   void FillReport(wire::GatewayReport& report) const;
@@ -68,6 +72,7 @@ class OrchestratorPool {
     std::optional<SpeedProbe> probe;
     bool is_member = true;
     size_t eviction_batch_size = 0;
+    Duration isolation_time{};  // While another link was healthy.
   };
 
   using LinkPredicate = absl::FunctionRef<bool(const OrchestratorLink&)>;
@@ -81,6 +86,8 @@ class OrchestratorPool {
   bool CanTakeMoreLoad(const OrchestratorLink& link, TimePoint now) const;
   bool HasLink(LinkPredicate predicate) const;
   void MaintainLinks();
+  void UpdateExpertOutage();
+  void MoveSessions(Entry& entry, bool has_healthy_link);
   void ProbeSlowLinks();
 
   boost::asio::io_context& event_loop_;
@@ -91,6 +98,9 @@ class OrchestratorPool {
   uint64_t offered_prompt_count_ = 0;
   uint64_t offered_token_count_ = 0;
   uint64_t probed_prompt_count_ = 0;  // Offered before the last probes.
+  // Set during an outage of all expert hosts.
+  std::optional<TimePoint> expert_outage_deadline_;
+  TimePoint expert_outage_end_time_ = TimePoint::min();
   SignatureTable signatures_;
   PeriodicTimer timer_;
   PeriodicTimer probe_timer_;
