@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| After a gateway was killed, the resume got 429 for 18 s | Gossip had copied the charge for the expected output, and only the dead process could refund it | Reports carry the unused calls. A peer refunds them when the connection closes, and charges them again if it reopens |
+| After a gateway was killed, the resume got 429 for 18 s | Gossip had copied the charge for the expected output, and only the dead process could refund it | Reports carry the unused calls. A peer refunds them when the connection closes |
 | A slow reader was charged ten times its bill | Each continuation after a pause was charged as an uncached resume | A pause is the gateway's decision, so it is free, like a failover |
 | A resume's cached prefix was not refunded | The admission of a replay was not reported | It is |
 
@@ -15,3 +15,7 @@ Refunding the cached prefix alone would have left the slow reader at four times 
 
 **Cost.** A slow reader can cause one replay for each 128 tokens outside its quota. The orchestrator still counts it in the tenant's
 fair share. A lost gateway's last 0.5 s of output is refunded too.
+
+**A regression.** The first fix charged a peer's unused calls again when its connection opened. The clients tester, a model, showed that a
+gateway's restart or pause then put a full bucket into debt, since the refill had long repaid those calls. They are now neither charged nor
+refunded again. After a reconnect, that gateway can therefore undercharge by the rest of the running streams, once.

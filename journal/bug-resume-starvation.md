@@ -19,3 +19,17 @@ A repeated POST has no priority. Without a query, a gateway cannot tell its `Ide
 `test_resume_precedes_new_requests_at_max_streams` and `test_unread_connection_does_not_block_its_own_resume`.
 
 **Cost.** A resume that is not repeated leaves its slot unused for 3 s. Gateways of 0.6.0 ignore the new fields of the gossip.
+
+## Two defects of that fix
+
+The core tester and the clients tester, both models, found them.
+
+**One refused resume blocked its tenant for 63 s with a full bucket.** The reservation lasted until the retry, although a refund or a higher rate
+had ended the debt. It now ends when the bucket is full or the rate changes. That alone would starve a resume again: a client whose requests
+end early fills the bucket with each refund. So a resume that returns to the same gateway, and is refused again, keeps its next reservation. A
+hint of 1 s for resumes was rejected, because it exhausts a client's retries. So was admitting the overtaken resume in debt, which overdraws the
+bucket by two requests. Test: `WaitingResumesTest.RefundLetsNewRequestsOvertakeAResumeOnce`.
+
+**A lost connection still blocked its own resume, through the rate.** Its ungenerated output stayed charged. A resume is now compared with the
+balance plus its request's unused calls, which the takeover refunds; peers report them beside the slot. Refunding at each pause would let a
+tenant collect paused streams. Test: `WaitingResumesTest.UnusedCallsOfARequestAdmitOnlyItsOwnResume`. Cost: a hash lookup for each token.

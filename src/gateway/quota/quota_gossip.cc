@@ -30,6 +30,8 @@ void AppendReports(const std::vector<QuotaReport>& reports,
     entry.set_is_rate_limited(resumes.is_rate_limited);
     copy_hashes(resumes.owned_hashes, entry.mutable_owned_hashes());
     copy_hashes(resumes.admitted_hashes, entry.mutable_admitted_hashes());
+    entry.mutable_owned_call_counts()->Add(resumes.owned_call_counts.begin(),
+                                           resumes.owned_call_counts.end());
   }
 }
 
@@ -37,13 +39,16 @@ QuotaReport ConvertReport(const wire::QuotaReport& entry) {
   const auto copy_hashes = [](const auto& field) {
     return std::vector<RequestHash>(field.begin(), field.end());
   };
-  return {entry.tenant_id(),
-          entry.stream_count(),
-          entry.expert_call_delta(),
-          entry.unused_call_count(),
-          {copy_hashes(entry.waiting_hashes()), entry.is_rate_limited(),
-           copy_hashes(entry.owned_hashes()),
-           copy_hashes(entry.admitted_hashes())}};
+  return {
+      entry.tenant_id(),
+      entry.stream_count(),
+      entry.expert_call_delta(),
+      entry.unused_call_count(),
+      {copy_hashes(entry.waiting_hashes()),
+       entry.is_rate_limited(),
+       copy_hashes(entry.owned_hashes()),
+       copy_hashes(entry.admitted_hashes()),
+       {entry.owned_call_counts().begin(), entry.owned_call_counts().end()}}};
 }
 
 QuotaTracker::PeerId GetPeerId(const Connection& connection) {

@@ -21,21 +21,23 @@ class QuotaReservation {
   QuotaReservation& operator=(const QuotaReservation&) = delete;
   ~QuotaReservation() {
     SetOwnedRequest(std::nullopt);
-    tracker_.AddUnusedCalls(tenant_id_, -unused_call_count_);
+    AddUnusedCalls(-unused_call_count_);
     tracker_.AddUsage(tenant_id_, -1, -unused_call_count_, Clock::now());
   }
 
-  // The slot does not block a resume of the request `hash`.
+  // The slot and the unused calls do not block a resume of the request `hash`.
   void SetOwnedRequest(std::optional<RequestHash> hash) {
+    AddUnusedCalls(-unused_call_count_);
     if (owned_hash_) tracker_.AddOwnedSlots(tenant_id_, *owned_hash_, -1);
     owned_hash_ = hash;
     if (owned_hash_) tracker_.AddOwnedSlots(tenant_id_, *owned_hash_, 1);
+    AddUnusedCalls(unused_call_count_);
   }
 
   // Charges or refunds the difference between `call_count` and the unused
   // calls.
   void SetUnusedCalls(int64_t call_count) {
-    tracker_.AddUnusedCalls(tenant_id_, call_count - unused_call_count_);
+    AddUnusedCalls(call_count - unused_call_count_);
     tracker_.AddUsage(tenant_id_, 0, call_count - unused_call_count_,
                       Clock::now());
     unused_call_count_ = call_count;
@@ -43,13 +45,17 @@ class QuotaReservation {
 
   // Uses `call_count` calls, and reserves more if too few are left.
   void UseCalls(int64_t call_count) {
-    tracker_.AddUnusedCalls(tenant_id_, -call_count);
+    AddUnusedCalls(-call_count);
     unused_call_count_ -= call_count;
     if (unused_call_count_ < 0) SetUnusedCalls(kIncrementCallCount);
   }
 
  private:
   static constexpr int64_t kIncrementCallCount = 2048;
+
+  void AddUnusedCalls(int64_t call_delta) {
+    tracker_.AddUnusedCalls(tenant_id_, owned_hash_, call_delta);
+  }
 
   QuotaTracker& tracker_;
   const int64_t tenant_id_;

@@ -31,19 +31,37 @@ void QuotaTracker::SetLimits(int64_t tenant_id, const QuotaLimits& limits,
       account.limits.expert_calls_per_second) {
     account.balance = kMaxBalance;  // The next Charge() caps it.
     account.refill_time = now;
+    if (account.resumes.ReleaseBalance(/*should_release_all=*/true))
+      ScheduleReport(tenant_id, account);
   }
   account.limits = limits;
+}
+
+double QuotaTracker::GetCapacity(double rate) const {
+  return std::min(rate * burst_seconds_, kMaxBalance);
 }
 
 void QuotaTracker::Charge(Account& account, int64_t call_count,
                           TimePoint now) const {
   if (!account.limits.expert_calls_per_second) return;
   const double rate = *account.limits.expert_calls_per_second;
-  const double capacity = std::min(rate * burst_seconds_, kMaxBalance);
+  const double capacity = GetCapacity(rate);
   const double refill = rate * ToSeconds(now - account.refill_time);
   account.refill_time = now;
   account.balance = std::min(
       capacity, std::min(capacity, account.balance + refill) - call_count);
+}
+
+// A refund can fill the bucket long before a refused resume is repeated.
+void QuotaTracker::ReleaseBalanceIfFull(int64_t tenant_id, Account& account,
+                                        TimePoint now) {
+  const auto rate = account.limits.expert_calls_per_second;
+  if (!rate || !account.resumes.has_local_resumes()) return;
+  Charge(account, 0, now);
+  if (account.balance >= GetCapacity(*rate) &&
+      account.resumes.ReleaseBalance(/*should_release_all=*/false)) {
+    ScheduleReport(tenant_id, account);
+  }
 }
 
 bool QuotaTracker::ExceedsShare(const UnsyncedUse& use, int64_t addition,
@@ -57,6 +75,7 @@ QuotaState QuotaTracker::GetState(int64_t tenant_id, int stream_count,
                                   TimePoint now,
                                   std::optional<RequestHash> resume_hash) {
   Account& account = accounts_[tenant_id];
+  if (!resume_hash) ReleaseBalanceIfFull(tenant_id, account, now);
   QuotaState state;
   if (const auto max_streams = account.limits.max_streams) {
     int64_t limit = *max_streams;
@@ -78,11 +97,15 @@ QuotaState QuotaTracker::GetState(int64_t tenant_id, int stream_count,
   if (const auto rate = account.limits.expert_calls_per_second) {
     Charge(account, 0, now);
     state.remaining_expert_calls = std::max(0.0, account.balance);
-    if (account.balance <= 0) {
+    const double balance =
+        account.balance + (resume_hash && *rate > 0
+                               ? account.resumes.CountUnusedCalls(*resume_hash)
+                               : 0);
+    if (balance <= 0) {
       state.excess = QuotaState::Excess::kExpertCalls;
-      state.refill_delay = FromSeconds(
-          *rate > 0 ? std::min(-account.balance / *rate, kMaxRefillSeconds)
-                    : kMaxRefillSeconds);
+      state.refill_delay =
+          FromSeconds(*rate > 0 ? std::min(-balance / *rate, kMaxRefillSeconds)
+                                : kMaxRefillSeconds);
     } else if (!resume_hash && account.resumes.is_balance_reserved()) {
       state.excess = QuotaState::Excess::kExpertCalls;
       state.refill_delay = std::chrono::seconds(1);
@@ -106,7 +129,7 @@ bool QuotaTracker::ReserveForResume(int64_t tenant_id, RequestHash hash,
           kResumeRetryMargin);
   resuming_tenants_.insert(tenant_id);
   ScheduleReport(tenant_id, account);
-  return is_new && !is_rate_limited && gateway_count_ > 1;
+  return is_new && gateway_count_ > 1;
 }
 
 void QuotaTracker::RecordResumeAdmission(int64_t tenant_id, RequestHash hash) {
@@ -117,6 +140,7 @@ void QuotaTracker::RecordResumeAdmission(int64_t tenant_id, RequestHash hash) {
 void QuotaTracker::ExpireResumes(TimePoint now) {
   absl::erase_if(resuming_tenants_, [&](int64_t tenant_id) {
     Account& account = accounts_[tenant_id];
+    ReleaseBalanceIfFull(tenant_id, account, now);
     if (account.resumes.RemoveExpiredResumes(now))
       ScheduleReport(tenant_id, account);
     return !account.resumes.has_local_resumes();
@@ -130,8 +154,12 @@ void QuotaTracker::AddOwnedSlots(int64_t tenant_id, RequestHash hash,
     ScheduleReport(tenant_id, account);
 }
 
-void QuotaTracker::AddUnusedCalls(int64_t tenant_id, int64_t call_delta) {
-  accounts_[tenant_id].unused_call_count += call_delta;
+void QuotaTracker::AddUnusedCalls(int64_t tenant_id,
+                                  std::optional<RequestHash> owned_hash,
+                                  int64_t call_delta) {
+  Account& account = accounts_[tenant_id];
+  account.unused_call_count += call_delta;
+  if (owned_hash) account.resumes.AddUnusedCalls(*owned_hash, call_delta);
   changed_tenants_.insert(tenant_id);
 }
 
@@ -199,14 +227,18 @@ void QuotaTracker::ApplyReport(PeerId peer, const QuotaReport& report,
                                TimePoint now) {
   Account& account = accounts_[report.tenant_id];
   const auto [entry, is_first] = peer_uses_[peer].try_emplace(report.tenant_id);
-  account.remote_stream_count +=
-      report.stream_count - entry->second.stream_count;
-  entry->second = {report.stream_count, report.unused_call_count};
-  // Calls that were reserved before this connection may be refunded during it.
-  Charge(account,
-         is_first ? std::max(report.expert_call_delta, report.unused_call_count)
-                  : report.expert_call_delta,
-         now);
+  PeerUse& use = entry->second;
+  account.remote_stream_count += report.stream_count - use.stream_count;
+  const int64_t earlier_count =
+      is_first ? std::max<int64_t>(
+                     0, report.unused_call_count - report.expert_call_delta)
+               : use.earlier_call_count;
+  const int64_t omitted_refund =
+      std::clamp<int64_t>(-report.expert_call_delta, 0, earlier_count);
+  Charge(account, report.expert_call_delta + omitted_refund, now);
+  use = {report.stream_count, report.unused_call_count,
+         std::max<int64_t>(0, std::min(earlier_count - omitted_refund,
+                                       report.unused_call_count))};
   if (account.resumes.ApplyReport(peer, report.resumes))
     ScheduleReport(report.tenant_id, account);
 }
@@ -215,7 +247,8 @@ void QuotaTracker::RemovePeer(PeerId peer) {
   for (const auto& [tenant_id, use] : peer_uses_[peer]) {
     Account& account = accounts_[tenant_id];
     account.remote_stream_count -= use.stream_count;
-    account.balance += use.unused_call_count;  // The next Charge() caps it.
+    // The next Charge() caps it.
+    account.balance += use.unused_call_count - use.earlier_call_count;
     if (account.resumes.ApplyReport(peer, {}))
       changed_tenants_.insert(tenant_id);
   }

@@ -89,7 +89,7 @@ class QuotaTracker {
                       std::optional<RequestHash> resume_hash = std::nullopt);
 
   // If the quota refuses the resume `hash`, keeps new requests from taking what
-  // its retry needs. Returns true if a sync may find its slot on a peer.
+  // its retry needs. Returns true if a sync may find its request on a peer.
   bool ReserveForResume(int64_t tenant_id, RequestHash hash, TimePoint now);
   void RecordResumeAdmission(int64_t tenant_id, RequestHash hash);
   // Ends the reservations whose retry is overdue. Call it twice a second.
@@ -97,7 +97,8 @@ class QuotaTracker {
 
   // For QuotaReservation.
   void AddOwnedSlots(int64_t tenant_id, RequestHash hash, int slot_delta);
-  void AddUnusedCalls(int64_t tenant_id, int64_t call_delta);
+  void AddUnusedCalls(int64_t tenant_id, std::optional<RequestHash> owned_hash,
+                      int64_t call_delta);
 
   // Records this gateway's use. Negative values release or refund.
   void AddUsage(int64_t tenant_id, int stream_delta, int64_t expert_call_delta,
@@ -142,6 +143,9 @@ class QuotaTracker {
   struct PeerUse {
     int64_t stream_count = 0;
     int64_t unused_call_count = 0;
+    // The part that was reserved before this connection. It is not charged
+    // again, since the bucket may have repaid it, and so is not refunded.
+    int64_t earlier_call_count = 0;
   };
 
   struct Account {
@@ -162,7 +166,9 @@ class QuotaTracker {
   };
 
   void ScheduleReport(int64_t tenant_id, const Account& account);
+  double GetCapacity(double rate) const;
   void Charge(Account& account, int64_t call_count, TimePoint now) const;
+  void ReleaseBalanceIfFull(int64_t tenant_id, Account& account, TimePoint now);
   bool ExceedsShare(const UnsyncedUse& use, int64_t addition,
                     int64_t remaining) const;
 

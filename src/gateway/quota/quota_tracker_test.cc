@@ -116,11 +116,14 @@ TEST(QuotaReservationTest, PeerRefundsUnusedCallsOfALostGatewayOnce) {
   peer.RemovePeer(1);
 
   EXPECT_EQ(apply_reports({}), 1700);
-  // The gateway was alive, and reconnects.
+  // The gateway was alive, and reconnects twice. Nothing is charged or refunded
+  // again.
   reservation->UseCalls(100);
-  EXPECT_EQ(apply_reports(tracker.ListStreamCounts()), 500);
+  EXPECT_EQ(apply_reports(tracker.ListStreamCounts()), 1700);
+  peer.RemovePeer(1);
+  EXPECT_EQ(apply_reports(tracker.ListStreamCounts()), 1700);
   reservation.reset();
-  EXPECT_EQ(apply_reports(tracker.TakeReports()), 1600);
+  EXPECT_EQ(apply_reports(tracker.TakeReports()), 1700);
 }
 
 TEST(QuotaReservationTest, ChargesOnlyUsedCallsAfterRelease) {

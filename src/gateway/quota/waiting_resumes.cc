@@ -1,5 +1,6 @@
 #include "gateway/quota/waiting_resumes.h"
 
+#include <algorithm>
 #include <cstring>
 #include <string>
 #include <utility>
@@ -26,19 +27,33 @@ bool WaitingResumes::AddResume(RequestHash hash, bool is_rate_limited,
   if (resumes_.size() == kMaxWaitingResumeCount && !resumes_.contains(hash))
     return false;
   const auto [entry, is_new] = resumes_.try_emplace(hash);
-  const Resume previous =
-      std::exchange(entry->second, {is_rate_limited, expiry_time});
-  if (is_new || previous.is_rate_limited != is_rate_limited)
+  const Resume previous = entry->second;
+  entry->second = {
+      .is_rate_limited = is_rate_limited,
+      .expiry_time = expiry_time,
+      .was_overtaken = previous.was_overtaken || previous.is_released};
+  const bool is_added = is_new || previous.is_released;
+  if (is_added || previous.is_rate_limited != is_rate_limited)
     UpdateReservations();
-  return is_new;
+  return is_added;
 }
 
 bool WaitingResumes::RecordAdmission(RequestHash hash) {
-  if (!waiting_hashes_.contains(hash)) return false;
-  resumes_.erase(hash);
+  if (resumes_.erase(hash) == 0 && !waiting_hashes_.contains(hash))
+    return false;
   admitted_hashes_.insert(hash);
   UpdateReservations();
   return true;
+}
+
+bool WaitingResumes::ReleaseBalance(bool should_release_all) {
+  bool has_changed = false;
+  for (auto& [hash, resume] : resumes_) {
+    if (resume.is_rate_limited && (should_release_all || !resume.was_overtaken))
+      has_changed |= !std::exchange(resume.is_released, true);
+  }
+  if (has_changed) UpdateReservations();
+  return has_changed;
 }
 
 bool WaitingResumes::RemoveExpiredResumes(TimePoint now) {
@@ -51,9 +66,17 @@ bool WaitingResumes::RemoveExpiredResumes(TimePoint now) {
 }
 
 bool WaitingResumes::AddOwnedSlots(RequestHash hash, int slot_delta) {
-  slot_counts_[hash] += slot_delta;
-  if (slot_counts_[hash] == 0) slot_counts_.erase(hash);
+  owned_requests_[hash].slot_count += slot_delta;
+  if (owned_requests_[hash].slot_count == 0) owned_requests_.erase(hash);
   return waiting_hashes_.contains(hash) && UpdateReservations();
+}
+
+int64_t WaitingResumes::CountUnusedCalls(RequestHash hash) const {
+  const auto local = owned_requests_.find(hash);
+  const auto remote = remote_call_counts_.find(hash);
+  return (local == owned_requests_.end() ? 0
+                                         : local->second.unused_call_count) +
+         (remote == remote_call_counts_.end() ? 0 : remote->second);
 }
 
 bool WaitingResumes::ApplyReport(uintptr_t peer, const ResumeReport& report) {
@@ -80,20 +103,29 @@ ResumeReport WaitingResumes::TakeReport() {
 ResumeReport WaitingResumes::MakeReport() const {
   ResumeReport report;
   for (const auto& [hash, resume] : resumes_) {
+    if (resume.is_released) continue;
     report.waiting_hashes.push_back(hash);
     report.is_rate_limited |= resume.is_rate_limited;
   }
-  report.owned_hashes.assign(reported_owned_hashes_.begin(),
-                             reported_owned_hashes_.end());
+  for (const RequestHash hash : reported_owned_hashes_) {
+    const auto owned = owned_requests_.find(hash);
+    if (owned == owned_requests_.end()) continue;
+    report.owned_hashes.push_back(hash);
+    report.owned_call_counts.push_back(owned->second.unused_call_count);
+  }
   return report;
 }
 
 bool WaitingResumes::UpdateReservations() {
   waiting_hashes_.clear();
-  remote_owned_hashes_.clear();
+  remote_call_counts_.clear();
   for (const auto& [peer, report] : peer_reports_) {
-    remote_owned_hashes_.insert(report.owned_hashes.begin(),
-                                report.owned_hashes.end());
+    const size_t count =
+        std::min(report.owned_hashes.size(), report.owned_call_counts.size());
+    for (size_t index = 0; index < count; ++index) {
+      remote_call_counts_[report.owned_hashes[index]] +=
+          report.owned_call_counts[index];
+    }
   }
   reserved_slot_count_ = 0;
   is_balance_reserved_ = false;
@@ -102,7 +134,7 @@ bool WaitingResumes::UpdateReservations() {
     for (const RequestHash hash : report.waiting_hashes) {
       if (waiting_hashes_.insert(hash).second && !HasSlot(hash))
         ++reserved_slot_count_;
-      if (slot_counts_.contains(hash)) owned_hashes.insert(hash);
+      if (owned_requests_.contains(hash)) owned_hashes.insert(hash);
     }
     is_balance_reserved_ |= report.is_rate_limited;
   };

@@ -25,6 +25,8 @@ struct ResumeReport {
   std::vector<RequestHash> owned_hashes;
   // The waiting resumes that were admitted here since the previous report.
   std::vector<RequestHash> admitted_hashes;
+  // The unused calls of each of `owned_hashes`.
+  std::vector<int64_t> owned_call_counts;
 };
 
 // The resumes of one tenant that its quota has refused on any gateway, until
@@ -38,9 +40,19 @@ class WaitingResumes {
   // These return true if TakeReport() may have changed.
   bool RecordAdmission(RequestHash hash);
   bool RemoveExpiredResumes(TimePoint now);
+  // Ends the reservations of the balance. A resume that is then refused again
+  // was overtaken, and keeps its next one unless `should_release_all`.
+  bool ReleaseBalance(bool should_release_all);
   // Counts a stream slot of a request that this gateway has claimed.
   bool AddOwnedSlots(RequestHash hash, int slot_delta);
   bool ApplyReport(uintptr_t peer, const ResumeReport& report);
+
+  // Requires that `hash` has a slot here.
+  void AddUnusedCalls(RequestHash hash, int64_t call_delta) {
+    owned_requests_.at(hash).unused_call_count += call_delta;
+  }
+  // Returns the calls that a takeover of the request `hash` would refund.
+  int64_t CountUnusedCalls(RequestHash hash) const;
 
   // Only TakeReport() has `admitted_hashes`.
   ResumeReport MakeReport() const;
@@ -48,7 +60,7 @@ class WaitingResumes {
 
   // Peers report a slot only after they have learned that its request waits.
   bool HasSlot(RequestHash hash) const {
-    return slot_counts_.contains(hash) || remote_owned_hashes_.contains(hash);
+    return owned_requests_.contains(hash) || remote_call_counts_.contains(hash);
   }
 
   bool has_local_resumes() const { return !resumes_.empty(); }
@@ -60,19 +72,26 @@ class WaitingResumes {
   struct Resume {
     bool is_rate_limited = false;
     TimePoint expiry_time;
+    bool is_released = false;  // It reserves nothing.
+    bool was_overtaken = false;
+  };
+
+  struct OwnedRequest {
+    int slot_count = 0;
+    int64_t unused_call_count = 0;
   };
 
   // Returns true if `reported_owned_hashes_` has changed.
   bool UpdateReservations();
 
   absl::flat_hash_map<RequestHash, Resume> resumes_;
-  absl::flat_hash_map<RequestHash, int> slot_counts_;
+  absl::flat_hash_map<RequestHash, OwnedRequest> owned_requests_;
   absl::flat_hash_set<RequestHash> admitted_hashes_;
   absl::flat_hash_map<uintptr_t, ResumeReport> peer_reports_;  // None is empty.
 
   // Derived by UpdateReservations().
   absl::flat_hash_set<RequestHash> waiting_hashes_;
-  absl::flat_hash_set<RequestHash> remote_owned_hashes_;
+  absl::flat_hash_map<RequestHash, int64_t> remote_call_counts_;  // Unused.
   absl::flat_hash_set<RequestHash> reported_owned_hashes_;
   int64_t reserved_slot_count_ = 0;
   bool is_balance_reserved_ = false;

@@ -23,6 +23,12 @@ class WaitingResumesTest : public testing::Test {
     }
   }
 
+  void AdvanceTime(Duration duration) {
+    now_ += duration;
+    first_.ExpireResumes(now_);
+    ExchangeReports();
+  }
+
   bool CanAdmit(QuotaTracker& tracker,
                 std::optional<RequestHash> resume_hash = std::nullopt) {
     return tracker.GetState(kTenantId, 1, now_, resume_hash).excess ==
@@ -55,23 +61,64 @@ TEST_F(WaitingResumesTest, KeepsOneSlotOnAllGatewaysUntilTheAdmission) {
   EXPECT_TRUE(CanAdmit(second_));
 }
 
-TEST_F(WaitingResumesTest, KeepsTheBalanceUntilTheRetryIsOverdue) {
+TEST_F(WaitingResumesTest, KeepsTheBalanceUntilTheBucketIsFull) {
   SetLimits({.expert_calls_per_second = 100});
   first_.AddUsage(kTenantId, 0, 1200, now_);
   ExchangeReports();
   first_.ReserveForResume(kTenantId, kHash, now_);
   EXPECT_FALSE(CanAdmit(first_, kHash));
 
-  now_ += std::chrono::seconds(12);
-  first_.ExpireResumes(now_);
-  ExchangeReports();
+  AdvanceTime(std::chrono::milliseconds(11990));
   EXPECT_FALSE(CanAdmit(second_));
   EXPECT_TRUE(CanAdmit(second_, kHash));
 
-  now_ += std::chrono::seconds(2);
-  first_.ExpireResumes(now_);
+  AdvanceTime(std::chrono::milliseconds(20));
+  EXPECT_TRUE(CanAdmit(second_));
+}
+
+TEST_F(WaitingResumesTest, RefundLetsNewRequestsOvertakeAResumeOnce) {
+  SetLimits({.max_streams = 1, .expert_calls_per_second = 100});
+  const auto refuse_and_refund = [this] {
+    first_.AddUsage(kTenantId, 0, 1200, now_);
+    first_.ReserveForResume(kTenantId, kHash, now_);
+    first_.AddUsage(kTenantId, 0, -1200, now_);
+    AdvanceTime(Duration::zero());
+  };
+
+  refuse_and_refund();
+  EXPECT_TRUE(CanAdmit(first_));
+  EXPECT_TRUE(CanAdmit(second_));
+
+  refuse_and_refund();
+  AdvanceTime(std::chrono::seconds(12));
+  EXPECT_FALSE(CanAdmit(second_));
+  EXPECT_TRUE(CanAdmit(second_, kHash));
+  AdvanceTime(std::chrono::seconds(2));
+  EXPECT_TRUE(CanAdmit(second_));
+
+  refuse_and_refund();
+  refuse_and_refund();
+  SetLimits({.max_streams = 1, .expert_calls_per_second = 200});
   ExchangeReports();
   EXPECT_TRUE(CanAdmit(second_));
+}
+
+TEST_F(WaitingResumesTest, UnusedCallsOfARequestAdmitOnlyItsOwnResume) {
+  first_.set_gateway_count(2);
+  SetLimits({.expert_calls_per_second = 100});
+  QuotaReservation lost_connection(second_, kTenantId);
+  lost_connection.SetUnusedCalls(5000);
+  lost_connection.SetOwnedRequest(kHash);
+  ExchangeReports();
+
+  EXPECT_TRUE(first_.ReserveForResume(kTenantId, kHash, now_));
+  ExchangeReports();
+
+  EXPECT_TRUE(CanAdmit(first_, kHash));
+  EXPECT_FALSE(CanAdmit(first_, kHash + 1));
+  lost_connection.UseCalls(1000);
+  ExchangeReports();
+  EXPECT_FALSE(CanAdmit(first_, kHash));
 }
 
 TEST_F(WaitingResumesTest, SlotOfARequestAdmitsOnlyItsOwnResume) {
