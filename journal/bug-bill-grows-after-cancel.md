@@ -10,12 +10,19 @@
 The longer wait alone failed. The cancel's polls and maintenance start on the same tick, so the expiry skipped the locked row every time.
 A poll that changes nothing now takes no lock (`RepeatedCancelDoesNotDelayTheExpiry`).
 
+"Live" first meant a lease that was renewed within 3 s. The core tester, a model, showed that no lease is that fresh after a stall of the ledger,
+so a cancel reported 0 tokens and the bill became 500. It is now 5 s, counted from the end of an outage.
+
+Answering within the documented 5 s after an outage would mean superseding an owner that may only be reconnecting. That once reported 80 of 242 tokens
+([ledger-protocol.md](ledger-protocol.md)). We keep the right bill, and list the wait as a known issue.
+
 **What is unavoidable.** Only the owner has its client's acknowledgements, and nobody can tell a frozen or cut-off owner from a dead one.
 A cancel can wait without bound, discard the evidence that arrives later, or let it raise the bill. The first is a hang, and the second
 bills less than was delivered. So the bill still grows in that case, and when a superseded connection acknowledges after the 3 s. It never
 exceeds what the client received.
 
-**Tests.** `OwnershipRaceTest.CancelWaitsForALiveSupersededOwner` and `CancelStopsWaitingForASupersededOwner`;
-`test_cancel_waits_for_the_lease_of_a_gateway_that_died_in_an_outage`.
+**Tests.** `SupersededOwnerTest` and `OwnershipRaceTest.CancelStopsWaitingForASupersededOwner`;
+`test_cancel_waits_for_the_lease_of_a_gateway_that_died_in_an_outage`. What remains is the expected failure
+`test_cancel_reports_the_final_bill_while_the_owner_is_frozen`.
 
 **Cost.** One row for each takeover. A cancel takes 3 s while a lost connection of its request lingers, and up to 17 s after an outage.

@@ -95,15 +95,24 @@ TEST_F(OwnershipRaceTest, ReplayThatMeetsATakeoverDoesNotEndTheNewOwner) {
             RequestStatus::kRunning);
 }
 
-TEST_F(OwnershipRaceTest, CancelWaitsForALiveSupersededOwner) {
+// The parameter is the time since the last renewal of any lease.
+class SupersededOwnerTest : public OwnershipRaceTest,
+                            public testing::WithParamInterface<const char*> {};
+
+INSTANTIATE_TEST_SUITE_P(LeaseAge, SupersededOwnerTest,
+                         testing::Values("-1 min", "4 s"));
+
+TEST_P(SupersededOwnerTest, CancelWaitsForALiveOne) {
   Gateway& gateway = AddGateway();
   const Ownership first = Accept(gateway);
   const std::string& id = first.request_id;
   ASSERT_OK(Settle(gateway, TakeOver(gateway, id).ownership.value(), 2,
                    RequestStatus::kFailed));
   Gateway& other = AddGateway();
-  QueryInteger(
-      "UPDATE leases SET renewed_at = now() + interval '1 min' RETURNING 0");
+  const std::string renewal_time =
+      std::string("now() - interval '") + GetParam() + "' RETURNING 0";
+  QueryInteger("UPDATE leases SET renewed_at = " + renewal_time);
+  QueryInteger("UPDATE availability SET last_renewal_time = " + renewal_time);
 
   absl::StatusOr<RequestRecord> record;
   other.ledger->Cancel(tenant_id_, id,

@@ -144,9 +144,10 @@ BEGIN
     result := get_request(item.number, item.id, true, false);
     CONTINUE WHEN result.id IS NULL;  -- Undone before the lock was granted.
     IF result.status = 'cancelled' AND NOT item.can_supersede THEN
+      -- A stall that is too short to count as an outage ages a lease by 4 s.
       result.is_cancel_requested := EXISTS (
         SELECT FROM superseded_owners JOIN leases ON leases.id = lease_id
-        WHERE request_id = item.id AND renewed_at > now() - interval '3 s');
+        WHERE request_id = item.id AND NOT is_lease_expired(renewed_at, '5 s'));
     END IF;
     RETURN NEXT result;
   END LOOP;
