@@ -66,6 +66,7 @@ struct GenerationEndpoints::PendingRequest {
   RequestKind kind;
   absl::StatusOr<ParsedRequest> parsed;
   ReferencedAnswers answers;
+  std::string unresolved_hash;  // Of the request without the answers' texts.
 };
 
 GenerationEndpoints::GenerationEndpoints(RequestContext& context,
@@ -135,6 +136,10 @@ bool GenerationEndpoints::HandleParsedRequest(
     const std::shared_ptr<PendingRequest>& pending) {
   const HttpCall& call = pending->call;
   if (pending->answers.needs_load()) {
+    pending->unresolved_hash =
+        ComputeSha256(pending->answers.id_list() +
+                      (pending->parsed.ok() ? HashRequest(*pending->parsed)
+                                            : call.request.body));
     answer_loader_.LoadAnswers(
         call.tenant.id, pending->answers,
         [this, pending](const std::optional<ApiError>& error) {
@@ -168,7 +173,7 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
   std::string body_hash;
   if (!key.empty()) {
     // A referenced answer can grow or expire before a repeat.
-    body_hash = pending.answers.is_loaded() ? ComputeSha256(call.request.body)
+    body_hash = pending.answers.is_loaded() ? pending.unresolved_hash
                                             : HashRequest(parsed);
   }
   const uint64_t seed = SelectSeed(parsed, call.tenant.id, key, body_hash);

@@ -43,6 +43,7 @@ std::optional<std::string> ReferencedAnswers::FindAnswer(
     if (entry == texts_.end()) return std::nullopt;
     return entry->second;
   }
+  id_list_.append(request_id).push_back(' ');
   if (unloaded_ids_.size() < kMaxReferencedAnswerCount) {
     unloaded_ids_.emplace(request_id);
   }

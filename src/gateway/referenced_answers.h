@@ -25,10 +25,13 @@ class ReferencedAnswers {
 
   bool needs_load() const { return !unloaded_ids_.empty(); }
   bool is_loaded() const { return is_loaded_; }
+  // The ids that the first parse has asked for, in order.
+  const std::string& id_list() const { return id_list_; }
 
  private:
   friend class AnswerLoader;
 
+  std::string id_list_;
   std::set<std::string> unloaded_ids_;
   std::map<std::string, std::string, std::less<>> texts_;
   bool is_loaded_ = false;
