@@ -7,9 +7,16 @@
 **Cause.** A body's prompts were settled together, after its delivery.
 
 **Fix.** A cancelled prompt of an array is settled at once, with no tokens, and its choice is empty. Keeping its tokens would either deliver them
-free or raise a bill that the cancel has reported. If the body is already sent and stays unacknowledged, one cancel resets the connection, as for
-a single prompt.
+free or raise a bill that the cancel has reported.
 
 **Test.** `RequestRunnerTest.CancelOfOnePromptDoesNotWaitForItsArray`.
 
 **Cost.** The tokens of the cancelled prompt are discarded.
+
+## A regression
+
+**One cancel reset a body that its client was reading,** and failed the other prompts (the gateway tester, a model). Once the body is sent, a
+prompt's text cannot be withdrawn alone: its length is fixed, and with TLS it is encrypted. Billing it at once would bill what may never arrive,
+and settling it with fewer tokens would deliver the rest free. So the cancel waits until that text is acknowledged, and only the cancel of all
+prompts resets. A first repair covered only text that had already arrived. If the client stalls, the cancel now gets 503 `cancel_pending`, which is a
+known issue. Tests: `test_cancel_of_an_undelivered_prompt_*`.

@@ -16,11 +16,15 @@ the cap. The count must never exceed the bill, because the error is not retryabl
 superseded owner withdraws its count: its successor may deliver the same positions again.
 
 **What remains.** A gateway learns of the others' deliveries only through the ledger, within 4 s. In an outage, each can deliver what
-remained at its last read. Gossip could narrow this while gateways reach each other; it was not built.
+remained at its last read. Gossip could narrow this while gateways reach each other, but not remove it; it was not built.
 
 **Tests.** `MonthlySpendingTest`, and `test_monthly_cap_ends_streams_during_an_outage`, whose case with two gateways is an expected failure.
 
-**Cost.** One usage query every 5 s for each active tenant with a cap, on each gateway. A tenant's `state` can follow its first 429 by 4 s.
+**Cost.** One usage query every 5 s for each active tenant with a cap, on each gateway.
 
-**A regression.** A gateway then refused a tenant up to 4 s before its admin API said `cap_reached`, and a test was changed to wait for that.
+**Bodies in transfer.** Since a body's text is checkpointed, its own checkpoint could reach the cap and reset it (the gateway tester, a model). The first
+repair exempted every body in transfer, so a tenant could leave any number unread and read them long after the 4 s. Only the body that
+crosses the cap, and one whose tokens are all delivered, now continue. Test: `OnlyTheBodyThatCrossesTheCapContinues`.
+
+**The tenant's state.** A gateway then refused a tenant up to 4 s before its admin API said `cap_reached`, and a test was changed to wait for that.
 The admin API now reports the state that its gateway enforces, and the test is as before.

@@ -12,6 +12,7 @@ from faults import network
 from harness.client import Client
 from harness.delayed_link import LOCAL_ADDRESS, TUN_PATH, create_delayed_link
 from harness.deployment import CLIENT_ADDRESS
+from harness.known_issues import mark_known_issue
 from harness.load import LONG_BODY, freeze_processes, wait_for_health, wait_for_record
 from harness.namespaces import enter_private_network
 from harness.program import wait_until
@@ -49,6 +50,25 @@ def test_tokens_that_are_being_retransmitted_are_not_billed(private_network, sta
 
     record = wait_for_record(client, stream.request_id, "failed")
     assert record["usage"]["completion_tokens"] <= len(stream.positions)
+
+
+@mark_known_issue("a lost acknowledgement looks like a lost segment")
+def test_tokens_whose_acknowledgements_are_lost_are_billed(private_network, start_cluster):
+    client = start_cluster(expert_host_flag=SLOW_CALL_FLAGS).make_client()
+    stream = client.open_stream(LONG_BODY).read_tokens(5)
+    port = stream.connection.sock.getsockname()[1]
+    network.add_table("partition", "input", [f"tcp sport {port} drop"])
+    wait_until(lambda: "backoff" in get_gateway_socket_state(port), "a retransmission")
+    stream.connection.sock.settimeout(1)
+    with contextlib.suppress(TimeoutError):
+        stream.read_to_end()
+    stream.connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    stream.close()
+
+    network.run_nft("flush", "ruleset")
+
+    record = wait_for_record(client, stream.request_id, "failed")
+    assert record["usage"]["completion_tokens"] == len(stream.positions)
 
 
 def test_a_reset_does_not_bill_a_response_that_never_arrived(private_network, start_cluster):
@@ -97,7 +117,6 @@ def test_cancel_bills_a_distant_client_what_it_reads(distant_cancel):
     assert record["usage"]["completion_tokens"] == len(stream.positions)
 
 
-@pytest.mark.xfail(strict=True, reason="the flush timeout of 0.6 s ignores the round trip")
 def test_cancel_does_not_reset_a_distant_client(distant_cancel):
     stream, _ = distant_cancel
     assert stream.is_done

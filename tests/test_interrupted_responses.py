@@ -16,6 +16,7 @@ import pytest
 
 from harness.expectations import assert_error
 from harness.files import generate_certificate
+from harness.known_issues import mark_known_issue
 from harness.load import NO_ADMISSION_LIMITS, kill_processes, wait_for_record, wait_for_status
 from harness.program import TIMEOUT_SECONDS, wait_until
 from harness.sdk import EXAMPLE_PATH, call_sdk, start_sdk
@@ -105,6 +106,18 @@ def test_repeat_is_the_same_request_after_its_referenced_answer_has_grown(slow_c
     client.post_json(f"/v1/requests/{request_id}/cancel")
 
     assert client.request(*keyed_turn).parse_json()["id"] == first["id"]
+
+
+def test_repeat_with_a_referenced_answer_may_be_serialized_differently(client):
+    request_ids = [client.post_json(PATH, NEXT_TURN | {"input": "Hi"})["id"] for _ in range(2)]
+    body, other_body = map(make_next_turn, request_ids)
+    headers = {"Idempotency-Key": request_ids[0]}
+    first = client.request("POST", PATH, body, headers).parse_json()
+
+    repeat = client.request("POST", PATH, dict(reversed(body.items())), headers).parse_json()
+
+    assert repeat["id"] == first["id"]
+    assert client.request("POST", PATH, other_body, headers).status == 409
 
 
 def test_only_an_interrupted_answer_is_empty_after_the_resume_window(start_cluster):
@@ -210,6 +223,30 @@ def test_cancel_of_a_delivered_prompt_leaves_the_rest_of_the_body(client):
         client.post_json(f"/v1/requests/{request_id}/cancel")
         wait_for_record(client, request_id, "completed")
         read_end_of_body(connection)
+
+
+@pytest.fixture(scope="module")
+def undelivered_cancel(cluster):
+    """The response to the cancel of an array's unread prompt, and all records after the body."""
+    client = cluster.create_tenant()
+    connection, request_id = read_text_of_large_body(client, prompt=["Once", "Twice"])
+    [last_id] = {record["id"] for record in client.get_json("/v1/requests")["data"]} - {request_id}
+    with connection:
+        response = client.request("POST", f"/v1/requests/{last_id}/cancel")
+        read_end_of_body(connection)
+    return response, [wait_for_record(client, record_id, "completed")
+                      for record_id in (request_id, last_id)]
+
+
+def test_cancel_of_an_undelivered_prompt_leaves_the_rest_of_the_body(undelivered_cancel):
+    _, records = undelivered_cancel
+    assert {record["usage"]["completion_tokens"] for record in records} == {600}
+
+
+@mark_known_issue("a cancel waits for the bill, which depends on what the client still reads")
+def test_cancel_of_an_undelivered_prompt_returns_its_record(undelivered_cancel):
+    response, _ = undelivered_cancel
+    assert response.status == 200
 
 
 @pytest.mark.parametrize("has_tls", [False, True])

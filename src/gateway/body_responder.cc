@@ -6,6 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "gateway/request_errors.h"
+
 namespace moeserve {
 namespace {
 
@@ -85,13 +87,16 @@ void BodyResponder::Advance() {
 // first tick can come at once, so the second one ends the wait.
 void BodyResponder::HandleTick() {
   if (state_ == State::kFlushing) {
+    const int64_t crossing_count = context_.spending.crossing_count();
     for (size_t index = 0; index < runners().size(); ++index) {
       if (runners()[index]->is_ending()) continue;
       runners()[index]->Checkpoint(CountDeliveredTokens(index));
     }
+    has_crossed_cap_ |= context_.spending.crossing_count() != crossing_count;
     if (++unread_tick_count_ > kMaxUnreadTickCount) {
       for (const auto& runner : runners()) runner->source().Pause();
     }
+    if (HasPendingCancel()) AdvanceUnlessFinished();
   }
   if (state_ == State::kSettling && end_offset_ &&
       ++settling_tick_count_ == 2) {
@@ -160,15 +165,24 @@ void BodyResponder::SettleDeliveredCancels() {
   }
 }
 
-// A body is one delivery, and its own checkpoint can reach the monthly cap.
+// A body is one delivery, so the monthly cap does not end the one that has
+// crossed it, nor one whose rest is free.
 bool BodyResponder::ShouldIgnoreCap() {
   const std::optional<ApiError> error = FindError();
-  return error && error->code == "insufficient_quota" &&
-         exchange().IsConnected() &&
-         exchange().GetDeliveredOffset() < *end_offset_ &&
-         std::ranges::none_of(runners(), [](const auto& runner) {
-           return runner->is_cancel_requested() && !runner->is_ending();
-         });
+  if (!error || error->code != kInsufficientQuota ||
+      !exchange().IsConnected() ||
+      exchange().GetDeliveredOffset() >= *end_offset_ || HasPendingCancel()) {
+    return false;
+  }
+  for (size_t index = 0; index < runners().size() && !has_crossed_cap_;
+       ++index) {
+    RequestRunner& runner = *runners()[index];
+    if (!runner.is_ending() &&
+        CountDeliveredTokens(index) < std::ssize(runner.source().tokens())) {
+      return false;
+    }
+  }
+  return true;
 }
 
 int BodyResponder::CountDeliveredTokens(size_t runner_index) {

@@ -88,6 +88,7 @@ void MonthlySpending::ReadUsageIfDue(TenantId tenant_id, Account& account) {
 void MonthlySpending::SetCallCount(Account& account, int64_t call_count) {
   if (std::exchange(account.call_count, call_count) < account.cap &&
       call_count >= account.cap) {
+    ++crossing_count_;
     on_cap_reached_();
   }
 }

@@ -34,6 +34,9 @@ class MonthlySpending {
   // Unix seconds. A negative `call_delta` withdraws them.
   void AddCalls(TenantId tenant_id, int64_t created_time, int64_t call_delta);
 
+  // Rises whenever a tenant's bound reaches its cap.
+  int64_t crossing_count() const { return crossing_count_; }
+
  private:
   struct Account {
     int64_t month_start_time = 0;
@@ -50,6 +53,7 @@ class MonthlySpending {
   std::function<void()> on_cap_reached_;
   absl::flat_hash_map<TenantId, Account> accounts_;
   int pending_read_count_ = 0;
+  int64_t crossing_count_ = 0;
 };
 
 }  // namespace moeserve

@@ -1,3 +1,5 @@
+#include <array>
+
 #include "base/status_testing.h"
 #include "gateway/gateway_fixture_testing.h"
 #include "storage/ledger/open_transaction_testing.h"
@@ -19,6 +21,11 @@ class MonthlySpendingTest : public GatewayFixture {
 
   Tenant GetTenant() { return ledger_->tenants()->tenants().front(); }
 
+  void WaitFor(Duration duration) {
+    const TimePoint end_time = Clock::now() + duration;
+    WaitUntil([end_time] { return Clock::now() >= end_time; });
+  }
+
   std::optional<OpenTransaction> maintenance_lock_;
 };
 
@@ -36,6 +43,30 @@ TEST_F(MonthlySpendingTest, DeliveriesOfAllStreamsReachTheCap) {
     EXPECT_EQ(client->events().size(), 3);
   }
   EXPECT_EQ(WaitForEnd(StartStream(1)).response().status, 429);
+}
+
+TEST_F(MonthlySpendingTest, OnlyTheBodyThatCrossesTheCapContinues) {
+  SetCap(1);
+  std::array<FakeExchange*, 2> clients;
+  for (FakeExchange*& client : clients) {
+    client =
+        &Send("POST", "/v1/completions", MakeBody(20, R"("stream":false)"));
+    client->SetAcknowledgementLimit(0);
+    WaitUntil([&] { return client->has_response(); });
+  }
+  auto [crossing, unread] = clients;
+  const std::string& body = crossing->response().body;
+
+  crossing->set_delivered_body_size(
+      (body.find(R"("text":)") + body.find(R"("logprobs":)")) / 2);
+
+  EXPECT_FALSE(WaitForEnd(*unread).IsConnected());
+  ExpectRecord(unread->GetHeader("x-request-id"), "failed", 0);
+  WaitFor(std::chrono::seconds(1));  // Over the flush timeout.
+  EXPECT_TRUE(crossing->IsConnected());
+  crossing->SetAcknowledgementLimit(FakeExchange::kNoLimit);
+  ExpectRecord(WaitForEnd(*crossing).GetHeader("x-request-id"), "completed",
+               CountCalls(20));
 }
 
 TEST_F(MonthlySpendingTest, StartsFromTheRecordedUsage) {

@@ -12,8 +12,10 @@ namespace {
 using Phase = RequestRunner::Phase;
 
 // A client that leaves its last bytes unacknowledged for this long has stopped
-// reading.
+// reading. A distant one gets kFlushRoundTripCount round trips instead.
 constexpr Duration kFlushTimeout = std::chrono::milliseconds(600);
+constexpr int kFlushRoundTripCount = 4;
+constexpr Duration kMaxFlushTimeout = std::chrono::seconds(4);
 
 }  // namespace
 
@@ -70,28 +72,48 @@ bool Responder::PollFlush(uint64_t end_offset) {
   }
   if (!flush_timer_) {
     exchange().WatchDelivery(end_offset);
-    flush_timer_.emplace(event_loop_, kFlushTimeout)
-        .async_wait([weak_self = weak_from_this()](auto /*error*/) {
-          const auto self = weak_self.lock();
-          if (self && self->flush_timer_) self->HandleFlushTimeout();
-        });
+    StartFlushTimer(kFlushTimeout, &Responder::HandleFlushTimeout);
   }
-  // The bill cannot wait any longer, and the client must not read past it.
-  const auto has_pending_cancel = [](const auto& runner) {
-    return runner->is_cancel_requested() && !runner->is_ending();
+  // The bill cannot wait any longer, and the client must not read past it. A
+  // reset would fail the prompts of an array that are not cancelled.
+  const auto may_end = [](const auto& runner) {
+    return runner->is_cancel_requested() || runner->is_ending();
   };
   if (is_flush_overdue_ &&
-      (FindError() || std::ranges::any_of(runners(), has_pending_cancel))) {
+      (FindError() ||
+       (HasPendingCancel() && std::ranges::all_of(runners(), may_end)))) {
     exchange().Abort();
   }
   return false;
 }
 
+bool Responder::HasPendingCancel() const {
+  return std::ranges::any_of(runners(), [](const auto& runner) {
+    return runner->is_cancel_requested() && !runner->is_ending();
+  });
+}
+
+void Responder::StartFlushTimer(Duration timeout,
+                                void (Responder::*handler)()) {
+  flush_timer_.emplace(event_loop_, timeout)
+      .async_wait([weak_self = weak_from_this(), handler](auto /*error*/) {
+        const auto self = weak_self.lock();
+        if (self && self->flush_timer_) (*self.*handler)();
+      });
+}
+
 // Slots are freed before the last write, so that the client's next request
 // finds them. Without this, a tenant that reads nothing could fill the gateway.
 void Responder::HandleFlushTimeout() {
-  is_flush_overdue_ = true;
   for (const auto& runner : runners()) runner->source().ReacquireStreamSlot();
+  const Duration timeout = std::min(
+      kFlushRoundTripCount * exchange().GetRoundTripTime(), kMaxFlushTimeout);
+  if (timeout <= kFlushTimeout) return MarkFlushOverdue();
+  StartFlushTimer(timeout - kFlushTimeout, &Responder::MarkFlushOverdue);
+}
+
+void Responder::MarkFlushOverdue() {
+  is_flush_overdue_ = true;
   AdvanceUnlessFinished();
 }
 

@@ -67,6 +67,9 @@ class Responder : private HttpExchange::Observer,
   // once the sources are released.
   bool PollFlush(uint64_t end_offset);
 
+  // Returns true if a runner is cancelled and has not begun to settle.
+  bool HasPendingCancel() const;
+
   // Returns true if all runners have settled.
   bool AreRequestsSettled() const;
 
@@ -87,7 +90,9 @@ class Responder : private HttpExchange::Observer,
   void HandleWritable() override { AdvanceUnlessFinished(); }
   void HandleDelivery() override { AdvanceUnlessFinished(); }
 
+  void StartFlushTimer(Duration timeout, void (Responder::*handler)());
   void HandleFlushTimeout();
+  void MarkFlushOverdue();
 
   boost::asio::io_context& event_loop_;
   Setup setup_;
