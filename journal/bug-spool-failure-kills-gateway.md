@@ -8,8 +8,14 @@ The documents admitted it, and the delivery tester, a model, showed it by shutti
 so bills stay exact unless the gateway dies too, which equals a lost disk. [delivery-spool.md](delivery-spool.md) assumed that such a
 gateway has to stop, but stopping destroys the evidence in its memory. A SIGBUS handler that replaces the mapping was rejected as fragile.
 
-A file system that blocks, as under `fsfreeze`, still pauses the gateway, which clients handle as a frozen one. A writer thread would avoid
-that, but a record would no longer survive the process at once.
+A file system that blocks, as under `fsfreeze`, still pauses the gateway, which clients handle as a frozen one, and bills stay exact. That is the
+expected failure in `test_blocked_spool.py`. These designs were considered, and none was built:
+
+| Design | Why not |
+|---|---|
+| A writer thread | A record would no longer survive the process at once, so every kill would lose deliveries that the gateway knew of. That trades a pause for a wrong bill |
+| The same, and the event loop waits for it with a timeout | Two context switches for each token, and every stream waits whenever that thread lacks a core |
+| Records in shared memory, copied to the disk by a thread | A container's restart discards that memory, though its volume survives |
 
 **Cost.** 1.5 µs for each record instead of 0.2, by the measurement in that entry.
 

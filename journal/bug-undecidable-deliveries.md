@@ -11,10 +11,13 @@ received a token in only one. Any bill is then wrong in one of them, and we choo
 | The acknowledgement is lost, and the client never returns | Undecidable: a lost segment looks the same |
 | A reset follows the token | Undecidable for a socket. The kernel discards the reset's acknowledgement number, and a reset from a closed port has none. A packet socket would see the first kind, but needs `CAP_NET_RAW`. Billing the transmitted offset once billed 96,920 calls for zero bytes |
 | The gateway is killed with a backlog, which its kernel then delivers | **Fixed** once the connection has blocked or stalled: it is reset with the process. `HttpServerTest.DiscardsBacklogIfSocketsCloseWithoutAbort` |
-| It is killed between an acknowledgement and its next read of the offset | No system call both reads and records it. The read follows every token, so this loses the tokens that were unacknowledged at the last one. In a pause of the output, it follows within 0.7 s. Polling faster would shorten that time, but never to 0, and was not built |
+| It is killed between an acknowledgement and its next read of the offset | No system call both reads and records it. The read follows every token, so this loses the tokens that were unacknowledged at the last one. In a pause of the output, it follows within 0.7 s. Polling faster would make that loss less likely, but no smaller, and was not built |
 | Its machine loses power | The same, plus the 250 ms until the spool's sync, unless a checkpoint is newer. A sync for each token would put the disk on its path, and still lose the last |
-| Its disk is lost during a ledger outage | All evidence since the last checkpoint is destroyed. Avoiding that means stopping every stream during an outage, against another promise, or a replicated spool, which was not built |
+| Its disk is lost during a ledger outage | All evidence since the last checkpoint is destroyed. Avoiding that means stopping every stream during an outage, against another promise. A copy on a peer would narrow it to the loss of both, but is a new protocol, and was not built |
 | The client is distant, or reads part of a body | **Fixed**: [bug-distant-client-reset.md](bug-distant-client-reset.md), [bug-partial-body-is-free.md](bug-partial-body-is-free.md) |
+
+The expected failures `test_tokens_whose_acknowledgements_are_lost_are_billed` and `test_deliveries_in_an_outage_are_billed_after_the_loss_of_the_spool`
+show a lost acknowledgement and a lost disk.
 
 ## A cancel that races a stalled reader
 

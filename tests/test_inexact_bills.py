@@ -1,0 +1,47 @@
+"""Shows the known issues in which the evidence of a delivery is lost or late."""
+
+import contextlib
+import subprocess
+
+from harness.known_issues import mark_known_issue
+from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, freeze_processes, kill_processes,
+                          wait_for_health)
+from harness.program import wait_until
+
+
+@mark_known_issue("the spool has the only evidence of deliveries during a ledger outage")
+def test_deliveries_in_an_outage_are_billed_after_the_loss_of_the_spool(start_cluster):
+    cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.make_client()
+    with contextlib.ExitStack() as outage:
+        with freeze_processes(cluster.get_pids("expert-host")):
+            stream = client.open_stream(LONG_BODY)
+            outage.enter_context(cluster.freeze_postgres())
+        stream.read_tokens(LONG_BODY["max_tokens"])
+        [spool_file] = cluster.data_directory.glob("spool/*/*")
+        spool_file.unlink()
+        kill_processes(cluster.get_pids("gateway"))
+    stream.close()
+    wait_for_health(client)
+
+    wait_until(lambda: client.get_json("/v1/usage")["requests"] == 1, "the lease's expiry")
+
+    assert client.get_json("/v1/usage")["completion_tokens"] == len(stream.positions)
+
+
+@mark_known_issue("only a frozen gateway can learn what its kernel has delivered")
+def test_cancel_reports_the_final_bill_while_the_owner_is_frozen(start_cluster):
+    cluster = start_cluster(gateways=2, orchestrator_flag=NO_ADMISSION_LIMITS)
+    stream = cluster.make_client().open_stream(LONG_BODY | {"logprobs": 20})
+    port = stream.connection.sock.getsockname()[1]
+    wait_until(lambda: "persist" in subprocess.check_output(
+        ["ss", "--tcp", "--options", "dport", f":{port}"], text=True), "a closed receive window")
+
+    with freeze_processes(cluster.get_pids("gateway")[:1]):
+        stream.connection.sock.settimeout(2)
+        with contextlib.suppress(TimeoutError):
+            stream.read_to_end()
+        record = cluster.make_client(gateway=1).post_json(
+            f"/v1/requests/{stream.request_id}/cancel")
+
+    assert record["usage"]["completion_tokens"] == len(stream.positions)
