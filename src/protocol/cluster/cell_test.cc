@@ -91,7 +91,7 @@ TEST(CellTest, LossOfAWorkerReplacesFewHosts) {
       new_host_count += !old_hosts.contains(address);
   }
 
-  EXPECT_LT(new_host_count, 0.01 * 242 * ListCellHosts(after, 0).size());
+  EXPECT_LT(new_host_count, 0.006 * 242 * ListCellHosts(after, 0).size());
 }
 
 TEST(CellTest, AllCellsOfOneCopyHaveTheSameFallbackHosts) {
