@@ -9,6 +9,6 @@ and the `-` ignores only a missing path. So any other error fails the start, and
 **Fix.** The units no longer name a repository. With a mounted one they have `ProtectSystem=full`, and drop any setting that covers it.
 
 **Test.** `test_backup_units.py` checks the generated settings. The tester's scripts were lost, so the causes come from reading the
-units, and the fix was not run under a live systemd.
+units. Under systemd 252, in containers, the fixed units took backups into a directory that was created after their start.
 
 **Cost.** These two units can write wherever the user `postgres` can, apart from the system and home directories.

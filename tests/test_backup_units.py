@@ -1,10 +1,12 @@
-"""The sandbox of the generated units neither depends on a backup repository nor hides it."""
+"""The generated units of a ledger host with continuous backups."""
 
 import tarfile
 
 import pytest
 
+from harness.backups import LEDGER_UNIT, run_backed_up_ledger
 from harness.deployment import run_generator
+from harness.namespaces import can_create_hosts
 from harness.program import REPOSITORY_ROOT
 
 
@@ -30,3 +32,10 @@ def test_sandbox_admits_repository_without_naming_it(tmp_path, options, expected
         assert [settings[name]
                 for name in ("ProtectSystem", "ProtectHome", "PrivateTmp")] == expected
         assert not settings.keys() & {"ReadWritePaths", "BindPaths", "RequiresMountsFor"}
+
+
+@pytest.mark.skipif(not can_create_hosts(), reason="needs root and namespaces")
+def test_stopped_units_exit_with_success():
+    units = ["moeserve-backup.service", LEDGER_UNIT, "moeserve-etcd.service"]
+    with run_backed_up_ledger() as ledger:
+        assert [ledger.hosts[0].stop_unit(unit) for unit in units] == [0, 0, 0]

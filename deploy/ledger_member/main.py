@@ -1,6 +1,7 @@
 """Runs one member of a replicated ledger under Patroni; see docs/replication.md."""
 
 import argparse
+import contextlib
 import datetime
 import logging
 import os
@@ -70,7 +71,8 @@ def run_command(arguments: argparse.Namespace) -> bool:
     if arguments.command == "start-etcd":
         supervise_etcd(config)
     elif arguments.command == "start-backups":
-        run_backups(config)
+        with contextlib.suppress(KeyboardInterrupt):  # SIGTERM is its normal end.
+            run_backups(config)
     elif arguments.command == "clone":
         clone_primary(config, arguments.connstring)
     elif arguments.command == "prepare-start":
