@@ -1,5 +1,6 @@
 """Tests what an operator needs to defend a bill: listings, caps, imports and deletions."""
 
+import concurrent.futures
 import csv
 import json
 import time
@@ -7,12 +8,14 @@ import time
 import pytest
 
 from harness.client import Client
-from harness.load import wait_for_health, wait_for_status
+from harness.expectations import count_expert_calls
+from harness.load import NO_ADMISSION_LIMITS, wait_for_health, wait_for_status
 from harness.program import run_moeserve, wait_until
 from harness.replication import open_session
 
 BODY = {"prompt": "Hello", "max_tokens": 4, "seed": 1}
 ARCHIVED_ROW_COUNT = 2500
+CAP_DELAY_SECONDS = 4
 
 
 def run_admin(cluster, *arguments, check=True):
@@ -120,6 +123,34 @@ def test_monthly_cap_ends_a_running_stream(start_cluster):
     wait_until(lambda: client.get_json("/v1/usage")["completion_tokens"] == len(stream.positions),
                "the bill of the delivered tokens")
     assert client.get_json(f"/v1/requests/{stream.request_id}")["error"] == stream.error
+
+
+def read_token_times(stream):
+    token_times = []
+    while event := stream.read_event():
+        if "position" in event:
+            token_times.append(time.monotonic())
+    stream.close()
+    return token_times
+
+
+def test_monthly_cap_ends_the_streams_of_all_gateways_within_4_seconds(start_cluster):
+    """The two prompts together exceed the cap. Each gateway alone reaches it only after 28 s."""
+    cluster = start_cluster(gateways=2, orchestrator_flag=NO_ADMISSION_LIMITS,
+                            expert_host_flag=["--fault-delay=4ms", "--fault-delay-fraction=1"])
+    prompt_size = 400
+    api_key = cluster.create_tenant(
+        monthly_expert_calls=count_expert_calls(prompt_size, 0, 300)).api_key
+    streams = [Client(url, api_key).open_stream(
+        {"prompt": [900 + index] * prompt_size, "max_tokens": 1000, "ignore_eos": True})
+        for index, url in enumerate(cluster.read_description()["gateways"])]
+
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        stream_times = list(executor.map(read_token_times, streams))
+
+    assert {stream.error["code"] for stream in streams} == {"insufficient_quota"}
+    crossing_time = max(token_times[0] for token_times in stream_times)
+    assert max(token_times[-1] for token_times in stream_times) - crossing_time < CAP_DELAY_SECONDS
 
 
 def test_deletion_removes_keys_and_prompts_and_keeps_bills(cluster):

@@ -5,6 +5,7 @@ import os
 import socket
 import struct
 import subprocess
+import time
 
 import pytest
 
@@ -94,22 +95,29 @@ def test_a_reset_does_not_bill_a_response_that_never_arrived(private_network, st
 
 
 @pytest.fixture
-def distant_cancel(private_network, start_cluster):
-    """The stream of a distant client after its cancel, and its record."""
+def distant_stream(request, private_network, start_cluster):
+    """A local client, and the stream of a distant one. A parameter sets the round trip."""
     if not os.path.exists(TUN_PATH):
         pytest.skip("the delay needs a TUN device")
-    with create_delayed_link(round_trip_seconds=1.2) as address:
+    with create_delayed_link(round_trip_seconds=getattr(request, "param", 1.2)) as address:
         client = start_cluster(expert_host_flag=SLOW_CALL_FLAGS,
                                gateway_flag=f"--shared-listen={LOCAL_ADDRESS}:80").make_client()
         wait_for_health(client)
         stream = Client(f"http://{address}", client.api_key).open_stream(LONG_BODY)
-        stream.read_tokens(20)
+        yield client, stream.read_tokens(20)
+        stream.close()
 
-        client.request("POST", f"/v1/requests/{stream.request_id}/cancel")
 
-        with contextlib.suppress(ConnectionResetError):
-            stream.read_to_end()
-        return stream, wait_for_record(client, stream.request_id, "cancelled")
+@pytest.fixture
+def distant_cancel(distant_stream):
+    """The stream of a distant client after its cancel, and its record."""
+    client, stream = distant_stream
+
+    client.request("POST", f"/v1/requests/{stream.request_id}/cancel")
+
+    with contextlib.suppress(ConnectionResetError):
+        stream.read_to_end()
+    return stream, wait_for_record(client, stream.request_id, "cancelled")
 
 
 def test_cancel_bills_a_distant_client_what_it_reads(distant_cancel):
@@ -120,3 +128,14 @@ def test_cancel_bills_a_distant_client_what_it_reads(distant_cancel):
 def test_cancel_does_not_reset_a_distant_client(distant_cancel):
     stream, _ = distant_cancel
     assert stream.is_done
+
+
+@mark_known_issue("the bill depends on acknowledgements that take a round trip")
+@pytest.mark.parametrize("distant_stream", [2.5], indirect=True)
+def test_cancel_ends_the_request_of_a_distant_client_within_1_second(distant_stream):
+    client, stream = distant_stream
+    start_time = time.monotonic()
+
+    client.post_json(f"/v1/requests/{stream.request_id}/cancel")
+
+    assert time.monotonic() - start_time < 1

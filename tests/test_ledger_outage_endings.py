@@ -7,6 +7,7 @@ import pytest
 
 from harness.client import Client
 from harness.expectations import count_expert_calls
+from harness.known_issues import mark_known_issue
 from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, freeze_processes, kill_processes,
                           wait_for_health)
 from harness.program import wait_until
@@ -29,7 +30,9 @@ def test_complete_stream_outlasts_a_promotion(start_cluster):
     assert stream.read_to_end().is_done
 
 
-def test_cancel_waits_for_the_lease_of_a_gateway_that_died_in_an_outage(start_cluster):
+@pytest.fixture
+def orphaned_request(start_cluster):
+    """A client of a live gateway, and the id of a request whose gateway died in an outage."""
     cluster = start_cluster(gateways=2, no_restart=True)
     client = cluster.make_client(gateway=1)
     stream = cluster.make_client().open_stream(LONG_BODY).read_tokens(1)
@@ -37,13 +40,28 @@ def test_cancel_waits_for_the_lease_of_a_gateway_that_died_in_an_outage(start_cl
         kill_processes(cluster.get_pids("gateway")[:1])
         time.sleep(DETECTED_OUTAGE_SECONDS)
     wait_for_health(client)
+    yield client, stream.request_id
+    stream.close()
+
+
+def test_cancel_waits_for_the_lease_of_a_gateway_that_died_in_an_outage(orphaned_request):
+    client, request_id = orphaned_request
 
     def try_cancel():
-        response = client.request("POST", f"/v1/requests/{stream.request_id}/cancel")
+        response = client.request("POST", f"/v1/requests/{request_id}/cancel")
         return response.status != 503 and response
 
     assert wait_until(try_cancel, "the cancel").parse_json()["status"] == "cancelled"
-    stream.close()
+
+
+@mark_known_issue("until its lease expires, the owner may be reconnecting with a higher bill")
+def test_cancel_answers_within_5_seconds_after_an_outage(orphaned_request):
+    client, request_id = orphaned_request
+    start_time = time.monotonic()
+
+    client.request("POST", f"/v1/requests/{request_id}/cancel")
+
+    assert time.monotonic() - start_time < 5.5
 
 
 @pytest.mark.parametrize("gateway_count", [1, pytest.param(2, marks=pytest.mark.xfail(

@@ -1,12 +1,15 @@
 """Per-tenant quotas, across gateways."""
 
 import concurrent.futures
+import re
+import select
 import time
 
 import pytest
 
 from harness.expectations import count_expert_calls
 from harness.client import Client
+from harness.known_issues import mark_known_issue
 from harness.load import (LONG_BODY, SHORT_BODY, freeze_processes, kill_processes,
                           wait_for_record, wait_for_status)
 from harness.program import wait_until
@@ -108,6 +111,27 @@ def test_unread_connection_does_not_block_its_own_resume(cluster, gateway):
     # The timeout is below --send-timeout, which would free the slot.
     assert wait_until(try_resume, "the resume", timeout=30).content.endswith(b"[DONE]\n\n")
     stream.close()
+
+
+@mark_known_issue("a resume runs beside the connection that it replaces, until its takeover")
+def test_resume_and_its_earlier_connection_stay_within_max_streams(cluster):
+    client = cluster.create_tenant(max_streams=1)
+
+    def count_streams():
+        metrics = cluster.fetch_metrics(cluster.get_processes("gateway")[0])
+        return float(re.search(r"^moeserve_gateway_streams (\S+)", metrics, re.MULTILINE)[1])
+
+    with freeze_processes(cluster.get_pids("expert-host")):
+        stream = client.open_stream(LONG_BODY)
+        resume = client.send_request(
+            "GET", f"/v1/requests/{stream.request_id}/stream?starting_after=100")
+        wait_until(lambda: count_streams() > 1 or select.select([resume.sock], [], [], 0)[0],
+                   "the admission or the refusal of the resume")
+        stream_count = count_streams()
+    resume.close()
+    stream.close()
+
+    assert stream_count == 1
 
 
 def test_dead_gateway_releases_its_unused_expert_calls(start_cluster):
