@@ -22,6 +22,10 @@ remained at its last read. Gossip could narrow this while gateways reach each ot
 
 **Cost.** One usage query every 5 s for each active tenant with a cap, on each gateway.
 
+**A count that forgot.** After 5 s without a delivery, a read replaced the count, although the usage omits running requests. With stalled readers, one
+gateway billed 1.9 times the cap (the core tester, a model). The count now stays while a request that added to it runs.
+Test: `RemembersAStreamThatStalls`.
+
 **Bodies in transfer.** Since a body's text is checkpointed, its own checkpoint could reach the cap and reset it (the gateway tester, a model). The first
 repair exempted every body in transfer, so a tenant could leave any number unread and read them long after the 4 s. Only the body that
 crosses the cap, and one whose tokens are all delivered, now continue. Test: `OnlyTheBodyThatCrossesTheCapContinues`.

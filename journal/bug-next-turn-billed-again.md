@@ -25,3 +25,7 @@ has no ledger, and does not set the field. If it does, three simulation tests th
 `KeepsGoodputUnderOverload` cases and the loss of the fastest worker. 0.6.0 meets the cluster case on only one of those six seeds.
 
 **Tests.** `test_next_turn.py`; `NextTurnWaitsForThePublicationOfItsPrefix` and `WaitForAPublicationThatNeverComesEnds` in `scheduler_test.cc`.
+
+**After a concurrent keyed repeat** the next turn still paid in full, in 16 of 20 conversations (the core tester, a model). The superseded
+connection answered first, so the next turn was routed to its orchestrator, but only an owner published. A superseded runner now publishes once
+the ledger has committed its position. Test: `RequestRunnerTest.SupersededBodyPublishesItsPrefix`.

@@ -56,6 +56,16 @@ void MonthlySpending::AddCalls(TenantId tenant_id, int64_t created_time,
   SetCallCount(account, account.call_count + call_delta);
 }
 
+void MonthlySpending::AddRunningRequests(TenantId tenant_id,
+                                         int request_delta) {
+  running_request_counts_[tenant_id] += request_delta;
+  if (running_request_counts_[tenant_id] > 0) return;
+  running_request_counts_.erase(tenant_id);
+  // A read in progress may precede the settlement.
+  const auto entry = accounts_.find(tenant_id);
+  if (entry != accounts_.end()) entry->second.last_delivery_time = Clock::now();
+}
+
 void MonthlySpending::ReadUsageIfDue(TenantId tenant_id, Account& account) {
   const TimePoint now = Clock::now();
   if (now < account.next_read_time ||
@@ -78,6 +88,7 @@ void MonthlySpending::ReadUsageIfDue(TenantId tenant_id, Account& account) {
                      // have lowered the bill.
                      Account& current = entry->second;
                      const bool is_recent =
+                         running_request_counts_.contains(tenant_id) ||
                          now - current.last_delivery_time < kUsageReadInterval;
                      SetCallCount(current,
                                   std::max(usage->expert_calls,

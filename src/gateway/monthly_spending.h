@@ -34,6 +34,10 @@ class MonthlySpending {
   // Unix seconds. A negative `call_delta` withdraws them.
   void AddCalls(TenantId tenant_id, int64_t created_time, int64_t call_delta);
 
+  // Counts the requests in progress that have added calls. The ledger's usage
+  // omits them.
+  void AddRunningRequests(TenantId tenant_id, int request_delta);
+
   // Rises whenever a tenant's bound reaches its cap.
   int64_t crossing_count() const { return crossing_count_; }
 
@@ -52,6 +56,7 @@ class MonthlySpending {
   Ledger& ledger_;
   std::function<void()> on_cap_reached_;
   absl::flat_hash_map<TenantId, Account> accounts_;
+  absl::flat_hash_map<TenantId, int> running_request_counts_;  // None is 0.
   int pending_read_count_ = 0;
   int64_t crossing_count_ = 0;
 };

@@ -45,6 +45,20 @@ TEST_F(MonthlySpendingTest, DeliveriesOfAllStreamsReachTheCap) {
   EXPECT_EQ(WaitForEnd(StartStream(1)).response().status, 429);
 }
 
+TEST_F(MonthlySpendingTest, RemembersAStreamThatStalls) {
+  SetCap(2 * CountCalls(3));
+  orchestrator_->SetTokenLimit(3);
+  FakeExchange& stalled = StartStream(100);
+  WaitForEvents(stalled, 3);
+  WaitFor(std::chrono::seconds(7));  // Over the interval of the usage reads.
+  EXPECT_FALSE(context_->spending.IsCapReached(GetTenant()));
+  WaitForEnd(Send("GET", "/v1/usage"));  // It follows the gateway's own read.
+
+  WaitForEnd(StartStream(3));
+
+  EXPECT_TRUE(context_->spending.IsCapReached(GetTenant()));
+}
+
 TEST_F(MonthlySpendingTest, OnlyTheBodyThatCrossesTheCapContinues) {
   SetCap(1);
   std::array<FakeExchange*, 2> clients;

@@ -59,6 +59,8 @@ RequestRunner::RequestRunner(RequestContext& context, const Tenant& tenant)
 RequestRunner::~RequestRunner() {
   if (ownership_)
     ReleaseOwnership();  // The process is exiting; the lease will expire.
+  if (spent_call_count_ > 0)
+    context_.spending.AddRunningRequests(tenant_id_, -1);
   context_.metrics.streams.Decrement();
   tenant_report_.set_stream_count(tenant_report_.stream_count() - 1);
   if (const auto verdict = GetVerdict())
@@ -292,7 +294,14 @@ void RequestRunner::SettleSupersededOwnership(int delivered_count) {
   if (!superseded_ownership_) return;
   context_.ledger.Settle(*std::exchange(superseded_ownership_, std::nullopt),
                          std::span(source_.tokens()).first(delivered_count),
-                         MakeFailedSettlement(MakeSupersededError()), nullptr);
+                         MakeFailedSettlement(MakeSupersededError()),
+                         [weak_self = weak_from_this(), delivered_count](
+                             const absl::StatusOr<Outcome>& outcome) {
+                           // Aborted means that the position is committed.
+                           const auto self = weak_self.lock();
+                           if (self && absl::IsAborted(outcome.status()))
+                             self->source_.PublishPrefix(delivered_count);
+                         });
 }
 
 void RequestRunner::AddSpending(int delivered_count) {
@@ -305,6 +314,8 @@ void RequestRunner::AddSpending(int delivered_count) {
   const int64_t call_count =
       count_calls(delivered_count) - count_calls(spent_token_count_);
   spent_token_count_ = delivered_count;
+  if (spent_call_count_ == 0)
+    context_.spending.AddRunningRequests(tenant_id_, 1);
   spent_call_count_ += call_count;
   context_.spending.AddCalls(tenant_id_, content_.header.created, call_count);
 }
@@ -312,6 +323,8 @@ void RequestRunner::AddSpending(int delivered_count) {
 // The next owner may deliver and count the same positions.
 void RequestRunner::WithdrawSpending() {
   spent_token_count_ = content_.generation.max_tokens;
+  if (spent_call_count_ > 0)
+    context_.spending.AddRunningRequests(tenant_id_, -1);
   context_.spending.AddCalls(tenant_id_, content_.header.created,
                              -std::exchange(spent_call_count_, 0));
 }
@@ -467,7 +480,10 @@ void RequestRunner::SendSettlement() {
 }
 
 void RequestRunner::HandleSettlement(const absl::StatusOr<Outcome>& outcome) {
-  if (absl::IsAborted(outcome.status())) WithdrawSpending();
+  if (absl::IsAborted(outcome.status())) {
+    WithdrawSpending();
+    source_.PublishPrefix(delivered_count_);
+  }
   if (absl::IsAborted(outcome.status()) && !error_ && !is_cancel_requested_ &&
       !idempotency_key_.key.empty()) {
     return WaitForOtherOwner();

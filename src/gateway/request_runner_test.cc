@@ -157,6 +157,21 @@ TEST_F(RequestRunnerTest, SupersededArrayIsSentWithoutTakingItsPromptsBack) {
       12);
 }
 
+TEST_F(RequestRunnerTest, SupersededBodyPublishesItsPrefix) {
+  orchestrator_->SetTokenLimit(2);
+  const std::string body = MakeBody(4, R"("stream":false)");
+  Send("POST", "/v1/completions", body, MakeKeyHeader());
+  WaitUntil([this] { return context_->owners.size() == 1; });
+  Send("POST", "/v1/completions", body, MakeKeyHeader());
+  WaitUntil([this] { return metrics_.resumed_requests.Value() == 1; });
+
+  orchestrator_->SetTokenLimit(4);
+
+  WaitUntil([this] {
+    return std::ranges::count(orchestrator_->published_output_counts, 3) == 2;
+  });
+}
+
 TEST_F(RequestRunnerTest, SupersededPostWithoutAKeyGetsAStatusWithoutRetries) {
   orchestrator_->SetTokenLimit(2);
   FakeExchange& client =
