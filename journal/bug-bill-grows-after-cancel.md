@@ -14,7 +14,8 @@ A poll that changes nothing now takes no lock (`RepeatedCancelDoesNotDelayTheExp
 so a cancel reported 0 tokens and the bill became 500. It is now 5 s, counted from the end of an outage.
 
 Answering within the documented 5 s after an outage would mean superseding an owner that may only be reconnecting. That once reported 80 of 242 tokens
-([ledger-protocol.md](ledger-protocol.md)). We keep the right bill, and list the wait as a known issue.
+([ledger-protocol.md](ledger-protocol.md)). We keep the right bill, and list the wait as a known issue
+(`test_cancel_answers_within_5_seconds_after_an_outage`).
 
 **What is unavoidable.** Only the owner has its client's acknowledgements, and nobody can tell a frozen or cut-off owner from a dead one.
 A cancel can wait without bound, discard the evidence that arrives later, or let it raise the bill. The first is a hang, and the second

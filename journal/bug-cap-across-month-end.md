@@ -21,4 +21,4 @@ the month of its settlement would move the bills of tenants that are far from th
 **Cost.** In the first hour of a month, the cap query runs twice.
 
 The tester's script waits for the tenant to become active between its rounds. The resumes now reach the new month's cap, so it stops in its
-second round. Its first left the old month's bill unchanged in two of two runs.
+second round. A copy that ends there instead found the old month's bill unchanged.

@@ -19,6 +19,7 @@ superseded owner withdraws its count: its successor may deliver the same positio
 remained at its last read. Gossip could narrow this while gateways reach each other, but not remove it; it was not built.
 
 **Tests.** `MonthlySpendingTest`, and `test_monthly_cap_ends_streams_during_an_outage`, whose case with two gateways is an expected failure.
+`test_monthly_cap_ends_the_streams_of_all_gateways_within_4_seconds` measures the documented bound.
 
 **Cost.** One usage query every 5 s for each active tenant with a cap, on each gateway.
 
@@ -27,7 +28,8 @@ gateway billed 1.9 times the cap (the core tester, a model). The count now stays
 Test: `RemembersAStreamThatStalls`.
 
 **Bodies in transfer.** Since a body's text is checkpointed, its own checkpoint could reach the cap and reset it (the gateway tester, a model). The first
-repair exempted every body in transfer, so a tenant could leave any number unread and read them long after the 4 s. Only the body that
+repair exempted every body in transfer, so a tenant could leave any number unread and read them long after the 4 s. The clients
+tester, a model, was billed 6 times its cap that way. Only the body that
 crosses the cap, and one whose tokens are all delivered, now continue. Test: `OnlyTheBodyThatCrossesTheCapContinues`.
 
 **The tenant's state.** A gateway then refused a tenant up to 4 s before its admin API said `cap_reached`, and a test was changed to wait for that.

@@ -10,6 +10,7 @@ segment that stayed so for 400 ms counted as lost. The gateway then dropped the 
 trips, between 0.6 and 4 s. The round trip is read only once the 0.6 s have passed, so an ordinary request makes no further system call.
 
 **Cost.** A distant client's cancel waits for its acknowledgements, and so can take over 1 s. Its KV memory is freed at once.
+Ending sooner would bill fewer tokens than arrive, so that is the expected failure `test_cancel_ends_the_request_of_a_distant_client_within_1_second`.
 
 **Tests.** `test_cancel_bills_a_distant_client_what_it_reads`, `test_cancel_does_not_reset_a_distant_client` and
 `ResetPolicyTest.WaitsForTheAcknowledgementOfADistantClient`. A proxy

@@ -33,3 +33,9 @@ bucket by two requests. Test: `WaitingResumesTest.RefundLetsNewRequestsOvertakeA
 **A lost connection still blocked its own resume, through the rate.** Its ungenerated output stayed charged. A resume is now compared with the
 balance plus its request's unused calls, which the takeover refunds; peers report them beside the slot. Refunding at each pause would let a
 tenant collect paused streams. Test: `WaitingResumesTest.UnusedCallsOfARequestAdmitOnlyItsOwnResume`. Cost: a hash lookup for each token.
+
+## What remains
+
+A resume and the connection that it replaces both run until the takeover, so `max_streams` is exact for requests, but connections can reach twice
+that. Ending the earlier connection at the admission would let an invalid position or a 503 end a healthy stream, and refusing the resume is the
+first bug again. The expected failure is `test_resume_and_its_earlier_connection_stay_within_max_streams`.
