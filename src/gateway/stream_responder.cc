@@ -36,6 +36,8 @@ void StreamResponder::Advance() {
     const bool is_ready = !FindError() && ClaimRequests();
     if (is_ready && state_ == State::kStarting) StartStream();
     if (is_ready && !runner_.is_cancel_requested()) WriteTokens();
+    // Another connection owns the request.
+    if (!is_ready && state_ == State::kStreaming) LimitUnsentTokens();
     if (FindError() || runner_.is_cancel_requested() ||
         (is_ready && formatter_->finish_reason() != FinishReason::kNone)) {
       state_ = State::kFlushing;
@@ -114,10 +116,16 @@ void StreamResponder::WriteTokens() {
     end_offsets_.push_back(exchange().WriteStream(event, is_last));
     last_write_time_ = Clock::now();
   }
-  const size_t unsent_count =
-      source.tokens().size() - formatter_->token_count();
-  if (unsent_count == 0) source.Continue();
-  if (unsent_count >= kMaxUnsentTokenCount) source.Pause();
+  if (source.tokens().size() == formatter_->token_count()) source.Continue();
+  LimitUnsentTokens();
+}
+
+void StreamResponder::LimitUnsentTokens() {
+  TokenSource& source = runner_.source();
+  if (source.tokens().size() - formatter_->token_count() >=
+      kMaxUnsentTokenCount) {
+    source.Pause();
+  }
 }
 
 void StreamResponder::SendTerminalEvent() {

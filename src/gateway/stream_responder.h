@@ -32,6 +32,7 @@ class StreamResponder : public Responder {
   void Advance() override;
   void StartStream();
   void WriteTokens();
+  void LimitUnsentTokens();
   void ScheduleKeepAlive();
   void RecordProgress();
   void SendTerminalEvent();

@@ -316,6 +316,28 @@ TEST_F(StreamTest, PausesGenerationWhileClientIsNotReading) {
   ExpectRecord(client.GetHeader("x-request-id"), "completed", CountCalls(1000));
 }
 
+TEST_F(StreamTest, PausesGenerationWhileAnotherConnectionOwnsTheRequest) {
+  orchestrator_->SetTokenLimit(6);
+  FakeExchange& original = StartStream(1000, {{"idempotency-key", "key"}});
+  original.SetAcknowledgementLimit(0);
+  WaitForEvents(original, 6);
+  FakeExchange& client = Resume(original.GetHeader("x-request-id"), 1);
+  WaitUntil(
+      [&] { return client.has_response() && context_->owners.size() == 1; });
+
+  orchestrator_->SetTokenLimit(500);
+
+  WaitUntil([&] {
+    return client.events().size() == 498 && orchestrator_->session_count() == 1;
+  });
+  orchestrator_->SetTokenLimit(1000);
+  WaitForEnd(client);
+  EXPECT_LE(metrics_.completion_tokens.Value(), 1000 + 6 + 128);
+  original.SetAcknowledgementLimit(FakeExchange::kNoLimit);
+  EXPECT_EQ(WaitForEnd(original).GetPositions().size(), 1000);
+  ExpectRecord(client.GetHeader("x-request-id"), "completed", CountCalls(1000));
+}
+
 TEST_F(StreamTest, SettlesAfterLedgerOutage) {
   FakeExchange& client = StartPartialStream();
   GetPostgres()->Kill();
