@@ -141,12 +141,12 @@ bool GenerationEndpoints::HandleParsedRequest(
                       (pending->parsed.ok() ? HashRequest(*pending->parsed)
                                             : call.request.body));
     answer_loader_.LoadAnswers(
-        call.tenant.id, pending->answers,
-        [this, pending](const std::optional<ApiError>& error) {
-          if (error) return Refuse(pending->call, MakeErrorResponse(*error));
+        call.tenant, pending->answers,
+        [this, pending](const std::optional<HttpResponse>& refusal) {
+          if (refusal) return Refuse(pending->call, *refusal);
           ParseRequest(pending);
         });
-    return true;
+    return false;
   }
   if (!pending->parsed.ok()) {
     Refuse(call, MakeErrorResponse(ToApiError(pending->parsed.status())));

@@ -32,7 +32,7 @@ class GenerationEndpoints {
   absl::Status HandleGeneration(RequestKind kind, HttpCall& call);
   absl::Status HandleResume(HttpCall& call);
   void ParseRequest(const std::shared_ptr<PendingRequest>& pending);
-  // Returns false if it refused the request.
+  // Returns false if it refused the request, or must parse it again.
   bool HandleParsedRequest(const std::shared_ptr<PendingRequest>& pending);
   void StartGeneration(PendingRequest& pending);
   // Returns true, or else sends a refusal.
@@ -54,7 +54,7 @@ class GenerationEndpoints {
   BodyWorker& worker_;
   ResponderSet& responders_;
   const AvailabilityCheck check_availability_;
-  AnswerLoader answer_loader_{context_};
+  AnswerLoader answer_loader_{context_, worker_};
 };
 
 }  // namespace moeserve

@@ -1,3 +1,5 @@
+#include <future>
+
 #include "base/status_testing.h"
 #include "gateway/gateway_fixture_testing.h"
 #include "gateway/request_errors.h"
@@ -211,6 +213,30 @@ TEST_F(GenerationEndpointsTest, RefusesLargeBodiesBeyondTenantQueueShare) {
 
   EXPECT_EQ(WaitForEnd(first).response().status, 200);
   EXPECT_EQ(WaitForEnd(Send("POST", "/v1/completions", body)).response().status,
+            200);
+}
+
+TEST_F(GenerationEndpointsTest, DecodesReferencedAnswerWithinTenantQueueShare) {
+  const FakeExchange& first = WaitForEnd(Send(
+      "POST", "/v1/responses", R"({"input":"hi","max_output_tokens":500})"));
+  const std::string body =
+      R"({"max_output_tokens":1,"input":[{"type":"item_reference","id":"msg_)" +
+      first.GetHeader("x-request-id") +
+      R"("},{"role":"user","content":"more"}]})";
+  std::promise<void> release;
+  bool is_queue_empty = false;
+  worker_.Submit(
+      {.tenant = tenant_.tenant,
+       .body_size = 8 << 20,
+       .work = [future = release.get_future().share()] { future.wait(); },
+       .on_done = [&] { return is_queue_empty = true; }});
+
+  EXPECT_EQ(WaitForEnd(Send("POST", "/v1/responses", body)).response().status,
+            503);
+
+  release.set_value();
+  WaitUntil([&] { return is_queue_empty; });
+  EXPECT_EQ(WaitForEnd(Send("POST", "/v1/responses", body)).response().status,
             200);
 }
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "gateway/http_responses.h"
 #include "gateway/request_content.h"
 #include "gateway/request_errors.h"
 #include "model/text/output_decoder.h"
@@ -50,35 +51,56 @@ std::optional<std::string> ReferencedAnswers::FindAnswer(
   return "";
 }
 
-void AnswerLoader::LoadAnswers(TenantId tenant_id, ReferencedAnswers& answers,
+void AnswerLoader::LoadAnswers(const Tenant& tenant, ReferencedAnswers& answers,
                                Callback on_done) {
   if (!answers.needs_load()) {
     answers.is_loaded_ = true;
     return on_done(std::nullopt);
   }
-  if (!shares_.CanAcquire(tenant_id, kMaxPendingAnswerLookups)) {
-    return on_done(MakeUnavailableError(
+  if (!shares_.CanAcquire(tenant.id, kMaxPendingAnswerLookups)) {
+    return on_done(MakeErrorResponse(MakeUnavailableError(
         "overloaded",
-        "the tenant has its share of the lookups of referenced items"));
+        "the tenant has its share of the lookups of referenced items")));
   }
-  shares_.Acquire(tenant_id, 1);
+  shares_.Acquire(tenant.id, 1);
   auto& ids = answers.unloaded_ids_;
   context_.ledger.FindRequest(
-      {.tenant_id = tenant_id,
+      {.tenant_id = tenant.id,
        .id = ids.extract(ids.begin()).value(),
        .include_payload = true},
-      [this, tenant_id, &answers, on_done = std::move(on_done)](
-          const absl::StatusOr<RequestRecord>& record) {
-        shares_.Release(tenant_id, 1);
+      [this, tenant, &answers,
+       on_done = std::move(on_done)](absl::StatusOr<RequestRecord> record) {
+        shares_.Release(tenant.id, 1);
         if (record.ok()) {
-          if (auto text = DecodeAnswer(context_, *record)) {
-            answers.texts_.emplace(record->id, *std::move(text));
-          }
-        } else if (!absl::IsNotFound(record.status())) {
-          return on_done(ConvertLedgerError(record.status()));
+          SubmitDecoding(tenant, *std::move(record), answers, on_done);
+        } else if (absl::IsNotFound(record.status())) {
+          LoadAnswers(tenant, answers, on_done);
+        } else {
+          on_done(MakeErrorResponse(ConvertLedgerError(record.status())));
         }
-        LoadAnswers(tenant_id, answers, on_done);
       });
+}
+
+void AnswerLoader::SubmitDecoding(const Tenant& tenant, RequestRecord record,
+                                  ReferencedAnswers& answers,
+                                  const Callback& on_done) {
+  const size_t record_size =
+      record.payload.size() + record.tokens.size() * sizeof(TokenId);
+  worker_.Submit({.tenant = tenant,
+                  .body_size = record_size,
+                  .precedes_first_token = true,
+                  .work =
+                      [this, &answers, record = std::move(record)] {
+                        if (auto text = DecodeAnswer(context_, record)) {
+                          answers.texts_.emplace(record.id, *std::move(text));
+                        }
+                      },
+                  .on_done =
+                      [this, tenant, &answers, on_done] {
+                        LoadAnswers(tenant, answers, on_done);
+                        return false;
+                      },
+                  .on_refusal = on_done});
 }
 
 }  // namespace moeserve

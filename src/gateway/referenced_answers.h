@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "gateway/api/error.h"
+#include "gateway/body_worker.h"
 #include "gateway/request_context.h"
 #include "gateway/tenant_shares.h"
 
@@ -38,18 +38,25 @@ class ReferencedAnswers {
 };
 
 // Reads ReferencedAnswers from the ledger, with one lookup at a time for each.
+// Decoding one is a BodyJob that no quota pays for.
 class AnswerLoader {
  public:
-  using Callback = std::function<void(const std::optional<ApiError>&)>;
+  using Callback =
+      std::function<void(const std::optional<HttpResponse>& refusal)>;
 
-  explicit AnswerLoader(RequestContext& context) : context_(context) {}
+  AnswerLoader(RequestContext& context, BodyWorker& worker)
+      : context_(context), worker_(worker) {}
 
   // `on_done` must own `answers`. It may run before this returns.
-  void LoadAnswers(TenantId tenant_id, ReferencedAnswers& answers,
+  void LoadAnswers(const Tenant& tenant, ReferencedAnswers& answers,
                    Callback on_done);
 
  private:
+  void SubmitDecoding(const Tenant& tenant, RequestRecord record,
+                      ReferencedAnswers& answers, const Callback& on_done);
+
   RequestContext& context_;
+  BodyWorker& worker_;
   TenantShares shares_{/*free_multiple=*/1};  // Half, alone.
 };
 
