@@ -16,7 +16,12 @@ the cap. The count must never exceed the bill, because the error is not retryabl
 superseded owner withdraws its count: its successor may deliver the same positions again.
 
 **What remains.** A gateway learns of the others' deliveries only through the ledger, within 4 s. In an outage, each can deliver what
-remained at its last read. Gossip could narrow this while gateways reach each other, but not remove it; it was not built.
+remained at its last read. Two designs were worked out, and neither was built, because both can refuse a tenant below its cap:
+
+| Design | Why it overcounts |
+|---|---|
+| Gossip the deliveries | A dead gateway withdraws nothing, and the resume delivers its last second again. A report that arrives after a usage read counts twice. A partition still multiplies the rest |
+| Give each gateway 1/G of the rest in an outage | A tenant whose streams are all on one gateway stops at 1/G |
 
 **Tests.** `MonthlySpendingTest`, and `test_monthly_cap_ends_streams_during_an_outage`, whose case with two gateways is an expected failure.
 `test_monthly_cap_ends_the_streams_of_all_gateways_within_4_seconds` measures the documented bound.
