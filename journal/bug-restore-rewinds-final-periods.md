@@ -12,11 +12,16 @@
 then a newer one, which changed a final period. Such usage is now an adjustment, once. Only a dump of another ledger still fills those
 seconds, since a new ledger reports all of the past as final and empty.
 
-**What remains.** If the ledger is lost, usage after its last backup exists nowhere, so no fix is possible. A point-in-time restore replaces
-the files of a ledger that may be unreadable, and still rewinds the periods after its target. Where both copies are final, the dump's figures
+**Point-in-time restores** run the same function, `final_periods.sql`. They already replay the whole archive first, and now copy the rows that
+it needs to files. Which rows those are depends on the target's `final_time`, which is known only after the second replay, and the disk has no room for
+both copies. So the export starts a day before the target, and both replays are repeated in the rare case that this was too late. A tenant that was
+created after the target is kept, without keys, only if it has final usage: keeping all would stop a restore from undoing an import. The merge can
+write many WAL segments, so the private server now keeps them for the archive. If the merge fails, `--unverified-keys` goes on without it.
+
+**What remains.** If the ledger is lost, usage after its last backup exists nowhere, so no fix is possible. Where both copies are final, the dump's figures
 are used. Two ledgers' usage for one tenant in one second is not added up, since a repeat would then add it again.
 
 **Tests.** `test_final_periods_do_not_change`, `test_usage_that_a_final_period_lacks_becomes_an_adjustment`,
-`test_a_final_request_that_runs_in_the_dump_is_billed_once`. `test_a_final_period_keeps_its_usage`, for a point-in-time restore, is an expected failure.
+`test_a_final_request_that_runs_in_the_dump_is_billed_once`. For a point-in-time restore, `test_a_final_period_keeps_its_usage` and `test_later_changes.py`.
 
 **Cost.** The restore copies the requests of those periods. To discard them, empty the ledger first.

@@ -6,6 +6,7 @@ import pytest
 
 from harness.backups import DATA_DIRECTORY, run_backed_up_ledger
 from harness.deployment import try_get_json
+from harness.load import SHORT_BODY
 from harness.namespaces import can_create_hosts
 from harness.program import wait_until
 
@@ -46,18 +47,46 @@ def test_restores_follow_the_timeline_of_their_target_and_keep_restrictions():
                 for client in (ledger.client, revoked_client, suspended_client)] == [200, 401, 403]
 
 
-@pytest.mark.xfail(strict=True, reason="a point-in-time restore rewinds final periods")
+def test_a_second_restore_keeps_the_restrictions_of_tenants_that_the_first_discarded():
+    with run_backed_up_ledger() as ledger:
+        first_time = ledger.mark_time()
+        clients = [ledger.deployment.create_tenant(name)
+                   for name in ("unchanged", "rotated", "suspended", "deleted")]
+        second_time = ledger.mark_time()
+        ledger.call_admin("POST", "rotated/keys", {"revoke_others": True}, 201)
+        ledger.call_admin("PUT", "suspended", {"suspended": True})
+        ledger.call_admin("DELETE", "deleted")
+
+        ledger.restore(f"--time={first_time}")
+        ledger.call_admin("GET", "suspended", expected_status=404)
+        ledger.restore(f"--time={second_time}")
+
+        assert [client.complete(SHORT_BODY).status for client in clients] == [200, 401, 403, 401]
+
+
 def test_a_final_period_keeps_its_usage():
     with run_backed_up_ledger() as ledger:
+        def run_sql(*statements):
+            return ledger.run_sql(ledger.wait_for_primary(), r"\connect moeserve",
+                                  "SELECT pg_advisory_lock(hashtext('moeserve maintenance'))",
+                                  *statements)
+
+        bills = ledger.complete_requests(1)
+        # After this step of the clock, maintenance leaves final_time far before the target.
+        run_sql("UPDATE maintenance_clock SET paused_until = 'infinity'",
+                "UPDATE usage_detail SET final_time = 0")
         target_time = ledger.mark_time()
-        ledger.complete_requests(1)
+        bills |= ledger.complete_requests(1)
         end_time = int(time.time()) + 1
-        ledger.run_sql(ledger.wait_for_primary(), r"\connect moeserve",
-                       "SELECT pg_advisory_lock(hashtext('moeserve maintenance'))",
-                       "SELECT roll_up_usage()", f"UPDATE usage_detail SET final_time = {end_time}")
-        path = f"/v1/usage?end_time={end_time}"
+        run_sql("INSERT INTO usage_deltas SELECT id, 1000000000, 1, 1, 0, 1, 96 FROM tenants",
+                "SELECT roll_up_usage()", f"UPDATE usage_detail SET final_time = {end_time}")
+        path = f"/v1/usage?start_time=0&end_time={end_time}"
         final_usage = ledger.client.get_json(path)
+        assert final_usage["expert_calls"] == sum(bills.values()) + 96
+        wait_until(lambda: time.time() > end_time, "the next period")
+        ledger.complete_requests(1)
 
         ledger.restore(f"--time={target_time}")
 
         assert wait_until(lambda: try_get_json(ledger.client, path), "the usage") == final_usage
+        assert ledger.fetch_bills() == bills

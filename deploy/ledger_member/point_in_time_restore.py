@@ -7,49 +7,36 @@ import re
 import shutil
 import sys
 from pathlib import Path
-from typing import Any
 
 from backup_repository import Backup
 from epoch import EPOCH_KEY, format_epoch_file_name
 from etcd_client import access_key
-from member_config import SOURCE_DIRECTORY, MemberConfig, sync_directory
+from later_changes import (LaterChanges, apply_later_changes, export_later_changes,
+                           find_earlier_start_time, require_key_choice)
+from member_config import MemberConfig, sync_directory
 from restore_plan import Archive
 from timeline_reservation import skip_used_timelines
 from wal_history import SEGMENT_PATTERN
 from wal_replay import RestoreError, prepare_replay, replay_wal
 
 SYSTEM_ID_KEY = "initialize"  # Patroni exits if the data directory has another one.
-CHOICE_MESSAGE = ("revocations and suspensions since the target may be unknown, because {}; "
-                  "nothing was restored. Pass --unverified-keys=revoke or --unverified-keys=keep")
+# How long before the target the periods of the restored ledger are expected to be final.
+FINALITY_MARGIN_SECONDS = 86400
 
 
-def has_table(cursor: Any, name: str) -> bool:
-    cursor.execute("SELECT to_regclass(%s) IS NOT NULL", [name])
-    return bool(cursor.fetchone()[0])
-
-
-def load_restriction_functions(cursor: Any) -> bool:
-    """Returns false if the schema is too old for them."""
-    if not has_table(cursor, "revoked_api_keys"):
-        return False
-    cursor.execute((SOURCE_DIRECTORY / "restrictions.sql").read_text())
-    return True
-
-
-def fetch_latest_restrictions(config: MemberConfig, archive: Archive,
-                              directory: Path) -> tuple[str | None, str]:
-    """Returns the revocations and suspensions at the end of the archive, as far as it is readable,
-    and why they may be incomplete, or ""."""
+def fetch_later_changes(config: MemberConfig, archive: Archive, periods_start_time: int,
+                        directory: Path) -> LaterChanges:
+    """Reads them at the end of the archive, as far as it is readable."""
     try:
         _, branch = prepare_replay(config, archive, None, directory)
     except RestoreError as error:
-        return None, str(error)
+        return LaterChanges(problem=str(error))
     with replay_wal(config, branch, None, directory) as replay:
-        problem = "" if replay.is_complete else replay.description
-        if replay.cursor is None or not load_restriction_functions(replay.cursor):
-            return None, problem or "the archive has no record of revocations"
-        replay.cursor.execute("SELECT pg_temp.export_restrictions()::text")
-        return replay.cursor.fetchone()[0], problem
+        changes = (export_later_changes(replay.cursor, periods_start_time, directory.parent)
+                   if replay.cursor else LaterChanges())
+        if not replay.is_complete:
+            changes.problem = replay.description
+        return changes
 
 
 def describe_unarchived_wal(config: MemberConfig, archive: Archive) -> str:
@@ -63,21 +50,25 @@ def describe_unarchived_wal(config: MemberConfig, archive: Archive) -> str:
     return ""
 
 
-def apply_restrictions(cursor: Any, restrictions: str | None, problem: str,
-                       unverified_keys: str | None) -> None:
-    if not has_table(cursor, "api_keys"):
-        return
-    if restrictions and load_restriction_functions(cursor):
-        cursor.execute("SELECT pg_temp.apply_restrictions(%s)", [restrictions])
-    elif restrictions:
-        problem = "the restored schema has no record of revocations"
-    if problem and not unverified_keys:
-        raise RestoreError(CHOICE_MESSAGE.format(problem))
-    if problem and unverified_keys == "revoke":
-        cursor.execute("DELETE FROM api_keys")
-        logging.warning("revoked all %d keys, because %s", cursor.rowcount, problem)
-    elif problem:
-        logging.warning("repeat the later revocations and suspensions, because %s", problem)
+def restore_target(config: MemberConfig, archive: Archive, target_time: datetime.datetime | None,
+                   unverified_keys: str | None, directory: Path) -> tuple[Backup, str]:
+    """Returns the base backup, and a description of the replay. The disk holds one copy at a time,
+    so both replays are repeated if the target needs earlier periods than were expected."""
+    start_time = int(target_time.timestamp()) - FINALITY_MARGIN_SECONDS if target_time else 0
+    while True:
+        changes = (fetch_later_changes(config, archive, start_time, directory) if target_time
+                   else LaterChanges())
+        changes.problem = changes.problem or describe_unarchived_wal(config, archive)
+        require_key_choice(changes.problem, unverified_keys)
+        backup, branch = prepare_replay(config, archive, target_time, directory)
+        skip_used_timelines(config, directory / "pg_wal", archive.highest_timeline)
+        with replay_wal(config, branch, target_time, directory) as replay:
+            if not replay.is_complete:
+                raise RestoreError(replay.description)
+            if (earlier_time := find_earlier_start_time(replay.cursor, changes)) is None:
+                apply_later_changes(replay.cursor, changes, unverified_keys)
+                return backup, replay.description
+        start_time = earlier_time
 
 
 def install_restored_data(config: MemberConfig, backup: Backup, directory: Path) -> None:
@@ -107,21 +98,13 @@ def restore_backup(config: MemberConfig, target_time: datetime.datetime | None,
     if not archive.list_backups(target_time):
         raise RestoreError("no base backup precedes the target; `pgbackrest info` lists them")
     directory = config.state_directory / "restore/data"
+    shutil.rmtree(directory.parent, ignore_errors=True)  # Left by a killed restore.
     directory.parent.mkdir(0o700, exist_ok=True)
     try:
-        restrictions, problem = (fetch_latest_restrictions(config, archive, directory)
-                                 if target_time else (None, ""))
-        problem = problem or describe_unarchived_wal(config, archive)
-        if problem and not unverified_keys:
-            raise RestoreError(CHOICE_MESSAGE.format(problem))
-        backup, branch = prepare_replay(config, archive, target_time, directory)
-        skip_used_timelines(config, directory / "pg_wal", archive.highest_timeline)
-        with replay_wal(config, branch, target_time, directory) as replay:
-            if not replay.is_complete:
-                raise RestoreError(replay.description)
-            apply_restrictions(replay.cursor, restrictions, problem, unverified_keys)
+        backup, description = restore_target(config, archive, target_time, unverified_keys,
+                                             directory)
         install_restored_data(config, backup, directory)
     finally:
         shutil.rmtree(directory.parent)
-    logging.info("%s", replay.description)
+    logging.info("%s", description)
     return True

@@ -1,6 +1,30 @@
 -- What no restore may undo: suspensions, deletions and revocations, by the name
 -- of the tenant. Both kinds of restore run this file, on the schema of 0.6.0 or
 -- later. Its functions last until the end of the session.
+--
+-- A point-in-time restore discards tenants and keys, and a later one can bring them
+-- back. The table `discarded_records` holds their restrictions until then. It is no
+-- part of a migration, since the restored schema may be that of 0.6.0.
+
+-- Adds the items of `discarded_records` to the array `items`.
+CREATE FUNCTION pg_temp.add_discarded_items(item_kind text, items jsonb)
+RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF to_regclass('discarded_records') IS NULL THEN RETURN items; END IF;
+  RETURN items || to_jsonb(ARRAY(
+    SELECT item FROM discarded_records WHERE kind = item_kind));
+END $$;
+
+CREATE FUNCTION pg_temp.store_discarded_items(item_kind text, items jsonb[])
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF to_regclass('discarded_records') IS NULL THEN
+    IF cardinality(items) = 0 THEN RETURN; END IF;
+    CREATE TABLE discarded_records (kind text NOT NULL, item jsonb NOT NULL);
+  END IF;
+  DELETE FROM discarded_records WHERE kind = item_kind;
+  INSERT INTO discarded_records SELECT DISTINCT item_kind, unnest(items);
+END $$;
 
 CREATE FUNCTION pg_temp.export_restrictions()
 RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
@@ -14,21 +38,34 @@ BEGIN
       FROM tenant_deletions AS deletion JOIN tenants ON id = tenant_id);
   END IF;
   RETURN jsonb_build_object(
-    'deletions', deletions,
-    'suspensions', ARRAY(
-      SELECT jsonb_build_object('name', name, 'deleted_at', deleted_at)
-      FROM tenants WHERE is_suspended),
-    'revocations', ARRAY(
+    'deletions', pg_temp.add_discarded_items('deletions', to_jsonb(deletions)),
+    'suspensions', pg_temp.add_discarded_items('suspensions', to_jsonb(ARRAY(
+      SELECT jsonb_build_object('name', name, 'id', id, 'deleted_at', deleted_at)
+      FROM tenants WHERE is_suspended))),
+    'revocations', pg_temp.add_discarded_items('revocations', to_jsonb(ARRAY(
       SELECT jsonb_build_object('name', name, 'key_id', key_id,
                                 'created_at', created_at, 'revoked_at', revoked_at)
-      FROM revoked_api_keys JOIN tenants ON id = tenant_id));
+      FROM revoked_api_keys JOIN tenants ON id = tenant_id))));
 END $$;
 
--- Applies a result of export_restrictions() to the tenants that exist. Idempotent.
+-- Applies a result of export_restrictions() to the tenants that exist, and stores
+-- the rest. Idempotent.
 CREATE FUNCTION pg_temp.apply_restrictions(restrictions jsonb)
 RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  item_kind text;
 BEGIN
   PERFORM FROM tenant_version FOR UPDATE;
+  FOREACH item_kind IN ARRAY ARRAY['deletions', 'suspensions', 'revocations'] LOOP
+    restrictions := jsonb_set(restrictions, ARRAY[item_kind],
+      pg_temp.add_discarded_items(item_kind, restrictions -> item_kind));
+  END LOOP;
+  FOREACH item_kind IN ARRAY ARRAY['deletions', 'revocations'] LOOP
+    PERFORM pg_temp.store_discarded_items(item_kind, ARRAY(
+      SELECT item FROM jsonb_array_elements(restrictions -> item_kind) AS item
+      WHERE NOT EXISTS (SELECT FROM tenants WHERE name = item ->> 'name')));
+  END LOOP;
+
   CREATE TEMPORARY TABLE revocations AS
     SELECT DISTINCT ON (id, key_id) key_id, id AS tenant_id, created_at, revoked_at
     FROM jsonb_to_recordset(restrictions -> 'revocations') AS item (
@@ -52,12 +89,37 @@ BEGIN
       EXCEPT SELECT tenant_id, deleted_at, key_ids FROM tenant_deletions;
   END IF;
 
+  -- A new tenant may have taken the name of a discarded one.
+  CREATE TEMPORARY TABLE suspensions AS
+    SELECT item, id AS tenant_id
+    FROM jsonb_array_elements(restrictions -> 'suspensions') AS item
+      LEFT JOIN tenants ON name = item ->> 'name'
+        AND (NOT item ? 'is_discarded' OR id = (item ->> 'id')::bigint);
   UPDATE tenants SET is_suspended = true
-    FROM jsonb_to_recordset(restrictions -> 'suspensions') AS item (name text)
-    WHERE tenants.name = item.name AND NOT is_suspended;
-  UPDATE tenants SET deleted_at = item.deleted_at
-    FROM jsonb_to_recordset(restrictions -> 'suspensions')
-           AS item (name text, deleted_at timestamptz)
-    WHERE tenants.name = item.name AND tenants.deleted_at IS NULL
-      AND item.deleted_at IS NOT NULL;
+    FROM suspensions WHERE id = tenant_id AND NOT is_suspended;
+  UPDATE tenants SET deleted_at = (item ->> 'deleted_at')::timestamptz
+    FROM suspensions
+    WHERE id = tenant_id AND deleted_at IS NULL AND item ->> 'deleted_at' IS NOT NULL;
+  PERFORM pg_temp.store_discarded_items('suspensions', ARRAY(
+    SELECT item || '{"is_discarded": true}' FROM suspensions WHERE tenant_id IS NULL));
+  DROP TABLE suspensions;
+END $$;
+
+-- Returns the ids of the keys whose revocation this ledger would have on record.
+CREATE FUNCTION pg_temp.export_key_ids() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN pg_temp.add_discarded_items(
+    'key_ids', to_jsonb(ARRAY(SELECT get_key_id(hash) FROM api_keys)));
+END $$;
+
+-- Stores a result of export_key_ids(), and counts the valid keys that it lacks.
+CREATE FUNCTION pg_temp.verify_keys(key_ids jsonb)
+RETURNS bigint LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_temp.store_discarded_items('key_ids', ARRAY(
+    SELECT jsonb_array_elements(key_ids)
+    EXCEPT SELECT to_jsonb(get_key_id(hash)) FROM api_keys));
+  RETURN (SELECT count(*) FROM (
+    SELECT get_key_id(hash) FROM api_keys
+    EXCEPT SELECT jsonb_array_elements_text(key_ids)) AS unverified);
 END $$;

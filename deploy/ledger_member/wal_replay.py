@@ -106,7 +106,9 @@ def build_server_command(config: MemberConfig, branch: Branch,
         "listen_addresses": "", "port": config.local_member.postgres_port,
         "unix_socket_directories": directory.parent, "ssl": "off",
         "hba_file": directory / "pg_hba.conf", "ident_file": directory / "pg_ident.conf",
-        "hot_standby": "off", "archive_mode": "off", "synchronous_standby_names": "",
+        "hot_standby": "off", "synchronous_standby_names": "",
+        # Keeps the WAL that this server writes, so that the restored ledger can archive it.
+        "archive_mode": "on", "archive_command": "",
         "logging_collector": "off", "log_destination": "stderr", "log_min_messages": "warning",
         "lc_messages": "C", "timezone": "UTC",
         "restore_command": shlex.join(

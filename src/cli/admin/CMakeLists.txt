@@ -1,9 +1,10 @@
 add_module(admin DEPENDS cluster ledger supervisor absl::time)
 
-# Embeds the SQL that a point-in-time restore runs too, as a string literal.
-set(restrictions_file ${PROJECT_SOURCE_DIR}/deploy/ledger_member/restrictions.sql)
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS
-             ${restrictions_file})
-file(READ ${restrictions_file} restrictions)
-file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/generated/cli/admin/restrictions.inc
-     CONTENT "R\"sql(@restrictions@)sql\"\n" @ONLY)
+# Embeds the SQL that a point-in-time restore runs too, as string literals.
+foreach(name final_periods restrictions)
+  set(sql_file ${PROJECT_SOURCE_DIR}/deploy/ledger_member/${name}.sql)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${sql_file})
+  file(READ ${sql_file} sql)
+  file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/generated/cli/admin/${name}.inc
+       CONTENT "R\"sql(@sql@)sql\"\n" @ONLY)
+endforeach()

@@ -1,0 +1,138 @@
+"""What a point-in-time restore carries from the end of the archive to its target. Two databases
+stand for those two times."""
+
+import contextlib
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+import psycopg2
+import pytest
+
+from harness.program import REPOSITORY_ROOT
+from later_changes import apply_later_changes, export_later_changes
+from wal_replay import RestoreError
+
+RELEASED_DUMP = REPOSITORY_ROOT / "tests/releases/0.6.0/ledger.dump"
+
+
+@contextlib.contextmanager
+def open_cursor(ledger):
+    with contextlib.closing(psycopg2.connect(ledger.url)) as connection:
+        connection.autocommit = True
+        yield connection.cursor()
+
+
+def carry_changes(latest, target, unverified_keys=None, start_time=0):
+    with tempfile.TemporaryDirectory() as directory:
+        with open_cursor(latest) as cursor:
+            changes = export_later_changes(cursor, start_time, Path(directory))
+        with open_cursor(target) as cursor:
+            apply_later_changes(cursor, changes, unverified_keys)
+
+
+def load_dump(ledger, dump_file):
+    subprocess.run(["pg_restore", "--no-owner", "--dbname", ledger.url, dump_file], check=True)
+    return ledger
+
+
+@pytest.fixture
+def copy_ledger(create_ledger, dump_file):
+    def copy(source, name):
+        source.run_command("backup", dump_file)
+        return load_dump(create_ledger(name), dump_file)
+    return copy
+
+
+def bill_request(ledger, name, created_time):
+    """Adds an archived request."""
+    request_id = f"cmpl-{1000 * created_time:012x}{0:020x}"
+    ledger.run_sql(f"""
+        INSERT INTO requests (id, tenant_id, created_time, seed, model_fingerprint, prompt_tokens,
+                              cached_tokens, prompt_calls, calls_per_token, body_hash)
+          SELECT '{request_id}', id, {created_time}, 1, 1, 2, 0, 92, 96, ''
+          FROM tenants WHERE name = '{name}';
+        SELECT bill_after_resume_window('{request_id}', 3, 1, NULL);
+        UPDATE requests SET status = 'completed' WHERE id = '{request_id}';
+        SELECT archive_requests(ARRAY['{request_id}']); SELECT roll_up_usage()""")
+
+
+def read_states(ledger):
+    return {row["name"]: row["state"] for row in ledger.read_report("tenant", "list")}
+
+
+@pytest.mark.parametrize("is_migrated", [False, True], ids=["schema_14", "later_schema"])
+def test_final_periods_reach_a_ledger_of_an_earlier_schema(create_ledger, is_migrated):
+    latest, target = (load_dump(create_ledger(name), RELEASED_DUMP) for name in ("new", "old"))
+    [start_time] = map(int, target.run_sql("SELECT final_time FROM usage_detail"))
+    end_time = max(int(time.time()), start_time + 86400)
+    if is_migrated:
+        latest.run_command("tenant", "list")
+    # Both copies have issued the next id, each to another tenant.
+    for ledger, names in ((target, ["kept"]), (latest, ["billed", "unbilled", "kept"])):
+        for name in names:
+            ledger.run_sql("INSERT INTO tenants OVERRIDING SYSTEM VALUE "
+                           f"SELECT max(id) + 1, '{name}', -1, -1, 1, false FROM tenants")
+    for name, created_time in (("billed", end_time - 1), ("kept", end_time - 2),
+                               ("kept", start_time - 1000), ("unbilled", end_time)):
+        bill_request(latest, name, created_time)
+    latest.run_sql(f"UPDATE usage_detail SET final_time = {end_time}")
+
+    carry_changes(latest, target, start_time=start_time)
+
+    assert "unbilled" not in read_states(target)
+    for name in ("acme", "billed", "kept"):
+        for report in ("usage", "requests"):
+            arguments = report, "--tenant", name, "--start=0", f"--end={end_time}"
+            assert target.read_report(*arguments) == latest.read_report(*arguments)
+    assert len(target.read_report("requests", "--tenant=kept", "--start=0",
+                                  f"--end={end_time}")) == 2
+
+
+def test_a_discarded_suspension_spares_a_new_tenant_of_that_name(create_ledger, copy_ledger):
+    latest = create_ledger("latest")
+    latest.run_command("tenant", "list")
+    restored = copy_ledger(latest, "restored")
+    latest.run_command("tenant", "create", "acme")
+    with_old_tenant = copy_ledger(latest, "old")
+    latest.run_command("tenant", "delete", "acme")
+    carry_changes(latest, restored)
+    restored.run_command("tenant", "create", "acme")
+    with_new_tenant = copy_ledger(restored, "new")
+
+    carry_changes(restored, with_new_tenant)
+    carry_changes(with_new_tenant, with_old_tenant)
+
+    assert read_states(with_new_tenant) == {"acme": "active"}
+    assert len(with_new_tenant.list_key_ids("acme")) == 1
+    assert read_states(with_old_tenant) == {"acme": "deleted"}
+    assert with_old_tenant.list_key_ids("acme") == []
+
+
+def test_a_key_that_the_latest_ledger_never_had_needs_a_choice(create_ledger, copy_ledger):
+    target = create_ledger("target")
+    target.run_command("tenant", "create", "acme")
+    latest = copy_ledger(target, "latest")  # As after an accepted loss.
+    target.run_command("tenant", "add-key", "acme")
+
+    with pytest.raises(RestoreError, match="no record of 1 keys.*Pass --unverified-keys"):
+        carry_changes(latest, target)
+    carry_changes(latest, target, "keep")
+
+    assert len(target.list_key_ids("acme")) == 2
+
+
+@pytest.mark.parametrize("damage", ["DROP TABLE tenants CASCADE", "DROP TABLE usage_rollups",
+                                    "ALTER TABLE tenants DROP weight"])
+def test_damage_after_the_target_needs_a_choice(create_ledger, copy_ledger, damage):
+    latest = create_ledger("latest")
+    latest.run_command("tenant", "create", "acme")
+    target = copy_ledger(latest, "target")
+    latest.run_sql("INSERT INTO usage_deltas SELECT id, 1, 1, 1, 0, 1, 96 FROM tenants; " + damage)
+
+    with pytest.raises(RestoreError, match="Pass --unverified-keys"):
+        carry_changes(latest, target)
+    carry_changes(latest, target, "keep")
+
+    assert len(target.list_key_ids("acme")) == 1
