@@ -1,15 +1,18 @@
 """Which WAL files are archived, when a base backup is due, and which branch a restore follows."""
 
 import sys
+import threading
 import types
 
 import pytest
 
 import wal_archiver
-from backup_repository import Backup, run_with_timeout
-from base_backup import DAY_SECONDS, GapFinder, select_backup_type
+from backup_options import QUEUE_OPTION, get_max_queue_bytes
+from backup_repository import Backup, Repository, run_with_timeout
+from base_backup import DAY_SECONDS, GapFinder, select_backup_type, select_writable_repositories
 from restore_plan import Branch, select_branch
 from wal_history import History, get_segment_number
+from wal_push import push_to_repositories
 
 # Timeline 2 was abandoned.
 FAILOVER = History(3, "1\t0/5000100\tno recovery target specified\n")
@@ -44,8 +47,10 @@ def test_restore_to_before_a_failover_overrides_its_switch_point():
 
 
 @pytest.fixture
-def wal_directory(tmp_path):
+def wal_directory(tmp_path, monkeypatch):
     """That of a crashed primary, without status files, just after its promotion."""
+    monkeypatch.setattr(wal_archiver, "read_backup_options",
+                        lambda _: {"repo1-path": "/backup", QUEUE_OPTION: "16GiB"})
     (tmp_path / "archive_status").mkdir()
     for name in (format_segment(1, 4), format_segment(1, 5), format_segment(1, 6),
                  format_segment(3, 5), format_segment(3, 6), "00000002.history"):
@@ -81,6 +86,47 @@ def test_conflict_is_recorded_and_blocks_nothing(wal_directory, monkeypatch):
 
     assert push_file(wal_directory / format_segment(3, 5), wal_archiver.CONFLICT_EXIT_CODE)
     assert values == [format_segment(3, 5)]
+
+
+@pytest.mark.parametrize("text, expected", [("16GiB", 16 << 30), ("64mb", 64 << 20),
+                                            ("2T", 2 << 40), ("1000", 1000), ("5B", 5)])
+def test_queue_limit_is_parsed(text, expected):
+    assert get_max_queue_bytes({QUEUE_OPTION: text}) == expected
+
+
+def test_later_files_reach_one_repository_while_another_hangs(wal_directory):
+    names = ["00000003.history", format_segment(1, 4), format_segment(3, 5), format_segment(3, 6)]
+    for name in names[:-1]:
+        (wal_directory / f"archive_status/{name}.ready").touch()
+    pushed_names, has_pushed_all = [], threading.Event()
+
+    def push(key, path):
+        if key == 1:
+            assert has_pushed_all.wait(60)
+            raise TimeoutError
+        pushed_names.append(path.name)
+        if path.name == names[-2]:
+            (wal_directory / f"archive_status/{names[-1]}.ready").touch()
+        if path.name == names[-1]:
+            has_pushed_all.set()
+        return True
+
+    for _ in range(2):
+        assert not push_to_repositories(push, [1, 2], wal_directory / names[0])
+    assert pushed_names == [*names, names[0]]
+    assert push_to_repositories(lambda key, path: True, [1, 2], wal_directory / names[0])
+
+
+@pytest.mark.parametrize("states, expected", [
+    (["own", "empty"], [0, 1]), (["empty", "empty"], [0, 1]), (["failed", "own", "empty"], [1, 2]),
+    (["failed", "empty"], []), (["foreign", "empty"], []), (["foreign", "own", "empty"], [1])])
+def test_backups_skip_only_repositories_that_may_be_another_ledgers(states, expected):
+    repositories = [Repository(None, key, error="unreadable" * (state == "failed"),
+                               system_id={"own": 7, "foreign": 8}.get(state))
+                    for key, state in enumerate(states)]
+
+    assert [repository.key for repository in select_writable_repositories(repositories, 7)] == \
+        expected
 
 
 def test_command_that_hangs_times_out():

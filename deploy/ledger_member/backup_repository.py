@@ -1,5 +1,6 @@
 """Reads the catalog and the WAL archive of pgBackRest's repositories."""
 
+import concurrent.futures
 import dataclasses
 import json
 import logging
@@ -7,6 +8,7 @@ import re
 import subprocess
 from typing import Any
 
+from backup_options import list_repository_keys, read_backup_options
 from member_config import MemberConfig
 from patroni_config import build_backup_command
 from timeline_history import parse_lsn
@@ -16,11 +18,12 @@ TIMEOUT_SECONDS = 60
 UNREADABLE_STATUS_CODE = 99  # In the output of `pgbackrest info`.
 
 
-def run_with_timeout(command: list[str], timeout_seconds: float = TIMEOUT_SECONDS
-                     ) -> subprocess.CompletedProcess[str]:
+def run_with_timeout(command: list[str], timeout_seconds: float = TIMEOUT_SECONDS,
+                     environment: dict[str, str] | None = None) -> subprocess.CompletedProcess[str]:
     """Unlike subprocess.run(), does not wait for the killed process, which cannot exit while a
     file system hangs."""
-    process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
+                               env=environment)
     try:
         output, error_output = process.communicate(timeout=timeout_seconds)
     except subprocess.TimeoutExpired:
@@ -63,6 +66,7 @@ class Repository:
     archive_id: str = ""
     last_segment: str = ""
     system_id: int | None = None  # Of the ledger that it belongs to.
+    has_timed_out: bool = False
 
     def list_archive(self, directory: str = "") -> list[str]:
         """The top directory holds the history files, and a directory for each prefix of 16 digits
@@ -102,11 +106,23 @@ def parse_repository(config: MemberConfig, stanza: dict[str, Any],
                       system_ids[max(system_ids)])
 
 
+def fetch_repository(config: MemberConfig, key: int, timeout_seconds: float) -> Repository:
+    try:
+        stanzas = json.loads(read_output(config, f"--repo={key}", "--output=json", "info",
+                                         timeout_seconds=timeout_seconds))
+    except OSError as error:
+        return Repository(config, key, str(error), has_timed_out=isinstance(error, TimeoutError))
+    [stanza] = stanzas
+    [entry] = stanza["repo"]
+    return parse_repository(config, stanza, entry)
+
+
 def fetch_repositories(config: MemberConfig,
                        timeout_seconds: float = TIMEOUT_SECONDS) -> list[Repository]:
-    [stanza] = json.loads(
-        read_output(config, "--output=json", "info", timeout_seconds=timeout_seconds))
-    repositories = [parse_repository(config, stanza, entry) for entry in stanza["repo"]]
+    """One that fails or hangs hides no other."""
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        repositories = list(executor.map(lambda key: fetch_repository(config, key, timeout_seconds),
+                                         list_repository_keys(read_backup_options(config))))
     for repository in repositories:
         if repository.error:
             logging.error("repo%d cannot be read: %s", repository.key, repository.error)

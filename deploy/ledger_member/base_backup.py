@@ -7,6 +7,8 @@ import subprocess
 import time
 from collections.abc import Sequence
 
+from backup_options import (build_repository_command, build_repository_environment,
+                            read_backup_options)
 from backup_repository import Backup, Repository, fetch_repositories
 from backup_status import write_backup_status
 from election_rule import State
@@ -77,6 +79,22 @@ def fetch_history(primary: SqlSession) -> History:
     return History(get_timeline(segment), content or "")
 
 
+def select_writable_repositories(repositories: list[Repository],
+                                 system_id: int) -> list[Repository]:
+    """The empty ledger of replaced hosts must not claim an empty repository before a restore. So
+    an empty one counts only if no other may belong to another ledger."""
+    foreign_keys = [repository.key for repository in repositories
+                    if repository.system_id not in (None, system_id)]
+    for key in foreign_keys:
+        logging.error("repo%d belongs to another ledger", key)
+    own_repositories = [repository for repository in repositories
+                        if repository.system_id == system_id]
+    if foreign_keys or (any(repository.error for repository in repositories)
+                        and not own_repositories):
+        return own_repositories
+    return [repository for repository in repositories if not repository.error]
+
+
 def check_repositories(config: MemberConfig, primary: SqlSession,
                        gap_finder: GapFinder) -> dict[int, str]:
     """Records the status for alerts. Returns the type of each due backup by repository key."""
@@ -85,11 +103,9 @@ def check_repositories(config: MemberConfig, primary: SqlSession,
     conflicting_segment = access_key(config, "GET", CONFLICT_KEY, quorum="true")
     due_types, backup_times, has_any_gap = {}, [], False
     [(system_id,)] = primary.execute("SELECT system_identifier FROM pg_control_system()")
-    for repository in fetch_repositories(config):
-        # The empty ledger of replaced hosts must not claim an empty repository before a restore.
-        if repository.error or repository.system_id not in (None, system_id % 2**64):
-            raise OSError(f"repo{repository.key} "
-                          + ("is unreadable" if repository.error else "belongs to another ledger"))
+    repositories = fetch_repositories(config)
+    writable_repositories = select_writable_repositories(repositories, system_id % 2**64)
+    for repository in writable_repositories:
         usable = [backup for backup in repository.backups if backup.is_part_of(history)]
         backup_times.append(usable[-1].stop_time if usable else 0)
         missing_file = usable and end_segment and gap_finder.find_missing_file(
@@ -101,13 +117,16 @@ def check_repositories(config: MemberConfig, primary: SqlSession,
         if backup_type := select_backup_type(repository.backups, history, bool(missing_file),
                                              time.time()):
             due_types[repository.key] = backup_type
-    write_backup_status(config, min(backup_times), has_any_gap)
+    if len(writable_repositories) == len(repositories):  # Otherwise the last status ages.
+        write_backup_status(config, min(backup_times), has_any_gap)
     return due_types
 
 
 def take_backup(config: MemberConfig, repository_key: int, backup_type: str) -> None:
-    if all(subprocess.call(build_backup_command(config, *arguments)) == 0 for arguments in (
-            ["stanza-create"], [f"--repo={repository_key}", f"--type={backup_type}", "backup"])):
+    environment = build_repository_environment(read_backup_options(config), repository_key)
+    if (subprocess.call(build_repository_command("stanza-create"), env=environment) == 0
+            and subprocess.call(build_backup_command(
+                config, f"--repo={repository_key}", f"--type={backup_type}", "backup")) == 0):
         logging.info("finished a backup of type %s in repo%d", backup_type, repository_key)
     else:
         logging.error("the backup of type %s in repo%d failed", backup_type, repository_key)

@@ -39,8 +39,13 @@ class Archive:
 
     def __init__(self, config: MemberConfig) -> None:
         self._config = config
+        repositories = fetch_repositories(config)
+        for repository in repositories:
+            if repository.has_timed_out:  # `archive-get` would hang too.
+                raise OSError(f"repo{repository.key} hangs; repair it, or remove it from "
+                              f"{config.backup_config_file}")
         self._listings = [(repository, repository.list_archive())
-                          for repository in fetch_repositories(config) if repository.archive_id]
+                          for repository in repositories if repository.archive_id]
         self.highest_timeline = max((get_timeline(name) for _, names in self._listings
                                      for name in names if re.match("[0-9A-F]{8}", name)), default=0)
         self.last_segment = max((repository.last_segment for repository, _ in self._listings),

@@ -11,12 +11,16 @@ import sys
 import time
 from pathlib import Path
 
+from backup_options import (QUEUE_OPTION, build_repository_command, build_repository_environment,
+                            get_max_queue_bytes, list_repository_keys, read_backup_options)
 from backup_repository import run_with_timeout
 from etcd_client import access_key
 from member_config import MemberConfig, load_member_config
 from sql_session import SqlSession
+from timeline_history import WAL_SEGMENT_BYTES
 from wal_history import (SEGMENT_PATTERN, History, format_history_file_name, get_timeline,
                          read_latest_history)
+from wal_push import list_ready_files, push_to_repositories
 
 CONFLICT_KEY = "archive-conflict"  # The last segment of which a repository has another version.
 CONFLICT_EXIT_CODE = 45
@@ -73,18 +77,33 @@ def queue_earlier_timelines(wal_directory: Path, history: History) -> None:
                     ready_file.rename(done_file)
 
 
-def push_file(config: MemberConfig, path: Path, command: list[str]) -> bool:
-    history = read_latest_history(path.parent)
-    if path.name == format_history_file_name(history.timeline):  # This member was promoted.
-        queue_earlier_timelines(path.parent, history)
-    if not belongs_in_archive(path, history):
+def run_push(config: MemberConfig, path: Path, command: list[str],
+             environment: dict[str, str] | None = None) -> bool:
+    if not belongs_in_archive(path, read_latest_history(path.parent)):
         return True
-    # pgBackRest applies archive-push-queue-max only when it starts, so it must not hang.
-    result = run_with_timeout(command)
+    result = run_with_timeout(command, environment=environment)
     sys.stderr.write(result.stdout + result.stderr)
     if result.returncode == CONFLICT_EXIT_CODE:  # A retry would only block all later WAL.
         access_key(config, "PUT", CONFLICT_KEY, value=path.name)
     return result.returncode in (0, CONFLICT_EXIT_CODE)
+
+
+def push_file(config: MemberConfig, path: Path, command: list[str]) -> bool:
+    if path.suffix == ".history":  # This member was promoted.
+        queue_earlier_timelines(path.parent, read_latest_history(path.parent))
+    options = read_backup_options(config)
+    # pgBackRest checks this only when it starts, which a hung asynchronous process prevents.
+    if (re.fullmatch(SEGMENT_PATTERN, path.name) and get_max_queue_bytes(options)
+            < WAL_SEGMENT_BYTES * len(list_ready_files(path.parent))):
+        logging.error("discarded %s, because the queue exceeds %s", path.name, QUEUE_OPTION)
+        return True
+    keys = list_repository_keys(options)
+    if len(keys) == 1:
+        return run_push(config, path, command)
+    return push_to_repositories(
+        lambda key, path: run_push(
+            config, path, build_repository_command("archive-push", str(path)),
+            build_repository_environment(options, key)), keys, path)
 
 
 def archive_file(config: MemberConfig, command: list[str]) -> bool:

@@ -1,0 +1,66 @@
+"""A repository that fails or hangs affects no other, and fills no disk."""
+
+import os
+
+import pytest
+
+from harness.backups import run_backed_up_ledger
+from harness.namespaces import can_create_hosts
+from harness.program import wait_until
+
+pytestmark = pytest.mark.skipif(not can_create_hosts(), reason="needs root and namespaces")
+
+
+def wait_for_segment(repository, segment):
+    wait_until(lambda: any(repository.glob(f"archive/*/*/*/{segment}-*")),
+               f"{segment} in {repository.name}")
+
+
+def test_second_repository_restores_what_followed_the_failure_of_the_first():
+    with run_backed_up_ledger(repository_count=2) as ledger:
+        failed_repository, healthy_repository = ledger.repositories
+        failed_repository.chmod(0o000)
+        ledger.write_wal_segments(2)
+        ledger.switch_over()
+        bills = ledger.complete_requests(2)
+        target_time = ledger.mark_time()
+        wait_for_segment(healthy_repository, ledger.write_wal_segments(1))
+
+        ledger.stop_for_restore()
+        ledger.run_restore(f"--time={target_time}", "--unverified-keys=keep")
+        ledger.start_restored_ledger()
+
+        assert ledger.fetch_bills() == bills
+        wait_until(lambda: any(healthy_repository.glob("backup/*/*D/backup.manifest")),
+                   "the backup that follows a restore")
+
+
+def test_a_repaired_repository_receives_its_backlog_asynchronously():
+    with run_backed_up_ledger(repository_count=2, options=['archive-async = "y"']) as ledger:
+        healthy_repository, failed_repository = ledger.repositories
+        failed_repository.chmod(0o000)
+        segments = [ledger.write_wal_segments(1) for _ in range(3)]
+        wait_for_segment(healthy_repository, segments[-1])
+
+        failed_repository.chmod(0o777)
+
+        for segment in [*segments, ledger.write_wal_segments(1)]:
+            wait_for_segment(failed_repository, segment)
+
+
+def test_asynchronous_archiving_discards_wal_while_the_repository_hangs():
+    options = ['archive-async = "y"', 'archive-push-queue-max = "128MiB"', "archive-timeout = 20"]
+    with run_backed_up_ledger(options=options) as ledger:
+        primary = ledger.wait_for_primary()
+        ledger.archive_wal()
+        [info_file] = ledger.repositories[0].glob("archive/*/archive.info")
+        info_file.unlink()
+        os.mkfifo(info_file)  # Opening it blocks.
+        ledger.write_wal_segments(1)
+        wait_until(lambda: ledger.fetch_metric("archive_delay_seconds") >= 10, "the first push")
+        segment = ledger.write_wal_segments(1)
+        ledger.write_wal_segments(10)
+
+        wait_until(lambda: segment <= ledger.run_sql(
+            primary, "SELECT last_archived_wal FROM pg_stat_archiver"),
+            f"the removal of {segment} from the queue")
