@@ -248,6 +248,18 @@ def test_a_final_request_that_runs_in_the_dump_is_billed_once(start_cluster, dum
         stream.usage["expert_calls"]
 
 
+def test_a_keyed_stream_that_a_restore_removes_ends_with_a_retryable_error(
+        start_cluster, dump_file):
+    cluster = start_cluster()
+    ledger, client = get_ledger(cluster), cluster.make_client()
+    ledger.run_command("backup", dump_file)
+    stream = client.open_stream(LONG_BODY, {"Idempotency-Key": "removed"}).read_tokens(1)
+
+    ledger.run_command("restore", dump_file)
+
+    assert stream.read_to_end().error["retryable"]
+
+
 def test_a_request_that_runs_in_the_dump_ends_while_its_gateway_lives(start_cluster, dump_file):
     cluster = start_cluster()
     ledger, client = get_ledger(cluster), cluster.make_client()

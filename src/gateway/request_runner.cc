@@ -32,6 +32,12 @@ bool IsReread(const Claim& claim) {
   return !claim.ownership && HasRecordedTokens(claim.record);
 }
 
+ApiError MakeRemovedRequestError() {
+  return MakeUnavailableError(
+      MakeLedgerUnavailableError().code,
+      "the ledger no longer has the request, as after a restore");
+}
+
 }  // namespace
 
 template <typename Value>
@@ -230,10 +236,10 @@ void RequestRunner::StartClaim() {
 }
 
 void RequestRunner::HandleClaimError(const absl::Status& status) {
-  if (!absl::IsNotFound(status) || idempotency_key_.key.empty() ||
-      phase_ != Phase::kClaiming || superseded_ownership_) {
+  if (!absl::IsNotFound(status) || idempotency_key_.key.empty())
     return Fail(ConvertLedgerError(status));
-  }
+  if (phase_ != Phase::kClaiming || superseded_ownership_)
+    return Fail(MakeRemovedRequestError());
   // The first attempt was undone after the lookup, so the repeat replaces it.
   is_recorded_ = false;
   content_.header = new_header_;
@@ -360,8 +366,10 @@ void RequestRunner::WaitForOtherOwner() {
 }
 
 void RequestRunner::PollOtherOwner() {
-  ScheduleLookup(kOwnerPollInterval,
-                 MakeRecordCallback(&RequestRunner::ClaimIfEndedOrStalled));
+  ScheduleLookup(
+      kOwnerPollInterval,
+      MakeRecordCallback(&RequestRunner::ClaimIfEndedOrStalled,
+                         [this] { Fail(MakeRemovedRequestError()); }));
 }
 
 void RequestRunner::ScheduleLookup(Duration delay,
