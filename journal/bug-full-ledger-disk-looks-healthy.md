@@ -6,7 +6,10 @@
 
 **Cause.** A failed accept counts only until its undo commits. Undos and lease renewals extend no file, so they succeed.
 
-**Not fixed yet.** The health check must remember repeated failures. Admission must not, since only another accept shows the recovery. The
-memory must also expire, because a load balancer sends an unhealthy gateway no requests.
+**Fix.** After three failures of accepts without a success between them, the gateway reports the ledger as unavailable, until an accept
+succeeds or for 45 s. An outage counts once, since no accept is sent until the undo has committed. Admission ignores this state, since only
+another accept shows the recovery. It expires because a load balancer sends an unhealthy gateway no requests.
 
-**Tests.** `test_a_gateway_whose_accepts_keep_failing_is_unhealthy` is an expected failure.
+**Tests.** `test_a_gateway_whose_accepts_keep_failing_is_unhealthy`.
+
+**Cost.** Behind a load balancer, requests return up to 45 s after space has been freed.

@@ -1,7 +1,5 @@
 """A ledger that renews leases but cannot store a request, as on a full disk."""
 
-import pytest
-
 from harness.ledger import get_ledger
 from harness.load import SHORT_BODY, wait_for_health, wait_for_status
 from harness.program import wait_until
@@ -14,7 +12,6 @@ def wait_for_renewals(ledger, renewal_count):
         wait_until(lambda: ledger.run_sql(query) != previous, "a lease renewal")
 
 
-@pytest.mark.xfail(strict=True, reason="a failed accept counts only until it is undone")
 def test_a_gateway_whose_accepts_keep_failing_is_unhealthy(start_cluster):
     cluster = start_cluster()
     ledger, client = get_ledger(cluster), cluster.make_client()

@@ -141,7 +141,7 @@ void Gateway::AddNodeRoutes() {
 }
 
 void Gateway::FillHealthReport(wire::GatewayReport& report) const {
-  report.set_is_ledger_available(ledger_->IsAvailable());
+  report.set_is_ledger_available(ledger_->IsHealthy());
   if (const std::optional<ApiError> error = CheckDependencies()) {
     report.set_dependency_error(error->message);
   }
@@ -267,7 +267,7 @@ std::optional<ApiError> Gateway::CheckAvailability(TenantId tenant_id) const {
 }
 
 std::optional<ApiError> Gateway::CheckDependencies() const {
-  if (!ledger_->IsAvailable() || !ledger_->tenants()) {
+  if (!ledger_->IsHealthy() || !ledger_->tenants()) {
     return MakeLedgerUnavailableError();
   }
   if (has_expert_host_ && orchestrators_.HasAvailableLink())

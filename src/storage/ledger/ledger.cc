@@ -25,6 +25,11 @@ namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 constexpr Duration kMaintenanceInterval = std::chrono::seconds(2);
+// An outage fails accepts once, since none is sent until their undo commits.
+constexpr int kUnhealthyFailureCount = 3;
+// Outlasts the 30 s of the alerts. It must end, because a load balancer sends
+// no requests to an unhealthy gateway.
+constexpr Duration kUnhealthyDuration = std::chrono::seconds(45);
 
 template <typename Item>
 using RequestBatcher = postgres::Batcher<Item, std::optional<Claim>>;
@@ -94,6 +99,12 @@ class PostgresLedger : public Ledger {
 
   bool IsAvailable() const override {
     return !undoer_.HasFailedClaims() && owner_.IsHealthy(Clock::now());
+  }
+
+  bool IsHealthy() const override {
+    return IsAvailable() &&
+           (accept_failure_count_ < kUnhealthyFailureCount ||
+            Clock::now() >= accept_failure_time_ + kUnhealthyDuration);
   }
 
   bool HasPendingWrites() const override {
@@ -252,8 +263,10 @@ class PostgresLedger : public Ledger {
         std::move(item), [this, reference, start_time = Clock::now(),
                           callback = std::move(callback)](ItemResult result) {
           claim_histogram_.Observe(ToSeconds(Clock::now() - start_time));
-          if (std::is_same_v<Item, AcceptItem>)
+          if (std::is_same_v<Item, AcceptItem>) {
             open_accepts_.erase(reference.id);
+            RecordAcceptResult(result.ok());
+          }
           if (!result.ok()) undoer_.RecordUndo(reference);
           if (undoer_.StartUndo(reference, /*has_failed=*/!result.ok()) &&
               result.ok()) {
@@ -263,6 +276,15 @@ class PostgresLedger : public Ledger {
           owner_.EndClaim(reference.id, claim.ok() ? &*claim : nullptr);
           callback(std::move(claim));
         });
+  }
+
+  void RecordAcceptResult(bool has_succeeded) {
+    if (has_succeeded) {
+      accept_failure_count_ = 0;
+    } else if (!undoer_.HasFailedClaims()) {
+      ++accept_failure_count_;
+      accept_failure_time_ = Clock::now();
+    }
   }
 
   void RepeatCancel(const RequestReference& reference, TimePoint deadline,
@@ -301,7 +323,7 @@ class PostgresLedger : public Ledger {
     const TimePoint now = Clock::now();
     for (const auto& retry : std::exchange(retries_, {})) retry();
     if (now >= maintenance_time_) Maintain();
-    available_gauge_.Set(IsAvailable() ? 1 : 0);
+    available_gauge_.Set(IsHealthy() ? 1 : 0);
     queue_gauge_.Set(owner_.GetQueueSize());
     undoer_.Tick(now);
     owner_channel_.Advance(now);
@@ -330,6 +352,8 @@ class PostgresLedger : public Ledger {
   absl::flat_hash_map<std::string, RequestReference> open_accepts_;  // By id.
   std::vector<std::function<void()>> retries_;  // Run at the next tick.
   TimePoint maintenance_time_;
+  int64_t accept_failure_count_ = 0;  // Since the last success.
+  TimePoint accept_failure_time_;
   PeriodicTimer timer_;
 };
 

@@ -120,6 +120,10 @@ class Ledger {
   // requests with 503.
   virtual bool IsAvailable() const = 0;
 
+  // Also returns false for a while after accepts have failed repeatedly, as on
+  // a full disk. Only another accept shows the recovery, so it refuses none.
+  virtual bool IsHealthy() const = 0;
+
   // Returns true while a write is queued or in flight. A drain waits for it.
   virtual bool HasPendingWrites() const = 0;
 
