@@ -340,6 +340,8 @@ void RequestRunner::HandleNotice(OwnerNotice notice) {
   if (notice == OwnerNotice::kCancelRequested) {
     is_cancel_requested_ = true;
     source_.Release();
+  } else if (is_array_prompt_ && is_cancel_requested_) {
+    return;  // Its cancel has superseded it, and the other prompts continue.
   } else if (idempotency_key_.key.empty() || is_cancel_requested_) {
     ApiError error = MakeSupersededError();
     // A retry of this POST would be billed as a second request, and SDKs that
@@ -497,6 +499,10 @@ void RequestRunner::HandleSettlement(const absl::StatusOr<Outcome>& outcome) {
     return WaitForOtherOwner();
   }
   phase_ = Phase::kSettled;
+  if (absl::IsAborted(outcome.status()) && is_array_prompt_ &&
+      is_cancel_requested_) {
+    return;
+  }
   if (!outcome.ok()) {
     spdlog::info("settlement is not confirmed: {}; request_id={}",
                  outcome.status().ToString(), content_.header.id);

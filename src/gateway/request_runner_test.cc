@@ -115,6 +115,29 @@ TEST_F(RequestRunnerTest, CancelOfOnePromptDoesNotWaitForItsArray) {
             client.GetBodyField("/usage/expert_calls"));
 }
 
+TEST_F(RequestRunnerTest, CancelThatSupersedesOnePromptLeavesItsArray) {
+  orchestrator_->SetTokenLimit(2);
+  FakeExchange& client = SendArray(MakeKeyHeader());
+  WaitUntil([this] { return context_->owners.size() == 3; });
+  const std::string id = context_->owners.begin()->first.first;
+
+  // As for a gateway that is paused during the cancel.
+  OpenTransaction(ledger_url_,
+                  "SELECT cancel_requests(ARRAY[id], ARRAY[tenant_id], '{f}') "
+                  "FROM requests WHERE id = '" +
+                      id +
+                      "'; "
+                      "SELECT end_without_owner(streams) FROM streams "
+                      "WHERE is_cancel_requested")
+      .Commit();
+  WaitUntil([this] { return context_->owners.size() < 3; });
+  ExpectRecord(id, "cancelled", 0);
+  orchestrator_->SetTokenLimit(4);
+
+  ASSERT_EQ(WaitForEnd(client).response().status, 200);
+  EXPECT_EQ(client.GetBodyField("/usage/completion_tokens"), 8);
+}
+
 TEST_F(RequestRunnerTest, RepeatOfAnArrayLeavesOutItsCancelledPrompt) {
   orchestrator_->SetTokenLimit(2);
   FakeExchange& original = SendArray(MakeKeyHeader());
