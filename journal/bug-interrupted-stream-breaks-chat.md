@@ -13,6 +13,7 @@ Parsing runs on a worker thread and the ledger is asynchronous, so a first parse
 |---|---|
 | The tokens have expired, and the request was interrupted | The answer is empty. A 400 would end the chat for good |
 | They have expired, and it was completed | 400, as before. That client drops trailers, and would silently lose every answer |
+| The same, after an answer that has its trailer | Empty. The clients tester, a model, stopped `smoothStream()` while it displayed an answer that was already acknowledged. A later trailer proves nothing, because clients prune old reasoning parts. Before a chat's first trailer, the two clients send the same body, so that case remains a known issue |
 | A keyed repeat, after the referenced answer has grown | The same request: its hash covers the first parse and the referenced ids. Hashing the body's bytes gave 409 to a repeat that was serialized differently, as the gateway tester, a model, showed |
 
 **A message sent whole, with its trailer by reference, was in the prompt twice** (95 input tokens instead of 53). Every id with text became

@@ -134,6 +134,32 @@ def test_only_an_interrupted_answer_is_empty_after_the_resume_window(start_clust
     assert_error(client.request("POST", PATH, make_next_turn(completed_id)), 400, "input[0].id")
 
 
+@pytest.mark.parametrize("has_earlier_answer", [True, pytest.param(False, marks=mark_known_issue(
+    "the same body comes from a client that drops every trailer"))])
+def test_chat_continues_after_a_stop_during_the_display_of_a_completed_answer(
+        start_cluster, has_earlier_answer):
+    cluster = start_cluster(gateway_flag="--resume-window=1")
+    client = cluster.make_client()
+    events = list(read_events(client.send_request("POST", PATH, LONG_STREAM_BODY | {
+        "max_output_tokens": 5})))
+    items = [{"type": "item_reference", "id": event["item"]["id"]} for event in events
+             if event["type"] == "response.output_item.done"]
+    request_id = events[0]["response"]["id"]
+    path = f"/v1/requests/{request_id}/stream?starting_after=4096"
+    wait_until(lambda: client.request("GET", path).status == 410, "the end of the window")
+    history = [*items, QUESTION] if has_earlier_answer else []
+
+    response = client.request("POST", PATH, NEXT_TURN | {"input": [*history, items[0], QUESTION]})
+
+    assert response.status == 200
+    [reference] = cluster.run_reference(
+        [NEXT_TURN | {"input": [*history, {"role": "assistant", "content": ""}, QUESTION]}])
+    assert response.parse_json()["token_ids"] == reference["token_ids"]
+    # A client may prune the trailers of old answers, whose text must not vanish.
+    assert_error(client.request("POST", PATH, NEXT_TURN | {
+        "input": [items[0], QUESTION, *items, QUESTION]}), 400, "input[0].id")
+
+
 def test_failed_stream_has_a_trailer_with_its_text(start_cluster):
     cluster = start_cluster(expert_host_flag=SLOW_CALL_FLAGS, orchestrator_flag=NO_ADMISSION_LIMITS,
                             no_restart=True, gateway_flag="--recovery-timeout=1")

@@ -13,17 +13,16 @@ namespace {
 constexpr size_t kMaxReferencedAnswerCount = 64;  // In one body.
 constexpr int kMaxPendingAnswerLookups = 2048;
 
+bool HasTokens(const RequestContext& context, const RequestRecord& record) {
+  return record.has_content &&
+         record.model_fingerprint == context.config.fingerprint;
+}
+
 // Returns the text of the recorded tokens. Once those have expired, an
-// interrupted answer is empty, so that its conversation can continue. A
-// completed one is unknown: its client has dropped the trailers, and would
-// silently lose every answer.
+// interrupted answer is empty, so that its conversation can continue.
 std::optional<std::string> DecodeAnswer(const RequestContext& context,
                                         const RequestRecord& record) {
-  if (!record.has_content ||
-      record.model_fingerprint != context.config.fingerprint) {
-    if (record.status == RequestStatus::kCompleted) return std::nullopt;
-    return "";
-  }
+  if (!HasTokens(context, record)) return "";
   const auto content = RestoreContent(record, context.config);
   if (!content.ok()) return std::nullopt;
   OutputDecoder decoder(context.tokenizer, content->generation);
@@ -37,9 +36,13 @@ std::optional<std::string> DecodeAnswer(const RequestContext& context,
 }  // namespace
 
 std::optional<std::string> ReferencedAnswers::FindAnswer(
-    std::string_view request_id) {
+    std::string_view request_id, bool follows_trailer) {
   if (!IsValidRequestId(request_id)) return std::nullopt;
   if (is_loaded_) {
+    // A client that drops trailers would silently lose every answer. One that
+    // keeps them was stopped while it displayed this answer.
+    if (!follows_trailer && expired_ids_.contains(request_id))
+      return std::nullopt;
     const auto entry = texts_.find(request_id);
     if (entry == texts_.end()) return std::nullopt;
     return entry->second;
@@ -84,6 +87,10 @@ void AnswerLoader::LoadAnswers(const Tenant& tenant, ReferencedAnswers& answers,
 void AnswerLoader::SubmitDecoding(const Tenant& tenant, RequestRecord record,
                                   ReferencedAnswers& answers,
                                   const Callback& on_done) {
+  if (record.status == RequestStatus::kCompleted &&
+      !HasTokens(context_, record)) {
+    answers.expired_ids_.insert(record.id);
+  }
   const size_t record_size =
       record.payload.size() + record.tokens.size() * sizeof(TokenId);
   worker_.Submit({.tenant = tenant,

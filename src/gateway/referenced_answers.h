@@ -21,7 +21,8 @@ namespace moeserve {
 class ReferencedAnswers {
  public:
   // An AnswerFinder. Until the answers are loaded, each is empty.
-  std::optional<std::string> FindAnswer(std::string_view request_id);
+  std::optional<std::string> FindAnswer(std::string_view request_id,
+                                        bool follows_trailer);
 
   bool needs_load() const { return !unloaded_ids_.empty(); }
   bool is_loaded() const { return is_loaded_; }
@@ -34,6 +35,8 @@ class ReferencedAnswers {
   std::string id_list_;
   std::set<std::string> unloaded_ids_;
   std::map<std::string, std::string, std::less<>> texts_;
+  // Completed answers whose tokens have expired.
+  std::set<std::string, std::less<>> expired_ids_;
   bool is_loaded_ = false;
 };
 

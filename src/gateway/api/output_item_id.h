@@ -16,8 +16,9 @@ namespace moeserve {
 
 // Returns the delivered text of a request, or nothing if it is unknown. It
 // resolves the message id of a stream that ended before its trailer.
-using AnswerFinder =
-    std::function<std::optional<std::string>(std::string_view request_id)>;
+// `follows_trailer` is true if an earlier answer of the input has its trailer.
+using AnswerFinder = std::function<std::optional<std::string>(
+    std::string_view request_id, bool follows_trailer)>;
 
 std::string MakeMessageId(std::string_view request_id);
 std::string AppendTextToId(std::string_view id, std::string_view text);

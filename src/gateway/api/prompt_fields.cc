@@ -135,6 +135,7 @@ class InputItemReader {
     if (!text) return false;
     if (reference_ && IsTrailerIdOf(id, reference_->id)) {
       reference_->text = std::move(text);
+      has_trailer_ = true;
     }
     return true;
   }
@@ -142,7 +143,8 @@ class InputItemReader {
   absl::Status ResolveReference() {
     if (!reference_) return absl::OkStatus();
     auto [id, path, text] = *std::exchange(reference_, std::nullopt);
-    if (!text && find_answer_) text = find_answer_(ExtractRequestId(id));
+    if (!text && find_answer_)
+      text = find_answer_(ExtractRequestId(id), has_trailer_);
     if (!text) {
       return MakeValueError(
           path,
@@ -160,6 +162,7 @@ class InputItemReader {
   // Set while the last message is an answer that a trailer may follow. Any
   // other reference to a trailer stands for its message.
   std::optional<std::string_view> answer_id_;
+  bool has_trailer_ = false;
 };
 
 absl::Status ReadObjectArray(
