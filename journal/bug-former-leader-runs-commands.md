@@ -14,3 +14,9 @@ placement while PostgreSQL is down.
 
 `test_leader_runs_commands_only_while_its_lease_is_certain` and `AFrozenLeaderKnowsThatItsLeaseHasExpired`. No worker is replaced during
 a ledger outage, in which gateways accept no request. A command that is already running continues while its controller is frozen.
+
+## A regression
+
+After 2 s without its network, a leader started the whole target count of workers (the core tester, a model). It had treated them as a standby does,
+so all were `unknown`, and the first node that reconnected let it act again. The 3 s that a new process waits for its nodes now follow every period
+in which a controller may not act. That also delays the first command after a failover by 3 s. Test: `StartsNoWorkerWhileNodesReconnectAfterAPartition`.

@@ -80,6 +80,30 @@ TEST_F(ControlPlaneTest, PublishesCompleteTableInFirstUpdateAsLeader) {
   EXPECT_THAT(Update(1s), testing::IsEmpty());
 }
 
+TEST_F(ControlPlaneTest, StartsNoWorkerWhileNodesReconnectAfterAPartition) {
+  int command_count = 0;
+  ControlPlane control_plane(
+      {.layout = {.layer_count = 2,
+                  .expert_count = 8,
+                  .block_size = 4,
+                  .expert_bytes = 1'000'000}},
+      {.machines = {"machine"},
+       .provider = [&](WorkerAction, const std::string&) -> WorkerOperation {
+         ++command_count;
+         return [] { return absl::OkStatus(); };
+       }});
+  control_plane.StartLeading(1, now_);
+  control_plane.Update(now_, /*may_manage_workers=*/false);
+  control_plane.Update(now_ += 60s, /*may_manage_workers=*/false);
+
+  control_plane.Update(now_ += 1s);
+  control_plane.Update(now_ += 1s);
+  EXPECT_EQ(command_count, 0);
+
+  control_plane.Update(now_ += 1s);
+  EXPECT_EQ(command_count, 1);
+}
+
 TEST_F(ControlPlaneTest, AdoptsRunningTableAlthoughANewNodeConnectsFirst) {
   control_plane_.StartLeading(2, now_);
   Connect(MakeHeartbeat(wire::ROLE_EXPERT_HOST, "new:1"));

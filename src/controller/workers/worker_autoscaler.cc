@@ -9,7 +9,8 @@
 namespace moeserve {
 namespace {
 
-// For the nodes to connect to a controller that has just started.
+// For the nodes to connect to a controller that has just started, or that was
+// cut off or paused.
 constexpr Duration kNodeConnectTime = std::chrono::seconds(3);
 
 WorkerObservations ObserveWorkers(const Membership& membership,
@@ -78,11 +79,12 @@ void WorkerAutoscaler::Update(const Membership& membership,
                               const Placement& placement, bool is_leader,
                               TimePoint now) {
   demand_ = estimator_.Update(membership, now);
-  if (!start_time_ || !demand_.is_load_known ||
+  if (!earliest_action_time_ || !demand_.is_load_known ||
       !IsAllDemandReported(membership)) {
     earliest_shrink_time_ = now + options_.stop_delay;
   }
-  start_time_ = start_time_.value_or(now);
+  if (!earliest_action_time_ || !is_leader)
+    earliest_action_time_ = now + kNodeConnectTime;
   const int min_memory_count =
       std::ceil(GetMemoryLoad(membership, model_bytes_)) + 1;
   const int needed_count =
@@ -107,7 +109,7 @@ void WorkerAutoscaler::Update(const Membership& membership,
     has_only_workers_ &= worker.has_orchestrator == worker.has_expert_host;
     fixed_count += worker.is_complete() && !pool_.Contains(machine);
   }
-  const bool may_act = is_leader && now >= *start_time_ + kNodeConnectTime;
+  const bool may_act = now >= *earliest_action_time_;
   pool_.Observe(observations, may_act, now);
   if (may_act) {
     pool_.Resize(std::max(target_count - fixed_count, 0),

@@ -48,7 +48,7 @@ class WorkerAutoscaler {
   WorkerPool pool_{options_};
   DemandEstimate demand_;
   bool has_only_workers_ = false;  // No machine has just one compute role.
-  std::optional<TimePoint> start_time_;
+  std::optional<TimePoint> earliest_action_time_;
   TimePoint earliest_shrink_time_;
   wire::CapacityStatus status_;
 };
