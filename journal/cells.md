@@ -127,3 +127,4 @@ The simulation takes about 30 s for each second of 256 machines, even with jemal
 
 The slow-worker and partition tests first ran in overload and failed, as under [Failures](#failures). They now run at 5 requests/s per worker, so
 they do not cover those misses. The bound on a cell's change was raised from 0.6% to 1% after it failed.
+All were [restored later](bug-relaxed-fault-tests.md).

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "absl/functional/function_ref.h"
 #include "bench/simulation/scenario_testing.h"
 #include "bench/simulation/shared_vms.h"
 #include "gmock/gmock.h"
+#include "gtest/gtest-spi.h"
 
 namespace moeserve::simulation {
 namespace {
@@ -12,12 +14,29 @@ namespace {
 // Requests/s of each worker, near the highest rate at which 99% are good.
 constexpr double kPeakRatePerWorker = 5;
 
+// A strict expected failure, for a known issue of README.md: `check` must miss
+// a target for one of three seeds, and break no invariant.
+void ExpectKnownIssue(absl::FunctionRef<void(int seed)> check) {
+  testing::TestPartResultArray failures;
+  for (int seed = 1; seed <= 3 && failures.size() == 0; ++seed) {
+    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+    check(seed);
+  }
+  EXPECT_GT(failures.size(), 0) << "the known issue is fixed";
+  for (int index = 0; index < failures.size(); ++index) {
+    const std::string message = failures.GetTestPartResult(index).message();
+    std::cout << "expected failure: " << message << "\n";
+    EXPECT_THAT(message, testing::Not(testing::HasSubstr("run.violations")));
+  }
+}
+
 class CellsTest : public LongSimulationTest {
  protected:
   static Scenario MakeScenario(int worker_count, double rate,
-                               bench::Window window) {
+                               bench::Window window, int seed = 1) {
     Scenario scenario =
         MakeClusterScenario(Layout::kBothRoles, worker_count, rate);
+    scenario.seed = seed;
     scenario.window = window;
     scenario.traffic.workload.output_mean = 80;
     scenario.traffic.workload.output_sigma = 0.2;
@@ -32,6 +51,42 @@ class CellsTest : public LongSimulationTest {
   // Decode calls prefer its host, so its failure affects the most streams.
   static int GetFastestWorker(const Scenario& scenario) {
     return scenario.slowdowns[0].worker_index;
+  }
+
+  static void CheckSlowWorker(double rate, int seed = 1) {
+    Scenario scenario = MakeScenario(/*worker_count=*/10, rate, {12, 24}, seed);
+    const double min_goodput = 0.9 * RunScenario(scenario).GetGoodputPerCore();
+    const int worker_index = GetMedianWorker(scenario);
+
+    scenario.slowdowns.push_back(
+        {.worker_index = worker_index, .speed_factor = 0.5, .start_s = 5});
+    EXPECT_GE(RunScenario(scenario).GetGoodputPerCore(), min_goodput);
+
+    scenario.slowdowns.back() = {
+        .worker_index = worker_index, .added_round_trip_s = 0.01, .start_s = 5};
+    EXPECT_GE(RunScenario(scenario).GetGoodputPerCore(), min_goodput);
+  }
+
+  static void CheckLossOfTheFastestWorker(double rate, int seed = 1) {
+    Scenario scenario = MakeScenario(/*worker_count=*/14, rate, {3, 12}, seed);
+    scenario.worker_losses = {
+        {.worker_index = GetFastestWorker(scenario), .time_s = 9}};
+
+    ExpectOnlyShortStallsOfLostStreams(scenario);
+  }
+
+  static void CheckPartitionOfTheFastestWorker(double rate, int seed = 1) {
+    Scenario scenario = MakeScenario(/*worker_count=*/10, rate, {20, 40}, seed);
+    const double goodput = RunScenario(scenario).GetGoodputPerCore();
+    scenario.partitions = {{.worker_index = GetFastestWorker(scenario),
+                            .start_s = 5,
+                            .duration_s = 30}};
+
+    const SimulationResult result = RunScenario(scenario);
+
+    EXPECT_GE(result.GetGoodputPerCore(), 0.85 * goodput);
+    EXPECT_GE(result.run.totals.SumTenants().GetAdmittedGoodFraction(),
+              bench::kMinGoodFraction);
   }
 };
 
@@ -50,18 +105,11 @@ TEST_F(CellsTest, StepFromIdleIsGoodWithinThreeSecondsAndCrossesMachines) {
 }
 
 TEST_F(CellsTest, OneSlowWorkerInTenCostsAtMostTenPercentOfGoodput) {
-  Scenario scenario =
-      MakeScenario(/*worker_count=*/10, 10 * kPeakRatePerWorker, {12, 24});
-  const double min_goodput = 0.9 * RunScenario(scenario).GetGoodputPerCore();
-  const int worker_index = GetMedianWorker(scenario);
+  CheckSlowWorker(10 * kPeakRatePerWorker);
+}
 
-  scenario.slowdowns.push_back(
-      {.worker_index = worker_index, .speed_factor = 0.5, .start_s = 5});
-  EXPECT_GE(RunScenario(scenario).GetGoodputPerCore(), min_goodput);
-
-  scenario.slowdowns.back() = {
-      .worker_index = worker_index, .added_round_trip_s = 0.01, .start_s = 5};
-  EXPECT_GE(RunScenario(scenario).GetGoodputPerCore(), min_goodput);
+TEST_F(CellsTest, KnownIssueOneSlowWorkerInTenDuringAnOverload) {
+  ExpectKnownIssue([](int seed) { CheckSlowWorker(/*rate=*/80, seed); });
 }
 
 TEST_F(CellsTest, LossOfTheFastestHostMakesNoStreamMiss) {
@@ -76,26 +124,21 @@ TEST_F(CellsTest, LossOfTheFastestHostMakesNoStreamMiss) {
 }
 
 TEST_F(CellsTest, LossOfTheFastestWorkerStallsOnlyItsStreamsForTwoSeconds) {
-  Scenario scenario = MakeScenario(/*worker_count=*/14, /*rate=*/62, {3, 12});
-  scenario.worker_losses = {
-      {.worker_index = GetFastestWorker(scenario), .time_s = 9}};
+  CheckLossOfTheFastestWorker(/*rate=*/62);
+}
 
-  ExpectOnlyShortStallsOfLostStreams(scenario);
+TEST_F(CellsTest, KnownIssueLossOfTheFastestWorkerNearCapacity) {
+  ExpectKnownIssue(
+      [](int seed) { CheckLossOfTheFastestWorker(/*rate=*/70, seed); });
 }
 
 TEST_F(CellsTest, KeepsGoodputWhileATenthOfTheWorkersIsCutOffAndReturns) {
-  Scenario scenario =
-      MakeScenario(/*worker_count=*/10, 10 * kPeakRatePerWorker, {20, 40});
-  const double goodput = RunScenario(scenario).GetGoodputPerCore();
-  scenario.partitions = {{.worker_index = GetFastestWorker(scenario),
-                          .start_s = 5,
-                          .duration_s = 30}};
+  CheckPartitionOfTheFastestWorker(10 * kPeakRatePerWorker);
+}
 
-  const SimulationResult result = RunScenario(scenario);
-
-  EXPECT_GE(result.GetGoodputPerCore(), 0.85 * goodput);
-  EXPECT_GE(result.run.totals.SumTenants().GetAdmittedGoodFraction(),
-            bench::kMinGoodFraction);
+TEST_F(CellsTest, KnownIssueATenthOfTheWorkersIsCutOffDuringAnOverload) {
+  ExpectKnownIssue(
+      [](int seed) { CheckPartitionOfTheFastestWorker(/*rate=*/70, seed); });
 }
 
 }  // namespace
