@@ -11,6 +11,8 @@ from pathlib import Path
 import pytest
 
 from harness.files import create_temporary_directory
+from harness.known_issues import mark_known_issue
+from harness.load import NO_ADMISSION_LIMITS
 from harness.program import run_moeserve, wait_until
 
 MIB = 1 << 20
@@ -115,3 +117,16 @@ def test_serves_model_larger_than_memory_budget(start_single_host, model_directo
     assert token_ids == [result["token_ids"] for result in cluster.run_reference(bodies)]
     assert budget / 2 < read_memory_bytes(pid, "VmHWM") < budget + MAX_IDLE_BYTES
     wait_until(lambda: count_page_cache_bytes(model_directory) < MIB, "the last reads", timeout=10)
+
+
+@mark_known_issue("queued calls, batches and each thread's scratch memory are outside the budget")
+def test_long_prompts_stay_within_the_overhead_of_a_memory_budget(start_cluster, model_directory):
+    budget = 100 * MIB
+    cluster = start_cluster(preset="standard", model_dir=model_directory, expert_hosts=1,
+                            orchestrator_flag=NO_ADMISSION_LIMITS,
+                            expert_host_flag=[f"--memory-budget={budget}", "--threads=32"])
+    bodies = [make_body(seed, prompt_length=2000) for seed in range(8)]
+    with concurrent.futures.ThreadPoolExecutor(len(bodies)) as executor:
+        list(executor.map(lambda body: run_request(cluster, body), bodies))
+
+    assert read_memory_bytes(cluster.get_pids("expert-host")[0], "VmHWM") < budget + MAX_IDLE_BYTES
