@@ -28,4 +28,5 @@ that disk by its system identifier, which the model lacks.
 ## Tests and cost
 
 `test_two_old_disks_lead_only_if_the_loss_is_accepted` and `test_simultaneous_disk_faults_lose_only_commits_that_no_disk_holds`. No test
-resumes a memory snapshot. A busy ledger makes one more write to etcd per second.
+resumes a memory snapshot. `test_two_old_disks_are_noticed_before_the_position_reaches_etcd` shows what remains, as an expected failure.
+A busy ledger makes one more write to etcd per second.

@@ -3,12 +3,14 @@
 import json
 import re
 
+from harness.known_issues import mark_known_issue
 from harness.program import wait_until
 from harness.replicated_ledger import (check_ledger, complete_requests, kill_members, run_etcdctl,
                                        wait_for_replication)
 
 # All members have reported, so nothing else prevents the promotion.
 REFUSAL_PATTERN = r"commit: \S+ or \S+ or [^;]*; \S+ lacks WAL that was confirmed"
+POSITION_KEY = "/service/moeserve/confirmed-"
 
 
 def test_two_old_disks_lead_only_if_the_loss_is_accepted(start_cluster):
@@ -21,7 +23,7 @@ def test_two_old_disks_lead_only_if_the_loss_is_accepted(start_cluster):
     complete_requests(cluster)
     lsn = int(primary.run_sql("SELECT pg_current_wal_flush_lsn() - '0/0'"))
     wait_until(lambda: json.loads(run_etcdctl(primary.get_etcd_member(), "get",
-                                              "/service/moeserve/confirmed-") or "[0]")[-1] >= lsn,
+                                              POSITION_KEY) or "[0]")[-1] >= lsn,
                "the position in etcd")
     kill_members(primary, standby)
 
@@ -41,3 +43,29 @@ def test_two_old_disks_lead_only_if_the_loss_is_accepted(start_cluster):
     kill_members(successor)
     successor.start()
     check_ledger(cluster.make_client(), kept_streams + complete_requests(cluster))
+
+
+@mark_known_issue("nothing records a commit that is newer than the position in etcd")
+def test_two_old_disks_are_noticed_before_the_position_reaches_etcd(start_cluster):
+    cluster = start_cluster(ledger_replicas=3)
+    primary, standby, lagging = members = wait_for_replication(cluster)
+    etcd = primary.get_etcd_member()
+    complete_requests(cluster)
+    old_position = wait_until(lambda: run_etcdctl(etcd, "get", POSITION_KEY), "a position in etcd")
+    kill_members(lagging)
+    old_copies = {member: member.copy_disk() for member in (primary, standby)}
+    complete_requests(cluster)
+    kill_members(primary, standby)
+    # As if the primary had died before its next write to etcd.
+    wait_until(lambda: run_etcdctl(etcd, "set", POSITION_KEY, old_position.strip()), "the write")
+
+    for member, old_copy in old_copies.items():
+        member.replace_disk(old_copy)
+    for member in members:
+        member.start()
+
+    def is_refused():
+        return any(re.search(REFUSAL_PATTERN, member.read_log()) for member in members)
+
+    wait_until(lambda: is_refused() or primary.fetch_status()["primary"], "the election")
+    assert is_refused()
