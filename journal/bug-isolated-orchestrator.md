@@ -14,7 +14,11 @@ never to an isolated one. While all are isolated, the recovery timeout extends t
 Setting `is_draining` on suspicion would have been one line. But a draining orchestrator refuses sessions, so a pause of the only host
 for 0.7 s would have given new requests 503.
 
-**Tests.** `LeavesIsolatedOrchestratorOnlyForOneThatIsNot` and `ExpertOutageTest`. A simulated outage of 29 s also passed without the
+The core tester then dropped only packets over 1,400 bytes. Each call blocked its connection, which was [reopened](bug-slow-expert-connection.md)
+and looked responsive, so requests stalled for 30 s. An orchestrator is now also isolated while it has a batch whose calls have blocked two
+connections; they take 1.8 s. A mark on the host that only an answered call clears would never end, since an isolated orchestrator gets no streams.
+
+**Tests.** `LeavesIsolatedOrchestratorOnlyForOneThatIsNot`, `ReopenedConnectionsDoNotHideIsolation` and `ExpertOutageTest`. A simulated outage of 29 s also passed without the
 fix, so I did not keep it. The tester's script shows gaps of 1.5 s.
 
 **Cost.** Two fields, which older gateways ignore. An idle orchestrator suspects nobody, so in a common outage streams may be replayed

@@ -40,6 +40,13 @@ ClusterExpertClient::ClusterExpertClient(NodeRuntime& runtime,
               std::bind_front(&ClusterExpertClient::HandleReply, this),
               std::bind_front(&ClusterExpertClient::HandleDisconnect, this)}) {}
 
+bool ClusterExpertClient::HasResponsiveHost() const {
+  return hosts_.HasResponsiveHost() &&
+         std::ranges::none_of(batches_, [](const auto& entry) {
+           return entry.second.blocked_call_count > 1;
+         });
+}
+
 void ClusterExpertClient::FillReport(wire::OrchestratorReport& report) const {
   report.set_call_messages_total(metrics_.call_messages.Value());
   report.set_same_machine_calls_total(metrics_.same_machine_calls.Value());
@@ -191,7 +198,6 @@ absl::Status ClusterExpertClient::HandleReply(HostState& host,
   const uint64_t batch_id = call.batch_id;
   const bool owns_rows = call.owns_rows;
   call.unanswered_row_count -= answered.size();
-  call.unanswered_time = {};
   if (call.unanswered_row_count == 0) {
     if (header.outcome == RowOutcome::kComputed &&
         answered.size() == call.requests.size() && !call.is_waiting_for_load) {
@@ -286,6 +292,8 @@ void ClusterExpertClient::HandleDisconnect(HostState& host,
       continue;
     }
     PendingBatch* batch = FindBatch(call.batch_id);
+    if (batch != nullptr && absl::IsDeadlineExceeded(reason))
+      ++batch->blocked_call_count;
     if (batch != nullptr && call.owns_rows) {
       batch->last_error = fmt::format("lost {}: {}", host.address,
                                       std::string(reason.message()));

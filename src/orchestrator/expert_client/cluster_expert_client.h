@@ -35,7 +35,9 @@ class ClusterExpertClient : public ExpertClient {
   }
 
   bool HasConnectedHost() const { return hosts_.HasConnectedHost(); }
-  bool HasResponsiveHost() const { return hosts_.HasResponsiveHost(); }
+  // False also while a batch keeps blocking connections, whose replacements
+  // look responsive until they carry a call.
+  bool HasResponsiveHost() const;
 
   // Sets the fields about expert calls and expert hosts.
   void FillReport(wire::OrchestratorReport& report) const;
@@ -55,6 +57,7 @@ class ClusterExpertClient : public ExpertClient {
     RowRequests deferred_rows;  // No host could take them.
     TimePoint retry_time;
     std::string last_error;
+    int blocked_call_count = 0;  // Their connections were closed as silent.
   };
 
   enum class CallKind { kFirst, kRetry, kHedge };
@@ -74,7 +77,7 @@ class ClusterExpertClient : public ExpertClient {
     TimePoint hedge_time;
     int late_count = 0;
     bool is_stalled = false;
-    // Since the call or its last reply, without pauses of this process.
+    // Since the call was sent, without pauses of this process.
     Duration unanswered_time{};
     int* timeout_counter = nullptr;  // The counter of `host` that includes it.
     std::vector<const HostState*> hedge_hosts;  // In order.

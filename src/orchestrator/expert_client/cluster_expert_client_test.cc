@@ -3,12 +3,14 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "base/status_testing.h"
 #include "base/temporary_directory_testing.h"
 #include "expert_host/expert_host_testing.h"
 #include "gtest/gtest.h"
 #include "net/rpc/event_loop_testing.h"
+#include "net/rpc/rpc_server.h"
 #include "protocol/cluster/cluster_testing.h"
 
 namespace moeserve {
@@ -325,6 +327,18 @@ TEST_F(CallTimeoutTest, AvoidsHostThatAnswersOnlyPings) {
   ExpectCallsToMove({.delay_fraction = 1, .delay = 1h});
 }
 
+TEST_F(CallTimeoutTest, MovesCallWhoseRowsAreAnsweredSlowly) {
+  table_ = TableBuilder(config_.layer_count, /*block_size=*/32);
+  ExpertHostOptions slow;  // Rows are answered from about 1 s to 8 s.
+  slow.faults.load_bandwidth = 4 * store_.GetExpertByteSize();
+  table_.AddReplicaToAllLayers(AddHost(slow), 1);
+  table_.AddReplicaToAllLayers(AddHost(), 0);
+  StartClient();
+  RunBatch(0, 4000);
+
+  EXPECT_GT(CountExecutedCalls(1), 0);
+}
+
 TEST_F(CallTimeoutTest, CallsHostAgainOnceItsLoadFinishes) {
   ExpertHostOptions slow;  // A block of four experts takes 4 s.
   slow.faults.load_bandwidth = store_.GetExpertByteSize();
@@ -349,6 +363,42 @@ TEST_F(CallTimeoutTest, OnlyHostKeepsItsCallsAndIsNamedAtDeadline) {
               HasError(absl::StatusCode::kUnavailable,
                        hosts_[0]->address() + " did not load layer 3"));
   EXPECT_EQ(GetClientReport().call_messages_total(), 1);
+}
+
+// As after an MTU mismatch, a call blocks its connection, and new ones work.
+TEST_F(ClusterExpertClientTest, ReopenedConnectionsDoNotHideIsolation) {
+  std::set<std::shared_ptr<Connection>> blocked_connections;
+  const auto handle_frame = [&](Connection& connection, const Frame& frame) {
+    if (frame.type == MessageType::kExpertCall)
+      blocked_connections.insert(connection.shared_from_this());
+    if (!blocked_connections.contains(connection.shared_from_this())) {
+      connection.Send(
+          MessageType::kExpertControl,
+          {SerializeRecord(ExpertControl{ExpertControl::Kind::kPong})});
+    }
+    return absl::OkStatus();
+  };
+  const auto server =
+      RpcServer::Listen(runtime_->event_loop(), runtime_->options().listen,
+                        runtime_->GetExpertConnectionOptions(),
+                        {.on_frame = handle_frame})
+          .value();
+  table_.AddReplicaToAllLayers(
+      table_.AddMember(wire::ROLE_EXPERT_HOST,
+                       runtime_->GetAdvertisedAddress(server->GetPort())),
+      1);
+  options_.suspect_timeout = 200ms;
+  options_.deadline = 1h;
+  StartClient();
+  const auto batch = StartBatch(0, 1);
+
+  WaitUntil([&] { return blocked_connections.size() == 3; });
+  EXPECT_FALSE(client_->HasResponsiveHost());
+
+  table_.AddReplicaToAllLayers(AddHost(), 1);
+  client_->UpdateTable(table_.table());
+  EXPECT_OK(WaitForBatch(batch));
+  WaitUntil([&] { return client_->HasResponsiveHost(); });
 }
 
 class SlowLoadTest : public ClusterExpertClientTest {
