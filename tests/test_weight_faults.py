@@ -4,7 +4,6 @@ import subprocess
 import time
 from pathlib import Path
 
-from harness.known_issues import mark_known_issue
 from harness.load import NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes, kill_processes
 from harness.program import BINARY, run_moeserve, wait_until
 from test_expert_host_faults import corrupt_first_layer
@@ -41,7 +40,6 @@ def test_hung_loads_move_to_another_host(start_cluster):
             kill_processes([healthy_host.pid, process["pid"]])
 
 
-@mark_known_issue("a controller takes the heartbeats that queued during its pause for new calls")
 def test_controller_that_wakes_loads_no_idle_block(start_cluster):
     cluster = start_cluster(expert_host_flag="--idle-timeout=3")
 
