@@ -4,16 +4,11 @@ import os
 
 import pytest
 
-from harness.backups import run_backed_up_ledger
+from harness.backups import DATA_DIRECTORY, run_backed_up_ledger, wait_for_segment
 from harness.namespaces import can_create_hosts
 from harness.program import wait_until
 
 pytestmark = pytest.mark.skipif(not can_create_hosts(), reason="needs root and namespaces")
-
-
-def wait_for_segment(repository, segment):
-    wait_until(lambda: any(repository.glob(f"archive/*/*/*/{segment}-*")),
-               f"{segment} in {repository.name}")
 
 
 def test_second_repository_restores_what_followed_the_failure_of_the_first():
@@ -64,3 +59,17 @@ def test_asynchronous_archiving_discards_wal_while_the_repository_hangs():
         wait_until(lambda: segment <= ledger.run_sql(
             primary, "SELECT last_archived_wal FROM pg_stat_archiver"),
             f"the removal of {segment} from the queue")
+
+
+def test_a_history_file_does_not_lift_the_limit_on_retained_wal():
+    with run_backed_up_ledger(2, ['archive-push-queue-max = "128MiB"']) as ledger:
+        failed_repository, healthy_repository = ledger.repositories
+        failed_repository.chmod(0o000)
+        ledger.switch_over()
+        for _ in range(3):
+            wait_for_segment(healthy_repository, ledger.write_wal_segments(4))
+
+        for host in ledger.hosts:
+            wait_until(lambda: host.run("ls", f"{DATA_DIRECTORY}/pg_wal/archive_status")
+                       .stdout.count(".ready") <= 8, f"the limit on {host.name}")
+        assert any(healthy_repository.glob("archive/*/*/00000002.history"))

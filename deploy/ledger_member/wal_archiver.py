@@ -92,18 +92,21 @@ def push_file(config: MemberConfig, path: Path, command: list[str]) -> bool:
     if path.suffix == ".history":  # This member was promoted.
         queue_earlier_timelines(path.parent, read_latest_history(path.parent))
     options = read_backup_options(config)
-    # pgBackRest checks this only when it starts, which a hung asynchronous process prevents.
-    if (re.fullmatch(SEGMENT_PATTERN, path.name) and get_max_queue_bytes(options)
-            < WAL_SEGMENT_BYTES * len(list_ready_files(path.parent))):
-        logging.error("discarded %s, because the queue exceeds %s", path.name, QUEUE_OPTION)
-        return True
     keys = list_repository_keys(options)
-    if len(keys) == 1:
-        return run_push(config, path, command)
-    return push_to_repositories(
-        lambda key, path: run_push(
-            config, path, build_repository_command("archive-push", str(path)),
-            build_repository_environment(options, key)), keys, path)
+
+    def push(key: int, path: Path) -> bool:
+        if len(keys) == 1:
+            return run_push(config, path, command)
+        return run_push(config, path, build_repository_command("archive-push", str(path)),
+                        build_repository_environment(options, key))
+
+    # pgBackRest checks this only when it starts, which a hung asynchronous process prevents.
+    if WAL_SEGMENT_BYTES * len(list_ready_files(path.parent)) <= get_max_queue_bytes(options):
+        return push(keys[0], path) if len(keys) == 1 else push_to_repositories(push, keys, path)
+    # PostgreSQL offers a history file first, so no repository has received it ahead.
+    if not (path.suffix == ".history" and push_to_repositories(push, keys, path)):
+        logging.error("discarded %s, because the queue exceeds %s", path.name, QUEUE_OPTION)
+    return True
 
 
 def archive_file(config: MemberConfig, command: list[str]) -> bool:

@@ -11,7 +11,7 @@ from harness.deployment import SMALL_NODE_FLAGS, get_gateway_unit, run_deploymen
 from harness.files import create_temporary_directory
 from harness.load import SHORT_BODY
 from harness.program import wait_until
-from harness.replicated_ledger import wait_for_redundancy
+from harness.replicated_ledger import fetch_ledger_status, wait_for_redundancy
 
 LEDGER_HOSTS = ["ledger-1", "ledger-2", "ledger-3"]
 HOST_ROLES = dict.fromkeys(LEDGER_HOSTS, ["ledger"]) | {
@@ -28,6 +28,11 @@ PGBACKREST = [*AS_POSTGRES, "pgbackrest", "--config=/etc/moeserve/pgbackrest.con
               "--stanza=moeserve"]
 MEMBER = ["/usr/bin/python3", "/etc/moeserve/ledger_member/main.py"]
 CONTROLLER_METRICS_PORT = 9400
+
+
+def wait_for_segment(repository, segment):
+    wait_until(lambda: any(repository.glob(f"archive/*/*/*/{segment}-*")),
+               f"{segment} in {repository.name}")
 
 
 class BackedUpLedger:
@@ -113,9 +118,13 @@ class BackedUpLedger:
         self.run_sql(self.wait_for_primary(), "SELECT pg_logical_emit_message(true, '', '')")
         return target_time
 
-    def switch_over(self):
+    def find_standby(self):
         primary = self.wait_for_primary()
-        candidate = next(host for host in self.hosts if host is not primary)
+        return next(host for host in self.hosts if host is not primary)
+
+    def switch_over(self, candidate=None):
+        candidate = candidate or self.find_standby()
+        primary = self.wait_for_primary()
         primary.run("patronictl", "-c", f"{STATE_DIRECTORY}/patroni.yml", "switchover", "--force",
                     f"--leader={primary.name}", f"--candidate={candidate.name}")
         wait_until(lambda: self.wait_for_primary() is not primary, "the switchover")
@@ -132,6 +141,25 @@ class BackedUpLedger:
         self.crash_member(primary)
         primary.start_unit(LEDGER_UNIT)
         self.wait_for_primary()
+
+    def replace_standby(self):
+        """Returns its host once it has cloned the primary."""
+        standby = self.find_standby()
+        standby.stop_unit(LEDGER_UNIT)
+        standby.run("rm", "-r", DATA_DIRECTORY)
+        standby.start_unit(LEDGER_UNIT)
+        self.wait_for_primary()
+        return standby
+
+    def fail_over(self, run_after_cut=lambda primary: None):
+        """Cuts the primary off from everything but the repositories until it has a successor."""
+        primary, standby = self.wait_for_primary(), self.find_standby()
+        with primary.cut_link():
+            result = run_after_cut(primary)
+            wait_until(lambda: fetch_ledger_status(f"http://{standby.address}:2377")["primary"]
+                       not in ("", primary.name), "a successor")
+        self.wait_for_primary()
+        return result
 
     def stop_for_restore(self):
         """The standbys stop first, so that none is promoted."""
