@@ -36,6 +36,25 @@ def test_successors_archive_what_a_primary_has_left():
         assert ledger.fetch_bills() == bills
 
 
+def test_a_cloned_successor_archives_the_backlog_from_before_its_clone():
+    with run_backed_up_ledger() as ledger:
+        [repository] = ledger.repositories
+        repository.chmod(0o000)
+        bills = ledger.complete_requests(2)
+        ledger.write_wal_segments(2)
+        ledger.switch_over()  # The backlog then has a history file too.
+        ledger.write_wal_segments(1)
+        ledger.switch_over(ledger.replace_standby())
+        bills |= ledger.complete_requests(2)
+        target_time = ledger.mark_time()  # No later base backup can hide a gap.
+        repository.chmod(0o777)
+
+        ledger.restore(f"--time={target_time}")
+
+        assert ledger.fetch_bills() == bills
+        assert any(repository.glob("archive/*/*/00000002.history"))
+
+
 def test_accepted_loss_takes_an_unused_timeline():
     with run_backed_up_ledger() as ledger:
         bills = ledger.complete_requests(2)

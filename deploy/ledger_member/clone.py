@@ -14,6 +14,7 @@ from epoch import set_aside_superseded_data
 from member_config import Member, MemberConfig, format_slot_name, sync_directory
 from observer import NEW_LEDGER_FILE
 from sql_session import SqlSession
+from unarchived_wal import copy_unarchived_wal
 
 RETRY_DELAY_SECONDS = 1
 
@@ -67,6 +68,8 @@ def clone_primary(config: MemberConfig, connection_string: str) -> bool:
         f"--dbname={connection_string} target_session_attrs=primary"])
     if result.returncode == 0:
         (new_directory / NEW_LEDGER_FILE).unlink(missing_ok=True)
+        if config.backup_config_file and (primary := find_primary_member(config)):
+            copy_unarchived_wal(SqlSession(config, primary), new_directory / "pg_wal")
         install_new_directory(config)
     else:
         time.sleep(RETRY_DELAY_SECONDS)
