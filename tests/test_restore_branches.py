@@ -1,10 +1,11 @@
 """Each time can be restored, also after restores have forked the archived WAL."""
 
+import datetime
 import time
 
 import pytest
 
-from harness.backups import DATA_DIRECTORY, run_backed_up_ledger
+from harness.backups import DATA_DIRECTORY, run_backed_up_ledger, wait_for_segment
 from harness.deployment import try_get_json
 from harness.load import SHORT_BODY
 from harness.namespaces import can_create_hosts
@@ -62,6 +63,25 @@ def test_a_second_restore_keeps_the_restrictions_of_tenants_that_the_first_disca
         ledger.restore(f"--time={second_time}")
 
         assert [client.complete(SHORT_BODY).status for client in clients] == [200, 401, 403, 401]
+
+
+def test_a_time_during_a_failover_is_restored():
+    with run_backed_up_ledger() as ledger:
+        ledger.archive_wal()  # Restarts archive_timeout.
+        bills = ledger.complete_requests(2)
+        segment = ledger.run_sql(ledger.wait_for_primary(),
+                                 "SELECT pg_walfile_name(pg_current_wal_lsn())")
+
+        def mark_time_without_primary(primary):
+            wait_for_segment(ledger.repositories[0], segment)  # When it demotes itself.
+            return datetime.datetime.now(datetime.UTC).isoformat()
+
+        target_time = ledger.fail_over(mark_time_without_primary)
+        ledger.complete_requests(2)
+
+        ledger.restore(f"--time={target_time}")
+
+        assert ledger.fetch_bills() == bills
 
 
 def test_a_final_period_keeps_its_usage():

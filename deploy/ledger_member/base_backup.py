@@ -18,13 +18,13 @@ from observer import Observer, find_primary, list_reports
 from patroni_config import BACKUP_PROGRAM, build_backup_command
 from sql_session import SqlSession
 from wal_archiver import CONFLICT_KEY, fetch_first_unarchived_name
-from wal_history import History, format_history_file_name, get_segment_number, get_timeline
+from wal_history import (FAILOVER_REASON, History, format_history_file_name, get_segment_number,
+                         get_timeline)
 
 POLL_INTERVAL_SECONDS = 2
 CHECK_INTERVAL_SECONDS = 30
 DAY_SECONDS = 86400
 SEGMENTS_PER_DIRECTORY = 256
-FAILOVER_REASON = "no recovery target specified"  # In a history file.
 
 
 def select_backup_type(backups: Sequence[Backup], history: History, has_gap: bool,

@@ -6,7 +6,6 @@ was in use then, which need not be an ancestor of the newest.
 
 import dataclasses
 import datetime
-import logging
 import os
 import re
 import subprocess
@@ -23,10 +22,14 @@ from wal_history import History, format_history_file_name, get_segment_number, g
 class Branch:
     history: History
     last_segment: str
+    ends_before_target: bool = False  # The ledger then had no primary, so all of it is replayed.
 
     @property
     def end_lsn(self) -> int:
         return (get_segment_number(self.last_segment) + 1) * WAL_SEGMENT_BYTES
+
+    def list_timelines(self) -> list[int]:
+        return [*self.history.get_switch_points(), self.history.timeline]
 
     def get_timeline_end(self, timeline: int) -> int:
         """Returns the LSN up to which this branch follows `timeline`, or -1."""
@@ -64,30 +67,23 @@ class Archive:
         """Returns one for each timeline that has a segment, the newest first."""
         return [Branch(self._fetch_history(timeline), segment)
                 for timeline in range(self.highest_timeline, min_timeline - 1, -1)
-                if (segment := next(self._list_segments(timeline, reverse=True), None))]
+                if (segment := next(self.list_segments(timeline, reverse=True), None))]
 
-    def find_first_commit_time(self, history: History,
-                               data_directory: Path) -> datetime.datetime | None:
-        """Reads the timeline's own WAL. pgBackRest needs a restored `data_directory` for that."""
-        start_lsn = history.get_start_lsn()
-        for segment in self._list_segments(history.timeline):
-            path = data_directory.parent / segment
-            try:
-                read_output(self._config, *list_get_arguments(data_directory), segment, str(path))
-            except OSError as error:  # A replay that needs this segment fails too.
-                logging.warning("%s", error)
-                continue
-            is_first = get_segment_number(segment) == start_lsn // WAL_SEGMENT_BYTES
-            records = subprocess.run(
-                [self._config.postgres_directory / "pg_waldump", "--rmgr=Transaction", str(path),
-                 *[f"--start={start_lsn >> 32:X}/{start_lsn & 0xFFFFFFFF:X}"] * is_first],
-                capture_output=True, text=True, env=os.environ | {"TZ": "UTC"}).stdout
-            path.unlink()
-            if match := re.search(r"desc: (?:COMMIT|ABORT) (\S+ \S+) UTC", records):
-                return datetime.datetime.fromisoformat(match[1] + "Z")
-        return None
+    def read_commit_times(self, segment: str, start_lsn: int,
+                          data_directory: Path) -> list[datetime.datetime]:
+        """Omits those before `start_lsn`. Aborts count, since a recovery can end at them too."""
+        path = data_directory.parent / segment
+        read_output(self._config, *list_get_arguments(data_directory), segment, str(path))
+        is_first = get_segment_number(segment) == start_lsn // WAL_SEGMENT_BYTES
+        records = subprocess.run(
+            [self._config.postgres_directory / "pg_waldump", "--rmgr=Transaction", str(path),
+             *[f"--start={start_lsn >> 32:X}/{start_lsn & 0xFFFFFFFF:X}"] * is_first],
+            capture_output=True, text=True, env=os.environ | {"TZ": "UTC"}).stdout
+        path.unlink()
+        return [datetime.datetime.fromisoformat(time + "Z")
+                for time in re.findall(r"desc: (?:COMMIT|ABORT) (\S+ \S+) UTC", records)]
 
-    def _list_segments(self, timeline: int, reverse: bool = False) -> Iterator[str]:
+    def list_segments(self, timeline: int, reverse: bool = False) -> Iterator[str]:
         for directory in sorted({name for _, names in self._listings for name in names
                                  if re.fullmatch(f"{timeline:08X}[0-9A-F]{{8}}", name)},
                                 reverse=reverse):

@@ -7,6 +7,7 @@ from pathlib import Path
 from timeline_history import WAL_SEGMENT_BYTES, parse_lsn
 
 SEGMENT_PATTERN = "[0-9A-F]{24}"
+FAILOVER_REASON = "no recovery target specified"  # In a history file. Also of an accepted loss.
 
 
 def get_timeline(file_name: str) -> int:

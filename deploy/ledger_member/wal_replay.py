@@ -17,9 +17,10 @@ from typing import Any
 import psycopg2  # type: ignore[import]
 
 from backup_repository import Backup
+from branch_selection import BranchSelector
 from member_config import MemberConfig
 from patroni_config import build_backup_command
-from restore_plan import Archive, Branch, list_get_arguments, select_branch
+from restore_plan import Archive, Branch, list_get_arguments
 from wal_history import format_history_file_name, read_latest_history
 
 MAX_RECORD_BYTES = 1 << 20  # The last record of the archive may end in an unarchived segment.
@@ -67,11 +68,8 @@ def prepare_replay(config: MemberConfig, archive: Archive, target_time: datetime
         raise RestoreError(f"no repository has the WAL of the backup {backup.label}")
     branch = branches[0]
     if target_time:
-        branch = select_branch(branches, next(
-            (history.timeline for history in (branch.history for branch in branches)
-             if history.timeline > backup.timeline
-             and (start_time := archive.find_first_commit_time(history, directory))
-             and start_time <= target_time), backup.timeline))
+        branch = BranchSelector(archive, branches, target_time,
+                                directory).select_target_branch(backup.timeline)
     if not backup.is_part_of(branch.history):
         backup = restore_files(
             config, [other for other in backups if other.is_part_of(branch.history)], directory)
@@ -136,6 +134,8 @@ def replay_wal(config: MemberConfig, branch: Branch, target_time: datetime.datet
                directory: Path) -> Iterator[Replay]:
     """Replays up to `target_time`, or without one to the end of `branch`, and then yields while
     the server runs."""
+    if branch.ends_before_target:
+        target_time = None
     with contextlib.ExitStack() as stack:
         server = stack.enter_context(subprocess.Popen(
             build_server_command(config, branch, target_time, directory), stderr=subprocess.PIPE,

@@ -1,0 +1,79 @@
+"""Finds the branch of the archive that holds the ledger's state at a time."""
+
+import dataclasses
+import datetime
+import logging
+from collections.abc import Iterator
+from pathlib import Path
+
+from restore_plan import Archive, Branch, select_branch
+from timeline_history import WAL_SEGMENT_BYTES
+from wal_history import FAILOVER_REASON, get_segment_number
+
+
+class BranchSelector:
+    """pgBackRest needs a restored `data_directory` to read WAL."""
+
+    def __init__(self, archive: Archive, branches: list[Branch], target_time: datetime.datetime,
+                 data_directory: Path) -> None:
+        self._archive, self._branches = archive, branches
+        self._target_time, self._data_directory = target_time, data_directory
+
+    def select_target_branch(self, backup_timeline: int) -> Branch:
+        """A timeline that lasted for less than a segment is only in those of its descendants."""
+        timelines = {timeline for branch in self._branches for timeline in branch.list_timelines()
+                     if timeline > backup_timeline}
+        live_timeline = next(filter(self._began_before_target, sorted(timelines, reverse=True)),
+                             backup_timeline)
+        branch = select_branch(self._branches, live_timeline)
+        # A primary that was cut off has archived WAL that its successor lacks. An accepted loss
+        # looks the same, and there that WAL has confirmed commits, so the restore includes it.
+        ends_before_target = (
+            branch.history.timeline == live_timeline and not self._may_have_later_commit(branch)
+            and any(self._took_over_after_target(successor, live_timeline)
+                    for successor in self._branches))
+        return dataclasses.replace(branch, ends_before_target=ends_before_target)
+
+    def _began_before_target(self, timeline: int) -> bool:
+        branch = select_branch(self._branches, timeline)
+        start_lsn = max((lsn for ancestor, lsn in branch.history.get_switch_points().items()
+                         if ancestor < timeline), default=0)
+        for segment in self._list_segments(branch, start_lsn):
+            if times := self._read_commit_times(segment, start_lsn):
+                return times[0] <= self._target_time
+        return False
+
+    def _took_over_after_target(self, successor: Branch, timeline: int) -> bool:
+        """Returns whether continuous WAL shows that it committed nothing from its failover from
+        `timeline` until the target."""
+        switch_lsn = successor.get_timeline_end(timeline)
+        if (timeline, switch_lsn, FAILOVER_REASON) not in successor.history.list_entries():
+            return False
+        for number in range(switch_lsn // WAL_SEGMENT_BYTES,
+                            get_segment_number(successor.last_segment) + 1):
+            times = self._read_commit_times(successor.history.format_segment(number), switch_lsn)
+            if times != []:
+                return times is not None and times[0] > self._target_time
+        return False
+
+    def _may_have_later_commit(self, branch: Branch) -> bool:
+        for segment in self._archive.list_segments(branch.history.timeline, reverse=True):
+            times = self._read_commit_times(segment, branch.history.get_start_lsn())
+            if times != []:
+                return times is None or max(times) > self._target_time
+        return False
+
+    def _list_segments(self, branch: Branch, start_lsn: int) -> Iterator[str]:
+        for timeline in branch.list_timelines():
+            if branch.get_timeline_end(timeline) > start_lsn:
+                yield from (segment for segment in self._archive.list_segments(timeline)
+                            if branch.history.contains_segment(segment)
+                            and get_segment_number(segment) >= start_lsn // WAL_SEGMENT_BYTES)
+
+    def _read_commit_times(self, segment: str, start_lsn: int) -> list[datetime.datetime] | None:
+        """Returns None if `segment` is unreadable. A replay that needs it then fails too."""
+        try:
+            return self._archive.read_commit_times(segment, start_lsn, self._data_directory)
+        except OSError as error:
+            logging.warning("%s", error)
+            return None

@@ -1,0 +1,75 @@
+"""Which branch of the archive a restore follows, and whether it replays all of it."""
+
+import pytest
+
+from branch_selection import BranchSelector
+from restore_plan import Branch
+from wal_history import FAILOVER_REASON, History, get_timeline
+
+RESTORE_REASON = "before 2027-01-31 09:00:00+00"
+
+
+class FakeArchive:
+    """Integers stand for times. An LSN has its segment's number above bit 24."""
+
+    def __init__(self):
+        self.branches = []
+        self.commits = {}  # The time by the LSN, by the segment. None if that is unreadable.
+
+    def add_timeline(self, timeline, entries, commits):
+        history = History(timeline, "".join(f"{ancestor}\t0/{lsn:X}\t{reason}\n"
+                                            for ancestor, lsn, reason in entries))
+        for lsn, time in commits.items():
+            self.commits.setdefault(history.format_segment(lsn >> 24), {})[lsn] = time
+        self.branches.insert(0, Branch(history, history.format_segment(max(commits) >> 24)))
+
+    def list_segments(self, timeline, reverse=False):
+        return sorted((segment for segment in self.commits if get_timeline(segment) == timeline),
+                      reverse=reverse)
+
+    def read_commit_times(self, segment, start_lsn, data_directory):
+        if self.commits.get(segment) is None:
+            raise OSError(f"{segment} is unreadable")
+        return [time for lsn, time in self.commits[segment].items() if lsn >= start_lsn]
+
+    def select_branch(self, target_time):
+        branch = BranchSelector(self, self.branches, target_time, None).select_target_branch(1)
+        return branch.history.timeline, branch.ends_before_target
+
+
+def create_forked_archive(reason):
+    archive = FakeArchive()
+    archive.add_timeline(1, [], {0x5000100: 10, 0x5000300: 20})
+    archive.add_timeline(2, [(1, 0x5000200, reason)], {0x5000100: 10, 0x5000200: 40, 0x6000100: 50})
+    return archive
+
+
+@pytest.mark.parametrize("target_time, expected", [
+    (15, (1, False)), (20, (1, True)), (39, (1, True)), (40, (2, False)), (60, (2, False))])
+def test_only_a_time_without_a_primary_replays_a_whole_branch(target_time, expected):
+    assert create_forked_archive(FAILOVER_REASON).select_branch(target_time) == expected
+
+
+def test_a_restore_does_not_prove_the_end_of_its_parent():
+    assert create_forked_archive(RESTORE_REASON).select_branch(30) == (1, False)
+
+
+@pytest.mark.parametrize("timeline", [1, 2])
+def test_unreadable_wal_does_not_prove_a_time_without_a_primary(timeline):
+    archive = create_forked_archive(FAILOVER_REASON)
+    archive.commits[History(timeline).format_segment(5)] = None
+
+    assert archive.select_branch(30) == (1, False)
+
+
+@pytest.mark.parametrize("has_abandoned_segment", [False, True])
+def test_a_timeline_without_a_segment_is_found_in_its_longest_descendant(has_abandoned_segment):
+    archive = FakeArchive()
+    archive.add_timeline(1, [], {0x4000100: 5} | ({0x5000100: 10} if has_abandoned_segment else {}))
+    failover = (1, 0x5000200, FAILOVER_REASON)
+    commits = {0x5000100: 10, 0x5000200: 20}
+    archive.add_timeline(3, [failover, (2, 0x5000400, FAILOVER_REASON)],
+                         commits | {0x5000300: 30, 0x5000400: 40})
+    archive.add_timeline(4, [failover, (2, 0x5000300, RESTORE_REASON)], commits | {0x5000300: 50})
+
+    assert archive.select_branch(35) == (3, False)
