@@ -1,5 +1,5 @@
 """Compares a ledger with a model over a seeded sequence of faults, backups and restores.
-MOESERVE_BACKUP_SEED selects another sequence."""
+MOESERVE_BACKUP_SEED selects another sequence, and MOESERVE_FAILOVER_ROUNDS a longer one."""
 
 import os
 import random
@@ -69,4 +69,27 @@ def test_restores_match_the_model():
                 model.send_load()
                 operation()
             model.send_load()
+            model.restore()
+
+
+def test_restores_match_the_model_after_failovers_while_the_repository_is_down():
+    generator = random.Random(int(os.environ.get("MOESERVE_BACKUP_SEED", 1)))
+    with run_backed_up_ledger() as ledger:
+        model = Model(ledger, generator)
+        [repository] = ledger.repositories
+
+        def promote_clone():
+            ledger.switch_over(ledger.replace_standby())
+
+        operations = [model.rotate_key, ledger.take_backup, ledger.fail_over, promote_clone]
+        for _ in range(int(os.environ.get("MOESERVE_FAILOVER_ROUNDS", 1))):
+            for operation in generator.sample(operations, len(operations)):
+                is_down = operation != ledger.take_backup and generator.random() < 0.75
+                print(operation.__name__, "without a repository" * is_down)
+                repository.chmod(0o000 if is_down else 0o777)
+                model.send_load()
+                ledger.write_wal_segments(generator.randint(1, 2))
+                operation()
+            model.send_load()
+            repository.chmod(0o777)
             model.restore()
