@@ -1,6 +1,7 @@
 """A repository that fails or hangs affects no other, and fills no disk."""
 
 import os
+import shutil
 
 import pytest
 
@@ -73,3 +74,28 @@ def test_a_history_file_does_not_lift_the_limit_on_retained_wal():
             wait_until(lambda: host.run("ls", f"{DATA_DIRECTORY}/pg_wal/archive_status")
                        .stdout.count(".ready") <= 8, f"the limit on {host.name}")
         assert any(healthy_repository.glob("archive/*/*/00000002.history"))
+
+
+def test_a_new_repository_replaces_a_failed_one_and_no_restore_ignores_it():
+    with run_backed_up_ledger(repository_count=2) as ledger:
+        stale_repository, new_repository = ledger.repositories
+        ledger.archive_wal()
+        stale_repository.chmod(0o000)
+        for path in new_repository.iterdir():
+            shutil.rmtree(path)
+        wait_until(lambda: any(new_repository.glob("backup/*/*F/backup.manifest")), "its backup")
+        bills = ledger.complete_requests(2)
+        wait_for_segment(new_repository, ledger.write_wal_segments(1))
+        ledger.stop_for_restore()
+        ledger.hosts[0].run("rm", "-r", f"{DATA_DIRECTORY}.before-restore")
+        stale_repository.chmod(0o777)
+        new_repository.chmod(0o000)
+
+        result = ledger.run_restore(check=False)
+
+        assert result.returncode == 1
+        assert "because repo2 cannot be read" in result.stderr.splitlines()[-1]
+        new_repository.chmod(0o777)
+        ledger.run_restore()
+        ledger.start_restored_ledger()
+        assert ledger.fetch_bills() == bills

@@ -125,8 +125,13 @@ def test_backups_skip_only_repositories_that_may_be_another_ledgers(states, expe
                                system_id={"own": 7, "foreign": 8}.get(state))
                     for key, state in enumerate(states)]
 
-    assert [repository.key for repository in select_writable_repositories(repositories, 7)] == \
-        expected
+    def select_keys(has_tenants):
+        return [repository.key for repository
+                in select_writable_repositories(repositories, 7, lambda: has_tenants)]
+
+    assert select_keys(has_tenants=False) == expected
+    assert select_keys(has_tenants=True) == [key for key, state in enumerate(states)
+                                             if state in ("own", "empty")]
 
 
 def test_command_that_hangs_times_out():

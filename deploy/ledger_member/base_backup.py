@@ -1,11 +1,12 @@
 """Checks that each repository can restore the present, and takes base backups; see
 docs/backup.md."""
 
+import contextlib
 import logging
 import os
 import subprocess
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from backup_options import (build_repository_command, build_repository_environment,
                             read_backup_options)
@@ -79,20 +80,30 @@ def fetch_history(primary: SqlSession) -> History:
     return History(get_timeline(segment), content or "")
 
 
-def select_writable_repositories(repositories: list[Repository],
-                                 system_id: int) -> list[Repository]:
+def has_any_tenant(primary: SqlSession) -> bool:
+    return bool(primary.execute("SELECT FROM pg_class WHERE oid = to_regclass('tenants')")
+                and primary.execute("SELECT FROM tenants LIMIT 1"))
+
+
+def select_writable_repositories(repositories: list[Repository], system_id: int,
+                                 has_tenants: Callable[[], bool]) -> list[Repository]:
     """The empty ledger of replaced hosts must not claim an empty repository before a restore. So
-    an empty one counts only if no other may belong to another ledger."""
+    without tenants, an empty one counts only if no other may belong to another ledger."""
     foreign_keys = [repository.key for repository in repositories
                     if repository.system_id not in (None, system_id)]
     for key in foreign_keys:
         logging.error("repo%d belongs to another ledger", key)
     own_repositories = [repository for repository in repositories
                         if repository.system_id == system_id]
-    if foreign_keys or (any(repository.error for repository in repositories)
-                        and not own_repositories):
+    candidates = [repository for repository in repositories
+                  if not repository.error and repository.key not in foreign_keys]
+    may_await_restore = foreign_keys or (any(repository.error for repository in repositories)
+                                         and not own_repositories)
+    if may_await_restore and candidates != own_repositories and not has_tenants():
+        logging.error("empty repositories get no backup, because the ledger has no tenant and "
+                      "another repository may hold the ledger to restore")
         return own_repositories
-    return [repository for repository in repositories if not repository.error]
+    return candidates
 
 
 def check_repositories(config: MemberConfig, primary: SqlSession,
@@ -104,7 +115,8 @@ def check_repositories(config: MemberConfig, primary: SqlSession,
     due_types, backup_times, has_any_gap = {}, [], False
     [(system_id,)] = primary.execute("SELECT system_identifier FROM pg_control_system()")
     repositories = fetch_repositories(config)
-    writable_repositories = select_writable_repositories(repositories, system_id % 2**64)
+    writable_repositories = select_writable_repositories(repositories, system_id % 2**64,
+                                                         lambda: has_any_tenant(primary))
     for repository in writable_repositories:
         usable = [backup for backup in repository.backups if backup.is_part_of(history)]
         backup_times.append(usable[-1].stop_time if usable else 0)
@@ -154,8 +166,9 @@ def run_backups(config: MemberConfig) -> None:
                                and is_first_standby == was_first_standby):
                 continue
             try:
-                due_types = check_repositories(
-                    config, SqlSession(config, members[primary.report.name]), gap_finder)
+                session = SqlSession(config, members[primary.report.name], dbname="moeserve")
+                with contextlib.closing(session):
+                    due_types = check_repositories(config, session, gap_finder)
             except OSError as error:
                 logging.error("the check of the backups failed: %s", error)
                 due_types = {}

@@ -39,8 +39,11 @@ def fetch_later_changes(config: MemberConfig, archive: Archive, periods_start_ti
         return changes
 
 
-def describe_unarchived_wal(config: MemberConfig, archive: Archive) -> str:
-    """Returns "" unless a renamed data directory shows that the ledger has outrun the archive."""
+def describe_later_wal(config: MemberConfig, archive: Archive) -> str:
+    """Returns "" unless an unreadable repository or a renamed data directory may have WAL beyond
+    the end of `archive`."""
+    if archive.unreadable_keys:
+        return f"repo{archive.unreadable_keys[0]} cannot be read, and may have later commits"
     for control_file in config.state_directory.glob("data?*/global/pg_control"):
         system_id = int.from_bytes(control_file.read_bytes()[:8], sys.byteorder)
         if system_id in archive.list_system_ids():
@@ -58,7 +61,7 @@ def restore_target(config: MemberConfig, archive: Archive, target_time: datetime
     while True:
         changes = (fetch_later_changes(config, archive, start_time, directory) if target_time
                    else LaterChanges())
-        changes.problem = changes.problem or describe_unarchived_wal(config, archive)
+        changes.problem = changes.problem or describe_later_wal(config, archive)
         require_key_choice(changes.problem, unverified_keys)
         backup, branch = prepare_replay(config, archive, target_time, directory)
         skip_used_timelines(config, directory / "pg_wal", archive.highest_timeline)

@@ -47,6 +47,7 @@ class Archive:
             if repository.has_timed_out:  # `archive-get` would hang too.
                 raise OSError(f"repo{repository.key} hangs; repair it, or remove it from "
                               f"{config.backup_config_file}")
+        self.unreadable_keys = [repository.key for repository in repositories if repository.error]
         self._listings = [(repository, repository.list_archive())
                           for repository in repositories if repository.archive_id]
         self.highest_timeline = max((get_timeline(name) for _, names in self._listings
