@@ -66,6 +66,23 @@ TEST(KvPagePoolTest, PrefaultsNextSlabUntilAllPagesAreFree) {
   EXPECT_EQ(pool->GetResidentBytes(), 0);
 }
 
+TEST(KvPagePoolTest, PrefaultsLastSlabOnlyUpToTheMemoryLimit) {
+  // A slab has 32 of these pages, and the second one only 8.
+  constexpr size_t kMemoryLimit = 5 * kHugePageSize;
+  const auto pool = *KvPagePool::Create(kHugePageSize / 8, kMemoryLimit);
+  std::vector<KvPage> pages(32);
+  for (KvPage& page : pages) page = pool->Allocate();
+  {
+    TaskPool task_pool(1, "test");
+    pool->PrefaultSlabs(task_pool);
+  }
+
+  unsigned char residency = 0;
+  ASSERT_EQ(mincore(pages[0].get() + kMemoryLimit, kOsPageSize, &residency), 0);
+  EXPECT_EQ(residency & 1, 0);
+  EXPECT_EQ(pool->GetResidentBytes(), kMemoryLimit);
+}
+
 TEST(KvCacheTest, SequenceTakesMemoryFromPrefixCache) {
   KvCache cache(CreatePool(), 4 * kPageCapacity * kPageSize);
   const int position_count = (kPageCapacity - 1) * kKvPagePositionCount;

@@ -56,6 +56,19 @@ void KvPagePool::Free(int page_index) {
   while (free_indices_.erase(end_index_ - 1) > 0) --end_index_;
 }
 
+size_t KvPagePool::GetSlabBytes(int slab_index) const {
+  const int page_count = page_capacity_ - slab_index * pages_per_slab_;
+  return std::min(slab_size_, RoundUp(page_count * page_size_, kHugePageSize));
+}
+
+size_t KvPagePool::GetResidentBytes() const {
+  size_t byte_count = 0;
+  for (size_t index = 0; index < slabs_.size(); ++index) {
+    if (slabs_[index].is_resident) byte_count += GetSlabBytes(index);
+  }
+  return byte_count;
+}
+
 void KvPagePool::PrefaultSlabs(Executor& executor) {
   const int min_free_count =
       std::min<int>(kPrefaultPageCount, kMaxReserveFraction * used_page_count_);
@@ -66,7 +79,7 @@ void KvPagePool::PrefaultSlabs(Executor& executor) {
     ++resident_slab_count_;
     ++prefault_job_count_;
     executor.Submit(
-        {static_cast<int>(slab_size_ / kHugePageSize),
+        {static_cast<int>(GetSlabBytes(index) / kHugePageSize),
          [this, index](int task_index) {
            memory_.Populate(index * slab_size_ + task_index * kHugePageSize,
                             kHugePageSize);

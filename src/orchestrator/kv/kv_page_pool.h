@@ -39,7 +39,7 @@ class KvPagePool {
   size_t page_size() const { return page_size_; }
   int page_capacity() const { return page_capacity_; }
   int used_page_count() const { return used_page_count_; }
-  size_t GetResidentBytes() const { return resident_slab_count_ * slab_size_; }
+  size_t GetResidentBytes() const;
 
  private:
   struct Slab {
@@ -50,6 +50,8 @@ class KvPagePool {
 
   KvPagePool(size_t page_size, size_t memory_limit);
   void Free(int page_index);
+  // Returns the bytes of the huge pages that hold a slab's KV pages.
+  size_t GetSlabBytes(int slab_index) const;
   int GetResidentFreePageCount() const {
     return resident_slab_count_ * pages_per_slab_ - used_page_count_;
   }
