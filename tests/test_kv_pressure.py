@@ -3,7 +3,6 @@
 import contextlib
 import re
 
-from harness.known_issues import mark_known_issue
 from harness.load import SHORT_BODY
 from harness.program import wait_until
 
@@ -16,7 +15,6 @@ def fetch_orchestrator_metric(cluster, name):
                            re.MULTILINE)[1])
 
 
-@mark_known_issue("a prompt that waits for KV memory blocks those behind it")
 def test_prompt_that_waits_for_memory_refuses_no_other_tenant(start_cluster):
     cluster = start_cluster(orchestrator_flag=["--kv-memory=16MiB", "--gap-limit=1000"],
                             expert_host_flag=SLOW_CALL_FLAGS)
@@ -30,7 +28,6 @@ def test_prompt_that_waits_for_memory_refuses_no_other_tenant(start_cluster):
             assert cluster.make_client(tenant=1).complete(SHORT_BODY).status == 200
 
 
-@mark_known_issue("a stream is preempted although its memory does not suffice")
 def test_no_stream_is_preempted_for_a_prompt_that_cannot_run(start_cluster):
     cluster = start_cluster(tenants=3, orchestrator_flag=["--kv-memory=13MiB", "--gap-limit=1000"],
                             expert_host_flag=SLOW_CALL_FLAGS)

@@ -24,6 +24,7 @@ struct TenantAccount {
   RowLoad decode_load;            // The next token of each stream.
   // One token of each admitted sequence, at the end of its KV reservation.
   RowLoad reserved_load;
+  bool is_waiting_for_memory = false;  // None of its requests can be admitted.
 };
 
 // Start-time fair queueing over tenants. Service is in seconds of CostModel,

@@ -5,6 +5,7 @@
 #include <iterator>
 #include <utility>
 
+#include "absl/container/flat_hash_set.h"
 #include "base/prefetch.h"
 #include "orchestrator/execution/expert_counts.h"
 
@@ -16,6 +17,9 @@ constexpr double kMaxInlineCost = 80e-6;
 // How long finished segments wait for the rest of their cohort. A split costs
 // batch size for the remaining layers.
 constexpr auto kStragglerTimeout = std::chrono::milliseconds(10);
+// A call that is pending for longer waits for more than a queue or one
+// retransmission, so the segments behind it will not run soon.
+constexpr auto kMinBlockingTime = std::chrono::milliseconds(300);
 
 }  // namespace
 
@@ -56,13 +60,28 @@ LayerPipeline::Activity LayerPipeline::GetActivity(Duration stall_time) const {
     activity.cohort_count +=
         layer.is_computing && !layer.ready_segments.empty();
   }
+  // Later segments of these sequences cannot start the paired layer.
+  absl::flat_hash_set<std::pair<const Sequence*, int>> blocked_layers;
   for (const auto& cohort : cohorts_) {
     if (!cohort->call_time || now - *cohort->call_time < stall_time) {
       ++activity.cohort_count;
       continue;
     }
     for (const auto& segment : cohort->step->segments()) {
-      if (segment) activity.load -= segment->GetLoad();
+      if (!segment) continue;
+      activity.load -= segment->GetLoad();
+      if (priority_ == Priority::kBackground &&
+          now - *cohort->call_time >= kMinBlockingTime) {
+        blocked_layers.emplace(segment->sequence.get(),
+                               cohort->step->layer() + 1);
+      }
+    }
+  }
+  if (blocked_layers.empty()) return activity;
+  for (int layer = 0; layer < layers_.size(); ++layer) {
+    for (const auto& segment : layers_[layer].ready_segments) {
+      if (segment && blocked_layers.contains({segment->sequence.get(), layer}))
+        activity.load -= segment->GetLoad();
     }
   }
   return activity;

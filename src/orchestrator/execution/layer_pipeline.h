@@ -30,7 +30,8 @@ struct PipelineStatistics {
 // layer merge. Use it only on the event loop.
 class LayerPipeline {
  public:
-  // The cohorts in flight, without those that a pending call has stalled.
+  // The cohorts in flight, without those that a pending call has stalled, and
+  // without the segments that wait behind these.
   struct Activity {
     int cohort_count = 0;
     RowLoad load;

@@ -66,6 +66,8 @@ struct Sequence {
 
   State state = State::kWaiting;
   bool is_released = false;  // No further handler runs.
+  // It was admitted while another request was waiting for KV memory.
+  bool is_backfill = false;
   // For each layer, the positions that are cached or whose prefill has started
   // that layer.
   std::vector<int> projected_counts;

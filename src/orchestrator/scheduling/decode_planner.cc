@@ -238,7 +238,10 @@ DecodePlanner::RowLimits DecodePlanner::UpdateRowLimits() {
           level = std::max(level, seconds / account.weight);
           return true;
         }
-        if (!is_flooding) prompt_load += account.prompt_load;
+        // Slower streams would hold the memory for longer.
+        const bool can_prefill =
+            !account.is_waiting_for_memory || account.admitted_prompt_count > 0;
+        if (!is_flooding && can_prefill) prompt_load += account.prompt_load;
         has_small_tenant |=
             !(account.decode_load + account.prompt_load).empty();
         return false;

@@ -140,7 +140,7 @@ void PrefillPlanner::UpdatePlan() {
     return sequence.state > Sequence::State::kPrefilling ||
            sequence.GetUnscheduledLoad().empty();
   });
-  queued_seconds_ = committed_seconds_ = 0;
+  queued_seconds_ = committed_seconds_ = runnable_seconds_ = 0;
   // An overload would favor long prompts if they could wait longer than this.
   const Duration max_wait_time =
       options_.first_token_limit - PredictPrefillTime(RowLoad::FromRange(0, 1));
@@ -158,6 +158,10 @@ void PrefillPlanner::UpdatePlan() {
     entry.launch_duration = FromSeconds(entry.service_seconds / service_rate_);
     queued_seconds_ += entry.service_seconds;
     if (!entry.can_expire) committed_seconds_ += entry.service_seconds;
+    if (!entry.sequence->is_waiting() ||
+        !entry.sequence->account->is_waiting_for_memory) {
+      runnable_seconds_ += entry.service_seconds;
+    }
   }
 }
 
@@ -231,7 +235,7 @@ bool PrefillPlanner::HasBacklog(RowLoad in_flight_load) const {
       cost_model_.HasLocalExperts() && !in_flight_load.empty()
           ? cost_model_.GetQueueSeconds(Priority::kBackground)
           : 0;
-  return wait_seconds + queued_seconds_ + GetServiceSeconds(in_flight_load) >
+  return wait_seconds + runnable_seconds_ + GetServiceSeconds(in_flight_load) >
          window_seconds_ / 2;
 }
 
@@ -240,7 +244,7 @@ bool PrefillPlanner::IsNearlyIdle(RowLoad in_flight_load) const {
   // Its stream would displace that of a request that can be on time.
   if (IsOverloaded() && decode_planner_.GetUtilization() > 0) return false;
   return in_flight_load.empty() ||
-         GetServiceSeconds(in_flight_load) + queued_seconds_ <
+         GetServiceSeconds(in_flight_load) + runnable_seconds_ <
              kMinPrefillFraction * kPrefillWindowSeconds;
 }
 

@@ -121,6 +121,7 @@ class PrefillPlanner {
   absl::flat_hash_map<uint64_t, std::weak_ptr<Sequence>> committed_groups_;
   double queued_seconds_ = 0;
   double committed_seconds_ = 0;  // The part that cannot expire.
+  double runnable_seconds_ = 0;   // The part that does not wait for memory.
   double window_seconds_ = 0;
   RowLoad cohort_load_;
   double service_rate_ = 1;

@@ -172,9 +172,12 @@ AdmissionPolicy Scheduler::MakeAdmissionPolicy() const {
           decoder_.config().context_length};
 }
 
-bool Scheduler::TryAdmitSequence(const std::shared_ptr<Sequence>& sequence,
-                                 TimePoint now) {
-  if (!reservations_.TryReserve(sequence)) return false;
+Reservations::Result Scheduler::TryAdmitSequence(
+    const std::shared_ptr<Sequence>& sequence, TimePoint now) {
+  const Reservations::Result result = reservations_.TryAdmit(sequence);
+  preemptor_ = result == Reservations::Result::kPending ? sequence : nullptr;
+  if (result != Reservations::Result::kReserved) return result;
+  sequence->is_backfill = !memory_waiters_.empty();
   const SequenceRequest& request = sequence->request;
   sequence->page_table.AdoptPrefix(FindPrefix(*sequence, now));
   sequence->projected_counts.assign(decoder_.config().layer_count,
@@ -189,7 +192,24 @@ bool Scheduler::TryAdmitSequence(const std::shared_ptr<Sequence>& sequence,
   statistics_.cached_token_count += sequence->cached_token_count;
   ++statistics_.admitted_request_count;
   request.on_admission(sequence->cached_token_count);
-  return true;
+  return result;
+}
+
+void Scheduler::MarkWaitingForMemory(
+    const std::shared_ptr<TenantAccount>& account) {
+  if (!std::exchange(account->is_waiting_for_memory, true))
+    memory_waiters_.push_back(account);
+}
+
+void Scheduler::ClearMemoryWaits() {
+  for (const auto& account : std::exchange(memory_waiters_, {}))
+    account->is_waiting_for_memory = false;
+  is_backfill_blocked_ = false;
+}
+
+std::shared_ptr<Sequence> Scheduler::GetPreemptor() const {
+  const std::shared_ptr<Sequence> sequence = preemptor_.lock();
+  return sequence && sequence->is_waiting() ? sequence : nullptr;
 }
 
 void Scheduler::StopSequence(Sequence& sequence) {
@@ -332,6 +352,11 @@ void Scheduler::LaunchDecodeCohorts(TimePoint now) {
 
 void Scheduler::LaunchPrefillCohorts(TimePoint now) {
   const PrefillPlanner& planner = prefill_planner_;
+  if (const auto preemptor = GetPreemptor()) {
+    ClearMemoryWaits();
+    TryAdmitSequence(preemptor, now);
+  }
+  if (planner.queued_seconds() == 0) ClearMemoryWaits();
   while (planner.queued_seconds() > 0) {
     const auto [cohort_count, active_load] = GetActivity(Priority::kBackground);
     const std::optional<Duration> max_slack =
@@ -356,17 +381,26 @@ SegmentList Scheduler::FormPrefillCohort(RowLoad active_load, TimePoint now,
     return load.row_count < planner.cohort_row_count() &&
            planner.GetServiceSeconds(load) < planner.cohort_seconds();
   };
-  // Later requests wait behind one that lacks memory, so long prompts get
-  // theirs.
-  is_waiting_for_memory_ = false;
+  ClearMemoryWaits();
   while (has_room()) {
     const AdmissionPolicy policy = MakeAdmissionPolicy();
     const std::shared_ptr<Sequence> sequence = planner.SelectSequence(
-        [&](const Sequence& waiting) { return CanAdmit(policy, waiting); },
+        [&](const Sequence& waiting) {
+          if (CanAdmit(policy, waiting)) return true;
+          if (CheckSequence(policy, waiting) == Verdict::kKvMemoryFull)
+            MarkWaitingForMemory(waiting.account);
+          return false;
+        },
         active_load + load, now, max_slack);
     if (!sequence) break;
-    if (sequence->is_waiting() && !TryAdmitSequence(sequence, now)) {
-      is_waiting_for_memory_ = true;
+    if (sequence->is_waiting() &&
+        TryAdmitSequence(sequence, now) != Reservations::Result::kReserved) {
+      MarkWaitingForMemory(sequence->account);
+      // Other tenants may use the free memory, but not starve a small tenant.
+      is_backfill_blocked_ |=
+          sequence->account->reserved_load.position_count <=
+              kMinShareFraction * kv_cache_.GetPositionCapacity() &&
+          reservations_.HasExcessBackfill();
       continue;
     }
     while (has_room() && !sequence->GetUnscheduledLoad().empty()) {
@@ -384,31 +418,39 @@ SegmentList Scheduler::FormPrefillCohort(RowLoad active_load, TimePoint now,
   return segments;
 }
 
+Verdict Scheduler::CheckSequence(const AdmissionPolicy& policy,
+                                 const Sequence& sequence) const {
+  return sequence.account->is_waiting_for_memory || is_backfill_blocked_ ||
+                 GetPreemptor()
+             ? Verdict::kKvMemoryFull
+             : policy.CheckTenant(*sequence.account);
+}
+
 bool Scheduler::CanAdmit(const AdmissionPolicy& policy,
                          const Sequence& sequence) const {
   const bool is_stalled =
       prefill_planner_.GetServiceSeconds(
           pipelines_.background.in_flight_load()) >
       kMaxStalledWindowCount * prefill_planner_.window_seconds();
-  return !is_waiting_for_memory_ &&
-         !(is_stalled && sequence.account->admitted_prompt_count > 0) &&
-         policy.CheckTenant(*sequence.account) <= (sequence.request.is_recovery
-                                                       ? Verdict::kDecodingFull
-                                                       : Verdict::kFeasible);
+  return !(is_stalled && sequence.account->admitted_prompt_count > 0) &&
+         CheckSequence(policy, sequence) <= (sequence.request.is_recovery
+                                                 ? Verdict::kDecodingFull
+                                                 : Verdict::kFeasible);
 }
 
 void Scheduler::RefuseExpiredSequences(TimePoint now) {
   if (prefill_planner_.queued_seconds() == 0) return;
   const AdmissionPolicy policy = MakeAdmissionPolicy();
-  for (const auto& sequence : prefill_planner_.ListExpiredSequences(
-           [&](const Sequence& waiting) { return CanAdmit(policy, waiting); },
-           GetActivity(Priority::kBackground).load, now)) {
+  const auto can_admit = [&](const Sequence& waiting) {
+    return CanAdmit(policy, waiting);
+  };
+  const RowLoad active_load = GetActivity(Priority::kBackground).load;
+  for (const auto& sequence :
+       prefill_planner_.ListExpiredSequences(can_admit, active_load, now)) {
+    if (sequence == GetPreemptor()) continue;
     ++statistics_.refused_request_count;
     if (!sequence->request.has_alternative) prefill_planner_.RecordRefusal();
-    FailSequence(*sequence,
-                 MakeRefusal(is_waiting_for_memory_
-                                 ? Verdict::kKvMemoryFull
-                                 : policy.CheckTenant(*sequence->account)));
+    FailSequence(*sequence, MakeRefusal(CheckSequence(policy, *sequence)));
   }
 }
 
@@ -442,7 +484,7 @@ void Scheduler::EnqueueDecode(const std::shared_ptr<Sequence>& sequence,
                               TimePoint now) {
   RemovePromptLoad(*sequence);
   sequence->state = State::kDecoding;
-  if (!reservations_.TryReserve(sequence)) return PreemptSequence(*sequence);
+  if (!reservations_.TryExtend(*sequence)) return PreemptSequence(*sequence);
   decode_planner_.AddSequence(sequence, now);
 }
 

@@ -84,11 +84,17 @@ class Scheduler {
   void ScheduleDeferredSequences();
   void AddPendingPrefix(const std::shared_ptr<Sequence>& sequence);
   AdmissionPolicy MakeAdmissionPolicy() const;
+  AdmissionPolicy::Verdict CheckSequence(const AdmissionPolicy& policy,
+                                         const Sequence& sequence) const;
   bool CanAdmit(const AdmissionPolicy& policy, const Sequence& sequence) const;
   bool HasCapacity(Duration slack) const;
   PrefixCache::Match FindPrefix(Sequence& sequence, TimePoint now);
-  bool TryAdmitSequence(const std::shared_ptr<Sequence>& sequence,
-                        TimePoint now);
+  Reservations::Result TryAdmitSequence(
+      const std::shared_ptr<Sequence>& sequence, TimePoint now);
+  void MarkWaitingForMemory(const std::shared_ptr<TenantAccount>& account);
+  void ClearMemoryWaits();
+  // Returns the waiting sequence for which others were preempted, or null.
+  std::shared_ptr<Sequence> GetPreemptor() const;
   void StopSequence(Sequence& sequence);
   void FailSequence(Sequence& sequence, const absl::Status& status);
   void PreemptSequence(Sequence& sequence);
@@ -118,7 +124,10 @@ class Scheduler {
                                   options_};
   PendingPrefixes pending_prefixes_{kv_cache_.prefix_cache()};
   std::vector<std::shared_ptr<Sequence>> deferred_sequences_;
-  bool is_waiting_for_memory_ = false;  // The next request to admit is.
+  // Those with `is_waiting_for_memory`, as of the last prefill cohort.
+  std::vector<std::shared_ptr<TenantAccount>> memory_waiters_;
+  bool is_backfill_blocked_ = false;  // No request may pass those tenants'.
+  std::weak_ptr<Sequence> preemptor_;
   TimePoint last_activity_time_;
   SchedulerStatistics statistics_;
   Timer launch_timer_;

@@ -381,6 +381,26 @@ TEST_F(SchedulerTest, NewTenantTakesKvMemoryFromOneThatHoldsAll) {
   EXPECT_GT(scheduler_->GetStatistics().preempted_sequence_count, 0);
 }
 
+TEST_F(SchedulerTest, SegmentsBehindAStalledCallBlockNoOtherTenant) {
+  OverrideNominalMacsPerSecond(1e8);  // The long prompt fills the window.
+  CreateScheduler(1);
+  OverrideNominalMacsPerSecond(0);
+  StartStream(MakeRequest(4000, 1));
+  const LocalExpertClient::Call unanswered_call = WaitForCall();
+  const TimePoint deadline = Clock::now() + std::chrono::seconds(60);
+
+  RunUntil([&] {
+    return streams_.front().sequence->GetUnscheduledLoad().empty() ||
+           Clock::now() > deadline;
+  });
+  request_.tenant = 1;
+  const Stream* other = StartStream(MakeRequest(20, 1));
+  RunUntil([&] { return !other->tokens.empty() || Clock::now() > deadline; });
+
+  EXPECT_EQ(other->tokens.size(), 1);
+  EXPECT_THAT(streams_.front().tokens, testing::IsEmpty());
+}
+
 TEST_F(SchedulerTest, ServesRequestThatCannotMeetItsLimitsWhenIdle) {
   gap_limit_ = first_token_limit_ = std::chrono::nanoseconds(1);
   CreateScheduler(1);

@@ -1,0 +1,17 @@
+# A waiting prompt locked out other tenants, preempted them in vain, or slowed its own array
+
+**Found by** the core tester and the stress tester, both models.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| While one long prompt waited for a cold or damaged block, all other requests got 503 | Its later segments, which must not overtake the first, counted as active and filled the prefill window | They do not count once the call has been pending for 300 ms |
+| While one replay waited for KV memory, all other tenants got 503, with 28% free | One flag made every request wait behind it | Only its tenant waits. Others pass it, until they hold 15% of the memory if the waiting tenant is small, so long prompts do not starve |
+| One stream was preempted 12,000 times for a prompt that never ran | Victims were preempted one by one, before it was known whether all of them suffice | Victims are chosen first. Nothing else is admitted until their memory has gone to that prompt, and running streams grow before any admission |
+| That stream had no token and no error for 20 s, with a stall timeout of 5 s | Each admission restarted the timeout | An admission restarts it only if the request has had a token since the last one |
+| An array of three long prompts failed on an idle cluster | Its preempted prompt counted as a prefill backlog, which paced the streams that held its memory, so the recovery timeout passed | Prompts that wait for memory are no backlog, and slow no stream |
+
+A preempted stream still fails after `--recovery-timeout` if no orchestrator has memory for it by then. That is the documented limit.
+
+**Tests.** `SchedulerTest.SegmentsBehindAStalledCallBlockNoOtherTenant`, `ReservationsTest`,
+`GenerationTest.AdmissionsWithoutTokensDoNotRestartTheStallTimeout` and `tests/test_kv_pressure.py`. In `liveness_test.cc`, the old code failed
+`EveryWaitEndsByItsDeadline` with 6 of 12 seeds, and `ArrayCompletesAndLeavesFreeMemoryToOthers` with 3.
