@@ -4,6 +4,16 @@
 
 namespace moeserve {
 
+bool IsSmallLoad(const CostModel& cost_model,
+                 const DecodePlanner& decode_planner, RowLoad load,
+                 double context_length) {
+  return cost_model.GetMarginalSeconds(Priority::kUrgent, load) <=
+             cost_model.GetMarginalSeconds(Priority::kUrgent,
+                                           {1, context_length}) &&
+         cost_model.GetBusySeconds(Priority::kUrgent, load) <=
+             2 * decode_planner.GetMinShareSeconds();
+}
+
 AdmissionPolicy::AdmissionPolicy(const CostModel& cost_model,
                                  const DecodePlanner& decode_planner,
                                  const FairQueue& fair_queue,
@@ -62,16 +72,10 @@ AdmissionPolicy::Verdict AdmissionPolicy::CheckTenant(
              : Verdict::kDecodingFull;
 }
 
-// Refusing would not help a load that takes little of a slow machine's time.
 bool AdmissionPolicy::CanDecode(RowLoad load) const {
-  const bool is_small =
-      cost_model_.GetMarginalSeconds(Priority::kUrgent, load) <=
-          cost_model_.GetMarginalSeconds(Priority::kUrgent,
-                                         {1, context_length_}) &&
-      cost_model_.GetBusySeconds(Priority::kUrgent, load) <=
-          2 * decode_planner_.GetMinShareSeconds();
   // The new stream is assumed to have the mean length.
-  return load.empty() || is_small ||
+  return load.empty() ||
+         IsSmallLoad(cost_model_, decode_planner_, load, context_length_) ||
          decode_planner_.IsFeasible(load * (1 + 1 / load.row_count));
 }
 

@@ -8,6 +8,12 @@
 
 namespace moeserve {
 
+// Returns whether streams of `load` take so little of the machine's time that
+// refusing another would not help them.
+bool IsSmallLoad(const CostModel& cost_model,
+                 const DecodePlanner& decode_planner, RowLoad load,
+                 double context_length);
+
 // Tests whether another stream fits the decode time and the KV memory. If not,
 // a tenant is still admitted if all would fit with no tenant using more than it
 // does, per unit of weight. It is a snapshot: create another after any change.

@@ -17,6 +17,8 @@ constexpr double kMaxInlineCost = 80e-6;
 // How long finished segments wait for the rest of their cohort. A split costs
 // batch size for the remaining layers.
 constexpr auto kStragglerTimeout = std::chrono::milliseconds(10);
+// Shorter load times include the sending and hedging of calls to warm hosts.
+constexpr auto kMinLoadWait = std::chrono::milliseconds(100);
 // A call that is pending for longer waits for more than a queue or one
 // retransmission, so the segments behind it will not run soon.
 constexpr auto kMinBlockingTime = std::chrono::milliseconds(300);
@@ -200,6 +202,7 @@ void LayerPipeline::CallExperts(const std::shared_ptr<Cohort>& cohort) {
                                     std::span<const int> row_indices) {
     const std::shared_ptr<Cohort> pending = weak_cohort.lock();
     if (!pending) return;
+    RecordLoadWait(pending->step->batch()->timing.load_time);
     pending->complete_row_count += row_indices.size();
     if (pending->complete_row_count == pending->is_row_complete.size()) {
       RecordCompleteCall(*pending);
@@ -214,6 +217,13 @@ void LayerPipeline::CallExperts(const std::shared_ptr<Cohort>& cohort) {
           FailCohort(pending, status);
       };
   expert_client_.CallExperts(batch, {on_rows_complete, on_failure});
+}
+
+void LayerPipeline::RecordLoadWait(Duration load_time) {
+  if (load_time < kMinLoadWait) return;
+  const TimePoint now = Clock::now();
+  load_wait_time_ +=
+      std::min(load_time, now - std::exchange(load_wait_end_time_, now));
 }
 
 void LayerPipeline::RecordCompleteCall(const Cohort& cohort) {

@@ -64,6 +64,8 @@ class LayerPipeline {
   Activity GetActivity(Duration stall_time) const;
 
   RowLoad in_flight_load() const { return in_flight_load_; }
+  // The total time in which some call had a long ExpertCallTiming::load_time.
+  Duration load_wait_time() const { return load_wait_time_; }
   const PipelineStatistics& statistics() const { return statistics_; }
 
  private:
@@ -89,6 +91,7 @@ class LayerPipeline {
   SegmentList TakeRunnableSegments(int layer);
   void FinishStep(const std::shared_ptr<Cohort>& cohort);
   void CallExperts(const std::shared_ptr<Cohort>& cohort);
+  void RecordLoadWait(Duration load_time);
   void RecordCompleteCall(const Cohort& cohort);
   void ForwardCompleteSegments(const std::shared_ptr<Cohort>& cohort);
   void FailCohort(const std::shared_ptr<Cohort>& cohort,
@@ -108,6 +111,8 @@ class LayerPipeline {
   int max_row_count_ = kMaxExpertBatchRowCount;
   int64_t launch_count_ = 0;
   RowLoad in_flight_load_;
+  Duration load_wait_time_{};
+  TimePoint load_wait_end_time_;
   PipelineStatistics statistics_;
   std::optional<PeriodicTimer> straggler_timer_;
 };

@@ -39,7 +39,8 @@ struct Segment {
   const double local_cost;   // Predicted seconds of tasks per layer.
 
   int64_t launch_index = 0;  // Equal for segments that were launched together.
-  TimePoint predicted_end_time;  // In prefill.
+  // In prefill, by a clock that stops while calls wait for block loads.
+  TimePoint predicted_end_time;
 
   // The rows of the most recent expert call, and the index of the first one.
   std::shared_ptr<const ExpertBatch> batch;

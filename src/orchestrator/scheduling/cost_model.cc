@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "model/kernels/instruction_set.h"
 
@@ -23,8 +24,12 @@ constexpr double kMaxSampleExcessSeconds = 0.02;
 // The fraction of prefill passes that prefill_error() covers. Few requests
 // start that late, so far fewer first tokens miss.
 constexpr double kErrorQuantile = 0.95;
-// The resolution of that quantile, which starts at ten steps.
+// The resolution of that quantile.
 constexpr auto kErrorStep = std::chrono::milliseconds(10);
+constexpr Duration kInitialError = 10 * kErrorStep;
+// Errors of a steady load come in bursts, so the quantile may stay this high
+// without a recent one.
+constexpr Duration kMaxSteadyError = 25 * kErrorStep;
 
 void AddLatency(double& mean_seconds, double gain, Duration latency) {
   mean_seconds += gain * std::clamp(ToSeconds(latency) - mean_seconds,
@@ -54,7 +59,7 @@ CostModel::CostModel(const ModelConfig& config, int thread_count)
     : layer_count_(config.layer_count),
       expert_count_(config.expert_count),
       thread_count_(thread_count),
-      prefill_error_(10 * kErrorStep) {
+      prefill_error_(kInitialError) {
   const double mac_seconds = 1 / GetNominalMacsPerSecond();
   const double byte_seconds = 1 / kNominalMemoryBytesPerSecond;
   const double query_size = config.head_count * config.head_size;
@@ -81,6 +86,7 @@ CostModel::CostModel(const ModelConfig& config, int thread_count)
 
 void CostModel::RecordLayer(Priority priority, const LayerSample& sample) {
   Phase& phase = phases_[priority];
+  phase.has_recent_sample = true;
   const ExpertCallTiming& call = sample.call;
   const auto [row_count, position_count] = sample.load;
   const double called_count = std::max(call.expert_count, 1);
@@ -122,10 +128,24 @@ void CostModel::RecordSampling(int row_count, Duration task_time) {
 }
 
 void CostModel::RecordPrefillError(Duration error) {
+  max_recent_error_ = std::max(max_recent_error_, error);
   const double step_count = kErrorQuantile - (error <= prefill_error_);
   prefill_error_ = std::max(
       Duration::zero(),
       prefill_error_ + FromSeconds(step_count * ToSeconds(kErrorStep)));
+}
+
+void CostModel::ExpireSamples() {
+  const Duration max_error =
+      std::max(kMaxSteadyError, std::exchange(max_recent_error_, {}));
+  prefill_error_ = std::min(prefill_error_, phases_.background.has_recent_sample
+                                                ? max_error
+                                                : kInitialError);
+  for (const Priority priority : kPriorities) {
+    Phase& phase = phases_[priority];
+    // The next samples then replace the means.
+    if (!std::exchange(phase.has_recent_sample, false)) phase.sample_count = 0;
+  }
 }
 
 double CostModel::GetTaskSeconds(Priority priority, RowLoad load) const {

@@ -33,6 +33,15 @@ class CostModel {
   // `error` is the time of a prefill pass minus its prediction at launch.
   void RecordPrefillError(Duration error);
 
+  // Call it periodically, so that a disturbance ends with time and not only
+  // with samples, which refusals make rare.
+  void ExpireSamples();
+
+  // Call it while there are too few streams to lengthen the round trips.
+  void RecordMinNetworkTime() {
+    min_network_seconds_ = phases_.urgent.network_seconds;
+  }
+
   // Returns the orchestrator's task time for `load` at one layer.
   double GetTaskSeconds(Priority priority, RowLoad load) const;
 
@@ -92,6 +101,7 @@ class CostModel {
     double network_seconds = 0;
     double queue_seconds = 0;
     int64_t sample_count = 0;
+    bool has_recent_sample = false;  // Since ExpireSamples().
   };
 
   double GetStepSeconds(const Phase& phase, RowLoad cohort) const;
@@ -106,6 +116,7 @@ class CostModel {
   double host_thread_ratio_ = 1;
   double local_call_fraction_ = 0;
   Duration prefill_error_;
+  Duration max_recent_error_{};  // Since ExpireSamples().
 };
 
 }  // namespace moeserve

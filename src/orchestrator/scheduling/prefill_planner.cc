@@ -243,6 +243,10 @@ bool PrefillPlanner::HasBacklog(RowLoad in_flight_load) const {
 bool PrefillPlanner::IsNearlyIdle(RowLoad in_flight_load) const {
   // Its stream would displace that of a request that can be on time.
   if (IsOverloaded() && decode_planner_.GetUtilization() > 0) return false;
+  return HasIdlePrefill(in_flight_load);
+}
+
+bool PrefillPlanner::HasIdlePrefill(RowLoad in_flight_load) const {
   return in_flight_load.empty() ||
          GetServiceSeconds(in_flight_load) + runnable_seconds_ <
              kMinPrefillFraction * kPrefillWindowSeconds;
@@ -372,6 +376,11 @@ void PrefillPlanner::RecordAdmission() {
 
 void PrefillPlanner::RecordRefusal() {
   refusal_debt_ = std::min(refusal_debt_, kMaxBurstRefusalCount) + 1;
+  has_recent_refusal_ = true;
+}
+
+void PrefillPlanner::ExpireRefusals() {
+  if (!std::exchange(has_recent_refusal_, false)) refusal_debt_ = 0;
 }
 
 std::vector<std::shared_ptr<Sequence>> PrefillPlanner::ListExpiredSequences(

@@ -38,6 +38,11 @@ class PrefillPlanner {
   // The ratio of these calls distinguishes a burst from an overload.
   void RecordAdmission();
   void RecordRefusal();
+  // Ends an overload if RecordRefusal() has not run since the previous call.
+  void ExpireRefusals();
+
+  // Returns whether a late request would delay no other prompt.
+  bool HasIdlePrefill(RowLoad in_flight_load) const;
 
   // Recomputes the limits below and the latest start times, and removes the
   // sequences that are stopped or fully launched.
@@ -127,6 +132,7 @@ class PrefillPlanner {
   double service_rate_ = 1;
   TimePoint paced_launch_time_;
   double refusal_debt_ = 0;  // Tokens taken from the bucket of refusals.
+  bool has_recent_refusal_ = false;
 };
 
 }  // namespace moeserve

@@ -21,6 +21,8 @@ constexpr double kMaxStalledWindowCount = 4;
 constexpr Duration kPrefixLifetime = std::chrono::minutes(5);
 // Unused memory is released within two of these.
 constexpr Duration kMemoryCheckInterval = std::chrono::milliseconds(500);
+// Refusals and prediction errors are forgotten within two of these.
+constexpr Duration kExpiryInterval = std::chrono::seconds(5);
 
 absl::Status MakeRefusal(Verdict verdict) {
   return absl::ResourceExhaustedError(
@@ -69,6 +71,7 @@ Scheduler::Scheduler(boost::asio::io_context& event_loop,
                     [this] {
                       ReleaseUnusedMemory();
                       ScheduleDeferredSequences();
+                      ExpireHistory();
                     }),
       pipelines_{CreatePipeline(event_loop, Priority::kUrgent),
                  CreatePipeline(event_loop, Priority::kBackground)} {}
@@ -410,12 +413,17 @@ SegmentList Scheduler::FormPrefillCohort(RowLoad active_load, TimePoint now,
       if (planner.ShouldYield(*sequence, load)) break;
     }
   }
-  const TimePoint end_time = now + FromSeconds(cost_model_.PredictPassSeconds(
-                                       Priority::kBackground, load));
+  const TimePoint end_time =
+      GetPrefillClockTime(now) +
+      FromSeconds(cost_model_.PredictPassSeconds(Priority::kBackground, load));
   for (const auto& segment : segments) segment->predicted_end_time = end_time;
   if (!load.empty()) prefill_planner_.RecordLaunch(load, now);
   statistics_.prefilled_token_count += load.row_count;
   return segments;
+}
+
+TimePoint Scheduler::GetPrefillClockTime(TimePoint now) const {
+  return now - pipelines_.background.load_wait_time();
 }
 
 Verdict Scheduler::CheckSequence(const AdmissionPolicy& policy,
@@ -449,18 +457,35 @@ void Scheduler::RefuseExpiredSequences(TimePoint now) {
        prefill_planner_.ListExpiredSequences(can_admit, active_load, now)) {
     if (sequence == GetPreemptor()) continue;
     ++statistics_.refused_request_count;
-    if (!sequence->request.has_alternative) prefill_planner_.RecordRefusal();
+    // A refusal that only the overload causes must not prolong it.
+    if (!sequence->request.has_alternative &&
+        !(prefill_planner_.HasIdlePrefill(active_load) &&
+          can_admit(*sequence))) {
+      prefill_planner_.RecordRefusal();
+    }
     FailSequence(*sequence, MakeRefusal(CheckSequence(policy, *sequence)));
   }
+}
+
+// Refusals then keep the load one stream above a small one.
+bool Scheduler::IsLimitedByRoundTrips() const {
+  const RowLoad load = reservations_.load();
+  return !load.empty() && pipelines_.background.in_flight_load().empty() &&
+         IsSmallLoad(cost_model_, decode_planner_,
+                     load * (1 - 1 / load.row_count),
+                     decoder_.config().context_length) &&
+         !decode_planner_.IsFeasible(load);
 }
 
 void Scheduler::CompletePass(Priority priority, const SegmentList& segments,
                              Duration sampling_time) {
   const TimePoint now = Clock::now();
   if (priority == Priority::kBackground) {
-    cost_model_.RecordPrefillError(now - segments.front()->predicted_end_time);
+    cost_model_.RecordPrefillError(GetPrefillClockTime(now) -
+                                   segments.front()->predicted_end_time);
   } else {
     cost_model_.RecordSampling(segments.size(), sampling_time);
+    if (IsLimitedByRoundTrips()) cost_model_.RecordMinNetworkTime();
   }
   for (const auto& segment : segments) {
     Sequence& sequence = *segment->sequence;
@@ -486,6 +511,14 @@ void Scheduler::EnqueueDecode(const std::shared_ptr<Sequence>& sequence,
   sequence->state = State::kDecoding;
   if (!reservations_.TryExtend(*sequence)) return PreemptSequence(*sequence);
   decode_planner_.AddSequence(sequence, now);
+}
+
+void Scheduler::ExpireHistory() {
+  const TimePoint now = Clock::now();
+  if (now < last_expiry_time_ + kExpiryInterval) return;
+  last_expiry_time_ = now;
+  cost_model_.ExpireSamples();
+  prefill_planner_.ExpireRefusals();
 }
 
 void Scheduler::ReleaseUnusedMemory() {

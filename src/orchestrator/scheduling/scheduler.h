@@ -106,9 +106,12 @@ class Scheduler {
   SegmentList FormPrefillCohort(RowLoad active_load, TimePoint now,
                                 Duration max_slack);
   LayerPipeline::Activity GetActivity(Priority priority) const;
+  bool IsLimitedByRoundTrips() const;
   void CompletePass(Priority priority, const SegmentList& segments,
                     Duration sampling_time);
   void EnqueueDecode(const std::shared_ptr<Sequence>& sequence, TimePoint now);
+  TimePoint GetPrefillClockTime(TimePoint now) const;
+  void ExpireHistory();
   void ReleaseUnusedMemory();
 
   const Decoder& decoder_;
@@ -129,6 +132,7 @@ class Scheduler {
   bool is_backfill_blocked_ = false;  // No request may pass those tenants'.
   std::weak_ptr<Sequence> preemptor_;
   TimePoint last_activity_time_;
+  TimePoint last_expiry_time_ = Clock::now();
   SchedulerStatistics statistics_;
   Timer launch_timer_;
   TimePoint launch_time_ = TimePoint::max();  // Of the pending timer.

@@ -1,0 +1,28 @@
+# Refusals outlasted the cold start, burst or slow network that caused them
+
+**Found by** the stress tester and the core tester, both models.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After six cold starts under bursts, 80% of a light load got 503 for 4 minutes | The quantile of prefill errors included waits for block loads, and fell by only 0.5 ms per admitted prompt | Errors are measured on a clock that stops during load waits of 100 ms or more. Every 5 s the quantile is capped by the largest recent error or 250 ms, and by its initial value if there was no prefill |
+| After one burst and any idle time, a late prompt beside one stream got 503 | Only admissions ended an overload, and the refusals that it caused renewed it | It ends after 5 to 10 s without a refusal. Refusals that only the overload causes do not count |
+| After round trips rose to 2.5 ms, most requests got 503 for a minute | The least network time rises over 384 passes, so that a load is not taken for distance | It is set to the mean once refusals have left a small load that still is not feasible |
+| With round trips just under the gap limit, most requests got 503, and the others missed the limit anyway | The limit was relaxed only if the network time alone exceeded it | It is relaxed if the network takes 85% of it and a pass of one row exceeds it |
+
+**Still open.** If one stream can meet the limit but few can, admission refuses the others, as it does at any capacity. In the simulation
+that range is 1.0 to 1.2 ms of added round trip. A limit that rises with the network time would remove it, but would make streams miss
+that can be good now. It would also rise with its own load, which lengthens round trips.
+
+**Wrong attempts.**
+
+- The least network time was first reset only at a small load. Admission keeps the load one stream above that, so it rarely happened:
+  85 of 100 requests were still refused at 2.4 ms.
+- The quantile was first capped by the largest error of the last 5 s, and then by twice that. Errors come in bursts, so this took
+  margin from a steady overload: 98.6% of the admitted requests were good at five times the capacity, against 99.2%.
+  That difference is within the noise, though. With four other seeds of the event queue, the old code had 98.5 to 99.4%, and failed
+  `ClusterKeepsGoodputUnderOverload` with three of them.
+- A timer of its own for the expiry changed every simulated run, by its CPU time alone. It now shares the memory check's timer, so
+  runs that meet none of these conditions can be compared exactly with the old code.
+
+**Tests.** In `liveness_test.cc`: `ColdStartsUnderBurstsLeaveNoTrace`, `IdleClusterAdmitsWhatANewOneDoes` (11 of 12 seeds failed before) and
+`RoundTripTest` (all failed before).
