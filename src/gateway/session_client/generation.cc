@@ -21,6 +21,8 @@ constexpr int kUnpacedMigrationTokenCount = 20;
 // The wait of a stopped session for its settlement. A cancel must free the KV
 // memory within 1 s, also in a ledger outage.
 constexpr Duration kStoppedSessionLifetime = std::chrono::milliseconds(600);
+constexpr const char* kStallMessage =
+    "no token was generated within the stall timeout";
 
 }  // namespace
 
@@ -31,7 +33,8 @@ Generation::Generation(OrchestratorPool& pool, const GenerationOptions& options,
       task_(std::move(task)),
       observer_(observer),
       prefix_key_(ComputePrefixKey(task_.tenant_id, task_.request->prompt)),
-      recovery_deadline_(Clock::now() + options.recovery_timeout) {
+      recovery_deadline_(Clock::now() + options.recovery_timeout),
+      stall_deadline_(Clock::now() + options.stall_timeout) {
   if (!task_.is_recovery) {
     pool_.RecordOfferedPrompt(task_.request->prompt.size());
   }
@@ -194,6 +197,9 @@ void Generation::HandleAdmission(int cached_token_count) {
   published_page_count_ = 0;
   tried_addresses_ = {};
   refusal_reason_.clear();
+  const size_t token_count = GetRequestTokenCount();
+  if (std::exchange(admission_token_count_, token_count) != token_count)
+    stall_deadline_ = Clock::now() + options_.stall_timeout;
   ScheduleStallCheck();
   if (std::exchange(task_.is_recovery, true)) {
     return observer_.HandleReplayAdmission(
@@ -256,6 +262,11 @@ void Generation::HandleLoss() {
   link_ = nullptr;
   if (is_finished_) return;
   if (is_admitted_) {
+    // Sessions can end so soon after their admission that no check runs.
+    if (admission_token_count_ == GetRequestTokenCount() &&
+        Clock::now() >= stall_deadline_) {
+      return ScheduleFailure(Duration::zero(), kStallMessage);
+    }
     spdlog::debug("failover request_id={} position={}", task_.request_id,
                   task_.known_tokens.size());
     recovery_deadline_ = Clock::now() + options_.recovery_timeout;
@@ -264,11 +275,14 @@ void Generation::HandleLoss() {
   StartSession();
 }
 
+size_t Generation::GetRequestTokenCount() const {
+  return task_.group.generated_token_count ? *task_.group.generated_token_count
+                                           : task_.known_tokens.size();
+}
+
 // A prompt that is not admitted may be waiting for the others of its array.
 size_t Generation::GetProgressCount() const {
-  return !is_admitted_ && task_.group.generated_token_count
-             ? *task_.group.generated_token_count
-             : task_.known_tokens.size();
+  return is_admitted_ ? task_.known_tokens.size() : GetRequestTokenCount();
 }
 
 // The stall timeout bounds the extension if outages follow each other.
@@ -295,19 +309,16 @@ void Generation::ScheduleRecoveryCheck() {
 
 void Generation::ScheduleStallCheck() {
   // Comparing counts twice per timeout keeps timers off the path of a token.
-  Schedule(
-      options_.stall_timeout / 2, [this, token_count = GetProgressCount()] {
-        if (GetProgressCount() > token_count) {
-          return ScheduleStallCheck();
-        }
-        Schedule(options_.stall_timeout / 2, [this, token_count] {
-          if (GetProgressCount() > token_count) {
-            return ScheduleStallCheck();
-          }
-          ScheduleFailure(Duration::zero(),
-                          "no token was generated within the stall timeout");
-        });
-      });
+  const Duration delay =
+      std::min(options_.stall_timeout / 2, stall_deadline_ - Clock::now());
+  Schedule(delay, [this, token_count = GetProgressCount()] {
+    if (GetProgressCount() > token_count) {
+      stall_deadline_ = Clock::now() + options_.stall_timeout;
+    } else if (Clock::now() >= stall_deadline_) {
+      return ScheduleFailure(Duration::zero(), kStallMessage);
+    }
+    ScheduleStallCheck();
+  });
 }
 
 void Generation::ScheduleFailure(Duration delay, std::string message) {

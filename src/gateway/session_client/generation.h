@@ -97,6 +97,7 @@ class Generation : private SessionObserver {
   int CountBilledPages(int billed_token_count) const;
   void CloseSession();
   void ScheduleFailure(Duration delay, std::string message);
+  size_t GetRequestTokenCount() const;  // Of all prompts of an array.
   size_t GetProgressCount() const;
   TimePoint GetRecoveryDeadline() const;
   void ScheduleRecoveryCheck();
@@ -132,6 +133,10 @@ class Generation : private SessionObserver {
   std::optional<size_t> failure_position_;    // Of the last SessionFailed.
   TimePoint last_token_time_ = Clock::now();  // At first, the creation.
   TimePoint recovery_deadline_;
+  TimePoint stall_deadline_;
+  // GetRequestTokenCount() at the last admission. The next one restarts the
+  // stall timeout only if that has changed.
+  std::optional<size_t> admission_token_count_;
   // Shared, so that a handler that is already queued can detect destruction.
   std::shared_ptr<Timer> timer_;
 };

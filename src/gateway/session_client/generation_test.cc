@@ -440,6 +440,18 @@ TEST_F(GenerationTest, FailsAtStallTimeout) {
   EXPECT_THAT(WaitForFailure(), HasError(kUnavailable, "stall timeout"));
 }
 
+TEST_F(GenerationTest, AdmissionsWithoutTokensDoNotRestartTheStallTimeout) {
+  StartPartialGeneration();
+  options_.stall_timeout = std::chrono::milliseconds(500);
+
+  EXPECT_TRUE(RunUntil(event_loop_, [this] {
+    first_->PreemptSessions();
+    return !failure_.ok();
+  }));
+
+  EXPECT_THAT(failure_, HasError(kUnavailable, "stall timeout"));
+}
+
 class ArrayGenerationTest : public GenerationTest,
                             public testing::WithParamInterface<bool> {};
 
