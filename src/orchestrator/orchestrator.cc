@@ -31,6 +31,8 @@ constexpr auto kIsolationTimeout = std::chrono::milliseconds(500);
 // The profile averages as many requests as there are streams, and at least
 // these.
 constexpr int kMinProfileRequestCount = 16;
+// Free KV memory above this is not reported: it takes 64 replays of a context.
+constexpr int kAmplePositionCount = 1 << 18;
 // Keeps a few merged reports below kMaxFramePayloadSize.
 constexpr size_t kMaxReportedPageCount = size_t{1} << 19;
 
@@ -161,6 +163,8 @@ wire::OrchestratorLoad Orchestrator::GetLoad() const {
   load.set_prefill_seconds_per_token(statistics.prefill_seconds_per_token);
   load.set_session_capacity(statistics.stream_capacity);
   load.set_is_full(statistics.is_full);
+  if (statistics.free_position_count < kAmplePositionCount)
+    load.set_free_position_count(statistics.free_position_count);
   load.set_full_fraction(std::round(100 * full_fraction_) / 100);
   load.set_first_token_limit_seconds(ToSeconds(first_token_limit_));
   load.set_gap_limit_seconds(ToSeconds(gap_limit_));

@@ -52,6 +52,11 @@ void FakeOrchestrator::SetPrefillDelay(double seconds) {
   SetTokenLimit(token_limit_);
 }
 
+void FakeOrchestrator::SetFreePositionCount(int position_count) {
+  free_position_count_ = position_count;
+  SetTokenLimit(token_limit_);
+}
+
 void FakeOrchestrator::SendDetachedRequestId(const std::string& request_id) {
   wire::SessionEvents events;
   events.add_detached_request_ids(request_id);
@@ -141,6 +146,8 @@ void FakeOrchestrator::SendEvents(Connection& connection,
   events.mutable_load()->set_session_count(sessions_.size());
   events.mutable_load()->set_prefill_delay_seconds(prefill_delay_seconds_);
   events.mutable_load()->set_is_draining(is_draining_);
+  if (free_position_count_)
+    events.mutable_load()->set_free_position_count(*free_position_count_);
   connection.Send(MessageType::kSessionEvents, events);
 }
 

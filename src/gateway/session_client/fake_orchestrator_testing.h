@@ -4,6 +4,7 @@
 #include <limits>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,7 @@ class FakeOrchestrator {
   // Zero ends the isolation.
   void SetIsolated(float expert_deadline_seconds);
   void SetPrefillDelay(double seconds);
+  void SetFreePositionCount(int position_count);
   void SendDetachedRequestId(const std::string& request_id);
   void CloseConnections();
   void FailSessions(const std::string& reason);
@@ -58,6 +60,7 @@ class FakeOrchestrator {
 
   int token_limit_ = std::numeric_limits<int>::max();
   double prefill_delay_seconds_ = 0;
+  std::optional<int> free_position_count_;
   bool is_draining_ = false;
   float expert_deadline_seconds_ = 0;
   absl::flat_hash_set<Connection*> connections_;

@@ -13,6 +13,8 @@ namespace {
 // Bounds the cost of a refusal when every orchestrator is overloaded.
 constexpr size_t kMaxAttemptCount = 3;
 constexpr Duration kRecoveryRetryDelay = std::chrono::milliseconds(200);
+// A waiting replay looks this often for an orchestrator with free KV memory.
+constexpr Duration kMemoryCheckInterval = std::chrono::milliseconds(500);
 // Unpaced decoding takes time from prefill, so the last second of the tokens
 // that the client already has stays paced.
 constexpr int kPacedCatchUpTokenCount = 20;
@@ -114,7 +116,7 @@ void Generation::StartSession() {
   session_id_ = link_->StartSession(std::move(command), routing_request, *this);
   // The orchestrator limits the wait of a new request, except within an array.
   if (!task_.is_recovery) return ScheduleStallCheck();
-  ScheduleRecoveryCheck();
+  ScheduleRecoveryCheck(GetProgressCount());
 }
 
 void Generation::RecordTokenTime() {
@@ -292,18 +294,25 @@ TimePoint Generation::GetRecoveryDeadline() const {
                     recovery_deadline_ + options_.stall_timeout);
 }
 
-void Generation::ScheduleRecoveryCheck() {
-  Schedule(GetRecoveryDeadline() - Clock::now(), [this,
-                                                  token_count =
-                                                      GetProgressCount()] {
+void Generation::ScheduleRecoveryCheck(size_t token_count) {
+  const Duration delay =
+      std::min(kMemoryCheckInterval, GetRecoveryDeadline() - Clock::now());
+  Schedule(delay, [this, token_count] {
+    const bool should_move =
+        link_->LacksMemory(0) && pool_.HasFreeMemory(GetReplayTokenCount());
+    const bool is_overdue = Clock::now() >= GetRecoveryDeadline();
+    if (!should_move && !is_overdue) return ScheduleRecoveryCheck(token_count);
     if (GetProgressCount() != token_count) {
       recovery_deadline_ = Clock::now() + options_.recovery_timeout;
-    } else if (Clock::now() >= GetRecoveryDeadline()) {
+    } else if (is_overdue) {
       return ScheduleFailure(
           Duration::zero(),
           "no orchestrator admitted the request within the recovery timeout");
     }
-    ScheduleRecoveryCheck();
+    if (!should_move) return ScheduleRecoveryCheck(GetProgressCount());
+    tried_addresses_ = {link_->address()};
+    CloseSession();
+    StartSession();
   });
 }
 

@@ -100,7 +100,8 @@ class Generation : private SessionObserver {
   size_t GetRequestTokenCount() const;  // Of all prompts of an array.
   size_t GetProgressCount() const;
   TimePoint GetRecoveryDeadline() const;
-  void ScheduleRecoveryCheck();
+  // `token_count` is GetProgressCount() at the start of the timeout.
+  void ScheduleRecoveryCheck(size_t token_count);
   void ScheduleStallCheck();
   void Schedule(Duration delay, std::function<void()> action);
 

@@ -81,6 +81,9 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   const std::string& address() const { return address_; }
   bool is_connected() const { return client_.GetConnection() != nullptr; }
   const wire::OrchestratorLoad& load() const { return view_.load(); }
+  bool LacksMemory(int position_count) const {
+    return view_.LacksMemory(position_count);
+  }
   bool is_draining() const { return load().is_draining(); }
   bool is_isolated() const { return load().is_isolated(); }
   size_t session_count() const { return sessions_.size(); }

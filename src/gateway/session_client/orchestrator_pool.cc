@@ -169,6 +169,13 @@ bool OrchestratorPool::HasCapacity(
   });
 }
 
+bool OrchestratorPool::HasFreeMemory(int position_count) const {
+  return HasLink([&, now = Clock::now()](const OrchestratorLink& link) {
+    return link.IsAvailable(now) && !IsLastResort(link, now) &&
+           !link.LacksMemory(position_count);
+  });
+}
+
 OrchestratorLink* OrchestratorPool::TakeDetachedSession(
     const std::string& request_id) {
   for (auto& [address, entry] : entries_) {

@@ -51,6 +51,10 @@ class OrchestratorPool {
   // Returns true if such a link has spare capacity and is not suspected.
   bool HasCapacity(std::span<const std::string> excluded_addresses) const;
 
+  // Returns true if a link that is no last resort has KV memory for
+  // `position_count` more positions.
+  bool HasFreeMemory(int position_count) const;
+
   // Returns, once, an available link to an orchestrator that has a detached
   // session of the request, or null.
   OrchestratorLink* TakeDetachedSession(const std::string& request_id);

@@ -186,10 +186,15 @@ size_t SelectForNewRequest(std::span<const OrchestratorCandidate> candidates,
 size_t SelectForRecovery(std::span<const OrchestratorCandidate> candidates,
                          const RoutingRequest& request,
                          const ClusterLoad& cluster) {
+  const auto get_tier = [&](const OrchestratorCandidate& candidate) {
+    return std::pair(candidate.lacks_memory,
+                     cluster.ShouldAvoidAsSlow(candidate));
+  };
+  const auto best_tier = get_tier(std::ranges::min(candidates, {}, get_tier));
   std::vector<std::pair<double, size_t>> choices;
   choices.reserve(candidates.size());
   for (size_t index = 0; index < candidates.size(); ++index) {
-    if (cluster.ShouldAvoidAsSlow(candidates[index])) continue;
+    if (get_tier(candidates[index]) != best_tier) continue;
     choices.emplace_back(
         ComputeRendezvousRank(candidates[index], request.id_hash), index);
   }

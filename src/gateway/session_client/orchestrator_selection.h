@@ -37,6 +37,7 @@ struct OrchestratorCandidate {
   double prefill_seconds_per_token = 0;
   bool is_full = false;
   double full_fraction = 0;
+  bool lacks_memory = false;  // For the request. False if it is not reported.
   int cached_token_count = 0;
   // Of the request's experts under the orchestrator's profile, in nats.
   std::optional<double> expert_cross_entropy;

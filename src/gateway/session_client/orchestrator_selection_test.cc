@@ -165,6 +165,17 @@ TEST_F(PrefillDelaySelectionTest, RecoveryDoesNotWaitForSimilarExperts) {
   EXPECT_FALSE(IsFirstSelected());
 }
 
+TEST_F(PrefillDelaySelectionTest, RecoveryPrefersAnyDelayToLackOfMemory) {
+  candidates_[1].prefill_delay_seconds = candidates_[2].prefill_delay_seconds =
+      5;
+  request_.is_recovery = true;
+  first_.lacks_memory = true;
+
+  EXPECT_FALSE(IsFirstSelected());
+  candidates_[1].lacks_memory = candidates_[2].lacks_memory = true;
+  EXPECT_TRUE(IsFirstSelected());
+}
+
 TEST_F(PrefillDelaySelectionTest, PrefersAnyDelayToAFullCandidate) {
   candidates_[1].prefill_delay_seconds = candidates_[2].prefill_delay_seconds =
       5;

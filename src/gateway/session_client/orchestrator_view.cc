@@ -30,6 +30,7 @@ void OrchestratorView::ApplyEvents(const wire::SessionEvents& events,
   while (!unreported_starts_.empty() &&
          unreported_starts_.front().session_id <= received_session_id_) {
     unreported_token_count_ -= unreported_starts_.front().uncached_token_count;
+    unreported_position_count_ -= unreported_starts_.front().position_count;
     unreported_starts_.pop_front();
   }
   foreign_session_count_ =
@@ -52,8 +53,15 @@ void OrchestratorView::ApplyReport(const wire::RoutingReport& report) {
 void OrchestratorView::RecordStart(uint64_t session_id,
                                    const RoutingRequest& request) {
   const int token_count = request.token_count - CountCachedTokens(request);
-  unreported_starts_.push_back({session_id, token_count});
+  unreported_starts_.push_back({session_id, token_count, request.token_count});
   unreported_token_count_ += token_count;
+  unreported_position_count_ += request.token_count;
+}
+
+bool OrchestratorView::LacksMemory(int position_count) const {
+  return load_.has_free_position_count() &&
+         load_.free_position_count() <
+             unreported_position_count_ + position_count;
 }
 
 // A cache that has a page also has the pages before it.
@@ -78,6 +86,7 @@ OrchestratorCandidate OrchestratorView::MakeCandidate(
       .prefill_seconds_per_token = seconds_per_token,
       .is_full = load_.is_full(),
       .full_fraction = load_.full_fraction(),
+      .lacks_memory = LacksMemory(request.token_count),
       .cached_token_count = CountCachedTokens(request)};
   if (request.signature && surprisals_) {
     candidate.expert_cross_entropy =

@@ -24,6 +24,9 @@ class OrchestratorView {
   OrchestratorCandidate MakeCandidate(const RoutingRequest& request,
                                       int own_session_count) const;
 
+  // Returns whether the KV memory has no room for `position_count` more.
+  bool LacksMemory(int position_count) const;
+
   const wire::OrchestratorLoad& load() const { return load_; }
   bool has_load() const { return has_load_; }
   bool has_routing_reports() const { return has_routing_reports_; }
@@ -32,6 +35,7 @@ class OrchestratorView {
   struct UnreportedStart {
     uint64_t session_id = 0;
     int uncached_token_count = 0;
+    int position_count = 0;
   };
 
   void ApplyReport(const wire::RoutingReport& report);
@@ -43,7 +47,9 @@ class OrchestratorView {
   int foreign_session_count_ = 0;  // Of other gateways.
   uint64_t received_session_id_ = 0;
   std::deque<UnreportedStart> unreported_starts_;
-  int64_t unreported_token_count_ = 0;  // Their sum.
+  // Their sums.
+  int64_t unreported_token_count_ = 0;
+  int64_t unreported_position_count_ = 0;
   absl::flat_hash_set<PageHash> cached_pages_;
   std::optional<ExpertSignature> surprisals_;  // Of the expert profile.
 };

@@ -85,6 +85,7 @@ void PrefillPlanner::AddSequence(std::shared_ptr<Sequence> sequence,
   const bool can_expire =
       !sequence->request.is_recovery &&
       (group == committed_groups_.end() || group->second.expired());
+  if (!can_expire) committed_position_count_ += sequence->tokens.size();
   const bool has_wait_limit =
       IsOverloaded() && !sequence->request.is_tenant_flooding;
   entries_.push_back({std::move(sequence), can_expire,
@@ -141,6 +142,7 @@ void PrefillPlanner::UpdatePlan() {
            sequence.GetUnscheduledLoad().empty();
   });
   queued_seconds_ = committed_seconds_ = runnable_seconds_ = 0;
+  committed_position_count_ = 0;
   // An overload would favor long prompts if they could wait longer than this.
   const Duration max_wait_time =
       options_.first_token_limit - PredictPrefillTime(RowLoad::FromRange(0, 1));
@@ -158,6 +160,8 @@ void PrefillPlanner::UpdatePlan() {
     entry.launch_duration = FromSeconds(entry.service_seconds / service_rate_);
     queued_seconds_ += entry.service_seconds;
     if (!entry.can_expire) committed_seconds_ += entry.service_seconds;
+    if (!entry.can_expire && entry.sequence->is_waiting())
+      committed_position_count_ += entry.sequence->tokens.size();
     if (!entry.sequence->is_waiting() ||
         !entry.sequence->account->is_waiting_for_memory) {
       runnable_seconds_ += entry.service_seconds;

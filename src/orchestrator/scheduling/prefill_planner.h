@@ -90,6 +90,8 @@ class PrefillPlanner {
   double cohort_seconds() const { return GetServiceSeconds(cohort_load_); }
   int cohort_row_count() const { return cohort_load_.row_count; }
   double service_rate() const { return service_rate_; }  // Seconds per second.
+  // Of the waiting sequences that cannot expire.
+  int64_t committed_position_count() const { return committed_position_count_; }
 
  private:
   struct Entry {
@@ -127,6 +129,7 @@ class PrefillPlanner {
   double queued_seconds_ = 0;
   double committed_seconds_ = 0;  // The part that cannot expire.
   double runnable_seconds_ = 0;   // The part that does not wait for memory.
+  int64_t committed_position_count_ = 0;
   double window_seconds_ = 0;
   RowLoad cohort_load_;
   double service_rate_ = 1;

@@ -167,12 +167,9 @@ PrefixCache::Match Scheduler::FindPrefix(Sequence& sequence, TimePoint now) {
 }
 
 AdmissionPolicy Scheduler::MakeAdmissionPolicy() const {
-  return {cost_model_,
-          decode_planner_,
-          fair_queue_,
-          reservations_.load(),
-          (1 - options_.headroom) * kv_cache_.GetPositionCapacity(),
-          decoder_.config().context_length};
+  return {cost_model_,           decode_planner_,
+          fair_queue_,           reservations_.load(),
+          GetMaxPositionCount(), decoder_.config().context_length};
 }
 
 Reservations::Result Scheduler::TryAdmitSequence(
@@ -282,6 +279,9 @@ SchedulerStatistics Scheduler::GetStatistics() const {
   statistics.is_full =
       !HasCapacity(options_.first_token_limit -
                    prefill_planner_.PredictPrefillTime(typical_prompt));
+  statistics.free_position_count = GetMaxPositionCount() -
+                                   reservations_.load().position_count -
+                                   prefill_planner_.committed_position_count();
   statistics.prefill_delay = prefill_planner_.PredictWaitTime(in_flight_load);
   statistics.prefill_seconds_per_token =
       prefill_planner_.GetServiceSeconds(typical_prompt) /

@@ -37,6 +37,7 @@ struct SchedulerStatistics {
   double min_pass_seconds = 0;  // Of a decode cohort with one row.
   // Another request would be admitted only at the expense of another.
   bool is_full = false;
+  int64_t free_position_count = 0;  // As in wire::OrchestratorLoad.
   // The fraction of the time that the present streams and prompts need.
   double utilization = 0;
 };
@@ -70,10 +71,8 @@ class Scheduler {
   SchedulerStatistics GetStatistics() const;
 
   SchedulerCapacity GetCapacity(bool shares_machine_with_host) const {
-    return PredictCapacity(
-        cost_model_, decode_planner_, reservations_.load(),
-        (1 - options_.headroom) * kv_cache_.GetPositionCapacity(),
-        shares_machine_with_host);
+    return PredictCapacity(cost_model_, decode_planner_, reservations_.load(),
+                           GetMaxPositionCount(), shares_machine_with_host);
   }
 
  private:
@@ -83,6 +82,9 @@ class Scheduler {
   bool TryQueueSequence(const std::shared_ptr<Sequence>& sequence);
   void ScheduleDeferredSequences();
   void AddPendingPrefix(const std::shared_ptr<Sequence>& sequence);
+  double GetMaxPositionCount() const {
+    return (1 - options_.headroom) * kv_cache_.GetPositionCapacity();
+  }
   AdmissionPolicy MakeAdmissionPolicy() const;
   AdmissionPolicy::Verdict CheckSequence(const AdmissionPolicy& policy,
                                          const Sequence& sequence) const;
