@@ -62,6 +62,8 @@ absl::Status ValidateTraffic(const TrafficOptions& traffic,
                                1, config.context_length - 1));
     RETURN_IF_ERROR(CheckRange("max_tokens of a flood", flood.max_tokens, 1,
                                config.context_length - flood.prompt_length));
+    RETURN_IF_ERROR(
+        CheckRange("prompt_count of a flood", flood.prompt_count, 1, 2048));
   }
   for (const WeightedTenant& tenant : traffic.weighted_tenants) {
     RETURN_IF_ERROR(
@@ -92,6 +94,19 @@ absl::Status ValidatePartition(const Partition& partition,
   RETURN_IF_ERROR(
       CheckRange("start_s of a partition", partition.start_s, 0, kMaxSeconds));
   return CheckRange("duration_s of a partition", partition.duration_s, 0,
+                    kMaxSeconds);
+}
+
+absl::Status ValidateDiskSlowdown(const DiskSlowdown& slowdown,
+                                  int last_worker_index) {
+  RETURN_IF_ERROR(CheckRange("worker_index of a disk slowdown",
+                             slowdown.worker_index, 0, last_worker_index));
+  RETURN_IF_ERROR(CheckRange("time_factor of a disk slowdown",
+                             slowdown.time_factor, 1,
+                             DiskSlowdown::kHungFactor));
+  RETURN_IF_ERROR(CheckRange("start_s of a disk slowdown", slowdown.start_s, 0,
+                             kMaxSeconds));
+  return CheckRange("duration_s of a disk slowdown", slowdown.duration_s, 0,
                     kMaxSeconds);
 }
 
@@ -128,6 +143,8 @@ absl::Status ValidateScenario(const Scenario& scenario,
     RETURN_IF_ERROR(ValidateSlowdown(slowdown, last_worker_index));
   for (const Partition& partition : scenario.partitions)
     RETURN_IF_ERROR(ValidatePartition(partition, last_worker_index));
+  for (const DiskSlowdown& slowdown : scenario.disk_slowdowns)
+    RETURN_IF_ERROR(ValidateDiskSlowdown(slowdown, last_worker_index));
   return absl::OkStatus();
 }
 

@@ -175,6 +175,10 @@ void SimulatedCluster::StartOrchestrator(Machine& machine,
                                          const ThreadPlacement& threads) {
   Process& process = AddProcess(machine, kOrchestratorPort, threads);
   OrchestratorOptions options = options_.orchestrator;
+  if (options_.last_kv_memory_bytes > 0 &&
+      &machine == &machines_[options_.GetWorkerCount() - 1]) {
+    options.kv_memory_bytes = options_.last_kv_memory_bytes;
+  }
   options.scheduler.threads.count = process.executor().worker_count();
   auto orchestrator = std::make_unique<Orchestrator>(
       process.runtime(), options, decoder_, GetGeneratedTokenizer(),
@@ -201,11 +205,12 @@ void SimulatedCluster::StartExpertHost(Machine& machine,
            .value()});
 }
 
-void SimulatedCluster::ScheduleRequest(bench::RequestRecord& record,
+void SimulatedCluster::ScheduleRequest(std::vector<SimulatedPrompt> prompts,
                                        double tenant_weight) {
-  record.id = fmt::format("request-{}", request_count_);
-  gateways_[request_count_++ % gateways_.size()].ScheduleRequest(record,
-                                                                 tenant_weight);
+  for (const SimulatedPrompt& prompt : prompts)
+    prompt.record->id = fmt::format("request-{}", prompt_count_++);
+  gateways_[request_count_++ % gateways_.size()].ScheduleRequest(
+      std::move(prompts), tenant_weight);
 }
 
 bool SimulatedCluster::HasUnfinishedRequest() const {

@@ -46,6 +46,7 @@ struct ClusterOptions {
 
   std::string model_preset = "standard";
   OrchestratorOptions orchestrator{.kv_memory_bytes = size_t{8} << 30};
+  size_t last_kv_memory_bytes = 0;  // If positive, for the last worker.
   ExpertHostOptions expert_host;
   PlacementOptions placement{.layout = {.block_size = 1}};
   // If positive, only this many workers of kBothRoles run at first, and the
@@ -88,7 +89,8 @@ class SimulatedCluster {
                    const ModelConfig& config, TimePoint start_time);
 
   // Sends the request to the next gateway in turn.
-  void ScheduleRequest(bench::RequestRecord& record, double tenant_weight);
+  void ScheduleRequest(std::vector<SimulatedPrompt> prompts,
+                       double tenant_weight);
   bool HasUnfinishedRequest() const;
 
   Machine& GetWorker(int index) { return machines_[index]; }
@@ -138,6 +140,7 @@ class SimulatedCluster {
   std::vector<Node<Orchestrator>> orchestrators_;
   std::deque<SimulatedGateway> gateways_;
   size_t request_count_ = 0;
+  size_t prompt_count_ = 0;
 };
 
 }  // namespace moeserve::simulation

@@ -29,7 +29,12 @@ class SimulatedDisk final : public ExpertStore, public Executor {
   void Submit(Job job) override {
     const Duration task_time = job.task_count * read_time_;
     busy_time_ += task_time;
-    busy_until_ = std::max(busy_until_, Clock::now()) + task_time;
+    const Machine::Condition& condition = process_.machine().condition();
+    const TimePoint start_time = std::max(busy_until_, Clock::now());
+    busy_until_ = std::min(
+        start_time +
+            FromSeconds(condition.disk_time_factor * ToSeconds(task_time)),
+        std::max(start_time, condition.disk_slowdown_end_time) + task_time);
     process_.PostAt(busy_until_ + kReadLatency,
                     [this, job = std::move(job)] { RunInline(job); });
   }

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "bench/simulation/cpu_time.h"
 #include "bench/simulation/simulated_model.h"
 
@@ -11,6 +14,15 @@ namespace {
 // The CPU time of the HTTP server and the ledger client.
 constexpr double kGatewaySecondsPerRequest = 150e-6;
 constexpr double kGatewaySecondsPerToken = 25e-6;
+
+PromptGroup MakePromptGroup(const std::vector<SimulatedPrompt>& prompts) {
+  if (prompts.size() == 1) return {};
+  PromptGroup group{.id = std::hash<std::string>()(prompts.front().record->id),
+                    .generated_token_count = std::make_shared<size_t>()};
+  for (const SimulatedPrompt& prompt : prompts)
+    group.token_count += prompt.record->request.prompt.size();
+  return group;
+}
 
 }  // namespace
 
@@ -34,19 +46,24 @@ SimulatedGateway::SimulatedGateway(Process& process, const ModelConfig& config,
                         *table, process_.runtime().options().listen.ToString());
                   }}) {}
 
-void SimulatedGateway::ScheduleRequest(bench::RequestRecord& record,
+void SimulatedGateway::ScheduleRequest(std::vector<SimulatedPrompt> prompts,
                                        double tenant_weight) {
-  ++unfinished_request_count_;
-  process_.PostAt(start_time_ + FromSeconds(record.request.arrival_s),
-                  [this, &record, tenant_weight] {
-                    const auto entry =
-                        clients_.emplace(clients_.end(), *this, record);
-                    entry->Start(entry, tenant_weight);
+  unfinished_request_count_ += prompts.size();
+  const double arrival_s = prompts.front().record->request.arrival_s;
+  process_.PostAt(start_time_ + FromSeconds(arrival_s),
+                  [this, prompts = std::move(prompts), tenant_weight] {
+                    const PromptGroup group = MakePromptGroup(prompts);
+                    for (const SimulatedPrompt& prompt : prompts) {
+                      const auto entry =
+                          clients_.emplace(clients_.end(), *this, prompt);
+                      entry->Start(entry, tenant_weight, group);
+                    }
                   });
 }
 
 void SimulatedGateway::Client::Start(std::list<Client>::iterator entry,
-                                     double tenant_weight) {
+                                     double tenant_weight,
+                                     const PromptGroup& group) {
   ChargeCpuSeconds(kGatewaySecondsPerRequest);
   entry_ = entry;
   record_.send_time_s = gateway_.GetElapsedSeconds();
@@ -58,12 +75,14 @@ void SimulatedGateway::Client::Start(std::list<Client>::iterator entry,
                       Generation::Task{.request_id = record_.id,
                                        .tenant_id = record_.request.tenant + 1,
                                        .tenant_weight = tenant_weight,
-                                       .request = &request_},
+                                       .request = &request_,
+                                       .group = group},
                       static_cast<Generation::Observer&>(*this));
 }
 
 void SimulatedGateway::Client::HandleAdmission(int cached_token_count) {
   if (record_.usage) record_.AddViolation("the request was admitted twice");
+  admission_.first_admission_time_s = gateway_.GetElapsedSeconds();
   record_.http_status = 200;
   record_.usage = {.requests = 1,
                    .prompt_tokens = std::ssize(request_.prompt),
@@ -81,6 +100,7 @@ void SimulatedGateway::Client::HandleToken(SampledToken token, bool is_last) {
                                      tokens.size(), expected, token.token));
   }
   tokens.push_back(token.token);
+  failover_count_ = 0;
   record_.token_times_s.push_back(gateway_.GetElapsedSeconds());
   if (record_.usage) {
     ++record_.usage->completion_tokens;
@@ -102,6 +122,12 @@ void SimulatedGateway::Client::HandleGenerationFailure(
     const absl::Status& error) {
   record_.error = std::string(error.message());
   Finish(record_.usage ? bench::Outcome::kError : bench::Outcome::kOverloaded);
+}
+
+void SimulatedGateway::Client::HandleFailover() {
+  ++record_.resume_count;
+  admission_.max_failover_count =
+      std::max(admission_.max_failover_count, ++failover_count_);
 }
 
 void SimulatedGateway::Client::Finish(bench::Outcome outcome) {

@@ -20,6 +20,9 @@ class Machine {
     Duration added_round_trip_time{};  // To every other machine.
     // Until then, no message from or to another machine arrives.
     TimePoint partition_end_time;
+    // A read takes this many times longer, but only until the end time.
+    double disk_time_factor = 1;
+    TimePoint disk_slowdown_end_time;
   };
 
   Machine(EventQueue& events, std::string name, int core_count, double speed);

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "base/status_macros.h"
@@ -71,6 +72,29 @@ void ScheduleFaults(const Scenario& scenario, EventQueue& events,
           Clock::now() + FromSeconds(partition.duration_s);
     });
   }
+  for (const DiskSlowdown& slowdown : scenario.disk_slowdowns) {
+    events.Schedule(start_time + FromSeconds(slowdown.start_s), [&] {
+      auto& condition = cluster.GetWorker(slowdown.worker_index).condition();
+      condition.disk_time_factor = slowdown.time_factor;
+      condition.disk_slowdown_end_time =
+          Clock::now() + FromSeconds(slowdown.duration_s);
+    });
+  }
+}
+
+void ScheduleRequests(const TrafficOptions& traffic, SimulatedCluster& cluster,
+                      SimulationResult& result) {
+  result.admissions.resize(result.records.size());
+  std::map<int, std::vector<SimulatedPrompt>>
+      incomplete_requests;  // By tenant.
+  for (size_t index = 0; index < result.records.size(); ++index) {
+    const int tenant = result.records[index].request.tenant;
+    std::vector<SimulatedPrompt>& prompts = incomplete_requests[tenant];
+    prompts.push_back({&result.records[index], &result.admissions[index]});
+    if (std::ssize(prompts) < traffic.GetPromptCount(tenant)) continue;
+    cluster.ScheduleRequest(std::exchange(prompts, {}),
+                            traffic.GetTenantWeight(tenant));
+  }
 }
 
 ClusterCounters SubtractCounters(ClusterCounters end,
@@ -126,9 +150,7 @@ absl::StatusOr<SimulationResult> Simulate(const Scenario& scenario) {
   const TimePoint start_time = Clock::now() + kStartupTime;
   const TimePoint end_time = start_time + FromSeconds(scenario.window.end_s);
   SimulatedCluster cluster(events, scenario.cluster, config, start_time);
-  for (bench::RequestRecord& record : result.records)
-    cluster.ScheduleRequest(
-        record, scenario.traffic.GetTenantWeight(record.request.tenant));
+  ScheduleRequests(scenario.traffic, cluster, result);
   ScheduleFaults(scenario, events, cluster, start_time);
   for (const double time_s : {scenario.window.start_s, scenario.window.end_s}) {
     events.Schedule(start_time + FromSeconds(time_s), [&] {

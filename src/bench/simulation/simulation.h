@@ -51,6 +51,17 @@ struct Partition {
   double duration_s = 0;
 };
 
+// A worker's reads take `time_factor` times longer for `duration_s`. With
+// kHungFactor, none ends before that.
+struct DiskSlowdown {
+  static constexpr double kHungFactor = 1e9;
+
+  int worker_index = 0;
+  double time_factor = 1;
+  double start_s = 0;
+  double duration_s = 0;
+};
+
 struct Scenario {
   uint64_t seed = 1;
   // Requests arrive from time 0, when all experts are cold, until its end.
@@ -62,6 +73,7 @@ struct Scenario {
   std::vector<WorkerLoss> worker_losses;
   std::vector<Slowdown> slowdowns;
   std::vector<Partition> partitions;
+  std::vector<DiskSlowdown> disk_slowdowns;
 };
 
 struct SimulationResult {
@@ -69,6 +81,7 @@ struct SimulationResult {
   double GetGoodputPerCore() const;
 
   std::vector<bench::RequestRecord> records;
+  std::vector<AdmissionRecord> admissions;  // One for each of `records`.
   // `run.violations` lists the broken invariants: wrong, missing or repeated
   // tokens, requests that never end, and resources held after the last request.
   bench::RunResult run;

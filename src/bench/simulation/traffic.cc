@@ -17,11 +17,13 @@ bench::Trace GenerateFlood(const Flood& flood, int tenant, uint64_t seed) {
       0;
   const bench::Workload workload(options, seed + tenant);
   bench::Trace trace;
-  for (int index = 0; index < flood.request_count; ++index) {
+  for (int index = 0; index < flood.request_count * flood.prompt_count;
+       ++index) {
     bench::TraceRequest& request =
         trace.emplace_back(workload.GenerateTenantRequest(0, index));
     request.tenant = tenant;
-    request.arrival_s = index / flood.rate;
+    const int request_index = index / flood.prompt_count;
+    request.arrival_s = request_index / flood.rate;
   }
   return trace;
 }
@@ -49,6 +51,12 @@ void ExpandConversations(bench::Trace& trace) {
 double TrafficOptions::GetTenantWeight(int tenant) const {
   const int index = tenant - workload.tenant_count - std::ssize(floods);
   return index < 0 ? 1 : weighted_tenants[index].weight;
+}
+
+int TrafficOptions::GetPromptCount(int tenant) const {
+  const int index = tenant - workload.tenant_count;
+  return index >= 0 && index < std::ssize(floods) ? floods[index].prompt_count
+                                                  : 1;
 }
 
 bench::Trace GenerateTraffic(const TrafficOptions& options, double end_s,

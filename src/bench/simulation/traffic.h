@@ -22,6 +22,7 @@ struct Flood {
   int request_count = 0;
   int prompt_length = 0;
   int max_tokens = 0;
+  int prompt_count = 1;  // Of each request. Each prompt has its own record.
 };
 
 // One more tenant with the workload's lengths. It follows those of the floods.
@@ -32,6 +33,7 @@ struct WeightedTenant {
 
 struct TrafficOptions {
   double GetTenantWeight(int tenant) const;
+  int GetPromptCount(int tenant) const;  // Of each request.
 
   bench::WorkloadOptions workload;
   double rate = 10;                  // Requests/s until the first step.
