@@ -17,5 +17,8 @@ Refunding the cached prefix alone would have left the slow reader at four times 
 fair share. A lost gateway's last 0.5 s of output is refunded too.
 
 **A regression.** The first fix charged a peer's unused calls again when its connection opened. The clients tester, a model, showed that a
-gateway's restart or pause then put a full bucket into debt, since the refill had long repaid those calls. They are now neither charged nor
-refunded again. After a reconnect, that gateway can therefore undercharge by the rest of the running streams, once.
+gateway's restart or pause then put a full bucket into debt, since the refill had long repaid those calls. They are no longer charged again.
+
+The second fix also omitted their refunds. A report does not say whose refund it carries, so it omitted those of later requests, and refused a tenant
+far below its rate (the gateway tester, a model). Every refund now counts. After a reconnect, one gateway's bucket can therefore be refunded the rest of the
+running streams twice, up to its capacity. Test: `QuotaReservationTest.PeerRefundsUnusedCallsOfALostGateway`.

@@ -226,19 +226,12 @@ std::vector<QuotaReport> QuotaTracker::ListStreamCounts() const {
 void QuotaTracker::ApplyReport(PeerId peer, const QuotaReport& report,
                                TimePoint now) {
   Account& account = accounts_[report.tenant_id];
-  const auto [entry, is_first] = peer_uses_[peer].try_emplace(report.tenant_id);
-  PeerUse& use = entry->second;
+  PeerUse& use = peer_uses_[peer][report.tenant_id];
   account.remote_stream_count += report.stream_count - use.stream_count;
-  const int64_t earlier_count =
-      is_first ? std::max<int64_t>(
-                     0, report.unused_call_count - report.expert_call_delta)
-               : use.earlier_call_count;
-  const int64_t omitted_refund =
-      std::clamp<int64_t>(-report.expert_call_delta, 0, earlier_count);
-  Charge(account, report.expert_call_delta + omitted_refund, now);
-  use = {report.stream_count, report.unused_call_count,
-         std::max<int64_t>(0, std::min(earlier_count - omitted_refund,
-                                       report.unused_call_count))};
+  // Calls that were reserved before this connection are not charged again,
+  // since the refill may have repaid them. The capacity caps their refund.
+  Charge(account, report.expert_call_delta, now);
+  use = {report.stream_count, report.unused_call_count};
   if (account.resumes.ApplyReport(peer, report.resumes))
     ScheduleReport(report.tenant_id, account);
 }
@@ -248,7 +241,7 @@ void QuotaTracker::RemovePeer(PeerId peer) {
     Account& account = accounts_[tenant_id];
     account.remote_stream_count -= use.stream_count;
     // The next Charge() caps it.
-    account.balance += use.unused_call_count - use.earlier_call_count;
+    account.balance += use.unused_call_count;
     if (account.resumes.ApplyReport(peer, {}))
       changed_tenants_.insert(tenant_id);
   }

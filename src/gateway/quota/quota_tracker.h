@@ -143,9 +143,6 @@ class QuotaTracker {
   struct PeerUse {
     int64_t stream_count = 0;
     int64_t unused_call_count = 0;
-    // The part that was reserved before this connection. It is not charged
-    // again, since the bucket may have repaid it, and so is not refunded.
-    int64_t earlier_call_count = 0;
   };
 
   struct Account {

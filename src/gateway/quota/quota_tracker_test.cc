@@ -100,7 +100,7 @@ TEST(QuotaTrackerTest, DistinguishesFloodFromRetries) {
   EXPECT_FALSE(tracker.IsFlooding(kTenant, kStart));
 }
 
-TEST(QuotaReservationTest, PeerRefundsUnusedCallsOfALostGatewayOnce) {
+TEST(QuotaReservationTest, PeerRefundsUnusedCallsOfALostGateway) {
   QuotaTracker tracker(seconds(2));
   QuotaTracker peer(seconds(2));
   peer.SetLimits(kTenant, {.expert_calls_per_second = 1000}, kStart);
@@ -116,14 +116,16 @@ TEST(QuotaReservationTest, PeerRefundsUnusedCallsOfALostGatewayOnce) {
   peer.RemovePeer(1);
 
   EXPECT_EQ(apply_reports({}), 1700);
-  // The gateway was alive, and reconnects twice. Nothing is charged or refunded
-  // again.
+  // The gateway was alive, and reconnects. Nothing is charged again, and a
+  // later request is refunded.
   reservation->UseCalls(100);
   EXPECT_EQ(apply_reports(tracker.ListStreamCounts()), 1700);
-  peer.RemovePeer(1);
-  EXPECT_EQ(apply_reports(tracker.ListStreamCounts()), 1700);
-  reservation.reset();
-  EXPECT_EQ(apply_reports(tracker.TakeReports()), 1700);
+  std::optional<QuotaReservation> later(std::in_place, tracker, kTenant);
+  later->SetUnusedCalls(1000);
+  later->UseCalls(50);
+  EXPECT_EQ(apply_reports(tracker.TakeReports()), 700);
+  later.reset();
+  EXPECT_EQ(apply_reports(tracker.TakeReports()), 1650);
 }
 
 TEST(QuotaReservationTest, ChargesOnlyUsedCallsAfterRelease) {
