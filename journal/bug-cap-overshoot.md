@@ -39,3 +39,8 @@ crosses the cap, and one whose tokens are all delivered, now continue. Test: `On
 
 **The tenant's state.** A gateway then refused a tenant up to 4 s before its admin API said `cap_reached`, and a test was changed to wait for that.
 The admin API now reports the state that its gateway enforces, and the test is as before.
+
+**With several gateways, that repair reset the crossing body too** (the gateway tester, a model): the ledger saw the crossing first, so no body had
+it. A gateway that has seen no crossing now spares one body that has delivered tokens. So each gateway can spare one, which passes the documented bound,
+though not the bill of 0.6.0. The ledger compares sums once a second, and so cannot name the crossing request either. Resetting all of them bills
+text that nobody can parse. Tests: `test_body_that_crosses_the_cap_of_several_gateways_is_delivered`, and the expected failure beside it.

@@ -29,3 +29,6 @@ has no ledger, and does not set the field. If it does, three simulation tests th
 **After a concurrent keyed repeat** the next turn still paid in full, in 16 of 20 conversations (the core tester, a model). The superseded
 connection answered first, so the next turn was routed to its orchestrator, but only an owner published. A superseded runner now publishes once
 the ledger has committed its position. Test: `RequestRunnerTest.SupersededBodyPublishesItsPrefix`.
+
+That missed a superseded stream whose successor had completed the request: it ended before that commit, and 4 to 7 of 30 next turns paid for the answer
+again (the gateway tester, a model). It now publishes what the record has billed. Test: `SupersededStreamRefundsItsCallsAndPublishesItsPrefix`.

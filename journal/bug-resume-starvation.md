@@ -39,3 +39,8 @@ tenant collect paused streams. Test: `WaitingResumesTest.UnusedCallsOfARequestAd
 A resume and the connection that it replaces both run until the takeover, so `max_streams` is exact for requests, but connections can reach twice
 that. Ending the earlier connection at the admission would let an invalid position or a 503 end a healthy stream, and refusing the resume is the
 first bug again. The expected failure is `test_resume_and_its_earlier_connection_stay_within_max_streams`.
+
+A connection with an `Idempotency-Key` outlives the takeover, because it still owes its client the whole response. If it is lost, it kept its slot
+and its reserved calls until the send timeout (the gateway tester, a model). The takeover now refunds the calls. The slot stays: freeing it would let a
+tenant collect unread connections and run them all at once, and ending the connection would fail a concurrent repeat that reads slowly. The expected
+failure is `test_lost_connection_with_a_key_frees_its_slot_when_its_request_completes`.

@@ -1,6 +1,7 @@
 """An answer that is cancelled, stopped or read in part is reported and billed as such."""
 
 import http.server
+import contextlib
 import json
 import re
 import runpy
@@ -14,11 +15,13 @@ import urllib.parse
 
 import pytest
 
-from harness.expectations import assert_error
+from harness.client import Client
+from harness.expectations import assert_error, count_expert_calls
 from harness.files import generate_certificate
 from harness.known_issues import mark_known_issue
 from harness.load import NO_ADMISSION_LIMITS, kill_processes, wait_for_record, wait_for_status
 from harness.program import TIMEOUT_SECONDS, wait_until
+from harness.replication import open_session
 from harness.sdk import EXAMPLE_PATH, call_sdk, start_sdk
 from harness.typed_events import read_events
 
@@ -118,6 +121,23 @@ def test_repeat_with_a_referenced_answer_may_be_serialized_differently(client):
 
     assert repeat["id"] == first["id"]
     assert client.request("POST", PATH, other_body, headers).status == 409
+
+
+def test_repeat_is_the_same_request_after_its_referenced_answer_has_expired(cluster, client):
+    request_id = client.post_json(PATH, NEXT_TURN | {"input": "Hi"})["id"]
+    body, headers = make_next_turn(request_id), {"Idempotency-Key": request_id}
+    first = client.request("POST", PATH, body, headers).parse_json()
+    with open_session(cluster.read_description()["ledger_url"]) as session:
+        for table in ("streams", "payloads"):  # As at the end of the resume window.
+            session.run_sql(f"DELETE FROM {table} WHERE id = '{request_id}'")
+
+    repeat = client.request("POST", PATH, body, headers).parse_json()
+
+    assert (repeat["id"], repeat["token_ids"]) == (first["id"], first["token_ids"])
+    for stream in (False, True):
+        response = client.request("POST", PATH, body | {"stream": stream},
+                                  {"Idempotency-Key": f"new-{request_id}"})
+        assert_error(response, 400, "input[0].id")
 
 
 def test_only_an_interrupted_answer_is_empty_after_the_resume_window(start_cluster):
@@ -273,6 +293,34 @@ def test_cancel_of_an_undelivered_prompt_leaves_the_rest_of_the_body(undelivered
 def test_cancel_of_an_undelivered_prompt_returns_its_record(undelivered_cancel):
     response, _ = undelivered_cancel
     assert response.status == 200
+
+
+@pytest.fixture
+def capped_bodies(start_cluster):
+    """An unread array on each of two gateways, 4 s after the second has crossed the monthly cap."""
+    cluster = start_cluster(gateways=2, orchestrator_flag=NO_ADMISSION_LIMITS,
+                            gateway_flag="--send-timeout=600")
+    api_key = cluster.create_tenant(monthly_expert_calls=count_expert_calls(1, 0, 900)).api_key
+    clients = [Client(url, api_key) for url in cluster.read_description()["gateways"]]
+    connections = [read_text_of_large_body(client, prompt=["Once", "Twice"])[0]
+                   for client in clients]
+    for client in clients:
+        wait_for_status(client, {}, 429)
+    time.sleep(4)
+    yield connections
+    for connection in connections:
+        connection.close()
+
+
+def test_body_that_crosses_the_cap_of_several_gateways_is_delivered(capped_bodies):
+    read_end_of_body(capped_bodies[1])
+
+
+@mark_known_issue("a gateway cannot tell whose delivery has crossed the cap in the ledger")
+def test_body_that_has_not_crossed_the_cap_of_several_gateways_is_reset(capped_bodies):
+    with contextlib.suppress(ConnectionResetError):
+        read_end_of_body(capped_bodies[0])
+        raise AssertionError("the whole body has arrived")
 
 
 @pytest.mark.parametrize("has_tls", [False, True])

@@ -1,6 +1,7 @@
 """Per-tenant quotas, across gateways."""
 
 import concurrent.futures
+import contextlib
 import re
 import select
 import time
@@ -132,6 +133,17 @@ def test_resume_and_its_earlier_connection_stay_within_max_streams(cluster):
     stream.close()
 
     assert stream_count == 1
+
+
+@mark_known_issue("a superseded connection with a key waits to deliver the whole response")
+def test_lost_connection_with_a_key_frees_its_slot_when_its_request_completes(start_cluster):
+    client = start_cluster(gateway_flag="--send-timeout=600").create_tenant(max_streams=1)
+    stream = client.open_stream(LONG_BODY | {"max_tokens": 600, "logprobs": 20},
+                                {"Idempotency-Key": "a"}).read_tokens(1)
+    assert client.resume_stream(stream.request_id).read_to_end().is_done
+
+    with contextlib.closing(stream):
+        wait_until(lambda: client.complete(SHORT_BODY).status == 200, "a free slot", timeout=3)
 
 
 def test_dead_gateway_releases_its_unused_expert_calls(start_cluster):

@@ -174,15 +174,22 @@ bool BodyResponder::ShouldIgnoreCap() {
       exchange().GetDeliveredOffset() >= *end_offset_ || HasPendingCancel()) {
     return false;
   }
-  for (size_t index = 0; index < runners().size() && !has_crossed_cap_;
-       ++index) {
+  if (has_crossed_cap_) return true;
+  bool has_delivered_tokens = false;
+  bool has_undelivered_tokens = false;
+  for (size_t index = 0; index < runners().size(); ++index) {
     RequestRunner& runner = *runners()[index];
-    if (!runner.is_ending() &&
-        CountDeliveredTokens(index) < std::ssize(runner.source().tokens())) {
-      return false;
-    }
+    if (runner.is_ending()) continue;
+    const int token_count = CountDeliveredTokens(index);
+    has_delivered_tokens |= token_count > 0;
+    has_undelivered_tokens |=
+        token_count < std::ssize(runner.source().tokens());
   }
-  return true;
+  if (!has_undelivered_tokens) return true;
+  has_crossed_cap_ =
+      has_delivered_tokens &&
+      context_.spending.ClaimCrossing(runners().front()->tenant_id());
+  return has_crossed_cap_;
 }
 
 int BodyResponder::CountDeliveredTokens(size_t runner_index) {

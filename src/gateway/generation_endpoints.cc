@@ -67,6 +67,8 @@ struct GenerationEndpoints::PendingRequest {
   absl::StatusOr<ParsedRequest> parsed;
   ReferencedAnswers answers;
   std::string unresolved_hash;  // Of the request without the answers' texts.
+  std::optional<ParsedRequest> unresolved;   // That request, if it has a key.
+  std::optional<ApiError> resolution_error;  // Only a repeat can succeed.
 };
 
 GenerationEndpoints::GenerationEndpoints(RequestContext& context,
@@ -140,6 +142,10 @@ bool GenerationEndpoints::HandleParsedRequest(
         ComputeSha256(pending->answers.id_list() +
                       (pending->parsed.ok() ? HashRequest(*pending->parsed)
                                             : call.request.body));
+    if (pending->parsed.ok() &&
+        !call.request.GetHeader("idempotency-key").empty()) {
+      pending->unresolved = *std::move(pending->parsed);
+    }
     answer_loader_.LoadAnswers(
         call.tenant, pending->answers,
         [this, pending](const std::optional<HttpResponse>& refusal) {
@@ -147,6 +153,11 @@ bool GenerationEndpoints::HandleParsedRequest(
           ParseRequest(pending);
         });
     return false;
+  }
+  // A repeat needs no answers, because its record has the prompt.
+  if (!pending->parsed.ok() && pending->unresolved) {
+    pending->resolution_error = ToApiError(pending->parsed.status());
+    pending->parsed = *std::move(pending->unresolved);
   }
   if (!pending->parsed.ok()) {
     Refuse(call, MakeErrorResponse(ToApiError(pending->parsed.status())));
@@ -162,7 +173,8 @@ bool GenerationEndpoints::HandleParsedRequest(
     return false;
   }
   return Admit(call, prompt_count, /*resume_hash=*/std::nullopt,
-               [this, pending] { StartGeneration(*pending); });
+               [this, pending] { StartGeneration(*pending); }) &&
+         !pending->resolution_error;
 }
 
 void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
@@ -182,6 +194,7 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
   const PromptGroup group = MakePromptGroup(parsed);
   const auto start_runner = [&](int index) {
     runners[index]->source().set_group(group);
+    runners[index]->set_new_request_error(pending.resolution_error);
     RequestContent content{
         .header = {GenerateRequestId(GetRequestIdPrefix(parsed.options)),
                    created_time, context_.config.name},

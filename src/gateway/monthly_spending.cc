@@ -32,7 +32,15 @@ bool MonthlySpending::IsCapReached(const Tenant& tenant) {
     account = {.month_start_time = month_start_time};
   account.cap = tenant.monthly_expert_calls;
   ReadUsageIfDue(tenant.id, account);
-  return account.call_count >= account.cap;
+  if (account.call_count >= account.cap) return true;
+  account.is_crossing_attributed = false;
+  return false;
+}
+
+bool MonthlySpending::ClaimCrossing(TenantId tenant_id) {
+  const auto entry = accounts_.find(tenant_id);
+  return entry != accounts_.end() &&
+         !std::exchange(entry->second.is_crossing_attributed, true);
 }
 
 Tenant MonthlySpending::ApplyCapState(Tenant tenant) const {
@@ -99,7 +107,7 @@ void MonthlySpending::ReadUsageIfDue(TenantId tenant_id, Account& account) {
 void MonthlySpending::SetCallCount(Account& account, int64_t call_count) {
   if (std::exchange(account.call_count, call_count) < account.cap &&
       call_count >= account.cap) {
-    ++crossing_count_;
+    if (!std::exchange(account.is_crossing_attributed, true)) ++crossing_count_;
     on_cap_reached_();
   }
 }

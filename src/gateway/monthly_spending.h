@@ -38,12 +38,18 @@ class MonthlySpending {
   // omits them.
   void AddRunningRequests(TenantId tenant_id, int request_delta);
 
-  // Rises whenever a tenant's bound reaches its cap.
+  // Rises whenever a tenant's bound reaches its cap, unless ClaimCrossing() has
+  // already attributed that.
   int64_t crossing_count() const { return crossing_count_; }
+
+  // Requires that the cap is reached. Returns true, once, if this gateway has
+  // not seen which delivery crossed it, as when the ledger reported it first.
+  bool ClaimCrossing(TenantId tenant_id);
 
  private:
   struct Account {
     int64_t month_start_time = 0;
+    bool is_crossing_attributed = false;
     int64_t cap = 0;
     int64_t call_count = 0;
     TimePoint next_read_time;

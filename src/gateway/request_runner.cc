@@ -93,10 +93,13 @@ void RequestRunner::StartNew(RequestContent content,
       {.tenant_id = tenant_id_,
        .idempotency_key = idempotency_key_.key,
        .include_payload = true},
-      DeferCallback(
-          MakeRecordCallback(&RequestRunner::ResumeRecord,
-                             [this] { source_.StartNew(arrival_time_); }),
-          HasRecordedTokens));
+      DeferCallback(MakeRecordCallback(&RequestRunner::ResumeRecord,
+                                       [this] {
+                                         if (new_request_error_)
+                                           return Fail(*new_request_error_);
+                                         source_.StartNew(arrival_time_);
+                                       }),
+                    HasRecordedTokens));
 }
 
 void RequestRunner::StartResume(const std::string& request_id,
@@ -353,6 +356,7 @@ void RequestRunner::HandleNotice(OwnerNotice notice) {
     Fail(std::move(error));
   } else {
     superseded_ownership_ = ReleaseOwnership();
+    source_.RefundUnusedCalls();
     phase_ = Phase::kClaiming;
     WaitForOtherOwner();
   }
@@ -466,6 +470,9 @@ void RequestRunner::Settle(int delivered_count,
 
 void RequestRunner::SendSettlement() {
   if (!ownership_) {
+    // Another connection may have completed the request.
+    source_.PublishPrefix(
+        std::min<int>(delivered_count_, usage_.completion_tokens));
     phase_ = Phase::kSettled;
     return;
   }

@@ -57,6 +57,12 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
     is_array_prompt_ = is_array_prompt;
   }
 
+  // With `error`, StartNew() can only repeat a request whose key is known, and
+  // otherwise fails with that error.
+  void set_new_request_error(std::optional<ApiError> error) {
+    new_request_error_ = std::move(error);
+  }
+
   // Call one of these two. A new request whose key is known to the ledger
   // becomes a resume of that request from position 0.
   void StartNew(RequestContent content, IdempotencyKey idempotency_key,
@@ -86,6 +92,7 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
     context_.backlog_queue->AddTask(std::move(task), tenant_id_);
   }
 
+  TenantId tenant_id() const { return tenant_id_; }
   Phase phase() const { return phase_; }
   bool is_ending() const { return phase_ >= Phase::kSettling; }
   // A whole response needs no ownership once it has had one. Two connections
@@ -161,6 +168,7 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   ResponseHeader new_header_;  // Of StartNew(); a record replaces `content_`.
   std::string key_id_;
   IdempotencyKey idempotency_key_;
+  std::optional<ApiError> new_request_error_;
   TokenSource source_;
   int start_position_ = 0;
 

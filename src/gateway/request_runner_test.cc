@@ -195,6 +195,22 @@ TEST_F(RequestRunnerTest, SupersededBodyPublishesItsPrefix) {
   });
 }
 
+TEST_F(RequestRunnerTest,
+       SupersededStreamRefundsItsCallsAndPublishesItsPrefix) {
+  orchestrator_->SetTokenLimit(2);
+  WaitForEvents(StartStream(10, MakeKeyHeader()), 2);
+  WaitForEvents(StartStream(10, MakeKeyHeader()), 2);
+  WaitUntil([this] { return context_->owners.size() == 1; });
+  EXPECT_LE(context_->quotas.TakeReports().at(0).unused_call_count,
+            CountCalls(10) - CountCalls(2));
+
+  orchestrator_->SetTokenLimit(10);
+
+  WaitUntil([this] {
+    return std::ranges::count(orchestrator_->published_output_counts, 9) == 2;
+  });
+}
+
 TEST_F(RequestRunnerTest, SupersededPostWithoutAKeyGetsAStatusWithoutRetries) {
   orchestrator_->SetTokenLimit(2);
   FakeExchange& client =

@@ -26,6 +26,11 @@ class TokenSource : private Generation::Observer {
   // Charges the quota for the expected work of a new request.
   void ReserveQuota();
 
+  // Further tokens are then charged as they are generated.
+  void RefundUnusedCalls() {
+    if (quota_) quota_->SetUnusedCalls(0);
+  }
+
   void set_group(PromptGroup group) { group_ = std::move(group); }
 
   // Starts a new request, which an orchestrator may refuse.
