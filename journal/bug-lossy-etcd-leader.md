@@ -14,6 +14,10 @@ Patroni's `failsafe_mode` does not help: it needs an answer from every member, t
 My first version started that wait after any single failed read. The tester's script, which forces the leadership to the standby 2 s before
 each fault, then still caused a demotion in trial 38. One failed read is now tolerated.
 
+The unchanged script then had no demotion in 40 trials, but one gap of 11 s in commits. A copy that samples `pg_stat_replication` caught three gaps of
+3 to 5 s in 62 trials. Each time, the other standby was still about 200 kB behind from the previous trial's packet loss, and its TCP connection was
+recovering slowly. So both standbys were impaired, although both were shown as `standby`.
+
 ## Tests and cost
 
 `test_the_leadership_of_etcd_returns_to_the_host_of_the_primary`. The loss of the primary's host now always includes an election in etcd, which
