@@ -2,12 +2,23 @@
 # Usage, as root: install_host.sh HOST.tar
 # Replaces this host's generated units and configuration. Starts and restarts nothing.
 set -eu
-umask 022  # For the directories that tar creates.
+umask 022  # For the directories that mkdir creates.
 
 tar --list --file "$1" etc/systemd/system/moeserve.target > /dev/null
+staging_directory=$(mktemp --directory)
+trap 'rm -rf "$staging_directory"' EXIT
+tar --extract --file "$1" --directory "$staging_directory"
+systemd-sysusers "$staging_directory/etc/sysusers.d/moeserve.conf"
+sed "s| /| $staging_directory/|" "$staging_directory/etc/tmpfiles.d/moeserve.conf" |
+  systemd-tmpfiles --create -
+
 rm -f /etc/systemd/system/moeserve-*.service
-tar --extract --file "$1" --directory /
-systemd-sysusers /etc/sysusers.d/moeserve.conf
+# Running services read these files, so each is renamed into place, complete and with its group.
+tar --list --file "$1" | while read -r path; do
+  mkdir --parents "/${path%/*}"
+  cp --preserve=mode,ownership "$staging_directory/$path" "/$path.new"
+  mv "/$path.new" "/$path"
+done
 systemd-tmpfiles --create /etc/tmpfiles.d/moeserve.conf
 systemctl enable moeserve.target
 # A power loss would otherwise leave empty files.

@@ -1,4 +1,4 @@
-"""deploy/install_host.sh leaves durable files."""
+"""deploy/install_host.sh leaves durable files, and disturbs no running service."""
 
 import shutil
 import subprocess
@@ -10,6 +10,19 @@ from harness.namespaces import NamespaceHost, can_create_hosts, enter_private_ne
 from test_deployment_generator import EXAMPLE
 
 pytestmark = pytest.mark.skipif(not can_create_hosts(), reason="needs root and namespaces")
+
+# Reads a secret until /run/installed exists, and then prints each distinct result.
+READER_SCRIPT = """
+import pathlib
+results = set()
+print("ready", flush=True)
+while not pathlib.Path("/run/installed").exists():
+    try:
+        results.add(pathlib.Path("/etc/moeserve/etcd.key").read_text())
+    except OSError as error:
+        results.add(str(error))
+print(*results, end="")
+"""
 
 
 def test_installed_files_survive_a_power_loss(tmp_path):
@@ -27,5 +40,25 @@ def test_installed_files_survive_a_power_loss(tmp_path):
 
             host.run("mount", "--mkdir", snapshot, "/run/snapshot")
             host.run("diff", "--recursive", "--brief", "/etc/moeserve", "/run/snapshot")
+        finally:
+            host.destroy()
+
+
+def test_secret_stays_readable_during_an_install(tmp_path):
+    assert run_generator(EXAMPLE, tmp_path).returncode == 0
+    archive = tmp_path / "output/hosts/control-1.tar"
+    with enter_private_network(CLIENT_ADDRESS):
+        host = NamespaceHost("host", "10.9.0.1", tmp_path, tmp_path / "output")
+        try:
+            host.install(archive)
+            reader = host.start_process("runuser", "-u", "postgres", "--",
+                                        "python3", "-c", READER_SCRIPT)
+            assert reader.stdout.readline() == "ready\n"
+
+            for _ in range(3):
+                host.install(archive)
+            host.run("touch", "/run/installed")
+
+            assert reader.communicate()[0] == host.run("cat", "/etc/moeserve/etcd.key").stdout
         finally:
             host.destroy()

@@ -49,12 +49,13 @@ def announce_data_loss(config: MemberConfig) -> Iterator[None]:
 
 
 def has_lost_data(config: MemberConfig, member: Member) -> bool:
-    connection = http.client.HTTPSConnection(member.host, member.etcd_peer_port,
-                                             timeout=PROBE_TIMEOUT_SECONDS,
-                                             context=config.create_tls_context())
-    with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
-        connection.request("GET", "/")
-        return ANNOUNCEMENT_HEADER in connection.getresponse().headers
+    with contextlib.suppress(OSError, http.client.HTTPException):
+        connection = http.client.HTTPSConnection(member.host, member.etcd_peer_port,
+                                                 timeout=PROBE_TIMEOUT_SECONDS,
+                                                 context=config.create_tls_context())
+        with contextlib.closing(connection):
+            connection.request("GET", "/")
+            return ANNOUNCEMENT_HEADER in connection.getresponse().headers
     return False
 
 
