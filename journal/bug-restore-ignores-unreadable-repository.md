@@ -11,6 +11,7 @@ repository beside an unreadable one, because it might have been the empty ledger
 **Fix.** An unreadable repository makes the restore refuse, unless the operator passes `--unverified-keys`. A ledger that has a tenant claims
 empty repositories, and one that has none logs why it does not.
 
-**What remains.** An empty mount point cannot be told from a new repository. The manual says to mount them all.
+**What remains.** An empty mount point cannot be told from a repository that is new or lost, and a restore after such a loss must
+work without a flag. The manual says to mount them all. `test_a_restore_does_not_ignore_an_unmounted_repository` is an expected failure.
 
 **Tests.** `test_a_new_repository_replaces_a_failed_one_and_no_restore_ignores_it` and `test_backup_rules.py`.
