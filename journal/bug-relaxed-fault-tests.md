@@ -21,4 +21,7 @@ tried for the lost worker. No token or bill is wrong.
 **Tests.** `CellsTest.KnownIssue*`, beside the tests at the lighter loads, with which they share their checks. Two misses are so narrow that
 any change of the scheduler could hide them on one seed, so an issue counts as fixed only once three seeds pass.
 
+Later changes to admission made the slow-worker test pass, but mainly by lowering its baseline: without any fault, 94.7% of the admitted requests were
+good, against 99.5%. The test now also requires 99% there. The partition then kept 85% of the goodput, with 97.8% of the admitted good.
+
 **Cost.** Six more simulations in the unit tests.

@@ -55,7 +55,11 @@ class CellsTest : public LongSimulationTest {
 
   static void CheckSlowWorker(double rate, int seed = 1) {
     Scenario scenario = MakeScenario(/*worker_count=*/10, rate, {12, 24}, seed);
-    const double min_goodput = 0.9 * RunScenario(scenario).GetGoodputPerCore();
+    const SimulationResult baseline = RunScenario(scenario);
+    // Misses without the fault would lower `min_goodput`.
+    EXPECT_GE(baseline.run.totals.SumTenants().GetAdmittedGoodFraction(),
+              bench::kMinGoodFraction);
+    const double min_goodput = 0.9 * baseline.GetGoodputPerCore();
     const int worker_index = GetMedianWorker(scenario);
 
     scenario.slowdowns.push_back(
