@@ -6,9 +6,16 @@
 
 **Cause.** One lock orders all changes of tenants and keys, so that gateways can follow their log. The revocation queued behind every import.
 
-**Partial fix.** Imports first queue for a lock of their own. The same case took 0.92 s, in one run on a busy machine.
+**First attempt.** Imports first queue for a lock of their own. The same case took 0.92 s, and 1.3 to 1.6 s on a saturated machine.
 
-**What remains.** A revocation or a cap still waits for the import in progress. Committing in batches would give up the import's atomicity, and
-taking the lock only at the commit could deadlock with the other changes, which take it first. Neither was built.
+**Fix.** An import inserts its new tenants and keys without the lock, and logs them in one statement at its end. The longest wait of another
+change beside an import of 10,000 new tenants fell from 1.75 s to 0.14 and 0.17 s, on a saturated machine. The tester's script recognizes an import
+by its statement's text, so it no longer starts; a copy with the new text took 0.03 s or less in three runs.
 
-**Tests.** `OnlyOneImportQueuesForTheLockOfRevocations`. `test_a_revocation_does_not_wait_for_an_import` is an expected failure.
+**What remains.** Existing tenants still change under the lock, which took 1.2 to 1.5 s for 10,000 new caps on that machine. Other changes, also those
+of 0.6.0, take the lock before their row locks, so the reverse order would deadlock with a suspension. Batches would give up the import's atomicity.
+
+**Cost.** If a name is created while an import inserts it too, one of the two had to fail already. That can now be a deadlock, which takes 1 s more.
+
+**Tests.** `OnlyOneImportQueuesForTheLockOfRevocations`, `RefreshFindsImportThatWaitedForAnotherChange` and
+`test_a_revocation_does_not_wait_for_an_import`, which is an expected failure for an existing tenant.

@@ -41,20 +41,27 @@ def test_an_import_that_cannot_print_its_keys_changes_nothing(create_ledger, tmp
         [True, True]
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired,
-                   reason="one lock orders all changes of tenants and keys")
-def test_a_revocation_does_not_wait_for_an_import(request, create_ledger, tmp_path):
+@pytest.mark.parametrize("name, blocking_statement", [
+    ("initech", "LOCK usage_rollups"),  # Pauses the import at its cap.
+    pytest.param("globex", "SELECT FROM tenants WHERE name = 'globex' FOR UPDATE",
+                 marks=pytest.mark.xfail(
+                     strict=True, raises=subprocess.TimeoutExpired,
+                     reason="existing tenants change under the lock that orders all changes"))],
+    ids=["new", "existing"])
+def test_a_revocation_does_not_wait_for_an_import(
+        request, create_ledger, tmp_path, name, blocking_statement):
     ledger = create_ledger("target")
-    ledger.run_command("tenant", "create", "acme")
+    for existing_name in ("acme", "globex"):
+        ledger.run_command("tenant", "create", existing_name)
     csv_file = tmp_path / "tenants.csv"
-    csv_file.write_text("name,monthly_expert_calls\nglobex,5\n")
+    csv_file.write_text(f"name,monthly_expert_calls\n{name},5\n")
     url_flag = f"--ledger-url-file={ledger.url_file}"
     with open_session(ledger.url) as blocker:
-        blocker.run_sql("BEGIN; LOCK usage_rollups")  # Pauses the import at its cap.
+        blocker.run_sql(f"BEGIN; {blocking_statement}")
         importer = subprocess.Popen([BINARY, "tenant", "import", csv_file, url_flag])
         request.addfinalizer(importer.wait)
         wait_until(lambda: blocker.run_sql(
-            "SELECT pid FROM pg_locks WHERE relation = 'usage_rollups'::regclass AND NOT granted"),
+            "SELECT pid FROM pg_locks WHERE pg_backend_pid() = ANY (pg_blocking_pids(pid))"),
             "the import's transaction")
 
         subprocess.run([BINARY, "tenant", "rotate-key", "acme", url_flag], check=True, timeout=5)

@@ -43,34 +43,8 @@ constexpr const char* kImportPlanQuery = R"(
     LEFT JOIN tenants ON name = new_name
   ORDER BY number)";
 
-// One statement, so that it is atomic. Only new tenants have a key. The main
-// query runs before the writes, so at most one import at a time holds or awaits
-// the lock that revocations need.
-constexpr const char* kImportStatement = R"(
-  WITH items AS (
-    SELECT * FROM unnest($1, $2, $3, $4, $5, $6, $11) WITH ORDINALITY AS items (
-      new_name, new_streams, new_rate, new_weight, new_suspension, new_cap,
-      key_hash, number)
-  ), updated AS (
-    UPDATE tenants SET
-      max_streams = coalesce(new_streams, max_streams),
-      expert_calls_per_second = coalesce(new_rate, expert_calls_per_second),
-      weight = coalesce(new_weight, weight),
-      is_suspended = coalesce(new_suspension, is_suspended),
-      monthly_expert_calls = coalesce(new_cap, monthly_expert_calls)
-    FROM items WHERE name = new_name AND key_hash = ''
-  ), inserted AS (
-    INSERT INTO tenants (name, max_streams, expert_calls_per_second, weight,
-                         is_suspended, monthly_expert_calls)
-    SELECT new_name, coalesce(new_streams, $7), coalesce(new_rate, $8),
-           coalesce(new_weight, $9), coalesce(new_suspension, false),
-           coalesce(new_cap, $10)
-    FROM items WHERE key_hash <> '' ORDER BY number
-    RETURNING id, name
-  ), keys AS (
-    INSERT INTO api_keys
-    SELECT key_hash, id FROM inserted JOIN items ON name = new_name)
-  SELECT pg_advisory_xact_lock(hashtext('moeserve import')))";
+constexpr const char* kImportStatement =
+    "SELECT import_tenants($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11)";
 
 Tenant ReadTenantColumns(RowReader& row) {
   return {.id = row.ReadInteger(),

@@ -193,6 +193,23 @@ TEST_F(TenantStoreTest, OnlyOneImportQueuesForTheLockOfRevocations) {
               Each(absl::OkStatus()));
 }
 
+TEST_F(TenantStoreTest, RefreshFindsImportThatWaitedForAnotherChange) {
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  ASSERT_OK_AND_ASSIGN(const auto version, ReadTenantVersion(connection));
+  ASSERT_OK_AND_ASSIGN(const auto known_tenants, ReadTenants(connection));
+
+  EXPECT_THAT(
+      RunQueuedWrites({MakeKeyWrite("key", OtherKeys::kRevoke),
+                       MakeImport({{"b"}, {.name = "a", .weight = 2}})}),
+      Each(absl::OkStatus()));
+
+  ASSERT_OK_AND_ASSIGN(const auto directory,
+                       RefreshTenants(connection, version, known_tenants));
+  EXPECT_NE(directory.FindByName("b"), nullptr);
+  ASSERT_NE(directory.FindByApiKey("key"), nullptr);
+  EXPECT_EQ(directory.FindByApiKey("key")->weight, 2);
+}
+
 TEST_F(TenantStoreTest, ImportPlanEqualsItsResult) {
   ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
   Gateway& gateway = AddGateway();

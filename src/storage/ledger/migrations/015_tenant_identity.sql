@@ -14,11 +14,24 @@ BEGIN
   FROM tenants_id_seq;
 END $$;
 
+-- True while import_tenants() inserts rows, which it logs later.
+CREATE FUNCTION is_tenant_log_deferred() RETURNS boolean LANGUAGE sql STABLE
+  RETURN coalesce(current_setting('moeserve.defer_tenant_log', true) = 'on', false);
+
+CREATE OR REPLACE FUNCTION log_tenant_change(tenant bigint)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF is_tenant_log_deferred() THEN RETURN; END IF;
+  INSERT INTO tenant_changes (version, tenant_id)
+    SELECT version, tenant FROM tenant_version;
+END $$;
+
 -- A session that sets moeserve.write_deadline, in Unix microseconds, changes no
 -- tenant or key after that time.
 CREATE OR REPLACE FUNCTION change_tenant_version()
 RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
+  IF is_tenant_log_deferred() THEN RETURN NULL; END IF;
   UPDATE tenant_version SET version = gen_random_uuid();
   IF extract(epoch FROM clock_timestamp()) * 1e6 >
      nullif(current_setting('moeserve.write_deadline', true), '')::bigint THEN
@@ -31,6 +44,55 @@ BEGIN
   DELETE FROM tenant_changes
     WHERE number < (SELECT max(number) - 10000 FROM tenant_changes);
   RETURN NULL;
+END $$;
+
+-- Inserts the tenants that have a key hash, and updates the others. NULL keeps a
+-- setting, or selects its default. Revocations need the lock on tenant_version,
+-- so the inserts precede it. The updates cannot: other changes take it before
+-- their row locks. At most one import at a time holds or awaits it.
+CREATE FUNCTION import_tenants(
+  names text[], stream_limits bigint[], rates bigint[], weights float8[],
+  suspensions boolean[], caps bigint[], default_streams bigint,
+  default_rate bigint, default_weight float8, default_cap bigint,
+  key_hashes bytea[])
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  new_ids bigint[];
+BEGIN
+  PERFORM pg_advisory_xact_lock(hashtext('moeserve import'));
+  PERFORM advance_tenant_ids();
+  PERFORM set_config('moeserve.defer_tenant_log', 'on', true);
+  WITH items AS (
+    SELECT * FROM unnest(names, stream_limits, rates, weights, suspensions, caps,
+                         key_hashes) WITH ORDINALITY AS items (
+      new_name, new_streams, new_rate, new_weight, new_suspension, new_cap,
+      key_hash, number)
+  ), inserted AS (
+    INSERT INTO tenants (name, max_streams, expert_calls_per_second, weight,
+                         is_suspended, monthly_expert_calls)
+    SELECT new_name, coalesce(new_streams, default_streams),
+           coalesce(new_rate, default_rate), coalesce(new_weight, default_weight),
+           coalesce(new_suspension, false), coalesce(new_cap, default_cap)
+    FROM items WHERE key_hash <> '' ORDER BY number
+    RETURNING id, name
+  ), keys AS (
+    INSERT INTO api_keys
+    SELECT key_hash, id FROM inserted JOIN items ON name = new_name)
+  SELECT array_agg(id) INTO new_ids FROM inserted;
+  PERFORM set_config('moeserve.defer_tenant_log', '', true);
+  -- Its trigger takes the lock even if no row matches.
+  UPDATE tenants SET
+    max_streams = coalesce(new_streams, max_streams),
+    expert_calls_per_second = coalesce(new_rate, expert_calls_per_second),
+    weight = coalesce(new_weight, weight),
+    is_suspended = coalesce(new_suspension, is_suspended),
+    monthly_expert_calls = coalesce(new_cap, monthly_expert_calls)
+  FROM unnest(names, stream_limits, rates, weights, suspensions, caps, key_hashes)
+    AS items (new_name, new_streams, new_rate, new_weight, new_suspension, new_cap,
+              key_hash)
+  WHERE name = new_name AND key_hash = '';
+  INSERT INTO tenant_changes (version, tenant_id)
+    SELECT version, unnest(new_ids) FROM tenant_version;
 END $$;
 
 CREATE INDEX ON revoked_api_keys (key_id, tenant_id);
