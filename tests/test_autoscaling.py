@@ -3,7 +3,6 @@
 from pathlib import Path
 
 from harness.background_load import BackgroundLoad
-from harness.known_issues import mark_known_issue
 from harness.load import SHORT_BODY, freeze_processes, kill_processes
 from harness.program import wait_until
 
@@ -126,7 +125,6 @@ def test_leader_runs_commands_only_while_its_lease_is_certain(start_cluster, tmp
     wait_until(lambda: read_pid(pid_file), "the command to be repeated", timeout=60)
 
 
-@mark_known_issue("an orchestrator ignores StopAdmission")
 def test_stopping_worker_takes_no_request(start_cluster):
     cluster = start_cluster(**OPTIONS | {"workers": 3}, controller_flag=[
         "--worker-stop-delay=1", "--worker-command-timeout=900", "--worker-stop-command=true"])

@@ -119,7 +119,9 @@ absl::Status Orchestrator::Start() {
           .on_table =
               [this, address](const auto& table) {
                 expert_client_.UpdateTable(SelectCell(*table, address));
-              }});
+              },
+          .on_stop_admission =
+              std::bind_front(&Orchestrator::StopAdmission, this)});
   spdlog::info("listening on {} with {} threads using {}", address,
                thread_count_, GetInstructionSet());
   return absl::OkStatus();
@@ -129,6 +131,18 @@ void Orchestrator::StartDrain() {
   drain_deadline_ = Clock::now() + kDrainTimeout;
   agent_->StartDrain(kDrainTimeout, [] {});
   ReportLoad();
+}
+
+int Orchestrator::CountSessions() const {
+  int session_count = 0;
+  for (const auto& link : links_) session_count += link->GetSessionCount();
+  return session_count;
+}
+
+void Orchestrator::StopAdmission(const wire::StopAdmission& message) {
+  if (!message.is_forced() && CountSessions() > 0) return;
+  is_admitting_ = false;
+  for (const auto& link : links_) link->SetDraining(true);
 }
 
 void Orchestrator::AddLink(Connection& connection) {
@@ -170,7 +184,7 @@ wire::OrchestratorLoad Orchestrator::GetLoad() const {
   load.set_gap_limit_seconds(ToSeconds(gap_limit_));
   load.set_min_gap_fraction(statistics.min_pass_seconds /
                             ToSeconds(gap_limit_));
-  load.set_is_draining(drain_deadline_.has_value() ||
+  load.set_is_draining(drain_deadline_.has_value() || !is_admitting_ ||
                        Clock::now() - last_connected_time_ > kIsolationTimeout);
   if (isolation_time_ >= kIsolationTimeout) {
     load.set_is_isolated(true);
@@ -201,6 +215,7 @@ void Orchestrator::ReportPageChanges(const GatewayLink* token_link) {
 
 void Orchestrator::ReportLoad() {
   detached_sessions_.RemoveExpired(Clock::now());
+  if (agent_ && !agent_->is_cordoned()) is_admitting_ = true;
   if (expert_client_.HasConnectedHost()) last_connected_time_ = Clock::now();
   isolation_time_ = expert_client_.HasResponsiveHost()
                         ? Duration::zero()
@@ -217,15 +232,13 @@ void Orchestrator::ReportLoad() {
   const bool has_changed =
       std::exchange(last_load_, serialized_load) != serialized_load ||
       report.ByteSizeLong() > 0;
-  int session_count = 0;
   for (const auto& link : links_) {
     link->SetDraining(load.is_draining());
     if (has_changed) link->QueueReport(report);
     link->SendReportIfDue(Clock::now());
-    session_count += link->GetSessionCount();
   }
   if (drain_deadline_ &&
-      (session_count == 0 || Clock::now() > *drain_deadline_)) {
+      (CountSessions() == 0 || Clock::now() > *drain_deadline_)) {
     runtime_.Stop();
   }
 }
@@ -245,6 +258,7 @@ void Orchestrator::FillReport(wire::OrchestratorReport& report) {
                                 thread_count_);
   report.set_session_count(statistics.running_sequence_count);
   report.set_kv_bytes(kv_cache_.GetReservedFraction() * budget_bytes);
+  report.set_is_admitting(is_admitting_ && agent_->is_cordoned());
   report.set_kv_budget_bytes(budget_bytes);
   report.set_prefix_cache_bytes(kv_cache_.prefix_cache().GetPageCount() *
                                 pool.page_size());

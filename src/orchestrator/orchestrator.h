@@ -42,6 +42,8 @@ class Orchestrator {
   void FillReport(wire::OrchestratorReport& report);
 
  private:
+  int CountSessions() const;
+  void StopAdmission(const wire::StopAdmission& message);
   void AddLink(Connection& connection);
   void RemoveLink(Connection& connection);
   wire::OrchestratorLoad GetLoad() const;
@@ -74,6 +76,8 @@ class Orchestrator {
   TimePoint last_connected_time_;     // To any expert host.
   Duration isolation_time_{};         // Without a responsive expert host.
   std::optional<TimePoint> drain_deadline_;
+  bool is_admitting_ =
+      true;  // False from a StopAdmission until the cordon ends.
 };
 
 // Serves gateways until a signal has drained the orchestrator.
