@@ -111,7 +111,6 @@ def test_reload_of_an_encrypted_key_asks_for_no_passphrase(
     assert cluster.make_client().complete(SHORT_BODY).status == 200
 
 
-@pytest.mark.xfail(strict=True, reason="an unreachable expert host counts as present")
 def test_health_names_killed_expert_hosts(start_cluster):
     cluster = start_cluster(no_restart=True)
     client = cluster.make_client()
@@ -120,6 +119,7 @@ def test_health_names_killed_expert_hosts(start_cluster):
 
     wait_until(lambda: b"no expert host is available" in client.request("GET", "/health").content,
                "the cause in /health", timeout=15)
+    assert b"no expert host is available" in client.complete(SHORT_BODY).content
 
 
 def get_cpu_seconds_of_exited_threads(pid):

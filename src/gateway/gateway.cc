@@ -273,8 +273,8 @@ std::optional<ApiError> Gateway::CheckDependencies() const {
   if (has_expert_host_ && orchestrators_.HasAvailableLink())
     return std::nullopt;
   return MakeUnavailableError("unavailable",
-                              has_expert_host_ ? "no orchestrator is available"
-                                               : "no expert host is available");
+                              has_expert_host_ ? orchestrators_.DescribeOutage()
+                                               : kNoExpertHostMessage);
 }
 
 std::optional<ApiError> Gateway::CheckHealth() const {

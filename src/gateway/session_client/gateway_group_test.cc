@@ -103,5 +103,38 @@ TEST(GatewayGroupTest, PoolClosesIdleLinksOfOtherGroups) {
   EXPECT_TRUE(fleet.pool().HasAvailableLink());
 }
 
+TEST(GatewayGroupTest, PoolUsesOtherGroupsWhenItsOwnIsLostWithoutANewTable) {
+  boost::asio::io_context event_loop;
+  FakeFleet fleet(event_loop);
+  wire::ClusterTable table = MakeGroupTable(0, 12);
+  std::vector<std::unique_ptr<FakeOrchestrator>> orchestrators;
+  for (int index = 0; index < 108; ++index) {
+    orchestrators.push_back(fleet.AddOrchestrator());
+    wire::Member& member = *table.add_members();
+    member.set_address(orchestrators.back()->GetAddress());
+    member.set_role(wire::ROLE_ORCHESTRATOR);
+    member.set_state(wire::MEMBER_STATE_ACTIVE);
+  }
+  const auto foreign_addresses = ListForeignOrchestrators(table, "host-0");
+  const auto is_own = [&](const auto& orchestrator) {
+    return !foreign_addresses.contains(orchestrator->GetAddress());
+  };
+  std::vector<std::string> own_addresses;
+  for (const auto& orchestrator : orchestrators) {
+    if (is_own(orchestrator))
+      own_addresses.push_back(orchestrator->GetAddress());
+  }
+  fleet.pool().SetMembers(table, "host-0");
+  ASSERT_TRUE(RunUntil(event_loop, [&] {
+    return !fleet.pool().HasAvailableLink(own_addresses);
+  }));
+
+  std::erase_if(orchestrators, is_own);
+
+  EXPECT_TRUE(RunUntil(event_loop, [&] {
+    return fleet.pool().HasAvailableLink(own_addresses);
+  }));
+}
+
 }  // namespace
 }  // namespace moeserve

@@ -106,7 +106,7 @@ void Generation::StartSession() {
     return ScheduleFailure(
         Duration::zero(),
         refusal_reason_.empty()
-            ? "no orchestrator is available"
+            ? pool_.DescribeOutage()
             : "the service is overloaded: " + refusal_reason_);
   }
   tried_addresses_.push_back(link_->address());

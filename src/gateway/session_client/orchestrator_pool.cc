@@ -1,6 +1,7 @@
 #include "gateway/session_client/orchestrator_pool.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -11,6 +12,8 @@ namespace moeserve {
 namespace {
 
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(100);
+// Longer than a connection takes, so that a new table causes no fallback.
+constexpr Duration kGroupFallbackDelay = std::chrono::seconds(1);
 constexpr Duration kProbeInterval = std::chrono::seconds(1);
 // Spreads the replays of a drain over 3 s.
 constexpr size_t kEvictionBatchCount = 30;
@@ -88,20 +91,34 @@ void OrchestratorPool::SetMembers(const wire::ClusterTable& table,
   draining_addresses_.clear();
   for (auto& [address, entry] : entries_) entry.is_member = false;
   for (const wire::Member& member : table.members()) {
-    const absl::StatusOr<Endpoint> endpoint = Endpoint::Parse(member.address());
-    if (member.role() != wire::ROLE_ORCHESTRATOR || !endpoint.ok()) continue;
+    if (member.role() != wire::ROLE_ORCHESTRATOR) continue;
     if (foreign_addresses_.contains(member.address()) &&
         !entries_.contains(member.address())) {
       continue;
     }
-    Entry& entry = entries_[member.address()];
-    entry.is_member = true;
+    AddMember(member.address());
     if (member.state() == wire::MEMBER_STATE_DRAINING) {
       draining_addresses_.insert(member.address());
     }
-    if (entry.link) continue;
-    entry.link =
-        std::make_shared<OrchestratorLink>(event_loop_, *endpoint, options_);
+  }
+}
+
+void OrchestratorPool::AddMember(const std::string& address) {
+  const absl::StatusOr<Endpoint> endpoint = Endpoint::Parse(address);
+  if (!endpoint.ok()) return;
+  Entry& entry = entries_[address];
+  entry.is_member = true;
+  if (entry.link) return;
+  entry.link =
+      std::make_shared<OrchestratorLink>(event_loop_, *endpoint, options_);
+}
+
+// Only a controller can assign other orchestrators, and none may be running.
+void OrchestratorPool::ConnectToOtherGroups() {
+  // Sorted, so that a simulation repeats exactly.
+  for (const std::string& address :
+       std::set(foreign_addresses_.begin(), foreign_addresses_.end())) {
+    AddMember(address);
   }
 }
 
@@ -161,6 +178,12 @@ bool OrchestratorPool::HasAvailableLink(
   });
 }
 
+const char* OrchestratorPool::DescribeOutage() const {
+  return HasLink(&OrchestratorLink::is_isolated)
+             ? kNoExpertHostMessage
+             : "no orchestrator is available";
+}
+
 bool OrchestratorPool::HasCapacity(
     std::span<const std::string> excluded_addresses) const {
   return HasLink([&, now = Clock::now()](const OrchestratorLink& link) {
@@ -208,9 +231,17 @@ void OrchestratorPool::ProbeSlowLinks() {
 }
 
 void OrchestratorPool::MaintainLinks() {
-  const bool has_own_link = HasLink([this](const OrchestratorLink& link) {
-    return link.is_connected() && !foreign_addresses_.contains(link.address());
-  });
+  const bool has_own_link =
+      HasLink([this, now = Clock::now()](const OrchestratorLink& link) {
+        return link.IsAvailable(now) &&
+               !foreign_addresses_.contains(link.address());
+      });
+  group_outage_time_ = has_own_link ? Duration::zero()
+                                    : group_outage_time_ + kMaintenanceInterval;
+  if (group_outage_time_ >= kGroupFallbackDelay) {
+    group_outage_time_ = Duration::zero();
+    ConnectToOtherGroups();
+  }
   std::erase_if(entries_, [&](const auto& item) {
     const Entry& entry = item.second;
     return entry.link->session_count() == 0 &&

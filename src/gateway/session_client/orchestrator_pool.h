@@ -18,8 +18,12 @@
 
 namespace moeserve {
 
-// A gateway's links to its group's orchestrators. It moves sessions off
-// draining orchestrators over a few seconds. Use it only on `event_loop`.
+inline constexpr const char* kNoExpertHostMessage =
+    "no expert host is available";
+
+// A gateway's links to its group's orchestrators, or to all while none of those
+// is available. It moves sessions off draining orchestrators over a few
+// seconds. Use it only on `event_loop`.
 class OrchestratorPool {
  public:
   OrchestratorPool(boost::asio::io_context& event_loop,
@@ -47,6 +51,9 @@ class OrchestratorPool {
   // Returns true if SelectLink() would return a link.
   bool HasAvailableLink(
       std::span<const std::string> excluded_addresses = {}) const;
+
+  // Returns the reason why no link is available.
+  const char* DescribeOutage() const;
 
   // Returns true if such a link has spare capacity and is not suspected.
   bool HasCapacity(std::span<const std::string> excluded_addresses) const;
@@ -89,6 +96,8 @@ class OrchestratorPool {
                         const RoutingRequest& request, TimePoint now) const;
   bool CanTakeMoreLoad(const OrchestratorLink& link, TimePoint now) const;
   bool HasLink(LinkPredicate predicate) const;
+  void AddMember(const std::string& address);
+  void ConnectToOtherGroups();
   void MaintainLinks();
   void UpdateExpertOutage();
   void MoveSessions(Entry& entry, bool has_healthy_link);
@@ -99,6 +108,7 @@ class OrchestratorPool {
   std::map<std::string, Entry> entries_;                 // By address.
   absl::flat_hash_set<std::string> draining_addresses_;  // As in the table.
   absl::flat_hash_set<std::string> foreign_addresses_;   // Of other groups.
+  Duration group_outage_time_{};
   uint64_t offered_prompt_count_ = 0;
   uint64_t offered_token_count_ = 0;
   uint64_t probed_prompt_count_ = 0;  // Offered before the last probes.
