@@ -15,4 +15,4 @@ taken a session meanwhile ignores the message, except at the drain timeout. It a
 **Cost.** A stop comes a heartbeat later, and such a burst gets 503.
 
 **A side effect.** The first version reported `is_admitting` in every heartbeat. Those bytes shifted the simulation's timing enough to fail
-`ClusterKeepsGoodputUnderOverload`, which therefore has no margin. Only a cordoned orchestrator now reports it, since the leader reads no other.
+`ClusterKeepsGoodputUnderOverload`: all requests were good in a run that must be overloaded, so that check has no margin. Only a cordoned orchestrator now reports it, since the leader reads no other.
