@@ -198,6 +198,7 @@ absl::Status ClusterExpertClient::HandleReply(HostState& host,
   const uint64_t batch_id = call.batch_id;
   const bool owns_rows = call.owns_rows;
   call.unanswered_row_count -= answered.size();
+  call.unanswered_time = {};
   if (call.unanswered_row_count == 0) {
     if (header.outcome == RowOutcome::kComputed &&
         answered.size() == call.requests.size() && !call.is_waiting_for_load) {

@@ -77,7 +77,7 @@ class ClusterExpertClient : public ExpertClient {
     TimePoint hedge_time;
     int late_count = 0;
     bool is_stalled = false;
-    // Since the call was sent, without pauses of this process.
+    // Since the call or its last reply, without pauses of this process.
     Duration unanswered_time{};
     int* timeout_counter = nullptr;  // The counter of `host` that includes it.
     std::vector<const HostState*> hedge_hosts;  // In order.

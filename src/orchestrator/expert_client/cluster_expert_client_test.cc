@@ -8,6 +8,7 @@
 #include "base/status_testing.h"
 #include "base/temporary_directory_testing.h"
 #include "expert_host/expert_host_testing.h"
+#include "gtest/gtest-spi.h"
 #include "gtest/gtest.h"
 #include "net/rpc/event_loop_testing.h"
 #include "net/rpc/rpc_server.h"
@@ -317,6 +318,19 @@ class CallTimeoutTest : public ClusterExpertClientTest {
     EXPECT_EQ(CountExecutedCalls(1), 4 * 4 * 10);
     EXPECT_EQ(hosts_[0]->GetReport().call_messages_total(), 1);
   }
+
+  // The replica answers rows from about 1 s to 8 s.
+  void RunSlowlyLoadedBatch(bool is_spare_slow) {
+    options_.suspect_timeout = 6000ms;
+    options_.deadline = 36000ms;  // A call times out after 6 s.
+    table_ = TableBuilder(config_.layer_count, /*block_size=*/32);
+    ExpertHostOptions slow;
+    slow.faults.load_bandwidth = 4 * store_.GetExpertByteSize();
+    table_.AddReplicaToAllLayers(AddHost(slow), 1);
+    table_.AddReplicaToAllLayers(is_spare_slow ? AddHost(slow) : AddHost(), 0);
+    StartClient();
+    RunBatch(0, 1000);
+  }
 };
 
 TEST_F(CallTimeoutTest, AvoidsHostWhoseLoadsHangForAllLayers) {
@@ -327,16 +341,17 @@ TEST_F(CallTimeoutTest, AvoidsHostThatAnswersOnlyPings) {
   ExpectCallsToMove({.delay_fraction = 1, .delay = 1h});
 }
 
-TEST_F(CallTimeoutTest, MovesCallWhoseRowsAreAnsweredSlowly) {
-  table_ = TableBuilder(config_.layer_count, /*block_size=*/32);
-  ExpertHostOptions slow;  // Rows are answered from about 1 s to 8 s.
-  slow.faults.load_bandwidth = 4 * store_.GetExpertByteSize();
-  table_.AddReplicaToAllLayers(AddHost(slow), 1);
-  table_.AddReplicaToAllLayers(AddHost(), 0);
-  StartClient();
-  RunBatch(0, 4000);
+TEST_F(CallTimeoutTest, RepeatsNoProgressingLoadOnEquallySlowHost) {
+  RunSlowlyLoadedBatch(/*is_spare_slow=*/true);
 
-  EXPECT_GT(CountExecutedCalls(1), 0);
+  EXPECT_EQ(hosts_[1]->GetReport().block_loads_total(), 0);
+}
+
+// A strict expected failure, for a known issue of README.md.
+TEST_F(CallTimeoutTest, KnownIssueLeavesSlowDiskForFastOne) {
+  RunSlowlyLoadedBatch(/*is_spare_slow=*/false);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(CountExecutedCalls(1), 0), "");
 }
 
 TEST_F(CallTimeoutTest, CallsHostAgainOnceItsLoadFinishes) {
