@@ -9,7 +9,10 @@ last requests, and revived a revoked key. Also, a repository that was added whil
 repository beside an unreadable one, because it might have been the empty ledger of replaced hosts.
 
 **Fix.** An unreadable repository makes the restore refuse, unless the operator passes `--unverified-keys`. A ledger that has a tenant claims
-empty repositories, and one that has none logs why it does not.
+an empty repository beside an unreadable one, and one that has none logs why it does not.
+
+**A wrong guess.** At first, a tenant also let it claim one beside another ledger's. The ledger tester, a model, showed that the installation's
+test tenant then made the replacements' ledger the one that was restored. That rule is gone, and a restore refuses repositories of two ledgers.
 
 **What remains.** An empty mount point cannot be told from a repository that is new or lost, and a restore after such a loss must
 work without a flag. The manual says to mount them all. `test_a_restore_does_not_ignore_an_unmounted_repository` is an expected failure.

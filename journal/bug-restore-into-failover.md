@@ -17,6 +17,13 @@ target, the whole branch is replayed. The timeline in use at the target is now c
 **Rejected.** The tester proposed to follow the successor. But a history file does not tell a failover from an accepted loss, after which the
 old branch holds confirmed commits that the successor lacks. The restore would have dropped them and succeeded.
 
-**Tests.** `test_a_time_during_a_failover_is_restored` and `test_branch_selection.py`.
+**A wrong guess.** The first fix replayed the whole branch after an accepted loss too, reasoning that no more could be had. The ledger tester,
+a model, showed that this reports success for a target in WAL that was never archived, without confirmed commits. So did the earlier code, if
+the stale member had all of the archive. An accepted loss now adds a comment to the parent's history file, which PostgreSQL copies into every
+descendant's, and no restore passes such a switch point to reach its target. A shutdown checkpoint cannot tell the two cases apart, because it
+follows the last archived segment. Losses that 0.6.0 accepted have no comment.
+
+**Tests.** `test_a_time_during_a_failover_is_restored`, `test_a_time_in_the_unarchived_wal_of_an_accepted_loss_is_refused` and
+`test_branch_selection.py`.
 
 **Cost.** Such a restore can include commits that the old primary never confirmed, as a crash could. It reads a few more segments.

@@ -6,6 +6,7 @@ import types
 
 import pytest
 
+import restore_plan
 import wal_archiver
 from backup_options import QUEUE_OPTION, get_max_queue_bytes
 from backup_repository import Backup, Repository, run_with_timeout
@@ -130,8 +131,15 @@ def test_backups_skip_only_repositories_that_may_be_another_ledgers(states, expe
                 in select_writable_repositories(repositories, 7, lambda: has_tenants)]
 
     assert select_keys(has_tenants=False) == expected
-    assert select_keys(has_tenants=True) == [key for key, state in enumerate(states)
-                                             if state in ("own", "empty")]
+    assert select_keys(has_tenants=True) == ([1] if states == ["failed", "empty"] else expected)
+
+
+def test_restore_refuses_repositories_of_different_ledgers(monkeypatch):
+    monkeypatch.setattr(restore_plan, "fetch_repositories", lambda _: [
+        Repository(None, 1, system_id=7), Repository(None, 2), Repository(None, 3, system_id=8)])
+
+    with pytest.raises(OSError, match="different ledgers.*repo1 has 7, repo3 has 8"):
+        restore_plan.Archive(types.SimpleNamespace(backup_config_file="pgbackrest.conf"))
 
 
 def test_command_that_hangs_times_out():

@@ -4,6 +4,7 @@ import pytest
 
 from branch_selection import BranchSelector
 from restore_plan import Branch
+from timeline_reservation import mark_accepted_loss
 from wal_history import FAILOVER_REASON, History, get_timeline
 
 RESTORE_REASON = "before 2027-01-31 09:00:00+00"
@@ -52,6 +53,18 @@ def test_only_a_time_without_a_primary_replays_a_whole_branch(target_time, expec
 
 def test_a_restore_does_not_prove_the_end_of_its_parent():
     assert create_forked_archive(RESTORE_REASON).select_branch(30) == (1, False)
+
+
+def test_an_accepted_loss_does_not_prove_the_end_of_its_parent(tmp_path):
+    mark_accepted_loss(tmp_path)
+    archive = create_forked_archive(FAILOVER_REASON)
+    successor = archive.branches[0]
+    history = History(2, (tmp_path / "00000001.history").read_text() + "\n"
+                      + successor.history.content)
+    archive.branches[0] = Branch(history, successor.last_segment)
+
+    assert archive.select_branch(30) == (1, False)
+    assert [history.find_loss_lsn(timeline) for timeline in (1, 2)] == [0x5000200, None]
 
 
 @pytest.mark.parametrize("timeline", [1, 2])

@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 
-from harness.backups import DATA_DIRECTORY, run_backed_up_ledger
+from harness.backups import DATA_DIRECTORY, LEDGER_UNIT, run_backed_up_ledger, wait_for_segment
 from harness.namespaces import can_create_hosts
 from harness.program import wait_until
 
@@ -58,6 +58,51 @@ def test_trials_and_failures_change_nothing_and_name_the_last_time():
 
         assert ledger.fetch_bills() == first_bills
         assert ledger.client.request("GET", "/v1/usage").status == 401
+
+
+def test_a_time_before_the_database_was_dropped_is_restored():
+    with run_backed_up_ledger() as ledger:
+        bills = ledger.complete_requests(2)
+        target_time = ledger.mark_time()
+        ledger.run_sql(ledger.wait_for_primary(), "DROP DATABASE moeserve WITH (FORCE)")
+        ledger.archive_wal()
+        ledger.stop_for_restore()
+
+        assert "Pass --unverified-keys" in run_failing_restore(ledger, f"--time={target_time}")
+        ledger.run_restore(f"--time={target_time}", "--unverified-keys=keep")
+        ledger.start_restored_ledger()
+
+        assert ledger.fetch_bills() == bills
+
+
+def test_a_time_in_the_unarchived_wal_of_an_accepted_loss_is_refused():
+    with run_backed_up_ledger() as ledger:
+        primary, stale_standby = ledger.wait_for_primary(), ledger.find_standby()
+        lost_hosts = [host for host in ledger.hosts if host is not stale_standby]
+        bills = ledger.complete_requests(1)
+        segment = ledger.write_wal_segments(1)
+        stale_standby.stop_unit(LEDGER_UNIT)
+        ledger.run_sql(primary, "SELECT pg_logical_emit_message(true, '', '')")
+        for name in (segment, ledger.run_sql(primary, "SELECT pg_walfile_name(pg_switch_wal())")):
+            wait_for_segment(ledger.repositories[0], name)
+        ledger.repositories[0].chmod(0o000)
+        ledger.complete_requests(1)
+        target_time = datetime.datetime.now(datetime.UTC).isoformat()
+        for host in sorted(lost_hosts, key=lambda host: host is primary):
+            ledger.crash_member(host)
+            host.run("rm", "-r", DATA_DIRECTORY)
+        ledger.repositories[0].chmod(0o777)
+        ledger.start_after_loss(stale_standby)
+        ledger.mark_time()
+        ledger.archive_wal()
+        ledger.stop_for_restore()
+
+        [last_time] = re.findall(r"the last time that it reached is (\S+)$",
+                                 run_failing_restore(ledger, f"--time={target_time}"))
+        ledger.run_restore(f"--time={last_time}")
+        ledger.start_restored_ledger()
+
+        assert ledger.fetch_bills() == bills
 
 
 def test_second_repository_restores_on_replaced_hosts():

@@ -88,7 +88,7 @@ def has_any_tenant(primary: SqlSession) -> bool:
 def select_writable_repositories(repositories: list[Repository], system_id: int,
                                  has_tenants: Callable[[], bool]) -> list[Repository]:
     """The empty ledger of replaced hosts must not claim an empty repository before a restore. So
-    without tenants, an empty one counts only if no other may belong to another ledger."""
+    an empty one counts only if no other belongs to another ledger, or without tenants, may."""
     foreign_keys = [repository.key for repository in repositories
                     if repository.system_id not in (None, system_id)]
     for key in foreign_keys:
@@ -97,11 +97,10 @@ def select_writable_repositories(repositories: list[Repository], system_id: int,
                         if repository.system_id == system_id]
     candidates = [repository for repository in repositories
                   if not repository.error and repository.key not in foreign_keys]
-    may_await_restore = foreign_keys or (any(repository.error for repository in repositories)
-                                         and not own_repositories)
-    if may_await_restore and candidates != own_repositories and not has_tenants():
-        logging.error("empty repositories get no backup, because the ledger has no tenant and "
-                      "another repository may hold the ledger to restore")
+    is_unknown = any(repository.error for repository in repositories) and not own_repositories
+    if candidates != own_repositories and (foreign_keys or (is_unknown and not has_tenants())):
+        logging.error("empty repositories get no backup, because another repository may hold a "
+                      "ledger to restore")
         return own_repositories
     return candidates
 

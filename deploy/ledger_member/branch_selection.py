@@ -26,13 +26,14 @@ class BranchSelector:
         live_timeline = next(filter(self._began_before_target, sorted(timelines, reverse=True)),
                              backup_timeline)
         branch = select_branch(self._branches, live_timeline)
-        # A primary that was cut off has archived WAL that its successor lacks. An accepted loss
-        # looks the same, and there that WAL has confirmed commits, so the restore includes it.
+        # A primary that was cut off has archived WAL that its successor lacks. The restore includes
+        # it, since releases up to 0.6.0 did not tell a failover from an accepted loss.
         ends_before_target = (
             branch.history.timeline == live_timeline and not self._may_have_later_commit(branch)
             and any(self._took_over_after_target(successor, live_timeline)
                     for successor in self._branches))
-        return dataclasses.replace(branch, ends_before_target=ends_before_target)
+        return dataclasses.replace(branch, ends_before_target=ends_before_target,
+                                   loss_lsn=branch.history.find_loss_lsn(live_timeline))
 
     def _began_before_target(self, timeline: int) -> bool:
         branch = select_branch(self._branches, timeline)
@@ -49,8 +50,9 @@ class BranchSelector:
         switch_lsn = successor.get_timeline_end(timeline)
         if (timeline, switch_lsn, FAILOVER_REASON) not in successor.history.list_entries():
             return False
+        loss_lsn = successor.history.find_loss_lsn(timeline)
         for number in range(switch_lsn // WAL_SEGMENT_BYTES,
-                            get_segment_number(successor.last_segment) + 1):
+                            (loss_lsn or successor.end_lsn) // WAL_SEGMENT_BYTES):
             times = self._read_commit_times(successor.history.format_segment(number), switch_lsn)
             if times != []:
                 return times is not None and times[0] > self._target_time

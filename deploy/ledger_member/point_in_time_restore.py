@@ -27,16 +27,17 @@ FINALITY_MARGIN_SECONDS = 86400
 def fetch_later_changes(config: MemberConfig, archive: Archive, periods_start_time: int,
                         directory: Path) -> LaterChanges:
     """Reads them at the end of the archive, as far as it is readable."""
+    changes = LaterChanges()
     try:
         _, branch = prepare_replay(config, archive, None, directory)
+        with replay_wal(config, branch, None, directory) as replay:
+            if replay.cursor:
+                changes = export_later_changes(replay.cursor, periods_start_time, directory.parent)
+            if not replay.is_complete:
+                changes.problem = replay.description
     except RestoreError as error:
-        return LaterChanges(problem=str(error))
-    with replay_wal(config, branch, None, directory) as replay:
-        changes = (export_later_changes(replay.cursor, periods_start_time, directory.parent)
-                   if replay.cursor else LaterChanges())
-        if not replay.is_complete:
-            changes.problem = replay.description
-        return changes
+        changes.problem = " ".join(str(error).split())
+    return changes
 
 
 def describe_later_wal(config: MemberConfig, archive: Archive) -> str:

@@ -73,7 +73,7 @@ def check_promotion(config: MemberConfig) -> bool:
         elif decision.action is Action.YIELD:
             return False
         elif decision.action is Action.PROMOTE:
-            reserve_timeline(config)
+            reserve_timeline(config, decision.may_lose_data)
             return True
         last_decision = decision
 

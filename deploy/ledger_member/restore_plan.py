@@ -23,6 +23,7 @@ class Branch:
     history: History
     last_segment: str
     ends_before_target: bool = False  # The ledger then had no primary, so all of it is replayed.
+    loss_lsn: int | None = None  # A replay that gets here may have skipped lost commits.
 
     @property
     def end_lsn(self) -> int:
@@ -47,6 +48,12 @@ class Archive:
             if repository.has_timed_out:  # `archive-get` would hang too.
                 raise OSError(f"repo{repository.key} hangs; repair it, or remove it from "
                               f"{config.backup_config_file}")
+        system_ids = {repository.key: repository.system_id for repository in repositories
+                      if repository.system_id}
+        if len(set(system_ids.values())) > 1:
+            owners = ", ".join(f"repo{key} has {value}" for key, value in system_ids.items())
+            raise OSError(f"the repositories belong to different ledgers (system ids: {owners}); "
+                          f"remove those not to be restored from {config.backup_config_file}")
         self.unreadable_keys = [repository.key for repository in repositories if repository.error]
         self._listings = [(repository, repository.list_archive())
                           for repository in repositories if repository.archive_id]

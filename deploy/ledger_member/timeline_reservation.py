@@ -5,12 +5,13 @@ that were abandoned by a restore, an accepted loss, or a primary that nobody fol
 """
 
 import logging
+import os
 from pathlib import Path
 
 from backup_repository import fetch_repositories
 from etcd_client import access_key
 from member_config import MemberConfig
-from wal_history import format_history_file_name, get_timeline, read_latest_history
+from wal_history import LOSS_COMMENT, format_history_file_name, get_timeline, read_latest_history
 
 TIMELINE_KEY = "timeline"  # The highest number that was reserved.
 REPOSITORY_TIMEOUT_SECONDS = 3
@@ -27,11 +28,25 @@ def skip_used_timelines(config: MemberConfig, wal_directory: Path, archived_time
         (wal_directory / format_history_file_name(timeline)).touch()
 
 
-def reserve_timeline(config: MemberConfig) -> None:
+def mark_accepted_loss(wal_directory: Path) -> None:
+    """Tells a restore that confirmed commits may follow the next switch point. PostgreSQL copies
+    the parent's history file into the new one, with its comments."""
+    history = read_latest_history(wal_directory)
+    path = wal_directory / "history.tmp"
+    with path.open("w") as file:
+        file.write(f"{history.content}{LOSS_COMMENT}\n")
+        file.flush()
+        os.fsync(file.fileno())
+    path.replace(wal_directory / format_history_file_name(history.timeline))
+
+
+def reserve_timeline(config: MemberConfig, may_lose_data: bool) -> None:
     """Precedes each promotion. The repositories matter if etcd has lost data, and must not
     prevent a failover."""
     if not config.backup_config_file:
         return
+    if may_lose_data:
+        mark_accepted_loss(config.data_directory / "pg_wal")
     try:
         segments = [repository.last_segment
                     for repository in fetch_repositories(config, REPOSITORY_TIMEOUT_SECONDS)]

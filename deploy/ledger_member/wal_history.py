@@ -8,6 +8,7 @@ from timeline_history import WAL_SEGMENT_BYTES, parse_lsn
 
 SEGMENT_PATTERN = "[0-9A-F]{24}"
 FAILOVER_REASON = "no recovery target specified"  # In a history file. Also of an accepted loss.
+LOSS_COMMENT = "# accepted loss"  # In a history file, before the entry of the ended timeline.
 
 
 def get_timeline(file_name: str) -> int:
@@ -38,6 +39,14 @@ class History:
         entries = self.list_entries()
         return {timeline: min(lsn for _, lsn, _ in entries[index:])
                 for index, (timeline, _, _) in enumerate(entries)}
+
+    def find_loss_lsn(self, min_timeline: int) -> int | None:
+        """Returns the first switch point from `min_timeline` on that was an accepted loss."""
+        switch_points = self.get_switch_points()
+        return next((parse_lsn(lsn) for timeline, lsn
+                     in re.findall(LOSS_COMMENT + r"\s+(\d+)\t(\S+)\t", self.content)
+                     if int(timeline) >= min_timeline
+                     and switch_points[int(timeline)] == parse_lsn(lsn)), None)
 
     def get_start_lsn(self) -> int:
         return max(self.get_switch_points().values(), default=0)

@@ -97,6 +97,12 @@ def has_replayed_branch(log: str, directory: Path, branch: Branch) -> bool:
             and end_lsn >= branch.end_lsn - MAX_RECORD_BYTES)
 
 
+def has_passed_loss(directory: Path, branch: Branch) -> bool:
+    """A commit after an accepted loss does not show that none was lost before the target."""
+    return (branch.loss_lsn is not None
+            and read_latest_history(directory / "pg_wal").get_start_lsn() >= branch.loss_lsn)
+
+
 def build_server_command(config: MemberConfig, branch: Branch,
                          target_time: datetime.datetime | None, directory: Path) -> list[str]:
     """The server archives nothing, and listens only on a socket beside `directory`."""
@@ -153,8 +159,9 @@ def replay_wal(config: MemberConfig, branch: Branch, target_time: datetime.datet
                 stack.callback(connection.close)
                 connection.autocommit = True
                 cursor = connection.cursor()
-            is_complete = READY_MESSAGE in log and bool(
-                target_time or has_replayed_branch(log, directory, branch))
+            is_complete = READY_MESSAGE in log and (
+                not has_passed_loss(directory, branch) if target_time
+                else has_replayed_branch(log, directory, branch))
             target = target_time.isoformat() if target_time else f"the end of {branch.last_segment}"
             yield Replay(is_complete, f"the replay {'reached' if is_complete else 'ended before'} "
                                       f"{target}; {describe_last_time(log)}", cursor)
