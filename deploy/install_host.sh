@@ -12,12 +12,14 @@ systemd-sysusers "$staging_directory/etc/sysusers.d/moeserve.conf"
 sed "s| /| $staging_directory/|" "$staging_directory/etc/tmpfiles.d/moeserve.conf" |
   systemd-tmpfiles --create -
 
-rm -f /etc/systemd/system/moeserve-*.service
 # Running services read these files, so each is renamed into place, complete and with its group.
 tar --list --file "$1" | while read -r path; do
   mkdir --parents "/${path%/*}"
   cp --preserve=mode,ownership "$staging_directory/$path" "/$path.new"
   mv "/$path.new" "/$path"
+done
+for unit in /etc/systemd/system/moeserve-*.service; do
+  [ -e "$staging_directory$unit" ] || rm -f "$unit"
 done
 systemd-tmpfiles --create /etc/tmpfiles.d/moeserve.conf
 systemctl enable moeserve.target

@@ -9,4 +9,7 @@ exited with `Permission denied` two minutes earlier, while another test installe
 
 **Fix.** The script sets the groups in a staging directory, and renames each file into place. The probe treats an unreadable key as no answer.
 
-**Tests.** `test_secret_stays_readable_during_an_install` and `test_unreadable_key_causes_no_rebuild_and_no_error`.
+The first version still deleted all units first. The gateway tester, a model, showed that a failed install then left none. Obsolete units
+are now deleted last.
+
+**Tests.** `test_host_install.py` and `test_unreadable_key_causes_no_rebuild_and_no_error`.

@@ -62,3 +62,27 @@ def test_secret_stays_readable_during_an_install(tmp_path):
             assert reader.communicate()[0] == host.run("cat", "/etc/moeserve/etcd.key").stdout
         finally:
             host.destroy()
+
+
+def test_failed_install_keeps_the_units_and_a_complete_one_replaces_them(tmp_path):
+    assert run_generator(EXAMPLE, tmp_path).returncode == 0
+    archive = tmp_path / "output/hosts/control-3.tar"
+    with enter_private_network(CLIENT_ADDRESS):
+        host = NamespaceHost("host", "10.9.0.1", tmp_path, tmp_path / "output")
+
+        def list_unit_files():
+            return host.run("sh", "-c", "cd /etc/systemd/system; ls moeserve-*").stdout.split()
+
+        try:
+            host.install(tmp_path / "output/hosts/control-1.tar")
+            host.run("mount", "--bind", "--read-only", "/etc/moeserve", "/etc/moeserve")
+            with pytest.raises(AssertionError, match="Read-only"):
+                host.install(archive)
+            assert list_unit_files() == [
+                "moeserve-controller.service", "moeserve-etcd.service", "moeserve-ledger.service"]
+
+            host.run("umount", "/etc/moeserve")
+            host.install(archive)
+            assert list_unit_files() == ["moeserve-etcd.service", "moeserve-ledger.service"]
+        finally:
+            host.destroy()
