@@ -20,3 +20,6 @@ a ledger outage, in which gateways accept no request. A command that is already 
 After 2 s without its network, a leader started the whole target count of workers (the core tester, a model). It had treated them as a standby does,
 so all were `unknown`, and the first node that reconnected let it act again. The 3 s that a new process waits for its nodes now follow every period
 in which a controller may not act. That also delays the first command after a failover by 3 s. Test: `StartsNoWorkerWhileNodesReconnectAfterAPartition`.
+
+That was incomplete: the workers could return over 3 s after a gateway (the scheduler tester, a model). A controller that may not act now also gives a
+lost worker its 10 s to reconnect. Test: `WaitsForWorkerThatWasLostWhileItCouldNotAct`.

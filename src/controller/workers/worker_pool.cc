@@ -49,6 +49,12 @@ void WorkerPool::SetState(Worker& worker, State state, TimePoint now) const {
   worker.error.clear();
 }
 
+void WorkerPool::AwaitReconnection(Worker& worker, TimePoint now) const {
+  SetState(worker, State::kStarting, now);
+  worker.deadline = std::min(worker.deadline, now + kProcessRestartTime);
+  worker.reconnect_deadline = worker.deadline;
+}
+
 void WorkerPool::Observe(const WorkerObservations& observations, bool is_leader,
                          TimePoint now) {
   const bool is_first_call = !std::exchange(has_observed_, true);
@@ -59,7 +65,13 @@ void WorkerPool::Observe(const WorkerObservations& observations, bool is_leader,
     if (worker.observation.is_in_use) worker.use_time = now;
     if (!is_leader) {
       worker.operation = nullptr;
-      const State state = !worker.observation.is_complete() ? State::kUnknown
+      if (worker.state == State::kServing && !worker.observation.is_complete())
+        AwaitReconnection(worker, now);
+      const State absent_state =
+          worker.state == State::kStarting && now < worker.reconnect_deadline
+              ? State::kStarting
+              : State::kUnknown;
+      const State state = !worker.observation.is_complete() ? absent_state
                           : worker.observation.is_cordoned  ? State::kDraining
                                                             : State::kServing;
       if (state != worker.state) SetState(worker, state, now);
@@ -100,8 +112,7 @@ void WorkerPool::AdvanceWorker(Worker& worker, TimePoint now) {
       break;
     case State::kServing:
       if (observation.is_complete()) break;
-      SetState(worker, State::kStarting, now);
-      worker.deadline = std::min(worker.deadline, now + kProcessRestartTime);
+      AwaitReconnection(worker, now);
       worker.was_lost = true;
       break;
     case State::kDraining:

@@ -67,9 +67,10 @@ class WorkerPool {
     std::string machine;
     WorkerObservation observation;
     State state = State::kUnknown;
-    TimePoint state_time;  // Of the last change.
-    TimePoint deadline;    // Of the state.
-    TimePoint use_time;    // When `observation` was last in use.
+    TimePoint state_time;          // Of the last change.
+    TimePoint deadline;            // Of the state.
+    TimePoint use_time;            // When `observation` was last in use.
+    TimePoint reconnect_deadline;  // Of its last disconnection.
     WorkerOperation operation;
     bool was_lost = false;  // It disconnected while it served.
     Duration backoff{};     // Zero unless the last operation failed.
@@ -79,6 +80,7 @@ class WorkerPool {
 
   static const char* GetStateName(State state);
   void SetState(Worker& worker, State state, TimePoint now) const;
+  void AwaitReconnection(Worker& worker, TimePoint now) const;
   void AdvanceWorker(Worker& worker, TimePoint now);
   void StartOperation(Worker& worker, WorkerAction action, TimePoint now);
   void RecordFailure(Worker& worker, std::string_view reason, TimePoint now);

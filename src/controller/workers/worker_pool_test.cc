@@ -150,6 +150,16 @@ TEST_F(WorkerPoolTest, ReplacesLostWorkerUnlessItReconnectsSoon) {
   EXPECT_THAT(RunPool(12s, 2), ElementsAre("start c"));
 }
 
+TEST_F(WorkerPoolTest, WaitsForWorkerThatWasLostWhileItCouldNotAct) {
+  RunPool(1s, 2);
+  observations_.erase("b");
+  pool_->Observe(observations_, /*is_leader=*/false, now_);
+  pool_->Observe(observations_, /*is_leader=*/false, now_ += 2s);
+
+  EXPECT_THAT(RunPool(8s, 2), IsEmpty());
+  EXPECT_THAT(RunPool(1s, 2), ElementsAre("start c"));
+}
+
 TEST_F(WorkerPoolTest, StopsNoWorkerWhileMostAreUnreachable) {
   observations_["c"] = observations_["d"] = kServingWorker;
   RunPool(1s, 4);
