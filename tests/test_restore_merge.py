@@ -1,5 +1,6 @@
 """What `moeserve restore` keeps of the ledger that it replaces: ids, keys and final periods."""
 
+import json
 import shutil
 import subprocess
 import time
@@ -9,7 +10,8 @@ import pytest
 from harness.client import Client
 from harness.cluster import Cluster
 from harness.ledger import get_ledger
-from harness.load import LONG_BODY, SHORT_BODY, wait_for_record, wait_for_status
+from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
+                          wait_for_record, wait_for_status)
 from harness.program import REPOSITORY_ROOT, wait_until
 
 PRIVATE_BODY = {"prompt": list(range(300, 600)), "max_tokens": 2, "ignore_eos": True}
@@ -258,6 +260,22 @@ def test_a_keyed_stream_that_a_restore_removes_ends_with_a_retryable_error(
     ledger.run_command("restore", dump_file)
 
     assert stream.read_to_end().error["retryable"]
+
+
+def test_a_request_that_a_restore_removes_gets_no_unbilled_body(start_cluster, dump_file):
+    cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS)
+    ledger, client = get_ledger(cluster), cluster.make_client()
+    ledger.run_command("backup", dump_file)
+    connection = client.send_request("POST", "/v1/completions", LONG_BODY | {"max_tokens": 4000})
+    wait_until(lambda: client.get_json("/v1/requests")["data"], "the accept")
+
+    with freeze_processes(cluster.get_pids("expert-host")):
+        ledger.run_command("restore", dump_file)
+        wait_until(lambda: not ledger.run_sql("SELECT id FROM notices"), "the gateway's poll")
+
+    response = connection.getresponse()
+    assert response.status == 503
+    assert json.loads(response.read())["error"]["retryable"]
 
 
 def test_a_request_that_runs_in_the_dump_ends_while_its_gateway_lives(start_cluster, dump_file):

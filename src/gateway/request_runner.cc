@@ -339,8 +339,10 @@ void RequestRunner::WithdrawSpending() {
 }
 
 void RequestRunner::HandleNotice(OwnerNotice notice) {
-  if (notice == OwnerNotice::kSuperseded) WithdrawSpending();
-  if (notice == OwnerNotice::kCancelRequested) {
+  if (notice != OwnerNotice::kCancelRequested) WithdrawSpending();
+  if (notice == OwnerNotice::kRemoved) {
+    Fail(MakeRemovedRequestError());
+  } else if (notice == OwnerNotice::kCancelRequested) {
     is_cancel_requested_ = true;
     source_.Release();
   } else if (is_array_prompt_ && is_cancel_requested_) {

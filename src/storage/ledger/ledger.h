@@ -61,6 +61,8 @@ enum class OwnerNotice {
   // A takeover or a forced cancel raised the epoch. Further writes only raise
   // the delivered position; end the stream with a retryable error.
   kSuperseded,
+  // A restore has removed the request; end it with a retryable error.
+  kRemoved,
 };
 
 // The result of Accept() and TakeOver().

@@ -289,9 +289,11 @@ void RequestOwner::HandleNotice(const wire::LedgerNotice& notice) {
     return;  // The next poll returns it again.
   }
   handled_notice_ids_.push_back(notice.id());
-  const OwnerNotice kind = notice.is_superseded()
-                               ? OwnerNotice::kSuperseded
-                               : OwnerNotice::kCancelRequested;
+  OwnerNotice kind = OwnerNotice::kCancelRequested;
+  if (notice.is_superseded()) {
+    kind =
+        notice.is_removed() ? OwnerNotice::kRemoved : OwnerNotice::kSuperseded;
+  }
   if (request == nullptr || request->last_notice >= kind) return;
   request->last_notice = kind;
   on_notice_(ownership, kind);

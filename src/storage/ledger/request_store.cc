@@ -185,9 +185,11 @@ absl::StatusOr<wire::OwnerReply> PollNotices(Connection& connection,
       .Add(call.should_renew_lease());
   ASSIGN_OR_RETURN(
       const Result result,
-      connection.Execute("SELECT id, request_id, epoch, "
-                         "is_superseded FROM poll_notices($1, $2, $3)",
-                         parameters));
+      connection.Execute(
+          "SELECT id, request_id, epoch, is_superseded, NOT EXISTS "
+          "(SELECT FROM streams WHERE streams.id = request_id) "
+          "FROM poll_notices($1, $2, $3)",
+          parameters));
   wire::OwnerReply reply;
   for (int index = 0; index < result.GetRowCount(); ++index) {
     RowReader row = result.GetRow(index);
@@ -196,6 +198,7 @@ absl::StatusOr<wire::OwnerReply> PollNotices(Connection& connection,
     notice.set_request_id(row.ReadString());
     notice.set_epoch(static_cast<int>(row.ReadInteger()));
     notice.set_is_superseded(row.ReadBool());
+    notice.set_is_removed(row.ReadBool());
   }
   return reply;
 }
