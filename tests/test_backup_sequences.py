@@ -24,6 +24,7 @@ class Model:
         self.generator = generator
         self.bills = {}
         self.key_ids = self.fetch_key_ids()
+        self.issued_ids = set(self.key_ids)  # With those that a restore has discarded.
         self.revoked_ids = set()
         self.snapshots = {}  # The bills and key IDs by time.
 
@@ -33,7 +34,8 @@ class Model:
     def add_key(self, revoke_others=False):
         key = self.ledger.call_admin("POST", "acme/keys", {"revoke_others": revoke_others}, 201)
         if revoke_others:
-            self.revoked_ids |= self.key_ids
+            self.revoked_ids |= self.issued_ids
+        self.issued_ids.add(key["key_id"])
         self.key_ids = self.key_ids - self.revoked_ids | {key["key_id"]}
         self.ledger.client = self.ledger.deployment.make_client(key["api_key"])
         wait_until(lambda: try_get_json(self.ledger.client, "/v1/usage"), "the new key")

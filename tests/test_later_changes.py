@@ -110,6 +110,21 @@ def test_a_discarded_suspension_spares_a_new_tenant_of_that_name(create_ledger, 
     assert with_old_tenant.list_key_ids("acme") == []
 
 
+@pytest.mark.parametrize("command", ["rotate-key", "revoke-key", "delete", "add-key"])
+def test_a_revocation_covers_a_key_that_a_restore_discarded(create_ledger, copy_ledger, command):
+    latest = create_ledger("latest")
+    latest.run_command("tenant", "create", "acme")
+    restored = copy_ledger(latest, "restored")
+    latest.run_command("tenant", "add-key", "acme")
+    [key_id] = set(latest.list_key_ids("acme")) - set(restored.list_key_ids("acme"))
+    carry_changes(latest, restored)
+    restored.run_command("tenant", command, "acme", *[key_id] * (command == "revoke-key"))
+
+    carry_changes(restored, latest)
+
+    assert (key_id in latest.list_key_ids("acme")) == (command == "add-key")
+
+
 def test_a_key_that_the_latest_ledger_never_had_needs_a_choice(create_ledger, copy_ledger):
     target = create_ledger("target")
     target.run_command("tenant", "create", "acme")

@@ -108,8 +108,10 @@ END $$;
 -- Returns the ids of the keys whose revocation this ledger would have on record.
 CREATE FUNCTION pg_temp.export_key_ids() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN pg_temp.add_discarded_items(
-    'key_ids', to_jsonb(ARRAY(SELECT get_key_id(hash) FROM api_keys)));
+  RETURN pg_temp.add_discarded_items('key_ids', to_jsonb(ARRAY(
+    SELECT jsonb_build_object('name', name, 'key_id', get_key_id(hash),
+                              'created_at', api_keys.created_at)
+    FROM api_keys JOIN tenants ON id = tenant_id)));
 END $$;
 
 -- Stores a result of export_key_ids(), and counts the valid keys that it lacks.
@@ -117,9 +119,9 @@ CREATE FUNCTION pg_temp.verify_keys(key_ids jsonb)
 RETURNS bigint LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM pg_temp.store_discarded_items('key_ids', ARRAY(
-    SELECT jsonb_array_elements(key_ids)
-    EXCEPT SELECT to_jsonb(get_key_id(hash)) FROM api_keys));
+    SELECT item FROM jsonb_array_elements(key_ids) AS item
+    WHERE NOT EXISTS (SELECT FROM api_keys WHERE get_key_id(hash) = item ->> 'key_id')));
   RETURN (SELECT count(*) FROM (
     SELECT get_key_id(hash) FROM api_keys
-    EXCEPT SELECT jsonb_array_elements_text(key_ids)) AS unverified);
+    EXCEPT SELECT jsonb_array_elements(key_ids) ->> 'key_id') AS unverified);
 END $$;

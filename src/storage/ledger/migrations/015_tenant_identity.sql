@@ -104,6 +104,21 @@ BEGIN
                  WHERE key_id = id AND tenant_id = tenant);
 END $$;
 
+-- Revokes the key `id`, or with NULL all keys, among those of the tenant that a
+-- point-in-time restore has discarded, since another restore can bring them back.
+-- deploy/ledger_member/restrictions.sql creates the table.
+CREATE FUNCTION revoke_discarded_keys(tenant bigint, id text)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF to_regclass('discarded_records') IS NULL THEN RETURN; END IF;
+  INSERT INTO revoked_api_keys (key_id, tenant_id, created_at)
+    SELECT item ->> 'key_id', tenant, (item ->> 'created_at')::timestamptz
+    FROM discarded_records
+    WHERE kind = 'key_ids' AND item ->> 'key_id' = coalesce(id, item ->> 'key_id')
+      AND item ->> 'name' = (SELECT name FROM tenants WHERE tenants.id = tenant)
+      AND NOT is_key_revoked(tenant, item ->> 'key_id');
+END $$;
+
 -- A statement takes its snapshot before its trigger waits for the lock on
 -- tenant_version, so the lock is a statement of its own. A repeat changes
 -- nothing, even if the key has been revoked since.
@@ -117,6 +132,7 @@ BEGIN
     ON CONFLICT DO NOTHING;
   IF FOUND AND should_revoke_others THEN
     DELETE FROM api_keys WHERE tenant_id = tenant AND hash <> key_hash;
+    PERFORM revoke_discarded_keys(tenant, NULL);
   END IF;
 END $$;
 
@@ -125,6 +141,7 @@ CREATE FUNCTION revoke_api_key(tenant bigint, id text)
 RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
   DELETE FROM api_keys WHERE tenant_id = tenant AND get_key_id(hash) = id;
+  PERFORM revoke_discarded_keys(tenant, id);
   RETURN is_key_revoked(tenant, id);
 END $$;
 
@@ -149,6 +166,7 @@ UPDATE tenant_maintenance SET purge_cursor = NULL;
 CREATE FUNCTION record_tenant_deletion() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   DELETE FROM api_keys WHERE tenant_id = NEW.id;
+  PERFORM revoke_discarded_keys(NEW.id, NULL);
   INSERT INTO tenant_deletions VALUES (NEW.id, clock_timestamp(), ARRAY(
     SELECT key_id FROM revoked_api_keys WHERE tenant_id = NEW.id));
   RETURN NULL;
