@@ -20,5 +20,9 @@ fair share. A lost gateway's last 0.5 s of output is refunded too.
 gateway's restart or pause then put a full bucket into debt, since the refill had long repaid those calls. They are no longer charged again.
 
 The second fix also omitted their refunds. A report does not say whose refund it carries, so it omitted those of later requests, and refused a tenant
-far below its rate (the gateway tester, a model). Every refund now counts. After a reconnect, one gateway's bucket can therefore be refunded the rest of the
-running streams twice, up to its capacity. Test: `QuotaReservationTest.PeerRefundsUnusedCallsOfALostGateway`.
+far below its rate (the gateway tester, a model). The third fix counted every refund, and deleted the assertion that a second loss refunds nothing. That
+assertion was right: each pause of a gateway refunded the same calls again, and the same tester reached 8.5 times the rate.
+
+All three guessed which refund belongs to which request. A gateway now only keeps the sum right: it counts the calls that were reserved before the connection, and charges
+them when the peer's reservation falls below that count. Used calls are thus charged, released ones cancel their refund, and a loss refunds only what was charged.
+Tests: `LostGatewayTest`. Cost: a gateway charges an earlier stream's output as it is generated, even if the other buckets have repaid it.

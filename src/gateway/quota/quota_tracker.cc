@@ -226,12 +226,20 @@ std::vector<QuotaReport> QuotaTracker::ListStreamCounts() const {
 void QuotaTracker::ApplyReport(PeerId peer, const QuotaReport& report,
                                TimePoint now) {
   Account& account = accounts_[report.tenant_id];
-  PeerUse& use = peer_uses_[peer][report.tenant_id];
+  const auto [entry, is_first] = peer_uses_[peer].try_emplace(report.tenant_id);
+  PeerUse& use = entry->second;
+  if (is_first) {
+    use.uncharged_call_count = std::max<int64_t>(
+        0, report.unused_call_count - report.expert_call_delta);
+  }
   account.remote_stream_count += report.stream_count - use.stream_count;
-  // Calls that were reserved before this connection are not charged again,
-  // since the refill may have repaid them. The capacity caps their refund.
-  Charge(account, report.expert_call_delta, now);
-  use = {report.stream_count, report.unused_call_count};
+  // Uncharged calls that leave the reservation were either used, and are
+  // charged now, or released, and cancel their refund in `expert_call_delta`.
+  const int64_t due_call_count =
+      std::max<int64_t>(0, use.uncharged_call_count - report.unused_call_count);
+  Charge(account, report.expert_call_delta + due_call_count, now);
+  use = {report.stream_count, report.unused_call_count,
+         use.uncharged_call_count - due_call_count};
   if (account.resumes.ApplyReport(peer, report.resumes))
     ScheduleReport(report.tenant_id, account);
 }
@@ -241,7 +249,7 @@ void QuotaTracker::RemovePeer(PeerId peer) {
     Account& account = accounts_[tenant_id];
     account.remote_stream_count -= use.stream_count;
     // The next Charge() caps it.
-    account.balance += use.unused_call_count;
+    account.balance += use.unused_call_count - use.uncharged_call_count;
     if (account.resumes.ApplyReport(peer, {}))
       changed_tenants_.insert(tenant_id);
   }

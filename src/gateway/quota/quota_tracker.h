@@ -143,6 +143,9 @@ class QuotaTracker {
   struct PeerUse {
     int64_t stream_count = 0;
     int64_t unused_call_count = 0;
+    // The part that was reserved before this connection. It is not charged in
+    // advance, since the refill may have repaid it.
+    int64_t uncharged_call_count = 0;
   };
 
   struct Account {

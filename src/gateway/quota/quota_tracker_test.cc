@@ -100,32 +100,59 @@ TEST(QuotaTrackerTest, DistinguishesFloodFromRetries) {
   EXPECT_FALSE(tracker.IsFlooding(kTenant, kStart));
 }
 
-TEST(QuotaReservationTest, PeerRefundsUnusedCallsOfALostGateway) {
-  QuotaTracker tracker(seconds(2));
-  QuotaTracker peer(seconds(2));
-  peer.SetLimits(kTenant, {.expert_calls_per_second = 1000}, kStart);
-  const auto apply_reports = [&peer](const std::vector<QuotaReport>& reports) {
-    for (const auto& report : reports) peer.ApplyReport(1, report, kStart);
-    return peer.GetState(kTenant, 1, kStart).remaining_expert_calls;
-  };
-  std::optional<QuotaReservation> reservation(std::in_place, tracker, kTenant);
-  reservation->SetUnusedCalls(1500);
-  reservation->UseCalls(300);
-  ASSERT_EQ(apply_reports(tracker.TakeReports()), 500);
+// `peer_` has lost `tracker_`, whose request had used 300 of 1500 calls.
+class LostGatewayTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    peer_.SetLimits(kTenant, {.expert_calls_per_second = 1000}, kStart);
+    reservation_->SetUnusedCalls(1500);
+    reservation_->UseCalls(300);
+    ASSERT_EQ(ApplyReports(tracker_.TakeReports()), 500);
+    peer_.RemovePeer(1);
+  }
 
-  peer.RemovePeer(1);
+  // Returns the balance of `peer_`.
+  int64_t ApplyReports(const std::vector<QuotaReport>& reports) {
+    for (const auto& report : reports) peer_.ApplyReport(1, report, kStart);
+    return peer_.GetState(kTenant, 1, kStart).remaining_expert_calls;
+  }
 
-  EXPECT_EQ(apply_reports({}), 1700);
-  // The gateway was alive, and reconnects. Nothing is charged again, and a
-  // later request is refunded.
-  reservation->UseCalls(100);
-  EXPECT_EQ(apply_reports(tracker.ListStreamCounts()), 1700);
-  std::optional<QuotaReservation> later(std::in_place, tracker, kTenant);
+  QuotaTracker tracker_{seconds(2)};
+  QuotaTracker peer_{seconds(2)};
+  std::optional<QuotaReservation> reservation_{std::in_place, tracker_,
+                                               kTenant};
+};
+
+TEST_F(LostGatewayTest, PeerRefundsUnusedCallsOnce) {
+  EXPECT_EQ(ApplyReports({}), 1700);
+  // The gateway was alive, and reconnects twice.
+  reservation_->UseCalls(100);
+  EXPECT_EQ(ApplyReports(tracker_.ListStreamCounts()), 1700);
+  peer_.RemovePeer(1);
+  EXPECT_EQ(ApplyReports(tracker_.ListStreamCounts()), 1700);
+  reservation_.reset();
+  EXPECT_EQ(ApplyReports(tracker_.TakeReports()), 2000 - 300 - 100);
+}
+
+TEST_F(LostGatewayTest, PeerRefundsALaterRequest) {
+  EXPECT_EQ(ApplyReports(tracker_.ListStreamCounts()), 1700);
+  std::optional<QuotaReservation> later(std::in_place, tracker_, kTenant);
   later->SetUnusedCalls(1000);
   later->UseCalls(50);
-  EXPECT_EQ(apply_reports(tracker.TakeReports()), 700);
+  EXPECT_EQ(ApplyReports(tracker_.TakeReports()), 700);
   later.reset();
-  EXPECT_EQ(apply_reports(tracker.TakeReports()), 1650);
+  EXPECT_EQ(ApplyReports(tracker_.TakeReports()), 1650);
+}
+
+TEST_F(LostGatewayTest, PeerChargesTheUsedCallsOfOverlappingRequests) {
+  ApplyReports(tracker_.ListStreamCounts());
+  QuotaReservation later(tracker_, kTenant);
+  later.SetUnusedCalls(1400);
+  ApplyReports(tracker_.TakeReports());
+  reservation_.reset();
+  ApplyReports(tracker_.TakeReports());
+  later.UseCalls(1400);
+  EXPECT_EQ(ApplyReports(tracker_.TakeReports()), 2000 - 300 - 1400);
 }
 
 TEST(QuotaReservationTest, ChargesOnlyUsedCallsAfterRelease) {
