@@ -41,6 +41,14 @@ crosses the cap, and one whose tokens are all delivered, now continue. Test: `On
 The admin API now reports the state that its gateway enforces, and the test is as before.
 
 **With several gateways, that repair reset the crossing body too** (the gateway tester, a model): the ledger saw the crossing first, so no body had
-it. A gateway that has seen no crossing now spares one body that has delivered tokens. So each gateway can spare one, which passes the documented bound,
-though not the bill of 0.6.0. The ledger compares sums once a second, and so cannot name the crossing request either. Resetting all of them bills
-text that nobody can parse. Tests: `test_body_that_crosses_the_cap_of_several_gateways_is_delivered`, and the expected failure beside it.
+it. The next repair gave the exemption to the first body that asked. The same tester showed that a stalled body took it from the crossing one, and that a lowered
+cap granted it. One rule now replaces both repairs: the last body that added calls below the cap continues, if it did so within 8 s, and neither another delivery of its gateway
+nor a change of the cap has reached the cap since. Tests: `MonthlySpendingTest`, `test_body_that_crosses_the_cap_of_several_gateways_is_delivered`.
+
+The rule is exact with one gateway. With several, each can spare one body, which passes the documented bound (an expected failure), and of two bodies that are
+read at once on one gateway it can spare the wrong one. The ledger compares sums once a second, and so cannot name the crossing request. Rejected on paper:
+
+| Rule | Why |
+|---|---|
+| Reset every body | It bills text that nobody can parse |
+| Spare bodies only while their clients read | It resets the crossing body of a client that pauses, which 0.6.0 delivers, and slow readers still pass the bound |

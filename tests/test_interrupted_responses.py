@@ -295,32 +295,40 @@ def test_cancel_of_an_undelivered_prompt_returns_its_record(undelivered_cancel):
     assert response.status == 200
 
 
-@pytest.fixture
-def capped_bodies(start_cluster):
-    """An unread array on each of two gateways, 4 s after the second has crossed the monthly cap."""
+@contextlib.contextmanager
+def open_capped_bodies(start_cluster, cap_token_count, should_delay_ledger):
+    """Yields an unread array on each of two gateways, 4 s after both report the monthly cap."""
     cluster = start_cluster(gateways=2, orchestrator_flag=NO_ADMISSION_LIMITS,
                             gateway_flag="--send-timeout=600")
-    api_key = cluster.create_tenant(monthly_expert_calls=count_expert_calls(1, 0, 900)).api_key
-    clients = [Client(url, api_key) for url in cluster.read_description()["gateways"]]
-    connections = [read_text_of_large_body(client, prompt=["Once", "Twice"])[0]
-                   for client in clients]
-    for client in clients:
-        wait_for_status(client, {}, 429)
-    time.sleep(4)
-    yield connections
-    for connection in connections:
-        connection.close()
+    description = cluster.read_description()
+    cap = count_expert_calls(1, 0, cap_token_count)
+    api_key = cluster.create_tenant(monthly_expert_calls=cap).api_key
+    clients = [Client(url, api_key) for url in description["gateways"]]
+    with contextlib.ExitStack() as stack:
+        with open_session(description["ledger_url"]) as session:
+            if should_delay_ledger:
+                session.run_sql("SELECT pg_advisory_lock(hashtext('moeserve maintenance'))")
+            connections = [
+                stack.enter_context(read_text_of_large_body(client, prompt=["Once", "Twice"])[0])
+                for client in clients]
+            for client in clients:
+                wait_for_status(client, {}, 429)
+        time.sleep(4)
+        yield connections
 
 
-def test_body_that_crosses_the_cap_of_several_gateways_is_delivered(capped_bodies):
-    read_end_of_body(capped_bodies[1])
+def test_body_that_crosses_the_cap_of_several_gateways_is_delivered(start_cluster):
+    with open_capped_bodies(start_cluster, 900, should_delay_ledger=False) as connections:
+        read_end_of_body(connections[1])
 
 
 @mark_known_issue("a gateway cannot tell whose delivery has crossed the cap in the ledger")
-def test_body_that_has_not_crossed_the_cap_of_several_gateways_is_reset(capped_bodies):
-    with contextlib.suppress(ConnectionResetError):
-        read_end_of_body(capped_bodies[0])
-        raise AssertionError("the whole body has arrived")
+def test_body_that_has_not_crossed_the_cap_of_several_gateways_is_reset(start_cluster):
+    # The first body crosses the cap, and the second starts before the ledger reports that.
+    with open_capped_bodies(start_cluster, 300, should_delay_ledger=True) as connections:
+        with contextlib.suppress(ConnectionResetError):
+            read_end_of_body(connections[1])
+            raise AssertionError("the whole body has arrived")
 
 
 @pytest.mark.parametrize("has_tls", [False, True])

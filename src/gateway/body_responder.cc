@@ -87,12 +87,15 @@ void BodyResponder::Advance() {
 // first tick can come at once, so the second one ends the wait.
 void BodyResponder::HandleTick() {
   if (state_ == State::kFlushing) {
-    const int64_t crossing_count = context_.spending.crossing_count();
+    const RequestRunner& first = *runners().front();
+    const int64_t call_count =
+        context_.spending.GetCallCount(first.tenant_id());
     for (size_t index = 0; index < runners().size(); ++index) {
       if (runners()[index]->is_ending()) continue;
       runners()[index]->Checkpoint(CountDeliveredTokens(index));
     }
-    has_crossed_cap_ |= context_.spending.crossing_count() != crossing_count;
+    context_.spending.RecordBodyCheckpoint(
+        first.tenant_id(), first.content().header.id, call_count);
     if (++unread_tick_count_ > kMaxUnreadTickCount) {
       for (const auto& runner : runners()) runner->source().Pause();
     }
@@ -169,27 +172,25 @@ void BodyResponder::SettleDeliveredCancels() {
 // crossed it, nor one whose rest is free.
 bool BodyResponder::ShouldIgnoreCap() {
   const std::optional<ApiError> error = FindError();
-  if (!error || error->code != kInsufficientQuota ||
-      !exchange().IsConnected() ||
+  if (!error || error->code != kInsufficientQuota) return false;
+  if (!has_crossed_cap_.has_value()) {
+    const RequestRunner& first = *runners().front();
+    has_crossed_cap_ = context_.spending.MayHaveCrossedCap(
+        first.tenant_id(), first.content().header.id);
+  }
+  if (!exchange().IsConnected() ||
       exchange().GetDeliveredOffset() >= *end_offset_ || HasPendingCancel()) {
     return false;
   }
-  if (has_crossed_cap_) return true;
-  bool has_delivered_tokens = false;
-  bool has_undelivered_tokens = false;
+  if (*has_crossed_cap_) return true;
   for (size_t index = 0; index < runners().size(); ++index) {
     RequestRunner& runner = *runners()[index];
-    if (runner.is_ending()) continue;
-    const int token_count = CountDeliveredTokens(index);
-    has_delivered_tokens |= token_count > 0;
-    has_undelivered_tokens |=
-        token_count < std::ssize(runner.source().tokens());
+    if (!runner.is_ending() &&
+        CountDeliveredTokens(index) < std::ssize(runner.source().tokens())) {
+      return false;
+    }
   }
-  if (!has_undelivered_tokens) return true;
-  has_crossed_cap_ =
-      has_delivered_tokens &&
-      context_.spending.ClaimCrossing(runners().front()->tenant_id());
-  return has_crossed_cap_;
+  return true;
 }
 
 int BodyResponder::CountDeliveredTokens(size_t runner_index) {

@@ -39,7 +39,7 @@ class BodyResponder : public Responder {
   std::optional<TaskPool> formatter_;
   std::shared_ptr<Output> formatted_output_;  // Until it is sent.
   int unread_tick_count_ = 0;
-  bool has_crossed_cap_ = false;  // With one of its checkpoints.
+  std::optional<bool> has_crossed_cap_;  // Set when the cap interrupts it.
   State state_ = State::kGenerating;
   int settling_tick_count_ = 0;
   std::optional<uint64_t> end_offset_;    // Of the body, once it is sent.

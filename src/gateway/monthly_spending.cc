@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kUsageReadInterval = std::chrono::seconds(5);
 // Leaves most of the ledger's queue of reports to the tenants' own queries.
 constexpr int kMaxPendingUsageReads = 16;
+// Twice the time within which the ledger reports that a cap is reached.
+constexpr Duration kMaxCrossingAge = std::chrono::seconds(8);
 
 int64_t GetMonthStartTime() {
   namespace chrono = std::chrono;
@@ -25,22 +27,38 @@ bool MonthlySpending::IsCapReached(const Tenant& tenant) {
     accounts_.erase(tenant.id);
     return false;
   }
-  if (tenant.is_cap_reached) return true;
   Account& account = accounts_[tenant.id];
   const int64_t month_start_time = GetMonthStartTime();
   if (account.month_start_time != month_start_time)
     account = {.month_start_time = month_start_time};
+  if (account.cap != tenant.monthly_expert_calls) account.last_body_id.clear();
   account.cap = tenant.monthly_expert_calls;
+  if (tenant.is_cap_reached) return true;
   ReadUsageIfDue(tenant.id, account);
-  if (account.call_count >= account.cap) return true;
-  account.is_crossing_attributed = false;
-  return false;
+  return account.call_count >= account.cap;
 }
 
-bool MonthlySpending::ClaimCrossing(TenantId tenant_id) {
+int64_t MonthlySpending::GetCallCount(TenantId tenant_id) const {
   const auto entry = accounts_.find(tenant_id);
-  return entry != accounts_.end() &&
-         !std::exchange(entry->second.is_crossing_attributed, true);
+  return entry == accounts_.end() ? 0 : entry->second.call_count;
+}
+
+void MonthlySpending::RecordBodyCheckpoint(TenantId tenant_id,
+                                           std::string_view request_id,
+                                           int64_t previous_call_count) {
+  const auto entry = accounts_.find(tenant_id);
+  if (entry == accounts_.end()) return;
+  Account& account = entry->second;
+  if (previous_call_count >= std::min(account.call_count, account.cap)) return;
+  account.last_body_id = request_id;
+  account.last_body_time = Clock::now();
+}
+
+bool MonthlySpending::MayHaveCrossedCap(TenantId tenant_id,
+                                        std::string_view request_id) const {
+  const auto entry = accounts_.find(tenant_id);
+  return entry != accounts_.end() && entry->second.last_body_id == request_id &&
+         Clock::now() - entry->second.last_body_time < kMaxCrossingAge;
 }
 
 Tenant MonthlySpending::ApplyCapState(Tenant tenant) const {
@@ -107,7 +125,7 @@ void MonthlySpending::ReadUsageIfDue(TenantId tenant_id, Account& account) {
 void MonthlySpending::SetCallCount(Account& account, int64_t call_count) {
   if (std::exchange(account.call_count, call_count) < account.cap &&
       call_count >= account.cap) {
-    if (!std::exchange(account.is_crossing_attributed, true)) ++crossing_count_;
+    account.last_body_id.clear();
     on_cap_reached_();
   }
 }

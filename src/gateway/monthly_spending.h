@@ -3,6 +3,8 @@
 
 #include <cstdint>
 #include <functional>
+#include <string>
+#include <string_view>
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
@@ -38,22 +40,29 @@ class MonthlySpending {
   // omits them.
   void AddRunningRequests(TenantId tenant_id, int request_delta);
 
-  // Rises whenever a tenant's bound reaches its cap, unless ClaimCrossing() has
-  // already attributed that.
-  int64_t crossing_count() const { return crossing_count_; }
+  // Returns the tenant's bound, or 0 if it is not counted.
+  int64_t GetCallCount(TenantId tenant_id) const;
 
-  // Requires that the cap is reached. Returns true, once, if this gateway has
-  // not seen which delivery crossed it, as when the ledger reported it first.
-  bool ClaimCrossing(TenantId tenant_id);
+  // Call it after a checkpoint of the non-streamed response `request_id`.
+  // `previous_call_count` is GetCallCount() before that checkpoint.
+  void RecordBodyCheckpoint(TenantId tenant_id, std::string_view request_id,
+                            int64_t previous_call_count);
+
+  // Call it when the cap is reached. Returns true if `request_id` is the last
+  // body that added calls below the cap, and did so recently. That is exact if
+  // the bound has reached the cap, and an estimate if only the ledger has.
+  bool MayHaveCrossedCap(TenantId tenant_id, std::string_view request_id) const;
 
  private:
   struct Account {
     int64_t month_start_time = 0;
-    bool is_crossing_attributed = false;
     int64_t cap = 0;
     int64_t call_count = 0;
     TimePoint next_read_time;
     TimePoint last_delivery_time;
+    // Empty once anything else has reached the cap, or the cap has changed.
+    std::string last_body_id;
+    TimePoint last_body_time;
   };
 
   void ReadUsageIfDue(TenantId tenant_id, Account& account);
@@ -64,7 +73,6 @@ class MonthlySpending {
   absl::flat_hash_map<TenantId, Account> accounts_;
   absl::flat_hash_map<TenantId, int> running_request_counts_;  // None is 0.
   int pending_read_count_ = 0;
-  int64_t crossing_count_ = 0;
 };
 
 }  // namespace moeserve

@@ -1,5 +1,3 @@
-#include <array>
-
 #include "base/status_testing.h"
 #include "gateway/gateway_fixture_testing.h"
 #include "storage/ledger/open_transaction_testing.h"
@@ -11,9 +9,11 @@ namespace {
 class MonthlySpendingTest : public GatewayFixture {
  protected:
   void SetCap(int64_t call_count) {
-    maintenance_lock_.emplace(
-        ledger_url_,
-        "SELECT pg_advisory_xact_lock(hashtext('moeserve maintenance'))");
+    if (!maintenance_lock_) {
+      maintenance_lock_.emplace(
+          ledger_url_,
+          "SELECT pg_advisory_xact_lock(hashtext('moeserve maintenance'))");
+    }
     ASSERT_OK(PutTestTenant(
         ledger_url_, {.name = "tenant", .monthly_expert_calls = call_count}));
     WaitUntil([&] { return GetTenant().monthly_expert_calls == call_count; });
@@ -24,6 +24,33 @@ class MonthlySpendingTest : public GatewayFixture {
   void WaitFor(Duration duration) {
     const TimePoint end_time = Clock::now() + duration;
     WaitUntil([end_time] { return Clock::now() >= end_time; });
+  }
+
+  // Returns a response of 20 tokens, of which the client has received nothing.
+  FakeExchange& StartUnreadBody() {
+    FakeExchange& client =
+        Send("POST", "/v1/completions", MakeBody(20, R"("stream":false)"));
+    client.SetAcknowledgementLimit(0);
+    WaitUntil([&] { return client.has_response(); });
+    return client;
+  }
+
+  // Returns once the checkpoint has counted that half.
+  void DeliverHalfOfText(FakeExchange& client) {
+    const auto get_call_count = [this] {
+      return context_->spending.GetCallCount(GetTenant().id);
+    };
+    const int64_t previous_call_count = get_call_count();
+    const std::string& body = client.response().body;
+    client.set_delivered_body_size(
+        (body.find(R"("text":)") + body.find(R"("logprobs":)")) / 2);
+    WaitUntil([&] { return get_call_count() > previous_call_count; });
+  }
+
+  // Returns true if the cap's interruption would spare the body of `client`.
+  bool MayHaveCrossedCap(FakeExchange& client) {
+    return context_->spending.MayHaveCrossedCap(
+        GetTenant().id, client.GetHeader("x-request-id"));
   }
 
   std::optional<OpenTransaction> maintenance_lock_;
@@ -61,26 +88,52 @@ TEST_F(MonthlySpendingTest, RemembersAStreamThatStalls) {
 
 TEST_F(MonthlySpendingTest, OnlyTheBodyThatCrossesTheCapContinues) {
   SetCap(1);
-  std::array<FakeExchange*, 2> clients;
-  for (FakeExchange*& client : clients) {
-    client =
-        &Send("POST", "/v1/completions", MakeBody(20, R"("stream":false)"));
-    client->SetAcknowledgementLimit(0);
-    WaitUntil([&] { return client->has_response(); });
-  }
-  auto [crossing, unread] = clients;
-  const std::string& body = crossing->response().body;
+  FakeExchange& crossing = StartUnreadBody();
+  FakeExchange& unread = StartUnreadBody();
 
-  crossing->set_delivered_body_size(
-      (body.find(R"("text":)") + body.find(R"("logprobs":)")) / 2);
+  DeliverHalfOfText(crossing);
 
-  EXPECT_FALSE(WaitForEnd(*unread).IsConnected());
-  ExpectRecord(unread->GetHeader("x-request-id"), "failed", 0);
+  EXPECT_FALSE(WaitForEnd(unread).IsConnected());
+  ExpectRecord(unread.GetHeader("x-request-id"), "failed", 0);
   WaitFor(std::chrono::seconds(1));  // Over the flush timeout.
-  EXPECT_TRUE(crossing->IsConnected());
-  crossing->SetAcknowledgementLimit(FakeExchange::kNoLimit);
-  ExpectRecord(WaitForEnd(*crossing).GetHeader("x-request-id"), "completed",
+  EXPECT_TRUE(crossing.IsConnected());
+  crossing.SetAcknowledgementLimit(FakeExchange::kNoLimit);
+  ExpectRecord(WaitForEnd(crossing).GetHeader("x-request-id"), "completed",
                CountCalls(20));
+}
+
+TEST_F(MonthlySpendingTest, OnlyTheLastRecentBodyMayHaveCrossedTheLedgersCap) {
+  SetCap(CountCalls(1000));
+  FakeExchange& last = StartUnreadBody();
+  FakeExchange& stalled = StartUnreadBody();
+  DeliverHalfOfText(stalled);
+  DeliverHalfOfText(last);
+
+  EXPECT_TRUE(MayHaveCrossedCap(last));
+  EXPECT_FALSE(MayHaveCrossedCap(stalled));
+  WaitFor(std::chrono::seconds(8));  // kMaxCrossingAge.
+  EXPECT_FALSE(MayHaveCrossedCap(last));
+}
+
+TEST_F(MonthlySpendingTest, LoweredCapResetsABody) {
+  SetCap(CountCalls(1000));
+  FakeExchange& client = StartUnreadBody();
+  DeliverHalfOfText(client);
+
+  SetCap(1);
+  responders_->InterruptUnauthorized();  // As a gateway does after a change.
+
+  EXPECT_FALSE(WaitForEnd(client).IsConnected());
+}
+
+TEST_F(MonthlySpendingTest, StreamThatCrossesTheCapResetsABody) {
+  SetCap(CountCalls(20));
+  FakeExchange& client = StartUnreadBody();
+  DeliverHalfOfText(client);
+
+  WaitForEnd(StartStream(20));
+
+  EXPECT_FALSE(WaitForEnd(client).IsConnected());
 }
 
 TEST_F(MonthlySpendingTest, StartsFromTheRecordedUsage) {
