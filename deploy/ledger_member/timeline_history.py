@@ -4,10 +4,13 @@ import logging
 import os
 import re
 import subprocess
+import tempfile
+from pathlib import Path
 
 from member_config import MemberConfig
 
 WAL_SEGMENT_BYTES = 16 << 20
+PAGE_MAGIC_BYTES = 2
 NO_RECORD_PATTERN = "could not find (file|a valid record)|error in WAL record"
 
 
@@ -35,9 +38,23 @@ def read_control_timeline(config: MemberConfig) -> int:
     return max(map(int, timelines))
 
 
+def has_page_header(segment_path: Path) -> bool:
+    with segment_path.open("rb") as segment:
+        return any(segment.read(PAGE_MAGIC_BYTES))
+
+
 def has_wal_record(config: MemberConfig, timeline: int, lsn: str) -> bool:
-    result = run_program(config, "pg_waldump", f"--path={config.data_directory / 'pg_wal'}",
-                         f"--timeline={timeline}", f"--start={lsn}", "--limit=1")
+    # pg_waldump reads the segment size from any file of its directory, and fails on one that is
+    # only preallocated.
+    paths = list(filter(has_page_header,
+                        config.data_directory.glob(f"pg_wal/{timeline:08X}{'?' * 16}")))
+    if not paths:
+        return False
+    with tempfile.TemporaryDirectory() as directory:
+        for path in paths:
+            Path(directory, path.name).symlink_to(path.absolute())
+        result = run_program(config, "pg_waldump", f"--path={directory}",
+                             f"--timeline={timeline}", f"--start={lsn}", "--limit=1")
     if result.returncode != 0 and not re.search(NO_RECORD_PATTERN, result.stderr):
         raise OSError(f"pg_waldump failed: {result.stderr}")
     return result.returncode == 0
