@@ -90,6 +90,47 @@ def test_final_periods_reach_a_ledger_of_an_earlier_schema(create_ledger, is_mig
                                   f"--end={end_time}")) == 2
 
 
+def test_a_request_past_retention_does_not_run_again(create_ledger, copy_ledger):
+    latest = create_ledger("latest")
+    latest.run_command("tenant", "create", "acme")
+    now = int(time.time())
+    latest.run_sql(f"""
+        UPDATE usage_detail SET final_time = {now - 100};
+        INSERT INTO requests (id, tenant_id, created_time, seed, model_fingerprint, prompt_tokens,
+                              cached_tokens, prompt_calls, calls_per_token, body_hash)
+          SELECT name || age, id, {now} - age, 1, 1, 2, 0, 92, 96, ''
+          FROM tenants, unnest(ARRAY[50, 5]) AS age""")
+    target = copy_ledger(latest, "target")
+    latest.run_sql(f"""
+        DELETE FROM requests WHERE id = 'acme50';
+        UPDATE usage_detail SET final_time = {now - 10};
+        UPDATE archive_state SET retained_since = {now - 20}""")
+
+    carry_changes(latest, target)
+
+    assert target.run_sql("SELECT id FROM requests WHERE status = 'running'") == ["acme5"]
+
+
+def test_the_export_is_not_quadratic_in_the_adjustments(create_ledger, tmp_path):
+    latest = create_ledger("latest")
+    latest.run_command("tenant", "create", "acme")
+    latest.run_sql("""
+        UPDATE usage_detail SET final_time = 1000000;
+        INSERT INTO requests (id, tenant_id, created_time, seed, model_fingerprint, prompt_tokens,
+                              cached_tokens, prompt_calls, calls_per_token, body_hash)
+          SELECT second, id, second, 1, 1, 2, 0, 92, 96, ''
+          FROM tenants, generate_series(1, 100000) AS second;
+        INSERT INTO usage_adjustments (tenant_id, start_time, created_time)
+          SELECT id, 1000000, second FROM tenants, generate_series(99991, 200000) AS second;
+        ANALYZE""")
+
+    with open_cursor(latest) as cursor:
+        cursor.execute("SET work_mem = '64kB'; SET statement_timeout = '60s'")
+        assert export_later_changes(cursor, 500000, tmp_path).problem == ""
+
+    assert len((tmp_path / "requests.copy").read_text().splitlines()) == 1 + 10
+
+
 def test_a_discarded_suspension_spares_a_new_tenant_of_that_name(create_ledger, copy_ledger):
     latest = create_ledger("latest")
     latest.run_command("tenant", "list")

@@ -9,12 +9,19 @@ from member_config import SOURCE_DIRECTORY
 
 # A request from before start_time changes only with an adjustment. See final_periods.sql for 900.
 REQUEST_FILTER = """created_time < (SELECT final_time + 900 FROM usage_detail)
-    AND (created_time >= {start_time} OR (tenant_id, created_time) IN (
-        SELECT tenant_id, created_time FROM usage_adjustments WHERE start_time >= {start_time}))"""
+    AND (created_time >= {start_time} OR EXISTS (
+        SELECT FROM adjusted_seconds WHERE (tenant, second) = (tenant_id, created_time)))"""
+# A subquery under OR that exceeds work_mem is run for each row, so it needs an index.
+CREATE_ADJUSTED_SECONDS = """
+    CREATE TEMPORARY TABLE adjusted_seconds AS
+      SELECT DISTINCT tenant_id AS tenant, created_time AS second FROM usage_adjustments
+      WHERE start_time >= %s;
+    CREATE INDEX ON adjusted_seconds (tenant, second);
+    ANALYZE adjusted_seconds"""
 CONTENT_FILTER = f"id IN (SELECT id FROM requests WHERE {REQUEST_FILTER})"
 ROW_FILTERS = {
     **dict.fromkeys(["migrations", "tenants", "usage_detail", "capped_months", "leases",
-                     "unsettled_accepts"], "true"),
+                     "unsettled_accepts", "archive_state"], "true"),
     "usage_rollups": "span_seconds IN (1, 900) AND start_time + span_seconds > {start_time}",
     "usage_adjustments": "start_time >= {start_time}",
     "requests": REQUEST_FILTER, "archived_requests": REQUEST_FILTER,
@@ -59,6 +66,7 @@ def fetch_final_time(cursor: Any) -> int:
 def export_final_periods(cursor: Any, start_time: int, output_directory: Path) -> None:
     """The files suffice for a ledger whose periods are final up to `start_time` or later."""
     cursor.execute("SELECT roll_up_usage()")
+    cursor.execute(CREATE_ADJUSTED_SECONDS, [start_time])
     for table, row_filter in ROW_FILTERS.items():
         if list_columns(cursor, table):
             with open(output_directory / f"{table}.copy", "wb") as file:

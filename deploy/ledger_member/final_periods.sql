@@ -71,6 +71,11 @@ BEGIN
      WHERE created_time < end_time)
     EXCEPT SELECT id, status, billed_tokens FROM requests
     EXCEPT SELECT id, status, billed_tokens FROM archived_requests) AS changed;
+  -- The kept usage has the bill of a request whose record is past retention.
+  INSERT INTO kept_ids
+    SELECT id FROM requests WHERE is_same_ledger AND status = 'running'
+      AND created_time < end_time
+      AND created_time < (SELECT retained_since FROM previous.archive_state);
   ANALYZE kept_ids;
   DELETE FROM requests WHERE id IN (TABLE kept_ids);
   DELETE FROM archived_requests WHERE id IN (TABLE kept_ids);
