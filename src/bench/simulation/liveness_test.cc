@@ -9,6 +9,7 @@
 
 #include "base/latency_limits.h"
 #include "bench/simulation/scenario_testing.h"
+#include "gtest/gtest-spi.h"
 #include "gtest/gtest.h"
 
 namespace moeserve::simulation {
@@ -175,6 +176,29 @@ TEST_P(SeededLivenessTest, ArrayCompletesAndLeavesFreeMemoryToOthers) {
   EXPECT_THAT(CountErrors(result, small_tenant), testing::IsEmpty());
 }
 
+TEST_P(SeededLivenessTest, CallsLeaveAHostWhoseDiskHangs) {
+  constexpr double kHangSeconds = 120;
+  Scenario scenario = DrawCluster();
+  scenario.window.end_s = kHangSeconds;
+  scenario.cluster.layout = Layout::kSeparateRoles;
+  scenario.cluster.machine_count = 7;
+  scenario.disk_slowdowns = {{.worker_index = DrawInteger(1, 3),
+                              .time_factor = DiskSlowdown::kHungFactor,
+                              .duration_s = kHangSeconds}};
+  const int tenant = AddFlood(scenario, {.start_s = DrawReal(0, 5),
+                                         .rate = 0.2,
+                                         .request_count = 4,
+                                         .prompt_length = DrawInteger(1, 200),
+                                         .max_tokens = 20,
+                                         .prompt_count = DrawInteger(1, 3)});
+
+  const SimulationResult result = RunScenario(scenario);
+
+  EXPECT_THAT(CountErrors(result, tenant), testing::IsEmpty());
+  for (const RequestRecord& record : result.records)
+    EXPECT_LT(record.end_time_s, kHangSeconds) << record.id;
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SeededLivenessTest, testing::Range(0, 12));
 
 using LivenessTest = LongSimulationTest;
@@ -223,12 +247,7 @@ TEST_F(LivenessTest, ReplaysFindTheOrchestratorWithFreeMemory) {
     EXPECT_LE(GetMaxGapSeconds(record), 5) << record.id;
 }
 
-// The parameter is the added round trip in microseconds. With each, even one
-// stream misses the gap limit.
-class RoundTripTest : public LongSimulationTest,
-                      public testing::WithParamInterface<int> {};
-
-TEST_P(RoundTripTest, LightLoadIsAdmittedSoonAfterRoundTripsLengthen) {
+void ExpectLightLoadAfterRoundTripsLengthen(int added_microseconds) {
   Scenario scenario{
       .window = {0, 25},
       .cluster = {.layout = Layout::kSeparateRoles,
@@ -237,7 +256,7 @@ TEST_P(RoundTripTest, LightLoadIsAdmittedSoonAfterRoundTripsLengthen) {
                               .retransmission_fraction = 0}},
       .traffic = {.rate = 0},
       .slowdowns = {{.worker_index = 1,
-                     .added_round_trip_s = GetParam() * 1e-6,
+                     .added_round_trip_s = added_microseconds * 1e-6,
                      .start_s = 5}}};
   Flood flood{
       .rate = 10, .request_count = 150, .prompt_length = 20, .max_tokens = 80};
@@ -249,8 +268,23 @@ TEST_P(RoundTripTest, LightLoadIsAdmittedSoonAfterRoundTripsLengthen) {
   EXPECT_THAT(CountErrors(RunScenario(scenario), tenant), testing::IsEmpty());
 }
 
+// The parameter is the added round trip in microseconds. With each, even one
+// stream misses the gap limit.
+class RoundTripTest : public LongSimulationTest,
+                      public testing::WithParamInterface<int> {};
+
+TEST_P(RoundTripTest, LightLoadIsAdmittedSoonAfterRoundTripsLengthen) {
+  ExpectLightLoadAfterRoundTripsLengthen(GetParam());
+}
+
 INSTANTIATE_TEST_SUITE_P(Delays, RoundTripTest,
                          testing::Range(1400, 2700, 200));
+
+// A known issue in README.md, so the failure is expected.
+TEST_F(LivenessTest, LightLoadIsRefusedIfRoundTripsLeaveLittleOfTheGapLimit) {
+  EXPECT_NONFATAL_FAILURE(ExpectLightLoadAfterRoundTripsLengthen(1100),
+                          "another stream would miss the gap limit");
+}
 
 }  // namespace
 }  // namespace moeserve::simulation
