@@ -223,7 +223,7 @@ TEST_F(GenerationTest, WaitingReplayMovesToOrchestratorWithFreeMemory) {
       RunUntil(event_loop_, [&] { return first_->starts.size() == 2; }));
   const auto second = fleet_.AddOrchestrator();
 
-  first_->SetFreePositionCount(-1);
+  first_->SetFreePositionCount(6);  // The replay has 7 tokens.
 
   WaitForTokens(kMaxTokens);
   EXPECT_EQ(second->starts.at(0).known_tokens_size(), 4);

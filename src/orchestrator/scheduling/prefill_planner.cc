@@ -160,12 +160,11 @@ void PrefillPlanner::UpdatePlan() {
     entry.launch_duration = FromSeconds(entry.service_seconds / service_rate_);
     queued_seconds_ += entry.service_seconds;
     if (!entry.can_expire) committed_seconds_ += entry.service_seconds;
-    if (!entry.can_expire && entry.sequence->is_waiting())
+    const bool is_waiting = entry.sequence->is_waiting();
+    if (is_waiting && entry.sequence->account->is_waiting_for_memory) continue;
+    runnable_seconds_ += entry.service_seconds;
+    if (is_waiting && !entry.can_expire)
       committed_position_count_ += entry.sequence->tokens.size();
-    if (!entry.sequence->is_waiting() ||
-        !entry.sequence->account->is_waiting_for_memory) {
-      runnable_seconds_ += entry.service_seconds;
-    }
   }
 }
 

@@ -90,7 +90,7 @@ class PrefillPlanner {
   double cohort_seconds() const { return GetServiceSeconds(cohort_load_); }
   int cohort_row_count() const { return cohort_load_.row_count; }
   double service_rate() const { return service_rate_; }  // Seconds per second.
-  // Of the waiting sequences that cannot expire.
+  // Of the waiting sequences that cannot expire and do not wait for memory.
   int64_t committed_position_count() const { return committed_position_count_; }
 
  private:

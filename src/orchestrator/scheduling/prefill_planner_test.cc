@@ -216,5 +216,17 @@ TEST_F(PrefillPlannerTest, SmallPromptIsBacklogOnceItQueuesBehindDecoding) {
   EXPECT_FALSE(prefill_planner_.HasBacklog({}));
 }
 
+TEST_F(PrefillPlannerTest, ReplayThatWaitsForMemoryCommitsNoPositions) {
+  const auto replay = MakeSequence({.is_recovery = true}, 3000);
+  prefill_planner_.AddSequence(replay, /*should_redirect=*/false);
+  prefill_planner_.UpdatePlan();
+  ASSERT_EQ(prefill_planner_.committed_position_count(), 3000);
+
+  replay->account->is_waiting_for_memory = true;
+  prefill_planner_.UpdatePlan();
+
+  EXPECT_EQ(prefill_planner_.committed_position_count(), 0);
+}
+
 }  // namespace
 }  // namespace moeserve

@@ -262,6 +262,15 @@ void Scheduler::PublishPrefix(const Sequence& sequence,
   ScheduleDeferredSequences();
 }
 
+int64_t Scheduler::CountFreePositions() const {
+  const int64_t position_count = reservations_.load().position_count +
+                                 prefill_planner_.committed_position_count();
+  if (is_backfill_blocked_ || position_count > GetMaxPositionCount()) return 0;
+  // A sequence reserves up to two pages ahead.
+  return kv_cache_.GetPositionCapacity() - position_count -
+         2 * kKvPagePositionCount;
+}
+
 SchedulerStatistics Scheduler::GetStatistics() const {
   SchedulerStatistics statistics = statistics_;
   statistics.busy_time = executor_.GetBusyTime();
@@ -279,9 +288,7 @@ SchedulerStatistics Scheduler::GetStatistics() const {
   statistics.is_full =
       !HasCapacity(options_.first_token_limit -
                    prefill_planner_.PredictPrefillTime(typical_prompt));
-  statistics.free_position_count = GetMaxPositionCount() -
-                                   reservations_.load().position_count -
-                                   prefill_planner_.committed_position_count();
+  statistics.free_position_count = CountFreePositions();
   statistics.prefill_delay = prefill_planner_.PredictWaitTime(in_flight_load);
   statistics.prefill_seconds_per_token =
       prefill_planner_.GetServiceSeconds(typical_prompt) /

@@ -85,6 +85,7 @@ class Scheduler {
   double GetMaxPositionCount() const {
     return (1 - options_.headroom) * kv_cache_.GetPositionCapacity();
   }
+  int64_t CountFreePositions() const;
   AdmissionPolicy MakeAdmissionPolicy() const;
   AdmissionPolicy::Verdict CheckSequence(const AdmissionPolicy& policy,
                                          const Sequence& sequence) const;
