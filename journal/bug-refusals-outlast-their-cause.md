@@ -11,7 +11,11 @@
 
 **Still open.** If one stream can meet the limit but few can, admission refuses the others, as it does at any capacity. In the simulation
 that range is 1.0 to 1.2 ms of added round trip. A limit that rises with the network time would remove it, but would make streams miss
-that can be good now. It would also rise with its own load, which lengthens round trips.
+that can be good now. It would also rise with its own load, which lengthens round trips. On real processes and a busy machine, 72% were
+still refused at 1.2 ms, with a mean gap of 52 ms, and none at 1.35 and 1.5 ms.
+
+**Cost** of these fixes and those for waiting prompts and replays: none measurable. On 8 idle EPYC cores, `peak` at 18 requests/s, about twice the capacity,
+had a goodput per core of 204, 187 and 211 before, and 198, 211 and 188 after, in alternated runs.
 
 **Wrong attempts.**
 
@@ -25,4 +29,4 @@ that can be good now. It would also rise with its own load, which lengthens roun
   runs that meet none of these conditions can be compared exactly with the old code.
 
 **Tests.** In `liveness_test.cc`: `ColdStartsUnderBurstsLeaveNoTrace`, `IdleClusterAdmitsWhatANewOneDoes` (11 of 12 seeds failed before) and
-`RoundTripTest` (all failed before).
+`RoundTripTest` (all failed before). `LightLoadIsRefusedIfRoundTripsLeaveLittleOfTheGapLimit` expects the open failure.

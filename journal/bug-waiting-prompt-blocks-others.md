@@ -11,6 +11,11 @@
 | An array of three long prompts failed on an idle cluster | Its preempted prompt counted as a prefill backlog, which paced the streams that held its memory, so the recovery timeout passed | Prompts that wait for memory are no backlog, and slow no stream |
 
 A preempted stream still fails after `--recovery-timeout` if no orchestrator has memory for it by then. That is the documented limit.
+It also applies if its tenant holds over 15% and smaller tenants keep the memory full: their requests now pass the replay, and used to be refused.
+
+In 150 simulated runs, 7 of 305 preemptions for a waiting prompt still did not admit it at the next attempt. The likely cause is that running
+streams grew before the victims' memory was free. In one run a stream was preempted 7 times without a token, above the test's bound of 5;
+no preemption of that run was in vain. The other three seeded tests passed with all 150 seeds. CI runs the first 12.
 
 **Tests.** `SchedulerTest.SegmentsBehindAStalledCallBlockNoOtherTenant`, `ReservationsTest`,
 `GenerationTest.AdmissionsWithoutTokensDoNotRestartTheStallTimeout` and `tests/test_kv_pressure.py`. In `liveness_test.cc`, the old code failed
