@@ -11,7 +11,7 @@ another has. The longest gap in the same case is now 0.7 s. An orchestrator of 0
 
 Avoiding `is_full` was rejected: it is also set by a prefill queue or by decode time, neither of which keeps a replay out.
 
-The first version subtracted every waiting replay and array prompt, and the headroom. A later tester, a model, showed that one array then hid
+The first version subtracted every waiting replay and array prompt. A later tester, a model, showed that one array then hid
 27% of free memory, although a replay passes prompts that wait for memory. These no longer count.
 
 **Tests.** `ReplayThatWaitsForMemoryCommitsNoPositions`, `LivenessTest.ReplaysFindTheOrchestratorWithFreeMemory`, `GenerationTest.WaitingReplayMovesToOrchestratorWithFreeMemory` and

@@ -298,8 +298,8 @@ void Generation::ScheduleRecoveryCheck(size_t token_count) {
   const Duration delay =
       std::min(kMemoryCheckInterval, GetRecoveryDeadline() - Clock::now());
   Schedule(delay, [this, token_count] {
-    const bool should_move =
-        link_->LacksMemory(0) && pool_.HasFreeMemory(GetReplayTokenCount());
+    const bool should_move = link_->LacksMemory(GetReplayTokenCount()) &&
+                             pool_.HasFreeMemory(GetReplayTokenCount());
     const bool is_overdue = Clock::now() >= GetRecoveryDeadline();
     if (!should_move && !is_overdue) return ScheduleRecoveryCheck(token_count);
     if (GetProgressCount() != token_count) {

@@ -263,12 +263,9 @@ void Scheduler::PublishPrefix(const Sequence& sequence,
 }
 
 int64_t Scheduler::CountFreePositions() const {
-  const int64_t position_count = reservations_.load().position_count +
-                                 prefill_planner_.committed_position_count();
-  if (is_backfill_blocked_ || position_count > GetMaxPositionCount()) return 0;
-  // A sequence reserves up to two pages ahead.
-  return kv_cache_.GetPositionCapacity() - position_count -
-         2 * kKvPagePositionCount;
+  if (is_backfill_blocked_) return 0;
+  return GetMaxPositionCount() - reservations_.load().position_count -
+         prefill_planner_.committed_position_count();
 }
 
 SchedulerStatistics Scheduler::GetStatistics() const {
