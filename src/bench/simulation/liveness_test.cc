@@ -247,6 +247,45 @@ TEST_F(LivenessTest, ReplaysFindTheOrchestratorWithFreeMemory) {
     EXPECT_LE(GetMaxGapSeconds(record), 5) << record.id;
 }
 
+// Short requests of ten tenants leave about as much memory as the second long
+// stream of another needs. That stream has the second record.
+SimulationResult RunLargeTenantAmongSmallOnes() {
+  Scenario scenario{.window = {0, 40}, .traffic = {.rate = 0}};
+  scenario.cluster.orchestrator.kv_memory_bytes = 31 * kMebibyte;
+  scenario.cluster.layout = Layout::kSeparateRoles;
+  scenario.cluster.machine_count = 4;
+  scenario.cluster.orchestrator.scheduler.gap_limit =
+      std::chrono::milliseconds(120);
+  scenario.slowdowns = {{.worker_index = 1, .added_round_trip_s = 0.001}};
+  AddFlood(scenario, {.rate = 0.5,
+                      .request_count = 2,
+                      .prompt_length = 3000,
+                      .max_tokens = 1090});
+  for (int index = 0; index < 10; ++index) {
+    AddFlood(scenario, {.start_s = 4 + 0.23 * index,
+                        .rate = 0.3,
+                        .request_count = 10,
+                        .prompt_length = 330,
+                        .max_tokens = 50});
+  }
+  return RunScenario(scenario);
+}
+
+TEST_F(LivenessTest, ReplayIsNotPreemptedRepeatedlyDuringItsPrefill) {
+  const SimulationResult result = RunLargeTenantAmongSmallOnes();
+
+  EXPECT_GT(result.records[1].resume_count, 0);
+  EXPECT_LE(result.admissions[1].max_failover_count, 5);
+}
+
+// A known issue in README.md, so the failure is expected.
+TEST_F(LivenessTest, ReplayOfALargeTenantFailsIfSmallOnesKeepTheMemoryFull) {
+  const SimulationResult result = RunLargeTenantAmongSmallOnes();
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.records[1].error, ""),
+                          "recovery timeout");
+}
+
 void ExpectLightLoadAfterRoundTripsLengthen(int added_microseconds) {
   Scenario scenario{
       .window = {0, 25},

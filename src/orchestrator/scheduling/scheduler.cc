@@ -172,9 +172,31 @@ AdmissionPolicy Scheduler::MakeAdmissionPolicy() const {
           GetMaxPositionCount(), decoder_.config().context_length};
 }
 
+// A replay of the largest tenant is the next to be preempted. In the headroom,
+// that would often happen before its prefill ends.
+bool Scheduler::ShouldAwaitHeadroom(const Sequence& sequence) const {
+  const auto get_usage = [](const TenantAccount& account) {
+    return account.reserved_load.position_count / account.weight;
+  };
+  const auto is_larger = [&](const TenantAccount& account) {
+    return get_usage(account) > get_usage(*sequence.account);
+  };
+  return sequence.request.is_recovery && IsAboveMinShare(*sequence.account) &&
+         reservations_.load().position_count + sequence.tokens.size() >
+             GetMaxPositionCount() &&
+         fair_queue_.ListAccounts(is_larger).empty();
+}
+
+bool Scheduler::IsAboveMinShare(const TenantAccount& account) const {
+  return account.reserved_load.position_count >
+         kMinShareFraction * kv_cache_.GetPositionCapacity();
+}
+
 Reservations::Result Scheduler::TryAdmitSequence(
     const std::shared_ptr<Sequence>& sequence, TimePoint now) {
-  const Reservations::Result result = reservations_.TryAdmit(sequence);
+  const Reservations::Result result = ShouldAwaitHeadroom(*sequence)
+                                          ? Reservations::Result::kFull
+                                          : reservations_.TryAdmit(sequence);
   preemptor_ = result == Reservations::Result::kPending ? sequence : nullptr;
   if (result != Reservations::Result::kReserved) return result;
   sequence->is_backfill = !memory_waiters_.empty();
@@ -404,10 +426,8 @@ SegmentList Scheduler::FormPrefillCohort(RowLoad active_load, TimePoint now,
         TryAdmitSequence(sequence, now) != Reservations::Result::kReserved) {
       MarkWaitingForMemory(sequence->account);
       // Other tenants may use the free memory, but not starve a small tenant.
-      is_backfill_blocked_ |=
-          sequence->account->reserved_load.position_count <=
-              kMinShareFraction * kv_cache_.GetPositionCapacity() &&
-          reservations_.HasExcessBackfill();
+      is_backfill_blocked_ |= !IsAboveMinShare(*sequence->account) &&
+                              reservations_.HasExcessBackfill();
       continue;
     }
     while (has_room() && !sequence->GetUnscheduledLoad().empty()) {
