@@ -7,12 +7,14 @@
 | After six cold starts under bursts, 80% of a light load got 503 for 4 minutes | The quantile of prefill errors included waits for block loads, and fell by only 0.5 ms per admitted prompt | Errors are measured on a clock that stops during load waits of 100 ms or more. Every 5 s the quantile is capped by the largest recent error or 250 ms, and by its initial value if there was no prefill |
 | After one burst and any idle time, a late prompt beside one stream got 503 | Only admissions ended an overload, and the refusals that it caused renewed it | It ends after 5 to 10 s without a refusal. Refusals that only the overload causes do not count |
 | After round trips rose to 2.5 ms, most requests got 503 for a minute | The least network time rises over 384 passes, so that a load is not taken for distance | It is set to the mean once refusals have left a small load that still is not feasible |
-| With round trips just under the gap limit, most requests got 503, and the others missed the limit anyway | The limit was relaxed only if the network time alone exceeded it | It is relaxed if the network takes 85% of it and a pass of one row exceeds it |
 
-**Still open.** If one stream can meet the limit but few can, admission refuses the others, as it does at any capacity. In the simulation
-that range is 1.0 to 1.2 ms of added round trip. A limit that rises with the network time would remove it, but would make streams miss
-that can be good now. It would also rise with its own load, which lengthens round trips. On real processes and a busy machine, 72% were
-still refused at 1.2 ms, with a mean gap of 52 ms, and none at 1.35 and 1.5 ms.
+**Still open.** If round trips take just under the gap limit, few streams fit, or none does. Most requests then get 503, and the others can miss the
+limit anyway. In the simulation that range is 1.0 to 1.4 ms of added round trip.
+
+I relaxed the limit once the network took 85% of it and a pass of one row exceeded it. That narrowed the range: on real processes none were
+refused at 1.35 and 1.5 ms, but still 72% at 1.2 ms. It was reverted, because it harmed a plain overload of ten simulated shared VMs:
+94.7 and 90.1% of the admitted requests were good with two seeds, against 99.5% with both. A limit that rises with the network time has the same
+risk, since load lengthens round trips.
 
 **Cost** of these fixes and those for waiting prompts and replays: none measurable. On 8 idle EPYC cores, `peak` at 18 requests/s, about twice the capacity,
 had a goodput per core of 204, 187 and 211 before, and 198, 211 and 188 after, in alternated runs.

@@ -307,8 +307,8 @@ void ExpectLightLoadAfterRoundTripsLengthen(int added_microseconds) {
   EXPECT_THAT(CountErrors(RunScenario(scenario), tenant), testing::IsEmpty());
 }
 
-// The parameter is the added round trip in microseconds. With each, even one
-// stream misses the gap limit.
+// The parameter is the added round trip in microseconds. With each, round
+// trips alone exceed the gap limit.
 class RoundTripTest : public LongSimulationTest,
                       public testing::WithParamInterface<int> {};
 
@@ -317,7 +317,7 @@ TEST_P(RoundTripTest, LightLoadIsAdmittedSoonAfterRoundTripsLengthen) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Delays, RoundTripTest,
-                         testing::Range(1400, 2700, 200));
+                         testing::Range(1600, 2700, 200));
 
 // A known issue in README.md, so the failure is expected.
 TEST_F(LivenessTest, LightLoadIsRefusedIfRoundTripsLeaveLittleOfTheGapLimit) {

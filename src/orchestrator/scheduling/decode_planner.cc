@@ -19,9 +19,6 @@ constexpr double kMaxCohortShare = 1.25;
 // A planned gap over the gap limit, at most. The p99 gap may be twice the
 // limit.
 constexpr double kMaxGapFactor = 1.25;
-// The fraction of the gap limit above which round trips, not load, are the
-// cause of a single stream's miss.
-constexpr double kMaxNetworkFraction = 0.85;
 // Tokens in which a late stream is planned to catch up, with more cohorts.
 constexpr int kCatchUpTokenCount = 8;
 // The time that prompts may take from large tenants, over that of all streams.
@@ -40,15 +37,11 @@ DecodePlanner::DecodePlanner(const CostModel& cost_model,
                              const SchedulerOptions& options)
     : cost_model_(cost_model), fair_queue_(fair_queue), options_(options) {}
 
-// If round trips make even one stream miss the limit, refusing requests would
-// gain nothing.
+// If round trips alone exceed the limit, refusing requests would gain nothing.
 double DecodePlanner::GetGapLimitSeconds() const {
   const double network_seconds = cost_model_.GetMinNetworkSeconds();
   const double limit_seconds = ToSeconds(options_.gap_limit);
-  const bool is_unattainable =
-      network_seconds > kMaxNetworkFraction * limit_seconds &&
-      cost_model_.PredictPassSeconds(Priority::kUrgent, {1, 1}) > limit_seconds;
-  return is_unattainable ? 3 * network_seconds : limit_seconds;
+  return network_seconds > limit_seconds ? 3 * network_seconds : limit_seconds;
 }
 
 double DecodePlanner::GetPeriodSeconds() const {
