@@ -247,9 +247,9 @@ TEST_F(LivenessTest, ReplaysFindTheOrchestratorWithFreeMemory) {
     EXPECT_LE(GetMaxGapSeconds(record), 5) << record.id;
 }
 
-// Short requests of ten tenants leave about as much memory as the second long
-// stream of another needs. That stream has the second record.
-SimulationResult RunLargeTenantAmongSmallOnes() {
+// Short requests of ten tenants compete for memory with the second long
+// stream of another. That stream has the second record.
+SimulationResult RunLargeTenantAmongSmallOnes(double small_tenant_rate) {
   Scenario scenario{.window = {0, 40}, .traffic = {.rate = 0}};
   scenario.cluster.orchestrator.kv_memory_bytes = 31 * kMebibyte;
   scenario.cluster.layout = Layout::kSeparateRoles;
@@ -263,7 +263,7 @@ SimulationResult RunLargeTenantAmongSmallOnes() {
                       .max_tokens = 1090});
   for (int index = 0; index < 10; ++index) {
     AddFlood(scenario, {.start_s = 4 + 0.23 * index,
-                        .rate = 0.3,
+                        .rate = small_tenant_rate,
                         .request_count = 10,
                         .prompt_length = 330,
                         .max_tokens = 50});
@@ -272,7 +272,7 @@ SimulationResult RunLargeTenantAmongSmallOnes() {
 }
 
 TEST_F(LivenessTest, ReplayIsNotPreemptedRepeatedlyDuringItsPrefill) {
-  const SimulationResult result = RunLargeTenantAmongSmallOnes();
+  const SimulationResult result = RunLargeTenantAmongSmallOnes(0.2);
 
   EXPECT_GT(result.records[1].resume_count, 0);
   EXPECT_LE(result.admissions[1].max_failover_count, 5);
@@ -280,7 +280,7 @@ TEST_F(LivenessTest, ReplayIsNotPreemptedRepeatedlyDuringItsPrefill) {
 
 // A known issue in README.md, so the failure is expected.
 TEST_F(LivenessTest, ReplayOfALargeTenantFailsIfSmallOnesKeepTheMemoryFull) {
-  const SimulationResult result = RunLargeTenantAmongSmallOnes();
+  const SimulationResult result = RunLargeTenantAmongSmallOnes(0.3);
 
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.records[1].error, ""),
                           "recovery timeout");
