@@ -1,6 +1,7 @@
 #ifndef MOESERVE_ORCHESTRATOR_ADMISSION_FAIR_QUEUE_H_
 #define MOESERVE_ORCHESTRATOR_ADMISSION_FAIR_QUEUE_H_
 
+#include <cstdint>
 #include <memory>
 #include <vector>
 
@@ -24,7 +25,9 @@ struct TenantAccount {
   RowLoad decode_load;            // The next token of each stream.
   // One token of each admitted sequence, at the end of its KV reservation.
   RowLoad reserved_load;
-  bool is_waiting_for_memory = false;  // None of its requests can be admitted.
+  // Only replays up to `max_replay_token_count` can then be admitted.
+  bool is_waiting_for_memory = false;
+  size_t max_replay_token_count = SIZE_MAX;
 };
 
 // Start-time fair queueing over tenants. Service is in seconds of CostModel,

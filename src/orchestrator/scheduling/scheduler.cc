@@ -224,8 +224,10 @@ void Scheduler::MarkWaitingForMemory(
 }
 
 void Scheduler::ClearMemoryWaits() {
-  for (const auto& account : std::exchange(memory_waiters_, {}))
+  for (const auto& account : std::exchange(memory_waiters_, {})) {
     account->is_waiting_for_memory = false;
+    account->max_replay_token_count = SIZE_MAX;
+  }
   is_backfill_blocked_ = false;
 }
 
@@ -425,6 +427,8 @@ SegmentList Scheduler::FormPrefillCohort(RowLoad active_load, TimePoint now,
     if (sequence->is_waiting() &&
         TryAdmitSequence(sequence, now) != Reservations::Result::kReserved) {
       MarkWaitingForMemory(sequence->account);
+      // Halving bounds the attempts for a tenant with many replays.
+      sequence->account->max_replay_token_count = sequence->tokens.size() / 2;
       // Other tenants may use the free memory, but not starve a small tenant.
       is_backfill_blocked_ |= !IsAboveMinShare(*sequence->account) &&
                               reservations_.HasExcessBackfill();
@@ -452,10 +456,14 @@ TimePoint Scheduler::GetPrefillClockTime(TimePoint now) const {
 
 Verdict Scheduler::CheckSequence(const AdmissionPolicy& policy,
                                  const Sequence& sequence) const {
-  return sequence.account->is_waiting_for_memory || is_backfill_blocked_ ||
-                 GetPreemptor()
+  const TenantAccount& account = *sequence.account;
+  const bool is_blocked_by_own_tenant =
+      sequence.request.is_recovery
+          ? sequence.tokens.size() > account.max_replay_token_count
+          : account.is_waiting_for_memory;
+  return is_blocked_by_own_tenant || is_backfill_blocked_ || GetPreemptor()
              ? Verdict::kKvMemoryFull
-             : policy.CheckTenant(*sequence.account);
+             : policy.CheckTenant(account);
 }
 
 bool Scheduler::CanAdmit(const AdmissionPolicy& policy,

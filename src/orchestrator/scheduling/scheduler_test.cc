@@ -381,6 +381,21 @@ TEST_F(SchedulerTest, NewTenantTakesKvMemoryFromOneThatHoldsAll) {
   EXPECT_GT(scheduler_->GetStatistics().preempted_sequence_count, 0);
 }
 
+TEST_F(SchedulerTest, ShortReplayPassesItsTenantsPromptsThatWaitForMemory) {
+  CreateScheduler(1, 11 << 20);
+  for (int index = 0; index < 2; ++index) StartStream(MakeRequest(3900, 190));
+  const std::shared_ptr<Sequence> waiting = streams_.back().sequence;
+  RunUntil([&] { return waiting->account->is_waiting_for_memory; });
+
+  const Stream* replay = StartStream(MakeRequest(20, 5), {{.token = 9}});
+  RunUntil([&] {
+    return !replay->sequence->is_waiting() ||
+           streams_.front().tokens.size() == 190;
+  });
+
+  EXPECT_LT(streams_.front().tokens.size(), 190);
+}
+
 TEST_F(SchedulerTest, SegmentsBehindAStalledCallBlockNoOtherTenant) {
   OverrideNominalMacsPerSecond(1e8);  // The long prompt fills the window.
   CreateScheduler(1);
