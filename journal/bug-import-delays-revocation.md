@@ -15,7 +15,8 @@ by its statement's text, so it no longer starts; a copy with the new text took 0
 **What remains.** Existing tenants still change under the lock, which took 1.2 to 1.5 s for 10,000 new caps on that machine. Other changes, also those
 of 0.6.0, take the lock before their row locks, so the reverse order would deadlock with a suspension. Batches would give up the import's atomicity.
 
-**Cost.** If a name is created while an import inserts it too, one of the two had to fail already. That can now be a deadlock, which takes 1 s more.
+**A regression.** A later tester, a model, showed that creating a name which an import had inserted deadlocked, and delayed revocations by 1 s.
+A creation now waits for running imports before it takes the lock. Waiting in the trigger came too late, since that of `api_keys` fires first.
 
-**Tests.** `OnlyOneImportQueuesForTheLockOfRevocations`, `RefreshFindsImportThatWaitedForAnotherChange` and
+**Tests.** `CreationWaitsForAnImportBeforeTheLockOfRevocations`, `OnlyOneImportQueuesForTheLockOfRevocations`, `RefreshFindsImportThatWaitedForAnotherChange` and
 `test_a_revocation_does_not_wait_for_an_import`, which is an expected failure for an existing tenant.

@@ -195,13 +195,18 @@ absl::StatusOr<Tenant> InsertTenant(Connection& connection,
                                     const TenantUpdate& settings,
                                     const std::string& api_key) {
   RETURN_IF_ERROR(ValidateTenantUpdate(settings));
+  // An import may hold the name, and needs tenant_version at its end. The
+  // filter runs before the inserts take that lock.
   constexpr const char* kStatement = R"(
     WITH tenant AS (
       INSERT INTO tenants
         (name, max_streams, expert_calls_per_second, weight, is_suspended,
          monthly_expert_calls)
-      VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING RETURNING id)
-    INSERT INTO api_keys SELECT $7, id FROM tenant RETURNING tenant_id)";
+      VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING RETURNING id
+    ), key AS (INSERT INTO api_keys SELECT $7, id FROM tenant)
+    SELECT id FROM tenant WHERE (
+      SELECT pg_advisory_xact_lock_shared(hashtext('moeserve import'))
+    ) IS NOT NULL)";
   Tenant tenant{.name = settings.name};
   tenant.max_streams = settings.max_streams.value_or(tenant.max_streams);
   tenant.expert_calls_per_second =

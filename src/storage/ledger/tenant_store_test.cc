@@ -193,6 +193,23 @@ TEST_F(TenantStoreTest, OnlyOneImportQueuesForTheLockOfRevocations) {
               Each(absl::OkStatus()));
 }
 
+TEST_F(TenantStoreTest, CreationWaitsForAnImportBeforeTheLockOfRevocations) {
+  const auto create_tenant = [](auto& connection) {
+    return InsertTenant(connection, {.name = "b"}, GenerateApiKey()).status();
+  };
+  const auto check_queue = [this] {
+    EXPECT_EQ(QueryInteger("SELECT count(*) FROM pg_locks WHERE NOT granted "
+                           "AND locktype <> 'advisory'"),
+              1);
+  };
+
+  const auto statuses =
+      RunQueuedWrites({MakeImport({{"b"}}), create_tenant}, check_queue);
+
+  EXPECT_OK(statuses[0]);
+  EXPECT_TRUE(absl::IsAlreadyExists(statuses[1])) << statuses[1];
+}
+
 TEST_F(TenantStoreTest, RefreshFindsImportThatWaitedForAnotherChange) {
   ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
   ASSERT_OK_AND_ASSIGN(const auto version, ReadTenantVersion(connection));
