@@ -278,6 +278,24 @@ def test_a_request_that_a_restore_removes_gets_no_unbilled_body(start_cluster, d
     assert json.loads(response.read())["error"]["retryable"]
 
 
+def test_a_restore_ends_a_stream_that_was_resumed_after_the_dump(start_cluster, dump_file):
+    cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS)
+    ledger, client = get_ledger(cluster), cluster.make_client()
+    first_stream = client.open_stream(LONG_BODY | {"max_tokens": 4000}).read_tokens(1)
+    first_stream.close()
+    wait_for_record(client, first_stream.request_id, "failed")
+    ledger.run_command("backup", dump_file)
+    stream = client.resume_stream(first_stream.request_id).read_tokens(1)
+
+    with freeze_processes(cluster.get_pids("expert-host")):
+        ledger.run_command("restore", dump_file)
+        error = stream.read_to_end().error
+
+    assert error["code"] == "request_superseded" and error["retryable"]
+    wait_for_status(client, SHORT_BODY, 200)
+    assert client.resume_stream(stream.request_id, stream.positions[-1]).read_to_end().is_done
+
+
 def test_a_request_that_runs_in_the_dump_ends_while_its_gateway_lives(start_cluster, dump_file):
     cluster = start_cluster()
     ledger, client = get_ledger(cluster), cluster.make_client()

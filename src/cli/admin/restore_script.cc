@@ -141,15 +141,20 @@ constexpr const char* kKeepFinalPeriods =
 #include "cli/admin/final_periods.inc"
     "SELECT pg_temp.keep_final_periods(is_same_ledger) FROM dump;";
 
-// Tells the gateways of the running requests that the restore removes. A
-// gateway may still acknowledge a notice of the replaced ledger by its id.
+// Tells the gateways of the running requests whose ownership the dump lacks,
+// and issues none of their epochs again. A gateway may still acknowledge a
+// notice of the replaced ledger by its id.
 constexpr const char* kNotifyOwners = R"(
   SELECT setval('notices_id_seq', greatest(dumped.last_value, ledger.last_value))
     FROM notices_id_seq AS dumped, previous.notices_id_seq AS ledger;
   INSERT INTO notices (lease_id, request_id, epoch, is_superseded)
     SELECT lease_id, id, epoch, true FROM previous.streams AS removed
     WHERE lease_id IS NOT NULL
-      AND NOT EXISTS (SELECT FROM streams WHERE id = removed.id);
+      AND NOT EXISTS (SELECT FROM streams
+                      WHERE id = removed.id AND epoch = removed.epoch);
+  UPDATE streams AS dumped SET epoch = ledger.epoch + 1
+    FROM previous.streams AS ledger
+    WHERE ledger.id = dumped.id AND ledger.epoch > dumped.epoch;
 )";
 
 constexpr const char* kCommit = "DROP SCHEMA previous CASCADE; COMMIT;\n";
