@@ -10,6 +10,9 @@
 succeeds or for 45 s. An outage counts once, since no accept is sent until the undo has committed. Admission ignores this state, since only
 another accept shows the recovery. It expires because a load balancer sends an unhealthy gateway no requests.
 
-**Tests.** `test_a_gateway_whose_accepts_keep_failing_is_unhealthy`.
+The first version also counted lost connections. Three short outages without a request between them then kept a working gateway
+unhealthy for 45 s, which stopped the review tester's script for another bug. Only statements that PostgreSQL rejects count now.
+
+**Tests.** `test_failing_accepts.py`.
 
 **Cost.** Behind a load balancer, requests return up to 45 s after space has been freed.

@@ -27,3 +27,17 @@ def test_a_gateway_whose_accepts_keep_failing_is_unhealthy(start_cluster):
     ledger.run_sql("ALTER TABLE payloads DROP CONSTRAINT disk_full")
     wait_for_health(client)  # A load balancer sends no request until then.
     wait_for_status(client, SHORT_BODY, 200)
+
+
+def test_a_gateway_is_healthy_after_accepts_that_lost_their_connection(start_cluster):
+    cluster = start_cluster()
+    ledger, client = get_ledger(cluster), cluster.make_client()
+    ledger.run_sql("ALTER TABLE payloads ADD CONSTRAINT disconnect "
+                   "CHECK (pg_terminate_backend(pg_backend_pid()) AND pg_sleep(1) IS NULL) "
+                   "NOT VALID")
+
+    for _ in range(3):
+        assert client.complete(SHORT_BODY).status == 503
+        wait_for_renewals(ledger, 2)
+
+    assert client.request("GET", "/health").status == 200

@@ -265,7 +265,7 @@ class PostgresLedger : public Ledger {
           claim_histogram_.Observe(ToSeconds(Clock::now() - start_time));
           if (std::is_same_v<Item, AcceptItem>) {
             open_accepts_.erase(reference.id);
-            RecordAcceptResult(result.ok());
+            RecordAcceptResult(result.status());
           }
           if (!result.ok()) undoer_.RecordUndo(reference);
           if (undoer_.StartUndo(reference, /*has_failed=*/!result.ok()) &&
@@ -278,10 +278,11 @@ class PostgresLedger : public Ledger {
         });
   }
 
-  void RecordAcceptResult(bool has_succeeded) {
-    if (has_succeeded) {
+  void RecordAcceptResult(const absl::Status& status) {
+    if (status.ok()) {
       accept_failure_count_ = 0;
-    } else if (!undoer_.HasFailedClaims()) {
+    } else if (postgres::IsStatementError(status) &&
+               !undoer_.HasFailedClaims()) {
       ++accept_failure_count_;
       accept_failure_time_ = Clock::now();
     }

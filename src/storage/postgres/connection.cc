@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/cord.h"
 #include "base/status_macros.h"
 
 namespace moeserve::postgres {
@@ -30,6 +31,8 @@ constexpr const char* kReplicationBarrier =
 
 using OptionArray =
     std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)>;
+
+constexpr const char* kStatementErrorPayload = "moeserve/statement-error";
 
 absl::Status MakeUnavailableError(std::string message) {
   absl::RemoveExtraAsciiWhitespace(&message);
@@ -181,6 +184,10 @@ absl::Status Connection::ExecuteScript(const std::string& statements) {
   return ReadResults().status();
 }
 
+bool IsStatementError(const absl::Status& status) {
+  return status.GetPayload(kStatementErrorPayload).has_value();
+}
+
 absl::Status Connection::GetLastError() const {
   return MakeUnavailableError(PQerrorMessage(connection_.get()));
 }
@@ -224,7 +231,12 @@ absl::StatusOr<Result> Connection::ReadResults() {
       last_result = std::move(result);
     } else if (status != PGRES_PIPELINE_SYNC ||
                PQexitPipelineMode(connection_.get()) == 0) {
-      return GetLastError();
+      absl::Status error = GetLastError();
+      if (absl::NullSafeStringView(PQresultErrorField(
+              handle, PG_DIAG_SEVERITY_NONLOCALIZED)) == "ERROR") {
+        error.SetPayload(kStatementErrorPayload, absl::Cord());
+      }
+      return error;
     }
   }
   RETURN_IF_ERROR(*warning_);

@@ -46,6 +46,10 @@ class Result {
   std::unique_ptr<PGresult, decltype(&PQclear)> result_;
 };
 
+// Returns true if the server rejected a statement, and false if the connection
+// failed or timed out.
+bool IsStatementError(const absl::Status& status);
+
 // A blocking connection whose deadline holds whatever the server does. Every
 // statement is its own transaction, so a frozen client holds no lock. Errors
 // are Unavailable; the outcome of the statement is then unknown and the
