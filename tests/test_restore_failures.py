@@ -7,6 +7,8 @@ import shutil
 import pytest
 
 from harness.backups import DATA_DIRECTORY, LEDGER_UNIT, run_backed_up_ledger, wait_for_segment
+from harness.deployment import get_gateway_unit
+from harness.known_issues import mark_known_issue
 from harness.namespaces import can_create_hosts
 from harness.program import wait_until
 
@@ -129,3 +131,28 @@ def test_second_repository_restores_on_replaced_hosts():
         assert ledger.fetch_bills() == bills
         ledger.wait_for_backups(2)
         ledger.archive_wal()
+
+
+@mark_known_issue("only a promotion marks an accepted loss, not a restore to the archive's end")
+def test_a_time_in_the_wal_that_was_lost_with_all_disks_is_refused():
+    with run_backed_up_ledger() as ledger:
+        primary = ledger.wait_for_primary()
+        ledger.complete_requests(1)
+        wait_for_segment(ledger.repositories[0], ledger.write_wal_segments(1))
+        ledger.repositories[0].chmod(0o000)
+        ledger.complete_requests(1)
+        target_time = datetime.datetime.now(datetime.UTC).isoformat()
+        ledger.worker.stop_unit(get_gateway_unit(0))
+        for host in sorted(ledger.hosts, key=lambda host: host is primary):
+            ledger.crash_member(host)
+            host.run("rm", "-r", DATA_DIRECTORY)
+        ledger.repositories[0].chmod(0o777)
+        ledger.run_restore()
+        ledger.start_restored_ledger()
+        ledger.mark_time()
+        ledger.archive_wal()
+        ledger.stop_for_restore()
+
+        result = ledger.run_restore(f"--time={target_time}", check=False)
+
+        assert "the replay ended before" in result.stderr
