@@ -1,7 +1,8 @@
 # Every target installs its missing Debian packages, as root or through sudo.
 #
 #   make run       start a cluster, show a sample completion, serve until Ctrl-C
-#   make test      lint, test-unit, test-cluster, test-sanitizers and fuzz
+#   make test      lint, test-unit, test-cluster, test-python-sdk,
+#                  test-sanitizers and fuzz
 #   make build     build/moeserve
 #   make package   a .deb and a relocatable .tar.gz in build/dist/
 #   make lint      check formatting, clang-tidy, flake8, mypy and shellcheck
@@ -21,7 +22,9 @@ UP_FLAGS ?=
 PYTEST_FLAGS ?=
 
 PYTHON := /usr/bin/python3
-PYTEST := $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) $(PYTEST_FLAGS)
+# test-python-sdk runs its file with another interpreter.
+PYTEST = $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -r fEs \
+  $(if $(PYTHON_SDK_TEST),--ignore tests/test_python_sdk.py) $(PYTEST_FLAGS)
 CTEST := ctest --parallel $(JOBS) --output-on-failure --timeout 900
 NINJA := ninja -j $(JOBS)
 # The sanitizers of clang 14 cannot map their shadow memory under the address
