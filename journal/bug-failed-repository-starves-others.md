@@ -1,6 +1,6 @@
 # One failed repository stopped the backups to all others
 
-**Found by** the fixer of the archive, a model, by reading pgBackRest.
+**Found by** a model that read pgBackRest's source.
 
 **Symptom.** While one of two repositories was unreadable, the other received one more segment and no base backup. With `archive-async` and a
 repository that hung, WAL was retained without limit.

@@ -12,11 +12,9 @@ has a copy of the text, so it now follows the text.
 The same mistake elsewhere: after a gateway's death, its kernel went on sending a backlog that nobody could bill. A connection with a
 backlog now has a linger time of 0, so that close is a reset.
 
-The fault checker's upper bound follows the new rule. It has no tokenizer, so for a text that is cut it allows one token for each byte.
-
 **Regressions.** The gateway tester, a model, found that a body's own checkpoint reached the monthly cap, which reset it, and that the
-cancel of one prompt reset its array's body. The cap now ends no body that is being sent, and a cancelled prompt whose text has arrived is
-settled alone.
+cancel of one prompt reset its array's body. [bug-cap-overshoot.md](bug-cap-overshoot.md) and [bug-array-cancel.md](bug-array-cancel.md)
+have their fixes.
 
 **Tests.** `test_interrupted_responses.py`, `ResponseFormatterTest.CountsTokensInEachPrefixOfEscapedText`, and in `HttpServerTest`,
 `CountsDeliveredPartOfBody` and `DiscardsBacklogIfSocketsCloseWithoutAbort`.

@@ -10,7 +10,7 @@
 
 Refunding the cached prefix alone would have left the slow reader at four times its bill, because its output is mostly not cached.
 
-**Tests.** `QuotaReservationTest.PeerRefundsUnusedCallsOfALostGatewayOnce`, `test_dead_gateway_releases_its_unused_expert_calls`,
+**Tests.** `LostGatewayTest.PeerRefundsUnusedCallsOnce`, `test_dead_gateway_releases_its_unused_expert_calls`,
 `RequestRunnerTest.PauseOfASlowReaderIsNotChargedToTheQuota` and `CachedPrefixOfAResumeIsRefunded`.
 
 **Cost.** A slow reader can cause one replay for each 128 tokens outside its quota. The orchestrator still counts it in the tenant's

@@ -1,6 +1,6 @@
 # A time during a failover could not be restored
 
-**Found by** the second operator tester, a model. The fixer, a model, found the second case by reading.
+**Found by** the second operator tester, a model. Another model found the second case by reading.
 
 **Symptom.** A primary was cut off from its standbys, but not from the repository. A restore to a time before its successor's first commit
 failed with `the replay ended before ...`.

@@ -1,6 +1,6 @@
 # Stopping the backup unit left it failed
 
-**Found by** the lead developer, a model, who ran the generated units under systemd in containers. After `systemctl stop`,
+**Found by** a model that ran the generated units under systemd in containers. After `systemctl stop`,
 `moeserve-backup` had the result `exit-code`, which makes the host's state `degraded`.
 
 **Cause.** SIGTERM raises `KeyboardInterrupt`, which `main.py` counts as a failure. That is right for a restore, but it is the only

@@ -12,10 +12,8 @@ repeating it is safe.
 
 **Rejected.** The POST could wait for the other connection, as a keyed one does. But a drain or a ledger outage during that wait would again send a 503.
 
-The reproduction reads the usage from curl's response, which is now the 423. A copy that reads it from the resumed request's record passes.
-
 **Test.** `RequestRunnerTest.SupersededPostWithoutAKeyGetsAStatusWithoutRetries`.
 
 **Cost.** One new status code.
 
-The tester's script takes the expected bill from the repeat's response, which no longer exists. A copy that takes it from the first record was run.
+The tester's script takes the expected bill from the repeat's response, which no longer exists. A copy that takes it from the first record passes.

@@ -6,11 +6,11 @@
 |---|---|---|
 | `test_responses_checker.py` | One hedge makes executed calls exceed billed ones | The run that compares them has no hedging. A second run forces hedges with delayed calls (279 to 450 in three runs), under all other rules |
 | `test_spool.py`, `test_one_tenant_cannot_take_every_stream` | Admission may refuse their setup requests | No admission limits |
-| `test_autoscaling.py` | Processes were counted before they were reaped | It waits for the count |
+| `test_autoscaling.py` | Processes were counted before they were reaped | [An exiting process counts as exited](bug-stopped-worker-still-has-pid.md) |
 
 Three others needed no change. The exact good counts of `test_summary.py` and `test_dashboard.py` are judged against limits of 1,000 s. The fault
 harness reads its last status at least 2 s after `COOL_DOWN_SECONDS`. The 5 s of `test_ledger_lease.py` are a documented promise.
-The overload and autoscaling cases of `test_guarantees_workloads.py` depend on a product bug, the starvation of resumes.
+The overload and autoscaling cases of `test_guarantees_workloads.py` depended on a product bug, the [starvation of resumes](bug-resume-starvation.md).
 
 `test_unbilled_parsing_is_limited_per_tenant` was suspected too, and for a while allowed three bursts instead of one. That was weaker, and
 nobody had measured the margin: the allowance serves 7 to 9 of the burst's 64 requests (8 runs), so only a machine seven times as fast would

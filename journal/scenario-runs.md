@@ -73,3 +73,12 @@ were made, so its runs span several commits.
 | 81fc4d1, four other VMs | `tail-latency` twice, `freezing-host` and `slow-host`: 100% good with the fault |
 
 So on a machine that is barely fast enough, the deadline scheduler misses more requests than 0.4.0 did.
+
+## The quiet night by block size, before the deadline scheduler
+
+| `quiet-night`: block size | 1 | 2 | 4 | 8 | 16 | 32 | 64 |
+|---|---|---|---|---|---|---|---|
+| Mean resident copies | 0.41 to 0.49 | 0.68 | 0.82 | 0.89 | 0.93 | 1.00 | 0.92 |
+| Good requests, of 30 | 30 | 30 | 30 | 30 | 29 | 30 | 30 |
+
+Up to seven of these clusters shared one VM. [tuning.md](../docs/tuning.md) has the later sweep.

@@ -143,7 +143,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations:
-              summary: A ledger standby fell behind the retained WAL and is cloned again.
+              summary: A ledger member has diverged or fallen behind, and is cloned again.
       - eval_time: 4m
         alertname: MoeserveLedgerDegraded
         exp_alerts:

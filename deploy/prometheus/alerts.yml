@@ -82,7 +82,7 @@ groups:
         expr: max(increase(moeserve_controller_ledger_clones_total[15m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: A ledger standby fell behind the retained WAL and is cloned again.
+          summary: A ledger member has diverged or fallen behind, and is cloned again.
 
       - alert: MoeserveLedgerArchiveFailing
         expr: max(moeserve_controller_ledger_archive_delay_seconds) > 120
