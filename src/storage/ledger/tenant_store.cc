@@ -195,6 +195,10 @@ absl::StatusOr<Tenant> InsertTenant(Connection& connection,
                                     const TenantUpdate& settings,
                                     const std::string& api_key) {
   RETURN_IF_ERROR(ValidateTenantUpdate(settings));
+  // A name that exists need not wait for imports.
+  const absl::Status lookup = ReadTenant(connection, settings.name).status();
+  if (lookup.ok()) return MakeNameConflictError(settings.name, settings.name);
+  if (!absl::IsNotFound(lookup)) return lookup;
   // An import may hold the name, and needs tenant_version at its end. The
   // filter runs before the inserts take that lock.
   constexpr const char* kStatement = R"(

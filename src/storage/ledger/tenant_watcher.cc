@@ -9,6 +9,13 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 
+// Writes are rare, so their connection is not kept against max_connections.
+postgres::Worker::Options GetWriteWorkerOptions(const LedgerOptions& options) {
+  auto worker_options = GetWorkerOptions(options.url, "admin", options.timeout);
+  worker_options.idle_timeout = std::chrono::seconds(1);
+  return worker_options;
+}
+
 wire::OwnerReply EncodeSnapshot(const TenantWatcher::Snapshot& snapshot) {
   wire::OwnerReply reply;
   reply.set_tenant_version(snapshot.version);
@@ -76,6 +83,7 @@ TenantWatcher::TenantWatcher(boost::asio::io_context& event_loop,
       relay_(std::move(relay)),
       worker_(event_loop,
               GetWorkerOptions(options.url, "tenants", options.timeout)),
+      write_worker_(event_loop, GetWriteWorkerOptions(options)),
       timer_(event_loop, kPollInterval, [this] { Poll(); }) {}
 
 void TenantWatcher::Refresh(std::function<void()> on_done) {

@@ -36,7 +36,7 @@ class TenantWatcher {
   template <typename Value>
   void Write(std::function<absl::StatusOr<Value>(postgres::Connection&)> job,
              Ledger::Callback<Value> callback) {
-    worker_.Submit<Value>(
+    write_worker_.Submit<Value>(
         [job = std::move(job)](
             postgres::Connection& connection) -> absl::StatusOr<Value> {
           RETURN_IF_ERROR(SetTenantWriteDeadline(connection));
@@ -71,6 +71,7 @@ class TenantWatcher {
   bool is_relaying_ = false;
   int64_t relayed_snapshot_count_ = 0;
   postgres::Worker worker_;
+  postgres::Worker write_worker_;  // Keeps lock waits from delaying the polls.
   PeriodicTimer timer_;
 };
 

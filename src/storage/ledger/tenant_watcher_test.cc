@@ -1,4 +1,5 @@
 #include "storage/ledger/ledger_fixture_testing.h"
+#include "storage/ledger/open_transaction_testing.h"
 
 namespace moeserve {
 namespace {
@@ -39,6 +40,53 @@ TEST_F(TenantWatcherTest, ChangesApplyLocallyAtOnceAndReachOtherGateways) {
         id == created.tenant.id);
   }
   EXPECT_EQ(gateway.ledger->tenants()->FindByApiKey(new_key), nullptr);
+}
+
+constexpr char kLockImports[] =
+    "SELECT pg_advisory_xact_lock(hashtext('moeserve import'))";
+
+TEST_F(TenantWatcherTest, BlockedWriteDoesNotDelayPolls) {
+  options_.timeout = std::chrono::minutes(2);
+  Gateway& gateway = AddGateway();
+  ASSERT_OK_AND_ASSIGN(const std::string api_key,
+                       Call<std::string>(gateway, &Ledger::CreateApiKey,
+                                         tenant_id_, OtherKeys::kKeep));
+  OpenTransaction import_lock(options_.url, kLockImports);
+  gateway.ledger->PutTenant({.name = "b"}, [](const auto& /*result*/) {});
+  ASSERT_TRUE(RunUntil([&] { return import_lock.HasWaiter(); }));
+
+  OpenTransaction(options_.url, "DELETE FROM api_keys").Commit();
+
+  EXPECT_TRUE(RunUntil(
+      [&] { return !gateway.ledger->tenants()->FindByApiKey(api_key); }));
+}
+
+TEST_F(TenantWatcherTest, UpdateDoesNotWaitForAnImportOfNewTenants) {
+  Gateway& gateway = AddGateway();
+  const OpenTransaction import_lock(options_.url, kLockImports);
+
+  EXPECT_OK(Call<PutTenantResult>(gateway, &Ledger::PutTenant,
+                                  TenantUpdate{.name = "a", .weight = 3}));
+}
+
+TEST_F(TenantWatcherTest, IdleWriteConnectionClosesAndReopens) {
+  Gateway& gateway = AddGateway();
+  for (const char* name : {"b", "c"}) {
+    OpenTransaction import_lock(options_.url, kLockImports);
+    gateway.ledger->PutTenant({.name = name}, [](const auto& /*result*/) {});
+    ASSERT_TRUE(RunUntil([&] { return import_lock.HasWaiter(); }));
+    const std::string session_query =
+        "SELECT count(*) FROM pg_stat_activity WHERE pid = " +
+        std::to_string(QueryInteger("SELECT pid FROM pg_locks WHERE NOT "
+                                    "granted AND locktype = 'advisory'"));
+
+    import_lock.Commit();
+
+    EXPECT_TRUE(RunUntil([&] {
+      return gateway.ledger->tenants()->FindByName(name) &&
+             QueryInteger(session_query) == 0;
+    }));
+  }
 }
 
 }  // namespace

@@ -56,9 +56,17 @@ void Worker::Enqueue(Job job) {
 }
 
 void Worker::RunJobs(const std::stop_token& stop_token) {
+  const auto has_job = [this] { return !jobs_.empty(); };
   while (true) {
     std::unique_lock lock(mutex_);
-    job_added_.wait(lock, stop_token, [this] { return !jobs_.empty(); });
+    if (connection_ && options_.idle_timeout &&
+        !job_added_.wait_for(lock, stop_token, *options_.idle_timeout,
+                             has_job)) {
+      lock.unlock();
+      connection_.reset();
+      continue;
+    }
+    job_added_.wait(lock, stop_token, has_job);
     if (stop_token.stop_requested()) return;
     Job job = std::move(jobs_.front());
     jobs_.pop_front();

@@ -29,6 +29,8 @@ class Worker {
     Duration timeout;  // Of a job, from its submission.
     // Runs on the worker's thread for each new connection.
     std::function<absl::Status(Connection&)> prepare_connection;
+    // If set, the connection closes after this long without a job.
+    std::optional<Duration> idle_timeout;
   };
 
   Worker(boost::asio::io_context& event_loop, Options options);
