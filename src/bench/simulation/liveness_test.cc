@@ -247,6 +247,36 @@ TEST_F(LivenessTest, ReplaysFindTheOrchestratorWithFreeMemory) {
     EXPECT_LE(GetMaxGapSeconds(record), 5) << record.id;
 }
 
+TEST_F(LivenessTest, ReplayOfTheLargestTenantMayUseTheHeadroom) {
+  Scenario scenario{
+      .window = {0, 20},
+      .cluster = {.layout = Layout::kSeparateRoles,
+                  .machine_count = 5,
+                  .orchestrator_count = 2},
+      .traffic = {.rate = 0},
+      .worker_losses = {{.worker_index = 0, .time_s = 9}},
+      .slowdowns = {{.worker_index = 2, .added_round_trip_s = 0.005}}};
+  scenario.cluster.orchestrator.kv_memory_bytes = 32 * kMebibyte;
+  scenario.cluster.orchestrator.scheduler.gap_limit = std::chrono::seconds(1);
+  // These grow from 94% to 98% of one orchestrator's memory.
+  const int tenant = AddFlood(scenario, {.rate = 0.5,
+                                         .request_count = 3,
+                                         .prompt_length = 3150,
+                                         .max_tokens = 220});
+  AddFlood(scenario, {.start_s = 8,
+                      .rate = 1,
+                      .request_count = 1,
+                      .prompt_length = 5,
+                      .max_tokens = 50});
+
+  const SimulationResult result = RunScenario(scenario);
+
+  EXPECT_GE(result.run.totals.resume_count, 1);
+  EXPECT_THAT(CountErrors(result, tenant), testing::IsEmpty());
+  for (const RequestRecord& record : result.records)
+    EXPECT_LE(GetMaxGapSeconds(record), 5) << record.id;
+}
+
 // Short requests of ten tenants compete for memory with the second long
 // stream of another. That stream has the second record.
 SimulationResult RunLargeTenantAmongSmallOnes(double small_tenant_rate) {

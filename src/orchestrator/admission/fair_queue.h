@@ -7,6 +7,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
+#include "base/clock.h"
 #include "orchestrator/execution/row_load.h"
 #include "orchestrator/kv/prefix_cache.h"
 
@@ -28,6 +29,7 @@ struct TenantAccount {
   // Only replays up to `max_replay_token_count` can then be admitted.
   bool is_waiting_for_memory = false;
   size_t max_replay_token_count = SIZE_MAX;
+  TimePoint replay_backoff_end_time = TimePoint::min();
 };
 
 // Start-time fair queueing over tenants. Service is in seconds of CostModel,

@@ -23,6 +23,9 @@ constexpr Duration kPrefixLifetime = std::chrono::minutes(5);
 constexpr Duration kMemoryCheckInterval = std::chrono::milliseconds(500);
 // Refusals and prediction errors are forgotten within two of these.
 constexpr Duration kExpiryInterval = std::chrono::seconds(5);
+// After a replay is preempted in its prefill, those of its tenant may not use
+// the headroom for this long: half of the default recovery timeout.
+constexpr Duration kReplayBackoffTime = std::chrono::seconds(10);
 
 absl::Status MakeRefusal(Verdict verdict) {
   return absl::ResourceExhaustedError(
@@ -173,15 +176,18 @@ AdmissionPolicy Scheduler::MakeAdmissionPolicy() const {
 }
 
 // A replay of the largest tenant is the next to be preempted. In the headroom,
-// that would often happen before its prefill ends.
-bool Scheduler::ShouldAwaitHeadroom(const Sequence& sequence) const {
+// that can happen again and again before its prefill ends.
+bool Scheduler::ShouldAwaitHeadroom(const Sequence& sequence,
+                                    TimePoint now) const {
   const auto get_usage = [](const TenantAccount& account) {
     return account.reserved_load.position_count / account.weight;
   };
   const auto is_larger = [&](const TenantAccount& account) {
     return get_usage(account) > get_usage(*sequence.account);
   };
-  return sequence.request.is_recovery && IsAboveMinShare(*sequence.account) &&
+  return sequence.request.is_recovery &&
+         now < sequence.account->replay_backoff_end_time &&
+         IsAboveMinShare(*sequence.account) &&
          reservations_.load().position_count + sequence.tokens.size() >
              GetMaxPositionCount() &&
          fair_queue_.ListAccounts(is_larger).empty();
@@ -194,7 +200,7 @@ bool Scheduler::IsAboveMinShare(const TenantAccount& account) const {
 
 Reservations::Result Scheduler::TryAdmitSequence(
     const std::shared_ptr<Sequence>& sequence, TimePoint now) {
-  const Reservations::Result result = ShouldAwaitHeadroom(*sequence)
+  const Reservations::Result result = ShouldAwaitHeadroom(*sequence, now)
                                           ? Reservations::Result::kFull
                                           : reservations_.TryAdmit(sequence);
   preemptor_ = result == Reservations::Result::kPending ? sequence : nullptr;
@@ -260,6 +266,10 @@ void Scheduler::ReleaseSequence(Sequence& sequence) {
 
 void Scheduler::PreemptSequence(Sequence& sequence) {
   statistics_.preempted_sequence_count += !sequence.is_stopped();
+  if (sequence.request.is_recovery && sequence.state == State::kPrefilling) {
+    sequence.account->replay_backoff_end_time =
+        Clock::now() + kReplayBackoffTime;
+  }
   FailSequence(sequence, MakeRefusal(Verdict::kKvMemoryFull));
 }
 

@@ -92,7 +92,7 @@ class Scheduler {
   bool CanAdmit(const AdmissionPolicy& policy, const Sequence& sequence) const;
   bool HasCapacity(Duration slack) const;
   PrefixCache::Match FindPrefix(Sequence& sequence, TimePoint now);
-  bool ShouldAwaitHeadroom(const Sequence& sequence) const;
+  bool ShouldAwaitHeadroom(const Sequence& sequence, TimePoint now) const;
   bool IsAboveMinShare(const TenantAccount& account) const;  // Of KV memory.
   Reservations::Result TryAdmitSequence(
       const std::shared_ptr<Sequence>& sequence, TimePoint now);
