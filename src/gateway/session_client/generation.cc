@@ -15,6 +15,8 @@ constexpr size_t kMaxAttemptCount = 3;
 constexpr Duration kRecoveryRetryDelay = std::chrono::milliseconds(200);
 // A waiting replay looks this often for an orchestrator with free KV memory.
 constexpr Duration kMemoryCheckInterval = std::chrono::milliseconds(500);
+// After this wait it moves even if its own reports no lack of memory.
+constexpr Duration kMaxReplayWaitTime = std::chrono::seconds(3);
 // Unpaced decoding takes time from prefill, so the last second of the tokens
 // that the client already has stays paced.
 constexpr int kPacedCatchUpTokenCount = 20;
@@ -116,6 +118,7 @@ void Generation::StartSession() {
   session_id_ = link_->StartSession(std::move(command), routing_request, *this);
   // The orchestrator limits the wait of a new request, except within an array.
   if (!task_.is_recovery) return ScheduleStallCheck();
+  replay_start_time_ = Clock::now();
   ScheduleRecoveryCheck(GetProgressCount());
 }
 
@@ -294,12 +297,17 @@ TimePoint Generation::GetRecoveryDeadline() const {
                     recovery_deadline_ + options_.stall_timeout);
 }
 
+bool Generation::ShouldMoveReplay() const {
+  return (link_->LacksMemory(GetReplayTokenCount()) ||
+          Clock::now() >= replay_start_time_ + kMaxReplayWaitTime) &&
+         pool_.HasFreeMemory(GetReplayTokenCount(), {&link_->address(), 1});
+}
+
 void Generation::ScheduleRecoveryCheck(size_t token_count) {
   const Duration delay =
       std::min(kMemoryCheckInterval, GetRecoveryDeadline() - Clock::now());
   Schedule(delay, [this, token_count] {
-    const bool should_move = link_->LacksMemory(GetReplayTokenCount()) &&
-                             pool_.HasFreeMemory(GetReplayTokenCount());
+    const bool should_move = ShouldMoveReplay();
     const bool is_overdue = Clock::now() >= GetRecoveryDeadline();
     if (!should_move && !is_overdue) return ScheduleRecoveryCheck(token_count);
     if (GetProgressCount() != token_count) {

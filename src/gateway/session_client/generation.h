@@ -100,6 +100,7 @@ class Generation : private SessionObserver {
   size_t GetRequestTokenCount() const;  // Of all prompts of an array.
   size_t GetProgressCount() const;
   TimePoint GetRecoveryDeadline() const;
+  bool ShouldMoveReplay() const;
   // `token_count` is GetProgressCount() at the start of the timeout.
   void ScheduleRecoveryCheck(size_t token_count);
   void ScheduleStallCheck();
@@ -133,6 +134,7 @@ class Generation : private SessionObserver {
   std::string refusal_reason_;
   std::optional<size_t> failure_position_;    // Of the last SessionFailed.
   TimePoint last_token_time_ = Clock::now();  // At first, the creation.
+  TimePoint replay_start_time_;               // Of the current session.
   TimePoint recovery_deadline_;
   TimePoint stall_deadline_;
   // GetRequestTokenCount() at the last admission. The next one restarts the

@@ -229,6 +229,19 @@ TEST_F(GenerationTest, WaitingReplayMovesToOrchestratorWithFreeMemory) {
   EXPECT_EQ(second->starts.at(0).known_tokens_size(), 4);
 }
 
+TEST_F(GenerationTest, WaitingReplayLeavesOrchestratorWithoutAMemoryReport) {
+  StartPartialGeneration();
+  first_->is_queueing = true;
+  first_->PreemptSessions();
+  ASSERT_TRUE(
+      RunUntil(event_loop_, [&] { return first_->starts.size() == 2; }));
+
+  const auto second = fleet_.AddOrchestrator();
+
+  WaitForTokens(kMaxTokens);
+  EXPECT_EQ(second->starts.at(0).known_tokens_size(), 4);
+}
+
 TEST_F(GenerationTest, ReplayPrefersOrchestratorWithDetachedSession) {
   StartPartialGeneration();
   const auto busy = fleet_.AddOrchestrator();

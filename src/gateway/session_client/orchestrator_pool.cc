@@ -192,10 +192,11 @@ bool OrchestratorPool::HasCapacity(
   });
 }
 
-bool OrchestratorPool::HasFreeMemory(int position_count) const {
+bool OrchestratorPool::HasFreeMemory(
+    int position_count, std::span<const std::string> excluded_addresses) const {
   return HasLink([&, now = Clock::now()](const OrchestratorLink& link) {
-    return link.IsAvailable(now) && !IsLastResort(link, now) &&
-           !link.LacksMemory(position_count);
+    return IsEligible(link, excluded_addresses, now) &&
+           !IsLastResort(link, now) && !link.LacksMemory(position_count);
   });
 }
 

@@ -60,7 +60,8 @@ class OrchestratorPool {
 
   // Returns true if a link that is no last resort has KV memory for
   // `position_count` more positions.
-  bool HasFreeMemory(int position_count) const;
+  bool HasFreeMemory(int position_count,
+                     std::span<const std::string> excluded_addresses) const;
 
   // Returns, once, an available link to an orchestrator that has a detached
   // session of the request, or null.
