@@ -111,6 +111,44 @@ def test_a_request_past_retention_does_not_run_again(create_ledger, copy_ledger)
     assert target.run_sql("SELECT id FROM requests WHERE status = 'running'") == ["acme5"]
 
 
+@pytest.mark.parametrize("method, is_adjustment", [
+    ("point_in_time", False), ("dump", False), ("foreign_dump", False), ("foreign_dump", True)])
+def test_repeated_restores_bill_an_expired_request_once(
+        create_ledger, dump_file, method, is_adjustment):
+    ledger = create_ledger("source")
+    ledger.run_command("tenant", "create", "acme")
+    now = int(time.time())
+    ledger.run_sql(f"""
+        UPDATE usage_detail SET final_time = {now - 100};
+        INSERT INTO requests (id, tenant_id, created_time, seed, model_fingerprint, prompt_tokens,
+                              cached_tokens, prompt_calls, calls_per_token, body_hash)
+          SELECT 'expired', id, {now - 50}, 1, 1, 2, 0, 92, 96, '' FROM tenants""")
+    ledger.run_command("backup", dump_file)
+    advance_bounds = (f"UPDATE usage_detail SET final_time = {now - 10}; "
+                      f"UPDATE archive_state SET retained_since = {now - 20}")
+    bill_running_requests = ("SELECT bill_after_resume_window(id, 3, 1, NULL) FROM requests "
+                             "WHERE status = 'running'; SELECT roll_up_usage()")
+    if method == "foreign_dump":
+        ledger = create_ledger("new")
+        ledger.run_command("tenant", "list")
+        if is_adjustment:
+            ledger.run_sql(advance_bounds)
+        ledger.run_command("restore", dump_file, "--unverified-keys=keep")
+    ledger.run_sql(f"{bill_running_requests}; DELETE FROM requests; {advance_bounds}")
+    [usage] = ledger.read_report("usage", "--start=0")
+    assert usage["requests"] == 1
+
+    for index in range(2):
+        if method == "point_in_time":
+            latest, ledger = ledger, load_dump(create_ledger(f"target{index}"), dump_file)
+            carry_changes(latest, ledger)
+        else:
+            ledger.run_command("restore", dump_file, "--unverified-keys=keep")
+        ledger.run_sql(bill_running_requests)
+
+        assert ledger.read_report("usage", "--start=0") == [usage]
+
+
 def test_the_export_is_not_quadratic_in_the_adjustments(create_ledger, tmp_path):
     latest = create_ledger("latest")
     latest.run_command("tenant", "create", "acme")

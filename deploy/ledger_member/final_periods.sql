@@ -12,6 +12,8 @@ DECLARE
   -- Before ledger.start_time, the usage has a resolution of 900 seconds.
   end_time bigint := greatest(ledger.final_time, least(
     ledger.start_time, (ledger.final_time + 899) / 900 * 900));
+  retention_start bigint := (
+    SELECT least(retained_since, end_time) FROM previous.archive_state);
 BEGIN
   IF ledger.final_time <= dump_final_time THEN RETURN; END IF;
 
@@ -72,10 +74,19 @@ BEGIN
     EXCEPT SELECT id, status, billed_tokens FROM requests
     EXCEPT SELECT id, status, billed_tokens FROM archived_requests) AS changed;
   -- The kept usage has the bill of a request whose record is past retention.
+  -- Another ledger has it only after an earlier restore of that request.
   INSERT INTO kept_ids
-    SELECT id FROM requests WHERE is_same_ledger AND status = 'running'
-      AND created_time < end_time
-      AND created_time < (SELECT retained_since FROM previous.archive_state);
+    WITH expired AS (SELECT * FROM requests
+                     WHERE status = 'running' AND created_time < retention_start)
+    SELECT id FROM expired WHERE is_same_ledger
+    UNION
+    SELECT id FROM expired WHERE (tenant_id, round_period_bound(created_time)) IN (
+      SELECT tenant_id, start_time FROM differences
+      WHERE requests > 0 OR expert_calls > 0
+      UNION ALL
+      SELECT tenant_id, round_period_bound(created_time) FROM kept_adjustments);
+  -- The next restore needs this bound, and may precede the next maintenance.
+  UPDATE archive_state SET retained_since = greatest(retained_since, retention_start);
   ANALYZE kept_ids;
   DELETE FROM requests WHERE id IN (TABLE kept_ids);
   DELETE FROM archived_requests WHERE id IN (TABLE kept_ids);
