@@ -8,7 +8,6 @@ import pytest
 
 from harness.backups import DATA_DIRECTORY, LEDGER_UNIT, run_backed_up_ledger, wait_for_segment
 from harness.deployment import get_gateway_unit
-from harness.known_issues import mark_known_issue
 from harness.namespaces import can_create_hosts
 from harness.program import wait_until
 
@@ -133,11 +132,10 @@ def test_second_repository_restores_on_replaced_hosts():
         ledger.archive_wal()
 
 
-@mark_known_issue("only a promotion marks an accepted loss, not a restore to the archive's end")
 def test_a_time_in_the_wal_that_was_lost_with_all_disks_is_refused():
     with run_backed_up_ledger() as ledger:
         primary = ledger.wait_for_primary()
-        ledger.complete_requests(1)
+        bills = ledger.complete_requests(1)
         wait_for_segment(ledger.repositories[0], ledger.write_wal_segments(1))
         ledger.repositories[0].chmod(0o000)
         ledger.complete_requests(1)
@@ -156,3 +154,7 @@ def test_a_time_in_the_wal_that_was_lost_with_all_disks_is_refused():
         result = ledger.run_restore(f"--time={target_time}", check=False)
 
         assert "the replay ended before" in result.stderr
+        assert result.returncode == 1
+        ledger.run_restore(f"--time={result.stderr.split()[-1]}")  # The last time that it reached.
+        ledger.start_restored_ledger()
+        assert ledger.fetch_bills() == bills

@@ -15,7 +15,7 @@ from later_changes import (LaterChanges, apply_later_changes, export_later_chang
                            find_earlier_start_time, require_key_choice)
 from member_config import MemberConfig, sync_directory
 from restore_plan import Archive
-from timeline_reservation import skip_used_timelines
+from timeline_reservation import mark_last_switch_as_loss, skip_used_timelines
 from wal_history import SEGMENT_PATTERN
 from wal_replay import RestoreError, prepare_replay, replay_wal
 
@@ -107,6 +107,8 @@ def restore_backup(config: MemberConfig, target_time: datetime.datetime | None,
     try:
         backup, description = restore_target(config, archive, target_time, unverified_keys,
                                              directory)
+        if not target_time:  # Confirmed commits may have followed the end of the archive.
+            mark_last_switch_as_loss(directory / "pg_wal")
         install_restored_data(config, backup, directory)
     finally:
         shutil.rmtree(directory.parent)

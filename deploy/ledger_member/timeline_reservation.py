@@ -10,7 +10,7 @@ from pathlib import Path
 
 from backup_repository import fetch_repositories
 from etcd_client import access_key
-from member_config import MemberConfig
+from member_config import MemberConfig, sync_directory
 from wal_history import LOSS_COMMENT, format_history_file_name, get_timeline, read_latest_history
 
 TIMELINE_KEY = "timeline"  # The highest number that was reserved.
@@ -28,16 +28,30 @@ def skip_used_timelines(config: MemberConfig, wal_directory: Path, archived_time
         (wal_directory / format_history_file_name(timeline)).touch()
 
 
+def write_history(wal_directory: Path, timeline: int, content: str) -> None:
+    path = wal_directory / "history.tmp"
+    with path.open("w") as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
+    path.replace(wal_directory / format_history_file_name(timeline))
+    sync_directory(wal_directory)
+
+
 def mark_accepted_loss(wal_directory: Path) -> None:
     """Tells a restore that confirmed commits may follow the next switch point. PostgreSQL copies
     the parent's history file into the new one, with its comments."""
     history = read_latest_history(wal_directory)
-    path = wal_directory / "history.tmp"
-    with path.open("w") as file:
-        file.write(f"{history.content}{LOSS_COMMENT}\n")
-        file.flush()
-        os.fsync(file.fileno())
-    path.replace(wal_directory / format_history_file_name(history.timeline))
+    write_history(wal_directory, history.timeline, f"{history.content}{LOSS_COMMENT}\n")
+
+
+def mark_last_switch_as_loss(wal_directory: Path) -> None:
+    """Like mark_accepted_loss(), for a restore, which reads the parent's history file from the
+    archive. Requires that the latest history file is not archived yet."""
+    history = read_latest_history(wal_directory)
+    *earlier_lines, last_entry = history.content.splitlines(keepends=True)
+    write_history(wal_directory, history.timeline,
+                  "".join([*earlier_lines, f"{LOSS_COMMENT}\n", last_entry]))
 
 
 def reserve_timeline(config: MemberConfig, may_lose_data: bool) -> None:
