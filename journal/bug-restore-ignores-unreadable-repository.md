@@ -14,7 +14,4 @@ an empty repository beside an unreadable one, and one that has none logs why it 
 **A wrong guess.** At first, a tenant also let it claim one beside another ledger's. The ledger tester, a model, showed that the installation's
 test tenant then made the replacements' ledger the one that was restored. That rule is gone, and a restore refuses repositories of two ledgers.
 
-**What remains.** An empty mount point cannot be told from a repository that is new or lost, and a restore after such a loss must
-work without a flag. The manual says to mount them all. `test_a_restore_does_not_ignore_an_unmounted_repository` is an expected failure.
-
 **Tests.** `test_a_new_repository_replaces_a_failed_one_and_no_restore_ignores_it` and `test_backup_rules.py`.

@@ -6,7 +6,6 @@ import shutil
 import pytest
 
 from harness.backups import DATA_DIRECTORY, run_backed_up_ledger, wait_for_segment
-from harness.known_issues import mark_known_issue
 from harness.namespaces import can_create_hosts
 from harness.program import wait_until
 
@@ -102,13 +101,12 @@ def test_a_new_repository_replaces_a_failed_one_and_no_restore_ignores_it():
         assert ledger.fetch_bills() == bills
 
 
-@mark_known_issue("an empty mount point looks like a repository that is new or lost")
 def test_a_restore_does_not_ignore_an_unmounted_repository():
     with run_backed_up_ledger(repository_count=2) as ledger:
         stale_repository, current_repository = ledger.repositories
         ledger.archive_wal()
         stale_repository.chmod(0o000)
-        ledger.complete_requests(1)
+        bills = ledger.complete_requests(1)
         wait_for_segment(current_repository, ledger.write_wal_segments(1))
         ledger.stop_for_restore()
         ledger.hosts[0].run("rm", "-r", f"{DATA_DIRECTORY}.before-restore")
@@ -116,4 +114,11 @@ def test_a_restore_does_not_ignore_an_unmounted_repository():
         current_repository.rename(current_repository.with_name("unmounted"))
         current_repository.mkdir(0o755)
 
-        assert ledger.run_restore(check=False).returncode == 1
+        result = ledger.run_restore(check=False)
+
+        assert result.returncode == 1
+        assert "because repo2 is empty or not mounted" in result.stderr.splitlines()[-1]
+        current_repository.with_name("unmounted").replace(current_repository)
+        ledger.run_restore()
+        ledger.start_restored_ledger()
+        assert ledger.fetch_bills() == bills

@@ -6,11 +6,13 @@ import types
 
 import pytest
 
+import point_in_time_restore
 import restore_plan
 import wal_archiver
 from backup_options import QUEUE_OPTION, get_max_queue_bytes
 from backup_repository import Backup, Repository, run_with_timeout
 from base_backup import DAY_SECONDS, GapFinder, select_backup_type, select_writable_repositories
+from election_rule import WalPosition
 from restore_plan import Branch, select_branch
 from wal_history import History, get_segment_number
 from wal_push import push_to_repositories
@@ -140,6 +142,30 @@ def test_restore_refuses_repositories_of_different_ledgers(monkeypatch):
 
     with pytest.raises(OSError, match="different ledgers.*repo1 has 7, repo3 has 8"):
         restore_plan.Archive(types.SimpleNamespace(backup_config_file="pgbackrest.conf"))
+
+
+@pytest.mark.parametrize("system_id, position, is_complete", [
+    ("7", WalPosition((0x5000100,), 0x6FFFF00), True),
+    ("7", WalPosition((0x5000100,), 0x7000000), True),
+    ("7", WalPosition((0x5000100,), 0x7000100), False),
+    ("7", WalPosition((0x5000100, 0x6000100), 0x6000200), False),
+    ("7", None, False), ("8", WalPosition((), 0x3000100), False), ("", None, False)])
+def test_an_empty_repository_is_ignored_only_if_the_others_have_the_confirmed_position(
+        monkeypatch, tmp_path, system_id, position, is_complete):
+    segment = format_segment(3, 6)
+    monkeypatch.setattr(restore_plan, "fetch_repositories", lambda _: [
+        Repository(None, 1, "", (make_backup("full", 0),), "15-1", segment, 7),
+        Repository(None, 2)])
+    monkeypatch.setattr(Repository, "list_archive", lambda _: ["00000003.history", segment[:16]])
+    monkeypatch.setattr(Repository, "list_segments", lambda *_: [segment])
+    monkeypatch.setattr(Repository, "fetch_history", lambda *_: FAILOVER)
+    monkeypatch.setattr(point_in_time_restore, "access_key", lambda *_, quorum: system_id)
+    monkeypatch.setattr(point_in_time_restore, "fetch_confirmed_position", lambda _: position)
+    config = types.SimpleNamespace(state_directory=tmp_path)
+
+    problem = point_in_time_restore.describe_later_wal(config, restore_plan.Archive(config))
+
+    assert problem == "" if is_complete else "repo2 is empty or not mounted" in problem
 
 
 def test_command_that_hangs_times_out():

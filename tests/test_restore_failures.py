@@ -124,7 +124,12 @@ def test_second_repository_restores_on_replaced_hosts():
                        "the refusal to back up the empty ledger")
 
         ledger.stop_for_restore()
-        ledger.run_restore()
+        # Nothing shows that repo2 was not behind repo1, even after a trial.
+        assert "repo1 is empty or not mounted" in run_failing_restore(ledger)
+        ledger.run_restore("--unverified-keys=keep")
+        ledger.hosts[0].run("rm", "-r", DATA_DIRECTORY)
+        assert "repo1 is empty or not mounted" in run_failing_restore(ledger)
+        ledger.run_restore("--unverified-keys=keep")
         ledger.start_restored_ledger()
 
         assert ledger.fetch_bills() == bills

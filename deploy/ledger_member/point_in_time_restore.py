@@ -9,6 +9,7 @@ import sys
 from pathlib import Path
 
 from backup_repository import Backup
+from confirmed_position import fetch_confirmed_position, fetch_position_key
 from epoch import EPOCH_KEY, format_epoch_file_name
 from etcd_client import access_key
 from later_changes import (LaterChanges, apply_later_changes, export_later_changes,
@@ -40,11 +41,23 @@ def fetch_later_changes(config: MemberConfig, archive: Archive, periods_start_ti
     return changes
 
 
+def has_confirmed_position(config: MemberConfig, archive: Archive) -> bool:
+    """Returns whether etcd shows that `archive` reaches the last commits of its ledger."""
+    if access_key(config, "GET", SYSTEM_ID_KEY, quorum="true") not in map(
+            str, archive.list_system_ids()):
+        return False
+    position = fetch_confirmed_position(config)
+    return position is not None and any(
+        branch.end_position.contains(position) for branch in archive.list_branches(1)[:1])
+
+
 def describe_later_wal(config: MemberConfig, archive: Archive) -> str:
-    """Returns "" unless an unreadable repository or a renamed data directory may have WAL beyond
-    the end of `archive`."""
+    """Returns "" unless an unreadable or unmounted repository, or a renamed data directory, may
+    have WAL beyond the end of `archive`."""
     if archive.unreadable_keys:
         return f"repo{archive.unreadable_keys[0]} cannot be read, and may have later commits"
+    if archive.empty_keys and not has_confirmed_position(config, archive):
+        return f"repo{archive.empty_keys[0]} is empty or not mounted, and may have had later WAL"
     for control_file in config.state_directory.glob("data?*/global/pg_control"):
         system_id = int.from_bytes(control_file.read_bytes()[:8], sys.byteorder)
         if system_id in archive.list_system_ids():
@@ -80,6 +93,7 @@ def install_restored_data(config: MemberConfig, backup: Backup, directory: Path)
         if leader := access_key(config, "GET", "leader", quorum="true"):
             raise RestoreError(f"{leader} leads another ledger; stop moeserve-ledger on every "
                                "ledger host first")
+        access_key(config, "DELETE", fetch_position_key(config))  # It is the other ledger's.
         access_key(config, "PUT", SYSTEM_ID_KEY, value=str(backup.system_id))
     # Otherwise a backup from before an accepted loss would count as superseded.
     if epoch := access_key(config, "GET", EPOCH_KEY, quorum="true"):

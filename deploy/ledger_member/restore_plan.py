@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from backup_repository import Backup, fetch_repositories, read_output
+from election_rule import WalPosition
 from member_config import MemberConfig
 from timeline_history import WAL_SEGMENT_BYTES
 from wal_history import History, format_history_file_name, get_segment_number, get_timeline
@@ -28,6 +29,10 @@ class Branch:
     @property
     def end_lsn(self) -> int:
         return (get_segment_number(self.last_segment) + 1) * WAL_SEGMENT_BYTES
+
+    @property
+    def end_position(self) -> WalPosition:
+        return WalPosition(tuple(lsn for _, lsn, _ in self.history.list_entries()), self.end_lsn)
 
     def list_timelines(self) -> list[int]:
         return [*self.history.get_switch_points(), self.history.timeline]
@@ -55,6 +60,8 @@ class Archive:
             raise OSError(f"the repositories belong to different ledgers (system ids: {owners}); "
                           f"remove those not to be restored from {config.backup_config_file}")
         self.unreadable_keys = [repository.key for repository in repositories if repository.error]
+        self.empty_keys = [repository.key for repository in repositories
+                           if not repository.error and not repository.archive_id]
         self._listings = [(repository, repository.list_archive())
                           for repository in repositories if repository.archive_id]
         self.highest_timeline = max((get_timeline(name) for _, names in self._listings
