@@ -20,3 +20,4 @@ failovers in one outage make every member clone, after which none has the backlo
 15 s, or the disk fills, the clone is installed without the rest and logs an error: commits may be waiting for it.
 The third operator tester, a model, measured 11.5 s for 64 segments on idle cores and 29 s on busy ones, which extrapolates to 3 to 8 minutes
 for 16 GiB. Copying after the standby streams would avoid that wait, but the member could then lead before it has the backlog.
+`test_commits_do_not_wait_until_the_only_standby_has_cloned_the_backlog` is an expected failure.

@@ -22,3 +22,6 @@ recovering slowly. So both standbys were impaired, although both were shown as `
 
 `test_the_leadership_of_etcd_returns_to_the_host_of_the_primary`. The loss of the primary's host now always includes an election in etcd, which
 ends long before the lease.
+
+`test_packet_loss_on_a_standby_that_still_leads_etcd_does_not_demote_the_primary` is an expected failure for the time before the transfer.
+Random loss was no reliable trigger. Dropping only packets that are larger than a heartbeat is one.

@@ -3,6 +3,7 @@
 import pytest
 
 from harness.backups import DATA_DIRECTORY, LEDGER_UNIT, PGBACKREST, run_backed_up_ledger
+from harness.known_issues import mark_known_issue
 from harness.namespaces import can_create_hosts
 from harness.program import wait_until
 from harness.replicated_ledger import fetch_ledger_status
@@ -74,3 +75,32 @@ def test_accepted_loss_takes_an_unused_timeline():
         ledger.restore()
 
         assert ledger.fetch_bills() == bills
+
+
+@mark_known_issue("a clone could lead as soon as it streams, so it copies the backlog first")
+def test_commits_do_not_wait_until_the_only_standby_has_cloned_the_backlog():
+    with run_backed_up_ledger() as ledger:
+        primary = ledger.wait_for_primary()
+        clone, absent = [host for host in ledger.hosts if host is not primary]
+        ledger.repositories[0].chmod(0o000)
+        segment = ledger.write_wal_segments(8)
+        for host in (absent, clone):
+            host.stop_unit(LEDGER_UNIT)
+        clone.run("rm", "-r", DATA_DIRECTORY)
+
+        clone.start_unit(LEDGER_UNIT)
+        ledger.run_sql(primary, "SELECT pg_logical_emit_message(true, '', '')")
+
+        assert segment not in clone.run("ls", f"{DATA_DIRECTORY}/pg_wal").stdout.split()
+
+
+@mark_known_issue("pgBackRest's check reads the data directory of every member")
+def test_check_archives_the_current_wal_while_a_ledger_host_is_down():
+    with run_backed_up_ledger() as ledger:
+        primary = ledger.wait_for_primary()
+        ledger.find_standby().destroy()
+
+        # With the default of 60 s, it fails after 4 minutes.
+        result = primary.run(*PGBACKREST, "--io-timeout=3", "check", check=False)
+
+        assert result.returncode == 0, result.stdout + result.stderr
