@@ -16,3 +16,7 @@ of each string at each token. It now stops at the longest match of any string.
 **Test.** `RequestRunnerTest.RereadsTakeTurnsWithTheBacklogOfAnotherTenant`.
 
 **Cost.** Resumes use the same queue, so on a saturated gateway they advance by 1 ms for each turn of the loop.
+
+**A mistake on the way.** At first the queue also wrote new tokens that had waited for their accept. In the `long` fault run, PostgreSQL
+thawed with thousands of such streams on two saturated gateways, and 590 of them paused for 0.5 to 1.5 s after 16 tokens. Only
+recorded tokens use the queue now. Test: `GeneratedTokensDoNotWaitForTheBacklogQueue`.

@@ -254,6 +254,21 @@ TEST_F(RequestRunnerTest, RereadsTakeTurnsWithTheBacklogOfAnotherTenant) {
   EXPECT_LE(max_events_per_turn, 16);
 }
 
+TEST_F(RequestRunnerTest, GeneratedTokensDoNotWaitForTheBacklogQueue) {
+  boost::asio::io_context stopped_loop;
+  context_->backlog_queue =
+      std::make_shared<TimeSlicedQueue>(stopped_loop, Duration::zero());
+  OpenTransaction lock(ledger_url_, "LOCK payloads IN SHARE MODE");
+  FakeExchange& client = StartStream(100);
+  WaitUntil([&] {
+    return lock.HasWaiter() && metrics_.generating_stream_count == 0;
+  });
+
+  lock.Commit();
+
+  EXPECT_EQ(WaitForEnd(client).events().size(), 100);
+}
+
 TEST_F(RequestRunnerTest, PauseOfASlowReaderIsNotChargedToTheQuota) {
   orchestrator_->SetTokenLimit(200);
   FakeExchange& client = StartStream(300);

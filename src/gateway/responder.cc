@@ -1,6 +1,7 @@
 #include "gateway/responder.h"
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
 #include <utility>
 
 #include "gateway/http_responses.h"
@@ -36,14 +37,16 @@ void Responder::Interrupt(const ApiError& error, bool should_wait_for_ledger) {
   AdvanceUnlessFinished();
 }
 
-void Responder::ScheduleAdvance() {
+void Responder::ScheduleAdvance(bool has_recorded_backlog) {
   if (std::exchange(is_advance_scheduled_, true)) return;
-  runners().front()->AddBacklogTask([weak_self = weak_from_this()] {
+  const auto advance = [weak_self = weak_from_this()] {
     if (const auto self = weak_self.lock()) {
       self->is_advance_scheduled_ = false;
       self->AdvanceUnlessFinished();
     }
-  });
+  };
+  if (has_recorded_backlog) return runners().front()->AddBacklogTask(advance);
+  boost::asio::post(event_loop_, advance);
 }
 
 bool Responder::ClaimRequests() {

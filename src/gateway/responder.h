@@ -52,8 +52,9 @@ class Responder : private HttpExchange::Observer,
     if (!is_finished_) Advance();
   }
 
-  // Calls Advance() from the backlog queue.
-  void ScheduleAdvance();
+  // Calls Advance() from the event loop, or for recorded tokens, which no
+  // quota pays for, from the backlog queue.
+  void ScheduleAdvance(bool has_recorded_backlog);
 
   // Claims the requests once all are prepared, so that the ledger records all
   // prompts or none. Returns true if all runners are ready.

@@ -108,7 +108,10 @@ void StreamResponder::WriteTokens() {
        formatter_->finish_reason() == FinishReason::kNone &&
        !exchange().IsWriteBlocked();
        ++write_count) {
-    if (write_count == kMaxWritesPerTurn) return ScheduleAdvance();
+    if (write_count == kMaxWritesPerTurn) {
+      return ScheduleAdvance(formatter_->token_count() <
+                             source.recorded_token_count());
+    }
     event.clear();
     formatter_->AppendTokenEvent(source.GetToken(formatter_->token_count()),
                                  event);

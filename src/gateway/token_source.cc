@@ -76,6 +76,7 @@ void TokenSource::StartFromRecord(std::span<const TokenId> recorded_tokens,
     is_complete_ =
         decoder.DecodeToken(token).finish_reason != FinishReason::kNone;
   }
+  recorded_token_count_ = tokens_.size();
   sampled_tokens_.assign(has_logprobs ? tokens_.size() : 0, {});
   if (is_complete_) return;
   ReserveQuota();

@@ -67,6 +67,8 @@ class TokenSource : private Generation::Observer {
   std::optional<RequestVerdict> GetLatencyVerdict() const;
 
   const std::vector<TokenId>& tokens() const { return tokens_; }
+  // How many of tokens() came from the ledger.
+  size_t recorded_token_count() const { return recorded_token_count_; }
   bool is_complete() const { return is_complete_; }
   // Has a value after the admission or StartFromRecord().
   std::optional<int> cached_token_count() const { return cached_token_count_; }
@@ -97,6 +99,7 @@ class TokenSource : private Generation::Observer {
   PromptGroup group_;
   std::optional<Generation> generation_;
   std::vector<TokenId> tokens_;
+  size_t recorded_token_count_ = 0;
   // By position. Empty unless the request has logprobs.
   std::vector<SampledToken> sampled_tokens_;
   int start_position_ = 0;
