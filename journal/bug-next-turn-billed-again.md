@@ -32,3 +32,7 @@ the ledger has committed its position. Test: `RequestRunnerTest.SupersededBodyPu
 
 That missed a superseded stream whose successor had completed the request: it ended before that commit, and 4 to 7 of 30 next turns paid for the answer
 again (the gateway tester, a model). It now publishes what the record has billed. Test: `SupersededStreamRefundsItsCallsAndPublishesItsPrefix`.
+
+**Other clients waited too.** In the `long` fault run, 104 first tokens took 1 to 2.1 s, many of them 2.0 s on orchestrators that were not busy. A request
+that only shared a prefix with another waited the whole 2 s if that one's client or gateway was stalled. Only a request that extends the whole
+prompt now does. Others wait 0.2 s, which counts toward their deadline, and then pay for the prefix. Test: `RequestThatOnlySharesAPrefixWaitsBriefly`.

@@ -25,16 +25,15 @@ void PendingPrefixes::RecordPublication(const Sequence& sequence,
   Entry& entry = item->second;
   if (position_count <= entry.published_count) return;
   entry.published_count = position_count;
-  entry.wait_deadline.reset();
+  entry.wait_start_time.reset();
   if (position_count >= entry.position_count) SetPageHashes(entry, {});
 }
 
 bool PendingPrefixes::ShouldWait(const Sequence& waiting, TimePoint now) {
-  if (now >= waiting.arrival_time + kWaitTimeout) return false;
   const TenantId tenant = waiting.request.tenant;
+  std::span<const TokenId> prompt = waiting.request.generation.prompt;
   // The last prompt token is always computed.
-  const auto prompt =
-      std::span(waiting.tokens).first(waiting.tokens.size() - 1);
+  prompt = prompt.first(prompt.size() - 1);
   bool should_wait = false;
   for (auto item = entries_.lower_bound({tenant, nullptr});
        item != entries_.end() && item->first.first == tenant; ++item) {
@@ -45,6 +44,10 @@ bool PendingPrefixes::ShouldWait(const Sequence& waiting, TimePoint now) {
     const auto tokens = std::span(sequence->tokens).first(entry.position_count);
     size_t match_count =
         std::ranges::mismatch(prompt, tokens).in1 - prompt.begin();
+    const Duration timeout =
+        match_count >= sequence->request.generation.prompt.size()
+            ? kWaitTimeout
+            : kSharedPrefixWaitTimeout;
     // A repeat of a stream's prompt does not wait for its next checkpoint.
     if (!sequence->is_stopped()) {
       match_count -= match_count % kKvPagePositionCount;
@@ -53,8 +56,9 @@ bool PendingPrefixes::ShouldWait(const Sequence& waiting, TimePoint now) {
         std::max<size_t>(entry.published_count, waiting.cached_token_count)) {
       continue;
     }
-    if (!entry.wait_deadline) entry.wait_deadline = now + kWaitTimeout;
-    should_wait |= now < *entry.wait_deadline;
+    if (!entry.wait_start_time) entry.wait_start_time = now;
+    should_wait |=
+        now < std::min(*entry.wait_start_time, waiting.arrival_time) + timeout;
   }
   return should_wait;
 }

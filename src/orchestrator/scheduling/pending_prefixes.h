@@ -17,6 +17,10 @@ class PendingPrefixes {
  public:
   // Bounds the wait for a client that acknowledges nothing, or a slow ledger.
   static constexpr Duration kWaitTimeout = std::chrono::seconds(2);
+  // For a request that does not extend the whole prompt. It may come from
+  // another client, whose first token must not depend on this one.
+  static constexpr Duration kSharedPrefixWaitTimeout =
+      std::chrono::milliseconds(200);
 
   explicit PendingPrefixes(PrefixCache& cache) : cache_(cache) {}
 
@@ -25,8 +29,8 @@ class PendingPrefixes {
   void RecordPublication(const Sequence& sequence, size_t position_count);
 
   // Returns whether pending positions would raise `waiting.cached_token_count`.
-  // Those of a sequence stop counting once requests have waited kWaitTimeout
-  // for its next publication. No request waits longer in total.
+  // Those of a sequence stop counting once requests have waited for the
+  // timeout for its next publication. No request waits longer in total.
   bool ShouldWait(const Sequence& waiting, TimePoint now);
 
   void RemoveDestroyedSequences();
@@ -37,7 +41,7 @@ class PendingPrefixes {
     size_t position_count = 0;
     size_t published_count = 0;
     std::vector<PageHash> page_hashes;  // Retained in `cache_`.
-    std::optional<TimePoint> wait_deadline;
+    std::optional<TimePoint> wait_start_time;
   };
 
   void SetPageHashes(Entry& entry, std::vector<PageHash> page_hashes);

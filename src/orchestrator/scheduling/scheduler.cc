@@ -21,6 +21,8 @@ constexpr double kMaxStalledWindowCount = 4;
 constexpr Duration kPrefixLifetime = std::chrono::minutes(5);
 // Unused memory is released within two of these.
 constexpr Duration kMemoryCheckInterval = std::chrono::milliseconds(500);
+// How often the timeouts of requests that wait for a prefix are checked.
+constexpr Duration kDeferralCheckInterval = std::chrono::milliseconds(50);
 // Refusals and prediction errors are forgotten within two of these.
 constexpr Duration kExpiryInterval = std::chrono::seconds(5);
 // After a replay is preempted in its prefill, those of its tenant may not use
@@ -97,12 +99,16 @@ std::shared_ptr<Sequence> Scheduler::StartSequence(SequenceRequest request) {
   sequence->account = fair_queue_.GetAccount(sequence->request.tenant,
                                              sequence->request.tenant_weight);
   sequence->arrival_time = Clock::now();
-  if (!TryQueueSequence(sequence)) deferred_sequences_.push_back(sequence);
+  if (!TryQueueSequence(sequence)) {
+    deferred_sequences_.push_back(sequence);
+    if (deferred_sequences_.size() == 1)
+      ScheduleDeferredSequences(kDeferralCheckInterval);
+  }
   return sequence;
 }
 
-// The wait for a pending prefix does not count toward the deadline, so it
-// causes no refusal.
+// A next turn's longer wait for its prefix does not count toward the deadline,
+// so it causes no refusal.
 bool Scheduler::TryQueueSequence(const std::shared_ptr<Sequence>& sequence) {
   const TimePoint now = Clock::now();
   FindPrefix(*sequence, now);
@@ -110,8 +116,11 @@ bool Scheduler::TryQueueSequence(const std::shared_ptr<Sequence>& sequence) {
       pending_prefixes_.ShouldWait(*sequence, now)) {
     return false;
   }
-  sequence->arrival_time = now - sequence->request.wait_time;
-  sequence->deadline = prefill_planner_.ComputeDeadline(sequence->request, now);
+  const TimePoint start_time = std::max(
+      sequence->arrival_time, now - PendingPrefixes::kSharedPrefixWaitTimeout);
+  sequence->arrival_time = start_time - sequence->request.wait_time;
+  sequence->deadline =
+      prefill_planner_.ComputeDeadline(sequence->request, start_time);
   sequence->prompt_load = sequence->GetUnscheduledLoad();
   sequence->account->prompt_load += sequence->prompt_load;
   const bool should_redirect =
@@ -124,14 +133,15 @@ bool Scheduler::TryQueueSequence(const std::shared_ptr<Sequence>& sequence) {
 }
 
 // The plan must not change during a launch, which may release sequences.
-void Scheduler::ScheduleDeferredSequences() {
+void Scheduler::ScheduleDeferredSequences(Duration delay) {
   if (deferred_sequences_.empty()) return;
-  deferral_timer_.expires_at(Clock::now());
+  deferral_timer_.expires_at(Clock::now() + delay);
   deferral_timer_.async_wait([this](boost::system::error_code error) {
     if (error) return;
     std::erase_if(deferred_sequences_, [this](const auto& sequence) {
       return sequence->is_stopped() || TryQueueSequence(sequence);
     });
+    ScheduleDeferredSequences(kDeferralCheckInterval);
   });
 }
 

@@ -80,7 +80,7 @@ class Scheduler {
                                Priority priority);
   // Returns false if the sequence must wait for a pending prefix.
   bool TryQueueSequence(const std::shared_ptr<Sequence>& sequence);
-  void ScheduleDeferredSequences();
+  void ScheduleDeferredSequences(Duration delay = {});
   void AddPendingPrefix(const std::shared_ptr<Sequence>& sequence);
   double GetMaxPositionCount() const {
     return (1 - options_.headroom) * kv_cache_.GetPositionCapacity();

@@ -241,32 +241,55 @@ TEST_F(SchedulerTest, NextTurnWaitsForThePublicationOfItsPrefix) {
 TEST_F(SchedulerTest, WaitForAPublicationThatNeverComesEnds) {
   CreateScheduler(2);
   request_.publication_time = wire::PUBLICATION_TIME_LAST_TOKEN;
-  const GenerationRequest request = MakeRequest(100, 4);
-  StartStream(request);
+  GenerationRequest request = MakeRequest(100, 4);
+  const Stream* first = StartStream(request);
   RunUntilIdle();
   const TimePoint start_time = Clock::now();
 
-  const Stream* repeat = StartStream(request);
+  request.prompt = first->sequence->tokens;
+  const Stream* next_turn = StartStream(request);
   RunUntilIdle();
 
   EXPECT_GE(Clock::now() - start_time, PendingPrefixes::kWaitTimeout);
-  EXPECT_EQ(repeat->sequence->cached_token_count, 0);
-  ExpectReferenceTokens(*repeat);
+  EXPECT_EQ(next_turn->sequence->cached_token_count, 0);
+  ExpectReferenceTokens(*next_turn);
+}
+
+TEST_F(SchedulerTest, RequestThatOnlySharesAPrefixWaitsBriefly) {
+  CreateScheduler(2);
+  GenerationRequest request = MakeRequest(100, 4);
+  const Stream* first = StartStream(request);
+  const Stream* repeat = StartStream(request);
+  request.prompt.resize(90);
+  request.prompt.resize(120, first->sequence->tokens[90] ^ 1);
+  const Stream* sibling = StartStream(request);
+  RunUntilIdle();
+
+  for (const Stream* stream : {repeat, sibling}) {
+    PendingPrefixes prefixes(kv_cache_->prefix_cache());
+    prefixes.Add(first->sequence, 103);
+    const TimePoint start_time = stream->sequence->arrival_time;
+
+    EXPECT_TRUE(prefixes.ShouldWait(*stream->sequence, start_time + 100ms));
+    EXPECT_FALSE(prefixes.ShouldWait(*stream->sequence, start_time + 250ms));
+  }
 }
 
 TEST_F(SchedulerTest, PartialPublicationDoesNotExtendTheWait) {
   CreateScheduler(2);
-  const Stream* first = StartStream(MakeRequest(100, 4));
-  const Stream* repeat = StartStream(first->sequence->request.generation);
+  GenerationRequest request = MakeRequest(100, 4);
+  const Stream* first = StartStream(request);
+  request.prompt.push_back(request.prompt.back());
+  const Stream* next_turn = StartStream(request);
   RunUntilIdle();
   PendingPrefixes prefixes(kv_cache_->prefix_cache());
   prefixes.Add(first->sequence, 100);
-  const TimePoint start_time = repeat->sequence->arrival_time;
-  ASSERT_TRUE(prefixes.ShouldWait(*repeat->sequence, start_time));
+  const TimePoint start_time = next_turn->sequence->arrival_time;
+  ASSERT_TRUE(prefixes.ShouldWait(*next_turn->sequence, start_time));
 
   prefixes.RecordPublication(*first->sequence, 64);
 
-  EXPECT_FALSE(prefixes.ShouldWait(*repeat->sequence,
+  EXPECT_FALSE(prefixes.ShouldWait(*next_turn->sequence,
                                    start_time + PendingPrefixes::kWaitTimeout));
 }
 
