@@ -86,17 +86,42 @@ TEST_F(CheckpointTest, CheckpointsOfEveryTokenArePaced) {
   const TimePoint start_time = Clock::now();
 
   std::set<size_t> recorded_counts = {0};
+  std::vector<TimePoint> report_times = {start_time};  // By token count.
   for (int token_count = 1; token_count <= 200; ++token_count) {
+    report_times.push_back(Clock::now());
     gateway.ledger->Checkpoint(ownership, MakeTokens(token_count));
     ASSERT_OK(Settle(gateway, Accept(gateway), 1));  // Sends a batch.
     recorded_counts.insert(Find(gateway, ownership.request_id)->tokens.size());
   }
 
+  report_times.push_back(Clock::now());
+  Duration duration = report_times.back() - start_time;
+  // Intervals overlap between a report and its write.
+  for (const size_t count : recorded_counts) {
+    duration += report_times[count + 1] - report_times[count];
+  }
   EXPECT_TRUE(recorded_counts.contains(1));
   EXPECT_LE(recorded_counts.size(),
-            2 + (Clock::now() - start_time) / std::chrono::milliseconds(800));
+            2 + duration / std::chrono::milliseconds(800));
   EXPECT_TRUE(RunUntil([&] { return !gateway.ledger->HasPendingWrites(); }));
   EXPECT_EQ(Find(gateway, ownership.request_id)->tokens, MakeTokens(200));
+}
+
+// Token 3 may have been acknowledged just after token 2 was reported.
+TEST_F(CheckpointTest, IntervalStartsWhenTheWrittenTokensWereReported) {
+  Gateway& gateway = AddGateway();
+  const Ownership ownership = Accept(gateway);
+  CommitCheckpoint(gateway, ownership, 1);
+  gateway.ledger->Checkpoint(ownership, MakeTokens(2));
+  const TimePoint due_time = Clock::now() + std::chrono::milliseconds(800);
+  ASSERT_TRUE(RunUntil([&] {
+    return !gateway.ledger->HasPendingWrites() && Clock::now() >= due_time;
+  }));
+
+  gateway.ledger->Checkpoint(ownership, MakeTokens(3));
+  ASSERT_OK(Settle(gateway, Accept(gateway), 1));  // Sends a batch.
+
+  EXPECT_EQ(Find(gateway, ownership.request_id)->tokens, MakeTokens(3));
 }
 
 TEST_F(CheckpointTest, CommitCallbackRunsOnlyAfterItsTokensAreCommitted) {

@@ -161,7 +161,8 @@ class Ledger {
   // Records that `delivered_tokens`, from position 0, have reached the client.
   // Only the new suffix is copied, so call it for every acknowledgement. The
   // recorded position never shrinks. An ownership's first checkpoint
-  // is sent at once; others 800 ms after the previous one.
+  // is sent at once; others 800 ms after the last call that the previous one
+  // included.
   // `on_commit` runs once a checkpoint or the settlement with at least these
   // tokens is confirmed as committed, before the callback of Settle().
   virtual void Checkpoint(const Ownership& ownership,

@@ -10,6 +10,8 @@ namespace {
 constexpr int kMaxBatchSize = 1024;
 // No ownership has this epoch, so its writes only raise the position.
 constexpr int kUnownedEpoch = 0;
+// Counts from the last report that a checkpoint includes, not from its write,
+// because the next token may have been acknowledged just after that report.
 constexpr Duration kMinCheckpointInterval = std::chrono::milliseconds(800);
 constexpr Duration kMaxRenewalInterval = std::chrono::seconds(1);
 // A renewal that is this late marks the ledger as unavailable.
@@ -110,6 +112,7 @@ void RequestOwner::Checkpoint(const Ownership& ownership,
     request->commit_callbacks.push_back({token_count, std::move(on_commit)});
   }
   if (has_new_tokens) {
+    request->report_time = Clock::now();
     request->checkpoint_time == TimePoint() ? EnqueueUrgently(*request)
                                             : Enqueue(*request);
   }
@@ -196,7 +199,7 @@ wire::OwnerCall RequestOwner::TakeBatch(TimePoint now) {
     OwnedRequest& request = requests_.at(checkpoint_queue_.begin()->second);
     checkpoint_queue_.erase(checkpoint_queue_.begin());
     request.is_checkpoint_queued = false;
-    request.checkpoint_time = now + kMinCheckpointInterval;
+    request.checkpoint_time = request.report_time + kMinCheckpointInterval;
     *batch.add_progress() = request.unconfirmed;
   }
   has_urgent_write_ = false;

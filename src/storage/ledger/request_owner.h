@@ -71,6 +71,7 @@ class RequestOwner {
     SpoolRecord spool_record;
     std::optional<Spool::Slot> spool_slot;
     bool is_checkpoint_queued = false;
+    TimePoint report_time;      // When Checkpoint() last added tokens.
     TimePoint checkpoint_time;  // The earliest time of the next checkpoint.
     std::vector<CommitCallback> commit_callbacks;
     std::optional<OwnerNotice> last_notice;
