@@ -12,3 +12,6 @@ its client needs the error to resume elsewhere. Sending `[DONE]` from the spool 
 **Test.** `test_complete_stream_outlasts_a_promotion`.
 
 **Cost.** In a longer outage, the error comes 50 s later.
+
+**A regression.** The `long` fault run showed that a cancelled stream on a gateway without a ledger also stayed open for 60 s, against 10 s in 0.6.0.
+Only a completed request now waits for the whole timeout. Test: `OutageTest.OnlyACompletedRequestWaitsForTheWholeSettlementTimeout`.

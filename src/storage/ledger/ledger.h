@@ -31,8 +31,8 @@ struct LedgerOptions {
   size_t spool_slot_count = 131072;
   // Every callback runs within about this time, even if PostgreSQL is frozen.
   Duration timeout = std::chrono::seconds(5);
-  // The same for Settle(), which retries and so outlasts a failover. A kFailed
-  // settlement waits for at most 10 s, because its client has to resume.
+  // The same for Settle(), which retries and so outlasts a failover. Unless its
+  // status is kCompleted, it waits for at most 10 s.
   Duration settlement_timeout = std::chrono::seconds(60);
   // The requests of an owner that is silent for this long become kFailed.
   Duration lease_duration = std::chrono::seconds(12);

@@ -65,6 +65,27 @@ TEST_F(OutageTest, SettlementLandsAfterACrashOfPostgres) {
   EXPECT_EQ(Find(gateway, ownership.request_id)->tokens, MakeTokens(6));
 }
 
+TEST_F(OutageTest, OnlyACompletedRequestWaitsForTheWholeSettlementTimeout) {
+  options_.settlement_timeout = std::chrono::minutes(10);
+  Gateway& gateway = AddGateway();
+  const Ownership completed = Accept(gateway);
+  const Ownership cancelled = Accept(gateway);
+  postgres_->Kill();
+  std::optional<absl::Status> completion_status;
+  gateway.ledger->Settle(completed, MakeTokens(1), {.status = kCompleted},
+                         [&](const absl::StatusOr<Outcome>& outcome) {
+                           completion_status = outcome.status();
+                         });
+
+  EXPECT_THAT(Settle(gateway, cancelled, 1, kCancelled),
+              HasError(StatusCode::kUnavailable, "in time"));
+
+  ASSERT_OK(postgres_->Restart());
+  ASSERT_TRUE(WaitForRecovery(gateway));
+  EXPECT_EQ(completion_status, absl::OkStatus());
+  EXPECT_EQ(Find(gateway, cancelled.request_id)->status, kCancelled);
+}
+
 TEST_F(OutageTest, ClaimsThatTimeOutOnAFrozenServerAreUndone) {
   Gateway& gateway = AddGateway();
   const Ownership ownership = Accept(gateway);

@@ -16,7 +16,7 @@ constexpr Duration kMinCheckpointInterval = std::chrono::milliseconds(800);
 constexpr Duration kMaxRenewalInterval = std::chrono::seconds(1);
 // A renewal that is this late marks the ledger as unavailable.
 constexpr Duration kMaxRenewalDelay = std::chrono::seconds(2);
-constexpr Duration kMaxFailedSettlementTimeout = std::chrono::seconds(10);
+constexpr Duration kMaxIncompleteSettlementTimeout = std::chrono::seconds(10);
 
 int GetEndPosition(const wire::RequestProgress& item) {
   return item.start_position() + item.tokens_size();
@@ -148,9 +148,9 @@ void RequestOwner::Settle(const Ownership& ownership,
   request->on_settled = std::move(callback);
   request->settlement_deadline =
       Clock::now() +
-      (settlement.status == RequestStatus::kFailed
-           ? std::min(settlement_timeout_, kMaxFailedSettlementTimeout)
-           : settlement_timeout_);
+      (settlement.status == RequestStatus::kCompleted
+           ? settlement_timeout_
+           : std::min(settlement_timeout_, kMaxIncompleteSettlementTimeout));
   settlement_deadlines_.emplace(request->settlement_deadline,
                                 GetKey(ownership));
   EnqueueUrgently(*request);
