@@ -9,8 +9,9 @@ import pytest
 
 from harness.client import Client
 from harness.expectations import assert_usage
+from harness.known_issues import mark_known_issue
 from harness.load import LONG_BODY, SHORT_BODY, kill_processes, wait_for_health, wait_for_status
-from harness.program import wait_until
+from harness.program import run_moeserve, wait_until
 from harness.proxy import TcpProxy
 
 
@@ -82,3 +83,16 @@ def test_key_rotation_reaches_a_gateway_without_a_ledger(two_gateway_cluster, ga
     wait_until(lambda: client.request("GET", "/v1/models").status == 401, "the revocation")
     gateway_url = two_gateway_cluster.read_description()["gateways"][0]
     assert Client(gateway_url, response.parse_json(201)["api_key"]).get_json("/v1/models")["data"]
+
+
+@mark_known_issue("a gateway that is cut off cannot tell that from an outage of the ledger")
+def test_key_rotation_reaches_a_gateway_without_a_ledger_and_peers(two_gateway_cluster, gateways):
+    client, _, proxy = gateways
+    kill_processes([two_gateway_cluster.get_processes("gateway")[-1]["pid"]])
+    proxy.is_forwarding.clear()
+
+    run_moeserve("tenant", "rotate-key", "tenant-0", "--cluster",
+                 two_gateway_cluster.description_file)
+
+    wait_until(lambda: client.request("GET", "/v1/models").status == 401, "the revocation",
+               timeout=5)
