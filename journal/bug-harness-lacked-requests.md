@@ -13,5 +13,9 @@ asserted a migration or a worker's stop, and the Python SDK's test was always sk
 freeze of 0.18 s lasted over 0.5 s in two of three runs, and caused a failover. The test now starts streams until one migrates, and
 checks the tokens of all.
 
-**Tests.** `test_promises_hold_for_repeated_arrays_and_suspensions`, `test_array_checker.py`, `test_guarantees_upgrade.py`,
+**Later additions.** Arrays cannot be streamed, so `--unseeded-streams` repeats streams without a seed, and also checks interrupted ones. With it and the
+flags of the CI test, 0.6.0 had 28 violations of the same three rules. A time rule now bounds the refusals after a suspension. Its first version
+took the error in a request's record for a refusal, and reported 1.08 s; real refusals ended within 0.2 s.
+
+**Tests.** `test_promises_hold_for_repeated_streams_without_a_seed`, `test_promises_hold_for_repeated_arrays_and_suspensions`, `test_array_checker.py`, `test_guarantees_upgrade.py`,
 `test_migration.py`, `test_python_sdk.py`.

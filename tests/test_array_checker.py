@@ -15,7 +15,8 @@ from harness.expectations import count_expert_calls
 @pytest.fixture(scope="module")
 def recorded_arrays(tmp_path_factory):
     history = run_harness(tmp_path_factory.mktemp("arrays"), "--rate=5", "--array-rate=5",
-                          "--duration=3", "--nodes=2", "--behaviors=read", "--faults")
+                          "--unseeded-streams", "--duration=3", "--nodes=2", "--behaviors=read",
+                          "--faults")
     add_array_references(history.run["arrays"]["requests"], history.directory / "model")
     return history.run["arrays"]
 
@@ -29,8 +30,10 @@ def find_violated_rules(arrays):
     return {rule for rule, _ in check_arrays(arrays, FaultLog([]))}
 
 
-def find_last_answer(arrays):
-    return list(filter(is_successful, arrays["requests"][0]["exchanges"]))[-1]
+def find_last_answer(arrays, is_stream=False):
+    request = next(request for request in arrays["requests"]
+                   if ("stream" in request["body"]) == is_stream)
+    return list(filter(is_successful, request["exchanges"]))[-1]
 
 
 def test_real_history_passes(arrays):
@@ -49,6 +52,28 @@ def test_catches_a_wrong_choice(arrays):
 def test_catches_a_second_seed(arrays):
     find_last_answer(arrays)["headers"]["x-seed"] = "1"
     assert find_violated_rules(arrays) == {"request_id"}
+
+
+@pytest.mark.parametrize("name, value, rule", [
+    ("token_ids", [-1], "wrong_token"), ("text", "\0\0", "wrong_text")])
+def test_catches_a_wrong_event_in_an_interrupted_stream(arrays, name, value, rule):
+    log = find_last_answer(arrays, is_stream=True)
+    receive_time, data = log["events"][0]
+    chunk = json.loads(data)
+    chunk["choices"][0][name] = value
+    log["events"] = [(receive_time, json.dumps(chunk))]
+    assert find_violated_rules(arrays) == {rule, "never_completed"}
+
+
+def test_catches_a_stream_that_lacks_a_token(arrays):
+    del find_last_answer(arrays, is_stream=True)["events"][-3]  # Then finish_reason and [DONE].
+    assert "wrong_token" in find_violated_rules(arrays)
+
+
+def test_catches_a_second_seed_in_an_interrupted_stream(arrays):
+    log = find_last_answer(arrays, is_stream=True)
+    log["events"], log["headers"]["x-seed"] = [], "1"
+    assert find_violated_rules(arrays) == {"request_id", "never_completed"}
 
 
 def test_catches_a_refused_repeat(arrays):

@@ -61,3 +61,12 @@ def test_promises_hold_for_repeated_arrays_and_suspensions(tmp_path):
 
     assert history.counts["prompts of arrays"] > 0
     assert history.counts["post 403 tenant_suspended"] > 0
+
+
+def test_promises_hold_for_repeated_streams_without_a_seed(tmp_path):
+    history = run_harness(
+        tmp_path, "--rate=5", "--behaviors=read", "--array-rate=8", "--unseeded-streams",
+        "--duration=8", "--nodes=2", "--fault-interval=2",
+        "--faults", "gateway:kill", "orchestrator:kill", "postgres:freeze")
+
+    assert any("stream" in request["body"] for request in history.run["arrays"]["requests"])

@@ -111,6 +111,21 @@ def test_catches_request_that_never_ends(history):
     assert "no_outcome" in find_violated_rules(history)
 
 
+@pytest.mark.parametrize("may_be_suspended, code, is_excused", [
+    (True, "tenant_suspended", True), (False, "tenant_suspended", False),
+    (True, "invalid_api_key", False)])
+def test_only_the_suspended_tenant_may_lose_its_access(history, may_be_suspended, code, is_excused):
+    error = {"code": code, "retryable": False}
+    content = json.dumps({"error": error})
+    history.record["may_be_suspended"] = may_be_suspended
+    history.record["exchanges"].append(history.log | {
+        "kind": "resume", "status": 403, "headers": {}, "events": [], "content": content})
+    history.events[-3:] = [(history.log["end_time"], content)]
+    history.row |= {"status": "failed", "error": error}
+    rules = {"unexpected_status", "wrong_ending", "no_outcome"}
+    assert find_violated_rules(history) & rules == (set() if is_excused else rules)
+
+
 @pytest.mark.parametrize("error", [-1, 1])
 def test_catches_bill_that_is_off_by_one_call(history, error):
     history.row["usage"]["expert_calls"] += error

@@ -240,3 +240,19 @@ def test_suspension_ends_a_stream(suspension, faults, expected_rules):
         TimeBounds(FaultLog(faults), ()), make_request(make_stream()), [suspension])
 
     assert {rule for rule, _ in violations} == expected_rules
+
+
+@pytest.mark.parametrize("active_period, faults, expected_rules", [
+    ((99.1, 103), [], set()),
+    ((98.9, 103), [], {"refusal after suspension"}),
+    ((95, 99.9), [], set()),
+    ((98.9, 103), [make_fault("postgres", "freeze", 99, 100)], set())])
+def test_refusals_end_after_a_suspension(active_period, faults, expected_rules):
+    content = json.dumps({"error": {"code": "tenant_suspended", "retryable": False}})
+    request = make_request(make_exchange("post", 100, status=403, content=content),
+                           make_exchange("lookup", 102, content=content), may_be_suspended=True)
+
+    violations = time_checks.check_unsuspension_time(
+        TimeBounds(FaultLog(faults), ()), request, [active_period])
+
+    assert {rule for rule, _ in violations} == expected_rules

@@ -8,8 +8,12 @@ from harness.expectations import count_expert_calls
 from harness.program import run_reference
 
 
+def list_generations(request):
+    return [response for response in map(Response, request["exchanges"]) if response.is_generation]
+
+
 def list_answers(request):
-    return [response for response in map(Response, request["exchanges"]) if response.whole_choice]
+    return [response for response in list_generations(request) if response.is_successful]
 
 
 def add_array_references(requests, model_directory):
@@ -26,6 +30,17 @@ def add_array_references(requests, model_directory):
             request["references"] = [next(results) for _ in request["body"]["prompt"]]
 
 
+def check_stream(response, reference):
+    """Each repeat starts at position 0. An interrupted one has a prefix of the output."""
+    received = [(token.position, token.token_id) for token in response.tokens]
+    expected = list(enumerate(reference["token_ids"]))
+    if received != (expected if response.is_done else expected[:len(received)]):
+        yield "wrong_token", f"expected {expected}; got {received}"
+    text = "".join(token.text for token in response.tokens)
+    if text != (reference["text"] if response.is_done else reference["text"][:len(text)]):
+        yield "wrong_text", f"expected {reference['text']!r}; got {text!r}"
+
+
 def check_answers(request):
     for log in request["exchanges"]:
         if log["status"] not in (None, 200, 503):
@@ -33,8 +48,14 @@ def check_answers(request):
     answers = list_answers(request)
     if len(answers) != CONNECTION_COUNT:
         yield "never_completed", f"expected {CONNECTION_COUNT} answers; got {len(answers)}"
-    if len(identities := {(answer.request_id, answer.headers["x-seed"]) for answer in answers}) > 1:
+    generations = list_generations(request)
+    identities = {(response.request_id, response.headers["x-seed"]) for response in generations}
+    if len(identities) > 1:
         yield "request_id", f"expected one id and seed; got {identities}"
+    if answers and "stream" in request["body"]:
+        for response in generations:
+            yield from check_stream(response, *request["references"])
+        return
     for answer in answers:
         received, expected = ([(choice["token_ids"], choice["text"]) for choice in choices]
                               for choices in (answer.json["choices"], request["references"]))
@@ -43,14 +64,14 @@ def check_answers(request):
 
 
 def check_array_bills(request, rows, fault_log):
-    """Each prompt has one row. It bills the whole output, unless every answer met a fault."""
+    """Each prompt has one row. It bills the whole output, unless every body met a fault."""
     lengths = list(map(len, request["body"]["prompt"]))
     usages = {row["usage"]["prompt_tokens"]: row["usage"] for row in rows}
     if len(rows) != len(lengths) or set(usages) != set(lengths):
         yield ("lost_request" if len(rows) < len(lengths) else "duplicate_request",
                f"expected prompts of {lengths} tokens; got {rows}")
         return
-    is_delivery_known = fault_log.is_known and not all(
+    is_delivery_known = "stream" in request["body"] or fault_log.is_known and not all(
         fault_log.find_gateway_faults(answer, answer.end_time + SETTLEMENT_SECONDS)
         for answer in list_answers(request))
     for length, reference in zip(lengths, request["references"]):

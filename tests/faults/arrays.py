@@ -4,6 +4,7 @@ They have their own tenant, because the other requests' rows are identified by t
 """
 
 import asyncio
+import itertools
 import random
 import time
 
@@ -24,6 +25,12 @@ def make_array_request(run_seed, index):
                      "max_tokens": generator.randint(1, 30), "return_token_ids": True}}
 
 
+def make_stream_request(array):
+    """A single prompt's seed is drawn by each gateway, and only the recorded one may be used."""
+    return {"index": f"{array['index']}-stream", "exchanges": [],
+            "body": array["body"] | {"prompt": array["body"]["prompt"][:1], "stream": True}}
+
+
 async def repeat_until_answered(request, gateway_urls, api_key):
     headers = {"Authorization": f"Bearer {api_key}", "Content-Type": "application/json",
                "Idempotency-Key": f"array-{request['index']}"}
@@ -42,9 +49,12 @@ async def send_arrays(arguments, gateway_urls, api_key, is_finished):
     """Returns the requests, with the logs of their exchanges."""
     requests, arrivals = [], random.Random(f"array arrivals {arguments.seed}")
     async with asyncio.TaskGroup() as tasks:
-        while not is_finished():
-            requests.append(make_array_request(arguments.seed, len(requests)))
-            for _ in range(CONNECTION_COUNT):
-                tasks.create_task(repeat_until_answered(requests[-1], gateway_urls, api_key))
+        for index in itertools.takewhile(lambda _: not is_finished(), itertools.count()):
+            new_requests = [make_array_request(arguments.seed, index)]
+            if arguments.unseeded_streams:
+                new_requests.append(make_stream_request(new_requests[0]))
+            requests += new_requests
+            for request in new_requests * CONNECTION_COUNT:
+                tasks.create_task(repeat_until_answered(request, gateway_urls, api_key))
             await asyncio.sleep(arrivals.expovariate(arguments.array_rate))
     return requests

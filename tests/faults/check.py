@@ -67,6 +67,8 @@ class Checker:
             time_checks.check_request_times(self._bounds, request) if self._bounds else (),
             time_checks.check_suspension_time(self._bounds, request, self._run["suspensions"])
             if self._bounds and request.may_be_suspended else (),
+            time_checks.check_unsuspension_time(self._bounds, request, self._run["active_periods"])
+            if self._bounds and request.may_be_suspended else (),
             time_checks.check_keep_alive(self._bounds, request) if self._bounds else ()),
             f"request {request.index} ({request.behavior}): ")
 
@@ -109,6 +111,8 @@ class Checker:
         self._add_violations(self._prefix_check.check())
         if arrays := run.get("arrays"):
             self.counts["prompts of arrays"] = len(arrays["rows"])
+            self._last_response_time = max([self._last_response_time, *(
+                log["end_time"] for request in arrays["requests"] for log in request["exchanges"])])
             self._add_violations(check_arrays(arrays, self._fault_log))
         self._add_violations(("unknown_row", f"no client sent {rows}")
                              for rows in self._rows.values())

@@ -93,6 +93,7 @@ class Exchange:
             for receive_time, data in parser.events[len(events):]:
                 events.append((receive_time, data))
                 position = None if data == "[DONE]" else json.loads(data).get("position")
-                if position is not None and await handle_progress(self, position):
+                if (position is not None and handle_progress
+                        and await handle_progress(self, position)):
                     return "closed"
         return "complete"

@@ -41,6 +41,7 @@ REJOIN_TIMEOUT_SECONDS = 30
 CLIENT_STALL_SECONDS = 0.05
 # Heartbeats carry the counters, and an outcome other than [DONE] may take 1 s to be billed.
 COUNTER_DELAY_SECONDS = 2
+FINISH_POLL_SECONDS = 0.1
 SUSPENSION_SECONDS = (0.1, 3)
 SUSPENSION_INTERVAL_SECONDS = (1, 6)
 
@@ -63,6 +64,8 @@ def add_load_arguments(parser):
     parser.add_argument("--array-rate", type=float, default=0,
                         help="further requests per second: arrays of prompts without a seed, "
                              "repeated with an Idempotency-Key")
+    parser.add_argument("--unseeded-streams", action="store_true",
+                        help="with --array-rate, also send each array's first prompt as a stream")
     parser.add_argument("--suspensions", action="store_true",
                         help="suspend one tenant every few seconds")
     parser.add_argument("--rate-period", type=float, default=math.inf, metavar="SECONDS",
@@ -119,18 +122,25 @@ def create_tenants(cluster, path_prefix=None, tenant_limits=TENANT_LIMITS):
 
 
 def suspend_repeatedly(arguments, cluster, is_finished):
-    """Returns (start_time, end_time) of each period in which the suspension was committed."""
+    """Returns (start_time, end_time) of each period in which either state was committed."""
     def set_suspended(is_suspended):
         call_any_gateway(cluster, cluster["admin_key"], "PUT",
                          f"{arguments.tenant_path}-{SUSPENDED_TENANT}", {"suspended": is_suspended})
 
-    periods, generator = [], random.Random(f"suspensions {arguments.seed}")
-    while arguments.suspensions and not is_finished():
-        time.sleep(generator.uniform(*SUSPENSION_INTERVAL_SECONDS))
-        set_suspended(True)
+    def record_period(name, seconds_range):
         start_time = time.time()
-        time.sleep(generator.uniform(*SUSPENSION_SECONDS))
-        periods.append((start_time, time.time()))
+        end_time = start_time + generator.uniform(*seconds_range)
+        # Outlasting the load would delay the measurement of the idle release.
+        while (seconds := end_time - time.time()) > 0 and not is_finished():
+            time.sleep(min(seconds, FINISH_POLL_SECONDS))
+        periods[name].append((start_time, time.time()))
+
+    periods = {"suspensions": [], "active_periods": []}
+    generator = random.Random(f"suspensions {arguments.seed}")
+    while arguments.suspensions and not is_finished():
+        record_period("active_periods", SUSPENSION_INTERVAL_SECONDS)
+        set_suspended(True)
+        record_period("suspensions", SUSPENSION_SECONDS)
         set_suspended(False)
     return periods
 
@@ -258,7 +268,7 @@ def record_history(arguments, cluster, api_keys, inject_faults=lambda: None):
         post_counts = sum(shard_post_counts, collections.Counter())
         run["overloaded_seconds"] = [second for second, count in post_counts.items()
                                      if count > arguments.rate / LOAD_FRACTION]
-        run |= samples.result() | {"suspensions": suspensions.result(), "end_time": time.time()}
+        run |= samples.result() | suspensions.result() | {"end_time": time.time()}
     print("The load has ended; reading the ledger", file=sys.stderr)
     run |= {"tenants": read_settled_ledger(cluster, api_keys),
             "status_after": read_recovered_status(cluster, run["status_before"])}

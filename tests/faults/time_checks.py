@@ -43,6 +43,19 @@ def check_suspension_time(bounds, request, suspensions):
                                               OUTCOME_LIMIT_SECONDS)
 
 
+def check_unsuspension_time(bounds, request, active_periods):
+    """Bounds the time for which a tenant is still refused after its suspension has ended."""
+    for response in request.responses:
+        for start_time, end_time in active_periods:
+            if not (response.status == 403 and request.is_suspension(response.error)
+                    and start_time < response.start_time and response.end_time < end_time):
+                continue
+            if not bounds.is_ledger_affected(response, start_time, response.end_time):
+                yield from bounds.check_bound("refusal after suspension",
+                                              response.start_time - start_time,
+                                              OUTCOME_LIMIT_SECONDS)
+
+
 def check_keep_alive(bounds, request):
     """A live gateway's stream is never silent for long, whatever else has failed."""
     for response in request.generations:
