@@ -19,7 +19,7 @@ created after the target is kept, without keys, only if it has final usage: keep
 write many WAL segments, so the private server now keeps them for the archive. If the merge fails, `--unverified-keys` goes on without it.
 
 **What remains.** If the ledger is lost, usage after its last backup exists nowhere, so no fix is possible. Where both copies are final, the dump's figures
-are used. Two ledgers' usage for one tenant in one second is not added up, since a repeat would then add it again.
+are used.
 
 **Tests.** `test_final_periods_do_not_change`, `test_usage_that_a_final_period_lacks_becomes_an_adjustment`,
 `test_a_final_request_that_runs_in_the_dump_is_billed_once`. For a point-in-time restore, `test_a_final_period_keeps_its_usage` and `test_later_changes.py`.

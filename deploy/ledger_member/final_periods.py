@@ -10,7 +10,8 @@ from member_config import SOURCE_DIRECTORY
 # A request from before start_time changes only with an adjustment. See final_periods.sql for 900.
 REQUEST_FILTER = """created_time < (SELECT final_time + 900 FROM usage_detail)
     AND (created_time >= {start_time} OR EXISTS (
-        SELECT FROM adjusted_seconds WHERE (tenant, second) = (tenant_id, created_time)))"""
+        SELECT FROM adjusted_seconds WHERE tenant = tenant_id
+          AND second IN (created_time, created_time / 900 * 900)))"""
 # A subquery under OR that exceeds work_mem is run for each row, so it needs an index.
 CREATE_ADJUSTED_SECONDS = """
     CREATE TEMPORARY TABLE adjusted_seconds AS

@@ -1,7 +1,64 @@
 -- The periods that have become final since a backup keep the usage of the replaced
--- ledger, which is in the schema `previous`, and their requests its records and
--- adjustments. Only a backup of another ledger can add usage to them. Both kinds of
--- restore run this file, on the schema of 0.6.0 or later, after roll_up_usage().
+-- ledger, which is in the schema `previous`, and their requests its adjustments, and
+-- the record with the larger bill. Only a backup of another ledger can add usage to
+-- them. Both kinds of restore run this file, on the schema of 0.6.0 or later, after
+-- roll_up_usage().
+
+-- Adds `sign` times the bills of the requests in `kept_ids` to `bill_changes`.
+CREATE FUNCTION pg_temp.add_bill_changes(sign integer)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO bill_changes
+    SELECT tenant_id, round_period_bound(created_time), sum(sign),
+           sign * sum(prompt_tokens), sign * sum(cached_tokens),
+           sign * sum(billed_tokens),
+           sign * sum(count_expert_calls(records, billed_tokens))
+    FROM (SELECT * FROM requests WHERE id IN (TABLE kept_ids)
+          UNION ALL
+          SELECT (convert_from_archived(archived_requests)).*
+          FROM archived_requests WHERE id IN (TABLE kept_ids)) AS records
+    WHERE billed_tokens IS NOT NULL GROUP BY tenant_id, created_time;
+END $$;
+
+-- Where the merge has changed the bills of a tenant and creation time by another
+-- amount than their usage, posts the rest as an adjustment. It is negative if both
+-- copies have billed a request, which only complete records can show.
+CREATE FUNCTION pg_temp.reconcile_usage(dump_final_time bigint, end_time bigint,
+                                        retention_start bigint)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  CREATE TEMPORARY TABLE adjusted_times AS
+    SELECT DISTINCT tenant_id, round_period_bound(created_time) AS start_time,
+           true AS is_adjusted
+    FROM kept_adjustments;
+  INSERT INTO usage_deltas
+    WITH adjustments AS (SELECT -1 AS sign, * FROM kept_adjustments
+                         UNION ALL SELECT 1, * FROM removed_adjustments),
+    parts AS (
+      SELECT 1 AS sign, * FROM bill_changes
+      WHERE start_time >= round_period_bound(dump_final_time)
+      UNION ALL
+      SELECT 1, bill_changes.*
+      FROM bill_changes JOIN adjusted_times USING (tenant_id, start_time)
+      WHERE start_time < round_period_bound(dump_final_time)
+      UNION ALL
+      SELECT -1, * FROM differences
+      UNION ALL
+      -- `differences` has an adjustment at the time of its posting.
+      SELECT sign * direction, tenant_id, round_period_bound(unix_time), requests,
+             prompt_tokens, cached_tokens, completion_tokens, expert_calls
+      FROM adjustments, LATERAL (VALUES (1, created_time), (-1, start_time))
+                          AS times (direction, unix_time)
+      WHERE unix_time < end_time)
+    SELECT tenant_id, start_time, sum(sign * requests), sum(sign * prompt_tokens),
+           sum(sign * cached_tokens), sum(sign * completion_tokens),
+           sum(sign * expert_calls)
+    FROM parts LEFT JOIN adjusted_times USING (tenant_id, start_time)
+    GROUP BY tenant_id, start_time, is_adjusted
+    HAVING (sum(sign * requests), sum(sign * expert_calls)) <> (0, 0)
+      AND (least(sum(sign * requests), sum(sign * expert_calls)) >= 0
+           OR is_adjusted AND start_time >= retention_start);
+END $$;
 
 CREATE FUNCTION pg_temp.keep_final_periods(is_same_ledger boolean)
 RETURNS void LANGUAGE plpgsql AS $$
@@ -17,8 +74,11 @@ DECLARE
 BEGIN
   IF ledger.final_time <= dump_final_time THEN RETURN; END IF;
 
-  DELETE FROM usage_adjustments WHERE is_same_ledger
-    AND start_time >= dump_final_time AND start_time < end_time;
+  CREATE TEMPORARY TABLE removed_adjustments AS
+    WITH removed AS (
+      DELETE FROM usage_adjustments WHERE is_same_ledger
+        AND start_time >= dump_final_time AND start_time < end_time RETURNING *)
+    TABLE removed;
   CREATE TEMPORARY TABLE kept_adjustments AS
     SELECT * FROM previous.usage_adjustments
     WHERE created_time < end_time AND start_time >= dump_final_time
@@ -54,16 +114,6 @@ BEGIN
   END IF;
   UPDATE usage_detail SET final_time = ledger.final_time,
     start_time = greatest(start_time, ledger.start_time);
-  -- What the ledger has billed in no period becomes an adjustment.
-  INSERT INTO usage_deltas
-    SELECT tenant_id, start_time, -sum(requests), -sum(prompt_tokens),
-           -sum(cached_tokens), -sum(completion_tokens), -sum(expert_calls)
-    FROM (TABLE differences UNION ALL
-          SELECT tenant_id, round_period_bound(created_time), requests,
-                 prompt_tokens, cached_tokens, completion_tokens, expert_calls
-          FROM kept_adjustments) AS parts
-    GROUP BY tenant_id, start_time
-    HAVING sum(requests) < 0 AND sum(expert_calls) <= 0;
 
   CREATE TEMPORARY TABLE kept_ids AS SELECT id FROM (
     (SELECT id, status, billed_tokens FROM previous.requests
@@ -73,6 +123,18 @@ BEGIN
      WHERE created_time < end_time)
     EXCEPT SELECT id, status, billed_tokens FROM requests
     EXCEPT SELECT id, status, billed_tokens FROM archived_requests) AS changed;
+  ANALYZE kept_ids;
+  -- The backup's record is the later one if an earlier restore has discarded it.
+  DELETE FROM kept_ids
+    USING (SELECT id, status, billed_tokens FROM requests UNION ALL
+           SELECT id, status, billed_tokens FROM archived_requests) AS dumped,
+          (SELECT id, status, billed_tokens FROM previous.requests UNION ALL
+           SELECT id, status, billed_tokens FROM previous.archived_requests) AS kept
+    WHERE dumped.id = kept_ids.id AND kept.id = kept_ids.id
+      AND (coalesce(dumped.billed_tokens, -1),
+           dumped.status IN ('completed', 'cancelled'))
+        > (coalesce(kept.billed_tokens, -1),
+           kept.status IN ('completed', 'cancelled'));
   -- The kept usage has the bill of a request whose record is past retention.
   -- Another ledger has it only after an earlier restore of that request.
   INSERT INTO kept_ids
@@ -87,7 +149,8 @@ BEGIN
       SELECT tenant_id, round_period_bound(created_time) FROM kept_adjustments);
   -- The next restore needs this bound, and may precede the next maintenance.
   UPDATE archive_state SET retained_since = greatest(retained_since, retention_start);
-  ANALYZE kept_ids;
+  CREATE TEMPORARY TABLE bill_changes (LIKE differences);
+  PERFORM pg_temp.add_bill_changes(-1);
   DELETE FROM requests WHERE id IN (TABLE kept_ids);
   DELETE FROM archived_requests WHERE id IN (TABLE kept_ids);
   DELETE FROM streams WHERE id IN (TABLE kept_ids);
@@ -112,4 +175,6 @@ BEGIN
       SELECT * FROM previous.unsettled_accepts WHERE id IN (TABLE kept_ids);
   END IF;
   INSERT INTO leases TABLE previous.leases ON CONFLICT DO NOTHING;
+  PERFORM pg_temp.add_bill_changes(1);
+  PERFORM pg_temp.reconcile_usage(dump_final_time, end_time, retention_start);
 END $$;

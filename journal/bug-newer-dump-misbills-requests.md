@@ -1,0 +1,21 @@
+# An older and then a newer dump billed a request twice, or too little
+
+**Found by** an operator tester, a model, in the unreleased fix that keeps final periods.
+
+**Symptom.** A request ran in one dump and was completed in the next. After both were restored, in that order, it stayed `failed`. The same
+ledger billed 1,016 of its 144,920 calls, and a new ledger 336,880 for 288,920.
+
+**Cause.** The merge assumed that the replaced ledger has the later record, which an earlier restore makes untrue. It also inferred missing
+usage from the sums of each second alone, only where whole requests were missing, and counted an adjustment in the second of its posting too.
+
+**Fix.** The record with the larger bill is kept. For each tenant and creation time, the restore compares how it changed the records' bills
+with how it changed the usage, and posts the rest as an adjustment. Both kinds of restore do so.
+
+**Rejected.** Dropping the new ledger's adjustment, or part of the dump's usage, could change a period that was invoiced.
+
+**What remains.** Past retention, an adjustment has no record, and may belong to a request that the dump lacks. So nothing is refunded there,
+and a new ledger still bills such a request's checkpoint twice.
+
+**Tests.** `test_restore_bills.py`, with that case as an expected failure.
+
+**Cost.** An adjustment can be negative. The restore reads the requests once more.

@@ -1,0 +1,122 @@
+"""Compares the bills with a model over a seeded sequence of dumps and restores.
+MOESERVE_BACKUP_SEED selects another sequence."""
+
+import os
+import random
+import time
+
+import pytest
+
+from harness.known_issues import mark_known_issue
+from test_later_changes import carry_changes, load_dump, open_cursor
+
+ROUND_COUNT = 10
+PROMPT_CALLS, CALLS_PER_TOKEN = 92, 96
+
+
+def run_query(ledger, statement):
+    with open_cursor(ledger) as cursor:
+        cursor.execute(statement)
+        return cursor.fetchall() if cursor.description else None
+
+
+def accept_request(ledger, request_id, created_time):
+    run_query(ledger, f"""
+        INSERT INTO requests (id, tenant_id, created_time, seed, model_fingerprint, prompt_tokens,
+                              cached_tokens, prompt_calls, calls_per_token, body_hash)
+          SELECT '{request_id}', id, {created_time}, 1, 1, 2, 0, {PROMPT_CALLS},
+                 {CALLS_PER_TOKEN}, '' FROM tenants""")
+
+
+def bill_tokens(ledger, request_id, token_count):
+    run_query(ledger, f"UPDATE requests SET status = 'failed' WHERE id = '{request_id}'; "
+                      f"SELECT bill_after_resume_window('{request_id}', {token_count}, 1, NULL)")
+
+
+def finalize_periods(ledger, final_time):
+    run_query(ledger, f"SELECT roll_up_usage(); UPDATE usage_detail SET final_time = {final_time}")
+
+
+def fetch_usage(ledger, end_time=1 << 32):
+    [usage] = run_query(ledger, f"SELECT usage.* FROM tenants, get_usage(id, 0, {end_time}) usage")
+    return [count or 0 for count in usage]
+
+
+def check_bills(ledger, token_counts):
+    """`token_counts` has None for a request without a bill."""
+    assert dict(run_query(ledger, "SELECT id, billed_tokens FROM requests")) == token_counts
+    counts = list(filter(None, token_counts.values()))
+    assert fetch_usage(ledger) == [len(counts), 2 * len(counts), 0, sum(counts),
+                                   PROMPT_CALLS * len(counts) + CALLS_PER_TOKEN * sum(counts)]
+
+
+@pytest.mark.parametrize("method", ["dump", "point_in_time", "new_ledger"])
+def test_a_final_request_keeps_the_larger_of_its_bills(create_ledger, tmp_path, method):
+    generator = random.Random(int(os.environ.get("MOESERVE_BACKUP_SEED", 1)))
+    ledger = create_ledger("first")
+    ledger.run_command("tenant", "create", "acme")
+    final_time = int(time.time()) + 86400  # In the future, so that adjustments are posted there.
+    token_counts, created_times, dumps = {}, {}, []
+
+    for round_index in range(ROUND_COUNT):
+        for _ in range(2):
+            for _ in range(2):
+                request_id = f"request-{len(created_times)}"
+                created_times[request_id], token_counts[request_id] = final_time + 1, None
+                accept_request(ledger, request_id, created_times[request_id])
+            for request_id in generator.sample(sorted(token_counts, key=created_times.get)[-6:], 2):
+                token_counts[request_id] = (token_counts[request_id] or 0) + generator.randint(1, 9)
+                bill_tokens(ledger, request_id, token_counts[request_id])
+            dumps.append((tmp_path / f"{len(dumps)}.dump", dict(token_counts)))
+            ledger.run_command("backup", dumps[-1][0])
+        if method == "new_ledger" and round_index % 3 == 1:
+            ledger, token_counts = create_ledger(f"new{round_index}"), {}
+            ledger.run_command("tenant", "create", "acme")
+        final_time += generator.randint(1, 2)
+        finalize_periods(ledger, final_time)
+        final_usage = fetch_usage(ledger, final_time)
+        dump_file, dumped_counts = generator.choice(dumps[-5:])
+
+        if method == "point_in_time":
+            latest, ledger = ledger, load_dump(create_ledger(f"target{round_index}"), dump_file)
+            carry_changes(latest, ledger, start_time=run_query(
+                ledger, "SELECT final_time FROM usage_detail")[0][0])
+        else:
+            ledger.run_command("restore", dump_file, "--unverified-keys=keep")
+
+        token_counts = dumped_counts | {
+            request_id: count for request_id, count in token_counts.items()
+            if created_times[request_id] < final_time
+            and (count or 0) >= (dumped_counts.get(request_id) or 0)}
+        check_bills(ledger, token_counts)
+        assert method == "new_ledger" or fetch_usage(ledger, final_time) == final_usage
+
+
+@pytest.mark.parametrize("is_new_ledger, is_past_retention", [
+    (False, False), (False, True), (True, False),
+    pytest.param(True, True, marks=mark_known_issue(
+        "without the records, an adjustment may be that of a request which the dump lacks"))])
+def test_a_newer_dump_completes_the_bill_of_an_older_one(
+        create_ledger, tmp_path, is_new_ledger, is_past_retention):
+    ledger = create_ledger("first")
+    ledger.run_command("tenant", "create", "acme")
+    created_time = int(time.time()) - 100
+    accept_request(ledger, "request", created_time)
+    ledger.run_command("backup", tmp_path / "older")
+    bill_tokens(ledger, "request", 9)
+    ledger.run_command("backup", tmp_path / "newer")
+    if is_new_ledger:
+        ledger = create_ledger("new")
+        ledger.run_command("tenant", "list")
+        finalize_periods(ledger, created_time + 1)
+    ledger.run_command("restore", tmp_path / "older", "--unverified-keys=keep")
+    bill_tokens(ledger, "request", 2)
+    finalize_periods(ledger, created_time + 1)
+    if is_past_retention:
+        run_query(ledger, "DELETE FROM requests; "
+                          f"UPDATE archive_state SET retained_since = {created_time + 1}")
+
+    for _ in range(2):
+        ledger.run_command("restore", tmp_path / "newer", "--unverified-keys=keep")
+
+        check_bills(ledger, {"request": 9})
