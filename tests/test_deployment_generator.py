@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import shutil
 import subprocess
 import tarfile
 import tomllib
@@ -72,6 +73,27 @@ def test_no_secret_is_incomplete_after_a_full_disk(tmp_path):
 
         sizes = {path.name: path.stat().st_size for path in (disk / "secrets").iterdir()}
         assert len(sizes) > 10 and min(sizes.values()) >= 48, sizes
+    finally:
+        subprocess.run(["umount", disk], check=True)
+
+
+def test_a_full_disk_leaves_the_target_files_whole(tmp_path):
+    disk = tmp_path / "output"
+    disk.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "tmpfs", disk]).returncode != 0:
+        pytest.skip("needs permission to mount a tmpfs")
+    try:
+        generate_files(EXAMPLE, tmp_path)
+        expected = (disk / "health-targets.json").read_text()
+        (disk / "health-targets.json").unlink()
+        subprocess.run(["mount", "-o", f"remount,size={shutil.disk_usage(disk).used}", disk],
+                       check=True)
+        assert "No space left" in run_generator(EXAMPLE, tmp_path).stderr
+        subprocess.run(["mount", "-o", "remount,size=64m", disk], check=True)
+
+        generate_files(EXAMPLE, tmp_path)
+
+        assert (disk / "health-targets.json").read_text() == expected
     finally:
         subprocess.run(["umount", disk], check=True)
 

@@ -12,7 +12,7 @@ from host_files import HostFiles
 from inventory import Host, Inventory, InventoryError, load_inventory
 from ledger import add_ledger, list_monitor_addresses
 from nodes import add_node, check_ports, list_nodes
-from secret_store import SecretStore
+from secret_store import SecretStore, write_secret
 
 
 def build_host_files(host: Host, inventory: Inventory, secrets: SecretStore) -> HostFiles:
@@ -64,9 +64,9 @@ def write_deployment(inventory: Inventory, output_directory: Path) -> None:
         files.write_archive(archive_directory / f"{name}.tar")
     targets = [{"targets": [node.format_address(inventory, "-metrics")],
                 "labels": {"machine": node.host.name}} for node in list_nodes(inventory.hosts)]
-    (output_directory / "prometheus-targets.json").write_text(json.dumps(targets, indent=2))
-    (output_directory / "health-targets.json").write_text(
-        json.dumps(list_health_targets(inventory), indent=2))
+    write_secret(output_directory / "prometheus-targets.json", json.dumps(targets, indent=2))
+    write_secret(output_directory / "health-targets.json",
+                 json.dumps(list_health_targets(inventory), indent=2))
 
 
 def main() -> None:
