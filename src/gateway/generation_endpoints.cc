@@ -17,6 +17,9 @@ namespace {
 
 constexpr size_t kMaxIdempotencyKeySize = 255;
 constexpr int kSeedBitCount = 53;  // Exact in a JSON number.
+// The time to serialize and store one entry of logit_bias. Each prompt of an
+// array has its own copy.
+constexpr Duration kCpuTimePerBias = std::chrono::nanoseconds(500);
 
 // Covers the meaning of a body, so that a repeat may be serialized differently.
 // Requires that no seed has been drawn.
@@ -181,6 +184,9 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
   HttpCall& call = pending.call;
   ParsedRequest& parsed = *pending.parsed;
   const int prompt_count = parsed.generations.size();
+  const auto& biases = parsed.generations.front().sampling.adjustments.biases;
+  worker_.ChargeCpuTime(call.tenant,
+                        prompt_count * std::ssize(biases) * kCpuTimePerBias);
   const std::string key(call.request.GetHeader("idempotency-key"));
   std::string body_hash;
   if (!key.empty()) {

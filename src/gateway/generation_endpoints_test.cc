@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <future>
 
 #include "base/status_testing.h"
@@ -28,6 +30,28 @@ TEST_F(GenerationEndpointsTest, BillsBodyOnlyWhenAcknowledged) {
                  is_acknowledged ? "completed" : "failed",
                  is_acknowledged ? CountCalls(3) : 0);
   }
+}
+
+TEST_F(GenerationEndpointsTest, BiasesOfEachPromptCountTowardTheCpuLimit) {
+  ASSERT_OK(PutTestTenant(ledger_url_,
+                          {.name = "tenant", .expert_calls_per_second = 5000}));
+  WaitUntil([this] {
+    return ledger_->tenants()->FindByName("tenant")->expert_calls_per_second ==
+           5000;
+  });
+  std::string body = R"({"max_tokens":1,"prompt":[[1])";
+  for (int index = 1; index < 32; ++index) body += ",[1]";
+  body += R"(],"logit_bias":{"0":-100)";
+  for (int token = 1; token < 8100; ++token)
+    body += fmt::format(R"(,"{}":-100)", token);
+
+  FakeExchange& array = Send("POST", "/v1/completions", body + "}}");
+  WaitUntil([this] { return !orchestrator_->starts.empty(); });
+  const FakeExchange& next =
+      WaitForEnd(Send("POST", "/v1/completions", MakeBody(1, kNoStream)));
+
+  EXPECT_EQ(WaitForEnd(array).response().status, 200);
+  EXPECT_EQ(next.response().status, 429);
 }
 
 TEST_F(GenerationEndpointsTest, CountsUnacknowledgedResponseAsStream) {

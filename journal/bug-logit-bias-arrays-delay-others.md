@@ -1,0 +1,19 @@
+# Prompt arrays with a large `logit_bias` delayed other tenants
+
+**Found by** the clients tester, a model.
+
+**How it showed.** One tenant sent arrays of 32 short prompts with 8,100 biases on 8 connections, within its quotas. Another tenant's median
+first token rose from 5 to 215 ms, and the ledger grew by 67 MB/s.
+
+**Cause.** Each prompt's record has its own copy of the biases, so a body of 113 kB became 2.7 MB. No quota counted that, and other tenants'
+accepts waited behind those statements.
+
+**Fix.** Each stored bias counts as 0.5 µs toward the tenant's [limit of CPU time](../docs/limits.md). That is an estimate: the saturated
+gateway and PostgreSQL, on four cores, needed 0.16 µs of wall time for each.
+
+**Rejected.** One copy for an array needs another payload format, which gateways of 0.6.0 could not resume. A limit on the number of biases would refuse
+requests that are valid today.
+
+**Test.** `GenerationEndpointsTest.BiasesOfEachPromptCountTowardTheCpuLimit`.
+
+**Cost.** On each gateway, a tenant can sustain 10,000 to 500,000 biases per second, depending on its quota. Beyond that its bodies wait, and then get 429.
