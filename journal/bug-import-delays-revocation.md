@@ -12,11 +12,19 @@
 change beside an import of 10,000 new tenants fell from 1.75 s to 0.14 and 0.17 s, on a saturated machine. The tester's script recognizes an import
 by its statement's text, so it no longer starts; a copy with the new text took 0.03 s or less in three runs.
 
-**What remains.** Existing tenants still change under the lock, which took 1.2 to 1.5 s for 10,000 new caps on that machine. Other changes, also those
-of 0.6.0, take the lock before their row locks, so the reverse order would deadlock with a suspension. Batches would give up the import's atomicity.
-
 **A regression.** A later tester, a model, showed that creating a name which an import had inserted deadlocked, and delayed revocations by 1 s.
 A creation now waits for running imports before it takes the lock. Waiting in the trigger came too late, since that of `api_keys` fires first.
 
-**Tests.** `CreationWaitsForAnImportBeforeTheLockOfRevocations`, `OnlyOneImportQueuesForTheLockOfRevocations`, `RefreshFindsImportThatWaitedForAnotherChange` and
-`test_a_revocation_does_not_wait_for_an_import`, which is an expected failure for an existing tenant.
+**Existing tenants** at first still changed under the lock, which took 1.2 to 1.5 s for 10,000 new caps. Other updates take the lock before their
+row locks, so the reverse order alone would deadlock with a suspension. Their trigger now first waits for an import's updates, on an advisory lock.
+Changes of keys need no conflicting row lock, and pass.
+
+**What remains.** A suspension, a deletion, a new limit and a reached cap still wait for those updates, and so do the later admin changes of the same
+gateway. Letting them pass needs row locks first in every writer, also in those of 0.6.0. Batches would give up the import's atomicity.
+
+**Cost.** 0.6.0 takes the lock earlier when it deletes a tenant, or in a `PUT`. During an upgrade, that can deadlock with an import's updates.
+After 1 s one of the two fails and changes nothing.
+
+**Tests.** `RotationPassesAnImportOfItsTenantAndASuspension`, `CreationWaitsForAnImportBeforeTheLockOfRevocations`,
+`OnlyOneImportQueuesForTheLockOfRevocations`, `RefreshFindsImportThatWaitedForAnotherChange` and
+`test_a_revocation_does_not_wait_for_an_import`, which is an expected failure for a suspension during an import of existing tenants.

@@ -7,6 +7,8 @@ import pytest
 from harness.program import BINARY, wait_until
 from harness.replication import open_session
 
+ROW_LOCK_STATEMENT = "SELECT FROM tenants WHERE name = 'globex' FOR UPDATE"
+
 
 def test_an_exported_list_restores_every_setting(create_ledger, tmp_path):
     source, target = create_ledger("source"), create_ledger("target")
@@ -41,15 +43,16 @@ def test_an_import_that_cannot_print_its_keys_changes_nothing(create_ledger, tmp
         [True, True]
 
 
-@pytest.mark.parametrize("name, blocking_statement", [
-    ("initech", "LOCK usage_rollups"),  # Pauses the import at its cap.
-    pytest.param("globex", "SELECT FROM tenants WHERE name = 'globex' FOR UPDATE",
-                 marks=pytest.mark.xfail(
-                     strict=True, raises=subprocess.TimeoutExpired,
-                     reason="existing tenants change under the lock that orders all changes"))],
-    ids=["new", "existing"])
+@pytest.mark.parametrize("name, blocking_statement, command", [
+    ("initech", "LOCK usage_rollups", "rotate-key"),  # Pauses the import at its cap.
+    ("initech", "LOCK usage_rollups", "suspend"),
+    ("globex", ROW_LOCK_STATEMENT, "rotate-key"),
+    pytest.param("globex", ROW_LOCK_STATEMENT, "suspend", marks=pytest.mark.xfail(
+        strict=True, raises=subprocess.TimeoutExpired,
+        reason="an update of tenants takes its locks in the reverse order of an import"))],
+    ids=["new", "new-suspension", "existing", "existing-suspension"])
 def test_a_revocation_does_not_wait_for_an_import(
-        request, create_ledger, tmp_path, name, blocking_statement):
+        request, create_ledger, tmp_path, name, blocking_statement, command):
     ledger = create_ledger("target")
     for existing_name in ("acme", "globex"):
         ledger.run_command("tenant", "create", existing_name)
@@ -64,4 +67,4 @@ def test_a_revocation_does_not_wait_for_an_import(
             "SELECT pid FROM pg_locks WHERE pg_backend_pid() = ANY (pg_blocking_pids(pid))"),
             "the import's transaction")
 
-        subprocess.run([BINARY, "tenant", "rotate-key", "acme", url_flag], check=True, timeout=5)
+        subprocess.run([BINARY, "tenant", command, "acme", url_flag], check=True, timeout=5)

@@ -6,6 +6,7 @@
 
 #include "base/status_macros.h"
 #include "storage/ledger/ledger_fixture_testing.h"
+#include "storage/ledger/open_transaction_testing.h"
 #include "storage/ledger/schema.h"
 #include "storage/ledger/schema_testing.h"
 
@@ -225,6 +226,41 @@ TEST_F(TenantStoreTest, RefreshFindsImportThatWaitedForAnotherChange) {
   EXPECT_NE(directory.FindByName("b"), nullptr);
   ASSERT_NE(directory.FindByApiKey("key"), nullptr);
   EXPECT_EQ(directory.FindByApiKey("key")->weight, 2);
+}
+
+TEST_F(TenantStoreTest, RotationPassesAnImportOfItsTenantAndASuspension) {
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  ASSERT_OK_AND_ASSIGN(auto importer, OpenLedger(options_.url));
+  ASSERT_OK_AND_ASSIGN(auto suspender, OpenLedger(options_.url));
+  const std::vector<TenantUpdate> updates = {
+      {.name = "a", .monthly_expert_calls = 7}};
+  ASSERT_OK_AND_ASSIGN(const auto plan, PlanImport(importer, updates));
+  // Pauses the import at the new cap, after it has locked the tenant's row.
+  OpenTransaction blocker(options_.url, "LOCK usage_rollups");
+  auto import_result = std::async(std::launch::async, [&] {
+    return ImportTenants(importer, updates, plan);
+  });
+  EXPECT_TRUE(RunUntil([&] { return blocker.HasWaiter(); }));
+  auto suspension_result = std::async(std::launch::async, [&] {
+    return UpdateTenant(suspender, {.name = "a", .is_suspended = true});
+  });
+  EXPECT_TRUE(RunUntil([this] {
+    return QueryInteger("SELECT count(*) FROM pg_locks WHERE NOT granted") == 2;
+  }));
+
+  EXPECT_OK(MakeKeyWrite("key", OtherKeys::kRevoke)(connection));
+  const auto version = ReadTenantVersion(connection);
+  const auto known_tenants = ReadTenants(connection);
+  blocker.Commit();
+
+  EXPECT_OK(import_result.get());
+  EXPECT_OK(suspension_result.get());
+  ASSERT_TRUE(version.ok() && known_tenants.ok());
+  ASSERT_OK_AND_ASSIGN(const auto directory,
+                       RefreshTenants(connection, *version, *known_tenants));
+  ASSERT_NE(directory.FindByApiKey("key"), nullptr);
+  EXPECT_EQ(directory.FindByApiKey("key")->monthly_expert_calls, 7);
+  EXPECT_TRUE(directory.FindByApiKey("key")->is_suspended);
 }
 
 TEST_F(TenantStoreTest, ImportPlanEqualsItsResult) {

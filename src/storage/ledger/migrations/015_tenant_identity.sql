@@ -14,7 +14,7 @@ BEGIN
   FROM tenants_id_seq;
 END $$;
 
--- True while import_tenants() inserts rows, which it logs later.
+-- True while import_tenants() changes rows, which it logs later.
 CREATE FUNCTION is_tenant_log_deferred() RETURNS boolean LANGUAGE sql STABLE
   RETURN coalesce(current_setting('moeserve.defer_tenant_log', true) = 'on', false);
 
@@ -32,6 +32,10 @@ CREATE OR REPLACE FUNCTION change_tenant_version()
 RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   IF is_tenant_log_deferred() THEN RETURN NULL; END IF;
+  -- An import locks its rows before tenant_version, and this statement after it.
+  IF TG_TABLE_NAME = 'tenants' AND TG_OP <> 'INSERT' THEN
+    PERFORM pg_advisory_xact_lock_shared(hashtext('moeserve tenant rows'));
+  END IF;
   UPDATE tenant_version SET version = gen_random_uuid();
   IF extract(epoch FROM clock_timestamp()) * 1e6 >
      nullif(current_setting('moeserve.write_deadline', true), '')::bigint THEN
@@ -48,8 +52,7 @@ END $$;
 
 -- Inserts the tenants that have a key hash, and updates the others. NULL keeps a
 -- setting, or selects its default. Revocations need the lock on tenant_version,
--- so the inserts precede it. The updates cannot: other changes take it before
--- their row locks. At most one import at a time holds or awaits it.
+-- so it comes last. At most one import at a time holds or awaits it.
 CREATE FUNCTION import_tenants(
   names text[], stream_limits bigint[], rates bigint[], weights float8[],
   suspensions boolean[], caps bigint[], default_streams bigint,
@@ -57,7 +60,7 @@ CREATE FUNCTION import_tenants(
   key_hashes bytea[])
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  new_ids bigint[];
+  changed_ids bigint[];
 BEGIN
   PERFORM pg_advisory_xact_lock(hashtext('moeserve import'));
   PERFORM advance_tenant_ids();
@@ -74,13 +77,10 @@ BEGIN
            coalesce(new_rate, default_rate), coalesce(new_weight, default_weight),
            coalesce(new_suspension, false), coalesce(new_cap, default_cap)
     FROM items WHERE key_hash <> '' ORDER BY number
-    RETURNING id, name
-  ), keys AS (
-    INSERT INTO api_keys
-    SELECT key_hash, id FROM inserted JOIN items ON name = new_name)
-  SELECT array_agg(id) INTO new_ids FROM inserted;
-  PERFORM set_config('moeserve.defer_tenant_log', '', true);
-  -- Its trigger takes the lock even if no row matches.
+    RETURNING id, name)
+  INSERT INTO api_keys
+    SELECT key_hash, id FROM inserted JOIN items ON name = new_name;
+  PERFORM pg_advisory_xact_lock(hashtext('moeserve tenant rows'));
   UPDATE tenants SET
     max_streams = coalesce(new_streams, max_streams),
     expert_calls_per_second = coalesce(new_rate, expert_calls_per_second),
@@ -91,8 +91,12 @@ BEGIN
     AS items (new_name, new_streams, new_rate, new_weight, new_suspension, new_cap,
               key_hash)
   WHERE name = new_name AND key_hash = '';
+  changed_ids := ARRAY(SELECT id FROM tenants WHERE name = ANY (names));
+  PERFORM set_config('moeserve.defer_tenant_log', '', true);
+  -- Its trigger takes the lock even if no row matches.
+  DELETE FROM api_keys WHERE false;
   INSERT INTO tenant_changes (version, tenant_id)
-    SELECT version, unnest(new_ids) FROM tenant_version;
+    SELECT version, unnest(changed_ids) FROM tenant_version;
 END $$;
 
 CREATE INDEX ON revoked_api_keys (key_id, tenant_id);
