@@ -1,5 +1,6 @@
 #include "storage/ledger/ledger.h"
 
+#include <deque>
 #include <type_traits>
 #include <vector>
 
@@ -166,9 +167,19 @@ class PostgresLedger : public Ledger {
   void Cancel(TenantId tenant_id, const std::string& request_id,
               Callback<RequestRecord> callback) override {
     const TimePoint now = Clock::now();
-    RepeatCancel({tenant_id, request_id},
-                 now + options_.lease_duration + options_.timeout,
-                 CancelPolicy(now), callback);
+    const RequestReference reference{tenant_id, request_id};
+    cancels_.Add(
+        {reference, /*can_supersede=*/false}, [=, this](ItemResult result) {
+          const absl::StatusOr<RequestRecord> record =
+              GetRecord(std::move(result));
+          if (!record.ok() || !record->is_cancel_requested)
+            return callback(record);
+          auto& waiters = cancel_waiters_[reference.id];
+          waiters.push_back(
+              {now + options_.lease_duration + options_.timeout, callback});
+          if (waiters.size() == 1)
+            ContinueCancel(reference, CancelPolicy(now), record);
+        });
   }
 
   void FindRequest(RequestQuery query,
@@ -247,6 +258,11 @@ class PostgresLedger : public Ledger {
   }
 
  private:
+  struct CancelWaiter {
+    TimePoint deadline;
+    Callback<RequestRecord> callback;
+  };
+
   template <typename Item>
   void AddClaim(RequestBatcher<Item>& batcher, Item item,
                 const RequestReference& reference, Callback<Claim> callback) {
@@ -288,20 +304,27 @@ class PostgresLedger : public Ledger {
     }
   }
 
-  void RepeatCancel(const RequestReference& reference, TimePoint deadline,
-                    CancelPolicy policy,
-                    const Callback<RequestRecord>& callback) {
-    const CancelItem item{reference, policy.CanSupersede()};
-    cancels_.Add(item, [=, this](ItemResult result) mutable {
-      policy.RecordReply(Clock::now());
-      absl::StatusOr<RequestRecord> record = GetRecord(std::move(result));
-      if (record.ok() && record->is_cancel_requested &&
-          Clock::now() < deadline) {
-        retries_.emplace_back(
-            [=, this] { RepeatCancel(reference, deadline, policy, callback); });
-      } else {
-        callback(std::move(record));
-      }
+  // All cancels of a request share one poll, so that repeats fill no queue.
+  void ContinueCancel(const RequestReference& reference, CancelPolicy policy,
+                      const absl::StatusOr<RequestRecord>& record) {
+    const TimePoint now = Clock::now();
+    policy.RecordReply(now);
+    const bool is_pending = record.ok() && record->is_cancel_requested;
+    auto& waiters = cancel_waiters_.at(reference.id);
+    while (!waiters.empty() &&
+           (!is_pending || now >= waiters.front().deadline)) {
+      waiters.front().callback(record);
+      waiters.pop_front();
+    }
+    if (waiters.empty()) {
+      cancel_waiters_.erase(reference.id);
+      return;
+    }
+    retries_.emplace_back([=, this] {
+      cancels_.Add(
+          {reference, policy.CanSupersede()}, [=, this](ItemResult result) {
+            ContinueCancel(reference, policy, GetRecord(std::move(result)));
+          });
     });
   }
 
@@ -351,6 +374,8 @@ class PostgresLedger : public Ledger {
   RequestBatcher<RequestQuery> lookups_;
   OrphanSweeper sweeper_;
   absl::flat_hash_map<std::string, RequestReference> open_accepts_;  // By id.
+  // By request id. None is empty.
+  absl::flat_hash_map<std::string, std::deque<CancelWaiter>> cancel_waiters_;
   std::vector<std::function<void()>> retries_;  // Run at the next tick.
   TimePoint maintenance_time_;
   int64_t accept_failure_count_ = 0;  // Since the last success.

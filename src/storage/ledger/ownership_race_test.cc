@@ -132,6 +132,34 @@ TEST_P(SupersededOwnerTest, CancelWaitsForALiveOne) {
   EXPECT_EQ(QueryInteger("SELECT count(*) FROM superseded_owners"), 0);
 }
 
+TEST_F(OwnershipRaceTest, RepeatsOfAPendingCancelLeaveRoomInTheQueue) {
+  options_.lease_duration = std::chrono::minutes(10);
+  Gateway& gateway = AddGateway();
+  const Ownership ownership = Accept(gateway);
+  constexpr int kCancelCount = 20000;  // Over the size of the queue.
+  int reply_count = 0;
+  int cancelled_count = 0;
+  const auto count_reply = [&](const absl::StatusOr<RequestRecord>& record) {
+    ++reply_count;
+    cancelled_count +=
+        record.ok() && record->status == RequestStatus::kCancelled;
+  };
+
+  for (int index = 1; index <= kCancelCount; ++index) {
+    gateway.ledger->Cancel(tenant_id_, ownership.request_id, count_reply);
+    if (index % 2000 != 0) continue;
+    // Another tenant's cancel of the same id shares nothing with these.
+    ASSERT_THAT(Call<RequestRecord>(gateway, &Ledger::Cancel, tenant_id_ + 1,
+                                    ownership.request_id),
+                HasError(absl::StatusCode::kNotFound, "no such request"));
+  }
+
+  EXPECT_EQ(reply_count, 0);
+  ASSERT_OK(Settle(gateway, ownership, 1, RequestStatus::kCancelled));
+  ASSERT_TRUE(RunUntil([&] { return reply_count == kCancelCount; }));
+  EXPECT_EQ(cancelled_count, kCancelCount);
+}
+
 TEST_F(OwnershipRaceTest, CancelStopsWaitingForASupersededOwner) {
   Gateway& gateway = AddGateway();
   const std::string id = Accept(gateway).request_id;
