@@ -1,6 +1,7 @@
 """Promises about slow readers, late resumes and quotas that the fault harness does not reach."""
 
 import concurrent.futures
+import contextlib
 import json
 import socket
 import time
@@ -9,9 +10,12 @@ import pytest
 
 from harness.cluster import format_flags
 from harness.expectations import assert_error, assert_stream_matches
-from harness.load import (LONG_BODY, SHORT_BODY, freeze_processes, wait_for_record,
-                          wait_for_status)
+from harness.known_issues import mark_known_issue
+from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
+                          wait_for_record, wait_for_status)
 from harness.program import TIMEOUT_SECONDS, wait_until
+
+CLIENT_PAUSE_SECONDS = 10
 
 
 def get_orchestrator_node(cluster):
@@ -47,11 +51,17 @@ def test_stream_that_is_not_read_frees_its_kv_memory_and_continues_later(cluster
     assert_stream_matches(stream.read_to_end(), *cluster.run_reference([LONG_BODY]))
 
 
-@pytest.mark.parametrize("is_stream, token_count", [(True, 100), (False, 600)])
-def test_complete_unread_output_frees_its_kv_memory(start_cluster, is_stream, token_count):
-    cluster = start_cluster(gateway_flag="--send-timeout=1000")
-    client = cluster.make_client()
-    body = LONG_BODY | {"max_tokens": token_count, "logprobs": 20, "stream": is_stream}
+@pytest.fixture(params=[(True, 100), (False, 600)], ids=["stream", "body"])
+def unread_body(request):
+    """A request whose output exceeds the buffers of send_unread_request(), but is not paused."""
+    is_stream, token_count = request.param
+    return LONG_BODY | {"prompt": list(range(300, 500)), "max_tokens": token_count,
+                        "logprobs": 20, "stream": is_stream}
+
+
+def send_unread_request(cluster, client, body):
+    """Returns the connection once all output has been generated."""
+    expected_count = count_generated_tokens(cluster) + body["max_tokens"]
     connection = client.create_connection()
     connection.sock = socket.socket()
     connection.sock.settimeout(TIMEOUT_SECONDS)
@@ -59,16 +69,36 @@ def test_complete_unread_output_frees_its_kv_memory(start_cluster, is_stream, to
     connection.sock.connect((connection.host, connection.port))
     connection.request("POST", "/v1/completions", json.dumps(body),
                        {"Authorization": f"Bearer {client.api_key}"})
+    wait_until(lambda: get_orchestrator_report(cluster)["generated_tokens_total"] == expected_count,
+               "the last token")
+    return connection
 
-    def is_memory_released():
-        report = get_orchestrator_report(cluster)
-        return report["generated_tokens_total"] == token_count and report["kv_bytes"] == 0
 
-    wait_until(is_memory_released, "the release")
+def test_output_that_is_read_late_is_cached(start_cluster, unread_body):
+    cluster = start_cluster(gateway_flag="--send-timeout=1000",
+                            orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.make_client()
+    [reference] = cluster.run_reference([unread_body])
+    history = unread_body["prompt"] + reference["token_ids"]
+    connection = send_unread_request(cluster, client, unread_body)
+
+    time.sleep(CLIENT_PAUSE_SECONDS)
     response = connection.getresponse()
     response.read()
+
     record = wait_for_record(client, response.getheader("x-request-id"), "completed")
-    assert record["usage"]["completion_tokens"] == token_count
+    assert record["usage"]["completion_tokens"] == unread_body["max_tokens"]
+    usage = client.complete({"prompt": history + [900], "max_tokens": 1}).parse_json()["usage"]
+    assert usage["prompt_tokens_details"]["cached_tokens"] == len(history) - 1
+
+
+@mark_known_issue("the pages must outlast the delivery, or the next turn pays for them again")
+def test_complete_unread_output_frees_its_kv_memory(start_cluster, unread_body):
+    cluster = start_cluster(gateway_flag="--send-timeout=1000")
+
+    with contextlib.closing(send_unread_request(cluster, cluster.make_client(), unread_body)):
+        wait_until(lambda: get_orchestrator_report(cluster)["kv_bytes"] == 0, "the release",
+                   timeout=CLIENT_PAUSE_SECONDS)
 
 
 def test_prefix_of_a_request_that_delivered_no_token_is_not_cached(cluster):

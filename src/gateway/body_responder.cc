@@ -96,9 +96,6 @@ void BodyResponder::HandleTick() {
     }
     context_.spending.RecordBodyCheckpoint(
         first.tenant_id(), first.content().header.id, call_count);
-    if (++unread_tick_count_ > kMaxUnreadTickCount) {
-      for (const auto& runner : runners()) runner->source().Pause();
-    }
     if (HasPendingCancel()) AdvanceUnlessFinished();
   }
   if (state_ == State::kSettling && end_offset_ &&

@@ -20,9 +20,6 @@ class BodyResponder : public Responder {
   void HandleTick() override;
 
  private:
-  // Until then, a slow client's output can still enter the prefix cache.
-  static constexpr int kMaxUnreadTickCount = 8;
-
   struct Output;
   enum class State { kGenerating, kFormatting, kFlushing, kSettling };
 
@@ -38,8 +35,7 @@ class BodyResponder : public Responder {
   // Formats a large body, which would block the event loop.
   std::optional<TaskPool> formatter_;
   std::shared_ptr<Output> formatted_output_;  // Until it is sent.
-  int unread_tick_count_ = 0;
-  std::optional<bool> has_crossed_cap_;  // Set when the cap interrupts it.
+  std::optional<bool> has_crossed_cap_;       // Set when the cap interrupts it.
   State state_ = State::kGenerating;
   int settling_tick_count_ = 0;
   std::optional<uint64_t> end_offset_;    // Of the body, once it is sent.

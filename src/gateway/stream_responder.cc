@@ -57,14 +57,7 @@ void StreamResponder::Advance() {
   }
 }
 
-void StreamResponder::HandleTick() {
-  RecordProgress();
-  if (formatter_ && state_ < State::kSettling &&
-      runner_.source().is_complete() &&
-      ++unread_tick_count_ > kMaxUnreadTickCount) {
-    runner_.source().Pause();  // Frees the KV memory.
-  }
-}
+void StreamResponder::HandleTick() { RecordProgress(); }
 
 void StreamResponder::StartStream() {
   state_ = State::kStreaming;

@@ -18,9 +18,6 @@ class StreamResponder : public Responder {
   void HandleTick() override;
 
  private:
-  // Until then, a slow client's output can still enter the prefix cache.
-  static constexpr int kMaxUnreadTickCount = 8;
-
   enum class State {
     kStarting,   // No byte has been sent.
     kStreaming,  // Tokens are written as they arrive.
@@ -41,7 +38,6 @@ class StreamResponder : public Responder {
 
   const Tokenizer& tokenizer_;
   RequestRunner& runner_;
-  int unread_tick_count_ = 0;
   State state_ = State::kStarting;
   std::optional<StreamFormatter> formatter_;  // Set by StartStream().
   // The end offset of each written event, from the start position.
