@@ -17,5 +17,8 @@ checks the tokens of all.
 flags of the CI test, 0.6.0 had 28 violations of the same three rules. A time rule now bounds the refusals after a suspension. Its first version
 took the error in a request's record for a refusal, and reported 1.08 s; real refusals ended within 0.2 s.
 
+The scenario `overload` compared each goodput with that of `--rate`, so a rate below the capacity passed it with up to 129%. It now compares with the
+highest of that and its cases.
+
 **Tests.** `test_promises_hold_for_repeated_streams_without_a_seed`, `test_promises_hold_for_repeated_arrays_and_suspensions`, `test_array_checker.py`, `test_guarantees_upgrade.py`,
 `test_migration.py`, `test_python_sdk.py`.

@@ -159,6 +159,16 @@ def test_long_streams_are_disconnected_and_verified(temporary_directory):
     assert [target["limit"] for target in report["targets"]] == [">= 0.99"]
 
 
+def test_overload_with_a_low_rate_compares_with_its_highest_goodput(temporary_directory):
+    report = run_bench("--scenario=overload", "--preset=tiny", "--seed=1", "--rate=10",
+                       "--time-scale=0.02", "--prompt-mean=20", "--output-mean=4", "--tenants=2",
+                       f"--work-dir={temporary_directory}")
+
+    ratios = [target["measured"] for target in report["targets"]
+              if target["target"].endswith("goodput over peak")]
+    assert len(ratios) == 3 and max(ratios) <= 1
+
+
 NOISY_PAIR = ["--scenario=noisy-tenant", "--select=ordinary, trace 2", "--preset=tiny",
               "--time-scale=0.02", "--rate=20", "--seed=1", "--prompt-mean=20", "--output-mean=4",
               "--tenants=2"]

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <thread>
 
 #include "base/status_macros.h"
@@ -30,8 +31,10 @@ double GetAdmittedPromptRatio(const std::vector<RequestRecord>& records,
   return Divide(get_mean_length(false), get_mean_length(true));
 }
 
+// Adds the case's goodput to `goodput_by_name`.
 absl::Status RunOverloadCase(ScenarioRunner& runner, double capacity,
-                             double multiple) {
+                             double multiple,
+                             std::map<std::string, double>& goodput_by_name) {
   const WorkloadOptions& options = runner.options().workload;
   const Window overload = runner.GetWindow();
   const Window recovered = {
@@ -60,7 +63,6 @@ absl::Status RunOverloadCase(ScenarioRunner& runner, double capacity,
   ASSIGN_OR_RETURN(const CaseResult result,
                    runner.RunCase(std::move(overloaded)));
 
-  ASSIGN_OR_RETURN(const RequestCost cost, EstimateCost(runner, options));
   const RequestTotals totals = result.Summarize(overload).SumTenants();
   const auto has_bad_hint = [](const RequestRecord& record) {
     return record.outcome == Outcome::kOverloaded &&
@@ -68,10 +70,7 @@ absl::Status RunOverloadCase(ScenarioRunner& runner, double capacity,
   };
   runner.ExpectAtLeast(name + ": good fraction of admitted",
                        totals.GetAdmittedGoodFraction(), kMinGoodFraction);
-  runner.ExpectAtLeast(name + ": goodput over peak",
-                       totals.good_token_count / overload.GetSeconds() /
-                           (capacity * cost.output_tokens),
-                       0.95);
+  goodput_by_name[name] = totals.good_token_count / overload.GetSeconds();
   const double prompt_ratio =
       GetAdmittedPromptRatio(result.output.records, overload);
   runner.ExpectAtLeast(name + ": mean prompt, admitted over offered",
@@ -122,9 +121,24 @@ absl::Status RunFairness(ScenarioRunner& runner) {
 
 absl::Status RunOverload(ScenarioRunner& runner) {
   ASSIGN_OR_RETURN(const double capacity, runner.GetCapacity({}));
-  RETURN_IF_ERROR(RunOverloadCase(runner, capacity, 1.2));
-  RETURN_IF_ERROR(RunOverloadCase(runner, capacity, 2));
-  return RunOverloadCase(runner, capacity, 5);
+  std::map<std::string, double> goodput_by_name;
+  for (const double multiple : {1.2, 2.0, 5.0}) {
+    RETURN_IF_ERROR(
+        RunOverloadCase(runner, capacity, multiple, goodput_by_name));
+  }
+  if (goodput_by_name.empty()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const RequestCost cost,
+                   EstimateCost(runner, runner.options().workload));
+  // A --rate below the true capacity must not lower the target.
+  double peak_goodput = capacity * cost.output_tokens;
+  for (const auto& [name, goodput] : goodput_by_name) {
+    peak_goodput = std::max(peak_goodput, goodput);
+  }
+  for (const auto& [name, goodput] : goodput_by_name) {
+    runner.ExpectAtLeast(name + ": goodput over peak", goodput / peak_goodput,
+                         0.95);
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace moeserve::bench
