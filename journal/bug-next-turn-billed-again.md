@@ -36,3 +36,7 @@ again (the gateway tester, a model). It now publishes what the record has billed
 **Other clients waited too.** In the `long` fault run, 104 first tokens took 1 to 2.1 s, many of them 2.0 s on orchestrators that were not busy. A request
 that only shared a prefix with another waited the whole 2 s if that one's client or gateway was stalled. Only a request that extends the whole
 prompt now does. Others wait 0.2 s, which counts toward their deadline, and then pay for the prefix. Test: `RequestThatOnlySharesAPrefixWaitsBriefly`.
+
+That missed text whose last token merges with the answer, as after `Assistant: `: with a commit of 0.4 s, 12 of 12 turns paid again (the serving tester, a model).
+A request is now also a next turn if it differs only from the last four tokens on, and has a token of the answer there.
+Test: `NextTurnWaitsIfTheEndOfItsHistoryIsTokenizedDifferently`.

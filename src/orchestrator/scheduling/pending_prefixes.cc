@@ -4,6 +4,27 @@
 #include <utility>
 
 namespace moeserve {
+namespace {
+
+// `match_count` tokens of `prompt` equal those of `previous`. In text, the end
+// of a prompt can merge with its answer, whose further tokens then follow.
+bool IsNextTurn(std::span<const TokenId> prompt, size_t match_count,
+                const Sequence& previous) {
+  constexpr size_t kMaxMergedTokenCount = 4;
+  const size_t previous_size = previous.request.generation.prompt.size();
+  if (match_count >= previous_size) return true;
+  if (match_count + kMaxMergedTokenCount < previous_size) return false;
+  const auto take_first_tokens = [](std::span<const TokenId> tokens) {
+    constexpr size_t kComparedTokenCount = 8;
+    return tokens.first(std::min(tokens.size(), kComparedTokenCount));
+  };
+  const auto rest = take_first_tokens(prompt.subspan(match_count));
+  const auto output =
+      take_first_tokens(std::span(previous.tokens).subspan(previous_size));
+  return std::ranges::find_first_of(rest, output) != rest.end();
+}
+
+}  // namespace
 
 void PendingPrefixes::Add(const std::shared_ptr<Sequence>& sequence,
                           size_t position_count) {
@@ -44,10 +65,9 @@ bool PendingPrefixes::ShouldWait(const Sequence& waiting, TimePoint now) {
     const auto tokens = std::span(sequence->tokens).first(entry.position_count);
     size_t match_count =
         std::ranges::mismatch(prompt, tokens).in1 - prompt.begin();
-    const Duration timeout =
-        match_count >= sequence->request.generation.prompt.size()
-            ? kWaitTimeout
-            : kSharedPrefixWaitTimeout;
+    const Duration timeout = IsNextTurn(prompt, match_count, *sequence)
+                                 ? kWaitTimeout
+                                 : kSharedPrefixWaitTimeout;
     // A repeat of a stream's prompt does not wait for its next checkpoint.
     if (!sequence->is_stopped()) {
       match_count -= match_count % kKvPagePositionCount;

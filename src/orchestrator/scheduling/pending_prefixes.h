@@ -17,8 +17,8 @@ class PendingPrefixes {
  public:
   // Bounds the wait for a client that acknowledges nothing, or a slow ledger.
   static constexpr Duration kWaitTimeout = std::chrono::seconds(2);
-  // For a request that does not extend the whole prompt. It may come from
-  // another client, whose first token must not depend on this one.
+  // For a request that is no next turn. It may come from another client,
+  // whose first token must not depend on this one.
   static constexpr Duration kSharedPrefixWaitTimeout =
       std::chrono::milliseconds(200);
 

@@ -275,6 +275,23 @@ TEST_F(SchedulerTest, RequestThatOnlySharesAPrefixWaitsBriefly) {
   }
 }
 
+TEST_F(SchedulerTest, NextTurnWaitsIfTheEndOfItsHistoryIsTokenizedDifferently) {
+  CreateScheduler(2);
+  GenerationRequest request = MakeRequest(100, 4);
+  const Stream* first = StartStream(request);
+  RunUntilIdle();
+  request.prompt = first->sequence->tokens;
+  request.prompt[99] ^= 1;  // Merges with the first token of the output.
+  request.prompt.erase(request.prompt.begin() + 100);
+  const Stream* next_turn = StartStream(request);
+  RunUntilIdle();
+  PendingPrefixes prefixes(kv_cache_->prefix_cache());
+  prefixes.Add(first->sequence, 103);
+
+  EXPECT_TRUE(prefixes.ShouldWait(*next_turn->sequence,
+                                  next_turn->sequence->arrival_time + 1900ms));
+}
+
 TEST_F(SchedulerTest, PartialPublicationDoesNotExtendTheWait) {
   CreateScheduler(2);
   GenerationRequest request = MakeRequest(100, 4);
