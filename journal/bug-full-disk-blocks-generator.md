@@ -10,4 +10,5 @@
 
 **Test.** `test_a_full_disk_leaves_the_target_files_whole`.
 
-**Cost.** Each run resets their mode to 0600.
+**A mistake on the way.** Each run at first reset their mode to 0600, which locked out Prometheus (the restore tester, a model). They now keep
+their owner and permissions. Test: `test_target_files_keep_their_mode_and_group`.

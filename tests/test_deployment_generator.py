@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import shutil
 import subprocess
 import tarfile
@@ -96,6 +97,18 @@ def test_a_full_disk_leaves_the_target_files_whole(tmp_path):
         assert (disk / "health-targets.json").read_text() == expected
     finally:
         subprocess.run(["umount", disk], check=True)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="chown needs root")
+def test_target_files_keep_their_mode_and_group(tmp_path):
+    generate_files(EXAMPLE, tmp_path)
+    path = tmp_path / "output" / "prometheus-targets.json"
+    path.chmod(0o640)
+    shutil.chown(path, group="nogroup")
+
+    generate_files(EXAMPLE, tmp_path)
+
+    assert (path.stat().st_mode & 0o777, path.group()) == (0o640, "nogroup")
 
 
 @pytest.mark.parametrize("name", ["patroni-password", "etcd-ca.key"])
