@@ -14,7 +14,11 @@ namespace {
 namespace json = boost::json;
 
 std::string EscapeCsvText(std::string text) {
-  if (text.find_first_of("=+-@\t\r") == 0) text = fmt::format("'{}", text);
+  const bool is_negative_amount =
+      text.starts_with('-') && text.find('.') != std::string::npos &&
+      text.find_first_not_of("0123456789.", 1) == std::string::npos;
+  if (text.find_first_of("=+-@\t\r") == 0 && !is_negative_amount)
+    text = fmt::format("'{}", text);
   if (text.find_first_of(",\"\r\n") == std::string::npos) return text;
   return '"' + absl::StrReplaceAll(text, {{"\"", "\"\""}}) + '"';
 }

@@ -27,6 +27,12 @@ int64_t GetUnixTime(absl::CivilSecond time) {
   return time - absl::CivilSecond(1970);
 }
 
+// A credit is rounded like the charge that it cancels.
+Amount ComputeAmount(int64_t call_count, int64_t price_millionths) {
+  const Amount half = (call_count < 0 ? -kMillion : kMillion) / 2;
+  return (Amount{call_count} * price_millionths + half) / kMillion;
+}
+
 boost::json::object BuildRow(const std::string& name, const PeriodUsage& usage,
                              std::optional<Amount> amount) {
   boost::json::object row = {{"tenant", name},
@@ -36,8 +42,9 @@ boost::json::object BuildRow(const std::string& name, const PeriodUsage& usage,
                              {"completion_tokens", usage.completion_tokens},
                              {"expert_calls", usage.expert_calls}};
   if (amount.has_value()) {
-    row["amount"] =
-        fmt::format("{}.{:06}", *amount / kMillion, *amount % kMillion);
+    const Amount magnitude = std::max(*amount, -*amount);
+    row["amount"] = fmt::format("{}{}.{:06}", *amount < 0 ? "-" : "",
+                                magnitude / kMillion, magnitude % kMillion);
   }
   row["adjustment_expert_calls"] = usage.adjustment_expert_calls;
   row["period_status"] = usage.GetStatusName();
@@ -102,8 +109,7 @@ boost::json::array BuildUsageRows(const std::vector<TenantUsage>& tenants,
   for (const auto& [name, usage] : tenants) {
     std::optional<Amount> amount;
     if (price_millionths.has_value()) {
-      amount = (Amount{usage.expert_calls} * *price_millionths + kMillion / 2) /
-               kMillion;
+      amount = ComputeAmount(usage.expert_calls, *price_millionths);
       total_amount = total_amount.value_or(0) + *amount;
     }
     rows.push_back(BuildRow(name, usage, amount));

@@ -47,6 +47,23 @@ TEST(BillingTest, AmountsAreExactBeyondDoublePrecisionAndSumToTheTotal) {
   EXPECT_EQ(rows[2].at("expert_calls"), 9'007'199'254'740'994);
 }
 
+TEST(BillingTest, CreditCancelsItsCharge) {
+  const auto rows =
+      BuildUsageRows({{"a", {{.expert_calls = -1}}},
+                      {"b", {{.expert_calls = -2000}}},
+                      {"c", {{.expert_calls = 2001}}}},
+                     ParsePrice("1000.5").value(), /*should_add_total=*/true);
+
+  EXPECT_EQ(rows[0].at("amount"), "-0.001001");
+  EXPECT_EQ(rows[1].at("amount"), "-2.001000");
+  EXPECT_EQ(rows[3].at("amount"), "0.000000");
+}
+
+TEST(ReportTest, NegativeAmountIsNoCsvFormula) {
+  EXPECT_EQ(FormatCsvRow({{"a", "-2.001000"}, {"b", "-2+1"}}),
+            "-2.001000,'-2+1\n");
+}
+
 TEST(ReportTest, CsvCellsStayText) {
   const boost::json::array rows = {
       boost::json::object{{"a", "=1+1"}, {"b", "x,\"y\""}, {"c", nullptr}}};
