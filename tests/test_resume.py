@@ -1,9 +1,13 @@
 """What a resume costs and bills when the previous gateway is lost or has no ledger."""
 
+import time
+
 import pytest
 
 from harness.expectations import assert_error, assert_stream_matches
-from harness.load import LONG_BODY, freeze_processes, kill_processes, wait_for_record
+from harness.known_issues import mark_known_issue
+from harness.load import (LONG_BODY, freeze_processes, kill_processes, wait_for_health,
+                          wait_for_record)
 from harness.program import wait_until
 
 
@@ -46,6 +50,26 @@ def test_session_that_nobody_resumes_releases_its_memory(start_cluster):
     stream.close()
 
     wait_until(lambda: not get_orchestrator_report(cluster, 1)["kv_bytes"], "no KV memory")
+
+
+@mark_known_issue("the paused session expires, and tokens after the checkpoint are decoded again")
+def test_resume_after_a_gateway_died_in_a_ledger_outage_is_on_time(start_cluster):
+    cluster = start_cluster(gateways=2, no_restart=True,
+                            expert_host_flag=["--fault-delay-fraction=1", "--fault-delay=0.005"])
+    [orchestrator] = cluster.get_processes("orchestrator")
+    first_client, second_client = cluster.make_client(), cluster.make_client(gateway=1)
+    stream = first_client.open_stream(LONG_BODY).read_tokens(1)
+    with cluster.freeze_postgres():
+        stream.read_tokens(120)  # 24 delayed calls for each take at least 14 s.
+        kill_processes(cluster.get_pids("gateway")[:1])
+        wait_until(lambda: "kv_reserved_bytes 0\n" in cluster.fetch_metrics(orchestrator),
+                   "the expiry of the paused session")
+    wait_for_health(second_client)
+
+    start_time = time.monotonic()
+    second_client.resume_stream(stream.request_id, 120).read_tokens(1).close()
+
+    assert time.monotonic() - start_time < 5
 
 
 def test_resume_past_a_stop_string_bills_nothing(start_cluster):

@@ -277,9 +277,8 @@ TEST_F(LivenessTest, ReplayOfTheLargestTenantMayUseTheHeadroom) {
     EXPECT_LE(GetMaxGapSeconds(record), 5) << record.id;
 }
 
-// Short requests of ten tenants compete for memory with the second long
-// stream of another. That stream has the second record.
-SimulationResult RunLargeTenantAmongSmallOnes(double small_tenant_rate) {
+// One orchestrator with 10,048 positions, and no requests.
+Scenario MakeSmallMemoryScenario() {
   Scenario scenario{.window = {0, 40}, .traffic = {.rate = 0}};
   scenario.cluster.orchestrator.kv_memory_bytes = 31 * kMebibyte;
   scenario.cluster.layout = Layout::kSeparateRoles;
@@ -287,6 +286,13 @@ SimulationResult RunLargeTenantAmongSmallOnes(double small_tenant_rate) {
   scenario.cluster.orchestrator.scheduler.gap_limit =
       std::chrono::milliseconds(120);
   scenario.slowdowns = {{.worker_index = 1, .added_round_trip_s = 0.001}};
+  return scenario;
+}
+
+// Short requests of ten tenants compete for memory with the second long
+// stream of another. That stream has the second record.
+SimulationResult RunLargeTenantAmongSmallOnes(double small_tenant_rate) {
+  Scenario scenario = MakeSmallMemoryScenario();
   AddFlood(scenario, {.rate = 0.5,
                       .request_count = 2,
                       .prompt_length = 3000,
@@ -314,6 +320,26 @@ TEST_F(LivenessTest, ReplayOfALargeTenantFailsIfSmallOnesKeepTheMemoryFull) {
 
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.records[1].error, ""),
                           "recovery timeout");
+}
+
+// A known issue in README.md, so the failure is expected.
+TEST_F(LivenessTest, ReplayFailsIfStreamsOfEqualTenantsOutgrowTheMemory) {
+  Scenario scenario = MakeSmallMemoryScenario();
+  for (int index = 0; index < 12; ++index) {
+    AddFlood(scenario, {.start_s = 0.5 * index,
+                        .rate = 1,
+                        .request_count = 1,
+                        .prompt_length = 600,
+                        .max_tokens = 1800});
+  }
+
+  std::string errors;
+  for (const SimulationResult result = RunScenario(scenario);
+       const RequestRecord& record : result.records) {
+    errors += record.error;
+  }
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(errors, ""), "recovery timeout");
 }
 
 void ExpectLightLoadAfterRoundTripsLengthen(int added_microseconds) {
