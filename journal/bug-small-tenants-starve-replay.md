@@ -1,0 +1,34 @@
+# New prompts of small tenants passed a large tenant's replay until it failed (partly fixed)
+
+**Found by** the tester of the scheduler's fixes, a model. A tenant had two streams of 3,000 tokens, and twelve others sent short requests.
+After a failover, one long stream got a retryable error after 20 s, while 115 later requests completed. A preemption has the same effect. 0.6.0 has it too.
+
+**Cause.** A tenant above 15% of the KV memory gives way to smaller ones, without a limit. Its other stream kept all the memory that was left to it,
+so the replay waited for that stream's end.
+
+**Options.** I built three, and ran the tester's case once with each.
+
+| Option | Long streams | Short requests refused |
+|---|---|---|
+| The replay holds back new prompts, as a small tenant's does | The next prompts preempt one again, and it stalls | 12 of 112 |
+| The same, and new prompts then do not preempt that tenant | Both continue, after 2.2 s | 33 of 115 |
+| The replay replaces a stream of its own tenant | Both continue, with gaps of 3.1 s | 0 of 126 |
+
+The second puts accepted streams first, but breaks the promise that a tenant over its fair share is slowed before the others. The third keeps it.
+
+**Fix.** A large tenant's replay that has waited for 3 s preempts one stream of the same tenant, whose replay then waits in turn. That happens at most every 3 s
+for a tenant, which bounds the repeated prefill, and only to a stream that has generated 64 tokens since its admission, so all advance. With one victim, no more streams
+wait than before. A tenant whose streams would not fit even alone is not affected, and neither are arrays, whose progress extends the timeout.
+My first version swapped during admission. That never ran while the memory was above the headroom, so a timer does it. The second
+respected the [backoff of replays](bug-replay-fails-beside-free-headroom.md), which left a stream without a token for 19 s.
+
+**Cost.** A stream that would have run smoothly now has gaps too, and each swap is a prefill. In 31 simulated mixes of one large tenant and 3 to 48 small ones,
+failed streams fell from 69 to 21 of 357, and rose in one mix, from 10 to 11. Replays rose from 142 to 450. The small tenants' refusals rose from 97 to 123 of 4,111, all but one in mixes that
+had refusals before.
+
+**Still open.** With more waiting replays than swaps can serve in 20 s, some fail. So do those of equal, small tenants whose streams outgrow the memory, as the core tester,
+a model, showed with twelve streams. Nothing is wrong with the order there: the accepted streams do not fit. Reserving `max_tokens` would prevent it, but would admit far
+fewer open-ended chats, and a longer wait would break the documented recovery timeout.
+
+**Tests.** `LivenessTest.StreamsOfALargeTenantAlternateAndRefuseNoSmallTenant`. `ReplaysFailIfSmallTenantsDisplaceMostOfALargeOne` and
+`ReplayFailsIfStreamsOfEqualTenantsOutgrowTheMemory` are expected to fail.
