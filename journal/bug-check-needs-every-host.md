@@ -1,6 +1,6 @@
 # pgBackRest's check fails while a ledger host is down
 
-**Found by** the ledger fixer, a model, who tried an earlier lead.
+**Found by** a model that tried an earlier lead.
 
 **Symptom.** `check`, the first step of a point-in-time restore, exits with 49 after 4 minutes. Archiving and base backups still work.
 

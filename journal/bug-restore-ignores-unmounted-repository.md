@@ -1,6 +1,6 @@
 # A restore ignored an unmounted repository, and succeeded from a stale one
 
-**Found by** the ledger fixer, a model, in the unreleased fix that lets repositories differ.
+**Found by** a model, in the unreleased fix that lets repositories differ.
 
 **Symptom.** One repository was behind after an outage, and the other's mount point was empty. The restore exited with 0, without the later
 commits and revocations.

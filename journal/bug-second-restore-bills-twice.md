@@ -1,6 +1,6 @@
 # A second restore billed an expired request again
 
-**Found by** a tester of the restore fixes, a model. The fixer, a model, found the other two cases by reading.
+**Found by** a tester of the restore fixes, a model. Another model found the other two cases by reading.
 
 **Symptom.** A request ran in a dump, and retention had deleted its record. The first restore kept 288,920 calls; the second gave 331,504.
 Two point-in-time restores did the same. So did a dump of another ledger, if the record had expired since its first restore.
