@@ -6,9 +6,11 @@
 
 **Cause.** That check reads the file, which was written in place.
 
-**Fix.** Both target files are replaced atomically, as the secrets are.
+**Fix.** An incomplete file counts as a missing one.
 
-**Test.** `test_a_full_disk_leaves_the_target_files_whole`.
+**Failed attempts.** Replacing the target files atomically reset their mode to 0600, which locked out Prometheus. Copying the old owner then
+failed for a user without root. The restore tester, a model, found both.
 
-**A mistake on the way.** Each run at first reset their mode to 0600, which locked out Prometheus (the restore tester, a model). They now keep
-their owner and permissions. Test: `test_target_files_keep_their_mode_and_group`.
+**Tests.** `test_the_run_after_a_full_disk_completes_the_target_files`, `test_target_files_keep_their_inode_and_mode`.
+
+**Cost.** The run after such a failure does not check that the ledger hosts are unchanged.

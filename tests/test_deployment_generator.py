@@ -2,7 +2,6 @@
 
 import itertools
 import json
-import os
 import shutil
 import subprocess
 import tarfile
@@ -78,7 +77,7 @@ def test_no_secret_is_incomplete_after_a_full_disk(tmp_path):
         subprocess.run(["umount", disk], check=True)
 
 
-def test_a_full_disk_leaves_the_target_files_whole(tmp_path):
+def test_the_run_after_a_full_disk_completes_the_target_files(tmp_path):
     disk = tmp_path / "output"
     disk.mkdir()
     if subprocess.run(["mount", "-t", "tmpfs", "tmpfs", disk]).returncode != 0:
@@ -99,16 +98,15 @@ def test_a_full_disk_leaves_the_target_files_whole(tmp_path):
         subprocess.run(["umount", disk], check=True)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="chown needs root")
-def test_target_files_keep_their_mode_and_group(tmp_path):
+def test_target_files_keep_their_inode_and_mode(tmp_path):
     generate_files(EXAMPLE, tmp_path)
     path = tmp_path / "output" / "prometheus-targets.json"
     path.chmod(0o640)
-    shutil.chown(path, group="nogroup")
+    inode = path.stat().st_ino
 
     generate_files(EXAMPLE, tmp_path)
 
-    assert (path.stat().st_mode & 0o777, path.group()) == (0o640, "nogroup")
+    assert (path.stat().st_mode & 0o777, path.stat().st_ino) == (0o640, inode)
 
 
 @pytest.mark.parametrize("name", ["patroni-password", "etcd-ca.key"])

@@ -12,7 +12,7 @@ from host_files import HostFiles
 from inventory import Host, Inventory, InventoryError, load_inventory
 from ledger import add_ledger, list_monitor_addresses
 from nodes import add_node, check_ports, list_nodes
-from secret_store import SecretStore, write_secret
+from secret_store import SecretStore
 
 
 def build_host_files(host: Host, inventory: Inventory, secrets: SecretStore) -> HostFiles:
@@ -39,11 +39,13 @@ def list_health_targets(inventory: Inventory) -> list[dict[str, Any]]:
 
 def check_ledger_hosts(inventory: Inventory, health_targets_file: Path) -> None:
     """The election rule is safe only if all members have the same list of members."""
-    if not health_targets_file.exists():
-        return
+    try:
+        previous_targets = json.loads(health_targets_file.read_text())
+    except (FileNotFoundError, json.JSONDecodeError):
+        return  # No earlier run has completed that file.
     previous, current = ({target["labels"]["machine"]: target["targets"] for target in targets
                           if target["labels"]["role"] == "ledger"} for targets in (
-        json.loads(health_targets_file.read_text()), list_health_targets(inventory)))
+        previous_targets, list_health_targets(inventory)))
     if previous != current and any(urls in previous.values() for urls in current.values()):
         raise InventoryError(
             f"the ledger hosts must stay {', '.join(previous)}, with the same addresses; got "
@@ -64,9 +66,9 @@ def write_deployment(inventory: Inventory, output_directory: Path) -> None:
         files.write_archive(archive_directory / f"{name}.tar")
     targets = [{"targets": [node.format_address(inventory, "-metrics")],
                 "labels": {"machine": node.host.name}} for node in list_nodes(inventory.hosts)]
-    write_secret(output_directory / "prometheus-targets.json", json.dumps(targets, indent=2))
-    write_secret(output_directory / "health-targets.json",
-                 json.dumps(list_health_targets(inventory), indent=2))
+    (output_directory / "prometheus-targets.json").write_text(json.dumps(targets, indent=2))
+    (output_directory / "health-targets.json").write_text(
+        json.dumps(list_health_targets(inventory), indent=2))
 
 
 def main() -> None:

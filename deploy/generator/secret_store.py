@@ -2,7 +2,6 @@
 
 import os
 import secrets
-import shutil
 import subprocess
 from pathlib import Path
 
@@ -15,9 +14,6 @@ def write_secret(path: Path, text: str) -> None:
     """A full disk or a power loss leaves either the whole file or none."""
     temporary_path = path.with_name(f"{path.name}.tmp")
     with temporary_path.open("w") as file:
-        if path.exists():  # The operator may have granted access to it.
-            shutil.copystat(path, temporary_path)
-            os.chown(temporary_path, path.stat().st_uid, path.stat().st_gid)
         file.write(text)
         file.flush()
         os.fsync(file.fileno())
