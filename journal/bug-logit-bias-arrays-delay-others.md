@@ -14,6 +14,8 @@ gateway and PostgreSQL, on four cores, needed 0.16 µs of wall time for each.
 **Rejected.** One copy for an array needs another payload format, which gateways of 0.6.0 could not resume. A limit on the number of biases would refuse
 requests that are valid today.
 
-**Test.** `GenerationEndpointsTest.BiasesOfEachPromptCountTowardTheCpuLimit`.
+**The same mistake.** 16 stop strings of 256 bytes still wrote 60 MB/s (the serving tester, a model). They now count at the same rate per byte.
+
+**Tests.** `CpuLimitTest`.
 
 **Cost.** On each gateway, a tenant can sustain 10,000 to 500,000 biases per second, depending on its quota. Beyond that its bodies wait, and then get 429.

@@ -17,9 +17,18 @@ namespace {
 
 constexpr size_t kMaxIdempotencyKeySize = 255;
 constexpr int kSeedBitCount = 53;  // Exact in a JSON number.
-// The time to serialize and store one entry of logit_bias. Each prompt of an
-// array has its own copy.
-constexpr Duration kCpuTimePerBias = std::chrono::nanoseconds(500);
+
+// Each prompt of an array stores its own copy of `logit_bias` and `stop`.
+Duration EstimateStorageTime(const ParsedRequest& parsed) {
+  constexpr Duration kTimePerByte = std::chrono::nanoseconds(50);
+  constexpr int64_t kBytesPerBias = 10;
+  const GenerationRequest& generation = parsed.generations.front();
+  int64_t byte_count =
+      kBytesPerBias * std::ssize(generation.sampling.adjustments.biases);
+  for (const std::string& stop_string : generation.stop_strings)
+    byte_count += std::ssize(stop_string);
+  return std::ssize(parsed.generations) * byte_count * kTimePerByte;
+}
 
 // Covers the meaning of a body, so that a repeat may be serialized differently.
 // Requires that no seed has been drawn.
@@ -184,9 +193,7 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
   HttpCall& call = pending.call;
   ParsedRequest& parsed = *pending.parsed;
   const int prompt_count = parsed.generations.size();
-  const auto& biases = parsed.generations.front().sampling.adjustments.biases;
-  worker_.ChargeCpuTime(call.tenant,
-                        prompt_count * std::ssize(biases) * kCpuTimePerBias);
+  worker_.ChargeCpuTime(call.tenant, EstimateStorageTime(parsed));
   const std::string key(call.request.GetHeader("idempotency-key"));
   std::string body_hash;
   if (!key.empty()) {

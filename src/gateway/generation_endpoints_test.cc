@@ -32,26 +32,43 @@ TEST_F(GenerationEndpointsTest, BillsBodyOnlyWhenAcknowledged) {
   }
 }
 
-TEST_F(GenerationEndpointsTest, BiasesOfEachPromptCountTowardTheCpuLimit) {
-  ASSERT_OK(PutTestTenant(ledger_url_,
-                          {.name = "tenant", .expert_calls_per_second = 5000}));
-  WaitUntil([this] {
-    return ledger_->tenants()->FindByName("tenant")->expert_calls_per_second ==
-           5000;
-  });
-  std::string body = R"({"max_tokens":1,"prompt":[[1])";
-  for (int index = 1; index < 32; ++index) body += ",[1]";
-  body += R"(],"logit_bias":{"0":-100)";
+class CpuLimitTest : public GatewayFixture {
+ protected:
+  // Sends arrays of 32 prompts with `fields`, for a tenant with the least CPU
+  // time.
+  void ExpectRefusalAfterArrays(int array_count, const std::string& fields) {
+    ASSERT_OK(PutTestTenant(
+        ledger_url_, {.name = "tenant", .expert_calls_per_second = 5000}));
+    WaitUntil([this] {
+      return ledger_->tenants()
+                 ->FindByName("tenant")
+                 ->expert_calls_per_second == 5000;
+    });
+    const std::string body = fmt::format(
+        R"({{"max_tokens":1,"prompt":[{}],{}}})",
+        fmt::join(std::vector<std::string>(32, "[1]"), ","), fields);
+    for (int index = 0; index < array_count; ++index)
+      Send("POST", "/v1/completions", body);
+
+    const FakeExchange& last =
+        WaitForEnd(Send("POST", "/v1/completions", body));
+
+    EXPECT_EQ(WaitForEnd(clients_.front()).response().status, 200);
+    EXPECT_THAT(last.response().body, testing::HasSubstr("limit of CPU time"));
+  }
+};
+
+TEST_F(CpuLimitTest, CountsTheBiasesOfEachPrompt) {
+  std::string fields = R"("logit_bias":{"0":-100)";
   for (int token = 1; token < 8100; ++token)
-    body += fmt::format(R"(,"{}":-100)", token);
+    fields += fmt::format(R"(,"{}":-100)", token);
+  ExpectRefusalAfterArrays(1, fields + "}");
+}
 
-  FakeExchange& array = Send("POST", "/v1/completions", body + "}}");
-  WaitUntil([this] { return !orchestrator_->starts.empty(); });
-  const FakeExchange& next =
-      WaitForEnd(Send("POST", "/v1/completions", MakeBody(1, kNoStream)));
-
-  EXPECT_EQ(WaitForEnd(array).response().status, 200);
-  EXPECT_EQ(next.response().status, 429);
+TEST_F(CpuLimitTest, CountsTheStopStringsOfEachPrompt) {
+  const std::vector<std::string> stop_strings(16, std::string(256, 'x'));
+  ExpectRefusalAfterArrays(
+      40, fmt::format(R"("stop":["{}"])", fmt::join(stop_strings, R"(",")")));
 }
 
 TEST_F(GenerationEndpointsTest, CountsUnacknowledgedResponseAsStream) {

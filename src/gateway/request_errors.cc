@@ -58,7 +58,7 @@ ApiError MakeParserTimeError(const Tenant& tenant) {
   return {.http_status = 429,
           .message = fmt::format(
               "tenant {} has reached its limit of CPU time for "
-              "tokenization, listings, logit_bias and refused requests",
+              "tokenization, listings, logit_bias, stop and refused requests",
               tenant.name),
           .code = "rate_limit_exceeded",
           .retryable = true};
