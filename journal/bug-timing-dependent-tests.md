@@ -15,3 +15,6 @@ The overload and autoscaling cases of `test_guarantees_workloads.py` depended on
 `test_unbilled_parsing_is_limited_per_tenant` was suspected too, and for a while allowed three bursts instead of one. That was weaker, and
 nobody had measured the margin: the allowance serves 7 to 9 of the burst's 64 requests (8 runs), so only a machine seven times as fast would
 serve all. It has one burst again.
+
+`wait_for_segment()` also accepted pgBackRest's temporary file. A test that then made the repository unreadable lost that segment, and failed
+once in CI. Polling without a delay repeated the failure. It now waits for the renamed file.

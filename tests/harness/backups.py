@@ -31,7 +31,8 @@ CONTROLLER_METRICS_PORT = 9400
 
 
 def wait_for_segment(repository, segment):
-    wait_until(lambda: any(repository.glob(f"archive/*/*/*/{segment}-*")),
+    wait_until(lambda: any(path.suffix != ".tmp"
+                           for path in repository.glob(f"archive/*/*/*/{segment}-*")),
                f"{segment} in {repository.name}")
 
 
