@@ -1,4 +1,4 @@
-# New prompts of small tenants passed a large tenant's replay until it failed (partly fixed)
+# New prompts of small tenants passed a large tenant's replay until it failed (open)
 
 **Found by** the tester of the scheduler's fixes, a model. A tenant had two streams of 3,000 tokens, and twelve others sent short requests.
 After a failover, one long stream got a retryable error after 20 s, while 115 later requests completed. A preemption has the same effect. 0.6.0 has it too.
@@ -16,7 +16,7 @@ so the replay waited for that stream's end.
 
 The second puts accepted streams first, but breaks the promise that a tenant over its fair share is slowed before the others. The third keeps it.
 
-**Fix.** A large tenant's replay that has waited for 3 s preempts one stream of the same tenant, whose replay then waits in turn. That happens at most every 3 s
+**Attempt, in 7b3abd4.** A large tenant's replay that has waited for 3 s preempts one stream of the same tenant, whose replay then waits in turn. That happens at most every 3 s
 for a tenant, which bounds the repeated prefill, and only to a stream that has generated 64 tokens since its admission, so all advance. With one victim, no more streams
 wait than before. A tenant whose streams would not fit even alone is not affected, and neither are arrays, whose progress extends the timeout.
 My first version swapped during admission. That never ran while the memory was above the headroom, so a timer does it. The second
@@ -26,9 +26,12 @@ respected the [backoff of replays](bug-replay-fails-beside-free-headroom.md), wh
 failed streams fell from 69 to 21 of 357, and rose in one mix, from 10 to 11. Replays rose from 142 to 450. The small tenants' refusals rose from 97 to 123 of 4,111, all but one in mixes that
 had refusals before.
 
-**Still open.** With more waiting replays than swaps can serve in 20 s, some fail. So do those of equal, small tenants whose streams outgrow the memory, as the core tester,
+**Reverted.** The tester of that change, a model, showed a new failure without any fault. A replay of 700 tokens replaced a stream of 3,700, 42 tokens before its end.
+No single stream freed enough to swap that one back, so it failed after 20 s. Without swaps, all ten streams completed. I had counted the waiting streams, not their sizes,
+and in each of my mixes the large tenant's prompts had one length. Another attempt must limit the victim's size, and test mixed lengths. Even then, some replays fail if more wait than swaps can serve in 20 s.
+
+**Equal tenants.** Replays of equal, small tenants fail too if their streams outgrow the memory, as the core tester,
 a model, showed with twelve streams. Nothing is wrong with the order there: the accepted streams do not fit. Reserving `max_tokens` would prevent it, but would admit far
 fewer open-ended chats, and a longer wait would break the documented recovery timeout.
 
-**Tests.** `LivenessTest.StreamsOfALargeTenantAlternateAndRefuseNoSmallTenant`. `ReplaysFailIfSmallTenantsDisplaceMostOfALargeOne` and
-`ReplayFailsIfStreamsOfEqualTenantsOutgrowTheMemory` are expected to fail.
+**Tests.** `LivenessTest.ReplayOfALargeTenantFailsIfSmallOnesKeepTheMemoryFull` and `ReplayFailsIfStreamsOfEqualTenantsOutgrowTheMemory` are expected to fail.

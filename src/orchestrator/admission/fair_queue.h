@@ -30,7 +30,6 @@ struct TenantAccount {
   bool is_waiting_for_memory = false;
   size_t max_replay_token_count = SIZE_MAX;
   TimePoint replay_backoff_end_time = TimePoint::min();
-  TimePoint next_swap_time = TimePoint::min();  // Of a stream for a replay.
 };
 
 // Start-time fair queueing over tenants. Service is in seconds of CostModel,

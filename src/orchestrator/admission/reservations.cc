@@ -41,32 +41,6 @@ Reservations::Result Reservations::TryAdmit(
   return Result::kReserved;
 }
 
-bool Reservations::TryPreemptOwnStream(const Sequence& replay) {
-  const double max_held_count =
-      position_capacity_ - CountNeededPositions(replay);
-  // The replay must lack only memory that other tenants hold.
-  if (load_.position_count <= max_held_count ||
-      replay.account->reserved_load.position_count > max_held_count) {
-    return false;
-  }
-  for (std::weak_ptr<Sequence>& entry : sequences_) {
-    const std::shared_ptr<Sequence> stream = entry.lock();
-    if (!stream || stream->account != replay.account) continue;
-    const SequenceRequest& request = stream->request;
-    const size_t generated_count = stream->tokens.size() -
-                                   request.generation.prompt.size() -
-                                   request.known_tokens.size();
-    if (request.group_id == 0 && generated_count >= kKvPagePositionCount &&
-        load_.position_count - stream->reserved_load.position_count <=
-            max_held_count) {
-      entry.reset();
-      preempt_(*stream);
-      return true;
-    }
-  }
-  return false;
-}
-
 bool Reservations::TryExtend(Sequence& sequence) {
   KvCache::PageTable& page_table = sequence.page_table;
   const int token_count = sequence.tokens.size();

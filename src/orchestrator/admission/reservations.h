@@ -26,10 +26,6 @@ class Reservations {
   // all that it needs.
   Result TryAdmit(const std::shared_ptr<Sequence>& sequence);
 
-  // Preempts the oldest stream of `replay`'s own tenant that frees enough for
-  // it, and has generated a page since its admission. Returns whether one has.
-  bool TryPreemptOwnStream(const Sequence& replay);
-
   // Call it after each token. Returns whether the present tokens of `sequence`
   // have memory.
   bool TryExtend(Sequence& sequence);

@@ -373,20 +373,6 @@ const PrefillPlanner::Entry* PrefillPlanner::SelectByFairShare(
   return can_pass ? next : admitted.front();
 }
 
-std::shared_ptr<Sequence> PrefillPlanner::FindOldestReplay(
-    const TenantAccount& account) const {
-  std::shared_ptr<Sequence> oldest;
-  for (const Entry& entry : entries_) {
-    const Sequence& sequence = *entry.sequence;
-    if (sequence.account.get() == &account && sequence.is_waiting() &&
-        sequence.request.is_recovery && sequence.request.group_id == 0 &&
-        (!oldest || sequence.arrival_time < oldest->arrival_time)) {
-      oldest = entry.sequence;
-    }
-  }
-  return oldest;
-}
-
 void PrefillPlanner::RecordAdmission() {
   refusal_debt_ = std::max(0.0, refusal_debt_ - kBurstRefusalFraction);
 }

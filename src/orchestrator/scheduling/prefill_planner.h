@@ -35,11 +35,6 @@ class PrefillPlanner {
   // sequence exists, the others do not expire, even if they arrive later.
   void CommitGroup(uint64_t group_id);
 
-  // Returns the replay of `account` outside any array that has waited longest,
-  // or null.
-  std::shared_ptr<Sequence> FindOldestReplay(
-      const TenantAccount& account) const;
-
   // The ratio of these calls distinguishes a burst from an overload.
   void RecordAdmission();
   void RecordRefusal();

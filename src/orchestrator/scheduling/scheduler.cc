@@ -28,9 +28,6 @@ constexpr Duration kExpiryInterval = std::chrono::seconds(5);
 // After a replay is preempted in its prefill, those of its tenant may not use
 // the headroom for this long: half of the default recovery timeout.
 constexpr Duration kReplayBackoffTime = std::chrono::seconds(10);
-// A replay waits this long before it replaces a stream of its tenant, and a
-// tenant has one such swap in this time.
-constexpr Duration kSwapInterval = std::chrono::seconds(3);
 
 absl::Status MakeRefusal(Verdict verdict) {
   return absl::ResourceExhaustedError(
@@ -78,7 +75,6 @@ Scheduler::Scheduler(boost::asio::io_context& event_loop,
       memory_timer_(event_loop, kMemoryCheckInterval,
                     [this] {
                       ReleaseUnusedMemory();
-                      SwapStreamForReplay();
                       ScheduleDeferredSequences();
                       ExpireHistory();
                     }),
@@ -199,7 +195,7 @@ bool Scheduler::ShouldAwaitHeadroom(const Sequence& sequence,
   const auto is_larger = [&](const TenantAccount& account) {
     return get_usage(account) > get_usage(*sequence.account);
   };
-  return sequence.request.is_recovery && &sequence != GetPreemptor().get() &&
+  return sequence.request.is_recovery &&
          now < sequence.account->replay_backoff_end_time &&
          IsAboveMinShare(*sequence.account) &&
          reservations_.load().position_count + sequence.tokens.size() >
@@ -249,22 +245,6 @@ void Scheduler::ClearMemoryWaits() {
     account->max_replay_token_count = SIZE_MAX;
   }
   is_backfill_blocked_ = false;
-}
-
-// Smaller tenants may pass a large tenant's replay without a limit, so its
-// streams take turns in the memory that it has.
-void Scheduler::SwapStreamForReplay() {
-  const TimePoint now = Clock::now();
-  for (const auto& account : memory_waiters_) {
-    if (is_backfill_blocked_ || GetPreemptor()) return;
-    if (!IsAboveMinShare(*account) || now < account->next_swap_time) continue;
-    const auto replay = prefill_planner_.FindOldestReplay(*account);
-    if (replay && now - replay->arrival_time >= kSwapInterval &&
-        reservations_.TryPreemptOwnStream(*replay)) {
-      preemptor_ = replay;
-      account->next_swap_time = now + kSwapInterval;
-    }
-  }
 }
 
 std::shared_ptr<Sequence> Scheduler::GetPreemptor() const {

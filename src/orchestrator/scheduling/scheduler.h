@@ -98,7 +98,6 @@ class Scheduler {
       const std::shared_ptr<Sequence>& sequence, TimePoint now);
   void MarkWaitingForMemory(const std::shared_ptr<TenantAccount>& account);
   void ClearMemoryWaits();
-  void SwapStreamForReplay();
   // Returns the waiting sequence for which others were preempted, or null.
   std::shared_ptr<Sequence> GetPreemptor() const;
   void StopSequence(Sequence& sequence);
