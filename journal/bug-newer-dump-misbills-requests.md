@@ -11,11 +11,15 @@ usage from the sums of each second alone, only where whole requests were missing
 **Fix.** The record with the larger bill is kept. For each tenant and creation time, the restore compares how it changed the records' bills
 with how it changed the usage, and posts the rest as an adjustment. Both kinds of restore do so.
 
+The model test then showed that a restore kept another ledger's records in periods that were final in the dump, without their usage, so
+the listing exceeded the usage. Those periods are now the dump's in both.
+
 **Rejected.** Dropping the new ledger's adjustment, or part of the dump's usage, could change a period that was invoiced.
 
 **What remains.** Past retention, an adjustment has no record, and may belong to a request that the dump lacks. So nothing is refunded there,
 and a new ledger still bills such a request's checkpoint twice.
 
-**Tests.** `test_restore_bills.py`, with that case as an expected failure.
+**Tests.** `test_restore_bills.py`, with that case as an expected failure. The model's first version passed without the fix, because it rarely
+returned to a discarded branch.
 
 **Cost.** An adjustment can be negative. The restore reads the requests once more.

@@ -56,6 +56,7 @@ def test_a_final_request_keeps_the_larger_of_its_bills(create_ledger, tmp_path, 
     ledger = create_ledger("first")
     ledger.run_command("tenant", "create", "acme")
     final_time = int(time.time()) + 86400  # In the future, so that adjustments are posted there.
+    finalize_periods(ledger, final_time)
     token_counts, created_times, dumps = {}, {}, []
 
     for round_index in range(ROUND_COUNT):
@@ -64,18 +65,26 @@ def test_a_final_request_keeps_the_larger_of_its_bills(create_ledger, tmp_path, 
                 request_id = f"request-{len(created_times)}"
                 created_times[request_id], token_counts[request_id] = final_time + 1, None
                 accept_request(ledger, request_id, created_times[request_id])
-            for request_id in generator.sample(sorted(token_counts, key=created_times.get)[-6:], 2):
+            for request_id in generator.sample(sorted(token_counts, key=created_times.get)[-4:], 2):
                 token_counts[request_id] = (token_counts[request_id] or 0) + generator.randint(1, 9)
                 bill_tokens(ledger, request_id, token_counts[request_id])
-            dumps.append((tmp_path / f"{len(dumps)}.dump", dict(token_counts)))
+            dumps.append((tmp_path / f"{len(dumps)}.dump", dict(token_counts), final_time))
             ledger.run_command("backup", dumps[-1][0])
         if method == "new_ledger" and round_index % 3 == 1:
             ledger, token_counts = create_ledger(f"new{round_index}"), {}
             ledger.run_command("tenant", "create", "acme")
-        final_time += generator.randint(1, 2)
+        final_time += 1 + round_index % 2
         finalize_periods(ledger, final_time)
         final_usage = fetch_usage(ledger, final_time)
-        dump_file, dumped_counts = generator.choice(dumps[-5:])
+        # Every second round can return to the branch that the round before has discarded.
+        dump_file, dumped_counts, dump_final_time = generator.choice(
+            dumps[-3:-1] if round_index % 2 else dumps[-5:-1])
+        if method == "new_ledger":  # Only adjustments change the dump's own final periods.
+            adjusted_times = dict(run_query(ledger, "SELECT created_time, 1 FROM usage_adjustments "
+                                                    f"WHERE start_time >= {dump_final_time}"))
+            token_counts = {request_id: count for request_id, count in token_counts.items()
+                            if count is None or created_times[request_id] >= dump_final_time
+                            or created_times[request_id] in adjusted_times}
 
         if method == "point_in_time":
             latest, ledger = ledger, load_dump(create_ledger(f"target{round_index}"), dump_file)

@@ -23,24 +23,14 @@ END $$;
 -- Where the merge has changed the bills of a tenant and creation time by another
 -- amount than their usage, posts the rest as an adjustment. It is negative if both
 -- copies have billed a request, which only complete records can show.
-CREATE FUNCTION pg_temp.reconcile_usage(dump_final_time bigint, end_time bigint,
-                                        retention_start bigint)
+CREATE FUNCTION pg_temp.reconcile_usage(end_time bigint, retention_start bigint)
 RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  CREATE TEMPORARY TABLE adjusted_times AS
-    SELECT DISTINCT tenant_id, round_period_bound(created_time) AS start_time,
-           true AS is_adjusted
-    FROM kept_adjustments;
   INSERT INTO usage_deltas
     WITH adjustments AS (SELECT -1 AS sign, * FROM kept_adjustments
                          UNION ALL SELECT 1, * FROM removed_adjustments),
     parts AS (
       SELECT 1 AS sign, * FROM bill_changes
-      WHERE start_time >= round_period_bound(dump_final_time)
-      UNION ALL
-      SELECT 1, bill_changes.*
-      FROM bill_changes JOIN adjusted_times USING (tenant_id, start_time)
-      WHERE start_time < round_period_bound(dump_final_time)
       UNION ALL
       SELECT -1, * FROM differences
       UNION ALL
@@ -84,6 +74,10 @@ BEGIN
     WHERE created_time < end_time AND start_time >= dump_final_time
     EXCEPT ALL TABLE usage_adjustments;
   INSERT INTO usage_adjustments TABLE kept_adjustments;
+  CREATE TEMPORARY TABLE adjusted_times AS
+    SELECT DISTINCT tenant_id, round_period_bound(created_time) AS start_time,
+           true AS is_adjusted
+    FROM kept_adjustments;
   CREATE TEMPORARY TABLE differences AS
     SELECT tenant_id, start_time,
            coalesce(kept.requests, 0) - coalesce(dumped.requests, 0) AS requests,
@@ -125,16 +119,22 @@ BEGIN
     EXCEPT SELECT id, status, billed_tokens FROM archived_requests) AS changed;
   ANALYZE kept_ids;
   -- The backup's record is the later one if an earlier restore has discarded it.
+  -- In the backup's own final periods, only an adjustment changes a bill.
   DELETE FROM kept_ids
-    USING (SELECT id, status, billed_tokens FROM requests UNION ALL
-           SELECT id, status, billed_tokens FROM archived_requests) AS dumped,
-          (SELECT id, status, billed_tokens FROM previous.requests UNION ALL
-           SELECT id, status, billed_tokens FROM previous.archived_requests) AS kept
-    WHERE dumped.id = kept_ids.id AND kept.id = kept_ids.id
-      AND (coalesce(dumped.billed_tokens, -1),
-           dumped.status IN ('completed', 'cancelled'))
-        > (coalesce(kept.billed_tokens, -1),
-           kept.status IN ('completed', 'cancelled'));
+    USING (SELECT id, status, billed_tokens, tenant_id, created_time
+           FROM previous.requests
+           UNION ALL SELECT id, status, billed_tokens, tenant_id, created_time
+           FROM previous.archived_requests) AS kept
+      LEFT JOIN (SELECT id, status, billed_tokens FROM requests
+                 UNION ALL SELECT id, status, billed_tokens
+                 FROM archived_requests) AS dumped ON dumped.id = kept.id
+      LEFT JOIN adjusted_times ON adjusted_times.tenant_id = kept.tenant_id
+        AND start_time = round_period_bound(created_time)
+    WHERE kept.id = kept_ids.id AND (
+      (coalesce(dumped.billed_tokens, -1), dumped.status IN ('completed', 'cancelled'))
+        > (coalesce(kept.billed_tokens, -1), kept.status IN ('completed', 'cancelled'))
+      OR created_time < round_period_bound(dump_final_time) AND is_adjusted IS NULL
+        AND kept.billed_tokens IS DISTINCT FROM dumped.billed_tokens);
   -- The kept usage has the bill of a request whose record is past retention.
   -- Another ledger has it only after an earlier restore of that request.
   INSERT INTO kept_ids
@@ -146,7 +146,7 @@ BEGIN
       SELECT tenant_id, start_time FROM differences
       WHERE requests > 0 OR expert_calls > 0
       UNION ALL
-      SELECT tenant_id, round_period_bound(created_time) FROM kept_adjustments);
+      SELECT tenant_id, start_time FROM adjusted_times);
   -- The next restore needs this bound, and may precede the next maintenance.
   UPDATE archive_state SET retained_since = greatest(retained_since, retention_start);
   CREATE TEMPORARY TABLE bill_changes (LIKE differences);
@@ -176,5 +176,5 @@ BEGIN
   END IF;
   INSERT INTO leases TABLE previous.leases ON CONFLICT DO NOTHING;
   PERFORM pg_temp.add_bill_changes(1);
-  PERFORM pg_temp.reconcile_usage(dump_final_time, end_time, retention_start);
+  PERFORM pg_temp.reconcile_usage(end_time, retention_start);
 END $$;
