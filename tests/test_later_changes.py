@@ -90,6 +90,18 @@ def test_final_periods_reach_a_ledger_of_an_earlier_schema(create_ledger, is_mig
                                   f"--end={end_time}")) == 2
 
 
+def test_deleted_content_stays_deleted_in_a_ledger_of_an_earlier_schema(create_ledger):
+    latest, target = (load_dump(create_ledger(name), RELEASED_DUMP) for name in ("new", "old"))
+    latest.run_command("tenant", "delete", "acme")
+    latest.run_command("tenant", "unsuspend", "acme")
+
+    carry_changes(latest, target)
+
+    assert read_states(target)["acme"] == "active"  # This migrates it.
+    assert target.run_sql("SELECT DISTINCT is_content_deleted(requests) FROM requests "
+                          "JOIN tenants ON tenants.id = tenant_id WHERE name = 'acme'") == ["t"]
+
+
 def test_a_request_past_retention_does_not_run_again(create_ledger, copy_ledger):
     latest = create_ledger("latest")
     latest.run_command("tenant", "create", "acme")

@@ -87,6 +87,9 @@ BEGIN
              AS item (name text, deleted_at timestamptz, key_ids text[])
         JOIN tenants USING (name)
       EXCEPT SELECT tenant_id, deleted_at, key_ids FROM tenant_deletions;
+  ELSE  -- The migration that creates the table applies them.
+    PERFORM pg_temp.store_discarded_items('deletions', ARRAY(
+      SELECT jsonb_array_elements(restrictions -> 'deletions')));
   END IF;
 
   -- A new tenant may have taken the name of a discarded one.

@@ -165,6 +165,16 @@ INSERT INTO tenant_deletions
   SELECT id, deleted_at, ARRAY(SELECT key_id FROM revoked_api_keys
                                WHERE tenant_id = tenants.id)
   FROM tenants WHERE deleted_at IS NOT NULL;
+-- A point-in-time restore to an earlier schema has stored the later deletions.
+DO $$ BEGIN
+  IF to_regclass('discarded_records') IS NULL THEN RETURN; END IF;
+  INSERT INTO tenant_deletions
+    SELECT id, deletion.deleted_at, key_ids
+    FROM (SELECT item FROM discarded_records WHERE kind = 'deletions') AS records,
+         jsonb_to_record(item)
+           AS deletion (name text, deleted_at timestamptz, key_ids text[])
+         JOIN tenants USING (name);
+END $$;
 UPDATE tenant_maintenance SET purge_cursor = NULL;
 
 CREATE FUNCTION record_tenant_deletion() RETURNS trigger LANGUAGE plpgsql AS $$
