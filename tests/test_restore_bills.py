@@ -129,3 +129,42 @@ def test_a_newer_dump_completes_the_bill_of_an_older_one(
         ledger.run_command("restore", tmp_path / "newer", "--unverified-keys=keep")
 
         check_bills(ledger, {"request": 9})
+
+
+@mark_known_issue("a restore compares bills, and a running request has none")
+def test_a_newer_dump_keeps_its_checkpoint(create_ledger, dump_file):
+    ledger = create_ledger("first")
+    ledger.run_command("tenant", "create", "acme")
+    created_time = int(time.time()) - 100
+    accept_request(ledger, "request", created_time)
+    ledger.run_command("backup", dump_file)
+    run_query(ledger, "UPDATE requests SET reported_tokens = 9")
+    ledger.run_command("backup", dump_file.with_name("newer"))
+    ledger.run_command("restore", dump_file)
+    bill_tokens(ledger, "request", 2)
+    finalize_periods(ledger, created_time + 1)
+
+    ledger.run_command("restore", dump_file.with_name("newer"))
+    bill_tokens(ledger, "request", 2)
+
+    check_bills(ledger, {"request": 9})
+
+
+@mark_known_issue("where both copies are final, the dump's usage replaces the ledger's")
+def test_undoing_a_foreign_dump_returns_the_final_usage(create_ledger, tmp_path):
+    ledger, other = create_ledger("own"), create_ledger("other")
+    for copy in (ledger, other):
+        copy.run_command("tenant", "create", "acme")
+    created_time = int(time.time()) - 100
+    accept_request(ledger, "request", created_time)
+    bill_tokens(ledger, "request", 9)
+    ledger.run_command("backup", tmp_path / "own.dump")
+    for copy in (ledger, other):
+        finalize_periods(copy, created_time + 1)
+    other.run_command("backup", tmp_path / "other.dump")
+    final_usage = fetch_usage(ledger, created_time + 1)
+
+    for name in ("other.dump", "own.dump"):
+        ledger.run_command("restore", tmp_path / name, "--unverified-keys=keep")
+
+    assert fetch_usage(ledger, created_time + 1) == final_usage
