@@ -110,3 +110,26 @@ def test_a_final_period_keeps_its_usage():
 
         assert wait_until(lambda: try_get_json(ledger.client, path), "the usage") == final_usage
         assert ledger.fetch_bills() == bills
+
+
+def test_a_timeline_that_lacks_confirmed_commits_is_not_restored_silently():
+    """Old ledger hosts that still run archive such a timeline when one of them is promoted."""
+    with run_backed_up_ledger() as ledger:
+        fork_lsn = ledger.run_sql(ledger.wait_for_primary(), "SELECT pg_current_wal_lsn()")
+        ledger.complete_requests(1)
+        ledger.switch_over()
+        ledger.complete_requests(1)
+        ledger.take_backup()
+        ledger.archive_wal()
+        ledger.stop_for_restore()
+        [archive] = ledger.repositories[0].glob("archive/*/*-1")
+        segment = max(archive.glob("00000002*/*.zst"))
+        foreign_segment = archive / "0000000300000000" / f"00000003{segment.name[8:]}"
+        foreign_segment.parent.mkdir()
+        foreign_segment.hardlink_to(segment)
+        (archive / "00000003.history").write_text(f"1\t{fork_lsn}\tno recovery target specified\n")
+
+        result = ledger.run_restore(check=False)
+
+        assert result.returncode == 1
+        assert "timeline 3 lacks commits that this ledger confirmed" in result.stderr

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from backup_repository import Backup
 from confirmed_position import fetch_confirmed_position, fetch_position_key
+from election_rule import WalPosition
 from epoch import EPOCH_KEY, format_epoch_file_name
 from etcd_client import access_key
 from later_changes import (LaterChanges, apply_later_changes, export_later_changes,
@@ -41,22 +42,26 @@ def fetch_later_changes(config: MemberConfig, archive: Archive, periods_start_ti
     return changes
 
 
-def has_confirmed_position(config: MemberConfig, archive: Archive) -> bool:
-    """Returns whether etcd shows that `archive` reaches the last commits of its ledger."""
+def fetch_ledger_position(config: MemberConfig, archive: Archive) -> WalPosition | None:
+    """Returns the confirmed position in etcd, if it is that of the ledger of `archive`."""
     if access_key(config, "GET", SYSTEM_ID_KEY, quorum="true") not in map(
             str, archive.list_system_ids()):
-        return False
-    position = fetch_confirmed_position(config)
-    return position is not None and any(
-        branch.end_position.contains(position) for branch in archive.list_branches(1)[:1])
+        return None
+    return fetch_confirmed_position(config)
 
 
 def describe_later_wal(config: MemberConfig, archive: Archive) -> str:
-    """Returns "" unless an unreadable or unmounted repository, or a renamed data directory, may
-    have WAL beyond the end of `archive`."""
+    """Returns "" unless an unreadable or unmounted repository, another timeline or a renamed
+    data directory may have WAL that the newest timeline of `archive` lacks."""
     if archive.unreadable_keys:
         return f"repo{archive.unreadable_keys[0]} cannot be read, and may have later commits"
-    if archive.empty_keys and not has_confirmed_position(config, archive):
+    position = fetch_ledger_position(config, archive)
+    branch = next(iter(archive.list_branches(archive.highest_timeline)
+                       or archive.list_branches(1)), None)
+    if position and branch and branch.diverges_before(position):
+        return (f"timeline {branch.history.timeline} lacks commits that this ledger confirmed, "
+                "as when other hosts archive to the same repository")
+    if archive.empty_keys and not (position and branch and branch.end_position.contains(position)):
         return f"repo{archive.empty_keys[0]} is empty or not mounted, and may have had later WAL"
     for control_file in config.state_directory.glob("data?*/global/pg_control"):
         system_id = int.from_bytes(control_file.read_bytes()[:8], sys.byteorder)

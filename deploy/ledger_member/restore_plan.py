@@ -34,6 +34,12 @@ class Branch:
     def end_position(self) -> WalPosition:
         return WalPosition(tuple(lsn for _, lsn, _ in self.history.list_entries()), self.end_lsn)
 
+    def diverges_before(self, position: WalPosition) -> bool:
+        """A branch that only ends early, as when archiving is behind, does not diverge."""
+        own_points, count = self.end_position.switch_points, len(position.switch_points)
+        return (own_points[:count] != position.switch_points[:len(own_points)]
+                or any(lsn < position.lsn for lsn in own_points[count:]))
+
     def list_timelines(self) -> list[int]:
         return [*self.history.get_switch_points(), self.history.timeline]
 
