@@ -550,3 +550,9 @@ no faults, at commit 984b763 (`--seed 40 --time-bounds --faults`):
 |---|---|---|---|
 | SIGKILL | 1.1 s; 1.4 s | 2.3 s; 1.4 s | 92.7%; 94.8% |
 | SIGSTOP | 2.3 s; 3.7 s | 2.7 s; 3.5 s | 92.3%; 90.5% |
+
+## The first long run
+
+At f8ca0cd, beside other work, the cores were fully busy for 255 of 641 s. No token or bill was wrong, but 5 requests never completed, 744 were refused
+without overload, 34 had no response, and 5,737 broke other time rules. On an idle machine, all but one of the 458 violations of 0.6.0 came from
+[one stalled orchestrator](bug-slow-expert-connection.md).
