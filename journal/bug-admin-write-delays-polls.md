@@ -10,7 +10,11 @@
 **Fix.** Admin writes have their own connection. A `PUT` of an existing name no longer tries the insert. The key now works for at most 0.1 s.
 
 **Rejected.** Every other connection also has statements that can be slow. A permanent seventh one would have lowered the number of gateways
-that an existing `max_connections` allows, so this one closes after 1 s without a write.
+that an existing `max_connections` allows, so this one closes after 10 s without a write.
+
+**Two regressions,** found by a later tester, a model. The first idle timeout of 1 s closed the connection while its attempt at a frozen standby
+still ran, which delayed the next write by 0.9 s; 10 s is beyond `connect_timeout`. And at `max_connections`, a suspension got 503. A write whose
+connection is refused now uses that of the polls, where it can delay them as before (`WriteSucceedsWhileNewConnectionsAreRefused`).
 
 **Tests.** `BlockedWriteDoesNotDelayPolls`, `UpdateDoesNotWaitForAnImportOfNewTenants` and `IdleWriteConnectionClosesAndReopens`.
 

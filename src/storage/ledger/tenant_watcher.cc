@@ -10,9 +10,10 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 
 // Writes are rare, so their connection is not kept against max_connections.
+// A close within connect_timeout would wait for the attempt at a silent host.
 postgres::Worker::Options GetWriteWorkerOptions(const LedgerOptions& options) {
   auto worker_options = GetWorkerOptions(options.url, "admin", options.timeout);
-  worker_options.idle_timeout = std::chrono::seconds(1);
+  worker_options.idle_timeout = std::chrono::seconds(10);
   return worker_options;
 }
 
@@ -78,7 +79,8 @@ TenantWatcher::TenantWatcher(boost::asio::io_context& event_loop,
                              const LedgerOptions& options, Snapshot snapshot,
                              std::function<void()> on_change,
                              Ledger::Relay relay)
-    : snapshot_(std::move(snapshot)),
+    : timeout_(options.timeout),
+      snapshot_(std::move(snapshot)),
       on_change_(std::move(on_change)),
       relay_(std::move(relay)),
       worker_(event_loop,

@@ -36,16 +36,26 @@ class TenantWatcher {
   template <typename Value>
   void Write(std::function<absl::StatusOr<Value>(postgres::Connection&)> job,
              Ledger::Callback<Value> callback) {
-    write_worker_.Submit<Value>(
-        [job = std::move(job)](
+    const auto has_started = std::make_shared<bool>(false);
+    const auto run_job =
+        [has_started, job = std::move(job)](
             postgres::Connection& connection) -> absl::StatusOr<Value> {
-          RETURN_IF_ERROR(SetTenantWriteDeadline(connection));
-          return job(connection);
-        },
-        [this,
-         callback = std::move(callback)](const absl::StatusOr<Value>& result) {
-          result.ok() ? Refresh(std::bind_front(callback, result))
-                      : callback(result);
+      *has_started = true;
+      RETURN_IF_ERROR(SetTenantWriteDeadline(connection));
+      return job(connection);
+    };
+    const auto finish_job = [this, callback = std::move(callback)](
+                                const absl::StatusOr<Value>& result) {
+      result.ok() ? Refresh(std::bind_front(callback, result))
+                  : callback(result);
+    };
+    const TimePoint refusal_deadline = Clock::now() + timeout_ / 5;
+    write_worker_.Submit<Value>(
+        run_job, [=, this](const absl::StatusOr<Value>& result) {
+          if (*has_started || Clock::now() >= refusal_deadline)
+            return finish_job(result);
+          // The server refuses a new connection, as at max_connections.
+          worker_.Submit<Value>(run_job, finish_job);
         });
   }
 
@@ -63,6 +73,7 @@ class TenantWatcher {
   void RelayPoll();
   void SetSnapshot(Snapshot snapshot);
 
+  const Duration timeout_;
   Snapshot snapshot_;
   std::function<void()> on_change_;
   Ledger::Relay relay_;

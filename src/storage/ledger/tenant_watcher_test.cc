@@ -69,6 +69,21 @@ TEST_F(TenantWatcherTest, UpdateDoesNotWaitForAnImportOfNewTenants) {
                                   TenantUpdate{.name = "a", .weight = 3}));
 }
 
+TEST_F(TenantWatcherTest, WriteSucceedsWhileNewConnectionsAreRefused) {
+  Gateway& gateway = AddGateway();
+  OpenTransaction(options_.url, "UPDATE tenants SET weight = 2").Commit();
+  ASSERT_TRUE(RunUntil(
+      [&] { return gateway.ledger->tenants()->FindByName("a")->weight == 2; }));
+  OpenTransaction(options_.url,
+                  "UPDATE pg_database SET datallowconn = false WHERE datname = "
+                  "current_database()")
+      .Commit();
+
+  EXPECT_OK(
+      Call<PutTenantResult>(gateway, &Ledger::PutTenant,
+                            TenantUpdate{.name = "a", .is_suspended = true}));
+}
+
 TEST_F(TenantWatcherTest, IdleWriteConnectionClosesAndReopens) {
   Gateway& gateway = AddGateway();
   for (const char* name : {"b", "c"}) {
