@@ -89,7 +89,7 @@ void RequestRunner::StartNew(RequestContent content,
   source_.ReserveQuota();
   if (idempotency_key_.key.empty()) return source_.StartNew(arrival_time_);
   // A repeat needs no admission, so that overload cannot refuse it.
-  context_.ledger.FindRequest(
+  FindRecord(
       {.tenant_id = tenant_id_,
        .idempotency_key = idempotency_key_.key,
        .include_payload = true},
@@ -105,10 +105,23 @@ void RequestRunner::StartNew(RequestContent content,
 void RequestRunner::StartResume(const std::string& request_id,
                                 int start_position) {
   start_position_ = start_position;
-  context_.ledger.FindRequest(
+  FindRecord(
       {.tenant_id = tenant_id_, .id = request_id, .include_payload = true},
       DeferCallback(MakeRecordCallback(&RequestRunner::ResumeRecord),
                     HasRecordedTokens));
+}
+
+void RequestRunner::FindRecord(RequestQuery query,
+                               Ledger::Callback<RequestRecord> callback) {
+  auto slot = std::make_shared<std::optional<QuotaReservation>>();
+  lookup_slot_ = slot;
+  context_.ledger.FindRequest(
+      std::move(query),
+      [slot = std::move(slot), callback = std::move(callback)](
+          absl::StatusOr<RequestRecord> record) mutable {
+        slot = nullptr;
+        callback(std::move(record));
+      });
 }
 
 std::optional<ApiError> RequestRunner::CheckRecord(
@@ -465,6 +478,8 @@ void RequestRunner::Settle(int delivered_count,
   delivered_count_ = delivered_count;
   error_ = error;
   source_.Release();
+  if (const auto slot = lookup_slot_.lock())
+    slot->emplace(context_.quotas, tenant_id_);
   SettleSupersededOwnership(delivered_count);
   // A complete delivery is billed when the claim in progress returns.
   if (error_ || !is_claiming) SendSettlement();

@@ -129,6 +129,10 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   Ledger::Callback<Value> DeferCallback(Ledger::Callback<Value> callback,
                                         bool (*should_defer)(const Value&));
 
+  // If the runner ends first, the lookup keeps a stream slot, so that closed
+  // connections cannot fill the ledger's queue.
+  void FindRecord(RequestQuery query, Ledger::Callback<RequestRecord> callback);
+
   // Reads the record after `delay`, unless the runner is gone by then.
   void ScheduleLookup(Duration delay, Ledger::Callback<RequestRecord> callback);
 
@@ -171,6 +175,7 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   std::optional<ApiError> new_request_error_;
   TokenSource source_;
   int start_position_ = 0;
+  std::weak_ptr<std::optional<QuotaReservation>> lookup_slot_;
 
   Phase phase_ = Phase::kPreparing;
   bool is_array_prompt_ = false;

@@ -73,6 +73,23 @@ TEST_F(RequestRunnerTest, RecordHasTheErrorOfItsStream) {
   }
 }
 
+TEST_F(RequestRunnerTest, ClosedResumeKeepsItsSlotUntilItsLookupReturns) {
+  SetQuota(/*max_streams=*/1, /*expert_calls_per_second=*/1000000);
+  const auto count_free_slots = [this] {
+    return quotas_.GetState(tenant_.tenant.id, 1, Clock::now())
+        .remaining_streams;
+  };
+  const std::string id = WaitForEnd(StartStream(1)).GetHeader("x-request-id");
+  OpenTransaction lock(ledger_url_, "LOCK payloads");
+
+  Resume(id, -1).Disconnect();
+
+  WaitUntil([this] { return responders_->size() == 0; });
+  EXPECT_EQ(count_free_slots(), 0);
+  lock.Commit();
+  WaitUntil([&] { return count_free_slots() == 1; });
+}
+
 TEST_F(RequestRunnerTest, AcceptsAnArrayInOneTransaction) {
   ASSERT_EQ(WaitForEnd(SendArray()).response().status, 200);
 
