@@ -44,3 +44,7 @@ A connection with an `Idempotency-Key` outlives the takeover, because it still o
 and its reserved calls until the send timeout (the gateway tester, a model). The takeover now refunds the calls. The slot stays: freeing it would let a
 tenant collect unread connections and run them all at once, and ending the connection would fail a concurrent repeat that reads slowly. The expected
 failure is `test_lost_connection_with_a_key_frees_its_slot_when_its_request_completes`.
+
+That slot also refused a second resume for 51 s at `max_streams` = 1, if the first resume was lost too. Gateways now report each slot of a request, and a resume
+whose request has two may bring the connections to three times the limit (`TwoLostConnectionsDoNotBlockTheNextResume`). Taking the slot from a stalled
+connection until one is free again was rejected: a quota would then stall an admitted stream whose client had only paused.
