@@ -11,3 +11,7 @@ for "no stream remains to be deleted".
 
 **Tests.** `BacklogOfAnotherGatewayIsNotSkipped`. The tester's script now fails for another reason: it waits 20 s, but archiving
 [pauses for 15 minutes](bug-clock-step.md) after such a stop. A copy that ends the pause archived all 28,800 requests.
+
+**What remains.** That delay. A start 50 minutes later looks exactly like a start with a wrong clock; the script even produces it with one. Archiving
+needs the request's prompt and tokens deleted, so ending the pause would let a wrong clock delete resumable requests.
+`KnownIssueArchivesAtOnceAfterADowntime` shows the delay, and that nothing is skipped.

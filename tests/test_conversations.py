@@ -1,8 +1,10 @@
 """A later turn reuses the positions that earlier turns were billed for, and no others."""
 
+import psutil
 import pytest
 
 from harness.expectations import assert_stream_matches
+from harness.known_issues import mark_known_issue
 from harness.load import NO_ADMISSION_LIMITS, kill_processes, wait_for_health, wait_for_record
 from harness.program import wait_until
 
@@ -44,6 +46,21 @@ def test_next_turn_finds_its_orchestrator_through_any_gateway(start_cluster):
             stream = client.open_stream(BODY | {"prompt": prompt, "max_tokens": 20}).read_to_end()
             assert get_cached_count(stream) == (len(prompt) - len(MESSAGE) - 1 if turn else 0)
             prompt += stream.token_ids + MESSAGE
+
+
+@mark_known_issue("only one orchestrator has the pages, and an uncached position is billed")
+def test_next_turn_is_cached_after_its_orchestrator_has_drained(start_cluster):
+    cluster = start_cluster(orchestrators=2, no_restart=True, orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.make_client()
+    reply = client.open_stream(BODY | {"max_tokens": 20}).read_to_end().token_ids
+    [pid] = wait_until(lambda: [
+        process["pid"] for process in cluster.get_processes("orchestrator")
+        if "orchestrator_prefix_cache_bytes 0\n" not in cluster.fetch_metrics(process)], "the cache")
+
+    psutil.Process(pid).terminate()
+    wait_until(lambda: not psutil.pid_exists(pid), "the end of the drain")
+
+    assert send_next_turn(cluster, client, reply) == 128 + 19
 
 
 @pytest.mark.parametrize("role", ["orchestrator", "gateway"])

@@ -64,8 +64,8 @@ def test_cancel_answers_within_5_seconds_after_an_outage(orphaned_request):
     assert time.monotonic() - start_time < 5.5
 
 
-@pytest.mark.parametrize("gateway_count", [1, pytest.param(2, marks=pytest.mark.xfail(
-    strict=True, reason="without the ledger, each gateway counts only its own deliveries"))])
+@pytest.mark.parametrize("gateway_count", [1, pytest.param(2, marks=mark_known_issue(
+    "without the ledger, each gateway counts only its own deliveries"))])
 def test_monthly_cap_ends_streams_during_an_outage(start_cluster, gateway_count):
     cap_token_count = 100
     cluster = start_cluster(gateways=gateway_count, gateway_flag=["--settlement-timeout=1"],
@@ -84,3 +84,20 @@ def test_monthly_cap_ends_streams_during_an_outage(start_cluster, gateway_count)
 
     assert {stream.error["code"] for stream in streams} == {"insufficient_quota"}
     assert token_count < 1.5 * cap_token_count
+
+
+@pytest.mark.parametrize("is_resumed", [False, pytest.param(True, marks=mark_known_issue(
+    "a gateway counts a resumed request only from its takeover"))])
+def test_monthly_cap_counts_a_running_prompt_during_an_outage(start_cluster, is_resumed):
+    body = BODY | {"prompt": [900] * 300, "max_tokens": 300}
+    cluster = start_cluster(gateway_flag=["--settlement-timeout=1"],
+                            orchestrator_flag=NO_ADMISSION_LIMITS,
+                            expert_host_flag=["--fault-delay=2ms", "--fault-delay-fraction=1"])
+    client = cluster.create_tenant(monthly_expert_calls=count_expert_calls(300, 0, 200))
+    with contextlib.closing(client.open_stream(body).read_tokens(5)) as first:
+        stream = client.resume_stream(first.request_id, 4) if is_resumed else first
+
+        with cluster.freeze_postgres():
+            stream.read_to_end()
+
+    assert stream.error["code"] == "insufficient_quota"

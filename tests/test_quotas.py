@@ -2,8 +2,10 @@
 
 import concurrent.futures
 import contextlib
+import json
 import re
 import select
+import socket
 import time
 
 import pytest
@@ -13,9 +15,10 @@ from harness.client import Client
 from harness.known_issues import mark_known_issue
 from harness.load import (LONG_BODY, SHORT_BODY, freeze_processes, kill_processes,
                           wait_for_record, wait_for_status)
-from harness.program import wait_until
+from harness.program import TIMEOUT_SECONDS, wait_until
 
 RESUME_RESERVATION_SECONDS = 3
+SLOW_DELIVERY_SECONDS = 0.82  # An unacknowledged response takes a slot again after 0.6 s.
 
 
 @pytest.fixture
@@ -144,6 +147,26 @@ def test_lost_connection_with_a_key_frees_its_slot_when_its_request_completes(st
 
     with contextlib.closing(stream):
         wait_until(lambda: client.complete(SHORT_BODY).status == 200, "a free slot", timeout=3)
+
+
+@mark_known_issue("an acknowledgement raises no event, and is polled every 50 ms")
+def test_body_that_is_read_late_frees_its_slot_at_once(cluster):
+    client = cluster.create_tenant(max_streams=1)
+    # It exceeds the client's buffer, but fits into the gateway's kernel.
+    body = json.dumps(LONG_BODY | {"max_tokens": 20, "logprobs": 20})
+    for _ in range(40):
+        with contextlib.closing(client.create_connection()) as connection:
+            connection.sock = socket.socket()
+            connection.sock.settimeout(TIMEOUT_SECONDS)
+            connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+            connection.sock.connect((connection.host, connection.port))
+            connection.request("POST", "/v1/completions", body,
+                               {"Authorization": f"Bearer {client.api_key}"})
+            connection.sock.recv(1, socket.MSG_PEEK)
+            time.sleep(SLOW_DELIVERY_SECONDS)
+            connection.getresponse().read()
+
+            assert client.complete(SHORT_BODY).status == 200
 
 
 def test_dead_gateway_releases_its_unused_expert_calls(start_cluster):

@@ -5,6 +5,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "gateway/session_client/fake_fleet_testing.h"
+#include "gtest/gtest-spi.h"
 #include "gtest/gtest.h"
 
 namespace moeserve {
@@ -28,6 +29,19 @@ TEST(GatewayGroupTest, SmallClusterIsOneGroup) {
   EXPECT_TRUE(ListForeignOrchestrators({}, "new").empty());
   EXPECT_TRUE(ListForeignOrchestrators(MakeGroupTable(107, 36), "new").empty());
   EXPECT_TRUE(ListForeignOrchestrators(MakeGroupTable(500, 10), "new").empty());
+}
+
+TEST(GatewayGroupTest, KnownIssueEveryGatewayReachesTheCacheOfAConversation) {
+  const wire::ClusterTable table = MakeGroupTable(108, 12);
+  int foreign_gateway_count = 0;
+  for (int index = 108; index < table.members_size(); ++index) {
+    foreign_gateway_count +=
+        ListForeignOrchestrators(table, table.members(index).address())
+            .contains("host-0");
+  }
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(foreign_gateway_count, 0),
+                          "foreign_gateway_count");
 }
 
 TEST(GatewayGroupTest, LoadStaysEvenWhenGroupLosesItsOrchestrators) {

@@ -2,6 +2,7 @@
 
 #include <ctime>
 
+#include "gtest/gtest-spi.h"
 #include "storage/ledger/ledger_fixture_testing.h"
 #include "storage/ledger/request_store.h"
 #include "storage/ledger/schema.h"
@@ -46,6 +47,29 @@ TEST_F(ClockStepTest, StepForwardPausesFinalizationAndDeletion) {
   ASSERT_OK(RunMaintenance(connection, options_));
   EXPECT_TRUE(ReadUsage(connection, tenant_id_, period).value().is_final);
   EXPECT_EQ(QueryInteger("SELECT count(*) FROM requests"), 0);
+}
+
+TEST_F(ClockStepTest, KnownIssueArchivesAtOnceAfterADowntime) {
+  ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+  AcceptItem item{MakeRequest()};
+  item.created_time -= 3000;
+  ASSERT_OK(AcceptRequests(/*lease_id=*/1, connection, {&item, 1}));
+  ReportTokens(connection, item.id, 3);
+  StepClock(connection, "3000 s");
+  const auto run_maintenance = [&](int run_count) {
+    for (int index = 0; index < run_count; ++index) {
+      ASSERT_OK(RunMaintenance(connection, options_));
+      StepClock(connection, "230 s");
+    }
+  };
+  const std::string count_query = "SELECT count(*) FROM archived_requests";
+
+  run_maintenance(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(QueryInteger(count_query), 1),
+                          "count_query");
+
+  run_maintenance(3);
+  EXPECT_EQ(QueryInteger(count_query), 1);
 }
 
 TEST_F(ClockStepTest, LeasesAndResumeWindowsEndAfterAStepBack) {
