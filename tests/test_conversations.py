@@ -55,7 +55,8 @@ def test_next_turn_is_cached_after_its_orchestrator_has_drained(start_cluster):
     reply = client.open_stream(BODY | {"max_tokens": 20}).read_to_end().token_ids
     [pid] = wait_until(lambda: [
         process["pid"] for process in cluster.get_processes("orchestrator")
-        if "orchestrator_prefix_cache_bytes 0\n" not in cluster.fetch_metrics(process)], "the cache")
+        if "orchestrator_prefix_cache_bytes 0\n" not in cluster.fetch_metrics(process)],
+        "the cache")
 
     psutil.Process(pid).terminate()
     wait_until(lambda: not psutil.pid_exists(pid), "the end of the drain")
