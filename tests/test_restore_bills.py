@@ -168,3 +168,25 @@ def test_undoing_a_foreign_dump_returns_the_final_usage(create_ledger, tmp_path)
         ledger.run_command("restore", tmp_path / name, "--unverified-keys=keep")
 
     assert fetch_usage(ledger, created_time + 1) == final_usage
+
+
+@pytest.mark.parametrize("method", ["dump", "point_in_time"])
+def test_an_adjusted_request_is_billed_once_without_its_usage_by_second(
+        create_ledger, dump_file, method):
+    ledger = create_ledger("first")
+    ledger.run_command("tenant", "create", "acme")
+    end_time = int(time.time()) // 900 * 900 - 900
+    accept_request(ledger, "request", end_time - 100)
+    finalize_periods(ledger, end_time)
+    ledger.run_command("backup", dump_file)
+    bill_tokens(ledger, "request", 9)
+    finalize_periods(ledger, end_time + 1)
+    run_query(ledger, f"UPDATE usage_detail SET start_time = {end_time}")
+
+    if method == "point_in_time":
+        latest, ledger = ledger, load_dump(create_ledger("target"), dump_file)
+        carry_changes(latest, ledger, start_time=end_time)
+    else:
+        ledger.run_command("restore", dump_file)
+
+    check_bills(ledger, {"request": 9})

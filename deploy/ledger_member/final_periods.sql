@@ -74,10 +74,6 @@ BEGIN
     WHERE created_time < end_time AND start_time >= dump_final_time
     EXCEPT ALL TABLE usage_adjustments;
   INSERT INTO usage_adjustments TABLE kept_adjustments;
-  CREATE TEMPORARY TABLE adjusted_times AS
-    SELECT DISTINCT tenant_id, round_period_bound(created_time) AS start_time,
-           true AS is_adjusted
-    FROM kept_adjustments;
   CREATE TEMPORARY TABLE differences AS
     SELECT tenant_id, start_time,
            coalesce(kept.requests, 0) - coalesce(dumped.requests, 0) AS requests,
@@ -109,6 +105,11 @@ BEGIN
   UPDATE usage_detail SET final_time = ledger.final_time,
     start_time = greatest(start_time, ledger.start_time);
 
+  -- round_period_bound() depends on that start_time.
+  CREATE TEMPORARY TABLE adjusted_times AS
+    SELECT DISTINCT tenant_id, round_period_bound(created_time) AS start_time,
+           true AS is_adjusted
+    FROM kept_adjustments;
   CREATE TEMPORARY TABLE kept_ids AS SELECT id FROM (
     (SELECT id, status, billed_tokens FROM previous.requests
      WHERE created_time < end_time
