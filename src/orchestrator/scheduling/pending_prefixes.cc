@@ -21,7 +21,11 @@ bool IsNextTurn(std::span<const TokenId> prompt, size_t match_count,
   const auto rest = take_first_tokens(prompt.subspan(match_count));
   const auto output =
       take_first_tokens(std::span(previous.tokens).subspan(previous_size));
-  return std::ranges::find_first_of(rest, output) != rest.end();
+  // A single common token can be a coincidence.
+  constexpr size_t kMaxShortOutputSize = 4;
+  return std::ranges::count_if(rest, [output](TokenId token) {
+           return std::ranges::find(output, token) != output.end();
+         }) >= (output.size() > kMaxShortOutputSize ? 2 : 1);
 }
 
 }  // namespace
@@ -46,19 +50,19 @@ void PendingPrefixes::RecordPublication(const Sequence& sequence,
   Entry& entry = item->second;
   if (position_count <= entry.published_count) return;
   entry.published_count = position_count;
-  entry.wait_start_time.reset();
   if (position_count >= entry.position_count) SetPageHashes(entry, {});
 }
 
-bool PendingPrefixes::ShouldWait(const Sequence& waiting, TimePoint now) {
+bool PendingPrefixes::ShouldWait(const Sequence& waiting, TimePoint now) const {
   const TenantId tenant = waiting.request.tenant;
   std::span<const TokenId> prompt = waiting.request.generation.prompt;
   // The last prompt token is always computed.
   prompt = prompt.first(prompt.size() - 1);
-  bool should_wait = false;
+  // A shorter prompt cannot contain a history that is cached.
+  if (prompt.size() < kKvPagePositionCount) return false;
   for (auto item = entries_.lower_bound({tenant, nullptr});
        item != entries_.end() && item->first.first == tenant; ++item) {
-    Entry& entry = item->second;
+    const Entry& entry = item->second;
     if (entry.published_count >= entry.position_count) continue;
     const std::shared_ptr<Sequence> sequence = entry.sequence.lock();
     if (!sequence || sequence->is_released) continue;
@@ -76,11 +80,9 @@ bool PendingPrefixes::ShouldWait(const Sequence& waiting, TimePoint now) {
         std::max<size_t>(entry.published_count, waiting.cached_token_count)) {
       continue;
     }
-    if (!entry.wait_start_time) entry.wait_start_time = now;
-    should_wait |=
-        now < std::min(*entry.wait_start_time, waiting.arrival_time) + timeout;
+    if (now < waiting.arrival_time + timeout) return true;
   }
-  return should_wait;
+  return false;
 }
 
 void PendingPrefixes::RemoveDestroyedSequences() {

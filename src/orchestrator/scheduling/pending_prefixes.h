@@ -3,7 +3,6 @@
 
 #include <map>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "orchestrator/execution/sequence.h"
@@ -28,10 +27,9 @@ class PendingPrefixes {
   void Add(const std::shared_ptr<Sequence>& sequence, size_t position_count);
   void RecordPublication(const Sequence& sequence, size_t position_count);
 
-  // Returns whether pending positions would raise `waiting.cached_token_count`.
-  // Those of a sequence stop counting once requests have waited for the
-  // timeout for its next publication. No request waits longer in total.
-  bool ShouldWait(const Sequence& waiting, TimePoint now);
+  // Returns whether pending positions would raise `waiting.cached_token_count`,
+  // and the timeout has not passed since `waiting.arrival_time`.
+  bool ShouldWait(const Sequence& waiting, TimePoint now) const;
 
   void RemoveDestroyedSequences();
 
@@ -41,7 +39,6 @@ class PendingPrefixes {
     size_t position_count = 0;
     size_t published_count = 0;
     std::vector<PageHash> page_hashes;  // Retained in `cache_`.
-    std::optional<TimePoint> wait_start_time;
   };
 
   void SetPageHashes(Entry& entry, std::vector<PageHash> page_hashes);

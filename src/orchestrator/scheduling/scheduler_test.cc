@@ -292,6 +292,56 @@ TEST_F(SchedulerTest, NextTurnWaitsIfTheEndOfItsHistoryIsTokenizedDifferently) {
                                   next_turn->sequence->arrival_time + 1900ms));
 }
 
+TEST_F(SchedulerTest, ShortPromptThatExtendsAnotherPromptDoesNotWait) {
+  CreateScheduler(2);
+  GenerationRequest request = MakeRequest(3, 70);
+  const Stream* first = StartStream(request);
+  request.prompt.resize(8, 9);
+  const Stream* other = StartStream(request);
+  RunUntilIdle();
+  PendingPrefixes prefixes(kv_cache_->prefix_cache());
+  prefixes.Add(first->sequence, 72);
+
+  EXPECT_FALSE(
+      prefixes.ShouldWait(*other->sequence, other->sequence->arrival_time));
+}
+
+TEST_F(SchedulerTest, PromptWithOneTokenOfALongOutputIsNoNextTurn) {
+  CreateScheduler(2);
+  GenerationRequest request = MakeRequest(100, 20);
+  const Stream* first = StartStream(request);
+  RunUntilIdle();
+  request.prompt.resize(98);
+  request.prompt.resize(110, first->sequence->tokens[98] ^ 1);
+  request.prompt[103] = first->sequence->tokens[102];
+  const Stream* sibling = StartStream(request);
+  RunUntilIdle();
+  PendingPrefixes prefixes(kv_cache_->prefix_cache());
+  prefixes.Add(first->sequence, 119);
+
+  EXPECT_FALSE(prefixes.ShouldWait(*sibling->sequence,
+                                   sibling->sequence->arrival_time + 250ms));
+}
+
+TEST_F(SchedulerTest, WaitOfAnEarlierRequestDoesNotShortenThatOfANextTurn) {
+  CreateScheduler(2);
+  GenerationRequest request = MakeRequest(100, 4);
+  const Stream* first = StartStream(request);
+  const Stream* repeat = StartStream(request);
+  RunUntilIdle();
+  request.prompt = first->sequence->tokens;
+  const Stream* next_turn = StartStream(request);
+  RunUntilIdle();
+  PendingPrefixes prefixes(kv_cache_->prefix_cache());
+  prefixes.Add(first->sequence, 103);
+  const TimePoint start_time = repeat->sequence->arrival_time;
+  ASSERT_TRUE(prefixes.ShouldWait(*repeat->sequence, start_time));
+
+  next_turn->sequence->arrival_time = start_time + 3000ms;
+
+  EXPECT_TRUE(prefixes.ShouldWait(*next_turn->sequence, start_time + 4900ms));
+}
+
 TEST_F(SchedulerTest, PartialPublicationDoesNotExtendTheWait) {
   CreateScheduler(2);
   GenerationRequest request = MakeRequest(100, 4);
