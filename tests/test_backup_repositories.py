@@ -1,11 +1,12 @@
 """A repository that fails or hangs affects no other, and fills no disk."""
 
 import os
+import re
 import shutil
 
 import pytest
 
-from harness.backups import DATA_DIRECTORY, run_backed_up_ledger, wait_for_segment
+from harness.backups import DATA_DIRECTORY, PGBACKREST, run_backed_up_ledger, wait_for_segment
 from harness.namespaces import can_create_hosts
 from harness.program import wait_until
 
@@ -29,6 +30,45 @@ def test_second_repository_restores_what_followed_the_failure_of_the_first():
         assert ledger.fetch_bills() == bills
         wait_until(lambda: any(healthy_repository.glob("backup/*/*D/backup.manifest")),
                    "the backup that follows a restore")
+
+
+def test_manual_backups_in_a_second_repository_do_not_expire():
+    """0.6.0 took no backup there, and so had no default retention for it."""
+    with run_backed_up_ledger(repository_count=2) as ledger:
+        repository = ledger.repositories[1]
+
+        def list_files():
+            return {*repository.glob("backup/*/2*/backup.manifest"),
+                    *repository.glob("archive/*/*/*/*.zst")}
+
+        def run_pgbackrest(*arguments):
+            wait_until(lambda: ledger.hosts[0].run(*PGBACKREST, "--repo=2", *arguments,
+                                                   check=False).returncode == 0, "its lock")
+
+        def trigger_scheduled_backup():
+            def count_backups():
+                return sum(len(re.findall("finished a backup .* in repo2", path.read_text()))
+                           for path in ledger.deployment.directory.glob("*backup*.log"))
+
+            segment = ledger.write_wal_segments(2)
+            wait_for_segment(repository, ledger.write_wal_segments(1))
+            ledger.archive_wal()
+            backup_count = count_backups()
+            next(repository.glob(f"archive/*/*/*/{segment}-*")).unlink()
+            wait_until(lambda: count_backups() > backup_count, "the backup that follows a gap")
+
+        expected_files = list_files()
+        for _ in range(2):
+            run_pgbackrest("--type=full", "backup")
+            expected_files |= list_files()
+
+        trigger_scheduled_backup()
+
+        assert expected_files <= list_files()
+        for path in repository.glob("backup/*/*F"):
+            run_pgbackrest(f"--set={path.name}", "--annotation=scheduled=y", "annotate")
+        trigger_scheduled_backup()
+        assert len(list(repository.glob("backup/*/*F"))) == 2
 
 
 def test_a_repaired_repository_receives_its_backlog_asynchronously():

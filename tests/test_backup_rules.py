@@ -11,15 +11,17 @@ import restore_plan
 import wal_archiver
 from backup_options import QUEUE_OPTION, get_max_queue_bytes
 from backup_repository import Backup, Repository, run_with_timeout
-from base_backup import DAY_SECONDS, GapFinder, select_backup_type, select_writable_repositories
+from backup_schedule import DAY_SECONDS, list_backup_arguments, select_backup_type
+from base_backup import GapFinder, select_writable_repositories
 from election_rule import WalPosition
 from restore_plan import Branch, select_branch
-from wal_history import History, get_segment_number
+from wal_history import LOSS_MARK, History, get_segment_number
 from wal_push import push_to_repositories
 
 # Timeline 2 was abandoned.
 FAILOVER = History(3, "1\t0/5000100\tno recovery target specified\n")
 RESTORE = History(4, FAILOVER.content + "\n3\t1/2000000\tbefore 2027-01-31 09:00:00+00\n")
+LOSS = History(3, LOSS_MARK + FAILOVER.content)  # Also of a restore without a time.
 NOW = 100 * DAY_SECONDS
 
 
@@ -181,10 +183,34 @@ def test_command_that_hangs_times_out():
     ([make_backup("full", 0.5)], FAILOVER, True, "diff"),
     ([make_backup("full", 0.5, timeline=2)], FAILOVER, False, "diff"),
     ([make_backup("full", 0.5, segment_number=6)], FAILOVER, False, "diff"),
+    ([make_backup("full", 0.5)], LOSS, False, "diff"),
+    ([make_backup("full", 0.5, 3, 6)], LOSS, False, None),
+    # Two sets of hosts would otherwise answer each other's backups forever.
+    ([make_backup("full", 0.5, 3, 6), make_backup("diff", 0.1, 1, 7)], LOSS, False, None),
     ([make_backup("full", 0.5)], RESTORE, False, "diff"),
     ([make_backup("full", 0.5, 4, 300)], RESTORE, False, None)])
 def test_backup_is_due(backups, history, has_gap, expected):
-    assert select_backup_type(backups, history, has_gap, NOW) == expected
+    assert select_backup_type(Repository(None, 1, "", backups), history, has_gap, NOW) == expected
+
+
+@pytest.mark.parametrize("key, has_manual_backup, options, expected", [
+    (1, True, {"repo1-retention-full": "2"}, ("full", "--repo1-retention-full=2")),
+    (2, False, {}, ("full", "--repo2-retention-full=2")),
+    (2, False, {"repo2-retention-full": "12"}, ("full", "--repo2-retention-full=12")),
+    (2, True, {}, ("incr", "--no-expire-auto")),
+    (2, True, {"repo2-retention-full": "12"}, ("incr", "--no-expire-auto"))])
+def test_the_schedule_displaces_manual_backups_only_in_the_first_repository(
+        key, has_manual_backup, options, expected):
+    def make_repository(*backups):
+        return Repository(None, key, "", (make_backup("full", 30), *backups),
+                          has_manual_backup=has_manual_backup)
+
+    backup_type = select_backup_type(make_repository(), FAILOVER, False, NOW)
+    arguments = list_backup_arguments(make_repository(), backup_type, options)
+
+    assert (backup_type, arguments[-1]) == expected
+    assert not select_backup_type(make_repository(make_backup(backup_type, 0.5)), FAILOVER, False,
+                                  NOW)
 
 
 @pytest.mark.parametrize("missing_file, conflicting_segment, expected", [

@@ -4,8 +4,8 @@ import pytest
 
 from branch_selection import BranchSelector
 from restore_plan import Branch
-from timeline_reservation import mark_accepted_loss
-from wal_history import FAILOVER_REASON, History, get_timeline
+from timeline_reservation import mark_accepted_loss, mark_last_switch_as_loss
+from wal_history import FAILOVER_REASON, History, get_timeline, read_latest_history
 
 RESTORE_REASON = "before 2027-01-31 09:00:00+00"
 
@@ -65,6 +65,28 @@ def test_an_accepted_loss_does_not_prove_the_end_of_its_parent(tmp_path):
 
     assert archive.select_branch(30) == (1, False)
     assert [history.find_loss_lsn(timeline) for timeline in (1, 2)] == [0x5000200, None]
+
+
+@pytest.mark.parametrize("is_restore", [False, True])
+@pytest.mark.parametrize("lost_timeline", [1, 2, 3])
+def test_the_mark_of_a_loss_adds_no_line_that_an_old_observer_parses(tmp_path, lost_timeline,
+                                                                     is_restore):
+    """That of 0.6.0 takes the second field of every nonempty line for a switch point."""
+    for timeline in (1, 2, 3):
+        if timeline == lost_timeline and not is_restore:
+            mark_accepted_loss(tmp_path)
+        parent_file = tmp_path / f"{timeline:08X}.history"
+        (tmp_path / f"{timeline + 1:08X}.history").write_text(  # As PostgreSQL does.
+            (parent_file.read_text() + "\n" if parent_file.exists() else "")
+            + f"{timeline}\t0/{timeline}\t{FAILOVER_REASON}\n")
+        if timeline == lost_timeline and is_restore:
+            mark_last_switch_as_loss(tmp_path)
+    history = read_latest_history(tmp_path)
+
+    assert [line.split()[1] for line in history.content.splitlines() if line] == [
+        "0/1", "0/2", "0/3"]
+    assert history.find_loss_lsn(1) == lost_timeline
+    assert history.find_loss_lsn(lost_timeline + 1) is None
 
 
 @pytest.mark.parametrize("timeline", [1, 2])

@@ -6,9 +6,9 @@ from ledger import (BACKUP_PORT, MEMBER_COMMAND, POSTGRES_PORT, STATE_DIRECTORY,
                     add_ledger_authority)
 from secret_store import SecretStore
 
-FULL_BACKUP_COUNT = "2"  # In each repository.
 DEFAULT_OPTIONS = {
     "backup-standby": "y",
+    "repo1-retention-full": "2",  # For the others, see ledger_member/backup_schedule.py.
     "archive-mode-check": "n",  # archive_mode is `always`, but only the primary pushes.
     "compress-type": "zst",
     "compress-level": "1",
@@ -40,10 +40,8 @@ def add_backup(host: Host, inventory: Inventory, secrets: SecretStore, files: Ho
             options |= {f"host-{name}": path for name, path in tls_files.items()}
         stanza |= {f"pg{number}-{name}": value for name, value in options.items()}
     server = {"address": str(host.address), "port": str(BACKUP_PORT)} | tls_files
-    retention = {f"{name[:5]}-retention-full": FULL_BACKUP_COUNT
-                 for name in inventory.backup_options if name.startswith("repo")}
     files.add_config("pgbackrest.conf", "".join([
-        format_section("global", DEFAULT_OPTIONS | retention | inventory.backup_options
+        format_section("global", DEFAULT_OPTIONS | inventory.backup_options
                        | {f"tls-server-{name}": value for name, value in server.items()}),
         *(f"tls-server-auth={peer.address}=moeserve\n" for peer in peers),
         format_section("moeserve", stanza)]), group="postgres")

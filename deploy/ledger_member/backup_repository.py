@@ -16,6 +16,7 @@ from wal_history import SEGMENT_PATTERN, History, format_history_file_name, get_
 
 TIMEOUT_SECONDS = 60
 UNREADABLE_STATUS_CODE = 99  # In the output of `pgbackrest info`.
+SCHEDULED_ANNOTATION = "scheduled"  # The key that tells the schedule's backups from manual ones.
 
 
 def run_with_timeout(command: list[str], timeout_seconds: float = TIMEOUT_SECONDS,
@@ -66,6 +67,7 @@ class Repository:
     archive_id: str = ""
     last_segment: str = ""
     system_id: int | None = None  # Of the ledger that it belongs to.
+    has_manual_backup: bool = False
     has_timed_out: bool = False
 
     def list_archive(self, directory: str = "") -> list[str]:
@@ -103,7 +105,9 @@ def parse_repository(config: MemberConfig, stanza: dict[str, Any],
                system_ids[max(system_ids)])
         for backup in stanza["backup"] if backup["database"] == database)
     return Repository(config, key, "", backups, archive["id"], archive["max"] or "",
-                      system_ids[max(system_ids)])
+                      system_ids[max(system_ids)],
+                      any(SCHEDULED_ANNOTATION not in backup.get("annotation", {})
+                          for backup in stanza["backup"]))
 
 
 def fetch_repository(config: MemberConfig, key: int, timeout_seconds: float) -> Repository:

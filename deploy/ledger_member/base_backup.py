@@ -6,11 +6,12 @@ import logging
 import os
 import subprocess
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 from backup_options import (build_repository_command, build_repository_environment,
                             read_backup_options)
 from backup_repository import Backup, Repository, fetch_repositories
+from backup_schedule import list_backup_arguments, select_backup_type
 from backup_status import write_backup_status
 from election_rule import State
 from etcd_client import access_key
@@ -19,29 +20,11 @@ from observer import Observer, find_primary, list_reports
 from patroni_config import BACKUP_PROGRAM, build_backup_command
 from sql_session import SqlSession
 from wal_archiver import CONFLICT_KEY, fetch_first_unarchived_name
-from wal_history import (FAILOVER_REASON, History, format_history_file_name, get_segment_number,
-                         get_timeline)
+from wal_history import History, format_history_file_name, get_segment_number, get_timeline
 
 POLL_INTERVAL_SECONDS = 2
 CHECK_INTERVAL_SECONDS = 30
-DAY_SECONDS = 86400
 SEGMENTS_PER_DIRECTORY = 256
-
-
-def select_backup_type(backups: Sequence[Backup], history: History, has_gap: bool,
-                       now: float) -> str | None:
-    """Returns the type of the backup that is due. A gap or a restore needs no full one, which
-    would expire older backups."""
-    if all(now - backup.start_time >= 7 * DAY_SECONDS for backup in backups
-           if backup.type == "full"):
-        return "full"
-    last = backups[-1]
-    was_restored = not last.is_part_of(history) or any(
-        timeline >= last.timeline and reason != FAILOVER_REASON
-        for timeline, _, reason in history.list_entries())
-    is_recent = any(now - backup.start_time < DAY_SECONDS for backup in backups
-                    if backup.type in ("full", "diff"))
-    return None if is_recent and not has_gap and not was_restored else "diff"
 
 
 class GapFinder:
@@ -106,12 +89,12 @@ def select_writable_repositories(repositories: list[Repository], system_id: int,
 
 
 def check_repositories(config: MemberConfig, primary: SqlSession,
-                       gap_finder: GapFinder) -> dict[int, str]:
-    """Records the status for alerts. Returns the type of each due backup by repository key."""
+                       gap_finder: GapFinder) -> list[tuple[Repository, str]]:
+    """Records the status for alerts. Returns the repository and type of each due backup."""
     history = fetch_history(primary)
     end_segment = fetch_first_unarchived_name(primary)
     conflicting_segment = access_key(config, "GET", CONFLICT_KEY, quorum="true")
-    due_types, backup_times, has_any_gap = {}, [], False
+    due_backups, backup_times, has_any_gap = [], [], False
     [(system_id,)] = primary.execute("SELECT system_identifier FROM pg_control_system()")
     repositories = fetch_repositories(config)
     writable_repositories = select_writable_repositories(repositories, system_id % 2**64,
@@ -125,22 +108,22 @@ def check_repositories(config: MemberConfig, primary: SqlSession,
             logging.error("repo%d lacks %s, so no later time can be restored until the next base "
                           "backup", repository.key, missing_file)
             has_any_gap = True
-        if backup_type := select_backup_type(repository.backups, history, bool(missing_file),
-                                             time.time()):
-            due_types[repository.key] = backup_type
+        if backup_type := select_backup_type(repository, history, bool(missing_file), time.time()):
+            due_backups.append((repository, backup_type))
     if len(writable_repositories) == len(repositories):  # Otherwise the last status ages.
         write_backup_status(config, min(backup_times), has_any_gap)
-    return due_types
+    return due_backups
 
 
-def take_backup(config: MemberConfig, repository_key: int, backup_type: str) -> None:
-    environment = build_repository_environment(read_backup_options(config), repository_key)
+def take_backup(config: MemberConfig, repository: Repository, backup_type: str) -> None:
+    options = read_backup_options(config)
+    environment = build_repository_environment(options, repository.key)
     if (subprocess.call(build_repository_command("stanza-create"), env=environment) == 0
             and subprocess.call(build_backup_command(
-                config, f"--repo={repository_key}", f"--type={backup_type}", "backup")) == 0):
-        logging.info("finished a backup of type %s in repo%d", backup_type, repository_key)
+                config, *list_backup_arguments(repository, backup_type, options))) == 0):
+        logging.info("finished a backup of type %s in repo%d", backup_type, repository.key)
     else:
-        logging.error("the backup of type %s in repo%d failed", backup_type, repository_key)
+        logging.error("the backup of type %s in repo%d failed", backup_type, repository.key)
 
 
 def run_backups(config: MemberConfig) -> None:
@@ -167,12 +150,12 @@ def run_backups(config: MemberConfig) -> None:
             try:
                 session = SqlSession(config, members[primary.report.name], dbname="moeserve")
                 with contextlib.closing(session):
-                    due_types = check_repositories(config, session, gap_finder)
+                    due_backups = check_repositories(config, session, gap_finder)
             except OSError as error:
                 logging.error("the check of the backups failed: %s", error)
-                due_types = {}
-            for repository_key, backup_type in due_types.items() if is_first_standby else ():
-                take_backup(config, repository_key, backup_type)
+                due_backups = []
+            for repository, backup_type in due_backups if is_first_standby else ():
+                take_backup(config, repository, backup_type)
             check_time = time.monotonic() + CHECK_INTERVAL_SECONDS
             was_first_standby = is_first_standby
     finally:

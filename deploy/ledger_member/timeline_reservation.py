@@ -11,7 +11,7 @@ from pathlib import Path
 from backup_repository import fetch_repositories
 from etcd_client import access_key
 from member_config import MemberConfig, sync_directory
-from wal_history import LOSS_COMMENT, format_history_file_name, get_timeline, read_latest_history
+from wal_history import LOSS_MARK, format_history_file_name, get_timeline, read_latest_history
 
 TIMELINE_KEY = "timeline"  # The highest number that was reserved.
 REPOSITORY_TIMEOUT_SECONDS = 3
@@ -40,9 +40,9 @@ def write_history(wal_directory: Path, timeline: int, content: str) -> None:
 
 def mark_accepted_loss(wal_directory: Path) -> None:
     """Tells a restore that confirmed commits may follow the next switch point. PostgreSQL copies
-    the parent's history file into the new one, with its comments."""
+    the parent's history file into the new one, byte for byte."""
     history = read_latest_history(wal_directory)
-    write_history(wal_directory, history.timeline, f"{history.content}{LOSS_COMMENT}\n")
+    write_history(wal_directory, history.timeline, history.content + LOSS_MARK)
 
 
 def mark_last_switch_as_loss(wal_directory: Path) -> None:
@@ -50,8 +50,7 @@ def mark_last_switch_as_loss(wal_directory: Path) -> None:
     archive. Requires that the latest history file is not archived yet."""
     history = read_latest_history(wal_directory)
     *earlier_lines, last_entry = history.content.splitlines(keepends=True)
-    write_history(wal_directory, history.timeline,
-                  "".join([*earlier_lines, f"{LOSS_COMMENT}\n", last_entry]))
+    write_history(wal_directory, history.timeline, "".join([*earlier_lines, LOSS_MARK, last_entry]))
 
 
 def reserve_timeline(config: MemberConfig, may_lose_data: bool) -> None:

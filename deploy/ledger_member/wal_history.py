@@ -8,7 +8,9 @@ from timeline_history import WAL_SEGMENT_BYTES, parse_lsn
 
 SEGMENT_PATTERN = "[0-9A-F]{24}"
 FAILOVER_REASON = "no recovery target specified"  # In a history file. Also of an accepted loss.
-LOSS_COMMENT = "# accepted loss"  # In a history file, before the entry of the ended timeline.
+# In a history file, before the entry of a timeline that ended with a loss. PostgreSQL writes at
+# most two newlines in a row, and the observer of 0.6.0 fails on a comment.
+LOSS_MARK = "\n\n\n"
 
 
 def get_timeline(file_name: str) -> int:
@@ -44,9 +46,15 @@ class History:
         """Returns the first switch point from `min_timeline` on that was an accepted loss."""
         switch_points = self.get_switch_points()
         return next((parse_lsn(lsn) for timeline, lsn
-                     in re.findall(LOSS_COMMENT + r"\s+(\d+)\t(\S+)\t", self.content)
+                     in re.findall(LOSS_MARK + r"(\d+)\t(\S+)\t", self.content)
                      if int(timeline) >= min_timeline
                      and switch_points[int(timeline)] == parse_lsn(lsn)), None)
+
+    def has_restore_or_loss(self, min_timeline: int) -> bool:
+        """Returns whether a timeline from `min_timeline` on ended otherwise than by a failover."""
+        return self.find_loss_lsn(min_timeline) is not None or any(
+            timeline >= min_timeline and reason != FAILOVER_REASON
+            for timeline, _, reason in self.list_entries())
 
     def get_start_lsn(self) -> int:
         return max(self.get_switch_points().values(), default=0)
