@@ -16,6 +16,13 @@ requests that are valid today.
 
 **The same mistake.** 16 stop strings of 256 bytes still wrote 60 MB/s (the serving tester, a model). They now count at the same rate per byte.
 
+Cached prompt tokens are refunded by the quota, but stored like any other (a tester of the latest fixes, a model). At 96 calls for 8 kB, the default quota allowed 160 MB/s.
+They now count as 2 bytes each.
+
+**What the limit allows.** At the default quota, 5 MB/s on each gateway, after a burst of 50 MB. A record just over half a page takes a whole one, so the stop strings
+still grow the database by 23 MB/s over their first 10 s. Short prompts without them write 8 MB/s. A lower rate was rejected: within the same quota, ordinary
+requests with 4,000 cached tokens, 32 new ones and 20 of output store 3 MB/s.
+
 **Tests.** `CpuLimitTest`.
 
 **Cost.** On each gateway, a tenant can sustain 10,000 to 500,000 biases per second, depending on its quota. Beyond that its bodies wait, and then get 429.

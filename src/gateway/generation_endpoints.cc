@@ -17,17 +17,18 @@ namespace {
 
 constexpr size_t kMaxIdempotencyKeySize = 255;
 constexpr int kSeedBitCount = 53;  // Exact in a JSON number.
+constexpr Duration kStorageTimePerByte = std::chrono::nanoseconds(50);
+constexpr Duration kStorageTimePerToken = 2 * kStorageTimePerByte;
 
 // Each prompt of an array stores its own copy of `logit_bias` and `stop`.
 Duration EstimateStorageTime(const ParsedRequest& parsed) {
-  constexpr Duration kTimePerByte = std::chrono::nanoseconds(50);
   constexpr int64_t kBytesPerBias = 10;
   const GenerationRequest& generation = parsed.generations.front();
   int64_t byte_count =
       kBytesPerBias * std::ssize(generation.sampling.adjustments.biases);
   for (const std::string& stop_string : generation.stop_strings)
     byte_count += std::ssize(stop_string);
-  return std::ssize(parsed.generations) * byte_count * kTimePerByte;
+  return std::ssize(parsed.generations) * byte_count * kStorageTimePerByte;
 }
 
 // Covers the meaning of a body, so that a repeat may be serialized differently.
@@ -205,7 +206,13 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
   const int64_t created_time = std::time(nullptr);
   const auto runners = AddResponder(call, prompt_count, parsed.options.stream);
   const PromptGroup group = MakePromptGroup(parsed);
+  // The quota refunds cached tokens, but the ledger still stores them.
+  const auto charge_cached_tokens = [this,
+                                     tenant = call.tenant](int token_count) {
+    worker_.ChargeCpuTime(tenant, token_count * kStorageTimePerToken);
+  };
   const auto start_runner = [&](int index) {
+    runners[index]->set_on_accept(charge_cached_tokens);
     runners[index]->source().set_group(group);
     runners[index]->set_new_request_error(pending.resolution_error);
     RequestContent content{

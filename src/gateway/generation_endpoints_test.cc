@@ -34,9 +34,7 @@ TEST_F(GenerationEndpointsTest, BillsBodyOnlyWhenAcknowledged) {
 
 class CpuLimitTest : public GatewayFixture {
  protected:
-  // Sends arrays of 32 prompts with `fields`, for a tenant with the least CPU
-  // time.
-  void ExpectRefusalAfterArrays(int array_count, const std::string& fields) {
+  void SetMinCpuLimit() {
     ASSERT_OK(PutTestTenant(
         ledger_url_, {.name = "tenant", .expert_calls_per_second = 5000}));
     WaitUntil([this] {
@@ -44,9 +42,19 @@ class CpuLimitTest : public GatewayFixture {
                  ->FindByName("tenant")
                  ->expert_calls_per_second == 5000;
     });
-    const std::string body = fmt::format(
-        R"({{"max_tokens":1,"prompt":[{}],{}}})",
-        fmt::join(std::vector<std::string>(32, "[1]"), ","), fields);
+  }
+
+  static std::string MakeArrayBody(const std::string& prompt,
+                                   const std::string& fields) {
+    return fmt::format(R"({{"max_tokens":1,"prompt":[{}],{}}})",
+                       fmt::join(std::vector<std::string>(32, prompt), ","),
+                       fields);
+  }
+
+  // Sends arrays of 32 prompts with `fields`.
+  void ExpectRefusalAfterArrays(int array_count, const std::string& fields) {
+    SetMinCpuLimit();
+    const std::string body = MakeArrayBody("[1]", fields);
     for (int index = 0; index < array_count; ++index)
       Send("POST", "/v1/completions", body);
 
@@ -69,6 +77,23 @@ TEST_F(CpuLimitTest, CountsTheStopStringsOfEachPrompt) {
   const std::vector<std::string> stop_strings(16, std::string(256, 'x'));
   ExpectRefusalAfterArrays(
       40, fmt::format(R"("stop":["{}"])", fmt::join(stop_strings, R"(",")")));
+}
+
+TEST_F(CpuLimitTest, CountsTheCachedTokensOfEachPrompt) {
+  SetMinCpuLimit();
+  orchestrator_->cached_token_count = 4032;
+  const std::string body = MakeArrayBody(
+      fmt::format("[{}]", fmt::join(std::vector<int>(4033, 9), ",")),
+      kNoStream);
+  for (int index = 0; index < 14; ++index)
+    Send("POST", "/v1/completions", body);
+  for (FakeExchange& client : clients_) WaitForEnd(client);
+
+  WaitForEnd(Send("POST", "/v1/completions", body));
+
+  EXPECT_TRUE(std::ranges::any_of(clients_, [](const FakeExchange& client) {
+    return client.response().status == 429;
+  }));
 }
 
 TEST_F(GenerationEndpointsTest, CountsUnacknowledgedResponseAsStream) {

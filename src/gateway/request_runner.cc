@@ -234,6 +234,7 @@ void RequestRunner::StartClaim() {
         DeferCallback(MakeClaimCallback(&RequestRunner::HandleTakeover),
                       IsReread));
   }
+  if (on_accept_) on_accept_(*source_.cached_token_count());
   context_.ledger.Accept(
       {.id = content_.header.id,
        .tenant_id = tenant_id_,

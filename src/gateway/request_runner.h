@@ -48,6 +48,11 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
     is_client_current_ = std::move(is_client_current);
   }
 
+  // `on_accept` runs when a new request is sent to the ledger.
+  void set_on_accept(std::function<void(int cached_token_count)> on_accept) {
+    on_accept_ = std::move(on_accept);
+  }
+
   // The API key that a new request is recorded with.
   void set_key_id(std::string key_id) { key_id_ = std::move(key_id); }
 
@@ -167,6 +172,7 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   wire::TenantReport& tenant_report_;
   TimePoint arrival_time_ = Clock::now();
   std::function<void()> on_change_;
+  std::function<void(int cached_token_count)> on_accept_;
   std::function<bool()> is_client_current_ = [] { return true; };
   RequestContent content_;
   ResponseHeader new_header_;  // Of StartNew(); a record replaces `content_`.
