@@ -86,8 +86,7 @@ def test_monthly_cap_ends_streams_during_an_outage(start_cluster, gateway_count)
     assert token_count < 1.5 * cap_token_count
 
 
-@pytest.mark.parametrize("is_resumed", [False, pytest.param(True, marks=mark_known_issue(
-    "a gateway counts a resumed request only from its takeover"))])
+@pytest.mark.parametrize("is_resumed", [False, True])
 def test_monthly_cap_counts_a_running_prompt_during_an_outage(start_cluster, is_resumed):
     body = BODY | {"prompt": [900] * 300, "max_tokens": 300}
     cluster = start_cluster(gateway_flag=["--settlement-timeout=1"],

@@ -165,5 +165,47 @@ TEST_F(MonthlySpendingTest, CountsNoPositionTwice) {
   EXPECT_FALSE(context_->spending.IsCapReached(GetTenant()));
 }
 
+TEST_F(MonthlySpendingTest, CountsTheWholeBillOfARequestAfterEachTakeover) {
+  SetCap(CountCalls(1000));
+  orchestrator_->SetTokenLimit(6);
+  for (int index = 0; index < 3; ++index) {
+    WaitForEvents(StartStream(8, {{"idempotency-key", "key"}}), 6);
+    WaitUntil([this] { return context_->owners.size() == 1; });
+
+    EXPECT_EQ(context_->spending.GetCallCount(GetTenant().id), CountCalls(6));
+  }
+}
+
+TEST_F(MonthlySpendingTest, CountsARequestThatReturnsFromAnotherGatewayOnce) {
+  SetCap(CountCalls(1000));
+  orchestrator_->SetTokenLimit(6);
+  FakeExchange& original = StartStream(8);
+  WaitForEvents(original, 6);
+  OpenTransaction(ledger_url_,
+                  "SELECT take_over_requests(2, ARRAY[id], '{5}', "
+                  "ARRAY[tenant_id]) FROM requests")
+      .Commit();
+  WaitUntil([this] { return responders_->size() == 0; });
+  orchestrator_->SetTokenLimit(7);
+
+  WaitForEvents(Resume(original.GetHeader("x-request-id"), 5), 1);
+
+  EXPECT_EQ(context_->spending.GetCallCount(GetTenant().id), CountCalls(7));
+}
+
+TEST_F(MonthlySpendingTest, ResumeOfABilledRequestAddsOnlyNewPositions) {
+  SetCap(CountCalls(1000));
+  orchestrator_->SetTokenLimit(6);
+  FakeExchange& original = StartStream(8);
+  WaitForEvents(original, 6);
+  original.Disconnect();
+  WaitUntil([this] { return responders_->size() == 0; });
+  orchestrator_->SetTokenLimit(7);
+
+  WaitForEvents(Resume(original.GetHeader("x-request-id"), 2), 4);
+
+  EXPECT_EQ(context_->spending.GetCallCount(GetTenant().id), CountCalls(7));
+}
+
 }  // namespace
 }  // namespace moeserve

@@ -18,6 +18,7 @@
 namespace moeserve {
 
 class RequestRunner;
+class RequestSpending;
 
 // The services that all requests of a gateway share. It outlives them.
 struct RequestContext {
@@ -32,6 +33,8 @@ struct RequestContext {
   // The receivers of the ledger's notices, by request id and epoch.
   absl::flat_hash_map<std::pair<std::string, int>, RequestRunner*> owners;
   MonthlySpending spending{ledger};
+  absl::flat_hash_map<std::string, std::weak_ptr<RequestSpending>>
+      spending_by_request;
   // By tenant, the work on recorded tokens, which no orchestrator paces.
   std::shared_ptr<TimeSlicedQueue> backlog_queue =
       std::make_shared<TimeSlicedQueue>(event_loop,

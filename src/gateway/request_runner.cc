@@ -65,8 +65,6 @@ RequestRunner::RequestRunner(RequestContext& context, const Tenant& tenant)
 RequestRunner::~RequestRunner() {
   if (ownership_)
     ReleaseOwnership();  // The process is exiting; the lease will expire.
-  if (spent_call_count_ > 0)
-    context_.spending.AddRunningRequests(tenant_id_, -1);
   context_.metrics.streams.Decrement();
   tenant_report_.set_stream_count(tenant_report_.stream_count() - 1);
   if (const auto verdict = GetVerdict())
@@ -158,6 +156,9 @@ void RequestRunner::ResumeRecord(const RequestRecord& record) {
                                      : content->generation.max_tokens));
   }
   content_ = *std::move(content);
+  // The previous owner may end before the takeover returns.
+  spending_ =
+      RequestSpending::AcquireInstance(context_, tenant_id_, content_.header);
   is_recorded_ = true;
   phase_ = Phase::kPreparing;
   error_.reset();  // Of a duplicate generation that lost to this record.
@@ -276,9 +277,7 @@ void RequestRunner::HandleTakeover(const Claim& claim) {
   if (claim.ownership) {
     context_.metrics.resumed_requests.Increment();
     TakeOwnership(*claim.ownership);
-    spent_token_count_ =
-        std::max<int64_t>({start_position_, std::ssize(claim.record.tokens),
-                           claim.record.usage.completion_tokens});
+    AddSpending(claim.record.tokens.size());
     Checkpoint(start_position_);
   } else if (auto error = CheckRecord(claim.record)) {
     return Fail(*std::move(error));
@@ -300,10 +299,10 @@ void RequestRunner::TakeOwnership(const Ownership& ownership) {
   SettleSupersededOwnership(checkpoint_count_);
   ownership_ = ownership;
   source_.MarkOwned();
-  // A previous owner on this gateway may not have its notice yet.
-  const auto previous = context_.owners.find(
-      std::pair(ownership.request_id, ownership.epoch - 1));
-  if (previous != context_.owners.end()) previous->second->WithdrawSpending();
+  last_epoch_ = ownership.epoch;
+  spending_ =
+      RequestSpending::AcquireInstance(context_, tenant_id_, content_.header);
+  spending_->SetOwner(last_epoch_, usage_.expert_calls);
   checkpoint_count_ = 0;
   context_.owners[std::pair(ownership.request_id, ownership.epoch)] = this;
 }
@@ -328,32 +327,16 @@ void RequestRunner::SettleSupersededOwnership(int delivered_count) {
 }
 
 void RequestRunner::AddSpending(int delivered_count) {
-  if (!ownership_ || delivered_count <= spent_token_count_) return;
-  const auto count_calls = [this](int token_count) {
-    return CountExpertCalls(
-        context_.config.layer_count, content_.generation.prompt.size(),
-        source_.cached_token_count().value_or(0), token_count);
-  };
-  const int64_t call_count =
-      count_calls(delivered_count) - count_calls(spent_token_count_);
-  spent_token_count_ = delivered_count;
-  if (spent_call_count_ == 0)
-    context_.spending.AddRunningRequests(tenant_id_, 1);
-  spent_call_count_ += call_count;
-  context_.spending.AddCalls(tenant_id_, content_.header.created, call_count);
-}
-
-// The next owner may deliver and count the same positions.
-void RequestRunner::WithdrawSpending() {
-  spent_token_count_ = content_.generation.max_tokens;
-  if (spent_call_count_ > 0)
-    context_.spending.AddRunningRequests(tenant_id_, -1);
-  context_.spending.AddCalls(tenant_id_, content_.header.created,
-                             -std::exchange(spent_call_count_, 0));
+  spending_->RaiseCallCount(
+      last_epoch_, CountExpertCalls(context_.config.layer_count,
+                                    content_.generation.prompt.size(),
+                                    source_.cached_token_count().value_or(0),
+                                    delivered_count));
 }
 
 void RequestRunner::HandleNotice(OwnerNotice notice) {
-  if (notice != OwnerNotice::kCancelRequested) WithdrawSpending();
+  if (notice != OwnerNotice::kCancelRequested)
+    spending_->MarkSuperseded(last_epoch_);
   if (notice == OwnerNotice::kRemoved) {
     Fail(MakeRemovedRequestError());
   } else if (notice == OwnerNotice::kCancelRequested) {
@@ -516,7 +499,7 @@ void RequestRunner::SendSettlement() {
 
 void RequestRunner::HandleSettlement(const absl::StatusOr<Outcome>& outcome) {
   if (absl::IsAborted(outcome.status())) {
-    WithdrawSpending();
+    spending_->MarkSuperseded(last_epoch_);
     source_.PublishPrefix(delivered_count_);
   }
   if (absl::IsAborted(outcome.status()) && !error_ && !is_cancel_requested_ &&

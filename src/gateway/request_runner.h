@@ -9,6 +9,7 @@
 #include <string>
 
 #include "gateway/api/error.h"
+#include "gateway/request_spending.h"
 #include "gateway/token_source.h"
 
 namespace moeserve {
@@ -156,7 +157,6 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   Ownership ReleaseOwnership();
   void SettleSupersededOwnership(int delivered_count);
   void AddSpending(int delivered_count);
-  void WithdrawSpending();
   void WaitForOtherOwner();
   void PollOtherOwner();
   void ClaimIfEndedOrStalled(const RequestRecord& record);
@@ -198,9 +198,8 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   size_t other_owner_position_ = 0;
   TimePoint other_owner_progress_time_;
   int checkpoint_count_ = 0;
-  // What this runner has added to MonthlySpending, and up to which position.
-  int64_t spent_call_count_ = 0;
-  int spent_token_count_ = 0;
+  std::shared_ptr<RequestSpending> spending_;
+  int last_epoch_ = 0;       // Of this runner's latest ownership.
   int delivered_count_ = 0;  // The argument of Settle().
   TokenUsage usage_;         // As last seen in the ledger.
   boost::asio::steady_timer poll_timer_;

@@ -1,0 +1,52 @@
+#include "gateway/request_spending.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace moeserve {
+
+std::shared_ptr<RequestSpending> RequestSpending::AcquireInstance(
+    RequestContext& context, TenantId tenant_id, const ResponseHeader& header) {
+  std::weak_ptr<RequestSpending>& entry =
+      context.spending_by_request[header.id];
+  if (auto instance = entry.lock()) return instance;
+  auto instance = std::make_shared<RequestSpending>(context, tenant_id, header);
+  entry = instance;
+  return instance;
+}
+
+RequestSpending::RequestSpending(RequestContext& context, TenantId tenant_id,
+                                 const ResponseHeader& header)
+    : context_(context),
+      tenant_id_(tenant_id),
+      request_id_(header.id),
+      created_time_(header.created) {}
+
+RequestSpending::~RequestSpending() {
+  context_.spending_by_request.erase(request_id_);
+  if (added_call_count_ == 0) return;
+  context_.spending.AddRunningRequests(tenant_id_, -1);
+  if (!owner_epoch_)
+    context_.spending.AddCalls(tenant_id_, created_time_, -added_call_count_);
+}
+
+void RequestSpending::SetOwner(int epoch, int64_t billed_call_count) {
+  owner_epoch_ = epoch;
+  call_count_ = std::max(call_count_, billed_call_count);
+}
+
+void RequestSpending::RaiseCallCount(int epoch, int64_t call_count) {
+  if (epoch != owner_epoch_ || call_count <= call_count_) return;
+  const int64_t call_delta =
+      call_count - std::exchange(call_count_, call_count);
+  if (added_call_count_ == 0)
+    context_.spending.AddRunningRequests(tenant_id_, 1);
+  added_call_count_ += call_delta;
+  context_.spending.AddCalls(tenant_id_, created_time_, call_delta);
+}
+
+void RequestSpending::MarkSuperseded(int epoch) {
+  if (epoch == owner_epoch_) owner_epoch_.reset();
+}
+
+}  // namespace moeserve
