@@ -9,3 +9,16 @@
 **Fix.** `state` without `suspended` gets 400, and every tenant route declares its parameters.
 
 **Tests.** `test_state_is_accepted_only_beside_suspended`, `test_unknown_query_parameter_is_refused`.
+
+## The same mistake, twice more
+
+Another clients tester, a model, edited `state` in the body of a `GET`, where it stands beside `suspended`. That returned 200 and changed nothing.
+`/admin/status` and `/admin/summary` also still ignored their query.
+
+`state` must now describe the tenant before or after the `PUT`. Requiring it to agree with `suspended` would refuse the usual edit, which changes only `suspended`.
+The check reads the ledger, because a gateway's copy of the tenant can be 0.25 s old.
+
+**Cost.** The repeat of such an edit gets 400 once it has taken effect: that body is also what an edit of `state` gives. The error names the current state.
+`tenant import` still ignores the column, as documented, because importing a file again must succeed.
+
+**Tests.** `test_edited_state_is_refused`, `test_settings_can_be_sent_back_in_every_state`, `test_status_takes_no_query_parameter`.

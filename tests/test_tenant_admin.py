@@ -29,6 +29,41 @@ def test_state_is_accepted_only_beside_suspended(admin):
     assert admin.request("PUT", path, settings).parse_json()["state"] == "suspended"
 
 
+@pytest.mark.parametrize("is_suspended, state", [
+    (False, "suspended"), (False, "deleted"), (False, "paused"), (False, 1), (True, "active"),
+    (True, "deleted")])
+def test_edited_state_is_refused(admin, is_suspended, state):
+    path = f"/admin/tenants/edited-{is_suspended}-{state}"
+    admin.request("PUT", path).parse_json(201)
+    settings = admin.request("PUT", path, {"suspended": is_suspended}).parse_json()
+
+    response = admin.request("PUT", path, settings | {"state": state, "weight": 2})
+
+    assert_error(response, 400, "state")
+    assert admin.get_json(path) == settings
+
+
+def test_settings_can_be_sent_back_in_every_state(admin):
+    path = "/admin/tenants/round-trip"
+    admin.request("PUT", path).parse_json(201)
+
+    def update_settings(**changes):
+        return admin.request("PUT", path, admin.get_json(path) | changes).parse_json()["state"]
+
+    assert update_settings() == "active"
+    assert update_settings(monthly_expert_calls=0) == update_settings() == "cap_reached"
+    assert update_settings(suspended=True) == update_settings() == "suspended"
+    assert update_settings(suspended=False, monthly_expert_calls=None) == "active"
+    admin.request("DELETE", path).parse_json()
+    assert update_settings() == "deleted"
+    assert update_settings(suspended=False) == "active"
+
+
+@pytest.mark.parametrize("path", ["/admin/status", "/admin/summary"])
+def test_status_takes_no_query_parameter(admin, path):
+    assert_error(admin.request("GET", f"{path}?tenant=tenant-0"), 400, "tenant")
+
+
 @pytest.mark.parametrize("method, path, parameter", [
     ("GET", "", "state"), ("PUT", "/tenant-1", "suspended"), ("DELETE", "/tenant-1", "key_id"),
     ("GET", "/tenant-1/keys", "revoked"), ("POST", "/tenant-1/keys", "revoke_others")])

@@ -47,7 +47,9 @@ absl::Status ApplyField(std::string_view name, const json::value& value,
     if (!update.is_suspended && !value.is_null())
       return MakeValueError(name, "a boolean", value);
   } else if (name == "state") {
-    // Read-only, and accepted so that the body of a GET can be sent back.
+    if (value.is_string()) update.state.emplace(value.get_string());
+    if (!update.state && !value.is_null())
+      return MakeValueError(name, "a string", value);
   } else if (name != "name" || value != json::string(update.name)) {
     return MakeValueError(
         name.substr(0, kMaxQuotedValueSize),
@@ -65,10 +67,9 @@ absl::Status HandlePutTenant(Ledger& ledger, const HttpCall& call) {
   for (const auto& [name, value] : fields) {
     RETURN_IF_ERROR(ApplyField(name, value, update));
   }
-  const json::value* state = fields.if_contains("state");
-  if (state != nullptr && !state->is_null() && !update.is_suspended) {
+  if (update.state && !update.is_suspended) {
     return MakeValueError("state", "omitted, as it is read-only; set suspended",
-                          *state);
+                          fields.at("state"));
   }
   ledger.PutTenant(std::move(update),
                    MakeLedgerCallback(call, [](const PutTenantResult& result) {

@@ -127,7 +127,9 @@ void Gateway::AddNodeRoutes() {
                         return absl::OkStatus();
                       });
   }
-  const auto send_status = [this](wire::StatusView view, HttpCall& call) {
+  const auto send_status = [this](wire::StatusView view,
+                                  HttpCall& call) -> absl::Status {
+    RETURN_IF_ERROR(call.RejectOtherParameters({}));
     agent_->FetchStatus(
         view, [exchange = call.exchange](absl::StatusOr<std::string> json) {
           exchange->SendResponse(MakeJsonResponse(std::move(json)));

@@ -77,6 +77,27 @@ absl::Status ValidateTenantUpdate(const TenantUpdate& update) {
                             kMaxWeight, weight));
 }
 
+absl::Status ValidateTenantState(const TenantUpdate& update,
+                                 const Tenant& tenant) {
+  // A cap can be reached or lifted at any time.
+  const auto matches_suspension = [&update](bool is_suspended) {
+    return is_suspended
+               ? update.state == "suspended"
+               : update.state == "active" || update.state == "cap_reached";
+  };
+  if (!update.state || update.state == GetStateName(tenant) ||
+      matches_suspension(tenant.is_suspended) ||
+      matches_suspension(update.is_suspended.value_or(tenant.is_suspended))) {
+    return absl::OkStatus();
+  }
+  return MakeParameterError(
+      "state",
+      fmt::format("state is read-only, so omit it and set suspended; the "
+                  "tenant's state is \"{}\"; got \"{}\"",
+                  GetStateName(tenant),
+                  absl::CHexEscape(update.state->substr(0, kMaxNameLength))));
+}
+
 std::string GenerateApiKey() { return "sk-" + GenerateRandomHex(24); }
 
 std::string GetApiKeyId(std::string_view api_key) {

@@ -41,6 +41,8 @@ struct TenantUpdate {
   std::optional<double> weight;
   std::optional<bool> is_suspended;
   std::optional<int64_t> monthly_expert_calls;
+  // Read-only, and accepted so that the body of a GET can be sent back.
+  std::optional<std::string> state;
 };
 
 struct PutTenantResult {
@@ -61,6 +63,9 @@ enum class OtherKeys { kKeep, kRevoke };
 absl::Status ValidateTenantName(std::string_view name);
 absl::Status ValidateKeyId(std::string_view key_id);
 absl::Status ValidateTenantUpdate(const TenantUpdate& update);
+// Accepts an `update.state` that describes `tenant` before or after `update`.
+absl::Status ValidateTenantState(const TenantUpdate& update,
+                                 const Tenant& tenant);
 
 std::string GenerateApiKey();
 

@@ -261,6 +261,11 @@ absl::StatusOr<Tenant> UpdateTenant(Connection& connection,
 absl::StatusOr<PutTenantResult> WriteTenant(Connection& connection,
                                             const TenantUpdate& update,
                                             const std::string& api_key) {
+  if (update.state) {
+    const absl::StatusOr<Tenant> current = ReadTenant(connection, update.name);
+    if (!absl::IsNotFound(current.status())) RETURN_IF_ERROR(current.status());
+    RETURN_IF_ERROR(ValidateTenantState(update, current.value_or(Tenant())));
+  }
   if (RequiresExistingTenant(update)) {
     ASSIGN_OR_RETURN(Tenant tenant, UpdateTenant(connection, update));
     return PutTenantResult{.tenant = std::move(tenant)};
