@@ -64,6 +64,18 @@ def raise_error(error: dict[str, object]) -> None:
     raise (ConnectionError if error["retryable"] else ValueError)(error["message"])
 
 
+def read_refusal(response: http.client.HTTPResponse) -> Exception:
+    """Returns a RefusalError if a retry can succeed, and otherwise a ValueError."""
+    if response.status >= 500:
+        return RefusalError(response)
+    try:
+        error = json.load(response)["error"]
+        is_retryable, message = error["retryable"], error["message"]
+    except (ValueError, KeyError, TypeError):  # The body of a proxy.
+        is_retryable, message = response.status in (408, 429), f"HTTP status {response.status}"
+    return RefusalError(response) if is_retryable else ValueError(message)
+
+
 def read_events(gateway: Gateway, path: str, data: bytes | None,
                 headers: dict[str, str]) -> Iterator[bytes]:
     """Yields the data of each event. Raises OSError unless the stream reaches [DONE]."""
@@ -75,11 +87,8 @@ def read_events(gateway: Gateway, path: str, data: bytes | None,
             stream_socket.settimeout(RESUME_STATUS_TIMEOUT_SECONDS)
         with connection.getresponse() as response:
             stream_socket.settimeout(READ_TIMEOUT_SECONDS)
-            if response.status >= 500:  # Possibly a proxy's page, which is not JSON.
-                raise RefusalError(response)
             if response.status != 200:
-                error = json.load(response)["error"]
-                raise RefusalError(response) if error["retryable"] else ValueError(error["message"])
+                raise read_refusal(response)
             for line in response:
                 if line == b"data: [DONE]\n":
                     return

@@ -1,12 +1,14 @@
 """The official OpenAI Node SDK and the example client, also across process failures."""
 
 import contextlib
+import http.server
 import os
 import runpy
 import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
 import urllib.parse
 
@@ -166,6 +168,43 @@ def test_example_client_resumes_when_its_gateway_is_killed(start_cluster):
     assert (first_byte + output).decode() == reference["text"] + "\n"
     usage = client.get_json("/v1/usage")
     assert (usage["requests"], usage["expert_calls"]) == (1, reference["expert_calls"])
+
+
+@contextlib.contextmanager
+def serve_refusals(status, content):
+    """Yields the URL of a server that refuses every POST, as a proxy can."""
+    class RefusalHandler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(content)
+
+    with http.server.HTTPServer(("127.0.0.1", 0), RefusalHandler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+@pytest.mark.parametrize("status, content, expected_error", [
+    (429, b"<h1>Too Many Requests</h1>", None), (429, b'{"error": "rate limit"}', None),
+    (429, b'{"message": "rate limit"}', None), (408, b"", None), (503, b"<h1>Down</h1>", None),
+    (403, b"<h1>Forbidden</h1>", "HTTP status 403"),
+    (429, b'{"error": {"message": "monthly cap", "retryable": false}}', "monthly cap")])
+def test_example_client_retries_only_temporary_refusals(cluster, client, status, content,
+                                                        expected_error):
+    with serve_refusals(status, content) as url:
+        result = subprocess.run(
+            [sys.executable, EXAMPLE_PATH, BODY["prompt"], "--api-key", client.api_key, "--seed=11",
+             "--max-tokens=20", f"--gateway={url}", f"--gateway={client.base_url}"],
+            capture_output=True, timeout=TIMEOUT_SECONDS)
+
+    if expected_error:
+        assert (result.returncode, result.stderr.decode()) == (1, f"error: {expected_error}\n")
+    else:
+        assert result.stdout.decode() == cluster.run_reference([BODY])[0]["text"] + "\n"
 
 
 @pytest.mark.parametrize("scheme", ["http", "https"])
