@@ -13,7 +13,8 @@
 that an existing `max_connections` allows, so this one closes after 10 s without a write.
 
 **Two regressions,** found by a later tester, a model. The first idle timeout of 1 s closed the connection while its attempt at a frozen standby
-still ran, which delayed the next write by 0.9 s; 10 s is beyond `connect_timeout`. And at `max_connections`, a suspension got 503. A write whose
+still ran, which delayed the next write by 0.9 s. A timeout of 10 s hid that only for a shorter `connect_timeout`, so the connection now stays open while an
+attempt runs (`IdleCloseDoesNotWaitForASilentHost`). And at `max_connections`, a suspension got 503. A write whose
 connection is refused now uses that of the polls, where it can delay them as before (`WriteSucceedsWhileNewConnectionsAreRefused`).
 
 **Tests.** `BlockedWriteDoesNotDelayPolls`, `UpdateDoesNotWaitForAnImportOfNewTenants` and `IdleWriteConnectionClosesAndReopens`.

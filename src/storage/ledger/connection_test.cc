@@ -38,6 +38,32 @@ TEST_F(PostgresConnectionTest, DoesNotWaitForASilentHost) {
   EXPECT_TRUE(connection->ExecuteScript("SELECT 1").ok());
 }
 
+TEST_F(PostgresConnectionTest, IdleCloseDoesNotWaitForASilentHost) {
+  options_.url = GetUrlWithSilentHost() + "&connect_timeout=100000";
+  boost::asio::io_context event_loop;
+  auto worker_options =
+      GetWorkerOptions(options_.url, "test", options_.timeout);
+  worker_options.idle_timeout = std::chrono::milliseconds(1);
+  postgres::Worker worker(event_loop, worker_options);
+  int success_count = 0;
+
+  for (int job_count = 1; job_count <= 5 && !HasFailure(); ++job_count) {
+    const TimePoint pause_end_time =
+        Clock::now() + std::chrono::milliseconds(50);
+    RunUntil([&] { return Clock::now() >= pause_end_time; });
+    worker.Submit<bool>(
+        [](auto& connection) { return connection.Execute("SELECT 1").ok(); },
+        [&](const auto& result) { success_count += result.value_or(false); });
+
+    EXPECT_TRUE(RunUntil([&] {
+      event_loop.restart();
+      event_loop.poll();
+      return success_count == job_count;
+    }));
+  }
+  silent_host_.close();  // Ends the other attempt.
+}
+
 TEST_F(PostgresConnectionTest, ConnectsWhileThreadsCannotBeCreated) {
   const std::string url = GetUrlWithSilentHost();
   silent_host_.close();

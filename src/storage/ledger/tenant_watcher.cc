@@ -10,7 +10,6 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 
 // Writes are rare, so their connection is not kept against max_connections.
-// A close within connect_timeout would wait for the attempt at a silent host.
 postgres::Worker::Options GetWriteWorkerOptions(const LedgerOptions& options) {
   auto worker_options = GetWorkerOptions(options.url, "admin", options.timeout);
   worker_options.idle_timeout = std::chrono::seconds(10);

@@ -77,6 +77,9 @@ class Connection {
   ConnectionSettings GetSettings() const;
   int GetBackendPid() const { return PQbackendPID(connection_.get()); }
 
+  // True while another host has not answered. The destructor waits for that.
+  bool HasRunningAttempt() const { return search_->HasRunningAttempt(); }
+
   // Prepares `statement` on first use, so it must not contain values.
   absl::StatusOr<Result> Execute(const std::string& statement,
                                  const Parameters& parameters = {});

@@ -48,6 +48,11 @@ absl::StatusOr<ConnectionHandle> PrimarySearch::WaitForConnection() {
   return absl::UnavailableError(absl::StrJoin(errors_, " "));
 }
 
+bool PrimarySearch::HasRunningAttempt() {
+  const std::lock_guard lock(mutex_);
+  return finished_attempt_count_ < host_count_;
+}
+
 void PrimarySearch::ConnectToHost(const ConnectionSettings& settings) {
   std::vector<const char*> keywords;
   std::vector<const char*> values;
@@ -62,6 +67,7 @@ void PrimarySearch::ConnectToHost(const ConnectionSettings& settings) {
       &PQfinish);
 
   const std::lock_guard lock(mutex_);
+  ++finished_attempt_count_;
   if (PQstatus(connection.get()) != CONNECTION_OK) {
     errors_.emplace_back(PQerrorMessage(connection.get()));
   } else if (!std::exchange(has_succeeded_, true)) {

@@ -32,6 +32,8 @@ class PrimarySearch {
   // of all hosts. Call it once.
   absl::StatusOr<ConnectionHandle> WaitForConnection();
 
+  bool HasRunningAttempt();
+
  private:
   void ConnectToHost(const ConnectionSettings& settings);
 
@@ -40,6 +42,7 @@ class PrimarySearch {
   ConnectionHandle connection_{nullptr, &PQfinish};
   bool has_succeeded_ = false;
   size_t host_count_ = 0;
+  size_t finished_attempt_count_ = 0;
   std::vector<std::string> errors_;
   std::vector<std::jthread> threads_;
 };

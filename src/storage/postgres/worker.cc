@@ -63,7 +63,7 @@ void Worker::RunJobs(const std::stop_token& stop_token) {
         !job_added_.wait_for(lock, stop_token, *options_.idle_timeout,
                              has_job)) {
       lock.unlock();
-      connection_.reset();
+      if (!connection_->HasRunningAttempt()) connection_.reset();
       continue;
     }
     job_added_.wait(lock, stop_token, has_job);
