@@ -294,8 +294,17 @@ bool GenerationEndpoints::CheckLimits(const HttpCall& call, int stream_count,
     Refuse(call, MakeErrorResponse(*error));
     return false;
   }
-  const QuotaState state = context_.quotas.GetState(
-      call.tenant.id, stream_count, Clock::now(), resume_hash);
+  const auto get_state = [&] {
+    return context_.quotas.GetState(call.tenant.id, stream_count, Clock::now(),
+                                    resume_hash);
+  };
+  QuotaState state = get_state();
+  // An acknowledgement raises no event. A flood must cost no system calls.
+  if (state.excess == QuotaState::Excess::kStreams &&
+      !context_.quotas.IsFlooding(call.tenant.id, Clock::now())) {
+    responders_.ReleaseDeliveredSlots(call.tenant.id);
+    state = get_state();
+  }
   if (state.excess != QuotaState::Excess::kNone) {
     context_.quotas.RecordRefusal(call.tenant.id, Clock::now());
     if (resume_hash) {

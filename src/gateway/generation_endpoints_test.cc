@@ -118,6 +118,27 @@ TEST_F(GenerationEndpointsTest, CountsUnacknowledgedResponseAsStream) {
   }
 }
 
+TEST_F(GenerationEndpointsTest, ReadsLateAcknowledgementsBeforeItRefuses) {
+  SetQuota(/*max_streams=*/1, kUnlimited);
+  for (const char* fields : {kNoStream, R"("stream":true)"}) {
+    FakeExchange& client = Send("POST", "/v1/completions", MakeBody(3, fields));
+    client.SetAcknowledgementLimit(0);
+    WaitUntil([&] {
+      return client.has_response() &&
+             (!client.response().body.empty() || client.events().size() == 3) &&
+             !quotas_.ListStreamCounts().empty();
+    });
+    EXPECT_EQ(WaitForEnd(StartStream(1)).response().status, 429);
+
+    client.SetAcknowledgementLimit(FakeExchange::kNoLimit);  // Raises no event.
+    FakeExchange& next = StartStream(1);
+
+    EXPECT_EQ(WaitForEnd(next).response().status, 200);
+    ExpectRecord(WaitForEnd(client).GetHeader("x-request-id"), "completed",
+                 CountCalls(3));
+  }
+}
+
 TEST_F(GenerationEndpointsTest, InterruptionResetsUnacknowledgedBody) {
   FakeExchange& client =
       Send("POST", "/v1/completions", MakeBody(3, kNoStream));

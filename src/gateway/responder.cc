@@ -74,6 +74,7 @@ bool Responder::PollFlush(uint64_t end_offset) {
     return true;
   }
   if (!flush_timer_) {
+    flush_end_offset_ = end_offset;
     exchange().WatchDelivery(end_offset);
     StartFlushTimer(kFlushTimeout, &Responder::HandleFlushTimeout);
   }
@@ -109,10 +110,17 @@ void Responder::StartFlushTimer(Duration timeout,
 // finds them. Without this, a tenant that reads nothing could fill the gateway.
 void Responder::HandleFlushTimeout() {
   for (const auto& runner : runners()) runner->source().ReacquireStreamSlot();
+  setup_.on_flush_timeout(*this);
   const Duration timeout = std::min(
       kFlushRoundTripCount * exchange().GetRoundTripTime(), kMaxFlushTimeout);
   if (timeout <= kFlushTimeout) return MarkFlushOverdue();
   StartFlushTimer(timeout - kFlushTimeout, &Responder::MarkFlushOverdue);
+}
+
+void Responder::ReleaseSlotsIfDelivered() {
+  if (!flush_timer_ || exchange().GetDeliveredOffset() < flush_end_offset_)
+    return;
+  for (const auto& runner : runners()) runner->source().Release();
 }
 
 void Responder::MarkFlushOverdue() {

@@ -26,6 +26,8 @@ class Responder : private HttpExchange::Observer,
     HttpHeaders quota_headers;
     // Runs for an error response to a request that the ledger does not hold.
     std::function<void(int http_status)> on_refusal;
+    // Runs when an unacknowledged response takes its stream slots again.
+    std::function<void(Responder&)> on_flush_timeout;
     // Runs once. It must not destroy the responder before it returns.
     std::function<void(Responder&)> on_finish;
   };
@@ -40,6 +42,10 @@ class Responder : private HttpExchange::Observer,
   // Ends the request early, with `error`. Unless
   // `should_wait_for_ledger`, that includes a wait for the settlement.
   void Interrupt(const ApiError& error, bool should_wait_for_ledger);
+
+  // Frees the slots that `on_flush_timeout` reported, if the client has
+  // acknowledged the response since the last poll. Costs a system call.
+  void ReleaseSlotsIfDelivered();
 
   const std::string& key_hash() const { return setup_.key_hash; }
 
@@ -100,6 +106,7 @@ class Responder : private HttpExchange::Observer,
   bool is_finished_ = false;
   bool is_advance_scheduled_ = false;
   std::optional<boost::asio::steady_timer> flush_timer_;
+  uint64_t flush_end_offset_ = 0;
   bool is_flush_overdue_ = false;
   std::optional<ApiError> interruption_;
 };

@@ -19,10 +19,18 @@ void ResponderSet::AddResponder(TenantId tenant_id, Responder::Setup setup,
                                 bool is_stream) {
   Group& group = groups_[added_count_++ % kGroupCount];
   const int64_t stream_count = std::ssize(setup.runners);
+  setup.on_flush_timeout = [this, tenant_id](Responder& responder) {
+    flushing_responders_[tenant_id].insert(&responder);
+  };
   setup.on_finish = [this, &group, tenant_id,
                      stream_count](Responder& responder) {
     boost::asio::post(context_.event_loop, [this, &group, tenant_id,
                                             stream_count, key = &responder] {
+      const auto entry = flushing_responders_.find(tenant_id);
+      if (entry != flushing_responders_.end()) {
+        entry->second.erase(key);
+        if (entry->second.empty()) flushing_responders_.erase(entry);
+      }
       group.erase(key);
       shares_.Release(tenant_id, stream_count);
     });
@@ -59,6 +67,16 @@ void ResponderSet::InterruptUnauthorized() {
         responder->Interrupt(*error, /*should_wait_for_ledger=*/true);
       }
     }
+  }
+}
+
+void ResponderSet::ReleaseDeliveredSlots(TenantId tenant_id) {
+  const auto entry = flushing_responders_.find(tenant_id);
+  if (entry == flushing_responders_.end()) return;
+  int polled_count = 0;
+  for (Responder* responder : entry->second) {
+    if (polled_count++ == kMaxPolledResponseCount) return;
+    responder->ReleaseSlotsIfDelivered();
   }
 }
 

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "gateway/responder.h"
 #include "gateway/tenant_shares.h"
 #include "net/rpc/periodic_timer.h"
@@ -28,6 +29,10 @@ class ResponderSet {
   // tenants.
   void InterruptUnauthorized();
 
+  // Frees the stream slots of the tenant's responses that were acknowledged
+  // since their last poll. It checks at most kMaxPolledResponseCount.
+  void ReleaseDeliveredSlots(TenantId tenant_id);
+
   // Returns true if the tenant may take one more of `capacity` streams. Each
   // prompt of an array is one, because it takes a slot of the spool.
   bool HasCapacity(TenantId tenant_id, size_t capacity) const {
@@ -38,6 +43,7 @@ class ResponderSet {
 
  private:
   static constexpr size_t kGroupCount = 7;
+  static constexpr int kMaxPolledResponseCount = 256;
   static constexpr Duration kTickInterval = std::chrono::milliseconds(100);
   using Group = absl::flat_hash_map<Responder*, std::shared_ptr<Responder>>;
 
@@ -45,6 +51,9 @@ class ResponderSet {
 
   RequestContext& context_;
   std::array<Group, kGroupCount> groups_;
+  // The responders past their flush timeout. No set is empty.
+  absl::flat_hash_map<TenantId, absl::flat_hash_set<Responder*>>
+      flushing_responders_;
   TenantShares shares_{/*free_multiple=*/16};  // 94%, alone.
   size_t added_count_ = 0;
   size_t tick_count_ = 0;
