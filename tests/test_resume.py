@@ -1,13 +1,14 @@
 """What a resume costs and bills when the previous gateway is lost or has no ledger."""
 
+import contextlib
 import time
 
 import pytest
 
 from harness.expectations import assert_error, assert_stream_matches
 from harness.known_issues import mark_known_issue
-from harness.load import (LONG_BODY, freeze_processes, kill_processes, wait_for_health,
-                          wait_for_record)
+from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
+                          kill_processes, wait_for_health, wait_for_record, wait_for_status)
 from harness.program import wait_until
 
 
@@ -52,19 +53,50 @@ def test_session_that_nobody_resumes_releases_its_memory(start_cluster):
     wait_until(lambda: not get_orchestrator_report(cluster, 1)["kv_bytes"], "no KV memory")
 
 
-@mark_known_issue("the paused session expires, and tokens after the checkpoint are decoded again")
-def test_resume_after_a_gateway_died_in_a_ledger_outage_is_on_time(start_cluster):
-    cluster = start_cluster(gateways=2, no_restart=True,
-                            expert_host_flag=["--fault-delay-fraction=1", "--fault-delay=0.005"])
+def lose_gateway_in_a_ledger_outage(cluster, body, token_count):
+    """Returns the stream of the first gateway, once its paused session has freed its KV memory."""
     [orchestrator] = cluster.get_processes("orchestrator")
     first_client, second_client = cluster.make_client(), cluster.make_client(gateway=1)
-    stream = first_client.open_stream(LONG_BODY).read_tokens(1)
-    with cluster.freeze_postgres():
-        stream.read_tokens(120)  # 24 delayed calls for each take at least 14 s.
+    with contextlib.ExitStack() as outage:
+        with freeze_processes(cluster.get_pids("expert-host")):
+            stream = first_client.open_stream(body)
+            outage.enter_context(cluster.freeze_postgres())
+        stream.read_tokens(token_count)
         kill_processes(cluster.get_pids("gateway")[:1])
         wait_until(lambda: "kv_reserved_bytes 0\n" in cluster.fetch_metrics(orchestrator),
                    "the expiry of the paused session")
     wait_for_health(second_client)
+    return stream
+
+
+@pytest.mark.parametrize("max_tokens, logprobs", [(600, None), (300, 2)])
+def test_resume_after_a_ledger_outage_decodes_no_token_again(start_cluster, max_tokens, logprobs):
+    cluster = start_cluster(gateways=2, no_restart=True, orchestrator_flag=NO_ADMISSION_LIMITS)
+    body = LONG_BODY | {"prompt": [1, 900, 901], "max_tokens": max_tokens, "logprobs": logprobs}
+    stream = lose_gateway_in_a_ledger_outage(cluster, body, 299)
+
+    rest = cluster.make_client(gateway=1).resume_stream(stream.request_id, 298).read_to_end()
+
+    rest.events[:0] = stream.events
+    assert_stream_matches(rest, *cluster.run_reference([body]))
+    # The report of the replay's prefill is not older than the resume.
+    report = wait_until(
+        lambda: (report := get_orchestrator_report(cluster, 1))["generated_tokens_total"]
+        >= max_tokens and report["prefilled_tokens_total"] > len(body["prompt"])
+        and not report["session_count"] and report, "the report of the last token")
+    assert report["generated_tokens_total"] <= max_tokens + 1  # A last token is generated again.
+
+
+@mark_known_issue("no process has the tokens after the checkpoint, so they are decoded again")
+def test_resume_is_on_time_after_its_gateway_and_orchestrator_died_in_an_outage(start_cluster):
+    cluster = start_cluster(gateways=2, orchestrator_flag=NO_ADMISSION_LIMITS,
+                            expert_host_flag=["--fault-delay-fraction=1", "--fault-delay=0.005"])
+    first_client, second_client = cluster.make_client(), cluster.make_client(gateway=1)
+    stream = first_client.open_stream(LONG_BODY).read_tokens(1)
+    with cluster.freeze_postgres():
+        stream.read_tokens(120)  # 24 delayed calls for each take at least 14 s.
+        kill_processes(cluster.get_pids("gateway")[:1] + cluster.get_pids("orchestrator"))
+    wait_for_status(second_client, SHORT_BODY, 200)
 
     start_time = time.monotonic()
     second_client.resume_stream(stream.request_id, 120).read_tokens(1).close()

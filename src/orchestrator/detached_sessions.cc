@@ -7,9 +7,10 @@ namespace moeserve {
 bool DetachedSessions::Add(std::unique_ptr<Session> session, TimePoint now) {
   if (!session->has_generated_token()) return false;
   session->Detach();
-  const auto& [expiry_time, request_id] = expiry_queue_.emplace_back(
-      now + kDetachedSessionLifetime, session->request_id());
-  entries_[request_id] = {std::move(session), expiry_time};
+  const std::string request_id = session->request_id();
+  sequence_expiry_queue_.emplace_back(now, request_id);
+  token_expiry_queue_.emplace_back(now, request_id);
+  entries_[request_id] = {std::move(session), now};
   return true;
 }
 
@@ -18,22 +19,35 @@ std::unique_ptr<Session> DetachedSessions::Take(const std::string& request_id,
   auto entry = entries_.extract(request_id);
   if (!entry) return nullptr;
   std::unique_ptr<Session> session = std::move(entry.mapped().session);
-  if (!session->CanAttach(position) ||
-      session->sequence().request.tenant != tenant) {
+  if (!session->CanAttach(position) || session->tenant() != tenant) {
     return nullptr;
   }
   return session;
 }
 
-void DetachedSessions::RemoveExpired(TimePoint now) {
-  for (; !expiry_queue_.empty(); expiry_queue_.pop_front()) {
-    const auto& [expiry_time, request_id] = expiry_queue_.front();
-    if (expiry_time > now) return;
+Session* DetachedSessions::PopExpiredSession(ExpiryQueue& queue,
+                                             TimePoint cutoff_time) {
+  while (!queue.empty() && queue.front().first <= cutoff_time) {
+    const auto [detachment_time, request_id] = std::move(queue.front());
+    queue.pop_front();
     // The session may have been taken, and detached again.
     const auto entry = entries_.find(request_id);
-    if (entry != entries_.end() && entry->second.expiry_time == expiry_time) {
-      entries_.erase(entry);
+    if (entry != entries_.end() &&
+        entry->second.detachment_time == detachment_time) {
+      return entry->second.session.get();
     }
+  }
+  return nullptr;
+}
+
+void DetachedSessions::RemoveExpired(TimePoint now) {
+  while (Session* session = PopExpiredSession(sequence_expiry_queue_,
+                                              now - kDetachedSessionLifetime)) {
+    session->ReleaseSequence();
+  }
+  while (const Session* session = PopExpiredSession(
+             token_expiry_queue_, now - kDetachedTokenLifetime)) {
+    entries_.erase(entries_.find(session->request_id()));
   }
 }
 

@@ -24,6 +24,8 @@ class DetachedSessions {
   std::unique_ptr<Session> Take(const std::string& request_id, TenantId tenant,
                                 int position);
 
+  // Frees KV memory after kDetachedSessionLifetime, and tokens after
+  // kDetachedTokenLifetime.
   void RemoveExpired(TimePoint now);
 
   std::vector<std::string> ListRequestIds() const;
@@ -31,11 +33,19 @@ class DetachedSessions {
  private:
   struct Entry {
     std::unique_ptr<Session> session;
-    TimePoint expiry_time;
+    TimePoint detachment_time;
   };
 
+  // Detachment times and request ids, oldest first.
+  using ExpiryQueue = std::deque<std::pair<TimePoint, std::string>>;
+
+  // Returns the next session of `queue` that was detached by `cutoff_time`, or
+  // null.
+  Session* PopExpiredSession(ExpiryQueue& queue, TimePoint cutoff_time);
+
   absl::flat_hash_map<std::string, Entry> entries_;  // By request id.
-  std::deque<std::pair<TimePoint, std::string>> expiry_queue_;
+  ExpiryQueue sequence_expiry_queue_;
+  ExpiryQueue token_expiry_queue_;
 };
 
 }  // namespace moeserve

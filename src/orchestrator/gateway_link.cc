@@ -200,7 +200,7 @@ void GatewayLink::SendToken(uint64_t session_id, int position,
   message.set_position(position);
   message.set_finish_reason(ConvertToWire(reason));
   SetSampledToken(token, message);
-  if (position > 0) return;
+  if (position > 0 || !sessions_.at(session_id)->has_sequence()) return;
   const ExpertSignature& counts =
       sessions_.at(session_id)->sequence().expert_counts;
   message.set_expert_signature(EncodeSignature(counts));

@@ -5,6 +5,7 @@
 #include "base/status_testing.h"
 #include "model/model_testing.h"
 #include "orchestrator/execution/local_expert_client_testing.h"
+#include "protocol/session/limits.h"
 
 namespace moeserve {
 namespace {
@@ -99,6 +100,28 @@ TEST_F(GatewayLinkTest, RemovesDetachedSessionThatLacksMemoryToContinue) {
 
   EXPECT_EQ(link->GetSessionCount(), 0);
   EXPECT_EQ(kv_cache_.pool().used_page_count(), 0);
+}
+
+TEST_F(GatewayLinkTest, KeepsTheTokensOfADetachedSessionLongerThanItsMemory) {
+  ASSERT_OK_AND_ASSIGN(std::unique_ptr<Session> session,
+                       Session::Start(scheduler_, tokenizer_, "request",
+                                      {.generation = {.prompt = {1},
+                                                      .max_tokens = 3,
+                                                      .ignore_eos = true}}));
+  int token_count = 0;
+  session->Attach(0, {.on_admission = [](int /*cached_token_count*/) {},
+                      .on_token = [&](auto&&... /*token*/) { ++token_count; }});
+  RunUntil([&] { return token_count == 3; });
+  const TimePoint now = Clock::now();
+  ASSERT_TRUE(detached_sessions_.Add(std::move(session), now));
+
+  detached_sessions_.RemoveExpired(now + kDetachedSessionLifetime);
+
+  RunUntil([&] { return kv_cache_.pool().used_page_count() == 0; });
+  EXPECT_THAT(detached_sessions_.ListRequestIds(),
+              testing::ElementsAre("request"));
+  detached_sessions_.RemoveExpired(now + kDetachedTokenLifetime);
+  EXPECT_THAT(detached_sessions_.ListRequestIds(), testing::IsEmpty());
 }
 
 TEST_F(GatewayLinkTest, ReattachesInBoundedFramesAsFastAsTheGatewayReads) {

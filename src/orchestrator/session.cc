@@ -13,8 +13,8 @@ absl::StatusOr<std::unique_ptr<Session>> Session::Start(
       return absl::InvalidArgumentError("known_tokens includes the last token");
     }
   }
-  std::unique_ptr<Session> session(
-      new Session(scheduler, std::move(request_id), std::move(decoder)));
+  std::unique_ptr<Session> session(new Session(
+      scheduler, std::move(request_id), request.tenant, std::move(decoder)));
   request.on_token = [self = session.get()](int /*position*/,
                                             const SampledToken& token) {
     return self->HandleToken(token);
@@ -30,25 +30,29 @@ absl::StatusOr<std::unique_ptr<Session>> Session::Start(
   return session;
 }
 
-Session::Session(Scheduler& scheduler, std::string request_id,
+Session::Session(Scheduler& scheduler, std::string request_id, TenantId tenant,
                  OutputDecoder decoder)
     : scheduler_(scheduler),
       request_id_(std::move(request_id)),
+      tenant_(tenant),
       decoder_(std::move(decoder)),
       first_position_(decoder_.token_count()) {}
 
-Session::~Session() {
-  if (sequence_) scheduler_.ReleaseSequence(*sequence_);
+Session::~Session() { ReleaseSequence(); }
+
+void Session::ReleaseSequence() {
+  if (sequence_) scheduler_.ReleaseSequence(*std::exchange(sequence_, nullptr));
 }
 
 bool Session::CanAttach(int position) const {
   const bool has_next_token = decoder_.finish_reason() == FinishReason::kNone;
-  return sequence_ && position >= first_position_ &&
+  return position >= first_position_ &&
          position < decoder_.token_count() + (has_next_token ? 1 : 0);
 }
 
 void Session::Attach(int position, Receiver receiver) {
   receiver_ = std::move(receiver);
+  if (!sequence_) return SendTokensAndPreempt(position);
   if (!sequence_->is_waiting())
     receiver_.on_admission(sequence_->cached_token_count);
   for (size_t index = position - first_position_; index < tokens_.size();
@@ -60,6 +64,20 @@ void Session::Attach(int position, Receiver receiver) {
     // A copy, because a failure destroys the session.
     scheduler_.ContinueSequence(std::shared_ptr(sequence_));
   }
+}
+
+// The gateway then replays the tokens as prefill. That replay generates the
+// last token again, so that its pages can enter the prefix cache.
+void Session::SendTokensAndPreempt(int position) {
+  receiver_.on_admission(/*cached_token_count=*/0);
+  const bool has_last_token = decoder_.finish_reason() != FinishReason::kNone;
+  const int end_position = decoder_.token_count() - (has_last_token ? 1 : 0);
+  for (; position < end_position; ++position) {
+    receiver_.on_token(position, tokens_[position - first_position_],
+                       FinishReason::kNone);
+  }
+  HandleFailure(
+      absl::ResourceExhaustedError("the detached session has no KV memory"));
 }
 
 bool Session::HandleToken(const SampledToken& token) {

@@ -37,26 +37,34 @@ class Session {
   bool CanAttach(int position) const;
 
   // Passes the admission and the tokens from `position` on, those that exist
-  // before it returns.
+  // before it returns. Without a sequence, a preemption follows.
   // Requires CanAttach(position).
   void Attach(int position, Receiver receiver);
 
   // The sequence pauses after its next token, and keeps its KV memory.
   void Detach() { receiver_ = {}; }
 
+  // Frees the KV memory of a detached session, and keeps its tokens.
+  void ReleaseSequence();
+
   bool has_generated_token() const { return !tokens_.empty(); }
   const std::string& request_id() const { return request_id_; }
+  TenantId tenant() const { return tenant_; }
+  bool has_sequence() const { return sequence_ != nullptr; }
   const Sequence& sequence() const { return *sequence_; }
 
  private:
-  Session(Scheduler& scheduler, std::string request_id, OutputDecoder decoder);
+  Session(Scheduler& scheduler, std::string request_id, TenantId tenant,
+          OutputDecoder decoder);
 
   bool HandleToken(const SampledToken& token);
   void HandleFailure(const absl::Status& status);
   void SendToken(size_t index) const;
+  void SendTokensAndPreempt(int position);
 
   Scheduler& scheduler_;
   const std::string request_id_;
+  const TenantId tenant_;
   OutputDecoder decoder_;
   const int first_position_;
   std::vector<SampledToken> tokens_;  // From `first_position_` on.

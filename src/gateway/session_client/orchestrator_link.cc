@@ -100,7 +100,7 @@ void OrchestratorLink::EvictSessions(size_t count, uint64_t min_session_id) {
 
 void OrchestratorLink::ExpireDetachedSessions(TimePoint now) {
   absl::erase_if(detachment_times_, [now](const auto& entry) {
-    return now - entry.second > kDetachedSessionLifetime;
+    return now - entry.second > kDetachedTokenLifetime;
   });
 }
 

@@ -11,6 +11,10 @@ namespace moeserve {
 // It covers a client's read timeout and its resume on another gateway.
 inline constexpr Duration kDetachedSessionLifetime = std::chrono::seconds(10);
 
+// How long it keeps the tokens of such a session, without their KV memory. No
+// resume is possible during a ledger outage, and no checkpoint either.
+inline constexpr Duration kDetachedTokenLifetime = std::chrono::minutes(5);
+
 }  // namespace moeserve
 
 #endif  // MOESERVE_PROTOCOL_SESSION_LIMITS_H_

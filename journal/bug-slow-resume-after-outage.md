@@ -1,0 +1,19 @@
+# A resume was silent for as long as the ledger had been down
+
+**Found by** the core tester, a model.
+
+**Symptom.** A gateway was killed 20 s into a ledger outage of 32 s. The resume then got its first token after 20.5 s, against a limit of 5 s.
+
+**Cause.** Only the orchestrator had the tokens after the last checkpoint, since a spool holds just their count. It dropped them with the detached session after 10 s,
+while every resume still got 503. So they were decoded again, one by one.
+
+**Fix.** After those 10 s, or a preemption, the session frees only its KV memory, and keeps its tokens until 5 minutes after the loss. A resume gets them, followed by an ordinary
+preemption, so its gateway replays them as prefill. The messages are unchanged. The same run now takes 0.1 s.
+
+**Rejected.** Keeping the whole session longer would hold KV memory for requests that have ended. Tokens in the spool would put output on the gateways' disks, and would not help when that machine is lost.
+
+**What remains.** If the orchestrator is lost too, no process has the tokens, and decoding them takes as long as it did at first. The same holds after the 5 minutes, which bound
+the memory: about 32 bytes for each token, and 8 for each of its top logprobs.
+
+**Tests.** `test_resume_after_a_ledger_outage_decodes_no_token_again` and `KeepsTheTokensOfADetachedSessionLongerThanItsMemory`.
+`test_resume_is_on_time_after_its_gateway_and_orchestrator_died_in_an_outage` is an expected failure.
