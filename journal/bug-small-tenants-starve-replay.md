@@ -1,4 +1,4 @@
-# New prompts of small tenants passed a large tenant's replay until it failed (open)
+# New prompts of small tenants passed a large tenant's replay until it failed
 
 **Found by** the tester of the scheduler's fixes, a model. A tenant had two streams of 3,000 tokens, and twelve others sent short requests.
 After a failover, one long stream got a retryable error after 20 s, while 115 later requests completed. A preemption has the same effect. 0.6.0 has it too.
@@ -34,4 +34,20 @@ and in each of my mixes the large tenant's prompts had one length. Another attem
 a model, showed with twelve streams. Nothing is wrong with the order there: the accepted streams do not fit. Reserving `max_tokens` would prevent it, but would admit far
 fewer open-ended chats, and a longer wait would break the documented recovery timeout.
 
-**Tests.** `LivenessTest.ReplayOfALargeTenantFailsIfSmallOnesKeepTheMemoryFull` and `ReplayFailsIfStreamsOfEqualTenantsOutgrowTheMemory` are expected to fail.
+**Fix.** Streams that do not fit together share the memory in time slices. A replay that has waited 8 s for memory preempts as many streams as it needs, from tenants
+that hold at least as much as its own, largest first. It then cannot be preempted for 16 tokens. Its victims have the same right 8 s later, so a swap can be undone whatever the sizes,
+which the reverted attempt lacked. One such replay is prefilled at a time, and at most two start in a second. A run without a wait of 8 s is unchanged.
+
+| Simulated mixes of large, equal and small tenants, with arrays and mixed lengths | Failed streams | Replays | Small tenants' refusals; preempted streams |
+|---|---|---|---|
+| 150 with 20 to 80 MiB, before | 205 of 6,348 | 692 | 5,028; 1 |
+| After | 0 of 6,342 | 2,823 | 5,025; 14 |
+| 17 with 100 to 300 MiB and 40 to 120 long outputs, before | 472 of 2,379 | 501 | 407; 0 |
+| After | 93 of 2,379, and in no mix more than before | 4,820 | 407; 1 |
+
+**Cost of the fix.** Those replays, and gaps of 8 s or more in streams that would have run smoothly while others failed.
+
+**Still open.** Two replays a second serve about 40 waiting streams within the recovery timeout, and fewer if a prefill takes over 0.5 s. Further ones fail.
+
+**Tests.** In `liveness_test.cc`: `ReplayOfALargeTenantRunsIfSmallOnesKeepTheMemoryFull`, `StreamsOfEqualTenantsCompleteIfTheyOutgrowTheMemory` and
+`StreamsOfMixedLengthsCompleteIfTheyOutgrowTheMemory`. `ReplaysFailIfMoreWaitThanTimeSlicesCanServe` is expected to fail.

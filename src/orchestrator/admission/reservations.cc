@@ -13,11 +13,23 @@ namespace {
 // Positions by which each stream is assumed to grow, before rounding to pages.
 // In that time, enough other streams end to make room for more.
 constexpr int kGrowthPositionCount = 64;
+// Tokens that a replay generates before it can be preempted again, if it was
+// starving or a preemption has recently discarded a replay of its tenant.
+constexpr int kTimeSliceTokenCount = 16;
 
 int CountNeededPositions(const Sequence& sequence) {
   return RoundUp(std::min<int>(sequence.tokens.size() + kGrowthPositionCount,
                                sequence.request.GetMaxPositionCount()),
                  kKvPagePositionCount);
+}
+
+bool CanPreempt(const Sequence& requester, const Sequence& victim) {
+  if (victim.is_stopped() || &victim == &requester) return true;
+  if (victim.tokens.size() < victim.min_preemption_token_count) return false;
+  return !requester.is_starving ||
+         (victim.state == Sequence::State::kDecoding &&
+          victim.account->GetMemoryUsage() >=
+              requester.account->GetMemoryUsage());
 }
 
 }  // namespace
@@ -36,9 +48,32 @@ Reservations::Result Reservations::TryAdmit(
     if (!sequence->page_table.TryReserve(position_count))
       return Result::kPending;
   }
+  if (std::exchange(sequence->is_starving, false) ||
+      (sequence->request.is_recovery &&
+       Clock::now() < sequence->account->replay_backoff_end_time)) {
+    sequence->min_preemption_token_count =
+        sequence->tokens.size() + kTimeSliceTokenCount;
+  }
   sequences_.push_back(sequence);
   UpdateLoad(*sequence);
   return Result::kReserved;
+}
+
+bool Reservations::TryPreemptForReplay(Sequence& replay) {
+  // Any token of an array restarts the timeout of its waiting prompts.
+  const auto is_running_in_group = [&](const std::weak_ptr<Sequence>& entry) {
+    const std::shared_ptr<Sequence> sequence = entry.lock();
+    return sequence && !sequence->is_stopped() &&
+           sequence->request.group_id == replay.request.group_id;
+  };
+  if (replay.request.group_id != 0 &&
+      std::ranges::any_of(sequences_, is_running_in_group)) {
+    return false;
+  }
+  replay.is_starving = true;
+  if (ReclaimPositions(replay, CountNeededPositions(replay))) return true;
+  replay.is_starving = false;
+  return false;
 }
 
 bool Reservations::TryExtend(Sequence& sequence) {
@@ -101,7 +136,7 @@ bool Reservations::ReclaimPositions(const Sequence& requester,
   // A waiting request preempts only a tenant that would still hold more.
   const TenantAccount& own_account = *requester.account;
   const double min_usage =
-      requester.is_waiting()
+      requester.is_waiting() && !requester.is_starving
           ? (own_account.reserved_load.position_count + position_count) /
                 own_account.weight
           : 0;
@@ -109,8 +144,9 @@ bool Reservations::ReclaimPositions(const Sequence& requester,
   double free_count = position_capacity_;
   std::vector<std::weak_ptr<Sequence>*> candidates;
   for (std::weak_ptr<Sequence>& entry : sequences_) {
-    free_count -= entry.lock()->page_table.GetReservedPositionCount();
-    candidates.push_back(&entry);
+    const std::shared_ptr<Sequence> sequence = entry.lock();
+    free_count -= sequence->page_table.GetReservedPositionCount();
+    if (CanPreempt(requester, *sequence)) candidates.push_back(&entry);
   }
   std::ranges::reverse(candidates);  // The newest is first among equals.
   std::vector<std::weak_ptr<Sequence>*> victims;

@@ -26,6 +26,10 @@ class Reservations {
   // all that it needs.
   Result TryAdmit(const std::shared_ptr<Sequence>& sequence);
 
+  // Frees memory for a starving `replay`, by preempting streams of tenants that
+  // hold at least as much as its own. Returns false if those do not suffice.
+  bool TryPreemptForReplay(Sequence& replay);
+
   // Call it after each token. Returns whether the present tokens of `sequence`
   // have memory.
   bool TryExtend(Sequence& sequence);

@@ -28,6 +28,9 @@ constexpr Duration kExpiryInterval = std::chrono::seconds(5);
 // After a replay is preempted in its prefill, those of its tenant may not use
 // the headroom for this long: half of the default recovery timeout.
 constexpr Duration kReplayBackoffTime = std::chrono::seconds(10);
+// A replay that has waited this long for memory preempts streams. That leaves
+// most of the default recovery timeout for the replays ahead of it.
+constexpr Duration kStarvationTime = std::chrono::seconds(8);
 
 absl::Status MakeRefusal(Verdict verdict) {
   return absl::ResourceExhaustedError(
@@ -75,6 +78,7 @@ Scheduler::Scheduler(boost::asio::io_context& event_loop,
       memory_timer_(event_loop, kMemoryCheckInterval,
                     [this] {
                       ReleaseUnusedMemory();
+                      PreemptForStarvingReplay();
                       ScheduleDeferredSequences();
                       ExpireHistory();
                     }),
@@ -189,13 +193,10 @@ AdmissionPolicy Scheduler::MakeAdmissionPolicy() const {
 // that can happen again and again before its prefill ends.
 bool Scheduler::ShouldAwaitHeadroom(const Sequence& sequence,
                                     TimePoint now) const {
-  const auto get_usage = [](const TenantAccount& account) {
-    return account.reserved_load.position_count / account.weight;
-  };
   const auto is_larger = [&](const TenantAccount& account) {
-    return get_usage(account) > get_usage(*sequence.account);
+    return account.GetMemoryUsage() > sequence.account->GetMemoryUsage();
   };
-  return sequence.request.is_recovery &&
+  return sequence.request.is_recovery && !sequence.is_starving &&
          now < sequence.account->replay_backoff_end_time &&
          IsAboveMinShare(*sequence.account) &&
          reservations_.load().position_count + sequence.tokens.size() >
@@ -245,6 +246,21 @@ void Scheduler::ClearMemoryWaits() {
     account->max_replay_token_count = SIZE_MAX;
   }
   is_backfill_blocked_ = false;
+}
+
+// Accepted streams that do not fit together share the memory in time slices.
+// One such replay is prefilled at a time, which bounds the repeated work.
+void Scheduler::PreemptForStarvingReplay() {
+  const std::shared_ptr<Sequence> previous = last_starving_replay_.lock();
+  if (GetPreemptor() || (previous && previous->state == State::kPrefilling))
+    return;
+  const TimePoint now = Clock::now();
+  for (const auto& replay :
+       prefill_planner_.ListStarvingReplays(now - kStarvationTime)) {
+    if (!reservations_.TryPreemptForReplay(*replay)) continue;
+    preemptor_ = last_starving_replay_ = replay;
+    return ScheduleLaunch(now);
+  }
 }
 
 std::shared_ptr<Sequence> Scheduler::GetPreemptor() const {
