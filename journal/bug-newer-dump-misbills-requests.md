@@ -16,10 +16,9 @@ the listing exceeded the usage. Those periods are now the dump's in both.
 
 **Rejected.** Dropping the new ledger's adjustment, or part of the dump's usage, could change a period that was invoiced.
 
-**What remains.** Past retention, an adjustment has no record, and may belong to a request that the dump lacks. So nothing is refunded there,
-and a new ledger still bills such a request's checkpoint twice.
+**What remained.** Past retention, a new ledger still billed such a request's checkpoint twice. [A rewrite](bug-restore-merge-rewrite.md) replaced this fix.
 
-**Tests.** `test_restore_bills.py`, with that case as an expected failure. The model's first version passed without the fix, because it rarely
+**Tests.** `test_restore_bills.py`. The model's first version passed without the fix, because it rarely
 returned to a discarded branch.
 
 **Cost.** An adjustment can be negative. The restore reads the requests once more.

@@ -18,7 +18,7 @@ both copies. So the export starts a day before the target, and both replays are 
 created after the target is kept, without keys, only if it has final usage: keeping all would stop a restore from undoing an import. The merge can
 write many WAL segments, so the private server now keeps them for the archive. If the merge fails, `--unverified-keys` goes on without it.
 
-**What remains.** If the ledger is lost, usage after its last backup exists nowhere, so no fix is possible. Where both copies are final, the dump's figures
+**What remains.** If the ledger is lost, usage after its last backup exists nowhere, so no fix is possible. Where the ledger's own dump is final, its figures
 are used.
 
 **Tests.** `test_final_periods_do_not_change`, `test_usage_that_a_final_period_lacks_becomes_an_adjustment`,

@@ -56,7 +56,6 @@ def test_a_final_request_keeps_the_larger_of_its_bills(create_ledger, tmp_path, 
     ledger = create_ledger("first")
     ledger.run_command("tenant", "create", "acme")
     final_time = int(time.time()) + 86400  # In the future, so that adjustments are posted there.
-    finalize_periods(ledger, final_time)
     token_counts, created_times, dumps = {}, {}, []
 
     for round_index in range(ROUND_COUNT):
@@ -65,26 +64,18 @@ def test_a_final_request_keeps_the_larger_of_its_bills(create_ledger, tmp_path, 
                 request_id = f"request-{len(created_times)}"
                 created_times[request_id], token_counts[request_id] = final_time + 1, None
                 accept_request(ledger, request_id, created_times[request_id])
-            for request_id in generator.sample(sorted(token_counts, key=created_times.get)[-4:], 2):
+            for request_id in generator.sample(sorted(token_counts, key=created_times.get)[-6:], 2):
                 token_counts[request_id] = (token_counts[request_id] or 0) + generator.randint(1, 9)
                 bill_tokens(ledger, request_id, token_counts[request_id])
-            dumps.append((tmp_path / f"{len(dumps)}.dump", dict(token_counts), final_time))
+            dumps.append((tmp_path / f"{len(dumps)}.dump", dict(token_counts)))
             ledger.run_command("backup", dumps[-1][0])
         if method == "new_ledger" and round_index % 3 == 1:
             ledger, token_counts = create_ledger(f"new{round_index}"), {}
             ledger.run_command("tenant", "create", "acme")
-        final_time += 1 + round_index % 2
+        final_time += generator.randint(1, 2)
         finalize_periods(ledger, final_time)
         final_usage = fetch_usage(ledger, final_time)
-        # Every second round can return to the branch that the round before has discarded.
-        dump_file, dumped_counts, dump_final_time = generator.choice(
-            dumps[-3:-1] if round_index % 2 else dumps[-5:-1])
-        if method == "new_ledger":  # Only adjustments change the dump's own final periods.
-            adjusted_times = dict(run_query(ledger, "SELECT created_time, 1 FROM usage_adjustments "
-                                                    f"WHERE start_time >= {dump_final_time}"))
-            token_counts = {request_id: count for request_id, count in token_counts.items()
-                            if count is None or created_times[request_id] >= dump_final_time
-                            or created_times[request_id] in adjusted_times}
+        dump_file, dumped_counts = generator.choice(dumps[-5:])
 
         if method == "point_in_time":
             latest, ledger = ledger, load_dump(create_ledger(f"target{round_index}"), dump_file)
@@ -101,10 +92,59 @@ def test_a_final_request_keeps_the_larger_of_its_bills(create_ledger, tmp_path, 
         assert method == "new_ledger" or fetch_usage(ledger, final_time) == final_usage
 
 
-@pytest.mark.parametrize("is_new_ledger, is_past_retention", [
-    (False, False), (False, True), (True, False),
-    pytest.param(True, True, marks=mark_known_issue(
-        "without the records, an adjustment may be that of a request which the dump lacks"))])
+@pytest.mark.parametrize("method", ["dump", "point_in_time", "new_ledger"])
+def test_a_return_to_a_discarded_branch_keeps_the_larger_bills(create_ledger, tmp_path, method):
+    generator = random.Random(int(os.environ.get("MOESERVE_BACKUP_SEED", 1)))
+    ledger = create_ledger("first")
+    ledger.run_command("tenant", "create", "acme")
+    final_time = int(time.time()) + 86400  # In the future, so that adjustments are posted there.
+    finalize_periods(ledger, final_time)
+    token_counts, created_times, posting_times, dumps = {}, {}, {}, []
+
+    for round_index in range(ROUND_COUNT):
+        for _ in range(2):
+            for _ in range(2):
+                request_id = f"request-{len(created_times)}"
+                created_times[request_id], token_counts[request_id] = final_time + 1, None
+                accept_request(ledger, request_id, created_times[request_id])
+            for request_id in generator.sample(sorted(token_counts, key=created_times.get)[-4:], 2):
+                token_counts[request_id] = (token_counts[request_id] or 0) + generator.randint(1, 9)
+                bill_tokens(ledger, request_id, token_counts[request_id])
+                created_time = created_times[request_id]
+                posting_times[created_time] = max(created_time, final_time)
+            posting_times[final_time + 1] = final_time + 1
+            dumps.append((tmp_path / f"{len(dumps)}.dump", dict(token_counts), final_time, ledger))
+            ledger.run_command("backup", dumps[-1][0])
+        if method == "new_ledger" and round_index % 3 == 1:
+            ledger, token_counts = create_ledger(f"new{round_index}"), {}
+            ledger.run_command("tenant", "create", "acme")
+        final_time += 1 + round_index % 2
+        finalize_periods(ledger, final_time)
+        final_usage = fetch_usage(ledger, final_time)
+        # Every second round can return to the branch that the round before has discarded.
+        dump_file, dumped_counts, dump_final_time, source = generator.choice(
+            dumps[-3:-1] if round_index % 2 else dumps[-5:-1])
+        if method == "new_ledger" and source is ledger:  # Undoes the dumps of other ledgers.
+            token_counts = {request_id: count for request_id, count in token_counts.items()
+                            if posting_times[created_times[request_id]] >= dump_final_time}
+
+        if method == "point_in_time":
+            latest, ledger = ledger, load_dump(create_ledger(f"target{round_index}"), dump_file)
+            carry_changes(latest, ledger, start_time=run_query(
+                ledger, "SELECT final_time FROM usage_detail")[0][0])
+        else:
+            ledger.run_command("restore", dump_file, "--unverified-keys=keep")
+
+        token_counts = dumped_counts | {
+            request_id: count for request_id, count in token_counts.items()
+            if created_times[request_id] < final_time
+            and (count or 0) >= (dumped_counts.get(request_id) or 0)}
+        check_bills(ledger, token_counts)
+        assert method == "new_ledger" or fetch_usage(ledger, final_time) == final_usage
+
+
+@pytest.mark.parametrize("is_new_ledger", [False, True])
+@pytest.mark.parametrize("is_past_retention", [False, True])
 def test_a_newer_dump_completes_the_bill_of_an_older_one(
         create_ledger, tmp_path, is_new_ledger, is_past_retention):
     ledger = create_ledger("first")
@@ -131,7 +171,6 @@ def test_a_newer_dump_completes_the_bill_of_an_older_one(
         check_bills(ledger, {"request": 9})
 
 
-@mark_known_issue("a restore compares bills, and a running request has none")
 def test_a_newer_dump_keeps_its_checkpoint(create_ledger, dump_file):
     ledger = create_ledger("first")
     ledger.run_command("tenant", "create", "acme")
@@ -150,7 +189,6 @@ def test_a_newer_dump_keeps_its_checkpoint(create_ledger, dump_file):
     check_bills(ledger, {"request": 9})
 
 
-@mark_known_issue("where both copies are final, the dump's usage replaces the ledger's")
 def test_undoing_a_foreign_dump_returns_the_final_usage(create_ledger, tmp_path):
     ledger, other = create_ledger("own"), create_ledger("other")
     for copy in (ledger, other):
@@ -190,3 +228,71 @@ def test_an_adjusted_request_is_billed_once_without_its_usage_by_second(
         ledger.run_command("restore", dump_file)
 
     check_bills(ledger, {"request": 9})
+
+
+def expire_records(ledger, end_time):
+    finalize_periods(ledger, end_time)
+    run_query(ledger, f"DELETE FROM requests; UPDATE archive_state SET retained_since = {end_time}")
+
+
+def test_a_foreign_dump_adds_to_a_final_period_until_it_is_undone(create_ledger, tmp_path):
+    created_time = int(time.time()) - 100
+    for name, token_count in (("other", 5), ("own", 9)):
+        ledger = create_ledger(name)
+        ledger.run_command("tenant", "create", "acme")
+        accept_request(ledger, name, created_time)
+        bill_tokens(ledger, name, token_count)
+        finalize_periods(ledger, created_time + 1)
+        ledger.run_command("backup", tmp_path / f"{name}.dump")
+
+    for name, expected in [("other", {"own": 9, "other": 5})] * 2 + [("own", {"own": 9})]:
+        ledger.run_command("restore", tmp_path / f"{name}.dump", "--unverified-keys=keep")
+
+        check_bills(ledger, expected)
+        assert fetch_usage(ledger, created_time + 1) == fetch_usage(ledger)
+
+
+@pytest.mark.parametrize("is_new_ledger", [False, True])
+def test_different_requests_without_records_need_an_empty_ledger(
+        create_ledger, tmp_path, is_new_ledger):
+    ledger = create_ledger("first")
+    ledger.run_command("tenant", "create", "acme")
+    created_time = int(time.time()) - 100
+    for name in ("older", "newer"):
+        accept_request(ledger, name, created_time)
+        bill_tokens(ledger, name, 9)
+        ledger.run_command("backup", tmp_path / name)
+    if is_new_ledger:
+        ledger = create_ledger("new")
+    ledger.run_command("restore", tmp_path / "older", "--unverified-keys=keep")
+    expire_records(ledger, created_time + 1)
+    usage = fetch_usage(ledger)
+
+    result = ledger.run_command("restore", tmp_path / "newer", check=False)
+
+    assert result.returncode == 1
+    assert "tenant acme" in result.stderr and "into an empty ledger" in result.stderr
+    assert fetch_usage(ledger) == usage
+    run_query(ledger, "DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+    ledger.run_command("restore", tmp_path / "newer", "--unverified-keys=keep")
+    check_bills(ledger, {"older": 9, "newer": 9})
+
+
+@mark_known_issue("without the records, a restore can only compare the sums of two requests")
+def test_expired_requests_keep_the_bills_of_different_branches(create_ledger, tmp_path):
+    ledger = create_ledger("first")
+    ledger.run_command("tenant", "create", "acme")
+    created_time = int(time.time()) - 100
+    for request_id in ("first", "second"):
+        accept_request(ledger, request_id, created_time)
+        bill_tokens(ledger, request_id, 1)
+    ledger.run_command("backup", tmp_path / "older")
+    bill_tokens(ledger, "first", 5)
+    ledger.run_command("backup", tmp_path / "newer")
+    ledger.run_command("restore", tmp_path / "older")
+    bill_tokens(ledger, "second", 9)
+    expire_records(ledger, created_time + 1)
+
+    ledger.run_command("restore", tmp_path / "newer")
+
+    assert fetch_usage(ledger)[3] == 5 + 9

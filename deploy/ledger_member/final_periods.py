@@ -7,24 +7,24 @@ from psycopg2 import sql  # type: ignore[import]
 
 from member_config import SOURCE_DIRECTORY
 
-# A request from before start_time changes only with an adjustment. See final_periods.sql for 900.
-REQUEST_FILTER = """created_time < (SELECT final_time + 900 FROM usage_detail)
-    AND (created_time >= {start_time} OR EXISTS (
-        SELECT FROM adjusted_seconds WHERE tenant = tenant_id
-          AND second IN (created_time, created_time / 900 * 900)))"""
+# A bucket from before start_time changes only with an adjustment. See final_periods.sql for 900.
+BUCKET_FILTER = """({column} >= {{start_time}} / 900 * 900 OR EXISTS (
+    SELECT FROM adjusted_seconds
+    WHERE tenant = tenant_id AND second IN ({column}, {column} / 900 * 900)))"""
+REQUEST_FILTER = ("created_time < (SELECT final_time + 900 FROM usage_detail) AND "
+                  + BUCKET_FILTER.format(column="created_time"))
 # A subquery under OR that exceeds work_mem is run for each row, so it needs an index.
 CREATE_ADJUSTED_SECONDS = """
     CREATE TEMPORARY TABLE adjusted_seconds AS
-      SELECT DISTINCT tenant_id AS tenant, created_time AS second FROM usage_adjustments
-      WHERE start_time >= %s;
+      SELECT DISTINCT tenant_id AS tenant, round_period_bound(created_time) AS second
+      FROM usage_adjustments WHERE start_time >= %s / 900 * 900;
     CREATE INDEX ON adjusted_seconds (tenant, second);
     ANALYZE adjusted_seconds"""
 CONTENT_FILTER = f"id IN (SELECT id FROM requests WHERE {REQUEST_FILTER})"
 ROW_FILTERS = {
     **dict.fromkeys(["migrations", "tenants", "usage_detail", "capped_months", "leases",
-                     "unsettled_accepts", "archive_state"], "true"),
-    "usage_rollups": "span_seconds IN (1, 900) AND start_time + span_seconds > {start_time}",
-    "usage_adjustments": "start_time >= {start_time}",
+                     "unsettled_accepts", "archive_state", "usage_adjustments"], "true"),
+    "usage_rollups": "span_seconds IN (1, 900) AND " + BUCKET_FILTER.format(column="start_time"),
     "requests": REQUEST_FILTER, "archived_requests": REQUEST_FILTER,
     "streams": CONTENT_FILTER, "payloads": CONTENT_FILTER}
 # Tenants are matched by name. Releases up to 0.6.0 issued an id again after a restore.
@@ -109,9 +109,10 @@ def import_final_periods(cursor: Any, input_directory: Path) -> None:
             cursor.execute(f"UPDATE previous.{table} SET tenant_id = new_id FROM tenant_ids "
                            "WHERE tenant_id = old_id AND old_id <> new_id")
     cursor.execute(ADD_BILLED_TENANTS)
-    cursor.execute((SOURCE_DIRECTORY / "final_periods.sql").read_text())
+    for name in ("final_periods.sql", "final_requests.sql"):
+        cursor.execute((SOURCE_DIRECTORY / name).read_text())
     cursor.execute("""
         SELECT pg_temp.keep_final_periods(EXISTS (
           SELECT FROM migrations JOIN previous.migrations USING (version, applied_at)
-          WHERE version = 1));
+          WHERE version = 1), (SELECT final_time FROM usage_detail));
         DROP SCHEMA previous CASCADE""")

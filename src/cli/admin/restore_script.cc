@@ -137,9 +137,19 @@ constexpr const char* kMergeKeys = R"(
     ON CONFLICT DO NOTHING;
 )";
 
+// The ledger's own dump has its earlier final periods. Another's has none, so
+// the merge starts at the ledger's first request.
 constexpr const char* kKeepFinalPeriods =
 #include "cli/admin/final_periods.inc"
-    "SELECT pg_temp.keep_final_periods(is_same_ledger) FROM dump;";
+#include "cli/admin/final_requests.inc"
+    R"(
+  SELECT pg_temp.keep_final_periods(is_same_ledger, CASE
+    WHEN is_same_ledger THEN (SELECT final_time FROM usage_detail)
+    ELSE least((SELECT final_time FROM previous.usage_detail),
+               (SELECT min(start_time) FROM previous.usage_rollups),
+               (SELECT min(created_time) FROM previous.usage_adjustments),
+               (SELECT min(created_time) FROM previous.requests)) END) FROM dump;
+)";
 
 // Tells the gateways of the running requests whose ownership the dump lacks,
 // and issues none of their epochs again. A gateway may still acknowledge a
