@@ -102,6 +102,30 @@ def test_deleted_content_stays_deleted_in_a_ledger_of_an_earlier_schema(create_l
                           "JOIN tenants ON tenants.id = tenant_id WHERE name = 'acme'") == ["t"]
 
 
+def test_a_ledger_of_an_earlier_schema_serves_no_deleted_content(create_ledger):
+    latest, target = (load_dump(create_ledger(name), RELEASED_DUMP) for name in ("new", "old"))
+    target.run_sql("""
+        INSERT INTO tenants OVERRIDING SYSTEM VALUE VALUES (1000, 'other', -1, -1, 1, false);
+        SELECT accept_requests(1, ARRAY[name || '-keyed', name || '-keyless'], '{1, 1}',
+          ARRAY[id, id], '{1, 1}', '{1, 1}', '{1, 1}', '{2, 2}', '{0, 0}', '{92, 92}', '{96, 96}',
+          NULL, '{a, a}', '{prompt, prompt}',
+          ARRAY[(SELECT min(get_key_id(hash)) FROM api_keys WHERE tenant_id = id), NULL])
+        FROM tenants WHERE name IN ('acme', 'other');
+        UPDATE streams SET tokens = 'abcd' WHERE id LIKE '%-key%'""")
+    latest.run_command("tenant", "delete", "acme")
+    latest.run_command("tenant", "unsuspend", "acme")
+
+    carry_changes(latest, target)
+
+    assert target.run_sql("SELECT max(version) FROM compatible_migrations") == ["14"]
+    assert target.run_sql("""
+        SELECT result.id, has_content, payload IS NOT NULL, result.status, result.expert_calls
+        FROM requests, get_request(1, requests.id, true, true) AS result
+        WHERE requests.id LIKE '%-key%' ORDER BY requests.id""") == [
+            "acme-keyed|f|f|failed|188", "acme-keyless|f|f|failed|188",
+            "other-keyed|t|t|running|0", "other-keyless|t|t|running|0"]
+
+
 def test_a_request_past_retention_does_not_run_again(create_ledger, copy_ledger):
     latest = create_ledger("latest")
     latest.run_command("tenant", "create", "acme")

@@ -48,6 +48,25 @@ BEGIN
       FROM revoked_api_keys JOIN tenants ON id = tenant_id))));
 END $$;
 
+-- Purges the content that is_content_deleted() would hide, in a schema without it.
+CREATE FUNCTION pg_temp.purge_content(deletions jsonb)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  ids text[] := ARRAY(
+    SELECT requests.id
+    FROM jsonb_to_recordset(deletions)
+           AS item (name text, deleted_at timestamptz, key_ids text[])
+      JOIN tenants USING (name) JOIN requests ON tenant_id = tenants.id
+      JOIN streams ON streams.id = requests.id
+    WHERE CASE WHEN key_id <> '' THEN key_id = ANY (key_ids)
+               ELSE created_time <= extract(epoch FROM item.deleted_at) + 1 END);
+BEGIN
+  PERFORM end_without_owner(streams) FROM streams
+    WHERE id = ANY (ids) AND ended_at IS NULL;
+  DELETE FROM streams WHERE id = ANY (ids);
+  DELETE FROM payloads WHERE id = ANY (ids);
+END $$;
+
 -- Applies a result of export_restrictions() to the tenants that exist, and stores
 -- the rest. Idempotent.
 CREATE FUNCTION pg_temp.apply_restrictions(restrictions jsonb)
@@ -87,7 +106,9 @@ BEGIN
              AS item (name text, deleted_at timestamptz, key_ids text[])
         JOIN tenants USING (name)
       EXCEPT SELECT tenant_id, deleted_at, key_ids FROM tenant_deletions;
-  ELSE  -- The migration that creates the table applies them.
+  ELSE
+    PERFORM pg_temp.purge_content(restrictions -> 'deletions');
+    -- The migration that creates the table reads these.
     PERFORM pg_temp.store_discarded_items('deletions', ARRAY(
       SELECT jsonb_array_elements(restrictions -> 'deletions')));
   END IF;
