@@ -23,7 +23,8 @@ Changes of keys need no conflicting row lock, and pass.
 gateway. Letting them pass needs row locks first in every writer, also in those of 0.6.0. Batches would give up the import's atomicity.
 
 **Cost.** 0.6.0 takes the lock earlier when it deletes a tenant, or in a `PUT`. During an upgrade, that can deadlock with an import's updates.
-After 1 s one of the two fails and changes nothing.
+After 1 s one of the two fails and changes nothing. 0.6.0's `tenant delete`, and its `tenant create` of an imported name, both showed it; its `suspend` and `update` did not.
+Only code for that release could avoid it, so `test_a_deletion_by_the_previous_release_does_not_deadlock_with_an_import` is an expected failure.
 
 **Tests.** `RotationPassesAnImportOfItsTenantAndASuspension`, `CreationWaitsForAnImportBeforeTheLockOfRevocations`,
 `OnlyOneImportQueuesForTheLockOfRevocations`, `RefreshFindsImportThatWaitedForAnotherChange` and
