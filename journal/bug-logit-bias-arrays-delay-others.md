@@ -19,8 +19,9 @@ requests that are valid today.
 Cached prompt tokens are refunded by the quota, but stored like any other (a tester of the latest fixes, a model). At 96 calls for 8 kB, the default quota allowed 160 MB/s.
 They now count as 2 bytes each.
 
-**What the limit allows.** At the default quota, 5 MB/s on each gateway, after a burst of 50 MB. A record just over half a page takes a whole one, so the stop strings
-still grow the database by 23 MB/s over their first 10 s. Short prompts without them write 8 MB/s. A lower rate was rejected: within the same quota, ordinary
+**What the limit allows.** At the default quota, 5 MB/s on each gateway, after a burst of 50 MB. In single runs of 60 s on busy cores, the cached prompts grew the database
+by 7 MB/s instead of 11. A record just over half a page takes a whole one, so the stop strings still grow it by 14 MB/s, and by 23 MB/s over their first 10 s.
+Short prompts without them write 8 MB/s. A lower rate was rejected: within the same quota, ordinary
 requests with 4,000 cached tokens, 32 new ones and 20 of output store 3 MB/s.
 
 **Tests.** `CpuLimitTest`.

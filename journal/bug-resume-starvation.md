@@ -42,7 +42,8 @@ first bug again. The expected failure is `test_resume_and_its_earlier_connection
 
 A connection with an `Idempotency-Key` outlives the takeover, because it still owes its client the whole response. If it is lost, it kept its slot
 and its reserved calls until the send timeout (the gateway tester, a model). The takeover now refunds the calls. The slot stays: freeing it would let a
-tenant collect unread connections and run them all at once, and ending the connection would fail a concurrent repeat that reads slowly. The expected
+tenant collect unread connections and run them all at once, and ending the connection would fail a concurrent repeat that reads slowly. A gateway cannot tell a lost client from a paused one, so it cannot
+free that slot without breaking either `max_streams` or the rule that a quota ends no stream. The expected
 failure is `test_lost_connection_with_a_key_frees_its_slot_when_its_request_completes`.
 
 That slot also refused a second resume for 51 s at `max_streams` = 1, if the first resume was lost too. Gateways now report each slot of a request, and a resume

@@ -9,7 +9,8 @@ so bills stay exact unless the gateway dies too, which equals a lost disk. [deli
 gateway has to stop, but stopping destroys the evidence in its memory. A SIGBUS handler that replaces the mapping was rejected as fragile.
 
 A file system that blocks, as under `fsfreeze`, still pauses the gateway, which clients handle as a frozen one, and bills stay exact. That is the
-expected failure in `test_blocked_spool.py`. These designs were considered, and none was built:
+expected failure in `test_blocked_spool.py`. No direct write avoids it. On frozen ext4 and XFS images, a store into a dirty mapped page blocked too,
+and so did `pwritev2` with `RWF_NOWAIT`, which ext4 does not even support. These other designs were considered, and none was built:
 
 | Design | Why not |
 |---|---|

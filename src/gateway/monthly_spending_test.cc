@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/status_testing.h"
 #include "gateway/gateway_fixture_testing.h"
 #include "storage/ledger/open_transaction_testing.h"
@@ -205,6 +207,27 @@ TEST_F(MonthlySpendingTest, ResumeOfABilledRequestAddsOnlyNewPositions) {
   WaitForEvents(Resume(original.GetHeader("x-request-id"), 2), 4);
 
   EXPECT_EQ(context_->spending.GetCallCount(GetTenant().id), CountCalls(7));
+}
+
+// Without this count, only the ledger enforces the cap on such a request.
+TEST_F(MonthlySpendingTest, KnownIssueCountsARequestOfACappedPastMonth) {
+  SetCap(CountCalls(1000));
+  orchestrator_->SetTokenLimit(6);
+  FakeExchange& original = StartStream(8);
+  WaitForEvents(original, 6);
+  original.Disconnect();
+  WaitUntil([this] { return responders_->size() == 0; });
+  OpenTransaction(
+      ledger_url_,
+      "UPDATE requests SET created_time = get_month_start() - 1; "
+      "INSERT INTO capped_months SELECT id, get_month_start() FROM tenants")
+      .Commit();
+  orchestrator_->SetTokenLimit(7);
+
+  WaitForEvents(Resume(original.GetHeader("x-request-id"), 5), 1);
+
+  const int64_t call_count = context_->spending.GetCallCount(GetTenant().id);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, CountCalls(7)), "call_count");
 }
 
 }  // namespace
