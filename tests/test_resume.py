@@ -57,14 +57,18 @@ def lose_gateway_in_a_ledger_outage(cluster, body, token_count):
     """Returns the stream of the first gateway, once its paused session has freed its KV memory."""
     [orchestrator] = cluster.get_processes("orchestrator")
     first_client, second_client = cluster.make_client(), cluster.make_client(gateway=1)
+
+    def is_kv_memory_free():
+        return "kv_reserved_bytes 0\n" in cluster.fetch_metrics(orchestrator)
+
     with contextlib.ExitStack() as outage:
         with freeze_processes(cluster.get_pids("expert-host")):
             stream = first_client.open_stream(body)
+            wait_until(lambda: not is_kv_memory_free(), "the metrics of the session")
             outage.enter_context(cluster.freeze_postgres())
         stream.read_tokens(token_count)
         kill_processes(cluster.get_pids("gateway")[:1])
-        wait_until(lambda: "kv_reserved_bytes 0\n" in cluster.fetch_metrics(orchestrator),
-                   "the expiry of the paused session")
+        wait_until(is_kv_memory_free, "the expiry of the paused session")
     wait_for_health(second_client)
     return stream
 
@@ -79,12 +83,13 @@ def test_resume_after_a_ledger_outage_decodes_no_token_again(start_cluster, max_
 
     rest.events[:0] = stream.events
     assert_stream_matches(rest, *cluster.run_reference([body]))
-    # The report of the replay's prefill is not older than the resume.
+    # A report that has this prompt is newer than the resume.
+    cluster.make_client(gateway=1).complete({"prompt": [700] * 700, "max_tokens": 1}).parse_json()
     report = wait_until(
-        lambda: (report := get_orchestrator_report(cluster, 1))["generated_tokens_total"]
-        >= max_tokens and report["prefilled_tokens_total"] > len(body["prompt"])
-        and not report["session_count"] and report, "the report of the last token")
-    assert report["generated_tokens_total"] <= max_tokens + 1  # A last token is generated again.
+        lambda: (report := get_orchestrator_report(cluster, 1))["prefilled_tokens_total"] >= 700
+        and report, "the report of the last prompt")
+    # That prompt has one token, and the stream's last one may be generated again.
+    assert report["generated_tokens_total"] <= max_tokens + 2
 
 
 @mark_known_issue("no process has the tokens after the checkpoint, so they are decoded again")
