@@ -6,7 +6,8 @@
 
 **Cause.** pgBackRest first warns about the member that it cannot reach, and then connects to it again and fails.
 
-**Not fixed.** The members are in its configuration because a standby's backup needs the primary. A replacement for `check` would be a
-new command. The manual gives `pg_switch_wal()`.
+**Fix.** The manual's step is now `main.py check-archive`, which runs `check` with only the local member and the primary. pgBackRest's own command is unchanged.
 
-**Test.** `test_check_archives_the_current_wal_while_a_ledger_host_is_down` is an expected failure.
+**Rejected.** Listing the other members for `backup` alone. `check` would then fail on every standby, for want of a primary.
+
+**Test.** `test_check_archives_the_current_wal_while_a_ledger_host_is_down`, which was an expected failure with the old step.

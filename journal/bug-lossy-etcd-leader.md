@@ -25,3 +25,6 @@ ends long before the lease.
 
 `test_packet_loss_on_a_standby_that_still_leads_etcd_does_not_demote_the_primary` is an expected failure for the time before the transfer.
 Random loss was no reliable trigger. Dropping only packets that are larger than a heartbeat is one.
+
+Not built: restarting an etcd leader whose quorum reads fail. Detection and the election would have to fit into Patroni's 7 s, so the limit would be about 2 s,
+which a slow disk or a busy host reaches too. The lossy member could also be elected again.

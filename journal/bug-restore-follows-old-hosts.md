@@ -7,10 +7,15 @@ the 20 requests of the new ledger, and with a revoked key.
 
 **Cause.** An old standby was promoted, and archived a higher timeline under the same system id. A restore replays the highest one.
 
-**Fix.** A restore fails if that timeline leaves the history of the confirmed position in etcd. This needs the ledger's etcd, and does not cover a
-target time after the new ledger has archived a still higher timeline.
+**First fix, incomplete.** A restore failed if that timeline left the history of the confirmed position in etcd. That missed a lost etcd, and a target
+time after the new ledger had archived a still higher timeline. The refusal also shared `--unverified-keys` with other problems, of which only the first was shown.
 
-**Rejected.** Following etcd's timeline instead would lose data silently when a ledger moves back to its old hosts.
+**Fix.** The archive itself shows the conflict: a branch that failed over, or committed, after a later restore or accepted loss began. A restore then lists
+the timelines and needs `--timeline`. This also covers a rehearsal on the live repository. The other problems are now all named.
 
-**Test.** `test_a_timeline_that_lacks_confirmed_commits_is_not_restored_silently`. Its foreign timeline is fabricated, so it checks the diagnosis;
-the tester's case with two deployments checked the outcome.
+**Rejected.** Following etcd's timeline would lose data silently when a ledger moves back to its old hosts. Following the last restore would after a rehearsal.
+
+**Tests.** `test_the_operator_selects_the_timeline_after_replaced_hosts_have_failed_over` and `test_only_hosts_that_outlive_a_restore_make_the_archive_ambiguous`.
+`test_a_timeline_that_lacks_confirmed_commits_is_not_restored_silently` fabricates its timeline, so it checks only the diagnosis.
+
+**Cost.** Every restore needs the flag until the other hosts' WAL has expired. Clocks that differ by more than a restore's downtime cause the refusal too.

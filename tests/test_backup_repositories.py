@@ -55,6 +55,9 @@ def test_manual_backups_in_a_second_repository_do_not_expire():
             ledger.archive_wal()
             backup_count = count_backups()
             next(repository.glob(f"archive/*/*/*/{segment}-*")).unlink()
+            standby = ledger.find_standby()
+            standby.stop_unit("moeserve-backup.service")  # It checks for a gap when it starts.
+            standby.start_unit("moeserve-backup.service")
             wait_until(lambda: count_backups() > backup_count, "the backup that follows a gap")
 
         expected_files = list_files()

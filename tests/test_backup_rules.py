@@ -8,6 +8,7 @@ import pytest
 
 import point_in_time_restore
 import restore_plan
+import timeline_conflict
 import wal_archiver
 from backup_options import QUEUE_OPTION, get_max_queue_bytes
 from backup_repository import Backup, Repository, run_with_timeout
@@ -161,13 +162,25 @@ def test_an_empty_repository_is_ignored_only_if_the_others_have_the_confirmed_po
     monkeypatch.setattr(Repository, "list_archive", lambda _: ["00000003.history", segment[:16]])
     monkeypatch.setattr(Repository, "list_segments", lambda *_: [segment])
     monkeypatch.setattr(Repository, "fetch_history", lambda *_: FAILOVER)
-    monkeypatch.setattr(point_in_time_restore, "access_key", lambda *_, quorum: system_id)
-    monkeypatch.setattr(point_in_time_restore, "fetch_confirmed_position", lambda _: position)
+    monkeypatch.setattr(timeline_conflict, "access_key", lambda *_, quorum: system_id)
+    monkeypatch.setattr(timeline_conflict, "fetch_confirmed_position", lambda _: position)
     config = types.SimpleNamespace(state_directory=tmp_path)
 
-    problem = point_in_time_restore.describe_later_wal(config, restore_plan.Archive(config))
+    problem = "".join(
+        point_in_time_restore.describe_later_wal(config, restore_plan.Archive(config)))
 
     assert problem == "" if is_complete else "repo2 is empty or not mounted" in problem
+
+
+def test_an_unreadable_repository_hides_no_other_reason_for_a_choice(monkeypatch, tmp_path):
+    monkeypatch.setattr(restore_plan, "fetch_repositories",
+                        lambda _: [Repository(None, 1, "unreadable"), Repository(None, 2)])
+    monkeypatch.setattr(point_in_time_restore, "fetch_ledger_position", lambda *_: None)
+    config = types.SimpleNamespace(state_directory=tmp_path)
+
+    with pytest.raises(OSError, match="repo1 cannot be read.*repo2 is empty"):
+        point_in_time_restore.restore_target(config, restore_plan.Archive(config), None, None,
+                                             tmp_path)
 
 
 def test_command_that_hangs_times_out():

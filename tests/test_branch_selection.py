@@ -2,8 +2,9 @@
 
 import pytest
 
-from branch_selection import BranchSelector
+from branch_selection import BranchSelector, CommitReader
 from restore_plan import Branch
+from timeline_conflict import describe_overlap
 from timeline_reservation import mark_accepted_loss, mark_last_switch_as_loss
 from wal_history import FAILOVER_REASON, History, get_timeline, read_latest_history
 
@@ -108,3 +109,32 @@ def test_a_timeline_without_a_segment_is_found_in_its_longest_descendant(has_aba
     archive.add_timeline(4, [failover, (2, 0x5000300, RESTORE_REASON)], commits | {0x5000300: 50})
 
     assert archive.select_branch(35) == (3, False)
+
+
+@pytest.mark.parametrize("reason, old_commit_time, has_old_failover, expected_timeline", [
+    (RESTORE_REASON, 20, False, None), (RESTORE_REASON, 45, False, 1),
+    (RESTORE_REASON, 20, True, 3), (FAILOVER_REASON, 45, False, None),
+    (FAILOVER_REASON, 20, True, None)])
+@pytest.mark.parametrize("has_new_failover", [False, True])
+def test_only_hosts_that_outlive_a_restore_make_the_archive_ambiguous(
+        reason, old_commit_time, has_old_failover, has_new_failover, expected_timeline):
+    archive, fork = FakeArchive(), (1, 0x5000200, reason)
+    archive.add_timeline(1, [], {0x5000100: 10, 0x5000300: old_commit_time})
+    archive.add_timeline(2, [fork], {0x5000100: 10, 0x5000200: 40, 0x6000100: 50})
+    if has_old_failover:
+        archive.add_timeline(3, [(1, 0x6000000, FAILOVER_REASON)], {0x6000100: 30})
+    if has_new_failover:
+        archive.add_timeline(4, [fork, (2, 0x7000000, FAILOVER_REASON)], {0x7000100: 70})
+
+    conflict = describe_overlap(CommitReader(archive, None), archive.branches)
+
+    assert (int(conflict.split()[1]) if conflict else None) == expected_timeline
+
+
+def test_a_timeline_that_is_older_than_its_repository_is_not_ambiguous():
+    archive = FakeArchive()
+    archive.add_timeline(3, [], {0x7000100: 10})  # Its history file was never archived.
+    archive.add_timeline(4, [(1, 0x5000000, RESTORE_REASON), (2, 0x6000000, FAILOVER_REASON),
+                             (3, 0x8000000, FAILOVER_REASON)], {0x8000100: 20})
+
+    assert not describe_overlap(CommitReader(archive, None), archive.branches)

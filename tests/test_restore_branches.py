@@ -5,8 +5,8 @@ import time
 
 import pytest
 
-from harness.backups import DATA_DIRECTORY, run_backed_up_ledger, wait_for_segment
-from harness.deployment import try_get_json
+from harness.backups import DATA_DIRECTORY, LEDGER_UNIT, run_backed_up_ledger, wait_for_segment
+from harness.deployment import get_gateway_unit, try_get_json
 from harness.load import SHORT_BODY
 from harness.namespaces import can_create_hosts
 from harness.program import wait_until
@@ -129,7 +129,37 @@ def test_a_timeline_that_lacks_confirmed_commits_is_not_restored_silently():
         foreign_segment.hardlink_to(segment)
         (archive / "00000003.history").write_text(f"1\t{fork_lsn}\tno recovery target specified\n")
 
-        result = ledger.run_restore(check=False)
+        result = ledger.run_restore("--unverified-keys=keep", check=False)
 
         assert result.returncode == 1
         assert "timeline 3 lacks commits that this ledger confirmed" in result.stderr
+
+
+def test_the_operator_selects_the_timeline_after_replaced_hosts_have_failed_over():
+    """The old data and the old keys of etcd stand for the replaced hosts."""
+    with run_backed_up_ledger() as ledger:
+        ledger.restore()
+        ledger.wait_for_backups(2)
+        bills = ledger.complete_requests(2)
+        ledger.archive_wal()
+        for host in ledger.hosts:
+            host.run("mv", f"{DATA_DIRECTORY}.before-restore", f"{DATA_DIRECTORY}.replaced")
+        ledger.stop_for_restore()
+        ledger.hosts[0].run("sh", "/etc/moeserve/etcdctl.sh", "rm", "/service/moeserve/epoch")
+        for host in ledger.hosts:
+            host.run("mv", f"{DATA_DIRECTORY}.replaced", DATA_DIRECTORY)
+            host.start_unit(LEDGER_UNIT)
+        ledger.worker.start_unit(get_gateway_unit(0))
+        ledger.mark_time()
+        target_time = ledger.mark_time()
+        ledger.archive_wal()
+        ledger.stop_for_restore()
+
+        for flags in ([], [f"--time={target_time}"]):
+            result = ledger.run_restore(*flags, "--unverified-keys=keep", check=False)
+            assert result.returncode == 1
+            assert "timeline 3: ancestors [1, 2], last commit 2" in result.stderr
+        ledger.run_restore("--timeline=3", "--unverified-keys=keep")
+        ledger.start_restored_ledger()
+
+        assert ledger.fetch_bills() == bills

@@ -2,7 +2,8 @@
 
 import pytest
 
-from harness.backups import DATA_DIRECTORY, LEDGER_UNIT, PGBACKREST, run_backed_up_ledger
+from harness.backups import (AS_POSTGRES, DATA_DIRECTORY, LEDGER_UNIT, MEMBER, PGBACKREST,
+                             run_backed_up_ledger)
 from harness.known_issues import mark_known_issue
 from harness.namespaces import can_create_hosts
 from harness.program import wait_until
@@ -94,13 +95,18 @@ def test_commits_do_not_wait_until_the_only_standby_has_cloned_the_backlog():
         assert segment not in clone.run("ls", f"{DATA_DIRECTORY}/pg_wal").stdout.split()
 
 
-@mark_known_issue("pgBackRest's check reads the data directory of every member")
 def test_check_archives_the_current_wal_while_a_ledger_host_is_down():
     with run_backed_up_ledger() as ledger:
+        [repository] = ledger.repositories
         primary = ledger.wait_for_primary()
-        ledger.find_standby().destroy()
+        absent, standby = [host for host in ledger.hosts if host is not primary]
+        absent.destroy()
 
-        # With the default of 60 s, it fails after 4 minutes.
-        result = primary.run(*PGBACKREST, "--io-timeout=3", "check", check=False)
+        for host in (primary, standby):
+            segment = ledger.run_sql(
+                primary, "SELECT pg_walfile_name(pg_logical_emit_message(true, '', ''))")
+            host.run(*AS_POSTGRES, *MEMBER, "check-archive")
+            assert any(repository.glob(f"archive/*/*/*/{segment}-*.zst"))
 
-        assert result.returncode == 0, result.stdout + result.stderr
+        repository.chmod(0o000)
+        assert primary.run(*AS_POSTGRES, *MEMBER, "check-archive", check=False).returncode == 1

@@ -32,17 +32,20 @@ def get_max_queue_bytes(options: dict[str, str]) -> int:
 
 
 def build_repository_command(*arguments: str) -> list[str]:
-    """Needs the result of build_repository_environment()."""
+    """Needs the result of build_environment()."""
     return [BACKUP_PROGRAM, "--no-config", "--stanza=moeserve", *arguments]
+
+
+def build_environment(options: dict[str, str]) -> dict[str, str]:
+    return os.environ | {f"PGBACKREST_{name.upper().replace('-', '_')}": value
+                         for name, value in options.items() if not name.startswith("tls-server-")}
 
 
 def build_repository_environment(options: dict[str, str], key: int) -> dict[str, str]:
     """Hides the other repositories, since `archive-push` and `stanza-create` have no --repo. The
     caller must limit the queue, because pgBackRest reports a discarded file as archived."""
-    selected = {name: value for name, value in options.items()
-                if name != QUEUE_OPTION and not name.startswith("tls-server-")
+    selected = {name: value for name, value in options.items() if name != QUEUE_OPTION
                 and (name.startswith(f"repo{key}-") or not re.match(REPOSITORY_PATTERN, name))}
     for name in ("lock-path", "spool-path"):  # For one asynchronous process per repository.
         selected[name] += f"-repo{key}"
-    return os.environ | {f"PGBACKREST_{name.upper().replace('-', '_')}": value
-                         for name, value in selected.items()}
+    return build_environment(selected)

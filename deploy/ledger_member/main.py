@@ -8,6 +8,7 @@ import os
 import signal
 import threading
 
+from archive_check import check_archive
 from base_backup import run_backups
 from clone import clone_current_primary, clone_primary
 from etcd_member import supervise_etcd
@@ -32,9 +33,12 @@ def parse_arguments() -> argparse.Namespace:
     commands.add_parser("start", help="run Patroni and its monitor")
     commands.add_parser("start-etcd", help="run etcd")
     commands.add_parser("start-backups", help="run pgBackRest's server and the backup schedule")
+    commands.add_parser("check-archive", help="archive the current WAL in every repository")
     restore = commands.add_parser("restore-backup", help="create the data directory from a backup")
     restore.add_argument("--time", type=parse_target_time,
                          help="such as 2027-01-31T09:00:00Z (default: the end of the archived WAL)")
+    restore.add_argument("--timeline", type=int,
+                         help="the one to follow if two sets of hosts have used a repository")
     restore.add_argument("--unverified-keys", choices=["revoke", "keep"],
                          help="what to do with all keys if later revocations cannot be read")
     commands.add_parser("accept-data-loss", help="promote the reachable member with the newest "
@@ -66,8 +70,10 @@ def run_command(arguments: argparse.Namespace) -> bool:
         return False  # Its caller then skips pg_rewind.
     if arguments.command == "accept-data-loss":
         return accept_data_loss(config)
+    if arguments.command == "check-archive":
+        return check_archive(config)
     if arguments.command == "restore-backup":
-        return restore_backup(config, arguments.time, arguments.unverified_keys)
+        return restore_backup(config, arguments.time, arguments.timeline, arguments.unverified_keys)
     if arguments.command == "start-etcd":
         supervise_etcd(config)
     elif arguments.command == "start-backups":

@@ -6,22 +6,22 @@ import os
 import re
 import shutil
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 from backup_repository import Backup
-from confirmed_position import fetch_confirmed_position, fetch_position_key
-from election_rule import WalPosition
+from confirmed_position import fetch_position_key
 from epoch import EPOCH_KEY, format_epoch_file_name
 from etcd_client import access_key
 from later_changes import (LaterChanges, apply_later_changes, export_later_changes,
                            find_earlier_start_time, require_key_choice)
 from member_config import MemberConfig, sync_directory
 from restore_plan import Archive
+from timeline_conflict import SYSTEM_ID_KEY, fetch_ledger_position
 from timeline_reservation import mark_last_switch_as_loss, skip_used_timelines
 from wal_history import SEGMENT_PATTERN
 from wal_replay import RestoreError, prepare_replay, replay_wal
 
-SYSTEM_ID_KEY = "initialize"  # Patroni exits if the data directory has another one.
 # How long before the target the periods of the restored ledger are expected to be final.
 FINALITY_MARGIN_SECONDS = 86400
 
@@ -42,34 +42,26 @@ def fetch_later_changes(config: MemberConfig, archive: Archive, periods_start_ti
     return changes
 
 
-def fetch_ledger_position(config: MemberConfig, archive: Archive) -> WalPosition | None:
-    """Returns the confirmed position in etcd, if it is that of the ledger of `archive`."""
-    if access_key(config, "GET", SYSTEM_ID_KEY, quorum="true") not in map(
-            str, archive.list_system_ids()):
-        return None
-    return fetch_confirmed_position(config)
-
-
-def describe_later_wal(config: MemberConfig, archive: Archive) -> str:
-    """Returns "" unless an unreadable or unmounted repository, another timeline or a renamed
-    data directory may have WAL that the newest timeline of `archive` lacks."""
-    if archive.unreadable_keys:
-        return f"repo{archive.unreadable_keys[0]} cannot be read, and may have later commits"
+def describe_later_wal(config: MemberConfig, archive: Archive) -> Iterator[str]:
+    """Yields each reason why there may be WAL that the newest timeline of `archive` lacks. One
+    choice of --unverified-keys waives them all, so none may hide another."""
+    for key in archive.unreadable_keys:
+        yield f"repo{key} cannot be read, and may have later commits"
     position = fetch_ledger_position(config, archive)
     branch = next(iter(archive.list_branches(archive.highest_timeline)
                        or archive.list_branches(1)), None)
-    if position and branch and branch.diverges_before(position):
-        return (f"timeline {branch.history.timeline} lacks commits that this ledger confirmed, "
-                "as when other hosts archive to the same repository")
-    if archive.empty_keys and not (position and branch and branch.end_position.contains(position)):
-        return f"repo{archive.empty_keys[0]} is empty or not mounted, and may have had later WAL"
+    if not (position and branch and branch.end_position.contains(position)):
+        for key in archive.empty_keys:
+            yield f"repo{key} is empty or not mounted, and may have had later WAL"
+    if archive.selected_timeline:
+        yield f"--timeline={archive.selected_timeline} ignores the commits of other timelines"
     for control_file in config.state_directory.glob("data?*/global/pg_control"):
         system_id = int.from_bytes(control_file.read_bytes()[:8], sys.byteorder)
         if system_id in archive.list_system_ids():
             for path in sorted(control_file.parents[1].glob("pg_wal/archive_status/*.ready")):
                 if re.fullmatch(SEGMENT_PATTERN, path.stem) and path.stem > archive.last_segment:
-                    return f"{path.stem} of {control_file.parents[1]} was never archived"
-    return ""
+                    yield f"{path.stem} of {control_file.parents[1]} was never archived"
+                    break
 
 
 def restore_target(config: MemberConfig, archive: Archive, target_time: datetime.datetime | None,
@@ -80,7 +72,8 @@ def restore_target(config: MemberConfig, archive: Archive, target_time: datetime
     while True:
         changes = (fetch_later_changes(config, archive, start_time, directory) if target_time
                    else LaterChanges())
-        changes.problem = changes.problem or describe_later_wal(config, archive)
+        changes.problem = ", and because ".join(
+            filter(None, [changes.problem, *describe_later_wal(config, archive)]))
         require_key_choice(changes.problem, unverified_keys)
         backup, branch = prepare_replay(config, archive, target_time, directory)
         skip_used_timelines(config, directory / "pg_wal", archive.highest_timeline)
@@ -109,7 +102,7 @@ def install_restored_data(config: MemberConfig, backup: Backup, directory: Path)
 
 
 def restore_backup(config: MemberConfig, target_time: datetime.datetime | None,
-                   unverified_keys: str | None) -> bool:
+                   timeline: int | None, unverified_keys: str | None) -> bool:
     """Requires a quorum of etcd. Creates the data directory only if the target was reached."""
     if not config.backup_config_file:
         raise OSError("the inventory has no table [backup]")
@@ -117,7 +110,7 @@ def restore_backup(config: MemberConfig, target_time: datetime.datetime | None,
         raise OSError(f"{config.data_directory} exists; stop moeserve-ledger and rename that "
                       "directory on every ledger host first")
     os.chdir(config.state_directory)
-    archive = Archive(config)
+    archive = Archive(config, timeline)
     if not archive.list_backups(target_time):
         raise RestoreError("no base backup precedes the target; `pgbackrest info` lists them")
     directory = config.state_directory / "restore/data"

@@ -43,6 +43,11 @@ class Branch:
     def list_timelines(self) -> list[int]:
         return [*self.history.get_switch_points(), self.history.timeline]
 
+    def find_origin_timeline(self) -> int:
+        """Returns the one that its last restore or accepted loss began, or its first one."""
+        return next(timeline for timeline in self.list_timelines()
+                    if not self.history.has_restore_or_loss(timeline))
+
     def get_timeline_end(self, timeline: int) -> int:
         """Returns the LSN up to which this branch follows `timeline`, or -1."""
         return (self.end_lsn if timeline == self.history.timeline
@@ -50,10 +55,12 @@ class Branch:
 
 
 class Archive:
-    """The contents of all readable repositories, which `archive-get` searches too."""
+    """The contents of all readable repositories, which `archive-get` searches too. With a
+    `selected_timeline`, it lists only the backups and branches of that one and its ancestors."""
 
-    def __init__(self, config: MemberConfig) -> None:
+    def __init__(self, config: MemberConfig, selected_timeline: int | None = None) -> None:
         self._config = config
+        self.selected_timeline = selected_timeline
         repositories = fetch_repositories(config)
         for repository in repositories:
             if repository.has_timed_out:  # `archive-get` would hang too.
@@ -74,6 +81,15 @@ class Archive:
                                      for name in names if re.match("[0-9A-F]{8}", name)), default=0)
         self.last_segment = max((repository.last_segment for repository, _ in self._listings),
                                 default="")
+        self._ignored_timelines: set[int] = set()
+        if selected_timeline is not None:
+            branches = {branch.history.timeline: branch for branch in self.list_branches(1)}
+            if not (branch := branches.get(selected_timeline)):
+                raise OSError(f"--timeline must be an archived one of {sorted(branches)}; got "
+                              f"{selected_timeline}")
+            self._ignored_timelines = (set(range(self.highest_timeline + 1))
+                                       - set(branch.list_timelines()))
+            self.last_segment = branch.last_segment
 
     def list_system_ids(self) -> set[int]:
         return {backup.system_id for backup in self.list_backups(None)}
@@ -81,14 +97,16 @@ class Archive:
     def list_backups(self, target_time: datetime.datetime | None) -> list[Backup]:
         """Returns those that were complete at `target_time`, the newest first."""
         return sorted((backup for repository, _ in self._listings for backup in repository.backups
-                       if not target_time or backup.stop_time + 1 <= target_time.timestamp()),
+                       if backup.timeline not in self._ignored_timelines
+                       and (not target_time or backup.stop_time + 1 <= target_time.timestamp())),
                       key=lambda backup: -backup.stop_time)
 
     def list_branches(self, min_timeline: int) -> list[Branch]:
         """Returns one for each timeline that has a segment, the newest first."""
         return [Branch(self._fetch_history(timeline), segment)
                 for timeline in range(self.highest_timeline, min_timeline - 1, -1)
-                if (segment := next(self.list_segments(timeline, reverse=True), None))]
+                if timeline not in self._ignored_timelines
+                and (segment := next(self.list_segments(timeline, reverse=True), None))]
 
     def read_commit_times(self, segment: str, start_lsn: int,
                           data_directory: Path) -> list[datetime.datetime]:

@@ -21,6 +21,7 @@ from branch_selection import BranchSelector
 from member_config import MemberConfig
 from patroni_config import build_backup_command
 from restore_plan import Archive, Branch, list_get_arguments
+from timeline_conflict import require_unambiguous_timeline
 from wal_history import format_history_file_name, read_latest_history
 
 MAX_RECORD_BYTES = 1 << 20  # The last record of the archive may end in an unarchived segment.
@@ -66,6 +67,7 @@ def prepare_replay(config: MemberConfig, archive: Archive, target_time: datetime
     branches = archive.list_branches(backup.timeline)
     if not branches:
         raise RestoreError(f"no repository has the WAL of the backup {backup.label}")
+    require_unambiguous_timeline(config, archive, directory)
     branch = branches[0]
     if target_time:
         branch = BranchSelector(archive, branches, target_time,
