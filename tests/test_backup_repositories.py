@@ -60,7 +60,7 @@ def test_manual_backups_in_a_second_repository_do_not_expire():
             standby.start_unit("moeserve-backup.service")
             wait_until(lambda: count_backups() > backup_count, "the backup that follows a gap")
 
-        expected_files = list_files()
+        expected_files = set()
         for _ in range(2):
             run_pgbackrest("--type=full", "backup")
             expected_files |= list_files()

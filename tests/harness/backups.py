@@ -208,6 +208,9 @@ def run_backed_up_ledger(repository_count=1, options=()):
         with run_deployment(HOST_ROLES, flags) as deployment:
             ledger = BackedUpLedger(deployment, repositories)
             ledger.wait_for_primary()
+            # One repository gets two if the first standby changes meanwhile.
+            wait_until(lambda: len({backup["database"]["repo-key"] for backup
+                                    in ledger.list_backups()}) == repository_count, "the backups")
             ledger.wait_for_backups(repository_count)
             ledger.client = deployment.create_tenant("acme")
             yield ledger
