@@ -1,4 +1,4 @@
-# Complete output that nobody reads keeps its KV memory
+# Complete output that nobody read kept its KV memory
 
 The delivery tester, a model, left four streams of 100 tokens unread. They held 20 MB until the send timeout.
 
@@ -7,6 +7,14 @@ prefix cache once it is billed. Bodies do the same.
 
 **A fix that was undone.** The session was closed once its complete output had waited 5 s. That [caused wrong bills](bug-slow-delivery-is-not-cached.md).
 
-**Still open.** The pages are either kept or paid for again. They are the first that an orchestrator reclaims when another stream needs memory.
+**Fix.** One second after its last token, a sequence loses its reservation, and its pages become cache memory that no lookup finds. They count toward the
+prefix cache's limit and its reported size, and expire after its 5 minutes. A stream takes them page by page, from the end. The bill then publishes those that remain.
+So unread output holds memory only as read output does: as cache.
 
-**Test.** `test_complete_unread_output_frees_its_kv_memory`, an expected failure.
+**Rejected.** A private branch in the cache's trie would count a conversation's cached history twice, and evict other pages for it.
+Applying `--idle-timeout` to these pages would bill a slow transfer's next turn again.
+
+**Cost.** If the cache is at its limit and such pages hold over a quarter of it, the oldest are evicted, and their next turn pays for them.
+
+**Tests.** In `test_stream_limits.py`: `test_complete_unread_output_frees_its_kv_memory`, which was an expected failure, `test_output_that_is_read_late_is_cached`,
+`test_pages_of_unread_output_are_not_reused_before_their_bill` and `test_next_turn_is_exact_after_pages_of_unread_output_were_evicted`. `KvCacheTest` covers the eviction.

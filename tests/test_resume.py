@@ -59,7 +59,9 @@ def lose_gateway_in_a_ledger_outage(cluster, body, token_count):
     first_client, second_client = cluster.make_client(), cluster.make_client(gateway=1)
 
     def is_kv_memory_free():
-        return "kv_reserved_bytes 0\n" in cluster.fetch_metrics(orchestrator)
+        metrics = cluster.fetch_metrics(orchestrator)
+        # The pages of a finished session count as cache memory.
+        return "kv_reserved_bytes 0\n" in metrics and "prefix_cache_bytes 0\n" in metrics
 
     with contextlib.ExitStack() as outage:
         with freeze_processes(cluster.get_pids("expert-host")):

@@ -10,7 +10,6 @@ import pytest
 
 from harness.cluster import format_flags
 from harness.expectations import assert_error, assert_stream_matches
-from harness.known_issues import mark_known_issue
 from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
                           wait_for_record, wait_for_status)
 from harness.program import TIMEOUT_SECONDS, wait_until
@@ -92,13 +91,49 @@ def test_output_that_is_read_late_is_cached(start_cluster, unread_body):
     assert usage["prompt_tokens_details"]["cached_tokens"] == len(history) - 1
 
 
-@mark_known_issue("the pages must outlast the delivery, or the next turn pays for them again")
 def test_complete_unread_output_frees_its_kv_memory(start_cluster, unread_body):
     cluster = start_cluster(gateway_flag="--send-timeout=1000")
 
     with contextlib.closing(send_unread_request(cluster, cluster.make_client(), unread_body)):
         wait_until(lambda: get_orchestrator_report(cluster)["kv_bytes"] == 0, "the release",
                    timeout=CLIENT_PAUSE_SECONDS)
+
+
+def test_pages_of_unread_output_are_not_reused_before_their_bill(start_cluster):
+    cluster = start_cluster(gateway_flag="--send-timeout=1000",
+                            orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.make_client()
+    body = LONG_BODY | {"prompt": list(range(300, 500)), "max_tokens": 100, "logprobs": 20,
+                        "stream": True}
+    [reference] = cluster.run_reference([body])
+
+    with contextlib.closing(send_unread_request(cluster, client, body)):
+        wait_until(lambda: get_orchestrator_report(cluster)["kv_bytes"] == 0, "the release")
+        usage = client.complete({"prompt": body["prompt"] + reference["token_ids"],
+                                 "max_tokens": 1}).parse_json()["usage"]
+
+    assert usage["prompt_tokens_details"]["cached_tokens"] <= len(body["prompt"])
+
+
+def test_next_turn_is_exact_after_pages_of_unread_output_were_evicted(start_cluster, unread_body):
+    cluster = start_cluster(gateway_flag="--send-timeout=1000", orchestrator_flag=[
+        *NO_ADMISSION_LIMITS, "--kv-memory=8MiB", "--prefix-cache-fraction=0.25"])
+    client = cluster.make_client()
+    body = unread_body | {"prompt": list(range(300, 2300))}
+    [reference] = cluster.run_reference([body])
+    connection = send_unread_request(cluster, client, body)
+    report = wait_until(lambda: not (report := get_orchestrator_report(cluster))["kv_bytes"]
+                        and report, "the release")
+    assert 0 < report["prefix_cache_bytes"] <= report["kv_budget_bytes"] / 4
+
+    response = connection.getresponse()
+    response.read()
+    wait_for_record(client, response.getheader("x-request-id"), "completed")
+
+    next_body = LONG_BODY | {"prompt": body["prompt"] + reference["token_ids"], "max_tokens": 5}
+    stream = client.open_stream(next_body).read_to_end()
+    assert stream.token_ids == cluster.run_reference([next_body])[0]["token_ids"]
+    assert 0 < stream.usage["prompt_tokens_details"]["cached_tokens"] < len(body["prompt"])
 
 
 def test_prefix_of_a_request_that_delivered_no_token_is_not_cached(cluster):

@@ -260,7 +260,7 @@ void Orchestrator::FillReport(wire::OrchestratorReport& report) {
   report.set_kv_bytes(kv_cache_.GetReservedFraction() * budget_bytes);
   report.set_is_admitting(is_admitting_ && agent_->is_cordoned());
   report.set_kv_budget_bytes(budget_bytes);
-  report.set_prefix_cache_bytes(kv_cache_.prefix_cache().GetPageCount() *
+  report.set_prefix_cache_bytes(kv_cache_.CountCachedPages() *
                                 pool.page_size());
   const bool shares_machine =
       agent_->table() &&

@@ -83,6 +83,8 @@ void Session::SendTokensAndPreempt(int position) {
 bool Session::HandleToken(const SampledToken& token) {
   decoder_.DecodeToken(token.token);
   tokens_.push_back(token);
+  if (decoder_.finish_reason() != FinishReason::kNone)
+    sequence_->finish_time = Clock::now();
   if (!receiver_.on_token) return false;
   SendToken(tokens_.size() - 1);
   return decoder_.finish_reason() == FinishReason::kNone;

@@ -51,7 +51,7 @@ class Session {
   const std::string& request_id() const { return request_id_; }
   TenantId tenant() const { return tenant_; }
   bool has_sequence() const { return sequence_ != nullptr; }
-  const Sequence& sequence() const { return *sequence_; }
+  Sequence& sequence() const { return *sequence_; }
 
  private:
   Session(Scheduler& scheduler, std::string request_id, TenantId tenant,

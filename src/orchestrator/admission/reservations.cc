@@ -177,6 +177,17 @@ bool Reservations::ReclaimPositions(const Sequence& requester,
   return true;
 }
 
+void Reservations::ReleaseFinishedSequences(TimePoint time) {
+  std::erase_if(sequences_, [time](const std::weak_ptr<Sequence>& entry) {
+    // A reference besides the owner's may be a segment that uses the pages.
+    if (entry.use_count() != 1) return false;
+    const std::shared_ptr<Sequence> sequence = entry.lock();
+    if (sequence->finish_time > time) return false;
+    sequence->page_table.ReleaseReservation(Clock::now());
+    return true;
+  });
+}
+
 void Reservations::RemoveDestroyedSequences() {
   std::erase_if(sequences_, [](const auto& entry) { return entry.expired(); });
 }

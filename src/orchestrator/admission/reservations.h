@@ -34,8 +34,11 @@ class Reservations {
   // have memory.
   bool TryExtend(Sequence& sequence);
 
-  // Call it when `sequence` stops. It keeps its memory until it is destroyed.
+  // Call it when `sequence` stops. It keeps its reservation.
   void RemoveLoad(Sequence& sequence) { SetLoad(sequence, {}); }
+
+  // Makes the pages of the sequences that had finished by `time` evictable.
+  void ReleaseFinishedSequences(TimePoint time);
 
   void RemoveDestroyedSequences();
 

@@ -88,6 +88,8 @@ struct Sequence {
   // The time of the next token that gives a mean gap of one period.
   TimePoint mean_gap_deadline;
   TimePoint last_token_time;
+  // Its owner sets it at the request's last token.
+  TimePoint finish_time = TimePoint::max();
 
   std::shared_ptr<TenantAccount> account;
   // Its parts of the sums in `account`.

@@ -1,7 +1,9 @@
 #ifndef MOESERVE_ORCHESTRATOR_KV_KV_CACHE_H_
 #define MOESERVE_ORCHESTRATOR_KV_KV_CACHE_H_
 
+#include <list>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -30,6 +32,12 @@ class KvCache {
       return reserved_page_count_ * kKvPagePositionCount;
     }
 
+    // Makes the pages cache memory that no lookup finds. They must not be
+    // written again, and eviction can shorten pages(). A repeated call renews
+    // their time of use.
+    void ReleaseReservation(TimePoint now);
+    bool is_evictable() const { return evictable_entry_.has_value(); }
+
     // Starts an empty table with a match from the prefix cache.
     void AdoptPrefix(PrefixCache::Match match);
 
@@ -40,12 +48,16 @@ class KvCache {
     std::byte* const* addresses() const { return addresses_.data(); }
 
    private:
+    friend class KvCache;
+
     void AppendPage(KvPage page);
 
     KvCache& cache_;
     int reserved_page_count_ = 0;
     std::vector<KvPage> pages_;
     std::vector<std::byte*> addresses_;
+    std::optional<std::list<PageTable*>::iterator> evictable_entry_;
+    TimePoint last_use_time_;  // Set only if it is evictable.
   };
 
   KvCache(std::unique_ptr<KvPagePool> pool, size_t prefix_cache_bytes);
@@ -54,14 +66,26 @@ class KvCache {
   int64_t GetPositionCapacity() const;
   double GetReservedFraction() const;
 
+  // Counts the pages of the prefix cache, and those that only one evictable
+  // table holds.
+  int CountCachedPages() const;
+
+  // Empties the evictable tables that were last used by `expiry_time`, and
+  // evicts pages until CountCachedPages() is within `prefix_cache_bytes`.
+  void TrimEvictableTables(TimePoint expiry_time);
+
   KvPagePool& pool() { return *pool_; }
   PrefixCache& prefix_cache() { return prefix_cache_; }
 
  private:
   KvPage AllocatePage();
+  // Frees one page, from the end of the least recently used evictable tables.
+  // Returns false if that is impossible.
+  bool EvictTablePage();
 
   std::unique_ptr<KvPagePool> pool_;
   PrefixCache prefix_cache_;
+  std::list<PageTable*> evictable_tables_;  // Least recently used first.
   int reserved_page_count_ = 0;
 };
 

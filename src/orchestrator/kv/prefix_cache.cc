@@ -8,8 +8,6 @@
 namespace moeserve {
 namespace {
 
-// Bounds the memory of traffic without reuse. See journal/conversations.md.
-constexpr double kProbationFraction = 0.25;
 constexpr TokenId kPaddingToken = -1;
 
 static_assert(kHashedPageTokenCount == kKvPagePositionCount);

@@ -33,6 +33,9 @@ class PrefixCache {
     std::vector<KvPage> pages;
   };
 
+  // Bounds the memory of traffic without reuse. See journal/conversations.md.
+  static constexpr double kProbationFraction = 0.25;
+
   explicit PrefixCache(int page_capacity);
   ~PrefixCache();
 
@@ -50,6 +53,7 @@ class PrefixCache {
 
   void EvictPagesUnusedSince(TimePoint time);
 
+  int page_capacity() const { return page_capacity_; }
   int GetPageCount() const { return probation_.size() + protected_.size(); }
 
   // A hash is reported to gateways while it is retained, as that of each cached

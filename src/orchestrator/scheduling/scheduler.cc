@@ -21,6 +21,9 @@ constexpr double kMaxStalledWindowCount = 4;
 constexpr Duration kPrefixLifetime = std::chrono::minutes(5);
 // Unused memory is released within two of these.
 constexpr Duration kMemoryCheckInterval = std::chrono::milliseconds(500);
+// A finished sequence that still awaits its bill after this long loses its
+// reservation.
+constexpr Duration kFinishedReservationLifetime = std::chrono::seconds(1);
 // How often the timeouts of requests that wait for a prefix are checked.
 constexpr Duration kDeferralCheckInterval = std::chrono::milliseconds(50);
 // Refusals and prediction errors are forgotten within two of these.
@@ -306,8 +309,7 @@ void Scheduler::ContinueSequence(const std::shared_ptr<Sequence>& sequence) {
   ScheduleLaunch(now);
 }
 
-void Scheduler::PublishPrefix(const Sequence& sequence,
-                              size_t output_token_count) {
+void Scheduler::PublishPrefix(Sequence& sequence, size_t output_token_count) {
   const SequenceRequest& request = sequence.request;
   const size_t prompt_length = request.generation.prompt.size();
   if (sequence.tokens.size() == prompt_length + request.known_tokens.size()) {
@@ -315,9 +317,13 @@ void Scheduler::PublishPrefix(const Sequence& sequence,
   }
   const size_t position_count =
       CountCacheablePositions(sequence, output_token_count);
+  KvCache::PageTable& table = sequence.page_table;
+  const size_t resident_count =
+      std::min(position_count, table.pages().size() * kKvPagePositionCount);
   kv_cache_.prefix_cache().Insert(
-      request.tenant, std::span(sequence.tokens).first(position_count),
-      sequence.page_table.pages(), Clock::now());
+      request.tenant, std::span(sequence.tokens).first(resident_count),
+      table.pages(), Clock::now());
+  if (table.is_evictable()) table.ReleaseReservation(Clock::now());
   pending_prefixes_.RecordPublication(sequence, position_count);
   ScheduleDeferredSequences();
 }
@@ -599,6 +605,9 @@ void Scheduler::ReleaseUnusedMemory() {
                            options_.idle_timeout - 2 * kMemoryCheckInterval;
   kv_cache_.prefix_cache().EvictPagesUnusedSince(
       is_idle ? now : now - kPrefixLifetime);
+  reservations_.ReleaseFinishedSequences(now - kFinishedReservationLifetime);
+  // Their responses are still being sent, so the idle timeout does not apply.
+  kv_cache_.TrimEvictableTables(now - kPrefixLifetime);
   const size_t resident_bytes = kv_cache_.pool().GetResidentBytes();
   kv_cache_.pool().ReleaseUnusedSlabs();
   if (resident_bytes > 0 && kv_cache_.pool().GetResidentBytes() == 0) {

@@ -66,7 +66,7 @@ class Scheduler {
 
   // Adds the prompt of a sequence that has produced a token, and the computed
   // ones of its first `output_token_count` output tokens, to the prefix cache.
-  void PublishPrefix(const Sequence& sequence, size_t output_token_count);
+  void PublishPrefix(Sequence& sequence, size_t output_token_count);
 
   SchedulerStatistics GetStatistics() const;
 
