@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdlib>
 #include <utility>
 
 #include "base/mapped_memory.h"
@@ -37,6 +38,18 @@ constexpr size_t kConnectionsPerReservedConnection = 32;
 ApiError MakeDrainError() {
   return MakeUnavailableError("gateway_draining",
                               "the gateway is shutting down");
+}
+
+// A request's creation time selects its billing period and its retention.
+std::optional<ApiError> CheckClockSkew(const Ledger& ledger) {
+  constexpr int64_t kMaxSkewSeconds = 3600;
+  const int64_t skew_seconds = ledger.GetClockSkewSeconds();
+  if (std::abs(skew_seconds) <= kMaxSkewSeconds) return std::nullopt;
+  return MakeUnavailableError(
+      "unavailable",
+      fmt::format(
+          "the gateway's clock must be within {} s of the ledger's; it is {}",
+          kMaxSkewSeconds, skew_seconds > 0 ? "ahead" : "behind"));
 }
 
 ApiError MakeProtocolError(int status, const std::string& message) {
@@ -252,6 +265,7 @@ std::optional<ApiError> Gateway::CheckAvailability(TenantId tenant_id) const {
   if (drain_timer_ && (!shared_listener_ || Clock::now() >= drain_deadline_))
     return MakeDrainError();
   if (!ledger_->IsAvailable()) return MakeLedgerUnavailableError();
+  if (auto error = CheckClockSkew(*ledger_)) return error;
   const size_t connection_limit = server_->connection_limit();
   // The rest of the spool is for settlements that outlast their responses.
   const size_t stream_limit = std::min<size_t>(
@@ -272,6 +286,7 @@ std::optional<ApiError> Gateway::CheckDependencies() const {
   if (!ledger_->IsHealthy() || !ledger_->tenants()) {
     return MakeLedgerUnavailableError();
   }
+  if (auto error = CheckClockSkew(*ledger_)) return error;
   if (has_expert_host_ && orchestrators_.HasAvailableLink())
     return std::nullopt;
   return MakeUnavailableError("unavailable",

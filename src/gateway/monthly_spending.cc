@@ -12,10 +12,14 @@ constexpr int kMaxPendingUsageReads = 16;
 // Twice the time within which the ledger reports that a cap is reached.
 constexpr Duration kMaxCrossingAge = std::chrono::seconds(8);
 
-int64_t GetMonthStartTime() {
+// By the later of this gateway's clock and the ledger's.
+int64_t GetMonthStartTime(const Ledger& ledger) {
   namespace chrono = std::chrono;
+  constexpr int64_t kSkewErrorSeconds = 2;
+  const chrono::seconds lag(
+      std::max<int64_t>(0, -ledger.GetClockSkewSeconds() - kSkewErrorSeconds));
   const chrono::year_month_day date(
-      chrono::floor<chrono::days>(chrono::system_clock::now()));
+      chrono::floor<chrono::days>(chrono::system_clock::now() + lag));
   return chrono::system_clock::to_time_t(
       chrono::sys_days(date.year() / date.month() / 1));
 }
@@ -28,7 +32,7 @@ bool MonthlySpending::IsCapReached(const Tenant& tenant) {
     return false;
   }
   Account& account = accounts_[tenant.id];
-  const int64_t month_start_time = GetMonthStartTime();
+  const int64_t month_start_time = GetMonthStartTime(ledger_);
   if (account.month_start_time != month_start_time)
     account = {.month_start_time = month_start_time};
   if (account.cap != tenant.monthly_expert_calls) account.last_body_id.clear();
@@ -64,7 +68,7 @@ bool MonthlySpending::MayHaveCrossedCap(TenantId tenant_id,
 Tenant MonthlySpending::ApplyCapState(Tenant tenant) const {
   const auto entry = accounts_.find(tenant.id);
   if (tenant.monthly_expert_calls != kUnlimited && entry != accounts_.end() &&
-      entry->second.month_start_time == GetMonthStartTime() &&
+      entry->second.month_start_time == GetMonthStartTime(ledger_) &&
       entry->second.call_count >= tenant.monthly_expert_calls) {
     tenant.is_cap_reached = true;
   }

@@ -209,6 +209,30 @@ TEST_F(MonthlySpendingTest, ResumeOfABilledRequestAddsOnlyNewPositions) {
   EXPECT_EQ(context_->spending.GetCallCount(GetTenant().id), CountCalls(7));
 }
 
+TEST_F(MonthlySpendingTest, NewMonthOfTheLedgerLiftsTheCap) {
+  SetCap(CountCalls(3));
+  WaitForEnd(StartStream(3));
+  ASSERT_TRUE(context_->spending.IsCapReached(GetTenant()));
+
+  // Shadows the function that the gateway reads PostgreSQL's clock with.
+  OpenTransaction(ledger_url_, R"(
+    CREATE FUNCTION public.statement_timestamp() RETURNS timestamptz
+      RETURN now() + interval '32 days';
+    DO $$ BEGIN
+      EXECUTE format('ALTER DATABASE %I SET search_path = public, pg_catalog',
+                     current_database());
+    END $$)")
+      .Commit();
+  OpenTransaction(
+      ledger_url_,
+      "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE "
+      "application_name LIKE 'moeserve-tenants-%' AND datname = "
+      "current_database()")
+      .Commit();
+
+  WaitUntil([this] { return !context_->spending.IsCapReached(GetTenant()); });
+}
+
 // Without this count, only the ledger enforces the cap on such a request.
 TEST_F(MonthlySpendingTest, KnownIssueCountsARequestOfACappedPastMonth) {
   SetCap(CountCalls(1000));

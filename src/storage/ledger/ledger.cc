@@ -108,6 +108,10 @@ class PostgresLedger : public Ledger {
             Clock::now() >= accept_failure_time_ + kUnhealthyDuration);
   }
 
+  int64_t GetClockSkewSeconds() const override {
+    return tenant_watcher_.GetClockSkewSeconds();
+  }
+
   bool HasPendingWrites() const override {
     return owner_.HasPendingWrites() || !undoer_.IsIdle() ||
            !accepts_.IsIdle() || !takeovers_.IsIdle();

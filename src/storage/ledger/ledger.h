@@ -126,6 +126,10 @@ class Ledger {
   // a full disk. Only another accept shows the recovery, so it refuses none.
   virtual bool IsHealthy() const = 0;
 
+  // Returns by how many seconds this machine's wall clock is ahead of
+  // PostgreSQL's, or 0 while tenants() is null.
+  virtual int64_t GetClockSkewSeconds() const = 0;
+
   // Returns true while a write is queued or in flight. A drain waits for it.
   virtual bool HasPendingWrites() const = 0;
 

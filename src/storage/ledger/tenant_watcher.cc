@@ -1,5 +1,7 @@
 #include "storage/ledger/tenant_watcher.h"
 
+#include <ctime>
+
 #include "base/status_macros.h"
 #include "storage/ledger/schema.h"
 #include "storage/ledger/tenant_store.h"
@@ -8,6 +10,7 @@ namespace moeserve {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
+constexpr Duration kClockSampleInterval = std::chrono::seconds(1);
 
 // Writes are rare, so their connection is not kept against max_connections.
 postgres::Worker::Options GetWriteWorkerOptions(const LedgerOptions& options) {
@@ -62,16 +65,26 @@ TenantWatcher::Snapshot DecodeSnapshot(const wire::OwnerReply& reply) {
 
 absl::StatusOr<TenantWatcher::Snapshot> TenantWatcher::ReadSnapshot(
     postgres::Connection& connection, const Snapshot& previous) {
+  std::optional<ClockSample> sample = previous.clock_sample;
+  if (!sample || Clock::now() >= sample->read_time + kClockSampleInterval) {
+    ASSIGN_OR_RETURN(
+        const postgres::Result result,
+        connection.Execute(
+            "SELECT extract(epoch FROM statement_timestamp())::bigint"));
+    sample = ClockSample{result.GetRow(0).ReadInteger(), Clock::now()};
+  }
   // The version is read first, so a change between the reads causes a reload.
   ASSIGN_OR_RETURN(std::string version, ReadTenantVersion(connection));
-  if (version == previous.version) return previous;
+  if (version == previous.version)
+    return Snapshot{std::move(version), previous.tenants, sample};
   ASSIGN_OR_RETURN(
       TenantDirectory tenants,
       previous.tenants
           ? RefreshTenants(connection, previous.version, *previous.tenants)
           : ReadTenants(connection));
   return Snapshot{std::move(version),
-                  std::make_shared<TenantDirectory>(std::move(tenants))};
+                  std::make_shared<TenantDirectory>(std::move(tenants)),
+                  sample};
 }
 
 TenantWatcher::TenantWatcher(boost::asio::io_context& event_loop,
@@ -105,9 +118,19 @@ void TenantWatcher::Refresh(std::function<void()> on_done) {
 }
 
 void TenantWatcher::SetSnapshot(Snapshot snapshot) {
+  if (snapshot.clock_sample) snapshot_.clock_sample = snapshot.clock_sample;
   if (snapshot.version == snapshot_.version) return;
-  snapshot_ = std::move(snapshot);
+  snapshot_.version = std::move(snapshot.version);
+  snapshot_.tenants = std::move(snapshot.tenants);
   if (on_change_) on_change_();
+}
+
+int64_t TenantWatcher::GetClockSkewSeconds() const {
+  const std::optional<ClockSample>& sample = snapshot_.clock_sample;
+  if (!sample) return 0;
+  const auto age = std::chrono::round<std::chrono::seconds>(Clock::now() -
+                                                            sample->read_time);
+  return std::time(nullptr) - sample->ledger_time - age.count();
 }
 
 void TenantWatcher::Poll() {

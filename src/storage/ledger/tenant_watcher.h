@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/status_macros.h"
@@ -18,12 +19,18 @@ namespace moeserve {
 // or stall, it also polls through another gateway.
 class TenantWatcher {
  public:
+  struct ClockSample {
+    int64_t ledger_time = 0;  // In Unix seconds.
+    TimePoint read_time;
+  };
+
   struct Snapshot {
     std::string version;
     std::shared_ptr<const TenantDirectory> tenants;
+    std::optional<ClockSample> clock_sample;  // Absent if relayed.
   };
 
-  // Returns `previous` if it is current.
+  // Reuses the tenants of `previous` if they are current.
   static absl::StatusOr<Snapshot> ReadSnapshot(postgres::Connection& connection,
                                                const Snapshot& previous);
 
@@ -66,6 +73,9 @@ class TenantWatcher {
   const std::shared_ptr<const TenantDirectory>& tenants() const {
     return snapshot_.tenants;
   }
+
+  // As in Ledger.
+  int64_t GetClockSkewSeconds() const;
 
  private:
   void Refresh(std::function<void()> on_done);
