@@ -19,6 +19,8 @@ rows at a time, delays a first token by 30 to 115 s. Counting from the call's st
 three hosts such a disk: each loaded the others' layers, and a cold start took 263 s instead of 57. Equal disks are the common case, so I undid it.
 An orchestrator cannot tell the two cases apart, since the other hosts' layers are prefetched while it waits. A fix needs each host's load rate.
 `RepeatsNoProgressingLoadOnEquallySlowHost` guards the second case, and `KnownIssueLeavesSlowDiskForFastOne` shows the first.
+A reported load rate would not suffice either: in both tests the spare has never loaded a block, so it has no rate. Only a trial read tells them apart, and the
+second test forbids a repeated load. Hosts would have to measure their disks while idle. That was not built.
 
 **Tests.** `CallTimeoutTest`, and `test_hung_loads_move_to_another_host`, which was an expected failure.
 

@@ -18,6 +18,7 @@ I did not reproduce 91 MiB, and did not measure `large`.
 | Option | Result |
 |---|---|
 | Smaller batches | Built, and dropped: 32 threads still need 49 MiB, and smaller batches read the weights more often |
+| One heap arena, with `MALLOC_ARENA_MAX=1` | 47 and 51 MiB in a pair of runs with and without it; both miss 32 MiB |
 | Subtracting the working memory from the budget | Not built. A budget that holds a host's layers today would then reload them for every token |
 | Refusing calls beyond a few MiB | Not built. `--queue-memory` does that already, and it [slows warm calls](../docs/scenarios.md) |
 

@@ -16,6 +16,9 @@ refused at 1.35 and 1.5 ms, but still 72% at 1.2 ms. It was reverted, because it
 94.7 and 90.1% of the admitted requests were good with two seeds, against 99.5% with both. A limit that rises with the network time has the same
 risk, since load lengthens round trips.
 
+A later attempt raised the small load that is always admitted from one full context to four. At 1.1 ms, 8 of 250 requests were still refused, and 189
+missed the mean gap. That replaces refusals with late streams, so it was dropped.
+
 **Cost** of these fixes and those for waiting prompts and replays: none measurable. On 8 idle EPYC cores, `peak` at 18 requests/s, about twice the capacity,
 had a goodput per core of 204, 187 and 211 before, and 198, 211 and 188 after, in alternated runs.
 

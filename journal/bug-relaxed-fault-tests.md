@@ -16,7 +16,8 @@ serve about 62. Seed 1:
 are at their capacity before the replays arrive. I did not isolate why admitted requests miss around the partition.
 
 **Not fixed.** The remedies are more capacity or earlier refusals, and [ten variants](replays-and-pacing.md) of the scheduler had already been
-tried for the lost worker. No token or bill is wrong.
+tried for the lost worker. No token or bill is wrong. Earlier refusals, with a headroom of 12% instead of 8%, fixed none of the three:
+the slow worker left 87% of the goodput, and the partition 84%.
 
 **Tests.** `CellsTest.KnownIssue*`, beside the tests at the lighter loads, with which they share their checks. Two misses are so narrow that
 any change of the scheduler could hide them on one seed, so an issue counts as fixed only once three seeds pass.
