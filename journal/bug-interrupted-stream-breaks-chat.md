@@ -24,8 +24,8 @@ a message. A trailer now only supplies the text of the reference before it.
 **Tests.** `test_interrupted_responses.py`, and `RequestParserTest.AddsEachEarlierAnswerOnce`.
 
 **A regression of that fix.** It also dropped a trailer that was sent without its message, which 0.6.0 had rightly read as that message, so
-the tokens of a valid request changed. Now only a trailer that directly follows its own message adds nothing. An assistant message without a
-`msg_` id counts as its own, because the SDK sends an edited answer so. That input, whose answer 0.6.0 doubled, is the only one whose prompt differs.
+the tokens of a valid request changed. Now only a trailer that directly follows its own message adds nothing. An assistant message without one of
+our `msg_resp-` ids counts as its own, because the SDK sends an edited answer so. The prefix was first just `msg_`, which also matched a client's own ids (the clients tester, a model). That input, whose answer 0.6.0 doubled, is the only one whose prompt differs.
 
 **A keyed repeat got 400 once its referenced answer had expired or outgrown the context** (the gateway tester, a model). The second parse failed before
 the key was looked up. That error now applies only if the key is unknown. Test: `test_repeat_is_the_same_request_after_its_referenced_answer_has_expired`.

@@ -56,7 +56,7 @@ bool IsTrailerIdOf(std::string_view id, std::string_view message_id) {
 }
 
 bool MayBeTrailerOf(std::string_view id, std::string_view answer_id) {
-  if (!answer_id.starts_with(kMessageIdPrefix)) return IsTrailerId(id);
+  if (!answer_id.starts_with(MakeMessageId("resp-"))) return IsTrailerId(id);
   return IsTrailerIdOf(id, answer_id.substr(0, answer_id.find('.')));
 }
 

@@ -200,9 +200,10 @@ TEST(RequestParserTest, AddsEachEarlierAnswerOnce) {
     return object{{"type", "item_reference"}, {"id", id}};
   };
   const object message{{"role", "assistant"}, {"content", "answer"}};
-  const object reference = make_reference("msg_a");
-  const std::string trailer_id = MakeTrailerId("msg_a", "answer");
-  const object other_trailer = make_reference(MakeTrailerId("msg_a", "ans"));
+  const object reference = make_reference("msg_resp-a");
+  const std::string trailer_id = MakeTrailerId("msg_resp-a", "answer");
+  const object other_trailer =
+      make_reference(MakeTrailerId("msg_resp-a", "ans"));
 
   for (const array& input :
        {array{reference, make_reference(trailer_id)},
@@ -210,7 +211,7 @@ TEST(RequestParserTest, AddsEachEarlierAnswerOnce) {
         array{message, other_trailer},
         array{reference, other_trailer, make_reference(trailer_id)},
         array{reference, object{{"type", "reasoning"}, {"id", trailer_id}}},
-        array{object{{"id", "msg_a"}},
+        array{object{{"id", "msg_resp-a"}},
               object{{"id", trailer_id}, {"type", nullptr}}}}) {
     EXPECT_EQ(parse_prompt(input), parse_prompt(array(1, message))) << input;
   }
@@ -218,11 +219,14 @@ TEST(RequestParserTest, AddsEachEarlierAnswerOnce) {
   // A trailer that does not follow its message stands for it.
   const object trailer = make_reference(trailer_id);
   const object second_trailer =
-      make_reference(MakeTrailerId("msg_b", "answer"));
+      make_reference(MakeTrailerId("msg_resp-b", "answer"));
   const object whole_reference =
-      make_reference(AppendTextToId("msg_a", "answer"));
+      make_reference(AppendTextToId("msg_resp-a", "answer"));
   object item = message;
-  item["id"] = "msg_a";
+  item["id"] = "msg_123";  // The client's own id.
+  EXPECT_EQ(parse_prompt(array{item, trailer}),
+            parse_prompt(array(1, message)));
+  item["id"] = "msg_resp-a";
   EXPECT_EQ(parse_prompt(array(1, trailer)), parse_prompt(array(1, message)));
   for (const array& input :
        {array{reference, trailer, second_trailer}, array{item, second_trailer},
