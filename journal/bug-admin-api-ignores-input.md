@@ -16,7 +16,9 @@ Another clients tester, a model, edited `state` in the body of a `GET`, where it
 `/admin/status` and `/admin/summary` also still ignored their query.
 
 `state` must now describe the tenant before or after the `PUT`. Requiring it to agree with `suspended` would refuse the usual edit, which changes only `suspended`.
-The check reads the ledger, because a gateway's copy of the tenant can be 0.25 s old.
+The check reads the ledger, because a gateway's copy of the tenant can be 0.25 s old. It first ran again when the gateway repeated a write whose reply was lost, and so refused
+a change that had taken effect (the gateway tester, a model; `RepeatedAttemptDoesNotCheckTheStateAgain`). `active` and `cap_reached` are interchangeable, since
+either can replace the other between the `GET` and the `PUT`.
 
 **Cost.** The repeat of such an edit gets 400 once it has taken effect: that body is also what an edit of `state` gives. The error names the current state.
 `tenant import` still ignores the column, as documented, because importing a file again must succeed.

@@ -258,14 +258,17 @@ absl::StatusOr<Tenant> UpdateTenant(Connection& connection,
   return ReadTenantColumns(row);
 }
 
+absl::Status CheckTenantState(Connection& connection,
+                              const TenantUpdate& update) {
+  if (!update.state) return absl::OkStatus();
+  const absl::StatusOr<Tenant> current = ReadTenant(connection, update.name);
+  if (!absl::IsNotFound(current.status())) RETURN_IF_ERROR(current.status());
+  return ValidateTenantState(update, current.value_or(Tenant()));
+}
+
 absl::StatusOr<PutTenantResult> WriteTenant(Connection& connection,
                                             const TenantUpdate& update,
                                             const std::string& api_key) {
-  if (update.state) {
-    const absl::StatusOr<Tenant> current = ReadTenant(connection, update.name);
-    if (!absl::IsNotFound(current.status())) RETURN_IF_ERROR(current.status());
-    RETURN_IF_ERROR(ValidateTenantState(update, current.value_or(Tenant())));
-  }
   if (RequiresExistingTenant(update)) {
     ASSIGN_OR_RETURN(Tenant tenant, UpdateTenant(connection, update));
     return PutTenantResult{.tenant = std::move(tenant)};

@@ -42,6 +42,10 @@ absl::StatusOr<Tenant> InsertTenant(postgres::Connection& connection,
 absl::StatusOr<Tenant> UpdateTenant(postgres::Connection& connection,
                                     const TenantUpdate& update);
 
+// Applies ValidateTenantState() to the stored tenant, or to a new one.
+absl::Status CheckTenantState(postgres::Connection& connection,
+                              const TenantUpdate& update);
+
 // Updates a tenant, or inserts it. An `update` that suspends, or that only ends
 // a suspension, never inserts. The result holds `api_key` if the tenant has
 // that key. Idempotent.

@@ -84,6 +84,28 @@ TEST_F(TenantWatcherTest, WriteSucceedsWhileNewConnectionsAreRefused) {
                             TenantUpdate{.name = "a", .is_suspended = true}));
 }
 
+TEST_F(TenantWatcherTest, RepeatedAttemptDoesNotCheckTheStateAgain) {
+  options_.timeout = std::chrono::minutes(2);
+  Gateway& gateway = AddGateway();
+  // Stands for a first attempt that commits, but loses its connection.
+  OpenTransaction suspension(options_.url,
+                             "UPDATE tenants SET is_suspended = true");
+  std::optional<absl::Status> status;
+  gateway.ledger->PutTenant(
+      {.name = "a", .is_suspended = true, .state = "active"},
+      [&](const auto& result) { status = result.status(); });
+  ASSERT_TRUE(RunUntil([&] { return suspension.HasWaiter(); }));
+
+  const OpenTransaction termination(
+      options_.url,
+      "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE "
+      "application_name LIKE 'moeserve-admin-%'");
+  suspension.Commit();
+
+  ASSERT_TRUE(RunUntil([&] { return status.has_value(); }));
+  EXPECT_EQ(status, absl::OkStatus());
+}
+
 TEST_F(TenantWatcherTest, IdleWriteConnectionClosesAndReopens) {
   Gateway& gateway = AddGateway();
   for (const char* name : {"b", "c"}) {
