@@ -12,8 +12,13 @@ preemption, so its gateway replays them as prefill. The messages are unchanged. 
 
 **Rejected.** Keeping the whole session longer would hold KV memory for requests that have ended. Tokens in the spool would put output on the gateways' disks, and would not help when that machine is lost.
 
-**What remains.** If the orchestrator is lost too, no process has the tokens, and decoding them takes as long as it did at first. The same holds after the 5 minutes, which bound
+**Two defects of that fix,** found by the gateway tester, a model. The kept tokens' admission reported no cached prefix, so the quota did not refund the replay's; it is now
+marked. And a session that had started as a replay lacked the earlier tokens; it now keeps them, unless they need logprobs
+(`test_late_resume_gets_a_refund_of_its_cached_prefix`, `DetachedReplaySendsItsKnownTokensUnlessItHasLogprobs`).
+
+**What remains.** A gateway that closes the session before it exits, as at the end of a drain, takes the only copy with it. Leaving such sessions open would hold the KV memory
+of ended requests, and a close that keeps only the tokens was not built. Then, or if the orchestrator is lost too, no process has the tokens, and decoding them takes as long as it did at first. The same holds after the 5 minutes, which bound
 the memory: about 32 bytes for each token, and 8 for each of its top logprobs.
 
 **Tests.** `test_resume_after_a_ledger_outage_decodes_no_token_again` and `KeepsTheTokensOfADetachedSessionLongerThanItsMemory`.
-`test_resume_is_on_time_after_its_gateway_and_orchestrator_died_in_an_outage` is an expected failure.
+`test_resume_is_on_time_after_its_gateway_and_session_ended_in_an_outage` is an expected failure.

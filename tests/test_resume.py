@@ -1,15 +1,21 @@
 """What a resume costs and bills when the previous gateway is lost or has no ledger."""
 
 import contextlib
+import os
+import signal
 import time
 
+import psutil
 import pytest
 
-from harness.expectations import assert_error, assert_stream_matches
+from harness.client import Client
+from harness.expectations import assert_error, assert_stream_matches, count_expert_calls
 from harness.known_issues import mark_known_issue
 from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
                           kill_processes, wait_for_health, wait_for_record, wait_for_status)
 from harness.program import wait_until
+
+DETACHED_SESSION_SECONDS = 10
 
 
 def get_orchestrator_report(cluster, gateway):
@@ -94,15 +100,50 @@ def test_resume_after_a_ledger_outage_decodes_no_token_again(start_cluster, max_
     assert report["generated_tokens_total"] <= max_tokens + 2
 
 
+def test_late_resume_gets_a_refund_of_its_cached_prefix(start_cluster):
+    cluster = start_cluster(gateways=2, no_restart=True, orchestrator_flag=NO_ADMISSION_LIMITS,
+                            gateway_flag=["--quota-burst=10000"])
+    first_client = cluster.create_tenant(expert_calls_per_second=100)
+    client = Client(cluster.read_description()["gateways"][1], first_client.api_key)
+    body = LONG_BODY | {"prompt": [900] * 1000, "max_tokens": 20}
+    first_client.open_stream(body).read_to_end()
+
+    def fetch_balance():
+        return int(client.complete(SHORT_BODY).headers["x-ratelimit-remaining-expert-calls"])
+
+    with contextlib.ExitStack() as outage:  # Keeps the request from completing.
+        with freeze_processes(cluster.get_pids("expert-host")):
+            stream = first_client.open_stream(body)
+            outage.enter_context(cluster.freeze_postgres())
+        stream.read_tokens(5)
+        kill_processes(cluster.get_pids("gateway")[:1])
+    time.sleep(DETACHED_SESSION_SECONDS + 2)
+    wait_for_status(client, SHORT_BODY, 200)
+    balance = fetch_balance()
+
+    assert client.resume_stream(stream.request_id, 4).read_to_end().is_done
+
+    assert balance - fetch_balance() < count_expert_calls(1000, 500, 20)
+    stream.close()
+
+
 @mark_known_issue("no process has the tokens after the checkpoint, so they are decoded again")
-def test_resume_is_on_time_after_its_gateway_and_orchestrator_died_in_an_outage(start_cluster):
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_resume_is_on_time_after_its_gateway_and_session_ended_in_an_outage(start_cluster,
+                                                                            is_drained):
     cluster = start_cluster(gateways=2, orchestrator_flag=NO_ADMISSION_LIMITS,
+                            gateway_flag=["--drain-timeout=1"],
                             expert_host_flag=["--fault-delay-fraction=1", "--fault-delay=0.005"])
     first_client, second_client = cluster.make_client(), cluster.make_client(gateway=1)
     stream = first_client.open_stream(LONG_BODY).read_tokens(1)
     with cluster.freeze_postgres():
         stream.read_tokens(120)  # 24 delayed calls for each take at least 14 s.
-        kill_processes(cluster.get_pids("gateway")[:1] + cluster.get_pids("orchestrator"))
+        gateway_pid = cluster.get_pids("gateway")[0]
+        if is_drained:
+            os.kill(gateway_pid, signal.SIGTERM)
+            wait_until(lambda: not psutil.pid_exists(gateway_pid), "the gateway's exit")
+        else:
+            kill_processes([gateway_pid, *cluster.get_pids("orchestrator")])
     wait_for_status(second_client, SHORT_BODY, 200)
 
     start_time = time.monotonic()

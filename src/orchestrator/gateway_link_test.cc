@@ -124,6 +124,38 @@ TEST_F(GatewayLinkTest, KeepsTheTokensOfADetachedSessionLongerThanItsMemory) {
   EXPECT_THAT(detached_sessions_.ListRequestIds(), testing::IsEmpty());
 }
 
+TEST_F(GatewayLinkTest, DetachedReplaySendsItsKnownTokensUnlessItHasLogprobs) {
+  for (const std::optional<int> logprob_count :
+       {std::optional<int>(), std::optional(0)}) {
+    ASSERT_OK_AND_ASSIGN(
+        std::unique_ptr<Session> session,
+        Session::Start(
+            scheduler_, tokenizer_, "request",
+            {.generation = {.prompt = {1},
+                            .max_tokens = 3,
+                            .sampling = {.top_logprob_count = logprob_count},
+                            .ignore_eos = true},
+             .known_tokens = {900, 901},
+             .is_recovery = true}));
+    std::vector<TokenId> tokens;
+    const Session::Receiver receiver{
+        .on_admission = [](int /*cached_token_count*/) {},
+        .on_token =
+            [&](int /*position*/, const SampledToken& token,
+                FinishReason /*reason*/) { tokens.push_back(token.token); }};
+    session->Attach(2, receiver);
+    RunUntil([&] { return !tokens.empty(); });
+    const TokenId last_token = std::exchange(tokens, {}).front();
+    session->Detach();
+
+    ASSERT_EQ(session->CanAttach(1), !logprob_count);
+    if (logprob_count) continue;
+    session->Attach(1, receiver);
+
+    EXPECT_THAT(tokens, testing::ElementsAre(901, last_token));
+  }
+}
+
 TEST_F(GatewayLinkTest, ReattachesInBoundedFramesAsFastAsTheGatewayReads) {
   constexpr int kTokenCount = 3100;
   wire::SessionCommands commands;

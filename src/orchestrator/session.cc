@@ -15,6 +15,12 @@ absl::StatusOr<std::unique_ptr<Session>> Session::Start(
   }
   std::unique_ptr<Session> session(new Session(
       scheduler, std::move(request_id), request.tenant, std::move(decoder)));
+  // A resume may start before them. Their logprobs are unknown.
+  if (!request.generation.sampling.top_logprob_count) {
+    session->first_position_ = 0;
+    for (const TokenId token : request.known_tokens)
+      session->tokens_.push_back({.token = token});
+  }
   request.on_token = [self = session.get()](int /*position*/,
                                             const SampledToken& token) {
     return self->HandleToken(token);
@@ -69,7 +75,7 @@ void Session::Attach(int position, Receiver receiver) {
 // The gateway then replays the tokens as prefill. That replay generates the
 // last token again, so that its pages can enter the prefix cache.
 void Session::SendTokensAndPreempt(int position) {
-  receiver_.on_admission(/*cached_token_count=*/0);
+  receiver_.on_admission(/*cached_token_count=*/-1);
   const bool has_last_token = decoder_.finish_reason() != FinishReason::kNone;
   const int end_position = decoder_.token_count() - (has_last_token ? 1 : 0);
   for (; position < end_position; ++position) {
@@ -83,6 +89,7 @@ void Session::SendTokensAndPreempt(int position) {
 bool Session::HandleToken(const SampledToken& token) {
   decoder_.DecodeToken(token.token);
   tokens_.push_back(token);
+  has_generated_token_ = true;
   if (decoder_.finish_reason() != FinishReason::kNone)
     sequence_->finish_time = Clock::now();
   if (!receiver_.on_token) return false;

@@ -47,7 +47,7 @@ class Session {
   // Frees the KV memory of a detached session, and keeps its tokens.
   void ReleaseSequence();
 
-  bool has_generated_token() const { return !tokens_.empty(); }
+  bool has_generated_token() const { return has_generated_token_; }
   const std::string& request_id() const { return request_id_; }
   TenantId tenant() const { return tenant_; }
   bool has_sequence() const { return sequence_ != nullptr; }
@@ -66,7 +66,8 @@ class Session {
   const std::string request_id_;
   const TenantId tenant_;
   OutputDecoder decoder_;
-  const int first_position_;
+  int first_position_;
+  bool has_generated_token_ = false;
   std::vector<SampledToken> tokens_;  // From `first_position_` on.
   Receiver receiver_;
   std::shared_ptr<Sequence> sequence_;

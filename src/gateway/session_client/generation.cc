@@ -207,6 +207,7 @@ void Generation::HandleAdmission(int cached_token_count) {
     stall_deadline_ = Clock::now() + options_.stall_timeout;
   ScheduleStallCheck();
   if (std::exchange(task_.is_recovery, true)) {
+    if (cached_token_count < 0) return;  // The replay follows.
     return observer_.HandleReplayAdmission(
         std::clamp(cached_token_count, 0, GetReplayTokenCount() - 1));
   }
