@@ -39,6 +39,27 @@ def test_the_last_of_three_hosts_rebuilds_etcd_and_leads_once_the_loss_is_accept
     check_ledger(cluster.make_client(), streams + complete_requests(cluster))
 
 
+def test_two_original_disks_return_after_etcd_was_rebuilt(start_cluster):
+    cluster = start_cluster(ledger_replicas=3)
+    intact, *others = wait_for_replication(cluster)
+    assert run_etcdctl(intact.get_etcd_member(), "set", "/key", "kept")
+    etcd_members = [member.get_etcd_member() for member in others]
+    original_disks = [etcd.copy_disk() for etcd in etcd_members]
+
+    for disks in ([None, None], original_disks):
+        kill_members(*etcd_members)
+        for etcd, disk in zip(etcd_members, disks):
+            etcd.replace_disk(disk)
+            etcd.start()
+        if disks == original_disks:  # They could briefly form a quorum by themselves.
+            wait_until(lambda: all("permanently removed" in etcd.read_log()
+                                   for etcd in etcd_members), "their rejection")
+        for member in (*others, intact):
+            wait_for_etcd(member)
+
+    wait_for_replication(cluster)
+
+
 def test_two_of_five_hosts_are_replaced_one_after_the_other(start_cluster):
     cluster = start_cluster(ledger_replicas=5)
     primary, *standbys = wait_for_replication(cluster)
