@@ -1,11 +1,14 @@
 """Which WAL files are archived, when a base backup is due, and which branch a restore follows."""
 
+import os
 import sys
 import threading
 import types
 
 import pytest
 
+import backup_status
+import base_backup
 import point_in_time_restore
 import restore_plan
 import timeline_conflict
@@ -172,6 +175,22 @@ def test_an_empty_repository_is_ignored_only_if_the_others_have_the_confirmed_po
     assert problem == "" if is_complete else "repo2 is empty or not mounted" in problem
 
 
+@pytest.mark.parametrize("lsn, is_reported", [(0x6000100, False), (0x7FFFF00, False),
+                                              (0x8000000, True)])
+def test_etcd_reveals_a_complete_segment_that_was_never_archived(monkeypatch, tmp_path, lsn,
+                                                                 is_reported):
+    archive = types.SimpleNamespace(
+        unreadable_keys=[], empty_keys=[], selected_timeline=None, highest_timeline=3,
+        list_branches=lambda _: [Branch(FAILOVER, format_segment(3, 6))])
+    monkeypatch.setattr(point_in_time_restore, "fetch_ledger_position",
+                        lambda *_: WalPosition((0x5000100,), lsn))
+
+    problems = point_in_time_restore.describe_later_wal(
+        types.SimpleNamespace(state_directory=tmp_path), archive)
+
+    assert ["never archived" in problem for problem in problems] == [True] * is_reported
+
+
 def test_an_unreadable_repository_hides_no_other_reason_for_a_choice(monkeypatch, tmp_path):
     monkeypatch.setattr(restore_plan, "fetch_repositories",
                         lambda _: [Repository(None, 1, "unreadable"), Repository(None, 2)])
@@ -181,6 +200,34 @@ def test_an_unreadable_repository_hides_no_other_reason_for_a_choice(monkeypatch
     with pytest.raises(OSError, match="repo1 cannot be read.*repo2 is empty"):
         point_in_time_restore.restore_target(config, restore_plan.Archive(config), None, None,
                                              tmp_path)
+
+
+@pytest.mark.parametrize("is_stale", [False, True])
+def test_only_the_stale_file_of_a_failed_initialization_is_removed(monkeypatch, tmp_path, is_stale):
+    path = tmp_path / "archive/moeserve/archive.info.pgbackrest.tmp"
+    path.parent.mkdir(parents=True)
+    path.touch()
+    os.utime(path, (0, 0) if is_stale else None)
+    monkeypatch.setattr(base_backup, "read_backup_options",
+                        lambda _: {"repo1-path": str(tmp_path), "lock-path": "", "spool-path": ""})
+    monkeypatch.setattr(base_backup, "build_repository_command", lambda _: ["false"])
+
+    base_backup.take_backup(None, Repository(None, 1), "full")
+
+    assert path.exists() != is_stale
+
+
+def test_a_stopped_server_reports_no_archive_delay(tmp_path):
+    """A member keeps its old data, with the status files, for as long as it clones."""
+    path = tmp_path / f"pg_wal/archive_status/{format_segment(1, 1)}.ready"
+    path.parent.mkdir(parents=True)
+    path.touch()
+    os.utime(path, (0, 0))
+
+    status = backup_status.read_backup_status(types.SimpleNamespace(
+        backup_config_file="pgbackrest.conf", state_directory=tmp_path, data_directory=tmp_path))
+
+    assert status["backup"]["archive_delay_seconds"] == 0
 
 
 def test_command_that_hangs_times_out():

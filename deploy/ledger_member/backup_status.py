@@ -6,6 +6,7 @@ import time
 from typing import Any
 
 from member_config import MemberConfig
+from progress import list_server_processes
 
 STATUS_FILE_NAME = "backup-status.json"
 MAX_CHECK_AGE_SECONDS = 120  # The other members check while this one takes a backup.
@@ -28,7 +29,8 @@ def read_backup_status(config: MemberConfig) -> dict[str, Any]:
         status = json.loads((config.state_directory / STATUS_FILE_NAME).read_text())
     ready_time = now
     with contextlib.suppress(FileNotFoundError):  # It was archived meanwhile.
-        if path := min(config.data_directory.glob("pg_wal/archive_status/*.ready"), default=None):
+        path = min(config.data_directory.glob("pg_wal/archive_status/*.ready"), default=None)
+        if path and list_server_processes(config):  # A stopped server updates no status file.
             ready_time = path.stat().st_mtime
     has_gap = status["has_gap"] and now - status["check_time"] < MAX_CHECK_AGE_SECONDS
     return {"backup": {"age_seconds": max(round(now - status["backup_time"]), 0),

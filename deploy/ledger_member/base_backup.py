@@ -7,6 +7,7 @@ import os
 import subprocess
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 from backup_options import (build_repository_command, build_repository_environment,
                             read_backup_options)
@@ -115,8 +116,19 @@ def check_repositories(config: MemberConfig, primary: SqlSession,
     return due_backups
 
 
+def remove_stale_info_file(repository_path: str) -> None:
+    """A `stanza-create` that could not write leaves it, and then refuses the nonempty directory.
+    A recent one may be another member's."""
+    path = Path(repository_path, "archive/moeserve/archive.info.pgbackrest.tmp")
+    with contextlib.suppress(OSError):
+        if time.time() - path.stat().st_mtime > CHECK_INTERVAL_SECONDS:
+            path.unlink()
+
+
 def take_backup(config: MemberConfig, repository: Repository, backup_type: str) -> None:
     options = read_backup_options(config)
+    if not repository.system_id and (path := options.get(f"repo{repository.key}-path")):
+        remove_stale_info_file(path)
     environment = build_repository_environment(options, repository.key)
     if (subprocess.call(build_repository_command("stanza-create"), env=environment) == 0
             and subprocess.call(build_backup_command(

@@ -18,6 +18,7 @@ from later_changes import (LaterChanges, apply_later_changes, export_later_chang
 from member_config import MemberConfig, sync_directory
 from restore_plan import Archive
 from timeline_conflict import SYSTEM_ID_KEY, fetch_ledger_position
+from timeline_history import WAL_SEGMENT_BYTES
 from timeline_reservation import mark_last_switch_as_loss, skip_used_timelines
 from wal_history import SEGMENT_PATTERN
 from wal_replay import RestoreError, prepare_replay, replay_wal
@@ -53,6 +54,9 @@ def describe_later_wal(config: MemberConfig, archive: Archive) -> Iterator[str]:
     if not (position and branch and branch.end_position.contains(position)):
         for key in archive.empty_keys:
             yield f"repo{key} is empty or not mounted, and may have had later WAL"
+    # The manual's steps cover the segment that was still open, which is at most a minute old.
+    if position and branch and position.lsn >= branch.end_lsn + WAL_SEGMENT_BYTES:
+        yield f"etcd shows confirmed WAL after {branch.last_segment} that was never archived"
     if archive.selected_timeline:
         yield f"--timeline={archive.selected_timeline} ignores the commits of other timelines"
     for control_file in config.state_directory.glob("data?*/global/pg_control"):
