@@ -42,13 +42,17 @@ class Gateway(NamedTuple):
 
 
 def resolve_gateways(url_text: str) -> list[Gateway]:
-    """Returns a Gateway for each address of the URL's host name."""
+    """Returns a Gateway for each address of the URL's host name, if it resolves."""
     url = urllib.parse.urlsplit(url_text)
     if url.scheme not in ("http", "https") or not url.hostname:
         raise ValueError(f"--gateway must be an http or https URL; got {url_text}")
     port = url.port or (443 if url.scheme == "https" else 80)
-    return [Gateway(url, (address[0], address[1]))
-            for *_, address in socket.getaddrinfo(url.hostname, port, type=socket.SOCK_STREAM)]
+    try:
+        addresses = socket.getaddrinfo(url.hostname, port, type=socket.SOCK_STREAM)
+    except socket.gaierror as error:
+        print(f"[{url.hostname}: {error}; skipping]", file=sys.stderr)
+        return []
+    return [Gateway(url, (address[0], address[1])) for *_, address in addresses]
 
 
 def connect_socket(gateway: Gateway) -> socket.socket:
@@ -141,6 +145,8 @@ def main() -> None:
             "seed": arguments.seed, "ignore_eos": True}
     try:
         gateways = [gateway for url in arguments.gateway for gateway in resolve_gateways(url)]
+        if not gateways:
+            raise ValueError("no --gateway has an address")
         for text in stream_text(gateways, arguments.api_key, body):
             print(text, end="", flush=True)
     except (OSError, ValueError, http.client.HTTPException) as error:

@@ -9,3 +9,6 @@
 **Fix.** Without that object, the status decides: 408 and 429 are retried, and any other is reported. A 503 was already retried.
 
 **Test.** `test_example_client_retries_only_temporary_refusals`.
+
+It also exited if one of several `--gateway` names did not resolve (another clients tester, a model). It now skips that one:
+`test_example_client_skips_a_gateway_that_does_not_resolve`.

@@ -207,6 +207,24 @@ def test_example_client_retries_only_temporary_refusals(cluster, client, status,
         assert result.stdout.decode() == cluster.run_reference([BODY])[0]["text"] + "\n"
 
 
+def test_example_client_skips_a_gateway_that_does_not_resolve(cluster, client, monkeypatch, capsys):
+    resolve_host = socket.getaddrinfo
+
+    def resolve_loopback(host, *arguments, **options):
+        if host != "127.0.0.1":
+            raise socket.gaierror("unknown host")
+        return resolve_host(host, *arguments, **options)
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_loopback)
+    monkeypatch.setattr(sys, "argv", [
+        "example", BODY["prompt"], "--api-key", client.api_key, "--seed=11", "--max-tokens=20",
+        "--gateway=http://gateway.invalid", f"--gateway={client.base_url}"])
+
+    runpy.run_path(EXAMPLE_PATH)["main"]()
+
+    assert capsys.readouterr().out == cluster.run_reference([BODY])[0]["text"] + "\n"
+
+
 @pytest.mark.parametrize("scheme", ["http", "https"])
 def test_example_client_leaves_a_silent_gateway_for_another_address(
         start_cluster, temporary_directory, monkeypatch, capsys, scheme):
