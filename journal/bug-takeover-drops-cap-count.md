@@ -12,6 +12,10 @@ the request's bill has. The count is withdrawn only if the request's last owner 
 **Rejected.** Keeping a count for each owner, and letting the successor add the earlier positions. An owner whose settlement is in flight withdraws only after the reply, so
 they would count twice, and end streams below the cap.
 
+**A regression of that fix** (the gateway tester, a model). After a settlement timed out, the calls stayed but the request's count was gone. If another gateway had
+taken the request over, its return added them again, and ended it at 66% of the cap. The count of such a request is now kept as long as its calls
+(`CountsARequestWhoseSettlementTimedOutOnce`). Withdrawing them instead would lift the cap in every outage.
+
 **Tests.** `test_monthly_cap_counts_a_running_prompt_during_an_outage`, `CountsTheWholeBillOfARequestAfterEachTakeover` and `CountsARequestThatReturnsFromAnotherGatewayOnce`.
 
 **Cost.** A hash table entry for each request.

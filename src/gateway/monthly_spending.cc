@@ -47,6 +47,22 @@ int64_t MonthlySpending::GetCallCount(TenantId tenant_id) const {
   return entry == accounts_.end() ? 0 : entry->second.call_count;
 }
 
+void MonthlySpending::SetUnconfirmedCalls(TenantId tenant_id,
+                                          const std::string& request_id,
+                                          int64_t call_count) {
+  const auto entry = accounts_.find(tenant_id);
+  if (entry != accounts_.end())
+    entry->second.unconfirmed_call_counts[request_id] = call_count;
+}
+
+int64_t MonthlySpending::GetUnconfirmedCalls(
+    TenantId tenant_id, const std::string& request_id) const {
+  const auto entry = accounts_.find(tenant_id);
+  if (entry == accounts_.end()) return 0;
+  const auto& call_counts = entry->second.unconfirmed_call_counts;
+  return call_counts.contains(request_id) ? call_counts.at(request_id) : 0;
+}
+
 void MonthlySpending::RecordBodyCheckpoint(TenantId tenant_id,
                                            std::string_view request_id,
                                            int64_t previous_call_count) {
@@ -120,6 +136,7 @@ void MonthlySpending::ReadUsageIfDue(TenantId tenant_id, Account& account) {
                      const bool is_recent =
                          running_request_counts_.contains(tenant_id) ||
                          now - current.last_delivery_time < kUsageReadInterval;
+                     if (!is_recent) current.unconfirmed_call_counts.clear();
                      SetCallCount(current,
                                   std::max(usage->expert_calls,
                                            is_recent ? current.call_count : 0));

@@ -40,6 +40,13 @@ class MonthlySpending {
   // omits them.
   void AddRunningRequests(TenantId tenant_id, int request_delta);
 
+  // The calls that the bound has of a request whose settlement was not
+  // confirmed. They are forgotten when the ledger's usage replaces the bound.
+  void SetUnconfirmedCalls(TenantId tenant_id, const std::string& request_id,
+                           int64_t call_count);
+  int64_t GetUnconfirmedCalls(TenantId tenant_id,
+                              const std::string& request_id) const;
+
   // Returns the tenant's bound, or 0 if it is not counted.
   int64_t GetCallCount(TenantId tenant_id) const;
 
@@ -63,6 +70,7 @@ class MonthlySpending {
     // Empty once anything else has reached the cap, or the cap has changed.
     std::string last_body_id;
     TimePoint last_body_time;
+    absl::flat_hash_map<std::string, int64_t> unconfirmed_call_counts;
   };
 
   void ReadUsageIfDue(TenantId tenant_id, Account& account);

@@ -195,6 +195,29 @@ TEST_F(MonthlySpendingTest, CountsARequestThatReturnsFromAnotherGatewayOnce) {
   EXPECT_EQ(context_->spending.GetCallCount(GetTenant().id), CountCalls(7));
 }
 
+TEST_F(MonthlySpendingTest, CountsARequestWhoseSettlementTimedOutOnce) {
+  SetCap(CountCalls(1000));
+  orchestrator_->SetTokenLimit(6);
+  WaitForEvents(StartStream(8), 6);  // Keeps reads from replacing the count.
+  FakeExchange& original = StartStream(8);
+  WaitForEvents(original, 6);
+  const std::string id = original.GetHeader("x-request-id");
+  OpenTransaction takeover(ledger_url_,
+                           "SELECT take_over_requests(2, ARRAY[id], '{5}', "
+                           "ARRAY[tenant_id]) FROM requests WHERE id = '" +
+                               id + "'");
+  original.Disconnect();
+  WaitUntil([this] { return responders_->size() == 1; });
+  takeover.Commit();
+  WaitUntil([this] {
+    return ledger_->IsAvailable() && !ledger_->HasPendingWrites();
+  });
+
+  WaitForEvents(Resume(id, 4), 1);
+
+  EXPECT_EQ(context_->spending.GetCallCount(GetTenant().id), 2 * CountCalls(6));
+}
+
 TEST_F(MonthlySpendingTest, ResumeOfABilledRequestAddsOnlyNewPositions) {
   SetCap(CountCalls(1000));
   orchestrator_->SetTokenLimit(6);

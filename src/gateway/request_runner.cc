@@ -517,6 +517,7 @@ void RequestRunner::HandleSettlement(const absl::StatusOr<Outcome>& outcome) {
     if (!error_) error_ = ConvertLedgerError(outcome.status());
     return;
   }
+  spending_->MarkSettled(last_epoch_);
   spdlog::debug("settled request_id={} status={}", content_.header.id,
                 GetStatusName(outcome->status));
   if (outcome->status == RequestStatus::kCancelled) error_.reset();

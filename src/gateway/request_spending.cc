@@ -20,18 +20,23 @@ RequestSpending::RequestSpending(RequestContext& context, TenantId tenant_id,
     : context_(context),
       tenant_id_(tenant_id),
       request_id_(header.id),
-      created_time_(header.created) {}
+      created_time_(header.created),
+      call_count_(context.spending.GetUnconfirmedCalls(tenant_id, header.id)) {}
 
 RequestSpending::~RequestSpending() {
   context_.spending_by_request.erase(request_id_);
   if (added_call_count_ == 0) return;
   context_.spending.AddRunningRequests(tenant_id_, -1);
-  if (!owner_epoch_)
+  if (!owner_epoch_) {
     context_.spending.AddCalls(tenant_id_, created_time_, -added_call_count_);
+  } else if (!is_settled_) {
+    context_.spending.SetUnconfirmedCalls(tenant_id_, request_id_, call_count_);
+  }
 }
 
 void RequestSpending::SetOwner(int epoch, int64_t billed_call_count) {
   owner_epoch_ = epoch;
+  is_settled_ = false;
   call_count_ = std::max(call_count_, billed_call_count);
 }
 
@@ -47,6 +52,10 @@ void RequestSpending::RaiseCallCount(int epoch, int64_t call_count) {
 
 void RequestSpending::MarkSuperseded(int epoch) {
   if (epoch == owner_epoch_) owner_epoch_.reset();
+}
+
+void RequestSpending::MarkSettled(int epoch) {
+  if (epoch == owner_epoch_) is_settled_ = true;
 }
 
 }  // namespace moeserve

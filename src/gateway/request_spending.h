@@ -35,6 +35,7 @@ class RequestSpending {
   // `call_count` is the bill of all positions that were delivered so far.
   void RaiseCallCount(int epoch, int64_t call_count);
   void MarkSuperseded(int epoch);
+  void MarkSettled(int epoch);
 
  private:
   RequestContext& context_;
@@ -42,7 +43,8 @@ class RequestSpending {
   const std::string request_id_;
   const int64_t created_time_;
   std::optional<int> owner_epoch_;
-  int64_t call_count_ = 0;
+  bool is_settled_ = false;
+  int64_t call_count_;
   int64_t added_call_count_ = 0;  // The part that this instance has added.
 };
 
