@@ -15,12 +15,12 @@
 Another clients tester, a model, edited `state` in the body of a `GET`, where it stands beside `suspended`. That returned 200 and changed nothing.
 `/admin/status` and `/admin/summary` also still ignored their query.
 
-`state` must now describe the tenant before or after the `PUT`. Requiring it to agree with `suspended` would refuse the usual edit, which changes only `suspended`.
-The check reads the ledger, because a gateway's copy of the tenant can be 0.25 s old. It first ran again when the gateway repeated a write whose reply was lost, and so refused
-a change that had taken effect (the gateway tester, a model; `RepeatedAttemptDoesNotCheckTheStateAgain`). `active` and `cap_reached` are interchangeable, since
-either can replace the other between the `GET` and the `PUT`.
+The query now gets 400. So does a `state` that no `GET` returns, or `deleted` for a tenant that is only suspended.
 
-**Cost.** The repeat of such an edit gets 400 once it has taken effect: that body is also what an edit of `state` gives. The error names the current state.
-`tenant import` still ignores the column, as documented, because importing a file again must succeed.
+**Failed attempt, undone.** We required `state` to describe the tenant before or after the `PUT`. That refused the repeat of an ordinary edit of `suspended`, even the gateway's own
+after a lost reply, so a change that had taken effect got 400 (the gateway tester, a model).
 
-**Tests.** `test_edited_state_is_refused`, `test_settings_can_be_sent_back_in_every_state`, `test_status_takes_no_query_parameter`.
+**What remains.** Such a repeat and an edit of `state` are the same body for the same stored tenant, so no rule can refuse only one. `suspended` wins, as in `tenant import`, and the response
+has the header `x-warning`. Those cases of `test_edited_state_is_refused` are expected failures.
+
+**Tests.** `test_edit_of_suspended_can_be_repeated`, `test_settings_can_be_sent_back_in_every_state`, `test_status_takes_no_query_parameter`.

@@ -4,6 +4,7 @@ import pytest
 
 from harness.client import Client
 from harness.expectations import assert_error, assert_usage
+from harness.known_issues import mark_known_issue
 from harness.load import LONG_BODY, SHORT_BODY, freeze_processes, wait_for_record, wait_for_status
 
 
@@ -30,8 +31,9 @@ def test_state_is_accepted_only_beside_suspended(admin):
 
 
 @pytest.mark.parametrize("is_suspended, state", [
-    (False, "suspended"), (False, "deleted"), (False, "paused"), (False, 1), (True, "active"),
-    (True, "deleted")])
+    (False, "paused"), (False, 1), (True, "deleted"),
+    *(pytest.param(*case, marks=mark_known_issue("a repeated edit of suspended has the same body"))
+      for case in [(False, "suspended"), (False, "deleted"), (True, "active")])])
 def test_edited_state_is_refused(admin, is_suspended, state):
     path = f"/admin/tenants/edited-{is_suspended}-{state}"
     admin.request("PUT", path).parse_json(201)
@@ -41,6 +43,18 @@ def test_edited_state_is_refused(admin, is_suspended, state):
 
     assert_error(response, 400, "state")
     assert admin.get_json(path) == settings
+
+
+def test_edit_of_suspended_can_be_repeated(admin):
+    path = "/admin/tenants/repeated"
+    admin.request("PUT", path).parse_json(201)
+    for is_suspended in [True, False]:
+        settings = admin.get_json(path) | {"suspended": is_suspended}
+        for _ in range(2):
+            response = admin.request("PUT", path, settings)
+            assert response.parse_json()["suspended"] == is_suspended
+        assert "state is read-only" in response.headers["x-warning"]
+        assert "x-warning" not in admin.request("PUT", path, admin.get_json(path)).headers
 
 
 def test_settings_can_be_sent_back_in_every_state(admin):

@@ -71,13 +71,20 @@ absl::Status HandlePutTenant(Ledger& ledger, const HttpCall& call) {
     return MakeValueError("state", "omitted, as it is read-only; set suspended",
                           fields.at("state"));
   }
-  ledger.PutTenant(std::move(update),
-                   MakeLedgerCallback(call, [](const PutTenantResult& result) {
-                     json::object body = ConvertTenantToJson(result.tenant);
-                     if (result.api_key) body["api_key"] = *result.api_key;
-                     return HttpResponse{.status = result.api_key ? 201 : 200,
-                                         .body = json::serialize(body)};
-                   }));
+  ledger.PutTenant(
+      update, MakeLedgerCallback(call, [state = update.state](
+                                           const PutTenantResult& result) {
+        json::object body = ConvertTenantToJson(result.tenant);
+        if (result.api_key) body["api_key"] = *result.api_key;
+        HttpResponse response{.status = result.api_key ? 201 : 200,
+                              .body = json::serialize(body)};
+        if (state && body.at("state") != json::string(*state)) {
+          response.headers.emplace_back(
+              "x-warning",
+              "state is read-only and was ignored; suspended was applied");
+        }
+        return response;
+      }));
   return absl::OkStatus();
 }
 

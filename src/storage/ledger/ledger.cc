@@ -215,13 +215,9 @@ class PostgresLedger : public Ledger {
   void PutTenant(TenantUpdate update,
                  Callback<PutTenantResult> callback) override {
     tenant_watcher_.Write<PutTenantResult>(
-        [update = std::move(update), api_key = GenerateApiKey(),
-         is_checked = std::make_shared<bool>()](
+        [update = std::move(update), api_key = GenerateApiKey()](
             auto& connection) -> absl::StatusOr<PutTenantResult> {
-          // A second attempt may find the state that the first one wrote.
-          if (!*is_checked)
-            RETURN_IF_ERROR(CheckTenantState(connection, update));
-          *is_checked = true;
+          RETURN_IF_ERROR(CheckTenantState(connection, update));
           return WriteTenant(connection, update, api_key);
         },
         std::move(callback));

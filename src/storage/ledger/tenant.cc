@@ -79,15 +79,11 @@ absl::Status ValidateTenantUpdate(const TenantUpdate& update) {
 
 absl::Status ValidateTenantState(const TenantUpdate& update,
                                  const Tenant& tenant) {
-  // A cap can be reached or lifted at any time.
-  const auto matches_suspension = [&update](bool is_suspended) {
-    return is_suspended
-               ? update.state == "suspended"
-               : update.state == "active" || update.state == "cap_reached";
-  };
-  if (!update.state || update.state == GetStateName(tenant) ||
-      matches_suspension(tenant.is_suspended) ||
-      matches_suspension(update.is_suspended.value_or(tenant.is_suspended))) {
+  const bool may_have_been_deleted =
+      tenant.is_deleted || !update.is_suspended.value_or(true);
+  if (!update.state || update.state == "active" ||
+      update.state == "cap_reached" || update.state == "suspended" ||
+      (update.state == "deleted" && may_have_been_deleted)) {
     return absl::OkStatus();
   }
   return MakeParameterError(

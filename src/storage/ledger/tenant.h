@@ -63,7 +63,8 @@ enum class OtherKeys { kKeep, kRevoke };
 absl::Status ValidateTenantName(std::string_view name);
 absl::Status ValidateKeyId(std::string_view key_id);
 absl::Status ValidateTenantUpdate(const TenantUpdate& update);
-// Accepts an `update.state` that describes `tenant` before or after `update`.
+// Accepts an `update.state` that `tenant` can have had before `update`, which
+// may be a repeat.
 absl::Status ValidateTenantState(const TenantUpdate& update,
                                  const Tenant& tenant);
 

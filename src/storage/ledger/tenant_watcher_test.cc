@@ -84,7 +84,7 @@ TEST_F(TenantWatcherTest, WriteSucceedsWhileNewConnectionsAreRefused) {
                             TenantUpdate{.name = "a", .is_suspended = true}));
 }
 
-TEST_F(TenantWatcherTest, RepeatedAttemptDoesNotCheckTheStateAgain) {
+TEST_F(TenantWatcherTest, RepeatedAttemptAcceptsTheEarlierState) {
   options_.timeout = std::chrono::minutes(2);
   Gateway& gateway = AddGateway();
   // Stands for a first attempt that commits, but loses its connection.
