@@ -29,8 +29,15 @@ kept, which omits calls that an earlier restore had discarded. Only permanent re
 
 **Tests.** `test_restore_sequences.py` compares seeded sequences with a model that knows every request. Five of its six cases failed before. The three
 expected failures in `test_restore_bills.py` pass. An earlier patch had changed the workload of `test_a_final_request_keeps_the_larger_of_its_bills`, and
-read expectations from the ledger. It is back as it was, and the changed one is a second test with its own expectations. With seed 5, the first one's
-`new_ledger` case fails, because its model lacks the undo above.
+read expectations from the ledger. It is back as it was, and the changed one is a second test with its own expectations.
+
+**Two wrong models.** With seed 5, the restored test's `new_ledger` case fails, before and after the rewrite. A ledger takes a dump, restores another
+ledger's, and then its own. The test expects the other ledger's requests to stay. They must not: the own dump has those periods as final, so they return
+to the figures that it invoiced. Seed 1 does not show that error, and the test is left as it was. `test_a_foreign_dump_adds_to_a_final_period_until_it_is_undone`
+checks the right result.
+
+The first model of `test_restore_sequences.py` lacked the same rule, and accepted two outcomes in its place. When seed 5 failed, I widened that choice, which
+was a mistake. The model now tracks adjustments itself, reads nothing from the ledger, and predicts one outcome: each record, adjustment and refusal.
 
 **Cost.** The refusal. Requests that a new ledger served itself stay billed after it restores another's dump. Repeating the restore of such a dump copies
 its requests once more: 12.8 s instead of 3.4 s for 400,000, on busy cores.

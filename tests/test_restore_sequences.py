@@ -19,6 +19,7 @@ SEED = int(os.environ.get("MOESERVE_BACKUP_SEED", 1))
 ROUND_COUNT = 14
 TENANTS = ["acme", "beta"]
 REFUSAL = "whose records are past retention"
+Adjustment = collections.namedtuple("Adjustment", "tenant created_time posting_time usage")
 
 
 @dataclasses.dataclass
@@ -30,13 +31,13 @@ class Request:
     billed_tokens: int | None = None
     is_running: bool = True
     has_record: bool = True
-    is_imported: bool = False  # A dump of another ledger had it.
 
 
 @dataclasses.dataclass
 class Model:
     identity: str
     requests: dict = dataclasses.field(default_factory=dict)
+    adjustments: list = dataclasses.field(default_factory=list)
     final_time: int = 0
     detail_start: int = 0
 
@@ -69,26 +70,26 @@ def group_requests(model, detail_start):
     return buckets
 
 
-def contains_requests(first, second):
-    return all(request_id in first and first[request_id].token_count >= request.token_count
-               for request_id, request in second.items())
+def subtract_usage(usage, *parts):
+    return tuple(total - sum(counts) for total, *counts in zip(usage, *parts))
+
+
+def sum_delivered_calls(requests):
+    return sum(count_calls(request.token_count) for request in requests.values())
 
 
 def merge_bucket(kept, dumped, is_same_ledger):
-    """Returns the expected requests, and whether the restore may be refused instead."""
+    """Returns the expected requests, and whether the restore must be refused."""
     if kept and dumped and not all(
             request.has_record for request in [*kept.values(), *dumped.values()]):
-        is_ordinary = kept.keys() == dumped.keys() or (
-            is_same_ledger and contains_requests(kept, dumped))
-        return max(kept, dumped, key=lambda requests: sum(
-            count_calls(request.token_count) for request in requests.values())), not is_ordinary
+        larger = max(kept, dumped, key=sum_delivered_calls)
+        return larger, kept.keys() != dumped.keys() and not (is_same_ledger and larger is kept)
     merged = dumped | kept
     for request_id in kept.keys() & dumped.keys():
         copies = kept[request_id], dumped[request_id]
         merged[request_id] = dataclasses.replace(
             max(copies, key=lambda request: request.token_count),
-            billed_tokens=max(request.billed_tokens or 0 for request in copies) or None,
-            is_imported=any(request.is_imported for request in copies))
+            billed_tokens=max(request.billed_tokens or 0 for request in copies) or None)
     return merged, False
 
 
@@ -159,7 +160,12 @@ class Scenario:
                 SELECT record_progress('{{{request_id}}}', '{{1}}', '{{0}}',
                   '{{{"abcd" * request.token_count}}}', '{{{status}}}', '{{a}}', '{{a}}')""")
             if has_ended:
+                previous_bill = sum_bills([request])
                 request.is_running, request.billed_tokens = False, request.token_count
+                if request.created_time < model.final_time:
+                    model.adjustments.append(Adjustment(
+                        request.tenant, request.created_time, model.final_time,
+                        subtract_usage(sum_bills([request]), previous_bill)))
         run_query(ledger, ";".join(statements))
 
     def run_maintenance(self, ledger, model, detail_seconds, retention_seconds):
@@ -187,8 +193,6 @@ class Scenario:
         """Returns the restored ledger, and updates `model`."""
         dump_file, dumped = copy.deepcopy(self.generator.choice(self.dumps[-8:]))
         is_same_ledger = dumped.identity == model.identity
-        for request in dumped.requests.values():
-            request.is_imported |= not is_same_ledger
         bounds = sorted(bound for bound in self.period_bounds
                         if dumped.final_time <= bound <= model.final_time)
         final_usage = fetch_periods(ledger, bounds)
@@ -203,38 +207,63 @@ class Scenario:
             result = ledger.run_command("restore", dump_file, "--unverified-keys=keep", check=False)
             error = result.stderr if result.returncode else ""
 
-        expected, may_refuse = merge_models(
-            model, dumped, fetch_bills(ledger), fetch_records(ledger))
-        if error:
-            assert REFUSAL in error and may_refuse, error
+        requests, adjustments, is_refused = merge_models(model, dumped)
+        if is_refused:
+            assert REFUSAL in error
         else:
-            model.requests = expected
+            assert not error
+            model.requests, model.adjustments = requests, adjustments
         if error or is_same_ledger:
             assert fetch_periods(ledger, bounds) == final_usage
         return ledger
 
 
-def merge_models(model, dumped, actual_bills, actual_records):
-    """Returns the expected requests, and whether the restore may be refused instead."""
+def merge_adjustments(kept, dumped, merged, is_same_ledger, first_time):
+    """Returns the adjustments of one bucket, and the usage that needs another. `kept` and `dumped`
+    are (requests, adjustments). `first_time` is the end of the dump's final periods."""
+    def subtract_adjustments(requests, adjustments):
+        return subtract_usage(sum_bills(requests.values()), *(row.usage for row in adjustments))
+
+    if is_same_ledger:
+        adjustments = [row for row in dumped[1] if row.posting_time < first_time]
+        adjustments += [row for row in kept[1] if row.posting_time >= first_time]
+        is_later = any(request.created_time >= first_time for request in merged.values())
+        period_usage = subtract_adjustments(*(kept if is_later else dumped))
+    else:
+        rows = collections.Counter(kept[1]) | collections.Counter(dumped[1])
+        adjustments = list(rows.elements())
+        period_usage = map(max, subtract_adjustments(*kept), subtract_adjustments(*dumped),
+                           subtract_adjustments(merged, adjustments))
+    return adjustments, subtract_usage(subtract_adjustments(merged, adjustments), period_usage)
+
+
+def merge_models(model, dumped):
+    """Returns the expected requests and adjustments, and whether the restore must be refused."""
+    def list_adjustments(side, key):
+        return [row for row in side.adjustments
+                if (row.tenant, round_time(row.created_time, model.detail_start)) == key]
+
     is_same_ledger = dumped.identity == model.identity
+    first_time = round_time(dumped.final_time, model.detail_start) if is_same_ledger else 0
     kept_buckets, dumped_buckets = (
         group_requests(side, model.detail_start) for side in (model, dumped))
-    expected, may_refuse = {}, False
+    requests, adjustments, is_refused = {}, [], False
     for key in kept_buckets.keys() | dumped_buckets.keys():
-        kept = kept_buckets[key] if key[1] < model.final_time else {}
-        merged, is_ambiguous = merge_bucket(kept, dumped_buckets[key], is_same_ledger)
-        # Where its own dump is final, the ledger may lose what adds nothing to its own bills.
-        original = dumped_buckets[key]
-        if (is_same_ledger and key[1] < round_time(dumped.final_time, model.detail_start)
-                and (any(request.is_imported for request in kept.values())
-                     or sum_bills(merged.values()) == sum_bills(original.values()))
-                and actual_bills.get(key, (0,) * 5) == sum_bills(original.values())
-                and all(actual_records.get(request_id) == list_records(original).get(request_id)
-                        for request_id in kept | original)):
-            merged = original
-        expected |= merged
-        may_refuse |= is_ambiguous
-    return expected, may_refuse
+        kept_rows = list_adjustments(model, key)
+        merged, rows = dumped_buckets[key], list_adjustments(dumped, key)
+        last_posting_time = max([key[1], *(row.posting_time for row in kept_rows)])
+        if key[1] < model.final_time and last_posting_time >= first_time:
+            merged, has_conflict = merge_bucket(kept_buckets[key], merged, is_same_ledger)
+            is_refused |= has_conflict
+        if key[1] < model.final_time:
+            rows, usage = merge_adjustments(
+                (kept_buckets[key], kept_rows), (dumped_buckets[key], rows), merged,
+                is_same_ledger, first_time)
+            if any(usage):
+                rows.append(Adjustment(*key, model.final_time, usage))
+        requests |= merged
+        adjustments += rows
+    return requests, adjustments, is_refused
 
 
 def check_ledger(ledger, model):
@@ -242,6 +271,10 @@ def check_ledger(ledger, model):
     assert fetch_bills(ledger) == {
         key: bills for key, requests in group_requests(model, model.detail_start).items()
         if any(bills := sum_bills(requests.values()))}
+    assert sorted(run_query(ledger, """
+        SELECT name, created_time, start_time, requests, prompt_tokens, cached_tokens,
+               completion_tokens, expert_calls FROM usage_adjustments JOIN tenants ON id = tenant_id
+        """)) == sorted((*row[:3], *row.usage) for row in model.adjustments)
     assert fetch_periods(ledger, [0, 1 << 32]) == {(name, 0): sum_bills(
         request for request in model.requests.values() if request.tenant == name)
         for name in TENANTS}
