@@ -92,7 +92,8 @@ TEST_F(CpuLimitTest, CountsTheCachedTokensOfEachPrompt) {
   WaitForEnd(Send("POST", "/v1/completions", body));
 
   EXPECT_TRUE(std::ranges::any_of(clients_, [](const FakeExchange& client) {
-    return client.response().status == 429;
+    return client.response().body.find("cached prompt tokens") !=
+           std::string::npos;
   }));
 }
 

@@ -55,13 +55,14 @@ ApiError MakeParserQueueError() {
 }
 
 ApiError MakeParserTimeError(const Tenant& tenant) {
-  return {.http_status = 429,
-          .message = fmt::format(
-              "tenant {} has reached its limit of CPU time for "
-              "tokenization, listings, logit_bias, stop and refused requests",
-              tenant.name),
-          .code = "rate_limit_exceeded",
-          .retryable = true};
+  return {
+      .http_status = 429,
+      .message = fmt::format("tenant {} has reached its limit of CPU time for "
+                             "tokenization, listings, logit_bias, stop, cached "
+                             "prompt tokens and refused requests",
+                             tenant.name),
+      .code = "rate_limit_exceeded",
+      .retryable = true};
 }
 
 ApiError ConvertLedgerError(const absl::Status& status) {
