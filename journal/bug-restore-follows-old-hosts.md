@@ -13,6 +13,9 @@ time after the new ledger had archived a still higher timeline. The refusal also
 **Fix.** The archive itself shows the conflict: a branch that failed over, or committed, after a later restore or accepted loss began. A restore then lists
 the timelines and needs `--timeline`. This also covers a rehearsal on the live repository. The other problems are now all named.
 
+**A regression.** A restore tester, a model, showed that a second restore to a time during a failover made every later one fail so. Its history entry had the
+reason of a failover, and now has that of a restore; `test_a_time_during_a_failover_is_restored` checks it. The mark of a loss would have refused that time afterwards.
+
 **Rejected.** Following etcd's timeline would lose data silently when a ledger moves back to its old hosts. Following the last restore would after a rehearsal.
 
 **Tests.** `test_the_operator_selects_the_timeline_after_replaced_hosts_have_failed_over` and `test_only_hosts_that_outlive_a_restore_make_the_archive_ambiguous`.

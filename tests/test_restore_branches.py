@@ -82,6 +82,9 @@ def test_a_time_during_a_failover_is_restored():
         ledger.restore(f"--time={target_time}")
 
         assert ledger.fetch_bills() == bills
+        # A later restore would otherwise take this timeline for a failover of replaced hosts.
+        assert "\tbefore " in ledger.hosts[0].run(
+            "sh", "-c", f"cat {DATA_DIRECTORY}/pg_wal/*.history").stdout
 
 
 def test_a_final_period_keeps_its_usage():

@@ -19,7 +19,8 @@ from member_config import MemberConfig, sync_directory
 from restore_plan import Archive
 from timeline_conflict import SYSTEM_ID_KEY, fetch_ledger_position
 from timeline_history import WAL_SEGMENT_BYTES
-from timeline_reservation import mark_last_switch_as_loss, skip_used_timelines
+from timeline_reservation import (mark_last_switch_as_loss, mark_last_switch_as_restore,
+                                  skip_used_timelines)
 from wal_history import SEGMENT_PATTERN
 from wal_replay import RestoreError, prepare_replay, replay_wal
 
@@ -123,7 +124,9 @@ def restore_backup(config: MemberConfig, target_time: datetime.datetime | None,
     try:
         backup, description = restore_target(config, archive, target_time, unverified_keys,
                                              directory)
-        if not target_time:  # Confirmed commits may have followed the end of the archive.
+        if target_time:
+            mark_last_switch_as_restore(directory / "pg_wal", target_time)
+        else:  # Confirmed commits may have followed the end of the archive.
             mark_last_switch_as_loss(directory / "pg_wal")
         install_restored_data(config, backup, directory)
     finally:

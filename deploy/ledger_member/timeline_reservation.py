@@ -4,6 +4,7 @@ PostgreSQL takes the first number for which it has no history file. It lacks tho
 that were abandoned by a restore, an accepted loss, or a primary that nobody followed.
 """
 
+import datetime
 import logging
 import os
 from pathlib import Path
@@ -11,7 +12,8 @@ from pathlib import Path
 from backup_repository import fetch_repositories
 from etcd_client import access_key
 from member_config import MemberConfig, sync_directory
-from wal_history import LOSS_MARK, format_history_file_name, get_timeline, read_latest_history
+from wal_history import (FAILOVER_REASON, LOSS_MARK, format_history_file_name, get_timeline,
+                         read_latest_history)
 
 TIMELINE_KEY = "timeline"  # The highest number that was reserved.
 REPOSITORY_TIMEOUT_SECONDS = 3
@@ -51,6 +53,15 @@ def mark_last_switch_as_loss(wal_directory: Path) -> None:
     history = read_latest_history(wal_directory)
     *earlier_lines, last_entry = history.content.splitlines(keepends=True)
     write_history(wal_directory, history.timeline, "".join([*earlier_lines, LOSS_MARK, last_entry]))
+
+
+def mark_last_switch_as_restore(wal_directory: Path, target_time: datetime.datetime) -> None:
+    """A time during a failover is replayed without a target, so PostgreSQL gives the reason of a
+    failover. Requires that the latest history file is not archived yet."""
+    history = read_latest_history(wal_directory)
+    content = history.content.removesuffix(f"{FAILOVER_REASON}\n")
+    if content != history.content:
+        write_history(wal_directory, history.timeline, f"{content}before {target_time}\n")
 
 
 def reserve_timeline(config: MemberConfig, may_lose_data: bool) -> None:
