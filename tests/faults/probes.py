@@ -2,6 +2,7 @@
 
 import time
 import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 
 from faults.connection import BlockingClient
 from faults.ledger_checks import sum_counter
@@ -37,9 +38,11 @@ def measure_session_release(cluster, api_key, ending):
         stream.read_tokens(20)
     start_time = time.time()
     if ending == "cancel":
-        BlockingClient(cluster["gateways"][-1], client.api_key).post_json(
-            f"/v1/requests/{stream.request_id}/cancel")
-        stream.read_to_end()
+        with ThreadPoolExecutor(1) as pool:
+            cancel = pool.submit(BlockingClient(cluster["gateways"][-1], api_key).post_json,
+                                 f"/v1/requests/{stream.request_id}/cancel")
+            stream.read_to_end()
+            cancel.result()
     stream.close()
     return wait_until_zero(cluster, SESSION_COUNTERS, RELEASE_TIMEOUT_SECONDS) - start_time
 
