@@ -9,6 +9,8 @@ did not wait for the commit, and so would have paid for its history.
 
 **Fix.** It runs from each request's own arrival.
 
-**Cost.** More requests wait 0.2 s for a stalled client's prefix. That ends once one of them is billed, because its prefix is then cached.
+**Cost.** More requests wait for a stalled client's prefix: 0.2 s, or 2 s if they extend its whole prompt. That ends once one of them is billed and cached.
+With `--prefix-cache-fraction=0` it never ended, as the tester of this fix, a model, showed. Nothing now waits for positions beyond the cache's capacity
+(`NextTurnDoesNotWaitWithoutAPrefixCache`).
 
 **Test.** `WaitOfAnEarlierRequestDoesNotShortenThatOfANextTurn` in `scheduler_test.cc`.

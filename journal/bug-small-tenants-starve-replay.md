@@ -35,8 +35,8 @@ a model, showed with twelve streams. Nothing is wrong with the order there: the 
 fewer open-ended chats, and a longer wait would break the documented recovery timeout.
 
 **Fix.** Streams that do not fit together share the memory in time slices. A replay that has waited 8 s for memory preempts as many streams as it needs, from tenants
-that hold at least as much as its own, largest first. It then cannot be preempted for 16 tokens. Its victims have the same right 8 s later, so a swap can be undone whatever the sizes,
-which the reverted attempt lacked. One such replay is prefilled at a time, and at most two start in a second. A run without a wait of 8 s is unchanged.
+that hold at least as much as its own, largest first. It then cannot be preempted for 16 tokens. Its victims have the same right 8 s later.
+One such replay is prefilled at a time, and at most two start in a second. A run without a wait of 8 s is unchanged.
 
 | Simulated mixes of large, equal and small tenants, with arrays and mixed lengths | Failed streams | Replays | Small tenants' refusals; preempted streams |
 |---|---|---|---|
@@ -46,6 +46,14 @@ which the reverted attempt lacked. One such replay is prefilled at a time, and a
 | After | 93 of 2,379, and in no mix more than before | 4,820 | 407; 1 |
 
 **Cost of the fix.** Those replays, and gaps of 8 s or more in streams that would have run smoothly while others failed.
+
+**Two regressions,** found by the tester of this fix, a model.
+
+- A short replay preempted its own tenant's long stream, which then failed: the short one made that tenant the largest, so nobody else could be a victim. None of my mixes showed it.
+  The comparison now uses what the tenant keeps after its own victims, and no later replay passes one that waits for its time slice. With that, 114 of the 2,379 fail.
+  Test: `LongReplayPreemptsItsTenantsShortStreamAndThenOthers`.
+- One resume that needed 35% of the memory stalled seven small tenants for up to 8.3 s, although their weight was 100 times its own. They now return when its slice ends,
+  after 2.3 s. Test: `SmallTenantsReplayReturnsAfterALargeTenantsTimeSlice`. That gap is open, and `KnownIssueLargeTenantsReplayPreemptsSmallTenants` shows it: without it, the large stream can fail.
 
 **Still open.** Two replays a second serve about 40 waiting streams within the recovery timeout, and fewer if a prefill takes over 0.5 s. Further ones fail.
 

@@ -14,7 +14,10 @@ So unread output holds memory only as read output does: as cache.
 **Rejected.** A private branch in the cache's trie would count a conversation's cached history twice, and evict other pages for it.
 Applying `--idle-timeout` to these pages would bill a slow transfer's next turn again.
 
-**Cost.** If the cache is at its limit and such pages hold over a quarter of it, the oldest are evicted, and their next turn pays for them.
+**A regression.** At first a stream took these pages only after all billed ones. The tester of this fix, a model, showed that unread output then cost another tenant its
+conversation: 103,428 calls instead of 3,332. They now go first while they are over a quarter of the cache.
+
+**Cost.** If the cache or the memory is at its limit and such pages hold over a quarter of the cache, the oldest are evicted, and their next turn pays for them.
 
 **Tests.** In `test_stream_limits.py`: `test_complete_unread_output_frees_its_kv_memory`, which was an expected failure, `test_output_that_is_read_late_is_cached`,
 `test_pages_of_unread_output_are_not_reused_before_their_bill` and `test_next_turn_is_exact_after_pages_of_unread_output_were_evicted`. `KvCacheTest` covers the eviction.

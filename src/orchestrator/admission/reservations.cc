@@ -26,10 +26,7 @@ int CountNeededPositions(const Sequence& sequence) {
 bool CanPreempt(const Sequence& requester, const Sequence& victim) {
   if (victim.is_stopped() || &victim == &requester) return true;
   if (victim.tokens.size() < victim.min_preemption_token_count) return false;
-  return !requester.is_starving ||
-         (victim.state == Sequence::State::kDecoding &&
-          victim.account->GetMemoryUsage() >=
-              requester.account->GetMemoryUsage());
+  return !requester.is_starving || victim.state == Sequence::State::kDecoding;
 }
 
 }  // namespace
@@ -59,17 +56,16 @@ Reservations::Result Reservations::TryAdmit(
   return Result::kReserved;
 }
 
-bool Reservations::TryPreemptForReplay(Sequence& replay) {
-  // Any token of an array restarts the timeout of its waiting prompts.
-  const auto is_running_in_group = [&](const std::weak_ptr<Sequence>& entry) {
+bool Reservations::IsGroupRunning(uint64_t group_id) const {
+  const auto is_running = [group_id](const std::weak_ptr<Sequence>& entry) {
     const std::shared_ptr<Sequence> sequence = entry.lock();
     return sequence && !sequence->is_stopped() &&
-           sequence->request.group_id == replay.request.group_id;
+           sequence->request.group_id == group_id;
   };
-  if (replay.request.group_id != 0 &&
-      std::ranges::any_of(sequences_, is_running_in_group)) {
-    return false;
-  }
+  return group_id != 0 && std::ranges::any_of(sequences_, is_running);
+}
+
+bool Reservations::TryPreemptForReplay(Sequence& replay) {
   replay.is_starving = true;
   if (ReclaimPositions(replay, CountNeededPositions(replay))) return true;
   replay.is_starving = false;
@@ -151,13 +147,31 @@ bool Reservations::ReclaimPositions(const Sequence& requester,
   std::ranges::reverse(candidates);  // The newest is first among equals.
   std::vector<std::weak_ptr<Sequence>*> victims;
   absl::flat_hash_map<const TenantAccount*, double> reclaimed_counts;
+  const auto get_usage = [&](const TenantAccount& account) {
+    return (account.reserved_load.position_count - reclaimed_counts[&account]) /
+           account.weight;
+  };
   const auto get_remaining_usage = [&](const std::weak_ptr<Sequence>* entry) {
     const std::shared_ptr<Sequence> sequence = entry->lock();
     if (sequence->is_stopped()) return std::numeric_limits<double>::infinity();
     const TenantAccount& account = *sequence->account;
-    return (account.reserved_load.position_count - reclaimed_counts[&account] -
-            sequence->page_table.GetReservedPositionCount()) /
-           account.weight;
+    // A starving replay's tenant gives up its own streams before a smaller
+    // tenant loses one. The result is below `min_usage`.
+    if (requester.is_starving && get_usage(account) < get_usage(own_account))
+      return -1.0;
+    const double remaining_usage =
+        (account.reserved_load.position_count - reclaimed_counts[&account] -
+         sequence->page_table.GetReservedPositionCount()) /
+        account.weight;
+    // After its time slice, even the only stream of a large tenant yields to a
+    // replay whose tenant would hold at most half as much.
+    const bool should_yield = requester.is_waiting() &&
+                              requester.request.is_recovery &&
+                              sequence->min_preemption_token_count > 0 &&
+                              account.reserved_load.position_count >
+                                  kMinShareFraction * position_capacity_;
+    return should_yield ? std::max(remaining_usage, get_usage(account) / 2)
+                        : remaining_usage;
   };
   while (free_count < position_count) {
     if (candidates.empty()) return false;

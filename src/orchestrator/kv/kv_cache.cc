@@ -117,7 +117,12 @@ bool KvCache::EvictTablePage() {
 KvPage KvCache::AllocatePage() {
   while (true) {
     if (KvPage page = pool_->Allocate()) return page;
-    if (!prefix_cache_.EvictPage() && !EvictTablePage()) {
+    // Like pages on probation, they must not displace the reused ones.
+    const int page_count = CountCachedPages();
+    if (page_count - prefix_cache_.GetPageCount() >
+        PrefixCache::kProbationFraction * page_count) {
+      EvictTablePage();
+    } else if (!prefix_cache_.EvictPage() && !EvictTablePage()) {
       throw std::logic_error("KV reservations exceed the page capacity");
     }
   }

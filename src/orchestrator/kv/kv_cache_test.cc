@@ -127,6 +127,20 @@ TEST(KvCacheTest, SequenceTakesOnlyTheMemoryThatItNeedsFromEvictableTable) {
   EXPECT_EQ(finished->pages()[0].get(), first_address);
 }
 
+TEST(KvCacheTest, SequenceTakesMemoryFromLargeEvictableTableBeforePrefixCache) {
+  KvCache cache(CreatePool(), kPageCapacity * kPageSize);
+  const std::vector<TokenId> history(10 * kKvPagePositionCount);
+  cache.prefix_cache().Insert(1, history, AllocateTable(cache, 10)->pages(),
+                              TimePoint());
+  const auto finished = AllocateTable(cache, 30);
+  finished->ReleaseReservation(TimePoint());
+
+  const auto running = AllocateTable(cache, kPageCapacity - 20);
+
+  EXPECT_EQ(cache.prefix_cache().GetPageCount(), 10);
+  EXPECT_EQ(finished->pages().size(), 10);
+}
+
 TEST(KvCacheTest, EvictableTablesHaveTheLimitAndTheExpiryOfThePrefixCache) {
   KvCache cache(CreatePool(), 32 * kPageSize);
   const auto renewed = AllocateTable(cache, 20);

@@ -76,6 +76,8 @@ bool PendingPrefixes::ShouldWait(const Sequence& waiting, TimePoint now) const {
     if (!sequence->is_stopped()) {
       match_count -= match_count % kKvPagePositionCount;
     }
+    match_count = std::min(
+        match_count, size_t{kKvPagePositionCount} * cache_.page_capacity());
     if (match_count <=
         std::max<size_t>(entry.published_count, waiting.cached_token_count)) {
       continue;

@@ -260,7 +260,10 @@ void Scheduler::PreemptForStarvingReplay() {
   const TimePoint now = Clock::now();
   for (const auto& replay :
        prefill_planner_.ListStarvingReplays(now - kStarvationTime)) {
-    if (!reservations_.TryPreemptForReplay(*replay)) continue;
+    // Any token of an array restarts the timeout of its waiting prompts.
+    if (reservations_.IsGroupRunning(replay->request.group_id)) continue;
+    // The time slices of later replays could keep this one waiting.
+    if (!reservations_.TryPreemptForReplay(*replay)) return;
     preemptor_ = last_starving_replay_ = replay;
     return ScheduleLaunch(now);
   }

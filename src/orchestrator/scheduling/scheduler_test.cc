@@ -342,6 +342,21 @@ TEST_F(SchedulerTest, WaitOfAnEarlierRequestDoesNotShortenThatOfANextTurn) {
   EXPECT_TRUE(prefixes.ShouldWait(*next_turn->sequence, start_time + 4900ms));
 }
 
+TEST_F(SchedulerTest, NextTurnDoesNotWaitWithoutAPrefixCache) {
+  CreateScheduler(2);
+  GenerationRequest request = MakeRequest(100, 4);
+  const Stream* first = StartStream(request);
+  request.prompt.resize(120, 9);
+  const Stream* next_turn = StartStream(request);
+  RunUntilIdle();
+  PrefixCache cache(/*page_capacity=*/0);
+  PendingPrefixes prefixes(cache);
+  prefixes.Add(first->sequence, 103);
+
+  EXPECT_FALSE(prefixes.ShouldWait(*next_turn->sequence,
+                                   next_turn->sequence->arrival_time));
+}
+
 TEST_F(SchedulerTest, PartialPublicationDoesNotExtendTheWait) {
   CreateScheduler(2);
   GenerationRequest request = MakeRequest(100, 4);
