@@ -27,5 +27,5 @@ requests with 4,000 cached tokens, 32 new ones and 20 of output store 3 MB/s.
 **Tests.** `CpuLimitTest`.
 
 **Cost.** On each gateway, a tenant can sustain 10,000 to 500,000 biases per second, depending on its quota. Beyond that its bodies wait, and then get 429.
-The same holds for 50,000 to 2.5 million cached tokens per second. So at 5,000 calls/s, 21 repeats per second of a wholly cached prompt of 4,000 tokens get 429 within the quota
-(the gateway tester, a model). Most of those refusals name the quota, probably because bodies that have waited start together.
+The same holds beyond 2.5 million cached tokens per second. That limit first fell with the quota as the others do, which refused cached prompts at 40% of a quota of 5,000 calls/s
+(the gateway tester, a model). It now stays above what a quota of up to 50,000 calls/s can use: `AdmitsTheCachedTokensOfASmallQuota`.

@@ -36,6 +36,19 @@ int64_t GetQueuedSize(const BodyJob& job) {
 
 }  // namespace
 
+Duration EstimateCachedTokenTime(const Tenant& tenant, int token_count) {
+  // Over a whole context for each output token, so a small quota binds first.
+  constexpr double kTokensPerQuotaCall = 50;
+  constexpr double kMinTokenRate = 50'000;
+  constexpr double kMaxTokenRate = 2'500'000;
+  const double token_rate =
+      tenant.expert_calls_per_second == kUnlimited
+          ? kMaxTokenRate
+          : std::clamp(tenant.expert_calls_per_second * kTokensPerQuotaCall,
+                       kMinTokenRate, kMaxTokenRate);
+  return FromSeconds(token_count * GetCoreFraction(tenant) / token_rate);
+}
+
 bool BodyScheduler::CanRunInline(const BodyJob& job, TimePoint now) {
   return job.body_size <= kMaxInlineBodySize &&
          GetPriority(job, now) == Priority::kUrgent;

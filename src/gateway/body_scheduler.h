@@ -26,6 +26,9 @@ struct BodyJob {
   std::function<void(const HttpResponse&)> on_refusal;
 };
 
+// Returns the CPU time that storing cached prompt tokens counts as.
+Duration EstimateCachedTokenTime(const Tenant& tenant, int token_count);
+
 // A weighted fair queue of jobs over tenants, by CPU time. The time of jobs
 // that no quota pays for is a debt, which its tenant repays at a fixed fraction
 // of a core. A small debt makes the tenant's jobs background work, and a large

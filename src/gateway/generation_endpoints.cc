@@ -18,7 +18,6 @@ namespace {
 constexpr size_t kMaxIdempotencyKeySize = 255;
 constexpr int kSeedBitCount = 53;  // Exact in a JSON number.
 constexpr Duration kStorageTimePerByte = std::chrono::nanoseconds(50);
-constexpr Duration kStorageTimePerToken = 2 * kStorageTimePerByte;
 
 // Each prompt of an array stores its own copy of `logit_bias` and `stop`.
 Duration EstimateStorageTime(const ParsedRequest& parsed) {
@@ -209,7 +208,7 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
   // The quota refunds cached tokens, but the ledger still stores them.
   const auto charge_cached_tokens = [this,
                                      tenant = call.tenant](int token_count) {
-    worker_.ChargeCpuTime(tenant, token_count * kStorageTimePerToken);
+    worker_.ChargeCpuTime(tenant, EstimateCachedTokenTime(tenant, token_count));
   };
   const auto start_runner = [&](int index) {
     runners[index]->set_on_accept(charge_cached_tokens);

@@ -34,13 +34,13 @@ TEST_F(GenerationEndpointsTest, BillsBodyOnlyWhenAcknowledged) {
 
 class CpuLimitTest : public GatewayFixture {
  protected:
-  void SetMinCpuLimit() {
+  void SetMinCpuLimit(int64_t call_rate = 5000) {
     ASSERT_OK(PutTestTenant(
-        ledger_url_, {.name = "tenant", .expert_calls_per_second = 5000}));
-    WaitUntil([this] {
+        ledger_url_, {.name = "tenant", .expert_calls_per_second = call_rate}));
+    WaitUntil([&] {
       return ledger_->tenants()
                  ->FindByName("tenant")
-                 ->expert_calls_per_second == 5000;
+                 ->expert_calls_per_second == call_rate;
     });
   }
 
@@ -80,7 +80,7 @@ TEST_F(CpuLimitTest, CountsTheStopStringsOfEachPrompt) {
 }
 
 TEST_F(CpuLimitTest, CountsTheCachedTokensOfEachPrompt) {
-  SetMinCpuLimit();
+  SetMinCpuLimit(/*call_rate=*/1000);
   orchestrator_->cached_token_count = 4032;
   const std::string body = MakeArrayBody(
       fmt::format("[{}]", fmt::join(std::vector<int>(4033, 9), ",")),
@@ -95,6 +95,21 @@ TEST_F(CpuLimitTest, CountsTheCachedTokensOfEachPrompt) {
     return client.response().body.find("cached prompt tokens") !=
            std::string::npos;
   }));
+}
+
+// 12 arrays are the calls of 8 s.
+TEST_F(CpuLimitTest, AdmitsTheCachedTokensOfASmallQuota) {
+  SetMinCpuLimit();
+  orchestrator_->cached_token_count = 4032;
+  const std::string body = MakeArrayBody(
+      fmt::format("[{}]", fmt::join(std::vector<int>(4033, 9), ",")),
+      kNoStream);
+
+  for (int index = 0; index < 12; ++index) {
+    ASSERT_EQ(
+        WaitForEnd(Send("POST", "/v1/completions", body)).response().status,
+        200);
+  }
 }
 
 TEST_F(GenerationEndpointsTest, CountsUnacknowledgedResponseAsStream) {
