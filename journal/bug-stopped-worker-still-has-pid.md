@@ -5,3 +5,4 @@ workers were gone. A worker is `stopped` when its sockets close, but its pids ex
 
 A first repair waited up to 300 s for the pids, which would have passed a controller that reports `stopped` too early. The test again
 asserts without a wait, and reads `PF_EXITING`, which Linux sets before it closes a process's files.
+It then requires the pids to be gone within 30 s, so a process that is never reaped fails it too.

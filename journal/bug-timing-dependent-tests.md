@@ -5,7 +5,7 @@
 | Test | Cause | Change |
 |---|---|---|
 | `test_responses_checker.py` | One hedge makes executed calls exceed billed ones | The run that compares them has no hedging. A second run forces hedges with delayed calls (279 to 450 in three runs), under all other rules |
-| `test_spool.py`, `test_one_tenant_cannot_take_every_stream` | Admission may refuse their setup requests | No admission limits |
+| `test_one_tenant_cannot_take_every_stream` | Admission may refuse its setup requests | No admission limits |
 | `test_autoscaling.py` | Processes were counted before they were reaped | [An exiting process counts as exited](bug-stopped-worker-still-has-pid.md) |
 
 Three others needed no change. The exact good counts of `test_summary.py` and `test_dashboard.py` are judged against limits of 1,000 s. The fault
@@ -18,3 +18,12 @@ serve all. It has one burst again.
 
 `wait_for_segment()` also accepted pgBackRest's temporary file. A test that then made the repository unreadable lost that segment, and failed
 once in CI. Polling without a delay repeated the failure. It now waits for the renamed file.
+
+## Changes that a later review, by models, judged looser
+
+| Test | Why it had changed | Now |
+|---|---|---|
+| Four tests of `test_spool.py` lost their admission limits | A refusal was suspected by reading | They have the limits again |
+| `wrong_text` let any truncated output end inside a stop string | [A cancel now sends its withheld text](bug-cancel-reads-as-success.md) | Only a cancelled output may, with exactly the text of its tokens (`test_stop_string_checker.py`) |
+| `CheckpointsOfEveryTokenArePaced` allowed more writes in total | [The interval starts at the report](bug-stale-checkpoint.md), so the old total no longer holds | It also checks each interval against 800 ms, with no allowance |
+| `LongerCachedPrefixIsWorthMoreDelay` was removed | At 0.5 s it required [a cache miss that the tenant pays for](bug-next-turn-routed-away.md) | It is back, at 5.5 s |

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import psutil
+
 from harness.background_load import BackgroundLoad
 from harness.load import SHORT_BODY, freeze_processes, kill_processes
 from harness.program import wait_until
@@ -57,7 +59,8 @@ def test_workers_follow_the_demand_through_a_controller_failover(start_cluster):
         cluster, lambda capacity: count_workers(capacity, "stopped") == 2, "two stopped workers")
     for field in ("needed_orchestrator_count", "needed_expert_host_count"):
         assert idle_status[field] < status[field]
-    assert sum(map(has_exited, pids)) == len(pids) - 4
+    assert sum(map(has_begun_exit, pids)) == len(pids) - 4
+    wait_until(lambda: sum(map(psutil.pid_exists, pids)) == 4, "four reaped processes", timeout=30)
     with start_load(cluster, cluster.make_client(), 1) as load:
         load.wait_for_progress()
 
@@ -148,6 +151,13 @@ def read_pid(path):
 
 
 def has_exited(pid):
+    try:
+        return psutil.Process(pid).status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+def has_begun_exit(pid):
     """Linux sets PF_EXITING before it closes the sockets, and frees the pid only later."""
     try:
         fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()

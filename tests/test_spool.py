@@ -10,8 +10,8 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.expectations import assert_stream_matches, assert_usage
-from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, freeze_processes, kill_processes,
-                          wait_for_health, wait_for_record)
+from harness.load import (LONG_BODY, freeze_processes, kill_processes, wait_for_health,
+                          wait_for_record)
 from harness.program import run_moeserve, wait_until
 
 BODY = LONG_BODY | {"max_tokens": 400}
@@ -26,8 +26,7 @@ def stop_gateway(cluster, signal_number):
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 def test_responses_delivered_during_an_outage_are_billed_after_a_restart(start_cluster,
                                                                          signal_number):
-    cluster = start_cluster(gateway_flag=["--drain-timeout=1", "--settlement-timeout=1"],
-                            orchestrator_flag=NO_ADMISSION_LIMITS)
+    cluster = start_cluster(gateway_flag=["--drain-timeout=1", "--settlement-timeout=1"])
     client = cluster.make_client()
     bodies = [BODY | {"prompt": [1, 900 + index]} for index in range(2)]
     with freeze_processes(cluster.get_pids("expert-host")):
@@ -67,7 +66,7 @@ def test_restart_with_fewer_gateways_replays_every_spool(temporary_directory):
 
 
 def test_killed_gateway_bills_the_acknowledged_tokens_of_running_streams(start_cluster):
-    cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS)
+    cluster = start_cluster()
     client = cluster.make_client()
     with freeze_processes(cluster.get_pids("expert-host")):
         streams = [client.open_stream(LONG_BODY | {"prompt": [1, 900 + index], "max_tokens": 4000})
@@ -88,7 +87,7 @@ def test_killed_gateway_bills_the_acknowledged_tokens_of_running_streams(start_c
 
 
 def test_default_directory_is_in_the_home_directory_and_must_be_usable(start_cluster, tmp_path):
-    cluster = start_cluster(no_restart=True, orchestrator_flag=NO_ADMISSION_LIMITS)
+    cluster = start_cluster(no_restart=True)
     client = cluster.make_client()
     command = cluster.get_processes("gateway")[0]["command"]
     flag_index = command.index("--spool-dir")
@@ -109,8 +108,7 @@ def test_default_directory_is_in_the_home_directory_and_must_be_usable(start_clu
 
 
 def test_resume_after_the_period_is_final_is_an_adjustment(start_cluster):
-    cluster = start_cluster(gateway_flag=["--finality-delay=2"],
-                            orchestrator_flag=NO_ADMISSION_LIMITS)
+    cluster = start_cluster(gateway_flag=["--finality-delay=2"])
     client = cluster.make_client()
     stream = client.open_stream(LONG_BODY).read_tokens(5)
     stream.close()

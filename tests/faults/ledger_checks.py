@@ -50,7 +50,7 @@ def check_rows(request, fault_log):
     unknown_attempts = [
         response for response in request.attempts if response.kind == "post" and (
             (response.status is None and response.ending != "unconnected")
-            or (response.status == 403 and response.request_id)
+            or (response.status == 403 and response.request_id and request.may_be_suspended)
             or (response.status == 503 and (response.request_id
                                             or fault_log.may_lose_undo(response))))]
     other_rows = [row for row in request.rows if row is not request.row]

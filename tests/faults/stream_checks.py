@@ -61,6 +61,15 @@ def check_tokens(request):
         yield "wrong_text", f"expected {reference['text']!r}; got {text!r}"
 
 
+def is_cut_inside_stop_string(request, text, token_count):
+    """Whether text is exactly that of token_count tokens, which begin the final stop string."""
+    reference = request.reference
+    return (reference["finish_reason"] == "stop" and token_count < len(reference["token_ids"])
+            and text == b"".join(reference["token_bytes"][:token_count]).decode(errors="replace")
+            and any((reference["text"] + stop[:-1]).startswith(text)
+                    for stop in request.body.get("stop", [])))
+
+
 def check_repeated_output(request):
     """The last event of /v1/responses has the delivered output, also after a resume."""
     reference = request.reference
@@ -71,13 +80,10 @@ def check_repeated_output(request):
         token_count = max(response.received_count, response.starting_after + 1)
         if choice["token_ids"] != reference["token_ids"][:token_count]:
             yield "wrong_token", f"expected {reference['token_ids'][:token_count]}; got {choice}"
-        texts = [reference["text"]]
-        if token_count < len(reference["token_ids"]):
-            # A cancelled output can end inside the stop string that would have ended it.
-            texts += [reference["text"] + stop[:-1] for stop in request.body.get("stop", [])
-                      if reference["finish_reason"] == "stop"]
-            texts = [text[:len(choice["text"])] for text in texts]
-        if choice["text"] not in texts:
+        length = len(choice["text"]) if token_count < len(reference["token_ids"]) else None
+        if choice["text"] != reference["text"][:length] and not (
+                response.finish_reason == "cancelled"
+                and is_cut_inside_stop_string(request, choice["text"], token_count)):
             yield "wrong_text", f"expected {reference['text']!r}; got {choice}"
 
 

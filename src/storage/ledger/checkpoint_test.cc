@@ -91,7 +91,12 @@ TEST_F(CheckpointTest, CheckpointsOfEveryTokenArePaced) {
     report_times.push_back(Clock::now());
     gateway.ledger->Checkpoint(ownership, MakeTokens(token_count));
     ASSERT_OK(Settle(gateway, Accept(gateway), 1));  // Sends a batch.
-    recorded_counts.insert(Find(gateway, ownership.request_id)->tokens.size());
+    const size_t previous_count = *recorded_counts.rbegin();
+    const size_t count = Find(gateway, ownership.request_id)->tokens.size();
+    if (recorded_counts.insert(count).second && previous_count > 0) {
+      EXPECT_GE(Clock::now() - report_times[previous_count],
+                std::chrono::milliseconds(800));
+    }
   }
 
   report_times.push_back(Clock::now());
