@@ -2,6 +2,7 @@
 
 import contextlib
 import subprocess
+import time
 
 from harness.known_issues import mark_known_issue
 from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, freeze_processes, kill_processes,
@@ -45,3 +46,18 @@ def test_cancel_reports_the_final_bill_while_the_owner_is_frozen(start_cluster):
             f"/v1/requests/{stream.request_id}/cancel")
 
     assert record["usage"]["completion_tokens"] == len(stream.positions)
+
+
+@mark_known_issue("a cancel waits 3 s for the owner, which alone knows the bill")
+def test_cancel_ends_the_request_of_a_frozen_owner_within_1_second(start_cluster):
+    cluster = start_cluster(gateways=2, orchestrator_flag=NO_ADMISSION_LIMITS)
+    stream = cluster.make_client().open_stream(LONG_BODY).read_tokens(1)
+    other_client = cluster.make_client(gateway=1)
+
+    with freeze_processes(cluster.get_pids("gateway")[:1]):
+        start_time = time.monotonic()
+        record = other_client.post_json(f"/v1/requests/{stream.request_id}/cancel")
+        elapsed_seconds = time.monotonic() - start_time
+
+    assert record["status"] == "cancelled"
+    assert elapsed_seconds < 1

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "gtest/gtest-spi.h"
 #include "gtest/gtest.h"
 
 namespace moeserve {
@@ -124,6 +125,25 @@ class PrefillDelaySelectionTest : public testing::Test {
   std::vector<OrchestratorCandidate> candidates_ = MakeCandidates();
   OrchestratorCandidate& first_ = candidates_[0];
 };
+
+TEST_F(PrefillDelaySelectionTest, LongerCachedPrefixIsWorthMoreDelay) {
+  first_.prefill_delay_seconds = 5.5;
+
+  first_.cached_token_count = 128;
+  EXPECT_FALSE(IsFirstSelected());
+  first_.cached_token_count = 1280;
+  EXPECT_TRUE(IsFirstSelected());
+}
+
+TEST_F(PrefillDelaySelectionTest, KnownIssueNextTurnStaysOnAFullCandidate) {
+  first_.cached_token_count = 2816;
+  ASSERT_TRUE(IsFirstSelected());
+
+  first_.is_full = true;
+  const bool is_cache_selected = IsFirstSelected();
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_cache_selected), "is_cache_selected");
+}
 
 TEST_F(PrefillDelaySelectionTest, PrefixSpreadsBeforeAConversationMoves) {
   first_.session_count = 300;
