@@ -1,6 +1,20 @@
 # Input of `promtool test rules`.
 rule_files: [../deploy/prometheus/alerts.yml]
 tests:
+  - name: a stopped worker is no failure if it is autoscaled
+    interval: 1m
+    input_series:
+      - series: up{job="moeserve",instance="fixed"}
+        values: 0x5
+      - series: up{job="moeserve",instance="worker",autoscaled="true"}
+        values: 0x5
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: MoeserveProcessDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: moeserve, instance: fixed}
+            exp_annotations: {summary: fixed does not answer /metrics.}
+
   - name: the leader loses an expert host, and then no controller leads
     interval: 1m
     input_series:

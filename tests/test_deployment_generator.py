@@ -53,6 +53,9 @@ def test_only_dedicated_workers_are_autoscaled(tmp_path):
     flags = tomllib.loads(files["control-1", "etc/moeserve/controller.toml"])
     assert flags["workers"] == ["worker-1", "worker-2", "worker-3", "worker-4"]
     assert flags["worker-start-command"] == 'vm start "$1"'
+    targets = json.loads((tmp_path / "output/prometheus-targets.json").read_text())
+    assert {target["labels"]["machine"] for target in targets
+            if target["labels"].get("autoscaled") == "true"} == set(flags["workers"])
 
 
 def test_no_secret_is_incomplete_after_a_full_disk(tmp_path):

@@ -64,8 +64,12 @@ def write_deployment(inventory: Inventory, output_directory: Path) -> None:
         archive.unlink()
     for name, files in files_by_name.items():
         files.write_archive(archive_directory / f"{name}.tar")
+    worker_names = inventory.autoscaling_flags.get("workers", [])
+    assert isinstance(worker_names, list)
     targets = [{"targets": [node.format_address(inventory, "-metrics")],
-                "labels": {"machine": node.host.name}} for node in list_nodes(inventory.hosts)]
+                "labels": {"machine": node.host.name}
+                | ({"autoscaled": "true"} if node.host.name in worker_names else {})}
+               for node in list_nodes(inventory.hosts)]
     (output_directory / "prometheus-targets.json").write_text(json.dumps(targets, indent=2))
     (output_directory / "health-targets.json").write_text(
         json.dumps(list_health_targets(inventory), indent=2))

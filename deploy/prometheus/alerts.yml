@@ -3,7 +3,7 @@ groups:
   - name: moeserve
     rules:
       - alert: MoeserveProcessDown
-        expr: up{job="moeserve"} == 0
+        expr: up{job="moeserve",autoscaled!="true"} == 0
         for: 1m
         labels: {severity: warning}
         annotations:
