@@ -116,6 +116,15 @@ TEST_F(CellsTest, KnownIssueOneSlowWorkerInTenDuringAnOverload) {
   ExpectKnownIssue([](int seed) { CheckSlowWorker(/*rate=*/80, seed); });
 }
 
+TEST_F(CellsTest, KnownIssueAdmittedRequestsAreGoodDuringAnOverload) {
+  ExpectKnownIssue([](int seed) {
+    const SimulationResult result = RunScenario(
+        MakeScenario(/*worker_count=*/14, /*rate=*/280, {10, 20}, seed));
+    EXPECT_GE(result.run.totals.SumTenants().GetAdmittedGoodFraction(),
+              bench::kMinGoodFraction);
+  });
+}
+
 TEST_F(CellsTest, LossOfTheFastestHostMakesNoStreamMiss) {
   Scenario scenario = MakeScenario(/*worker_count=*/16, /*rate=*/40, {3, 16});
   scenario.cluster.layout = Layout::kSeparateRoles;

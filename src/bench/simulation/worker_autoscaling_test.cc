@@ -1,6 +1,7 @@
 #include "bench/office_load.h"
 #include "bench/simulation/fleet_simulator.h"
 #include "bench/simulation/scenario_testing.h"
+#include "gtest/gtest-spi.h"
 
 namespace moeserve::simulation {
 namespace {
@@ -22,6 +23,24 @@ TEST_F(WorkerAutoscalingTest, FleetFollowsTheOfficeDay) {
   EXPECT_LE(totals.refused_count, 0.01 * totals.request_count);
   EXPECT_GE(ramp_good_fraction, 0.95);
   EXPECT_EQ(totals.broken_stream_count, 0);
+}
+
+TEST_F(WorkerAutoscalingTest, KnownIssueFleetFollowsASevenfoldRamp) {
+  constexpr int kRampSeconds = 120;
+  FleetSimulator simulator(20, 2, /*should_autoscale=*/true, /*seed=*/1);
+  simulator.Run(600, 6);
+  const FleetTotals before = simulator.totals();
+
+  for (int second = 1; second <= kRampSeconds; ++second) {
+    simulator.Run(1, 6 + 36.0 * second / kRampSeconds);
+  }
+
+  const FleetTotals& after = simulator.totals();
+  const double refused_fraction = (after.refused_count - before.refused_count) /
+                                  (after.request_count - before.request_count);
+  EXPECT_EQ(after.broken_stream_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(refused_fraction, 0.05),
+                          "refused_fraction");
 }
 
 TEST_F(WorkerAutoscalingTest, ConstantLoadChangesNothing) {
