@@ -10,6 +10,7 @@ import pytest
 
 from harness.cluster import format_flags
 from harness.expectations import assert_error, assert_stream_matches
+from harness.known_issues import mark_known_issue
 from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
                           wait_for_record, wait_for_status)
 from harness.program import TIMEOUT_SECONDS, wait_until
@@ -97,6 +98,19 @@ def test_complete_unread_output_frees_its_kv_memory(start_cluster, unread_body):
     with contextlib.closing(send_unread_request(cluster, cluster.make_client(), unread_body)):
         wait_until(lambda: get_orchestrator_report(cluster)["kv_bytes"] == 0, "the release",
                    timeout=CLIENT_PAUSE_SECONDS)
+
+
+@mark_known_issue("the pages must outlast the delivery, or the next turn pays for them again")
+def test_pages_of_unread_output_are_released_after_the_idle_timeout(start_cluster, unread_body):
+    cluster = start_cluster(gateway_flag="--send-timeout=1000", idle_timeout=1,
+                            orchestrator_flag=NO_ADMISSION_LIMITS)
+
+    def is_released():
+        report = get_orchestrator_report(cluster)
+        return report["kv_bytes"] + report["prefix_cache_bytes"] == 0
+
+    with contextlib.closing(send_unread_request(cluster, cluster.make_client(), unread_body)):
+        wait_until(is_released, "the release", timeout=CLIENT_PAUSE_SECONDS)
 
 
 def test_pages_of_unread_output_are_not_reused_before_their_bill(start_cluster):
