@@ -1,7 +1,9 @@
 """Tests the replacement of two ledger hosts at once, and where etcd's leader runs."""
 
 import re
+import types
 
+import etcd_leader
 from harness.program import wait_until
 from harness.replicated_ledger import (check_ledger, complete_requests, kill_members, run_etcdctl,
                                        wait_for_replication)
@@ -90,3 +92,13 @@ def test_the_leadership_of_etcd_returns_to_the_host_of_the_primary(start_cluster
     etcd.start()
 
     wait_until(lambda: list_leaders() == [standby.fetch_status()["primary"]], "the transfer")
+
+
+def test_empty_statistics_of_etcd_only_postpone_the_transfer(monkeypatch):
+    paths = []
+    monkeypatch.setattr(etcd_leader, "request_etcd",
+                        lambda config, member, method, path: paths.append(path) or {})
+
+    etcd_leader.acquire_etcd_leadership(types.SimpleNamespace(local_member=None))
+
+    assert paths == ["/v2/stats/self"]

@@ -22,7 +22,7 @@ RECENT_PROBE_COUNT = 10
 
 def acquire_etcd_leadership(config: MemberConfig) -> None:
     local = request_etcd(config, config.local_member, "GET", "/v2/stats/self")
-    if local["state"] == "StateLeader":
+    if not local or local["state"] == "StateLeader":  # The body is empty if a rate is infinite.
         return
     entries = request_etcd(config, config.local_member, "GET", "/v2/members")["members"]
     names = {entry["id"]: entry["name"] for entry in entries}
