@@ -1,4 +1,4 @@
-# New prompts of small tenants passed a large tenant's replay until it failed
+# New prompts of small tenants passed a large tenant's replay until it failed (open)
 
 **Found by** the tester of the scheduler's fixes, a model. A tenant had two streams of 3,000 tokens, and twelve others sent short requests.
 After a failover, one long stream got a retryable error after 20 s, while 115 later requests completed. A preemption has the same effect. 0.6.0 has it too.
@@ -34,7 +34,7 @@ and in each of my mixes the large tenant's prompts had one length. Another attem
 a model, showed with twelve streams. Nothing is wrong with the order there: the accepted streams do not fit. Reserving `max_tokens` would prevent it, but would admit far
 fewer open-ended chats, and a longer wait would break the documented recovery timeout.
 
-**Fix.** Streams that do not fit together share the memory in time slices. A replay that has waited 8 s for memory preempts as many streams as it needs, from tenants
+**A further attempt, also reverted.** Streams that do not fit together share the memory in time slices. A replay that has waited 8 s for memory preempts as many streams as it needs, from tenants
 that hold at least as much as its own, largest first. It then cannot be preempted for 16 tokens. Its victims have the same right 8 s later.
 One such replay is prefilled at a time, and at most two start in a second. A run without a wait of 8 s is unchanged.
 
@@ -45,17 +45,17 @@ One such replay is prefilled at a time, and at most two start in a second. A run
 | 17 with 100 to 300 MiB and 40 to 120 long outputs, before | 472 of 2,379 | 501 | 407; 0 |
 | After | 93 of 2,379, and in no mix more than before | 4,820 | 407; 1 |
 
-**Cost of the fix.** Those replays, and gaps of 8 s or more in streams that would have run smoothly while others failed.
+**Its cost.** Those replays, and gaps of 8 s or more in streams that would have run smoothly while others failed.
 
-**Two regressions,** found by the tester of this fix, a model.
+**Three regressions,** found by the tester of this fix, a model.
 
 - A short replay preempted its own tenant's long stream, which then failed: the short one made that tenant the largest, so nobody else could be a victim. None of my mixes showed it.
   The comparison now uses what the tenant keeps after its own victims, and no later replay passes one that waits for its time slice. With that, 114 of the 2,379 fail.
-  Test: `LongReplayPreemptsItsTenantsShortStreamAndThenOthers`.
 - One resume that needed 35% of the memory stalled seven small tenants for up to 8.3 s, although their weight was 100 times its own. They now return when its slice ends,
-  after 2.3 s. Test: `SmallTenantsReplayReturnsAfterALargeTenantsTimeSlice`. That gap is open, and `KnownIssueLargeTenantsReplayPreemptsSmallTenants` shows it: without it, the large stream can fail.
+  after 2.3 s.
+- Two tenants resumed six long requests each, beside 74 small streams that fitted. Their replays kept 73% of the memory, and most small streams stalled for 15 s or more.
+  With both repairs above, 38, 15, 12 and 0 of them got a retryable error in four runs. Without time slices, all 74 complete.
 
-**Still open.** Two replays a second serve about 40 waiting streams within the recovery timeout, and fewer if a prefill takes over 0.5 s. Further ones fail.
+That let two tenants fail the streams of all others, which is worse than the bug.
 
-**Tests.** In `liveness_test.cc`: `ReplayOfALargeTenantRunsIfSmallOnesKeepTheMemoryFull`, `StreamsOfEqualTenantsCompleteIfTheyOutgrowTheMemory` and
-`StreamsOfMixedLengthsCompleteIfTheyOutgrowTheMemory`. `ReplaysFailIfMoreWaitThanTimeSlicesCanServe` is expected to fail.
+**Tests.** `LivenessTest.ReplayOfALargeTenantFailsIfSmallOnesKeepTheMemoryFull` and `ReplayFailsIfStreamsOfEqualTenantsOutgrowTheMemory` are expected to fail.

@@ -14,11 +14,11 @@
 
 A preempted stream still fails after `--recovery-timeout` if no orchestrator has memory for it by then. That is the documented limit.
 It also applies if its tenant holds over 15% and smaller tenants keep the memory full: their requests pass the replay.
-Holding them back would let one tenant with replays limit all others, so [time slices](bug-small-tenants-starve-replay.md) later solved it.
+Holding them back would let one tenant with replays limit all others, so this stays a known issue.
 
 In 150 simulated runs before the rule on the headroom, 7 of 305 preemptions for a waiting prompt still did not admit it at the next attempt. The likely cause is that running
 streams grew before the victims' memory was free. In one run a stream was preempted 7 times without a token, above the test's bound of 5;
-that is [fixed](bug-replay-preempted-in-prefill.md). The other three seeded tests passed with all 150 seeds. CI runs the first 12.
+no preemption of that run was in vain. The other three seeded tests passed with all 150 seeds. CI runs the first 12.
 
 **Tests.** `SchedulerTest.SegmentsBehindAStalledCallBlockNoOtherTenant`, `ShortReplayPassesItsTenantsPromptsThatWaitForMemory`,
 `ReservationsTest`, `ReplayIsNotPreemptedRepeatedlyDuringItsPrefill`,

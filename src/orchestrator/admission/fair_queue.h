@@ -19,10 +19,6 @@ inline constexpr double kMinShareFraction = 0.15;
 
 // What one tenant uses of an orchestrator.
 struct TenantAccount {
-  double GetMemoryUsage() const {
-    return reserved_load.position_count / weight;
-  }
-
   double weight = 1;
   double finish_tag = 0;          // The virtual time after all of its service.
   RowLoad prompt_load;            // Waiting or admitted, without a first token.

@@ -13,20 +13,11 @@ namespace {
 // Positions by which each stream is assumed to grow, before rounding to pages.
 // In that time, enough other streams end to make room for more.
 constexpr int kGrowthPositionCount = 64;
-// Tokens that a replay generates before it can be preempted again, if it was
-// starving or a preemption has recently discarded a replay of its tenant.
-constexpr int kTimeSliceTokenCount = 16;
 
 int CountNeededPositions(const Sequence& sequence) {
   return RoundUp(std::min<int>(sequence.tokens.size() + kGrowthPositionCount,
                                sequence.request.GetMaxPositionCount()),
                  kKvPagePositionCount);
-}
-
-bool CanPreempt(const Sequence& requester, const Sequence& victim) {
-  if (victim.is_stopped() || &victim == &requester) return true;
-  if (victim.tokens.size() < victim.min_preemption_token_count) return false;
-  return !requester.is_starving || victim.state == Sequence::State::kDecoding;
 }
 
 }  // namespace
@@ -45,31 +36,9 @@ Reservations::Result Reservations::TryAdmit(
     if (!sequence->page_table.TryReserve(position_count))
       return Result::kPending;
   }
-  if (std::exchange(sequence->is_starving, false) ||
-      (sequence->request.is_recovery &&
-       Clock::now() < sequence->account->replay_backoff_end_time)) {
-    sequence->min_preemption_token_count =
-        sequence->tokens.size() + kTimeSliceTokenCount;
-  }
   sequences_.push_back(sequence);
   UpdateLoad(*sequence);
   return Result::kReserved;
-}
-
-bool Reservations::IsGroupRunning(uint64_t group_id) const {
-  const auto is_running = [group_id](const std::weak_ptr<Sequence>& entry) {
-    const std::shared_ptr<Sequence> sequence = entry.lock();
-    return sequence && !sequence->is_stopped() &&
-           sequence->request.group_id == group_id;
-  };
-  return group_id != 0 && std::ranges::any_of(sequences_, is_running);
-}
-
-bool Reservations::TryPreemptForReplay(Sequence& replay) {
-  replay.is_starving = true;
-  if (ReclaimPositions(replay, CountNeededPositions(replay))) return true;
-  replay.is_starving = false;
-  return false;
 }
 
 bool Reservations::TryExtend(Sequence& sequence) {
@@ -132,7 +101,7 @@ bool Reservations::ReclaimPositions(const Sequence& requester,
   // A waiting request preempts only a tenant that would still hold more.
   const TenantAccount& own_account = *requester.account;
   const double min_usage =
-      requester.is_waiting() && !requester.is_starving
+      requester.is_waiting()
           ? (own_account.reserved_load.position_count + position_count) /
                 own_account.weight
           : 0;
@@ -140,38 +109,19 @@ bool Reservations::ReclaimPositions(const Sequence& requester,
   double free_count = position_capacity_;
   std::vector<std::weak_ptr<Sequence>*> candidates;
   for (std::weak_ptr<Sequence>& entry : sequences_) {
-    const std::shared_ptr<Sequence> sequence = entry.lock();
-    free_count -= sequence->page_table.GetReservedPositionCount();
-    if (CanPreempt(requester, *sequence)) candidates.push_back(&entry);
+    free_count -= entry.lock()->page_table.GetReservedPositionCount();
+    candidates.push_back(&entry);
   }
   std::ranges::reverse(candidates);  // The newest is first among equals.
   std::vector<std::weak_ptr<Sequence>*> victims;
   absl::flat_hash_map<const TenantAccount*, double> reclaimed_counts;
-  const auto get_usage = [&](const TenantAccount& account) {
-    return (account.reserved_load.position_count - reclaimed_counts[&account]) /
-           account.weight;
-  };
   const auto get_remaining_usage = [&](const std::weak_ptr<Sequence>* entry) {
     const std::shared_ptr<Sequence> sequence = entry->lock();
     if (sequence->is_stopped()) return std::numeric_limits<double>::infinity();
     const TenantAccount& account = *sequence->account;
-    // A starving replay's tenant gives up its own streams before a smaller
-    // tenant loses one. The result is below `min_usage`.
-    if (requester.is_starving && get_usage(account) < get_usage(own_account))
-      return -1.0;
-    const double remaining_usage =
-        (account.reserved_load.position_count - reclaimed_counts[&account] -
-         sequence->page_table.GetReservedPositionCount()) /
-        account.weight;
-    // After its time slice, even the only stream of a large tenant yields to a
-    // replay whose tenant would hold at most half as much.
-    const bool should_yield = requester.is_waiting() &&
-                              requester.request.is_recovery &&
-                              sequence->min_preemption_token_count > 0 &&
-                              account.reserved_load.position_count >
-                                  kMinShareFraction * position_capacity_;
-    return should_yield ? std::max(remaining_usage, get_usage(account) / 2)
-                        : remaining_usage;
+    return (account.reserved_load.position_count - reclaimed_counts[&account] -
+            sequence->page_table.GetReservedPositionCount()) /
+           account.weight;
   };
   while (free_count < position_count) {
     if (candidates.empty()) return false;

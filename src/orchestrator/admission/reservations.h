@@ -26,13 +26,6 @@ class Reservations {
   // all that it needs.
   Result TryAdmit(const std::shared_ptr<Sequence>& sequence);
 
-  // Frees memory for a starving `replay`, by preempting streams of tenants that
-  // hold at least as much as its own keeps. Returns false if it needs that of
-  // sequences in their prefill or time slice.
-  bool TryPreemptForReplay(Sequence& replay);
-
-  bool IsGroupRunning(uint64_t group_id) const;
-
   // Call it after each token. Returns whether the present tokens of `sequence`
   // have memory.
   bool TryExtend(Sequence& sequence);

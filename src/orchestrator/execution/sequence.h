@@ -68,10 +68,6 @@ struct Sequence {
   bool is_released = false;  // No further handler runs.
   // It was admitted while another request was waiting for KV memory.
   bool is_backfill = false;
-  // A waiting replay that has preempted streams because of its wait.
-  bool is_starving = false;
-  // No other sequence preempts it while it runs with fewer `tokens`.
-  size_t min_preemption_token_count = 0;
   // For each layer, the positions that are cached or whose prefill has started
   // that layer.
   std::vector<int> projected_counts;

@@ -373,20 +373,6 @@ const PrefillPlanner::Entry* PrefillPlanner::SelectByFairShare(
   return can_pass ? next : admitted.front();
 }
 
-std::vector<std::shared_ptr<Sequence>> PrefillPlanner::ListStarvingReplays(
-    TimePoint time) const {
-  std::vector<std::shared_ptr<Sequence>> replays;
-  for (const Entry& entry : entries_) {
-    const Sequence& sequence = *entry.sequence;
-    if (sequence.is_waiting() && sequence.request.is_recovery &&
-        sequence.account->is_waiting_for_memory &&
-        sequence.arrival_time + sequence.request.wait_time <= time) {
-      replays.push_back(entry.sequence);
-    }
-  }
-  return replays;
-}
-
 void PrefillPlanner::RecordAdmission() {
   refusal_debt_ = std::max(0.0, refusal_debt_ - kBurstRefusalFraction);
 }

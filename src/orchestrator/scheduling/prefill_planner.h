@@ -35,11 +35,6 @@ class PrefillPlanner {
   // sequence exists, the others do not expire, even if they arrive later.
   void CommitGroup(uint64_t group_id);
 
-  // Returns the replays that wait for memory and had reached this orchestrator
-  // by `time`, oldest first.
-  std::vector<std::shared_ptr<Sequence>> ListStarvingReplays(
-      TimePoint time) const;
-
   // The ratio of these calls distinguishes a burst from an overload.
   void RecordAdmission();
   void RecordRefusal();

@@ -31,9 +31,6 @@ constexpr Duration kExpiryInterval = std::chrono::seconds(5);
 // After a replay is preempted in its prefill, those of its tenant may not use
 // the headroom for this long: half of the default recovery timeout.
 constexpr Duration kReplayBackoffTime = std::chrono::seconds(10);
-// A replay that has waited this long for memory preempts streams. That leaves
-// most of the default recovery timeout for the replays ahead of it.
-constexpr Duration kStarvationTime = std::chrono::seconds(8);
 
 absl::Status MakeRefusal(Verdict verdict) {
   return absl::ResourceExhaustedError(
@@ -81,7 +78,6 @@ Scheduler::Scheduler(boost::asio::io_context& event_loop,
       memory_timer_(event_loop, kMemoryCheckInterval,
                     [this] {
                       ReleaseUnusedMemory();
-                      PreemptForStarvingReplay();
                       ScheduleDeferredSequences();
                       ExpireHistory();
                     }),
@@ -196,10 +192,13 @@ AdmissionPolicy Scheduler::MakeAdmissionPolicy() const {
 // that can happen again and again before its prefill ends.
 bool Scheduler::ShouldAwaitHeadroom(const Sequence& sequence,
                                     TimePoint now) const {
-  const auto is_larger = [&](const TenantAccount& account) {
-    return account.GetMemoryUsage() > sequence.account->GetMemoryUsage();
+  const auto get_usage = [](const TenantAccount& account) {
+    return account.reserved_load.position_count / account.weight;
   };
-  return sequence.request.is_recovery && !sequence.is_starving &&
+  const auto is_larger = [&](const TenantAccount& account) {
+    return get_usage(account) > get_usage(*sequence.account);
+  };
+  return sequence.request.is_recovery &&
          now < sequence.account->replay_backoff_end_time &&
          IsAboveMinShare(*sequence.account) &&
          reservations_.load().position_count + sequence.tokens.size() >
@@ -249,24 +248,6 @@ void Scheduler::ClearMemoryWaits() {
     account->max_replay_token_count = SIZE_MAX;
   }
   is_backfill_blocked_ = false;
-}
-
-// Accepted streams that do not fit together share the memory in time slices.
-// One such replay is prefilled at a time, which bounds the repeated work.
-void Scheduler::PreemptForStarvingReplay() {
-  const std::shared_ptr<Sequence> previous = last_starving_replay_.lock();
-  if (GetPreemptor() || (previous && previous->state == State::kPrefilling))
-    return;
-  const TimePoint now = Clock::now();
-  for (const auto& replay :
-       prefill_planner_.ListStarvingReplays(now - kStarvationTime)) {
-    // Any token of an array restarts the timeout of its waiting prompts.
-    if (reservations_.IsGroupRunning(replay->request.group_id)) continue;
-    // The time slices of later replays could keep this one waiting.
-    if (!reservations_.TryPreemptForReplay(*replay)) return;
-    preemptor_ = last_starving_replay_ = replay;
-    return ScheduleLaunch(now);
-  }
 }
 
 std::shared_ptr<Sequence> Scheduler::GetPreemptor() const {

@@ -98,7 +98,6 @@ class Scheduler {
       const std::shared_ptr<Sequence>& sequence, TimePoint now);
   void MarkWaitingForMemory(const std::shared_ptr<TenantAccount>& account);
   void ClearMemoryWaits();
-  void PreemptForStarvingReplay();
   // Returns the waiting sequence for which others were preempted, or null.
   std::shared_ptr<Sequence> GetPreemptor() const;
   void StopSequence(Sequence& sequence);
@@ -137,7 +136,6 @@ class Scheduler {
   std::vector<std::shared_ptr<TenantAccount>> memory_waiters_;
   bool is_backfill_blocked_ = false;  // No request may pass those tenants'.
   std::weak_ptr<Sequence> preemptor_;
-  std::weak_ptr<Sequence> last_starving_replay_;
   TimePoint last_activity_time_;
   TimePoint last_expiry_time_ = Clock::now();
   SchedulerStatistics statistics_;
