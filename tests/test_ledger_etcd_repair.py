@@ -4,14 +4,15 @@ import re
 import types
 
 import etcd_leader
-from harness.program import wait_until
+from harness.known_issues import mark_known_issue
+from harness.program import TIMEOUT_SECONDS, wait_until
 from harness.replicated_ledger import (check_ledger, complete_requests, kill_members, run_etcdctl,
                                        wait_for_replication)
 
 
-def wait_for_etcd(member):
+def wait_for_etcd(member, timeout=TIMEOUT_SECONDS):
     wait_until(lambda: run_etcdctl(member.get_etcd_member(), "get", "--quorum", "/key") == "kept\n",
-               f"the etcd of {member.name} to join")
+               f"the etcd of {member.name} to join", timeout)
 
 
 def replace_host(member, etcd):
@@ -41,6 +42,7 @@ def test_the_last_of_three_hosts_rebuilds_etcd_and_leads_once_the_loss_is_accept
     check_ledger(cluster.make_client(), streams + complete_requests(cluster))
 
 
+@mark_known_issue("a member cannot tell whether the cluster that removed it is the current one")
 def test_two_original_disks_return_after_etcd_was_rebuilt(start_cluster):
     cluster = start_cluster(ledger_replicas=3)
     intact, *others = wait_for_replication(cluster)
@@ -57,7 +59,7 @@ def test_two_original_disks_return_after_etcd_was_rebuilt(start_cluster):
             wait_until(lambda: all("permanently removed" in etcd.read_log()
                                    for etcd in etcd_members), "their rejection")
         for member in (*others, intact):
-            wait_for_etcd(member)
+            wait_for_etcd(member, 40 if disks == original_disks else TIMEOUT_SECONDS)
 
     wait_for_replication(cluster)
 

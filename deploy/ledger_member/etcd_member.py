@@ -3,14 +3,11 @@
 import contextlib
 import dataclasses
 import logging
-import os
 import shutil
 import subprocess
-import sys
-import threading
 import time
 from collections.abc import Iterable
-from typing import IO, Any
+from typing import Any
 
 from etcd_client import PROBE_TIMEOUT_SECONDS, Keyspace, call_etcd, fetch_keyspace, request_etcd
 from etcd_data_loss import announce_data_loss, must_rebuild_cluster
@@ -18,7 +15,6 @@ from member_config import Member, MemberConfig
 
 PROBE_INTERVAL_SECONDS = 1
 MAX_FAILED_PROBE_COUNT = 10
-REMOVAL_MESSAGE = b"the member has been permanently removed from the cluster"  # etcd then exits.
 
 Registrations = dict[Member, dict[str, Any]]  # The entry of each member in etcd's list.
 
@@ -96,17 +92,7 @@ def register_member(config: MemberConfig) -> dict[str, str]:
     return build_cluster_flags("existing", {*registrations, config.local_member})
 
 
-def copy_log(log: IO[bytes], was_removed: threading.Event) -> None:
-    with log:
-        for line in log:
-            if REMOVAL_MESSAGE in line:
-                was_removed.set()
-            with contextlib.suppress(OSError):  # The disk is full.
-                os.write(sys.stderr.fileno(), line)
-
-
-def start_etcd(config: MemberConfig, cluster_flags: dict[str, str],
-               was_removed: threading.Event) -> subprocess.Popen[bytes]:
+def start_etcd(config: MemberConfig, cluster_flags: dict[str, str]) -> subprocess.Popen[bytes]:
     member = config.local_member
     client_url = f"https://{member.host}:{member.etcd_port}"
     # Whoever can write to etcd controls PostgreSQL, so peers and clients need a certificate.
@@ -128,11 +114,8 @@ def start_etcd(config: MemberConfig, cluster_flags: dict[str, str],
         "enable-v2": "true",
         **security,
         **{f"peer-{name}": value for name, value in security.items()}}
-    process = subprocess.Popen(["/usr/bin/setpriv", "--pdeathsig=KILL", "/usr/bin/etcd",
-                                *(f"--{name}={value}" for name, value in flags.items())],
-                               stderr=subprocess.PIPE)
-    threading.Thread(target=copy_log, args=[process.stderr, was_removed], daemon=True).start()
-    return process
+    return subprocess.Popen(["/usr/bin/setpriv", "--pdeathsig=KILL", "/usr/bin/etcd",
+                             *(f"--{name}={value}" for name, value in flags.items())])
 
 
 def count_failed_probes(previous_count: int, local: Keyspace | None,
@@ -155,13 +138,11 @@ def wait_for_quorum(config: MemberConfig, process: subprocess.Popen[bytes]) -> N
 
 def run_until_unusable(config: MemberConfig, cluster_flags: dict[str, str]) -> None:
     """Keeps etcd running, and stops it after MAX_FAILED_PROBE_COUNT failed probes in a row. Also
-    returns if etcd fails to join, because `cluster_flags` may be outdated, and after deleting
-    the data of an identity that the cluster has removed, as a rebuild does."""
+    returns if etcd fails to join, because `cluster_flags` may be outdated."""
     # If the reads before and after the local one agree, no write has come between them.
     members = [peer for peer in config.members if peer.name != config.name]
     members.insert(1, config.local_member)
-    was_removed = threading.Event()
-    process = start_etcd(config, cluster_flags, was_removed)
+    process = start_etcd(config, cluster_flags)
     failed_count = 0
     try:
         while failed_count < MAX_FAILED_PROBE_COUNT:
@@ -171,17 +152,14 @@ def run_until_unusable(config: MemberConfig, cluster_flags: dict[str, str]) -> N
             failed_count = count_failed_probes(failed_count, local, list(keyspaces.values()))
             if process.poll() is not None:
                 logging.warning("etcd exited with status %d", process.returncode)
-                if was_removed.is_set():
-                    shutil.rmtree(config.etcd_directory / "data", ignore_errors=True)
                 if not has_etcd_data(config):
                     return
-                process = start_etcd(config, cluster_flags, was_removed)
+                process = start_etcd(config, cluster_flags)
             elif local is None and not any(keyspaces.values()) and must_rebuild_cluster(config):
                 logging.warning("most members have lost etcd's data; rebuilding the cluster")
                 process.kill()
                 process.wait()
-                process = start_etcd(config, cluster_flags | {"force-new-cluster": "true"},
-                                     was_removed)
+                process = start_etcd(config, cluster_flags | {"force-new-cluster": "true"})
                 wait_for_quorum(config, process)
     except KeyboardInterrupt:  # SIGTERM, upon which a leader transfers its leadership.
         process.terminate()
