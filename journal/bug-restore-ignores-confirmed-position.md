@@ -10,4 +10,7 @@ of an earlier restore.
 **Fix.** A restore needs `--unverified-keys` if etcd's confirmed position is a whole segment past the archive. The manual uses `mv -T`. The segment that was
 still open is exempt: it is at most a minute old, which the last step covers. Without etcd and the old data, no evidence exists.
 
-**Test.** `test_etcd_reveals_a_complete_segment_that_was_never_archived`.
+The first version compared positions of different timelines. Its tester, a model, showed that a restore which went back by 15 segments hid the next 15 unarchived
+ones. The archive now ends at the first switch point that it lacks.
+
+**Tests.** `test_etcd_reveals_a_complete_segment_that_was_never_archived` and `test_an_abandoned_timeline_hides_no_unarchived_segment`.

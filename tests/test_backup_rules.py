@@ -191,6 +191,19 @@ def test_etcd_reveals_a_complete_segment_that_was_never_archived(monkeypatch, tm
     assert ["never archived" in problem for problem in problems] == [True] * is_reported
 
 
+def test_an_abandoned_timeline_hides_no_unarchived_segment(monkeypatch, tmp_path):
+    archive = types.SimpleNamespace(
+        unreadable_keys=[], empty_keys=[], selected_timeline=None, highest_timeline=3,
+        list_branches=lambda _: [Branch(FAILOVER, format_segment(3, 20))])
+    monkeypatch.setattr(point_in_time_restore, "fetch_ledger_position",
+                        lambda *_: WalPosition((0x5000100, 0x7000100), 0xA000000))
+
+    problems = point_in_time_restore.describe_later_wal(
+        types.SimpleNamespace(state_directory=tmp_path), archive)
+
+    assert ["never archived" in problem for problem in problems] == [True]
+
+
 def test_an_unreadable_repository_hides_no_other_reason_for_a_choice(monkeypatch, tmp_path):
     monkeypatch.setattr(restore_plan, "fetch_repositories",
                         lambda _: [Repository(None, 1, "unreadable"), Repository(None, 2)])

@@ -56,8 +56,12 @@ def describe_later_wal(config: MemberConfig, archive: Archive) -> Iterator[str]:
         for key in archive.empty_keys:
             yield f"repo{key} is empty or not mounted, and may have had later WAL"
     # The manual's steps cover the segment that was still open, which is at most a minute old.
-    if position and branch and position.lsn >= branch.end_lsn + WAL_SEGMENT_BYTES:
-        yield f"etcd shows confirmed WAL after {branch.last_segment} that was never archived"
+    if position and branch:
+        # The ledger may have left the archived branch before its end, as by a restore.
+        later_switch_points = position.switch_points[len(branch.end_position.switch_points):]
+        if position.lsn >= min([branch.end_lsn, *later_switch_points]) + WAL_SEGMENT_BYTES:
+            yield (f"the archive ends with {branch.last_segment}, and etcd shows confirmed WAL "
+                   "that was never archived")
     if archive.selected_timeline:
         yield f"--timeline={archive.selected_timeline} ignores the commits of other timelines"
     for control_file in config.state_directory.glob("data?*/global/pg_control"):
