@@ -260,6 +260,26 @@ TEST_F(GenerationTest, ReplayPrefersOrchestratorWithDetachedSession) {
   EXPECT_EQ(busy->starts.size(), 1);
 }
 
+TEST_F(GenerationTest, ResumePrefersTheLatestDetachedSession) {
+  std::array orchestrators{fleet_.AddOrchestrator(), fleet_.AddOrchestrator()};
+  // One of the two orders differs from that of the pool's links.
+  for (const std::string request_id : {"first", "second"}) {
+    for (const auto& orchestrator : orchestrators) {
+      orchestrator->SendDetachedRequestId(request_id);
+      orchestrator->SendDetachedRequestId("barrier");
+      bool has_arrived = false;
+      ASSERT_TRUE(RunUntil(event_loop_, [&] {
+        has_arrived |= fleet_.pool().TakeDetachedSession("barrier") != nullptr;
+        return has_arrived;
+      }));
+    }
+
+    EXPECT_EQ(fleet_.pool().TakeDetachedSession(request_id)->address(),
+              orchestrators.back()->GetAddress());
+    std::ranges::reverse(orchestrators);
+  }
+}
+
 TEST_F(GenerationTest, AvoidsLinkThatIsSuspected) {
   OrchestratorLink* link = fleet_.pool().SelectLink({});
   const auto second = fleet_.AddOrchestrator();

@@ -58,10 +58,11 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   // Requires IsAvailable().
   OrchestratorCandidate MakeCandidate(const RoutingRequest& request) const;
 
-  // Returns true, once, if the orchestrator has recently detached a session of
-  // the request.
-  bool TakeDetachedSession(const std::string& request_id) {
-    return detachment_times_.erase(request_id) > 0;
+  // Returns, once, when the orchestrator reported a recently detached session
+  // of the request; otherwise TimePoint::min().
+  TimePoint TakeDetachedSession(const std::string& request_id) {
+    const auto entry = detachment_times_.extract(request_id);
+    return entry ? entry.mapped() : TimePoint::min();
   }
   void ExpireDetachedSessions(TimePoint now);
 

@@ -202,13 +202,16 @@ bool OrchestratorPool::HasFreeMemory(
 
 OrchestratorLink* OrchestratorPool::TakeDetachedSession(
     const std::string& request_id) {
+  OrchestratorLink* latest_link = nullptr;
+  TimePoint latest_time = TimePoint::min();
   for (auto& [address, entry] : entries_) {
-    if (entry.link->TakeDetachedSession(request_id) &&
-        entry.link->IsAvailable(Clock::now())) {
-      return entry.link.get();
+    const TimePoint time = entry.link->TakeDetachedSession(request_id);
+    if (time > latest_time && entry.link->IsAvailable(Clock::now())) {
+      latest_link = entry.link.get();
+      latest_time = time;
     }
   }
-  return nullptr;
+  return latest_link;
 }
 
 // Without new requests there are no probes, so that experts can scale to zero.

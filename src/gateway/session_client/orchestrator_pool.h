@@ -63,8 +63,8 @@ class OrchestratorPool {
   bool HasFreeMemory(int position_count,
                      std::span<const std::string> excluded_addresses) const;
 
-  // Returns, once, an available link to an orchestrator that has a detached
-  // session of the request, or null.
+  // Returns, once, the available link whose orchestrator has the latest
+  // detached session of the request, or null.
   OrchestratorLink* TakeDetachedSession(const std::string& request_id);
 
   // Returns the time before which no recovery may fail, because no orchestrator
