@@ -2,6 +2,7 @@
 
 #include "base/status_testing.h"
 #include "gateway/gateway_fixture_testing.h"
+#include "gateway/request_spending.h"
 #include "storage/ledger/open_transaction_testing.h"
 
 namespace moeserve {
@@ -216,6 +217,25 @@ TEST_F(MonthlySpendingTest, CountsARequestWhoseSettlementTimedOutOnce) {
   WaitForEvents(Resume(id, 4), 1);
 
   EXPECT_EQ(context_->spending.GetCallCount(GetTenant().id), 2 * CountCalls(6));
+}
+
+TEST_F(MonthlySpendingTest, UsageReadKeepsTheCallsOfAReturningRequest) {
+  SetCap(CountCalls(1000));
+  const Tenant tenant = GetTenant();
+  MonthlySpending& spending = context_->spending;
+  ASSERT_FALSE(spending.IsCapReached(tenant));
+  spending.AddCalls(tenant.id, std::time(nullptr), 500);
+  spending.SetUnconfirmedCalls(tenant.id, "id", 500);
+  WaitFor(std::chrono::seconds(6));  // The interval of usage reads is 5 s.
+
+  const auto request =
+      RequestSpending::AcquireInstance(*context_, tenant.id, {.id = "id"});
+  ASSERT_FALSE(spending.IsCapReached(tenant));
+  bool has_read = false;
+  ledger_->GetUsage(tenant.id, {}, [&](const auto&) { has_read = true; });
+  WaitUntil([&] { return has_read; });
+
+  EXPECT_EQ(spending.GetCallCount(tenant.id), 500);
 }
 
 TEST_F(MonthlySpendingTest, ResumeOfABilledRequestAddsOnlyNewPositions) {

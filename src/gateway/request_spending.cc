@@ -21,12 +21,14 @@ RequestSpending::RequestSpending(RequestContext& context, TenantId tenant_id,
       tenant_id_(tenant_id),
       request_id_(header.id),
       created_time_(header.created),
-      call_count_(context.spending.GetUnconfirmedCalls(tenant_id, header.id)) {}
+      call_count_(context.spending.GetUnconfirmedCalls(tenant_id, header.id)) {
+  if (call_count_ > 0) MarkRunning();  // A usage read must not drop them.
+}
 
 RequestSpending::~RequestSpending() {
   context_.spending_by_request.erase(request_id_);
+  if (is_running_) context_.spending.AddRunningRequests(tenant_id_, -1);
   if (added_call_count_ == 0) return;
-  context_.spending.AddRunningRequests(tenant_id_, -1);
   if (!owner_epoch_) {
     context_.spending.AddCalls(tenant_id_, created_time_, -added_call_count_);
   } else if (!is_settled_) {
@@ -44,8 +46,7 @@ void RequestSpending::RaiseCallCount(int epoch, int64_t call_count) {
   if (epoch != owner_epoch_ || call_count <= call_count_) return;
   const int64_t call_delta =
       call_count - std::exchange(call_count_, call_count);
-  if (added_call_count_ == 0)
-    context_.spending.AddRunningRequests(tenant_id_, 1);
+  MarkRunning();
   added_call_count_ += call_delta;
   context_.spending.AddCalls(tenant_id_, created_time_, call_delta);
 }
@@ -56,6 +57,11 @@ void RequestSpending::MarkSuperseded(int epoch) {
 
 void RequestSpending::MarkSettled(int epoch) {
   if (epoch == owner_epoch_) is_settled_ = true;
+}
+
+void RequestSpending::MarkRunning() {
+  if (!std::exchange(is_running_, true))
+    context_.spending.AddRunningRequests(tenant_id_, 1);
 }
 
 }  // namespace moeserve

@@ -38,11 +38,14 @@ class RequestSpending {
   void MarkSettled(int epoch);
 
  private:
+  void MarkRunning();
+
   RequestContext& context_;
   const TenantId tenant_id_;
   const std::string request_id_;
   const int64_t created_time_;
   std::optional<int> owner_epoch_;
+  bool is_running_ = false;
   bool is_settled_ = false;
   int64_t call_count_;
   int64_t added_call_count_ = 0;  // The part that this instance has added.
