@@ -149,9 +149,11 @@ def test_lost_connection_with_a_key_frees_its_slot_when_its_request_completes(st
         wait_until(lambda: client.complete(SHORT_BODY).status == 200, "a free slot", timeout=3)
 
 
-@mark_known_issue("an acknowledgement raises no event, and only its own gateway can poll it")
-def test_body_that_is_read_late_frees_its_slot_on_another_gateway_at_once(cluster):
-    client, other_client = create_clients(cluster, max_streams=1)
+@pytest.mark.parametrize("next_gateway", [0, pytest.param(1, marks=mark_known_issue(
+    "an acknowledgement raises no event, and only its own gateway can poll it"))])
+def test_body_that_is_read_late_frees_its_slot_at_once(cluster, next_gateway):
+    clients = create_clients(cluster, max_streams=1)
+    client = clients[0]
     # It exceeds the client's buffer, but fits into the gateway's kernel.
     body = json.dumps(LONG_BODY | {"max_tokens": 20, "logprobs": 20})
     for _ in range(40):
@@ -166,7 +168,7 @@ def test_body_that_is_read_late_frees_its_slot_on_another_gateway_at_once(cluste
             time.sleep(SLOW_DELIVERY_SECONDS)
             connection.getresponse().read()
 
-            assert other_client.complete(SHORT_BODY).status == 200
+            assert clients[next_gateway].complete(SHORT_BODY).status == 200
 
 
 def test_dead_gateway_releases_its_unused_expert_calls(start_cluster):

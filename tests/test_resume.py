@@ -100,6 +100,25 @@ def test_resume_after_a_ledger_outage_decodes_no_token_again(start_cluster, max_
     assert report["generated_tokens_total"] <= max_tokens + 2
 
 
+def test_resume_after_a_gateway_died_in_a_ledger_outage_is_on_time(start_cluster):
+    cluster = start_cluster(gateways=2, no_restart=True,
+                            expert_host_flag=["--fault-delay-fraction=1", "--fault-delay=0.005"])
+    [orchestrator] = cluster.get_processes("orchestrator")
+    first_client, second_client = cluster.make_client(), cluster.make_client(gateway=1)
+    stream = first_client.open_stream(LONG_BODY).read_tokens(1)
+    with cluster.freeze_postgres():
+        stream.read_tokens(120)  # 24 delayed calls for each take at least 14 s.
+        kill_processes(cluster.get_pids("gateway")[:1])
+        wait_until(lambda: "kv_reserved_bytes 0\n" in cluster.fetch_metrics(orchestrator),
+                   "the expiry of the paused session")
+    wait_for_health(second_client)
+
+    start_time = time.monotonic()
+    second_client.resume_stream(stream.request_id, 120).read_tokens(1).close()
+
+    assert time.monotonic() - start_time < 5
+
+
 def test_late_resume_gets_a_refund_of_its_cached_prefix(start_cluster):
     cluster = start_cluster(gateways=2, no_restart=True, orchestrator_flag=NO_ADMISSION_LIMITS,
                             gateway_flag=["--quota-burst=10000"])
