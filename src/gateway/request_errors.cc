@@ -10,6 +10,13 @@ namespace {
 constexpr char kInvalidApiKey[] = "invalid_api_key";
 constexpr char kTenantSuspended[] = "tenant_suspended";
 
+ApiError MakeResumeError(const std::string& request_id, int http_status,
+                         const char* code, const char* reason) {
+  return {http_status,
+          fmt::format("request {} cannot be resumed: {}", request_id, reason),
+          code};
+}
+
 }  // namespace
 
 ApiError ConvertRequestError(const RequestError& error) {
@@ -77,26 +84,23 @@ ApiError MakePastEndError(int start_position, int token_count) {
                                     token_count - 1, start_position - 1)));
 }
 
+ApiError MakeExpiredError(const std::string& request_id) {
+  return MakeResumeError(request_id, 410, "resume_window_expired",
+                         "its resume window has passed");
+}
+
 std::optional<ApiError> FindResumeError(const RequestRecord& record,
                                         uint64_t model_fingerprint) {
-  const auto make_error = [&record](int http_status, const char* code,
-                                    const char* reason) {
-    return ApiError{
-        http_status,
-        fmt::format("request {} cannot be resumed: {}", record.id, reason),
-        code};
-  };
   if (record.status == RequestStatus::kCancelled ||
       (record.is_cancel_requested &&
        record.status != RequestStatus::kCompleted)) {
-    return make_error(409, kRequestCancelled, "it was cancelled");
+    return MakeResumeError(record.id, 409, kRequestCancelled,
+                           "it was cancelled");
   }
-  if (!record.has_content) {
-    return make_error(410, "resume_window_expired",
-                      "its resume window has passed");
-  }
+  if (!record.has_content) return MakeExpiredError(record.id);
   if (record.model_fingerprint != model_fingerprint) {
-    return make_error(409, "model_changed", "it ran on another model");
+    return MakeResumeError(record.id, 409, "model_changed",
+                           "it ran on another model");
   }
   return std::nullopt;
 }

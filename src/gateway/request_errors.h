@@ -31,6 +31,8 @@ ApiError ConvertLedgerError(const absl::Status& status);
 // `start_position` is the first position that the client asked for.
 ApiError MakePastEndError(int start_position, int token_count);
 
+ApiError MakeExpiredError(const std::string& request_id);
+
 // Returns why `record` can be neither resumed nor read again, if so.
 std::optional<ApiError> FindResumeError(const RequestRecord& record,
                                         uint64_t model_fingerprint);

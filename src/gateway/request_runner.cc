@@ -32,6 +32,16 @@ bool IsReread(const Claim& claim) {
   return !claim.ownership && HasRecordedTokens(claim.record);
 }
 
+// A cancelled prompt ends, and so expires, before the others of its array.
+// Requires that `repeat` has the body hash of `record`.
+RequestContent RestoreContentFromRepeat(const RequestRecord& record,
+                                        RequestContent repeat) {
+  repeat.header.id = record.id;
+  repeat.header.created = record.created_time;
+  repeat.generation.sampling.seed = record.seed;
+  return repeat;
+}
+
 ApiError MakeRemovedRequestError() {
   return MakeUnavailableError(
       MakeLedgerUnavailableError().code,
@@ -125,10 +135,8 @@ void RequestRunner::FindRecord(RequestQuery query,
 std::optional<ApiError> RequestRunner::CheckRecord(
     const RequestRecord& record) {
   auto error = FindResumeError(record, context_.config.fingerprint);
-  if (!is_array_prompt_ || !record.has_content || !error ||
-      error->code != kRequestCancelled) {
+  if (!is_array_prompt_ || !error || error->code != kRequestCancelled)
     return error;
-  }
   is_cancel_requested_ = true;
   return std::nullopt;
 }
@@ -146,8 +154,10 @@ void RequestRunner::ResumeRecord(const RequestRecord& record) {
   if (auto error = CheckRecord(record)) {
     return Fail(*std::move(error));
   }
+  is_expired_ = !record.has_content;
   absl::StatusOr<RequestContent> content =
-      RestoreContent(record, context_.config);
+      is_expired_ ? RestoreContentFromRepeat(record, content_)
+                  : RestoreContent(record, context_.config);
   if (!content.ok()) return Fail(ToApiError(content.status()));
   if (start_position_ > content->generation.max_tokens) {
     return Fail(MakePastEndError(start_position_,

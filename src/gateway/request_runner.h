@@ -110,6 +110,8 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   // Why the request cannot continue or, in kSettled, why it has not succeeded.
   const std::optional<ApiError>& error() const { return error_; }
   bool is_cancel_requested() const { return is_cancel_requested_; }
+  // True for an array's cancelled prompt whose resume window has passed.
+  bool is_expired() const { return is_expired_; }
   // True once the ledger is known to hold the request.
   bool is_recorded() const { return is_recorded_; }
   // Valid from kPrepared.
@@ -188,6 +190,7 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   bool is_recorded_ = false;
   bool is_claim_requested_ = false;
   bool is_cancel_requested_ = false;
+  bool is_expired_ = false;
   std::optional<ApiError> error_;
   // Absent in kReady if the request is completed and is only being read again.
   std::optional<Ownership> ownership_;

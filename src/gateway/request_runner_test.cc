@@ -17,6 +17,34 @@ class RequestRunnerTest : public GatewayFixture {
                 std::move(headers));
   }
 
+  // Sends a keyed array, cancels its first `cancel_count` prompts, and returns
+  // once the resume window of only those has passed.
+  FakeExchange& SendArrayWithExpiredCancels(int cancel_count) {
+    orchestrator_->SetTokenLimit(2);
+    FakeExchange& client = SendArray(MakeKeyHeader());
+    WaitUntil([this] { return context_->owners.size() == 3; });
+    OpenTransaction(
+        ledger_url_,
+        "SELECT cancel_requests(ARRAY[id], ARRAY[tenant_id], '{f}') "
+        "FROM (SELECT * FROM requests JOIN payloads USING (id) "
+        "ORDER BY payload LIMIT " +
+            std::to_string(cancel_count) + ") AS prompts")
+        .Commit();
+    WaitUntil([&] { return context_->owners.size() == 3 - cancel_count; });
+    orchestrator_->SetTokenLimit(4);
+    WaitUntil([this] { return responders_->size() == 0; });
+    ExpireRequests("cancelled");
+    return client;
+  }
+
+  void ExpireRequests(const std::string& status) const {
+    OpenTransaction(ledger_url_,
+                    "UPDATE streams SET ended_at = now() - interval '1 day' "
+                    "WHERE id IN (SELECT id FROM requests WHERE status = '" +
+                        status + "'); SELECT delete_content('1 hour', 100)")
+        .Commit();
+  }
+
   int64_t QueryInteger(const std::string& statement) const {
     auto connection = OpenLedger(ledger_url_).value();
     return connection.Execute(statement).value().GetRow(0).ReadInteger();
@@ -172,6 +200,26 @@ TEST_F(RequestRunnerTest, RepeatOfAnArrayLeavesOutItsCancelledPrompt) {
     EXPECT_EQ(client->GetBodyField("/usage/completion_tokens"), 8);
   }
   ExpectRecord(id, "cancelled", 0);
+}
+
+TEST_F(RequestRunnerTest, ArrayCanBeRepeatedAfterItsCancelledPromptExpires) {
+  FakeExchange& original = SendArrayWithExpiredCancels(/*cancel_count=*/1);
+
+  FakeExchange& repeat = WaitForEnd(SendArray(MakeKeyHeader()));
+
+  EXPECT_EQ(repeat.response().status, 200);
+  EXPECT_EQ(repeat.response().body, original.response().body);
+  EXPECT_EQ(repeat.GetHeader("x-seed"), original.GetHeader("x-seed"));
+  ExpectRecord(original.GetHeader("x-request-id"), "cancelled", 0);
+  EXPECT_EQ(GetRecordCount(), 3);
+  ExpireRequests("completed");
+  EXPECT_EQ(WaitForEnd(SendArray(MakeKeyHeader())).response().status, 410);
+}
+
+TEST_F(RequestRunnerTest, ArrayOfOnlyCancelledPromptsExpires) {
+  SendArrayWithExpiredCancels(/*cancel_count=*/3);
+
+  EXPECT_EQ(WaitForEnd(SendArray(MakeKeyHeader())).response().status, 410);
 }
 
 TEST_F(RequestRunnerTest, SupersededArrayIsSentWithoutTakingItsPromptsBack) {

@@ -63,6 +63,8 @@ std::optional<ApiError> Responder::FindError() const {
   for (const auto& runner : runners()) {
     if (runner->error()) return runner->error();
   }
+  if (std::ranges::all_of(runners(), &RequestRunner::is_expired))
+    return MakeExpiredError(runners().front()->content().header.id);
   if (interruption_ || exchange().IsConnected()) return interruption_;
   return MakeDisconnectError();
 }
