@@ -51,8 +51,17 @@ void MonthlySpending::SetUnconfirmedCalls(TenantId tenant_id,
                                           const std::string& request_id,
                                           int64_t call_count) {
   const auto entry = accounts_.find(tenant_id);
-  if (entry != accounts_.end())
-    entry->second.unconfirmed_call_counts[request_id] = call_count;
+  if (entry == accounts_.end()) return;
+  auto& call_counts = entry->second.unconfirmed_call_counts;
+  if (call_counts.insert_or_assign(request_id, call_count).second)
+    unconfirmed_requests_.emplace_back(tenant_id, request_id);
+  if (std::ssize(unconfirmed_requests_) <= kMaxUnconfirmedRequestCount) return;
+  const auto& [oldest_tenant_id, oldest_request_id] =
+      unconfirmed_requests_.front();
+  if (accounts_.contains(oldest_tenant_id))
+    accounts_.at(oldest_tenant_id)
+        .unconfirmed_call_counts.erase(oldest_request_id);
+  unconfirmed_requests_.pop_front();
 }
 
 int64_t MonthlySpending::GetUnconfirmedCalls(

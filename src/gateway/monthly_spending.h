@@ -2,6 +2,7 @@
 #define MOESERVE_GATEWAY_MONTHLY_SPENDING_H_
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <string>
 #include <string_view>
@@ -17,6 +18,9 @@ namespace moeserve {
 // cap before Tenant::is_cap_reached arrives, and during a ledger outage.
 class MonthlySpending {
  public:
+  // The most streams of a gateway, so that all requests of an outage fit.
+  static constexpr int kMaxUnconfirmedRequestCount = 65536;
+
   // `ledger` must not call back after this object is destroyed.
   explicit MonthlySpending(Ledger& ledger) : ledger_(ledger) {}
 
@@ -41,7 +45,8 @@ class MonthlySpending {
   void AddRunningRequests(TenantId tenant_id, int request_delta);
 
   // The calls that the bound has of a request whose settlement was not
-  // confirmed. They are forgotten when the ledger's usage replaces the bound.
+  // confirmed. They are forgotten when the ledger's usage replaces the bound,
+  // or after kMaxUnconfirmedRequestCount later requests.
   void SetUnconfirmedCalls(TenantId tenant_id, const std::string& request_id,
                            int64_t call_count);
   int64_t GetUnconfirmedCalls(TenantId tenant_id,
@@ -80,6 +85,8 @@ class MonthlySpending {
   std::function<void()> on_cap_reached_;
   absl::flat_hash_map<TenantId, Account> accounts_;
   absl::flat_hash_map<TenantId, int> running_request_counts_;  // None is 0.
+  // Keys that were added to `unconfirmed_call_counts`, oldest first.
+  std::deque<std::pair<TenantId, std::string>> unconfirmed_requests_;
   int pending_read_count_ = 0;
 };
 

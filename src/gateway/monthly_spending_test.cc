@@ -238,6 +238,24 @@ TEST_F(MonthlySpendingTest, UsageReadKeepsTheCallsOfAReturningRequest) {
   EXPECT_EQ(spending.GetCallCount(tenant.id), 500);
 }
 
+TEST_F(MonthlySpendingTest, KeepsOnlyTheNewestUnconfirmedRequests) {
+  constexpr int kLimit = MonthlySpending::kMaxUnconfirmedRequestCount;
+  SetCap(CountCalls(1000));
+  const Tenant tenant = GetTenant();
+  MonthlySpending& spending = context_->spending;
+  ASSERT_FALSE(spending.IsCapReached(tenant));
+
+  for (int index = 0; index <= kLimit; ++index) {
+    spending.SetUnconfirmedCalls(tenant.id, std::to_string(index), 400);
+    spending.SetUnconfirmedCalls(tenant.id, std::to_string(index), 500);
+  }
+
+  EXPECT_EQ(spending.GetUnconfirmedCalls(tenant.id, "0"), 0);
+  EXPECT_EQ(spending.GetUnconfirmedCalls(tenant.id, "1"), 500);
+  EXPECT_EQ(spending.GetUnconfirmedCalls(tenant.id, std::to_string(kLimit)),
+            500);
+}
+
 TEST_F(MonthlySpendingTest, ResumeOfABilledRequestAddsOnlyNewPositions) {
   SetCap(CountCalls(1000));
   orchestrator_->SetTokenLimit(6);
