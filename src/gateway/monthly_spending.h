@@ -24,8 +24,8 @@ class MonthlySpending {
   // `ledger` must not call back after this object is destroyed.
   explicit MonthlySpending(Ledger& ledger) : ledger_(ledger) {}
 
-  // `on_cap_reached` runs when a tenant's bound reaches its cap, possibly
-  // inside AddCalls().
+  // `on_cap_reached` runs when a tenant's bound reaches its cap or
+  // ShouldStopInOutage() becomes true, possibly inside AddCalls().
   void set_on_cap_reached(std::function<void()> on_cap_reached) {
     on_cap_reached_ = std::move(on_cap_reached);
   }
@@ -39,6 +39,14 @@ class MonthlySpending {
   // Adds billable calls of a request that was created at `created_time`, in
   // Unix seconds. A negative `call_delta` withdraws them.
   void AddCalls(TenantId tenant_id, int64_t created_time, int64_t call_delta);
+
+  // Reads the previous month's usage if `created_time` precedes this month.
+  void ReadPastUsageIfDue(TenantId tenant_id, int64_t created_time);
+
+  // Returns true if the ledger is unavailable, and the calls of past months'
+  // requests may have reached the cap that applies to a request of
+  // `created_time`. It is an estimate, so the error must be retryable.
+  bool ShouldStopInOutage(TenantId tenant_id, int64_t created_time) const;
 
   // Counts the requests in progress that have added calls. The ledger's usage
   // omits them.
@@ -66,8 +74,20 @@ class MonthlySpending {
   bool MayHaveCrossedCap(TenantId tenant_id, std::string_view request_id) const;
 
  private:
+  // Only ShouldStopInOutage() depends on it.
+  struct PastMonth {
+    int64_t call_count = 0;  // Its usage, plus this gateway's deliveries.
+    // Those deliveries, until the usage of this month can contain them.
+    int64_t recent_call_count = 0;
+    bool is_closed = false;  // Final or capped, so this month gets its calls.
+    TimePoint last_delivery_time;
+    TimePoint next_read_time;
+    TimePoint next_stop_time;
+  };
+
   struct Account {
     int64_t month_start_time = 0;
+    PastMonth past_month;
     int64_t cap = 0;
     int64_t call_count = 0;
     TimePoint next_read_time;
@@ -78,6 +98,8 @@ class MonthlySpending {
     absl::flat_hash_map<std::string, int64_t> unconfirmed_call_counts;
   };
 
+  // If it returns true, the read must decrement `pending_read_count_`.
+  bool TryReserveRead(TimePoint& next_read_time);
   void ReadUsageIfDue(TenantId tenant_id, Account& account);
   void SetCallCount(Account& account, int64_t call_count);
 

@@ -1,5 +1,4 @@
-#include <gtest/gtest-spi.h>
-
+#include "absl/cleanup/cleanup.h"
 #include "base/status_testing.h"
 #include "gateway/gateway_fixture_testing.h"
 #include "gateway/request_spending.h"
@@ -54,6 +53,24 @@ class MonthlySpendingTest : public GatewayFixture {
   bool MayHaveCrossedCap(FakeExchange& client) {
     return context_->spending.MayHaveCrossedCap(
         GetTenant().id, client.GetHeader("x-request-id"));
+  }
+
+  void StartNextMonth() {
+    // Shadows the function that the gateway reads PostgreSQL's clock with.
+    OpenTransaction(ledger_url_, R"(
+    CREATE FUNCTION public.statement_timestamp() RETURNS timestamptz
+      RETURN now() + interval '32 days';
+    DO $$ BEGIN
+      EXECUTE format('ALTER DATABASE %I SET search_path = public, pg_catalog',
+                     current_database());
+    END $$)")
+        .Commit();
+    OpenTransaction(
+        ledger_url_,
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE "
+        "application_name LIKE 'moeserve-tenants-%' AND datname = "
+        "current_database()")
+        .Commit();
   }
 
   std::optional<OpenTransaction> maintenance_lock_;
@@ -275,44 +292,133 @@ TEST_F(MonthlySpendingTest, NewMonthOfTheLedgerLiftsTheCap) {
   WaitForEnd(StartStream(3));
   ASSERT_TRUE(context_->spending.IsCapReached(GetTenant()));
 
-  // Shadows the function that the gateway reads PostgreSQL's clock with.
-  OpenTransaction(ledger_url_, R"(
-    CREATE FUNCTION public.statement_timestamp() RETURNS timestamptz
-      RETURN now() + interval '32 days';
-    DO $$ BEGIN
-      EXECUTE format('ALTER DATABASE %I SET search_path = public, pg_catalog',
-                     current_database());
-    END $$)")
-      .Commit();
-  OpenTransaction(
-      ledger_url_,
-      "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE "
-      "application_name LIKE 'moeserve-tenants-%' AND datname = "
-      "current_database()")
-      .Commit();
+  StartNextMonth();
 
   WaitUntil([this] { return !context_->spending.IsCapReached(GetTenant()); });
 }
 
-// Without this count, only the ledger enforces the cap on such a request.
-TEST_F(MonthlySpendingTest, KnownIssueCountsARequestOfACappedPastMonth) {
-  SetCap(CountCalls(1000));
+class PastMonthSpendingTest : public MonthlySpendingTest {
+ protected:
+  // Returns the resume of a request that the previous month was billed 6 tokens
+  // for. That month is open unless `is_final`.
+  FakeExchange& ResumePastRequest(int64_t cap, bool is_final = false) {
+    orchestrator_->SetTokenLimit(6);
+    FakeExchange& original = StartStream(100);
+    WaitForEvents(original, 6);
+    SetCap(cap);
+    OpenTransaction(ledger_url_,
+                    "UPDATE requests SET created_time = get_month_start() - 1; "
+                    "UPDATE usage_detail SET final_time = 0")
+        .Commit();
+    original.Disconnect();
+    WaitUntil([this] {
+      return responders_->size() == 0 && !ledger_->HasPendingWrites() &&
+             ledger_->IsAvailable();
+    });
+    if (is_final) {
+      OpenTransaction(ledger_url_,
+                      "SELECT roll_up_usage(); "
+                      "UPDATE usage_detail SET final_time = get_month_start()")
+          .Commit();
+    }
+    FakeExchange& resume = Resume(original.GetHeader("x-request-id"), 5);
+    WaitUntil([&] { return resume.has_response(); });
+    WaitForEnd(
+        Send("GET", "/v1/usage"));  // It follows the gateway's own reads.
+    return resume;
+  }
+
+  // Kills PostgreSQL until the result is destroyed.
+  auto StartOutage() {
+    GetPostgres()->Kill();
+    WaitUntil([this] { return !ledger_->IsAvailable(); });
+    return absl::Cleanup([] { EXPECT_OK(GetPostgres()->Restart()); });
+  }
+
+  // Returns once the gateway has counted `token_count` tokens of `resume`.
+  void DeliverTokens(const FakeExchange& resume, int token_count) {
+    orchestrator_->SetTokenLimit(6 + token_count);
+    WaitForEvents(resume, token_count);
+    for (const auto& [key, runner] : context_->owners)
+      runner->Checkpoint(6 + token_count);
+  }
+
+  bool ShouldStop(int64_t created_time = 0) {
+    return context_->spending.ShouldStopInOutage(GetTenant().id, created_time);
+  }
+
+  void ExpectStopAfterTokens(FakeExchange& resume, int token_count) {
+    DeliverTokens(resume, token_count - 1);
+    EXPECT_FALSE(ShouldStop());
+
+    DeliverTokens(resume, token_count);
+
+    EXPECT_THAT(
+        WaitForEnd(resume).terminal_events(),
+        testing::AllOf(testing::HasSubstr("monthly_expert_calls may be"),
+                       testing::HasSubstr(R"("retryable":true)")));
+  }
+};
+
+TEST_F(PastMonthSpendingTest, OutageStopsARequestAtTheCapOfItsOpenMonth) {
+  FakeExchange& resume = ResumePastRequest(/*cap=*/CountCalls(9));
+  const auto outage = StartOutage();
+
+  ExpectStopAfterTokens(resume, 3);
+
+  EXPECT_FALSE(ShouldStop(std::time(nullptr)));
+  EXPECT_FALSE(context_->spending.IsCapReached(GetTenant()));
+}
+
+TEST_F(PastMonthSpendingTest, CappedMonthUsesTheCapOfThisMonth) {
+  FakeExchange& resume =
+      ResumePastRequest(/*cap=*/CountCalls(11) - CountCalls(6));
+  const auto outage = StartOutage();
+
+  ExpectStopAfterTokens(resume, 5);
+
+  EXPECT_TRUE(ShouldStop(std::time(nullptr)));
+}
+
+TEST_F(PastMonthSpendingTest, FinalMonthUsesTheCapOfThisMonth) {
+  FakeExchange& resume = ResumePastRequest(
+      /*cap=*/CountCalls(26) - CountCalls(6), /*is_final=*/true);
+  const auto outage = StartOutage();
+
+  ExpectStopAfterTokens(resume, 20);
+}
+
+TEST_F(PastMonthSpendingTest, RunningRequestKeepsItsCountInTheNextMonth) {
+  SetCap(CountCalls(9));
   orchestrator_->SetTokenLimit(6);
-  FakeExchange& original = StartStream(8);
-  WaitForEvents(original, 6);
-  original.Disconnect();
-  WaitUntil([this] { return responders_->size() == 0; });
-  OpenTransaction(
-      ledger_url_,
-      "UPDATE requests SET created_time = get_month_start() - 1; "
-      "INSERT INTO capped_months SELECT id, get_month_start() FROM tenants")
-      .Commit();
-  orchestrator_->SetTokenLimit(7);
+  FakeExchange& client = StartStream(100);
+  WaitUntil([this] {
+    return context_->spending.GetCallCount(GetTenant().id) == CountCalls(6);
+  });
+  StartNextMonth();
+  WaitUntil([this] {
+    return !context_->spending.IsCapReached(GetTenant()) &&
+           context_->spending.GetCallCount(GetTenant().id) == 0;
+  });
+  const auto outage = StartOutage();
 
-  WaitForEvents(Resume(original.GetHeader("x-request-id"), 5), 1);
+  orchestrator_->SetTokenLimit(9);
 
-  const int64_t call_count = context_->spending.GetCallCount(GetTenant().id);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, CountCalls(7)), "call_count");
+  EXPECT_THAT(WaitForEnd(client).terminal_events(),
+              testing::HasSubstr("monthly_expert_calls may be"));
+  EXPECT_EQ(client.events().size(), 9);
+}
+
+TEST_F(PastMonthSpendingTest, EstimateStopsNothingWhileTheLedgerIsAvailable) {
+  ResumePastRequest(/*cap=*/CountCalls(9));
+
+  context_->spending.AddCalls(GetTenant().id, /*created_time=*/0,
+                              CountCalls(9));
+
+  WaitUntil([this] { return !ShouldStop(); });  // A stall counts as an outage.
+  EXPECT_FALSE(context_->spending.IsCapReached(GetTenant()));
+  const auto outage = StartOutage();
+  EXPECT_TRUE(ShouldStop());
 }
 
 }  // namespace

@@ -23,6 +23,7 @@ RequestSpending::RequestSpending(RequestContext& context, TenantId tenant_id,
       created_time_(header.created),
       call_count_(context.spending.GetUnconfirmedCalls(tenant_id, header.id)) {
   if (call_count_ > 0) MarkRunning();  // A usage read must not drop them.
+  context_.spending.ReadPastUsageIfDue(tenant_id_, created_time_);
 }
 
 RequestSpending::~RequestSpending() {

@@ -62,9 +62,16 @@ void ResponderSet::InterruptUnauthorized() {
   const auto tenants = context_.ledger.tenants();
   for (const Group& group : groups_) {
     for (const auto& [key, responder] : group) {
+      const RequestRunner& runner = responder->first_runner();
       if (const auto error = FindGenerationAccessError(
               *tenants, context_.spending, responder->key_hash())) {
         responder->Interrupt(*error, /*should_wait_for_ledger=*/true);
+      } else if (runner.is_recorded() &&
+                 context_.spending.ShouldStopInOutage(
+                     runner.tenant_id(), runner.content().header.created)) {
+        ApiError outage_error = MakeLedgerUnavailableError();
+        outage_error.message += ", and monthly_expert_calls may be reached";
+        responder->Interrupt(outage_error, /*should_wait_for_ledger=*/true);
       }
     }
   }
