@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/status_testing.h"
 #include "gateway/gateway_fixture_testing.h"
 #include "gateway/request_errors.h"
@@ -220,6 +222,21 @@ TEST_F(RequestRunnerTest, ArrayOfOnlyCancelledPromptsExpires) {
   SendArrayWithExpiredCancels(/*cancel_count=*/3);
 
   EXPECT_EQ(WaitForEnd(SendArray(MakeKeyHeader())).response().status, 410);
+}
+
+TEST_F(RequestRunnerTest, KnownIssueStoresTheStopStringsOfAnArrayOnce) {
+  const std::string stop_string(256, 'x');
+  const FakeExchange& client =
+      WaitForEnd(Send("POST", "/v1/completions",
+                      R"({"prompt":[[1],[1],[1]],"max_tokens":1,"stop":")" +
+                          stop_string + R"("})"));
+  ASSERT_EQ(client.response().status, 200);
+
+  const int64_t copy_count =
+      QueryInteger("SELECT sum(length(payload)) FROM payloads") /
+      std::ssize(stop_string);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copy_count, 1), "Which is: 3");
 }
 
 TEST_F(RequestRunnerTest, SupersededArrayIsSentWithoutTakingItsPromptsBack) {
