@@ -12,4 +12,5 @@ it reads at most 256, and none for a tenant that floods.
 **What remains.** Another gateway learns of the acknowledgement only after the poll. Asking all peers before each refusal would turn a tenant's 429s into
 messages to every gateway, and polling a stalled client every millisecond would still lose the race.
 
-**Tests.** `ReadsLateAcknowledgementsBeforeItRefuses`. With another gateway, `test_body_that_is_read_late_frees_its_slot_at_once` is an expected failure.
+**Tests.** `ReadsLateAcknowledgementsBeforeItRefuses` and `test_body_that_is_read_late_frees_its_slot_at_once`. The expected failure
+`test_body_that_is_read_late_frees_its_slot_on_another_gateway_at_once` freezes the first gateway to hold back its poll, and accepts only a 429 for `max_streams`.

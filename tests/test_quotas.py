@@ -11,10 +11,10 @@ import time
 import pytest
 
 from harness.expectations import count_expert_calls
-from harness.client import Client
+from harness.client import Client, Response
 from harness.known_issues import mark_known_issue
-from harness.load import (LONG_BODY, SHORT_BODY, freeze_processes, kill_processes,
-                          wait_for_record, wait_for_status)
+from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
+                          kill_processes, wait_for_record, wait_for_status)
 from harness.program import TIMEOUT_SECONDS, wait_until
 
 RESUME_RESERVATION_SECONDS = 3
@@ -149,26 +149,55 @@ def test_lost_connection_with_a_key_frees_its_slot_when_its_request_completes(st
         wait_until(lambda: client.complete(SHORT_BODY).status == 200, "a free slot", timeout=3)
 
 
-@pytest.mark.parametrize("next_gateway", [0, pytest.param(1, marks=mark_known_issue(
-    "an acknowledgement raises no event, and only its own gateway can poll it"))])
-def test_body_that_is_read_late_frees_its_slot_at_once(cluster, next_gateway):
-    clients = create_clients(cluster, max_streams=1)
-    client = clients[0]
-    # It exceeds the client's buffer, but fits into the gateway's kernel.
-    body = json.dumps(LONG_BODY | {"max_tokens": 20, "logprobs": 20})
+@contextlib.contextmanager
+def open_unread_body(client):
+    """Yields a connection whose response exceeds its buffer, but fits into the gateway's kernel."""
+    with contextlib.closing(client.create_connection()) as connection:
+        connection.sock = socket.socket()
+        connection.sock.settimeout(TIMEOUT_SECONDS)
+        connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        connection.sock.connect((connection.host, connection.port))
+        connection.request("POST", "/v1/completions",
+                           json.dumps(LONG_BODY | {"max_tokens": 20, "logprobs": 20}),
+                           {"Authorization": f"Bearer {client.api_key}"})
+        connection.sock.recv(1, socket.MSG_PEEK)
+        yield connection
+
+
+def test_body_that_is_read_late_frees_its_slot_at_once(cluster):
+    client, _ = create_clients(cluster, max_streams=1)
     for _ in range(40):
-        with contextlib.closing(client.create_connection()) as connection:
-            connection.sock = socket.socket()
-            connection.sock.settimeout(TIMEOUT_SECONDS)
-            connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
-            connection.sock.connect((connection.host, connection.port))
-            connection.request("POST", "/v1/completions", body,
-                               {"Authorization": f"Bearer {client.api_key}"})
-            connection.sock.recv(1, socket.MSG_PEEK)
+        with open_unread_body(client) as connection:
             time.sleep(SLOW_DELIVERY_SECONDS)
             connection.getresponse().read()
 
-            assert clients[next_gateway].complete(SHORT_BODY).status == 200
+            assert client.complete(SHORT_BODY).status == 200
+
+
+def read_body_between_polls(cluster, first, second):
+    """Reads a body from `first` late, and returns whether `second` then has a free slot."""
+    with open_unread_body(first) as connection:
+        for client in (first, second):
+            wait_for_status(client, {}, 429)
+        with freeze_processes(cluster.get_pids("gateway")[:1]):  # Delays its next poll.
+            Response(connection.getresponse()).parse_json(200)
+            response = second.complete({})  # It is parsed, and gets 400, only with a free slot.
+    if response.status != 400:
+        assert "max_streams" in response.parse_json(429)["error"]["message"]
+    return response.status == 400
+
+
+@mark_known_issue("an acknowledgement raises no event, and only its own gateway can poll it")
+def test_body_that_is_read_late_frees_its_slot_on_another_gateway_at_once(start_cluster):
+    cluster = start_cluster(gateways=2, no_restart=True, orchestrator_flag=NO_ADMISSION_LIMITS)
+    clients = create_clients(cluster, max_streams=1)
+    for _ in range(5):  # A freeze that outlasts the timeout between gateways also frees the slot.
+        try:
+            has_free_slot = read_body_between_polls(cluster, *clients)
+        except AssertionError as error:
+            pytest.fail(f"the setup failed: {error}")  # Not the expected failure.
+
+        assert has_free_slot
 
 
 def test_dead_gateway_releases_its_unused_expert_calls(start_cluster):
