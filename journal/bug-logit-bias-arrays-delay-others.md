@@ -24,7 +24,8 @@ by 7 MB/s instead of 11. A record just over half a page takes a whole one, so th
 Short prompts without them write 8 MB/s. A lower rate was rejected: within the same quota, ordinary
 requests with 4,000 cached tokens, 32 new ones and 20 of output store 3 MB/s.
 
-**Tests.** `CpuLimitTest`.
+**Tests.** `CpuLimitTest`. `KnownIssueStoresTheStopStringsOfAnArrayOnce` shows the copies that remain. Besides needing another format, a shared copy would have
+to outlive every prompt of its array, and the ledger does not know which requests form one.
 
 **Cost.** On each gateway, a tenant can sustain 10,000 to 500,000 biases per second, depending on its quota. Beyond that its bodies wait, and then get 429.
 The same holds beyond 2.5 million cached tokens per second. That limit first fell with the quota as the others do, which refused cached prompts at 40% of a quota of 5,000 calls/s
