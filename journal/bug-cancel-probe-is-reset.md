@@ -8,4 +8,8 @@ lost, so the cause is inferred: a delayed cancel gives the same error.
 
 **Fix.** The probe reads during the cancel. Its start time and its bound are unchanged.
 
-**Test.** `test_cancel_probe_reads_its_stream_during_a_slow_cancel`.
+**A weakness of that fix,** found by the test reviewer, a model. A stream that is read completes by itself, so the probe passed even if the cancel had no effect.
+It now requires the stream and its record to end as `cancelled`. A slow cancel can lose that race on a loaded machine, so it tries up to five
+streams, and reports the longest time.
+
+**Tests.** `test_cancel_probe_reads_its_stream_during_a_slow_cancel` and `test_cancel_probe_fails_if_no_cancel_ends_its_stream`.
