@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from harness.cluster import Cluster
-from harness.known_issues import mark_known_issue
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import LONG_BODY, NO_ADMISSION_LIMITS, freeze_processes
 
 
@@ -42,4 +42,5 @@ def test_stream_continues_while_the_spool_is_frozen(cluster, spool_mount):
         with contextlib.suppress(TimeoutError):
             stream.read_tokens(LONG_BODY["max_tokens"])
 
-    assert len(stream.positions) == LONG_BODY["max_tokens"]
+    with check_known_issue():
+        assert len(stream.positions) == LONG_BODY["max_tokens"]

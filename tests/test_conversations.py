@@ -4,7 +4,7 @@ import psutil
 import pytest
 
 from harness.expectations import assert_stream_matches
-from harness.known_issues import mark_known_issue
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import NO_ADMISSION_LIMITS, kill_processes, wait_for_health, wait_for_record
 from harness.program import wait_until
 
@@ -61,7 +61,9 @@ def test_next_turn_is_cached_after_its_orchestrator_has_drained(start_cluster):
     psutil.Process(pid).terminate()
     wait_until(lambda: not psutil.pid_exists(pid), "the end of the drain")
 
-    assert send_next_turn(cluster, client, reply) == 128 + 19
+    cached_count = send_next_turn(cluster, client, reply)
+    with check_known_issue():
+        assert cached_count == 128 + 19
 
 
 @pytest.mark.parametrize("role", ["orchestrator", "gateway"])

@@ -6,7 +6,7 @@ import pytest
 
 from faults.network import add_table, run_nft
 from harness.backups import run_backed_up_ledger
-from harness.known_issues import mark_known_issue
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.namespaces import can_create_hosts
 from harness.program import wait_until
 from patroni_config import LEASE_SECONDS
@@ -19,9 +19,11 @@ TRIAL_COUNT = 6  # On a busy machine, etcd may elect another leader by chance.
 
 def move_etcd_leadership(source, destination):
     """Returns whether `destination` leads."""
-    listing = destination.run("sh", "/etc/moeserve/etcdctl.sh", "member", "list").stdout
+    listing = destination.run("sh", "/etc/moeserve/etcdctl.sh", "member", "list", check=False)
+    if listing.returncode != 0:  # As during an election.
+        return False
     [(member_id, is_leader)] = re.findall(rf"(\w+): name={destination.name} .*isLeader=(\w+)",
-                                          listing)
+                                          listing.stdout)
     source.run("etcdctl", f"--endpoints=https://{source.address}:2379",
                "--cacert=/etc/moeserve/ledger-ca.crt", "--cert=/etc/moeserve/etcd.crt",
                "--key=/etc/moeserve/etcd.key", "move-leader", member_id, check=False)
@@ -43,7 +45,7 @@ def test_packet_loss_on_a_standby_that_still_leads_etcd_does_not_demote_the_prim
                       [f"tcp {field} 2380 meta length > {MAX_HEARTBEAT_PACKET_BYTES} drop"
                        for field in ("sport", "dport")], standby)
 
-            # A demotion ends the session.
-            assert ledger.run_sql(primary, f"SELECT pg_sleep({LEASE_SECONDS})",
-                                  "SELECT pg_is_in_recovery()") == "f"
+            with check_known_issue():  # A demotion ends the session.
+                assert ledger.run_sql(primary, f"SELECT pg_sleep({LEASE_SECONDS})",
+                                      "SELECT pg_is_in_recovery()") == "f"
             run_nft("delete", "table", "ip", "loss", host=standby)

@@ -9,7 +9,7 @@ import pytest
 
 from harness.client import Client
 from harness.expectations import assert_usage
-from harness.known_issues import mark_known_issue
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import LONG_BODY, SHORT_BODY, kill_processes, wait_for_health, wait_for_status
 from harness.program import run_moeserve, wait_until
 from harness.proxy import TcpProxy
@@ -94,5 +94,6 @@ def test_key_rotation_reaches_a_gateway_without_a_ledger_and_peers(two_gateway_c
     run_moeserve("tenant", "rotate-key", "tenant-0", "--cluster",
                  two_gateway_cluster.description_file)
 
-    wait_until(lambda: client.request("GET", "/v1/models").status == 401, "the revocation",
-               timeout=5)
+    with check_known_issue():
+        wait_until(lambda: client.request("GET", "/v1/models").status == 401, "the revocation",
+                   timeout=5)

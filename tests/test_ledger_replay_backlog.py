@@ -2,8 +2,7 @@
 
 import subprocess
 
-import pytest
-
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import freeze_processes
 from harness.program import wait_until
 from harness.replicated_ledger import kill_members, wait_for_replication
@@ -11,8 +10,7 @@ from harness.replicated_ledger import kill_members, wait_for_replication
 RECONNECT_TIMEOUT_SECONDS = 10
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired,
-                   reason="commits wait for the whole replay backlog")
+@mark_known_issue("commits wait for the whole replay backlog")
 def test_the_only_standby_reconnects_while_it_has_a_replay_backlog(start_cluster):
     primary, standby, absent = wait_for_replication(start_cluster(ledger_replicas=3))
     kill_members(absent)
@@ -22,5 +20,6 @@ def test_the_only_standby_reconnects_while_it_has_a_replay_backlog(start_cluster
         primary.run_sql("SELECT pg_terminate_backend(pid) FROM pg_stat_replication")
         wait_until(lambda: not primary.find_processes("walsender.*streaming"), "the interruption")
 
-        subprocess.run(["psql", "-qX", "--command=SELECT pg_logical_emit_message(true, '', '')",
-                        primary.format_url()], check=True, timeout=RECONNECT_TIMEOUT_SECONDS)
+        with check_known_issue(subprocess.TimeoutExpired):
+            subprocess.run(["psql", "-qX", "--command=SELECT pg_logical_emit_message(true, '', '')",
+                            primary.format_url()], check=True, timeout=RECONNECT_TIMEOUT_SECONDS)

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness.files import create_temporary_directory
-from harness.known_issues import mark_known_issue
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import NO_ADMISSION_LIMITS
 from harness.program import run_moeserve, wait_until
 
@@ -127,6 +127,9 @@ def test_long_prompts_stay_within_the_overhead_of_a_memory_budget(start_cluster,
                             expert_host_flag=[f"--memory-budget={budget}", "--threads=32"])
     bodies = [make_body(seed, prompt_length=2000) for seed in range(8)]
     with concurrent.futures.ThreadPoolExecutor(len(bodies)) as executor:
-        list(executor.map(lambda body: run_request(cluster, body), bodies))
+        results = executor.map(lambda body: run_request(cluster, body), bodies)
 
-    assert read_memory_bytes(cluster.get_pids("expert-host")[0], "VmHWM") < budget + MAX_IDLE_BYTES
+    peak_bytes = read_memory_bytes(cluster.get_pids("expert-host")[0], "VmHWM")
+    with check_known_issue():
+        assert peak_bytes < budget + MAX_IDLE_BYTES
+    list(results)  # Raises if the peak is low because a request has failed.

@@ -4,7 +4,7 @@ import pytest
 
 from harness.client import Client
 from harness.expectations import assert_error, assert_usage
-from harness.known_issues import mark_known_issue
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import LONG_BODY, SHORT_BODY, freeze_processes, wait_for_record, wait_for_status
 
 
@@ -41,6 +41,8 @@ def test_edited_state_is_refused(admin, is_suspended, state):
 
     response = admin.request("PUT", path, settings | {"state": state, "weight": 2})
 
+    with check_known_issue():
+        assert response.status != 200
     assert_error(response, 400, "state")
     assert admin.get_json(path) == settings
 

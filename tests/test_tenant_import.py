@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from harness.known_issues import mark_known_issue
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.program import BINARY, wait_until
 from harness.replication import open_session
 
@@ -48,9 +48,8 @@ def test_an_import_that_cannot_print_its_keys_changes_nothing(create_ledger, tmp
     ("initech", "LOCK usage_rollups", "rotate-key"),  # Pauses the import at its cap.
     ("initech", "LOCK usage_rollups", "suspend"),
     ("globex", ROW_LOCK_STATEMENT, "rotate-key"),
-    pytest.param("globex", ROW_LOCK_STATEMENT, "suspend", marks=pytest.mark.xfail(
-        strict=True, raises=subprocess.TimeoutExpired,
-        reason="an update of tenants takes its locks in the reverse order of an import"))],
+    pytest.param("globex", ROW_LOCK_STATEMENT, "suspend", marks=mark_known_issue(
+        "an update of tenants takes its locks in the reverse order of an import"))],
     ids=["new", "new-suspension", "existing", "existing-suspension"])
 def test_a_revocation_does_not_wait_for_an_import(
         request, create_ledger, tmp_path, name, blocking_statement, command):
@@ -68,7 +67,8 @@ def test_a_revocation_does_not_wait_for_an_import(
             "SELECT pid FROM pg_locks WHERE pg_backend_pid() = ANY (pg_blocking_pids(pid))"),
             "the import's transaction")
 
-        subprocess.run([BINARY, "tenant", command, "acme", url_flag], check=True, timeout=5)
+        with check_known_issue(subprocess.TimeoutExpired):
+            subprocess.run([BINARY, "tenant", command, "acme", url_flag], check=True, timeout=5)
 
 
 @mark_known_issue("0.6.0 locks tenant_version before it waits for an import")
@@ -94,4 +94,7 @@ def test_a_deletion_by_the_previous_release_does_not_deadlock_with_an_import(
                 "SELECT pid FROM pg_stat_activity "
                 "WHERE datname = current_database() AND wait_event_type = 'Lock'")), "a lock wait")
 
-    assert [process.wait() for process in processes] == [0, 0]
+    exit_codes = [process.wait() for process in processes]
+    assert 0 in exit_codes
+    with check_known_issue():
+        assert exit_codes == [0, 0]

@@ -4,7 +4,7 @@ import pytest
 
 from harness.backups import (AS_POSTGRES, DATA_DIRECTORY, LEDGER_UNIT, MEMBER, PGBACKREST,
                              run_backed_up_ledger)
-from harness.known_issues import mark_known_issue
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.namespaces import can_create_hosts
 from harness.program import wait_until
 from harness.replicated_ledger import fetch_ledger_status
@@ -92,7 +92,9 @@ def test_commits_do_not_wait_until_the_only_standby_has_cloned_the_backlog():
         clone.start_unit(LEDGER_UNIT)
         ledger.run_sql(primary, "SELECT pg_logical_emit_message(true, '', '')")
 
-        assert segment not in clone.run("ls", f"{DATA_DIRECTORY}/pg_wal").stdout.split()
+        file_names = clone.run("ls", f"{DATA_DIRECTORY}/pg_wal").stdout.split()
+        with check_known_issue():
+            assert segment not in file_names
 
 
 def test_check_archives_the_current_wal_while_a_ledger_host_is_down():
