@@ -204,6 +204,27 @@ def test_an_abandoned_timeline_hides_no_unarchived_segment(monkeypatch, tmp_path
     assert ["never archived" in problem for problem in problems] == [True]
 
 
+@pytest.mark.parametrize("timeline, position, is_reported", [
+    (2, WalPosition((0x5000100,), 0x14000100), False),
+    (2, WalPosition((0x5000100,), 0x15FFFF00), False),
+    (2, WalPosition((0x5000100,), 0x16000000), True),
+    (3, WalPosition((0xC000100, 0x5000100), 0x14000100), False),  # Began with a restore.
+    (3, WalPosition((0x5000100, 0x9000000), 0xC000000), True),  # Was abandoned by a restore.
+    (2, WalPosition((0x5000100, 0x7000100), 0xC000000), True)])  # By one from another repository.
+def test_an_archive_without_a_history_file_is_refused_only_if_it_lacks_wal(
+        monkeypatch, tmp_path, timeline, position, is_reported):
+    archive = types.SimpleNamespace(
+        unreadable_keys=[], empty_keys=[], selected_timeline=None, highest_timeline=timeline,
+        list_branches=lambda _: [Branch(History(timeline), format_segment(timeline, 20))],
+        list_backups=lambda _: [make_backup("full", 0, timeline, number) for number in (15, 9)])
+    monkeypatch.setattr(point_in_time_restore, "fetch_ledger_position", lambda *_: position)
+
+    problems = point_in_time_restore.describe_later_wal(
+        types.SimpleNamespace(state_directory=tmp_path), archive)
+
+    assert ["never archived" in problem for problem in problems] == [True] * is_reported
+
+
 def test_an_unreadable_repository_hides_no_other_reason_for_a_choice(monkeypatch, tmp_path):
     monkeypatch.setattr(restore_plan, "fetch_repositories",
                         lambda _: [Repository(None, 1, "unreadable"), Repository(None, 2)])

@@ -11,12 +11,13 @@ from pathlib import Path
 
 from backup_repository import Backup
 from confirmed_position import fetch_position_key
+from election_rule import WalPosition
 from epoch import EPOCH_KEY, format_epoch_file_name
 from etcd_client import access_key
 from later_changes import (LaterChanges, apply_later_changes, export_later_changes,
                            find_earlier_start_time, require_key_choice)
 from member_config import MemberConfig, sync_directory
-from restore_plan import Archive
+from restore_plan import Archive, Branch
 from timeline_conflict import SYSTEM_ID_KEY, fetch_ledger_position
 from timeline_history import WAL_SEGMENT_BYTES
 from timeline_reservation import (mark_last_switch_as_loss, mark_last_switch_as_restore,
@@ -44,6 +45,18 @@ def fetch_later_changes(config: MemberConfig, archive: Archive, periods_start_ti
     return changes
 
 
+def remove_unlisted_ancestors(position: WalPosition, archive: Archive,
+                              branch: Branch) -> WalPosition:
+    """Makes `position` comparable with a `branch` whose history file predates the repository.
+    Its ancestors ended before its first base backup did, and no restore of it can."""
+    timeline = branch.history.timeline
+    first_lsn = min((backup.stop_lsn for backup in archive.list_backups(None)
+                     if backup.timeline == timeline), default=0)
+    ancestor_count = max((count for count, lsn in enumerate(position.switch_points, 1)
+                          if count < timeline and lsn < first_lsn), default=0)
+    return WalPosition(position.switch_points[ancestor_count:], position.lsn)
+
+
 def describe_later_wal(config: MemberConfig, archive: Archive) -> Iterator[str]:
     """Yields each reason why there may be WAL that the newest timeline of `archive` lacks. One
     choice of --unverified-keys waives them all, so none may hide another."""
@@ -52,6 +65,8 @@ def describe_later_wal(config: MemberConfig, archive: Archive) -> Iterator[str]:
     position = fetch_ledger_position(config, archive)
     branch = next(iter(archive.list_branches(archive.highest_timeline)
                        or archive.list_branches(1)), None)
+    if position and branch and not branch.history.list_entries():
+        position = remove_unlisted_ancestors(position, archive, branch)
     if not (position and branch and branch.end_position.contains(position)):
         for key in archive.empty_keys:
             yield f"repo{key} is empty or not mounted, and may have had later WAL"
