@@ -24,12 +24,12 @@ def open_cursor(ledger):
         yield connection.cursor()
 
 
-def carry_changes(latest, target, unverified_keys=None, start_time=0):
+def carry_changes(latest, target, unverified_keys=None, start_time=0, may_discard_periods=False):
     with tempfile.TemporaryDirectory() as directory:
         with open_cursor(latest) as cursor:
             changes = export_later_changes(cursor, start_time, Path(directory))
         with open_cursor(target) as cursor:
-            apply_later_changes(cursor, changes, unverified_keys)
+            apply_later_changes(cursor, changes, unverified_keys, may_discard_periods)
 
 
 def load_dump(ledger, dump_file):
@@ -253,8 +253,7 @@ def test_a_key_that_the_latest_ledger_never_had_needs_a_choice(create_ledger, co
     assert len(target.list_key_ids("acme")) == 2
 
 
-@pytest.mark.parametrize("damage", ["DROP TABLE tenants CASCADE", "DROP TABLE usage_rollups",
-                                    "ALTER TABLE tenants DROP weight"])
+@pytest.mark.parametrize("damage", ["DROP TABLE tenants CASCADE", "DROP TABLE usage_rollups"])
 def test_damage_after_the_target_needs_a_choice(create_ledger, copy_ledger, damage):
     latest = create_ledger("latest")
     latest.run_command("tenant", "create", "acme")
@@ -266,3 +265,25 @@ def test_damage_after_the_target_needs_a_choice(create_ledger, copy_ledger, dama
     carry_changes(latest, target, "keep")
 
     assert len(target.list_key_ids("acme")) == 1
+
+
+@pytest.mark.parametrize("unverified_keys", [None, "keep", "revoke"])
+def test_a_key_choice_discards_no_final_period(create_ledger, copy_ledger, caplog, unverified_keys):
+    latest = create_ledger("latest")
+    for name in ("acme", "deleted"):
+        latest.run_command("tenant", "create", name)
+    target = copy_ledger(latest, "target")
+    latest.run_command("tenant", "delete", "deleted")
+    final_time = int(time.time())
+    bill_request(latest, "acme", final_time - 1)
+    latest.run_sql(f"UPDATE usage_detail SET final_time = {final_time}; "
+                   "ALTER TABLE tenants DROP weight")
+
+    with pytest.raises(RestoreError, match="nothing was restored.*--discard-unmerged-periods"):
+        carry_changes(latest, target, unverified_keys)
+    carry_changes(latest, target, unverified_keys, may_discard_periods=True)
+
+    assert "discarding their usage and requests" in caplog.text
+    assert target.count_requests() == 0
+    assert read_states(target) == {"acme": "active", "deleted": "deleted"}
+    assert [len(target.list_key_ids(name)) for name in ("acme", "deleted")] == [1, 0]

@@ -14,6 +14,7 @@ import pytest
 
 from test_later_changes import carry_changes, load_dump
 from test_restore_bills import CALLS_PER_TOKEN, PROMPT_CALLS, run_query
+from wal_replay import RestoreError
 
 SEED = int(os.environ.get("MOESERVE_BACKUP_SEED", 1))
 ROUND_COUNT = 14
@@ -189,7 +190,7 @@ class Scenario:
         ledger.run_command("backup", dump_file)
         self.dumps.append((dump_file, copy.deepcopy(model)))
 
-    def restore_dump(self, ledger, model, caplog):
+    def restore_dump(self, ledger, model):
         """Returns the restored ledger, and updates `model`."""
         dump_file, dumped = copy.deepcopy(self.generator.choice(self.dumps[-8:]))
         is_same_ledger = dumped.identity == model.identity
@@ -199,10 +200,11 @@ class Scenario:
 
         if is_same_ledger and self.generator.random() < 0.4:
             target = load_dump(self.create_ledger(f"n{next(self.counter)}"), dump_file)
-            caplog.clear()
-            carry_changes(ledger, target, "keep", dumped.final_time)
-            error = caplog.text if "cannot be merged" in caplog.text else ""
-            ledger = ledger if error else target
+            try:
+                carry_changes(ledger, target, "keep", dumped.final_time)
+                ledger, error = target, ""
+            except RestoreError as refusal:
+                error = str(refusal)
         else:
             result = ledger.run_command("restore", dump_file, "--unverified-keys=keep", check=False)
             error = result.stderr if result.returncode else ""
@@ -284,7 +286,7 @@ def check_ledger(ledger, model):
 @pytest.mark.parametrize("detail_seconds, retention_seconds", [
     (86400, 86400), (100, 86400), (100, 100)], ids=["recent", "rounded", "expired"])
 def test_restores_bill_each_request_once(
-        create_ledger, tmp_path, caplog, ledger_count, detail_seconds, retention_seconds):
+        create_ledger, tmp_path, ledger_count, detail_seconds, retention_seconds):
     generator = random.Random(f"{SEED} {ledger_count} {detail_seconds} {retention_seconds}")
     scenario = Scenario(create_ledger, tmp_path, generator)
     members = [scenario.create_member() for _ in range(ledger_count)]
@@ -302,7 +304,7 @@ def test_restores_bill_each_request_once(
         scenario.run_requests(ledger, model)
         check_ledger(ledger, model)
 
-        ledger = scenario.restore_dump(ledger, model, caplog)
+        ledger = scenario.restore_dump(ledger, model)
 
         check_ledger(ledger, model)
         members[index] = ledger, model

@@ -63,19 +63,27 @@ def require_key_choice(problem: str, unverified_keys: str | None) -> None:
             "--unverified-keys=keep")
 
 
-def merge_changes(cursor: Any, changes: LaterChanges) -> str:
+def merge_final_periods(cursor: Any, input_directory: Path, may_discard_periods: bool) -> None:
+    cursor.execute("SAVEPOINT final_periods")
+    try:
+        import_final_periods(cursor, input_directory)
+    except psycopg2.Error as error:
+        problem = f"the later final periods cannot be merged: {error.diag.message_primary or error}"
+        if not may_discard_periods:
+            raise RestoreError(f"{problem}; nothing was restored. To restore without their usage "
+                               "and requests, pass --discard-unmerged-periods") from error
+        cursor.execute("ROLLBACK TO final_periods")
+        logging.warning("%s; discarding their usage and requests", problem)
+
+
+def merge_changes(cursor: Any, changes: LaterChanges, may_discard_periods: bool) -> str:
     """Returns why the result may lack a change, or ""."""
     if not load_restriction_functions(cursor):
         return changes.problem or ("the restored schema has no record of revocations"
                                    if changes.restrictions else "")
     problem = changes.problem
     if changes.periods_directory:
-        cursor.execute("SAVEPOINT final_periods")
-        try:
-            import_final_periods(cursor, changes.periods_directory)
-        except psycopg2.Error as error:
-            cursor.execute("ROLLBACK TO final_periods")
-            problem = f"the final periods cannot be merged: {error.diag.message_primary}"
+        merge_final_periods(cursor, changes.periods_directory, may_discard_periods)
     if changes.restrictions:
         cursor.execute("SELECT pg_temp.apply_restrictions(%s)", [changes.restrictions])
     if changes.restrictions or problem:
@@ -86,14 +94,15 @@ def merge_changes(cursor: Any, changes: LaterChanges) -> str:
     return problem
 
 
-def apply_later_changes(cursor: Any, changes: LaterChanges, unverified_keys: str | None) -> None:
+def apply_later_changes(cursor: Any, changes: LaterChanges, unverified_keys: str | None,
+                        may_discard_periods: bool) -> None:
     """Uses one transaction, since a later restore may end at any commit."""
     if not list_columns(cursor, "api_keys"):
         return
     # The owner of the database must own the new tables.
     cursor.execute("BEGIN; SELECT set_config('role', pg_get_userbyid(datdba), true) "
                    "FROM pg_database WHERE datname = current_database()")
-    problem = merge_changes(cursor, changes)
+    problem = merge_changes(cursor, changes, may_discard_periods)
     require_key_choice(problem, unverified_keys)
     if problem and unverified_keys == "revoke":
         cursor.execute("DELETE FROM api_keys")

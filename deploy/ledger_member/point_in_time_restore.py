@@ -89,7 +89,8 @@ def describe_later_wal(config: MemberConfig, archive: Archive) -> Iterator[str]:
 
 
 def restore_target(config: MemberConfig, archive: Archive, target_time: datetime.datetime | None,
-                   unverified_keys: str | None, directory: Path) -> tuple[Backup, str]:
+                   unverified_keys: str | None, directory: Path,
+                   may_discard_periods: bool = False) -> tuple[Backup, str]:
     """Returns the base backup, and a description of the replay. The disk holds one copy at a time,
     so both replays are repeated if the target needs earlier periods than were expected."""
     start_time = int(target_time.timestamp()) - FINALITY_MARGIN_SECONDS if target_time else 0
@@ -105,7 +106,7 @@ def restore_target(config: MemberConfig, archive: Archive, target_time: datetime
             if not replay.is_complete:
                 raise RestoreError(replay.description)
             if (earlier_time := find_earlier_start_time(replay.cursor, changes)) is None:
-                apply_later_changes(replay.cursor, changes, unverified_keys)
+                apply_later_changes(replay.cursor, changes, unverified_keys, may_discard_periods)
                 return backup, replay.description
         start_time = earlier_time
 
@@ -126,7 +127,8 @@ def install_restored_data(config: MemberConfig, backup: Backup, directory: Path)
 
 
 def restore_backup(config: MemberConfig, target_time: datetime.datetime | None,
-                   timeline: int | None, unverified_keys: str | None) -> bool:
+                   timeline: int | None, unverified_keys: str | None,
+                   may_discard_periods: bool) -> bool:
     """Requires a quorum of etcd. Creates the data directory only if the target was reached."""
     if not config.backup_config_file:
         raise OSError("the inventory has no table [backup]")
@@ -142,7 +144,7 @@ def restore_backup(config: MemberConfig, target_time: datetime.datetime | None,
     directory.parent.mkdir(0o700, exist_ok=True)
     try:
         backup, description = restore_target(config, archive, target_time, unverified_keys,
-                                             directory)
+                                             directory, may_discard_periods)
         if target_time:
             mark_last_switch_as_restore(directory / "pg_wal", target_time)
         else:  # Confirmed commits may have followed the end of the archive.
