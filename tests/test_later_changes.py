@@ -126,6 +126,69 @@ def test_a_ledger_of_an_earlier_schema_serves_no_deleted_content(create_ledger):
             "other-keyed|t|t|running|0", "other-keyless|t|t|running|0"]
 
 
+@pytest.mark.parametrize("method", ["dump", "schema_14", "later_schema"])
+def test_unrecorded_deletions_stay_in_force(create_ledger, dump_file, method):
+    ledger = load_dump(create_ledger("latest"), RELEASED_DUMP)
+    names = "('deleted', 'revoked', 'rotated', 'upgraded')"
+
+    def format_key_insert(suffix, tenant_names=names):
+        return (f"INSERT INTO api_keys SELECT sha256((name || '{suffix}')::bytea), id FROM tenants "
+                f"WHERE name IN {tenant_names} ON CONFLICT DO NOTHING;")
+
+    def format_key_revocation(name):
+        return f"DELETE FROM api_keys WHERE hash = sha256('{name}-old');"
+
+    def format_accepts(suffix):
+        return f"""
+            SELECT accept_requests(1, ARRAY[name || '{suffix}'], '{{1}}', ARRAY[id],
+              ARRAY[final_time], '{{1}}', '{{1}}', '{{2}}', '{{0}}', '{{92}}', '{{96}}', NULL,
+              '{{a}}', '{{prompt}}', ARRAY[get_key_id(sha256((name || '{suffix}')::bytea))])
+            FROM tenants, usage_detail WHERE name IN {names};
+            SELECT end_without_owner(streams) FROM streams WHERE ended_at IS NULL"""
+
+    ledger.run_sql(f"""
+        INSERT INTO tenants (name, max_streams, expert_calls_per_second, weight, is_suspended)
+          SELECT unnest(ARRAY[{names[1:-1]}]), -1, -1, 1, false;
+        {format_key_insert("-old")} {format_accepts("-old")}""")
+    ledger.run_command("backup", dump_file)
+    # The statements of 0.6.0. The content of `rotated` and `upgraded` expires without a deletion.
+    ledger.run_sql(f"""
+        BEGIN; UPDATE tenants SET is_suspended = true, deleted_at = now() WHERE name = 'deleted';
+        {format_key_revocation("deleted")} COMMIT;
+        SELECT purge_deleted_tenants(2000);
+        UPDATE tenants SET is_suspended = false WHERE name = 'deleted';
+        BEGIN; {format_key_insert("-new", "('rotated')")} {format_key_revocation("rotated")} COMMIT;
+        {format_key_revocation("revoked")}
+        {format_key_insert("-new", "('deleted', 'revoked')")} {format_accepts("-new")};
+        DELETE FROM streams WHERE id IN ('rotated-old', 'upgraded-old')""")
+    if method != "schema_14":
+        ledger.run_command("tenant", "revoke-key", "upgraded", *ledger.list_key_ids("upgraded"))
+
+    for index in range(2):
+        if method == "dump":
+            ledger.run_command("restore", dump_file)
+        else:
+            latest, ledger = ledger, load_dump(create_ledger(f"target{index}"), dump_file)
+            carry_changes(latest, ledger)
+
+        assert ledger.run_sql("""
+            SELECT result.id FROM requests, get_request(1, requests.id, true, true) AS result
+            WHERE requests.id LIKE '%-old' AND has_content ORDER BY requests.id""") == [
+                "revoked-old", "rotated-old", "upgraded-old"]
+
+
+def test_a_damaged_table_of_requests_hides_no_revocation(create_ledger, copy_ledger):
+    latest = create_ledger("latest")
+    latest.run_command("tenant", "create", "acme")
+    target = copy_ledger(latest, "target")
+    latest.run_command("tenant", "rotate-key", "acme")
+    latest.run_sql("DROP TABLE requests CASCADE")
+
+    carry_changes(latest, target, "keep")
+
+    assert target.list_key_ids("acme") == []
+
+
 def test_a_request_past_retention_does_not_run_again(create_ledger, copy_ledger):
     latest = create_ledger("latest")
     latest.run_command("tenant", "create", "acme")

@@ -26,13 +26,48 @@ BEGIN
   INSERT INTO discarded_records SELECT DISTINCT item_kind, unnest(items);
 END $$;
 
+-- Before schema 15, `unsuspend` erased the record of a deletion. What remains is a
+-- time at which the tenant had no key, and no content of its earlier keys. Other
+-- tenants can match too, but only for content that this ledger no longer has.
+CREATE FUNCTION pg_temp.infer_deletions() RETURNS jsonb[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(
+    WITH key_spans AS (
+      SELECT tenant_id, max(revoked_at) OVER by_creation AS end_time,
+             lead(created_at, 1, 'infinity') OVER by_creation AS next_start_time
+      FROM (SELECT tenant_id, created_at, revoked_at FROM revoked_api_keys
+            UNION ALL SELECT tenant_id, created_at, 'infinity' FROM api_keys) AS keys
+      WINDOW by_creation AS (PARTITION BY tenant_id ORDER BY created_at)
+    ), candidates AS MATERIALIZED (
+      SELECT tenant_id AS tenant, end_time, ARRAY(
+        SELECT key_id FROM revoked_api_keys
+        WHERE tenant_id = key_spans.tenant_id AND revoked_at <= end_time
+        ORDER BY key_id) AS key_ids
+      FROM key_spans WHERE end_time < least(next_start_time, (
+        SELECT applied_at FROM compatible_migrations WHERE version = 15))
+    ), contents AS MATERIALIZED (
+      SELECT tenant_id, key_id, min(created_time) AS created_time
+      FROM streams JOIN requests USING (id) GROUP BY tenant_id, key_id)
+    SELECT DISTINCT ON (tenant)
+           jsonb_build_object('name', name, 'deleted_at', end_time, 'key_ids', key_ids)
+    FROM candidates JOIN tenants ON id = tenant
+    WHERE NOT EXISTS (
+      SELECT FROM contents WHERE tenant_id = tenant AND CASE
+        WHEN key_id <> '' THEN key_id = ANY (key_ids)
+        ELSE created_time <= extract(epoch FROM end_time) + 1 END)
+    ORDER BY tenant, end_time DESC);
+-- Damage to those tables must not hide the recorded restrictions.
+EXCEPTION WHEN undefined_table OR undefined_column OR internal_error THEN
+  RETURN '{}';
+END $$;
+
 CREATE FUNCTION pg_temp.export_restrictions()
 RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  deletions jsonb[] := '{}';
+  deletions jsonb[] := pg_temp.infer_deletions();
 BEGIN
   IF to_regclass('tenant_deletions') IS NOT NULL THEN
-    deletions := ARRAY(
+    deletions := deletions || ARRAY(
       SELECT jsonb_build_object('name', name, 'deleted_at', deletion.deleted_at,
                                 'key_ids', key_ids)
       FROM tenant_deletions AS deletion JOIN tenants ON id = tenant_id);
