@@ -278,9 +278,8 @@ def test_different_requests_without_records_need_an_empty_ledger(
     check_bills(ledger, {"older": 9, "newer": 9})
 
 
-@mark_known_issue("without the records, a restore can only compare the sums of two requests")
-def test_expired_requests_keep_the_bills_of_different_branches(create_ledger, tmp_path):
-    ledger = create_ledger("first")
+def bill_on_different_branches(ledger, tmp_path):
+    """Returns the requests' creation time. The dump `newer` has the discarded branch."""
     ledger.run_command("tenant", "create", "acme")
     created_time = int(time.time()) - 100
     for request_id in ("first", "second"):
@@ -291,7 +290,33 @@ def test_expired_requests_keep_the_bills_of_different_branches(create_ledger, tm
     ledger.run_command("backup", tmp_path / "newer")
     ledger.run_command("restore", tmp_path / "older")
     bill_tokens(ledger, "second", 9)
-    expire_records(ledger, created_time + 1)
+    return created_time
+
+
+@pytest.mark.parametrize("method", ["dump", "point_in_time"])
+@pytest.mark.parametrize("is_past_retention", [False, True])
+def test_a_restore_warns_if_it_can_only_compare_sums(
+        create_ledger, tmp_path, caplog, method, is_past_retention):
+    ledger = create_ledger("first")
+    end_time = bill_on_different_branches(ledger, tmp_path) + 1
+    (expire_records if is_past_retention else finalize_periods)(ledger, end_time)
+
+    if method == "point_in_time":
+        latest, ledger = ledger, load_dump(create_ledger("target"), tmp_path / "newer")
+        carry_changes(latest, ledger)
+        output = caplog.text
+    else:
+        output = ledger.run_command("restore", tmp_path / "newer").stderr
+
+    assert ("may stay unbilled" in output) == is_past_retention
+    if not is_past_retention:
+        check_bills(ledger, {"first": 5, "second": 9})
+
+
+@mark_known_issue("without the records, a restore can only compare the sums of two requests")
+def test_expired_requests_keep_the_bills_of_different_branches(create_ledger, tmp_path):
+    ledger = create_ledger("first")
+    expire_records(ledger, bill_on_different_branches(ledger, tmp_path) + 1)
 
     ledger.run_command("restore", tmp_path / "newer")
 

@@ -1,5 +1,6 @@
 """Carries the final periods at the end of the archive over to a restored ledger."""
 
+import logging
 from pathlib import Path
 from typing import Any
 
@@ -116,3 +117,6 @@ def import_final_periods(cursor: Any, input_directory: Path) -> None:
           SELECT FROM migrations JOIN previous.migrations USING (version, applied_at)
           WHERE version = 1), (SELECT final_time FROM usage_detail));
         DROP SCHEMA previous CASCADE""")
+    for notice in cursor.connection.notices:
+        if notice.startswith("WARNING:"):
+            logging.warning("%s", notice.removeprefix("WARNING:").strip())

@@ -25,11 +25,12 @@ CREATE TEMPORARY VIEW request_bills AS
 
 -- Where retention has deleted records of a bucket, its requests cannot be matched, so
 -- one copy of the whole bucket is kept. Raises an error unless that copy can be taken
--- to contain the other.
+-- to contain the other, and otherwise a warning, since sums cannot prove that.
 CREATE FUNCTION pg_temp.resolve_incomplete_buckets(is_same_ledger boolean)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   conflict record;
+  summary record;
 BEGIN
   CREATE TEMPORARY TABLE unrecorded_usage AS
     SELECT is_ledger, tenant_id, bucket, sum(requests) AS requests,
@@ -68,6 +69,16 @@ BEGIN
     RAISE 'the ledger and the backup bill tenant % for different requests at % UTC, '
       'whose records are past retention. Such a dump can only be restored into an '
       'empty ledger', conflict.name, to_timestamp(conflict.bucket) AT TIME ZONE 'UTC';
+  END IF;
+  SELECT count(DISTINCT tenant_id) AS tenant_count,
+         to_timestamp(min(bucket)) AT TIME ZONE 'UTC' AS first_time,
+         to_timestamp(max(bucket) / 900 * 900 + 900) AT TIME ZONE 'UTC' AS end_time
+    INTO summary FROM discarded_buckets;
+  IF summary.tenant_count > 0 THEN
+    RAISE WARNING 'requests of % tenants from % to % UTC are past retention, so only '
+      'the larger of the ledger''s and the backup''s sums is billed. If an earlier '
+      'restore or loss discarded calls of that time, they may stay unbilled',
+      summary.tenant_count, summary.first_time, summary.end_time;
   END IF;
   DELETE FROM records WHERE (is_ledger, tenant_id, bucket) IN (
     SELECT is_ledger, tenant_id, bucket FROM discarded_buckets);

@@ -7,6 +7,7 @@
 #include <array>
 #include <boost/json.hpp>
 #include <cstdio>
+#include <iostream>
 
 #include "absl/cleanup/cleanup.h"
 #include "base/crypto.h"
@@ -36,7 +37,8 @@ absl::Status WriteDumpAsSql(const std::filesystem::path& dump_file,
                          descriptor);
 }
 
-// Only `epilogue` commits, so any earlier failure or exit rolls back.
+// Only `epilogue` commits, so any earlier failure or exit rolls back. Copies
+// the warnings of the script to standard error.
 absl::Status PipeDumpToPsql(const postgres::ConnectionSettings& settings,
                             const std::string& prologue,
                             const std::filesystem::path& dump_file,
@@ -62,6 +64,7 @@ absl::Status PipeDumpToPsql(const postgres::ConnectionSettings& settings,
   close(descriptors[1]);
   // An error of psql is the cause of any error in writing to it.
   if (psql.ok()) RETURN_IF_ERROR(psql->WaitForSuccess());
+  if (status.ok()) std::cerr << psql->ReadOutput().value_or("");
   return status;
 }
 

@@ -68,10 +68,14 @@ absl::StatusOr<PostgresTool> PostgresTool::Start(
 absl::Status PostgresTool::WaitForSuccess() {
   const int exit_code = process_->WaitForExit();
   if (exit_code == 0) return absl::OkStatus();
-  ASSIGN_OR_RETURN(std::string output, ReadFile(process_->options().log_file));
+  ASSIGN_OR_RETURN(std::string output, ReadOutput());
   absl::StripAsciiWhitespace(&output);
   return absl::UnknownError(
       fmt::format("{} exited with code {}: {}", name_, exit_code, output));
+}
+
+absl::StatusOr<std::string> PostgresTool::ReadOutput() const {
+  return ReadFile(process_->options().log_file);
 }
 
 }  // namespace moeserve

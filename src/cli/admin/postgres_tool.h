@@ -24,6 +24,9 @@ class PostgresTool {
   // Returns an error with the program's output unless its exit code is 0.
   absl::Status WaitForSuccess();
 
+  // Returns its standard output and standard error.
+  absl::StatusOr<std::string> ReadOutput() const;
+
  private:
   PostgresTool(std::string name, File service_file, File log_file,
                std::unique_ptr<ChildProcess> process)
