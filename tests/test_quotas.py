@@ -12,7 +12,7 @@ import pytest
 
 from harness.expectations import count_expert_calls
 from harness.client import Client, Response
-from harness.known_issues import mark_known_issue
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
                           kill_processes, wait_for_record, wait_for_status)
 from harness.program import TIMEOUT_SECONDS, wait_until
@@ -135,7 +135,8 @@ def test_resume_and_its_earlier_connection_stay_within_max_streams(cluster):
     resume.close()
     stream.close()
 
-    assert stream_count == 1
+    with check_known_issue():
+        assert stream_count == 1
 
 
 @mark_known_issue("a superseded connection with a key waits to deliver the whole response")
@@ -145,7 +146,7 @@ def test_lost_connection_with_a_key_frees_its_slot_when_its_request_completes(st
                                 {"Idempotency-Key": "a"}).read_tokens(1)
     assert client.resume_stream(stream.request_id).read_to_end().is_done
 
-    with contextlib.closing(stream):
+    with contextlib.closing(stream), check_known_issue():
         wait_until(lambda: client.complete(SHORT_BODY).status == 200, "a free slot", timeout=3)
 
 
@@ -169,7 +170,7 @@ def test_body_that_is_read_late_frees_its_slot_at_once(cluster):
     for _ in range(40):
         with open_unread_body(client) as connection:
             time.sleep(SLOW_DELIVERY_SECONDS)
-            connection.getresponse().read()
+            assert b'"usage"' in connection.getresponse().read()
 
             assert client.complete(SHORT_BODY).status == 200
 
@@ -192,12 +193,10 @@ def test_body_that_is_read_late_frees_its_slot_on_another_gateway_at_once(start_
     cluster = start_cluster(gateways=2, no_restart=True, orchestrator_flag=NO_ADMISSION_LIMITS)
     clients = create_clients(cluster, max_streams=1)
     for _ in range(5):  # A freeze that outlasts the timeout between gateways also frees the slot.
-        try:
-            has_free_slot = read_body_between_polls(cluster, *clients)
-        except AssertionError as error:
-            pytest.fail(f"the setup failed: {error}")  # Not the expected failure.
+        has_free_slot = read_body_between_polls(cluster, *clients)
 
-        assert has_free_slot
+        with check_known_issue():
+            assert has_free_slot
 
 
 def test_dead_gateway_releases_its_unused_expert_calls(start_cluster):
