@@ -30,6 +30,11 @@ class DetachedSessions {
 
   std::vector<std::string> ListRequestIds() const;
 
+  // Requires a session of `request_id`.
+  const Session& GetSession(const std::string& request_id) const {
+    return *entries_.at(request_id).session;
+  }
+
  private:
   struct Entry {
     std::unique_ptr<Session> session;

@@ -117,7 +117,13 @@ std::vector<std::string> GatewayLink::DetachSessions() {
 void GatewayLink::SendDetachedRequestIds(
     const std::vector<std::string>& request_ids) {
   for (const std::string& request_id : request_ids) {
-    GetPendingEvents().add_detached_request_ids(request_id);
+    const Session& session =
+        dependencies_.detached_sessions.GetSession(request_id);
+    wire::SessionEvents& events = GetPendingEvents();
+    wire::DetachedSession& report = *events.add_detached_sessions();
+    report.set_request_id(request_id);
+    report.set_token_count(session.token_count());
+    if (session.has_sequence()) events.add_detached_request_ids(request_id);
   }
 }
 

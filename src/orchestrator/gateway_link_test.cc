@@ -120,6 +120,20 @@ TEST_F(GatewayLinkTest, KeepsTheTokensOfADetachedSessionLongerThanItsMemory) {
   RunUntil([&] { return kv_cache_.pool().used_page_count() == 0; });
   EXPECT_THAT(detached_sessions_.ListRequestIds(),
               testing::ElementsAre("request"));
+  const auto connection = std::make_shared<RecordingConnection>();
+  const auto link = std::make_shared<GatewayLink>(
+      GatewayLink::Dependencies{event_loop_, model_.config(), tokenizer_,
+                                scheduler_, detached_sessions_,
+                                [] { return wire::OrchestratorLoad(); }},
+      connection);
+  link->SendDetachedRequestIds({"request"});
+  event_loop_.restart();
+  event_loop_.poll();
+  const wire::SessionEvents events = connection->TakeEvents().at(0);
+  ASSERT_EQ(events.detached_sessions_size(), 1);
+  EXPECT_EQ(events.detached_sessions(0).token_count(), 3);
+  EXPECT_THAT(events.detached_request_ids(), testing::IsEmpty());
+
   detached_sessions_.RemoveExpired(now + kDetachedTokenLifetime);
   EXPECT_THAT(detached_sessions_.ListRequestIds(), testing::IsEmpty());
 }

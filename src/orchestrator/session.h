@@ -48,6 +48,7 @@ class Session {
   void ReleaseSequence();
 
   bool has_generated_token() const { return has_generated_token_; }
+  int token_count() const { return decoder_.token_count(); }
   const std::string& request_id() const { return request_id_; }
   TenantId tenant() const { return tenant_; }
   bool has_sequence() const { return sequence_ != nullptr; }

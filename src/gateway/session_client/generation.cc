@@ -65,7 +65,8 @@ RoutingRequest Generation::MakeRoutingRequest() const {
 OrchestratorLink* Generation::SelectLink(const RoutingRequest& request) {
   if (tried_addresses_.size() >= kMaxAttemptCount) return nullptr;
   if (task_.is_recovery) {
-    if (OrchestratorLink* link = pool_.TakeDetachedSession(task_.request_id)) {
+    if (OrchestratorLink* link = pool_.TakeDetachedSession(
+            task_.request_id, task_.known_tokens.size())) {
       return link;
     }
   }

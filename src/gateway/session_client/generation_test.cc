@@ -260,24 +260,54 @@ TEST_F(GenerationTest, ReplayPrefersOrchestratorWithDetachedSession) {
   EXPECT_EQ(busy->starts.size(), 1);
 }
 
-TEST_F(GenerationTest, ResumePrefersTheLatestDetachedSession) {
-  std::array orchestrators{fleet_.AddOrchestrator(), fleet_.AddOrchestrator()};
-  // One of the two orders differs from that of the pool's links.
-  for (const std::string request_id : {"first", "second"}) {
-    for (const auto& orchestrator : orchestrators) {
-      orchestrator->SendDetachedRequestId(request_id);
-      orchestrator->SendDetachedRequestId("barrier");
-      bool has_arrived = false;
-      ASSERT_TRUE(RunUntil(event_loop_, [&] {
-        has_arrived |= fleet_.pool().TakeDetachedSession("barrier") != nullptr;
-        return has_arrived;
-      }));
-    }
+class DetachedSessionTest : public GenerationTest {
+ protected:
+  // Returns once the pool has the report.
+  void ReportSession(FakeOrchestrator& orchestrator,
+                     const std::string& request_id,
+                     std::optional<int> token_count) {
+    orchestrator.SendDetachedRequestId(request_id, token_count);
+    orchestrator.SendDetachedRequestId("barrier");
+    bool has_arrived = false;
+    ASSERT_TRUE(RunUntil(event_loop_, [&] {
+      has_arrived |= !TakeSessionAddress("barrier", 0).empty();
+      return has_arrived;
+    }));
+  }
 
-    EXPECT_EQ(fleet_.pool().TakeDetachedSession(request_id)->address(),
-              orchestrators.back()->GetAddress());
+  std::string TakeSessionAddress(const std::string& request_id, int position) {
+    const OrchestratorLink* link =
+        fleet_.pool().TakeDetachedSession(request_id, position);
+    return link == nullptr ? "" : link->address();
+  }
+};
+
+TEST_F(DetachedSessionTest, PrefersTheLongestInAnyOrderOfReportsAndLinks) {
+  std::array orchestrators{fleet_.AddOrchestrator(), fleet_.AddOrchestrator()};
+  for (const std::string request_id : {"first", "second"}) {
+    FakeOrchestrator& stale = *orchestrators.front();
+    FakeOrchestrator& current = *orchestrators.back();
+    ReportSession(stale, request_id, 20);
+    ReportSession(current, request_id, 300);
+    EXPECT_EQ(TakeSessionAddress(request_id, 10), current.GetAddress());
+
+    ReportSession(current, request_id, 300);
+    ReportSession(stale, request_id, 20);
+    EXPECT_EQ(TakeSessionAddress(request_id, 10), current.GetAddress());
+    EXPECT_EQ(TakeSessionAddress(request_id, 20), stale.GetAddress());
+    EXPECT_EQ(TakeSessionAddress(request_id, 10), "");
     std::ranges::reverse(orchestrators);
   }
+}
+
+TEST_F(DetachedSessionTest, IgnoresSessionThatEndsBeforeThePosition) {
+  const auto stale = fleet_.AddOrchestrator();
+  const auto current = fleet_.AddOrchestrator();
+  ReportSession(*current, "id", /*token_count=*/std::nullopt);
+  ReportSession(*stale, "id", 20);
+
+  EXPECT_EQ(TakeSessionAddress("id", 21), current->GetAddress());
+  EXPECT_EQ(TakeSessionAddress("id", 21), "");
 }
 
 TEST_F(GenerationTest, AvoidsLinkThatIsSuspected) {

@@ -98,9 +98,18 @@ void OrchestratorLink::EvictSessions(size_t count, uint64_t min_session_id) {
   }
 }
 
+std::optional<int> OrchestratorLink::FindDetachedSession(
+    const std::string& request_id, int position) const {
+  const auto entry = detached_sessions_.find(request_id);
+  if (entry == detached_sessions_.end()) return std::nullopt;
+  const int token_count = entry->second.token_count.value_or(position);
+  if (token_count < position) return std::nullopt;
+  return token_count;
+}
+
 void OrchestratorLink::ExpireDetachedSessions(TimePoint now) {
-  absl::erase_if(detachment_times_, [now](const auto& entry) {
-    return now - entry.second > kDetachedTokenLifetime;
+  absl::erase_if(detached_sessions_, [now](const auto& entry) {
+    return now - entry.second.report_time > kDetachedTokenLifetime;
   });
 }
 
@@ -205,7 +214,11 @@ absl::Status OrchestratorLink::HandleFrame(const Frame& frame) {
     }
   }
   for (const std::string& request_id : events_.detached_request_ids()) {
-    detachment_times_[request_id] = Clock::now();
+    detached_sessions_[request_id] = {.report_time = Clock::now()};
+  }
+  for (const wire::DetachedSession& session : events_.detached_sessions()) {
+    detached_sessions_[session.request_id()] = {
+        .report_time = Clock::now(), .token_count = session.token_count()};
   }
   return absl::OkStatus();
 }
@@ -217,7 +230,7 @@ void OrchestratorLink::HandleClose(const absl::Status& reason) {
   }
   if (!is_draining()) failure_time_ = Clock::now();
   view_ = {};
-  detachment_times_.clear();
+  detached_sessions_.clear();
   answered_session_id_ = next_session_id_ - 1;
   EvictSessions(sessions_.size());
   commands_.Clear();

@@ -58,11 +58,12 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   // Requires IsAvailable().
   OrchestratorCandidate MakeCandidate(const RoutingRequest& request) const;
 
-  // Returns, once, when the orchestrator reported a recently detached session
-  // of the request; otherwise TimePoint::min().
-  TimePoint TakeDetachedSession(const std::string& request_id) {
-    const auto entry = detachment_times_.extract(request_id);
-    return entry ? entry.mapped() : TimePoint::min();
+  // Returns the token count of the request's detached session, if the
+  // orchestrator has reported one that reaches `position`.
+  std::optional<int> FindDetachedSession(const std::string& request_id,
+                                         int position) const;
+  void RemoveDetachedSession(const std::string& request_id) {
+    detached_sessions_.erase(request_id);
   }
   void ExpireDetachedSessions(TimePoint now);
 
@@ -95,6 +96,11 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   void CheckResponsiveness(Duration interval);
 
  private:
+  struct DetachedSession {
+    TimePoint report_time;
+    std::optional<int> token_count;  // Absent if the report had none.
+  };
+
   absl::Status HandleFrame(const Frame& frame);
   void HandleClose(const absl::Status& reason);
   SessionObserver* FindSession(uint64_t session_id) const;
@@ -122,7 +128,7 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   size_t start_byte_count_ = 0;  // Of the StartSession commands in `commands_`.
   wire::SessionEvents events_;   // Reused, so that parsing does not allocate.
   OrchestratorView view_;
-  absl::flat_hash_map<std::string, TimePoint> detachment_times_;
+  absl::flat_hash_map<std::string, DetachedSession> detached_sessions_;
   std::optional<TimePoint> failure_time_;
   RpcClient client_;
 };

@@ -201,17 +201,20 @@ bool OrchestratorPool::HasFreeMemory(
 }
 
 OrchestratorLink* OrchestratorPool::TakeDetachedSession(
-    const std::string& request_id) {
-  OrchestratorLink* latest_link = nullptr;
-  TimePoint latest_time = TimePoint::min();
+    const std::string& request_id, int position) {
+  OrchestratorLink* best_link = nullptr;
+  int max_token_count = -1;
   for (auto& [address, entry] : entries_) {
-    const TimePoint time = entry.link->TakeDetachedSession(request_id);
-    if (time > latest_time && entry.link->IsAvailable(Clock::now())) {
-      latest_link = entry.link.get();
-      latest_time = time;
+    const std::optional<int> token_count =
+        entry.link->FindDetachedSession(request_id, position);
+    if (token_count && *token_count > max_token_count &&
+        entry.link->IsAvailable(Clock::now())) {
+      best_link = entry.link.get();
+      max_token_count = *token_count;
     }
   }
-  return latest_link;
+  if (best_link != nullptr) best_link->RemoveDetachedSession(request_id);
+  return best_link;
 }
 
 // Without new requests there are no probes, so that experts can scale to zero.

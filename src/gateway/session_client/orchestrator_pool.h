@@ -63,9 +63,11 @@ class OrchestratorPool {
   bool HasFreeMemory(int position_count,
                      std::span<const std::string> excluded_addresses) const;
 
-  // Returns, once, the available link whose orchestrator has the latest
-  // detached session of the request, or null.
-  OrchestratorLink* TakeDetachedSession(const std::string& request_id);
+  // Returns the available link whose orchestrator has the longest detached
+  // session of the request, or null if none reaches `position`. Each session is
+  // returned once.
+  OrchestratorLink* TakeDetachedSession(const std::string& request_id,
+                                        int position);
 
   // Returns the time before which no recovery may fail, because no orchestrator
   // reaches an expert host or because that ended less than `timeout` ago.
