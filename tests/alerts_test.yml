@@ -15,6 +15,26 @@ tests:
           - exp_labels: {severity: warning, job: moeserve, instance: fixed}
             exp_annotations: {summary: fixed does not answer /metrics.}
 
+  - name: an autoscaled worker restarts, and later stays dead through a controller failover
+    interval: 15s
+    input_series:
+      - series: moeserve_controller_failed_workers{instance="first"}
+        values: 0x3 1x2 0x32 1x79 stale
+      - series: moeserve_controller_failed_workers{instance="second"}
+        values: 0x132 1x26 0x40
+    alert_rule_test:
+      - {eval_time: 2m, alertname: MoeserveWorkerFailed}
+      - &worker_failed
+        eval_time: 12m
+        alertname: MoeserveWorkerFailed
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "1 autoscaled workers are lost, or fail to start or stop."}
+      - {<<: *worker_failed, eval_time: 29m}
+      - {<<: *worker_failed, eval_time: 34m}
+      - {<<: *worker_failed, eval_time: 39m}
+      - {eval_time: 46m, alertname: MoeserveWorkerFailed}
+
   - name: the leader loses an expert host, and then no controller leads
     interval: 1m
     input_series:

@@ -145,6 +145,30 @@ def test_stopping_worker_takes_no_request(start_cluster):
         assert client.complete(SHORT_BODY).status == 503
 
 
+def test_dead_worker_counts_as_failed_until_it_serves_and_stopped_one_does_not(start_cluster):
+    cluster = start_cluster(**OPTIONS | {"workers": 3}, controllers=1, controller_flag=[
+        "--worker-stop-delay=1", "--worker-command-timeout=900", "--worker-start-command=true"])
+    [controller] = cluster.get_processes("controller")
+    running_directory = cluster.data_directory / "running-workers"
+
+    def has_failed_count(count):
+        return f"moeserve_controller_failed_workers {count}\n" in cluster.fetch_metrics(controller)
+
+    (running_directory / "worker-2").touch()
+    status = wait_for_capacity(
+        cluster, lambda capacity: (count_workers(capacity, "stopped") == 1
+                                   and count_workers(capacity, "serving") == 2), "a stop")
+    assert has_failed_count(0)
+
+    machine = next(worker["machine"] for worker in status["capacity"]["workers"]
+                   if worker["state"] == "serving")
+    (running_directory / machine).unlink()
+    wait_until(lambda: has_failed_count(1), "a failed worker", timeout=60)
+
+    (running_directory / machine).touch()
+    wait_until(lambda: has_failed_count(0), "the worker's return", timeout=60)
+
+
 def read_pid(path):
     """Returns 0 until a command has written the file."""
     return int(path.read_text() or 0) if path.exists() else 0

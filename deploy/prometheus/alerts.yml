@@ -43,6 +43,13 @@ groups:
         annotations:
           summary: "The load needs {{ $value }} nodes of role {{ $labels.node_role }}."
 
+      # The 5 minutes cover a new leader's first attempt to start the worker.
+      - alert: MoeserveWorkerFailed
+        expr: max(max_over_time(min_over_time(moeserve_controller_failed_workers[1m])[5m:15s])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} autoscaled workers are lost, or fail to start or stop."
+
       - alert: MoeserveWorkerCommandsFail
         expr: increase(moeserve_controller_worker_failures_total[10m]) > 2
         labels: {severity: warning}

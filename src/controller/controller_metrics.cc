@@ -1,5 +1,7 @@
 #include "controller/controller_metrics.h"
 
+#include <algorithm>
+
 #include "controller/cluster_status.h"
 
 namespace moeserve {
@@ -40,6 +42,9 @@ ControllerMetrics::ControllerMetrics(prometheus::Registry& registry)
       worker_failures_(
           AddCounter(registry, "controller_worker_failures_total",
                      "Workers that failed to start or stop, or were lost.")),
+      failed_workers_(AddGauge(
+          registry, "controller_failed_workers",
+          "Workers that have neither served nor stopped since a failure.")),
       serving_replicas_(AddReplicasGauge(registry, "serving")),
       spare_replicas_(AddReplicasGauge(registry, "spare")),
       sent_bytes_(AddCounter(registry, "controller_sent_bytes_total",
@@ -77,6 +82,11 @@ void ControllerMetrics::RecordUpdate(const ControlPlane& control_plane,
         std::pair(&worker_failures_, capacity.worker_failures_total())}) {
     counter->Increment(total - counter->Value());
   }
+  // A standby does not learn that the leader has stopped a failed worker.
+  failed_workers_.Set(std::ranges::count_if(
+      capacity.workers(), [&](const wire::WorkerStatus& worker) {
+        return control_plane.is_leader() && !worker.error().empty();
+      }));
 
   int serving_count = 0;
   int spare_count = 0;

@@ -30,6 +30,7 @@ class ControllerMetrics {
   prometheus::Counter& worker_starts_;
   prometheus::Counter& worker_stops_;
   prometheus::Counter& worker_failures_;
+  prometheus::Gauge& failed_workers_;
   prometheus::Gauge& serving_replicas_;
   prometheus::Gauge& spare_replicas_;
   prometheus::Counter& sent_bytes_;
