@@ -8,8 +8,14 @@ install(RUNTIME_DEPENDENCY_SET libraries
 install(SCRIPT cmake/InstallLibraryLicenses.cmake COMPONENT libraries)
 install(FILES CHANGELOG.md README.md DESTINATION share/doc/moeserve
         COMPONENT program)
-install(DIRECTORY deploy docs examples DESTINATION share/doc/moeserve
+install(DIRECTORY deploy docs examples journal tools
+        DESTINATION share/doc/moeserve
         USE_SOURCE_PERMISSIONS COMPONENT program PATTERN __pycache__ EXCLUDE)
+# docs/monitoring.md links to these definitions of the admin API's bodies.
+install(FILES src/protocol/cluster/cluster.proto
+              src/protocol/cluster/status.proto
+              src/protocol/cluster/summary.proto
+        DESTINATION share/doc/moeserve/src/protocol/cluster COMPONENT program)
 
 # Unlike DT_RUNPATH, DT_RPATH also applies to the libraries' own dependencies.
 set_target_properties(moeserve PROPERTIES

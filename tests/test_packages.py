@@ -47,6 +47,16 @@ def test_package_serves_a_completion(temporary_directory, extract):
         cluster.stop()
 
 
+@pytest.mark.parametrize("extract", [extract_deb, extract_tarball])
+def test_package_has_the_files_that_its_manual_refers_to(temporary_directory, extract):
+    documentation_directory = extract(temporary_directory).parents[1] / "share/doc/moeserve"
+    paths = ["deploy/install_host.sh", "examples/resume_stream.py", "journal/full-size.md",
+             "src/protocol/cluster/status.proto", "src/protocol/cluster/summary.proto",
+             "tools/plot_bench.py"]
+
+    assert [path for path in paths if not (documentation_directory / path).exists()] == []
+
+
 def test_tarball_needs_no_library_but_glibc(temporary_directory):
     listing = subprocess.check_output(["ldd", extract_tarball(temporary_directory)], text=True)
     libraries = re.findall(r"(\S+) => (\S+)", listing)
