@@ -28,4 +28,4 @@ Only code for that release could avoid it, so `test_a_deletion_by_the_previous_r
 
 **Tests.** `RotationPassesAnImportOfItsTenantAndASuspension`, `CreationWaitsForAnImportBeforeTheLockOfRevocations`,
 `OnlyOneImportQueuesForTheLockOfRevocations`, `RefreshFindsImportThatWaitedForAnotherChange` and
-`test_a_revocation_does_not_wait_for_an_import`, which is an expected failure for a suspension during an import of existing tenants.
+`test_a_revocation_does_not_wait_for_an_import`, which is an expected failure for a suspension during an import of existing tenants, and for a creation.

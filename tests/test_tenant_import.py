@@ -49,8 +49,10 @@ def test_an_import_that_cannot_print_its_keys_changes_nothing(create_ledger, tmp
     ("initech", "LOCK usage_rollups", "suspend"),
     ("globex", ROW_LOCK_STATEMENT, "rotate-key"),
     pytest.param("globex", ROW_LOCK_STATEMENT, "suspend", marks=mark_known_issue(
-        "an update of tenants takes its locks in the reverse order of an import"))],
-    ids=["new", "new-suspension", "existing", "existing-suspension"])
+        "an update of tenants takes its locks in the reverse order of an import")),
+    pytest.param("initech", "LOCK usage_rollups", "create", marks=mark_known_issue(
+        "an import excludes every creation until it commits"))],
+    ids=["new", "new-suspension", "existing", "existing-suspension", "new-creation"])
 def test_a_revocation_does_not_wait_for_an_import(
         request, create_ledger, tmp_path, name, blocking_statement, command):
     ledger = create_ledger("target")
@@ -67,8 +69,9 @@ def test_a_revocation_does_not_wait_for_an_import(
             "SELECT pid FROM pg_locks WHERE pg_backend_pid() = ANY (pg_blocking_pids(pid))"),
             "the import's transaction")
 
+        target = "hooli" if command == "create" else "acme"
         with check_known_issue(subprocess.TimeoutExpired):
-            subprocess.run([BINARY, "tenant", command, "acme", url_flag], check=True, timeout=5)
+            subprocess.run([BINARY, "tenant", command, target, url_flag], check=True, timeout=5)
 
 
 @mark_known_issue("0.6.0 locks tenant_version before it waits for an import")
