@@ -23,7 +23,7 @@ bills less than was delivered. So the bill still grows in that case, and when a 
 exceeds what the client received.
 
 **Tests.** `SupersededOwnerTest` and `OwnershipRaceTest.CancelStopsWaitingForASupersededOwner`;
-`test_cancel_waits_for_the_lease_of_a_gateway_that_died_in_an_outage`. What remains is the expected failure
-`test_cancel_reports_the_final_bill_while_the_owner_is_frozen`.
+`test_cancel_waits_for_the_lease_of_a_gateway_that_died_in_an_outage`. What remains has the expected failures
+`test_cancel_reports_the_final_bill_while_the_owner_is_frozen` and `test_cancel_ends_the_request_of_a_frozen_owner_within_1_second`.
 
 **Cost.** One row for each takeover. A cancel takes 3 s while a lost connection of its request lingers, and up to 17 s after an outage.

@@ -45,7 +45,8 @@ it. The next repair gave the exemption to the first body that asked. The same te
 cap granted it. One rule now replaces both repairs: the last body that added calls below the cap continues, if it did so within 8 s, and neither another delivery of its gateway
 nor a change of the cap has reached the cap since. Tests: `MonthlySpendingTest`, `test_body_that_crosses_the_cap_of_several_gateways_is_delivered`.
 
-The rule is exact with one gateway. With several, each can spare one body, which passes the documented bound (an expected failure), and of two bodies that are
+The rule is exact with one gateway. With several, each can spare one body, which passes the documented bound
+(the expected failure `test_body_that_has_not_crossed_the_cap_of_several_gateways_is_reset`), and of two bodies that are
 read at once on one gateway it can spare the wrong one. The ledger compares sums once a second, and so cannot name the crossing request. Rejected on paper:
 
 | Rule | Why |

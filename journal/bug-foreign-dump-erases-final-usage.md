@@ -6,6 +6,6 @@
 
 **Cause.** Where both copies are final, the dump's usage is used. The next restore keeps those periods, and posts its usage as an adjustment.
 
-**Not fixed; no attempt yet.** The first restore would have to keep that usage, or refuse.
+**Fix.** In the [rewritten merge](bug-restore-merge-rewrite.md), another ledger's dump only adds to final usage.
 
-**Test.** `test_undoing_a_foreign_dump_returns_the_final_usage` is an expected failure.
+**Test.** `test_undoing_a_foreign_dump_returns_the_final_usage`.

@@ -21,7 +21,8 @@ a message. A trailer now only supplies the text of the reference before it.
 
 **Cost.** One ledger lookup for each lone reference, at most 64 in a request, and a second parse.
 
-**Tests.** `test_interrupted_responses.py`, and `RequestParserTest.AddsEachEarlierAnswerOnce`.
+**Tests.** `test_interrupted_responses.py`, and `RequestParserTest.AddsEachEarlierAnswerOnce`. Without an earlier answer,
+`test_chat_continues_after_a_stop_during_the_display_of_a_completed_answer` is an expected failure.
 
 **A regression of that fix.** It also dropped a trailer that was sent without its message, which 0.6.0 had rightly read as that message, so
 the tokens of a valid request changed. Now only a trailer that directly follows its own message adds nothing. An assistant message without one of

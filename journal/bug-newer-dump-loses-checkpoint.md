@@ -6,6 +6,6 @@
 
 **Cause.** The restore keeps the record with the larger bill, and a running request has only a checkpoint.
 
-**Not fixed; no attempt yet.** The comparison should include both copies' checkpoints and reported tokens.
+**Fix.** The [rewritten merge](bug-restore-merge-rewrite.md) keeps the record with the most delivered tokens, checkpoints included.
 
-**Test.** `test_a_newer_dump_keeps_its_checkpoint` is an expected failure.
+**Test.** `test_a_newer_dump_keeps_its_checkpoint`.
