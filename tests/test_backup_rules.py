@@ -1,5 +1,6 @@
 """Which WAL files are archived, when a base backup is due, and which branch a restore follows."""
 
+import dataclasses
 import os
 import sys
 import threading
@@ -13,6 +14,7 @@ import point_in_time_restore
 import restore_plan
 import timeline_conflict
 import wal_archiver
+import wal_replay
 from backup_options import QUEUE_OPTION, get_max_queue_bytes
 from backup_repository import Backup, Repository, run_with_timeout
 from backup_schedule import DAY_SECONDS, list_backup_arguments, select_backup_type
@@ -223,6 +225,27 @@ def test_an_archive_without_a_history_file_is_refused_only_if_it_lacks_wal(
         types.SimpleNamespace(state_directory=tmp_path), archive)
 
     assert ["never archived" in problem for problem in problems] == [True] * is_reported
+
+
+@pytest.mark.parametrize("damaged_count", range(5))
+def test_a_damaged_backup_hides_no_intact_one(monkeypatch, tmp_path, damaged_count):
+    backups = [dataclasses.replace(make_backup("full", age), repository_key=key, label=label)
+               for age, (key, label) in enumerate([(1, "a"), (1, "c"), (2, "b"), (2, "d")])]
+    attempts = []
+
+    def build_restore_command(_config, _path_option, _repository_option, set_option, *_):
+        attempts.append(set_option.removeprefix("--set="))
+        return ["true" if len(attempts) > damaged_count else "false"]
+
+    monkeypatch.setattr(wal_replay, "build_backup_command", build_restore_command)
+
+    if damaged_count == len(backups):
+        with pytest.raises(wal_replay.RestoreError, match="no base backup"):
+            wal_replay.restore_files(None, backups, tmp_path / "data")
+    else:
+        assert wal_replay.restore_files(None, backups, tmp_path / "data").label == attempts[-1]
+
+    assert attempts == list("abcd")[:damaged_count + 1]
 
 
 def test_an_unreadable_repository_hides_no_other_reason_for_a_choice(monkeypatch, tmp_path):

@@ -40,7 +40,8 @@ class Replay:
 
 
 def restore_files(config: MemberConfig, backups: list[Backup], directory: Path) -> Backup:
-    """Restores the first of `backups`, or after an error the first of another repository."""
+    """Restores the first of `backups` that is readable. After an error, those of other
+    repositories come first, since those of one repository share files."""
     while backups:
         backup = backups[0]
         shutil.rmtree(directory, ignore_errors=True)
@@ -48,7 +49,8 @@ def restore_files(config: MemberConfig, backups: list[Backup], directory: Path) 
                 config, f"--pg1-path={directory}", f"--repo={backup.repository_key}",
                 f"--set={backup.label}", "--type=none", "restore")) == 0:
             return backup
-        backups = [other for other in backups if other.repository_key != backup.repository_key]
+        backups = sorted(backups[1:],
+                         key=lambda other: other.repository_key == backup.repository_key)
     raise RestoreError("no base backup for the target is readable")
 
 
