@@ -11,7 +11,7 @@ import psycopg2
 import pytest
 
 from harness.program import REPOSITORY_ROOT
-from later_changes import apply_later_changes, export_later_changes
+from later_changes import LaterChanges, apply_later_changes, export_later_changes
 from wal_replay import RestoreError
 
 RELEASED_DUMP = REPOSITORY_ROOT / "tests/releases/0.6.0/ledger.dump"
@@ -349,4 +349,16 @@ def test_a_key_choice_discards_no_final_period(create_ledger, copy_ledger, caplo
     assert "discarding their usage and requests" in caplog.text
     assert target.count_requests() == 0
     assert read_states(target) == {"acme": "active", "deleted": "deleted"}
-    assert [len(target.list_key_ids(name)) for name in ("acme", "deleted")] == [1, 0]
+    assert target.list_key_ids("deleted") == []
+    assert len(target.list_key_ids("acme")) == (0 if unverified_keys == "revoke" else 1)
+
+
+def test_the_choice_to_revoke_needs_no_evidence_of_lost_wal(create_ledger, caplog):
+    ledger = create_ledger("restored")
+    ledger.run_command("tenant", "create", "acme")
+
+    with open_cursor(ledger) as cursor:
+        apply_later_changes(cursor, LaterChanges(), "revoke", may_discard_periods=False)
+
+    assert ledger.list_key_ids("acme") == []
+    assert "revoked all 1 keys" in caplog.text

@@ -104,9 +104,10 @@ def apply_later_changes(cursor: Any, changes: LaterChanges, unverified_keys: str
                    "FROM pg_database WHERE datname = current_database()")
     problem = merge_changes(cursor, changes, may_discard_periods)
     require_key_choice(problem, unverified_keys)
-    if problem and unverified_keys == "revoke":
+    if unverified_keys == "revoke":  # On replaced hosts, nothing shows that WAL was lost.
         cursor.execute("DELETE FROM api_keys")
-        logging.warning("revoked all %d keys, because %s", cursor.rowcount, problem)
+        logging.warning("revoked all %d keys, because %s", cursor.rowcount,
+                        problem or "of --unverified-keys=revoke")
     elif problem:
         logging.warning("repeat the later revocations and suspensions, because %s", problem)
     cursor.execute("COMMIT")

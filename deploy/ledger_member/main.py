@@ -40,7 +40,7 @@ def parse_arguments() -> argparse.Namespace:
     restore.add_argument("--timeline", type=int,
                          help="the one to follow if two sets of hosts have used a repository")
     restore.add_argument("--unverified-keys", choices=["revoke", "keep"],
-                         help="what to do with all keys if later revocations cannot be read")
+                         help="revoke all keys, or keep them even if later revocations are unknown")
     restore.add_argument("--discard-unmerged-periods", action="store_true",
                          help="if the periods that became final after --time cannot be merged, "
                          "restore without their usage and requests")
