@@ -1,0 +1,13 @@
+# The steps after lost ledger hosts erased the spools
+
+**Found by** an operator tester, a model.
+
+**Symptom.** Three streams delivered 2,000 tokens each after the ledger hosts were lost. After the documented restore, each was billed for about 400.
+Before the restore, valid keys got 401.
+
+**Cause.** The manual started the replacements before it stopped the gateways. Those loaded the empty list of tenants, sent their settlements to the
+empty ledger, and freed their spool records.
+
+**Fix.** The manual stops the gateways first. The code is unchanged: a running gateway still takes any ledger at its URL for its own.
+
+**Test.** None was added, since only the order of two steps changed. The tester's script bills all 2,000 tokens with the new order.
