@@ -39,6 +39,21 @@ def test_a_backup_restores_tenants_requests_and_usage(start_cluster, dump_file):
     wait_for_status(target.make_client(), BODY, 200)
 
 
+def test_restore_lifts_a_cap_before_the_next_request(start_cluster, dump_file):
+    cluster = start_cluster()
+    ledger = get_ledger(cluster)
+    client = cluster.create_tenant("acme", monthly_expert_calls=500)
+    ledger.run_command("backup", dump_file)
+    wait_for_status(client, BODY, 429)
+
+    ledger.run_command("restore", dump_file)
+
+    admin = cluster.make_admin_client()
+    wait_until(lambda: b'"active"' in admin.request("GET", "/admin/tenants/acme").content,
+               "the state active")
+    assert client.complete(BODY).status != 429
+
+
 def test_restore_keeps_revocations_suspensions_and_newer_keys(start_cluster, dump_file):
     cluster = start_cluster()
     ledger = get_ledger(cluster)

@@ -21,6 +21,7 @@ namespace moeserve {
 namespace {
 
 constexpr Duration kGaugeUpdateInterval = std::chrono::milliseconds(500);
+constexpr Duration kCapRefreshInterval = std::chrono::seconds(1);
 constexpr Duration kReadinessPollInterval = std::chrono::milliseconds(20);
 // After this, an unhealthy gateway opens the shared port too, so that clients
 // get an explicit error and /admin/status during an outage.
@@ -109,6 +110,10 @@ absl::Status Gateway::CreateRequestServices(const ModelConfig& config,
                                   *ledger_, orchestrators_, quotas_, metrics_,
                                   options_.generation});
   responders_.emplace(*context_);
+  cap_refresh_timer_.emplace(
+      runtime_.event_loop(), kCapRefreshInterval,
+      [this] { context_->spending.RefreshReachedCaps(); },
+      PeriodicTimer::Phase::kAligned);
   generation_endpoints_.emplace(
       *context_, worker_, *responders_,
       std::bind_front(&Gateway::CheckAvailability, this));

@@ -54,6 +54,17 @@ bool MonthlySpending::IsCapReached(const Tenant& tenant) {
   return account.call_count >= account.cap;
 }
 
+void MonthlySpending::RefreshReachedCaps() {
+  if (accounts_.empty()) return;
+  const auto tenants = ledger_.tenants();
+  for (const Tenant& tenant : tenants->tenants()) {
+    if (tenant.monthly_expert_calls > 0 && !tenant.is_cap_reached &&
+        GetCallCount(tenant.id) >= tenant.monthly_expert_calls) {
+      IsCapReached(tenant);  // Starts the read, or a new month.
+    }
+  }
+}
+
 int64_t MonthlySpending::GetCallCount(TenantId tenant_id) const {
   const auto entry = accounts_.find(tenant_id);
   return entry == accounts_.end() ? 0 : entry->second.call_count;
@@ -219,8 +230,13 @@ void MonthlySpending::ReadUsageIfDue(TenantId tenant_id, Account& account) {
         PastMonth& past_month = current.past_month;
         if (now - past_month.last_delivery_time >= kUsageReadInterval)
           past_month.recent_call_count = 0;
-        SetCallCount(current, std::max(usage->expert_calls,
-                                       is_recent ? current.call_count : 0));
+        const int64_t lost_call_count = std::max<int64_t>(
+            0, current.ledger_call_count - usage->expert_calls);
+        current.ledger_call_count = usage->expert_calls;
+        SetCallCount(
+            current,
+            std::max(usage->expert_calls,
+                     is_recent ? current.call_count - lost_call_count : 0));
       });
 }
 

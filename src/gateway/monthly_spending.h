@@ -33,6 +33,10 @@ class MonthlySpending {
   // Also starts to count for a tenant that has a cap.
   bool IsCapReached(const Tenant& tenant);
 
+  // Reads the usage of tenants that only this gateway holds at their cap, as
+  // after a restore. Call it periodically.
+  void RefreshReachedCaps();
+
   // Returns `tenant` with the cap state that this gateway enforces.
   Tenant ApplyCapState(Tenant tenant) const;
 
@@ -89,6 +93,7 @@ class MonthlySpending {
     int64_t month_start_time = 0;
     PastMonth past_month;
     int64_t cap = 0;
+    int64_t ledger_call_count = 0;  // At the last read.
     int64_t call_count = 0;
     TimePoint next_read_time;
     TimePoint last_delivery_time;

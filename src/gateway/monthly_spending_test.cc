@@ -167,6 +167,27 @@ TEST_F(MonthlySpendingTest, StartsFromTheRecordedUsage) {
   EXPECT_EQ(WaitForEnd(StartStream(1)).response().status, 429);
 }
 
+TEST_F(MonthlySpendingTest, RestoreLowersTheCountOfABusyTenant) {
+  WaitForEnd(StartStream(5));
+  SetCap(CountCalls(1000));
+  const auto wait_for_count = [this](int64_t call_count) {
+    WaitUntil([&] {
+      return !context_->spending.IsCapReached(GetTenant()) &&
+             context_->spending.GetCallCount(GetTenant().id) == call_count;
+    });
+  };
+  wait_for_count(CountCalls(5));
+  orchestrator_->SetTokenLimit(3);
+  StartStream(100);
+  wait_for_count(CountCalls(5) + CountCalls(3));
+
+  OpenTransaction(ledger_url_,
+                  "DELETE FROM usage_deltas; DELETE FROM usage_rollups")
+      .Commit();
+
+  wait_for_count(CountCalls(3));
+}
+
 TEST_F(MonthlySpendingTest, CountsNoPositionTwice) {
   SetCap(CountCalls(8) + 1);
   orchestrator_->SetTokenLimit(1);
