@@ -4,9 +4,11 @@ import ctypes
 import http.client
 import http.server
 import json
+import re
 import resource
 import signal
 import socket
+import ssl
 import subprocess
 import threading
 import time
@@ -52,6 +54,39 @@ def test_http_1_0_stream_is_reset_when_its_gateway_dies(start_cluster):
         kill_processes(cluster.get_pids("gateway"))
 
         with pytest.raises(ConnectionResetError):
+            response.read()
+
+
+def test_http_1_0_stream_over_tls_has_a_last_chunk_only_if_complete(
+        start_cluster, temporary_directory, monkeypatch):
+    certificate, key = generate_certificate(temporary_directory)
+    monkeypatch.setenv("SSL_CERT_FILE", str(certificate))
+    cluster = start_cluster(
+        orchestrator_flag=NO_ADMISSION_LIMITS,
+        gateway_flag=[f"--tls-certificate-file={certificate}", f"--tls-key-file={key}"])
+    client = cluster.make_client()
+
+    def open_response():
+        body = json.dumps(SHORT_BODY | {"stream": True})
+        with ssl.create_default_context().wrap_socket(
+                connect(client.base_url), server_hostname="127.0.0.1") as connection:
+            connection.sendall(f"POST /v1/completions HTTP/1.0\r\nContent-Length: {len(body)}\r\n"
+                               f"Authorization: Bearer {client.api_key}\r\n\r\n{body}".encode())
+            response = http.client.HTTPResponse(connection)
+        response.begin()
+        assert (response.status, response.chunked) == (200, True)
+        return response
+
+    with open_response() as response:
+        # A client that decodes no chunks still finds whole events.
+        assert re.fullmatch(
+            rb"([0-9a-f]+\r\n((data: \{.*\}|data: \[DONE\]|: keep-alive)\n\n)+\r\n)+0\r\n\r\n",
+            response.fp.read())
+
+    with freeze_processes(cluster.get_pids("expert-host")), open_response() as response:
+        kill_processes(cluster.get_pids("gateway"))
+
+        with pytest.raises((http.client.IncompleteRead, ConnectionResetError)):
             response.read()
 
 

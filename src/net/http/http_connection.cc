@@ -295,6 +295,10 @@ void HttpConnection::StartStream(const HttpResponse& head) {
     // A FIN completes this response, so the kernel must send none if the
     // process dies.
     socket_.SetResetOnClose(true);
+    // Over TLS, nginx takes a reset for the end too, but it decodes chunks. To
+    // an SSE parser that does not, they add only unknown fields and empty
+    // lines.
+    supports_chunks_ = socket_.has_tls();
   }
   if (IsConnected()) Write(FormatHead(head, std::nullopt));
 }
