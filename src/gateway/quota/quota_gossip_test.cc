@@ -1,5 +1,7 @@
 #include "gateway/quota/quota_gossip.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 
 #include "base/status_testing.h"
@@ -102,7 +104,7 @@ class QuotaSyncTest : public testing::Test {
 
   // Offers the requests at one instant, and returns how many are admitted.
   int OfferBurst(const std::vector<int>& request_counts_by_gateway) {
-    int request_count = 0;
+    int request_count = decided_count_;
     for (size_t index = 0; index < request_counts_by_gateway.size(); ++index) {
       for (int count = 0; count < request_counts_by_gateway[index]; ++count) {
         ++request_count;
@@ -125,6 +127,21 @@ TEST_F(QuotaSyncTest, BurstExceedsStreamQuotaByOneRequestPerPeer) {
 
   EXPECT_THAT(OfferBurst({100, 100, 7, 100}),
               testing::AllOf(testing::Ge(50), testing::Le(53)));
+}
+
+TEST_F(QuotaSyncTest, KnownIssueFreedSlotIsAvailableOnAnotherGatewayAtOnce) {
+  StartGateways({.max_streams = 1}, std::chrono::minutes(1));
+  ASSERT_EQ(OfferBurst({1}), 1);
+  ASSERT_TRUE(RunUntil(event_loop_, [this] {
+    return gateways_[1]
+               .tracker.GetState(kGossipTenant, 1, Clock::now())
+               .remaining_streams == 0;
+  }));
+
+  gateways_[0].tracker.AddUsage(kGossipTenant, -1, 0, Clock::now());
+  const int admitted_count = OfferBurst({0, 1});
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(admitted_count, 2), "Which is: 1");
 }
 
 TEST_F(QuotaSyncTest, BurstExceedsBucketByOneRequestPerGateway) {
