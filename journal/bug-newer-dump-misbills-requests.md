@@ -18,7 +18,7 @@ the listing exceeded the usage. Those periods are now the dump's in both.
 
 **What remained.** Past retention, a new ledger still billed such a request's checkpoint twice. [A rewrite](bug-restore-merge-rewrite.md) replaced this fix.
 
-**Tests.** `test_restore_bills.py`. The model's first version passed without the fix, because it rarely
+**Tests.** `test_restore_bills.py` and `test_restore_larger_bills.py`. The model's first version passed without the fix, because it rarely
 returned to a discarded branch.
 
 **Cost.** An adjustment can be negative. The restore reads the requests once more.

@@ -33,8 +33,14 @@ read expectations from the ledger. It is back as it was, and the changed one is 
 
 **Two wrong models.** With seed 5, the restored test's `new_ledger` case fails, before and after the rewrite. A ledger takes a dump, restores another
 ledger's, and then its own. The test expects the other ledger's requests to stay. They must not: the own dump has those periods as final, so they return
-to the figures that it invoiced. Seed 1 does not show that error, and the test is left as it was. `test_a_foreign_dump_adds_to_a_final_period_until_it_is_undone`
+to the figures that it invoiced. Seed 1 does not show that error. `test_a_foreign_dump_adds_to_a_final_period_until_it_is_undone`
 checks the right result.
+
+Both seeded tests are therefore replaced, in `test_restore_larger_bills.py`. They keep their workloads, and take the expected result from the exact model
+below. They still require the larger bill of every final request, unless the restore undoes another ledger's dump. With seed 1, each operation and
+expected bill is as before. Without a database, the old expectations differed from the exact ones for 214 of 1,000 seeds in the first test's `new_ledger`
+case, and for up to 9 in the others. With one ledger, the differences that I read were records without a bill, which the restored dump had discarded before its
+periods became final. On PostgreSQL, the cases that differ pass with seeds 5, 10, 17, 24, 27, 97 and 266.
 
 The first model of `test_restore_sequences.py` lacked the same rule, and accepted two outcomes in its place. When seed 5 failed, I widened that choice, which
 was a mistake. The model now tracks adjustments itself, reads nothing from the ledger, and predicts one outcome: each record, adjustment and refusal.

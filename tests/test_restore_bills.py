@@ -1,8 +1,5 @@
-"""Compares the bills with a model over a seeded sequence of dumps and restores.
-MOESERVE_BACKUP_SEED selects another sequence."""
+"""The bills of final periods after particular sequences of dumps and restores."""
 
-import os
-import random
 import time
 
 import pytest
@@ -10,7 +7,6 @@ import pytest
 from harness.known_issues import check_known_issue, mark_known_issue
 from test_later_changes import carry_changes, load_dump, open_cursor
 
-ROUND_COUNT = 10
 PROMPT_CALLS, CALLS_PER_TOKEN = 92, 96
 
 
@@ -48,99 +44,6 @@ def check_bills(ledger, token_counts):
     counts = list(filter(None, token_counts.values()))
     assert fetch_usage(ledger) == [len(counts), 2 * len(counts), 0, sum(counts),
                                    PROMPT_CALLS * len(counts) + CALLS_PER_TOKEN * sum(counts)]
-
-
-@pytest.mark.parametrize("method", ["dump", "point_in_time", "new_ledger"])
-def test_a_final_request_keeps_the_larger_of_its_bills(create_ledger, tmp_path, method):
-    generator = random.Random(int(os.environ.get("MOESERVE_BACKUP_SEED", 1)))
-    ledger = create_ledger("first")
-    ledger.run_command("tenant", "create", "acme")
-    final_time = int(time.time()) + 86400  # In the future, so that adjustments are posted there.
-    token_counts, created_times, dumps = {}, {}, []
-
-    for round_index in range(ROUND_COUNT):
-        for _ in range(2):
-            for _ in range(2):
-                request_id = f"request-{len(created_times)}"
-                created_times[request_id], token_counts[request_id] = final_time + 1, None
-                accept_request(ledger, request_id, created_times[request_id])
-            for request_id in generator.sample(sorted(token_counts, key=created_times.get)[-6:], 2):
-                token_counts[request_id] = (token_counts[request_id] or 0) + generator.randint(1, 9)
-                bill_tokens(ledger, request_id, token_counts[request_id])
-            dumps.append((tmp_path / f"{len(dumps)}.dump", dict(token_counts)))
-            ledger.run_command("backup", dumps[-1][0])
-        if method == "new_ledger" and round_index % 3 == 1:
-            ledger, token_counts = create_ledger(f"new{round_index}"), {}
-            ledger.run_command("tenant", "create", "acme")
-        final_time += generator.randint(1, 2)
-        finalize_periods(ledger, final_time)
-        final_usage = fetch_usage(ledger, final_time)
-        dump_file, dumped_counts = generator.choice(dumps[-5:])
-
-        if method == "point_in_time":
-            latest, ledger = ledger, load_dump(create_ledger(f"target{round_index}"), dump_file)
-            carry_changes(latest, ledger, start_time=run_query(
-                ledger, "SELECT final_time FROM usage_detail")[0][0])
-        else:
-            ledger.run_command("restore", dump_file, "--unverified-keys=keep")
-
-        token_counts = dumped_counts | {
-            request_id: count for request_id, count in token_counts.items()
-            if created_times[request_id] < final_time
-            and (count or 0) >= (dumped_counts.get(request_id) or 0)}
-        check_bills(ledger, token_counts)
-        assert method == "new_ledger" or fetch_usage(ledger, final_time) == final_usage
-
-
-@pytest.mark.parametrize("method", ["dump", "point_in_time", "new_ledger"])
-def test_a_return_to_a_discarded_branch_keeps_the_larger_bills(create_ledger, tmp_path, method):
-    generator = random.Random(int(os.environ.get("MOESERVE_BACKUP_SEED", 1)))
-    ledger = create_ledger("first")
-    ledger.run_command("tenant", "create", "acme")
-    final_time = int(time.time()) + 86400  # In the future, so that adjustments are posted there.
-    finalize_periods(ledger, final_time)
-    token_counts, created_times, posting_times, dumps = {}, {}, {}, []
-
-    for round_index in range(ROUND_COUNT):
-        for _ in range(2):
-            for _ in range(2):
-                request_id = f"request-{len(created_times)}"
-                created_times[request_id], token_counts[request_id] = final_time + 1, None
-                accept_request(ledger, request_id, created_times[request_id])
-            for request_id in generator.sample(sorted(token_counts, key=created_times.get)[-4:], 2):
-                token_counts[request_id] = (token_counts[request_id] or 0) + generator.randint(1, 9)
-                bill_tokens(ledger, request_id, token_counts[request_id])
-                created_time = created_times[request_id]
-                posting_times[created_time] = max(created_time, final_time)
-            posting_times[final_time + 1] = final_time + 1
-            dumps.append((tmp_path / f"{len(dumps)}.dump", dict(token_counts), final_time, ledger))
-            ledger.run_command("backup", dumps[-1][0])
-        if method == "new_ledger" and round_index % 3 == 1:
-            ledger, token_counts = create_ledger(f"new{round_index}"), {}
-            ledger.run_command("tenant", "create", "acme")
-        final_time += 1 + round_index % 2
-        finalize_periods(ledger, final_time)
-        final_usage = fetch_usage(ledger, final_time)
-        # Every second round can return to the branch that the round before has discarded.
-        dump_file, dumped_counts, dump_final_time, source = generator.choice(
-            dumps[-3:-1] if round_index % 2 else dumps[-5:-1])
-        if method == "new_ledger" and source is ledger:  # Undoes the dumps of other ledgers.
-            token_counts = {request_id: count for request_id, count in token_counts.items()
-                            if posting_times[created_times[request_id]] >= dump_final_time}
-
-        if method == "point_in_time":
-            latest, ledger = ledger, load_dump(create_ledger(f"target{round_index}"), dump_file)
-            carry_changes(latest, ledger, start_time=run_query(
-                ledger, "SELECT final_time FROM usage_detail")[0][0])
-        else:
-            ledger.run_command("restore", dump_file, "--unverified-keys=keep")
-
-        token_counts = dumped_counts | {
-            request_id: count for request_id, count in token_counts.items()
-            if created_times[request_id] < final_time
-            and (count or 0) >= (dumped_counts.get(request_id) or 0)}
-        check_bills(ledger, token_counts)
-        assert method == "new_ledger" or fetch_usage(ledger, final_time) == final_usage
 
 
 @pytest.mark.parametrize("is_new_ledger", [False, True])
