@@ -20,5 +20,9 @@ marked. And a session that had started as a replay lacked the earlier tokens; it
 of ended requests, and a close that keeps only the tokens was not built. Then, or if the orchestrator is lost too, no process has the tokens, and decoding them takes as long as it did at first. The same holds after the 5 minutes, which bound
 the memory: about 32 bytes for each token, and 8 for each of its top logprobs.
 
+**In the `long` fault run,** 41 resumes waited 5.1 to 11.4 s for their status. Their streams had run on a gateway that reached neither the ledger nor a peer. In the four histories that we read, no `[DONE]` came,
+and the clients resumed elsewhere after the last token. Each wait was 20 to 48 ms times the position of the resume. By the code, keeping the tokens of closed sessions would not be enough: a finished session
+stays attached to its cut-off gateway until its request ends, and other gateways learn only of detached ones. No fix was built.
+
 **Tests.** `test_resume_after_a_ledger_outage_decodes_no_token_again` and `KeepsTheTokensOfADetachedSessionLongerThanItsMemory`.
 `test_resume_is_on_time_after_its_gateway_and_session_ended_in_an_outage` is an expected failure.

@@ -147,9 +147,8 @@ def test_late_resume_gets_a_refund_of_its_cached_prefix(start_cluster):
 
 
 @mark_known_issue("no process has the tokens after the checkpoint, so they are decoded again")
-@pytest.mark.parametrize("is_drained", [False, True])
-def test_resume_is_on_time_after_its_gateway_and_session_ended_in_an_outage(start_cluster,
-                                                                            is_drained):
+@pytest.mark.parametrize("ending", ["crash", "drain", "disconnect"])
+def test_resume_is_on_time_after_its_gateway_and_session_ended_in_an_outage(start_cluster, ending):
     cluster = start_cluster(gateways=2, orchestrator_flag=NO_ADMISSION_LIMITS,
                             gateway_flag=["--drain-timeout=1"],
                             expert_host_flag=["--fault-delay-fraction=1", "--fault-delay=0.005"])
@@ -158,11 +157,17 @@ def test_resume_is_on_time_after_its_gateway_and_session_ended_in_an_outage(star
     with cluster.freeze_postgres():
         stream.read_tokens(120)  # 24 delayed calls for each take at least 14 s.
         gateway_pid = cluster.get_pids("gateway")[0]
-        if is_drained:
+        [orchestrator] = cluster.get_processes("orchestrator")
+        if ending == "drain":
             os.kill(gateway_pid, signal.SIGTERM)
             wait_until(lambda: not psutil.pid_exists(gateway_pid), "the gateway's exit")
+        elif ending == "disconnect":
+            stream.close()
+            wait_until(lambda: "kv_reserved_bytes 0\n" in cluster.fetch_metrics(orchestrator),
+                       "the end of the session")
+            kill_processes([gateway_pid])
         else:
-            kill_processes([gateway_pid, *cluster.get_pids("orchestrator")])
+            kill_processes([gateway_pid, orchestrator["pid"]])
     wait_for_status(second_client, SHORT_BODY, 200)
 
     start_time = time.monotonic()
