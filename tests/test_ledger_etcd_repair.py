@@ -4,7 +4,7 @@ import re
 import types
 
 import etcd_leader
-from harness.known_issues import mark_known_issue
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.program import TIMEOUT_SECONDS, wait_until
 from harness.replicated_ledger import (check_ledger, complete_requests, kill_members, run_etcdctl,
                                        wait_for_replication)
@@ -19,6 +19,13 @@ def replace_host(member, etcd):
     for service in (etcd, member):
         service.replace_disk()
         service.start()
+
+
+def replace_etcd_disks(etcd_members, disks):
+    kill_members(*etcd_members)
+    for etcd, disk in zip(etcd_members, disks):
+        etcd.replace_disk(disk)
+        etcd.start()
 
 
 def test_the_last_of_three_hosts_rebuilds_etcd_and_leads_once_the_loss_is_accepted(start_cluster):
@@ -42,6 +49,20 @@ def test_the_last_of_three_hosts_rebuilds_etcd_and_leads_once_the_loss_is_accept
     check_ledger(cluster.make_client(), streams + complete_requests(cluster))
 
 
+def test_etcd_is_rebuilt_after_two_members_lost_only_its_data(start_cluster):
+    cluster = start_cluster(ledger_replicas=3)
+    intact, *others = wait_for_replication(cluster)
+    streams = complete_requests(cluster)
+    assert run_etcdctl(intact.get_etcd_member(), "set", "/key", "kept")
+
+    replace_etcd_disks([member.get_etcd_member() for member in others], [None, None])
+
+    for member in (*others, intact):
+        wait_for_etcd(member)
+    wait_for_replication(cluster)
+    check_ledger(cluster.make_client(), streams + complete_requests(cluster))
+
+
 @mark_known_issue("a member cannot tell whether the cluster that removed it is the current one")
 def test_two_original_disks_return_after_etcd_was_rebuilt(start_cluster):
     cluster = start_cluster(ledger_replicas=3)
@@ -50,17 +71,18 @@ def test_two_original_disks_return_after_etcd_was_rebuilt(start_cluster):
     etcd_members = [member.get_etcd_member() for member in others]
     original_disks = [etcd.copy_disk() for etcd in etcd_members]
 
-    for disks in ([None, None], original_disks):
-        kill_members(*etcd_members)
-        for etcd, disk in zip(etcd_members, disks):
-            etcd.replace_disk(disk)
-            etcd.start()
-        if disks == original_disks:  # They could briefly form a quorum by themselves.
-            wait_until(lambda: all("permanently removed" in etcd.read_log()
-                                   for etcd in etcd_members), "their rejection")
-        for member in (*others, intact):
-            wait_for_etcd(member, 40 if disks == original_disks else TIMEOUT_SECONDS)
+    replace_etcd_disks(etcd_members, [None, None])
+    for member in (*others, intact):
+        wait_for_etcd(member)
 
+    replace_etcd_disks(etcd_members, original_disks)
+    # They could briefly form a quorum by themselves.
+    wait_until(lambda: all("permanently removed" in etcd.read_log() for etcd in etcd_members),
+               "their rejection")
+
+    with check_known_issue():
+        for member in (*others, intact):
+            wait_for_etcd(member, 40)
     wait_for_replication(cluster)
 
 
