@@ -61,9 +61,10 @@ def clone_primary(config: MemberConfig, connection_string: str) -> bool:
         return False
     set_aside_superseded_data(config)
     # The holder of the leader key may be a candidate. A copy of it would hide that this member is
-    # empty. The slot retains the WAL that is written until this member streams.
+    # empty. The slot retains the WAL that is written until this member streams. The primary's
+    # keepalives queue behind WAL, so only unrequested replies stay within wal_sender_timeout.
     result = subprocess.run([
-        config.postgres_directory / "pg_basebackup", "--checkpoint=fast",
+        config.postgres_directory / "pg_basebackup", "--checkpoint=fast", "--status-interval=1",
         f"--pgdata={new_directory}", f"--slot={format_slot_name(config.name)}",
         f"--dbname={connection_string} target_session_attrs=primary"])
     if result.returncode == 0:
