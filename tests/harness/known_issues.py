@@ -10,7 +10,8 @@ class KnownIssueError(AssertionError):
 
 
 def mark_known_issue(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    """The test must fail inside check_known_issue(). A pass or any other failure fails the run."""
+    return pytest.mark.xfail(strict=True, raises=KnownIssueError, reason=reason)
 
 
 @contextlib.contextmanager
