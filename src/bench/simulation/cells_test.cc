@@ -118,8 +118,12 @@ TEST_F(CellsTest, KnownIssueOneSlowWorkerInTenDuringAnOverload) {
 
 TEST_F(CellsTest, KnownIssueAdmittedRequestsAreGoodDuringAnOverload) {
   ExpectKnownIssue([](int seed) {
-    const SimulationResult result = RunScenario(
-        MakeScenario(/*worker_count=*/14, /*rate=*/280, {10, 20}, seed));
+    Scenario scenario =
+        MakeScenario(/*worker_count=*/14, /*rate=*/280, {10, 20}, seed);
+    // The mean round trip becomes 2.9 ms, as in the overloads of docs/scale.md.
+    for (Slowdown& slowdown : scenario.slowdowns)
+      slowdown.added_round_trip_s += 0.5e-3;
+    const SimulationResult result = RunScenario(scenario);
     EXPECT_GE(result.run.totals.SumTenants().GetAdmittedGoodFraction(),
               bench::kMinGoodFraction);
   });
