@@ -22,7 +22,7 @@ prefills raised the value of a hit. `test_next_turn.py` was cut to one orchestra
 **Cost.** One more message to each other gateway at those tokens, if the request has a new page. A tenant with a shared prefix
 follows its experts only among the orchestrators that have that prefix.
 
-**Still open.** Routing sees only whole pages of 64 tokens. A turn that leaves an overloaded or draining orchestrator is billed in full.
+**Still open.** A turn that leaves an overloaded or draining orchestrator is billed in full.
 The expected failures are `KnownIssueNextTurnStaysOnAFullCandidate` and `test_next_turn_is_cached_after_its_orchestrator_has_drained`.
 
 **Tests.** `test_next_turn_finds_its_orchestrator_through_any_gateway`, `test_next_turn.py`; `ReportsPagesFromTheLastTokenOn` in

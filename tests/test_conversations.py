@@ -1,11 +1,16 @@
 """A later turn reuses the positions that earlier turns were billed for, and no others."""
 
+import itertools
+import operator
+import re
+
 import psutil
 import pytest
 
 from harness.expectations import assert_stream_matches
 from harness.known_issues import check_known_issue, mark_known_issue
-from harness.load import NO_ADMISSION_LIMITS, kill_processes, wait_for_health, wait_for_record
+from harness.load import (NO_ADMISSION_LIMITS, freeze_processes, kill_processes, wait_for_health,
+                          wait_for_record, wait_for_status)
 from harness.program import wait_until
 
 BODY = {"prompt": list(range(300, 428)), "max_tokens": 256, "ignore_eos": True, "seed": 1}
@@ -46,6 +51,43 @@ def test_next_turn_finds_its_orchestrator_through_any_gateway(start_cluster):
             stream = client.open_stream(BODY | {"prompt": prompt, "max_tokens": 20}).read_to_end()
             assert get_cached_count(stream) == (len(prompt) - len(MESSAGE) - 1 if turn else 0)
             prompt += stream.token_ids + MESSAGE
+
+
+def test_next_turn_finds_its_partial_page_behind_a_shared_prompt(start_cluster):
+    cluster = start_cluster(orchestrators=2, orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.make_client()
+    histories = []
+
+    def count_active_orchestrators():
+        nodes = cluster.make_admin_client().get_json("/admin/status")["nodes"]
+        return sum(node["role"] == "orchestrator" and node["state"] == "active" for node in nodes)
+
+    # Each orchestrator gets the two full pages, and the partial page of one history.
+    for index, pid in enumerate(cluster.get_pids("orchestrator")):
+        histories.append(BODY["prompt"] + [1000 + index] * 40)
+        with freeze_processes([pid]):
+            wait_until(lambda: count_active_orchestrators() == 1, "an unreachable orchestrator")
+            wait_for_status(client, {"prompt": histories[-1], "max_tokens": 1}, 200)
+    wait_until_all_orchestrators_serve(cluster, client)
+
+    for history in histories:
+        stream = client.open_stream({"prompt": history + MESSAGE, "max_tokens": 1}).read_to_end()
+        assert get_cached_count(stream) == len(history)
+
+
+def wait_until_all_orchestrators_serve(cluster, client):
+    def get_token_counts():
+        return [re.search(r"\nmoeserve_orchestrator_generated_tokens_total (.+)",
+                          cluster.fetch_metrics(process))[1]
+                for process in cluster.get_processes("orchestrator")]
+
+    def have_all_served():
+        client.complete({"prompt": [next(tokens)], "max_tokens": 1})
+        return all(map(operator.ne, get_token_counts(), initial_counts))
+
+    tokens = itertools.cycle(range(300, 8000))
+    initial_counts = get_token_counts()
+    wait_until(have_all_served, "a request on each orchestrator")
 
 
 @mark_known_issue("only one orchestrator has the pages, and an uncached position is billed")

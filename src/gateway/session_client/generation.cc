@@ -53,6 +53,7 @@ RoutingRequest Generation::MakeRoutingRequest() const {
   const std::vector<TokenId>& prompt = task_.request->prompt;
   return {.prefix_key = prefix_key_,
           .token_count = GetReplayTokenCount(),
+          .prompt = prompt,
           .page_hashes = ComputePageHashes(task_.tenant_id, prompt),
           .signature =
               pool_.signatures().PredictSignature(task_.tenant_id, prefix_key_),

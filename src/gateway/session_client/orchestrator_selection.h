@@ -16,7 +16,8 @@ namespace moeserve {
 struct RoutingRequest {
   uint64_t prefix_key = 0;  // From ComputePrefixKey().
   int token_count = 0;      // Of the prompt and the replayed output.
-  std::vector<PageHash> page_hashes;
+  std::span<const TokenId> prompt;
+  std::vector<PageHash> page_hashes;         // Of its full pages.
   std::optional<ExpertSignature> signature;  // Predicted.
   bool is_recovery = false;
   // An orchestrator has refused it, and another has spare capacity.

@@ -69,7 +69,20 @@ int OrchestratorView::CountCachedTokens(const RoutingRequest& request) const {
   const auto first_missing = std::ranges::partition_point(
       request.page_hashes,
       [this](PageHash hash) { return cached_pages_.contains(hash); });
-  return kHashedPageTokenCount * (first_missing - request.page_hashes.begin());
+  const int token_count =
+      kHashedPageTokenCount * (first_missing - request.page_hashes.begin());
+  if (token_count == 0) return 0;
+  // A next turn extends the partial last page of its history. A repeat of a
+  // prompt does not, so repeats can spread over the orchestrators.
+  int length = std::min<int>(kHashedPageTokenCount,
+                             std::ssize(request.prompt) - token_count);
+  while (--length > 0) {
+    if (cached_pages_.contains(ComputePartialPageHash(
+            first_missing[-1], request.prompt.subspan(token_count, length)))) {
+      return token_count + length;
+    }
+  }
+  return token_count;
 }
 
 OrchestratorCandidate OrchestratorView::MakeCandidate(

@@ -22,7 +22,7 @@ struct PrefixCache::Node {
   bool is_protected = false;
   LruList::iterator list_entry;
   TimePoint last_use_time;
-  std::optional<PageHash> hash;  // Absent for a partial page, which is a leaf.
+  std::optional<PageHash> hash;  // Insert() sets it.
 };
 
 PrefixCache::PrefixCache(int page_capacity) : page_capacity_(page_capacity) {}
@@ -102,7 +102,7 @@ PrefixCache::Node* PrefixCache::InsertChild(Node* parent, const Key& key,
 
 void PrefixCache::Insert(TenantId tenant, std::span<const TokenId> tokens,
                          std::span<const KvPage> pages, TimePoint now) {
-  const std::vector<PageHash> hashes = ComputePageHashes(tenant, tokens);
+  const std::vector<PageHash> hashes = ComputeAllPageHashes(tenant, tokens);
   if (hashes.empty()) return;
   Node* parent = nullptr;
   for (size_t index = 0; index * kKvPagePositionCount < tokens.size();
@@ -110,7 +110,7 @@ void PrefixCache::Insert(TenantId tenant, std::span<const TokenId> tokens,
     parent = InsertChild(
         parent, MakeKey(tenant, tokens.subspan(index * kKvPagePositionCount)),
         pages[index]);
-    if (index < hashes.size() && !parent->hash) {
+    if (!parent->hash) {
       parent->hash = hashes[index];
       RetainPageHash(hashes[index]);
     }

@@ -37,12 +37,13 @@ int CountCachedTokens(PrefixCache& cache, const std::vector<TokenId>& tokens) {
 TEST(PrefixCacheTest, ReportsInsertedAndEvictedPagesInOrder) {
   PrefixCache cache(4 * 2);
   const std::vector<TokenId> tokens = MakeTokens(0, 200);
-  const std::vector<PageHash> hashes = ComputePageHashes(kTenant, tokens);
+  const std::vector<PageHash> hashes = ComputeAllPageHashes(kTenant, tokens);
 
   InsertPrompt(cache, tokens);
 
   EXPECT_THAT(cache.TakePageChanges(),
-              testing::ElementsAre(hashes[0], hashes[1], hashes[2],
+              testing::ElementsAre(hashes[0], hashes[1], hashes[2], hashes[3],
+                                   hashes[3] | kPageRemovedBit,
                                    hashes[2] | kPageRemovedBit));
   EXPECT_THAT(cache.TakePageChanges(), testing::IsEmpty());
   EXPECT_THAT(cache.ListPageHashes(),
@@ -78,8 +79,14 @@ TEST(PrefixCacheTest, ReplacesAPartialPageByItsExtension) {
     EXPECT_EQ(cache.GetPageCount(), 2);
   }
 
-  EXPECT_EQ(cache.TakePageChanges(),
-            ComputePageHashes(kTenant, MakeTokens(0, 128)));
+  const auto get_hash = [](int token_count) {
+    return ComputeAllPageHashes(kTenant, MakeTokens(0, token_count)).back();
+  };
+  EXPECT_THAT(
+      cache.TakePageChanges(),
+      testing::ElementsAre(get_hash(64), get_hash(70),
+                           get_hash(70) | kPageRemovedBit, get_hash(100),
+                           get_hash(100) | kPageRemovedBit, get_hash(128)));
 }
 
 TEST(PrefixCacheTest, FindsTheLongestPrefixOfRandomBranches) {

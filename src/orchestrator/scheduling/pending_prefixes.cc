@@ -38,9 +38,11 @@ void PendingPrefixes::Add(const std::shared_ptr<Sequence>& sequence,
   if (position_count <= entry.position_count) return;
   entry.sequence = sequence;
   entry.position_count = position_count;
-  SetPageHashes(entry,
-                ComputePageHashes(
-                    tenant, std::span(sequence->tokens).first(position_count)));
+  const auto tokens = std::span(sequence->tokens).first(position_count);
+  // The partial page of a running stream changes with each token.
+  SetPageHashes(entry, sequence->is_stopped()
+                           ? ComputeAllPageHashes(tenant, tokens)
+                           : ComputePageHashes(tenant, tokens));
 }
 
 void PendingPrefixes::RecordPublication(const Sequence& sequence,

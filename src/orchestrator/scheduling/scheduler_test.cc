@@ -213,8 +213,10 @@ TEST_F(SchedulerTest, ReportsPagesFromTheLastTokenOn) {
 
   RunUntilIdle();
 
-  EXPECT_EQ(kv_cache_->prefix_cache().TakePageChanges(),
-            ComputePageHashes(request_.tenant, stream->sequence->tokens));
+  EXPECT_EQ(
+      kv_cache_->prefix_cache().TakePageChanges(),
+      ComputeAllPageHashes(request_.tenant,
+                           std::span(stream->sequence->tokens).first(129)));
   EXPECT_EQ(kv_cache_->prefix_cache().GetPageCount(), 0);
   streams_.clear();
   RunUntil([&] { return kv_cache_->prefix_cache().ListPageHashes().empty(); });

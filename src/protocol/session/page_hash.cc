@@ -17,4 +17,20 @@ std::vector<PageHash> ComputePageHashes(int64_t tenant_id,
   return hashes;
 }
 
+PageHash ComputePartialPageHash(PageHash previous_hash,
+                                std::span<const TokenId> tokens) {
+  const uint64_t hash =
+      XXH3_64bits_withSeed(tokens.data(), tokens.size_bytes(), previous_hash);
+  return static_cast<PageHash>(hash) & ~kPageRemovedBit;
+}
+
+std::vector<PageHash> ComputeAllPageHashes(int64_t tenant_id,
+                                           std::span<const TokenId> tokens) {
+  std::vector<PageHash> hashes = ComputePageHashes(tenant_id, tokens);
+  const auto partial_page = tokens.last(tokens.size() % kHashedPageTokenCount);
+  if (!hashes.empty() && !partial_page.empty())
+    hashes.push_back(ComputePartialPageHash(hashes.back(), partial_page));
+  return hashes;
+}
+
 }  // namespace moeserve

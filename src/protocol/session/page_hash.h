@@ -22,6 +22,14 @@ inline constexpr uint32_t kPageRemovedBit = 1;
 std::vector<PageHash> ComputePageHashes(int64_t tenant_id,
                                         std::span<const TokenId> tokens);
 
+// Returns the hash of a partial page with `tokens`, which follows a full one.
+PageHash ComputePartialPageHash(PageHash previous_hash,
+                                std::span<const TokenId> tokens);
+
+// As ComputePageHashes(), and then the hash of a partial page after them.
+std::vector<PageHash> ComputeAllPageHashes(int64_t tenant_id,
+                                           std::span<const TokenId> tokens);
+
 }  // namespace moeserve
 
 #endif  // MOESERVE_PROTOCOL_SESSION_PAGE_HASH_H_
