@@ -78,6 +78,22 @@ TEST_F(MonthEndTest, StreamThatPassesTheOldCapCountsInTheNewMonth) {
   EXPECT_TRUE(UpdateCaps());
 }
 
+TEST_F(MonthEndTest, ReplayedCountOfARunningRequestReachesTheCap) {
+  const auto replay_count = [this](int token_count) {
+    return connection_->Execute(
+        "SELECT replay_deliveries(ARRAY[id], '{1}', '{1}', '{" +
+        std::to_string(token_count) +
+        "}', '{running}', '{NULL}') FROM requests");
+  };
+  Checkpoint(1);
+  ASSERT_OK(replay_count(9));
+  EXPECT_FALSE(UpdateCaps());
+
+  ASSERT_OK(replay_count(10));
+
+  EXPECT_TRUE(UpdateCaps());
+}
+
 TEST_F(MonthEndTest, ResumeAddsNothingToAMonthAtItsCap) {
   ReportTokens(*connection_, item_.id, 10);
   EXPECT_FALSE(UpdateCaps());
