@@ -383,6 +383,46 @@ TEST_F(RequestRunnerTest, CachedPrefixOfAResumeIsRefunded) {
             CountCalls(4) - CountCalls(2));
 }
 
+TEST_F(RequestRunnerTest, KnownIssueOwnDebtAllowsAResumeWithinItsWindow) {
+  SetQuota(/*max_streams=*/10, /*expert_calls_per_second=*/1);
+  orchestrator_->SetTokenLimit(20);
+  FakeExchange& original = StartStream(30);
+  WaitForEvents(original, 20);
+  original.Disconnect();
+  WaitUntil([this] { return responders_->size() == 0; });
+
+  const QuotaState state =
+      quotas_.GetState(tenant_.tenant.id, 1, Clock::now(),
+                       HashRequestId(original.GetHeader("x-request-id")));
+
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_LT(state.refill_delay, LedgerOptions().resume_window),
+      "refill_delay");
+}
+
+TEST_F(RequestRunnerTest, KnownIssueKeyedConnectionLeavesADeliveringResume) {
+  constexpr int kRecordedCount = 400;
+  orchestrator_->SetTokenLimit(kRecordedCount);
+  FakeExchange& original = StartStream(2 * kRecordedCount, MakeKeyHeader());
+  WaitForEvents(original, kRecordedCount);
+  FakeExchange& resume = Resume(original.GetHeader("x-request-id"), -1);
+  resume.SetWriteLimit(1);
+  WaitUntil(
+      [&] { return resume.has_response() && context_->owners.size() == 1; });
+  orchestrator_->SetTokenLimit(kRecordedCount + 1);
+
+  for (int count = 2; count < kRecordedCount && !resume.is_released();
+       ++count) {
+    resume.SetWriteLimit(count);
+    const TimePoint next_read_time =
+        Clock::now() + std::chrono::milliseconds(100);
+    WaitUntil([&] { return Clock::now() >= next_read_time; });
+  }
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(resume.terminal_events(), ""),
+                          "request_superseded");
+}
+
 // The parameter is the number of the 6 tokens that the first connection has
 // acknowledged: it is either lost, or has nothing more to deliver.
 class PausedConnectionTest : public RequestRunnerTest,
