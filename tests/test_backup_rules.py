@@ -227,6 +227,21 @@ def test_an_archive_without_a_history_file_is_refused_only_if_it_lacks_wal(
     assert ["never archived" in problem for problem in problems] == [True] * is_reported
 
 
+def test_an_empty_repository_is_reported_if_the_others_lack_the_history_file(monkeypatch, tmp_path):
+    archive = types.SimpleNamespace(
+        unreadable_keys=[], empty_keys=[1], selected_timeline=None, highest_timeline=2,
+        list_branches=lambda _: [Branch(History(2), format_segment(2, 20))],
+        list_backups=lambda _: [make_backup("full", 0, 2, 9)])
+    # This can also be timeline 3, after a restore to timeline 1 from the other repository.
+    monkeypatch.setattr(point_in_time_restore, "fetch_ledger_position",
+                        lambda *_: WalPosition((0x5000100,), 0xA000000))
+
+    problems = point_in_time_restore.describe_later_wal(
+        types.SimpleNamespace(state_directory=tmp_path), archive)
+
+    assert ["repo1 is empty" in problem for problem in problems] == [True]
+
+
 @pytest.mark.parametrize("damaged_count", range(5))
 def test_a_damaged_backup_hides_no_intact_one(monkeypatch, tmp_path, damaged_count):
     backups = [dataclasses.replace(make_backup("full", age), repository_key=key, label=label)

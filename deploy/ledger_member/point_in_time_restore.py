@@ -65,13 +65,13 @@ def describe_later_wal(config: MemberConfig, archive: Archive) -> Iterator[str]:
     position = fetch_ledger_position(config, archive)
     branch = next(iter(archive.list_branches(archive.highest_timeline)
                        or archive.list_branches(1)), None)
-    if position and branch and not branch.history.list_entries():
-        position = remove_unlisted_ancestors(position, archive, branch)
     if not (position and branch and branch.end_position.contains(position)):
         for key in archive.empty_keys:
             yield f"repo{key} is empty or not mounted, and may have had later WAL"
     # The manual's steps cover the segment that was still open, which is at most a minute old.
     if position and branch:
+        if not branch.history.list_entries():
+            position = remove_unlisted_ancestors(position, archive, branch)
         # The ledger may have left the archived branch before its end, as by a restore.
         later_switch_points = position.switch_points[len(branch.end_position.switch_points):]
         if position.lsn >= min([branch.end_lsn, *later_switch_points]) + WAL_SEGMENT_BYTES:
