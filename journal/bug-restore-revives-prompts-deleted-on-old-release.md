@@ -10,7 +10,11 @@ deleted streams, for the rest of their resume window.
 **Fix.** A restore infers the deletion from two facts: before the upgrade, the tenant had no key at some time, and the ledger has no content of the
 keys before that time. The time without a key alone would also delete the live content of a tenant that had merely revoked its last key.
 
-**Cost.** Such a tenant looks deleted once that content has expired, so a restore does not bring it back. Its records and bills are unaffected.
+**Failed attempt.** The first version inferred anew at each restore. The restore tester, a model, restored an older dump, which discarded such a tenant's
+content, and then a current one, whose content was purged. A restore now stores each disproved deletion in `discarded_records`; see
+`test_content_that_a_restore_discarded_does_not_count_as_deleted`.
+
+**Cost.** Such a tenant looks deleted if that content had expired or was lost before the first restore, so a restore does not bring it back. Its records and bills are unaffected.
 The restore of a dump of 0.6.0 counts as another upgrade.
 
 **Tests.** `test_unrecorded_deletions_stay_in_force`. The inference reads the requests, so `test_a_damaged_table_of_requests_hides_no_revocation`

@@ -177,6 +177,31 @@ def test_unrecorded_deletions_stay_in_force(create_ledger, dump_file, method):
                 "revoked-old", "rotated-old", "upgraded-old"]
 
 
+@pytest.mark.parametrize("method", ["dump", "point_in_time"])
+def test_content_that_a_restore_discarded_does_not_count_as_deleted(
+        create_ledger, dump_file, method):
+    ledger = load_dump(create_ledger("latest"), RELEASED_DUMP)
+    ledger.run_sql("""
+        INSERT INTO tenants OVERRIDING SYSTEM VALUE VALUES (1000, 'other', -1, -1, 1, false);
+        INSERT INTO api_keys VALUES (sha256('key'), 1000)""")
+    ledger.run_command("backup", dump_file.with_name("older"))
+    ledger.run_sql("""
+        SELECT accept_requests(1, '{request}', '{1}', '{1000}', ARRAY[final_time], '{1}', '{1}',
+          '{2}', '{0}', '{92}', '{96}', NULL, '{a}', '{prompt}', ARRAY[get_key_id(sha256('key'))])
+        FROM usage_detail;
+        DELETE FROM api_keys WHERE tenant_id = 1000""")
+    ledger.run_command("backup", dump_file.with_name("newer"))
+
+    for index, name in enumerate(["older", "older", "newer"]):
+        if method == "dump":
+            ledger.run_command("restore", dump_file.with_name(name))
+        else:
+            latest, ledger = ledger, create_ledger(f"target{index}")
+            carry_changes(latest, load_dump(ledger, dump_file.with_name(name)))
+
+    assert ledger.run_sql("SELECT has_content FROM get_request(1, 'request', true, true)") == ["t"]
+
+
 def test_a_damaged_table_of_requests_hides_no_revocation(create_ledger, copy_ledger):
     latest = create_ledger("latest")
     latest.run_command("tenant", "create", "acme")

@@ -28,10 +28,14 @@ END $$;
 
 -- Before schema 15, `unsuspend` erased the record of a deletion. What remains is a
 -- time at which the tenant had no key, and no content of its earlier keys. Other
--- tenants can match too, but only for content that this ledger no longer has.
-CREATE FUNCTION pg_temp.infer_deletions() RETURNS jsonb[] LANGUAGE plpgsql STABLE AS $$
+-- tenants can match too, but only for content that this ledger no longer has. A
+-- restore can discard the content that disproves a deletion, so it stores that result.
+CREATE FUNCTION pg_temp.infer_deletions()
+RETURNS TABLE (item jsonb, is_disproved boolean) LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  disproved_items jsonb := pg_temp.add_discarded_items('disproved_deletions', '[]');
 BEGIN
-  RETURN ARRAY(
+  RETURN QUERY
     WITH key_spans AS (
       SELECT tenant_id, max(revoked_at) OVER by_creation AS end_time,
              lead(created_at, 1, 'infinity') OVER by_creation AS next_start_time
@@ -47,25 +51,32 @@ BEGIN
         SELECT applied_at FROM compatible_migrations WHERE version = 15))
     ), contents AS MATERIALIZED (
       SELECT tenant_id, key_id, min(created_time) AS created_time
-      FROM streams JOIN requests USING (id) GROUP BY tenant_id, key_id)
-    SELECT DISTINCT ON (tenant)
-           jsonb_build_object('name', name, 'deleted_at', end_time, 'key_ids', key_ids)
-    FROM candidates JOIN tenants ON id = tenant
-    WHERE NOT EXISTS (
-      SELECT FROM contents WHERE tenant_id = tenant AND CASE
-        WHEN key_id <> '' THEN key_id = ANY (key_ids)
-        ELSE created_time <= extract(epoch FROM end_time) + 1 END)
-    ORDER BY tenant, end_time DESC);
+      FROM streams JOIN requests USING (id) GROUP BY tenant_id, key_id
+    ), results AS (
+      SELECT name, end_time, key_ids, disproved_items @> jsonb_build_array(
+          jsonb_build_object('name', name, 'key_ids', key_ids)) OR EXISTS (
+        SELECT FROM contents WHERE tenant_id = tenant AND CASE
+          WHEN key_id <> '' THEN key_id = ANY (key_ids)
+          ELSE created_time <= extract(epoch FROM end_time) + 1 END) AS had_content
+      FROM candidates JOIN tenants ON id = tenant)
+    SELECT DISTINCT ON (name, had_content)
+           jsonb_build_object('name', name, 'deleted_at', end_time, 'key_ids', key_ids),
+           had_content
+    FROM results ORDER BY name, had_content, end_time DESC;
 -- Damage to those tables must not hide the recorded restrictions.
 EXCEPTION WHEN undefined_table OR undefined_column OR internal_error THEN
-  RETURN '{}';
+  RETURN;
 END $$;
 
 CREATE FUNCTION pg_temp.export_restrictions()
 RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  deletions jsonb[] := pg_temp.infer_deletions();
+  deletions jsonb[];
+  disproved_items jsonb;
 BEGIN
+  SELECT coalesce(array_agg(item) FILTER (WHERE NOT is_disproved), '{}'),
+         coalesce(jsonb_agg(item) FILTER (WHERE is_disproved), '[]')
+    INTO deletions, disproved_items FROM pg_temp.infer_deletions();
   IF to_regclass('tenant_deletions') IS NOT NULL THEN
     deletions := deletions || ARRAY(
       SELECT jsonb_build_object('name', name, 'deleted_at', deletion.deleted_at,
@@ -74,6 +85,8 @@ BEGIN
   END IF;
   RETURN jsonb_build_object(
     'deletions', pg_temp.add_discarded_items('deletions', to_jsonb(deletions)),
+    'disproved_deletions',
+    pg_temp.add_discarded_items('disproved_deletions', disproved_items),
     'suspensions', pg_temp.add_discarded_items('suspensions', to_jsonb(ARRAY(
       SELECT jsonb_build_object('name', name, 'id', id, 'deleted_at', deleted_at)
       FROM tenants WHERE is_suspended))),
@@ -119,6 +132,8 @@ BEGIN
       SELECT item FROM jsonb_array_elements(restrictions -> item_kind) AS item
       WHERE NOT EXISTS (SELECT FROM tenants WHERE name = item ->> 'name')));
   END LOOP;
+  PERFORM pg_temp.store_discarded_items('disproved_deletions', ARRAY(
+    SELECT jsonb_array_elements(restrictions -> 'disproved_deletions')));
 
   CREATE TEMPORARY TABLE revocations AS
     SELECT DISTINCT ON (id, key_id) key_id, id AS tenant_id, created_at, revoked_at
