@@ -1,10 +1,12 @@
 """Which WAL files are archived, when a base backup is due, and which branch a restore follows."""
 
+import concurrent.futures
 import dataclasses
 import os
 import sys
 import threading
 import types
+from unittest import mock
 
 import pytest
 
@@ -19,7 +21,8 @@ from backup_options import QUEUE_OPTION, get_max_queue_bytes
 from backup_repository import Backup, Repository, run_with_timeout
 from backup_schedule import DAY_SECONDS, list_backup_arguments, select_backup_type
 from base_backup import GapFinder, select_writable_repositories
-from election_rule import WalPosition
+from election_rule import Report, State, WalPosition
+from harness.known_issues import check_known_issue, mark_known_issue
 from restore_plan import Branch, select_branch
 from wal_history import LOSS_MARK, History, get_segment_number
 from wal_push import push_to_repositories
@@ -287,6 +290,37 @@ def test_only_the_stale_file_of_a_failed_initialization_is_removed(monkeypatch, 
     base_backup.take_backup(None, Repository(None, 1), "full")
 
     assert path.exists() != is_stale
+
+
+@mark_known_issue("base backups run one at a time, and nothing ends one that hangs")
+def test_a_backup_that_hangs_delays_no_other_repository(monkeypatch):
+    started_events, release_event = {key: threading.Event() for key in (1, 2)}, threading.Event()
+
+    def take_hanging_backup(_config, repository, _backup_type):
+        started_events[repository.key].set()
+        release_event.wait()
+
+    server = mock.Mock(poll=lambda: 0 if release_event.is_set() else None)
+    for name, value in {
+            "BACKUP_PROGRAM": sys.executable, "POLL_INTERVAL_SECONDS": 0,
+            "CHECK_INTERVAL_SECONDS": 0, "subprocess": mock.Mock(Popen=lambda _: server),
+            "Observer": mock.Mock(), "SqlSession": mock.Mock(), "take_backup": take_hanging_backup,
+            "find_primary": lambda _: mock.Mock(report=Report("primary", State.PRIMARY)),
+            "list_reports": lambda _: [Report("standby", State.STANDBY)],
+            "check_repositories": lambda *_: [(Repository(None, key), "full") for key in (1, 2)],
+            }.items():
+        monkeypatch.setattr(base_backup, name, value)
+    config = types.SimpleNamespace(name="standby", backup_config_file="",
+                                   members=[types.SimpleNamespace(name="primary")])
+
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        executor.submit(base_backup.run_backups, config)
+        try:
+            assert started_events[1].wait(timeout=60)
+            with check_known_issue():
+                assert started_events[2].wait(timeout=2)
+        finally:
+            release_event.set()
 
 
 def test_a_stopped_server_reports_no_archive_delay(tmp_path):

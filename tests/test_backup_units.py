@@ -1,5 +1,7 @@
 """The generated units of a ledger host with continuous backups."""
 
+import re
+import socket
 import tarfile
 
 import pytest
@@ -7,7 +9,7 @@ import pytest
 from harness.backups import LEDGER_UNIT, run_backed_up_ledger
 from harness.deployment import run_generator
 from harness.namespaces import can_create_hosts
-from harness.program import REPOSITORY_ROOT
+from harness.program import REPOSITORY_ROOT, wait_until
 
 
 @pytest.mark.parametrize("options, expected", [
@@ -39,3 +41,15 @@ def test_stopped_units_exit_with_success():
     units = ["moeserve-backup.service", LEDGER_UNIT, "moeserve-etcd.service"]
     with run_backed_up_ledger() as ledger:
         assert [ledger.hosts[0].stop_unit(unit) for unit in units] == [0, 0, 0]
+
+
+@pytest.mark.skipif(not can_create_hosts(), reason="needs root and namespaces")
+def test_the_backup_server_probes_an_idle_peer_within_a_minute():
+    """A connection holds the backup lock until the server notices that its peer is lost."""
+    with run_backed_up_ledger() as ledger:
+        host = ledger.hosts[0]
+        with socket.create_connection((host.address, 2376)) as connection:
+            socket_filter = f"sport = :2376 and dport = :{connection.getsockname()[1]}"
+            wait_until(lambda: re.search(r"timer:\(keepalive,[\d.]+(sec|ms),",
+                                         host.run("ss", "-Htno", socket_filter).stdout),
+                       "a keepalive timer below a minute")

@@ -14,6 +14,10 @@ DEFAULT_OPTIONS = {
     "compress-level": "1",
     # While the repository fails, later WAL is discarded, so that the ledger's disk does not fill.
     "archive-push-queue-max": "16GiB",
+    # A backup holds a lock on every host. If its host is lost, these release them after 90 s.
+    "tcp-keep-alive-idle": "30",
+    "tcp-keep-alive-interval": "10",
+    "tcp-keep-alive-count": "6",
     "lock-path": f"{STATE_DIRECTORY}/backup-locks",  # Each unit has its own /tmp.
     "spool-path": f"{STATE_DIRECTORY}/backup-spool",  # For archive-async.
     "log-level-file": "off"}
