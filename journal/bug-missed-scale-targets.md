@@ -4,7 +4,7 @@
 
 | Miss | Expected failure |
 |---|---|
-| In an overload, 86 to 97% of admitted requests are good | `KnownIssueAdmittedRequestsAreGoodDuringAnOverload`. The simulation misses by far less: 98.9% against 99% |
+| In an overload, 86 to 97% of admitted requests are good | `KnownIssueAdmittedRequestsAreGoodDuringAnOverload`, with 96% at round trips of 2.9 ms |
 | The autoscaler trails a sevenfold ramp | `KnownIssueFleetFollowsASevenfoldRamp`, in the fluid model |
 | A lost worker stalls other streams | `KnownIssueLossOfTheFastestWorkerNearCapacity`, with 14 workers |
 | A next turn in another group pays for its history | `KnownIssueEveryGatewayReachesTheCacheOfAConversation` |

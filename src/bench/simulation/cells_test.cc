@@ -116,6 +116,16 @@ TEST_F(CellsTest, KnownIssueOneSlowWorkerInTenDuringAnOverload) {
   ExpectKnownIssue([](int seed) { CheckSlowWorker(/*rate=*/80, seed); });
 }
 
+TEST_F(CellsTest, AdmittedRequestsAreGoodInAnOverloadWithShortRoundTrips) {
+  for (int seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(seed);
+    const SimulationResult result = RunScenario(
+        MakeScenario(/*worker_count=*/14, /*rate=*/280, {10, 20}, seed));
+    EXPECT_GE(result.run.totals.SumTenants().GetAdmittedGoodFraction(),
+              bench::kMinGoodFraction);
+  }
+}
+
 TEST_F(CellsTest, KnownIssueAdmittedRequestsAreGoodDuringAnOverload) {
   ExpectKnownIssue([](int seed) {
     Scenario scenario =
