@@ -12,7 +12,7 @@ timeline. A restore from that repository cannot switch before that point.
 
 **Rejected.** Ignoring all switch points in that case: an abandoned timeline of such a repository would hide unarchived WAL again.
 
-**Failed attempt.** The first version also used that count to ignore an empty repository. A restore from that other repository can switch earlier, and then looks
-like an ancestor, as a script of the restore tester, a model, showed. Without the history file, an empty repository needs `--unverified-keys`, as before.
+**Withdrawn as a precaution.** The first version also used that count to ignore an empty repository. The restore tester, a model, suspected that a restore from that
+other repository could look like an ancestor. Its three runs were refused correctly, since the new history kept all earlier switch points. Still, without the history file, an empty repository needs `--unverified-keys`, as before.
 
 **Tests.** `test_an_archive_without_a_history_file_is_refused_only_if_it_lacks_wal` and `test_an_empty_repository_is_reported_if_the_others_lack_the_history_file`.

@@ -235,7 +235,7 @@ def test_an_empty_repository_is_reported_if_the_others_lack_the_history_file(mon
         unreadable_keys=[], empty_keys=[1], selected_timeline=None, highest_timeline=2,
         list_branches=lambda _: [Branch(History(2), format_segment(2, 20))],
         list_backups=lambda _: [make_backup("full", 0, 2, 9)])
-    # This can also be timeline 3, after a restore to timeline 1 from the other repository.
+    # Nothing in the archive shows that this switch point is that of timeline 2.
     monkeypatch.setattr(point_in_time_restore, "fetch_ledger_position",
                         lambda *_: WalPosition((0x5000100,), 0xA000000))
 
