@@ -13,3 +13,5 @@ A second model checked both changes, and kept the second test's original workloa
 **A wrong attempt.** With round trips of 4.9 ms no request was good: 24 of them take the whole gap limit, so no fix could have passed.
 
 **Still marginal.** At 90 requests/s, the first test has 99.01% against 99%. A change to scheduling or messages can fail it.
+An unchanged commit does not fail by chance: both tests printed the same figures in four processes, one without address randomization and one with
+glibc's FMA and AVX functions disabled. The simulation overrides the CPU's nominal speed, and the sanitizer builds skip these tests.

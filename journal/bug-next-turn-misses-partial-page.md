@@ -12,6 +12,7 @@ Only a longer prompt matches, so that repeats of one prompt do not gather on one
 **Cost.** Up to 63 hash lookups for each orchestrator that has a page of the prompt, and one more hash to report for each request.
 The other message sizes changed every simulated run, and [two tests without a margin](bug-marginal-simulation-tests.md) failed.
 
-**Limit.** A turn that differs from its history within that partial page is still routed by full pages only.
+**Still open.** A turn that differs from its history within that page, as a reply that is tokenized again can, is routed by the full pages before it.
+Finding it would need a reported hash for each token. `test_next_turn_finds_a_partial_page_from_which_it_differs` is an expected failure.
 
 **Tests.** `test_next_turn_finds_its_partial_page_behind_a_shared_prompt` and `CountsPartialPageOnlyIfThePromptExtendsIt`.

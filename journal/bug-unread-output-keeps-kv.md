@@ -18,9 +18,10 @@ Applying `--idle-timeout` to these pages would bill a slow transfer's next turn 
 conversation: 103,428 calls instead of 3,332. They now go first while they are over a quarter of the cache.
 
 **Still open.** The scheduler tester, a model, showed that the bytes only move from `kv_bytes` to `prefix_cache_bytes`: with four unread streams, the
-process had 61.6 MB resident before and after the fix. `test_pages_of_unread_output_are_released_after_the_idle_timeout` is an expected failure.
+process had 61.6 MB resident before and after the fix. `test_pages_of_unread_output_are_released` is an expected failure, with the default idle timeout and with 1 s.
 
 **Cost.** If the cache or the memory is at its limit and such pages hold over a quarter of the cache, the oldest are evicted, and their next turn pays for them.
 
 **Tests.** In `test_stream_limits.py`: `test_complete_unread_output_frees_its_kv_memory`, which was an expected failure, `test_output_that_is_read_late_is_cached`,
 `test_pages_of_unread_output_are_not_reused_before_their_bill` and `test_next_turn_is_exact_after_pages_of_unread_output_were_evicted`. `KvCacheTest` covers the eviction.
+Without the fix, all but the second fail while they wait for the release. The second guards against the fix that was undone.

@@ -53,7 +53,8 @@ def test_next_turn_finds_its_orchestrator_through_any_gateway(start_cluster):
             prompt += stream.token_ids + MESSAGE
 
 
-def test_next_turn_finds_its_partial_page_behind_a_shared_prompt(start_cluster):
+def cache_two_histories(start_cluster):
+    """Returns a client, and two histories that differ only in their partial last page."""
     cluster = start_cluster(orchestrators=2, orchestrator_flag=NO_ADMISSION_LIMITS)
     client = cluster.make_client()
     histories = []
@@ -69,10 +70,26 @@ def test_next_turn_finds_its_partial_page_behind_a_shared_prompt(start_cluster):
             wait_until(lambda: count_active_orchestrators() == 1, "an unreachable orchestrator")
             wait_for_status(client, {"prompt": histories[-1], "max_tokens": 1}, 200)
     wait_until_all_orchestrators_serve(cluster, client)
+    return client, histories
+
+
+def test_next_turn_finds_its_partial_page_behind_a_shared_prompt(start_cluster):
+    client, histories = cache_two_histories(start_cluster)
 
     for history in histories:
         stream = client.open_stream({"prompt": history + MESSAGE, "max_tokens": 1}).read_to_end()
         assert get_cached_count(stream) == len(history)
+
+
+@mark_known_issue("gateways know a partial page only by the hash of all its tokens")
+def test_next_turn_finds_a_partial_page_from_which_it_differs(start_cluster):
+    client, histories = cache_two_histories(start_cluster)
+
+    for history in histories:
+        body = {"prompt": history[:-1] + MESSAGE, "max_tokens": 1}
+        cached_count = get_cached_count(client.open_stream(body).read_to_end())
+        with check_known_issue():
+            assert cached_count == len(history) - 1
 
 
 def wait_until_all_orchestrators_serve(cluster, client):

@@ -1,5 +1,6 @@
 """Deliveries that a gateway knew of are billed after its exit, and final periods never change."""
 
+import concurrent.futures
 import json
 import os
 import signal
@@ -68,9 +69,11 @@ def test_restart_with_fewer_gateways_replays_every_spool(temporary_directory):
 def test_killed_gateway_bills_the_acknowledged_tokens_of_running_streams(start_cluster):
     cluster = start_cluster()
     client = cluster.make_client()
-    with freeze_processes(cluster.get_pids("expert-host")):
-        streams = [client.open_stream(LONG_BODY | {"prompt": [1, 900 + index], "max_tokens": 4000})
-                   for index in range(16)]
+    bodies = [LONG_BODY | {"prompt": [1, 900 + index], "max_tokens": 4000} for index in range(16)]
+    # Requests get 503 after 2 s of this freeze, which 16 commits in sequence can take.
+    with (freeze_processes(cluster.get_pids("expert-host")),
+          concurrent.futures.ThreadPoolExecutor(len(bodies)) as executor):
+        streams = list(executor.map(client.open_stream, bodies))
 
     with cluster.freeze_postgres():
         for stream in streams:

@@ -101,9 +101,10 @@ def test_complete_unread_output_frees_its_kv_memory(start_cluster, unread_body):
 
 
 @mark_known_issue("the pages must outlast the delivery, or the next turn pays for them again")
-def test_pages_of_unread_output_are_released_after_the_idle_timeout(start_cluster, unread_body):
+@pytest.mark.parametrize("flags", [[], ["--idle-timeout=1"]], ids=["default", "idle_timeout"])
+def test_pages_of_unread_output_are_released(start_cluster, unread_body, flags):
     cluster = start_cluster(gateway_flag="--send-timeout=1000",
-                            orchestrator_flag=[*NO_ADMISSION_LIMITS, "--idle-timeout=1"])
+                            orchestrator_flag=[*NO_ADMISSION_LIMITS, *flags])
 
     def is_released():
         report = get_orchestrator_report(cluster)
