@@ -292,6 +292,22 @@ def test_only_the_stale_file_of_a_failed_initialization_is_removed(monkeypatch, 
     assert path.exists() != is_stale
 
 
+@mark_known_issue("`stanza-create` refuses the directory of an incomplete backup")
+def test_an_incomplete_backup_is_removed_from_an_uninitialized_repository(monkeypatch, tmp_path):
+    backup_directory = tmp_path / "backup/moeserve/20270101-000000F"
+    (backup_directory / "pg_data").mkdir(parents=True)
+    for path in (backup_directory / "pg_data", backup_directory):
+        os.utime(path, (0, 0))
+    monkeypatch.setattr(base_backup, "read_backup_options",
+                        lambda _: {"repo1-path": str(tmp_path), "lock-path": "", "spool-path": ""})
+    monkeypatch.setattr(base_backup, "build_repository_command", lambda _: ["false"])
+
+    base_backup.take_backup(None, Repository(None, 1), "full")
+
+    with check_known_issue():
+        assert not backup_directory.exists()
+
+
 @mark_known_issue("base backups run one at a time, and nothing ends one that hangs")
 def test_a_backup_that_hangs_delays_no_other_repository(monkeypatch):
     started_events, release_event = {key: threading.Event() for key in (1, 2)}, threading.Event()
