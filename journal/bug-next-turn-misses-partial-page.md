@@ -13,6 +13,8 @@ Only a longer prompt matches, so that repeats of one prompt do not gather on one
 The other message sizes changed every simulated run, and [two tests without a margin](bug-marginal-simulation-tests.md) failed.
 
 **Still open.** A turn that differs from its history within that page, as a reply that is tokenized again can, is routed by the full pages before it.
-Finding it would need a reported hash for each token. `test_next_turn_finds_a_partial_page_from_which_it_differs` is an expected failure.
+The tester of this fix, a model, saw that in 9 to 11 of 24 chats with a stop string (16 before). An exact match would need a reported hash for each token;
+one for the prompt's end would reduce the excess. Neither was attempted.
+`test_next_turn_finds_a_partial_page_from_which_it_differs` is an expected failure.
 
 **Tests.** `test_next_turn_finds_its_partial_page_behind_a_shared_prompt` and `CountsPartialPageOnlyIfThePromptExtendsIt`.
