@@ -10,6 +10,9 @@
 
 **Rejected.** Erasing the count when the ledger lifts the cap. A raised cap does that too, and running requests would no longer be counted.
 
+**The periodic read widened another bug** (the serving tester, a model). After a pause of PostgreSQL, a read preceded the delayed settlement and lifted the cap for 1 s: a small bill reached 205%
+of it. A read now keeps the count unless it starts 5 s after the last outage. Test: `ReadAtTheEndOfAnOutageKeepsTheCount`.
+
 **Tests.** `test_restore_lifts_a_cap_before_the_next_request` and `RestoreLowersTheCountOfABusyTenant`.
 
 **Cost.** One pass over the tenants each second. A gateway can still refuse the tenant for about 10 s after the restore.

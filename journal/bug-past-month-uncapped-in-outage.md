@@ -15,7 +15,13 @@ If that is final or at the cap, older requests count against the new month. This
 **Rejected.** Adding these calls to the main count. It must never exceed the bill, since `insufficient_quota` is final, and a request that settles just before
 its month is closed is billed there.
 
+**A regression of that fix** (the serving tester, a model). A running stream had passed February's cap, so the ledger counted it in March. The usage omits running requests, so
+a restart of PostgreSQL ended it at 39% of March's cap. A successful read now also closes the month if the gateway's own count is at the cap.
+
 **Tests.** `PastMonthSpendingTest`.
 
-**Cost.** One more usage query every 5 s while a capped tenant has requests of an open past month. The estimate can end a stream early: when running requests alone
-have closed the old month, or a recent settlement is in both counts. A resume continues it after the outage. An unacknowledged body is reset, even if it crossed the cap.
+**Cost.** One more usage query every 5 s while a capped tenant has requests of an open past month. The estimate can end a stream early: for 5 s after the old month
+has reached its cap, or while a recent settlement is in both counts. A resume continues it after the outage. An unacknowledged body is reset, even if it crossed the cap.
+
+**What remains.** When the old month closes, the ledger also moves a running request's calls from before midnight. The estimate omits them: March's bill reached 112% of a small cap in a long outage.
+Test: `KnownIssueCountsTheCallsThatMoveToTheNewMonth`.

@@ -56,6 +56,7 @@ bool MonthlySpending::IsCapReached(const Tenant& tenant) {
 
 void MonthlySpending::RefreshReachedCaps() {
   if (accounts_.empty()) return;
+  if (!ledger_.IsAvailable()) last_outage_time_ = Clock::now();
   const auto tenants = ledger_.tenants();
   for (const Tenant& tenant : tenants->tenants()) {
     if (tenant.monthly_expert_calls > 0 && !tenant.is_cap_reached &&
@@ -181,8 +182,9 @@ void MonthlySpending::ReadPastUsageIfDue(TenantId tenant_id,
         }
         PastMonth& month = entry->second.past_month;
         month.call_count = std::max(month.call_count, usage->expert_calls);
+        // The ledger is up, and counts running requests against the cap too.
         month.is_closed =
-            usage->is_final || usage->expert_calls >= entry->second.cap;
+            usage->is_final || month.call_count >= entry->second.cap;
       });
 }
 
@@ -219,13 +221,14 @@ void MonthlySpending::ReadUsageIfDue(TenantId tenant_id, Account& account) {
             entry->second.month_start_time != start_time) {
           return;
         }
-        // The usage omits running requests. Older deliveries are
-        // left to the ledger's own count, because a restore may
-        // have lowered the bill.
+        // The usage omits running requests, and the settlements that an outage
+        // has delayed. Older deliveries are left to the ledger's own count,
+        // because a restore may have lowered the bill.
         Account& current = entry->second;
         const bool is_recent =
             running_request_counts_.contains(tenant_id) ||
-            now - current.last_delivery_time < kUsageReadInterval;
+            now - std::max(current.last_delivery_time, last_outage_time_) <
+                kUsageReadInterval;
         if (!is_recent) current.unconfirmed_call_counts.clear();
         PastMonth& past_month = current.past_month;
         if (now - past_month.last_delivery_time >= kUsageReadInterval)

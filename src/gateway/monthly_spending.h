@@ -114,6 +114,7 @@ class MonthlySpending {
   absl::flat_hash_map<TenantId, int> running_request_counts_;  // None is 0.
   // Keys that were added to `unconfirmed_call_counts`, oldest first.
   std::deque<std::pair<TenantId, std::string>> unconfirmed_requests_;
+  TimePoint last_outage_time_;  // When the ledger was last seen unavailable.
   int pending_read_count_ = 0;
 };
 

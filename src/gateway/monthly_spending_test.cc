@@ -188,6 +188,23 @@ TEST_F(MonthlySpendingTest, RestoreLowersTheCountOfABusyTenant) {
   wait_for_count(CountCalls(3));
 }
 
+TEST_F(MonthlySpendingTest, ReadAtTheEndOfAnOutageKeepsTheCount) {
+  SetCap(500);
+  MonthlySpending& spending = context_->spending;
+  ASSERT_FALSE(spending.IsCapReached(GetTenant()));
+  WaitForEnd(Send("GET", "/v1/usage"));  // It follows the gateway's own read.
+  GetPostgres()->Freeze();
+  spending.AddCalls(GetTenant().id, std::time(nullptr), 500);
+  WaitFor(std::chrono::seconds(6));  // The interval of usage reads is 5 s.
+  WaitUntil([this] { return !ledger_->IsAvailable(); });
+
+  spending.RefreshReachedCaps();
+  GetPostgres()->Unfreeze();
+  WaitForEnd(Send("GET", "/v1/usage"));
+
+  EXPECT_EQ(spending.GetCallCount(GetTenant().id), 500);
+}
+
 TEST_F(MonthlySpendingTest, CountsNoPositionTwice) {
   SetCap(CountCalls(8) + 1);
   orchestrator_->SetTokenLimit(1);
@@ -428,6 +445,18 @@ TEST_F(PastMonthSpendingTest, RunningRequestKeepsItsCountInTheNextMonth) {
   EXPECT_THAT(WaitForEnd(client).terminal_events(),
               testing::HasSubstr("monthly_expert_calls may be"));
   EXPECT_EQ(client.events().size(), 9);
+}
+
+TEST_F(PastMonthSpendingTest, RunningRequestClosesItsMonthBeforeAnOutage) {
+  FakeExchange& resume = ResumePastRequest(/*cap=*/CountCalls(9));
+  DeliverTokens(resume, 3);
+  WaitFor(std::chrono::seconds(6));  // The interval of usage reads is 5 s.
+  DeliverTokens(resume, 4);
+  WaitForEnd(Send("GET", "/v1/usage"));  // It follows the gateway's own read.
+
+  const auto outage = StartOutage();
+
+  EXPECT_FALSE(ShouldStop());
 }
 
 TEST_F(PastMonthSpendingTest, EstimateStopsNothingWhileTheLedgerIsAvailable) {
