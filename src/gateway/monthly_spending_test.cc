@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "absl/cleanup/cleanup.h"
 #include "base/status_testing.h"
 #include "gateway/gateway_fixture_testing.h"
@@ -457,6 +459,28 @@ TEST_F(PastMonthSpendingTest, RunningRequestClosesItsMonthBeforeAnOutage) {
   const auto outage = StartOutage();
 
   EXPECT_FALSE(ShouldStop());
+}
+
+TEST_F(PastMonthSpendingTest, KnownIssueCountsTheCallsThatMoveToTheNewMonth) {
+  SetCap(CountCalls(9));
+  MonthlySpending& spending = context_->spending;
+  orchestrator_->SetTokenLimit(6);
+  StartStream(100);
+  WaitUntil(
+      [&] { return spending.GetCallCount(GetTenant().id) == CountCalls(6); });
+  StartNextMonth();
+  WaitUntil([&] {
+    return !spending.IsCapReached(GetTenant()) &&
+           spending.GetCallCount(GetTenant().id) == 0;
+  });
+  // The request alone now has the whole cap, whichever month pays.
+  spending.AddCalls(GetTenant().id, /*created_time=*/0,
+                    CountCalls(9) - CountCalls(6));
+  WaitForEnd(Send("GET", "/v1/usage"));  // It follows the gateway's own read.
+
+  const auto outage = StartOutage();
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ShouldStop()), "ShouldStop");
 }
 
 TEST_F(PastMonthSpendingTest, EstimateStopsNothingWhileTheLedgerIsAvailable) {

@@ -1,5 +1,7 @@
 #include "gateway/api/response_formatter.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <bit>
 #include <cstdlib>
 #include <random>
@@ -67,6 +69,18 @@ class ResponseFormatterTest : public ::testing::Test {
   std::vector<SampledToken> tokens_;
   std::vector<size_t> text_offsets_;
 };
+
+TEST_F(ResponseFormatterTest, KnownIssueCountsTokensWhoseLogprobsArrived) {
+  request_.ignore_eos = true;
+  request_.max_tokens = 3;
+  request_.sampling.top_logprob_count = 1;
+  const std::vector<TokenId> tokens(3, kEosToken);  // They have no text.
+
+  const int token_count = CountTokensInTextPrefix(tokenizer_, request_, tokens,
+                                                  /*byte_count=*/1000);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(token_count, 3), "Which is: 0");
+}
 
 TEST_F(ResponseFormatterTest, FormatsCompletionChunks) {
   const std::vector<std::string> events = FormatStream();
