@@ -10,6 +10,12 @@ from harness.replicated_ledger import (check_ledger, complete_requests, kill_mem
                                        wait_for_replication)
 
 
+def commit_key(member):
+    """etcd stores a commit index only with the next entry, and a rebuild discards later entries."""
+    for key in ("/key", "/next"):
+        assert run_etcdctl(member.get_etcd_member(), "set", key, "kept")
+
+
 def wait_for_etcd(member, timeout=TIMEOUT_SECONDS):
     wait_until(lambda: run_etcdctl(member.get_etcd_member(), "get", "--quorum", "/key") == "kept\n",
                f"the etcd of {member.name} to join", timeout)
@@ -32,7 +38,7 @@ def test_the_last_of_three_hosts_rebuilds_etcd_and_leads_once_the_loss_is_accept
     cluster = start_cluster(ledger_replicas=3)
     intact, *lost = wait_for_replication(cluster)
     streams = complete_requests(cluster)
-    assert run_etcdctl(intact.get_etcd_member(), "set", "/key", "kept")
+    commit_key(intact)
     first, second = [(member, member.get_etcd_member()) for member in lost]
     kill_members(*first, *second)
 
@@ -53,7 +59,7 @@ def test_etcd_is_rebuilt_after_two_members_lost_only_its_data(start_cluster):
     cluster = start_cluster(ledger_replicas=3)
     intact, *others = wait_for_replication(cluster)
     streams = complete_requests(cluster)
-    assert run_etcdctl(intact.get_etcd_member(), "set", "/key", "kept")
+    commit_key(intact)
 
     replace_etcd_disks([member.get_etcd_member() for member in others], [None, None])
 
@@ -67,7 +73,7 @@ def test_etcd_is_rebuilt_after_two_members_lost_only_its_data(start_cluster):
 def test_two_original_disks_return_after_etcd_was_rebuilt(start_cluster):
     cluster = start_cluster(ledger_replicas=3)
     intact, *others = wait_for_replication(cluster)
-    assert run_etcdctl(intact.get_etcd_member(), "set", "/key", "kept")
+    commit_key(intact)
     etcd_members = [member.get_etcd_member() for member in others]
     original_disks = [etcd.copy_disk() for etcd in etcd_members]
 
