@@ -18,3 +18,6 @@ The old leader rightly removed it from the table of the orchestrators, which had
 | A restart at the same address, 0 to 4 s after SIGKILL or SIGTERM | 0.15 s |
 
 **Tests.** The steps have none. `test_requests_succeed_without_any_controller` and `test_restarted_controller_keeps_placement` cover what they rely on.
+
+**A defect of those steps,** found by the deployment tester, a model. `moeserve status` got 503 until the gateways had restarted, but the steps wait for it after each unit.
+They now add the successor of the only controller first.
