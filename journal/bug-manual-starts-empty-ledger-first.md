@@ -10,4 +10,5 @@ empty ledger, and freed their spool records.
 
 **Fix.** The manual stops the gateways first. The code is unchanged: a running gateway still takes any ledger at its URL for its own.
 
-**Test.** None was added, since only the order of two steps changed. The tester's script bills all 2,000 tokens with the new order.
+**Test.** The expected failure `test_an_empty_ledger_invalidates_no_key_of_a_running_gateway` shows the 401, but not the lost bills.
+The tester's script bills all 2,000 tokens with the new order.

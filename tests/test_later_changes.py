@@ -10,6 +10,7 @@ from pathlib import Path
 import psycopg2
 import pytest
 
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.program import REPOSITORY_ROOT
 from later_changes import LaterChanges, apply_later_changes, export_later_changes
 from wal_replay import RestoreError
@@ -387,3 +388,36 @@ def test_the_choice_to_revoke_needs_no_evidence_of_lost_wal(create_ledger, caplo
 
     assert ledger.list_key_ids("acme") == []
     assert "revoked all 1 keys" in caplog.text
+
+
+@mark_known_issue("a failed export of the final periods counts as a reason for unverified keys")
+def test_a_key_choice_discards_no_readable_final_usage(create_ledger, copy_ledger):
+    latest = create_ledger("latest")
+    latest.run_command("tenant", "create", "acme")
+    target = copy_ledger(latest, "target")
+    final_time = int(time.time())
+    bill_request(latest, "acme", final_time - 1)
+    latest.run_sql(f"UPDATE usage_detail SET final_time = {final_time}; "
+                   "DROP TABLE usage_deltas CASCADE")
+
+    with contextlib.suppress(RestoreError):  # A refusal loses nothing.
+        carry_changes(latest, target, "keep")
+
+        request_count = target.count_requests()
+        with check_known_issue():
+            assert request_count == 1
+
+
+@mark_known_issue("--unverified-keys=revoke covers only the keys that exist at the target")
+def test_the_choice_to_revoke_covers_the_keys_after_the_target(create_ledger, copy_ledger):
+    latest = create_ledger("latest")
+    latest.run_command("tenant", "create", "acme")
+    restored = copy_ledger(latest, "restored")
+    latest.run_command("tenant", "add-key", "acme")
+    carry_changes(latest, restored, "revoke")
+
+    carry_changes(restored, latest)
+
+    key_ids = latest.list_key_ids("acme")
+    with check_known_issue():
+        assert key_ids == []
