@@ -25,3 +25,8 @@ has reached its cap, or while a recent settlement is in both counts. A resume co
 
 **What remains.** When the old month closes, the ledger also moves a running request's calls from before midnight. The estimate omits them: March's bill reached 112% of a small cap in a long outage.
 Test: `KnownIssueCountsTheCallsThatMoveToTheNewMonth`.
+
+The last tester, a model, found two more errors of the estimate, which that second fix exposes. After a pause of 5 s, the gateway forgets a running request's calls, and a bill reached 180%.
+Calls that were settled in the old month count again in the new one, so streams ended at 39%. Both need an outage, and a request that spans the month's end. The fixes stay,
+because without them the bill was 334%, and a single stream ended early. A count for each request should correct both; it was not built.
+Tests: `KnownIssueCountsAPausedRequestOfAClosedMonth` and `KnownIssueOmitsCallsSettledInThePastMonth`.

@@ -483,6 +483,40 @@ TEST_F(PastMonthSpendingTest, KnownIssueCountsTheCallsThatMoveToTheNewMonth) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ShouldStop()), "ShouldStop");
 }
 
+TEST_F(PastMonthSpendingTest, KnownIssueCountsAPausedRequestOfAClosedMonth) {
+  constexpr int64_t kCap = 1'000'000;
+  ResumePastRequest(kCap, /*is_final=*/true);
+  MonthlySpending& spending = context_->spending;
+  spending.AddCalls(GetTenant().id, /*created_time=*/0, kCap - 1);
+  WaitFor(std::chrono::seconds(6));  // The interval of usage reads is 5 s.
+  ASSERT_FALSE(spending.IsCapReached(GetTenant()));
+  WaitForEnd(Send("GET", "/v1/usage"));  // It follows the gateway's own read.
+  const auto outage = StartOutage();
+
+  spending.AddCalls(GetTenant().id, /*created_time=*/0, 1);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ShouldStop()), "ShouldStop");
+}
+
+TEST_F(PastMonthSpendingTest, KnownIssueOmitsCallsSettledInThePastMonth) {
+  constexpr int64_t kCap = 1'000'000;
+  FakeExchange& resume = ResumePastRequest(kCap);
+  MonthlySpending& spending = context_->spending;
+  DeliverTokens(resume, 3);
+  resume.Disconnect();
+  WaitUntil([this] {
+    return responders_->size() == 0 && !ledger_->HasPendingWrites();
+  });
+  WaitFor(std::chrono::seconds(6));  // The interval of usage reads is 5 s.
+  // Another request closes the past month, but stays below this month's cap.
+  spending.AddCalls(GetTenant().id, /*created_time=*/0, kCap - 1);
+  WaitForEnd(Send("GET", "/v1/usage"));  // It follows the gateway's own read.
+
+  const auto outage = StartOutage();
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ShouldStop()), "ShouldStop");
+}
+
 TEST_F(PastMonthSpendingTest, EstimateStopsNothingWhileTheLedgerIsAvailable) {
   ResumePastRequest(/*cap=*/CountCalls(9));
 
