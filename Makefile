@@ -32,8 +32,8 @@ NINJA := ninja -j $(JOBS)
 NO_ASLR := setarch --addr-no-randomize
 INSTALL := tools/install_packages.sh
 
-# The rolling upgrade's test starts on this commit, which is 0.6.0.
-PREVIOUS_RELEASE := 0445284
+# The rolling upgrade's test starts on this commit, which is 0.7.0.
+PREVIOUS_RELEASE := 68ae2b6
 # A source archive has no history, and Debian has no micromamba. The tests that
 # need them are then reported as skipped.
 PREVIOUS_BINARY = $(shell git cat-file -e $(PREVIOUS_RELEASE) && \
@@ -131,7 +131,7 @@ packages-%:
 %/build.ninja: | packages-build
 	cmake --fresh -S . -B $* -G Ninja $(UNITY_FLAGS) $(CMAKE_FLAGS_$*)
 
-build/previous/moeserve: | packages-build
+build/previous/moeserve: Makefile | packages-build
 	rm -rf $(@D) && mkdir -p $(@D)/source
 	git archive $(PREVIOUS_RELEASE) | tar --extract --directory $(@D)/source
 	cmake -S $(@D)/source -B $(@D) -G Ninja $(UNITY_FLAGS) \
