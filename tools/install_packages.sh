@@ -8,7 +8,7 @@ set -euo pipefail
 
 # Debian starts these services on installation and at every boot. moeserve runs
 # its own instances, so those that this script installs are disabled.
-readonly SERVICES=(etcd patroni pgbackrest postgresql prometheus)
+readonly SERVICES=(etcd patroni pgbackrest pgbouncer postgresql prometheus)
 
 list_installed_services() {
   for service in "${SERVICES[@]}"; do
