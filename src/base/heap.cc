@@ -3,6 +3,13 @@
 #include <malloc.h>
 
 namespace moeserve {
+namespace {
+
+// Under a sanitizer, which replaces malloc, glibc initializes its arena in the
+// first malloc_trim(), without a lock. So that call precedes all threads.
+[[maybe_unused]] const int kInitialTrimResult = malloc_trim(0);
+
+}  // namespace
 
 void RetainFreedHeapMemory() {
   mallopt(M_MMAP_THRESHOLD, 32 << 20);  // The largest value that glibc accepts.
