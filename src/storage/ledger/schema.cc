@@ -18,6 +18,13 @@ constexpr std::array kMigrations = {
 #include "storage/ledger/migrations.inc"
 };
 
+// The current functions, views and triggers, which are created again after any
+// migration. So a change to them needs a new migration, and a migration can
+// call only what earlier migrations define.
+constexpr std::array kFunctionFiles = {
+#include "storage/ledger/functions.inc"
+};
+
 // A program refuses a ledger whose table `migrations` has a version that it
 // does not know. Migrations after this one keep 0.5.0 working, so they are
 // recorded in `compatible_migrations`, which it does not read.
@@ -50,9 +57,12 @@ constexpr const char* kMigrationScript = R"(
     (LIKE migrations INCLUDING ALL);
   DO $apply$ BEGIN
     LOOP
+      DECLARE
+        has_migrated boolean := false;
       BEGIN
         SET LOCAL lock_timeout = '1200ms';
         {}
+        IF has_migrated THEN EXECUTE $functions${}$functions$; END IF;
         SET LOCAL lock_timeout = 0;
         EXIT;
       EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
@@ -104,11 +114,15 @@ std::string BuildMigrationScript() {
     statements += fmt::format(
         R"(
         INSERT INTO {} VALUES ({}) ON CONFLICT DO NOTHING;
-        IF FOUND THEN EXECUTE $migration${}$migration$; END IF;)",
+        IF FOUND THEN
+          has_migrated := true;
+          EXECUTE $migration${}$migration$;
+        END IF;)",
         index < kLastBreakingMigration ? "migrations" : "compatible_migrations",
         index + 1, kMigrations[index]);
   }
-  return fmt::format(kMigrationScript, statements);
+  return fmt::format(kMigrationScript, statements,
+                     fmt::join(kFunctionFiles, "\n"));
 }
 
 absl::StatusOr<Connection> OpenLedger(const std::string& url) {

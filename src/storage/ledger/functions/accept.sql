@@ -1,0 +1,49 @@
+-- Returns the earlier request for an item whose idempotency key is in use.
+CREATE OR REPLACE FUNCTION accept_requests(
+  owner_lease_id bigint, ids text[], claim_ids bigint[], tenant_ids bigint[],
+  created_times bigint[], seeds bigint[], fingerprints bigint[],
+  prompt_counts integer[], cached_counts integer[], prompt_call_counts bigint[],
+  token_call_counts bigint[], idempotency_hashes bytea[], body_hashes bytea[],
+  new_payloads bytea[], key_ids text[])
+RETURNS SETOF request_result LANGUAGE plpgsql AS $$
+DECLARE
+  item record;
+BEGIN
+  PERFORM require_replication();
+  FOR item IN
+    SELECT * FROM unnest(ids, claim_ids, tenant_ids, created_times, seeds,
+                         fingerprints, prompt_counts, cached_counts,
+                         prompt_call_counts, token_call_counts,
+                         idempotency_hashes, body_hashes, new_payloads, key_ids)
+      WITH ORDINALITY AS items (id, claim_id, tenant_id, created_time, seed,
+                                fingerprint, prompt_count, cached_count,
+                                prompt_calls, token_calls, hash, body_hash,
+                                payload, key_id, number)
+    ORDER BY tenant_id, hash, number
+  LOOP
+    LOOP  -- Repeats only if the conflicting row has just been deleted.
+      INSERT INTO requests (id, tenant_id, created_time, seed,
+                            model_fingerprint, prompt_tokens, cached_tokens,
+                            prompt_calls, calls_per_token, idempotency_hash,
+                            body_hash, key_id)
+        VALUES (item.id, item.tenant_id, item.created_time, item.seed,
+                item.fingerprint, item.prompt_count, item.cached_count,
+                item.prompt_calls, item.token_calls, item.hash, item.body_hash,
+                item.key_id)
+        ON CONFLICT DO NOTHING;
+      IF FOUND THEN
+        INSERT INTO streams (id, lease_id, claim_id)
+          VALUES (item.id, owner_lease_id, item.claim_id);
+        INSERT INTO payloads VALUES (item.id, item.payload);
+        EXIT;
+      END IF;
+      EXIT WHEN EXISTS (SELECT FROM requests WHERE id = item.id);
+      -- The row is not locked, so one statement must both find and read it.
+      RETURN QUERY SELECT result.*
+        FROM requests, get_request(item.number, requests.id, true, true) AS result
+        WHERE requests.tenant_id = item.tenant_id
+          AND requests.idempotency_hash = item.hash;
+      EXIT WHEN FOUND;
+    END LOOP;
+  END LOOP;
+END $$;

@@ -1,0 +1,82 @@
+CREATE OR REPLACE FUNCTION is_outage(last_renewal_time timestamptz)
+RETURNS boolean
+  LANGUAGE sql STABLE RETURN now() - last_renewal_time > interval '3 s';
+
+-- A step back of the clock counts as an outage, so leases count from the step.
+CREATE OR REPLACE FUNCTION record_availability()
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM FROM availability FOR UPDATE SKIP LOCKED;
+  IF NOT FOUND THEN RETURN; END IF;
+  UPDATE availability SET last_renewal_time = now(), start_time =
+    CASE WHEN is_outage(last_renewal_time)
+              OR last_renewal_time > clock_timestamp() + interval '1 s'
+         THEN now() ELSE start_time END;
+END $$;
+
+-- After an outage, every holder has a full `duration` to renew. A renewal that
+-- is later than the last one preceded a step back of the clock.
+CREATE OR REPLACE FUNCTION is_lease_expired(
+  renewed_at timestamptz, duration interval)
+RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT NOT is_outage(last_renewal_time) AND now() - CASE
+                   WHEN renewed_at > last_renewal_time + interval '3 s'
+                   THEN start_time ELSE greatest(renewed_at, start_time)
+                 END > duration
+          FROM availability);
+END $$;
+
+CREATE OR REPLACE FUNCTION renew_lease(lease_id bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO leases VALUES (lease_id, now())
+    ON CONFLICT (id) DO UPDATE SET renewed_at = now();
+  PERFORM record_availability();
+END $$;
+
+CREATE OR REPLACE FUNCTION expire_leases(duration interval, row_limit integer)
+RETURNS integer LANGUAGE plpgsql AS $$
+DECLARE
+  lease leases;
+  stream streams;
+  row_count integer := 0;
+BEGIN
+  FOR lease IN SELECT * FROM leases WHERE is_lease_expired(renewed_at, duration)
+  LOOP
+    FOR stream IN
+      SELECT * FROM streams WHERE lease_id = lease.id AND ended_at IS NULL
+        -- The lease may have been renewed since the outer loop read it.
+        AND (SELECT renewed_at FROM leases WHERE id = lease.id) = lease.renewed_at
+      LIMIT row_limit - row_count FOR UPDATE SKIP LOCKED
+    LOOP
+      PERFORM end_without_owner(stream);
+      row_count := row_count + 1;
+    END LOOP;
+    IF is_lease_expired(lease.renewed_at, '1 hour') AND row_count = 0 THEN
+      DELETE FROM leases WHERE id = lease.id AND renewed_at = lease.renewed_at;
+      IF FOUND THEN DELETE FROM notices WHERE lease_id = lease.id; END IF;
+    END IF;
+  END LOOP;
+  RETURN row_count;
+END $$;
+
+-- Ends running streams that have the lease `owner_lease_id`, although its gateway
+-- does not own them, because a restore or a loss has undone their settlements.
+CREATE OR REPLACE FUNCTION end_orphaned_streams(
+  owner_lease_id bigint, ids text[], epochs integer[])
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  item record;
+  stream streams;
+BEGIN
+  FOR item IN SELECT * FROM unnest(ids, epochs) AS items (id, epoch) LOOP
+    SELECT * INTO stream FROM streams
+      WHERE id = item.id AND epoch = item.epoch AND lease_id = owner_lease_id
+        AND ended_at IS NULL
+      FOR UPDATE SKIP LOCKED;
+    CONTINUE WHEN NOT FOUND;
+    PERFORM end_without_owner(stream);
+    UPDATE streams SET lease_id = NULL WHERE id = item.id;
+  END LOOP;
+END $$;

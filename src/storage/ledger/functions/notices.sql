@@ -1,0 +1,18 @@
+CREATE OR REPLACE FUNCTION notify_owner(stream streams, is_superseded boolean)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF stream.lease_id IS NULL THEN RETURN; END IF;
+  INSERT INTO notices (lease_id, request_id, epoch, is_superseded)
+    VALUES (stream.lease_id, stream.id, stream.epoch, is_superseded);
+END $$;
+
+-- Deletes the handled notices, renews the lease if asked to, and returns the
+-- other notices.
+CREATE OR REPLACE FUNCTION poll_notices(
+  owner_lease_id bigint, handled_ids bigint[], should_renew boolean)
+RETURNS SETOF notices LANGUAGE plpgsql AS $$
+BEGIN
+  IF should_renew THEN PERFORM renew_lease(owner_lease_id); END IF;
+  DELETE FROM notices WHERE lease_id = owner_lease_id AND id = ANY (handled_ids);
+  RETURN QUERY SELECT * FROM notices WHERE lease_id = owner_lease_id ORDER BY id;
+END $$;

@@ -1,0 +1,36 @@
+CREATE OR REPLACE FUNCTION take_over_requests(
+  owner_lease_id bigint, ids text[], claim_ids bigint[], tenant_ids bigint[])
+RETURNS SETOF request_result LANGUAGE plpgsql AS $$
+DECLARE
+  item record;
+  stream streams;
+  result request_result;
+BEGIN
+  PERFORM require_replication();
+  FOR item IN
+    SELECT * FROM unnest(ids, claim_ids, tenant_ids)
+      WITH ORDINALITY AS items (id, claim_id, tenant_id, number)
+    ORDER BY id COLLATE "C", number
+  LOOP
+    CONTINUE WHEN item.tenant_id IS DISTINCT FROM
+      (read_request(item.id)).tenant_id;
+    SELECT * INTO stream FROM streams WHERE id = item.id FOR UPDATE;
+    result := get_request(item.number, item.id, true, false);
+    CONTINUE WHEN result.id IS NULL;  -- Undone before the lock was granted.
+    IF stream.claim_id = item.claim_id AND stream.lease_id IS NOT NULL THEN
+      result.owner_epoch := stream.epoch;
+    ELSIF result.status IN ('running', 'failed')
+          AND NOT stream.is_cancel_requested THEN
+      PERFORM notify_owner(stream, true);
+      INSERT INTO superseded_owners SELECT item.id, stream.epoch, stream.lease_id
+        WHERE stream.lease_id IS NOT NULL;
+      UPDATE streams SET epoch = epoch + 1, lease_id = owner_lease_id,
+        claim_id = item.claim_id, ended_at = NULL WHERE id = item.id;
+      UPDATE requests SET status = 'running', error_code = NULL,
+        error_message = NULL WHERE id = item.id;
+      result := get_request(item.number, item.id, true, false);
+      result.owner_epoch := stream.epoch + 1;
+    END IF;
+    RETURN NEXT result;
+  END LOOP;
+END $$;

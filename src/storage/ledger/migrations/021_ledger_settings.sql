@@ -1,0 +1,1 @@
+-- Changes only functions.
