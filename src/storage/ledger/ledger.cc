@@ -138,6 +138,7 @@ class PostgresLedger : public Ledger {
   }
 
   void TakeOver(TenantId tenant_id, const std::string& request_id,
+                const std::string& /*key_id*/,
                 Callback<Claim> callback) override {
     const RequestReference reference{tenant_id, request_id, GenerateId()};
     AddClaim(takeovers_, reference, reference, std::move(callback));

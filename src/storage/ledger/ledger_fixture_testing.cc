@@ -54,7 +54,10 @@ void LedgerTest::SetUp() {
   options_.timeout = options_.settlement_timeout = std::chrono::seconds(30);
   options_.spool_directory = temporary_directory_.path() / "spool";
   ASSERT_OK_AND_ASSIGN(options_.url, postgres_->CreateDatabase());
-  tenant_id_ = GetValue(PutTestTenant(options_.url, {.name = "a"})).tenant.id;
+  const PutTenantResult created =
+      GetValue(PutTestTenant(options_.url, {.name = "a"}));
+  tenant_id_ = created.tenant.id;
+  key_id_ = GetApiKeyId(created.api_key.value_or(""));
 }
 
 LedgerTest::Gateway& LedgerTest::AddGateway(Ledger::Relay relay) {
@@ -109,7 +112,14 @@ void LedgerTest::CommitCheckpoint(Gateway& gateway, const Ownership& ownership,
 
 Claim LedgerTest::TakeOver(Gateway& gateway, const std::string& id) {
   RunUntil([&] { return gateway.ledger->IsAvailable(); });
-  return GetValue(Call<Claim>(gateway, &Ledger::TakeOver, tenant_id_, id));
+  return GetValue(TryTakeOver(gateway, id));
+}
+
+absl::StatusOr<Claim> LedgerTest::TryTakeOver(Gateway& gateway,
+                                              const std::string& id) {
+  return Call<Claim>(gateway, [&](Ledger& ledger, auto callback) {
+    ledger.TakeOver(tenant_id_, id, key_id_, callback);
+  });
 }
 
 PeriodUsage LedgerTest::GetUsage(Gateway& gateway, Period period) {

@@ -2,6 +2,7 @@
 #define MOESERVE_STORAGE_LEDGER_LEDGER_FIXTURE_TESTING_H_
 
 #include <boost/asio/io_context.hpp>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -50,9 +51,9 @@ class LedgerTest : public testing::Test {
   absl::StatusOr<Value> Call(Gateway& gateway, auto method,
                              Arguments... arguments) {
     std::optional<absl::StatusOr<Value>> result;
-    (*gateway.ledger.*method)(arguments..., [&](absl::StatusOr<Value> value) {
-      result = std::move(value);
-    });
+    std::invoke(
+        method, *gateway.ledger, arguments...,
+        [&](absl::StatusOr<Value> value) { result = std::move(value); });
     RunUntil([&] { return result.has_value(); });
     return result.value_or(absl::DeadlineExceededError("no callback"));
   }
@@ -68,6 +69,7 @@ class LedgerTest : public testing::Test {
   PeriodUsage GetUsage(Gateway& gateway, Period period = {});
   int64_t QueryInteger(const std::string& statement) const;
 
+  absl::StatusOr<Claim> TryTakeOver(Gateway& gateway, const std::string& id);
   absl::StatusOr<RequestRecord> Find(Gateway& gateway, const std::string& id);
   absl::StatusOr<Outcome> Settle(
       Gateway& gateway, const Ownership& ownership, int token_count,
@@ -78,6 +80,7 @@ class LedgerTest : public testing::Test {
   static inline std::unique_ptr<TestPostgres> postgres_;
   LedgerOptions options_;
   TenantId tenant_id_ = 0;
+  std::string key_id_;
 
  private:
   TemporaryDirectory temporary_directory_;

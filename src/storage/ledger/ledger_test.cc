@@ -45,8 +45,7 @@ TEST_F(LedgerTest, HidesRequestsFromOtherTenantsAndMalformedIds) {
 
   ++tenant_id_;
   EXPECT_THAT(Find(gateway, id), not_found);
-  EXPECT_THAT(Call<Claim>(gateway, &Ledger::TakeOver, tenant_id_, id),
-              not_found);
+  EXPECT_THAT(TryTakeOver(gateway, id), not_found);
   EXPECT_THAT(Call<RequestRecord>(gateway, &Ledger::Cancel, tenant_id_, id),
               not_found);
 }

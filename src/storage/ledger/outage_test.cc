@@ -101,9 +101,8 @@ TEST_F(OutageTest, ClaimsThatTimeOutOnAFrozenServerAreUndone) {
   EXPECT_THAT(Find(gateway, request.id), HasError(StatusCode::kNotFound, ""));
 
   postgres_->Freeze();
-  EXPECT_THAT(
-      Call<Claim>(gateway, &Ledger::TakeOver, tenant_id_, ownership.request_id),
-      HasError(StatusCode::kUnavailable, "deadline"));
+  EXPECT_THAT(TryTakeOver(gateway, ownership.request_id),
+              HasError(StatusCode::kUnavailable, "deadline"));
   postgres_->Unfreeze();
   ASSERT_TRUE(WaitForRecovery(gateway));
   EXPECT_EQ(Find(gateway, ownership.request_id)->status, kFailed);
