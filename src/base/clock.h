@@ -2,6 +2,7 @@
 #define MOESERVE_BASE_CLOCK_H_
 
 #include <chrono>
+#include <cstdint>
 #include <ctime>
 
 namespace moeserve {
@@ -32,7 +33,17 @@ constexpr Duration FromSeconds(double seconds) {
       std::chrono::duration<double>(seconds));
 }
 
+// Returns the wall clock in seconds. In simulated time, that is Clock.
+inline int64_t GetUnixTime() {
+  if (Clock::simulated_now == nullptr) return std::time(nullptr);
+  return std::chrono::floor<std::chrono::seconds>(
+             Clock::now().time_since_epoch())
+      .count();
+}
+
+// Does not advance in simulated time.
 inline Duration GetThreadCpuTime() {
+  if (Clock::simulated_now != nullptr) return Duration::zero();
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return std::chrono::seconds(time.tv_sec) +

@@ -3,10 +3,10 @@
 
 #include <array>
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <optional>
 
 #include "base/task_pool.h"
+#include "base/timer.h"
 #include "gateway/body_scheduler.h"
 #include "gateway/router.h"
 
@@ -52,7 +52,7 @@ class BodyWorker {
   void FinishJob(const BodyJob& job, const WorkResult& result);
 
   boost::asio::io_context& event_loop_;
-  boost::asio::steady_timer wake_timer_;
+  Timer wake_timer_;
   BodyScheduler scheduler_;
   std::array<Thread, 2> threads_{
       {{Priority::kUrgent}, {Priority::kBackground}}};

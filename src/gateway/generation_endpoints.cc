@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <cstring>
-#include <ctime>
 #include <utility>
 
 #include "base/crypto.h"
@@ -202,7 +201,7 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
                                             : HashRequest(parsed);
   }
   const uint64_t seed = SelectSeed(parsed, call.tenant.id, key, body_hash);
-  const int64_t created_time = std::time(nullptr);
+  const int64_t created_time = GetUnixTime();
   const auto runners = AddResponder(call, prompt_count, parsed.options.stream);
   const PromptGroup group = MakePromptGroup(parsed);
   // The quota refunds cached tokens, but the ledger still stores them.

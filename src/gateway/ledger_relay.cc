@@ -23,8 +23,7 @@ LedgerRelay::LedgerRelay(PeerMesh& mesh, Server serve_call)
 
 void LedgerRelay::Send(wire::OwnerCall call, Callback callback) {
   const uint64_t call_id = ++last_call_id_;
-  SentCall sent{std::move(callback), "",
-                boost::asio::steady_timer(mesh_.event_loop(), Duration())};
+  SentCall sent{std::move(callback), "", Timer(mesh_.event_loop(), Duration())};
   if (const auto peers = mesh_.ListConnections(); !peers.empty()) {
     auto peer = peers.upper_bound(failed_peer_address_);
     if (peer == peers.end()) peer = peers.begin();

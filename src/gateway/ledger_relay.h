@@ -1,11 +1,11 @@
 #ifndef MOESERVE_GATEWAY_LEDGER_RELAY_H_
 #define MOESERVE_GATEWAY_LEDGER_RELAY_H_
 
-#include <boost/asio/steady_timer.hpp>
 #include <cstdint>
 #include <map>
 #include <string>
 
+#include "base/timer.h"
 #include "protocol/cluster/peer_mesh.h"
 #include "storage/ledger/ledger.h"
 
@@ -29,7 +29,7 @@ class LedgerRelay {
   struct SentCall {
     Callback callback;
     std::string peer_address;
-    boost::asio::steady_timer timer;
+    Timer timer;
   };
 
   absl::Status HandleFrame(Connection& connection, const Frame& frame);

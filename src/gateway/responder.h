@@ -1,12 +1,12 @@
 #ifndef MOESERVE_GATEWAY_RESPONDER_H_
 #define MOESERVE_GATEWAY_RESPONDER_H_
 
-#include <boost/asio/steady_timer.hpp>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "base/timer.h"
 #include "gateway/request_runner.h"
 #include "net/http/exchange.h"
 
@@ -106,7 +106,7 @@ class Responder : private HttpExchange::Observer,
   Setup setup_;
   bool is_finished_ = false;
   bool is_advance_scheduled_ = false;
-  std::optional<boost::asio::steady_timer> flush_timer_;
+  std::optional<Timer> flush_timer_;
   uint64_t flush_end_offset_ = 0;
   bool is_flush_overdue_ = false;
   std::optional<ApiError> interruption_;

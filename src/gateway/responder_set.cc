@@ -17,21 +17,22 @@ ResponderSet::ResponderSet(RequestContext& context) : context_(context) {
 
 void ResponderSet::AddResponder(TenantId tenant_id, Responder::Setup setup,
                                 bool is_stream) {
-  Group& group = groups_[added_count_++ % kGroupCount];
+  const size_t number = added_count_++;
+  Group& group = groups_[number % kGroupCount];
   const int64_t stream_count = std::ssize(setup.runners);
   setup.on_flush_timeout = [this, tenant_id](Responder& responder) {
     flushing_responders_[tenant_id].insert(&responder);
   };
-  setup.on_finish = [this, &group, tenant_id,
+  setup.on_finish = [this, &group, number, tenant_id,
                      stream_count](Responder& responder) {
-    boost::asio::post(context_.event_loop, [this, &group, tenant_id,
+    boost::asio::post(context_.event_loop, [this, &group, number, tenant_id,
                                             stream_count, key = &responder] {
       const auto entry = flushing_responders_.find(tenant_id);
       if (entry != flushing_responders_.end()) {
         entry->second.erase(key);
         if (entry->second.empty()) flushing_responders_.erase(entry);
       }
-      group.erase(key);
+      group.erase(number);
       shares_.Release(tenant_id, stream_count);
     });
   };
@@ -41,7 +42,7 @@ void ResponderSet::AddResponder(TenantId tenant_id, Responder::Setup setup,
   } else {
     responder = std::make_shared<BodyResponder>(context_, std::move(setup));
   }
-  group.emplace(responder.get(), responder);
+  group.emplace(number, std::move(responder));
   shares_.Acquire(tenant_id, stream_count);
   if (!timer_) {
     timer_.emplace(context_.event_loop, kTickInterval,
@@ -52,7 +53,7 @@ void ResponderSet::AddResponder(TenantId tenant_id, Responder::Setup setup,
 void ResponderSet::InterruptAll(const ApiError& error,
                                 bool should_wait_for_ledger) {
   for (const Group& group : groups_) {
-    for (const auto& [key, responder] : group) {
+    for (const auto& [number, responder] : group) {
       responder->Interrupt(error, should_wait_for_ledger);
     }
   }
@@ -61,7 +62,7 @@ void ResponderSet::InterruptAll(const ApiError& error,
 void ResponderSet::InterruptUnauthorized() {
   const auto tenants = context_.ledger.tenants();
   for (const Group& group : groups_) {
-    for (const auto& [key, responder] : group) {
+    for (const auto& [number, responder] : group) {
       const RequestRunner& runner = responder->first_runner();
       if (const auto error = FindGenerationAccessError(
               *tenants, context_.spending, responder->key_hash())) {
@@ -89,7 +90,7 @@ void ResponderSet::ReleaseDeliveredSlots(TenantId tenant_id) {
 
 void ResponderSet::TickNextGroup() {
   if (size() == 0) return timer_.reset();
-  for (const auto& [key, responder] : groups_[tick_count_++ % kGroupCount]) {
+  for (const auto& [number, responder] : groups_[tick_count_++ % kGroupCount]) {
     responder->HandleTick();
   }
 }

@@ -2,6 +2,7 @@
 #define MOESERVE_GATEWAY_RESPONDER_SET_H_
 
 #include <array>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -45,7 +46,8 @@ class ResponderSet {
   static constexpr size_t kGroupCount = 7;
   static constexpr int kMaxPolledResponseCount = 256;
   static constexpr Duration kTickInterval = std::chrono::milliseconds(100);
-  using Group = absl::flat_hash_map<Responder*, std::shared_ptr<Responder>>;
+  // By arrival number, so that a simulation visits them in a repeatable order.
+  using Group = std::map<size_t, std::shared_ptr<Responder>>;
 
   void TickNextGroup();
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/timer.h"
 #include "gateway/responder.h"
 
 namespace moeserve {
@@ -45,7 +46,7 @@ class StreamResponder : public Responder {
   size_t delivered_event_count_ = 0;
   uint64_t keep_alive_offset_ = 0;  // The end of the last keep-alive.
   TimePoint last_write_time_;
-  boost::asio::steady_timer keep_alive_timer_;
+  Timer keep_alive_timer_;
 };
 
 }  // namespace moeserve

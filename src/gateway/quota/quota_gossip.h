@@ -1,10 +1,10 @@
 #ifndef MOESERVE_GATEWAY_QUOTA_QUOTA_GOSSIP_H_
 #define MOESERVE_GATEWAY_QUOTA_QUOTA_GOSSIP_H_
 
-#include <boost/asio/steady_timer.hpp>
 #include <map>
 #include <string>
 
+#include "base/timer.h"
 #include "gateway/quota/quota.pb.h"
 #include "gateway/quota/quota_tracker.h"
 #include "protocol/cluster/peer_mesh.h"
@@ -42,10 +42,10 @@ class QuotaGossip {
   const Duration sync_timeout_;
   // By outgoing connection.
   std::map<const Connection*, wire::QuotaReports> unsent_reports_;
-  boost::asio::steady_timer broadcast_timer_;
+  Timer broadcast_timer_;
   bool is_broadcast_scheduled_ = false;
   TimePoint last_broadcast_time_;
-  boost::asio::steady_timer sync_timer_;
+  Timer sync_timer_;
   bool is_syncing_ = false;  // Or about to.
   uint64_t sync_id_ = 0;     // 0 while no answer is expected.
   size_t missing_answer_count_ = 0;
