@@ -8,6 +8,7 @@ namespace moeserve {
 namespace {
 
 constexpr char kInvalidApiKey[] = "invalid_api_key";
+constexpr char kRateLimitExceeded[] = "rate_limit_exceeded";
 constexpr char kTenantSuspended[] = "tenant_suspended";
 
 ApiError MakeResumeError(const std::string& request_id, int http_status,
@@ -23,6 +24,8 @@ ApiError ConvertRequestError(const RequestError& error) {
   if (error.code == kInvalidApiKey) return {401, error.message, error.code};
   if (error.code == kTenantSuspended) return {403, error.message, error.code};
   if (error.code == kInsufficientQuota) return {429, error.message, error.code};
+  if (error.code == kRateLimitExceeded)
+    return {429, error.message, error.code, /*param=*/"", /*retryable=*/true};
   return MakeUnavailableError(error.code, error.message);
 }
 
@@ -68,8 +71,28 @@ ApiError MakeParserTimeError(const Tenant& tenant) {
                              "tokenization, listings, logit_bias, stop, cached "
                              "prompt tokens and refused requests",
                              tenant.name),
-      .code = "rate_limit_exceeded",
+      .code = kRateLimitExceeded,
       .retryable = true};
+}
+
+ApiError MakeGrantError(GrantDenial denial, const Tenant& tenant) {
+  // `tenant` may be older than the cap that the ledger has applied.
+  const std::string cap = tenant.monthly_expert_calls == kUnlimited
+                              ? ""
+                              : fmt::format(": monthly_expert_calls is {}",
+                                            tenant.monthly_expert_calls);
+  if (denial == GrantDenial::kCapReached) {
+    return ConvertRequestError(
+        {kInsufficientQuota,
+         fmt::format("tenant {} has reached its cap for this UTC month{}",
+                     tenant.name, cap)});
+  }
+  return {.http_status = 429,
+          .message = fmt::format("other requests of tenant {} have reserved "
+                                 "the rest of its cap for this UTC month{}",
+                                 tenant.name, cap),
+          .code = kRateLimitExceeded,
+          .retryable = true};
 }
 
 ApiError ConvertLedgerError(const absl::Status& status) {
@@ -123,11 +146,7 @@ std::optional<ApiError> FindGenerationAccessError(
   if (auto error = FindAccessError(tenants, key_hash)) return error;
   const Tenant& tenant = *tenants.FindByKeyHash(key_hash);
   if (!spending.IsCapReached(tenant)) return std::nullopt;
-  return ConvertRequestError(
-      {kInsufficientQuota,
-       fmt::format("tenant {} has reached its cap for this UTC "
-                   "month: monthly_expert_calls is {}",
-                   tenant.name, tenant.monthly_expert_calls)});
+  return MakeGrantError(GrantDenial::kCapReached, tenant);
 }
 
 }  // namespace moeserve

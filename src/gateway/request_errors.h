@@ -7,6 +7,7 @@
 
 #include "gateway/api/error.h"
 #include "gateway/monthly_spending.h"
+#include "storage/ledger/grant.h"
 #include "storage/ledger/request_record.h"
 
 namespace moeserve {
@@ -24,6 +25,7 @@ ApiError MakeSupersededError();
 ApiError MakeParserQueueError();
 ApiError MakeParserTimeError(const Tenant& tenant);
 ApiError MakeLedgerUnavailableError();
+ApiError MakeGrantError(GrantDenial denial, const Tenant& tenant);
 
 // Converts the error of a ledger call, without details of the database.
 ApiError ConvertLedgerError(const absl::Status& status);

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "absl/functional/function_ref.h"
+#include "storage/ledger/grant.h"
 #include "storage/ledger/ledger_callback.h"
 #include "storage/ledger/request_record.h"
 
@@ -36,6 +37,8 @@ struct Claim {
   std::optional<Ownership> ownership;  // Absent if nothing was changed.
   // After Accept() with an ownership, this is left empty.
   RequestRecord record;
+  // With a `denial`, Accept() has recorded nothing and `record` is empty.
+  Grant grant;
 };
 
 struct Settlement {
@@ -62,7 +65,8 @@ class RequestLog {
   // Commits a running request. If the tenant has used its idempotency key, the
   // claim has no ownership and holds the earlier request with its payload.
   // After an error the request is not accepted: should the commit have
-  // happened, the ledger deletes it when it is available again.
+  // happened, the ledger deletes it when it is available again. The accepts of
+  // one tenant in one transaction are denied together or not at all.
   virtual void Accept(NewRequest request, LedgerCallback<Claim> callback) = 0;
 
   // Makes the Accept() of `request_id` fail, if its callback has yet to run.
@@ -86,6 +90,14 @@ class RequestLog {
                 LedgerCallback<Claim> callback) {
     TakeOver(tenant_id, request_id, /*key_id=*/"", std::move(callback));
   }
+
+  // Replaces the grant of `ownership`; that of a capped tenant's takeover is 0.
+  // Until a callback has a Grant, only `request.sent_token_count` is granted.
+  // The calls in one GroupCalls() are one delivery, which is granted whole or
+  // not at all. Aborted means that the ownership was superseded or settled.
+  virtual void RenewGrant(const Ownership& /*ownership*/,
+                          GrantRequest /*request*/,
+                          LedgerCallback<Grant> /*callback*/) {}
 
   // The next three methods write to the spool before they return, so their
   // token counts and outcomes survive this process.

@@ -71,6 +71,7 @@ struct NewRequest {
   // Whatever a resume needs. Opaque, and deleted after the resume window.
   std::string payload;
   std::string key_id;  // From GetApiKeyId().
+  int max_tokens = 0;  // The largest grant that the request can use.
 };
 
 struct RequestError {
