@@ -4,7 +4,6 @@ import pytest
 
 from harness.client import Client
 from harness.expectations import assert_error, assert_usage
-from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import LONG_BODY, SHORT_BODY, freeze_processes, wait_for_record, wait_for_status
 
 
@@ -31,18 +30,17 @@ def test_state_is_accepted_only_beside_suspended(admin):
 
 
 @pytest.mark.parametrize("is_suspended, state", [
-    (False, "paused"), (False, 1), (True, "deleted"),
-    *(pytest.param(*case, marks=mark_known_issue("a repeated edit of suspended has the same body"))
-      for case in [(False, "suspended"), (False, "deleted"), (True, "active")])])
-def test_edited_state_is_refused(admin, is_suspended, state):
-    path = f"/admin/tenants/edited-{is_suspended}-{state}"
+    (False, "paused"), (False, 1), (True, "deleted"), (False, "suspended"), (False, "deleted"),
+    (True, "active")])
+@pytest.mark.parametrize("has_checksum", [True, False])
+def test_edited_state_is_refused(admin, is_suspended, state, has_checksum):
+    path = f"/admin/tenants/edited-{is_suspended}-{state}-{has_checksum}"
     admin.request("PUT", path).parse_json(201)
     settings = admin.request("PUT", path, {"suspended": is_suspended}).parse_json()
+    edits = {"state": state, "weight": 2} | ({} if has_checksum else {"state_checksum": None})
 
-    response = admin.request("PUT", path, settings | {"state": state, "weight": 2})
+    response = admin.request("PUT", path, settings | edits)
 
-    with check_known_issue():
-        assert response.status != 200
     assert_error(response, 400, "state")
     assert admin.get_json(path) == settings
 
@@ -55,8 +53,15 @@ def test_edit_of_suspended_can_be_repeated(admin):
         for _ in range(2):
             response = admin.request("PUT", path, settings)
             assert response.parse_json()["suspended"] == is_suspended
-        assert "state is read-only" in response.headers["x-warning"]
-        assert "x-warning" not in admin.request("PUT", path, admin.get_json(path)).headers
+
+
+def test_client_that_drops_the_checksum_can_edit_suspended(admin):
+    path = "/admin/tenants/typed"
+    admin.request("PUT", path).parse_json(201)
+    for is_suspended in [True, False]:
+        settings = admin.get_json(path) | {"suspended": is_suspended}
+        del settings["state_checksum"]
+        assert admin.request("PUT", path, settings).parse_json()["suspended"] == is_suspended
 
 
 def test_settings_can_be_sent_back_in_every_state(admin):
@@ -85,6 +90,18 @@ def test_status_takes_no_query_parameter(admin, path):
     ("GET", "/tenant-1/keys", "revoked"), ("POST", "/tenant-1/keys", "revoke_others")])
 def test_unknown_query_parameter_is_refused(admin, method, path, parameter):
     assert_error(admin.request(method, f"/admin/tenants{path}?{parameter}=true"), 400, parameter)
+
+
+@pytest.mark.parametrize("method, path, field", [
+    ("POST", "tenants/tenant-1/keys", "name"), ("POST", "tenants/tenant-1/keys", "metadata"),
+    ("DELETE", "tenants/tenant-1", "key_id"), ("GET", "tenants", "state"),
+    ("GET", "status", "tenant")])
+def test_unknown_field_is_refused(admin, method, path, field):
+    keys = admin.get_json("/admin/tenants/tenant-1/keys")
+
+    assert_error(admin.request(method, f"/admin/{path}", {field: "staging"}), 400, field)
+
+    assert admin.get_json("/admin/tenants/tenant-1/keys") == keys
 
 
 @pytest.mark.sanitizer

@@ -4,6 +4,8 @@
 #include <limits>
 #include <utility>
 
+#include "absl/strings/escaping.h"
+#include "base/crypto.h"
 #include "base/status_macros.h"
 #include "gateway/api/field_reader.h"
 #include "gateway/ledger_callback.h"
@@ -14,9 +16,45 @@ namespace {
 
 namespace json = boost::json;
 
-absl::StatusOr<json::object> ParseOptionalBody(const HttpCall& call) {
-  if (call.request.body.empty()) return json::object();
-  return ParseJsonBody(call.request.body);
+std::string ComputeStateChecksum(std::string_view state) {
+  return absl::BytesToHexString(ComputeSha256(state).substr(0, 4));
+}
+
+// With the checksum, an edit of `state` and a repeated edit of `suspended` are
+// different bodies.
+json::object FormatTenant(const Tenant& tenant) {
+  json::object body = ConvertTenantToJson(tenant);
+  body["state_checksum"] = ComputeStateChecksum(body.at("state").get_string());
+  return body;
+}
+
+absl::StatusOr<std::shared_ptr<const TenantDirectory>> GetDirectory(
+    const Ledger& ledger) {
+  std::shared_ptr<const TenantDirectory> directory = ledger.tenants();
+  if (!directory) return absl::UnavailableError("the ledger is unavailable");
+  return directory;
+}
+
+// Accepts `state` only as it was reported: by its checksum or, in a body
+// without one, by the tenant's current state.
+absl::Status CheckStateIsUnedited(const json::object& body,
+                                  const TenantUpdate& update,
+                                  const Ledger& ledger) {
+  FieldReader fields(body);
+  if (fields.Find("state") == nullptr) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::string_view state, fields.RequireString("state"));
+  ASSIGN_OR_RETURN(const auto directory, GetDirectory(ledger));
+  const Tenant* tenant = directory->FindByName(update.name);
+  const json::object current = FormatTenant(tenant ? *tenant : Tenant());
+  const json::value* checksum = fields.Find("state_checksum");
+  if (checksum == nullptr) checksum = &current.at("state_checksum");
+  if (update.is_suspended &&
+      *checksum == json::string(ComputeStateChecksum(state))) {
+    return absl::OkStatus();
+  }
+  return MakeValueError(
+      "state", "omitted or unedited, as it is read-only; set suspended",
+      body.at("state"));
 }
 
 absl::StatusOr<int64_t> ParseQuota(std::string_view name,
@@ -46,11 +84,8 @@ absl::Status ApplyField(std::string_view name, const json::value& value,
     if (value.is_bool()) update.is_suspended = value.get_bool();
     if (!update.is_suspended && !value.is_null())
       return MakeValueError(name, "a boolean", value);
-  } else if (name == "state") {
-    if (value.is_string()) update.state.emplace(value.get_string());
-    if (!update.state && !value.is_null())
-      return MakeValueError(name, "a string", value);
-  } else if (name != "name" || value != json::string(update.name)) {
+  } else if (name != "state" && name != "state_checksum" &&
+             (name != "name" || value != json::string(update.name))) {
     return MakeValueError(
         name.substr(0, kMaxQuotedValueSize),
         "omitted; the settings are max_streams, "
@@ -63,36 +98,19 @@ absl::Status ApplyField(std::string_view name, const json::value& value,
 absl::Status HandlePutTenant(Ledger& ledger, const HttpCall& call) {
   TenantUpdate update{.name = call.path_arguments[0]};
   RETURN_IF_ERROR(ValidateTenantName(update.name));
-  ASSIGN_OR_RETURN(const json::object fields, ParseOptionalBody(call));
+  ASSIGN_OR_RETURN(const json::object fields, call.ParseOptionalBody());
   for (const auto& [name, value] : fields) {
     RETURN_IF_ERROR(ApplyField(name, value, update));
   }
-  if (update.state && !update.is_suspended) {
-    return MakeValueError("state", "omitted, as it is read-only; set suspended",
-                          fields.at("state"));
-  }
-  ledger.PutTenant(
-      update, MakeLedgerCallback(call, [state = update.state](
-                                           const PutTenantResult& result) {
-        json::object body = ConvertTenantToJson(result.tenant);
-        if (result.api_key) body["api_key"] = *result.api_key;
-        HttpResponse response{.status = result.api_key ? 201 : 200,
-                              .body = json::serialize(body)};
-        if (state && body.at("state") != json::string(*state)) {
-          response.headers.emplace_back(
-              "x-warning",
-              "state is read-only and was ignored; suspended was applied");
-        }
-        return response;
-      }));
+  RETURN_IF_ERROR(CheckStateIsUnedited(fields, update, ledger));
+  ledger.PutTenant(update,
+                   MakeLedgerCallback(call, [](const PutTenantResult& result) {
+                     json::object body = FormatTenant(result.tenant);
+                     if (result.api_key) body["api_key"] = *result.api_key;
+                     return HttpResponse{.status = result.api_key ? 201 : 200,
+                                         .body = json::serialize(body)};
+                   }));
   return absl::OkStatus();
-}
-
-absl::StatusOr<std::shared_ptr<const TenantDirectory>> GetDirectory(
-    const Ledger& ledger) {
-  std::shared_ptr<const TenantDirectory> directory = ledger.tenants();
-  if (!directory) return absl::UnavailableError("the ledger is unavailable");
-  return directory;
 }
 
 absl::StatusOr<Tenant> FindTenant(const Ledger& ledger, const HttpCall& call) {
@@ -113,7 +131,7 @@ absl::Status HandleListTenants(const MonthlySpending& spending, Ledger& ledger,
   ASSIGN_OR_RETURN(const auto directory, GetDirectory(ledger));
   json::array data;
   for (const Tenant& tenant : directory->tenants()) {
-    data.push_back(ConvertTenantToJson(spending.ApplyCapState(tenant)));
+    data.push_back(FormatTenant(spending.ApplyCapState(tenant)));
   }
   call.exchange->SendResponse(MakeListResponse(std::move(data)));
   return absl::OkStatus();
@@ -122,17 +140,17 @@ absl::Status HandleListTenants(const MonthlySpending& spending, Ledger& ledger,
 absl::Status HandleGetTenant(const MonthlySpending& spending, Ledger& ledger,
                              const HttpCall& call) {
   ASSIGN_OR_RETURN(const Tenant tenant, FindTenant(ledger, call));
-  call.exchange->SendResponse({.body = json::serialize(ConvertTenantToJson(
-                                   spending.ApplyCapState(tenant)))});
+  call.exchange->SendResponse(
+      {.body = json::serialize(FormatTenant(spending.ApplyCapState(tenant)))});
   return absl::OkStatus();
 }
 
 absl::Status HandleDeleteTenant(Ledger& ledger, const HttpCall& call) {
-  ledger.DeleteTenant(call.path_arguments[0],
-                      MakeLedgerCallback(call, [](const Tenant& tenant) {
-                        return HttpResponse{.body = json::serialize(
-                                                ConvertTenantToJson(tenant))};
-                      }));
+  ledger.DeleteTenant(
+      call.path_arguments[0],
+      MakeLedgerCallback(call, [](const Tenant& tenant) {
+        return HttpResponse{.body = json::serialize(FormatTenant(tenant))};
+      }));
   return absl::OkStatus();
 }
 
@@ -167,11 +185,10 @@ absl::Status HandleListKeys(Ledger& ledger, const HttpCall& call) {
 
 absl::Status HandleCreateKey(Ledger& ledger, const HttpCall& call) {
   ASSIGN_OR_RETURN(const Tenant tenant, FindTenant(ledger, call));
-  ASSIGN_OR_RETURN(const json::object body, ParseOptionalBody(call));
-  FieldReader fields(body);
+  ASSIGN_OR_RETURN(const json::object body, call.ParseOptionalBody());
+  RETURN_IF_ERROR(RejectOtherFields(body, {"revoke_others"}));
   ASSIGN_OR_RETURN(const bool should_revoke,
-                   fields.ReadBool("revoke_others", false));
-  RETURN_IF_ERROR(fields.RejectUnsupportedFields());
+                   FieldReader(body).ReadBool("revoke_others", false));
   ledger.CreateApiKey(
       tenant.id, should_revoke ? OtherKeys::kRevoke : OtherKeys::kKeep,
       MakeLedgerCallback(call, [](const std::string& api_key) {

@@ -12,6 +12,8 @@
 #include "absl/strings/str_join.h"
 #include "base/catch_exceptions.h"
 #include "base/crypto.h"
+#include "base/status_macros.h"
+#include "gateway/api/field_reader.h"
 #include "gateway/http_responses.h"
 #include "gateway/request_errors.h"
 
@@ -57,6 +59,14 @@ std::optional<HttpResponse> RejectContentEncoding(const HttpRequest& request) {
       {{"Accept-Encoding", "identity"}});
 }
 
+// An operator may expect a field to narrow a deletion or a listing.
+absl::Status RejectUnreadAdminFields(const HttpCall& call) {
+  if (call.request.method != "GET" && call.request.method != "DELETE")
+    return absl::OkStatus();
+  ASSIGN_OR_RETURN(const boost::json::object body, call.ParseOptionalBody());
+  return RejectOtherFields(body, {});
+}
+
 }  // namespace
 
 void HttpCall::SendError(const ApiError& error) const {
@@ -76,6 +86,11 @@ absl::Status HttpCall::RejectOtherParameters(
         "unsupported_parameter");
   }
   return absl::OkStatus();
+}
+
+absl::StatusOr<boost::json::object> HttpCall::ParseOptionalBody() const {
+  if (request.body.empty()) return boost::json::object();
+  return ParseJsonBody(request.body);
 }
 
 absl::StatusOr<std::optional<int64_t>> ParseIntegerParameter(
@@ -121,7 +136,9 @@ void Router::Dispatch(HttpRequest request,
       call.exchange->SendResponse(*response);
       return;
     }
-    const absl::Status status = route.handler(call);
+    absl::Status status;
+    if (route.access == Access::kAdmin) status = RejectUnreadAdminFields(call);
+    if (status.ok()) status = route.handler(call);
     if (!status.ok()) call.SendError(ToApiError(status));
     return;
   }

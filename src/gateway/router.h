@@ -1,6 +1,7 @@
 #ifndef MOESERVE_GATEWAY_ROUTER_H_
 #define MOESERVE_GATEWAY_ROUTER_H_
 
+#include <boost/json/object.hpp>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -23,6 +24,8 @@ struct HttpCall {
   // misspelled one would silently change the result.
   absl::Status RejectOtherParameters(
       const std::vector<std::string>& names) const;
+  // An empty body is an empty object.
+  absl::StatusOr<boost::json::object> ParseOptionalBody() const;
 
   HttpRequest request;
   RequestTarget target;

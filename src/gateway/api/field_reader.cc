@@ -38,6 +38,7 @@ constexpr char kNeutralValues[] = R"({
   "frequency_penalty": [0],
   "function_call": ["none", "auto"],
   "functions": [[]],
+  "images": [[]],
   "include": [[], ["reasoning.encrypted_content"]],
   "include_obfuscation": [false],
   "include_stop_str_in_output": [false],
@@ -50,7 +51,9 @@ constexpr char kNeutralValues[] = R"({
   "presence_penalty": [0],
   "priority": [0],
   "reasoning": [{}, {"effort": "none"}],
+  "reasoning_content": [""],
   "reasoning_effort": ["none"],
+  "refusal": [""],
   "repetition_penalty": [1],
   "response_format": [{"type": "text"}],
   "return_token_strs": [false],
@@ -59,6 +62,7 @@ constexpr char kNeutralValues[] = R"({
   "store": [false],
   "suffix": [""],
   "text": [{"format": {"type": "text"}}, {}],
+  "thinking_blocks": [[]],
   "tool_calls": [[]],
   "tool_choice": ["none", "auto"],
   "tools": [[]],
@@ -146,6 +150,21 @@ absl::Status MakeValueError(std::string_view param,
                             const json::value& value) {
   return MakeParameterError(param, fmt::format("{} must be {}; got {}", param,
                                                expectation, QuoteValue(value)));
+}
+
+absl::Status RejectOtherFields(const json::object& object,
+                               const std::vector<std::string_view>& names) {
+  for (const auto& [key, value] : object) {
+    const std::string_view name = key;
+    if (value.is_null() || absl::c_linear_search(names, name)) continue;
+    return MakeValueError(
+        name.substr(0, kMaxQuotedValueSize),
+        names.empty() ? "omitted; this endpoint takes no field"
+                      : fmt::format("omitted; this endpoint takes only {}",
+                                    fmt::join(names, ", ")),
+        value);
+  }
+  return absl::OkStatus();
 }
 
 std::optional<int64_t> ToInteger(const json::value& value, int64_t minimum,

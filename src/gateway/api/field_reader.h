@@ -23,6 +23,10 @@ absl::Status MakeValueError(std::string_view param,
                             std::string_view expectation,
                             const boost::json::value& value);
 
+// Returns an error if `object` has a field, other than null, outside `names`.
+absl::Status RejectOtherFields(const boost::json::object& object,
+                               const std::vector<std::string_view>& names);
+
 // Returns `value` if it is a whole number in [minimum, maximum], such as 7.0.
 std::optional<int64_t> ToInteger(const boost::json::value& value,
                                  int64_t minimum, int64_t maximum);

@@ -64,6 +64,11 @@ absl::StatusOr<std::string> ReadContent(FieldReader& message,
 absl::StatusOr<ChatMessage> ReadMessage(FieldReader& message) {
   ASSIGN_OR_RETURN(const SpecialToken role, ReadRole(message));
   ASSIGN_OR_RETURN(std::string content, ReadContent(message, role));
+  // Client libraries add these to a reply, which then returns as history.
+  if (role == kAssistantToken) {
+    for (const char* name : {"parsed", "provider_specific_fields"})
+      message.Find(name);
+  }
   RETURN_IF_ERROR(message.RejectUnsupportedFields());
   return ChatMessage{role, std::move(content)};
 }

@@ -89,6 +89,18 @@ TEST(RequestParserTest, ChatFillsContextAndJoinsTextParts) {
   EXPECT_EQ(request.sampling.top_logprob_count, 2);
 }
 
+TEST(RequestParserTest, FieldsThatLibrariesAddToAReplyLeaveThePromptUnchanged) {
+  const GenerationRequest plain =
+      ParseSingle(R"({"messages": [{"role": "assistant", "content": "a"}]})");
+
+  const GenerationRequest annotated = ParseSingle(R"({"messages": [
+    {"role": "assistant", "content": "a", "refusal": "", "images": [],
+     "provider_specific_fields": {"refusal": null}, "parsed": {"a": 1},
+     "reasoning_content": "", "thinking_blocks": [], "annotations": []}]})");
+
+  EXPECT_EQ(annotated.prompt, plain.prompt);
+}
+
 TEST(RequestParserTest, MapsDegenerateSamplingToGreedy) {
   EXPECT_EQ(ParseSingle(R"({"prompt": "", "top_p": 0})").sampling.top_k, 1);
   EXPECT_EQ(ParseSingle(R"({"prompt": "", "temperature": 1e-40})")
