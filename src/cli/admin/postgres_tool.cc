@@ -30,10 +30,6 @@ std::string FormatServiceFile(postgres::ConnectionSettings settings) {
   settings.erase("service");  // Its values are among the settings already.
   // A server that is busy with a bulk load may stop reading for a while.
   settings["tcp_user_timeout"] = "60000";
-  // The server ends the session of a lost host, and so releases its locks.
-  settings["options"] +=
-      " -c tcp_keepalives_idle=10 -c tcp_keepalives_interval=2"
-      " -c tcp_user_timeout=60000";
   std::string text = "[ledger]\n";
   for (const auto& [keyword, value] : settings) {
     if (!value.empty()) text += fmt::format("{}={}\n", keyword, value);
