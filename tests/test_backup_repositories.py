@@ -119,6 +119,23 @@ def test_a_history_file_does_not_lift_the_limit_on_retained_wal():
         assert any(healthy_repository.glob("archive/*/*/00000002.history"))
 
 
+def test_a_repository_that_was_emptied_during_a_backup_gets_backups_and_wal():
+    with run_backed_up_ledger() as ledger:
+        [repository] = ledger.repositories
+        [manifest, *_] = repository.glob("backup/*/*F/backup.manifest")
+        # A running backup writes only its own directory to the empty repository.
+        shutil.rmtree(repository / "archive")
+        for path in (*repository.glob("backup/*/backup.info*"),
+                     *repository.glob("backup/*/*F/backup.manifest*")):
+            path.unlink()
+
+        wait_until(lambda: any(repository.glob("backup/*/*F/backup.manifest")), "a new backup",
+                   timeout=150)
+
+        wait_for_segment(repository, ledger.write_wal_segments(1))
+        assert any(repository.glob(f"incomplete-backup-*/{manifest.parent.name}/pg_data"))
+
+
 def test_a_new_repository_replaces_a_failed_one_and_no_restore_ignores_it():
     with run_backed_up_ledger(repository_count=2) as ledger:
         stale_repository, new_repository = ledger.repositories

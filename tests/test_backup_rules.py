@@ -277,35 +277,33 @@ def test_an_unreadable_repository_hides_no_other_reason_for_a_choice(monkeypatch
                                              tmp_path)
 
 
-@pytest.mark.parametrize("is_stale", [False, True])
-def test_only_the_stale_file_of_a_failed_initialization_is_removed(monkeypatch, tmp_path, is_stale):
-    path = tmp_path / "archive/moeserve/archive.info.pgbackrest.tmp"
-    path.parent.mkdir(parents=True)
-    path.touch()
-    os.utime(path, (0, 0) if is_stale else None)
-    monkeypatch.setattr(base_backup, "read_backup_options",
-                        lambda _: {"repo1-path": str(tmp_path), "lock-path": "", "spool-path": ""})
+INCOMPLETE_BACKUP_FILE = "backup/moeserve/20270101-000000F/pg_data/PG_VERSION.zst"
+TEMPORARY_INFO_FILE = "archive/moeserve/archive.info.pgbackrest.tmp"
+
+
+@pytest.mark.parametrize("file_names, is_stale, repository_type, is_moved", [
+    ([INCOMPLETE_BACKUP_FILE], True, "posix", True),
+    ([TEMPORARY_INFO_FILE], True, "posix", True),
+    ([TEMPORARY_INFO_FILE], False, "posix", False),
+    ([INCOMPLETE_BACKUP_FILE], True, "s3", False),
+    ([INCOMPLETE_BACKUP_FILE, "archive/moeserve/archive.info"], True, "posix", False),
+    ([INCOMPLETE_BACKUP_FILE, "backup/moeserve/backup.info.copy"], True, "posix", False)])
+def test_only_the_stale_files_of_an_uninitialized_repository_are_moved(
+        monkeypatch, tmp_path, file_names, is_stale, repository_type, is_moved):
+    for name in file_names:
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).touch()
+    for path in tmp_path.rglob("*"):
+        os.utime(path, (0, 0) if is_stale else None)
+    monkeypatch.setattr(base_backup, "read_backup_options", lambda _: {
+        "repo1-path": str(tmp_path), "repo1-type": repository_type, "lock-path": "",
+        "spool-path": ""})
     monkeypatch.setattr(base_backup, "build_repository_command", lambda _: ["false"])
 
     base_backup.take_backup(None, Repository(None, 1), "full")
 
-    assert path.exists() != is_stale
-
-
-@mark_known_issue("`stanza-create` refuses the directory of an incomplete backup")
-def test_an_incomplete_backup_is_removed_from_an_uninitialized_repository(monkeypatch, tmp_path):
-    backup_directory = tmp_path / "backup/moeserve/20270101-000000F"
-    (backup_directory / "pg_data").mkdir(parents=True)
-    for path in (backup_directory / "pg_data", backup_directory):
-        os.utime(path, (0, 0))
-    monkeypatch.setattr(base_backup, "read_backup_options",
-                        lambda _: {"repo1-path": str(tmp_path), "lock-path": "", "spool-path": ""})
-    monkeypatch.setattr(base_backup, "build_repository_command", lambda _: ["false"])
-
-    base_backup.take_backup(None, Repository(None, 1), "full")
-
-    with check_known_issue():
-        assert not backup_directory.exists()
+    assert all((tmp_path / name).exists() != is_moved for name in file_names)
+    assert sum(path.is_file() for path in tmp_path.rglob("*")) == len(file_names)
 
 
 @mark_known_issue("base backups run one at a time, and nothing ends one that hangs")

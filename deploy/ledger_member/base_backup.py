@@ -116,19 +116,32 @@ def check_repositories(config: MemberConfig, primary: SqlSession,
     return due_backups
 
 
-def remove_stale_info_file(repository_path: str) -> None:
-    """A `stanza-create` that could not write leaves it, and then refuses the nonempty directory.
-    A recent one may be another member's."""
-    path = Path(repository_path, "archive/moeserve/archive.info.pgbackrest.tmp")
-    with contextlib.suppress(OSError):
-        if time.time() - path.stat().st_mtime > CHECK_INTERVAL_SECONDS:
-            path.unlink()
+def set_aside_incomplete_stanza(repository_path: Path) -> None:
+    """`stanza-create` refuses nonempty directories without an info file. Its own failure leaves
+    those, and so does a backup during which the repository was replaced. A recent one may be in
+    use by another member."""
+    directories = [directory for name in ("archive", "backup")
+                   if (directory := repository_path / name / "moeserve").exists()]
+    if any(path.name.endswith((".info", ".info.copy"))
+           or time.time() - directory.stat().st_mtime < CHECK_INTERVAL_SECONDS
+           for directory in directories for path in directory.iterdir()):
+        return
+    for directory in directories:
+        if any(directory.iterdir()):
+            path = directory.rename(
+                repository_path / f"incomplete-{directory.parent.name}-{time.time():.0f}")
+            logging.warning("moved the unusable %s to %s; you can delete it", directory, path)
 
 
 def take_backup(config: MemberConfig, repository: Repository, backup_type: str) -> None:
     options = read_backup_options(config)
-    if not repository.system_id and (path := options.get(f"repo{repository.key}-path")):
-        remove_stale_info_file(path)
+    prefix = f"repo{repository.key}"
+    if (not repository.system_id and f"{prefix}-host" not in options
+            and options.get(f"{prefix}-type", "posix") in ("posix", "cifs")):
+        try:
+            set_aside_incomplete_stanza(Path(options[f"{prefix}-path"]))
+        except OSError as error:
+            logging.error("%s cannot be initialized: %s", prefix, error)
     environment = build_repository_environment(options, repository.key)
     if (subprocess.call(build_repository_command("stanza-create"), env=environment) == 0
             and subprocess.call(build_backup_command(
