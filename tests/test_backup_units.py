@@ -16,11 +16,14 @@ from harness.program import REPOSITORY_ROOT, wait_until
     ('repo1-path = "/mnt/backup/moeserve"', ["full", "yes", "yes"]),
     ('repo1-path = "/homes"', ["full", "yes", "yes"]),
     ('repo1-path = "/usr/local/backup"', ["no", "yes", "yes"]),
-    ('repo1-path = "/home/backup"\nrepo2-path = "/var/tmp"', ["full", "no", "no"]),
-    ('repo1-path = "/home"\nrepo1-type = "s3"', ["strict", "yes", "yes"])])
+    ('repo1-path = "/home/backup"\nrepo2-path = "/var/tmp"\nrepo2-cipher-type = "none"',
+     ["full", "no", "no"]),
+    ('repo1-path = "/home"\nrepo1-type = "gcs"\nrepo1-gcs-bucket = "a"\nrepo1-gcs-key = "/key"',
+     ["strict", "yes", "yes"])])
 def test_sandbox_admits_repository_without_naming_it(tmp_path, options, expected):
     inventory = (REPOSITORY_ROOT / "deploy/inventory.toml").read_text()
-    result = run_generator(f"{inventory}\n[backup]\n{options}\n", tmp_path)
+    result = run_generator(f'{inventory}\n[backup]\nrepo1-cipher-type = "none"\n{options}\n',
+                           tmp_path)
     assert result.returncode == 0, result.stderr
 
     units = []

@@ -171,7 +171,19 @@ def test_hosts_get_only_the_secrets_of_their_roles(tmp_path):
 
     assert find_hosts("admin-key") == {"edge-1", "edge-2"}
     assert find_hosts("postgres-password") == {"control-1", "control-2", "control-3"}
-    assert find_hosts("etcd-ca.key") == set()
+    assert find_hosts("etcd-ca.key") == find_hosts("metrics-ca.key") == set()
+    assert find_hosts("metrics-10.0.0.31.key") == {"worker-1"}
+
+
+def test_a_metrics_certificate_is_no_credential_of_the_ledger(tmp_path):
+    generate_files(EXAMPLE, tmp_path)
+
+    def is_signed_by(authority_file):
+        return subprocess.run(["openssl", "verify", "-CAfile", authority_file,
+                               "metrics-10.0.0.11.crt"], cwd=tmp_path / "output/secrets"
+                              ).returncode == 0
+
+    assert is_signed_by("metrics-ca.crt") and not is_signed_by("etcd-ca.crt")
 
 
 def test_durations_take_units(tmp_path):
@@ -229,9 +241,6 @@ def test_gateways_share_the_endpoint_and_the_spool(tmp_path, settings, expected_
      "ports.orchestrator-metrics must differ from the listen port of expert-host on worker-1"),
     ("hosts.worker-4", 'hosts."../x"', "a host name must have 1 to 63"),
     ("gap-limit = 0.12", "gap-limit 0.12", "line 10"),
-    ('["gateway"]', '["gateway", "load-balancer"]', "Remove that role, point the endpoint's DNS"),
-    ("[endpoint]", '[backup]\nrepository = "/b"\n[endpoint]', "backup.repository must be an"),
-    ("[endpoint]", '[backup]\nrepo1-type = "s3"\n[endpoint]', "backup.repo1-path must be set"),
     ("[endpoint]", '[ledger]\nother-clients = ["a"]\n[endpoint]', "ledger.other-clients must be"),
     ("gap-limit = 0.12", "[flags.gateway]\nretention = 90", "retention must be a duration with a"),
     (TLS_SETTINGS, "", "set endpoint.plain-http = true"),

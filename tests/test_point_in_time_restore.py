@@ -30,7 +30,8 @@ MEMBER = ["/usr/bin/python3", "/etc/moeserve/ledger_member/main.py"]
 def deployment():
     with create_temporary_directory() as repository:
         repository.chmod(0o777)
-        settings = f'backup = {{repo1-path = "{repository}", start-fast = "y"}}\n'
+        settings = (f'backup = {{repo1-path = "{repository}", start-fast = "y", '
+                    'repo1-cipher-type = "aes-256-cbc", repo1-cipher-pass = "passphrase"}\n')
         with run_deployment(HOST_ROLES, SMALL_NODE_FLAGS + settings) as deployment:
             yield deployment
 

@@ -9,11 +9,13 @@ import pytest
 
 from faults.network import TCP_HEADER_BYTES, add_table, run_nft
 from harness.background_load import make_verified_load
-from harness.deployment import CLIENT_ADDRESS, run_deployment
+from harness.client import Client
+from harness.deployment import CLIENT_ADDRESS, run_deployment, try_get_json
 from harness.expectations import assert_stream_matches
+from harness.files import generate_certificate
 from harness.load import NO_ADMISSION_LIMITS, SHORT_BODY, kill_processes
-from harness.namespaces import can_create_hosts, enter_private_network
-from harness.program import wait_until
+from harness.namespaces import PROGRAM, can_create_hosts, enter_private_network
+from harness.program import REPOSITORY_ROOT, run_moeserve, wait_until
 
 needs_namespaces = pytest.mark.skipif(not can_create_hosts(), reason="needs root and namespaces")
 
@@ -32,16 +34,43 @@ SO_RCVBUFFORCE = 33
 DESTINATION_PORT_SLICE = slice(36, 38)  # After the Ethernet and IPv4 headers.
 
 
-def capture_request(client):
-    """Returns the packets on all links of this thread's network namespace during one request."""
+@contextlib.contextmanager
+def capture_packets():
+    """Yields a list that receives the packets on all links of this thread's network namespace."""
     packets = []
     with socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ETH_P_ALL)) as capture:
         capture.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 256 << 20)
-        assert client.open_stream({"prompt": list(PROMPT), "max_tokens": 4}).read_to_end().is_done
+        yield packets
         with contextlib.suppress(BlockingIOError):
             while True:
                 packets.append(capture.recv(1 << 17, socket.MSG_DONTWAIT))
+
+
+def capture_request(client):
+    with capture_packets() as packets:
+        assert client.open_stream({"prompt": list(PROMPT), "max_tokens": 4}).read_to_end().is_done
     return packets
+
+
+def list_destination_ports(packets):
+    return {int.from_bytes(packet[DESTINATION_PORT_SLICE]) for packet in packets}
+
+
+def start_prometheus(deployment, stack):
+    """Follows docs/monitoring.md, and returns a Client of its API."""
+    output = deployment.directory / "output"
+    config = (REPOSITORY_ROOT / "deploy/prometheus/prometheus.yml").read_text()
+    config = config.replace("/etc/moeserve", f"{output}/secrets").replace("15s", "1s")
+    (output / "prometheus.yml").write_text(
+        config[:config.index("static_configs")].replace("alerts.yml", "")
+        + "file_sd_configs: [files: [prometheus-targets.json]]")
+    address = f"{CLIENT_ADDRESS}:9090"
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    process = stack.enter_context(subprocess.Popen(
+        ["prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=prometheus",
+         f"--web.listen-address={address}"], cwd=output))
+    stack.callback(process.kill)
+    return Client(f"http://{address}", None)
 
 
 @pytest.fixture(scope="class")
@@ -55,9 +84,32 @@ class TestBetweenHosts:
     def test_prompt_is_encrypted(self, deployment):
         packets = capture_request(deployment.create_tenant("encrypted"))
 
-        ports = {int.from_bytes(packet[DESTINATION_PORT_SLICE]) for packet in packets}
-        assert {ORCHESTRATOR_PORT, EXPERT_HOST_PORT} <= ports
+        assert {ORCHESTRATOR_PORT, EXPERT_HOST_PORT} <= list_destination_ports(packets)
         assert not any(PROMPT in packet for packet in packets)
+
+    def test_no_password_is_in_clear_text(self, deployment):
+        """Each protocol that has a password opens a connection during the capture."""
+        deployment.wait_for_gateway(deployment.hosts["edge"])
+
+        def count_scraped_targets(prometheus):
+            targets = try_get_json(prometheus, "/api/v1/targets")
+            return targets and sum(target["health"] == "up"
+                                   for target in targets["data"]["activeTargets"])
+
+        with capture_packets() as packets, contextlib.ExitStack() as stack:
+            prometheus = start_prometheus(deployment, stack)
+            client = deployment.create_tenant("passwords")
+            host = deployment.hosts["edge"]
+            host.run(PROGRAM, "tenant", "list", "--ledger-url-file=/etc/moeserve/ledger-url")
+            host.run("patronictl", "-c", "/var/lib/moeserve-ledger/patroni.yml", "reload",
+                     "--force", "moeserve")
+            wait_until(lambda: count_scraped_targets(prometheus) == 4, "a scrape of each role")
+
+        assert {443, 2378, 2379, 5432, 7101, 9200, 9400, 10000} <= list_destination_ports(packets)
+        secrets = [client.api_key, *(path.read_text() for path in (
+            deployment.directory / "output/secrets").iterdir() if not path.suffix)]
+        for text in ("Authorization: ", *secrets):
+            assert not any(text.encode() in packet for packet in packets)
 
     def test_damaged_byte_is_logged_and_changes_no_token(self, deployment):
         host = deployment.hosts["experts"]
@@ -76,13 +128,36 @@ class TestBetweenHosts:
 
 
 @needs_namespaces
-def test_prompt_is_not_encrypted_within_one_machine(start_cluster):
+@pytest.mark.parametrize("requires_tls", [False, True])
+def test_prompt_is_encrypted_within_one_machine_only_with_require_tls(
+        start_cluster, tmp_path, requires_tls):
     """Also shows that capture_request() finds a prompt that is in clear text."""
+    certificate_file, key_file = generate_certificate(tmp_path)
+    flags = ["--require-tls", f"--metrics-certificate-file={certificate_file}",
+             f"--metrics-key-file={key_file}"]
     with enter_private_network(CLIENT_ADDRESS):
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-        packets = capture_request(start_cluster().make_client())
+        cluster = start_cluster(orchestrator_flag=flags if requires_tls else [])
+        packets = capture_request(cluster.make_client())
 
-    assert any(PROMPT in packet for packet in packets)
+    port = int(cluster.get_processes("orchestrator")[0]["address"].split(":")[1])
+    assert port in list_destination_ports(packets)
+    assert (port in list_destination_ports(packet for packet in packets if PROMPT in packet)) \
+        != requires_tls
+
+
+@pytest.mark.parametrize("flags", [["--metrics-listen=0.0.0.0:0"],
+                                   ["--metrics-listen=127.0.0.1:0", "--require-tls"]])
+def test_metrics_need_a_certificate_outside_loopback(cluster, flags):
+    secrets = cluster.data_directory / "secrets"
+
+    result = run_moeserve(
+        "expert-host", "--model-dir", cluster.read_description()["model_dir"], "--threads=1",
+        "--controllers", cluster.get_processes("controller")[0]["address"],
+        "--cluster-secret-file", secrets / "cluster-secret",
+        "--metrics-password-file", secrets / "metrics-password", *flags, check=False)
+
+    assert result.returncode != 0 and "needs --metrics-certificate-file" in result.stderr
 
 
 @needs_namespaces

@@ -9,10 +9,11 @@ from typing import Any
 
 from backup import add_backup
 from host_files import HostFiles
-from inventory import Host, Inventory, InventoryError, load_inventory
+from inventory import Host, Inventory, load_inventory
 from ledger import add_ledger, list_monitor_addresses
 from nodes import add_node, check_ports, list_nodes
 from secret_store import SecretStore
+from toml_table import InventoryError
 
 
 def build_host_files(host: Host, inventory: Inventory, secrets: SecretStore) -> HostFiles:
@@ -67,7 +68,7 @@ def write_deployment(inventory: Inventory, output_directory: Path) -> None:
     worker_names = inventory.autoscaling_flags.get("workers", [])
     assert isinstance(worker_names, list)
     targets = [{"targets": [node.format_address(inventory, "-metrics")],
-                "labels": {"machine": node.host.name}
+                "labels": {"machine": node.host.name, "__scheme__": "https"}
                 | ({"autoscaled": "true"} if node.host.name in worker_names else {})}
                for node in list_nodes(inventory.hosts)]
     (output_directory / "prometheus-targets.json").write_text(json.dumps(targets, indent=2))

@@ -5,9 +5,10 @@ import ipaddress
 import re
 import tomllib
 from pathlib import Path
-from typing import Any, Collection, TypeVar
 
+from backup_table import MOUNTED_TYPES, parse_backup_options
 from flag_table import FLAG_TABLE, validate_flag_value, describe_unknown_flag
+from toml_table import InventoryError, Table
 
 NODE_ROLES = ("controller", "expert-host", "orchestrator", "gateway")
 ROLES = ("ledger", *NODE_ROLES)
@@ -26,17 +27,11 @@ POSTGRES_CONNECTION_LIMIT = 262143
 GATEWAY_CONNECTION_COUNT = 7
 CONTROLLER_CONNECTION_COUNT = 2
 RESERVED_CONNECTION_COUNT = 30  # For Patroni, the monitors, backups and operators.
-BACKUP_OPTION_PATTERN = "(repo[1-4]|archive|compress)-[a-z0-9-]+|process-max|start-fast"
 PROTECTED_PATH_PATTERNS = {"ProtectSystem": "/(usr|boot|efi|etc)/",  # By systemd's setting.
                            "ProtectHome": "/(home|root|run/user)/", "PrivateTmp": "(/var)?/tmp/"}
 
 FlagValue = str | int | float | bool | list[str | int]
 Flags = dict[str, FlagValue]
-T = TypeVar("T")
-
-
-class InventoryError(Exception):
-    """The message names the invalid key and its value."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -72,7 +67,7 @@ class Inventory:
         starts: a failed mount would prevent that, and a later one would stay read-only."""
         paths = [value for name, value in self.backup_options.items()
                  if re.fullmatch(r"repo\d-path", name)
-                 and self.backup_options.get(f"{name[:5]}-type", "posix") in ("posix", "cifs")]
+                 and self.backup_options.get(f"{name[:5]}-type", "posix") in MOUNTED_TYPES]
         settings = {"ProtectSystem": "full"} if paths else {}
         for name, pattern in PROTECTED_PATH_PATTERNS.items():
             if any(re.match(pattern, f"{path}/") for path in paths):
@@ -81,45 +76,6 @@ class Inventory:
 
     def get_hosts(self, role: str) -> list[Host]:
         return [host for host in self.hosts if role in host.roles]
-
-
-class Table:
-    """A TOML table that reports errors with the full name of the key."""
-
-    def __init__(self, values: dict[str, Any], prefix: str = "") -> None:
-        self.values = values
-        self.prefix = prefix
-
-    def check_value(self, is_valid: bool, key: str, expected: str) -> None:
-        if not is_valid:
-            actual = repr(self.values[key]) if key in self.values else "nothing"
-            raise InventoryError(f"{self.prefix}{key} must be {expected}; got {actual}")
-
-    def check_keys(self, known_keys: Collection[str]) -> None:
-        for key in self.values:
-            if key not in known_keys:
-                raise InventoryError(
-                    f"unknown key {self.prefix}{key}; expected one of {', '.join(known_keys)}")
-
-    def get_value(self, key: str, default: T) -> T:
-        value: T = self.values.get(key, default)
-        self.check_value(type(value) is type(default), key, f"of type {type(default).__name__}")
-        return value
-
-    def get_integer(self, key: str, default: int, maximum: int) -> int:
-        value = self.get_value(key, default)
-        self.check_value(1 <= value <= maximum, key, f"in [1, {maximum}]")
-        return value
-
-    def get_path(self, key: str, default: str) -> str:
-        """The result needs no quoting in a unit."""
-        value = self.get_value(key, default)
-        self.check_value(value == default or bool(re.fullmatch(r"/[\w./+-]+", value)), key,
-                         "an absolute path of letters, digits and . _ + -")
-        return value
-
-    def get_table(self, key: str) -> "Table":
-        return Table(self.get_value(key, {}), f"{self.prefix}{key}.")
 
 
 def parse_flags(parent: Table) -> dict[str, Flags]:
@@ -148,12 +104,6 @@ def parse_host(name: str, table: Table, cluster_flags: dict[str, Flags]) -> Host
     except ValueError as error:
         raise InventoryError(f"{table.prefix}address must be an IPv4 address: {error}") from error
     roles: list[str] = table.get_value("roles", [])
-    if "load-balancer" in roles:
-        raise InventoryError(
-            f"{table.prefix}roles has load-balancer, but since 0.5.0 the gateways serve the "
-            "endpoint. Remove that role, point the endpoint's DNS name at the gateway hosts, and "
-            "run `systemctl stop moeserve-load-balancer` before install_host.sh; see "
-            "\"Upgrading from 0.4.0\" in docs/deployment.md")
     table.check_value(bool(roles) and all(role in ROLES for role in roles), "roles",
                       f"one or more of {', '.join(ROLES)}")
     flags = parse_flags(table)
@@ -191,18 +141,6 @@ def parse_other_clients(table: Table) -> list[ipaddress.IPv4Address]:
         return [ipaddress.IPv4Address(str(address)) for address in addresses]
     except ValueError as error:
         raise InventoryError(f"ledger.other-clients must be IPv4 addresses: {error}") from error
-
-
-def parse_backup_options(table: Table) -> dict[str, str]:
-    for name, value in table.values.items():
-        table.check_value(bool(re.fullmatch(BACKUP_OPTION_PATTERN, name)), name,
-                          f"an option of pgBackRest that matches {BACKUP_OPTION_PATTERN}")
-        table.check_value(type(value) in (str, int) and str(value).isprintable(), name,
-                          'an integer or a string of one line, such as "y"')
-        if name.endswith("-path"):
-            table.get_path(name, "")
-    table.check_value(not table.values or bool(table.values.get("repo1-path")), "repo1-path", "set")
-    return {name: str(value) for name, value in table.values.items()}
 
 
 def parse_autoscaling(table: Table, hosts: list[Host]) -> Flags:

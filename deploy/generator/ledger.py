@@ -5,7 +5,7 @@ from pathlib import Path
 
 from host_files import CONFIG_DIRECTORY, HostFiles
 from inventory import Host, Inventory
-from secret_store import SecretStore
+from secret_store import LEDGER_AUTHORITY, SecretStore
 
 POSTGRES_PORT = 5432
 BACKUP_PORT = 2376
@@ -23,7 +23,7 @@ MEMBER_SOURCE_DIRECTORY = Path(__file__).resolve().parents[1] / "ledger_member"
 
 def add_ledger_authority(secrets: SecretStore, files: HostFiles) -> str:
     """Returns the path of the certificate by which clients verify PostgreSQL and etcd."""
-    return files.add_config("ledger-ca.crt", secrets.get_authority_certificate())
+    return files.add_config("ledger-ca.crt", secrets.get_authority_certificate(LEDGER_AUTHORITY))
 
 
 def format_ledger_url(inventory: Inventory, secrets: SecretStore, authority_file: str) -> str:
@@ -85,7 +85,7 @@ def add_etcdctl_script(members: list[Host], tls_files: dict[str, str], files: Ho
 
 
 def add_ledger(host: Host, inventory: Inventory, secrets: SecretStore, files: HostFiles) -> None:
-    certificate, key = secrets.get_host_key_pair(host)
+    certificate, key = secrets.get_host_key_pair(host, LEDGER_AUTHORITY)
     tls_files = {"cacert": add_ledger_authority(secrets, files),
                  "cert": files.add_config("etcd.crt", certificate),
                  "key": files.add_config("etcd.key", key, group="postgres")}

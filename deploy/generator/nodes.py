@@ -6,9 +6,10 @@ import math
 
 from flag_table import parse_seconds
 from host_files import HostFiles
-from inventory import NODE_ROLES, Endpoint, Flags, Host, Inventory, InventoryError
+from inventory import NODE_ROLES, Endpoint, Flags, Host, Inventory
 from ledger import LEDGER_PORTS, add_ledger_authority, format_ledger_url, list_monitor_addresses
-from secret_store import SecretStore
+from secret_store import METRICS_AUTHORITY, SecretStore
+from toml_table import InventoryError
 
 DEFAULT_DRAIN_TIMEOUT_SECONDS = 30
 MIN_DRAIN_TIME_SECONDS = 2  # For the health check of an operator's load balancer.
@@ -37,7 +38,7 @@ class Node:
 
     def format_health_url(self, inventory: Inventory) -> str:
         if self.role != "gateway":
-            return f"http://{self.format_address(inventory, '-metrics')}/health"
+            return f"https://{self.format_address(inventory, '-metrics')}/health"
         scheme = "https" if inventory.endpoint.certificate_file else "http"
         return f"{scheme}://{self.format_address(inventory)}/health"
 
@@ -53,6 +54,13 @@ def get_endpoint_flags(endpoint: Endpoint) -> Flags:
         flags["tls-certificate-file"] = endpoint.certificate_file
         flags["tls-key-file"] = endpoint.key_file
     return flags
+
+
+def add_metrics_certificate(host: Host, secrets: SecretStore, files: HostFiles) -> Flags:
+    certificate, key = secrets.get_host_key_pair(host, METRICS_AUTHORITY)
+    files.add_config("metrics-ca.crt", secrets.get_authority_certificate(METRICS_AUTHORITY))
+    return {"metrics-certificate-file": files.add_config("metrics.crt", certificate),
+            "metrics-key-file": files.add_config("metrics.key", key, group="moeserve")}
 
 
 def check_ports(host: Host, inventory: Inventory) -> None:
@@ -77,6 +85,7 @@ def add_node(node: Node, inventory: Inventory, secrets: SecretStore, files: Host
         "machine": node.host.name,
         "listen": node.format_address(inventory),
         "metrics-listen": node.format_address(inventory, "-metrics"),
+        **add_metrics_certificate(node.host, secrets, files),
         "controllers": [controller.format_address(inventory)
                         for controller in list_nodes(inventory.hosts, ("controller",))]}
     settings = ["User=moeserve"]

@@ -8,6 +8,10 @@ from pathlib import Path
 from inventory import Host
 
 MIN_SECRET_LENGTH = 16
+# etcd admits any certificate of the ledger's authority, so the other hosts have their own.
+LEDGER_AUTHORITY = "etcd"
+METRICS_AUTHORITY = "metrics"
+AUTHORITY_SUBJECTS = {LEDGER_AUTHORITY: "/O=moeserve", METRICS_AUTHORITY: "/O=moeserve/OU=metrics"}
 
 
 def write_secret(path: Path, text: str) -> None:
@@ -39,24 +43,27 @@ class SecretStore:
             write_secret(path, secrets.token_hex(24))
         return read_secret(path).strip()
 
-    def get_authority_certificate(self) -> str:
-        """Returns the PEM certificate of the authority that signs the ledger hosts' keys."""
-        return self._get_key_pair("etcd-ca", ["-subj", "/O=moeserve"])[0]
+    def get_authority_certificate(self, authority: str) -> str:
+        """Returns the PEM certificate of LEDGER_AUTHORITY or METRICS_AUTHORITY."""
+        return self._get_key_pair(f"{authority}-ca", ["-subj", AUTHORITY_SUBJECTS[authority]])[0]
 
-    def get_host_key_pair(self, host: Host) -> tuple[str, str]:
-        """Returns the PEM certificate and key of a ledger host, for etcd and PostgreSQL."""
-        self.get_authority_certificate()
-        return self._get_key_pair(f"etcd-{host.address}", [
-            "-subj", f"/O=moeserve/OU={host.address}", "-CA", "etcd-ca.crt", "-CAkey",
-            "etcd-ca.key", "-addext", "basicConstraints=CA:FALSE", "-addext",
+    def get_host_key_pair(self, host: Host, authority: str) -> tuple[str, str]:
+        """Returns the PEM certificate and key for the address of `host`."""
+        return self._get_signed_key_pair(f"{authority}-{host.address}", authority, [
+            "-subj", f"/O=moeserve/OU={host.address}", "-addext",
             f"subjectAltName=IP:{host.address}"])
 
     def get_backup_key_pair(self, host: Host) -> tuple[str, str]:
         """pgBackRest 2.45 identifies clients and servers by the common name."""
-        self.get_authority_certificate()
-        return self._get_key_pair(f"backup-{host.address}", [
-            "-subj", f"/O=moeserve/CN={host.address}", "-CA", "etcd-ca.crt", "-CAkey",
-            "etcd-ca.key", "-addext", "basicConstraints=CA:FALSE"])
+        return self._get_signed_key_pair(f"backup-{host.address}", LEDGER_AUTHORITY,
+                                         ["-subj", f"/O=moeserve/CN={host.address}"])
+
+    def _get_signed_key_pair(self, name: str, authority: str,
+                             arguments: list[str]) -> tuple[str, str]:
+        self.get_authority_certificate(authority)
+        return self._get_key_pair(name, [
+            *arguments, "-CA", f"{authority}-ca.crt", "-CAkey", f"{authority}-ca.key", "-addext",
+            "basicConstraints=CA:FALSE"])
 
     def _get_key_pair(self, name: str, arguments: list[str]) -> tuple[str, str]:
         certificate, key = self.directory / f"{name}.crt", self.directory / f"{name}.key"

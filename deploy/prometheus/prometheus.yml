@@ -8,5 +8,8 @@ scrape_configs:
     basic_auth:
       username: prometheus  # Any name is accepted.
       password_file: /etc/moeserve/metrics-password
+    scheme: https  # `moeserve up` serves http, on loopback.
+    tls_config:
+      ca_file: /etc/moeserve/metrics-ca.crt
     static_configs:
-      - targets: ["127.0.0.1:9400"]
+      - targets: ["10.0.0.11:9400"]

@@ -11,6 +11,7 @@ import http.client
 import json
 import os
 import re
+import ssl
 import sys
 import time
 import tomllib
@@ -61,8 +62,10 @@ def read_worker_counters(config_directory: Path) -> Readings:
         with contextlib.suppress(OSError, http.client.HTTPException):
             flags = tomllib.loads((config_directory / f"{role}.toml").read_text())
             credentials = base64.b64encode(b":" + Path(flags["metrics-password-file"]).read_bytes())
-            with contextlib.closing(http.client.HTTPConnection(
-                    flags["metrics-listen"], timeout=SCRAPE_TIMEOUT_SECONDS)) as connection:
+            tls_context = ssl.create_default_context(cafile=config_directory / "metrics-ca.crt")
+            with contextlib.closing(http.client.HTTPSConnection(
+                    flags["metrics-listen"], timeout=SCRAPE_TIMEOUT_SECONDS,
+                    context=tls_context)) as connection:
                 connection.request("GET", "/metrics",
                                    headers={"Authorization": f"Basic {credentials.decode()}"})
                 text = connection.getresponse().read().decode()

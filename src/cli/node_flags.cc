@@ -1,24 +1,14 @@
 #include "cli/node_flags.h"
 
 #include <algorithm>
-#include <boost/asio/ip/address.hpp>
 #include <vector>
 
 #include "absl/strings/str_join.h"
 #include "cli/config_file.h"
 #include "cli/flag_types.h"
+#include "net/rpc/socket_options.h"
 
 namespace moeserve {
-
-namespace {
-
-bool IsLoopbackHost(const std::string& host) {
-  boost::system::error_code error;
-  const auto address = boost::asio::ip::make_address(host, error);
-  return error ? host == "localhost" : address.is_loopback();
-}
-
-}  // namespace
 
 void RequireAllowedCores(const std::string& flag_name, const CoreSet& cores) {
   const CoreSet allowed_cores = GetAffinity(0);
@@ -53,6 +43,23 @@ void AddNodeFlags(CLI::App& app, NodeOptions& options) {
   AddEndpointFlag(app, "--metrics-listen", options.metrics_listen,
                   "Address that serves /metrics and /health (default: none)")
       ->needs(password_flag);
+  CLI::Option* certificate_flag =
+      app.add_option(
+             "--metrics-certificate-file", options.metrics_certificate_path,
+             "PEM certificate chain; --metrics-listen then serves HTTPS. "
+             "Required unless that is a loopback address")
+          ->check(CLI::ExistingFile);
+  CLI::Option* key_flag =
+      app.add_option("--metrics-key-file", options.metrics_key_path,
+                     "PEM private key of --metrics-certificate-file")
+          ->check(CLI::ExistingFile);
+  certificate_flag->needs(key_flag);
+  key_flag->needs(certificate_flag);
+  // On one machine, TLS costs up to four times the CPU of a message and hides
+  // nothing. See journal/design-encryption.md.
+  app.add_flag("--require-tls", options.requires_tls,
+               "Require TLS between nodes and for metrics on loopback too, "
+               "where a tunnel may end");
 }
 
 void AddThreadFlags(CLI::App& app, const NodeOptions& node,

@@ -47,7 +47,7 @@ class Unit:
         """Returns an entry of `processes` in cluster.json."""
         return {"name": self.log_path.stem, "role": self.role, "log_file": self.log_path,
                 "command": self.settings["ExecStart"],
-                "metrics_url": f"http://{self.host.address}:{self._metrics_port}"}
+                "metrics_url": f"https://{self.host.address}:{self._metrics_port}"}
 
     def get_state_directory(self):
         return f"/var/lib/{self.settings['StateDirectory']}"
@@ -160,9 +160,12 @@ def run_deployed_nodes(directory, node_counts, compute_flags):
                     for role in COMPUTE_ROLES for name, value in compute_flags.items())
     with enter_private_network(CLIENT_ADDRESS):
         deployment = Deployment(directory, flags)
-        os.environ["SSL_CERT_FILE"] = str(deployment.certificate_file)
+        authorities_file = directory / "authorities.pem"
+        os.environ["SSL_CERT_FILE"] = str(authorities_file)
         try:
             deployment.add_hosts(roles_by_name)
+            authorities_file.write_text(deployment.certificate_file.read_text()
+                                        + deployment.read_secret("metrics-ca.crt"))
             hosts = list(deployment.hosts.values())
             members = list(map(LedgerHost, hosts[:3]))
             units = [Unit(host, unit, index) for host in hosts[3:]

@@ -6,7 +6,6 @@ import json
 import re
 import time
 
-from harness.client import fetch_metrics
 from harness.deployment import SMALL_NODE_FLAGS, get_gateway_unit, run_deployment, try_get_json
 from harness.files import create_temporary_directory
 from harness.load import SHORT_BODY
@@ -28,6 +27,7 @@ PGBACKREST = [*AS_POSTGRES, "pgbackrest", "--config=/etc/moeserve/pgbackrest.con
               "--stanza=moeserve"]
 MEMBER = ["/usr/bin/python3", "/etc/moeserve/ledger_member/main.py"]
 CONTROLLER_METRICS_PORT = 9400
+ENCRYPTION_OPTIONS = ['cipher-type = "aes-256-cbc"', 'cipher-pass = "a passphrase = #1"']
 
 
 def wait_for_segment(repository, segment):
@@ -82,8 +82,7 @@ class BackedUpLedger:
         self.wait_for_backups(1)
 
     def fetch_metric(self, name):
-        metrics = fetch_metrics(f"http://{self.worker.address}:{CONTROLLER_METRICS_PORT}",
-                                self.deployment.read_secret("metrics-password"))
+        metrics = self.deployment.fetch_metrics(self.worker, CONTROLLER_METRICS_PORT)
         return float(re.search(rf"^moeserve_controller_ledger_{name}\S* (\S+)$", metrics,
                                re.MULTILINE)[1])
 
@@ -196,13 +195,16 @@ class BackedUpLedger:
 
 @contextlib.contextmanager
 def run_backed_up_ledger(repository_count=1, options=()):
-    """Yields once each repository has a backup. `options` are lines of the table `backup`."""
+    """Yields once each repository has a backup. `options` are lines of the table `backup`.
+    Only repo1 is unencrypted."""
     with create_temporary_directory() as directory:
         repositories = [directory / f"repo{key + 1}" for key in range(repository_count)]
         for repository in repositories:
             repository.mkdir()
             repository.chmod(0o777)
-        options = ['start-fast = "y"', *options,
+        options = ['start-fast = "y"', 'repo1-cipher-type = "none"', *options,
+                   *(f"{repository.name}-{option}" for repository in repositories[1:]
+                     for option in ENCRYPTION_OPTIONS),
                    *(f'{repository.name}-path = "{repository}"' for repository in repositories)]
         flags = SMALL_NODE_FLAGS + NO_ADMISSION_FLAGS + f"backup = {{{', '.join(options)}}}\n"
         with run_deployment(HOST_ROLES, flags) as deployment:

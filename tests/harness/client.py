@@ -3,6 +3,7 @@
 import base64
 import http.client
 import json
+import ssl
 import time
 import urllib.parse
 
@@ -120,12 +121,14 @@ class Client:
         self.base_url = base_url
         self.api_key = api_key
         self.timeout = timeout
+        self.tls_context = None  # The default one.
 
     def create_connection(self):
         url = urllib.parse.urlsplit(self.base_url)
-        connection_type = (http.client.HTTPSConnection if url.scheme == "https"
-                           else http.client.HTTPConnection)
-        return connection_type(url.netloc, timeout=self.timeout)
+        if url.scheme == "https":
+            return http.client.HTTPSConnection(url.netloc, timeout=self.timeout,
+                                               context=self.tls_context)
+        return http.client.HTTPConnection(url.netloc, timeout=self.timeout)
 
     def send_request(self, method, path, body=None, headers=None):
         """Returns the connection without waiting for the response. body is JSON or bytes."""
@@ -168,10 +171,12 @@ class Client:
             self.send_request("GET", f"/v1/requests/{request_id}/stream{query}", None, headers))
 
 
-def fetch_metrics(url, password):
-    """Returns the text of /metrics of the server in url."""
+def fetch_metrics(url, password, authority_file=None):
+    """Returns the text of /metrics of the server in url. authority_file verifies an https one."""
     credentials = base64.b64encode(f"prometheus:{password}".encode()).decode()
-    response = Client(url, None).request("GET", "/metrics",
-                                         headers={"Authorization": f"Basic {credentials}"})
+    client = Client(url, None)
+    if authority_file:
+        client.tls_context = ssl.create_default_context(cafile=authority_file)
+    response = client.request("GET", "/metrics", headers={"Authorization": f"Basic {credentials}"})
     assert response.status == 200, f"status {response.status}"
     return response.content.decode()

@@ -173,10 +173,13 @@ class Deployment:
             wait_until(lambda: try_get_json(gateway, "/v1/usage"), "the new key")
         return self.make_client(api_key)
 
+    def fetch_metrics(self, host, port):
+        return fetch_metrics(f"https://{host.address}:{port}", self.read_secret("metrics-password"),
+                             self.directory / "output/secrets/metrics-ca.crt")
+
     def fetch_gateway_metric(self, host, index, name):
         """Returns the sum of the series of moeserve_gateway_{name}."""
-        metrics = fetch_metrics(f"http://{host.address}:{GATEWAY_METRICS_PORT + index}",
-                                self.read_secret("metrics-password"))
+        metrics = self.fetch_metrics(host, GATEWAY_METRICS_PORT + index)
         return sum(float(line.split()[-1]) for line in metrics.splitlines()
                    if line.startswith(f"moeserve_gateway_{name}"))
 

@@ -40,9 +40,10 @@ MonitoringServer::MonitoringServer(const prometheus::Registry& registry,
 
 MonitoringServer::~MonitoringServer() { event_loop_.stop(); }
 
-absl::Status MonitoringServer::Listen(const Endpoint& endpoint) {
+absl::Status MonitoringServer::Listen(const Endpoint& endpoint,
+                                      TlsContext tls_context) {
   auto server = HttpServer::Listen(
-      event_loop_, endpoint, kMonitoringLimits, /*tls_context=*/nullptr,
+      event_loop_, endpoint, kMonitoringLimits, std::move(tls_context),
       {std::bind_front(&MonitoringServer::HandleRequest, this),
        MakeTextResponse});
   if (!server.ok()) {

@@ -12,6 +12,7 @@
 #include "absl/status/status.h"
 #include "net/http/exchange.h"
 #include "net/rpc/endpoint.h"
+#include "net/rpc/tls_session.h"
 
 namespace moeserve {
 
@@ -31,7 +32,8 @@ class MonitoringServer {
                    HealthCheck check_health);
   ~MonitoringServer();
 
-  absl::Status Listen(const Endpoint& endpoint);
+  // A null `tls_context` selects plaintext.
+  absl::Status Listen(const Endpoint& endpoint, TlsContext tls_context);
 
  private:
   void HandleRequest(const HttpRequest& request,

@@ -33,6 +33,10 @@ struct NodeOptions {
   std::vector<Endpoint> controllers;
   Endpoint metrics_listen;  // An empty host disables /metrics and /health.
   std::string metrics_password;
+  // Both are empty for plain HTTP, which only a loopback address may serve.
+  std::filesystem::path metrics_certificate_path;
+  std::filesystem::path metrics_key_path;
+  bool requires_tls = false;  // Makes no exception for loopback addresses.
   Network* network = &GetTcpNetwork();  // Must outlive the runtime.
 };
 

@@ -24,6 +24,8 @@ inline constexpr int kSlowKeepaliveFactor = 5;
 struct ConnectionOptions {
   std::string cluster_secret;
   uint64_t model_fingerprint = 0;
+  // Also encrypts connections to local peers, which may be tunnels.
+  bool requires_tls = false;
   // Both sides send keepalives; a peer that is silent this long is closed.
   Duration liveness_timeout = std::chrono::milliseconds(1500);
   // If both sides of a connection between machines set it, they multiply the

@@ -28,6 +28,12 @@ bool SetCongestionControl(int descriptor, std::string_view algorithm) {
 
 }  // namespace
 
+bool IsLoopbackHost(const std::string& host) {
+  boost::system::error_code error;
+  const auto address = boost::asio::ip::make_address(host, error);
+  return error ? host == "localhost" : address.is_loopback();
+}
+
 bool IsPeerLocal(const boost::asio::ip::tcp::socket& socket) {
   boost::system::error_code error;
   const auto peer = socket.remote_endpoint(error).address();

@@ -2,8 +2,12 @@
 #define MOESERVE_NET_RPC_SOCKET_OPTIONS_H_
 
 #include <boost/asio/ip/tcp.hpp>
+#include <string>
 
 namespace moeserve {
+
+// Whether `host` is "localhost" or a loopback address.
+bool IsLoopbackHost(const std::string& host);
 
 // Whether the peer has a loopback address or the socket's own address.
 bool IsPeerLocal(const boost::asio::ip::tcp::socket& socket);

@@ -63,7 +63,8 @@ void TcpConnection::Start(tcp::socket socket, bool is_local) {
   peer_address_ = Endpoint{peer.address().to_string(), peer.port()}.ToString();
 
   StartLivenessTimer(options_.liveness_timeout);
-  codec_.emplace(side_, options_.cluster_secret, is_local);
+  codec_.emplace(side_, options_.cluster_secret,
+                 /*allows_plaintext=*/is_local && !options_.requires_tls);
   StartRead();
   WriteOrClose();
 }

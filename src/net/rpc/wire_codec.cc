@@ -19,11 +19,11 @@ constexpr size_t kMinRemoteWindowSize = 512 << 10;
 }  // namespace
 
 WireCodec::WireCodec(Connection::Side side, std::string cluster_secret,
-                     bool is_local)
+                     bool allows_plaintext)
     : side_(side),
       cluster_secret_(std::move(cluster_secret)),
-      is_local_(is_local) {
-  const Preamble preamble = MakePreamble(/*requires_tls=*/!is_local);
+      allows_plaintext_(allows_plaintext) {
+  const Preamble preamble = MakePreamble(/*requires_tls=*/!allows_plaintext);
   unsent_bytes_.assign(reinterpret_cast<const char*>(&preamble),
                        sizeof preamble);
 }
@@ -101,7 +101,8 @@ absl::StatusOr<std::optional<Frame>> WireCodec::TakeFrame(TimePoint now) {
 absl::Status WireCodec::HandlePreamble() {
   RETURN_IF_ERROR(ValidatePreamble(peer_preamble_));
   // The unauthenticated preamble can only turn encryption on.
-  if (!is_local_ || (peer_preamble_.flags & Preamble::kRequiresTls) != 0) {
+  if (!allows_plaintext_ ||
+      (peer_preamble_.flags & Preamble::kRequiresTls) != 0) {
     const auto side = side_ == Connection::Side::kClient
                           ? TlsSession::Side::kClient
                           : TlsSession::Side::kServer;

@@ -14,10 +14,12 @@
 namespace moeserve {
 
 // Converts between frames and the bytes of one socket: the preamble, then
-// fragments, inside TLS unless both sides have `is_local`. Performs no I/O.
+// fragments, inside TLS unless both sides have `allows_plaintext`. Performs no
+// I/O.
 class WireCodec {
  public:
-  WireCodec(Connection::Side side, std::string cluster_secret, bool is_local);
+  WireCodec(Connection::Side side, std::string cluster_secret,
+            bool allows_plaintext);
 
   // Raises the size limit of received frames from that of the handshake.
   // Requires that a frame has been received.
@@ -55,7 +57,7 @@ class WireCodec {
 
   const Connection::Side side_;
   const std::string cluster_secret_;
-  const bool is_local_;
+  const bool allows_plaintext_;
   Preamble peer_preamble_{};
   size_t received_preamble_size_ = 0;
   uint64_t received_plaintext_size_ = 0;
