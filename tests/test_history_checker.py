@@ -201,7 +201,7 @@ def test_nothing_excuses_a_bill_above_what_the_tcp_stack_received(
     (-1, {"underbilled"}), (0, set()), (1, {"overbilled"})])
 @pytest.mark.parametrize("received_text, token_count", [
     (b"abc", 1), (b"abc\\", 1), (b"abc\\n", 2), (b"abc\\n\xc3", 4), (b"abc\\n\xc3\xa9 lon", 5),
-    (b'abc\\n\xc3\xa9 long",', 6)])
+    (b"abc\\n\xc3\xa9 long", 6), (b'abc\\n\xc3\xa9 long"', 7)])
 def test_part_of_a_body_is_billed_exactly_the_tokens_of_its_text(
         history, received_text, token_count, excess, expected_rules):
     reference = next(result for record, result in history.requests if record is history.record)

@@ -19,14 +19,16 @@ constexpr int64_t kMaxInlineEntryCount = 4096;
 // A copy of the runners' output, which another thread can format.
 struct BodyResponder::Output {
   void FormatBody(const Tokenizer& tokenizer) {
+    const Duration start_time = GetThreadCpuTime();
     const auto choice_tokens = std::exchange(tokens, {});  // Freed here.
     std::vector<CompletedChoice> choices;
     choices.reserve(requests.size());
     for (const GenerationRequest& request : requests) {
       choices.push_back({&request, choice_tokens[choices.size()]});
+      token_counts.push_back(choices.back().tokens.size());
     }
-    body = FormatResponseBody(tokenizer, options, header, choices, usage,
-                              text_offsets);
+    body = FormatResponseBody(tokenizer, options, header, choices, usage);
+    cpu_time = GetThreadCpuTime() - start_time;
   }
 
   ResponseOptions options;
@@ -34,12 +36,17 @@ struct BodyResponder::Output {
   std::vector<GenerationRequest> requests;
   std::vector<std::vector<SampledToken>> tokens;
   TokenUsage usage;
-  std::string body;
-  std::vector<size_t> text_offsets;
+  int64_t recorded_token_count = 0;  // No quota has paid for these.
+  // The results of FormatBody().
+  FormattedBody body;
+  std::vector<size_t> token_counts;
+  Duration cpu_time{};
 };
 
 BodyResponder::BodyResponder(RequestContext& context, Setup setup)
-    : Responder(context.event_loop, std::move(setup)), context_(context) {}
+    : Responder(context.event_loop, std::move(setup)),
+      context_(context),
+      delivery_maps_(runners().size()) {}
 
 void BodyResponder::Advance() {
   const auto has_ended = [](const std::shared_ptr<RequestRunner>& runner) {
@@ -118,6 +125,8 @@ void BodyResponder::StartFormatting() {
     }
     const GenerationRequest& request = runner->content().generation;
     output->requests.push_back(request);
+    output->recorded_token_count +=
+        std::min(tokens.size(), source.recorded_token_count());
     usage.prompt_tokens += request.prompt.size();
     usage.cached_tokens += *source.cached_token_count();
     usage.completion_tokens += tokens.size();
@@ -129,15 +138,14 @@ void BodyResponder::StartFormatting() {
       content.generation.sampling.top_logprob_count.value_or(0);
   if (usage.completion_tokens * (1 + logprob_count) <= kMaxInlineEntryCount) {
     output->FormatBody(context_.tokenizer);
-    formatted_output_ = output;
-    return;
+    return TakeFormattedOutput(output);
   }
   const auto format_body = [this, weak_self = weak_from_this(), output,
                             &context = context_](int /*task_index*/) {
     output->FormatBody(context.tokenizer);
     boost::asio::post(context.event_loop, [this, weak_self, output] {
       if (weak_self.expired()) return;
-      formatted_output_ = output;
+      TakeFormattedOutput(output);
       AdvanceUnlessFinished();
     });
   };
@@ -145,11 +153,26 @@ void BodyResponder::StartFormatting() {
   formatter_->Submit({.task_count = 1, .run_task = format_body});
 }
 
+void BodyResponder::TakeFormattedOutput(std::shared_ptr<Output> output) {
+  if (output->recorded_token_count > 0) {
+    ChargeCpuTime(output->cpu_time * output->recorded_token_count /
+                  output->usage.completion_tokens);
+  }
+  formatted_output_ = std::move(output);
+}
+
 void BodyResponder::SendBody(Output& output) {
   for (const auto& runner : runners()) runner->source().Release();
-  text_offsets_ = std::move(output.text_offsets);
-  end_offset_ = exchange().SendResponse(
-      {.headers = MakeHeaders(), .body = std::move(output.body)});
+  std::span<uint64_t> offsets = output.body.token_offsets;
+  end_offset_ = exchange().SendMappedResponse(
+      {.headers = MakeHeaders(), .body = std::move(output.body.json)}, offsets);
+  for (size_t index = 0; index < runners().size(); ++index) {
+    const size_t token_count = output.token_counts[index];
+    for (const uint64_t offset : offsets.first(token_count)) {
+      delivery_maps_[index].AddToken(offset);
+    }
+    offsets = offsets.subspan(token_count);
+  }
   state_ = State::kFlushing;
 }
 
@@ -157,7 +180,7 @@ void BodyResponder::SendBody(Output& output) {
 void BodyResponder::SettleDeliveredCancels() {
   for (size_t index = 0; index < runners().size(); ++index) {
     RequestRunner& runner = *runners()[index];
-    const int token_count = runner.source().tokens().size();
+    const int token_count = delivery_maps_[index].token_count();
     if (runners().size() > 1 && runner.is_cancel_requested() &&
         !runner.is_ending() && CountDeliveredTokens(index) == token_count) {
       runner.Settle(token_count, /*error=*/std::nullopt);
@@ -191,19 +214,7 @@ bool BodyResponder::ShouldIgnoreCap() {
 }
 
 int BodyResponder::CountDeliveredTokens(size_t runner_index) {
-  if (!end_offset_) return 0;
-  RequestRunner& runner = *runners()[runner_index];
-  const auto& tokens = runner.source().tokens();
-  if (exchange().GetDeliveredOffset() >= *end_offset_) return tokens.size();
-  const size_t body_size = exchange().GetDeliveredBodySize();
-  if (body_size <= text_offsets_[runner_index]) return 0;
-  if (runner_index + 1 < text_offsets_.size() &&
-      body_size >= text_offsets_[runner_index + 1]) {
-    return tokens.size();  // The whole choice has arrived.
-  }
-  return CountTokensInTextPrefix(context_.tokenizer,
-                                 runner.content().generation, tokens,
-                                 body_size - text_offsets_[runner_index]);
+  return delivery_maps_[runner_index].CountDeliveredTokens(exchange());
 }
 
 void BodyResponder::SettleRequests(const std::optional<ApiError>& error) {

@@ -7,12 +7,13 @@
 #include <vector>
 
 #include "base/task_pool.h"
+#include "gateway/delivery_map.h"
 #include "gateway/responder.h"
 
 namespace moeserve {
 
 // Sends the output of one or more prompts as one JSON body. It bills a token
-// when its text is acknowledged, and every token with the last byte.
+// when the client acknowledges its FormattedBody::token_offsets.
 class BodyResponder : public Responder {
  public:
   BodyResponder(RequestContext& context, Setup setup);
@@ -25,6 +26,7 @@ class BodyResponder : public Responder {
 
   void Advance() override;
   void StartFormatting();
+  void TakeFormattedOutput(std::shared_ptr<Output> output);
   void SendBody(Output& output);
   void SettleDeliveredCancels();
   bool ShouldIgnoreCap();
@@ -38,9 +40,9 @@ class BodyResponder : public Responder {
   std::optional<bool> has_crossed_cap_;       // Set when the cap interrupts it.
   State state_ = State::kGenerating;
   int settling_tick_count_ = 0;
-  std::optional<uint64_t> end_offset_;    // Of the body, once it is sent.
-  std::optional<ApiError> unsent_error_;  // Sent after the settlement.
-  std::vector<size_t> text_offsets_;      // In the body, for each runner.
+  std::optional<uint64_t> end_offset_;      // Of the body, once it is sent.
+  std::optional<ApiError> unsent_error_;    // Sent after the settlement.
+  std::vector<DeliveryMap> delivery_maps_;  // For each runner.
 };
 
 }  // namespace moeserve

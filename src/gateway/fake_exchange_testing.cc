@@ -16,7 +16,7 @@ void FakeExchange::SetWriteLimit(uint64_t write_count) {
 }
 
 void FakeExchange::Disconnect() {
-  acknowledgement_limit_ = GetDeliveredOffset();
+  acknowledgement_limit_ = std::min(write_count_, acknowledgement_limit_);
   is_connected_ = false;
   if (observer_ != nullptr) observer_->HandleDisconnect();
 }
@@ -52,15 +52,17 @@ boost::json::value FakeExchange::GetBodyField(
   return boost::json::parse(response().body).at_pointer(pointer);
 }
 
-uint64_t FakeExchange::SendResponse(const HttpResponse& response) {
+uint64_t FakeExchange::SendMappedResponse(const HttpResponse& response,
+                                          std::span<uint64_t> offsets) {
   response_ = response;
-  return ++write_count_;
+  for (uint64_t& offset : offsets) offset += write_count_ * kWriteSize;
+  return ++write_count_ * kWriteSize;
 }
 
 uint64_t FakeExchange::WriteStream(std::string_view data, bool /*is_urgent*/) {
-  if (data.starts_with(':')) return write_count_;  // A comment.
+  if (data.starts_with(':')) return write_count_ * kWriteSize;  // A comment.
   events_.emplace_back(data);
-  return ++write_count_;
+  return ++write_count_ * kWriteSize;
 }
 
 void FakeExchange::EndStream(std::string_view data) {
@@ -68,7 +70,8 @@ void FakeExchange::EndStream(std::string_view data) {
 }
 
 uint64_t FakeExchange::GetDeliveredOffset() {
-  return std::min(write_count_, acknowledgement_limit_);
+  if (write_count_ <= acknowledgement_limit_) return write_count_ * kWriteSize;
+  return acknowledgement_limit_ * kWriteSize + delivered_body_size_;
 }
 
 }  // namespace moeserve

@@ -11,7 +11,7 @@
 
 namespace moeserve {
 
-// A client whose acknowledgements the test controls. An offset counts writes:
+// A client whose acknowledgements the test controls. Its limits count writes:
 // each token event or body is one.
 class FakeExchange : public HttpExchange {
  public:
@@ -45,19 +45,22 @@ class FakeExchange : public HttpExchange {
   const std::string& terminal_events() const { return terminal_events_; }
 
   void SetObserver(Observer* observer) override { observer_ = observer; }
-  uint64_t SendResponse(const HttpResponse& response) override;
+  uint64_t SendMappedResponse(const HttpResponse& response,
+                              std::span<uint64_t> offsets) override;
   void StartStream(const HttpResponse& head) override { response_ = head; }
   uint64_t WriteStream(std::string_view data, bool is_urgent) override;
   void EndStream(std::string_view data) override;
   bool IsWriteBlocked() const override { return write_count_ >= write_limit_; }
   bool IsConnected() const override { return is_connected_; }
   uint64_t GetDeliveredOffset() override;
-  size_t GetDeliveredBodySize() override { return delivered_body_size_; }
   Duration GetRoundTripTime() override { return Duration::zero(); }
   void WatchDelivery(uint64_t offset) override { watched_offset_ = offset; }
   void Abort() override { is_aborting_ = true; }
 
  private:
+  // The offsets of a write, whatever its size.
+  static constexpr uint64_t kWriteSize = uint64_t{1} << 32;
+
   Observer* observer_ = nullptr;
   bool is_connected_ = true;
   bool is_aborting_ = false;

@@ -344,7 +344,9 @@ std::vector<std::shared_ptr<RequestRunner>> GenerationEndpoints::AddResponder(
            context_.config.layer_count),
        .on_refusal =
            std::bind_front(&GatewayMetrics::RecordRefusal, &metrics,
-                           std::ref(metrics.GetTenantReport(call.tenant)))},
+                           std::ref(metrics.GetTenantReport(call.tenant))),
+       .charge_cpu_time =
+           std::bind_front(&BodyWorker::ChargeCpuTime, &worker_, call.tenant)},
       is_stream);
   return runners;
 }

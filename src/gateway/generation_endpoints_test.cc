@@ -97,6 +97,24 @@ TEST_F(CpuLimitTest, CountsTheCachedTokensOfEachPrompt) {
   }));
 }
 
+TEST_F(CpuLimitTest, CountsTheFormattingOfRereads) {
+  SetMinCpuLimit();
+  const std::string body = MakeBody(4000, R"("ignore_eos":true)");
+  const auto is_refused = [](const FakeExchange& client) {
+    return client.response().body.find("limit of CPU time") !=
+           std::string::npos;
+  };
+  WaitForEnd(Send("POST", "/v1/completions", body, MakeKeyHeaders()));
+
+  while (clients_.size() < 2000 && std::ranges::none_of(clients_, is_refused)) {
+    for (int index = 0; index < 200; ++index)
+      Send("POST", "/v1/completions", body, MakeKeyHeaders());
+    for (FakeExchange& client : clients_) WaitForEnd(client);
+  }
+
+  EXPECT_TRUE(std::ranges::any_of(clients_, is_refused));
+}
+
 // 12 arrays are the calls of 8 s.
 TEST_F(CpuLimitTest, AdmitsTheCachedTokensOfASmallQuota) {
   SetMinCpuLimit();

@@ -26,6 +26,8 @@ class Responder : private HttpExchange::Observer,
     HttpHeaders quota_headers;
     // Runs for an error response to a request that the ledger does not hold.
     std::function<void(int http_status)> on_refusal;
+    // Counts work that no quota pays for against the tenant.
+    std::function<void(Duration cpu_time)> charge_cpu_time;
     // Runs when an unacknowledged response takes its stream slots again.
     std::function<void(Responder&)> on_flush_timeout;
     // Runs once. It must not destroy the responder before it returns.
@@ -80,6 +82,8 @@ class Responder : private HttpExchange::Observer,
 
   // Returns true if all runners have settled.
   bool AreRequestsSettled() const;
+
+  void ChargeCpuTime(Duration cpu_time) { setup_.charge_cpu_time(cpu_time); }
 
   HttpHeaders MakeHeaders() const;
   void SendError(const ApiError& error);

@@ -8,8 +8,8 @@ from pathlib import Path
 
 import sentencepiece  # type: ignore[import]
 
-# It ends before an incomplete escape sequence.
-TEXT_FIELD = re.compile(r'"(?:text|content)":"((?:[^"\\]|\\u[0-9a-f]{4}|\\[^u])*)')
+# The text, which ends before an incomplete escape sequence, and its closing quote.
+TEXT_FIELD = re.compile(r'"(?:text|content)":"((?:[^"\\]|\\u[0-9a-f]{4}|\\[^u])*)("?)')
 
 
 def read_token_bytes(model_directory):
@@ -29,18 +29,19 @@ def read_token_bytes(model_directory):
 
 
 def list_required_sizes(reference):
-    """Returns the number of bytes of text that deliver each token.
+    """Returns the number of bytes of text that deliver each token. The closing quote is one.
 
     A token without text needs the next byte, and so does one that is all in the stop string.
     """
+    text_size = len(reference["text"].encode())
     decoder = codecs.getincrementaldecoder("utf-8")(errors="replace")
     required_sizes, decoded_size, start = [], 0, 0
     for position, token_bytes in enumerate(reference["token_bytes"], 1):
         decoded_size += len(decoder.decode(token_bytes).encode())
         end = decoded_size + len(decoder.getstate()[0])
         if position == len(reference["token_bytes"]):
-            end = len(reference["text"].encode())
-        required_sizes.append(max(end, start + 1))
+            end = text_size
+        required_sizes.append(min(max(end, start + 1), text_size + 1))
         start = max(start, end)
     return required_sizes
 
@@ -52,6 +53,6 @@ def list_body_deliveries(partial_content, reference):
     for receive_time, data in partial_content:
         body += data
         if match := TEXT_FIELD.search(body):
-            text_size = len(json.loads(f'"{match[1]}"'))
+            text_size = len(json.loads(f'"{match[1]}"')) + len(match[2])
             deliveries.append((bisect.bisect_right(required_sizes, text_size), receive_time))
     return deliveries

@@ -54,6 +54,8 @@ void AppendLogprobs(const Tokenizer& tokenizer, bool is_chat,
 struct DecodedChoice {
   std::vector<TokenId> token_ids;
   std::string text;
+  // For each token, the size of the prefix of `text` that it ends in.
+  std::vector<size_t> text_sizes;
   std::string logprobs;  // JSON; empty unless requested.
   FinishReason finish_reason = FinishReason::kNone;
 };
@@ -63,11 +65,15 @@ DecodedChoice DecodeChoice(const Tokenizer& tokenizer, bool is_chat,
   DecodedChoice decoded;
   OutputDecoder decoder(tokenizer, *choice.request);
   std::vector<int> text_offsets;
+  size_t previous_size = 0;
   for (const SampledToken& token : choice.tokens) {
     const DecodedToken decoded_token = decoder.DecodeToken(token.token);
     decoded.token_ids.push_back(token.token);
     decoded.text += decoded_token.text;
     text_offsets.push_back(decoded_token.text_offset);
+    const size_t size = decoded.text.size() + decoder.GetWithheldByteCount();
+    decoded.text_sizes.push_back(std::max(size, previous_size + 1));
+    previous_size = std::max(size, previous_size);
   }
   decoded.text += decoder.withheld_text();
   decoded.finish_reason = decoder.finish_reason();
@@ -78,10 +84,31 @@ DecodedChoice DecodeChoice(const Tokenizer& tokenizer, bool is_chat,
   return decoded;
 }
 
-// Returns the offset in `output` at which the text starts.
-size_t AppendChoice(const Tokenizer& tokenizer, const ResponseOptions& options,
-                    const CompletedChoice& choice, int index,
-                    std::string& output) {
+// Returns how many leading bytes of `escaped`, which is inside a JSON string,
+// stand for one byte of text. Only ASCII characters are escaped.
+size_t GetEscapedByteSize(std::string_view escaped) {
+  if (escaped.starts_with("\\u")) return 6;
+  return escaped.starts_with('\\') ? 2 : 1;
+}
+
+// Requires that `body.json` has the escaped text at `text_offset`.
+void AddTokenOffsets(const DecodedChoice& decoded, size_t text_offset,
+                     FormattedBody& body) {
+  const size_t size_with_quote = decoded.text.size() + 1;
+  size_t offset = text_offset;
+  size_t size = 0;
+  for (const size_t token_end : decoded.text_sizes) {
+    for (; size < std::min(token_end, size_with_quote); ++size) {
+      offset += GetEscapedByteSize(std::string_view(body.json).substr(offset));
+    }
+    body.token_offsets.push_back(offset);
+  }
+}
+
+void AppendChoice(const Tokenizer& tokenizer, const ResponseOptions& options,
+                  const CompletedChoice& choice, int index,
+                  FormattedBody& body) {
+  std::string& output = body.json;
   const DecodedChoice decoded =
       DecodeChoice(tokenizer, options.is_chat, choice);
   output += R"({"index":)";
@@ -90,6 +117,7 @@ size_t AppendChoice(const Tokenizer& tokenizer, const ResponseOptions& options,
                             : R"(,"text":)";
   const size_t text_offset = output.size() + 1;  // After the quote.
   AppendJsonString(decoded.text, output);
+  AddTokenOffsets(decoded, text_offset, body);
   if (options.is_chat) output += R"(,"refusal":null})";
   output += R"(,"logprobs":)";
   output += decoded.logprobs.empty() ? "null" : decoded.logprobs;
@@ -102,21 +130,6 @@ size_t AppendChoice(const Tokenizer& tokenizer, const ResponseOptions& options,
     output += FormatPromptTokenIdsField(options, *choice.request);
   }
   output += '}';
-  return text_offset;
-}
-
-// Returns the size of the longest prefix of `text` that is escaped to at most
-// `byte_count` bytes.
-size_t GetUnescapedSize(std::string_view text, size_t byte_count) {
-  std::string escaped;
-  for (size_t size = 0; size < text.size(); ++size) {
-    escaped.clear();
-    AppendJsonString(text.substr(size, 1), escaped);
-    const size_t escaped_size = escaped.size() - 2;  // Without the quotes.
-    if (escaped_size > byte_count) return size;
-    byte_count -= escaped_size;
-  }
-  return text.size();
 }
 
 }  // namespace
@@ -160,8 +173,9 @@ void StreamFormatter::AppendTokenEvent(const SampledToken& token,
 
   AppendRoleEventOnce(output);
   output += event_prefix_;
-  output += options_.is_chat ? R"([{"index":0,"delta":{"content":)"
-                             : R"([{"index":0,"text":)";
+  // The event's last byte delivers the token, so this large field precedes it.
+  output += R"([{"index":0)" + TakePromptTokenIdsField();
+  output += options_.is_chat ? R"(,"delta":{"content":)" : R"(,"text":)";
   AppendJsonString(decoded.text, output);
   if (options_.is_chat) output += '}';
   output += R"(,"logprobs":)";
@@ -176,7 +190,6 @@ void StreamFormatter::AppendTokenEvent(const SampledToken& token,
     output += R"(,"token_ids":)";
     AppendJsonTokenIds({&token.token, 1}, output);
   }
-  output += TakePromptTokenIdsField();
   output += "}]";
   if (options_.include_usage) output += R"(,"usage":null)";
   output += R"(,"position":)";
@@ -241,54 +254,32 @@ std::string StreamFormatter::TakePromptTokenIdsField() {
   return std::exchange(prompt_token_ids_field_, {});
 }
 
-std::string FormatResponseBody(const Tokenizer& tokenizer,
-                               const ResponseOptions& options,
-                               const ResponseHeader& header,
-                               std::span<const CompletedChoice> choices,
-                               const TokenUsage& usage,
-                               std::vector<size_t>& text_offsets) {
+FormattedBody FormatResponseBody(const Tokenizer& tokenizer,
+                                 const ResponseOptions& options,
+                                 const ResponseHeader& header,
+                                 std::span<const CompletedChoice> choices,
+                                 const TokenUsage& usage) {
+  FormattedBody body;
+  const GenerationRequest& request = *choices.front().request;
   if (options.is_responses_api) {
-    const CompletedChoice& choice = choices.front();
-    ResponsesApiFormatter formatter(*choice.request, options, header);
-    OutputDecoder decoder(tokenizer, *choice.request);
-    for (const SampledToken& token : choice.tokens) {
-      formatter.AddToken(token.token, decoder.DecodeToken(token.token).text);
-    }
-    std::string body = formatter.FormatBody(decoder, usage);
-    text_offsets.push_back(ResponsesApiFormatter::FindTextOffset(body));
+    const DecodedChoice decoded =
+        DecodeChoice(tokenizer, options.is_chat, choices.front());
+    body.json = ResponsesApiFormatter(request, options, header)
+                    .FormatBody(decoded.token_ids, decoded.text,
+                                decoded.finish_reason, usage);
+    AddTokenOffsets(decoded, ResponsesApiFormatter::FindTextOffset(body.json),
+                    body);
     return body;
   }
-  std::string body = FormatResponsePrefix(
+  body.json = FormatResponsePrefix(
       header, options.is_chat ? "chat.completion" : "text_completion");
   int index = 0;
-  AppendJsonList(choices, body, [&](const CompletedChoice& choice) {
-    text_offsets.push_back(
-        AppendChoice(tokenizer, options, choice, index++, body));
+  AppendJsonList(choices, body.json, [&](const CompletedChoice& choice) {
+    AppendChoice(tokenizer, options, choice, index++, body);
   });
-  if (options.is_chat) {
-    body += FormatPromptTokenIdsField(options, *choices.front().request);
-  }
-  return body + R"(,"usage":)" + FormatUsage(usage) + "}";
-}
-
-int CountTokensInTextPrefix(const Tokenizer& tokenizer,
-                            const GenerationRequest& request,
-                            std::span<const TokenId> tokens,
-                            size_t byte_count) {
-  OutputDecoder decoder(tokenizer, request);
-  std::string text;
-  std::vector<size_t> end_offsets;
-  size_t previous_end = 0;
-  for (const TokenId token : tokens) {
-    text += decoder.DecodeToken(token).text;
-    const size_t end = text.size() + decoder.GetWithheldByteCount();
-    end_offsets.push_back(std::max(end, previous_end + 1));
-    previous_end = std::max(end, previous_end);
-  }
-  text += decoder.withheld_text();
-  return std::ranges::upper_bound(end_offsets,
-                                  GetUnescapedSize(text, byte_count)) -
-         end_offsets.begin();
+  if (options.is_chat) body.json += FormatPromptTokenIdsField(options, request);
+  body.json += R"(,"usage":)" + FormatUsage(usage) + "}";
+  return body;
 }
 
 std::string FormatReferenceResult(const Tokenizer& tokenizer,

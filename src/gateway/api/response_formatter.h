@@ -73,22 +73,22 @@ struct CompletedChoice {
   std::span<const SampledToken> tokens;
 };
 
-// Returns the body of a non-streaming response. `usage` is the sum over
-// `choices`. `text_offsets` receives the offset in the body at which the text
-// of each choice starts.
-std::string FormatResponseBody(const Tokenizer& tokenizer,
-                               const ResponseOptions& options,
-                               const ResponseHeader& header,
-                               std::span<const CompletedChoice> choices,
-                               const TokenUsage& usage,
-                               std::vector<size_t>& text_offsets);
+struct FormattedBody {
+  std::string json;
+  // For each token of each choice, the size of the prefix of `json` that
+  // delivers it: up to the last byte of its text. A token without text needs
+  // the next byte, and none needs more than the text's closing quote. No other
+  // data of a token precedes that quote.
+  std::vector<uint64_t> token_offsets;
+};
 
-// Returns how many leading tokens have all of their text within the first
-// `byte_count` bytes of a choice's text, as it is escaped in a body. A token
-// without text, or inside the stop string, counts only with later text.
-int CountTokensInTextPrefix(const Tokenizer& tokenizer,
-                            const GenerationRequest& request,
-                            std::span<const TokenId> tokens, size_t byte_count);
+// Returns the body of a non-streaming response. `usage` is the sum over
+// `choices`.
+FormattedBody FormatResponseBody(const Tokenizer& tokenizer,
+                                 const ResponseOptions& options,
+                                 const ResponseHeader& header,
+                                 std::span<const CompletedChoice> choices,
+                                 const TokenUsage& usage);
 
 // Returns one line of `moeserve reference`, without the newline: `token_ids`,
 // `text`, `finish_reason`, `expert_calls` and, if requested, `logprobs` exactly

@@ -1,10 +1,10 @@
 #include "gateway/api/response_formatter.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <bit>
 #include <cstdlib>
+#include <cstring>
 #include <random>
+#include <set>
 
 #include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
@@ -45,21 +45,37 @@ class ResponseFormatterTest : public ::testing::Test {
 
   std::string FormatBody() {
     const CompletedChoice choice = {&request_, tokens_};
-    text_offsets_.clear();
-    return FormatResponseBody(tokenizer_, options_, header_, {&choice, 1},
-                              kUsage, text_offsets_);
+    FormattedBody body =
+        FormatResponseBody(tokenizer_, options_, header_, {&choice, 1}, kUsage);
+    token_offsets_ = std::move(body.token_offsets);
+    return body.json;
   }
 
-  // Returns the token count of each prefix of the escaped text.
-  std::vector<int> CountTokensInPrefixes(const std::vector<TokenId>& tokens,
-                                         size_t max_byte_count) {
+  // Returns the part of the body that delivers each token, from the start of
+  // the text. Checks that all endpoints agree.
+  std::vector<std::string> ListDeliveringPrefixes(
+      const std::vector<TokenId>& tokens) {
     request_.max_tokens = tokens.size();
-    std::vector<int> counts;
-    while (counts.size() <= max_byte_count) {
-      counts.push_back(
-          CountTokensInTextPrefix(tokenizer_, request_, tokens, counts.size()));
+    tokens_.clear();
+    for (const TokenId token : tokens) tokens_.push_back({token});
+    std::set<std::vector<std::string>> results;
+    for (const auto& [options, key] :
+         {std::pair(ResponseOptions{}, R"("text":")"),
+          std::pair(ResponseOptions{.is_chat = true}, R"("content":")"),
+          std::pair(ResponseOptions{.is_chat = true, .is_responses_api = true},
+                    R"("text":")")}) {
+      options_ = options;
+      const std::string body = FormatBody();
+      const size_t start = body.find(key) + std::strlen(key);
+      std::vector<std::string> prefixes;
+      prefixes.reserve(token_offsets_.size());
+      for (const uint64_t offset : token_offsets_) {
+        prefixes.push_back(body.substr(start, offset - start));
+      }
+      results.insert(prefixes);
     }
-    return counts;
+    EXPECT_EQ(results.size(), 1);
+    return *results.begin();
   }
 
   const Tokenizer& tokenizer_ = GetTestTokenizer();
@@ -67,20 +83,8 @@ class ResponseFormatterTest : public ::testing::Test {
   GenerationRequest request_ = {.prompt = {1, 9}, .max_tokens = 5};
   ResponseOptions options_;
   std::vector<SampledToken> tokens_;
-  std::vector<size_t> text_offsets_;
+  std::vector<uint64_t> token_offsets_;
 };
-
-TEST_F(ResponseFormatterTest, KnownIssueCountsTokensWhoseLogprobsArrived) {
-  request_.ignore_eos = true;
-  request_.max_tokens = 3;
-  request_.sampling.top_logprob_count = 1;
-  const std::vector<TokenId> tokens(3, kEosToken);  // They have no text.
-
-  const int token_count = CountTokensInTextPrefix(tokenizer_, request_, tokens,
-                                                  /*byte_count=*/1000);
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(token_count, 3), "Which is: 0");
-}
 
 TEST_F(ResponseFormatterTest, FormatsCompletionChunks) {
   const std::vector<std::string> events = FormatStream();
@@ -201,34 +205,57 @@ TEST_F(ResponseFormatterTest, CancelledOutputEndsWithWithheldText) {
             "é\"\n");
 }
 
-TEST_F(ResponseFormatterTest, ReportsOffsetOfFirstCopyOfText) {
-  for (const bool is_chat : {false, true}) {
-    for (const bool is_responses_api : {false, true}) {
-      options_ = {.is_chat = is_chat, .is_responses_api = is_responses_api};
+TEST_F(ResponseFormatterTest, TextPrecedesAllOtherDataOfItsTokens) {
+  request_.sampling.top_logprob_count = 1;
+  for (const ResponseOptions& options :
+       {ResponseOptions{},
+        {.is_chat = true},
+        {.is_chat = true, .is_responses_api = true}}) {
+    options_ = options;
+    options_.return_token_ids = true;
 
-      const std::string body = FormatBody();
+    const std::string body = FormatBody();
 
-      EXPECT_THAT(text_offsets_, ::testing::ElementsAre(body.find("é")));
-      EXPECT_GT(body.find("msg_"), text_offsets_[0]);
+    EXPECT_EQ(token_offsets_.front(), body.find("é") + 1);
+    for (const char* field :
+         {"msg_", "logprobs", "token_ids", R"("usage":{)"}) {
+      EXPECT_GT(body.find(field), token_offsets_.back()) << field;
     }
   }
 }
 
-TEST_F(ResponseFormatterTest, CountsTokensInEachPrefixOfEscapedText) {
+TEST_F(ResponseFormatterTest, DeliversEachTokenWithItsEscapedText) {
   using ::testing::ElementsAre;
   // Two bytes of one character, two escaped characters, and " the".
-  std::vector<TokenId> tokens = tokenizer_.Encode("é\"\n the");
-  const auto expected = ElementsAre(0, 1, 2, 2, 3, 3, 4, 4, 4, 4, 5, 5);
+  std::vector<TokenId> tokens = tokenizer_.Encode("é\"\x01 the");
+  const auto expected =
+      ElementsAre("\xc3", "é", R"(é\")", R"(é\"\u0001)", R"(é\"\u0001 the)");
 
-  EXPECT_THAT(CountTokensInPrefixes(tokens, 11), expected);
-  request_.stop_strings = {"\"\n never"};
-  EXPECT_THAT(CountTokensInPrefixes(tokens, 11), expected);
-  request_.stop_strings = {"\n th"};
-  EXPECT_THAT(CountTokensInPrefixes(tokens, 11),
-              ElementsAre(0, 1, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3));
-  request_.stop_strings = {};
-  tokens.push_back(kEosToken);
-  EXPECT_THAT(CountTokensInPrefixes(tokens, 11), expected);
+  EXPECT_THAT(ListDeliveringPrefixes(tokens), expected);
+  request_.stop_strings = {"\"\x01 never"};
+  EXPECT_THAT(ListDeliveringPrefixes(tokens), expected);
+  request_.stop_strings = {"\x01 th"};
+  EXPECT_THAT(ListDeliveringPrefixes(tokens),
+              ElementsAre("\xc3", "é", R"(é\")", R"(é\"")", R"(é\"")"));
+}
+
+TEST_F(ResponseFormatterTest, DeliversTokenWithoutTextWithTheNextByte) {
+  using ::testing::ElementsAre;
+  request_.ignore_eos = true;
+  const TokenId word = tokenizer_.Encode(" the").front();
+
+  EXPECT_THAT(ListDeliveringPrefixes({kEosToken, word, kEosToken}),
+              ElementsAre(" ", " the", R"( the")"));
+  EXPECT_THAT(ListDeliveringPrefixes({kEosToken, kEosToken}),
+              ElementsAre(R"(")", R"(")"));
+}
+
+TEST_F(ResponseFormatterTest, PromptTokenIdsPrecedeTheFirstStreamedToken) {
+  options_.return_token_ids = true;
+
+  const std::string event = FormatStream().front();
+
+  EXPECT_LT(event.find("prompt_token_ids"), event.find(R"("text":)"));
 }
 
 }  // namespace

@@ -118,10 +118,13 @@ void ResponsesApiFormatter::AppendFinalEvents(const OutputDecoder& decoder,
                    number, {{"response", response}}, output);
 }
 
-std::string ResponsesApiFormatter::FormatBody(const OutputDecoder& decoder,
+std::string ResponsesApiFormatter::FormatBody(std::vector<TokenId> tokens,
+                                              std::string text,
+                                              FinishReason reason,
                                               const TokenUsage& usage) {
-  text_ += decoder.withheld_text();
-  json::object response = MakeFinalResponse(decoder.finish_reason(), usage);
+  tokens_ = std::move(tokens);
+  text_ = std::move(text);
+  json::object response = MakeFinalResponse(reason, usage);
   // The id contains the text too, so it follows the copy that is billed.
   json::object& message = response["output"].at(0).get_object();
   message.erase("id");

@@ -31,11 +31,14 @@ class ResponsesApiFormatter {
                         std::string& output);
   void AppendErrorEvent(const ApiError& error, std::string& output);
 
-  // Both end the output where `decoder`, which has decoded the same tokens, is.
+  // Ends the output where `decoder`, which has decoded the same tokens, is.
   // Before a stop condition, the request was cancelled.
   void AppendFinalEvents(const OutputDecoder& decoder, const TokenUsage& usage,
                          std::string& output);
-  std::string FormatBody(const OutputDecoder& decoder, const TokenUsage& usage);
+
+  // Returns a response that is not streamed. Call no other method.
+  std::string FormatBody(std::vector<TokenId> tokens, std::string text,
+                         FinishReason reason, const TokenUsage& usage);
 
   // Returns the offset of the text, after its opening quote, in FormatBody().
   static size_t FindTextOffset(std::string_view body);

@@ -17,6 +17,10 @@ namespace moeserve {
 namespace {
 
 constexpr size_t kReadSize = size_t{64} << 10;
+// A client that skips authentication can decrypt an incomplete TLS record, so
+// the records with mapped offsets are small. A record for each offset would
+// show the size of each token to an eavesdropper.
+constexpr uint64_t kMappedRecordSize = 64;
 
 // glibc's tcp_info ends before tcpi_snd_wnd (Linux 5.4), and <linux/tcp.h>
 // conflicts with the header that Asio includes.
@@ -89,7 +93,8 @@ bool ClientSocket::HasClientClosed() {
 
 uint64_t ClientSocket::Write(std::string_view data, bool is_last) {
   const bool was_blocked = !unsent_.empty();
-  if (tls_) {
+  // A failed TLS session encrypts to no bytes, which would count as delivered.
+  if (should_encrypt()) {
     tls_->Encrypt(data, unsent_);
     if (!was_blocked) Flush();
   } else {
@@ -97,6 +102,26 @@ uint64_t ClientSocket::Write(std::string_view data, bool is_last) {
   }
   if (is_last && unsent_.empty()) ShutdownWrite();
   return written_offset();
+}
+
+void ClientSocket::WriteMapped(std::string_view data,
+                               std::span<uint64_t> offsets) {
+  uint64_t encrypted_size = 0;
+  for (uint64_t& offset : offsets) {
+    if (!should_encrypt()) {
+      offset += written_offset();
+      continue;
+    }
+    if (offset > encrypted_size) {
+      const std::string_view part = data.substr(
+          encrypted_size, std::max(offset - encrypted_size, kMappedRecordSize));
+      tls_->Encrypt(part, unsent_);
+      encrypted_size += part.size();
+    }
+    offset = written_offset();
+  }
+  Write(data.substr(encrypted_size), /*is_last=*/false);
+  Flush();
 }
 
 void ClientSocket::Flush() {

@@ -4,6 +4,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -36,6 +37,11 @@ class ClientSocket {
   // A failure shows in the next Read(). With `is_last`, also calls
   // ShutdownWrite() unless bytes remain buffered.
   uint64_t Write(std::string_view data, bool is_last);
+
+  // Like Write(). `offsets` are sizes of prefixes of `data`, in ascending
+  // order. Each is replaced by the offset up to which the client must receive
+  // to read that prefix: with TLS, the end of a record.
+  void WriteMapped(std::string_view data, std::span<uint64_t> offsets);
 
   // Sends buffered bytes.
   void Flush();
@@ -75,6 +81,8 @@ class ClientSocket {
   boost::asio::ip::tcp::socket& socket() { return socket_; }
 
  private:
+  bool should_encrypt() const { return tls_ && !is_discarding_; }
+
   // Returns the number of bytes consumed.
   size_t SendToKernel(std::string_view data, bool is_last = false);
 

@@ -2,6 +2,7 @@
 #define MOESERVE_NET_HTTP_EXCHANGE_H_
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -59,7 +60,15 @@ class HttpExchange {
   virtual void SetObserver(Observer* observer) = 0;
 
   // Sends a complete response and returns its end offset.
-  virtual uint64_t SendResponse(const HttpResponse& response) = 0;
+  uint64_t SendResponse(const HttpResponse& response) {
+    return SendMappedResponse(response, {});
+  }
+
+  // Like SendResponse(). `offsets` are sizes of prefixes of the body, in
+  // ascending order and below its size. Each is replaced by the offset whose
+  // acknowledgement lets the client read that prefix. Any requires an observer.
+  virtual uint64_t SendMappedResponse(const HttpResponse& response,
+                                      std::span<uint64_t> offsets) = 0;
 
   // Sends the status and headers of a response whose length is unknown.
   virtual void StartStream(const HttpResponse& head) = 0;
@@ -80,10 +89,6 @@ class HttpExchange {
   // Returns the offset that the client's TCP stack has acknowledged. Costs a
   // system call. Stays valid after a disconnect.
   virtual uint64_t GetDeliveredOffset() = 0;
-
-  // Like GetDeliveredOffset(), in bytes of the body given to SendResponse().
-  // With TLS, only whole records count. Requires an observer.
-  virtual size_t GetDeliveredBodySize() = 0;
 
   // Returns the kernel's estimate. Costs a system call.
   virtual Duration GetRoundTripTime() = 0;

@@ -21,7 +21,6 @@ constexpr Duration kLingerTimeout = std::chrono::seconds(5);
 constexpr Duration kMinDeliveryPollDelay = std::chrono::microseconds(250);
 constexpr Duration kMaxDeliveryPollDelay = std::chrono::milliseconds(50);
 constexpr Duration kClosePollInterval = std::chrono::milliseconds(200);
-constexpr size_t kMaxTlsRecordSize = size_t{16} << 10;  // Of plaintext.
 constexpr std::string_view kLineEnd = "\r\n";
 
 // Returns `data` as a chunk. The result is reused by the next call, so that a
@@ -192,7 +191,6 @@ void HttpConnection::Dispatch(RequestReader::Complete complete) {
 void HttpConnection::ReleaseExchange() {
   observer_ = nullptr;
   watched_offset_.reset();
-  body_parts_.clear();
   if (!IsConnected()) return;
   if (!is_response_complete_ || !IsActive())
     return Close(/*should_reset=*/true);
@@ -250,43 +248,22 @@ std::string HttpConnection::FormatHead(const HttpResponse& response,
   return head;
 }
 
-uint64_t HttpConnection::SendResponse(const HttpResponse& response) {
+uint64_t HttpConnection::SendMappedResponse(const HttpResponse& response,
+                                            std::span<uint64_t> offsets) {
   is_response_complete_ = true;
-  if (!IsConnected()) return Write(kLineEnd);
+  if (!IsConnected()) {
+    const uint64_t end_offset = Write(kLineEnd);
+    std::ranges::fill(offsets, end_offset);
+    return end_offset;
+  }
   std::string bytes = FormatHead(response, response.body.size());
-  const size_t head_size = bytes.size();
+  for (uint64_t& offset : offsets) offset += bytes.size();
   if (!is_head_request_) bytes.append(response.body);
   if (observer_ == nullptr) return Write(bytes, /*is_last=*/!is_keep_alive_);
-  // A FIN would distort the delivered offset, which an observer reads.
-  WriteInParts(bytes, head_size);
-  return socket_.written_offset();
-}
-
-// Each part is one TLS record. The last byte is a segment of its own, for the
-// reason given in WriteStream().
-void HttpConnection::WriteInParts(std::string_view bytes, size_t head_size) {
-  const size_t max_part_size =
-      socket_.has_tls() ? kMaxTlsRecordSize : bytes.size();
-  for (size_t size = 0; size < bytes.size();) {
-    const std::string_view part = bytes.substr(
-        size, std::clamp<size_t>(bytes.size() - size - 1, 1, max_part_size));
-    size += part.size();
-    body_parts_.push_back({Write(part), size - std::min(size, head_size)});
-  }
-}
-
-size_t HttpConnection::GetDeliveredBodySize() {
-  const uint64_t offset = GetDeliveredOffset();
-  size_t body_size = 0;
-  for (const BodyPart& part : body_parts_) {
-    if (offset < part.end_offset) {
-      if (socket_.has_tls()) break;
-      return part.body_size -
-             std::min(part.body_size, part.end_offset - offset);
-    }
-    body_size = part.body_size;
-  }
-  return body_size;
+  // A FIN would distort the delivered offset, which an observer reads. The last
+  // byte is a segment of its own, for the reason given in WriteStream().
+  socket_.WriteMapped({bytes.data(), bytes.size() - 1}, offsets);
+  return Write({&bytes.back(), 1});
 }
 
 void HttpConnection::StartStream(const HttpResponse& head) {

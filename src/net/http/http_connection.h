@@ -6,7 +6,6 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "net/http/client_socket.h"
 #include "net/http/exchange.h"
@@ -44,7 +43,8 @@ class HttpConnection
   size_t buffered_byte_count() const { return buffered_byte_count_; }
 
   void SetObserver(Observer* observer) override { observer_ = observer; }
-  uint64_t SendResponse(const HttpResponse& response) override;
+  uint64_t SendMappedResponse(const HttpResponse& response,
+                              std::span<uint64_t> offsets) override;
   void StartStream(const HttpResponse& head) override;
   uint64_t WriteStream(std::string_view data, bool is_urgent) override;
   void EndStream(std::string_view data) override;
@@ -55,7 +55,6 @@ class HttpConnection
   uint64_t GetDeliveredOffset() override {
     return socket_.GetDeliveredOffset();
   }
-  size_t GetDeliveredBodySize() override;
   Duration GetRoundTripTime() override { return socket_.GetRoundTripTime(); }
   void WatchDelivery(uint64_t offset) override;
   void Abort() override;
@@ -71,12 +70,6 @@ class HttpConnection
     kClosed,
   };
 
-  // One write of a response.
-  struct BodyPart {
-    uint64_t end_offset;
-    size_t body_size;  // Up to its end.
-  };
-
   void SetState(State state);
   bool IsActive() const { return state_ < State::kAborting; }
   void DiscardBacklogIfProcessDies();
@@ -90,7 +83,6 @@ class HttpConnection
   std::string FormatHead(const HttpResponse& response,
                          std::optional<size_t> content_length);
   uint64_t Write(std::string_view data, bool is_last = false);
-  void WriteInParts(std::string_view bytes, size_t head_size);
   void WaitUntilWritable();
   void PollDelivery(Duration delay);
   bool NotifyIfDelivered();
@@ -112,7 +104,6 @@ class HttpConnection
   bool has_client_requested_close_ = false;
   bool is_head_request_ = false;
   bool is_response_complete_ = false;
-  std::vector<BodyPart> body_parts_;
   std::optional<uint64_t> watched_offset_;
   boost::asio::steady_timer delivery_timer_;
   boost::asio::steady_timer close_poll_timer_;

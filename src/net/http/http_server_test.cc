@@ -3,9 +3,11 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 
+#include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 #include <deque>
+#include <numeric>
 #include <string>
 #include <thread>
 #include <vector>
@@ -246,17 +248,21 @@ TEST_F(HttpServerTest, ReportsDeliveryOnlyAfterClientReads) {
       RunUntil(event_loop_, [this] { return is_delivered_ && is_writable_; }));
 }
 
-TEST_F(HttpServerTest, CountsDeliveredPartOfBody) {
+TEST_F(HttpServerTest, MapsEachPrefixOfBodyToItsDelivery) {
+  constexpr size_t kBodySize = 200'000;
   StartServer();
   tcp::socket client = Connect(kRequest);
   const auto exchange = TakeExchange();
-  exchange->SendResponse({.body = std::string(200'000, 'x')});
+  std::vector<uint64_t> offsets(kBodySize - 1);
+  std::iota(offsets.begin(), offsets.end(), 1);
+  exchange->SendMappedResponse({.body = std::string(kBodySize, 'x')}, offsets);
 
   exchange->Abort();
 
   ASSERT_TRUE(RunUntil(event_loop_, [this] { return is_disconnected_; }));
   const std::string text = Read(client);
-  EXPECT_EQ(exchange->GetDeliveredBodySize(),
+  EXPECT_EQ(std::ranges::upper_bound(offsets, exchange->GetDeliveredOffset()) -
+                offsets.begin(),
             text.size() - text.find("\r\n\r\n") - 4);
 }
 
