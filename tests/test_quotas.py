@@ -117,7 +117,6 @@ def test_unread_connection_does_not_block_its_own_resume(cluster, gateway):
     stream.close()
 
 
-@mark_known_issue("a resume runs beside the connection that it replaces, until its takeover")
 def test_resume_and_its_earlier_connection_stay_within_max_streams(cluster):
     client = cluster.create_tenant(max_streams=1)
 
@@ -125,29 +124,41 @@ def test_resume_and_its_earlier_connection_stay_within_max_streams(cluster):
         metrics = cluster.fetch_metrics(cluster.get_processes("gateway")[0])
         return float(re.search(r"^moeserve_gateway_streams (\S+)", metrics, re.MULTILINE)[1])
 
-    with freeze_processes(cluster.get_pids("expert-host")):
+    with freeze_processes(cluster.get_pids("expert-host")):  # The replay cannot end.
         stream = client.open_stream(LONG_BODY)
         resume = client.send_request(
             "GET", f"/v1/requests/{stream.request_id}/stream?starting_after=100")
-        wait_until(lambda: count_streams() > 1 or select.select([resume.sock], [], [], 0)[0],
-                   "the admission or the refusal of the resume")
-        stream_count = count_streams()
+
+        assert stream.read_to_end().error["code"] == "request_superseded"
+        wait_until(lambda: count_streams() == 1, "the end of the earlier connection", timeout=3)
+        assert not select.select([resume.sock], [], [], 0)[0]
+    assert resume.getresponse().status == 200
     resume.close()
-    stream.close()
-
-    with check_known_issue():
-        assert stream_count == 1
 
 
-@mark_known_issue("a superseded connection with a key waits to deliver the whole response")
 def test_lost_connection_with_a_key_frees_its_slot_when_its_request_completes(start_cluster):
     client = start_cluster(gateway_flag="--send-timeout=600").create_tenant(max_streams=1)
     stream = client.open_stream(LONG_BODY | {"max_tokens": 600, "logprobs": 20},
                                 {"Idempotency-Key": "a"}).read_tokens(1)
     assert client.resume_stream(stream.request_id).read_to_end().is_done
 
-    with contextlib.closing(stream), check_known_issue():
+    with contextlib.closing(stream):
         wait_until(lambda: client.complete(SHORT_BODY).status == 200, "a free slot", timeout=3)
+
+
+def test_lost_connections_do_not_block_the_next_resume(cluster):
+    clients = create_clients(cluster, max_streams=1)
+    streams = [clients[0].open_stream(LONG_BODY, {"Idempotency-Key": "a"}).read_tokens(1)]
+
+    def try_resume(client):
+        connection = client.send_request("GET", f"/v1/requests/{streams[0].request_id}/stream")
+        streams.append(connection)
+        return connection.sock.recv(12, socket.MSG_PEEK) == b"HTTP/1.1 200"
+
+    for client in clients * 3:
+        wait_until(lambda: try_resume(client), "the resume", timeout=10)
+    for stream in streams:
+        stream.close()
 
 
 @contextlib.contextmanager

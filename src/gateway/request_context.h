@@ -32,6 +32,8 @@ struct RequestContext {
   GenerationOptions generation_options;
   // The receivers of the ledger's notices, by request id and epoch.
   absl::flat_hash_map<std::pair<std::string, int>, RequestRunner*> owners;
+  // By tenant, the superseded connections that need no stream slot.
+  absl::flat_hash_map<TenantId, int64_t> superseded_counts;
   MonthlySpending spending{ledger};
   absl::flat_hash_map<std::string, std::weak_ptr<RequestSpending>>
       spending_by_request;

@@ -5,76 +5,35 @@
 #include <algorithm>
 #include <utility>
 
+#include "gateway/request/ownership_errors.h"
 #include "gateway/request_errors.h"
-#include "protocol/session/page_hash.h"
 
 namespace moeserve {
 namespace {
 
-constexpr Duration kOwnerPollInterval = std::chrono::milliseconds(200);
-// Over two checkpoint intervals, and far below the lease of a dead gateway.
-constexpr Duration kOwnerStallTimeout = std::chrono::seconds(2);
-constexpr Duration kRereadInterval = std::chrono::seconds(1);
-// Decoding fewer tokens is faster than another replay.
-constexpr int kMinSkippedTokenCount = 16;
-constexpr int kHttpLocked = 423;
-
-Settlement MakeFailedSettlement(const ApiError& error) {
-  return {RequestStatus::kFailed, {error.code, error.message}};
-}
-
-bool HasRecordedTokens(const RequestRecord& record) {
-  return !record.tokens.empty();
-}
-
-// A claim with an ownership cannot wait, because its notices would be lost.
-bool IsReread(const Claim& claim) {
-  return !claim.ownership && HasRecordedTokens(claim.record);
-}
-
-// A cancelled prompt ends, and so expires, before the others of its array.
-// Requires that `repeat` has the body hash of `record`.
-RequestContent RestoreContentFromRepeat(const RequestRecord& record,
-                                        RequestContent repeat) {
-  repeat.header.id = record.id;
-  repeat.header.created = record.created_time;
-  repeat.generation.sampling.seed = record.seed;
-  return repeat;
-}
-
-ApiError MakeRemovedRequestError() {
-  return MakeUnavailableError(
-      MakeLedgerUnavailableError().code,
-      "the ledger no longer has the request, as after a restore");
-}
+// A gateway keeps `max_streams` superseded connections of a tenant without a
+// stream slot, and at least this many.
+constexpr int64_t kMinSupersededSlotCount = 16;
 
 }  // namespace
-
-template <typename Value>
-Ledger::Callback<Value> RequestRunner::DeferCallback(
-    Ledger::Callback<Value> callback, bool (*should_defer)(const Value&)) {
-  return [weak_self = weak_from_this(), callback = std::move(callback),
-          should_defer](absl::StatusOr<Value> result) {
-    const auto self = weak_self.lock();
-    if (!self || !result.ok() || !should_defer(*result))
-      return callback(std::move(result));
-    self->AddBacklogTask(std::bind_front(callback, std::move(result)));
-  };
-}
 
 RequestRunner::RequestRunner(RequestContext& context, const Tenant& tenant)
     : context_(context),
       tenant_id_(tenant.id),
+      max_streams_(tenant.max_streams),
       tenant_report_(context.metrics.GetTenantReport(tenant)),
-      source_(context, tenant, content_, [this] { HandleSourceChange(); }),
-      poll_timer_(context.event_loop) {
+      machine_(context.config),
+      source_(context, tenant, machine_.content(),
+              [this] { HandleSourceChange(); }),
+      read_timer_(context.event_loop) {
   context_.metrics.streams.Increment();
   tenant_report_.set_stream_count(tenant_report_.stream_count() + 1);
 }
 
 RequestRunner::~RequestRunner() {
-  if (ownership_)
-    ReleaseOwnership();  // The process is exiting; the lease will expire.
+  StopNotices();  // If the process is exiting, the lease will expire.
+  if (has_superseded_slot_ && --context_.superseded_counts[tenant_id_] == 0)
+    context_.superseded_counts.erase(tenant_id_);
   context_.metrics.streams.Decrement();
   tenant_report_.set_stream_count(tenant_report_.stream_count() - 1);
   if (const auto verdict = GetVerdict())
@@ -82,506 +41,349 @@ RequestRunner::~RequestRunner() {
 }
 
 std::optional<RequestVerdict> RequestRunner::GetVerdict() const {
-  if (!error_ || !IsServiceFault(*error_)) return source_.GetLatencyVerdict();
-  if (!is_recorded_) return std::nullopt;  // It counts as a refusal.
+  if (!error() || !IsServiceFault(*error())) return source_.GetLatencyVerdict();
+  if (!is_recorded()) return std::nullopt;  // It counts as a refusal.
   return RequestVerdict::kFailed;
+}
+
+void RequestRunner::Dispatch(ownership::Event event) {
+  for (const auto& action :
+       machine_.HandleEvent(std::move(event), Clock::now())) {
+    std::visit([this](const auto& value) { Execute(value); }, action);
+  }
+  DispatchPendingEvents();
+}
+
+void RequestRunner::DispatchPendingEvents() {
+  for (ownership::Event& event : std::exchange(pending_events_, {}))
+    Dispatch(std::move(event));
+}
+
+template <typename Returned>
+auto RequestRunner::MakeCallback() {
+  return [weak_self = weak_from_this()](auto result) {
+    if (const auto self = weak_self.lock()) {
+      self->Dispatch(Returned{std::move(result)});
+      self->on_change_();
+    }
+  };
 }
 
 void RequestRunner::StartNew(RequestContent content,
                              IdempotencyKey idempotency_key,
                              TimePoint arrival_time) {
   arrival_time_ = arrival_time;
-  content_ = std::move(content);
-  new_header_ = content_.header;
-  idempotency_key_ = std::move(idempotency_key);
+  Dispatch(ownership::PostReceived{std::move(content),
+                                   std::move(idempotency_key), is_array_prompt_,
+                                   std::move(new_request_error_)});
   source_.ReserveQuota();
-  if (idempotency_key_.key.empty()) return source_.StartNew(arrival_time_);
-  // A repeat needs no admission, so that overload cannot refuse it.
-  FindRecord(
-      {.tenant_id = tenant_id_,
-       .idempotency_key = idempotency_key_.key,
-       .include_payload = true},
-      DeferCallback(MakeRecordCallback(&RequestRunner::ResumeRecord,
-                                       [this] {
-                                         if (new_request_error_)
-                                           return Fail(*new_request_error_);
-                                         source_.StartNew(arrival_time_);
-                                       }),
-                    HasRecordedTokens));
 }
 
 void RequestRunner::StartResume(const std::string& request_id,
                                 int start_position) {
-  start_position_ = start_position;
-  FindRecord(
-      {.tenant_id = tenant_id_, .id = request_id, .include_payload = true},
-      DeferCallback(MakeRecordCallback(&RequestRunner::ResumeRecord),
-                    HasRecordedTokens));
+  Dispatch(ownership::ResumeReceived{request_id, start_position});
 }
 
-void RequestRunner::FindRecord(RequestQuery query,
-                               Ledger::Callback<RequestRecord> callback) {
+void RequestRunner::StartClaims(
+    std::span<const std::shared_ptr<RequestRunner>> runners) {
+  bool has_prepared_request = false;
+  bool has_new_request = false;
+  for (const auto& runner : runners) {
+    const Phase phase = runner->phase();
+    if (phase == Phase::kPreparing || phase == Phase::kClaiming) return;
+    has_prepared_request |= phase == Phase::kPrepared;
+    has_new_request |= phase == Phase::kPrepared && !runner->is_recorded();
+  }
+  if (!has_prepared_request) return;
+  runners.front()->context_.ledger.GroupCalls([runners, has_new_request] {
+    for (const auto& runner : runners) {
+      if (runner->phase() == Phase::kPrepared &&
+          runner->is_recorded() != has_new_request) {
+        runner->Dispatch(ownership::ClaimPermitted{});
+      }
+    }
+  });
+}
+
+// A follower has a stream slot only while it generates.
+void RequestRunner::PauseGeneration() {
+  source_.Pause();
+  if (machine_.IsReplayingFollower()) source_.Release();
+}
+
+void RequestRunner::ContinueGeneration() {
+  if (machine_.IsReplayingFollower() && !source_.has_stream_slot()) {
+    Execute(ownership::StartReplay{});
+    return DispatchPendingEvents();
+  }
+  source_.Continue();
+}
+
+void RequestRunner::Checkpoint(int delivered_count) {
+  Dispatch(ownership::TokensDelivered{delivered_count});
+}
+
+void RequestRunner::EndOutput() { Dispatch(ownership::OutputEnded{}); }
+
+void RequestRunner::ReacquireStreamSlot() {
+  if (!has_superseded_slot_) source_.ReacquireStreamSlot();
+}
+
+void RequestRunner::Settle(int delivered_count,
+                           const std::optional<ApiError>& error) {
+  Dispatch(ownership::ResponseEnded{delivered_count, error});
+  if (const auto slot = lookup_slot_.lock())
+    slot->emplace(context_.quotas, tenant_id_);
+}
+
+void RequestRunner::StopWaitingForSettlement(const ApiError& error) {
+  Dispatch(ownership::SettlementAbandoned{error});
+}
+
+void RequestRunner::HandleNotice(OwnerNotice notice) {
+  if (notice != OwnerNotice::kCancelRequested) {
+    StopNotices();
+    spending_->MarkSuperseded(epoch_);
+    has_superseded_slot_ = AcquireSupersededSlot();
+  }
+  Dispatch(ownership::NoticeReceived{notice, has_superseded_slot_});
+  on_change_();
+}
+
+// Without a limit, each repeat of one key would add a connection that no quota
+// counts.
+bool RequestRunner::AcquireSupersededSlot() {
+  int64_t& count = context_.superseded_counts[tenant_id_];
+  if (max_streams_ != kUnlimited &&
+      count >= std::max(max_streams_, kMinSupersededSlotCount)) {
+    return false;
+  }
+  ++count;
+  return true;
+}
+
+void RequestRunner::StopNotices() {
+  if (const auto ownership = std::exchange(notified_ownership_, std::nullopt))
+    context_.owners.erase(std::pair(ownership->request_id, ownership->epoch));
+}
+
+ownership::OutputChanged RequestRunner::MakeOutputEvent() const {
+  return {static_cast<int>(source_.tokens().size()), source_.is_complete()};
+}
+
+std::span<const TokenId> RequestRunner::GetTokens(int token_count) const {
+  return std::span(source_.tokens()).first(token_count);
+}
+
+void RequestRunner::HandleSourceChange() {
+  if (source_.failure().ok()) {
+    Dispatch(MakeOutputEvent());
+  } else {
+    Dispatch(ownership::GenerationFailed{MakeUnavailableError(
+        source_.cached_token_count() ? "generation_failed" : "overloaded",
+        std::string(source_.failure().message()))});
+  }
+  on_change_();
+}
+
+void RequestRunner::Execute(ownership::StartGeneration /*action*/) {
+  source_.StartNew(arrival_time_);
+}
+
+void RequestRunner::Execute(const ownership::LoadTokens& action) {
+  // The previous owner may end before the takeover returns.
+  spending_ =
+      RequestSpending::AcquireInstance(context_, tenant_id_, content().header);
+  source_.LoadRecordedTokens(action.tokens, action.cached_token_count,
+                             start_position());
+  pending_events_.emplace_back(MakeOutputEvent());
+}
+
+void RequestRunner::Execute(ownership::StartReplay /*action*/) {
+  if (source_.is_complete()) return;
+  if (!source_.has_stream_slot()) {
+    if (context_.quotas.GetState(tenant_id_, 1, Clock::now()).excess !=
+        QuotaState::Excess::kNone) {
+      pending_events_.emplace_back(
+          ownership::GenerationFailed{MakeReplayQuotaError()});
+      return;
+    }
+    source_.ReacquireStreamSlot();
+  }
+  source_.StartReplay();
+}
+
+void RequestRunner::Execute(ownership::ReleaseQuota /*action*/) {
+  source_.Release();
+}
+
+void RequestRunner::Execute(ownership::PublishPrefix action) {
+  source_.PublishPrefix(action.billed_token_count);
+}
+
+// Recorded tokens are work that no orchestrator paces, so they take turns.
+LedgerCallback<RequestRecord> RequestRunner::MakeRecordCallback() {
+  const auto dispatch = [this, weak_self = weak_from_this(),
+                         read_count = read_count_](auto record) {
+    if (weak_self.expired() || read_count != read_count_) return;
+    MakeCallback<ownership::RecordReturned>()(std::move(record));
+  };
+  return [weak_self = weak_from_this(),
+          dispatch](absl::StatusOr<RequestRecord> record) {
+    const auto self = weak_self.lock();
+    if (!self || !record.ok() || record->tokens.empty())
+      return dispatch(std::move(record));
+    self->AddBacklogTask(std::bind_front(dispatch, std::move(record)));
+  };
+}
+
+void RequestRunner::Execute(ownership::LookUpRequest /*action*/) {
+  const std::string& key = machine_.idempotency_key().key;
   auto slot = std::make_shared<std::optional<QuotaReservation>>();
   lookup_slot_ = slot;
   context_.ledger.FindRequest(
-      std::move(query),
-      [slot = std::move(slot), callback = std::move(callback)](
+      {.tenant_id = tenant_id_,
+       .id = key.empty() ? content().header.id : "",
+       .idempotency_key = key,
+       .include_payload = true},
+      [slot = std::move(slot), callback = MakeRecordCallback()](
           absl::StatusOr<RequestRecord> record) mutable {
         slot = nullptr;
         callback(std::move(record));
       });
 }
 
-std::optional<ApiError> RequestRunner::CheckRecord(
-    const RequestRecord& record) {
-  auto error = FindResumeError(record, context_.config.fingerprint);
-  if (!is_array_prompt_ || !error || error->code != kRequestCancelled)
-    return error;
-  is_cancel_requested_ = true;
-  return std::nullopt;
-}
-
-void RequestRunner::ResumeRecord(const RequestRecord& record) {
-  if (!idempotency_key_.key.empty() &&
-      record.body_hash != idempotency_key_.body_hash) {
-    return Fail({.http_status = 409,
-                 .message = "Idempotency-Key was already used with another "
-                            "request body, by request " +
-                            record.id,
-                 .code = "idempotency_key_reused",
-                 .param = "Idempotency-Key"});
-  }
-  if (auto error = CheckRecord(record)) {
-    return Fail(*std::move(error));
-  }
-  is_expired_ = !record.has_content;
-  absl::StatusOr<RequestContent> content =
-      is_expired_ ? RestoreContentFromRepeat(record, content_)
-                  : RestoreContent(record, context_.config);
-  if (!content.ok()) return Fail(ToApiError(content.status()));
-  if (start_position_ > content->generation.max_tokens) {
-    return Fail(MakePastEndError(start_position_,
-                                 record.status == RequestStatus::kCompleted
-                                     ? record.usage.completion_tokens
-                                     : content->generation.max_tokens));
-  }
-  content_ = *std::move(content);
-  // The previous owner may end before the takeover returns.
-  spending_ =
-      RequestSpending::AcquireInstance(context_, tenant_id_, content_.header);
-  is_recorded_ = true;
-  phase_ = Phase::kPreparing;
-  error_.reset();  // Of a duplicate generation that lost to this record.
-  source_.StartFromRecord(record.tokens, record.cached_token_count,
-                          start_position_);
-  if (source_.tokens().size() < start_position_) ScheduleReread();
-  UpdatePreparation();
-}
-
-// The previous owner may still commit the tokens that are being regenerated.
-void RequestRunner::ScheduleReread() {
-  ScheduleLookup(
-      kRereadInterval, [weak_self = weak_from_this()](const auto& record) {
+void RequestRunner::Execute(ownership::ReadRecord action) {
+  read_timer_.expires_at(action.time);
+  read_timer_.async_wait(
+      [weak_self = weak_from_this(),
+       read_count = ++read_count_](boost::system::error_code /*error*/) {
         const auto self = weak_self.lock();
-        if (!self || self->phase_ != Phase::kPreparing || self->error_) return;
-        if (record.ok()) self->SkipRecordedTokens(*record);
-        if (self->phase_ == Phase::kPreparing) self->ScheduleReread();
-        self->on_change_();
+        if (!self || read_count != self->read_count_) return;
+        self->context_.ledger.FindRequest(
+            {.tenant_id = self->tenant_id_, .id = self->content().header.id},
+            self->MakeRecordCallback());
       });
 }
 
-void RequestRunner::SkipRecordedTokens(const RequestRecord& record) {
-  if (auto error = FindResumeError(record, context_.config.fingerprint)) {
-    return Fail(*std::move(error));
-  }
-  if (std::min<size_t>(record.tokens.size(), start_position_) <
-      source_.tokens().size() + kMinSkippedTokenCount) {
-    return;
-  }
-  source_.StartFromRecord(record.tokens, record.cached_token_count,
-                          start_position_);
-  UpdatePreparation();
-}
-
-// A resume regenerates up to the client's position before it takes over, so an
-// invalid position ends no stream and bills nothing.
-void RequestRunner::UpdatePreparation() {
-  if (source_.tokens().size() < start_position_) {
-    if (source_.is_complete()) {
-      Fail(MakePastEndError(start_position_, source_.tokens().size()));
+LedgerCallback<Claim> RequestRunner::MakeClaimCallback() {
+  return [weak_self = weak_from_this(),
+          dispatch = MakeCallback<ownership::ClaimReturned>(),
+          &ledger = context_.ledger](absl::StatusOr<Claim> claim) {
+    const auto self = weak_self.lock();
+    const bool has_ownership = claim.ok() && claim->ownership;
+    if (!self && has_ownership) {
+      ledger.Settle(*claim->ownership, {}, ownership::MakeAbandonedSettlement(),
+                    nullptr);
+    } else if (self && claim.ok() && !has_ownership &&
+               !claim->record.tokens.empty()) {
+      // An ownership cannot wait, because its notices would be lost.
+      self->AddBacklogTask(std::bind_front(dispatch, std::move(claim)));
+    } else {
+      dispatch(std::move(claim));
     }
-    return;
-  }
-  phase_ = Phase::kPrepared;
-  if (is_claim_requested_) StartClaim();
+  };
 }
 
-void RequestRunner::HandleSourceChange() {
-  if (!source_.failure().ok()) {
-    Fail(MakeUnavailableError(
-        source_.cached_token_count() ? "generation_failed" : "overloaded",
-        std::string(source_.failure().message())));
-  } else if (phase_ == Phase::kPreparing && !error_) {
-    UpdatePreparation();
-  }
-  on_change_();
-}
-
-void RequestRunner::StartClaims(
-    std::span<const std::shared_ptr<RequestRunner>> runners) {
-  runners.front()->context_.ledger.GroupCalls([runners] {
-    for (const auto& runner : runners) {
-      if (!runner->is_ending()) runner->StartClaim();
-    }
-  });
-}
-
-void RequestRunner::StartClaim() {
-  is_claim_requested_ = true;
-  phase_ = Phase::kClaiming;
-  if (is_recorded_) {
-    return context_.ledger.TakeOver(
-        tenant_id_, content_.header.id,
-        DeferCallback(MakeClaimCallback(&RequestRunner::HandleTakeover),
-                      IsReread));
-  }
+void RequestRunner::Execute(ownership::AcceptRequest /*action*/) {
   if (on_accept_) on_accept_(*source_.cached_token_count());
+  const RequestContent& request = content();
   context_.ledger.Accept(
-      {.id = content_.header.id,
+      {.id = request.header.id,
        .tenant_id = tenant_id_,
-       .created_time = content_.header.created,
-       .idempotency_key = idempotency_key_.key,
-       .body_hash = idempotency_key_.body_hash,
-       .seed = static_cast<int64_t>(content_.generation.sampling.seed),
+       .created_time = request.header.created,
+       .idempotency_key = machine_.idempotency_key().key,
+       .body_hash = machine_.idempotency_key().body_hash,
+       .seed = static_cast<int64_t>(request.generation.sampling.seed),
        .model_fingerprint = context_.config.fingerprint,
        .layer_count = context_.config.layer_count,
-       .prompt_token_count =
-           static_cast<int>(content_.generation.prompt.size()),
+       .prompt_token_count = static_cast<int>(request.generation.prompt.size()),
        .cached_token_count = *source_.cached_token_count(),
-       .payload = SerializePayload(content_),
+       .payload = SerializePayload(request),
        .key_id = key_id_},
-      MakeClaimCallback(&RequestRunner::HandleAcceptance));
+      MakeClaimCallback());
 }
 
-void RequestRunner::HandleClaimError(const absl::Status& status) {
-  if (!absl::IsNotFound(status) || idempotency_key_.key.empty())
-    return Fail(ConvertLedgerError(status));
-  if (phase_ != Phase::kClaiming || superseded_ownership_)
-    return Fail(MakeRemovedRequestError());
-  // The first attempt was undone after the lookup, so the repeat replaces it.
-  is_recorded_ = false;
-  content_.header = new_header_;
-  StartClaim();
+void RequestRunner::Execute(ownership::TakeOverRequest /*action*/) {
+  context_.ledger.TakeOver(tenant_id_, content().header.id, key_id_,
+                           MakeClaimCallback());
 }
 
-void RequestRunner::HandleAcceptance(const Claim& claim) {
-  if (!claim.ownership) return ResumeRecord(claim.record);
-  is_recorded_ = true;
-  context_.metrics.RecordAcceptance(tenant_report_);
-  TakeOwnership(*claim.ownership);
-  MarkReady();
+void RequestRunner::Execute(ownership::WithdrawAccept /*action*/) {
+  context_.ledger.WithdrawAccept(content().header.id);
 }
 
-void RequestRunner::HandleTakeover(const Claim& claim) {
-  usage_ = ConvertUsage(claim.record.usage);
-  if (claim.ownership) {
-    context_.metrics.resumed_requests.Increment();
-    TakeOwnership(*claim.ownership);
-    AddSpending(claim.record.tokens.size());
-    Checkpoint(start_position_);
-  } else if (auto error = CheckRecord(claim.record)) {
-    return Fail(*std::move(error));
-  } else if (claim.record.status != RequestStatus::kCompleted &&
-             !is_cancel_requested_) {
-    return Fail(MakeSupersededError());
-  }
-  MarkReady();
-}
-
-void RequestRunner::MarkReady() {
-  if (phase_ == Phase::kSettling) return SendSettlement();
-  phase_ = Phase::kReady;
-}
-
-void RequestRunner::TakeOwnership(const Ownership& ownership) {
+void RequestRunner::Execute(const ownership::BeginOwnership& action) {
+  const Ownership& ownership = action.ownership;
   spdlog::debug("claimed request_id={} epoch={}", ownership.request_id,
                 ownership.epoch);
-  SettleSupersededOwnership(checkpoint_count_);
-  ownership_ = ownership;
+  if (action.is_takeover) {
+    context_.metrics.resumed_requests.Increment();
+  } else {
+    context_.metrics.RecordAcceptance(tenant_report_);
+  }
   source_.MarkOwned();
-  last_epoch_ = ownership.epoch;
-  spending_ =
-      RequestSpending::AcquireInstance(context_, tenant_id_, content_.header);
-  spending_->SetOwner(last_epoch_, usage_.expert_calls);
-  checkpoint_count_ = 0;
+  notified_ownership_ = ownership;
   context_.owners[std::pair(ownership.request_id, ownership.epoch)] = this;
-}
-
-Ownership RequestRunner::ReleaseOwnership() {
-  context_.owners.erase(std::pair(ownership_->request_id, ownership_->epoch));
-  return *std::exchange(ownership_, std::nullopt);
-}
-
-void RequestRunner::SettleSupersededOwnership(int delivered_count) {
-  if (!superseded_ownership_) return;
-  context_.ledger.Settle(*std::exchange(superseded_ownership_, std::nullopt),
-                         std::span(source_.tokens()).first(delivered_count),
-                         MakeFailedSettlement(MakeSupersededError()),
-                         [weak_self = weak_from_this(), delivered_count](
-                             const absl::StatusOr<Outcome>& outcome) {
-                           // Aborted means that the position is committed.
-                           const auto self = weak_self.lock();
-                           if (self && absl::IsAborted(outcome.status()))
-                             self->source_.PublishPrefix(delivered_count);
-                         });
+  epoch_ = ownership.epoch;
+  spending_ =
+      RequestSpending::AcquireInstance(context_, tenant_id_, content().header);
+  spending_->SetOwner(epoch_, usage().expert_calls);
+  if (action.is_takeover) AddSpending(source_.recorded_token_count());
 }
 
 void RequestRunner::AddSpending(int delivered_count) {
+  if (!spending_) return;
   spending_->RaiseCallCount(
-      last_epoch_, CountExpertCalls(context_.config.layer_count,
-                                    content_.generation.prompt.size(),
-                                    source_.cached_token_count().value_or(0),
-                                    delivered_count));
+      epoch_, CountExpertCalls(context_.config.layer_count,
+                               content().generation.prompt.size(),
+                               source_.cached_token_count().value_or(0),
+                               delivered_count));
 }
 
-void RequestRunner::HandleNotice(OwnerNotice notice) {
-  if (notice != OwnerNotice::kCancelRequested)
-    spending_->MarkSuperseded(last_epoch_);
-  if (notice == OwnerNotice::kRemoved) {
-    Fail(MakeRemovedRequestError());
-  } else if (notice == OwnerNotice::kCancelRequested) {
-    is_cancel_requested_ = true;
-    source_.Release();
-  } else if (is_array_prompt_ && is_cancel_requested_) {
-    return;  // Its cancel has superseded it, and the other prompts continue.
-  } else if (idempotency_key_.key.empty() || is_cancel_requested_) {
-    ApiError error = MakeSupersededError();
-    // A retry of this POST would be billed as a second request, and SDKs that
-    // ignore x-should-retry repeat 408, 409, 429 and 5xx.
-    if (!new_header_.id.empty() && idempotency_key_.key.empty() &&
-        !content_.options.stream) {
-      error.http_status = kHttpLocked;
-    }
-    Fail(std::move(error));
-  } else {
-    superseded_ownership_ = ReleaseOwnership();
-    source_.RefundUnusedCalls();
-    phase_ = Phase::kClaiming;
-    WaitForOtherOwner();
-  }
-  on_change_();
-}
-
-// Concurrent repeats of an idempotency key would supersede each other
-// indefinitely. Instead, the superseded one continues when the other has ended
-// or delivers nothing.
-void RequestRunner::WaitForOtherOwner() {
-  other_owner_progress_time_ = Clock::now();
-  PollOtherOwner();
-}
-
-void RequestRunner::PollOtherOwner() {
-  ScheduleLookup(
-      kOwnerPollInterval,
-      MakeRecordCallback(&RequestRunner::ClaimIfEndedOrStalled,
-                         [this] { Fail(MakeRemovedRequestError()); }));
-}
-
-void RequestRunner::ScheduleLookup(Duration delay,
-                                   Ledger::Callback<RequestRecord> callback) {
-  poll_timer_.expires_after(delay);
-  poll_timer_.async_wait(
-      [weak_self = weak_from_this(),
-       callback = std::move(callback)](boost::system::error_code error) {
-        const auto self = weak_self.lock();
-        if (!self || error) return;
-        self->context_.ledger.FindRequest(
-            {.tenant_id = self->tenant_id_, .id = self->content_.header.id},
-            callback);
-      });
-}
-
-void RequestRunner::ClaimIfEndedOrStalled(const RequestRecord& record) {
-  if (std::exchange(other_owner_position_, record.tokens.size()) !=
-      record.tokens.size()) {
-    other_owner_progress_time_ = Clock::now();
-  }
-  if (!ShouldClaimAgain(record)) return PollOtherOwner();
-  context_.ledger.TakeOver(tenant_id_, record.id,
-                           MakeClaimCallback(&RequestRunner::HandleTakeover));
-}
-
-// A takeover ends a resume, so it must let this connection make progress.
-bool RequestRunner::ShouldClaimAgain(const RequestRecord& record) const {
-  if (record.status == RequestStatus::kCompleted ||
-      record.status == RequestStatus::kCancelled) {
-    return true;  // The claim changes no owner.
-  }
-  const bool is_delivered = phase_ == Phase::kSettling;
-  if (!is_delivered && !is_client_current_()) return false;
-  const bool has_unsent_tokens =
-      content_.options.stream &&
-      std::ssize(source_.tokens()) > checkpoint_count_;
-  return record.status == RequestStatus::kFailed ||
-         (Clock::now() - other_owner_progress_time_ >= kOwnerStallTimeout &&
-          (is_delivered || has_unsent_tokens));
-}
-
-void RequestRunner::Checkpoint(int delivered_count) {
-  const auto& ownership = ownership_ ? ownership_ : superseded_ownership_;
-  if (!ownership || delivered_count <= checkpoint_count_) return;
-  AddSpending(delivered_count);
+void RequestRunner::Execute(const ownership::WriteCheckpoint& action) {
+  AddSpending(action.token_count);
   std::function<void()> on_commit;
-  const auto count_pages = [this](int token_count) {
-    return (content_.generation.prompt.size() + token_count - 1) /
-           kHashedPageTokenCount;
-  };
-  // The first token bills the prompt. Later pages are published as they fill,
-  // because a cancel closes the session before the settlement.
-  const int previous_count = std::exchange(checkpoint_count_, delivered_count);
-  if (previous_count == 0 ||
-      count_pages(delivered_count) > count_pages(previous_count)) {
-    on_commit = [weak_self = weak_from_this(), delivered_count] {
-      if (const auto self = weak_self.lock()) {
-        self->source_.PublishPrefix(delivered_count);
-      }
-    };
+  if (action.should_report_commit) {
+    on_commit = std::bind_front(MakeCallback<ownership::PositionCommitted>(),
+                                action.token_count);
   }
-  context_.ledger.Checkpoint(*ownership,
-                             std::span(source_.tokens()).first(delivered_count),
+  context_.ledger.Checkpoint(action.ownership, GetTokens(action.token_count),
                              std::move(on_commit));
 }
 
-void RequestRunner::Settle(int delivered_count,
-                           const std::optional<ApiError>& error) {
-  const bool is_claiming = phase_ == Phase::kClaiming && !error_;
-  // The client gets this error as a refusal.
-  if (phase_ == Phase::kClaiming && !is_recorded_ && error &&
-      error->code != MakeDisconnectError().code) {
-    context_.ledger.WithdrawAccept(content_.header.id);
-  }
-  // The client has resumed past these tokens, and its retry can skip them.
-  if (is_recorded_ && phase_ < Phase::kReady && start_position_ > 0 && error &&
-      error->retryable) {
-    const std::span tokens(source_.tokens());
-    context_.ledger.RaisePosition(
-        content_.header.id,
-        tokens.first(std::min<size_t>(tokens.size(), start_position_)));
-  }
-  phase_ = Phase::kSettling;
-  delivered_count_ = delivered_count;
-  error_ = error;
-  source_.Release();
-  if (const auto slot = lookup_slot_.lock())
-    slot->emplace(context_.quotas, tenant_id_);
-  SettleSupersededOwnership(delivered_count);
-  // A complete delivery is billed when the claim in progress returns.
-  if (error_ || !is_claiming) SendSettlement();
-}
-
-void RequestRunner::SendSettlement() {
-  if (!ownership_) {
-    // Another connection may have completed the request.
-    source_.PublishPrefix(
-        std::min<int>(delivered_count_, usage_.completion_tokens));
-    phase_ = Phase::kSettled;
-    return;
-  }
-  AddSpending(delivered_count_);
-  Settlement settlement;
-  if (source_.is_complete() && delivered_count_ == source_.tokens().size()) {
-    error_.reset();  // The last token was delivered first.
-  } else if (error_) {
-    settlement = MakeFailedSettlement(*error_);
-  } else {
-    settlement.status = RequestStatus::kCancelled;
-  }
+void RequestRunner::Execute(const ownership::WriteSettlement& action) {
+  AddSpending(action.token_count);
+  StopNotices();
   context_.ledger.Settle(
-      ReleaseOwnership(), std::span(source_.tokens()).first(delivered_count_),
-      std::move(settlement),
-      [weak_self = weak_from_this()](const absl::StatusOr<Outcome>& outcome) {
-        if (const auto self = weak_self.lock()) {
-          self->HandleSettlement(outcome);
-          self->on_change_();
+      action.ownership, GetTokens(action.token_count), action.settlement,
+      [request_id = action.ownership.request_id, weak_self = weak_from_this(),
+       dispatch = MakeCallback<ownership::SettlementReturned>()](
+          absl::StatusOr<Outcome> outcome) {
+        if (!outcome.ok()) {
+          spdlog::info("settlement is not confirmed: {}; request_id={}",
+                       outcome.status().ToString(), request_id);
         }
+        if (const auto self = weak_self.lock(); self && self->spending_) {
+          if (outcome.ok()) self->spending_->MarkSettled(self->epoch_);
+          if (absl::IsAborted(outcome.status()))
+            self->spending_->MarkSuperseded(self->epoch_);
+        }
+        dispatch(std::move(outcome));
       });
 }
 
-void RequestRunner::HandleSettlement(const absl::StatusOr<Outcome>& outcome) {
-  if (absl::IsAborted(outcome.status())) {
-    spending_->MarkSuperseded(last_epoch_);
-    source_.PublishPrefix(delivered_count_);
-  }
-  if (absl::IsAborted(outcome.status()) && !error_ && !is_cancel_requested_ &&
-      !idempotency_key_.key.empty()) {
-    return WaitForOtherOwner();
-  }
-  phase_ = Phase::kSettled;
-  if (absl::IsAborted(outcome.status()) && is_array_prompt_ &&
-      is_cancel_requested_) {
-    return;
-  }
-  if (!outcome.ok()) {
-    spdlog::info("settlement is not confirmed: {}; request_id={}",
-                 outcome.status().ToString(), content_.header.id);
-    if (!error_) error_ = ConvertLedgerError(outcome.status());
-    return;
-  }
-  spending_->MarkSettled(last_epoch_);
-  spdlog::debug("settled request_id={} status={}", content_.header.id,
-                GetStatusName(outcome->status));
-  if (outcome->status == RequestStatus::kCancelled) error_.reset();
-  source_.PublishPrefix(outcome->usage.completion_tokens);
-  const TokenUsage previous_usage =
-      std::exchange(usage_, ConvertUsage(outcome->usage));
-  context_.metrics.RecordSettlement(
-      tenant_report_, outcome->status,
-      usage_.completion_tokens - previous_usage.completion_tokens,
-      usage_.expert_calls - previous_usage.expert_calls,
-      Clock::now() - arrival_time_);
+void RequestRunner::Execute(ownership::CountSettlement action) {
+  spdlog::debug("settled request_id={} status={}", content().header.id,
+                GetStatusName(action.status));
+  context_.metrics.RecordSettlement(tenant_report_, action.status,
+                                    action.token_count, action.call_count,
+                                    Clock::now() - arrival_time_);
 }
 
-Ledger::Callback<RequestRecord> RequestRunner::MakeRecordCallback(
-    void (RequestRunner::*handler)(const RequestRecord&),
-    std::function<void()> on_not_found) {
-  return [weak_self = weak_from_this(), handler,
-          on_not_found = std::move(on_not_found)](
-             const absl::StatusOr<RequestRecord>& record) {
-    const auto self = weak_self.lock();
-    if (!self || self->phase_ == Phase::kSettled) return;
-    if (record.ok()) {
-      (*self.*handler)(*record);
-    } else if (on_not_found && absl::IsNotFound(record.status())) {
-      on_not_found();
-    } else {
-      self->Fail(ConvertLedgerError(record.status()));
-    }
-    self->on_change_();
-  };
-}
-
-Ledger::Callback<Claim> RequestRunner::MakeClaimCallback(
-    void (RequestRunner::*handler)(const Claim&)) {
-  return [weak_self = weak_from_this(), handler,
-          &ledger = context_.ledger](const absl::StatusOr<Claim>& claim) {
-    const auto self = weak_self.lock();
-    if (self && self->phase_ != Phase::kSettled) {
-      if (claim.ok()) {
-        (*self.*handler)(*claim);
-      } else {
-        self->HandleClaimError(claim.status());
-      }
-      self->on_change_();
-    } else if (claim.ok() && claim->ownership) {
-      ledger.Settle(*claim->ownership, {},
-                    MakeFailedSettlement(MakeDisconnectError()), nullptr);
-    }
-  };
-}
-
-void RequestRunner::Fail(ApiError error) {
-  if (!error_) error_ = std::move(error);
-  if (phase_ == Phase::kSettling) phase_ = Phase::kSettled;
+void RequestRunner::Execute(const ownership::ReportBrokenInvariant& action) {
+  spdlog::error("broken invariant: {}; request_id={}", action.description,
+                content().header.id);
 }
 
 void DeliverOwnerNotice(const RequestContext& context,

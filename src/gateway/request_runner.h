@@ -1,37 +1,26 @@
 #ifndef MOESERVE_GATEWAY_REQUEST_RUNNER_H_
 #define MOESERVE_GATEWAY_REQUEST_RUNNER_H_
 
-#include <boost/asio/steady_timer.hpp>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
-#include "gateway/api/error.h"
+#include "base/timer.h"
+#include "gateway/request/ownership_machine.h"
 #include "gateway/request_spending.h"
 #include "gateway/token_source.h"
 
 namespace moeserve {
 
-struct IdempotencyKey {
-  std::string key;  // Empty means none.
-  std::string body_hash;
-};
-
-// The ledger side of one request on this gateway: it obtains the right to
-// deliver tokens, records the progress, and settles. A Responder drives it and
-// does the delivery. Must be owned by a shared_ptr.
+// One request on one connection. It passes events to an OwnershipMachine, and
+// executes the actions on the ledger and the token source. A Responder drives
+// it and does the delivery. Must be owned by a shared_ptr.
 class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
  public:
-  enum class Phase {
-    kPreparing,  // For an admission, or for the tokens up to a resume position.
-    kPrepared,   // The ledger is unchanged. Waits for StartClaims().
-    kClaiming,   // For the commit, the takeover, or the end of another owner.
-    kReady,      // Tokens may be delivered.
-    kSettling,
-    kSettled,
-  };
+  using Phase = ownership::OwnershipMachine::Phase;
 
   // Takes a stream slot of the tenant's quota.
   RequestRunner(RequestContext& context, const Tenant& tenant);
@@ -43,28 +32,18 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
     on_change_ = std::move(on_change);
   }
 
-  // A runner that waits for another owner takes the request back only while
-  // `is_client_current` says that its client has acknowledged all bytes.
-  void set_client_check(std::function<bool()> is_client_current) {
-    is_client_current_ = std::move(is_client_current);
-  }
-
   // `on_accept` runs when a new request is sent to the ledger.
   void set_on_accept(std::function<void(int cached_token_count)> on_accept) {
     on_accept_ = std::move(on_accept);
   }
 
-  // The API key that a new request is recorded with.
+  // The caller's API key, which the ledger checks in a claim.
   void set_key_id(std::string key_id) { key_id_ = std::move(key_id); }
 
-  // The repeat of an array gets an empty choice for a cancelled prompt, and no
-  // error.
+  // As in ownership::PostReceived.
   void set_is_array_prompt(bool is_array_prompt) {
     is_array_prompt_ = is_array_prompt;
   }
-
-  // With `error`, StartNew() can only repeat a request whose key is known, and
-  // otherwise fails with that error.
   void set_new_request_error(std::optional<ApiError> error) {
     new_request_error_ = std::move(error);
   }
@@ -75,21 +54,31 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
                 TimePoint arrival_time);
   void StartResume(const std::string& request_id, int start_position);
 
-  // Claims the prepared requests of one response in one transaction.
+  // Claims the prepared requests of one response: the new ones in one
+  // transaction, and then the recorded ones in another. Call it after every
+  // change. So concurrent repeats of an array never each win a part of it.
   static void StartClaims(
       std::span<const std::shared_ptr<RequestRunner>> runners);
 
+  // Stop and restart the generation for a client that is not reading.
+  void PauseGeneration();
+  void ContinueGeneration();
+
   // Records that `delivered_count` tokens have reached the client.
   void Checkpoint(int delivered_count);
+
+  // Call it when the response writes no further token.
+  void EndOutput();
+
+  // Counts an unacknowledged response against `max_streams` again.
+  void ReacquireStreamSlot();
 
   // Ends the request in any phase before kSettling. The status is kFailed if
   // `error` is set, and otherwise kCompleted or kCancelled by the token count.
   void Settle(int delivered_count, const std::optional<ApiError>& error);
 
   // Ends kSettling with `error`. The ledger still tries to commit.
-  void StopWaitingForSettlement(const ApiError& error) {
-    if (phase_ == Phase::kSettling) Fail(error);
-  }
+  void StopWaitingForSettlement(const ApiError& error);
 
   void HandleNotice(OwnerNotice notice);
 
@@ -99,113 +88,82 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   }
 
   TenantId tenant_id() const { return tenant_id_; }
-  Phase phase() const { return phase_; }
-  bool is_ending() const { return phase_ >= Phase::kSettling; }
-  // A whole response needs no ownership once it has had one. Two connections
-  // could otherwise each own a part of an array indefinitely.
-  bool can_deliver() const {
-    return phase_ >= Phase::kReady ||
-           (superseded_ownership_ && !content_.options.stream);
-  }
-  // Why the request cannot continue or, in kSettled, why it has not succeeded.
-  const std::optional<ApiError>& error() const { return error_; }
-  bool is_cancel_requested() const { return is_cancel_requested_; }
-  // True for an array's cancelled prompt whose resume window has passed.
-  bool is_expired() const { return is_expired_; }
-  // True once the ledger is known to hold the request.
-  bool is_recorded() const { return is_recorded_; }
-  // Valid from kPrepared.
-  const RequestContent& content() const { return content_; }
-  int start_position() const { return start_position_; }
   TokenSource& source() { return source_; }
+
+  // As in OwnershipMachine.
+  Phase phase() const { return machine_.GetPhase(); }
+  bool is_ending() const { return phase() >= Phase::kSettling; }
+  bool is_owner() const { return machine_.IsIn<ownership::Owning>(); }
+  bool is_waiting_for_owner() const { return machine_.IsWaitingForOwner(); }
+  bool can_deliver() const { return machine_.CanDeliver(); }
+  int deliverable_count() const { return machine_.GetDeliverableCount(); }
+  const std::optional<ApiError>& error() const { return machine_.error(); }
+  bool is_cancel_requested() const { return machine_.is_cancel_requested(); }
+  bool is_expired() const { return machine_.is_expired(); }
+  bool is_recorded() const { return machine_.is_recorded(); }
+  const RequestContent& content() const { return machine_.content(); }
+  int start_position() const { return machine_.start_position(); }
   // Valid in kSettled without an error.
-  const TokenUsage& usage() const { return usage_; }
+  const TokenUsage& usage() const { return machine_.usage(); }
 
  private:
-  // Returns a ledger callback that runs `handler` unless the runner is gone or
-  // has ended. An error is stored, except for NotFound if `on_not_found` is
-  // set.
-  Ledger::Callback<RequestRecord> MakeRecordCallback(
-      void (RequestRunner::*handler)(const RequestRecord&),
-      std::function<void()> on_not_found = nullptr);
-  Ledger::Callback<Claim> MakeClaimCallback(
-      void (RequestRunner::*handler)(const Claim&));
+  void Dispatch(ownership::Event event);
+  void DispatchPendingEvents();
 
-  // Returns a callback that passes its result to `callback` as a backlog task
-  // if `should_defer` is true for the value, and otherwise at once.
-  template <typename Value>
-  Ledger::Callback<Value> DeferCallback(Ledger::Callback<Value> callback,
-                                        bool (*should_defer)(const Value&));
+  // Returns a callback that dispatches its result as a `Returned` event and
+  // calls `on_change_`, unless the runner is gone.
+  template <typename Returned>
+  auto MakeCallback();
 
-  // If the runner ends first, the lookup keeps a stream slot, so that closed
-  // connections cannot fill the ledger's queue.
-  void FindRecord(RequestQuery query, Ledger::Callback<RequestRecord> callback);
+  void Execute(ownership::StartGeneration action);
+  void Execute(const ownership::LoadTokens& action);
+  void Execute(ownership::StartReplay action);
+  void Execute(ownership::ReleaseQuota action);
+  void Execute(ownership::PublishPrefix action);
+  void Execute(ownership::LookUpRequest action);
+  void Execute(ownership::ReadRecord action);
+  void Execute(ownership::AcceptRequest action);
+  void Execute(ownership::TakeOverRequest action);
+  void Execute(ownership::WithdrawAccept action);
+  void Execute(const ownership::BeginOwnership& action);
+  void Execute(const ownership::WriteCheckpoint& action);
+  void Execute(const ownership::WriteSettlement& action);
+  void Execute(ownership::CountSettlement action);
+  void Execute(const ownership::ReportBrokenInvariant& action);
 
-  // Reads the record after `delay`, unless the runner is gone by then.
-  void ScheduleLookup(Duration delay, Ledger::Callback<RequestRecord> callback);
-
-  // Like FindResumeError(), but applies the cancel of an array's prompt.
-  std::optional<ApiError> CheckRecord(const RequestRecord& record);
-  void ResumeRecord(const RequestRecord& record);
-  void UpdatePreparation();
-  void ScheduleReread();
-  void SkipRecordedTokens(const RequestRecord& record);
+  LedgerCallback<RequestRecord> MakeRecordCallback();
+  LedgerCallback<Claim> MakeClaimCallback();
+  ownership::OutputChanged MakeOutputEvent() const;
+  std::span<const TokenId> GetTokens(int token_count) const;
   void HandleSourceChange();
-  void StartClaim();
-  void HandleClaimError(const absl::Status& status);
-  void HandleAcceptance(const Claim& claim);
-  void HandleTakeover(const Claim& claim);
-  void TakeOwnership(const Ownership& ownership);
-  Ownership ReleaseOwnership();
-  void SettleSupersededOwnership(int delivered_count);
+  void StopNotices();
+  bool AcquireSupersededSlot();
   void AddSpending(int delivered_count);
-  void WaitForOtherOwner();
-  void PollOtherOwner();
-  void ClaimIfEndedOrStalled(const RequestRecord& record);
-  bool ShouldClaimAgain(const RequestRecord& record) const;
-  void MarkReady();
-  void SendSettlement();
-  void HandleSettlement(const absl::StatusOr<Outcome>& outcome);
-  void Fail(ApiError error);
   std::optional<RequestVerdict> GetVerdict() const;
 
   RequestContext& context_;
   const TenantId tenant_id_;
+  const int64_t max_streams_;
   wire::TenantReport& tenant_report_;
   TimePoint arrival_time_ = Clock::now();
   std::function<void()> on_change_;
   std::function<void(int cached_token_count)> on_accept_;
-  std::function<bool()> is_client_current_ = [] { return true; };
-  RequestContent content_;
-  ResponseHeader new_header_;  // Of StartNew(); a record replaces `content_`.
   std::string key_id_;
-  IdempotencyKey idempotency_key_;
-  std::optional<ApiError> new_request_error_;
-  TokenSource source_;
-  int start_position_ = 0;
-  std::weak_ptr<std::optional<QuotaReservation>> lookup_slot_;
-
-  Phase phase_ = Phase::kPreparing;
   bool is_array_prompt_ = false;
-  bool is_recorded_ = false;
-  bool is_claim_requested_ = false;
-  bool is_cancel_requested_ = false;
-  bool is_expired_ = false;
-  std::optional<ApiError> error_;
-  // Absent in kReady if the request is completed and is only being read again.
-  std::optional<Ownership> ownership_;
-  // Kept while the runner waits for another owner, because the client may still
-  // acknowledge tokens.
-  std::optional<Ownership> superseded_ownership_;
-  // The other owner's last recorded position, and when it was first seen.
-  size_t other_owner_position_ = 0;
-  TimePoint other_owner_progress_time_;
-  int checkpoint_count_ = 0;
+  std::optional<ApiError> new_request_error_;
+
+  ownership::OwnershipMachine machine_;
+  TokenSource source_;
+  std::vector<ownership::Event> pending_events_;  // Caused by actions.
+  std::optional<Ownership> notified_ownership_;   // In RequestContext::owners.
+  bool has_superseded_slot_ = false;
+  // If the runner ends first, its lookup keeps a stream slot, so that closed
+  // connections cannot fill the ledger's queue.
+  std::weak_ptr<std::optional<QuotaReservation>> lookup_slot_;
+  int read_count_ = 0;  // Identifies the latest read of the record.
+  Timer read_timer_;
   std::shared_ptr<RequestSpending> spending_;
-  int last_epoch_ = 0;       // Of this runner's latest ownership.
-  int delivered_count_ = 0;  // The argument of Settle().
-  TokenUsage usage_;         // As last seen in the ledger.
-  boost::asio::steady_timer poll_timer_;
+  int epoch_ = 0;
 };
 
 // Passes a notice of the ledger to the runner that has `ownership`.

@@ -47,6 +47,16 @@ class RequestRunnerTest : public GatewayFixture {
         .Commit();
   }
 
+  void WaitFor(Duration duration) {
+    const TimePoint end_time = Clock::now() + duration;
+    WaitUntil([end_time] { return Clock::now() >= end_time; });
+  }
+
+  int64_t CountStreamSlots() const {
+    const std::vector<QuotaReport> reports = quotas_.ListStreamCounts();
+    return reports.empty() ? 0 : reports.front().stream_count;
+  }
+
   int64_t QueryInteger(const std::string& statement) const {
     auto connection = OpenLedger(ledger_url_).value();
     return connection.Execute(statement).value().GetRow(0).ReadInteger();
@@ -239,59 +249,128 @@ TEST_F(RequestRunnerTest, KnownIssueStoresTheStopStringsOfAnArrayOnce) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copy_count, 1), "Which is: 3");
 }
 
-TEST_F(RequestRunnerTest, SupersededArrayIsSentWithoutTakingItsPromptsBack) {
+TEST_F(RequestRunnerTest, ConcurrentRepeatsOfAnArrayAllGetItsBody) {
   orchestrator_->SetTokenLimit(2);
-  FakeExchange& client = SendArray(MakeKeyHeader());
-  WaitUntil([this] { return context_->owners.size() == 3; });
-  OpenTransaction(ledger_url_,
-                  "SELECT take_over_requests(2, ARRAY[id], '{5}', "
-                  "ARRAY[tenant_id]) FROM requests")
-      .Commit();
-  OpenTransaction lock(ledger_url_, "SELECT FROM streams FOR UPDATE");
-  WaitUntil([this] { return context_->owners.empty(); });
+  std::vector<FakeExchange*> clients(4);
+  for (FakeExchange*& client : clients) client = &SendArray(MakeKeyHeader());
+  WaitUntil([this] {
+    return metrics_.resumed_requests.Value() == 9 &&
+           context_->owners.size() == 3;
+  });
+  EXPECT_EQ(CountStreamSlots(), 3);
 
   orchestrator_->SetTokenLimit(4);
 
-  WaitUntil([&] { return client.has_response(); });
-  ASSERT_EQ(client.response().status, 200);
-  lock.Commit();
-  WaitUntil([this] { return responders_->size() == 0; });
+  for (FakeExchange* client : clients) {
+    ASSERT_EQ(WaitForEnd(*client).response().status, 200);
+    EXPECT_EQ(client->response().body, clients.front()->response().body);
+  }
+  EXPECT_EQ(metrics_.resumed_requests.Value(), 9);
   EXPECT_EQ(
       QueryInteger(
           "SELECT sum(billed_tokens) FROM requests WHERE status = 'completed'"),
       12);
 }
 
-TEST_F(RequestRunnerTest, SupersededBodyPublishesItsPrefix) {
+TEST_F(RequestRunnerTest, ArrayThatLosesOnePromptEndsWithARetryableError) {
   orchestrator_->SetTokenLimit(2);
-  const std::string body = MakeBody(4, R"("stream":false)");
-  Send("POST", "/v1/completions", body, MakeKeyHeader());
-  WaitUntil([this] { return context_->owners.size() == 1; });
-  Send("POST", "/v1/completions", body, MakeKeyHeader());
-  WaitUntil([this] { return metrics_.resumed_requests.Value() == 1; });
+  FakeExchange& client = SendArray(MakeKeyHeader());
+  WaitUntil([this] { return context_->owners.size() == 3; });
 
+  Resume(context_->owners.begin()->first.first, -1);
+
+  EXPECT_EQ(WaitForEnd(client).response().status, 503);
   orchestrator_->SetTokenLimit(4);
-
-  WaitUntil([this] {
-    return std::ranges::count(orchestrator_->published_output_counts, 3) == 2;
-  });
+  EXPECT_EQ(WaitForEnd(SendArray(MakeKeyHeader())).response().status, 200);
 }
 
-TEST_F(RequestRunnerTest,
-       SupersededStreamRefundsItsCallsAndPublishesItsPrefix) {
+TEST_F(RequestRunnerTest, LostBodyTakesNoRequestBackFromAResume) {
   orchestrator_->SetTokenLimit(2);
-  WaitForEvents(StartStream(10, MakeKeyHeader()), 2);
+  FakeExchange& lost = Send("POST", "/v1/completions",
+                            MakeBody(4, R"("stream":false)"), MakeKeyHeader());
+  lost.SetAcknowledgementLimit(0);
+  WaitUntil([this] { return context_->owners.size() == 1; });
+  FakeExchange& resume = Resume(context_->owners.begin()->first.first, -1);
+  resume.SetWriteLimit(1);
+  WaitUntil(
+      [&] { return resume.has_response() && context_->owners.size() == 1; });
+
+  orchestrator_->SetTokenLimit(3);
+  resume.Disconnect();
+
+  EXPECT_EQ(WaitForEnd(lost).response().status, 503);
+  EXPECT_EQ(lost.GetHeader("x-should-retry"), "");
+  EXPECT_EQ(metrics_.resumed_requests.Value(), 1);
+}
+
+TEST_F(RequestRunnerTest, SupersededStreamHoldsNoQuota) {
+  orchestrator_->SetTokenLimit(2);
+  FakeExchange& original = StartStream(10, MakeKeyHeader());
+  WaitForEvents(original, 2);
   WaitForEvents(StartStream(10, MakeKeyHeader()), 2);
   WaitUntil([this] { return context_->owners.size() == 1; });
   EXPECT_LE(context_->quotas.TakeReports().at(0).unused_call_count,
             CountCalls(10) - CountCalls(2));
+  EXPECT_EQ(CountStreamSlots(), 1);
+  original.SetAcknowledgementLimit(2);
 
   orchestrator_->SetTokenLimit(10);
 
-  WaitUntil([this] {
-    return std::ranges::count(orchestrator_->published_output_counts, 9) == 2;
-  });
+  WaitForEvents(original, 10);
+  WaitFor(std::chrono::milliseconds(700));  // Past the flush timeout.
+  EXPECT_EQ(CountStreamSlots(), 0);
+  EXPECT_THAT(orchestrator_->published_output_counts, testing::Contains(9));
 }
+
+TEST_F(RequestRunnerTest, FollowersOfATenantAreLimited) {
+  ASSERT_OK(PutTestTenant(ledger_url_, {.name = "tenant", .max_streams = 2}));
+  WaitUntil([this] {
+    return ledger_->tenants()->FindByName("tenant")->max_streams == 2;
+  });
+  orchestrator_->SetTokenLimit(1);
+  std::vector<FakeExchange*> clients(18);
+  for (FakeExchange*& client : clients) {
+    client = &StartStream(4, MakeKeyHeader());
+    WaitUntil(
+        [&] { return client->has_response() && context_->owners.size() == 1; });
+  }
+
+  EXPECT_THAT(WaitForEnd(*clients[16]).terminal_events(),
+              testing::HasSubstr("request_superseded"));
+  orchestrator_->SetTokenLimit(4);
+  EXPECT_EQ(WaitForEnd(*clients[15]).events().size(), 4);
+}
+
+// The parameter is whether a stream slot is free when the request completes.
+class LogprobsFollowerTest : public RequestRunnerTest,
+                             public testing::WithParamInterface<bool> {};
+
+TEST_P(LogprobsFollowerTest, GeneratesOnlyInAFreeSlot) {
+  const std::string body = MakeBody(10, R"("stream":true,"logprobs":0)");
+  orchestrator_->SetTokenLimit(2);
+  FakeExchange& original =
+      Send("POST", "/v1/completions", body, MakeKeyHeader());
+  WaitForEvents(original, 2);
+  FakeExchange& repeat = Send("POST", "/v1/completions", body, MakeKeyHeader());
+  WaitUntil(
+      [&] { return repeat.has_response() && context_->owners.size() == 1; });
+  SetQuota(/*max_streams=*/GetParam() ? 1 : 0, kUnlimited);
+
+  orchestrator_->SetTokenLimit(10);
+
+  WaitForEnd(repeat);
+  WaitForEnd(original);
+  if (GetParam()) {
+    EXPECT_EQ(original.events(), repeat.events());
+    EXPECT_EQ(original.terminal_events(), repeat.terminal_events());
+  } else {
+    EXPECT_THAT(original.terminal_events(),
+                testing::HasSubstr("rate_limit_exceeded"));
+  }
+  ExpectRecord(repeat.GetHeader("x-request-id"), "completed", CountCalls(10));
+}
+
+INSTANTIATE_TEST_SUITE_P(HasFreeSlot, LogprobsFollowerTest, testing::Bool());
 
 TEST_F(RequestRunnerTest, SupersededPostWithoutAKeyGetsAStatusWithoutRetries) {
   orchestrator_->SetTokenLimit(2);
@@ -400,7 +479,7 @@ TEST_F(RequestRunnerTest, KnownIssueOwnDebtAllowsAResumeWithinItsWindow) {
       "refill_delay");
 }
 
-TEST_F(RequestRunnerTest, KnownIssueKeyedConnectionLeavesADeliveringResume) {
+TEST_F(RequestRunnerTest, KeyedConnectionLeavesADeliveringResume) {
   constexpr int kRecordedCount = 400;
   orchestrator_->SetTokenLimit(kRecordedCount);
   FakeExchange& original = StartStream(2 * kRecordedCount, MakeKeyHeader());
@@ -411,16 +490,13 @@ TEST_F(RequestRunnerTest, KnownIssueKeyedConnectionLeavesADeliveringResume) {
       [&] { return resume.has_response() && context_->owners.size() == 1; });
   orchestrator_->SetTokenLimit(kRecordedCount + 1);
 
-  for (int count = 2; count < kRecordedCount && !resume.is_released();
-       ++count) {
+  for (int count = 2; count < 30; ++count) {
     resume.SetWriteLimit(count);
-    const TimePoint next_read_time =
-        Clock::now() + std::chrono::milliseconds(100);
-    WaitUntil([&] { return Clock::now() >= next_read_time; });
+    WaitFor(std::chrono::milliseconds(100));
   }
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(resume.terminal_events(), ""),
-                          "request_superseded");
+  EXPECT_EQ(resume.terminal_events(), "");
+  EXPECT_EQ(metrics_.resumed_requests.Value(), 1);
 }
 
 // The parameter is the number of the 6 tokens that the first connection has
@@ -437,8 +513,7 @@ TEST_P(PausedConnectionTest, DoesNotSupersedeAStalledResume) {
   WaitUntil(
       [&] { return resume.has_response() && context_->owners.size() == 1; });
 
-  const TimePoint stall_end_time = Clock::now() + std::chrono::seconds(4);
-  WaitUntil([&] { return Clock::now() >= stall_end_time; });
+  WaitFor(std::chrono::seconds(4));
   orchestrator_->SetTokenLimit(10);
 
   EXPECT_THAT(WaitForEnd(resume).terminal_events(),

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "gateway/http_responses.h"
+#include "gateway/request/ownership_errors.h"
 #include "gateway/request_errors.h"
 
 namespace moeserve {
@@ -50,12 +51,7 @@ void Responder::ScheduleAdvance(bool has_recorded_backlog) {
 }
 
 bool Responder::ClaimRequests() {
-  const auto is_prepared_or_ending = [](const auto& runner) {
-    return runner->phase() == Phase::kPrepared || runner->is_ending();
-  };
-  if (std::ranges::all_of(runners(), is_prepared_or_ending)) {
-    RequestRunner::StartClaims(runners());
-  }
+  RequestRunner::StartClaims(runners());
   return std::ranges::all_of(runners(), &RequestRunner::can_deliver);
 }
 
@@ -65,6 +61,13 @@ std::optional<ApiError> Responder::FindError() const {
   }
   if (std::ranges::all_of(runners(), &RequestRunner::is_expired))
     return MakeExpiredError(runners().front()->content().header.id);
+  // A body is sent whole, so two connections that each own a part of an array
+  // would wait for each other.
+  if (!flush_end_offset_ &&
+      std::ranges::any_of(runners(), &RequestRunner::is_waiting_for_owner) &&
+      std::ranges::any_of(runners(), &RequestRunner::is_owner)) {
+    return MakeUnfollowableError();
+  }
   if (interruption_ || exchange().IsConnected()) return interruption_;
   return MakeDisconnectError();
 }
@@ -77,6 +80,7 @@ bool Responder::PollFlush(uint64_t end_offset) {
   }
   if (!flush_timer_) {
     flush_end_offset_ = end_offset;
+    for (const auto& runner : runners()) runner->EndOutput();
     exchange().WatchDelivery(end_offset);
     StartFlushTimer(kFlushTimeout, &Responder::HandleFlushTimeout);
   }
@@ -111,7 +115,7 @@ void Responder::StartFlushTimer(Duration timeout,
 // Slots are freed before the last write, so that the client's next request
 // finds them. Without this, a tenant that reads nothing could fill the gateway.
 void Responder::HandleFlushTimeout() {
-  for (const auto& runner : runners()) runner->source().ReacquireStreamSlot();
+  for (const auto& runner : runners()) runner->ReacquireStreamSlot();
   setup_.on_flush_timeout(*this);
   const Duration timeout = std::min(
       kFlushRoundTripCount * exchange().GetRoundTripTime(), kMaxFlushTimeout);

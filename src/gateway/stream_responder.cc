@@ -23,21 +23,13 @@ StreamResponder::StreamResponder(RequestContext& context, Setup setup)
     : Responder(context.event_loop, std::move(setup)),
       tokenizer_(context.tokenizer),
       runner_(*runners().front()),
-      keep_alive_timer_(context.event_loop) {
-  runner_.set_client_check([this] {
-    return exchange().GetDeliveredOffset() >=
-           std::max(keep_alive_offset_,
-                    end_offsets_.empty() ? 0 : end_offsets_.back());
-  });
-}
+      keep_alive_timer_(context.event_loop) {}
 
 void StreamResponder::Advance() {
   if (state_ < State::kFlushing) {
     const bool is_ready = !FindError() && ClaimRequests();
     if (is_ready && state_ == State::kStarting) StartStream();
     if (is_ready && !runner_.is_cancel_requested()) WriteTokens();
-    // Another connection owns the request.
-    if (!is_ready && state_ == State::kStreaming) LimitUnsentTokens();
     if (FindError() || runner_.is_cancel_requested() ||
         (is_ready && formatter_->finish_reason() != FinishReason::kNone)) {
       state_ = State::kFlushing;
@@ -84,8 +76,7 @@ void StreamResponder::ScheduleKeepAlive() {
     if (error || weak_self.expired() || state_ == State::kEnded) return;
     if (last_write_time_ == write_time) {
       if (!exchange().IsWriteBlocked()) {
-        keep_alive_offset_ =
-            exchange().WriteStream(kKeepAliveComment, /*is_urgent=*/false);
+        exchange().WriteStream(kKeepAliveComment, /*is_urgent=*/false);
       }
       last_write_time_ = Clock::now();
     }
@@ -97,7 +88,7 @@ void StreamResponder::WriteTokens() {
   thread_local std::string event;
   TokenSource& source = runner_.source();
   for (int write_count = 0;
-       formatter_->token_count() < source.tokens().size() &&
+       formatter_->token_count() < runner_.deliverable_count() &&
        formatter_->finish_reason() == FinishReason::kNone &&
        !exchange().IsWriteBlocked();
        ++write_count) {
@@ -112,15 +103,15 @@ void StreamResponder::WriteTokens() {
     end_offsets_.push_back(exchange().WriteStream(event, is_last));
     last_write_time_ = Clock::now();
   }
-  if (source.tokens().size() == formatter_->token_count()) source.Continue();
+  if (source.tokens().size() == formatter_->token_count())
+    runner_.ContinueGeneration();
   LimitUnsentTokens();
 }
 
 void StreamResponder::LimitUnsentTokens() {
-  TokenSource& source = runner_.source();
-  if (source.tokens().size() - formatter_->token_count() >=
+  if (runner_.source().tokens().size() - formatter_->token_count() >=
       kMaxUnsentTokenCount) {
-    source.Pause();
+    runner_.PauseGeneration();
   }
 }
 

@@ -44,7 +44,6 @@ class StreamResponder : public Responder {
   // The end offset of each written event, from the start position.
   std::vector<uint64_t> end_offsets_;
   size_t delivered_event_count_ = 0;
-  uint64_t keep_alive_offset_ = 0;  // The end of the last keep-alive.
   TimePoint last_write_time_;
   Timer keep_alive_timer_;
 };

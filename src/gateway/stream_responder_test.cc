@@ -236,21 +236,53 @@ TEST_F(StreamTest, ResumeSkipsTokensThatThePreviousOwnerCommitsLate) {
   EXPECT_EQ(WaitForEnd(client).GetPositions().front(), 50);
 }
 
-TEST_F(StreamTest, PausedRepeatTakesOverFromAnOwnerThatDeliversNothing) {
+TEST_F(StreamTest, FollowerOfALostClientGetsARetryableError) {
   orchestrator_->SetTokenLimit(6);
   FakeExchange& original = StartStream(10, {{"idempotency-key", "key"}});
   WaitForEvents(original, 6);
-  FakeExchange& stalled = StartStream(10, {{"idempotency-key", "key"}});
-  stalled.SetWriteLimit(0);
+  FakeExchange& lost = StartStream(10, {{"idempotency-key", "key"}});
+  lost.SetWriteLimit(0);
   WaitUntil(
-      [&] { return stalled.has_response() && context_->owners.size() == 1; });
+      [&] { return lost.has_response() && context_->owners.size() == 1; });
+  orchestrator_->SetTokenLimit(10);
+
+  lost.Disconnect();  // As at the send timeout.
+
+  EXPECT_THAT(WaitForEnd(original).terminal_events(),
+              HasSubstr(R"("retryable":true)"));
+  id_ = original.GetHeader("x-request-id");
+  ExpectRecord(id_, "failed", CountCalls(6));
+  EXPECT_THAT(WaitForEnd(Resume(id_, 5)).GetPositions(),
+              ElementsAre(6, 7, 8, 9));
+}
+
+TEST_F(StreamTest, FollowerStreamsTheTokensThatTheOwnerHasDelivered) {
+  orchestrator_->SetTokenLimit(2);
+  FakeExchange& original = StartStream(10, {{"idempotency-key", "key"}});
+  WaitForEvents(original, 2);
+  FakeExchange& repeat = StartStream(10, {{"idempotency-key", "key"}});
+  repeat.SetAcknowledgementLimit(7);
+  WaitUntil(
+      [&] { return repeat.has_response() && context_->owners.size() == 1; });
 
   orchestrator_->SetTokenLimit(10);
 
-  EXPECT_THAT(WaitForEnd(original).terminal_events(), EndsWith("[DONE]\n\n"));
+  WaitForEvents(original, 7);
+  EXPECT_EQ(original.events().size(), 7);
+  repeat.SetAcknowledgementLimit(FakeExchange::kNoLimit);
+  EXPECT_EQ(WaitForEnd(original).events(), WaitForEnd(repeat).events());
+  EXPECT_EQ(original.terminal_events(), repeat.terminal_events());
   ExpectRecord(original.GetHeader("x-request-id"), "completed", CountCalls(10));
-  stalled.SetWriteLimit(FakeExchange::kNoLimit);
-  EXPECT_EQ(WaitForEnd(stalled).events(), original.events());
+}
+
+TEST_F(StreamTest, ResumeEndsTheEarlierConnectionBeforeItsReplay) {
+  FakeExchange& original = StartPartialStream();
+
+  FakeExchange& client = Resume(id_, 7);
+
+  EXPECT_THAT(WaitForEnd(original).terminal_events(),
+              HasSubstr("request_superseded"));
+  EXPECT_FALSE(client.has_response());
 }
 
 TEST_F(StreamTest, CancelEndsStreamWithUsageAndForbidsResume) {
@@ -316,7 +348,7 @@ TEST_F(StreamTest, PausesGenerationWhileClientIsNotReading) {
   ExpectRecord(client.GetHeader("x-request-id"), "completed", CountCalls(1000));
 }
 
-TEST_F(StreamTest, PausesGenerationWhileAnotherConnectionOwnsTheRequest) {
+TEST_F(StreamTest, FollowerGeneratesNothing) {
   orchestrator_->SetTokenLimit(6);
   FakeExchange& original = StartStream(1000, {{"idempotency-key", "key"}});
   original.SetAcknowledgementLimit(0);
@@ -332,7 +364,7 @@ TEST_F(StreamTest, PausesGenerationWhileAnotherConnectionOwnsTheRequest) {
   });
   orchestrator_->SetTokenLimit(1000);
   WaitForEnd(client);
-  EXPECT_LE(metrics_.completion_tokens.Value(), 1000 + 6 + 128);
+  EXPECT_LE(metrics_.completion_tokens.Value(), 1000 + 6);
   original.SetAcknowledgementLimit(FakeExchange::kNoLimit);
   EXPECT_EQ(WaitForEnd(original).GetPositions().size(), 1000);
   ExpectRecord(client.GetHeader("x-request-id"), "completed", CountCalls(1000));

@@ -53,15 +53,22 @@ void TokenSource::MarkOwned() {
 }
 
 void TokenSource::StartNew(TimePoint arrival_time) {
+  tokens_.clear();  // Of a record that was undone.
+  sampled_tokens_.clear();
+  recorded_token_count_ = 0;
+  is_complete_ = false;
+  cached_token_count_.reset();
+  ReserveQuota();
   last_event_time_ = arrival_time;
   StartGeneration(/*is_recovery=*/false);
 }
 
-void TokenSource::StartFromRecord(std::span<const TokenId> recorded_tokens,
-                                  int cached_token_count, int start_position) {
+void TokenSource::LoadRecordedTokens(std::span<const TokenId> recorded_tokens,
+                                     int cached_token_count,
+                                     int start_position) {
   Pause();
   failure_ = absl::OkStatus();
-  quota_->SetUnusedCalls(0);
+  if (quota_) quota_->SetUnusedCalls(0);
   cached_token_count_ = cached_token_count;
   start_position_ = start_position;
   const bool has_logprobs =
@@ -78,7 +85,10 @@ void TokenSource::StartFromRecord(std::span<const TokenId> recorded_tokens,
   }
   recorded_token_count_ = tokens_.size();
   sampled_tokens_.assign(has_logprobs ? tokens_.size() : 0, {});
-  if (is_complete_) return;
+}
+
+void TokenSource::StartReplay() {
+  Pause();
   ReserveQuota();
   quota_->UseCalls(CountPrefillCalls(0));
   is_replay_charged_ = true;

@@ -26,26 +26,26 @@ class TokenSource : private Generation::Observer {
   // Charges the quota for the expected work of a new request.
   void ReserveQuota();
 
-  // Further tokens are then charged as they are generated.
-  void RefundUnusedCalls() {
-    if (quota_) quota_->SetUnusedCalls(0);
-  }
-
   void set_group(PromptGroup group) { group_ = std::move(group); }
 
   // Starts a new request, which an orchestrator may refuse.
   void StartNew(TimePoint arrival_time);
 
-  // Continues after `recorded_tokens`. Logprobs are not recorded, so a request
-  // that has them is regenerated from `start_position`.
-  void StartFromRecord(std::span<const TokenId> recorded_tokens,
-                       int cached_token_count, int start_position);
+  // Ends any generation, and replaces the output with `recorded_tokens`.
+  // Logprobs are not recorded, so a request that has them gets only the tokens
+  // before `start_position`.
+  void LoadRecordedTokens(std::span<const TokenId> recorded_tokens,
+                          int cached_token_count, int start_position);
+
+  // Generates the rest of the output, and charges the quota for the replay.
+  // Requires a stream slot and an incomplete output.
+  void StartReplay();
 
   // Stop and restart the generation. Each does nothing if it is repeated.
   void Pause();
   void Continue();
 
-  // Stops permanently and releases the quota. PublishPrefix() stays effective
+  // Stops and releases the quota. PublishPrefix() stays effective
   // as in Generation::Stop().
   void Release();
 
@@ -69,8 +69,9 @@ class TokenSource : private Generation::Observer {
   const std::vector<TokenId>& tokens() const { return tokens_; }
   // How many of tokens() came from the ledger.
   size_t recorded_token_count() const { return recorded_token_count_; }
+  bool has_stream_slot() const { return quota_.has_value(); }
   bool is_complete() const { return is_complete_; }
-  // Has a value after the admission or StartFromRecord().
+  // Has a value after the admission or LoadRecordedTokens().
   std::optional<int> cached_token_count() const { return cached_token_count_; }
   const absl::Status& failure() const { return failure_; }
 

@@ -82,11 +82,8 @@ QuotaState QuotaTracker::GetState(int64_t tenant_id, int stream_count,
     if (!resume_hash) {
       limit -= account.resumes.reserved_slot_count();
     } else if (account.resumes.HasSlot(*resume_hash)) {
-      // It ends that slot's stream, whose connection may be lost and linger.
-      // So may the first one, if it has an idempotency key.
-      const int factor = account.resumes.CountSlots(*resume_hash) > 1 ? 3 : 2;
-      if (limit <= std::numeric_limits<int64_t>::max() / factor)
-        limit *= factor;
+      // Its takeover frees that slot, whose connection may be lost.
+      limit += std::min(limit, std::numeric_limits<int64_t>::max() - limit);
     }
     state.remaining_streams = std::max<int64_t>(
         0, limit - account.local_stream_count - account.remote_stream_count);

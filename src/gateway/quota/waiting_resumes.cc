@@ -79,15 +79,6 @@ int64_t WaitingResumes::CountUnusedCalls(RequestHash hash) const {
          (remote == remote_call_counts_.end() ? 0 : remote->second);
 }
 
-int WaitingResumes::CountSlots(RequestHash hash) const {
-  const auto local = owned_requests_.find(hash);
-  int slot_count =
-      local == owned_requests_.end() ? 0 : local->second.slot_count;
-  for (const auto& [peer, report] : peer_reports_)
-    slot_count += std::ranges::count(report.owned_hashes, hash);
-  return slot_count;
-}
-
 bool WaitingResumes::ApplyReport(uintptr_t peer, const ResumeReport& report) {
   if (report == ResumeReport()) {
     if (peer_reports_.erase(peer) == 0) return false;
@@ -119,10 +110,8 @@ ResumeReport WaitingResumes::MakeReport() const {
   for (const RequestHash hash : reported_owned_hashes_) {
     const auto owned = owned_requests_.find(hash);
     if (owned == owned_requests_.end()) continue;
-    report.owned_hashes.insert(report.owned_hashes.end(),
-                               owned->second.slot_count, hash);
+    report.owned_hashes.push_back(hash);
     report.owned_call_counts.push_back(owned->second.unused_call_count);
-    report.owned_call_counts.resize(report.owned_hashes.size());
   }
   return report;
 }

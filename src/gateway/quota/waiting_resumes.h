@@ -21,7 +21,7 @@ struct ResumeReport {
 
   std::vector<RequestHash> waiting_hashes;
   bool is_rate_limited = false;  // One of those waits for a positive balance.
-  // The requests that wait on any gateway, once for each stream slot here.
+  // The requests that wait on any gateway, and have a stream slot here.
   std::vector<RequestHash> owned_hashes;
   // The waiting resumes that were admitted here since the previous report.
   std::vector<RequestHash> admitted_hashes;
@@ -62,8 +62,6 @@ class WaitingResumes {
   bool HasSlot(RequestHash hash) const {
     return owned_requests_.contains(hash) || remote_call_counts_.contains(hash);
   }
-
-  int CountSlots(RequestHash hash) const;
 
   bool has_local_resumes() const { return !resumes_.empty(); }
   // One for each waiting resume that has no slot.

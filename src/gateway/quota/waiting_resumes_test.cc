@@ -121,27 +121,6 @@ TEST_F(WaitingResumesTest, UnusedCallsOfARequestAdmitOnlyItsOwnResume) {
   EXPECT_FALSE(CanAdmit(first_, kHash));
 }
 
-TEST_F(WaitingResumesTest, TwoLostConnectionsDoNotBlockTheNextResume) {
-  SetLimits({.max_streams = 1});
-  QuotaReservation keyed_connection(second_, kTenantId);
-  keyed_connection.SetOwnedRequest(kHash);
-  for (QuotaTracker* tracker : {&first_, &second_}) {
-    QuotaReservation lost_resume(*tracker, kTenantId);
-    lost_resume.SetOwnedRequest(kHash);
-    ExchangeReports();
-
-    first_.ReserveForResume(kTenantId, kHash, now_);
-    ExchangeReports();
-
-    EXPECT_TRUE(CanAdmit(first_, kHash));
-    EXPECT_TRUE(CanAdmit(second_, kHash));
-    EXPECT_FALSE(CanAdmit(first_, kHash + 1));
-    QuotaReservation next_resume(first_, kTenantId);
-    next_resume.SetOwnedRequest(kHash);
-    EXPECT_FALSE(CanAdmit(first_, kHash));
-  }
-}
-
 TEST_F(WaitingResumesTest, SlotOfARequestAdmitsOnlyItsOwnResume) {
   SetLimits({.max_streams = 1});
   QuotaReservation lost_connection(second_, kTenantId);

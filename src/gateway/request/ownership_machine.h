@@ -1,0 +1,150 @@
+#ifndef MOESERVE_GATEWAY_REQUEST_OWNERSHIP_MACHINE_H_
+#define MOESERVE_GATEWAY_REQUEST_OWNERSHIP_MACHINE_H_
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/clock.h"
+#include "gateway/request/ownership_actions.h"
+#include "gateway/request/ownership_events.h"
+#include "gateway/request/ownership_states.h"
+
+namespace moeserve::ownership {
+
+// Decides which positions of one request one connection may deliver, and what
+// it writes to the ledger. A request has one owner, its newest claim. So a
+// connection obtains at most one ownership, replays nothing before it, and
+// settles it exactly once.
+//
+// It checks its invariants in every build. A broken one is reported, and ends
+// the request with a retryable error. Performs no I/O. Not thread-safe.
+class OwnershipMachine {
+ public:
+  // What a responder needs to know of the state.
+  enum class Phase {
+    kPreparing,  // For a lookup, an admission, or the start position's replay.
+    kPrepared,   // The ledger is unchanged. Waits for ClaimPermitted.
+    kClaiming,
+    kReady,  // GetDeliverableCount() tokens may be delivered.
+    kSettling,
+    kSettled,
+  };
+
+  // `config` must outlive the machine.
+  explicit OwnershipMachine(const ModelConfig& config) : config_(config) {}
+
+  // Execute the actions in order, and before the next event.
+  [[nodiscard]] std::vector<Action> HandleEvent(Event event, TimePoint now);
+
+  template <typename... States>
+  bool IsIn() const {
+    return (std::holds_alternative<States>(state_) || ...);
+  }
+  const char* GetStateName() const;
+  Phase GetPhase() const;
+
+  // Returns the number of leading positions that may be written to the client.
+  int GetDeliverableCount() const;
+
+  // Returns true if a body may be sent once its output is complete, or a stream
+  // may be started.
+  bool CanDeliver() const;
+
+  // Returns true if it has read that another connection runs the request.
+  bool IsWaitingForOwner() const;
+
+  // Returns true for a follower that generates, because the record of its
+  // completed request lacks logprobs or tokens.
+  bool IsReplayingFollower() const;
+
+  // Why the request cannot continue or, in Settled, why it has not succeeded.
+  const std::optional<ApiError>& error() const { return error_; }
+  bool is_cancel_requested() const { return is_cancel_requested_; }
+  // True for an array's cancelled prompt whose resume window has passed.
+  bool is_expired() const { return is_expired_; }
+  // True while the ledger is known to hold the request.
+  bool is_recorded() const { return is_recorded_; }
+  // Before Prepared, a resume has only its id.
+  const RequestContent& content() const { return content_; }
+  const IdempotencyKey& idempotency_key() const { return idempotency_key_; }
+  int start_position() const { return start_position_; }
+  // As last seen in the ledger.
+  const TokenUsage& usage() const { return usage_; }
+
+ private:
+  void Handle(PostReceived event);
+  void Handle(ResumeReceived event);
+  void Handle(ClaimPermitted event);
+  void Handle(TokensDelivered event);
+  void Handle(OutputEnded event);
+  void Handle(const ResponseEnded& event);
+  void Handle(const SettlementAbandoned& event);
+  void Handle(OutputChanged event);
+  void Handle(const GenerationFailed& event);
+  void Handle(const RecordReturned& event);
+  void Handle(const ClaimReturned& event);
+  void Handle(NoticeReceived event);
+  void Handle(PositionCommitted event);
+  void Handle(const SettlementReturned& event);
+
+  void StartNewRequest();
+  void HandleLookup(const absl::StatusOr<RequestRecord>& record);
+  void PrepareTakeover(const RequestRecord& record);
+  void HandleTakeover(const Claim& claim);
+  void SkipRecordedTokens(const absl::StatusOr<RequestRecord>& record);
+  void FollowRecord(Superseded& follower, const RequestRecord& record);
+  void ConfirmCompletion(const RequestRecord& record);
+  void SettleOwnership(const OpenOwnership& open, int delivered_count);
+  void RecordDelivery(int token_count);
+  void LoadNewTokens(const RequestRecord& record);
+
+  // Fails, or applies the cancel of an array's prompt. Returns false if failed.
+  bool CheckRecord(const RequestRecord& record);
+  bool CheckInvariant(bool holds, const char* description);
+  void Fail(ApiError error);
+
+  OpenOwnership* FindOpenOwnership();
+  int GetPositionLimit() const;
+  bool is_keyed() const { return !idempotency_key_.key.empty(); }
+  bool is_post() const { return !post_header_.id.empty(); }
+  bool is_body() const { return is_post() && !content_.options.stream; }
+  bool is_before_start() const { return token_count_ < start_position_; }
+
+  const ModelConfig& config_;
+  State state_;
+  std::optional<ApiError> error_;
+
+  // The request.
+  RequestContent content_;
+  ResponseHeader post_header_;  // A record replaces that of `content_`.
+  IdempotencyKey idempotency_key_;
+  std::optional<ApiError> new_request_error_;
+  bool is_array_prompt_ = false;
+  int start_position_ = 0;
+
+  // What the ledger has reported.
+  bool is_recorded_ = false;
+  bool is_expired_ = false;
+  bool is_cancel_requested_ = false;
+  RequestError previous_error_;  // Of the record, before the takeover.
+  TokenUsage usage_;
+
+  // The output.
+  int token_count_ = 0;
+  bool is_complete_ = false;
+  bool has_output_ended_ = false;
+  int max_deliverable_count_ = 0;  // The highest GetDeliverableCount() so far.
+
+  // Of the event in progress.
+  TimePoint now_;
+  std::vector<Action> actions_;
+};
+
+// Returns the settlement of an ownership whose connection has already ended.
+Settlement MakeAbandonedSettlement();
+
+}  // namespace moeserve::ownership
+
+#endif  // MOESERVE_GATEWAY_REQUEST_OWNERSHIP_MACHINE_H_
