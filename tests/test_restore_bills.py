@@ -26,7 +26,7 @@ def accept_request(ledger, request_id, created_time):
 
 def bill_tokens(ledger, request_id, token_count):
     run_query(ledger, f"UPDATE requests SET status = 'failed' WHERE id = '{request_id}'; "
-                      f"SELECT bill_after_resume_window('{request_id}', {token_count}, 1, NULL)")
+                      f"SELECT bill_after_resume_window('{request_id}', {token_count}, false)")
 
 
 def finalize_periods(ledger, final_time):

@@ -150,7 +150,7 @@ class Scenario:
                 SELECT accept_requests(1, '{{{request_id}}}', '{{1}}', ARRAY[id],
                   '{{{request.created_time}}}', '{{1}}', '{{1}}', '{{{request.prompt_tokens}}}',
                   '{{0}}', '{{{PROMPT_CALLS}}}', '{{{CALLS_PER_TOKEN}}}', '{{NULL}}', '{{a}}',
-                  '{{a}}', '{{a}}') FROM tenants WHERE name = '{request.tenant}'""")
+                  '{{a}}', NULL) FROM tenants WHERE name = '{request.tenant}'""")
         for request_id, request in sorted(model.requests.items()):
             if not request.has_record or not request.is_running and generator.random() > 0.1:
                 continue

@@ -97,6 +97,11 @@ ApiError MakeGrantError(GrantDenial denial, const Tenant& tenant) {
 
 ApiError ConvertLedgerError(const absl::Status& status) {
   if (absl::IsAborted(status)) return MakeSupersededError();
+  const std::string message(status.message());
+  if (absl::IsUnauthenticated(status))
+    return ConvertRequestError({kInvalidApiKey, message});
+  if (absl::IsPermissionDenied(status))
+    return ConvertRequestError({kTenantSuspended, message});
   if (!absl::IsUnavailable(status)) return ToApiError(status);
   return MakeLedgerUnavailableError();
 }

@@ -32,7 +32,7 @@ constexpr const char* kPrologue = R"(
 )";
 
 // Runs on any released schema. The time of its first migration identifies a
-// ledger, which keeps that identity.
+// ledger.
 constexpr const char* kInspectDump = R"(
   SET search_path = public;
   DO $$
@@ -49,6 +49,13 @@ constexpr const char* kInspectDump = R"(
     EXISTS (SELECT FROM migrations JOIN previous.migrations AS ledger
               USING (version, applied_at) WHERE version = 1) AS is_same_ledger,
     to_regclass('revoked_api_keys') IS NOT NULL AS has_revocation_records;
+)";
+
+// Gateways have pinned either ledger. The time of the first migration stays the
+// replaced ledger's.
+constexpr const char* kMergeIdentities = R"(
+  INSERT INTO ledger_identities TABLE previous.ledger_identities
+    ON CONFLICT DO NOTHING;
   UPDATE migrations SET applied_at = ledger.applied_at
     FROM previous.migrations AS ledger
     WHERE migrations.version = 1 AND ledger.version = 1;
@@ -181,8 +188,9 @@ std::string BuildRestoreEpilogue(UnverifiedKeys unverified_keys) {
       kMergeKeys,
       fmt::arg("should_refuse", unverified_keys == UnverifiedKeys::kRefuse),
       fmt::arg("should_revoke", unverified_keys == UnverifiedKeys::kRevoke));
-  return kInspectDump + BuildMigrationScript() + kMergeTenants + merge_keys +
-         kKeepFinalPeriods + kNotifyOwners + kCommit;
+  return kInspectDump + BuildMigrationScript() + kMergeIdentities +
+         kMergeTenants + merge_keys + kKeepFinalPeriods + kNotifyOwners +
+         kCommit;
 }
 
 }  // namespace moeserve

@@ -22,6 +22,9 @@ class ArchiveTest : public LedgerTest {
     LedgerTest::SetUp();
     options_.resume_window = std::chrono::microseconds(1);
     ASSERT_OK_AND_ASSIGN(connection_, OpenLedger(options_.url));
+    ASSERT_OK(connection_->ExecuteScript(R"(
+      SELECT add_api_key(decode(repeat(digit, 64), 'hex'), id, false)
+      FROM tenants, unnest('{a, b}'::text[]) AS digit)"));
   }
 
   std::string MakeId(int64_t created_time) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "storage/ledger/owner_call.h"
+
 namespace moeserve {
 namespace {
 
@@ -66,14 +68,11 @@ void ClaimUndoer::Tick(TimePoint now) {
 // The reply is ignored: an undo ends only on this gateway's own connection,
 // which the gateway also needs for its next claim.
 void ClaimUndoer::RelayUndos() {
-  wire::OwnerCall call;
-  call.set_lease_id(lease_id_);
-  for (const int64_t claim_id : retry_claim_ids_) {
-    wire::FailedClaim& claim = *call.add_failed_claims();
-    claim.set_request_id(undos_.at(claim_id).claim.id);
-    claim.set_claim_id(claim_id);
-  }
-  relay_(call, [](const auto& /*reply*/) {});
+  std::vector<RequestReference> claims;
+  claims.reserve(retry_claim_ids_.size());
+  for (const int64_t claim_id : retry_claim_ids_)
+    claims.push_back(undos_.at(claim_id).claim);
+  relay_(MakeUndoCall(lease_id_, claims), [](const auto& /*reply*/) {});
 }
 
 }  // namespace moeserve

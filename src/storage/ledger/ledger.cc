@@ -12,10 +12,11 @@
 #include "net/rpc/periodic_timer.h"
 #include "storage/ledger/cancel_policy.h"
 #include "storage/ledger/claim_undoer.h"
+#include "storage/ledger/ledger_connector.h"
 #include "storage/ledger/orphan_sweeper.h"
+#include "storage/ledger/owner_call.h"
 #include "storage/ledger/request_owner.h"
 #include "storage/ledger/request_store.h"
-#include "storage/ledger/schema.h"
 #include "storage/ledger/spool_replayer.h"
 #include "storage/ledger/tenant_store.h"
 #include "storage/ledger/tenant_watcher.h"
@@ -41,6 +42,7 @@ int64_t GenerateId() { return static_cast<int64_t>(GenerateRandomUint64()); }
 absl::StatusOr<Claim> GetClaim(ItemResult result) {
   if (!result.ok()) return result.status();
   if (!result->has_value()) return absl::NotFoundError("no such request");
+  RETURN_IF_ERROR(CheckClaimRefusal(**result));
   return **std::move(result);
 }
 
@@ -49,15 +51,27 @@ absl::StatusOr<RequestRecord> GetRecord(ItemResult result) {
   return std::move(claim.record);
 }
 
+// Makes the calls of `relay`, which may be empty, name the pinned ledger.
+Ledger::Relay AddLedgerIds(Ledger::Relay relay,
+                           const LedgerConnector& connector) {
+  if (!relay) return nullptr;
+  return [relay = std::move(relay), &connector](
+             wire::OwnerCall call, LedgerCallback<wire::OwnerReply> callback) {
+    for (const int64_t id : connector.GetPinnedIds()) call.add_ledger_ids(id);
+    relay(call, std::move(callback));
+  };
+}
+
 class PostgresLedger : public Ledger {
  public:
   // `tenants` is empty unless the lease `lease_id` was just renewed.
   PostgresLedger(boost::asio::io_context& event_loop,
                  const LedgerOptions& options, prometheus::Registry& metrics,
-                 Listener listener, LeaseId lease_id,
-                 const TenantWatcher::Snapshot& tenants,
+                 Listener listener, std::unique_ptr<LedgerConnector> connector,
+                 LeaseId lease_id, const TenantWatcher::Snapshot& tenants,
                  std::unique_ptr<Spool> spool, SpoolReplayer replayer)
       : options_(options),
+        connector_(std::move(connector)),
         spool_(std::move(spool)),
         replayer_(std::move(replayer)),
         available_gauge_(AddGauge(metrics, "ledger_available",
@@ -68,21 +82,22 @@ class PostgresLedger : public Ledger {
             metrics, "ledger_claim_duration_seconds",
             "Time to commit an accept or a takeover",
             {0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 5})),
-        tenant_watcher_(event_loop, options, tenants,
-                        std::move(listener.on_tenants_changed), listener.relay),
-        owner_channel_(event_loop, options, listener.relay),
+        owner_channel_(
+            event_loop,
+            connector_->GetWorkerOptions("progress", options.timeout),
+            listener.relay),
+        tenant_watcher_(event_loop, *connector_, options.timeout, tenants,
+                        std::move(listener.on_tenants_changed), owner_channel_),
         owner_(owner_channel_, options, lease_id, *spool_,
                std::move(listener.on_owner_notice)),
-        claim_worker_(event_loop, GetWorkerOptions(options.url,
-                                                   GetClaimWorkerName(lease_id),
+        claim_worker_(event_loop,
+                      connector_->GetWorkerOptions(GetClaimWorkerName(lease_id),
                                                    options.timeout)),
-        query_worker_(event_loop, GetWorkerOptions(options.url, "queries",
-                                                   options.timeout)),
-        report_worker_(event_loop, GetWorkerOptions(options.url, "reports",
-                                                    options.timeout)),
-        maintenance_worker_(
-            event_loop,
-            GetWorkerOptions(options.url, "maintenance", 2 * options.timeout)),
+        query_worker_(event_loop,
+                      connector_->GetWorkerOptions("queries", options.timeout)),
+        report_worker_(event_loop, connector_->GetWorkerOptions(
+                                       "reports", options.timeout)),
+        maintenance_worker_(event_loop, GetMaintenanceOptions()),
         accepts_(claim_worker_, std::bind_front(AcceptRequests, lease_id)),
         takeovers_(claim_worker_, std::bind_front(TakeOverRequests, lease_id)),
         undoer_(claim_worker_, lease_id, *spool_, std::move(listener.relay)),
@@ -138,9 +153,9 @@ class PostgresLedger : public Ledger {
   }
 
   void TakeOver(TenantId tenant_id, const std::string& request_id,
-                const std::string& /*key_id*/,
-                Callback<Claim> callback) override {
-    const RequestReference reference{tenant_id, request_id, GenerateId()};
+                const std::string& key_id, Callback<Claim> callback) override {
+    const RequestReference reference{tenant_id, request_id, GenerateId(),
+                                     key_id};
     AddClaim(takeovers_, reference, reference, std::move(callback));
   }
 
@@ -163,9 +178,6 @@ class PostgresLedger : public Ledger {
 
   void ServeRelayedCall(wire::OwnerCall call,
                         Callback<wire::OwnerReply> callback) override {
-    if (call.has_known_tenant_version() && owner_channel_.CanServeRelayedCall())
-      return tenant_watcher_.ServePoll(call.known_tenant_version(),
-                                       std::move(callback));
     owner_channel_.ServeRelayedCall(std::move(call), std::move(callback));
   }
 
@@ -269,6 +281,19 @@ class PostgresLedger : public Ledger {
     Callback<RequestRecord> callback;
   };
 
+  // A restore ends all connections, and may bring back requests whose spool
+  // records the ledger did not recognize.
+  postgres::Worker::Options GetMaintenanceOptions() {
+    auto options =
+        connector_->GetWorkerOptions("maintenance", 2 * options_.timeout);
+    options.prepare_connection = [this, prepare = options.prepare_connection](
+                                     postgres::Connection& connection) {
+      replayer_.ForgetReplayedFiles();
+      return prepare(connection);
+    };
+    return options;
+  }
+
   template <typename Item>
   void AddClaim(RequestBatcher<Item>& batcher, Item item,
                 const RequestReference& reference, Callback<Claim> callback) {
@@ -334,8 +359,23 @@ class PostgresLedger : public Ledger {
     });
   }
 
+  // Moves them to a file of their own, so that they fill no spool slots.
+  void SaveUnknownRecords() {
+    if (owner_.unknown_records().empty()) return;
+    maintenance_worker_.Submit<size_t>(
+        [this, records = owner_.unknown_records()](
+            auto& /*connection*/) -> absl::StatusOr<size_t> {
+          RETURN_IF_ERROR(replayer_.AddFile(records));
+          return records.size();
+        },
+        [this](const absl::StatusOr<size_t>& record_count) {
+          owner_.ReleaseUnknownRecords(record_count.value_or(0));
+        });
+  }
+
   void Maintain() {
     maintenance_time_ = TimePoint::max();
+    SaveUnknownRecords();
     maintenance_worker_.Submit<bool>(
         [this](auto& connection) -> absl::StatusOr<bool> {
           RETURN_IF_ERROR(replayer_.ReplayFiles(&connection));
@@ -361,13 +401,14 @@ class PostgresLedger : public Ledger {
   }
 
   const LedgerOptions options_;
+  const std::unique_ptr<LedgerConnector> connector_;
   const std::unique_ptr<Spool> spool_;
   SpoolReplayer replayer_;  // Used by the thread of `maintenance_worker_`.
   prometheus::Gauge& available_gauge_;
   prometheus::Gauge& queue_gauge_;
   prometheus::Histogram& claim_histogram_;
-  TenantWatcher tenant_watcher_;
   OwnerChannel owner_channel_;
+  TenantWatcher tenant_watcher_;
   RequestOwner owner_;
   postgres::Worker claim_worker_;
   postgres::Worker query_worker_;
@@ -389,16 +430,16 @@ class PostgresLedger : public Ledger {
   PeriodicTimer timer_;
 };
 
-absl::StatusOr<TenantWatcher::Snapshot> StartLease(const LedgerOptions& options,
+absl::StatusOr<TenantWatcher::Snapshot> StartLease(LedgerConnector& connector,
+                                                   Duration timeout,
                                                    LeaseId lease_id,
                                                    SpoolReplayer& replayer) {
-  ASSIGN_OR_RETURN(postgres::Connection connection, OpenLedger(options.url));
+  ASSIGN_OR_RETURN(postgres::Connection connection, connector.Open());
   connection.RequireReplicatedReads();
   RETURN_IF_ERROR(replayer.ReplayFiles(&connection));
-  connection.set_deadline(Clock::now() + options.timeout);
-  wire::OwnerCall renewal;
-  renewal.set_lease_id(lease_id);
-  renewal.set_should_renew_lease(true);
+  connection.set_deadline(Clock::now() + timeout);
+  const wire::OwnerCall renewal =
+      MakeNoticePoll(lease_id, {}, /*should_renew_lease=*/true);
   RETURN_IF_ERROR(ExecuteOwnerCall(connection, renewal).status());
   return TenantWatcher::ReadSnapshot(connection, {});
 }
@@ -420,7 +461,10 @@ absl::StatusOr<std::unique_ptr<Ledger>> Ledger::Create(
   if (!spool_directory.ok()) return MakeSpoolError(spool_directory.status());
   SpoolReplayer replayer(*spool_directory, 2 * options.timeout);
   const LeaseId lease_id = GenerateId();
-  const auto tenants = StartLease(options, lease_id, replayer);
+  auto connector = std::make_unique<LedgerConnector>(options.url);
+  listener.relay = AddLedgerIds(std::move(listener.relay), *connector);
+  const auto tenants =
+      StartLease(*connector, options.timeout, lease_id, replayer);
   if (!tenants.ok()) {
     if (!absl::IsUnavailable(tenants.status())) return tenants.status();
     // Compaction keeps restarts during an outage from filling the disk.
@@ -429,8 +473,8 @@ absl::StatusOr<std::unique_ptr<Ledger>> Ledger::Create(
   auto spool = Spool::Create(*spool_directory, options.spool_slot_count);
   if (!spool.ok()) return MakeSpoolError(spool.status());
   return std::make_unique<PostgresLedger>(
-      event_loop, options, metrics, std::move(listener), lease_id,
-      tenants.value_or(TenantWatcher::Snapshot()), *std::move(spool),
+      event_loop, options, metrics, std::move(listener), std::move(connector),
+      lease_id, tenants.value_or(TenantWatcher::Snapshot()), *std::move(spool),
       std::move(replayer));
 }
 

@@ -5,12 +5,27 @@
 
 #include "base/crypto.h"
 #include "net/rpc/periodic_timer.h"
+#include "storage/ledger/schema.h"
 
 namespace moeserve {
 
 LedgerLoad::LedgerLoad(LedgerOptions options, double request_rate)
     : request_rate_(request_rate) {
   options.spool_directory = spool_directory_.path();
+  // Each tenant's key has the id of Accept().
+  constexpr const char* kCreateTenants = R"(
+    WITH created AS (
+      INSERT INTO tenants OVERRIDING SYSTEM VALUE
+        SELECT id, 'tenant-' || id, -1, -1, 1, false
+        FROM generate_series(1, $1) AS id
+      ON CONFLICT DO NOTHING RETURNING id)
+    INSERT INTO api_keys
+      SELECT '\x0123456789ab'::bytea || int8send(id), id FROM created)";
+  OpenLedger(options.url)
+      .value()
+      .Execute(kCreateTenants,
+               postgres::Parameters().Add(int64_t{kTenantCount}))
+      .value();
   for (auto& ledger : ledgers_) {
     ledger = Ledger::Create(event_loop_, options, metrics_,
                             {[](const Ownership&, OwnerNotice) {}})

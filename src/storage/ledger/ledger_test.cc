@@ -95,13 +95,28 @@ TEST_F(LedgerTest, SupersededOwnerRaisesOnlyThePosition) {
   ASSERT_OK(Settle(second, *claim.ownership, 6, kFailed));
   EXPECT_EQ(GetUsage(first), GetExpectedUsage(20));
 
-  EXPECT_THAT(Settle(first, old_ownership, 30),
+  EXPECT_THAT(Settle(first, old_ownership, 30, kCancelled),
               HasError(StatusCode::kAborted, ""));
   ASSERT_OK_AND_ASSIGN(record, Find(first, record.id));
   EXPECT_EQ(record.status, kFailed);
   EXPECT_EQ(record.error.message, "message");
   EXPECT_EQ(record.usage, GetExpectedUsage(30));
   EXPECT_EQ(GetUsage(first), GetExpectedUsage(30));
+}
+
+TEST_F(LedgerTest, SupersededOwnerThatDeliveredEverythingCompletesTheRequest) {
+  Gateway& gateway = AddGateway();
+  const Ownership old_ownership = Accept(gateway);
+  const Claim claim = TakeOver(gateway, old_ownership.request_id);
+
+  EXPECT_THAT(Settle(gateway, old_ownership, 9),
+              HasError(StatusCode::kAborted, ""));
+
+  EXPECT_EQ(Find(gateway, claim.record.id)->status, kCompleted);
+  ASSERT_OK_AND_ASSIGN(const Outcome outcome,
+                       Settle(gateway, claim.ownership.value(), 5, kFailed));
+  EXPECT_EQ(outcome.status, kCompleted);
+  EXPECT_EQ(GetUsage(gateway), GetExpectedUsage(9));
 }
 
 TEST_F(LedgerTest, SupersededOwnerNeverLowersTheBill) {

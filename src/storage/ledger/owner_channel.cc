@@ -2,8 +2,7 @@
 
 #include <utility>
 
-#include "storage/ledger/request_store.h"
-#include "storage/ledger/schema.h"
+#include "storage/ledger/owner_call.h"
 
 namespace moeserve {
 namespace {
@@ -15,10 +14,10 @@ constexpr Duration kRelayDelay = std::chrono::milliseconds(300);
 }  // namespace
 
 OwnerChannel::OwnerChannel(boost::asio::io_context& event_loop,
-                           const LedgerOptions& options, Ledger::Relay relay)
+                           postgres::Worker::Options worker_options,
+                           Ledger::Relay relay)
     : relay_(std::move(relay)),
-      worker_(event_loop,
-              GetWorkerOptions(options.url, "progress", options.timeout)) {}
+      worker_(event_loop, std::move(worker_options)) {}
 
 void OwnerChannel::Call(std::shared_ptr<const wire::OwnerCall> call,
                         Callback callback) {
@@ -27,12 +26,8 @@ void OwnerChannel::Call(std::shared_ptr<const wire::OwnerCall> call,
   Advance(Clock::now());
 }
 
-bool OwnerChannel::CanServeRelayedCall() const {
-  return renewal_time_ && !IsStalled(Clock::now());
-}
-
 void OwnerChannel::ServeRelayedCall(wire::OwnerCall call, Callback callback) {
-  if (!CanServeRelayedCall()) {
+  if (!renewal_time_ || IsStalled(Clock::now())) {
     return Post(
         std::bind_front(std::move(callback),
                         absl::UnavailableError("the ledger is unavailable")));

@@ -20,14 +20,13 @@ class OwnerChannel {
 
   // `relay` may be empty.
   OwnerChannel(boost::asio::io_context& event_loop,
-               const LedgerOptions& options, Ledger::Relay relay);
+               postgres::Worker::Options worker_options, Ledger::Relay relay);
 
   // Fails only after both paths have failed.
   void Call(std::shared_ptr<const wire::OwnerCall> call, Callback callback);
 
   // Executes another gateway's call, unless this one's connection is in doubt.
   void ServeRelayedCall(wire::OwnerCall call, Callback callback);
-  bool CanServeRelayedCall() const;
 
   // Starts the attempts that are due. Call it every 100 ms.
   void Advance(TimePoint now);

@@ -125,8 +125,11 @@ class RequestLog {
   // Like Checkpoint(), but also ends the request and bills it. `callback` may
   // be empty. The outcome is kCancelled instead of kFailed if a cancel was
   // requested. Aborted means that the ownership was superseded, so only the
-  // position was raised. After Unavailable, the ledger keeps the settlement and
-  // commits it when it is available again.
+  // position was raised, except that kCompleted also completes a request that
+  // is not being cancelled; later settlements keep that status. After
+  // Unavailable, the ledger keeps the settlement and commits it when it is
+  // available again or, if it lacks the request, once a restore brings that
+  // back.
   virtual void Settle(const Ownership& ownership,
                       std::span<const TokenId> delivered_tokens,
                       Settlement settlement,

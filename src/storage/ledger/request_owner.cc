@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <memory>
 
+#include "absl/algorithm/container.h"
+#include "storage/ledger/owner_call.h"
+
 namespace moeserve {
 namespace {
 
 // Bounds the time that a settlement waits behind checkpoints.
 constexpr int kMaxBatchSize = 1024;
-// No ownership has this epoch, so its writes only raise the position.
-constexpr int kUnownedEpoch = 0;
 // Counts from the last report that a checkpoint includes, not from its write,
 // because the next token may have been acknowledged just after that report.
 constexpr Duration kMinCheckpointInterval = std::chrono::milliseconds(800);
@@ -42,6 +43,15 @@ Outcome ConvertOutcome(const wire::SettledRequest& settled) {
 
 absl::Status MakeSupersededError() {
   return absl::AbortedError("the request was resumed or cancelled elsewhere");
+}
+
+// Returns NotFound if the ledger lacks the request of the item at `index`.
+absl::StatusOr<Outcome> GetOutcome(const wire::OwnerReply& reply, int index) {
+  const auto settled = reply.settled().find(index);
+  if (settled != reply.settled().end()) return ConvertOutcome(settled->second);
+  if (absl::c_linear_search(reply.unknown_indices(), index))
+    return absl::NotFoundError("the ledger lacks the request");
+  return MakeSupersededError();
 }
 
 }  // namespace
@@ -84,9 +94,9 @@ void RequestOwner::AddRequest(const Ownership& ownership,
 }
 
 void RequestOwner::WriteToSpool(OwnedRequest& request) {
+  request.spool_record.token_count = GetEndPosition(request.unconfirmed);
   // A slot is missing only if RaisePosition() has found the spool nearly full.
   if (!request.spool_slot) return;
-  request.spool_record.token_count = GetEndPosition(request.unconfirmed);
   spool_.WriteRecord(*request.spool_slot, request.spool_record);
 }
 
@@ -121,7 +131,7 @@ void RequestOwner::Checkpoint(const Ownership& ownership,
 void RequestOwner::RaisePosition(const std::string& request_id,
                                  std::span<const TokenId> tokens) {
   if (tokens.empty()) return;
-  const Ownership ownership{request_id, kUnownedEpoch};
+  const Ownership ownership = MakeRaisePositionOwnership(request_id);
   AddRequest(ownership, /*recorded_token_count=*/0);
   Checkpoint(ownership, tokens, /*on_commit=*/nullptr);
 }
@@ -222,9 +232,7 @@ void RequestOwner::FinishBatch(const wire::OwnerCall& batch,
   for (int index = 0; index < batch.progress_size(); ++index) {
     const wire::RequestProgress& item = batch.progress(index);
     if (reply.ok()) {
-      const auto settled = reply->settled().find(index);
-      ConfirmProgress(
-          item, settled == reply->settled().end() ? nullptr : &settled->second);
+      ConfirmProgress(item, GetOutcome(*reply, index));
       continue;
     }
     // A settlement that followed this checkpoint is already queued.
@@ -241,7 +249,7 @@ void RequestOwner::FinishBatch(const wire::OwnerCall& batch,
 
 // The callbacks run last, because they may change `requests_`.
 void RequestOwner::ConfirmProgress(const wire::RequestProgress& item,
-                                   const wire::SettledRequest* settled) {
+                                   absl::StatusOr<Outcome> outcome) {
   const auto entry = requests_.find(GetKey(item));
   OwnedRequest& request = entry->second;
   std::vector<CommitCallback> due_callbacks;
@@ -251,11 +259,19 @@ void RequestOwner::ConfirmProgress(const wire::RequestProgress& item,
         .push_back(std::move(callback));
   }
   Ledger::Callback<Outcome> on_settled;
-  if (item.has_status() ||
-      (item.epoch() == kUnownedEpoch && !request.is_checkpoint_queued)) {
+  const ProgressKind kind = GetProgressKind(item);
+  if (kind == ProgressKind::kSettle ||
+      (kind == ProgressKind::kRaisePosition && !request.is_checkpoint_queued)) {
     on_settled = std::move(request.on_settled);
     settlement_deadlines_.erase({request.settlement_deadline, entry->first});
-    if (request.spool_slot) spool_.FreeSlot(*request.spool_slot);
+    if (absl::IsNotFound(outcome.status())) {
+      unknown_records_.push_back(request.spool_record);
+      unknown_record_slots_.push_back(request.spool_slot);
+      due_callbacks.clear();
+      outcome = absl::UnavailableError(outcome.status().message());
+    } else if (request.spool_slot) {
+      spool_.FreeSlot(*request.spool_slot);
+    }
     requests_.erase(entry);
   } else {
     request.unconfirmed.set_start_position(GetEndPosition(item));
@@ -263,20 +279,26 @@ void RequestOwner::ConfirmProgress(const wire::RequestProgress& item,
                                                           nullptr);
   }
   for (const CommitCallback& callback : due_callbacks) callback.on_commit();
-  if (!on_settled) return;
-  settled == nullptr ? on_settled(MakeSupersededError())
-                     : on_settled(ConvertOutcome(*settled));
+  if (on_settled) on_settled(std::move(outcome));
+}
+
+void RequestOwner::ReleaseUnknownRecords(size_t record_count) {
+  for (const auto& slot :
+       std::span(unknown_record_slots_).first(record_count)) {
+    if (slot) spool_.FreeSlot(*slot);
+  }
+  unknown_records_.erase(unknown_records_.begin(),
+                         unknown_records_.begin() + record_count);
+  unknown_record_slots_.erase(unknown_record_slots_.begin(),
+                              unknown_record_slots_.begin() + record_count);
 }
 
 void RequestOwner::Poll(TimePoint now) {
   const bool should_renew = channel_.GetRenewalAge(now) >= renewal_interval_;
   if (is_polling_ || (!should_renew && requests_.empty())) return;
   is_polling_ = true;
-  const auto call = std::make_shared<wire::OwnerCall>();
-  call->set_lease_id(lease_id_);
-  call->mutable_handled_notice_ids()->Add(handled_notice_ids_.begin(),
-                                          handled_notice_ids_.end());
-  call->set_should_renew_lease(should_renew);
+  const auto call = std::make_shared<wire::OwnerCall>(
+      MakeNoticePoll(lease_id_, handled_notice_ids_, should_renew));
   channel_.Call(call, [this](const absl::StatusOr<wire::OwnerReply>& reply) {
     is_polling_ = false;
     if (!reply.ok()) return;

@@ -35,13 +35,20 @@ class RequestOwner {
   void BeginClaim(const std::string& request_id);
   void EndClaim(const std::string& request_id, const Claim* claim);
 
-  // As in Ledger.
+  // As in RequestLog.
   void Checkpoint(const Ownership& ownership, std::span<const TokenId> tokens,
                   std::function<void()> on_commit);
   void RaisePosition(const std::string& request_id,
                      std::span<const TokenId> tokens);
   void Settle(const Ownership& ownership, std::span<const TokenId> tokens,
               const Settlement& settlement, Ledger::Callback<Outcome> callback);
+
+  // The final records of requests that the ledger lacks, which a later restore
+  // may bring back. They keep their spool slots until they are released.
+  const std::vector<SpoolRecord>& unknown_records() const {
+    return unknown_records_;
+  }
+  void ReleaseUnknownRecords(size_t record_count);  // The oldest ones.
 
   // Call every 100 ms.
   void Tick(TimePoint now);
@@ -97,7 +104,7 @@ class RequestOwner {
   void FinishBatch(const wire::OwnerCall& batch,
                    const absl::StatusOr<wire::OwnerReply>& reply);
   void ConfirmProgress(const wire::RequestProgress& item,
-                       const wire::SettledRequest* settled);
+                       absl::StatusOr<Outcome> outcome);
   void Poll(TimePoint now);
   void HandleNotice(const wire::LedgerNotice& notice);
   void ExpireSettlementCallbacks(TimePoint now);
@@ -114,6 +121,8 @@ class RequestOwner {
   std::deque<Key> settlement_queue_;
   std::set<std::pair<TimePoint, Key>> checkpoint_queue_;  // By checkpoint_time.
   std::set<std::pair<TimePoint, Key>> settlement_deadlines_;
+  std::vector<SpoolRecord> unknown_records_;
+  std::vector<std::optional<Spool::Slot>> unknown_record_slots_;  // By index.
   std::vector<int64_t> handled_notice_ids_;
   bool is_writing_ = false;
   bool has_urgent_write_ = false;

@@ -177,36 +177,18 @@ BatchResult RecordProgressRange(Connection& connection, const Range& items) {
                            items.size());
 }
 
-absl::StatusOr<wire::OwnerReply> PollNotices(Connection& connection,
-                                             const wire::OwnerCall& call) {
-  Parameters parameters;
-  parameters.Add(call.lease_id())
-      .AddArray(call.handled_notice_ids())
-      .Add(call.should_renew_lease());
-  ASSIGN_OR_RETURN(
-      const Result result,
-      connection.Execute(
-          "SELECT id, request_id, epoch, is_superseded, NOT EXISTS "
-          "(SELECT FROM streams WHERE streams.id = request_id) "
-          "FROM poll_notices($1, $2, $3)",
-          parameters));
-  wire::OwnerReply reply;
-  for (int index = 0; index < result.GetRowCount(); ++index) {
-    RowReader row = result.GetRow(index);
-    wire::LedgerNotice& notice = *reply.add_notices();
-    notice.set_id(row.ReadInteger());
-    notice.set_request_id(row.ReadString());
-    notice.set_epoch(static_cast<int>(row.ReadInteger()));
-    notice.set_is_superseded(row.ReadBool());
-    notice.set_is_removed(row.ReadBool());
-  }
-  return reply;
-}
-
 }  // namespace
 
 std::string GetClaimWorkerName(LeaseId lease_id) {
   return fmt::format("claims-{:016x}", static_cast<uint64_t>(lease_id));
+}
+
+// See build_refusal().
+absl::Status CheckClaimRefusal(const Claim& claim) {
+  if (claim.ownership || !claim.record.id.empty()) return absl::OkStatus();
+  if (claim.record.error.code == "tenant_suspended")
+    return absl::PermissionDeniedError("the tenant is suspended");
+  return absl::UnauthenticatedError("the API key is invalid or revoked");
 }
 
 BatchResult AcceptRequests(LeaseId lease_id, Connection& connection,
@@ -252,7 +234,8 @@ BatchResult TakeOverRequests(LeaseId lease_id, Connection& connection,
   parameters.Add(lease_id)
       .AddArray(items, GetSanitizedId)
       .AddArray(items, &RequestReference::claim_id)
-      .AddArray(items, &RequestReference::tenant_id);
+      .AddArray(items, &RequestReference::tenant_id)
+      .AddArray(items, &RequestReference::key_id);
   return CallBatchFunction(connection, "take_over_requests", parameters,
                            items.size());
 }
@@ -287,6 +270,12 @@ absl::StatusOr<bool> ReleaseOrphanedClaims(
 
 BatchResult RecordProgress(Connection& connection,
                            std::span<const wire::RequestProgress> items) {
+  return RecordProgressRange(connection, items);
+}
+
+BatchResult RecordProgress(
+    Connection& connection,
+    const google::protobuf::RepeatedPtrField<wire::RequestProgress>& items) {
   return RecordProgressRange(connection, items);
 }
 
@@ -328,33 +317,6 @@ BatchResult FindRequests(Connection& connection,
       .AddArray(items, &RequestQuery::include_payload);
   return CallBatchFunction(connection, "find_requests", parameters,
                            items.size());
-}
-
-absl::StatusOr<wire::OwnerReply> ExecuteOwnerCall(Connection& connection,
-                                                  const wire::OwnerCall& call) {
-  if (!call.failed_claims().empty()) {
-    std::vector<RequestReference> items;
-    for (const wire::FailedClaim& claim : call.failed_claims())
-      items.push_back({.id = claim.request_id(), .claim_id = claim.claim_id()});
-    RETURN_IF_ERROR(
-        ReleaseOrphanedClaims(call.lease_id(), connection, items).status());
-    return wire::OwnerReply();
-  }
-  if (call.progress().empty()) return PollNotices(connection, call);
-  ASSIGN_OR_RETURN(const auto claims,
-                   RecordProgressRange(connection, call.progress()));
-  wire::OwnerReply reply;
-  for (size_t index = 0; index < claims.size(); ++index) {
-    if (!claims[index].has_value()) continue;
-    const RequestRecord& record = claims[index]->record;
-    wire::SettledRequest& settled = (*reply.mutable_settled())[index];
-    settled.set_status(std::string(GetStatusName(record.status)));
-    settled.set_prompt_tokens(record.usage.prompt_tokens);
-    settled.set_cached_tokens(record.usage.cached_tokens);
-    settled.set_completion_tokens(record.usage.completion_tokens);
-    settled.set_expert_calls(record.usage.expert_calls);
-  }
-  return reply;
 }
 
 absl::StatusOr<bool> RunMaintenance(Connection& connection,

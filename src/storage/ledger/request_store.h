@@ -13,7 +13,7 @@
 #include "storage/postgres/connection.h"
 
 // Blocking, idempotent statements about requests and usage. They call the
-// functions of migrations/, which hold the logic.
+// functions of functions/, which hold the logic.
 namespace moeserve {
 
 // Identifies one Ledger object, the owner of the requests that it claims.
@@ -28,6 +28,7 @@ struct RequestReference {
   TenantId tenant_id = 0;
   std::string id;
   int64_t claim_id = 0;
+  std::string key_id;  // Of a takeover's caller.
 };
 
 struct CancelItem : RequestReference {
@@ -39,6 +40,9 @@ using BatchResult = absl::StatusOr<std::vector<std::optional<Claim>>>;
 
 // Returns the name of the postgres::Worker that makes the claims of `lease_id`.
 std::string GetClaimWorkerName(LeaseId lease_id);
+
+// Returns the error if `claim`, from one of the next two, is a refusal.
+absl::Status CheckClaimRefusal(const Claim& claim);
 
 BatchResult AcceptRequests(LeaseId lease_id, postgres::Connection& connection,
                            std::span<const AcceptItem> items);
@@ -56,15 +60,15 @@ absl::StatusOr<bool> ReleaseOrphanedClaims(
 // Only settlements that were not superseded have an entry.
 BatchResult RecordProgress(postgres::Connection& connection,
                            std::span<const wire::RequestProgress> items);
+BatchResult RecordProgress(
+    postgres::Connection& connection,
+    const google::protobuf::RepeatedPtrField<wire::RequestProgress>& items);
 BatchResult ReplayDeliveries(postgres::Connection& connection,
                              std::span<const SpoolRecord> items);
 BatchResult CancelRequests(postgres::Connection& connection,
                            std::span<const CancelItem> items);
 BatchResult FindRequests(postgres::Connection& connection,
                          std::span<const RequestQuery> items);
-
-absl::StatusOr<wire::OwnerReply> ExecuteOwnerCall(
-    postgres::Connection& connection, const wire::OwnerCall& call);
 
 // Expires leases, rolls up and finalizes usage, applies monthly caps, and
 // archives and deletes old rows. Returns true if work remains.

@@ -15,7 +15,9 @@ absl::StatusOr<postgres::Connection> CreateLedgerAtVersion(
   };
   ASSIGN_OR_RETURN(postgres::Connection connection,
                    postgres::Connection::Open(url, "test"));
-  std::string script = "CREATE TABLE migrations (version integer PRIMARY KEY);";
+  std::string script =
+      "CREATE TABLE migrations (version integer PRIMARY KEY, "
+      "applied_at timestamptz DEFAULT now());";
   for (int index = 0; index < version; ++index) {
     script += fmt::format("{}; INSERT INTO migrations VALUES ({});",
                           kScripts.at(index), index + 1);

@@ -55,21 +55,6 @@ absl::Status CommitBatch(postgres::Connection& connection,
   return absl::OkStatus();
 }
 
-// Returns the records that the ledger does not recognize.
-absl::StatusOr<std::vector<SpoolRecord>> CommitRecords(
-    postgres::Connection& connection, std::span<const SpoolRecord> records,
-    Duration statement_timeout) {
-  std::vector<SpoolRecord> unknown_records;
-  while (!records.empty()) {
-    const auto batch =
-        records.first(std::min(records.size(), kReplayBatchSize));
-    records = records.subspan(batch.size());
-    connection.set_deadline(Clock::now() + statement_timeout);
-    RETURN_IF_ERROR(CommitBatch(connection, batch, unknown_records));
-  }
-  return unknown_records;
-}
-
 absl::Status WriteCompactedFile(const std::filesystem::path& path,
                                 std::span<const SpoolRecord> records) {
   std::string bytes;
@@ -83,6 +68,25 @@ absl::Status WriteCompactedFile(const std::filesystem::path& path,
 }
 
 }  // namespace
+
+absl::StatusOr<std::vector<SpoolRecord>> CommitSpoolRecords(
+    postgres::Connection& connection, std::span<const SpoolRecord> records,
+    Duration statement_timeout) {
+  std::vector<SpoolRecord> unknown_records;
+  while (!records.empty()) {
+    const auto batch =
+        records.first(std::min(records.size(), kReplayBatchSize));
+    records = records.subspan(batch.size());
+    connection.set_deadline(Clock::now() + statement_timeout);
+    RETURN_IF_ERROR(CommitBatch(connection, batch, unknown_records));
+  }
+  return unknown_records;
+}
+
+absl::Status SpoolReplayer::AddFile(
+    std::span<const SpoolRecord> records) const {
+  return WriteCompactedFile(GenerateSpoolPath(directory_), records);
+}
 
 absl::Status SpoolReplayer::ReplayFiles(postgres::Connection* connection) {
   std::vector<std::filesystem::path> paths;
@@ -133,8 +137,9 @@ absl::Status SpoolReplayer::ReplayFile(const std::filesystem::path& path,
 
   std::vector<SpoolRecord> remaining = contents.records;
   if (connection != nullptr) {
-    ASSIGN_OR_RETURN(remaining, CommitRecords(*connection, contents.records,
-                                              statement_timeout_));
+    ASSIGN_OR_RETURN(
+        remaining,
+        CommitSpoolRecords(*connection, contents.records, statement_timeout_));
     replayed_paths_.insert(path);
     spdlog::log(
         remaining.empty() ? spdlog::level::info : spdlog::level::warn,

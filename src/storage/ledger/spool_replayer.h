@@ -3,13 +3,22 @@
 
 #include <filesystem>
 #include <set>
+#include <span>
 #include <utility>
+#include <vector>
 
-#include "absl/status/status.h"
+#include "absl/status/statusor.h"
 #include "base/clock.h"
+#include "storage/ledger/spool_record.h"
 #include "storage/postgres/connection.h"
 
 namespace moeserve {
+
+// Blocks. Commits `records`, and returns those that the ledger does not
+// recognize.
+absl::StatusOr<std::vector<SpoolRecord>> CommitSpoolRecords(
+    postgres::Connection& connection, std::span<const SpoolRecord> records,
+    Duration statement_timeout);
 
 // Commits the spool files of one directory whose writers have exited. Several
 // processes may do so at once, also for different ledgers: records of requests
@@ -24,6 +33,12 @@ class SpoolReplayer {
   // a null `connection`, all remain. Returns only errors of the connection, and
   // logs those of files.
   absl::Status ReplayFiles(postgres::Connection* connection);
+
+  // Makes ReplayFiles() try the remaining records again.
+  void ForgetReplayedFiles() { replayed_paths_.clear(); }
+
+  // Blocks. Durably adds a file with `records` to the directory.
+  absl::Status AddFile(std::span<const SpoolRecord> records) const;
 
  private:
   absl::Status ReplayFile(const std::filesystem::path& path,

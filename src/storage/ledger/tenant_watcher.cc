@@ -3,7 +3,7 @@
 #include <ctime>
 
 #include "base/status_macros.h"
-#include "storage/ledger/schema.h"
+#include "storage/ledger/owner_call.h"
 #include "storage/ledger/tenant_store.h"
 
 namespace moeserve {
@@ -13,52 +13,11 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 constexpr Duration kClockSampleInterval = std::chrono::seconds(1);
 
 // Writes are rare, so their connection is not kept against max_connections.
-postgres::Worker::Options GetWriteWorkerOptions(const LedgerOptions& options) {
-  auto worker_options = GetWorkerOptions(options.url, "admin", options.timeout);
+postgres::Worker::Options GetWriteWorkerOptions(LedgerConnector& connector,
+                                                Duration timeout) {
+  auto worker_options = connector.GetWorkerOptions("admin", timeout);
   worker_options.idle_timeout = std::chrono::seconds(10);
   return worker_options;
-}
-
-wire::OwnerReply EncodeSnapshot(const TenantWatcher::Snapshot& snapshot) {
-  wire::OwnerReply reply;
-  reply.set_tenant_version(snapshot.version);
-  const auto& key_hashes = snapshot.tenants->key_hashes();
-  for (size_t index = 0; index < key_hashes.size(); ++index) {
-    const Tenant& tenant = snapshot.tenants->tenants()[index];
-    wire::RelayedTenant& message = *reply.add_tenants();
-    message.set_id(tenant.id);
-    message.set_name(tenant.name);
-    message.set_max_streams(tenant.max_streams);
-    message.set_expert_calls_per_second(tenant.expert_calls_per_second);
-    message.set_weight(tenant.weight);
-    message.set_is_suspended(tenant.is_suspended);
-    message.set_monthly_expert_calls(tenant.monthly_expert_calls);
-    message.set_is_cap_reached(tenant.is_cap_reached);
-    message.set_is_deleted(tenant.is_deleted);
-    for (const std::string& key_hash : key_hashes[index])
-      message.add_key_hashes(key_hash);
-  }
-  return reply;
-}
-
-TenantWatcher::Snapshot DecodeSnapshot(const wire::OwnerReply& reply) {
-  auto tenants = std::make_shared<TenantDirectory>();
-  for (const wire::RelayedTenant& message : reply.tenants()) {
-    tenants->SetTenant(
-        {.id = message.id(),
-         .name = message.name(),
-         .max_streams = message.max_streams(),
-         .expert_calls_per_second = message.expert_calls_per_second(),
-         .weight = message.weight(),
-         .is_suspended = message.is_suspended(),
-         .monthly_expert_calls = message.has_monthly_expert_calls()
-                                     ? message.monthly_expert_calls()
-                                     : kUnlimited,
-         .is_cap_reached = message.is_cap_reached(),
-         .is_deleted = message.is_deleted()},
-        {message.key_hashes().begin(), message.key_hashes().end()});
-  }
-  return {reply.tenant_version(), std::move(tenants)};
 }
 
 }  // namespace
@@ -88,16 +47,15 @@ absl::StatusOr<TenantWatcher::Snapshot> TenantWatcher::ReadSnapshot(
 }
 
 TenantWatcher::TenantWatcher(boost::asio::io_context& event_loop,
-                             const LedgerOptions& options, Snapshot snapshot,
-                             std::function<void()> on_change,
-                             Ledger::Relay relay)
-    : timeout_(options.timeout),
+                             LedgerConnector& connector, Duration timeout,
+                             Snapshot snapshot, std::function<void()> on_change,
+                             OwnerChannel& channel)
+    : timeout_(timeout),
       snapshot_(std::move(snapshot)),
       on_change_(std::move(on_change)),
-      relay_(std::move(relay)),
-      worker_(event_loop,
-              GetWorkerOptions(options.url, "tenants", options.timeout)),
-      write_worker_(event_loop, GetWriteWorkerOptions(options)),
+      channel_(channel),
+      worker_(event_loop, connector.GetWorkerOptions("tenants", timeout)),
+      write_worker_(event_loop, GetWriteWorkerOptions(connector, timeout)),
       timer_(event_loop, kPollInterval, [this] { Poll(); }) {}
 
 void TenantWatcher::Refresh(std::function<void()> on_done) {
@@ -140,30 +98,19 @@ void TenantWatcher::Poll() {
 }
 
 void TenantWatcher::RelayPoll() {
-  if (!relay_ || !snapshot_.tenants || std::exchange(is_relaying_, true))
-    return;
-  wire::OwnerCall call;
-  call.set_known_tenant_version(snapshot_.version);
-  relay_(call, [this, version = snapshot_.version](
-                   const absl::StatusOr<wire::OwnerReply>& reply) {
+  if (!snapshot_.tenants || std::exchange(is_relaying_, true)) return;
+  const auto call =
+      std::make_shared<wire::OwnerCall>(MakeTenantPoll(snapshot_.version));
+  channel_.Call(call, [this, version = snapshot_.version](
+                          const absl::StatusOr<wire::OwnerReply>& reply) {
     is_relaying_ = false;
     // A direct read in the meantime may be newer than this reply.
     if (!reply.ok() || !reply->has_tenant_version() ||
         version != snapshot_.version)
       return;
     ++relayed_snapshot_count_;
-    SetSnapshot(DecodeSnapshot(*reply));
-  });
-}
-
-// Reads the ledger again, because the copy may be older than the caller's.
-void TenantWatcher::ServePoll(std::string known_version,
-                              Ledger::Callback<wire::OwnerReply> callback) {
-  Refresh([this, known_version = std::move(known_version),
-           callback = std::move(callback)] {
-    if (!refresh_status_.ok()) return callback(refresh_status_);
-    callback(snapshot_.version == known_version ? wire::OwnerReply()
-                                                : EncodeSnapshot(snapshot_));
+    SetSnapshot({reply->tenant_version(),
+                 std::make_shared<TenantDirectory>(DecodeTenants(*reply))});
   });
 }
 

@@ -9,6 +9,8 @@
 #include "base/status_macros.h"
 #include "net/rpc/periodic_timer.h"
 #include "storage/ledger/ledger.h"
+#include "storage/ledger/ledger_connector.h"
+#include "storage/ledger/owner_channel.h"
 #include "storage/ledger/tenant_store.h"
 #include "storage/postgres/worker.h"
 
@@ -16,7 +18,8 @@ namespace moeserve {
 
 // The part of Ledger that keeps a copy of the tenants. It polls a one-row table
 // and reads the changed tenants when that row changes. While its own polls fail
-// or stall, it also polls through another gateway.
+// or stall, it also polls through the OwnerChannel, so a gateway that renews
+// its lease has current tenants.
 class TenantWatcher {
  public:
   struct ClockSample {
@@ -34,10 +37,11 @@ class TenantWatcher {
   static absl::StatusOr<Snapshot> ReadSnapshot(postgres::Connection& connection,
                                                const Snapshot& previous);
 
-  // `on_change` and `relay` may be empty.
-  TenantWatcher(boost::asio::io_context& event_loop,
-                const LedgerOptions& options, Snapshot snapshot,
-                std::function<void()> on_change, Ledger::Relay relay);
+  // `on_change` may be empty. `channel` must be destroyed together with the
+  // watcher.
+  TenantWatcher(boost::asio::io_context& event_loop, LedgerConnector& connector,
+                Duration timeout, Snapshot snapshot,
+                std::function<void()> on_change, OwnerChannel& channel);
 
   // Runs `job`, and updates tenants() before `callback`.
   template <typename Value>
@@ -66,10 +70,6 @@ class TenantWatcher {
         });
   }
 
-  // Answers the relayed poll of another gateway.
-  void ServePoll(std::string known_version,
-                 Ledger::Callback<wire::OwnerReply> callback);
-
   const std::shared_ptr<const TenantDirectory>& tenants() const {
     return snapshot_.tenants;
   }
@@ -86,7 +86,7 @@ class TenantWatcher {
   const Duration timeout_;
   Snapshot snapshot_;
   std::function<void()> on_change_;
-  Ledger::Relay relay_;
+  OwnerChannel& channel_;
   absl::Status refresh_status_;  // Of the last Refresh().
   bool is_polling_ = false;
   bool is_relaying_ = false;

@@ -132,6 +132,10 @@ ConnectionSettings Connection::GetSettings() const {
   return settings;
 }
 
+void Connection::RequireReplicatedReads() {
+  AddPrecondition(kReplicationBarrier);
+}
+
 absl::StatusOr<Result> Connection::Execute(const std::string& statement,
                                            const Parameters& parameters) {
   std::vector<Oid> types;
@@ -144,18 +148,22 @@ absl::StatusOr<Result> Connection::Execute(const std::string& statement,
   }
   const std::vector<int> formats(types.size(), kBinaryFormat);
   ASSIGN_OR_RETURN(const std::string name, PrepareStatement(statement, types));
-  std::string barrier_name;
-  if (requires_replicated_reads_) {
-    ASSIGN_OR_RETURN(barrier_name, PrepareStatement(kReplicationBarrier, {}));
+  std::vector<std::string> precondition_names;
+  for (const std::string& precondition : preconditions_) {
+    ASSIGN_OR_RETURN(precondition_names.emplace_back(),
+                     PrepareStatement(precondition, {}));
   }
 
   // The statements of a pipeline share one transaction and one round trip.
   PGconn* handle = connection_.get();
-  if (PQenterPipelineMode(handle) == 0 ||
-      (requires_replicated_reads_ &&
-       PQsendQueryPrepared(handle, barrier_name.c_str(), 0, nullptr, nullptr,
-                           nullptr, kBinaryFormat) == 0) ||
-      PQsendQueryPrepared(handle, name.c_str(), types.size(), values.data(),
+  if (PQenterPipelineMode(handle) == 0) return GetLastError();
+  for (const std::string& precondition_name : precondition_names) {
+    if (PQsendQueryPrepared(handle, precondition_name.c_str(), 0, nullptr,
+                            nullptr, nullptr, kBinaryFormat) == 0) {
+      return GetLastError();
+    }
+  }
+  if (PQsendQueryPrepared(handle, name.c_str(), types.size(), values.data(),
                           lengths.data(), formats.data(), kBinaryFormat) == 0 ||
       PQpipelineSync(handle) == 0) {
     return GetLastError();

@@ -9,6 +9,8 @@
 #include <span>
 #include <stop_token>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "base/clock.h"
@@ -71,11 +73,15 @@ class Connection {
   // A commit whose replication wait was interrupted is visible, although a
   // failover may undo it. After this call, Execute() succeeds only once the
   // synchronous standbys have flushed every commit that its statement saw.
-  void RequireReplicatedReads() { requires_replicated_reads_ = true; }
+  void RequireReplicatedReads();
+
+  // Makes Execute() run `statement` first, in the same transaction.
+  void AddPrecondition(std::string statement) {
+    preconditions_.push_back(std::move(statement));
+  }
 
   // Returns the parameters that reach this server only, with the password.
   ConnectionSettings GetSettings() const;
-  int GetBackendPid() const { return PQbackendPID(connection_.get()); }
 
   // True while another host has not answered. The destructor waits for that.
   bool HasRunningAttempt() const { return search_->HasRunningAttempt(); }
@@ -103,7 +109,7 @@ class Connection {
   // The server's first warning. On the heap because libpq keeps its address.
   std::unique_ptr<absl::Status> warning_ = std::make_unique<absl::Status>();
   ConnectionHandle connection_;
-  bool requires_replicated_reads_ = false;
+  std::vector<std::string> preconditions_;
   std::stop_token stop_token_;
   std::map<std::string, std::string> statement_names_;
   TimePoint deadline_;

@@ -1,4 +1,5 @@
--- Returns the earlier request for an item whose idempotency key is in use.
+-- Returns a refusal for an item without access, and the earlier request for one
+-- whose idempotency key is in use.
 CREATE OR REPLACE FUNCTION accept_requests(
   owner_lease_id bigint, ids text[], claim_ids bigint[], tenant_ids bigint[],
   created_times bigint[], seeds bigint[], fingerprints bigint[],
@@ -11,16 +12,23 @@ DECLARE
 BEGIN
   PERFORM require_replication();
   FOR item IN
-    SELECT * FROM unnest(ids, claim_ids, tenant_ids, created_times, seeds,
-                         fingerprints, prompt_counts, cached_counts,
-                         prompt_call_counts, token_call_counts,
-                         idempotency_hashes, body_hashes, new_payloads, key_ids)
+    SELECT *, find_access_error(tenant_id, key_id) AS access_error
+    FROM unnest(ids, claim_ids, tenant_ids, created_times, seeds,
+                fingerprints, prompt_counts, cached_counts,
+                prompt_call_counts, token_call_counts,
+                idempotency_hashes, body_hashes, new_payloads, key_ids)
       WITH ORDINALITY AS items (id, claim_id, tenant_id, created_time, seed,
                                 fingerprint, prompt_count, cached_count,
                                 prompt_calls, token_calls, hash, body_hash,
                                 payload, key_id, number)
     ORDER BY tenant_id, hash, number
   LOOP
+    IF item.access_error IS NOT NULL THEN
+      -- The repeat of a committed call keeps its result.
+      CONTINUE WHEN EXISTS (SELECT FROM requests WHERE id = item.id);
+      RETURN NEXT build_refusal(item.number, item.access_error);
+      CONTINUE;
+    END IF;
     LOOP  -- Repeats only if the conflicting row has just been deleted.
       INSERT INTO requests (id, tenant_id, created_time, seed,
                             model_fingerprint, prompt_tokens, cached_tokens,

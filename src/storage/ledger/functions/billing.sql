@@ -5,7 +5,7 @@ RETURNS bigint LANGUAGE sql IMMUTABLE RETURN
        ELSE 0 END;
 
 -- Sets the outcome of a request whose stream the caller has locked, and bills
--- the delivered tokens that are not billed yet.
+-- the delivered tokens that are not billed yet. A completed request stays so.
 CREATE OR REPLACE FUNCTION bill_request(
   stream streams, new_status text, code bytea, message bytea)
 RETURNS void LANGUAGE plpgsql AS $$
@@ -14,10 +14,12 @@ DECLARE
   token_count integer;
   new_count integer;
 BEGIN
-  IF new_status = 'failed' AND stream.is_cancel_requested THEN
+  SELECT * INTO request FROM requests WHERE id = stream.id;
+  IF request.status = 'completed' THEN
+    new_status := 'completed';
+  ELSIF new_status = 'failed' AND stream.is_cancel_requested THEN
     new_status := 'cancelled';
   END IF;
-  SELECT * INTO request FROM requests WHERE id = stream.id;
   token_count := greatest(length(stream.tokens || stream.recent_tokens) / 4,
                           request.reported_tokens, request.billed_tokens);
   UPDATE requests SET status = new_status, billed_tokens = token_count,
@@ -35,9 +37,9 @@ BEGIN
 END $$;
 
 -- Bills a report for a request whose stream was deleted, and which therefore
--- has no owner. `new_status` can only turn a failed request into a completed one.
+-- has no owner. `is_complete` turns a failed request into a completed one.
 CREATE OR REPLACE FUNCTION bill_after_resume_window(
-  request_id text, token_count integer, epoch integer, new_status text)
+  request_id text, token_count integer, is_complete boolean)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   request requests;
@@ -45,11 +47,10 @@ DECLARE
 BEGIN
   PERFORM lock_request(request_id);
   UPDATE requests SET reported_tokens = greatest(reported_tokens, token_count)
-    WHERE id = request_id AND NOT (epoch = 0 AND status = 'cancelled')
-    RETURNING * INTO request;
+    WHERE id = request_id RETURNING * INTO request;
   IF NOT FOUND THEN RETURN; END IF;
-  IF request.status = 'failed' AND new_status = 'completed' THEN
-    request.status := new_status;
+  IF request.status = 'failed' AND is_complete THEN
+    request.status := 'completed';
   END IF;
   stream.id := request_id;
   PERFORM bill_request(stream, request.status, request.error_code,

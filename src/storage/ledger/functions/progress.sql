@@ -5,27 +5,102 @@ RETURNS bytea LANGUAGE sql IMMUTABLE RETURN
        ELSE tokens || substr(suffix, length(tokens) - 4 * start_position + 1)
        END;
 
--- A request that has ended is billed at once, and a running one when it ends.
-CREATE OR REPLACE FUNCTION raise_position(
-  request_id text, start_position integer, suffix bytea)
+-- Records a delivered count that exceeds the tokens of the locked `stream`.
+CREATE OR REPLACE FUNCTION record_token_count(stream streams, token_count integer)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF length(stream.tokens) >= 4 * token_count THEN RETURN; END IF;
+  UPDATE requests SET reported_tokens = token_count
+    WHERE id = stream.id AND coalesce(reported_tokens, 0) < token_count;
+END $$;
+
+-- Records a delivery by anyone but the request's owner. A request that has ended
+-- is billed at once, and a running one when it ends. If `is_complete`, a client
+-- has the last token, which completes the request unless it is cancelled.
+CREATE OR REPLACE FUNCTION record_delivery(
+  request_id text, start_position integer, suffix bytea, is_complete boolean)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   stream streams;
 BEGIN
   UPDATE streams SET recent_tokens = '',
       tokens = append_tokens(tokens || recent_tokens, start_position, suffix)
-    WHERE id = request_id
-      AND length(tokens || recent_tokens) < 4 * start_position + length(suffix)
-    RETURNING * INTO stream;
-  IF stream.ended_at IS NOT NULL THEN
+    WHERE id = request_id RETURNING * INTO stream;
+  IF NOT FOUND THEN
+    PERFORM bill_after_resume_window(
+      request_id, start_position + length(suffix) / 4, is_complete);
+    RETURN;
+  END IF;
+  PERFORM record_token_count(stream, start_position + length(suffix) / 4);
+  IF is_complete AND NOT stream.is_cancel_requested
+     AND (read_request(request_id)).status <> 'cancelled' THEN
+    PERFORM bill_request(stream, 'completed', NULL, NULL);
+  ELSIF stream.ended_at IS NOT NULL THEN
     PERFORM bill_request(stream, status, error_code, error_message)
       FROM requests WHERE id = request_id;
   END IF;
 END $$;
 
--- Records checkpoints, and settlements where `statuses` is not NULL. Each item
--- holds the tokens from its start position on. Returns a row for each
--- settlement that was not superseded.
+-- Records the position from which a client has tried to resume. That resume has
+-- delivered nothing, and so must not change the bill that a cancel has reported.
+CREATE OR REPLACE FUNCTION record_resume_position(
+  request_id text, start_position integer, suffix bytea)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF (read_request(request_id)).status = 'cancelled'
+     OR (SELECT is_cancel_requested FROM streams WHERE id = request_id) THEN
+    RETURN;
+  END IF;
+  PERFORM record_delivery(request_id, start_position, suffix, false);
+END $$;
+
+CREATE OR REPLACE FUNCTION record_checkpoint(
+  request_id text, owner_epoch integer, start_position integer, suffix bytea)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  stream streams;
+BEGIN
+  UPDATE streams SET recent_tokens = '',
+      tokens = append_tokens(tokens || recent_tokens, start_position, suffix)
+    WHERE id = request_id AND epoch = owner_epoch AND lease_id IS NOT NULL
+    RETURNING * INTO stream;
+  IF NOT FOUND THEN
+    PERFORM record_delivery(request_id, start_position, suffix, false);
+    RETURN;
+  END IF;
+  PERFORM record_token_count(stream, start_position + length(suffix) / 4);
+  -- After its lease has expired, a request stays failed until it settles.
+  IF stream.ended_at IS NOT NULL THEN PERFORM end_without_owner(stream); END IF;
+END $$;
+
+-- Returns false if the ownership was superseded, or its stream is deleted.
+CREATE OR REPLACE FUNCTION record_settlement(
+  request_id text, owner_epoch integer, start_position integer, suffix bytea,
+  new_status text, code bytea, message bytea)
+RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  stream streams;
+BEGIN
+  UPDATE streams SET recent_tokens = '', lease_id = NULL, ended_at = now(),
+      tokens = append_tokens(tokens || recent_tokens, start_position, suffix)
+    WHERE id = request_id AND epoch = owner_epoch AND lease_id IS NOT NULL
+    RETURNING * INTO stream;
+  IF FOUND THEN
+    PERFORM record_token_count(stream, start_position + length(suffix) / 4);
+    PERFORM bill_request(stream, new_status, code, message);
+    RETURN true;
+  END IF;
+  PERFORM record_delivery(request_id, start_position, suffix,
+                          new_status = 'completed');
+  DELETE FROM superseded_owners AS owners
+    WHERE owners.request_id = record_settlement.request_id AND epoch = owner_epoch;
+  -- True for the repeat of a committed settlement.
+  RETURN EXISTS (SELECT FROM streams WHERE id = request_id AND epoch = owner_epoch);
+END $$;
+
+-- Decodes and executes the RequestProgress items of owner.proto. Each holds the
+-- tokens from its start position on. Returns a row for each settlement that was
+-- not superseded.
 --
 -- One statement locks all rows in the order of ids and writes the plain
 -- checkpoints, because starting a statement costs more than updating a row. It
@@ -36,8 +111,6 @@ CREATE OR REPLACE FUNCTION record_progress(
 RETURNS SETOF request_result LANGUAGE plpgsql AS $$
 DECLARE
   item record;
-  stream streams;
-  token_count integer;
 BEGIN
   PERFORM require_replication();
   FOR item IN
@@ -65,42 +138,13 @@ BEGIN
     SELECT * FROM locked WHERE number NOT IN (SELECT number FROM appended)
     ORDER BY id COLLATE "C", epoch, number
   LOOP
-    token_count := item.start_position + length(item.suffix) / 4;
-    IF item.row_id IS NULL THEN
-      PERFORM bill_after_resume_window(item.id, token_count, item.epoch,
-                                       item.status);
-      CONTINUE;
-    END IF;
-    -- Epoch 0 is a resume that delivered nothing itself, and so must not change
-    -- the bill that a cancel has reported.
     IF item.epoch = 0 THEN
-      CONTINUE WHEN (SELECT is_cancel_requested FROM streams WHERE id = item.id);
-    END IF;
-    IF item.has_gap THEN
-      UPDATE requests SET reported_tokens = token_count
-        WHERE id = item.id AND coalesce(reported_tokens, 0) < token_count;
-    END IF;
-    UPDATE streams SET recent_tokens = '',
-        tokens = append_tokens(tokens || recent_tokens, item.start_position,
-                               item.suffix),
-        lease_id = CASE WHEN item.status IS NULL THEN lease_id END,
-        ended_at = CASE WHEN item.status IS NOT NULL OR ended_at IS NOT NULL
-                        THEN now() END
-      WHERE id = item.id AND epoch = item.epoch AND lease_id IS NOT NULL
-      RETURNING * INTO stream;
-    IF NOT FOUND THEN
-      PERFORM raise_position(item.id, item.start_position, item.suffix);
-      DELETE FROM superseded_owners WHERE request_id = item.id
-        AND epoch = item.epoch AND item.status IS NOT NULL;
-      CONTINUE WHEN NOT EXISTS (SELECT FROM streams
-                                WHERE id = item.id AND epoch = item.epoch);
-    ELSIF item.status IS NOT NULL THEN
-      PERFORM bill_request(stream, item.status, item.code, item.message);
-    ELSIF stream.ended_at IS NOT NULL THEN
-      -- After its lease has expired, a request stays failed until it settles.
-      PERFORM end_without_owner(stream);
-    END IF;
-    IF item.status IS NOT NULL THEN
+      PERFORM record_resume_position(item.id, item.start_position, item.suffix);
+    ELSIF item.status IS NULL THEN
+      PERFORM record_checkpoint(item.id, item.epoch, item.start_position,
+                                item.suffix);
+    ELSIF record_settlement(item.id, item.epoch, item.start_position, item.suffix,
+                            item.status, item.code, item.message) THEN
       RETURN NEXT get_request(item.number, item.id, false, false);
     END IF;
   END LOOP;

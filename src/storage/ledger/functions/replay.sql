@@ -1,30 +1,37 @@
 -- Records the counts and settlements of a spool, and returns a row for each item
 -- whose request exists. An epoch can be issued again after a backup is restored,
--- so a settlement keeps its epoch only if the lease matches too. No stream has
--- epoch -1, which therefore only raises the count.
+-- so a settlement is the owner's only if the lease matches too.
 CREATE OR REPLACE FUNCTION replay_deliveries(
   ids text[], lease_ids bigint[], epochs integer[], token_counts integer[],
   statuses text[], codes bytea[])
 RETURNS SETOF request_result LANGUAGE plpgsql AS $$
 DECLARE
-  dimensions integer[] := ARRAY[cardinality(ids)];
-  message bytea := 'the gateway of this request exited after the error';
+  item record;
+  result request_result;
 BEGIN
+  PERFORM require_replication();
   -- No takeover may come between the checks of the lease and of the epoch.
   PERFORM FROM streams WHERE id = ANY (ids) ORDER BY id FOR UPDATE;
-  epochs := ARRAY(
-    SELECT CASE WHEN epoch = 0 OR status <> 'running' AND lease_id =
-                  (SELECT lease_id FROM streams WHERE streams.id = items.id)
-                THEN epoch ELSE -1 END
-    FROM unnest(ids, lease_ids, epochs, statuses)
-      WITH ORDINALITY AS items (id, lease_id, epoch, status, number)
-    ORDER BY number);
-  PERFORM record_progress(
-    ids, epochs, token_counts, array_fill(''::bytea, dimensions),
-    array_replace(statuses, 'running', NULL), codes,
-    array_fill(message, dimensions));
-  RETURN QUERY
-    SELECT result.* FROM unnest(ids) WITH ORDINALITY AS items (id, number),
-                         get_request(number, items.id, false, false) AS result
-    WHERE result.id IS NOT NULL;
+  FOR item IN
+    SELECT * FROM unnest(ids, lease_ids, epochs, token_counts, statuses, codes)
+      WITH ORDINALITY AS items (id, lease_id, epoch, token_count, status, code,
+                                number)
+    ORDER BY id COLLATE "C", epoch, number
+  LOOP
+    IF item.epoch = 0 THEN
+      PERFORM record_resume_position(item.id, item.token_count, '');
+    ELSIF item.status = 'running' THEN
+      PERFORM record_delivery(item.id, item.token_count, '', false);
+    ELSIF EXISTS (SELECT FROM streams WHERE id = item.id AND epoch = item.epoch
+                    AND lease_id <> item.lease_id) THEN
+      PERFORM record_delivery(item.id, item.token_count, '',
+                              item.status = 'completed');
+    ELSE
+      PERFORM record_settlement(
+        item.id, item.epoch, item.token_count, '', item.status, item.code,
+        'the gateway of this request exited after the error');
+    END IF;
+    result := get_request(item.number, item.id, false, false);
+    IF result.id IS NOT NULL THEN RETURN NEXT result; END IF;
+  END LOOP;
 END $$;

@@ -1,5 +1,6 @@
 CREATE OR REPLACE FUNCTION take_over_requests(
-  owner_lease_id bigint, ids text[], claim_ids bigint[], tenant_ids bigint[])
+  owner_lease_id bigint, ids text[], claim_ids bigint[], tenant_ids bigint[],
+  key_ids text[] DEFAULT NULL)
 RETURNS SETOF request_result LANGUAGE plpgsql AS $$
 DECLARE
   item record;
@@ -8,8 +9,9 @@ DECLARE
 BEGIN
   PERFORM require_replication();
   FOR item IN
-    SELECT * FROM unnest(ids, claim_ids, tenant_ids)
-      WITH ORDINALITY AS items (id, claim_id, tenant_id, number)
+    SELECT *, find_access_error(tenant_id, key_id) AS access_error
+    FROM unnest(ids, claim_ids, tenant_ids, key_ids)
+      WITH ORDINALITY AS items (id, claim_id, tenant_id, key_id, number)
     ORDER BY id COLLATE "C", number
   LOOP
     CONTINUE WHEN item.tenant_id IS DISTINCT FROM
@@ -19,6 +21,8 @@ BEGIN
     CONTINUE WHEN result.id IS NULL;  -- Undone before the lock was granted.
     IF stream.claim_id = item.claim_id AND stream.lease_id IS NOT NULL THEN
       result.owner_epoch := stream.epoch;
+    ELSIF item.access_error IS NOT NULL THEN
+      result := build_refusal(item.number, item.access_error);
     ELSIF result.status IN ('running', 'failed')
           AND NOT stream.is_cancel_requested THEN
       PERFORM notify_owner(stream, true);

@@ -1,0 +1,60 @@
+#include "storage/ledger/ledger_connector.h"
+
+#include <fmt/format.h>
+
+#include "base/status_macros.h"
+#include "storage/ledger/schema.h"
+
+namespace moeserve {
+
+absl::StatusOr<postgres::Connection> LedgerConnector::Open() {
+  ASSIGN_OR_RETURN(postgres::Connection connection, OpenLedger(url_));
+  RETURN_IF_ERROR(RequirePinnedLedger(connection));
+  return connection;
+}
+
+postgres::Worker::Options LedgerConnector::GetWorkerOptions(
+    const std::string& name, Duration timeout) {
+  auto options = moeserve::GetWorkerOptions(url_, name, timeout);
+  options.prepare_connection = [this, migrate = options.prepare_connection](
+                                   postgres::Connection& connection) {
+    RETURN_IF_ERROR(migrate(connection));
+    return RequirePinnedLedger(connection);
+  };
+  return options;
+}
+
+std::vector<int64_t> LedgerConnector::GetPinnedIds() const {
+  const std::lock_guard lock(mutex_);
+  return pinned_ids_;
+}
+
+// A check at connection time would miss a schema that is dropped and created
+// again under an idle connection.
+absl::Status LedgerConnector::RequirePinnedLedger(
+    postgres::Connection& connection) {
+  if (GetPinnedIds().empty()) {
+    ASSIGN_OR_RETURN(const postgres::Result result,
+                     connection.Execute("SELECT id FROM ledger_identities"));
+    std::vector<int64_t> ids(result.GetRowCount());
+    for (int index = 0; index < result.GetRowCount(); ++index)
+      ids[index] = result.GetRow(index).ReadInteger();
+    const std::lock_guard lock(mutex_);
+    if (pinned_ids_.empty()) pinned_ids_ = std::move(ids);
+  }
+  connection.AddPrecondition(
+      fmt::format("SELECT require_ledger_identity('{{{}}}')",
+                  fmt::join(GetPinnedIds(), ",")));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<bool> HasLedgerIdentity(postgres::Connection& connection,
+                                       std::span<const int64_t> ledger_ids) {
+  ASSIGN_OR_RETURN(
+      const postgres::Result result,
+      connection.Execute("SELECT has_ledger_identity($1)",
+                         postgres::Parameters().AddArray(ledger_ids)));
+  return result.GetRow(0).ReadBool();
+}
+
+}  // namespace moeserve

@@ -1,0 +1,222 @@
+#include "storage/ledger/owner_call.h"
+
+#include <utility>
+#include <vector>
+
+#include "base/status_macros.h"
+#include "storage/ledger/ledger_connector.h"
+#include "storage/ledger/tenant_store.h"
+
+namespace moeserve {
+namespace {
+
+using postgres::Connection;
+using postgres::Parameters;
+using postgres::Result;
+using postgres::RowReader;
+
+// No ownership has this epoch.
+constexpr int kRaisePositionEpoch = 0;
+
+wire::SettledRequest EncodeOutcome(const RequestRecord& record) {
+  wire::SettledRequest settled;
+  settled.set_status(std::string(GetStatusName(record.status)));
+  settled.set_prompt_tokens(record.usage.prompt_tokens);
+  settled.set_cached_tokens(record.usage.cached_tokens);
+  settled.set_completion_tokens(record.usage.completion_tokens);
+  settled.set_expert_calls(record.usage.expert_calls);
+  return settled;
+}
+
+// Adds those of `indices` to `reply` whose request the ledger lacks.
+absl::Status FindUnknownRequests(Connection& connection,
+                                 const wire::OwnerCall& call,
+                                 std::span<const int> indices,
+                                 wire::OwnerReply& reply) {
+  if (indices.empty()) return absl::OkStatus();
+  Parameters parameters;
+  parameters.AddArray(indices).AddArray(
+      indices, [&](int index) { return call.progress(index).request_id(); });
+  ASSIGN_OR_RETURN(const Result result,
+                   connection.Execute(
+                       "SELECT index FROM unnest($1, $2) AS items (index, id) "
+                       "WHERE (read_request(id)).id IS NULL",
+                       parameters));
+  for (int row = 0; row < result.GetRowCount(); ++row)
+    reply.add_unknown_indices(result.GetRow(row).ReadInteger());
+  return absl::OkStatus();
+}
+
+absl::StatusOr<wire::OwnerReply> WriteProgress(Connection& connection,
+                                               const wire::OwnerCall& call) {
+  ASSIGN_OR_RETURN(const auto claims,
+                   RecordProgress(connection, call.progress()));
+  wire::OwnerReply reply;
+  std::vector<int> unsettled_indices;
+  for (int index = 0; index < call.progress_size(); ++index) {
+    if (claims[index].has_value()) {
+      (*reply.mutable_settled())[index] = EncodeOutcome(claims[index]->record);
+    } else if (GetProgressKind(call.progress(index)) !=
+               ProgressKind::kCheckpoint) {
+      unsettled_indices.push_back(index);
+    }
+  }
+  RETURN_IF_ERROR(
+      FindUnknownRequests(connection, call, unsettled_indices, reply));
+  return reply;
+}
+
+absl::StatusOr<wire::OwnerReply> UndoClaims(Connection& connection,
+                                            const wire::OwnerCall& call) {
+  std::vector<RequestReference> items;
+  for (const wire::FailedClaim& claim : call.failed_claims())
+    items.push_back({.id = claim.request_id(), .claim_id = claim.claim_id()});
+  RETURN_IF_ERROR(
+      ReleaseOrphanedClaims(call.lease_id(), connection, items).status());
+  return wire::OwnerReply();
+}
+
+absl::StatusOr<wire::OwnerReply> PollNotices(Connection& connection,
+                                             const wire::OwnerCall& call) {
+  Parameters parameters;
+  parameters.Add(call.lease_id())
+      .AddArray(call.handled_notice_ids())
+      .Add(call.should_renew_lease());
+  ASSIGN_OR_RETURN(
+      const Result result,
+      connection.Execute(
+          "SELECT id, request_id, epoch, is_superseded, NOT EXISTS "
+          "(SELECT FROM streams WHERE streams.id = request_id) "
+          "FROM poll_notices($1, $2, $3)",
+          parameters));
+  wire::OwnerReply reply;
+  for (int index = 0; index < result.GetRowCount(); ++index) {
+    RowReader row = result.GetRow(index);
+    wire::LedgerNotice& notice = *reply.add_notices();
+    notice.set_id(row.ReadInteger());
+    notice.set_request_id(row.ReadString());
+    notice.set_epoch(static_cast<int>(row.ReadInteger()));
+    notice.set_is_superseded(row.ReadBool());
+    notice.set_is_removed(row.ReadBool());
+  }
+  return reply;
+}
+
+absl::StatusOr<wire::OwnerReply> PollTenants(Connection& connection,
+                                             const wire::OwnerCall& call) {
+  wire::OwnerReply reply;
+  // The version is read first, so a change between the reads causes a reload.
+  ASSIGN_OR_RETURN(const std::string version, ReadTenantVersion(connection));
+  if (version == call.known_tenant_version()) return reply;
+  ASSIGN_OR_RETURN(const TenantDirectory tenants, ReadTenants(connection));
+  reply.set_tenant_version(version);
+  const auto& key_hashes = tenants.key_hashes();
+  for (size_t index = 0; index < key_hashes.size(); ++index) {
+    const Tenant& tenant = tenants.tenants()[index];
+    wire::RelayedTenant& message = *reply.add_tenants();
+    message.set_id(tenant.id);
+    message.set_name(tenant.name);
+    message.set_max_streams(tenant.max_streams);
+    message.set_expert_calls_per_second(tenant.expert_calls_per_second);
+    message.set_weight(tenant.weight);
+    message.set_is_suspended(tenant.is_suspended);
+    message.set_monthly_expert_calls(tenant.monthly_expert_calls);
+    message.set_is_cap_reached(tenant.is_cap_reached);
+    message.set_is_deleted(tenant.is_deleted);
+    for (const std::string& key_hash : key_hashes[index])
+      message.add_key_hashes(key_hash);
+  }
+  return reply;
+}
+
+}  // namespace
+
+OwnerCallKind GetCallKind(const wire::OwnerCall& call) {
+  if (call.has_known_tenant_version()) return OwnerCallKind::kPollTenants;
+  if (!call.failed_claims().empty()) return OwnerCallKind::kUndoClaims;
+  if (!call.progress().empty()) return OwnerCallKind::kRecordProgress;
+  return OwnerCallKind::kPollNotices;
+}
+
+ProgressKind GetProgressKind(const wire::RequestProgress& item) {
+  if (item.epoch() == kRaisePositionEpoch) return ProgressKind::kRaisePosition;
+  return item.has_status() ? ProgressKind::kSettle : ProgressKind::kCheckpoint;
+}
+
+Ownership MakeRaisePositionOwnership(std::string request_id) {
+  return {std::move(request_id), kRaisePositionEpoch};
+}
+
+wire::OwnerCall MakeUndoCall(LeaseId lease_id,
+                             std::span<const RequestReference> claims) {
+  wire::OwnerCall call;
+  call.set_lease_id(lease_id);
+  for (const RequestReference& claim : claims) {
+    wire::FailedClaim& failed_claim = *call.add_failed_claims();
+    failed_claim.set_request_id(claim.id);
+    failed_claim.set_claim_id(claim.claim_id);
+  }
+  return call;
+}
+
+wire::OwnerCall MakeNoticePoll(LeaseId lease_id,
+                               std::span<const int64_t> handled_notice_ids,
+                               bool should_renew_lease) {
+  wire::OwnerCall call;
+  call.set_lease_id(lease_id);
+  call.mutable_handled_notice_ids()->Add(handled_notice_ids.begin(),
+                                         handled_notice_ids.end());
+  call.set_should_renew_lease(should_renew_lease);
+  return call;
+}
+
+wire::OwnerCall MakeTenantPoll(const std::string& known_version) {
+  wire::OwnerCall call;
+  call.set_known_tenant_version(known_version);
+  return call;
+}
+
+absl::StatusOr<wire::OwnerReply> ExecuteOwnerCall(Connection& connection,
+                                                  const wire::OwnerCall& call) {
+  if (!call.ledger_ids().empty()) {
+    ASSIGN_OR_RETURN(
+        const bool is_same_ledger,
+        HasLedgerIdentity(connection, std::span(call.ledger_ids().data(),
+                                                call.ledger_ids_size())));
+    if (!is_same_ledger)
+      return absl::FailedPreconditionError("the call is for another ledger");
+  }
+  switch (GetCallKind(call)) {
+    case OwnerCallKind::kRecordProgress:
+      return WriteProgress(connection, call);
+    case OwnerCallKind::kUndoClaims:
+      return UndoClaims(connection, call);
+    case OwnerCallKind::kPollNotices:
+      return PollNotices(connection, call);
+    case OwnerCallKind::kPollTenants:
+      return PollTenants(connection, call);
+  }
+  return absl::InternalError("unknown OwnerCallKind");
+}
+
+TenantDirectory DecodeTenants(const wire::OwnerReply& reply) {
+  TenantDirectory tenants;
+  for (const wire::RelayedTenant& message : reply.tenants()) {
+    tenants.SetTenant(
+        {.id = message.id(),
+         .name = message.name(),
+         .max_streams = message.max_streams(),
+         .expert_calls_per_second = message.expert_calls_per_second(),
+         .weight = message.weight(),
+         .is_suspended = message.is_suspended(),
+         .monthly_expert_calls = message.has_monthly_expert_calls()
+                                     ? message.monthly_expert_calls()
+                                     : kUnlimited,
+         .is_cap_reached = message.is_cap_reached(),
+         .is_deleted = message.is_deleted()},
+        {message.key_hashes().begin(), message.key_hashes().end()});
+  }
+  return tenants;
+}
+
+}  // namespace moeserve
