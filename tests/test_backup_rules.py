@@ -180,10 +180,9 @@ def test_an_empty_repository_is_ignored_only_if_the_others_have_the_confirmed_po
     assert problem == "" if is_complete else "repo2 is empty or not mounted" in problem
 
 
-@pytest.mark.parametrize("lsn, is_reported", [(0x6000100, False), (0x7FFFF00, False),
-                                              (0x8000000, True)])
-def test_etcd_reveals_a_complete_segment_that_was_never_archived(monkeypatch, tmp_path, lsn,
-                                                                 is_reported):
+@pytest.mark.parametrize("lsn, is_reported", [(0x6000100, False), (0x7000000, False),
+                                              (0x7000100, True), (0x8000000, True)])
+def test_etcd_reveals_wal_that_was_never_archived(monkeypatch, tmp_path, lsn, is_reported):
     archive = types.SimpleNamespace(
         unreadable_keys=[], empty_keys=[], selected_timeline=None, highest_timeline=3,
         list_branches=lambda _: [Branch(FAILOVER, format_segment(3, 6))])
@@ -211,8 +210,8 @@ def test_an_abandoned_timeline_hides_no_unarchived_segment(monkeypatch, tmp_path
 
 @pytest.mark.parametrize("timeline, position, is_reported", [
     (2, WalPosition((0x5000100,), 0x14000100), False),
-    (2, WalPosition((0x5000100,), 0x15FFFF00), False),
-    (2, WalPosition((0x5000100,), 0x16000000), True),
+    (2, WalPosition((0x5000100,), 0x15000000), False),
+    (2, WalPosition((0x5000100,), 0x15000100), True),
     (3, WalPosition((0xC000100, 0x5000100), 0x14000100), False),  # Began with a restore.
     (3, WalPosition((0x5000100, 0x9000000), 0xC000000), True),  # Was abandoned by a restore.
     (2, WalPosition((0x5000100, 0x7000100), 0xC000000), True)])  # By one from another repository.

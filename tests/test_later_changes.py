@@ -10,7 +10,6 @@ from pathlib import Path
 import psycopg2
 import pytest
 
-from harness.known_issues import check_known_issue, mark_known_issue
 from harness.program import REPOSITORY_ROOT
 from later_changes import LaterChanges, apply_later_changes, export_later_changes
 from wal_replay import RestoreError
@@ -54,7 +53,7 @@ def bill_request(ledger, name, created_time):
                               cached_tokens, prompt_calls, calls_per_token, body_hash)
           SELECT '{request_id}', id, {created_time}, 1, 1, 2, 0, 92, 96, ''
           FROM tenants WHERE name = '{name}';
-        SELECT bill_after_resume_window('{request_id}', 3, 1, NULL);
+        SELECT bill_after_resume_window('{request_id}', 3, false);
         UPDATE requests SET status = 'completed' WHERE id = '{request_id}';
         SELECT archive_requests(ARRAY['{request_id}']); SELECT roll_up_usage()""")
 
@@ -210,7 +209,7 @@ def test_a_damaged_table_of_requests_hides_no_revocation(create_ledger, copy_led
     latest.run_command("tenant", "rotate-key", "acme")
     latest.run_sql("DROP TABLE requests CASCADE")
 
-    carry_changes(latest, target, "keep")
+    carry_changes(latest, target, "keep", may_discard_periods=True)
 
     assert target.list_key_ids("acme") == []
 
@@ -251,7 +250,7 @@ def test_repeated_restores_bill_an_expired_request_once(
     ledger.run_command("backup", dump_file)
     advance_bounds = (f"UPDATE usage_detail SET final_time = {now - 10}; "
                       f"UPDATE archive_state SET retained_since = {now - 20}")
-    bill_running_requests = ("SELECT bill_after_resume_window(id, 3, 1, NULL) FROM requests "
+    bill_running_requests = ("SELECT bill_after_resume_window(id, 3, false) FROM requests "
                              "WHERE status = 'running'; SELECT roll_up_usage()")
     if method == "foreign_dump":
         ledger = create_ledger("new")
@@ -349,9 +348,9 @@ def test_damage_after_the_target_needs_a_choice(create_ledger, copy_ledger, dama
     target = copy_ledger(latest, "target")
     latest.run_sql("INSERT INTO usage_deltas SELECT id, 1, 1, 1, 0, 1, 96 FROM tenants; " + damage)
 
-    with pytest.raises(RestoreError, match="Pass --unverified-keys"):
+    with pytest.raises(RestoreError, match="nothing was restored"):
         carry_changes(latest, target)
-    carry_changes(latest, target, "keep")
+    carry_changes(latest, target, "keep", may_discard_periods=True)
 
     assert len(target.list_key_ids("acme")) == 1
 
@@ -390,7 +389,6 @@ def test_the_choice_to_revoke_needs_no_evidence_of_lost_wal(create_ledger, caplo
     assert "revoked all 1 keys" in caplog.text
 
 
-@mark_known_issue("a failed export of the final periods counts as a reason for unverified keys")
 def test_a_key_choice_discards_no_readable_final_usage(create_ledger, copy_ledger):
     latest = create_ledger("latest")
     latest.run_command("tenant", "create", "acme")
@@ -400,15 +398,10 @@ def test_a_key_choice_discards_no_readable_final_usage(create_ledger, copy_ledge
     latest.run_sql(f"UPDATE usage_detail SET final_time = {final_time}; "
                    "DROP TABLE usage_deltas CASCADE")
 
-    with contextlib.suppress(RestoreError):  # A refusal loses nothing.
+    with pytest.raises(RestoreError, match="--discard-unmerged-periods"):
         carry_changes(latest, target, "keep")
 
-        request_count = target.count_requests()
-        with check_known_issue():
-            assert request_count == 1
 
-
-@mark_known_issue("--unverified-keys=revoke covers only the keys that exist at the target")
 def test_the_choice_to_revoke_covers_the_keys_after_the_target(create_ledger, copy_ledger):
     latest = create_ledger("latest")
     latest.run_command("tenant", "create", "acme")
@@ -418,6 +411,4 @@ def test_the_choice_to_revoke_covers_the_keys_after_the_target(create_ledger, co
 
     carry_changes(restored, latest)
 
-    key_ids = latest.list_key_ids("acme")
-    with check_known_issue():
-        assert key_ids == []
+    assert latest.list_key_ids("acme") == []

@@ -1,6 +1,7 @@
 """A point-in-time restore reaches its target, or fails and changes nothing."""
 
 import datetime
+import json
 import re
 import shutil
 
@@ -13,6 +14,8 @@ from harness.program import wait_until
 
 pytestmark = pytest.mark.skipif(not can_create_hosts(), reason="needs root and namespaces")
 
+ETCDCTL = ["sh", "/etc/moeserve/etcdctl.sh"]
+
 
 def list_files(repository):
     return {path: path.stat().st_mtime_ns for path in repository.rglob("*") if path.is_file()}
@@ -24,6 +27,21 @@ def run_failing_restore(ledger, *flags):
     assert result.returncode == 1, result.stderr
     assert ledger.hosts[0].run("test", "-e", DATA_DIRECTORY, check=False).returncode == 1
     return result.stderr.splitlines()[-1]
+
+
+def wait_for_confirmed_position(ledger, primary):
+    """Waits until etcd has the primary's current WAL position."""
+    lsn = int(ledger.run_sql(primary, "SELECT pg_current_wal_lsn() - '0/0'"))
+    wait_until(lambda: json.loads(primary.run(
+        *ETCDCTL, "get", "/service/moeserve/confirmed-").stdout)[-1] >= lsn, "the position")
+
+
+def start_replacement_hosts(ledger):
+    """They create an empty ledger."""
+    for old_host in ledger.hosts:
+        host = ledger.deployment.create_host(old_host.name, old_host.address)
+        for unit in host.list_units():
+            host.start_unit(unit)
 
 
 def test_trials_and_failures_change_nothing_and_name_the_last_time():
@@ -114,10 +132,7 @@ def test_second_repository_restores_on_replaced_hosts():
             host.destroy()
         for path in ledger.repositories[0].iterdir():
             shutil.rmtree(path)
-        for old_host in ledger.hosts:  # They create an empty ledger.
-            host = ledger.deployment.create_host(old_host.name, old_host.address)
-            for unit in host.list_units():
-                host.start_unit(unit)
+        start_replacement_hosts(ledger)
         for host in ledger.hosts:
             log_file = host.get_log_file("moeserve-backup.service")
             wait_until(lambda: "repo2 belongs to another ledger" in log_file.read_text(),
@@ -150,7 +165,7 @@ def test_a_time_in_the_wal_that_was_lost_with_all_disks_is_refused():
             ledger.crash_member(host)
             host.run("rm", "-r", DATA_DIRECTORY)
         ledger.repositories[0].chmod(0o777)
-        ledger.run_restore()
+        ledger.run_restore("--unverified-keys=keep")
         ledger.start_restored_ledger()
         ledger.mark_time()
         ledger.archive_wal()
@@ -163,3 +178,25 @@ def test_a_time_in_the_wal_that_was_lost_with_all_disks_is_refused():
         ledger.run_restore(f"--time={result.stderr.split()[-1]}")  # The last time that it reached.
         ledger.start_restored_ledger()
         assert ledger.fetch_bills() == bills
+
+
+@pytest.mark.parametrize("are_hosts_replaced", [False, True])
+def test_a_revocation_in_unarchived_wal_is_not_lost_silently(are_hosts_replaced):
+    with run_backed_up_ledger() as ledger:
+        primary = ledger.wait_for_primary()
+        ledger.archive_wal()
+        ledger.repositories[0].chmod(0o000)
+        ledger.call_admin("POST", "acme/keys", {"revoke_others": True}, 201)
+        wait_for_confirmed_position(ledger, primary)
+        for host in sorted(ledger.hosts, key=lambda host: host is primary):
+            if are_hosts_replaced:
+                host.destroy()
+            else:
+                ledger.crash_member(host)
+                host.run("rm", "-r", DATA_DIRECTORY)
+        ledger.repositories[0].chmod(0o777)
+        if are_hosts_replaced:
+            start_replacement_hosts(ledger)
+            ledger.stop_for_restore()
+
+        assert "Pass --unverified-keys" in run_failing_restore(ledger)

@@ -19,7 +19,8 @@ class LaterChanges:
     key_ids: str = "[]"  # A result of export_key_ids().
     periods_directory: Path | None = None  # Of export_final_periods(), like the next.
     periods_start_time: int = 0
-    problem: str = ""  # Why they may be incomplete.
+    problem: str = ""  # Why the restrictions may be incomplete.
+    periods_problem: str = ""  # Why the final periods were not exported.
 
 
 def load_restriction_functions(cursor: Any) -> bool:
@@ -40,10 +41,13 @@ def export_later_changes(cursor: Any, periods_start_time: int,
         cursor.execute(
             "SELECT pg_temp.export_restrictions()::text, pg_temp.export_key_ids()::text")
         changes.restrictions, changes.key_ids = cursor.fetchone()
+    except psycopg2.Error as error:
+        changes.problem = f"the end of the archive cannot be read: {error.diag.message_primary}"
+    try:
         export_final_periods(cursor, periods_start_time, output_directory)
         changes.periods_directory, changes.periods_start_time = output_directory, periods_start_time
     except psycopg2.Error as error:
-        changes.problem = f"the end of the archive cannot be read: {error.diag.message_primary}"
+        changes.periods_problem = f"the later final periods cannot be read: {error}"
     return changes
 
 
@@ -63,17 +67,21 @@ def require_key_choice(problem: str, unverified_keys: str | None) -> None:
             "--unverified-keys=keep")
 
 
+def discard_final_periods(problem: str, may_discard_periods: bool) -> None:
+    if not may_discard_periods:
+        raise RestoreError(f"{problem}; nothing was restored. To restore without their usage "
+                           "and requests, pass --discard-unmerged-periods")
+    logging.warning("%s; discarding their usage and requests", problem)
+
+
 def merge_final_periods(cursor: Any, input_directory: Path, may_discard_periods: bool) -> None:
     cursor.execute("SAVEPOINT final_periods")
     try:
         import_final_periods(cursor, input_directory)
     except psycopg2.Error as error:
-        problem = f"the later final periods cannot be merged: {error.diag.message_primary or error}"
-        if not may_discard_periods:
-            raise RestoreError(f"{problem}; nothing was restored. To restore without their usage "
-                               "and requests, pass --discard-unmerged-periods") from error
+        discard_final_periods("the later final periods cannot be merged: "
+                              f"{error.diag.message_primary or error}", may_discard_periods)
         cursor.execute("ROLLBACK TO final_periods")
-        logging.warning("%s; discarding their usage and requests", problem)
 
 
 def merge_changes(cursor: Any, changes: LaterChanges, may_discard_periods: bool) -> str:
@@ -104,7 +112,11 @@ def apply_later_changes(cursor: Any, changes: LaterChanges, unverified_keys: str
                    "FROM pg_database WHERE datname = current_database()")
     problem = merge_changes(cursor, changes, may_discard_periods)
     require_key_choice(problem, unverified_keys)
-    if unverified_keys == "revoke":  # On replaced hosts, nothing shows that WAL was lost.
+    if changes.periods_problem:
+        discard_final_periods(changes.periods_problem, may_discard_periods)
+    if unverified_keys == "revoke":
+        if changes.restrictions and list_columns(cursor, "revoked_api_keys"):
+            cursor.execute("SELECT pg_temp.revoke_keys(%s)", [changes.key_ids])
         cursor.execute("DELETE FROM api_keys")
         logging.warning("revoked all %d keys, because %s", cursor.rowcount,
                         problem or "of --unverified-keys=revoke")

@@ -19,7 +19,6 @@ from later_changes import (LaterChanges, apply_later_changes, export_later_chang
 from member_config import MemberConfig, sync_directory
 from restore_plan import Archive, Branch
 from timeline_conflict import SYSTEM_ID_KEY, fetch_ledger_position
-from timeline_history import WAL_SEGMENT_BYTES
 from timeline_reservation import (mark_last_switch_as_loss, mark_last_switch_as_restore,
                                   skip_used_timelines)
 from wal_history import SEGMENT_PATTERN
@@ -68,13 +67,14 @@ def describe_later_wal(config: MemberConfig, archive: Archive) -> Iterator[str]:
     if not (position and branch and branch.end_position.contains(position)):
         for key in archive.empty_keys:
             yield f"repo{key} is empty or not mounted, and may have had later WAL"
-    # The manual's steps cover the segment that was still open, which is at most a minute old.
-    if position and branch:
+    if not position:
+        yield "etcd does not show where the WAL of this ledger ended, as on replaced hosts"
+    elif branch:
         if not branch.history.list_entries():
             position = remove_unlisted_ancestors(position, archive, branch)
         # The ledger may have left the archived branch before its end, as by a restore.
         later_switch_points = position.switch_points[len(branch.end_position.switch_points):]
-        if position.lsn >= min([branch.end_lsn, *later_switch_points]) + WAL_SEGMENT_BYTES:
+        if position.lsn > min([branch.end_lsn, *later_switch_points]):
             yield (f"the archive ends with {branch.last_segment}, and etcd shows confirmed WAL "
                    "that was never archived")
     if archive.selected_timeline:

@@ -199,3 +199,12 @@ BEGIN
     SELECT get_key_id(hash) FROM api_keys
     EXCEPT SELECT jsonb_array_elements(key_ids) ->> 'key_id') AS unverified);
 END $$;
+
+-- Revokes the keys in a result of export_key_ids(), including discarded ones.
+CREATE FUNCTION pg_temp.revoke_keys(key_ids jsonb) RETURNS void LANGUAGE sql AS $$
+  SELECT pg_temp.apply_restrictions(jsonb_build_object(
+    'deletions', '[]'::jsonb, 'suspensions', '[]'::jsonb,
+    'disproved_deletions', pg_temp.add_discarded_items('disproved_deletions', '[]'),
+    'revocations', to_jsonb(ARRAY(SELECT item || jsonb_build_object('revoked_at', now())
+                                  FROM jsonb_array_elements(key_ids) AS item))))
+$$;
