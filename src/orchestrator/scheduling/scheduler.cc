@@ -230,7 +230,9 @@ Reservations::Result Scheduler::TryAdmitSequence(
       prefill_planner_.GetServiceSeconds(sequence->GetUnscheduledLoad()));
   prefill_planner_.RecordAdmission();
   if (request.group_id != 0) prefill_planner_.CommitGroup(request.group_id);
-  statistics_.cached_token_count += sequence->cached_token_count;
+  // A migration is a replay that is no recovery.
+  if (!request.is_recovery && request.known_tokens.empty())
+    statistics_.cached_token_count += sequence->cached_token_count;
   ++statistics_.admitted_request_count;
   request.on_admission(sequence->cached_token_count);
   return result;

@@ -180,6 +180,22 @@ TEST_F(SchedulerTest, PipelinesChunksOfOnePromptInAnyReplyOrder) {
   ExpectReferenceTokens(*stream);
 }
 
+TEST_F(SchedulerTest, CachedTokenStatisticOmitsReplays) {
+  CreateScheduler(2);
+  const GenerationRequest request = MakeRequest(200, 4);
+  const Stream* first = StartStream(request);
+  RunUntilIdle();
+  scheduler_->PublishPrefix(*first->sequence, 0);
+
+  const Stream* repeat = StartStream(request);
+  const Stream* replay = StartStream(request, {first->tokens[0]});
+  RunUntilIdle();
+
+  EXPECT_EQ(repeat->sequence->cached_token_count, 199);
+  EXPECT_EQ(replay->sequence->cached_token_count, 199);
+  EXPECT_EQ(scheduler_->GetStatistics().cached_token_count, 199);
+}
+
 TEST_F(SchedulerTest, PrefixIsReusedOnlyAfterItIsPublished) {
   CreateScheduler(2);
   GenerationRequest request = MakeRequest(200, 4);
