@@ -78,7 +78,8 @@ Gateway::Gateway(NodeRuntime& runtime, GatewayOptions options)
     : runtime_(runtime),
       options_(std::move(options)),
       metrics_(runtime.metrics()),
-      orchestrators_(runtime.event_loop(), runtime.connection_options()),
+      orchestrators_(runtime.event_loop(), runtime.connection_options(),
+                     std::bind_front(&Gateway::HandleOrchestratorFrame, this)),
       reload_signals_(runtime.event_loop()),
       quotas_(options_.quota_burst),
       worker_(runtime.event_loop()),
@@ -189,7 +190,8 @@ absl::Status Gateway::StartListening() {
                    PeerMesh::Listen(runtime_.event_loop(), options_.peer_listen,
                                     runtime_.connection_options()));
   ledger_relay_.emplace(
-      *peers_, std::bind_front(&Ledger::ServeRelayedCall, ledger_.get()));
+      *peers_, [this] { return orchestrators_.ListConnections(); },
+      std::bind_front(&Ledger::ServeRelayedCall, ledger_.get()));
   peer_address_ = runtime_.GetAdvertisedAddress(peers_->GetPort());
   gossip_.emplace(*peers_, quotas_, peer_address_);
   address_ = runtime_.GetAdvertisedAddress(GetPort());
@@ -242,6 +244,11 @@ void Gateway::ReloadCertificateOnSignal() {
     server_->SetTlsContext(*std::move(context));
     spdlog::info("reloaded {}", options_.tls_certificate_path.string());
   });
+}
+
+absl::Status Gateway::HandleOrchestratorFrame(Connection& connection,
+                                              const Frame& frame) {
+  return ledger_relay_->HandleOrchestratorFrame(connection, frame);
 }
 
 void Gateway::HandleTable(const wire::ClusterTable& table) {

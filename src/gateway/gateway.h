@@ -68,6 +68,8 @@ class Gateway {
   absl::Status StartListening();
   absl::Status BindSharedPort();
   void ReloadCertificateOnSignal();
+  absl::Status HandleOrchestratorFrame(Connection& connection,
+                                       const Frame& frame);
   void HandleTable(const wire::ClusterTable& table);
   void UpdateQuotaLimits();
   void UpdateGauges();

@@ -7,68 +7,50 @@
 namespace moeserve {
 namespace {
 
-constexpr Duration kRelayTimeout = std::chrono::milliseconds(700);
-
-absl::Status MakeRelayError() {
-  return absl::UnavailableError("no other gateway reached the ledger");
-}
+// For the orchestrator's calls of a gateway and of a controller, and this one.
+constexpr Duration kForwardedCallTimeout = 3 * kRelayTimeout;
 
 }  // namespace
 
-LedgerRelay::LedgerRelay(PeerMesh& mesh, Server serve_call)
-    : mesh_(mesh), serve_call_(std::move(serve_call)) {
+LedgerRelay::LedgerRelay(PeerMesh& mesh,
+                         std::function<RelayTargets()> list_orchestrators,
+                         Server serve_call)
+    : mesh_(mesh),
+      list_orchestrators_(std::move(list_orchestrators)),
+      serve_call_(std::move(serve_call)),
+      peer_client_(mesh.event_loop(), MessageType::kOwnerCall, kRelayTimeout),
+      orchestrator_client_(mesh.event_loop(), MessageType::kOwnerCall,
+                           kForwardedCallTimeout) {
   mesh_.AddHandlers(
-      {.on_frame = std::bind_front(&LedgerRelay::HandleFrame, this)});
+      {.on_frame = std::bind_front(&LedgerRelay::HandleFrame, this,
+                                   std::ref(peer_client_))});
 }
 
-void LedgerRelay::Send(wire::OwnerCall call, Callback callback) {
-  const uint64_t call_id = ++last_call_id_;
-  SentCall sent{std::move(callback), "", Timer(mesh_.event_loop(), Duration())};
-  if (const auto peers = mesh_.ListConnections(); !peers.empty()) {
-    auto peer = peers.upper_bound(failed_peer_address_);
-    if (peer == peers.end()) peer = peers.begin();
-    call.set_call_id(call_id);
-    peer->second->Send(MessageType::kOwnerCall, call);
-    sent.peer_address = peer->first;
-    sent.timer.expires_after(kRelayTimeout);
-  }
-  sent_calls_.emplace(call_id, std::move(sent))
-      .first->second.timer.async_wait(
-          [this, call_id](boost::system::error_code error) {
-            if (!error) Finish(call_id, MakeRelayError());
-          });
+void LedgerRelay::Send(const wire::OwnerCall& call, Callback callback) {
+  // In an outage, the retries of the other calls would load orchestrators with
+  // every uncommitted token. SpoolReplicator protects those.
+  if (!call.has_known_tenant_version())
+    return peer_client_.Send(mesh_.ListConnections(), call,
+                             std::move(callback));
+  peer_client_.Send(
+      mesh_.ListConnections(), call,
+      [this, call,
+       callback = std::move(callback)](absl::StatusOr<wire::OwnerReply> reply) {
+        if (reply.ok()) return callback(std::move(reply));
+        orchestrator_client_.Send(list_orchestrators_(), call, callback);
+      });
 }
 
-absl::Status LedgerRelay::HandleFrame(Connection& connection,
+absl::Status LedgerRelay::HandleFrame(Client& client, Connection& connection,
                                       const Frame& frame) {
-  if (frame.type == MessageType::kOwnerReply) {
-    wire::OwnerReply reply;
-    RETURN_IF_ERROR(ParseMessage(frame, reply));
-    const uint64_t call_id = reply.call_id();
-    reply.has_failed() ? Finish(call_id, MakeRelayError())
-                       : Finish(call_id, std::move(reply));
-  } else if (frame.type == MessageType::kOwnerCall) {
-    wire::OwnerCall call;
-    RETURN_IF_ERROR(ParseMessage(frame, call));
-    Callback send_reply = [call_id = call.call_id(),
-                           connection = connection.shared_from_this()](
-                              const absl::StatusOr<wire::OwnerReply>& result) {
-      wire::OwnerReply reply = result.value_or(wire::OwnerReply());
-      reply.set_call_id(call_id);
-      reply.set_has_failed(!result.ok());
-      connection->Send(MessageType::kOwnerReply, reply);
-    };
-    serve_call_(std::move(call), std::move(send_reply));
-  }
+  if (frame.type == MessageType::kOwnerReply) return client.HandleReply(frame);
+  if (frame.type != MessageType::kOwnerCall) return absl::OkStatus();
+  wire::OwnerCall call;
+  RETURN_IF_ERROR(ParseMessage(frame, call));
+  Callback send_reply = MakeReplySender<wire::OwnerReply>(
+      connection, MessageType::kOwnerReply, call.call_id());
+  serve_call_(std::move(call), std::move(send_reply));
   return absl::OkStatus();
-}
-
-void LedgerRelay::Finish(uint64_t call_id,
-                         absl::StatusOr<wire::OwnerReply> reply) {
-  const auto sent = sent_calls_.extract(call_id);
-  if (!sent) return;
-  if (!reply.ok()) failed_peer_address_ = sent.mapped().peer_address;
-  sent.mapped().callback(std::move(reply));
 }
 
 }  // namespace moeserve

@@ -1,45 +1,47 @@
 #ifndef MOESERVE_GATEWAY_LEDGER_RELAY_H_
 #define MOESERVE_GATEWAY_LEDGER_RELAY_H_
 
-#include <cstdint>
-#include <map>
-#include <string>
+#include <functional>
 
-#include "base/timer.h"
 #include "protocol/cluster/peer_mesh.h"
-#include "storage/ledger/ledger.h"
+#include "protocol/relay/relay_client.h"
+#include "storage/ledger/owner.pb.h"
 
 namespace moeserve {
 
 // Carries OwnerCalls between gateways, so that one that is cut off from
-// PostgreSQL still settles its streams and learns of cancels. Destroy it only
-// when the event loop has stopped.
+// PostgreSQL still settles its streams and learns of cancels. A poll of the
+// tenants that no peer executes also goes through an orchestrator. Destroy it
+// only when the event loop has stopped.
 class LedgerRelay {
  public:
-  using Callback = Ledger::Callback<wire::OwnerReply>;
+  using Callback = RelayCallback<wire::OwnerReply>;
   using Server = std::function<void(wire::OwnerCall, Callback)>;
 
   // `serve_call` executes the calls of other gateways.
-  LedgerRelay(PeerMesh& mesh, Server serve_call);
+  LedgerRelay(PeerMesh& mesh, std::function<RelayTargets()> list_orchestrators,
+              Server serve_call);
 
-  // Implements Ledger::Relay. It keeps to one peer until that fails a call.
-  void Send(wire::OwnerCall call, Callback callback);
+  // Implements Ledger::Relay.
+  void Send(const wire::OwnerCall& call, Callback callback);
+
+  // Ignores frames of other types.
+  absl::Status HandleOrchestratorFrame(Connection& connection,
+                                       const Frame& frame) {
+    return HandleFrame(orchestrator_client_, connection, frame);
+  }
 
  private:
-  struct SentCall {
-    Callback callback;
-    std::string peer_address;
-    Timer timer;
-  };
+  using Client = RelayClient<wire::OwnerCall, wire::OwnerReply>;
 
-  absl::Status HandleFrame(Connection& connection, const Frame& frame);
-  void Finish(uint64_t call_id, absl::StatusOr<wire::OwnerReply> reply);
+  absl::Status HandleFrame(Client& client, Connection& connection,
+                           const Frame& frame);
 
   PeerMesh& mesh_;
+  const std::function<RelayTargets()> list_orchestrators_;
   const Server serve_call_;
-  std::map<uint64_t, SentCall> sent_calls_;
-  uint64_t last_call_id_ = 0;
-  std::string failed_peer_address_;  // Calls go to the next peer after it.
+  Client peer_client_;
+  Client orchestrator_client_;
 };
 
 }  // namespace moeserve

@@ -1,4 +1,4 @@
 add_module(orchestrator
-           PARTS admission execution kv scheduling
-           DEPENDS cluster expert_client model session_rpc text
+           PARTS admission execution kv relay scheduling
+           DEPENDS cluster expert_client model relay session_rpc text
            TEST_DEPENDS model_testing reference)

@@ -4,45 +4,12 @@
 
 #include "base/status_testing.h"
 #include "model/model_testing.h"
+#include "net/rpc/fake_connection_testing.h"
 #include "orchestrator/execution/local_expert_client_testing.h"
 #include "protocol/session/limits.h"
 
 namespace moeserve {
 namespace {
-
-// A connection whose peer reads nothing until TakeEvents().
-class RecordingConnection : public Connection {
- public:
-  std::vector<wire::SessionEvents> TakeEvents() {
-    std::vector<wire::SessionEvents> events;
-    for (const Frame& frame : std::exchange(frames_, {})) {
-      EXPECT_LE(frame.payload.size(), kMaxFramePayloadSize);
-      EXPECT_OK(ParseMessage(frame, events.emplace_back()));
-    }
-    queued_byte_count_ = 0;
-    return events;
-  }
-
-  void Close(const absl::Status& /*reason*/) override {}
-  void Abandon() override {}
-  bool is_open() const override { return true; }
-  bool was_opened() const override { return true; }
-  bool is_local() const override { return true; }
-  const std::string& peer_address() const override { return peer_address_; }
-  TimePoint last_receive_time() const override { return {}; }
-  size_t GetQueuedByteCount() const override { return queued_byte_count_; }
-
- private:
-  void SendParts(MessageType type, std::span<const SharedBuffer> parts,
-                 Priority /*priority*/) override {
-    frames_.push_back({type, parts[0]});
-    queued_byte_count_ += parts[0].size();
-  }
-
-  std::vector<Frame> frames_;
-  size_t queued_byte_count_ = 0;
-  std::string peer_address_;
-};
 
 class GatewayLinkTest : public testing::Test {
  protected:
@@ -120,7 +87,7 @@ TEST_F(GatewayLinkTest, KeepsTheTokensOfADetachedSessionLongerThanItsMemory) {
   RunUntil([&] { return kv_cache_.pool().used_page_count() == 0; });
   EXPECT_THAT(detached_sessions_.ListRequestIds(),
               testing::ElementsAre("request"));
-  const auto connection = std::make_shared<RecordingConnection>();
+  const auto connection = std::make_shared<FakeConnection>();
   const auto link = std::make_shared<GatewayLink>(
       GatewayLink::Dependencies{event_loop_, model_.config(), tokenizer_,
                                 scheduler_, detached_sessions_,
@@ -129,7 +96,8 @@ TEST_F(GatewayLinkTest, KeepsTheTokensOfADetachedSessionLongerThanItsMemory) {
   link->SendDetachedRequestIds({"request"});
   event_loop_.restart();
   event_loop_.poll();
-  const wire::SessionEvents events = connection->TakeEvents().at(0);
+  const wire::SessionEvents events =
+      connection->TakeMessages<wire::SessionEvents>().at(0);
   ASSERT_EQ(events.detached_sessions_size(), 1);
   EXPECT_EQ(events.detached_sessions(0).token_count(), 3);
   EXPECT_THAT(events.detached_request_ids(), testing::IsEmpty());
@@ -194,7 +162,7 @@ TEST_F(GatewayLinkTest, ReattachesInBoundedFramesAsFastAsTheGatewayReads) {
     start.set_request_id(request_id);
     start.set_is_recovery(true);
   }
-  const auto connection = std::make_shared<RecordingConnection>();
+  const auto connection = std::make_shared<FakeConnection>();
   const auto link = std::make_shared<GatewayLink>(
       GatewayLink::Dependencies{event_loop_, model_.config(), tokenizer_,
                                 scheduler_, detached_sessions_,
@@ -208,7 +176,8 @@ TEST_F(GatewayLinkTest, ReattachesInBoundedFramesAsFastAsTheGatewayReads) {
   event_loop_.poll();
 
   int token_count = 0;
-  for (const wire::SessionEvents& events : connection->TakeEvents()) {
+  for (const wire::SessionEvents& events :
+       connection->TakeMessages<wire::SessionEvents>()) {
     for (const wire::GeneratedToken& token : events.tokens())
       ASSERT_EQ(token.position(), token_count++ % kTokenCount);
   }

@@ -89,16 +89,17 @@ Orchestrator::Orchestrator(NodeRuntime& runtime,
           [this] { return GetLoad(); },
           std::bind_front(&Orchestrator::UpdateExpertProfile, this),
           std::bind_front(&Orchestrator::ReportPageChanges, this)},
+      call_forwarder_(
+          runtime.event_loop(), [this] { return ListGateways(); },
+          [this] { return agent_->ListConnections(); }),
+      spool_replicas_(runtime.event_loop(), [this] { return ListGateways(); }),
       load_timer_(runtime.event_loop(), kLoadReportInterval,
                   [this] { ReportLoad(); }) {}
 
 absl::Status Orchestrator::Start() {
   ConnectionHandlers handlers{
       .on_open = [this](Connection& connection) { AddLink(connection); },
-      .on_frame =
-          [this](Connection& connection, const Frame& frame) {
-            return links_by_connection_.at(&connection)->HandleFrame(frame);
-          },
+      .on_frame = std::bind_front(&Orchestrator::HandleGatewayFrame, this),
       .on_close =
           [this](Connection& connection, const absl::Status& /*reason*/) {
             RemoveLink(connection);
@@ -121,7 +122,9 @@ absl::Status Orchestrator::Start() {
                 expert_client_.UpdateTable(SelectCell(*table, address));
               },
           .on_stop_admission =
-              std::bind_front(&Orchestrator::StopAdmission, this)});
+              std::bind_front(&Orchestrator::StopAdmission, this),
+          .on_other_frame = std::bind_front(
+              &CallForwarder::HandleControllerFrame, &call_forwarder_)});
   spdlog::info("listening on {} with {} threads using {}", address,
                thread_count_, GetInstructionSet());
   return absl::OkStatus();
@@ -160,12 +163,31 @@ void Orchestrator::AddLink(Connection& connection) {
 }
 
 void Orchestrator::RemoveLink(Connection& connection) {
+  spool_replicas_.RemoveConnection(connection);
   const auto entry = links_by_connection_.extract(&connection);
   std::erase(links_, entry.mapped());
   const std::vector<std::string> request_ids = entry.mapped()->DetachSessions();
   for (const auto& link : links_) {
     link->SendDetachedRequestIds(request_ids);
   }
+}
+
+absl::Status Orchestrator::HandleGatewayFrame(Connection& connection,
+                                              const Frame& frame) {
+  RETURN_IF_ERROR(call_forwarder_.HandleGatewayFrame(connection, frame));
+  RETURN_IF_ERROR(spool_replicas_.HandleFrame(connection, frame));
+  return links_by_connection_.at(&connection)->HandleFrame(frame);
+}
+
+// The hash includes the gateway's ephemeral port, so orchestrators try gateways
+// in different orders, and a retry through another one reaches another gateway.
+RelayTargets Orchestrator::ListGateways() const {
+  RelayTargets gateways;
+  for (const auto& [connection, link] : links_by_connection_) {
+    const size_t hash = std::hash<std::string>()(connection->peer_address());
+    gateways[std::to_string(hash)] = connection;
+  }
+  return gateways;
 }
 
 wire::OrchestratorLoad Orchestrator::GetLoad() const {
@@ -215,6 +237,7 @@ void Orchestrator::ReportPageChanges(const GatewayLink* token_link) {
 
 void Orchestrator::ReportLoad() {
   detached_sessions_.RemoveExpired(Clock::now());
+  spool_replicas_.HandOffOrphans();
   if (agent_ && !agent_->is_cordoned()) is_admitting_ = true;
   if (expert_client_.HasConnectedHost()) last_connected_time_ = Clock::now();
   isolation_time_ = expert_client_.HasResponsiveHost()
@@ -269,6 +292,7 @@ void Orchestrator::FillReport(wire::OrchestratorReport& report) {
       scheduler_.GetCapacity(shares_machine), full_fraction_);
   expert_client_.FillReport(report);
   metrics_.Update(report, statistics, pool.GetResidentBytes());
+  metrics_.SetSpoolRecordCount(spool_replicas_.record_count());
 }
 
 absl::Status RunOrchestrator(const OrchestratorOptions& options) {

@@ -14,6 +14,8 @@
 #include "orchestrator/expert_client/expert_client_options.h"
 #include "orchestrator/gateway_link.h"
 #include "orchestrator/orchestrator_metrics.h"
+#include "orchestrator/relay/call_forwarder.h"
+#include "orchestrator/relay/spool_replicas.h"
 #include "orchestrator/scheduling/scheduler_options.h"
 #include "protocol/cluster/cluster_agent.h"
 
@@ -46,6 +48,8 @@ class Orchestrator {
   void StopAdmission(const wire::StopAdmission& message);
   void AddLink(Connection& connection);
   void RemoveLink(Connection& connection);
+  absl::Status HandleGatewayFrame(Connection& connection, const Frame& frame);
+  RelayTargets ListGateways() const;
   wire::OrchestratorLoad GetLoad() const;
   void UpdateExpertProfile(const ExpertSignature& counts);
   void ReportPageChanges(const GatewayLink* token_link);
@@ -66,6 +70,8 @@ class Orchestrator {
   std::vector<std::shared_ptr<GatewayLink>> links_;
   absl::flat_hash_map<Connection*, std::shared_ptr<GatewayLink>>
       links_by_connection_;
+  CallForwarder call_forwarder_;
+  SpoolReplicas spool_replicas_;
   std::unique_ptr<RpcServer> server_;
   std::optional<ClusterAgent> agent_;
   PeriodicTimer load_timer_;

@@ -26,8 +26,9 @@ OrchestratorMetrics::OrchestratorMetrics(prometheus::Registry& registry)
       prefilled_tokens_(AddCounter(registry,
                                    "orchestrator_prefilled_tokens_total",
                                    "Prompt and replay tokens computed.")),
-      cached_tokens_(AddCounter(registry, "orchestrator_cached_tokens_total",
-                                "Prompt tokens from the prefix cache.")),
+      cached_tokens_(AddCounter(
+          registry, "orchestrator_cached_tokens_total",
+          "Prompt tokens of new requests that came from the prefix cache.")),
       admitted_sessions_(AddCounter(registry,
                                     "orchestrator_admitted_sessions_total",
                                     "Sessions admitted.")),
@@ -58,6 +59,8 @@ OrchestratorMetrics::OrchestratorMetrics(prometheus::Registry& registry)
                                       "Predicted wait of a new prompt.")),
       utilization_ratio_(AddGauge(registry, "orchestrator_utilization_ratio",
                                   "Work in flight over measured capacity.")),
+      spool_records_(AddGauge(registry, "orchestrator_spool_records",
+                              "Replicated records of gateways' spools.")),
       pipelines_{{registry, "decode"}, {registry, "prefill"}} {}
 
 void OrchestratorMetrics::Update(const wire::OrchestratorReport& report,

@@ -14,6 +14,7 @@ class OrchestratorMetrics {
 
   void Update(const wire::OrchestratorReport& report,
               const SchedulerStatistics& statistics, size_t kv_resident_bytes);
+  void SetSpoolRecordCount(size_t count) { spool_records_.Set(count); }
 
  private:
   struct PipelineCounters {
@@ -40,6 +41,7 @@ class OrchestratorMetrics {
   prometheus::Gauge& prefix_cache_bytes_;
   prometheus::Gauge& prefill_delay_seconds_;
   prometheus::Gauge& utilization_ratio_;
+  prometheus::Gauge& spool_records_;
   ByPriority<PipelineCounters> pipelines_;
 };
 

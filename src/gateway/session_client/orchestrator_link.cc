@@ -23,22 +23,21 @@ constexpr Duration kFailedLinkPenalty = std::chrono::seconds(3);
 
 OrchestratorLink::OrchestratorLink(boost::asio::io_context& event_loop,
                                    const Endpoint& endpoint,
-                                   const ConnectionOptions& options)
+                                   const ConnectionOptions& options,
+                                   FrameHandler on_other_frame)
     : event_loop_(event_loop),
+      on_other_frame_(std::move(on_other_frame)),
       address_(endpoint.ToString()),
       address_hash_(XXH3_64bits(address_.data(), address_.size())),
       max_silence_(options.liveness_timeout * 2 / 3),
       answer_timeout_(options.liveness_timeout * 2),
       stall_timeout_(options.liveness_timeout * 2 / 5),
-      client_(event_loop, endpoint, options,
-              {.on_frame =
-                   [this](Connection&, const Frame& frame) {
-                     return HandleFrame(frame);
-                   },
-               .on_close =
-                   [this](Connection&, const absl::Status& reason) {
-                     HandleClose(reason);
-                   }}) {}
+      client_(
+          event_loop, endpoint, options,
+          {.on_frame = std::bind_front(&OrchestratorLink::HandleFrame, this),
+           .on_close = [this](Connection&, const absl::Status& reason) {
+             HandleClose(reason);
+           }}) {}
 
 bool OrchestratorLink::IsAvailable(TimePoint now) const {
   const Connection* connection = client_.GetConnection();
@@ -185,8 +184,11 @@ SessionObserver* OrchestratorLink::RemoveSession(uint64_t session_id) {
   return observer;
 }
 
-absl::Status OrchestratorLink::HandleFrame(const Frame& frame) {
-  if (frame.type != MessageType::kSessionEvents) return absl::OkStatus();
+absl::Status OrchestratorLink::HandleFrame(Connection& connection,
+                                           const Frame& frame) {
+  if (frame.type != MessageType::kSessionEvents)
+    return on_other_frame_ ? on_other_frame_(connection, frame)
+                           : absl::OkStatus();
   RETURN_IF_ERROR(ParseMessage(frame, events_));
   silence_ = Duration::zero();
   answered_session_id_ =

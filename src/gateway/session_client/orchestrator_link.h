@@ -3,6 +3,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -36,8 +37,13 @@ class SessionObserver {
 // event-loop turn share a frame. Must be owned by a shared_ptr.
 class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
  public:
+  using FrameHandler = std::function<absl::Status(Connection&, const Frame&)>;
+
+  // `on_other_frame` gets the frames that are no SessionEvents. It may be
+  // empty.
   OrchestratorLink(boost::asio::io_context& event_loop,
-                   const Endpoint& endpoint, const ConnectionOptions& options);
+                   const Endpoint& endpoint, const ConnectionOptions& options,
+                   FrameHandler on_other_frame = nullptr);
 
   // Returns the session id. Requires IsAvailable().
   uint64_t StartSession(wire::StartSession command,
@@ -81,6 +87,7 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   void EvictStalledSessions();
 
   const std::string& address() const { return address_; }
+  Connection* GetConnection() const { return client_.GetConnection(); }
   bool is_connected() const { return client_.GetConnection() != nullptr; }
   const wire::OrchestratorLoad& load() const { return view_.load(); }
   bool LacksMemory(int position_count) const {
@@ -101,7 +108,7 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
     std::optional<int> token_count;  // Absent if the report had none.
   };
 
-  absl::Status HandleFrame(const Frame& frame);
+  absl::Status HandleFrame(Connection& connection, const Frame& frame);
   void HandleClose(const absl::Status& reason);
   SessionObserver* FindSession(uint64_t session_id) const;
   SessionObserver* RemoveSession(uint64_t session_id);
@@ -109,6 +116,7 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   void FlushCommands();
 
   boost::asio::io_context& event_loop_;
+  const FrameHandler on_other_frame_;
   const std::string address_;
   const uint64_t address_hash_;
   // New sessions avoid a silent orchestrator before its connection times out.

@@ -39,10 +39,12 @@ bool IsHealthy(const OrchestratorLink& link, TimePoint now) {
 
 }  // namespace
 
-OrchestratorPool::OrchestratorPool(boost::asio::io_context& event_loop,
-                                   ConnectionOptions options)
+OrchestratorPool::OrchestratorPool(
+    boost::asio::io_context& event_loop, ConnectionOptions options,
+    OrchestratorLink::FrameHandler on_other_frame)
     : event_loop_(event_loop),
       options_(std::move(options)),
+      on_other_frame_(std::move(on_other_frame)),
       timer_(event_loop, kMaintenanceInterval, [this] { MaintainLinks(); }),
       probe_timer_(event_loop, kProbeInterval, [this] { ProbeSlowLinks(); }) {}
 
@@ -109,8 +111,8 @@ void OrchestratorPool::AddMember(const std::string& address) {
   Entry& entry = entries_[address];
   entry.is_member = true;
   if (entry.link) return;
-  entry.link =
-      std::make_shared<OrchestratorLink>(event_loop_, *endpoint, options_);
+  entry.link = std::make_shared<OrchestratorLink>(event_loop_, *endpoint,
+                                                  options_, on_other_frame_);
 }
 
 // Only a controller can assign other orchestrators, and none may be running.
@@ -176,6 +178,15 @@ bool OrchestratorPool::HasAvailableLink(
   return HasLink([&, now = Clock::now()](const OrchestratorLink& link) {
     return IsEligible(link, excluded_addresses, now);
   });
+}
+
+std::map<std::string, Connection*> OrchestratorPool::ListConnections() const {
+  std::map<std::string, Connection*> connections;
+  for (const auto& [address, entry] : entries_) {
+    if (Connection* connection = entry.link->GetConnection())
+      connections[address] = connection;
+  }
+  return connections;
 }
 
 const char* OrchestratorPool::DescribeOutage() const {

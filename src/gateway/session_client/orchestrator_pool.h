@@ -26,8 +26,10 @@ inline constexpr const char* kNoExpertHostMessage =
 // seconds. Use it only on `event_loop`.
 class OrchestratorPool {
  public:
+  // `on_other_frame` is as in OrchestratorLink.
   OrchestratorPool(boost::asio::io_context& event_loop,
-                   ConnectionOptions options);
+                   ConnectionOptions options,
+                   OrchestratorLink::FrameHandler on_other_frame = nullptr);
 
   // An orchestrator that has left `table` keeps its link while it is connected.
   // One that moves to another group keeps it until its sessions end.
@@ -51,6 +53,9 @@ class OrchestratorPool {
   // Returns true if SelectLink() would return a link.
   bool HasAvailableLink(
       std::span<const std::string> excluded_addresses = {}) const;
+
+  // Returns the open connections, by orchestrator address.
+  std::map<std::string, Connection*> ListConnections() const;
 
   // Returns the reason why no link is available.
   const char* DescribeOutage() const;
@@ -108,6 +113,7 @@ class OrchestratorPool {
 
   boost::asio::io_context& event_loop_;
   const ConnectionOptions options_;
+  const OrchestratorLink::FrameHandler on_other_frame_;
   std::map<std::string, Entry> entries_;                 // By address.
   absl::flat_hash_set<std::string> draining_addresses_;  // As in the table.
   absl::flat_hash_set<std::string> foreign_addresses_;   // Of other groups.

@@ -29,11 +29,16 @@ enum class MessageType : uint16_t {
   kExpertCall = 48,
   kExpertReply = 49,
   kExpertControl = 50,
-  // Between gateways; see gateway/quota/quota.proto and
-  // storage/ledger/owner.proto.
+  // Between gateways; see gateway/quota/quota.proto.
   kQuotaReports = 64,
+  // From a gateway to a peer, or through an orchestrator to a gateway or a
+  // controller; see storage/ledger/owner.proto.
   kOwnerCall = 65,
   kOwnerReply = 66,
+  // Between gateways and orchestrators; see protocol/relay/relay.proto.
+  kSpoolUpdate = 80,
+  kSpoolHandoff = 81,
+  kSpoolHandoffReply = 82,
 };
 
 // One message. It travels as one or more fragments; see docs/protocol.md.

@@ -41,7 +41,10 @@ ClusterAgent::ClusterAgent(NodeRuntime& runtime, const Identity& identity,
             },
         .on_frame = [this, &link](Connection& connection,
                                   const Frame& frame) -> absl::Status {
-          if (frame.type != MessageType::kControllerMessage) return {};
+          if (frame.type != MessageType::kControllerMessage) {
+            return handlers_.on_other_frame ? handlers_.on_other_frame(frame)
+                                            : absl::OkStatus();
+          }
           wire::ControllerMessage message;
           RETURN_IF_ERROR(ParseMessage(frame, message));
           return HandleMessage(link, connection, message);
@@ -58,6 +61,15 @@ ClusterAgent::ClusterAgent(NodeRuntime& runtime, const Identity& identity,
         runtime.event_loop(), runtime.options().controllers[index],
         runtime.connection_options(), std::move(link_handlers));
   }
+}
+
+std::map<std::string, Connection*> ClusterAgent::ListConnections() const {
+  std::map<std::string, Connection*> connections;
+  for (const ControllerLink& link : links_) {
+    if (Connection* connection = link.client->GetConnection())
+      connections[link.address] = connection;
+  }
+  return connections;
 }
 
 void ClusterAgent::StartDrain(Duration timeout,

@@ -41,6 +41,8 @@ class ClusterAgent {
     std::function<void(const wire::HostDirective&)> on_directive;
     // Orchestrators only, while is_cordoned().
     std::function<void(const wire::StopAdmission&)> on_stop_admission;
+    // Gets the frames that are no ControllerMessage. An error closes the link.
+    std::function<absl::Status(const Frame&)> on_other_frame;
   };
 
   using StatusCallback = std::function<void(absl::StatusOr<std::string> json)>;
@@ -54,6 +56,9 @@ class ClusterAgent {
   const std::shared_ptr<const wire::ClusterTable>& table() const {
     return table_;
   }
+
+  // Returns the open connections, by controller address.
+  std::map<std::string, Connection*> ListConnections() const;
 
   bool is_cordoned() const { return is_cordoned_; }
 

@@ -107,6 +107,7 @@ std::optional<Spool::Slot> Spool::AllocateSlot() {
 void Spool::WriteRecord(Slot& slot, const SpoolRecord& record) {
   const EncodedSpoolRecord encoded = EncodeSpoolRecord(record);
   WriteEncodedRecords(slot.next_record_index, {&encoded, 1});
+  change_log_.RecordWrite(slot.next_record_index / kRecordsPerSlot, encoded);
   slot.next_record_index ^= 1;
   is_dirty_.store(true, std::memory_order_release);
 }
@@ -115,6 +116,7 @@ void Spool::FreeSlot(Slot slot) {
   const size_t slot_index = slot.next_record_index / kRecordsPerSlot;
   WriteEncodedRecords(slot_index * kRecordsPerSlot,
                       std::array<EncodedSpoolRecord, kRecordsPerSlot>{});
+  change_log_.RecordErasure(slot_index);
   free_slot_indices_.push_back(slot_index);
 }
 

@@ -11,6 +11,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/file.h"
+#include "storage/ledger/spool_change_log.h"
 #include "storage/ledger/spool_record.h"
 
 namespace moeserve {
@@ -44,10 +45,13 @@ class Spool {
   // Syncs the file, or deletes it if all slots are free.
   ~Spool();
 
+  size_t slot_count() const { return slot_count_; }
   size_t GetFreeSlotCount() const { return free_slot_indices_.size(); }
   std::optional<Slot> AllocateSlot();  // Absent if none is free.
   void WriteRecord(Slot& slot, const SpoolRecord& record);
   void FreeSlot(Slot slot);
+
+  SpoolChangeLog& change_log() { return change_log_; }
 
  private:
   Spool(File file, size_t slot_count);
@@ -59,6 +63,7 @@ class Spool {
   const File file_;
   const size_t slot_count_;
   std::vector<uint32_t> free_slot_indices_;
+  SpoolChangeLog change_log_;
   bool has_write_failed_ = false;
   std::atomic<bool> is_dirty_ = false;
   std::jthread sync_thread_;

@@ -5,7 +5,6 @@
 #include <cstring>
 #include <map>
 #include <optional>
-#include <tuple>
 
 #include "model/checksum.h"
 
@@ -74,8 +73,7 @@ EncodedSpoolRecord EncodeSpoolRecord(const SpoolRecord& record) {
 SpoolContents ParseSpool(std::string_view bytes) {
   static constexpr EncodedSpoolRecord kUnused{};
   SpoolContents contents;
-  std::map<std::tuple<std::string, int, int64_t, int64_t>, SpoolRecord>
-      newest_records;
+  std::map<SpoolRecord::Key, SpoolRecord> newest_records;
   for (size_t offset = 0; offset < bytes.size(); offset += kSpoolRecordSize) {
     const std::string_view encoded = bytes.substr(offset, kSpoolRecordSize);
     if (encoded == std::string_view(kUnused.data(), kUnused.size())) continue;
@@ -84,13 +82,8 @@ SpoolContents ParseSpool(std::string_view bytes) {
       ++contents.corrupt_record_count;
       continue;
     }
-    SpoolRecord& newest =
-        newest_records[{record->request_id, record->epoch, record->lease_id,
-                        record->failed_claim_id}];
-    if (std::tie(record->token_count, record->status) >=
-        std::tie(newest.token_count, newest.status)) {
-      newest = *record;
-    }
+    SpoolRecord& newest = newest_records[record->GetKey()];
+    if (!newest.IsNewerThan(*record)) newest = *record;
   }
   for (auto& [key, record] : newest_records) {
     contents.records.push_back(std::move(record));

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "storage/ledger/request_record.h"
@@ -15,7 +16,17 @@ namespace moeserve {
 // What one ownership is known to have delivered. It holds no token ids, because
 // a resume regenerates them.
 struct SpoolRecord {
+  using Key = std::tuple<std::string, int, int64_t, int64_t>;
+
   bool operator==(const SpoolRecord&) const = default;
+
+  // Identifies the ownership or claim.
+  Key GetKey() const { return {request_id, epoch, lease_id, failed_claim_id}; }
+  // Requires equal keys.
+  bool IsNewerThan(const SpoolRecord& other) const {
+    return std::tie(token_count, status) >
+           std::tie(other.token_count, other.status);
+  }
 
   std::string request_id;
   int64_t lease_id = 0;

@@ -1,0 +1,1 @@
+add_module(relay DEPENDS rpc)
