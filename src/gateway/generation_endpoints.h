@@ -6,6 +6,7 @@
 
 #include "gateway/api/request_parser.h"
 #include "gateway/body_worker.h"
+#include "gateway/quota/quota_gossip.h"
 #include "gateway/referenced_answers.h"
 #include "gateway/responder_set.h"
 #include "gateway/router.h"

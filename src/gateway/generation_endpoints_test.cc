@@ -262,7 +262,7 @@ TEST_F(GenerationEndpointsTest, RefusesOverQuotaBeforeParsing) {
 
 TEST_F(GenerationEndpointsTest, WaitsForPeersBeyondItsShareOfTheQuota) {
   SetQuota(4, kUnlimited);
-  quotas_.set_gateway_count(4);
+  quotas_.SetGateways(4, 4);
   FakeExchange& within_share = StartStream(2);
   FakeExchange& admitted = StartStream(2);
   FakeExchange& refused = Resume("cmpl-unknown", 0);

@@ -1,5 +1,6 @@
 #include "gateway/quota/quota_gossip.h"
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -68,6 +69,8 @@ QuotaGossip::QuotaGossip(PeerMesh& mesh, QuotaTracker& tracker,
       background_timer_(mesh.event_loop(), kBackgroundInterval, [this] {
         tracker_.ExpireResumes(Clock::now());
         BroadcastReports();
+        UpdateGateways();
+        if (!silent_peers_.empty()) ScheduleSync();
       }) {
   tracker_.set_on_urgent_report([this] { ScheduleBroadcast(); });
   tracker_.set_on_sync_needed([this] { ScheduleSync(); });
@@ -87,13 +90,23 @@ QuotaGossip::~QuotaGossip() {
 void QuotaGossip::HandleOpen(Connection& connection) {
   AppendReports(tracker_.ListStreamCounts(), unsent_reports_[&connection] = {});
   SendReports(connection);
-  tracker_.set_gateway_count(mesh_.ListConnections().size() + 1);
+  UpdateGateways();
 }
 
 void QuotaGossip::HandleClose(Connection& connection) {
-  tracker_.RemovePeer(GetPeerId(connection));
+  const QuotaTracker::PeerId peer = GetPeerId(connection);
+  tracker_.RemovePeer(peer);
   unsent_reports_.erase(&connection);
-  tracker_.set_gateway_count(mesh_.ListConnections().size() + 1);
+  for (auto* peers : {&heard_peers_, &silent_peers_, &awaited_peers_})
+    peers->erase(peer);
+  UpdateGateways();
+}
+
+void QuotaGossip::UpdateGateways() {
+  const size_t heard_peer_count =
+      std::min(heard_peers_.size(), mesh_.ListConnections().size());
+  tracker_.SetGateways(mesh_.CountLivePeers() + 1, heard_peer_count + 1,
+                       {silent_peers_.begin(), silent_peers_.end()});
 }
 
 absl::Status QuotaGossip::HandleFrame(Connection& connection,
@@ -102,12 +115,16 @@ absl::Status QuotaGossip::HandleFrame(Connection& connection,
   wire::QuotaReports message;
   RETURN_IF_ERROR(ParseMessage(frame, message));
   const TimePoint now = Clock::now();
+  const QuotaTracker::PeerId peer = GetPeerId(connection);
   for (const wire::QuotaReport& entry : message.reports()) {
-    tracker_.ApplyReport(GetPeerId(connection), ConvertReport(entry), now);
+    tracker_.ApplyReport(peer, ConvertReport(entry), now);
   }
+  if (message.answered_sync_id() != 0) silent_peers_.erase(peer);
+  if (!silent_peers_.contains(peer) && heard_peers_.insert(peer).second)
+    UpdateGateways();
   if (message.sync_id() != 0) AnswerSync(message);
   if (sync_id_ != 0 && message.answered_sync_id() == sync_id_ &&
-      --missing_answer_count_ == 0) {
+      awaited_peers_.erase(peer) > 0 && awaited_peers_.empty()) {
     FinishSync();
   }
   return absl::OkStatus();
@@ -161,16 +178,15 @@ void QuotaGossip::ScheduleSync() {
 void QuotaGossip::StartSync() {
   CollectReports();
   tracker_.StartSync();
-  const auto connections = mesh_.ListConnections();
-  missing_answer_count_ = connections.size();
-  if (missing_answer_count_ == 0) return FinishSync();
+  awaited_peers_ = heard_peers_;
   sync_id_ = GenerateRandomUint64() | 1;
-  for (const auto& [address, connection] : connections) {
+  for (const auto& [address, connection] : mesh_.ListConnections()) {
     wire::QuotaReports& message = unsent_reports_[connection];
     message.set_sync_address(own_peer_address_);
     message.set_sync_id(sync_id_);
     SendReports(*connection);
   }
+  if (awaited_peers_.empty()) return FinishSync();
   sync_timer_.expires_after(sync_timeout_);
   sync_timer_.async_wait(
       [this, sync_id = sync_id_](boost::system::error_code error) {
@@ -191,6 +207,9 @@ void QuotaGossip::AnswerSync(const wire::QuotaReports& request) {
 void QuotaGossip::FinishSync() {
   is_syncing_ = false;
   sync_id_ = 0;
+  for (const QuotaTracker::PeerId peer : std::exchange(awaited_peers_, {}))
+    silent_peers_.insert(heard_peers_.extract(peer));
+  UpdateGateways();
   tracker_.FinishSync();
 }
 

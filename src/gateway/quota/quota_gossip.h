@@ -2,6 +2,7 @@
 #define MOESERVE_GATEWAY_QUOTA_QUOTA_GOSSIP_H_
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/timer.h"
@@ -10,6 +11,9 @@
 #include "protocol/cluster/peer_mesh.h"
 
 namespace moeserve {
+
+// A peer that does not answer a sync within this time is silent until it does.
+inline constexpr Duration kQuotaSyncTimeout = std::chrono::milliseconds(50);
 
 // Exchanges the reports of a QuotaTracker directly with all other gateways.
 // Destroy it only when the event loop has stopped.
@@ -26,6 +30,7 @@ class QuotaGossip {
   void HandleOpen(Connection& connection);
   void HandleClose(Connection& connection);
   absl::Status HandleFrame(Connection& connection, const Frame& frame);
+  void UpdateGateways();
   void ScheduleBroadcast();
   void BroadcastReports();
   // Moves the tracker's reports to `unsent_reports_`.
@@ -48,7 +53,10 @@ class QuotaGossip {
   Timer sync_timer_;
   bool is_syncing_ = false;  // Or about to.
   uint64_t sync_id_ = 0;     // 0 while no answer is expected.
-  size_t missing_answer_count_ = 0;
+  // Incoming connections. Each that has sent reports is heard or silent.
+  std::set<QuotaTracker::PeerId> heard_peers_;
+  std::set<QuotaTracker::PeerId> silent_peers_;
+  std::set<QuotaTracker::PeerId> awaited_peers_;  // By the sync in progress.
   PeriodicTimer background_timer_;
 };
 

@@ -61,6 +61,7 @@ class QuotaSyncTest : public testing::Test {
     std::unique_ptr<PeerMesh> mesh;
     std::string address;
     std::unique_ptr<QuotaGossip> gossip;
+    int frame_count = 0;
   };
 
   // The last `silent_count` gateways are connected, but answer no sync.
@@ -77,6 +78,10 @@ class QuotaSyncTest : public testing::Test {
       gateway.address =
           Endpoint{"127.0.0.1", gateway.mesh->GetPort()}.ToString();
       table.add_members()->set_peer_address(gateway.address);
+      gateway.mesh->AddHandlers({.on_frame = [&gateway](auto&, const auto&) {
+        ++gateway.frame_count;
+        return absl::OkStatus();
+      }});
       if (index >= kGatewayCount - silent_count) continue;
       gateway.gossip = std::make_unique<QuotaGossip>(
           *gateway.mesh, gateway.tracker, gateway.address, sync_timeout);
@@ -84,9 +89,11 @@ class QuotaSyncTest : public testing::Test {
     for (Gateway& gateway : gateways_) {
       gateway.mesh->SetMembers(table, gateway.address);
     }
-    ASSERT_TRUE(RunUntil(event_loop_, [this] {
-      return std::ranges::all_of(gateways_, [](const Gateway& gateway) {
-        return gateway.mesh->ListConnections().size() == kGatewayCount - 1;
+    ASSERT_TRUE(RunUntil(event_loop_, [&] {
+      return std::ranges::all_of(gateways_, [&](const Gateway& gateway) {
+        return gateway.mesh->ListConnections().size() == kGatewayCount - 1 &&
+               (!gateway.gossip ||
+                gateway.frame_count >= kGatewayCount - 1 - silent_count);
       });
     }));
   }
@@ -158,11 +165,38 @@ TEST_F(QuotaSyncTest, OneGatewayCanUseTheWholeQuota) {
   EXPECT_EQ(OfferBurst({100}), 50);
 }
 
-TEST_F(QuotaSyncTest, SilentPeerOnlyDelaysRequests) {
-  StartGateways({.max_streams = 50}, std::chrono::milliseconds(1),
+TEST_F(QuotaSyncTest, ShareOfASilentPeerStaysUnused) {
+  StartGateways({.max_streams = 48}, std::chrono::minutes(1),
                 /*silent_count=*/1);
 
-  EXPECT_EQ(OfferBurst({100}), 50);
+  EXPECT_EQ(OfferBurst({100}), 36);
+}
+
+TEST_F(QuotaSyncTest, SyncsThatTimeOutAdmitOnlyTheQuota) {
+  StartGateways({.max_streams = 48}, Duration::zero());
+
+  EXPECT_THAT(OfferBurst({100, 100, 100, 100}),
+              testing::AllOf(testing::Ge(48), testing::Le(51)));
+}
+
+TEST_F(QuotaSyncTest, LateAnswersRestoreTheWholeQuota) {
+  StartGateways({.max_streams = 48}, Duration::zero());
+  const int admitted_count = OfferBurst({100});
+
+  EXPECT_TRUE(RunUntil(event_loop_, [&] {
+    return gateways_[0]
+               .tracker.GetState(kGossipTenant, 1, Clock::now())
+               .remaining_streams == 48 - admitted_count;
+  }));
+}
+
+TEST_F(QuotaSyncTest, GatewaysThatHearNoPeerAdmitOnlyTheirShareOfTheBucket) {
+  // The bucket holds 36 requests.
+  StartGateways({.expert_calls_per_second = 0.01}, std::chrono::minutes(1),
+                /*silent_count=*/3);
+
+  EXPECT_THAT(OfferBurst({100}),
+              testing::AllOf(testing::Ge(9), testing::Le(10)));
 }
 
 }  // namespace

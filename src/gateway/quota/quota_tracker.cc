@@ -24,12 +24,20 @@ constexpr Duration kResumeRetryMargin = std::chrono::seconds(3);
 
 }  // namespace
 
+void QuotaTracker::SetGateways(int gateway_count, int heard_count,
+                               std::vector<PeerId> silent_peers) {
+  gateway_count_ = gateway_count;
+  heard_count_ = heard_count;
+  silent_peers_ = std::move(silent_peers);
+}
+
 void QuotaTracker::SetLimits(int64_t tenant_id, const QuotaLimits& limits,
                              TimePoint now) {
   Account& account = accounts_[tenant_id];
   if (limits.expert_calls_per_second !=
       account.limits.expert_calls_per_second) {
-    account.balance = kMaxBalance;  // The next Charge() caps it.
+    // The next Charge() caps them.
+    account.balance = account.heard_balance = kMaxBalance;
     account.refill_time = now;
     if (account.resumes.ReleaseBalance(/*should_release_all=*/true))
       ScheduleReport(tenant_id, account);
@@ -48,8 +56,16 @@ void QuotaTracker::Charge(Account& account, int64_t call_count,
   const double capacity = GetCapacity(rate);
   const double refill = rate * ToSeconds(now - account.refill_time);
   account.refill_time = now;
-  account.balance = std::min(
-      capacity, std::min(capacity, account.balance + refill) - call_count);
+  const auto charge_bucket = [&](double balance, double fraction) {
+    const double size = capacity * fraction;
+    return std::min(size,
+                    std::min(size, balance + refill * fraction) - call_count);
+  };
+  account.balance = charge_bucket(account.balance, 1);
+  account.heard_balance =
+      heard_count_ == gateway_count_
+          ? account.balance
+          : charge_bucket(account.heard_balance, GetHeardFraction());
 }
 
 // A refund can fill the bucket long before a refused resume is repeated.
@@ -67,8 +83,27 @@ void QuotaTracker::ReleaseBalanceIfFull(int64_t tenant_id, Account& account,
 bool QuotaTracker::ExceedsShare(const UnsyncedUse& use, int64_t addition,
                                 int64_t remaining) const {
   const int64_t total = use.GetTotal();
-  return gateway_count_ > 1 && total > 0 &&
-         total + addition > (total + remaining) / gateway_count_;
+  return heard_count_ > 1 && total > 0 &&
+         total + addition > (total + remaining) / heard_count_;
+}
+
+int64_t QuotaTracker::CountRemainingStreams(int64_t tenant_id,
+                                            const Account& account,
+                                            int64_t limit) const {
+  const int64_t stream_count =
+      account.local_stream_count + account.remote_stream_count;
+  // The known streams of a silent peer are a part of its share.
+  int64_t silent_stream_count = 0;
+  for (const PeerId peer : silent_peers_) {
+    const auto uses = peer_uses_.find(peer);
+    if (uses != peer_uses_.end() && uses->second.contains(tenant_id))
+      silent_stream_count += uses->second.at(tenant_id).stream_count;
+  }
+  const auto unheard_share = static_cast<int64_t>(
+      1.0 * limit * (gateway_count_ - heard_count_) / gateway_count_);
+  return std::max<int64_t>(
+      0, limit - stream_count -
+             std::max<int64_t>(0, unheard_share - silent_stream_count));
 }
 
 QuotaState QuotaTracker::GetState(int64_t tenant_id, int stream_count,
@@ -85,8 +120,7 @@ QuotaState QuotaTracker::GetState(int64_t tenant_id, int stream_count,
       // Its takeover frees that slot, whose connection may be lost.
       limit += std::min(limit, std::numeric_limits<int64_t>::max() - limit);
     }
-    state.remaining_streams = std::max<int64_t>(
-        0, limit - account.local_stream_count - account.remote_stream_count);
+    state.remaining_streams = CountRemainingStreams(tenant_id, account, limit);
     if (state.remaining_streams < stream_count) {
       state.excess = QuotaState::Excess::kStreams;
     }
@@ -95,16 +129,17 @@ QuotaState QuotaTracker::GetState(int64_t tenant_id, int stream_count,
   }
   if (const auto rate = account.limits.expert_calls_per_second) {
     Charge(account, 0, now);
-    state.remaining_expert_calls = std::max(0.0, account.balance);
-    const double balance =
-        account.balance + (resume_hash && *rate > 0
-                               ? account.resumes.CountUnusedCalls(*resume_hash)
-                               : 0);
+    state.remaining_expert_calls = std::max(0.0, account.heard_balance);
+    const double balance = account.heard_balance +
+                           (resume_hash && *rate > 0
+                                ? account.resumes.CountUnusedCalls(*resume_hash)
+                                : 0);
     if (balance <= 0) {
       state.excess = QuotaState::Excess::kExpertCalls;
-      state.refill_delay =
-          FromSeconds(*rate > 0 ? std::min(-balance / *rate, kMaxRefillSeconds)
-                                : kMaxRefillSeconds);
+      state.refill_delay = FromSeconds(
+          *rate > 0 ? std::min(-balance / (*rate * GetHeardFraction()),
+                               kMaxRefillSeconds)
+                    : kMaxRefillSeconds);
     } else if (!resume_hash && account.resumes.is_balance_reserved()) {
       state.excess = QuotaState::Excess::kExpertCalls;
       state.refill_delay = std::chrono::seconds(1);

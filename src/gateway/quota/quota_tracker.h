@@ -21,10 +21,6 @@ struct QuotaLimits {
   std::optional<double> expert_calls_per_second;
 };
 
-// Limits one exchange of reports with all peers. A request starts no further
-// wait once it has waited this long.
-inline constexpr Duration kQuotaSyncTimeout = std::chrono::milliseconds(50);
-
 struct QuotaState {
   enum class Excess { kNone, kStreams, kExpertCalls };
 
@@ -57,7 +53,8 @@ struct QuotaReport {
 //
 // Between two syncs, in which it exchanges reports with all peers, a gateway
 // uses only an equal share of the remaining quota, or one request. So a burst
-// on all gateways exceeds the quota by at most one request per gateway.
+// on all gateways exceeds the quota by at most one request per gateway. The
+// gateways that hear each other leave the shares of all others unused.
 // Performs no I/O. Not thread-safe.
 class QuotaTracker {
  public:
@@ -77,8 +74,9 @@ class QuotaTracker {
     on_sync_needed_ = std::move(on_sync_needed);
   }
 
-  // Includes this gateway.
-  void set_gateway_count(int gateway_count) { gateway_count_ = gateway_count; }
+  // Both counts include this gateway. `silent_peers` are connected but unheard.
+  void SetGateways(int gateway_count, int heard_count,
+                   std::vector<PeerId> silent_peers = {});
 
   // A new or changed rate starts with a full bucket.
   void SetLimits(int64_t tenant_id, const QuotaLimits& limits, TimePoint now);
@@ -153,6 +151,8 @@ class QuotaTracker {
     int64_t local_stream_count = 0;
     int64_t remote_stream_count = 0;
     double balance = 0;
+    // A second bucket, with the heard gateways' share of the size and rate.
+    double heard_balance = 0;
     TimePoint refill_time;
     int64_t unreported_call_count = 0;
     int64_t unused_call_count = 0;
@@ -169,11 +169,18 @@ class QuotaTracker {
   double GetCapacity(double rate) const;
   void Charge(Account& account, int64_t call_count, TimePoint now) const;
   void ReleaseBalanceIfFull(int64_t tenant_id, Account& account, TimePoint now);
+  double GetHeardFraction() const {
+    return 1.0 * heard_count_ / gateway_count_;
+  }
+  int64_t CountRemainingStreams(int64_t tenant_id, const Account& account,
+                                int64_t limit) const;
   bool ExceedsShare(const UnsyncedUse& use, int64_t addition,
                     int64_t remaining) const;
 
   double burst_seconds_;
   int gateway_count_ = 1;
+  int heard_count_ = 1;
+  std::vector<PeerId> silent_peers_;
   absl::flat_hash_map<int64_t, Account> accounts_;
   absl::flat_hash_set<int64_t> changed_tenants_;
   absl::flat_hash_set<int64_t> resuming_tenants_;

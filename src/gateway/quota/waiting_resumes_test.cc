@@ -104,7 +104,7 @@ TEST_F(WaitingResumesTest, RefundLetsNewRequestsOvertakeAResumeOnce) {
 }
 
 TEST_F(WaitingResumesTest, UnusedCallsOfARequestAdmitOnlyItsOwnResume) {
-  first_.set_gateway_count(2);
+  first_.SetGateways(2, 2);
   SetLimits({.expert_calls_per_second = 100});
   QuotaReservation lost_connection(second_, kTenantId);
   lost_connection.SetUnusedCalls(5000);

@@ -1,5 +1,6 @@
 #include "protocol/cluster/peer_mesh.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/status_macros.h"
@@ -41,6 +42,7 @@ void PeerMesh::SetMembers(const wire::ClusterTable& table,
     if (!endpoint.ok() || member.peer_address() == own_peer_address) continue;
     Peer& peer = peers_[member.peer_address()];
     peer.is_member = true;
+    peer.is_reachable = member.state() != wire::MEMBER_STATE_UNREACHABLE;
     if (peer.client) continue;
     peer.client =
         std::make_unique<RpcClient>(event_loop_, *endpoint, options_,
@@ -56,6 +58,14 @@ std::map<std::string, Connection*> PeerMesh::ListConnections() const {
     }
   }
   return connections;
+}
+
+int PeerMesh::CountLivePeers() const {
+  return std::ranges::count_if(peers_, [](const auto& item) {
+    const Peer& peer = item.second;
+    return (peer.is_member && peer.is_reachable) ||
+           peer.client->GetConnection() != nullptr;
+  });
 }
 
 ConnectionHandlers PeerMesh::MakeHandlers(Connection::Side side) {

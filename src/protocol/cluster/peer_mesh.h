@@ -34,6 +34,10 @@ class PeerMesh {
   // Returns the open outgoing connections, by peer address.
   std::map<std::string, Connection*> ListConnections() const;
 
+  // Counts the peers that may be serving: those that are connected, or that the
+  // controller reaches.
+  int CountLivePeers() const;
+
   size_t peer_count() const { return peers_.size(); }
   uint16_t GetPort() const { return server_->GetPort(); }
   boost::asio::io_context& event_loop() const { return event_loop_; }
@@ -42,6 +46,7 @@ class PeerMesh {
   struct Peer {
     std::unique_ptr<RpcClient> client;
     bool is_member = true;
+    bool is_reachable = true;  // By the controller.
   };
 
   PeerMesh(boost::asio::io_context& event_loop, ConnectionOptions options);

@@ -1,0 +1,41 @@
+# Small fixes by root cause: SQL files, the heap, admin bodies and replies as history
+
+## The current SQL functions
+
+The 17 migrations held 115 definitions of 73 functions and views; `record_progress` had five. Every change copied a whole
+function into a new migration, so no diff showed what it changed.
+
+| Option | Result |
+|---|---|
+| Generate each migration from the function files | A generator, and a test that its output is current. The copies stay |
+| Apply the files whenever their hash differs from a stored one | An older program would put its own functions back during an upgrade |
+| **Apply the files after any migration, in its transaction** | Only a program with a newer schema writes. A change needs a migration, which can be empty |
+
+The 21 files were cut from the migrations by a script. On a database with all 17 migrations, applying them left
+`pg_get_functiondef()` of every function, and the view's definition, byte for byte unchanged.
+
+## A crash in `malloc_trim` under ASan (O69)
+
+ASan replaces `malloc`, so glibc's arena is initialized by the first `malloc_trim()`, without a lock. A program whose four threads
+call `ReleaseFreedHeapMemory()` at once failed in 284 of 300 runs under clang's ASan. With one call during static
+initialization it failed in 0 of 300. Omitting the call under sanitizers would have made their builds differ from the release.
+
+## An edited `state` got 200 (O19)
+
+`{"suspended": false, "state": "suspended"}` is both the repeat of an unsuspension and an attempt to suspend through the
+read-only field. 0.7.0 accepted it with a warning header. The body now has `state_checksum`, so the two differ. The name is not
+`etag`, which would promise a conditional write. A body without the checksum, as from a client with fixed fields, is compared with
+the tenant's current state; only its repeat gets a 400, which changes nothing. This replaced the check in the ledger client.
+
+## Admin fields that were discarded (O75)
+
+Key creation used the generation endpoints' reader, which ignores `name`, `metadata` and other annotations. The bodies of `GET` and
+`DELETE` were not read at all, so `DELETE /admin/tenants/a` with `{"key_id": …}` deleted the whole tenant. The router now refuses
+any field there.
+
+## A reply that returns as history (O74)
+
+LiteLLM adds `provider_specific_fields` to a reply, and OpenAI's SDK `parsed`. An assistant message may now have both, and
+empty `refusal`, `reasoning_content`, `thinking_blocks` and `images`. Ignoring every unknown field of a message was rejected:
+non-empty `tool_calls` or `reasoning_content` would silently leave the prompt. Three turns through LiteLLM 1.117.1 pass, as objects and as
+dictionaries, streamed and not. That version also passed on 0.7.0, so the regression test is the parser's, with the reported body.
