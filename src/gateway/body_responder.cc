@@ -120,7 +120,7 @@ void BodyResponder::StartFormatting() {
   for (const auto& runner : runners()) {
     const TokenSource& source = runner->source();
     std::vector<SampledToken>& tokens = output->tokens.emplace_back();
-    while (!runner->is_ending() && tokens.size() < source.tokens().size()) {
+    while (std::ssize(tokens) < runner->deliverable_count()) {
       tokens.push_back(source.GetToken(tokens.size()));
     }
     const GenerationRequest& request = runner->content().generation;

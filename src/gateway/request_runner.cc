@@ -22,10 +22,11 @@ RequestRunner::RequestRunner(RequestContext& context, const Tenant& tenant)
       tenant_id_(tenant.id),
       max_streams_(tenant.max_streams),
       tenant_report_(context.metrics.GetTenantReport(tenant)),
-      machine_(context.config),
+      machine_(context.config, tenant),
       source_(context, tenant, machine_.content(),
               [this] { HandleSourceChange(); }),
-      read_timer_(context.event_loop) {
+      read_timer_(context.event_loop),
+      grant_timer_(context.event_loop) {
   context_.metrics.streams.Increment();
   tenant_report_.set_stream_count(tenant_report_.stream_count() + 1);
 }
@@ -61,9 +62,9 @@ void RequestRunner::DispatchPendingEvents() {
 
 template <typename Returned>
 auto RequestRunner::MakeCallback() {
-  return [weak_self = weak_from_this()](auto result) {
+  return [weak_self = weak_from_this()](auto... result) {
     if (const auto self = weak_self.lock()) {
-      self->Dispatch(Returned{std::move(result)});
+      self->Dispatch(Returned{std::move(result)...});
       self->on_change_();
     }
   };
@@ -105,6 +106,31 @@ void RequestRunner::StartClaims(
   });
 }
 
+void RequestRunner::RequestBodyGrants(
+    std::span<const std::shared_ptr<RequestRunner>> runners) {
+  using BodyStatus = ownership::OwnershipMachine::BodyStatus;
+  bool needs_grant = false;
+  for (const auto& runner : runners) {
+    const BodyStatus status = runner->machine_.GetBodyStatus();
+    if (status == BodyStatus::kPending) return;
+    needs_grant |= status == BodyStatus::kNeedsGrant;
+  }
+  if (!needs_grant) {
+    for (const auto& runner : runners)
+      runner->RecordWrite(runner->deliverable_count());
+    return;
+  }
+  runners.front()->context_.ledger.GroupCalls([runners] {
+    for (const auto& runner : runners)
+      runner->Dispatch(ownership::GrantPermitted{});
+  });
+}
+
+void RequestRunner::UpdateTenant(const Tenant& tenant) {
+  Dispatch(ownership::TenantUpdated{tenant.monthly_expert_calls,
+                                    tenant.is_cap_reached});
+}
+
 // A follower has a stream slot only while it generates.
 void RequestRunner::PauseGeneration() {
   source_.Pause();
@@ -117,6 +143,10 @@ void RequestRunner::ContinueGeneration() {
     return DispatchPendingEvents();
   }
   source_.Continue();
+}
+
+void RequestRunner::RecordWrite(int token_count) {
+  Dispatch(ownership::TokensWritten{token_count});
 }
 
 void RequestRunner::Checkpoint(int delivered_count) {
@@ -300,7 +330,8 @@ void RequestRunner::Execute(ownership::AcceptRequest /*action*/) {
        .prompt_token_count = static_cast<int>(request.generation.prompt.size()),
        .cached_token_count = *source_.cached_token_count(),
        .payload = SerializePayload(request),
-       .key_id = key_id_},
+       .key_id = key_id_,
+       .max_tokens = request.generation.max_tokens},
       MakeClaimCallback());
 }
 
@@ -330,6 +361,26 @@ void RequestRunner::Execute(const ownership::BeginOwnership& action) {
       RequestSpending::AcquireInstance(context_, tenant_id_, content().header);
   spending_->SetOwner(epoch_, usage().expert_calls);
   if (action.is_takeover) AddSpending(source_.recorded_token_count());
+}
+
+void RequestRunner::Execute(const ownership::RenewGrant& action) {
+  context_.ledger.RenewGrant(
+      action.ownership, action.request,
+      [weak_self = weak_from_this(),
+       dispatch = MakeCallback<ownership::GrantReturned>()](
+          absl::StatusOr<Grant> grant) {
+        const auto self = weak_self.lock();
+        if (self && self->is_owner() && absl::IsAborted(grant.status()))
+          return self->HandleNotice(OwnerNotice::kSuperseded);
+        dispatch(std::move(grant));
+      });
+}
+
+void RequestRunner::Execute(ownership::StartGrantDelay action) {
+  grant_timer_.expires_at(action.time);
+  grant_timer_.async_wait(
+      [dispatch = MakeCallback<ownership::GrantDelayElapsed>()](
+          boost::system::error_code /*error*/) { dispatch(); });
 }
 
 void RequestRunner::AddSpending(int delivered_count) {

@@ -60,9 +60,20 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   static void StartClaims(
       std::span<const std::shared_ptr<RequestRunner>> runners);
 
+  // Obtains the grants of a complete body, for all its prompts or none. Call it
+  // after every change. Once all runners can deliver, the body counts as sent.
+  static void RequestBodyGrants(
+      std::span<const std::shared_ptr<RequestRunner>> runners);
+
+  // Renews the grant if the tenant's monthly cap has changed.
+  void UpdateTenant(const Tenant& tenant);
+
   // Stop and restart the generation for a client that is not reading.
   void PauseGeneration();
   void ContinueGeneration();
+
+  // Records that a stream has written `token_count` positions.
+  void RecordWrite(int token_count);
 
   // Records that `delivered_count` tokens have reached the client.
   void Checkpoint(int delivered_count);
@@ -126,6 +137,8 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   void Execute(ownership::TakeOverRequest action);
   void Execute(ownership::WithdrawAccept action);
   void Execute(const ownership::BeginOwnership& action);
+  void Execute(const ownership::RenewGrant& action);
+  void Execute(ownership::StartGrantDelay action);
   void Execute(const ownership::WriteCheckpoint& action);
   void Execute(const ownership::WriteSettlement& action);
   void Execute(ownership::CountSettlement action);
@@ -162,6 +175,7 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   std::weak_ptr<std::optional<QuotaReservation>> lookup_slot_;
   int read_count_ = 0;  // Identifies the latest read of the record.
   Timer read_timer_;
+  Timer grant_timer_;
   std::shared_ptr<RequestSpending> spending_;
   int epoch_ = 0;
 };

@@ -372,6 +372,23 @@ TEST_P(LogprobsFollowerTest, GeneratesOnlyInAFreeSlot) {
 
 INSTANTIATE_TEST_SUITE_P(HasFreeSlot, LogprobsFollowerTest, testing::Bool());
 
+TEST_F(RequestRunnerTest, SupersededDeliveryOfTheLastTokenCompletesARequest) {
+  FakeExchange& original = StartStream(4);
+  original.SetAcknowledgementLimit(0);
+  WaitForEvents(original, 4);
+  const std::string id = original.GetHeader("x-request-id");
+  FakeExchange& resume = Resume(id, -1);
+  resume.SetAcknowledgementLimit(0);
+  WaitUntil([&] { return resume.has_response(); });
+
+  original.SetAcknowledgementLimit(4);
+  resume.Disconnect();
+
+  EXPECT_THAT(WaitForEnd(original).terminal_events(),
+              testing::EndsWith("[DONE]\n\n"));
+  ExpectRecord(id, "completed", CountCalls(4));
+}
+
 TEST_F(RequestRunnerTest, SupersededPostWithoutAKeyGetsAStatusWithoutRetries) {
   orchestrator_->SetTokenLimit(2);
   FakeExchange& client =

@@ -38,6 +38,10 @@ void Responder::Interrupt(const ApiError& error, bool should_wait_for_ledger) {
   AdvanceUnlessFinished();
 }
 
+void Responder::UpdateTenant(const Tenant& tenant) {
+  for (const auto& runner : runners()) runner->UpdateTenant(tenant);
+}
+
 void Responder::ScheduleAdvance(bool has_recorded_backlog) {
   if (std::exchange(is_advance_scheduled_, true)) return;
   const auto advance = [weak_self = weak_from_this()] {
@@ -52,6 +56,7 @@ void Responder::ScheduleAdvance(bool has_recorded_backlog) {
 
 bool Responder::ClaimRequests() {
   RequestRunner::StartClaims(runners());
+  RequestRunner::RequestBodyGrants(runners());
   return std::ranges::all_of(runners(), &RequestRunner::can_deliver);
 }
 

@@ -45,6 +45,9 @@ class Responder : private HttpExchange::Observer,
   // `should_wait_for_ledger`, that includes a wait for the settlement.
   void Interrupt(const ApiError& error, bool should_wait_for_ledger);
 
+  // Call it whenever the tenant's monthly cap may have changed.
+  void UpdateTenant(const Tenant& tenant);
+
   // Frees the slots that `on_flush_timeout` reported, if the client has
   // acknowledged the response since the last poll. Costs a system call.
   void ReleaseSlotsIfDelivered();
@@ -66,7 +69,8 @@ class Responder : private HttpExchange::Observer,
   void ScheduleAdvance(bool has_recorded_backlog);
 
   // Claims the requests once all are prepared, so that the ledger records all
-  // prompts or none. Returns true if all runners are ready.
+  // prompts or none, and obtains a body's grants. Returns true if all runners
+  // can deliver.
   bool ClaimRequests();
 
   // Returns a runner's error, the interruption, or else the disconnect.

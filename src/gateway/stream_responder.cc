@@ -29,7 +29,10 @@ void StreamResponder::Advance() {
   if (state_ < State::kFlushing) {
     const bool is_ready = !FindError() && ClaimRequests();
     if (is_ready && state_ == State::kStarting) StartStream();
-    if (is_ready && !runner_.is_cancel_requested()) WriteTokens();
+    if (is_ready && !runner_.is_cancel_requested()) {
+      WriteTokens();
+      runner_.RecordWrite(formatter_->token_count());
+    }
     if (FindError() || runner_.is_cancel_requested() ||
         (is_ready && formatter_->finish_reason() != FinishReason::kNone)) {
       state_ = State::kFlushing;

@@ -54,6 +54,17 @@ struct BeginOwnership {
   bool is_takeover = false;
 };
 
+// Answered with GrantReturned.
+struct RenewGrant {
+  Ownership ownership;
+  GrantRequest request;
+};
+
+// Answered with GrantDelayElapsed at `time`.
+struct StartGrantDelay {
+  TimePoint time;
+};
+
 struct WriteCheckpoint {
   Ownership ownership;
   int token_count = 0;
@@ -83,9 +94,9 @@ struct ReportBrokenInvariant {
 using Action =
     std::variant<StartGeneration, LoadTokens, StartReplay, ReleaseQuota,
                  PublishPrefix, LookUpRequest, ReadRecord, AcceptRequest,
-                 TakeOverRequest, WithdrawAccept, BeginOwnership,
-                 WriteCheckpoint, WriteSettlement, CountSettlement,
-                 ReportBrokenInvariant>;
+                 TakeOverRequest, WithdrawAccept, BeginOwnership, RenewGrant,
+                 StartGrantDelay, WriteCheckpoint, WriteSettlement,
+                 CountSettlement, ReportBrokenInvariant>;
 
 }  // namespace moeserve::ownership
 

@@ -38,6 +38,14 @@ struct ResumeReceived {
 
 struct ClaimPermitted {};
 
+// Lets a complete body renew its grant, together with the others of its array.
+struct GrantPermitted {};
+
+// These tokens may reach the client from now on.
+struct TokensWritten {
+  int token_count = 0;  // From position 0.
+};
+
 struct TokensDelivered {
   int token_count = 0;  // From position 0.
 };
@@ -82,6 +90,18 @@ struct NoticeReceived {
   bool may_follow = true;
 };
 
+struct GrantReturned {
+  absl::StatusOr<Grant> grant;
+};
+
+struct GrantDelayElapsed {};
+
+// The directory's current entry, whose cap may have changed.
+struct TenantUpdated {
+  int64_t monthly_expert_calls = kUnlimited;
+  bool is_cap_reached = false;
+};
+
 struct PositionCommitted {
   int token_count = 0;
 };
@@ -91,10 +111,12 @@ struct SettlementReturned {
 };
 
 using Event =
-    std::variant<PostReceived, ResumeReceived, ClaimPermitted, TokensDelivered,
-                 OutputEnded, ResponseEnded, SettlementAbandoned, OutputChanged,
-                 GenerationFailed, RecordReturned, ClaimReturned,
-                 NoticeReceived, PositionCommitted, SettlementReturned>;
+    std::variant<PostReceived, ResumeReceived, ClaimPermitted, GrantPermitted,
+                 TokensWritten, TokensDelivered, OutputEnded, ResponseEnded,
+                 SettlementAbandoned, OutputChanged, GenerationFailed,
+                 RecordReturned, ClaimReturned, NoticeReceived, GrantReturned,
+                 GrantDelayElapsed, TenantUpdated, PositionCommitted,
+                 SettlementReturned>;
 
 }  // namespace ownership
 }  // namespace moeserve

@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 #include <variant>
 #include <vector>
 
@@ -16,7 +17,8 @@ namespace moeserve::ownership {
 // Decides which positions of one request one connection may deliver, and what
 // it writes to the ledger. A request has one owner, its newest claim. So a
 // connection obtains at most one ownership, replays nothing before it, and
-// settles it exactly once.
+// settles it exactly once. It delivers only positions that the ledger has
+// granted to it or has recorded.
 //
 // It checks its invariants in every build. A broken one is reported, and ends
 // the request with a retryable error. Performs no I/O. Not thread-safe.
@@ -24,16 +26,24 @@ class OwnershipMachine {
  public:
   // What a responder needs to know of the state.
   enum class Phase {
-    kPreparing,  // For a lookup, an admission, or the start position's replay.
-    kPrepared,   // The ledger is unchanged. Waits for ClaimPermitted.
+    // Waits for a lookup, an admission, or a resume's replay and first grant.
+    kPreparing,
+    kPrepared,  // The ledger is unchanged. Waits for ClaimPermitted.
     kClaiming,
     kReady,  // GetDeliverableCount() tokens may be delivered.
     kSettling,
     kSettled,
   };
 
+  enum class BodyStatus {
+    kPending,     // Is no body, or waits for tokens, a renewal or its owner.
+    kNeedsGrant,  // Waits for GrantPermitted.
+    kDeliverable,
+  };
+
   // `config` must outlive the machine.
-  explicit OwnershipMachine(const ModelConfig& config) : config_(config) {}
+  OwnershipMachine(const ModelConfig& config, Tenant tenant)
+      : config_(config), tenant_(std::move(tenant)) {}
 
   // Execute the actions in order, and before the next event.
   [[nodiscard]] std::vector<Action> HandleEvent(Event event, TimePoint now);
@@ -51,6 +61,8 @@ class OwnershipMachine {
   // Returns true if a body may be sent once its output is complete, or a stream
   // may be started.
   bool CanDeliver() const;
+
+  BodyStatus GetBodyStatus() const;
 
   // Returns true if it has read that another connection runs the request.
   bool IsWaitingForOwner() const;
@@ -74,32 +86,47 @@ class OwnershipMachine {
   const TokenUsage& usage() const { return usage_; }
 
  private:
+  // In ownership_claims.cc.
   void Handle(PostReceived event);
   void Handle(ResumeReceived event);
   void Handle(ClaimPermitted event);
-  void Handle(TokensDelivered event);
-  void Handle(OutputEnded event);
-  void Handle(const ResponseEnded& event);
-  void Handle(const SettlementAbandoned& event);
-  void Handle(OutputChanged event);
-  void Handle(const GenerationFailed& event);
-  void Handle(const RecordReturned& event);
   void Handle(const ClaimReturned& event);
-  void Handle(NoticeReceived event);
-  void Handle(PositionCommitted event);
-  void Handle(const SettlementReturned& event);
-
   void StartNewRequest();
   void HandleLookup(const absl::StatusOr<RequestRecord>& record);
   void PrepareTakeover(const RequestRecord& record);
   void HandleTakeover(const Claim& claim);
   void SkipRecordedTokens(const absl::StatusOr<RequestRecord>& record);
-  void FollowRecord(Superseded& follower, const RequestRecord& record);
-  void ConfirmCompletion(const RequestRecord& record);
-  void SettleOwnership(const OpenOwnership& open, int delivered_count);
-  void RecordDelivery(int token_count);
-  void LoadNewTokens(const RequestRecord& record);
 
+  // In ownership_grants.cc.
+  void Handle(GrantPermitted event);
+  void Handle(TokensWritten event);
+  void Handle(const GrantReturned& event);
+  void Handle(GrantDelayElapsed event);
+  void Handle(TenantUpdated event);
+  void RenewGrantIfDue(Owning& owner);
+  void StartRenewal(Owning& owner, GrantRequest request);
+  int CountResumedTokens(const OpenOwnership& open) const;
+
+  // In ownership_delivery.cc.
+  void Handle(NoticeReceived event);
+  void Handle(TokensDelivered event);
+  void Handle(PositionCommitted event);
+  void Handle(OutputEnded event);
+  void Handle(const ResponseEnded& event);
+  void Handle(const SettlementAbandoned& event);
+  void Handle(const SettlementReturned& event);
+  void FollowRecord(Superseded& follower, const RequestRecord& record);
+  void RecordDelivery(int token_count);
+  void SettleOwnership(const OpenOwnership& open, int delivered_count);
+  void ConfirmCompletion(const RequestRecord& record);
+
+  void Handle(OutputChanged event);
+  void Handle(const GenerationFailed& event);
+  void Handle(const RecordReturned& event);
+  // Takes the steps that follow from the state, whatever the event was.
+  void AdvanceDelivery();
+  bool CanStartResponse() const;
+  void LoadNewTokens(const RequestRecord& record);
   // Fails, or applies the cancel of an array's prompt. Returns false if failed.
   bool CheckRecord(const RequestRecord& record);
   bool CheckInvariant(bool holds, const char* description);
@@ -113,6 +140,7 @@ class OwnershipMachine {
   bool is_before_start() const { return token_count_ < start_position_; }
 
   const ModelConfig& config_;
+  Tenant tenant_;
   State state_;
   std::optional<ApiError> error_;
 
@@ -128,12 +156,16 @@ class OwnershipMachine {
   bool is_recorded_ = false;
   bool is_expired_ = false;
   bool is_cancel_requested_ = false;
+  // The cap has changed since the last claim or renewal was sent.
+  bool is_grant_stale_ = false;
   RequestError previous_error_;  // Of the record, before the takeover.
   TokenUsage usage_;
 
   // The output.
   int token_count_ = 0;
   bool is_complete_ = false;
+  bool can_start_response_ = false;  // Never returns to false.
+  int written_count_ = 0;
   bool has_output_ended_ = false;
   int max_deliverable_count_ = 0;  // The highest GetDeliverableCount() so far.
 

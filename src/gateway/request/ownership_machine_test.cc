@@ -8,6 +8,9 @@
 namespace moeserve::ownership {
 namespace {
 
+using testing::ElementsAre;
+using testing::IsEmpty;
+using BodyStatus = OwnershipMachine::BodyStatus;
 using Phase = OwnershipMachine::Phase;
 using std::chrono_literals::operator""ms;
 
@@ -85,6 +88,22 @@ class OwnershipMachineTest : public testing::Test {
     Handle(ClaimReturned{Claim{Ownership{"old", 2}, record}});
   }
 
+  void OwnCappedRequest(int granted_count, int token_count) {
+    StartAccept();
+    Handle(ClaimReturned{
+        Claim{.ownership = Ownership{"new", 1}, .grant = {granted_count}}});
+    Handle(OutputChanged{token_count});
+  }
+
+  // Returns the sent, required and maximum tokens of the last event's renewal.
+  std::vector<int> GetRenewal() const {
+    const auto* renewal = FindAction<RenewGrant>();
+    if (renewal == nullptr) return {};
+    return {renewal->request.sent_token_count,
+            renewal->request.required_token_count,
+            renewal->request.max_token_count};
+  }
+
   void BecomeFollower(int token_count) {
     OwnNewRequest(token_count, "key");
     Handle(NoticeReceived{OwnerNotice::kSuperseded});
@@ -95,7 +114,7 @@ class OwnershipMachineTest : public testing::Test {
                             .context_length = 4096,
                             .fingerprint = 42};
   RequestContent content_ = MakeContent();
-  OwnershipMachine machine_{config_};
+  OwnershipMachine machine_{config_, Tenant{.name = "tenant"}};
   TimePoint now_;
   std::vector<Action> actions_;
 };
@@ -229,8 +248,8 @@ TEST_F(OwnershipMachineTest, FollowerNeverClaimsFromAStalledOwner) {
 
     Handle(RecordReturned{MakeRecord(RequestStatus::kRunning, 3)});
 
-    ASSERT_THAT(actions_, testing::ElementsAre(
-                              testing::VariantWith<ReadRecord>(testing::_)));
+    ASSERT_THAT(actions_,
+                ElementsAre(testing::VariantWith<ReadRecord>(testing::_)));
   }
 }
 
@@ -284,6 +303,124 @@ TEST_F(OwnershipMachineTest, SupersededCompletionReadsItsUsage) {
   EXPECT_EQ(machine_.usage().completion_tokens, 5);
 }
 
+TEST_F(OwnershipMachineTest, DeniedAcceptIsARefusal) {
+  StartAccept();
+
+  Handle(ClaimReturned{Claim{.grant = {0, GrantDenial::kCapReached}}});
+
+  EXPECT_EQ(GetErrorCode(), kInsufficientQuota);
+  EXPECT_FALSE(machine_.is_recorded());
+}
+
+TEST_F(OwnershipMachineTest, StreamRenewsItsGrantBeforeItsNextToken) {
+  OwnCappedRequest(/*granted_count=*/3, /*token_count=*/3);
+  Handle(TokensWritten{2});
+  EXPECT_THAT(GetRenewal(), IsEmpty());
+
+  Handle(TokensWritten{3});
+
+  EXPECT_THAT(GetRenewal(), ElementsAre(3, 4, kMaxTokens));
+  Handle(OutputChanged{9});
+  EXPECT_THAT(GetRenewal(), IsEmpty());
+  EXPECT_EQ(machine_.GetDeliverableCount(), 3);
+  Handle(GrantReturned{Grant{7}});
+  EXPECT_EQ(machine_.GetDeliverableCount(), 7);
+}
+
+TEST_F(OwnershipMachineTest, StreamEndsAtAReachedCap) {
+  OwnCappedRequest(/*granted_count=*/3, /*token_count=*/5);
+  Handle(TokensWritten{3});
+
+  Handle(GrantReturned{Grant{3, GrantDenial::kCapReached}});
+
+  EXPECT_EQ(GetErrorCode(), kInsufficientQuota);
+}
+
+TEST_F(OwnershipMachineTest, StreamWaitsForAReservedCapUntilItsTimeout) {
+  OwnCappedRequest(/*granted_count=*/3, /*token_count=*/5);
+  Handle(TokensWritten{3});
+  const TimePoint start_time = now_;
+
+  for (int count = 0; count < 1000; ++count) {
+    Handle(GrantReturned{Grant{3, GrantDenial::kCapReserved}});
+    if (machine_.error()) break;
+    now_ = GetAction<StartGrantDelay>().time;
+    Handle(GrantDelayElapsed{});
+    ASSERT_THAT(GetRenewal(), ElementsAre(3, 4, kMaxTokens));
+  }
+
+  EXPECT_EQ(now_ - start_time, std::chrono::seconds(60));
+  EXPECT_EQ(GetErrorCode(), "rate_limit_exceeded");
+}
+
+TEST_F(OwnershipMachineTest, NewCapSuspendsTheGrantUntilItIsRenewed) {
+  OwnNewRequest(5);
+  Handle(TokensWritten{2});
+
+  Handle(TenantUpdated{1000});
+
+  EXPECT_THAT(GetRenewal(), ElementsAre(2, 3, kMaxTokens));
+  Handle(GrantReturned{absl::UnavailableError("")});
+  EXPECT_EQ(machine_.GetDeliverableCount(), 2);
+  EXPECT_TRUE(FindAction<StartGrantDelay>());
+}
+
+TEST_F(OwnershipMachineTest, CapThatIsSetDuringTheClaimRenewsItsGrant) {
+  StartAccept();
+  Handle(OutputChanged{5});
+  Handle(TenantUpdated{1000});
+
+  Handle(ClaimReturned{Claim{Ownership{"new", 1}}});
+
+  EXPECT_THAT(GetRenewal(), ElementsAre(0, 1, kMaxTokens));
+  EXPECT_EQ(machine_.GetDeliverableCount(), 0);
+}
+
+TEST_F(OwnershipMachineTest, BodyNeedsItsWholeGrantBeforeItsFirstByte) {
+  content_.options.stream = false;
+  OwnCappedRequest(/*granted_count=*/3, /*token_count=*/5);
+  EXPECT_EQ(machine_.GetBodyStatus(), BodyStatus::kPending);
+  Handle(OutputChanged{6, /*is_complete=*/true});
+  EXPECT_EQ(machine_.GetBodyStatus(), BodyStatus::kNeedsGrant);
+
+  Handle(GrantPermitted{});
+
+  EXPECT_THAT(GetRenewal(), ElementsAre(0, 6, 6));
+  EXPECT_FALSE(machine_.CanDeliver());
+  Handle(GrantReturned{Grant{6}});
+  EXPECT_EQ(machine_.GetBodyStatus(), BodyStatus::kDeliverable);
+  Handle(TokensWritten{6});
+  Handle(TenantUpdated{1, /*is_cap_reached=*/true});
+  EXPECT_THAT(actions_, IsEmpty());
+}
+
+TEST_F(OwnershipMachineTest, CancelledBodyEndsAtItsGrant) {
+  content_.options.stream = false;
+  OwnCappedRequest(/*granted_count=*/3, /*token_count=*/5);
+
+  Handle(NoticeReceived{OwnerNotice::kCancelRequested});
+
+  EXPECT_TRUE(machine_.CanDeliver());
+  EXPECT_EQ(machine_.GetDeliverableCount(), 3);
+}
+
+TEST_F(OwnershipMachineTest, ClaimedPositionIsBilledOnlyWithinTheGrant) {
+  const RequestRecord record = MakeRecord(RequestStatus::kFailed, 2);
+  StartTakeover(9, record);
+  Handle(ClaimReturned{
+      Claim{.ownership = Ownership{"old", 2}, .record = record, .grant = {0}}});
+  EXPECT_THAT(GetRenewal(), ElementsAre(2, 3, kMaxTokens));
+  Handle(GrantReturned{Grant{5}});
+
+  Handle(OutputChanged{9});
+
+  EXPECT_EQ(GetAction<WriteCheckpoint>().token_count, 5);
+  EXPECT_THAT(GetRenewal(), ElementsAre(5, 6, kMaxTokens));
+  Handle(GrantReturned{Grant{5, GrantDenial::kCapReached}});
+  EXPECT_EQ(machine_.GetPhase(), Phase::kPreparing);
+  EXPECT_EQ(GetErrorCode(), kInsufficientQuota);
+}
+
 TEST_F(OwnershipMachineTest, DeliveryOfAMissingTokenBreaksAnInvariant) {
   OwnNewRequest(5);
 
@@ -302,9 +439,9 @@ TEST_F(OwnershipMachineTest, SecondClaimBreaksAnInvariant) {
 
   Handle(ClaimPermitted{});
 
-  EXPECT_THAT(actions_,
-              testing::ElementsAre(
-                  testing::VariantWith<ReportBrokenInvariant>(testing::_)));
+  EXPECT_THAT(
+      actions_,
+      ElementsAre(testing::VariantWith<ReportBrokenInvariant>(testing::_)));
   EXPECT_EQ(GetErrorCode(), "internal_error");
 }
 

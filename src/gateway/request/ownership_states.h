@@ -1,8 +1,10 @@
 #ifndef MOESERVE_GATEWAY_REQUEST_OWNERSHIP_STATES_H_
 #define MOESERVE_GATEWAY_REQUEST_OWNERSHIP_STATES_H_
 
+#include <optional>
 #include <variant>
 
+#include "base/clock.h"
 #include "storage/ledger/request_log.h"
 
 // The states of OwnershipMachine. ResponseEnded leads from Owning and
@@ -19,6 +21,8 @@ namespace moeserve::ownership {
 // An ownership that has yet to be settled.
 struct OpenOwnership {
   Ownership ownership;
+  // The positions that are granted, or were recorded before the claim.
+  int granted_count = 0;
   int checkpoint_count = 0;  // The tokens of its last checkpoint.
 };
 
@@ -45,6 +49,10 @@ struct TakingOver {
 
 struct Owning : OpenOwnership {
   static constexpr char kName[] = "Owning";
+  enum class Renewal { kIdle, kInFlight, kDelayed };
+  Renewal renewal = Renewal::kIdle;
+  // When the renewals for the next delivery began.
+  std::optional<TimePoint> grant_wait_start_time;
 };
 
 // A newer claim has won for good. The client may still acknowledge tokens,
