@@ -70,9 +70,7 @@ def test_an_accepted_loss_does_not_prove_the_end_of_its_parent(tmp_path):
 
 @pytest.mark.parametrize("is_restore", [False, True])
 @pytest.mark.parametrize("lost_timeline", [1, 2, 3])
-def test_the_mark_of_a_loss_adds_no_line_that_an_old_observer_parses(tmp_path, lost_timeline,
-                                                                     is_restore):
-    """That of 0.6.0 takes the second field of every nonempty line for a switch point."""
+def test_the_mark_of_a_loss_adds_no_entry_to_the_history(tmp_path, lost_timeline, is_restore):
     for timeline in (1, 2, 3):
         if timeline == lost_timeline and not is_restore:
             mark_accepted_loss(tmp_path)

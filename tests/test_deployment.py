@@ -156,17 +156,6 @@ def test_patroni_takes_commands_only_over_tls_with_a_client_certificate(deployme
         "reload", "--force", "moeserve", primary.name).stdout
 
 
-def test_patroni_uses_tls_once_no_member_of_an_earlier_release_is_registered(deployment):
-    hosts = wait_for_replication(deployment)
-    key = "/service/moeserve/members/earlier-release"
-
-    for arguments, scheme in ((["set", key, "{}"], "http"), (["rm", key], "https")):
-        hosts[0].run("sh", "/etc/moeserve/etcdctl.sh", *arguments)
-
-        wait_until(lambda: fetch_patroni_status_codes(hosts, scheme) == {200}, scheme)
-        assert wait_for_replication(deployment) == hosts
-
-
 def test_rolling_restart_fails_no_request(deployment, client):
     with make_verified_load(client, deployment.model_directory) as load:
         for name in ("control-1", "control-2", "worker-1", "worker-2"):

@@ -5,9 +5,9 @@ import signal
 import subprocess
 
 from harness.load import freeze_processes, kill_processes
-from harness.program import TIMEOUT_SECONDS, wait_until
+from harness.program import wait_until
 from harness.replicated_ledger import (check_ledger, complete_requests, expire_leader_key,
-                                       kill_members, run_etcdctl, wait_for_replication)
+                                       kill_members, wait_for_replication)
 
 MARK_QUERY = "SELECT count(*) FROM pg_class WHERE relname = 'diverged'"
 
@@ -102,22 +102,3 @@ def test_a_diverged_member_with_the_later_history_file_reports_its_own_timeline(
     assert wait_for_replication(cluster)[0].name != former.name
     assert former.run_sql(MARK_QUERY) == "0"
     check_ledger(cluster.make_client(), streams + complete_requests(cluster))
-
-
-def test_the_rewind_hook_of_a_member_that_still_runs_0_6_0_clones_the_primary(start_cluster):
-    cluster = start_cluster(ledger_replicas=3)
-    former, _, _, streams = replace_diverged_primary(cluster)
-    directory = former.data_directory.parent
-    # The running Patroni of that release keeps its key, and so its slot.
-    assert run_etcdctl(former.get_etcd_member(), "set", f"/service/moeserve/members/{former.name}",
-                       "{}")
-
-    result = subprocess.run(["/usr/bin/python3", "-B", directory / "ledger_member/main.py",
-                             "prepare-rewind"], user=directory.stat().st_uid, cwd=directory,
-                            timeout=TIMEOUT_SECONDS)
-
-    assert result.returncode == 1  # Upon which its wrapper skips pg_rewind.
-    assert (former.data_directory / "backup_label").exists()
-    former.start()
-    wait_for_replication(cluster)
-    check_ledger(cluster.make_client(), streams)

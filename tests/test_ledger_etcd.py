@@ -152,11 +152,8 @@ def test_a_restart_upgrades_the_settings_of_0_4_0(start_cluster):
     kill_members(*members)
     assert run_etcdctl(etcd, "set", CONFIG_KEY, json.dumps(SETTINGS_OF_0_4_0))
 
-    members[1].start()
-    wait_until(lambda: "it leads with synchronous_mode" in members[1].read_log(), "the refusal")
-    assert json.loads(run_etcdctl(etcd, "get", CONFIG_KEY)) == SETTINGS_OF_0_4_0
-    members[0].start()
-    members[2].start()
+    for member in members:
+        member.start()
 
     primary = wait_for_replication(cluster)[0]
     assert json.loads(run_etcdctl(etcd, "get", CONFIG_KEY))["ttl"] == 20

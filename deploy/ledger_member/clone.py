@@ -2,13 +2,10 @@
 of the data while it runs."""
 
 import contextlib
-import os
 import shutil
 import subprocess
 import time
 from pathlib import Path
-
-import psycopg2.extensions  # type: ignore[import]
 
 from epoch import set_aside_superseded_data
 from member_config import Member, MemberConfig, format_slot_name, sync_directory
@@ -78,19 +75,8 @@ def clone_primary(config: MemberConfig, connection_string: str) -> bool:
 
 
 def find_primary_member(config: MemberConfig) -> Member | None:
-    """Asks PostgreSQL alone, because the others may have switched Patroni's API to TLS."""
     for member in config.members:
         with contextlib.suppress(ConnectionError):
             if SqlSession(config, member).execute("SELECT pg_is_in_recovery()") == [(False,)]:
                 return member
     return None
-
-
-def clone_current_primary(config: MemberConfig) -> None:
-    """Repeats clone_primary() until it succeeds or there is no primary."""
-    os.environ["PGPASSWORD"] = config.passwords["replicator"]
-    while primary := find_primary_member(config):
-        if clone_primary(config, psycopg2.extensions.make_dsn(
-                host=primary.host, port=primary.postgres_port, user="replicator",
-                **config.tls_options)):
-            return

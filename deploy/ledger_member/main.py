@@ -10,7 +10,7 @@ import threading
 
 from archive_check import check_archive
 from base_backup import run_backups
-from clone import clone_current_primary, clone_primary
+from clone import clone_primary
 from etcd_member import supervise_etcd
 from member_config import load_member_config
 from new_ledger import create_database
@@ -48,7 +48,6 @@ def parse_arguments() -> argparse.Namespace:
                         "WAL, although it may lack confirmed commits")
     commands.add_parser("check-promotion", help="Patroni's pre_promote hook")
     commands.add_parser("prepare-start", help="the hook that precedes each start of PostgreSQL")
-    commands.add_parser("prepare-rewind", help="the hook of a member that still runs 0.6.0")
     commands.add_parser("create-database", help="the hook that replaces Patroni's initdb")
     clone = commands.add_parser("clone", help="Patroni's method for creating a standby")
     for name in ("connstring", "datadir", "keep_data", "no_leader", "role", "scope"):
@@ -68,9 +67,6 @@ def run_command(arguments: argparse.Namespace) -> bool:
         return check_promotion(config)
     if arguments.command == "create-database":
         return create_database(config)
-    if arguments.command == "prepare-rewind":
-        clone_current_primary(config)
-        return False  # Its caller then skips pg_rewind.
     if arguments.command == "accept-data-loss":
         return accept_data_loss(config)
     if arguments.command == "check-archive":

@@ -34,7 +34,7 @@ class MemberConfig:
     authority_file: Path
     certificate_file: Path
     key_file: Path
-    has_postgres_tls: bool  # etcd always uses TLS.
+    has_postgres_tls: bool  # Also of Patroni's API. etcd always uses TLS.
     has_watchdog: bool
     default_parameters: dict[str, str]  # Of PostgreSQL; `patronictl edit-config` overrides them.
     client_hosts: list[str]  # May log in as moeserve.

@@ -10,7 +10,6 @@ import threading
 import time
 
 from admission import admit_standbys
-from api_encryption import should_encrypt_api
 from confirmed_position import publish_confirmed_positions
 from disk_guard import guard_disk
 from election_rule import State, WalPosition, has_diverged, may_create_ledger, should_leave_race
@@ -20,7 +19,7 @@ from lease_guard import guard_lease
 from member_config import MemberConfig, load_client_hosts
 from observer import (CAUGHT_UP_MARKER, Observation, Observer, call_patroni, find_primary,
                       list_reports, observe_member)
-from patroni_config import is_api_encrypted, write_patroni_config
+from patroni_config import write_patroni_config
 from progress import ProgressTracker, find_startup_process
 from sql_session import SqlSession
 from status_server import serve_status
@@ -52,22 +51,14 @@ class Monitor:
         self._session = SqlSession(config, config.local_member)
         self._target = WalPosition((), 0)
         self._target_key: object = None  # The session and the timeline to which _target applies.
-        self._should_encrypt_api = is_api_encrypted(config)
-        self._options = (self._should_encrypt_api, True, False)  # Of write_patroni_config().
+        self._options = (True, False)  # Of write_patroni_config().
         self.progress = ProgressTracker()
         self.clone_count = 0
-
-    def watch_api_encryption(self) -> None:
-        """Needs a thread of its own, because it waits for etcd."""
-        while True:
-            self._should_encrypt_api = should_encrypt_api(self._config)
-            time.sleep(POLL_INTERVAL_SECONDS)
 
     def update_patroni_config(self, observations: dict[str, Observation]) -> None:
         """Applies this member's candidacy, and the client hosts of a newly installed inventory."""
         name, reports = self._config.name, list_reports(observations)
-        options = (self._should_encrypt_api,
-                   not should_leave_race(observations[name].report, reports),
+        options = (not should_leave_race(observations[name].report, reports),
                    may_create_ledger(name, reports))
         config = dataclasses.replace(self._config, client_hosts=load_client_hosts())
         if (config, options) != (self._config, self._options):
@@ -122,7 +113,6 @@ def run_monitor(config: MemberConfig, patroni_pid: int) -> None:
     for function in (guard_disk, keep_etcd_leadership):
         threading.Thread(target=function, args=[config, observer], daemon=True).start()
     monitor = Monitor(config, patroni_pid)
-    threading.Thread(target=monitor.watch_api_encryption, daemon=True).start()
     threading.Thread(target=serve_status, args=[config, observer, lambda: monitor.clone_count],
                      daemon=True).start()
     while os.getppid() == patroni_pid:

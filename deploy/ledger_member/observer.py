@@ -12,7 +12,6 @@ import psycopg2.extensions  # type: ignore[import]
 
 from election_rule import Report, State, WalPosition
 from member_config import Member, MemberConfig
-from patroni_config import is_api_encrypted
 from sql_session import TIMEOUT_SECONDS, SqlSession
 from timeline_history import WAL_SEGMENT_BYTES, list_switch_points, parse_lsn
 
@@ -64,7 +63,7 @@ def call_patroni(config: MemberConfig, member: Member, method: str, path: str) -
     """Returns the body of a 2xx response, or raises OSError."""
     credentials = base64.b64encode(f"patroni:{config.passwords['patroni']}".encode()).decode()
     connection = http.client.HTTPConnection(member.host, member.patroni_port, TIMEOUT_SECONDS)
-    if is_api_encrypted(config):
+    if config.has_postgres_tls:
         connection = http.client.HTTPSConnection(
             member.host, member.patroni_port, timeout=TIMEOUT_SECONDS,
             context=config.create_tls_context())

@@ -13,7 +13,6 @@ from member_config import SOURCE_DIRECTORY, MemberConfig
 SCOPE = "moeserve"
 LEASE_SECONDS = 20
 BACKUP_PROGRAM = "/usr/bin/pgbackrest"
-API_TLS_TAG = "supports_api_tls"  # See api_encryption.py.
 
 
 def build_cluster_settings(parameters: dict[str, str]) -> dict[str, Any]:
@@ -89,7 +88,7 @@ def format_clone_command(config: MemberConfig) -> str:
     return shlex.join(["sh", "-c", f'{format_hook("clone")} "$@"; test -e {control_file}', "sh"])
 
 
-def build_patroni_config(config: MemberConfig, has_api_tls: bool, is_candidate: bool,
+def build_patroni_config(config: MemberConfig, is_candidate: bool,
                          may_bootstrap: bool) -> dict[str, Any]:
     def describe_user(name: str) -> dict[str, str]:
         return {"username": name, "password": config.passwords[name]}
@@ -103,13 +102,15 @@ def build_patroni_config(config: MemberConfig, has_api_tls: bool, is_candidate: 
     return {
         "scope": SCOPE,
         "name": config.name,
-        "tags": {"nofailover": not is_candidate, API_TLS_TAG: True},
+        # Members of 0.7.0 turn off their API's TLS while any other lacks supports_api_tls.
+        "tags": {"nofailover": not is_candidate, "supports_api_tls": True},
         "log": {"level": "WARNING"},  # INFO logs every loop.
         # It fires after ttl - safety_margin. Without etcd, Patroni needs up to
         # loop_wait + 2 * retry_timeout to start the demotion that disarms it.
         "watchdog": {"mode": "automatic" if config.has_watchdog else "off", "safety_margin": 1},
         "restapi": {"listen": api_address, "connect_address": api_address,
-                    "authentication": describe_user("patroni"), **(api_tls if has_api_tls else {})},
+                    "authentication": describe_user("patroni"),
+                    **(api_tls if config.has_postgres_tls else {})},
         # With "etcd3", Patroni 3.0 overwrites the leader key after a stale read.
         "etcd": {"hosts": [f"{peer.host}:{peer.etcd_port}" for peer in config.members],
                  "protocol": "https", "cacert": str(config.authority_file),
@@ -136,17 +137,9 @@ def build_patroni_config(config: MemberConfig, has_api_tls: bool, is_candidate: 
                                "replication": describe_user("replicator") | config.tls_options}}}
 
 
-def write_patroni_config(config: MemberConfig, has_api_tls: bool, is_candidate: bool = True,
+def write_patroni_config(config: MemberConfig, is_candidate: bool = True,
                          may_bootstrap: bool = False) -> Path:
     path = config.state_directory / "patroni.new"
-    settings = build_patroni_config(config, has_api_tls, is_candidate, may_bootstrap)
+    settings = build_patroni_config(config, is_candidate, may_bootstrap)
     path.write_text(json.dumps(settings, indent=2))
     return path.replace(path.with_suffix(".yml"))  # JSON is valid YAML.
-
-
-def is_api_encrypted(config: MemberConfig) -> bool:
-    try:
-        settings = json.loads((config.state_directory / "patroni.yml").read_text())
-    except FileNotFoundError:
-        return config.has_postgres_tls
-    return "certfile" in settings["restapi"]

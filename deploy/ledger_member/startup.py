@@ -3,16 +3,13 @@
 import ctypes
 import fcntl
 import json
-import logging
 import os
 import shutil
 import signal
-import time
 
-from api_encryption import should_encrypt_api
 from clone import finish_interrupted_clone
 from epoch import set_aside_superseded_data
-from etcd_client import RETRY_DELAY_SECONDS, access_key, call_etcd, format_key_path
+from etcd_client import access_key, call_etcd, format_key_path
 from member_config import SOURCE_DIRECTORY, MemberConfig
 from monitor import run_monitor
 from patroni_config import build_cluster_settings, format_hook, write_patroni_config
@@ -41,12 +38,6 @@ def prepare_etcd(config: MemberConfig) -> None:
     # A standby can then lead at once, while this member recovers.
     access_key(config, "DELETE", "leader", prevValue=config.name)
     stored = json.loads(access_key(config, "GET", "config", quorum="true") or "{}")
-    # A primary that relies on synchronous_mode would commit without a standby once it is off.
-    while stored.get("synchronous_mode") and (
-            leader := access_key(config, "GET", "leader", quorum="true")):
-        logging.warning("waiting for %s to stop: it leads with synchronous_mode", leader)
-        time.sleep(RETRY_DELAY_SECONDS)
-        stored = json.loads(access_key(config, "GET", "config", quorum="true") or "{}")
     settings = build_cluster_settings(DEFAULT_PARAMETERS | config.default_parameters
                                       | stored.get("postgresql", {}).get("parameters", {}))
     if stored | settings != stored:
@@ -85,7 +76,7 @@ def start_member(config: MemberConfig) -> None:
     os.umask(0o077)
     os.environ.update(prepare_state_directory(config))
     prepare_etcd(config)
-    config_file = write_patroni_config(config, should_encrypt_api(config))
+    config_file = write_patroni_config(config)
     cancel_interrupted_bootstrap(config)
     finish_interrupted_clone(config)
     set_aside_superseded_data(config)

@@ -9,7 +9,7 @@ from timeline_history import WAL_SEGMENT_BYTES, parse_lsn
 SEGMENT_PATTERN = "[0-9A-F]{24}"
 FAILOVER_REASON = "no recovery target specified"  # In a history file. Also of an accepted loss.
 # In a history file, before the entry of a timeline that ended with a loss. PostgreSQL writes at
-# most two newlines in a row, and the observer of 0.6.0 fails on a comment.
+# most two newlines in a row.
 LOSS_MARK = "\n\n\n"
 
 
