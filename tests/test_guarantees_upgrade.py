@@ -3,9 +3,7 @@
 import pytest
 
 from faults.testing import run_harness
-from harness.program import REPOSITORY_ROOT
-
-PREVIOUS_BINARY = REPOSITORY_ROOT / "build/previous/moeserve"
+from harness.program import PREVIOUS_BINARY
 
 
 @pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="needs `make build/previous/moeserve`")

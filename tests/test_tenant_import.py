@@ -72,32 +72,3 @@ def test_a_revocation_does_not_wait_for_an_import(
         target = "hooli" if command == "create" else "acme"
         with check_known_issue(subprocess.TimeoutExpired):
             subprocess.run([BINARY, "tenant", command, target, url_flag], check=True, timeout=5)
-
-
-@mark_known_issue("0.6.0 locks tenant_version before it waits for an import")
-def test_a_deletion_by_the_previous_release_does_not_deadlock_with_an_import(
-        create_ledger, tmp_path):
-    ledger = create_ledger("target")
-    for name in ("acme", "globex"):
-        ledger.run_command("tenant", "create", name)
-    csv_file = tmp_path / "tenants.csv"
-    csv_file.write_text("name,weight\nglobex,5\n")
-    commands = [[BINARY, "tenant", "import", csv_file, f"--ledger-url-file={ledger.url_file}"],
-                ["psql", "--no-psqlrc", ledger.url, "--command", """
-        WITH tenant AS (UPDATE tenants SET is_suspended = true, deleted_at = now()
-                        WHERE name = 'acme' RETURNING id)
-        DELETE FROM api_keys WHERE tenant_id = (SELECT id FROM tenant)"""]]
-    processes = []
-
-    with open_session(ledger.url) as blocker:
-        blocker.run_sql(f"BEGIN; {ROW_LOCK_STATEMENT}")
-        for command in commands:
-            processes.append(subprocess.Popen(command))
-            wait_until(lambda: len(processes) == len(ledger.run_sql(
-                "SELECT pid FROM pg_stat_activity "
-                "WHERE datname = current_database() AND wait_event_type = 'Lock'")), "a lock wait")
-
-    exit_codes = [process.wait() for process in processes]
-    assert 0 in exit_codes
-    with check_known_issue():
-        assert exit_codes == [0, 0]

@@ -196,8 +196,7 @@ def test_node_of_an_old_release_is_refused_and_logged(cluster):
         with socket.create_connection((host, int(port))) as old_node:
             old_node.sendall(OLD_HELLO)
             assert old_node.recv(2, socket.MSG_WAITALL) == b"\x02\x00"  # The version that it logs.
-            expected_line = (f"{old_node.getsockname()[1]}: protocol version must be 2; got 1: "
-                             "the peer runs moeserve 0.4.0 or earlier")
+            expected_line = f"{old_node.getsockname()[1]}: protocol version must be 2; got 1"
             wait_until(lambda: expected_line in cluster.read_logs(), f"the log line of the {role}")
 
     assert cluster.make_client().open_stream(SHORT_BODY).read_to_end().is_done

@@ -41,9 +41,7 @@ void AddNodeSummary(const wire::NodeStatus& node,
     const wire::GatewayReport& report = node.gateway();
     entry.set_stream_count(report.stream_count());
     entry.set_dependency_error(report.dependency_error());
-    if (report.has_is_ledger_available()) {
-      entry.set_is_ledger_available(report.is_ledger_available());
-    }
+    entry.set_is_ledger_available(report.is_ledger_available());
   } else if (node.has_orchestrator()) {
     const wire::OrchestratorReport& report = node.orchestrator();
     entry.set_utilization(RoundToHundredths(node.utilization()));

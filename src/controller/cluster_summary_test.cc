@@ -137,18 +137,6 @@ TEST_F(ClusterSummaryTest, ListsAFailedProcessFor30SecondsAfterItsRestart) {
   EXPECT_FALSE(AdvanceSeconds(30).nodes(1).has_restart_age_seconds());
 }
 
-TEST_F(ClusterSummaryTest, GatewayWithoutVerdictsLeavesTheHealthUnknown) {
-  wire::GatewayReport& gateway = StartGateway("old");
-  AdvanceSeconds(1);
-  gateway.set_refused_requests_total(1);
-
-  const wire::ClusterSummary summary = AdvanceSeconds(1);
-
-  EXPECT_EQ(summary.traffic().refused_per_second(), 1);
-  EXPECT_FALSE(summary.traffic().has_good_fraction());
-  EXPECT_FALSE(summary.nodes(0).has_is_ledger_available());
-}
-
 TEST_F(ClusterSummaryTest, StaysSmallWith200MachinesAnd400Tenants) {
   std::vector<wire::ExpertHostReport*> hosts;
   for (int index = 0; index < 200; ++index) {

@@ -128,8 +128,6 @@ std::vector<TrafficWindow::Interval> TrafficWindow::ListIntervals() const {
 wire::TrafficSummary TrafficWindow::SummarizeTraffic() const {
   using Report = wire::GatewayReport;
   wire::TrafficSummary sum;
-  // Without verdicts, a gateway's refusals would bias the good fraction.
-  double counted_refusal_rate = 0;
   double late_first_token_count = 0;
   for (const auto& [start, end, seconds] : ListIntervals()) {
     const auto get_rate = MakeRateGetter(start, end, seconds);
@@ -142,19 +140,14 @@ wire::TrafficSummary TrafficWindow::SummarizeTraffic() const {
     AddHistogramIncrease(start.token_gap_seconds(), end.token_gap_seconds(),
                          *sum.mutable_token_gap_seconds());
     sum.set_generating_stream_count(sum.generating_stream_count() +
-                                    (end.has_generating_stream_count()
-                                         ? end.generating_stream_count()
-                                         : end.stream_count()));
+                                    end.generating_stream_count());
     late_first_token_count +=
         end.late_first_tokens_total() - start.late_first_tokens_total();
-    if (end.has_verdicts()) {
-      counted_refusal_rate += get_rate(&Report::refused_requests_total);
-    }
   }
   const double total_rate = sum.good_per_second() +
                             sum.late_first_token_per_second() +
                             sum.late_gaps_per_second() +
-                            sum.failed_per_second() + counted_refusal_rate;
+                            sum.failed_per_second() + sum.refused_per_second();
   if (total_rate > 0) sum.set_good_fraction(sum.good_per_second() / total_rate);
   if (const uint64_t count = CountSamples(sum.first_token_seconds())) {
     sum.set_late_first_token_fraction(late_first_token_count / count);

@@ -8,6 +8,7 @@ from pathlib import Path
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("MOESERVE_BINARY", REPOSITORY_ROOT / "build/moeserve")).resolve()
+PREVIOUS_BINARY = REPOSITORY_ROOT / "build/previous/moeserve"  # Beside its `source`.
 # Generous, so that only a hang exceeds it on a loaded machine under a sanitizer.
 TIMEOUT_SECONDS = 300
 

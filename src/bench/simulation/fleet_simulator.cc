@@ -49,6 +49,7 @@ FleetSimulator::FleetSimulator(int worker_count, int running_count,
           .provider = std::bind_front(&FleetSimulator::StartOperation, this)},
       random_(seed),
       gateway_heartbeat_(MakeFleetHeartbeat("gateway", wire::ROLE_GATEWAY)) {
+  gateway_heartbeat_.mutable_gateway()->set_is_ledger_available(true);
   std::mt19937_64 speed_random(~seed);
   for (int index = 0; index < worker_count; ++index) {
     const std::string machine = fmt::format("worker-{:03}", index);

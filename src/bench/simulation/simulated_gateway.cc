@@ -39,6 +39,7 @@ SimulatedGateway::SimulatedGateway(Process& process, const ModelConfig& config,
              {.fill_heartbeat =
                   [this](wire::Heartbeat& heartbeat) {
                     pool_.FillReport(*heartbeat.mutable_gateway());
+                    heartbeat.mutable_gateway()->set_is_ledger_available(true);
                   },
               .on_table =
                   [this](const auto& table) {

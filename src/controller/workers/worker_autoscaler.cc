@@ -47,7 +47,7 @@ bool IsAllDemandReported(const Membership& membership) {
     if (!node.HasRole(wire::ROLE_GATEWAY)) continue;
     const wire::GatewayReport& report = node.heartbeat.gateway();
     if (node.member.state() == wire::MEMBER_STATE_UNREACHABLE ||
-        (report.has_is_ledger_available() && !report.is_ledger_available())) {
+        !report.is_ledger_available()) {
       return false;
     }
     has_gateway = true;

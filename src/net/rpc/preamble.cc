@@ -31,11 +31,9 @@ absl::Status ValidatePreamble(const Preamble& preamble) {
         "a moeserve node");
   }
   if (preamble.version == kProtocolVersion) return absl::OkStatus();
-  return absl::FailedPreconditionError(absl::StrCat(
-      "protocol version must be ", kProtocolVersion, "; got ", preamble.version,
-      preamble.version < kProtocolVersion
-          ? ": the peer runs moeserve 0.4.0 or earlier; stop and upgrade it"
-          : ""));
+  return absl::FailedPreconditionError(absl::StrCat("protocol version must be ",
+                                                    kProtocolVersion, "; got ",
+                                                    preamble.version));
 }
 
 }  // namespace moeserve

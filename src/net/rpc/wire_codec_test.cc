@@ -284,14 +284,14 @@ TEST(EncryptionTest, BothSidesReportDifferentSecret) {
               HasError(absl::StatusCode::kUnauthenticated, "cluster secret"));
 }
 
-TEST(PreambleTest, NamesTheReleaseOfAnOldPeer) {
+TEST(PreambleTest, NamesTheVersionOfAnOldPeer) {
   // The first bytes from a node of release 0.4.0.
   const std::string bytes = absl::HexStringToBytes(
       "010001001b0000001c609b88c2877a952010aa579d91313c");
 
   EXPECT_THAT(
       CodecPeer(Connection::Side::kServer, true).ReceiveBytes(bytes),
-      HasError(absl::StatusCode::kFailedPrecondition, "moeserve 0.4.0"));
+      HasError(absl::StatusCode::kFailedPrecondition, "must be 2; got 1"));
 }
 
 }  // namespace

@@ -282,7 +282,7 @@ TEST_F(ArchiveTest, PageReadsFewOfManyRecentRequests) {
               testing::AllOf(testing::Ge(10), testing::Le(50)));
 }
 
-TEST_F(ArchiveTest, RowsOfSchema11AreArchivedOnceNoOldGatewayRuns) {
+TEST_F(ArchiveTest, RowsOfSchema11AreArchived) {
   ASSERT_OK_AND_ASSIGN(options_.url, postgres_->CreateDatabase());
   ASSERT_OK_AND_ASSIGN(auto old_connection,
                        CreateLedgerAtVersion(options_.url, 11));
@@ -292,20 +292,10 @@ TEST_F(ArchiveTest, RowsOfSchema11AreArchivedOnceNoOldGatewayRuns) {
   ReportTokens(old_connection, id, 3);
 
   ASSERT_OK_AND_ASSIGN(connection_, OpenLedger(options_.url));
-  ASSERT_OK(old_connection.Execute(
-      "SELECT run_maintenance('12 s', '0 s', '30 days', '1 hour')"));
-  FinishMaintenance();
-  EXPECT_EQ(QueryInteger("SELECT count(*) FROM requests"), 1);
-  EXPECT_EQ(QueryInteger("SELECT max(version) FROM migrations"), 11);
-
-  ASSERT_OK(
-      connection_->Execute("UPDATE archive_state SET paused_until = "
-                           "paused_until - interval '1 hour'"));
   FinishMaintenance();
   EXPECT_EQ(CountArchivedRows(), 1);
   EXPECT_EQ(FindClaim({tenant_id_, id}).value().record.usage,
             GetExpectedUsage(3));
-  EXPECT_OK(AcceptWithoutKeyId(old_connection, MakeId(now_), tenant_id_, now_));
 }
 
 }  // namespace

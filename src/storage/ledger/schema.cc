@@ -26,8 +26,9 @@ constexpr std::array kFunctionFiles = {
 };
 
 // A program refuses a ledger whose table `migrations` has a version that it
-// does not know. Migrations after this one keep 0.5.0 working, so they are
-// recorded in `compatible_migrations`, which it does not read.
+// does not know. So migrations after this one are recorded in
+// `compatible_migrations`. To end the support of a release, a migration adds
+// the version of the next release to `migrations`.
 constexpr size_t kLastBreakingMigration = 11;
 
 // The planner settings keep a plan that was cached while a table was empty from

@@ -20,7 +20,7 @@ TEST_F(SchemaTest, ConcurrentNodesMigrateOnce) {
                         [this] { return OpenLedger(options_.url).status(); });
   }
   for (auto& result : results) EXPECT_OK(result.get());
-  EXPECT_EQ(QueryInteger("SELECT count(*) FROM leadership"), 1);
+  EXPECT_EQ(QueryInteger("SELECT count(*) FROM archive_state"), 1);
 }
 
 TEST_F(SchemaTest, MigrationThatWaitsForADumpBlocksNoRequest) {
@@ -43,6 +43,11 @@ TEST_F(SchemaTest, MigrationThatWaitsForADumpBlocksNoRequest) {
 
   dump.Commit();
   EXPECT_OK(migration.get());
+}
+
+// 0.6.0 knows 14 migrations and 0.7.0 knows 17. Each refuses a higher version.
+TEST_F(SchemaTest, AdmitsNoProgramBeforeThePreviousRelease) {
+  EXPECT_EQ(QueryInteger("SELECT max(version) FROM migrations"), 17);
 }
 
 TEST_F(SchemaTest, RefusesANewerSchema) {

@@ -186,7 +186,7 @@ export class HealthMonitor {
   // Returns the checks of a summary that arrived at `now`, in seconds.
   runChecks(summary, now) {
     const {tokens_per_second: tokenRate} = summary.traffic;
-    const streamCount = summary.traffic.generating_stream_count ?? summary.traffic.stream_count;
+    const streamCount = summary.traffic.generating_stream_count;
     this.#stallStartTime = streamCount > 0 && tokenRate === 0 ? this.#stallStartTime ?? now : null;
     const isStalled = now - (this.#stallStartTime ?? now) >= HealthMonitor.#STALL_SECONDS;
     return [checkGoodFraction(summary), checkRefusals(summary), checkFirstTokens(summary),

@@ -54,7 +54,6 @@ function updateCharts({traffic, nodes}, now) {
 }
 
 function showSummary(summary, now) {
-  if (!summary.traffic) throw new Error("The controller is older than this gateway; upgrade it.");
   if (summary.traffic.is_incomplete) throw new Error("The controller has just started.");
   const copyCount = sumMemoryBytes(summary.nodes, "expert-host") / summary.model_expert_bytes;
   setText("summary", `${summary.model} · block size ${summary.block_size} · ` +

@@ -138,7 +138,6 @@ DECLARE
   archived_count integer;
 BEGIN
   IF NOT pg_try_advisory_xact_lock(hashtext('moeserve archive'))
-     OR now() < (SELECT paused_until FROM archive_state)
      OR NOT is_clock_stable() THEN
     RETURN false;
   END IF;

@@ -1,5 +1,5 @@
--- Epochs follow the clock so that they still grow after a backup is restored. A
--- NULL `fingerprint` selects the original row.
+-- Each model has its own leader. Epochs follow the clock so that they still grow
+-- after a backup is restored.
 CREATE OR REPLACE FUNCTION claim_leadership(
   new_candidate_id bigint, new_address text, duration interval,
   fingerprint bigint)
@@ -7,17 +7,10 @@ RETURNS leadership LANGUAGE plpgsql AS $$
 DECLARE
   leader leadership;
 BEGIN
-  -- This lock serializes all claims.
-  SELECT * INTO leader FROM leadership WHERE is_original FOR UPDATE;
-  fingerprint := coalesce(fingerprint, leader.model_fingerprint);
-  IF leader.model_fingerprint IS NULL THEN
-    UPDATE leadership SET model_fingerprint = fingerprint WHERE is_original;
-  ELSIF leader.model_fingerprint <> fingerprint THEN
-    INSERT INTO leadership VALUES (0, '', NULL, now(), fingerprint)
-      ON CONFLICT DO NOTHING;
-    SELECT * INTO leader FROM leadership WHERE model_fingerprint = fingerprint
-      FOR UPDATE;
-  END IF;
+  INSERT INTO leadership VALUES (0, '', NULL, now(), fingerprint)
+    ON CONFLICT DO NOTHING;
+  SELECT * INTO leader FROM leadership WHERE model_fingerprint = fingerprint
+    FOR UPDATE;
   PERFORM record_availability();
   IF leader.candidate_id = new_candidate_id THEN
     UPDATE leadership SET renewed_at = now()
@@ -29,7 +22,7 @@ BEGIN
                            extract(epoch FROM now())::bigint),
           address = new_address, candidate_id = new_candidate_id,
           renewed_at = now()
-      WHERE model_fingerprint IS NOT DISTINCT FROM fingerprint
+      WHERE model_fingerprint = fingerprint
       RETURNING * INTO leader;
   END IF;
   RETURN leader;
