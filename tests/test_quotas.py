@@ -2,7 +2,6 @@
 
 import concurrent.futures
 import contextlib
-import json
 import re
 import select
 import socket
@@ -14,8 +13,8 @@ from harness.expectations import count_expert_calls
 from harness.client import Client, Response
 from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
-                          kill_processes, wait_for_record, wait_for_status)
-from harness.program import TIMEOUT_SECONDS, wait_until
+                          kill_processes, open_unread_body, wait_for_record, wait_for_status)
+from harness.program import wait_until
 
 RESUME_RESERVATION_SECONDS = 3
 SLOW_DELIVERY_SECONDS = 0.82  # An unacknowledged response takes a slot again after 0.6 s.
@@ -159,21 +158,6 @@ def test_lost_connections_do_not_block_the_next_resume(cluster):
         wait_until(lambda: try_resume(client), "the resume", timeout=10)
     for stream in streams:
         stream.close()
-
-
-@contextlib.contextmanager
-def open_unread_body(client):
-    """Yields a connection whose response exceeds its buffer, but fits into the gateway's kernel."""
-    with contextlib.closing(client.create_connection()) as connection:
-        connection.sock = socket.socket()
-        connection.sock.settimeout(TIMEOUT_SECONDS)
-        connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
-        connection.sock.connect((connection.host, connection.port))
-        connection.request("POST", "/v1/completions",
-                           json.dumps(LONG_BODY | {"max_tokens": 20, "logprobs": 20}),
-                           {"Authorization": f"Bearer {client.api_key}"})
-        connection.sock.recv(1, socket.MSG_PEEK)
-        yield connection
 
 
 def test_body_that_is_read_late_frees_its_slot_at_once(cluster):

@@ -1,10 +1,12 @@
 """Requests that keep a stream open, and process control for fault tests."""
 
 import contextlib
+import json
 import os
 import signal
+import socket
 
-from harness.program import wait_until
+from harness.program import TIMEOUT_SECONDS, wait_until
 
 # Its events overflow the socket buffers, so the stream stays open until the client reads it.
 LONG_BODY = {"prompt": "Tell me about the harbor.", "max_tokens": 3000, "ignore_eos": True,
@@ -23,6 +25,21 @@ def freeze_processes(pids):
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def open_unread_body(client):
+    """Yields a connection whose response exceeds its buffer, but fits into the gateway's kernel."""
+    with contextlib.closing(client.create_connection()) as connection:
+        connection.sock = socket.socket()
+        connection.sock.settimeout(TIMEOUT_SECONDS)
+        connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        connection.sock.connect((connection.host, connection.port))
+        connection.request("POST", "/v1/completions",
+                           json.dumps(LONG_BODY | {"max_tokens": 20, "logprobs": 20}),
+                           {"Authorization": f"Bearer {client.api_key}"})
+        connection.sock.recv(1, socket.MSG_PEEK)
+        yield connection
 
 
 def kill_processes(pids, signal_number=signal.SIGKILL):
