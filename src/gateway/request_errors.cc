@@ -69,7 +69,7 @@ ApiError MakeParserTimeError(const Tenant& tenant) {
       .http_status = 429,
       .message = fmt::format("tenant {} has reached its limit of CPU time for "
                              "tokenization, listings, logit_bias, stop, cached "
-                             "prompt tokens and refused requests",
+                             "prompt tokens, rereads and refused requests",
                              tenant.name),
       .code = kRateLimitExceeded,
       .retryable = true};

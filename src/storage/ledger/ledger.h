@@ -36,6 +36,9 @@ struct LedgerOptions {
   Duration lease_duration = std::chrono::seconds(12);
   // Payloads and tokens are deleted this long after a request last ended.
   Duration resume_window = std::chrono::minutes(15);
+  // Accept() fails with ResourceExhausted while the tenant's stored payloads
+  // have this size.
+  size_t max_tenant_payload_bytes = size_t{8} << 30;
   // Idempotency keys and the usage by second are deleted after this time.
   Duration retention = std::chrono::days(30);
   // A request is deleted once `retention` has passed and, unless this is zero,

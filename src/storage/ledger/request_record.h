@@ -71,6 +71,8 @@ struct NewRequest {
   // Whatever a resume needs. Opaque, and deleted after the resume window.
   std::string payload;
   std::string key_id;  // From GetApiKeyId().
+  // Keeps RequestRecord::tokens for the retention period.
+  bool should_retain_output = false;
   int max_tokens = 0;  // The largest grant that the request can use.
 };
 
@@ -97,7 +99,7 @@ struct RequestRecord {
   std::string key_id;
 
   // False in listings and after the resume window; the fields below are then
-  // empty.
+  // empty, except for the `tokens` of NewRequest::should_retain_output.
   bool has_content = false;
   // The owner has yet to settle a cancel. The request cannot be taken over.
   // From CancelRequests(), it also covers superseded owners that are alive.

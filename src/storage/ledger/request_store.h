@@ -22,6 +22,7 @@ using LeaseId = int64_t;
 // A `claim_id` is random and identifies one attempt to become the owner.
 struct AcceptItem : NewRequest {
   int64_t claim_id = 0;
+  std::optional<int64_t> max_tenant_payload_bytes;  // See LedgerOptions.
 };
 
 struct RequestReference {

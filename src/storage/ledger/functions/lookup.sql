@@ -70,8 +70,10 @@ BEGIN
     RETURN build_request_result(item_number, request, false,
                                 stream.is_cancel_requested, NULL, NULL);
   END IF;
-  IF with_payload THEN
-    SELECT payload INTO content FROM payloads WHERE id = request_id;
+  IF with_payload THEN content := read_payload(request_id); END IF;
+  IF with_tokens AND stream.id IS NULL THEN
+    SELECT tokens, '' INTO stream.tokens, stream.recent_tokens
+      FROM retained_outputs WHERE id = request_id;
   END IF;
   RETURN build_request_result(
     item_number, request, stream.id IS NOT NULL, stream.is_cancel_requested,
