@@ -53,3 +53,7 @@ It now has an absolute limit.
 ## Tests
 
 `test_partial_bodies.py`, all of which fails on 0.7.0; `ResponseFormatterTest.Delivers*`; `CpuLimitTest.CountsTheFormattingOfRereads`.
+
+## Size
+
+239 lines of the program were added, and 185 deleted.

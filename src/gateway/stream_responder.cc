@@ -39,10 +39,10 @@ void StreamResponder::Advance() {
       runner_.source().Release();
     }
   }
-  if (state_ == State::kFlushing &&
-      (end_offsets_.empty() || PollFlush(end_offsets_.back()))) {
+  if (state_ == State::kFlushing && (delivery_map_.token_count() == 0 ||
+                                     PollFlush(delivery_map_.end_offset()))) {
     state_ = State::kSettling;
-    runner_.Settle(UpdateDeliveredCount(), FindError());
+    runner_.Settle(CountDeliveredTokens(), FindError());
   }
   RecordProgress();
   if (state_ == State::kSettling && AreRequestsSettled()) {
@@ -103,7 +103,7 @@ void StreamResponder::WriteTokens() {
     formatter_->AppendTokenEvent(source.GetToken(formatter_->token_count()),
                                  event);
     const bool is_last = formatter_->finish_reason() != FinishReason::kNone;
-    end_offsets_.push_back(exchange().WriteStream(event, is_last));
+    delivery_map_.AddToken(exchange().WriteStream(event, is_last));
     last_write_time_ = Clock::now();
   }
   if (source.tokens().size() == formatter_->token_count())
@@ -133,19 +133,14 @@ void StreamResponder::SendTerminalEvent() {
   exchange().EndStream(events);
 }
 
-int StreamResponder::UpdateDeliveredCount() {
+int StreamResponder::CountDeliveredTokens() {
   if (!formatter_) return 0;
-  if (delivered_event_count_ < end_offsets_.size()) {
-    delivered_event_count_ =
-        std::ranges::upper_bound(end_offsets_,
-                                 exchange().GetDeliveredOffset()) -
-        end_offsets_.begin();
-  }
-  return runner_.start_position() + delivered_event_count_;
+  return runner_.start_position() +
+         delivery_map_.CountDeliveredTokens(exchange());
 }
 
 void StreamResponder::RecordProgress() {
-  if (state_ < State::kSettling) runner_.Checkpoint(UpdateDeliveredCount());
+  if (state_ < State::kSettling) runner_.Checkpoint(CountDeliveredTokens());
 }
 
 }  // namespace moeserve

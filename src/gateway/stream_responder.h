@@ -1,11 +1,10 @@
 #ifndef MOESERVE_GATEWAY_STREAM_RESPONDER_H_
 #define MOESERVE_GATEWAY_STREAM_RESPONDER_H_
 
-#include <cstdint>
 #include <optional>
-#include <vector>
 
 #include "base/timer.h"
+#include "gateway/delivery_map.h"
 #include "gateway/responder.h"
 
 namespace moeserve {
@@ -35,15 +34,13 @@ class StreamResponder : public Responder {
   void RecordProgress();
   void SendTerminalEvent();
   // Returns the number of positions that have reached the client.
-  int UpdateDeliveredCount();
+  int CountDeliveredTokens();
 
   const Tokenizer& tokenizer_;
   RequestRunner& runner_;
   State state_ = State::kStarting;
   std::optional<StreamFormatter> formatter_;  // Set by StartStream().
-  // The end offset of each written event, from the start position.
-  std::vector<uint64_t> end_offsets_;
-  size_t delivered_event_count_ = 0;
+  DeliveryMap delivery_map_;                  // From the start position.
   TimePoint last_write_time_;
   Timer keep_alive_timer_;
 };
