@@ -123,7 +123,6 @@ void GatewayLink::SendDetachedRequestIds(
     wire::DetachedSession& report = *events.add_detached_sessions();
     report.set_request_id(request_id);
     report.set_token_count(session.token_count());
-    if (session.has_sequence()) events.add_detached_request_ids(request_id);
   }
 }
 

@@ -100,7 +100,6 @@ TEST_F(GatewayLinkTest, KeepsTheTokensOfADetachedSessionLongerThanItsMemory) {
       connection->TakeMessages<wire::SessionEvents>().at(0);
   ASSERT_EQ(events.detached_sessions_size(), 1);
   EXPECT_EQ(events.detached_sessions(0).token_count(), 3);
-  EXPECT_THAT(events.detached_request_ids(), testing::IsEmpty());
 
   detached_sessions_.RemoveExpired(now + kDetachedTokenLifetime);
   EXPECT_THAT(detached_sessions_.ListRequestIds(), testing::IsEmpty());

@@ -57,15 +57,12 @@ void FakeOrchestrator::SetFreePositionCount(int position_count) {
   SetTokenLimit(token_limit_);
 }
 
-void FakeOrchestrator::SendDetachedRequestId(const std::string& request_id,
-                                             std::optional<int> token_count) {
+void FakeOrchestrator::SendDetachedSession(const std::string& request_id,
+                                           int token_count) {
   wire::SessionEvents events;
-  events.add_detached_request_ids(request_id);
-  if (token_count) {
-    wire::DetachedSession& session = *events.add_detached_sessions();
-    session.set_request_id(request_id);
-    session.set_token_count(*token_count);
-  }
+  wire::DetachedSession& session = *events.add_detached_sessions();
+  session.set_request_id(request_id);
+  session.set_token_count(token_count);
   for (Connection* connection : connections_) SendEvents(*connection, events);
 }
 

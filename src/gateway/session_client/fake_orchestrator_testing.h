@@ -31,8 +31,7 @@ class FakeOrchestrator {
   void SetIsolated(float expert_deadline_seconds);
   void SetPrefillDelay(double seconds);
   void SetFreePositionCount(int position_count);
-  void SendDetachedRequestId(const std::string& request_id,
-                             std::optional<int> token_count = {});
+  void SendDetachedSession(const std::string& request_id, int token_count);
   void CloseConnections();
   void FailSessions(const std::string& reason);
   void PreemptSessions();

@@ -245,7 +245,7 @@ TEST_F(GenerationTest, WaitingReplayLeavesOrchestratorWithoutAMemoryReport) {
 TEST_F(GenerationTest, ReplayPrefersOrchestratorWithDetachedSession) {
   StartPartialGeneration();
   const auto busy = fleet_.AddOrchestrator();
-  busy->SendDetachedRequestId("id");
+  busy->SendDetachedSession("id", kMaxTokens);
   busy->SetPrefillDelay(2);
   OrchestratorLink* link =
       fleet_.pool().SelectLink({}, std::array{first_->GetAddress()});
@@ -264,10 +264,9 @@ class DetachedSessionTest : public GenerationTest {
  protected:
   // Returns once the pool has the report.
   void ReportSession(FakeOrchestrator& orchestrator,
-                     const std::string& request_id,
-                     std::optional<int> token_count) {
-    orchestrator.SendDetachedRequestId(request_id, token_count);
-    orchestrator.SendDetachedRequestId("barrier");
+                     const std::string& request_id, int token_count) {
+    orchestrator.SendDetachedSession(request_id, token_count);
+    orchestrator.SendDetachedSession("barrier", 0);
     bool has_arrived = false;
     ASSERT_TRUE(RunUntil(event_loop_, [&] {
       has_arrived |= !TakeSessionAddress("barrier", 0).empty();
@@ -303,7 +302,7 @@ TEST_F(DetachedSessionTest, PrefersTheLongestInAnyOrderOfReportsAndLinks) {
 TEST_F(DetachedSessionTest, IgnoresSessionThatEndsBeforeThePosition) {
   const auto stale = fleet_.AddOrchestrator();
   const auto current = fleet_.AddOrchestrator();
-  ReportSession(*current, "id", /*token_count=*/std::nullopt);
+  ReportSession(*current, "id", 21);
   ReportSession(*stale, "id", 20);
 
   EXPECT_EQ(TakeSessionAddress("id", 21), current->GetAddress());

@@ -101,7 +101,7 @@ std::optional<int> OrchestratorLink::FindDetachedSession(
     const std::string& request_id, int position) const {
   const auto entry = detached_sessions_.find(request_id);
   if (entry == detached_sessions_.end()) return std::nullopt;
-  const int token_count = entry->second.token_count.value_or(position);
+  const int token_count = entry->second.token_count;
   if (token_count < position) return std::nullopt;
   return token_count;
 }
@@ -214,9 +214,6 @@ absl::Status OrchestratorLink::HandleFrame(Connection& connection,
     if (SessionObserver* observer = RemoveSession(event.session_id())) {
       observer->HandleFailure(event.reason());
     }
-  }
-  for (const std::string& request_id : events_.detached_request_ids()) {
-    detached_sessions_[request_id] = {.report_time = Clock::now()};
   }
   for (const wire::DetachedSession& session : events_.detached_sessions()) {
     detached_sessions_[session.request_id()] = {

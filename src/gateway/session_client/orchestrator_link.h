@@ -105,7 +105,7 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
  private:
   struct DetachedSession {
     TimePoint report_time;
-    std::optional<int> token_count;  // Absent if the report had none.
+    int token_count;
   };
 
   absl::Status HandleFrame(Connection& connection, const Frame& frame);
