@@ -42,3 +42,5 @@ the program. `pgbackrest help backup` looked like a way to validate values, but 
 Per-role keys need an identity in the TLS handshake, a permitted role for each message type on five kinds of port, and a rolling
 upgrade in which 0.7.0 still uses the one key. A worker would still see prompts and choose tokens, so the gain is limited to bills
 and placement. docs/protocol.md states the trust model instead.
+
+In `src/` and `deploy/`, the whole change added 348 lines and deleted 112.
