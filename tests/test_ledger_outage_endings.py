@@ -65,27 +65,28 @@ def test_cancel_answers_within_5_seconds_after_an_outage(orphaned_request):
         assert time.monotonic() - start_time < 5.5
 
 
-@pytest.mark.parametrize("gateway_count", [1, pytest.param(2, marks=mark_known_issue(
-    "without the ledger, each gateway counts only its own deliveries"))])
+@pytest.mark.parametrize("gateway_count", [1, 2])
 def test_monthly_cap_ends_streams_during_an_outage(start_cluster, gateway_count):
+    """The streams pause at the ends of their grants, and continue to the cap afterwards."""
     cap_token_count = 100
     cluster = start_cluster(gateways=gateway_count, gateway_flag=["--settlement-timeout=1"],
                             orchestrator_flag=NO_ADMISSION_LIMITS,
                             expert_host_flag=["--fault-delay=2ms", "--fault-delay-fraction=1"])
-    api_key = cluster.create_tenant(
-        monthly_expert_calls=count_expert_calls(len(BODY["prompt"]), 0, cap_token_count)).api_key
+    cap = count_expert_calls(len(BODY["prompt"]), 0, cap_token_count)
+    api_key = cluster.create_tenant(monthly_expert_calls=cap).api_key
     clients = [Client(url, api_key) for url in cluster.read_description()["gateways"]]
     with contextlib.ExitStack() as outage:
         with freeze_processes(cluster.get_pids("expert-host")):
             streams = [client.open_stream(BODY | {"max_tokens": 2 * cap_token_count})
                        for client in clients]
             outage.enter_context(cluster.freeze_postgres())
+        time.sleep(DETECTED_OUTAGE_SECONDS)
 
-        token_count = sum(len(stream.read_to_end().positions) for stream in streams)
+    token_counts = [len(stream.read_to_end().positions) for stream in streams]
 
     assert {stream.error["code"] for stream in streams} == {"insufficient_quota"}
-    with check_known_issue():
-        assert token_count < 1.5 * cap_token_count
+    call_count = sum(count_expert_calls(len(BODY["prompt"]), 0, count) for count in token_counts)
+    assert cap <= call_count < cap + count_expert_calls(len(BODY["prompt"]), 0, 1)
 
 
 @pytest.mark.parametrize("is_resumed", [False, True])
@@ -99,6 +100,8 @@ def test_monthly_cap_counts_a_running_prompt_during_an_outage(start_cluster, is_
         stream = client.resume_stream(first.request_id, 4) if is_resumed else first
 
         with cluster.freeze_postgres():
-            stream.read_to_end()
+            time.sleep(DETECTED_OUTAGE_SECONDS)
+        stream.read_to_end()
 
     assert stream.error["code"] == "insufficient_quota"
+    assert stream.positions[-1] == 199

@@ -126,22 +126,19 @@ HttpResponse MakeListResponse(json::array data) {
               json::object{{"object", "list"}, {"data", std::move(data)}})};
 }
 
-absl::Status HandleListTenants(const MonthlySpending& spending, Ledger& ledger,
-                               const HttpCall& call) {
+absl::Status HandleListTenants(Ledger& ledger, const HttpCall& call) {
   ASSIGN_OR_RETURN(const auto directory, GetDirectory(ledger));
   json::array data;
   for (const Tenant& tenant : directory->tenants()) {
-    data.push_back(FormatTenant(spending.ApplyCapState(tenant)));
+    data.push_back(FormatTenant(tenant));
   }
   call.exchange->SendResponse(MakeListResponse(std::move(data)));
   return absl::OkStatus();
 }
 
-absl::Status HandleGetTenant(const MonthlySpending& spending, Ledger& ledger,
-                             const HttpCall& call) {
+absl::Status HandleGetTenant(Ledger& ledger, const HttpCall& call) {
   ASSIGN_OR_RETURN(const Tenant tenant, FindTenant(ledger, call));
-  call.exchange->SendResponse(
-      {.body = json::serialize(FormatTenant(spending.ApplyCapState(tenant)))});
+  call.exchange->SendResponse({.body = json::serialize(FormatTenant(tenant))});
   return absl::OkStatus();
 }
 
@@ -214,8 +211,7 @@ absl::Status HandleRevokeKey(Ledger& ledger, const HttpCall& call) {
 
 }  // namespace
 
-void AddTenantAdminRoutes(Router& router, Ledger& ledger,
-                          const MonthlySpending& spending, BodyWorker& worker) {
+void AddTenantAdminRoutes(Router& router, Ledger& ledger, BodyWorker& worker) {
   const auto add_route =
       [&](const char* method, const char* pattern, auto handler,
           const std::vector<std::string>& parameter_names = {}) {
@@ -227,10 +223,8 @@ void AddTenantAdminRoutes(Router& router, Ledger& ledger,
               return handler(ledger, call);
             });
       };
-  add_route("GET", "/admin/tenants",
-            std::bind_front(HandleListTenants, std::cref(spending)));
-  add_route("GET", "/admin/tenants/*",
-            std::bind_front(HandleGetTenant, std::cref(spending)));
+  add_route("GET", "/admin/tenants", HandleListTenants);
+  add_route("GET", "/admin/tenants/*", HandleGetTenant);
   add_route("PUT", "/admin/tenants/*", HandlePutTenant);
   add_route("DELETE", "/admin/tenants/*", HandleDeleteTenant);
   add_route("GET", "/admin/tenants/*/requests",

@@ -2,15 +2,13 @@
 #define MOESERVE_GATEWAY_ADMIN_ROUTES_H_
 
 #include "gateway/body_worker.h"
-#include "gateway/monthly_spending.h"
 #include "gateway/router.h"
 
 namespace moeserve {
 
 // Adds the routes under /admin/tenants. The other arguments must outlive
 // `router`.
-void AddTenantAdminRoutes(Router& router, Ledger& ledger,
-                          const MonthlySpending& spending, BodyWorker& worker);
+void AddTenantAdminRoutes(Router& router, Ledger& ledger, BodyWorker& worker);
 
 }  // namespace moeserve
 

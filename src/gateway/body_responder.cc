@@ -78,8 +78,7 @@ void BodyResponder::Advance() {
     }
   }
   if (state_ == State::kFlushing) SettleDeliveredCancels();
-  if (state_ == State::kFlushing && !ShouldIgnoreCap() &&
-      PollFlush(*end_offset_)) {
+  if (state_ == State::kFlushing && PollFlush(*end_offset_)) {
     const bool is_delivered = exchange().GetDeliveredOffset() >= *end_offset_;
     SettleRequests(is_delivered ? std::nullopt : FindError());
   }
@@ -94,15 +93,10 @@ void BodyResponder::Advance() {
 // first tick can come at once, so the second one ends the wait.
 void BodyResponder::HandleTick() {
   if (state_ == State::kFlushing) {
-    const RequestRunner& first = *runners().front();
-    const int64_t call_count =
-        context_.spending.GetCallCount(first.tenant_id());
     for (size_t index = 0; index < runners().size(); ++index) {
       if (runners()[index]->is_ending()) continue;
       runners()[index]->Checkpoint(CountDeliveredTokens(index));
     }
-    context_.spending.RecordBodyCheckpoint(
-        first.tenant_id(), first.content().header.id, call_count);
     if (HasPendingCancel()) AdvanceUnlessFinished();
   }
   if (state_ == State::kSettling && end_offset_ &&
@@ -186,31 +180,6 @@ void BodyResponder::SettleDeliveredCancels() {
       runner.Settle(token_count, /*error=*/std::nullopt);
     }
   }
-}
-
-// A body is one delivery, so the monthly cap does not end the one that has
-// crossed it, nor one whose rest is free.
-bool BodyResponder::ShouldIgnoreCap() {
-  const std::optional<ApiError> error = FindError();
-  if (!error || error->code != kInsufficientQuota) return false;
-  if (!has_crossed_cap_.has_value()) {
-    const RequestRunner& first = *runners().front();
-    has_crossed_cap_ = context_.spending.MayHaveCrossedCap(
-        first.tenant_id(), first.content().header.id);
-  }
-  if (!exchange().IsConnected() ||
-      exchange().GetDeliveredOffset() >= *end_offset_ || HasPendingCancel()) {
-    return false;
-  }
-  if (*has_crossed_cap_) return true;
-  for (size_t index = 0; index < runners().size(); ++index) {
-    RequestRunner& runner = *runners()[index];
-    if (!runner.is_ending() &&
-        CountDeliveredTokens(index) < std::ssize(runner.source().tokens())) {
-      return false;
-    }
-  }
-  return true;
 }
 
 int BodyResponder::CountDeliveredTokens(size_t runner_index) {

@@ -29,7 +29,6 @@ class BodyResponder : public Responder {
   void TakeFormattedOutput(std::shared_ptr<Output> output);
   void SendBody(Output& output);
   void SettleDeliveredCancels();
-  bool ShouldIgnoreCap();
   int CountDeliveredTokens(size_t runner_index);
   void SettleRequests(const std::optional<ApiError>& error);
 
@@ -37,7 +36,6 @@ class BodyResponder : public Responder {
   // Formats a large body, which would block the event loop.
   std::optional<TaskPool> formatter_;
   std::shared_ptr<Output> formatted_output_;  // Until it is sent.
-  std::optional<bool> has_crossed_cap_;       // Set when the cap interrupts it.
   State state_ = State::kGenerating;
   int settling_tick_count_ = 0;
   std::optional<uint64_t> end_offset_;      // Of the body, once it is sent.

@@ -21,7 +21,6 @@ namespace moeserve {
 namespace {
 
 constexpr Duration kGaugeUpdateInterval = std::chrono::milliseconds(500);
-constexpr Duration kCapRefreshInterval = std::chrono::seconds(1);
 constexpr Duration kReadinessPollInterval = std::chrono::milliseconds(20);
 // After this, an unhealthy gateway opens the shared port too, so that clients
 // get an explicit error and /admin/status during an outage.
@@ -111,10 +110,6 @@ absl::Status Gateway::CreateRequestServices(const ModelConfig& config,
                                   *ledger_, orchestrators_, quotas_, metrics_,
                                   options_.generation});
   responders_.emplace(*context_);
-  cap_refresh_timer_.emplace(
-      runtime_.event_loop(), kCapRefreshInterval,
-      [this] { context_->spending.RefreshReachedCaps(); },
-      PeriodicTimer::Phase::kAligned);
   generation_endpoints_.emplace(
       *context_, worker_, *responders_,
       std::bind_front(&Gateway::CheckAvailability, this));
@@ -122,7 +117,7 @@ absl::Status Gateway::CreateRequestServices(const ModelConfig& config,
   generation_endpoints_->AddRoutes(*router_);
   AddRecordRoutes(*router_, *ledger_, worker_);
   AddModelRoutes(*router_, config, tokenizer, worker_);
-  AddTenantAdminRoutes(*router_, *ledger_, context_->spending, worker_);
+  AddTenantAdminRoutes(*router_, *ledger_, worker_);
   AddNodeRoutes();
   return absl::OkStatus();
 }

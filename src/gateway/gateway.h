@@ -90,7 +90,6 @@ class Gateway {
   std::unique_ptr<Ledger> ledger_;
   std::optional<RequestContext> context_;
   std::optional<ResponderSet> responders_;
-  std::optional<PeriodicTimer> cap_refresh_timer_;
   BodyWorker worker_;
   std::optional<GenerationEndpoints> generation_endpoints_;
   std::optional<Router> router_;

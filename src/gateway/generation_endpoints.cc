@@ -287,8 +287,8 @@ bool GenerationEndpoints::Admit(const HttpCall& call, int stream_count,
 bool GenerationEndpoints::CheckLimits(const HttpCall& call, int stream_count,
                                       std::optional<RequestHash> resume_hash) {
   // The tenants may have changed while the request waited.
-  if (const auto error = FindGenerationAccessError(
-          *context_.ledger.tenants(), context_.spending, call.key_hash)) {
+  if (const auto error = FindGenerationAccessError(*context_.ledger.tenants(),
+                                                   call.key_hash)) {
     Refuse(call, MakeErrorResponse(*error));
     return false;
   }

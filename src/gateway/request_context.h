@@ -8,7 +8,6 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "gateway/gateway_metrics.h"
-#include "gateway/monthly_spending.h"
 #include "gateway/quota/quota_tracker.h"
 #include "gateway/session_client/generation.h"
 #include "model/text/tokenizer.h"
@@ -18,7 +17,6 @@
 namespace moeserve {
 
 class RequestRunner;
-class RequestSpending;
 
 // The services that all requests of a gateway share. It outlives them.
 struct RequestContext {
@@ -34,9 +32,6 @@ struct RequestContext {
   absl::flat_hash_map<std::pair<std::string, int>, RequestRunner*> owners;
   // By tenant, the superseded connections that need no stream slot.
   absl::flat_hash_map<TenantId, int64_t> superseded_counts;
-  MonthlySpending spending{ledger};
-  absl::flat_hash_map<std::string, std::weak_ptr<RequestSpending>>
-      spending_by_request;
   // By tenant, the work on recorded tokens, which no orchestrator paces.
   std::shared_ptr<TimeSlicedQueue> backlog_queue =
       std::make_shared<TimeSlicedQueue>(event_loop,

@@ -146,11 +146,10 @@ std::optional<ApiError> FindAccessError(const TenantDirectory& tenants,
 }
 
 std::optional<ApiError> FindGenerationAccessError(
-    const TenantDirectory& tenants, MonthlySpending& spending,
-    const std::string& key_hash) {
+    const TenantDirectory& tenants, const std::string& key_hash) {
   if (auto error = FindAccessError(tenants, key_hash)) return error;
   const Tenant& tenant = *tenants.FindByKeyHash(key_hash);
-  if (!spending.IsCapReached(tenant)) return std::nullopt;
+  if (!tenant.is_cap_reached) return std::nullopt;
   return MakeGrantError(GrantDenial::kCapReached, tenant);
 }
 

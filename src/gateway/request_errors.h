@@ -6,9 +6,9 @@
 #include <string>
 
 #include "gateway/api/error.h"
-#include "gateway/monthly_spending.h"
 #include "storage/ledger/grant.h"
 #include "storage/ledger/request_record.h"
+#include "storage/ledger/tenant.h"
 
 namespace moeserve {
 
@@ -46,8 +46,7 @@ std::optional<ApiError> FindAccessError(const TenantDirectory& tenants,
 
 // Like FindAccessError(), but also fails if the monthly cap is reached.
 std::optional<ApiError> FindGenerationAccessError(
-    const TenantDirectory& tenants, MonthlySpending& spending,
-    const std::string& key_hash);
+    const TenantDirectory& tenants, const std::string& key_hash);
 
 // Returns true unless the client caused `error`.
 bool IsServiceFault(const ApiError& error);

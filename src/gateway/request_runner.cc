@@ -173,7 +173,6 @@ void RequestRunner::StopWaitingForSettlement(const ApiError& error) {
 void RequestRunner::HandleNotice(OwnerNotice notice) {
   if (notice != OwnerNotice::kCancelRequested) {
     StopNotices();
-    spending_->MarkSuperseded(epoch_);
     has_superseded_slot_ = AcquireSupersededSlot();
   }
   Dispatch(ownership::NoticeReceived{notice, has_superseded_slot_});
@@ -221,9 +220,6 @@ void RequestRunner::Execute(ownership::StartGeneration /*action*/) {
 }
 
 void RequestRunner::Execute(const ownership::LoadTokens& action) {
-  // The previous owner may end before the takeover returns.
-  spending_ =
-      RequestSpending::AcquireInstance(context_, tenant_id_, content().header);
   source_.LoadRecordedTokens(action.tokens, action.cached_token_count,
                              start_position());
   pending_events_.emplace_back(MakeOutputEvent());
@@ -356,11 +352,6 @@ void RequestRunner::Execute(const ownership::BeginOwnership& action) {
   source_.MarkOwned();
   notified_ownership_ = ownership;
   context_.owners[std::pair(ownership.request_id, ownership.epoch)] = this;
-  epoch_ = ownership.epoch;
-  spending_ =
-      RequestSpending::AcquireInstance(context_, tenant_id_, content().header);
-  spending_->SetOwner(epoch_, usage().expert_calls);
-  if (action.is_takeover) AddSpending(source_.recorded_token_count());
 }
 
 void RequestRunner::Execute(const ownership::RenewGrant& action) {
@@ -383,17 +374,7 @@ void RequestRunner::Execute(ownership::StartGrantDelay action) {
           boost::system::error_code /*error*/) { dispatch(); });
 }
 
-void RequestRunner::AddSpending(int delivered_count) {
-  if (!spending_) return;
-  spending_->RaiseCallCount(
-      epoch_, CountExpertCalls(context_.config.layer_count,
-                               content().generation.prompt.size(),
-                               source_.cached_token_count().value_or(0),
-                               delivered_count));
-}
-
 void RequestRunner::Execute(const ownership::WriteCheckpoint& action) {
-  AddSpending(action.token_count);
   std::function<void()> on_commit;
   if (action.should_report_commit) {
     on_commit = std::bind_front(MakeCallback<ownership::PositionCommitted>(),
@@ -404,21 +385,15 @@ void RequestRunner::Execute(const ownership::WriteCheckpoint& action) {
 }
 
 void RequestRunner::Execute(const ownership::WriteSettlement& action) {
-  AddSpending(action.token_count);
   StopNotices();
   context_.ledger.Settle(
       action.ownership, GetTokens(action.token_count), action.settlement,
-      [request_id = action.ownership.request_id, weak_self = weak_from_this(),
+      [request_id = action.ownership.request_id,
        dispatch = MakeCallback<ownership::SettlementReturned>()](
           absl::StatusOr<Outcome> outcome) {
         if (!outcome.ok()) {
           spdlog::info("settlement is not confirmed: {}; request_id={}",
                        outcome.status().ToString(), request_id);
-        }
-        if (const auto self = weak_self.lock(); self && self->spending_) {
-          if (outcome.ok()) self->spending_->MarkSettled(self->epoch_);
-          if (absl::IsAborted(outcome.status()))
-            self->spending_->MarkSuperseded(self->epoch_);
         }
         dispatch(std::move(outcome));
       });

@@ -10,7 +10,6 @@
 
 #include "base/timer.h"
 #include "gateway/request/ownership_machine.h"
-#include "gateway/request_spending.h"
 #include "gateway/token_source.h"
 
 namespace moeserve {
@@ -151,7 +150,6 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   void HandleSourceChange();
   void StopNotices();
   bool AcquireSupersededSlot();
-  void AddSpending(int delivered_count);
   std::optional<RequestVerdict> GetVerdict() const;
 
   RequestContext& context_;
@@ -176,8 +174,6 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   int read_count_ = 0;  // Identifies the latest read of the record.
   Timer read_timer_;
   Timer grant_timer_;
-  std::shared_ptr<RequestSpending> spending_;
-  int epoch_ = 0;
 };
 
 // Passes a notice of the ledger to the runner that has `ownership`.

@@ -53,7 +53,6 @@ class Responder : private HttpExchange::Observer,
   void ReleaseSlotsIfDelivered();
 
   const std::string& key_hash() const { return setup_.key_hash; }
-  const RequestRunner& first_runner() const { return *setup_.runners.front(); }
 
  protected:
   Responder(boost::asio::io_context& event_loop, Setup setup);

@@ -9,12 +9,6 @@
 
 namespace moeserve {
 
-ResponderSet::ResponderSet(RequestContext& context) : context_(context) {
-  context_.spending.set_on_cap_reached([this] {
-    boost::asio::post(context_.event_loop, [this] { InterruptUnauthorized(); });
-  });
-}
-
 void ResponderSet::AddResponder(TenantId tenant_id, Responder::Setup setup,
                                 bool is_stream) {
   const size_t number = added_count_++;
@@ -42,6 +36,11 @@ void ResponderSet::AddResponder(TenantId tenant_id, Responder::Setup setup,
   } else {
     responder = std::make_shared<BodyResponder>(context_, std::move(setup));
   }
+  // The cap may have changed since the runners copied their tenant.
+  if (const Tenant* tenant =
+          context_.ledger.tenants()->FindByKeyHash(responder->key_hash())) {
+    responder->UpdateTenant(*tenant);
+  }
   group.emplace(number, std::move(responder));
   shares_.Acquire(tenant_id, stream_count);
   if (!timer_) {
@@ -63,16 +62,10 @@ void ResponderSet::InterruptUnauthorized() {
   const auto tenants = context_.ledger.tenants();
   for (const Group& group : groups_) {
     for (const auto& [number, responder] : group) {
-      const RequestRunner& runner = responder->first_runner();
-      if (const auto error = FindGenerationAccessError(
-              *tenants, context_.spending, responder->key_hash())) {
+      if (const auto error = FindAccessError(*tenants, responder->key_hash())) {
         responder->Interrupt(*error, /*should_wait_for_ledger=*/true);
-      } else if (runner.is_recorded() &&
-                 context_.spending.ShouldStopInOutage(
-                     runner.tenant_id(), runner.content().header.created)) {
-        ApiError outage_error = MakeLedgerUnavailableError();
-        outage_error.message += ", and monthly_expert_calls may be reached";
-        responder->Interrupt(outage_error, /*should_wait_for_ledger=*/true);
+      } else {
+        responder->UpdateTenant(*tenants->FindByKeyHash(responder->key_hash()));
       }
     }
   }

@@ -18,7 +18,7 @@ namespace moeserve {
 // that checkpoints reach the ledger evenly and stall no stream.
 class ResponderSet {
  public:
-  explicit ResponderSet(RequestContext& context);
+  explicit ResponderSet(RequestContext& context) : context_(context) {}
 
   // Creates a responder. The caller then starts the runners of `setup`.
   void AddResponder(TenantId tenant_id, Responder::Setup setup, bool is_stream);
@@ -26,8 +26,8 @@ class ResponderSet {
   // See Responder::Interrupt().
   void InterruptAll(const ApiError& error, bool should_wait_for_ledger);
 
-  // Interrupts the requests of revoked keys, and of suspended or capped
-  // tenants.
+  // Interrupts the requests of revoked keys and suspended tenants, and tells
+  // the others their tenant's cap.
   void InterruptUnauthorized();
 
   // Frees the stream slots of the tenant's responses that were acknowledged

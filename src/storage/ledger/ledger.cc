@@ -12,6 +12,7 @@
 #include "net/rpc/periodic_timer.h"
 #include "storage/ledger/cancel_policy.h"
 #include "storage/ledger/claim_undoer.h"
+#include "storage/ledger/grant_renewer.h"
 #include "storage/ledger/ledger_connector.h"
 #include "storage/ledger/orphan_sweeper.h"
 #include "storage/ledger/owner_call.h"
@@ -148,8 +149,10 @@ class PostgresLedger : public Ledger {
   }
 
   void GroupCalls(absl::FunctionRef<void()> make_calls) override {
-    accepts_.AddGroup(
-        [&] { takeovers_.AddGroup([&] { lookups_.AddGroup(make_calls); }); });
+    renewer_.GroupCalls([&] {
+      accepts_.AddGroup(
+          [&] { takeovers_.AddGroup([&] { lookups_.AddGroup(make_calls); }); });
+    });
   }
 
   void TakeOver(TenantId tenant_id, const std::string& request_id,
@@ -157,6 +160,11 @@ class PostgresLedger : public Ledger {
     const RequestReference reference{tenant_id, request_id, GenerateId(),
                                      key_id};
     AddClaim(takeovers_, reference, reference, std::move(callback));
+  }
+
+  void RenewGrant(const Ownership& ownership, GrantRequest request,
+                  Callback<Grant> callback) override {
+    renewer_.RenewGrant(ownership, request, std::move(callback));
   }
 
   void Checkpoint(const Ownership& ownership,
@@ -410,6 +418,7 @@ class PostgresLedger : public Ledger {
   OwnerChannel owner_channel_;
   TenantWatcher tenant_watcher_;
   RequestOwner owner_;
+  GrantRenewer renewer_{owner_channel_};
   postgres::Worker claim_worker_;
   postgres::Worker query_worker_;
   postgres::Worker report_worker_;  // Keeps slow reads from delaying resumes.

@@ -76,6 +76,34 @@ absl::StatusOr<wire::OwnerReply> UndoClaims(Connection& connection,
   return wire::OwnerReply();
 }
 
+absl::StatusOr<wire::OwnerReply> RenewGrants(Connection& connection,
+                                             const wire::OwnerCall& call) {
+  using Renewal = wire::GrantRenewal;
+  Parameters parameters;
+  parameters.Add(call.renewal_number())
+      .AddArray(call.renewals(), &Renewal::request_id)
+      .AddArray(call.renewals(), &Renewal::epoch)
+      .AddArray(call.renewals(), &Renewal::delivery_number)
+      .AddArray(call.renewals(), &Renewal::sent_token_count)
+      .AddArray(call.renewals(), &Renewal::required_token_count)
+      .AddArray(call.renewals(), &Renewal::max_token_count);
+  ASSIGN_OR_RETURN(const Result result,
+                   connection.Execute(
+                       "SELECT * FROM renew_grants($1, $2, $3, $4, $5, $6, $7)",
+                       parameters));
+  wire::OwnerReply reply;
+  while (reply.grants_size() < call.renewals_size()) reply.add_grants();
+  for (int index = 0; index < result.GetRowCount(); ++index) {
+    RowReader row = result.GetRow(index);
+    wire::RenewedGrant& grant =
+        reply.mutable_grants()->at(static_cast<int>(row.ReadInteger()) - 1);
+    grant.set_is_owner(true);
+    grant.set_is_cap_reached(row.ReadBool());
+    grant.set_token_count(static_cast<int>(row.ReadInteger()));
+  }
+  return reply;
+}
+
 absl::StatusOr<wire::OwnerReply> PollNotices(Connection& connection,
                                              const wire::OwnerCall& call) {
   Parameters parameters;
@@ -134,6 +162,7 @@ absl::StatusOr<wire::OwnerReply> PollTenants(Connection& connection,
 OwnerCallKind GetCallKind(const wire::OwnerCall& call) {
   if (call.has_known_tenant_version()) return OwnerCallKind::kPollTenants;
   if (!call.failed_claims().empty()) return OwnerCallKind::kUndoClaims;
+  if (!call.renewals().empty()) return OwnerCallKind::kRenewGrants;
   if (!call.progress().empty()) return OwnerCallKind::kRecordProgress;
   return OwnerCallKind::kPollNotices;
 }
@@ -191,6 +220,8 @@ absl::StatusOr<wire::OwnerReply> ExecuteOwnerCall(Connection& connection,
       return WriteProgress(connection, call);
     case OwnerCallKind::kUndoClaims:
       return UndoClaims(connection, call);
+    case OwnerCallKind::kRenewGrants:
+      return RenewGrants(connection, call);
     case OwnerCallKind::kPollNotices:
       return PollNotices(connection, call);
     case OwnerCallKind::kPollTenants:

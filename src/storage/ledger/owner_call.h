@@ -18,6 +18,7 @@ namespace moeserve {
 enum class OwnerCallKind {
   kRecordProgress,
   kUndoClaims,
+  kRenewGrants,
   kPollNotices,
   kPollTenants
 };

@@ -95,9 +95,8 @@ class RequestLog {
   // Until a callback has a Grant, only `request.sent_token_count` is granted.
   // The calls in one GroupCalls() are one delivery, which is granted whole or
   // not at all. Aborted means that the ownership was superseded or settled.
-  virtual void RenewGrant(const Ownership& /*ownership*/,
-                          GrantRequest /*request*/,
-                          LedgerCallback<Grant> /*callback*/) {}
+  virtual void RenewGrant(const Ownership& ownership, GrantRequest request,
+                          LedgerCallback<Grant> callback) = 0;
 
   // The next three methods write to the spool before they return, so their
   // token counts and outcomes survive this process.

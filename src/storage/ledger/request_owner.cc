@@ -79,6 +79,9 @@ void RequestOwner::EndClaim(const std::string& request_id, const Claim* claim) {
   }
   if (claim == nullptr || !claim->ownership.has_value()) return;
   AddRequest(*claim->ownership, claim->record.tokens.size());
+  // If this process exits, the replay of the record releases the grant.
+  if (claim->grant.token_count != kUnlimitedGrant)
+    WriteToSpool(requests_.at(GetKey(*claim->ownership)));
 }
 
 void RequestOwner::AddRequest(const Ownership& ownership,

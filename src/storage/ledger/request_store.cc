@@ -20,6 +20,8 @@ using postgres::Result;
 using postgres::RowReader;
 
 constexpr int64_t kMaxTime = int64_t{1} << 62;
+// Of the functions whose rows can have an ownership.
+constexpr char kClaimColumns[] = "*, get_granted_tokens(id, owner_epoch)";
 
 // Maps client input that cannot be an id to valid text that matches nothing.
 std::string SanitizeId(const std::string& id) {
@@ -77,9 +79,10 @@ Claim ReadClaim(RowReader& row) {
   return {std::move(ownership), std::move(record)};
 }
 
-std::string FormatCall(std::string_view function,
-                       const Parameters& parameters) {
-  std::string statement = fmt::format("SELECT * FROM {}($1", function);
+std::string FormatCall(std::string_view function, const Parameters& parameters,
+                       std::string_view columns) {
+  std::string statement =
+      fmt::format("SELECT {} FROM {}($1", columns, function);
   for (size_t number = 2; number <= parameters.values().size(); ++number) {
     statement += fmt::format(", ${}", number);
   }
@@ -87,10 +90,11 @@ std::string FormatCall(std::string_view function,
 }
 
 BatchResult CallBatchFunction(Connection& connection, std::string_view function,
-                              const Parameters& parameters, size_t item_count) {
-  ASSIGN_OR_RETURN(
-      const Result result,
-      connection.Execute(FormatCall(function, parameters), parameters));
+                              const Parameters& parameters, size_t item_count,
+                              std::string_view columns = "*") {
+  ASSIGN_OR_RETURN(const Result result,
+                   connection.Execute(FormatCall(function, parameters, columns),
+                                      parameters));
   std::vector<std::optional<Claim>> claims(item_count);
   for (int index = 0; index < result.GetRowCount(); ++index) {
     RowReader row = result.GetRow(index);
@@ -100,9 +104,18 @@ BatchResult CallBatchFunction(Connection& connection, std::string_view function,
           fmt::format("{} returned item_number {}; expected 1 to {}", function,
                       item_number, item_count));
     }
-    claims[item_number - 1] = ReadClaim(row);
+    Claim& claim = claims[item_number - 1].emplace(ReadClaim(row));
+    if (claim.ownership) claim.grant = {static_cast<int>(row.ReadInteger())};
   }
   return claims;
+}
+
+// See grant_accepts().
+std::optional<GrantDenial> FindGrantDenial(const RequestRecord& record) {
+  if (!record.id.empty()) return std::nullopt;
+  if (record.error.code == "cap_reached") return GrantDenial::kCapReached;
+  if (record.error.code == "cap_reserved") return GrantDenial::kCapReserved;
+  return std::nullopt;
 }
 
 int64_t CountCalls(const NewRequest& request, int token_count) {
@@ -185,7 +198,8 @@ std::string GetClaimWorkerName(LeaseId lease_id) {
 
 // See build_refusal().
 absl::Status CheckClaimRefusal(const Claim& claim) {
-  if (claim.ownership || !claim.record.id.empty()) return absl::OkStatus();
+  if (claim.ownership || claim.grant.denial || !claim.record.id.empty())
+    return absl::OkStatus();
   if (claim.record.error.code == "tenant_suspended")
     return absl::PermissionDeniedError("the tenant is suspended");
   return absl::UnauthenticatedError("the API key is invalid or revoked");
@@ -218,12 +232,19 @@ BatchResult AcceptRequests(LeaseId lease_id, Connection& connection,
                 })
       .AddArray(items, [](Request request) { return Bytes{request.body_hash}; })
       .AddArray(items, [](Request request) { return Bytes{request.payload}; })
-      .AddArray(items, &NewRequest::key_id);
-  ASSIGN_OR_RETURN(auto claims, CallBatchFunction(connection, "accept_requests",
-                                                  parameters, items.size()));
+      .AddArray(items, &NewRequest::key_id)
+      .AddArray(items, &NewRequest::max_tokens);
+  ASSIGN_OR_RETURN(auto claims,
+                   CallBatchFunction(connection, "accept_requests", parameters,
+                                     items.size(), kClaimColumns));
   for (size_t index = 0; index < items.size(); ++index) {
-    if (claims[index].has_value()) continue;
-    claims[index] = Claim{.ownership = Ownership{items[index].id, 1}};
+    std::optional<Claim>& claim = claims[index];
+    if (!claim || claim->ownership) {
+      claim = Claim{.ownership = Ownership{items[index].id, 1},
+                    .grant = claim ? claim->grant : Grant()};
+    } else if (const auto denial = FindGrantDenial(claim->record)) {
+      claim = Claim{.grant = {0, denial}};
+    }
   }
   return claims;
 }
@@ -237,7 +258,7 @@ BatchResult TakeOverRequests(LeaseId lease_id, Connection& connection,
       .AddArray(items, &RequestReference::tenant_id)
       .AddArray(items, &RequestReference::key_id);
   return CallBatchFunction(connection, "take_over_requests", parameters,
-                           items.size());
+                           items.size(), kClaimColumns);
 }
 
 BatchResult ReleaseClaims(Connection& connection,

@@ -1,11 +1,11 @@
 -- Returns a refusal for an item without access, and the earlier request for one
--- whose idempotency key is in use.
+-- whose idempotency key is in use. See grant_accepts() for capped tenants.
 CREATE OR REPLACE FUNCTION accept_requests(
   owner_lease_id bigint, ids text[], claim_ids bigint[], tenant_ids bigint[],
   created_times bigint[], seeds bigint[], fingerprints bigint[],
   prompt_counts integer[], cached_counts integer[], prompt_call_counts bigint[],
   token_call_counts bigint[], idempotency_hashes bytea[], body_hashes bytea[],
-  new_payloads bytea[], key_ids text[])
+  new_payloads bytea[], key_ids text[], max_counts integer[] DEFAULT NULL)
 RETURNS SETOF request_result LANGUAGE plpgsql AS $$
 DECLARE
   item record;
@@ -54,4 +54,5 @@ BEGIN
       EXIT WHEN FOUND;
     END LOOP;
   END LOOP;
+  RETURN QUERY SELECT * FROM grant_accepts(ids, tenant_ids, max_counts);
 END $$;

@@ -78,5 +78,6 @@ BEGIN
     CONTINUE WHEN NOT FOUND;
     PERFORM end_without_owner(stream);
     UPDATE streams SET lease_id = NULL WHERE id = item.id;
+    DELETE FROM grants WHERE request_id = item.id AND epoch = item.epoch;
   END LOOP;
 END $$;

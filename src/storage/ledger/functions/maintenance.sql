@@ -98,6 +98,7 @@ BEGIN
   IF is_clock_stable() THEN
     row_count := greatest(row_count, delete_content(resume_window, row_limit),
                           delete_history(retention, row_limit));
+    PERFORM expire_grants(greatest(finality_delay, resume_window), row_limit);
     UPDATE usage_detail SET final_time =
       greatest(final_time, floor(extract(epoch FROM now() - finality_delay)));
   END IF;

@@ -81,6 +81,8 @@ RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   stream streams;
 BEGIN
+  DELETE FROM grants
+    WHERE grants.request_id = record_settlement.request_id AND epoch = owner_epoch;
   UPDATE streams SET recent_tokens = '', lease_id = NULL, ended_at = now(),
       tokens = append_tokens(tokens || recent_tokens, start_position, suffix)
     WHERE id = request_id AND epoch = owner_epoch AND lease_id IS NOT NULL

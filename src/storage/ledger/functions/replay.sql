@@ -18,6 +18,7 @@ BEGIN
                                 number)
     ORDER BY id COLLATE "C", epoch, number
   LOOP
+    PERFORM empty_grant(item.id, item.epoch, item.lease_id);
     IF item.epoch = 0 THEN
       PERFORM record_resume_position(item.id, item.token_count, '');
     ELSIF item.status = 'running' THEN

@@ -32,6 +32,7 @@ BEGIN
         claim_id = item.claim_id, ended_at = NULL WHERE id = item.id;
       UPDATE requests SET status = 'running', error_code = NULL,
         error_message = NULL WHERE id = item.id;
+      PERFORM open_grants(ARRAY[item.id]);
       result := get_request(item.number, item.id, true, false);
       result.owner_epoch := stream.epoch + 1;
     END IF;

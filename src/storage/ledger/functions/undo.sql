@@ -19,7 +19,8 @@ BEGIN
     ORDER BY id COLLATE "C"
   LOOP
     SELECT * INTO stream FROM streams WHERE id = item.id FOR UPDATE;
-    IF FOUND THEN
+    DELETE FROM grants WHERE request_id = item.id AND claim_id = item.claim_id;
+    IF stream.id IS NOT NULL THEN
       CONTINUE WHEN stream.claim_id <> item.claim_id OR stream.lease_id IS NULL;
       IF stream.epoch > 1 THEN
         PERFORM end_without_owner(stream);

@@ -1,0 +1,129 @@
+-- Divides the rest of a monthly cap among grants. A delivery is granted only
+-- while the committed calls are below the cap, so they exceed it by less than one.
+--
+-- A transaction locks its streams first, and then budgets in the order of tenant
+-- ids. It never waits for an allowance.
+
+-- Returns false if no unlocked allowance has `calls`.
+CREATE OR REPLACE FUNCTION draw_allowance(tenant bigint, calls bigint)
+RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE allowances SET call_count = call_count - calls
+    WHERE tenant_id = tenant AND id = (
+      SELECT id FROM allowances
+      WHERE tenant_id = tenant AND call_count >= calls
+        AND month_start = get_month_start()
+        AND tenant_xmin = (SELECT xmin FROM tenants WHERE id = tenant)
+      LIMIT 1 FOR UPDATE SKIP LOCKED);
+  RETURN FOUND;
+END $$;
+
+CREATE OR REPLACE FUNCTION raise_grant(item grant_request, new_count integer,
+                                       tenant_cap bigint)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE grants SET token_count = greatest(token_count, new_count), cap = tenant_cap
+    WHERE request_id = item.request_id AND epoch = item.epoch;
+END $$;
+
+-- Requires the lock of the tenant's budget. Gives each item a share of the rest,
+-- which shrinks with the number of reservations, so that it lasts for any number.
+-- If the rest far exceeds `max_calls`, an eighth of it becomes 16 allowances.
+-- Returns the denial of the items that it leaves below their `required_tokens`.
+CREATE OR REPLACE FUNCTION allocate_budget(tenant bigint, items grant_request[],
+                                           max_calls bigint)
+RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  settings record;
+  spending record;
+  free_calls bigint;
+  item grant_request;
+  request requests;
+  last_delivery_number bigint;
+  is_granted boolean;
+  old_count integer;
+  new_count integer;
+  past_months bigint[] := '{}';
+BEGIN
+  SELECT xmin AS version, monthly_expert_calls AS cap INTO settings
+    FROM tenants WHERE id = tenant;
+  -- The cap has just been removed. The owners renew their grants.
+  IF settings.cap < 0 THEN RETURN NULL; END IF;
+  DELETE FROM allowances WHERE tenant_id = tenant AND id = ANY (ARRAY(
+    SELECT id FROM allowances WHERE tenant_id = tenant FOR UPDATE SKIP LOCKED));
+  SELECT * INTO spending FROM sum_spending(ARRAY[tenant], get_month_start());
+  free_calls := settings.cap - spending.committed_calls;
+  FOR item IN SELECT * FROM unnest(items) ORDER BY delivery_number LOOP
+    IF item.delivery_number IS DISTINCT FROM last_delivery_number THEN
+      last_delivery_number := item.delivery_number;
+      is_granted := free_calls > 0;
+    END IF;
+    EXIT WHEN NOT is_granted;
+    SELECT * INTO request FROM requests WHERE id = item.request_id;
+    SELECT token_count INTO old_count FROM grants
+      WHERE request_id = item.request_id AND epoch = item.epoch;
+    new_count := greatest(old_count, item.required_tokens, least(
+      item.max_tokens,
+      (count_expert_calls(request, old_count) - request.prompt_calls
+         + greatest(free_calls, 0) / (8 + spending.reservation_count))
+        / request.calls_per_token));
+    PERFORM raise_grant(item, new_count, settings.cap);
+    free_calls := free_calls - count_expert_calls(request, new_count)
+                             + count_expert_calls(request, old_count);
+    spending.reservation_count := spending.reservation_count + (old_count = 0)::integer;
+    IF request.created_time < get_month_start() THEN
+      past_months := past_months || get_month_bound(request.created_time, 0);
+    END IF;
+  END LOOP;
+  -- The current month has reserved these calls too, and pays if theirs cannot.
+  IF EXISTS (SELECT FROM (SELECT DISTINCT unnest(past_months)) AS months (start_time),
+                         sum_spending(ARRAY[tenant], start_time)
+             WHERE committed_calls > settings.cap) THEN
+    PERFORM close_past_months(tenant);
+  END IF;
+  INSERT INTO allowances (tenant_id, month_start, tenant_xmin, call_count)
+    SELECT tenant, get_month_start(), settings.version, free_calls / 128
+    FROM generate_series(1, 16) WHERE free_calls / 128 >= max_calls;
+  RETURN CASE WHEN spending.delivered_calls >= settings.cap THEN 'cap_reached'
+              ELSE 'cap_reserved' END;
+END $$;
+
+-- Raises the existing grants of `items`, whose streams the caller has locked.
+-- Returns the items of each tenant whose budget may have denied some.
+CREATE OR REPLACE FUNCTION issue_grants(items grant_request[])
+RETURNS TABLE (tenant_items grant_request[], denial text) LANGUAGE plpgsql AS $$
+DECLARE
+  batch record;
+  item grant_request;
+  is_drawn boolean;
+BEGIN
+  FOR batch IN
+    SELECT tenant_id, array_agg(listed) AS items, sum(max_calls)::bigint AS max_calls,
+           min(created_time) >= get_month_start() AS is_current,
+           (SELECT monthly_expert_calls FROM tenants WHERE id = tenant_id) AS cap
+    FROM unnest(items) AS listed, LATERAL (
+      SELECT tenant_id, created_time,
+             count_expert_calls(requests, listed.max_tokens) AS max_calls
+      FROM requests WHERE id = listed.request_id OFFSET 0) AS request
+    GROUP BY tenant_id ORDER BY tenant_id
+  LOOP
+    is_drawn := CASE WHEN batch.is_current
+                     THEN draw_allowance(batch.tenant_id, batch.max_calls) END;
+    IF is_drawn IS NOT TRUE THEN
+      -- The other advisory locks have 32-bit keys.
+      PERFORM pg_advisory_xact_lock((1::bigint << 32) + batch.tenant_id);
+      -- The previous holder may have added allowances.
+      is_drawn := CASE WHEN batch.is_current
+                       THEN draw_allowance(batch.tenant_id, batch.max_calls) END;
+    END IF;
+    IF is_drawn THEN
+      FOREACH item IN ARRAY batch.items LOOP
+        PERFORM raise_grant(item, item.max_tokens, batch.cap);
+      END LOOP;
+    ELSE
+      tenant_items := batch.items;
+      denial := allocate_budget(batch.tenant_id, batch.items, batch.max_calls);
+      IF denial IS NOT NULL THEN RETURN NEXT; END IF;
+    END IF;
+  END LOOP;
+END $$;

@@ -1,0 +1,160 @@
+-- The life of a grant: opened by a claim, renewed by its owner, and released by a
+-- settlement, an undo or the replay of a spool.
+
+-- Gives the owners of the streams `ids` an empty grant if their tenant has a cap,
+-- which makes their checkpoints count. Returns the ids that had none.
+CREATE OR REPLACE FUNCTION open_grants(ids text[])
+RETURNS SETOF text LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN QUERY
+    INSERT INTO grants (request_id, epoch, tenant_id, lease_id, claim_id)
+    SELECT ownership.* FROM unnest(ids) AS items (id), LATERAL (
+      SELECT id, epoch, tenant_id, lease_id, claim_id
+      FROM streams JOIN requests USING (id)
+      WHERE id = items.id AND lease_id IS NOT NULL
+        AND (SELECT monthly_expert_calls FROM tenants WHERE id = tenant_id) >= 0
+      OFFSET 0) AS ownership
+    ON CONFLICT DO NOTHING RETURNING request_id;
+END $$;
+
+-- A new cap counts what the running requests have delivered.
+CREATE OR REPLACE FUNCTION open_grants_for_new_caps()
+RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  IF EXISTS (SELECT id FROM new_rows WHERE monthly_expert_calls >= 0
+             EXCEPT SELECT id FROM old_rows WHERE monthly_expert_calls >= 0) THEN
+    PERFORM open_grants(ARRAY(
+      SELECT id FROM streams WHERE ended_at IS NULL AND (
+        SELECT true FROM grants
+        WHERE request_id = id AND grants.epoch = streams.epoch) IS NULL));
+  END IF;
+  RETURN NULL;
+END $$;
+CREATE OR REPLACE TRIGGER open_grants AFTER UPDATE ON tenants
+  REFERENCING OLD TABLE AS old_rows NEW TABLE AS new_rows
+  EXECUTE FUNCTION open_grants_for_new_caps();
+
+-- Returns kUnlimitedGrant if the ownership needs no grant. VOLATILE makes it see
+-- the claims of the calling statement.
+CREATE OR REPLACE FUNCTION get_granted_tokens(id text, owner_epoch integer)
+RETURNS integer LANGUAGE plpgsql VOLATILE STRICT AS $$
+BEGIN
+  RETURN coalesce((SELECT token_count FROM grants
+                   WHERE request_id = id AND epoch = owner_epoch), 2147483647);
+END $$;
+
+-- Grants the requests that accept_requests() has just inserted. Returns a row with
+-- `owner_epoch` for each that has a grant. If a tenant's budget grants none, it
+-- deletes them and returns refusals. A gateway of 0.7.0 passes no `max_counts` and
+-- ignores grants, so its requests get empty ones and no rows.
+CREATE OR REPLACE FUNCTION grant_accepts(ids text[], tenant_ids bigint[],
+                                         max_counts integer[])
+RETURNS SETOF request_result LANGUAGE plpgsql AS $$
+DECLARE
+  capped_ids text[] := ARRAY(
+    SELECT request_id FROM unnest(ids, tenant_ids) AS items (request_id, tenant_id)
+    WHERE (SELECT monthly_expert_calls FROM tenants WHERE id = tenant_id) >= 0);
+  items grant_request[];
+  denied record;
+  denied_ids text[];
+  result request_result;
+BEGIN
+  IF cardinality(capped_ids) = 0 THEN RETURN; END IF;
+  items := ARRAY(
+    SELECT ROW(id, 1, number, 1, greatest(max_counts[number], 1))::grant_request
+    FROM open_grants(capped_ids) AS id, array_position(ids, id) AS number);
+  IF max_counts IS NULL THEN RETURN; END IF;
+  FOR denied IN SELECT * FROM issue_grants(items) LOOP
+    CONTINUE WHEN EXISTS (SELECT FROM unnest(denied.tenant_items)
+                          WHERE get_granted_tokens(request_id, 1) > 0);
+    denied_ids := ARRAY(SELECT request_id FROM unnest(denied.tenant_items));
+    DELETE FROM grants WHERE request_id = ANY (denied_ids);
+    DELETE FROM streams WHERE id = ANY (denied_ids);
+    DELETE FROM payloads WHERE id = ANY (denied_ids);
+    DELETE FROM requests WHERE id = ANY (denied_ids);
+    RETURN QUERY SELECT refusal.* FROM unnest(denied.tenant_items),
+                                       build_refusal(delivery_number, denied.denial) AS refusal;
+  END LOOP;
+  result.owner_epoch := 1;
+  FOR result.item_number, result.id IN
+    SELECT array_position(ids, request_id), request_id FROM grants
+    WHERE request_id = ANY (capped_ids) AND epoch = 1
+  LOOP
+    RETURN NEXT result;
+  END LOOP;
+END $$;
+
+-- Executes the GrantRenewal items of owner.proto. Returns a row for each whose
+-- ownership is current. A repeated or late call changes nothing.
+CREATE OR REPLACE FUNCTION renew_grants(
+  call_number bigint, ids text[], epochs integer[], delivery_numbers bigint[],
+  sent_counts integer[], required_counts integer[], max_counts integer[])
+RETURNS TABLE (item_number bigint, is_cap_reached boolean, granted_tokens integer)
+LANGUAGE plpgsql AS $$
+DECLARE
+  item record;
+  stream streams;
+  request requests;
+  tenant_cap bigint;
+  owned_numbers bigint[] := '{}';
+  items grant_request[] := '{}';
+  reached_ids text[];
+BEGIN
+  PERFORM require_replication();
+  FOR item IN
+    SELECT * FROM unnest(ids, epochs, delivery_numbers, sent_counts, required_counts,
+                         max_counts)
+      WITH ORDINALITY AS listed (id, epoch, delivery_number, sent_count,
+                                 required_count, max_count, number)
+    ORDER BY id COLLATE "C"
+  LOOP
+    SELECT * INTO stream FROM streams
+      WHERE id = item.id AND epoch = item.epoch AND lease_id IS NOT NULL FOR UPDATE;
+    CONTINUE WHEN NOT FOUND;
+    SELECT * INTO request FROM requests WHERE id = item.id;
+    SELECT monthly_expert_calls INTO tenant_cap FROM tenants WHERE id = request.tenant_id;
+    owned_numbers := owned_numbers || item.number;
+    IF tenant_cap < 0 THEN
+      DELETE FROM grants WHERE request_id = item.id AND epoch = item.epoch;
+      CONTINUE;
+    END IF;
+    PERFORM open_grants(ARRAY[item.id]);
+    -- The request's other owners have already reserved their positions.
+    UPDATE grants SET renewal_number = call_number, renewed_at = now(), cap = tenant_cap,
+        token_count = greatest(
+          item.sent_count, count_recorded_tokens(request, stream),
+          (SELECT max(least(token_count, item.max_count)) FROM grants
+           WHERE request_id = item.id AND epoch <> item.epoch AND cap <= tenant_cap))
+      WHERE request_id = item.id AND epoch = item.epoch AND renewal_number < call_number;
+    CONTINUE WHEN NOT FOUND;
+    items := items || ROW(item.id, item.epoch, item.delivery_number, item.required_count,
+                          greatest(item.max_count, item.required_count))::grant_request;
+  END LOOP;
+  reached_ids := ARRAY(SELECT request_id FROM issue_grants(items), unnest(tenant_items)
+                       WHERE denial = 'cap_reached');
+  RETURN QUERY
+    SELECT number, ids[number] = ANY (reached_ids),
+           get_granted_tokens(ids[number], epochs[number])
+    FROM unnest(owned_numbers) AS number;
+END $$;
+
+-- A spool's count is final, so nothing beyond it stays reserved. The row stays,
+-- because a running request's recorded tokens count only through it.
+CREATE OR REPLACE FUNCTION empty_grant(id text, owner_epoch integer, owner_lease_id bigint)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE grants SET token_count = 0
+    WHERE request_id = id AND epoch = owner_epoch AND lease_id = owner_lease_id;
+END $$;
+
+-- Releases the grants of lost owners, once they are `duration` old and their
+-- ownership is superseded or its resume window has passed.
+CREATE OR REPLACE FUNCTION expire_grants(duration interval, row_limit integer)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  DELETE FROM grants WHERE ctid = ANY (ARRAY(
+    SELECT ctid FROM grants WHERE renewed_at < now() - duration AND (
+      SELECT lease_id FROM streams
+      WHERE id = request_id AND streams.epoch = grants.epoch) IS NULL
+    LIMIT row_limit FOR UPDATE SKIP LOCKED));
+END $$;

@@ -1,0 +1,379 @@
+#include <fmt/format.h>
+
+#include <atomic>
+#include <thread>
+
+#include "storage/ledger/ledger_fixture_testing.h"
+#include "storage/ledger/open_transaction_testing.h"
+#include "storage/ledger/owner_call.h"
+#include "storage/ledger/request_store.h"
+#include "storage/ledger/schema.h"
+#include "storage/ledger/tenant_store.h"
+
+namespace moeserve {
+namespace {
+
+using testing::AllOf;
+using testing::Ge;
+using testing::Lt;
+using testing::Pair;
+
+constexpr int kMaxTokens = 4000;
+constexpr int kCapTokenCount = 200;
+constexpr LeaseId kGrantLeaseId = 1;
+constexpr int64_t kAmpleCap = 1'000'000'000'000;
+
+// The cap pays for one request of kCapTokenCount tokens.
+class GrantTest : public LedgerTest {
+ protected:
+  void SetUp() override {
+    LedgerTest::SetUp();
+    options_.finality_delay = std::chrono::days(70);
+    connection_ = OpenLedger(options_.url).value();
+    SetCap(cap_);
+  }
+
+  static int64_t CountCalls(int token_count) {
+    return GetExpectedUsage(token_count).expert_calls;
+  }
+
+  void SetCap(int64_t cap) {
+    ASSERT_OK(
+        UpdateTenant(*connection_, {.name = "a", .monthly_expert_calls = cap}));
+  }
+
+  AcceptItem MakeItem() const {
+    AcceptItem item{MakeRequest()};
+    item.max_tokens = kMaxTokens;
+    return item;
+  }
+
+  Claim AcceptOne(const AcceptItem& item) {
+    return *AcceptRequests(kGrantLeaseId, *connection_, {&item, 1})->front();
+  }
+  Claim AcceptOne() { return AcceptOne(MakeItem()); }
+
+  Claim TakeOverOne(const std::string& id, int64_t claim_id = 2) {
+    const RequestReference item{tenant_id_, id, claim_id};
+    return *TakeOverRequests(kGrantLeaseId, *connection_, {&item, 1})->front();
+  }
+
+  wire::RenewedGrant Renew(const Ownership& ownership, GrantRequest request,
+                           int64_t renewal_number) {
+    wire::OwnerCall call;
+    call.set_renewal_number(renewal_number);
+    wire::GrantRenewal& renewal = *call.add_renewals();
+    renewal.set_request_id(ownership.request_id);
+    renewal.set_epoch(ownership.epoch);
+    renewal.set_sent_token_count(request.sent_token_count);
+    renewal.set_required_token_count(request.required_token_count);
+    renewal.set_max_token_count(request.max_token_count);
+    const auto reply = ExecuteOwnerCall(*connection_, call);
+    EXPECT_OK(reply);
+    return reply.value().grants(0);
+  }
+  wire::RenewedGrant Renew(const Ownership& ownership, GrantRequest request) {
+    return Renew(ownership, request, ++renewal_count_);
+  }
+
+  // Renews as a stream does, and returns the grant at which that is denied.
+  int RenewUntilDenied(const Ownership& ownership, int count) {
+    for (int previous = -1; count > previous;) {
+      previous = count;
+      count = Renew(ownership, {count, count + 1, kMaxTokens}).token_count();
+    }
+    return count;
+  }
+
+  void Report(const Ownership& ownership, int token_count,
+              const char* status = nullptr) {
+    wire::RequestProgress progress;
+    progress.set_request_id(ownership.request_id);
+    progress.set_epoch(ownership.epoch);
+    progress.mutable_tokens()->Resize(token_count, 100);
+    if (status != nullptr) progress.set_status(status);
+    ASSERT_OK(RecordProgress(*connection_, {&progress, 1}));
+  }
+
+  int64_t ReadCommittedCalls() const {
+    return QueryInteger(fmt::format(
+        "SELECT committed_calls FROM sum_spending('{{{}}}', get_month_start())",
+        tenant_id_));
+  }
+
+  // Returns the calls of the previous month and of this one.
+  std::pair<int64_t, int64_t> ReadMonthlyCalls() {
+    const int64_t month_start = QueryInteger("SELECT get_month_start()");
+    const auto read_calls = [this](const Period& period) {
+      return ReadUsage(*connection_, tenant_id_, period).value().expert_calls;
+    };
+    return {read_calls({.end_time = month_start}),
+            read_calls({.start_time = month_start})};
+  }
+
+  AcceptItem MakePreviousMonthItem() const {
+    AcceptItem item = MakeItem();
+    item.created_time = QueryInteger("SELECT get_month_start()") - 1;
+    return item;
+  }
+
+  const int64_t cap_ = CountCalls(kCapTokenCount);
+  std::optional<postgres::Connection> connection_;
+  int64_t renewal_count_ = 0;
+};
+
+TEST_F(GrantTest, TenantWithoutACapReservesNothing) {
+  SetCap(kUnlimited);
+  const Claim claim = AcceptOne();
+  const Claim resumed = TakeOverOne(claim.ownership->request_id);
+
+  EXPECT_EQ(claim.grant, Grant());
+  EXPECT_EQ(resumed.grant, Grant());
+  EXPECT_EQ(Renew(*resumed.ownership, {0, 1, 5}).token_count(),
+            kUnlimitedGrant);
+  EXPECT_EQ(QueryInteger("SELECT count(*) FROM grants"), 0);
+}
+
+TEST_F(GrantTest, AmpleBudgetGrantsAllTokensWithoutWaitingForOtherAccepts) {
+  SetCap(kAmpleCap);
+  EXPECT_EQ(AcceptOne().grant, Grant{kMaxTokens});
+  const OpenTransaction other(options_.url, R"(
+    SELECT draw_allowance(id, 1), pg_advisory_xact_lock((1::bigint << 32) + id)
+    FROM tenants)");
+  ASSERT_OK(connection_->ExecuteScript("SET lock_timeout = '1s'"));
+
+  EXPECT_EQ(AcceptOne().grant, Grant{kMaxTokens});
+}
+
+TEST_F(GrantTest, StreamSpendsTheWholeCapInSlices) {
+  const Claim claim = AcceptOne();
+  EXPECT_THAT(claim.grant.token_count, AllOf(Ge(1), Lt(kCapTokenCount / 4)));
+
+  EXPECT_EQ(RenewUntilDenied(*claim.ownership, claim.grant.token_count),
+            kCapTokenCount);
+
+  EXPECT_EQ(AcceptOne().grant, Grant(0, GrantDenial::kCapReserved));
+  Report(*claim.ownership, kCapTokenCount);
+  EXPECT_EQ(AcceptOne().grant, Grant(0, GrantDenial::kCapReached));
+  EXPECT_TRUE(Renew(*claim.ownership, {kCapTokenCount, kMaxTokens, kMaxTokens})
+                  .is_cap_reached());
+  EXPECT_EQ(QueryInteger("SELECT count(*) FROM requests"), 1);
+}
+
+TEST_F(GrantTest, ConcurrentAcceptsExceedTheCapByLessThanOneDelivery) {
+  // Most of the grants come from allowances.
+  const int64_t cap = 600 * CountCalls(2);
+  SetCap(cap);
+  std::atomic<int64_t> granted_calls = 0;
+  const auto accept_until_denied = [&] {
+    ASSERT_OK_AND_ASSIGN(auto connection, OpenLedger(options_.url));
+    for (int denial_count = 0; denial_count < 3;) {
+      AcceptItem item = MakeItem();
+      item.max_tokens = 2;
+      ASSERT_OK_AND_ASSIGN(
+          auto claims, AcceptRequests(kGrantLeaseId, connection, {&item, 1}));
+      granted_calls += CountCalls(claims[0]->grant.token_count);
+      denial_count += claims[0]->grant.denial.has_value();
+    }
+  };
+
+  std::vector<std::jthread> threads(4);
+  for (std::jthread& thread : threads)
+    thread = std::jthread(accept_until_denied);
+  threads.clear();
+
+  EXPECT_THAT(granted_calls.load(), AllOf(Ge(cap), Lt(cap + CountCalls(1))));
+}
+
+TEST_F(GrantTest, AcceptsOfOneTransactionAreDeniedTogetherOrNotAtAll) {
+  SetCap(1);
+  for (const bool is_denied : {false, true}) {
+    const std::vector<AcceptItem> items = {MakeItem(), MakeItem()};
+
+    ASSERT_OK_AND_ASSIGN(const auto claims,
+                         AcceptRequests(kGrantLeaseId, *connection_, items));
+
+    for (const auto& claim : claims) {
+      EXPECT_EQ(claim->grant.denial.has_value(), is_denied);
+      EXPECT_EQ(claim->ownership.has_value(), !is_denied);
+    }
+    EXPECT_EQ(ReadCommittedCalls(), CountCalls(1));
+  }
+}
+
+TEST_F(GrantTest, RepeatOfACommittedAcceptKeepsItsGrant) {
+  SetCap(1);
+  const AcceptItem item = MakeItem();
+  EXPECT_EQ(AcceptOne(item).grant, Grant{1});
+  EXPECT_EQ(AcceptOne(item).grant, Grant{1});
+}
+
+TEST_F(GrantTest, GroupOfRenewalsIsOneDelivery) {
+  Gateway& gateway = AddGateway();
+  const std::vector<Ownership> owners = {Accept(gateway), Accept(gateway),
+                                         Accept(gateway)};
+  std::vector<Grant> grants;
+  const auto renew = [&](const Ownership& ownership) {
+    gateway.ledger->RenewGrant(
+        ownership, {0, kMaxTokens, kMaxTokens},
+        [&](const auto& grant) { grants.push_back(grant.value()); });
+  };
+
+  gateway.ledger->GroupCalls([&] {
+    renew(owners[0]);
+    renew(owners[1]);
+  });
+  renew(owners[2]);
+
+  ASSERT_TRUE(RunUntil([&] { return grants.size() == 3; }));
+  EXPECT_THAT(grants,
+              testing::ElementsAre(Grant{kMaxTokens}, Grant{kMaxTokens},
+                                   Grant(0, GrantDenial::kCapReserved)));
+}
+
+TEST_F(GrantTest, LateOrRepeatedRenewalChangesNothing) {
+  const Ownership owner = *AcceptOne().ownership;
+  EXPECT_EQ(Renew(owner, {0, 50, 50}, 2).token_count(), 50);
+
+  EXPECT_EQ(Renew(owner, {0, 1, 1}, 1).token_count(), 50);
+  EXPECT_EQ(Renew(owner, {0, 1, 1}, 2).token_count(), 50);
+
+  Report(owner, 3, "failed");
+  EXPECT_FALSE(Renew(owner, {3, 4, 50}, 3).is_owner());
+  EXPECT_EQ(ReadCommittedCalls(), CountCalls(3));
+}
+
+TEST_F(GrantTest, TakeoverCountsNothingTwiceAndKeepsTheSupersededGrant) {
+  const Ownership first = *AcceptOne().ownership;
+  Renew(first, {0, kCapTokenCount, kCapTokenCount});
+  const Claim second = TakeOverOne(first.request_id);
+  EXPECT_EQ(second.grant, Grant{0});
+  EXPECT_FALSE(Renew(first, {0, 1, 1}).is_owner());
+  EXPECT_EQ(ReadCommittedCalls(), cap_);
+
+  EXPECT_EQ(Renew(*second.ownership, {0, 1, kMaxTokens}).token_count(),
+            kCapTokenCount);
+  EXPECT_EQ(ReadCommittedCalls(), cap_);
+  Report(*second.ownership, 5, "failed");
+  EXPECT_EQ(ReadCommittedCalls(), cap_);
+  Report(first, 9, "failed");
+  EXPECT_EQ(ReadCommittedCalls(), CountCalls(9));
+  EXPECT_EQ(QueryInteger("SELECT count(*) FROM grants"), 0);
+}
+
+TEST_F(GrantTest, TakeoverInheritsNoGrantOfAHigherCap) {
+  SetCap(kAmpleCap);
+  const Ownership first = *AcceptOne().ownership;
+  SetCap(cap_);
+
+  const Claim second = TakeOverOne(first.request_id);
+
+  EXPECT_EQ(Renew(*second.ownership, {0, 1, kMaxTokens}).token_count(), 0);
+}
+
+TEST_F(GrantTest, UndoReleasesTheGrantOfItsClaim) {
+  const AcceptItem item = MakeItem();
+  AcceptOne(item);
+  TakeOverOne(item.id);
+  const std::vector<RequestReference> claims = {
+      {tenant_id_, item.id, item.claim_id}, {tenant_id_, item.id, 2}};
+
+  ASSERT_OK(ReleaseClaims(*connection_, claims));
+
+  EXPECT_EQ(QueryInteger("SELECT count(*) FROM grants"), 0);
+}
+
+TEST_F(GrantTest, LostOwnerKeepsItsGrantUntilItsSpoolIsReplayed) {
+  const Ownership owner = *AcceptOne().ownership;
+  Renew(owner, {0, 50, 50});
+  Report(owner, 5);
+  ASSERT_OK(
+      connection_->Execute("SELECT end_without_owner(streams) FROM streams"));
+  ASSERT_OK(RunMaintenance(*connection_, options_));
+  EXPECT_EQ(ReadCommittedCalls(), CountCalls(50));
+  SpoolRecord record{owner.request_id, kGrantLeaseId, owner.epoch};
+  record.token_count = 20;
+
+  ASSERT_OK(ReplayDeliveries(*connection_, {&record, 1}));
+
+  EXPECT_EQ(ReadCommittedCalls(), CountCalls(20));
+}
+
+TEST_F(GrantTest, OnlyTheOldGrantOfALostOwnerExpires) {
+  const Ownership lost = *AcceptOne().ownership;
+  const int running_count = AcceptOne().grant.token_count;
+  Report(*TakeOverOne(lost.request_id).ownership, 0, "failed");
+  ASSERT_OK(RunMaintenance(*connection_, options_));
+  EXPECT_GT(ReadCommittedCalls(), CountCalls(running_count));
+  ASSERT_OK(connection_->Execute(
+      "UPDATE grants SET renewed_at = now() - interval '71 days'"));
+
+  ASSERT_OK(RunMaintenance(*connection_, options_));
+
+  EXPECT_EQ(ReadCommittedCalls(), CountCalls(running_count));
+}
+
+TEST_F(GrantTest, NewCapCountsRunningRequestsAndVoidsAllowances) {
+  SetCap(kAmpleCap);
+  Report(*AcceptOne().ownership, 0, "failed");
+  SetCap(kUnlimited);
+  Report(*AcceptOne().ownership, kCapTokenCount);
+
+  SetCap(cap_);
+
+  EXPECT_EQ(AcceptOne().grant.denial, GrantDenial::kCapReached);
+}
+
+TEST_F(GrantTest, RequestOfThePreviousReleaseCountsItsCheckpoints) {
+  const std::string id = GenerateRequestId("cmpl-");
+  ASSERT_OK_AND_ASSIGN(const auto result,
+                       connection_->Execute(fmt::format(R"(
+    SELECT * FROM accept_requests(
+      1, '{{{}}}', '{{0}}', '{{{}}}', ARRAY[get_month_start()], '{{0}}', '{{0}}',
+      '{{10}}', '{{3}}', '{{552}}', '{{96}}', '{{NULL}}', '{{hash}}',
+      '{{payload}}', '{{NULL}}'))",
+                                                        id, tenant_id_)));
+  EXPECT_EQ(result.GetRowCount(), 0);
+
+  Report({id, 1}, kCapTokenCount);
+
+  EXPECT_EQ(AcceptOne().grant.denial, GrantDenial::kCapReached);
+}
+
+TEST_F(GrantTest, PreviousMonthPaysWhileItsCapAllows) {
+  const Ownership owner = *AcceptOne(MakePreviousMonthItem()).ownership;
+  Renew(owner, {0, 120, 120});
+  Report(owner, 120, "failed");
+  ASSERT_OK(RunMaintenance(*connection_, options_));
+  EXPECT_THAT(ReadMonthlyCalls(), Pair(CountCalls(120), 0));
+
+  const Ownership resumed = *TakeOverOne(owner.request_id).ownership;
+  const int token_count = RenewUntilDenied(resumed, 0);
+  Report(resumed, token_count, "failed");
+
+  EXPECT_THAT(ReadMonthlyCalls(),
+              Pair(CountCalls(120), AllOf(Ge(cap_), Lt(cap_ + 96))));
+}
+
+TEST_F(GrantTest, ReservationOfThePreviousMonthCountsInThisOne) {
+  const Ownership owner = *AcceptOne(MakePreviousMonthItem()).ownership;
+  Renew(owner, {0, kCapTokenCount, kCapTokenCount});
+
+  EXPECT_EQ(AcceptOne().grant.denial, GrantDenial::kCapReserved);
+}
+
+TEST_F(GrantTest, RebuildFollowsRestoredRows) {
+  Report(*AcceptOne().ownership, kCapTokenCount);
+  ASSERT_OK(connection_->ExecuteScript(
+      "DELETE FROM grants; SELECT rebuild_budgets()"));
+  EXPECT_TRUE(ReadTenant(*connection_, "a").value().is_cap_reached);
+
+  ASSERT_OK(connection_->ExecuteScript(
+      "DELETE FROM streams; DELETE FROM requests; SELECT rebuild_budgets()"));
+
+  EXPECT_FALSE(ReadTenant(*connection_, "a").value().is_cap_reached);
+  EXPECT_TRUE(AcceptOne().ownership.has_value());
+}
+
+}  // namespace
+}  // namespace moeserve
