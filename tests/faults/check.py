@@ -14,6 +14,7 @@ from pathlib import Path
 
 from faults import ledger_checks, node_checks, quota_checks, stream_checks, time_checks
 from faults.array_checks import add_array_references, check_arrays
+from faults.cap_checks import check_capped_tenants
 from faults.delivery_bounds import get_delivery_bounds
 from faults.history import FaultLog, Request, read_requests
 from faults.partial_body import read_token_bytes
@@ -114,6 +115,13 @@ class Checker:
             self._last_response_time = max([self._last_response_time, *(
                 log["end_time"] for request in arrays["requests"] for log in request["exchanges"])])
             self._add_violations(check_arrays(arrays, self._fault_log))
+        if tenants := run.get("capped_tenants"):
+            self.counts["tenants at their cap"] = sum(
+                tenant["usage"]["expert_calls"] >= tenant["cap"] for tenant in tenants)
+            self._last_response_time = max([self._last_response_time, *(
+                log["end_time"] for tenant in tenants for request in tenant["requests"]
+                for log in request["exchanges"])])
+            self._add_violations(check_capped_tenants(tenants, self._fault_log))
         self._add_violations(("unknown_row", f"no client sent {rows}")
                              for rows in self._rows.values())
         if self.counts["requests"] != run["request_count"] or not self.counts["accepted"]:
@@ -166,6 +174,12 @@ def add_references(records, model_directory):
             yield from future.result()
 
 
+def add_capped_references(tenants, model_directory):
+    records = [record for tenant in tenants for record in tenant["requests"]]
+    for record, reference in add_references(records, model_directory):
+        record["reference"] = reference
+
+
 def check_directory(directory, model_directory, has_time_bounds):
     """Writes report.json, prints a summary, and returns the exit status."""
     gc.set_threshold(1000000)  # The history has millions of objects, and no reference cycles.
@@ -174,6 +188,8 @@ def check_directory(directory, model_directory, has_time_bounds):
         sys.exit("--time-bounds needs the fault log that faults.run records")
     if "arrays" in run:
         add_array_references(run["arrays"]["requests"], model_directory)
+    if "capped_tenants" in run:
+        add_capped_references(run["capped_tenants"], model_directory)
     checker = Checker(run, has_time_bounds)
     for record, reference in add_references(read_requests(directory), model_directory):
         checker.check_request(record, reference)

@@ -115,6 +115,9 @@ class RequestDriver:
     def _has_read_end(self):
         return any(is_successful(log) for log in self._request["exchanges"])
 
+    def _should_retry(self):
+        return True
+
     async def _read_response(self):
         """Retries until the response ends, the behavior gives up, or the request is refused."""
         has_key = self._request["idempotency_key"] is not None
@@ -135,6 +138,8 @@ class RequestDriver:
                 refusal_count += 1
                 if log["status"] == 429 or refusal_count == REFUSAL_LIMIT:
                     return
+            if not self._should_retry():
+                return
             if log["ending"] != "closed":
                 await asyncio.sleep(float(log["headers"].get("retry-after", RETRY_DELAY_SECONDS)))
 

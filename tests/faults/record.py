@@ -7,6 +7,7 @@ import argparse
 import asyncio
 import collections
 import concurrent.futures
+import functools
 import gc
 import gzip
 import http.client
@@ -22,14 +23,16 @@ import uuid
 from pathlib import Path
 
 from faults.arrays import send_arrays
+from faults.capped_tenants import spend_caps
 from faults.client import RequestDriver
 from faults.connection import BlockingClient
 from faults.conversations import Conversations
 from faults.ledger_checks import sum_counter
 from faults.node_checks import list_active_nodes
 from faults.samples import Sampler
-from faults.workload import (BEHAVIOR_WEIGHTS, PROMPT_WEIGHTS, SUSPENDED_TENANT, TENANT_LIMITS,
-                             UNINTERRUPTED_BEHAVIORS, UNLIMITED, extend_request, make_request)
+from faults.workload import (AMPLE_CAP, BEHAVIOR_WEIGHTS, PROMPT_WEIGHTS, SUSPENDED_TENANT,
+                             TENANT_LIMITS, UNINTERRUPTED_BEHAVIORS, UNLIMITED, extend_request,
+                             make_request)
 from harness.program import wait_until
 
 # --rate is this fraction of the capacity. The retries after an outage can exceed the capacity.
@@ -42,6 +45,7 @@ CLIENT_STALL_SECONDS = 0.05
 # Heartbeats carry the counters, and an outcome other than [DONE] may take 1 s to be billed.
 COUNTER_DELAY_SECONDS = 2
 FINISH_POLL_SECONDS = 0.1
+TENANT_DELAY_SECONDS = 0.3  # Until healthy gateways know a new key.
 SUSPENSION_SECONDS = (0.1, 3)
 SUSPENSION_INTERVAL_SECONDS = (1, 6)
 
@@ -66,6 +70,8 @@ def add_load_arguments(parser):
                              "repeated with an Idempotency-Key")
     parser.add_argument("--unseeded-streams", action="store_true",
                         help="with --array-rate, also send each array's first prompt as a stream")
+    parser.add_argument("--capped-tenant-rate", type=float, default=0,
+                        help="further tenants per second, whose requests exceed their monthly cap")
     parser.add_argument("--suspensions", action="store_true",
                         help="suspend one tenant every few seconds")
     parser.add_argument("--rate-period", type=float, default=math.inf, metavar="SECONDS",
@@ -115,10 +121,22 @@ def create_tenants(cluster, path_prefix=None, tenant_limits=TENANT_LIMITS):
     """Returns the keys of new tenants, so that their usage is that of this run alone."""
     prefix = path_prefix or make_tenant_path()
     api_keys = [call_any_gateway(cluster, cluster["admin_key"], "PUT", f"{prefix}-{index}",
-                                 limits)["api_key"] for index, limits in enumerate(tenant_limits)]
+                                 limits if index % 2 else AMPLE_CAP | limits)["api_key"]
+                for index, limits in enumerate(tenant_limits)]
     for url in list_gateway_processes(cluster):
         call_any_gateway({"gateways": [url]}, api_keys[-1], "GET", "/v1/usage")
     return api_keys
+
+
+def create_capped_tenant(cluster, limits):
+    """Returns the key. Unlike create_tenants(), it tolerates faults and waits for no gateway."""
+    def try_creation():
+        # A repeat of a PUT whose response was lost returns no key.
+        return call_any_gateway(cluster, cluster["admin_key"], "PUT", make_tenant_path(),
+                                limits).get("api_key")
+    api_key = wait_until(try_creation, "a new tenant")
+    time.sleep(TENANT_DELAY_SECONDS)
+    return api_key
 
 
 def suspend_repeatedly(arguments, cluster, is_finished):
@@ -240,7 +258,7 @@ def record_history(arguments, cluster, api_keys, inject_faults=lambda: None):
     run = {"gateway_count": len(list_gateway_processes(cluster)),
            "status_before": get_idle_status(cluster),
            "is_uninterrupted": set(arguments.behaviors) <= UNINTERRUPTED_BEHAVIORS
-           and not (arguments.suspensions or arguments.array_rate),
+           and not (arguments.suspensions or arguments.array_rate or arguments.capped_tenant_rate),
            "start_time": time.time() + 1}
     context = multiprocessing.get_context("spawn")
     with context.Manager() as manager, concurrent.futures.ProcessPoolExecutor(
@@ -258,6 +276,9 @@ def record_history(arguments, cluster, api_keys, inject_faults=lambda: None):
         suspensions = threads.submit(suspend_repeatedly, arguments, cluster, is_finished)
         arrays = [threads.submit(asyncio.run, send_arrays(
             arguments, cluster["gateways"], api_key, is_finished)) for api_key in array_keys]
+        capped_tenants = arguments.capped_tenant_rate and threads.submit(asyncio.run, spend_caps(
+            arguments, cluster["gateways"], functools.partial(create_capped_tenant, cluster),
+            is_finished))
         try:
             run["faults"] = inject_faults()
         finally:
@@ -272,6 +293,10 @@ def record_history(arguments, cluster, api_keys, inject_faults=lambda: None):
     print("The load has ended; reading the ledger", file=sys.stderr)
     run |= {"tenants": read_settled_ledger(cluster, api_keys),
             "status_after": read_recovered_status(cluster, run["status_before"])}
+    if capped_tenants:
+        tenants = capped_tenants.result()
+        ledgers = read_settled_ledger(cluster, [tenant.pop("api_key") for tenant in tenants])
+        run["capped_tenants"] = [tenant | ledger for tenant, ledger in zip(tenants, ledgers)]
     if arrays:
         run["arrays"] = {"requests": arrays[0].result(),
                          "rows": read_settled_ledger(cluster, array_keys)[0]["rows"]}

@@ -9,6 +9,8 @@ CONTEXT_LENGTH = 4096
 UNLIMITED = {"max_streams": None, "expert_calls_per_second": None}
 TENANT_LIMITS = [UNLIMITED] * 8 + [UNLIMITED | {"max_streams": 2},
                                    UNLIMITED | {"expert_calls_per_second": 10000}]
+# Every second tenant has this cap, which no run reaches.
+AMPLE_CAP = {"monthly_expert_calls": 10**14}
 TENANT_WEIGHTS = [30, 15, 10, 8, 6, 5, 4, 4, 3, 3]
 SUSPENDED_TENANT = 2  # With --suspensions.
 BEHAVIOR_WEIGHTS = {

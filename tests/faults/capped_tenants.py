@@ -1,0 +1,58 @@
+"""Creates tenants with small monthly caps, whose clients try to spend more than that."""
+
+import asyncio
+import itertools
+import random
+import time
+
+from faults.client import RequestDriver
+from faults.workload import UNLIMITED, make_request
+
+CAP_RANGE = (3000, 30000)
+REQUEST_COUNT = 8  # Of each tenant. Together they cost about 60,000 calls.
+MAX_TOKENS_RANGE = (10, 120)
+BEHAVIORS = ["read", "abandon", "repeat", "reconnect", "take_over", "cancel", "close", "pause"]
+
+
+def make_capped_request(run_seed, index):
+    request = make_request(f"capped {run_seed}", index, BEHAVIORS, "short")
+    request["body"]["max_tokens"] = random.Random(f"{run_seed} {index}").randint(*MAX_TOKENS_RANGE)
+    return request | {"tenant": 0}
+
+
+async def spend_caps(arguments, gateway_urls, create_tenant, is_finished):
+    """Returns each tenant's `cap`, `api_key`, `start_time` and `requests`.
+
+    create_tenant(limits) blocks, and returns the key.
+    """
+    tenants, load_end_event = [], asyncio.Event()
+    generator = random.Random(f"caps {arguments.seed}")
+    async with asyncio.TaskGroup() as tasks:
+        for first_index in itertools.count(step=REQUEST_COUNT):
+            if is_finished():
+                break
+            cap = generator.randint(*CAP_RANGE)
+            api_key = await asyncio.to_thread(create_tenant,
+                                              UNLIMITED | {"monthly_expert_calls": cap})
+            requests = [make_capped_request(arguments.seed, first_index + offset)
+                        for offset in range(REQUEST_COUNT)]
+            tenants.append({"cap": cap, "api_key": api_key, "start_time": time.time(),
+                            "requests": requests})
+            for request in requests:
+                tasks.create_task(CappedRequestDriver(
+                    request, gateway_urls, [api_key], load_end_event).run())
+            await asyncio.sleep(generator.expovariate(arguments.capped_tenant_rate))
+        load_end_event.set()
+    return tenants
+
+
+class CappedRequestDriver(RequestDriver):
+    """Stops at the cap. A lost spool keeps a reservation, so retries also end with the load."""
+
+    def _should_retry(self):
+        return not self._load_end_event.is_set() and not any(
+            "insufficient_quota" in text for log in self._request["exchanges"]
+            for text in [log["content"] or "", *(data for _, data in log["events"][-1:])])
+
+    async def _call_as_other_tenant(self):
+        """The driver has one key."""
