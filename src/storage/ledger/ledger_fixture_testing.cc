@@ -66,10 +66,15 @@ LedgerTest::Gateway& LedgerTest::AddGateway(Ledger::Relay relay) {
     gateway.notices.push_back(notice);
   };
   gateway.ledger =
-      Ledger::Create(gateway.event_loop, options_, metrics_,
-                     {.on_owner_notice = on_notice, .relay = std::move(relay)})
-          .value();
+      CreateLedger(gateway.event_loop,
+                   {.on_owner_notice = on_notice, .relay = std::move(relay)});
   return gateway;
+}
+
+std::unique_ptr<Ledger> LedgerTest::CreateLedger(
+    boost::asio::io_context& event_loop, Ledger::Listener listener) {
+  return Ledger::Create(event_loop, options_, metrics_, std::move(listener))
+      .value();
 }
 
 bool LedgerTest::RunUntil(const std::function<bool()>& condition) {

@@ -42,6 +42,8 @@ class LedgerTest : public testing::Test {
   void SetUp() override;
 
   Gateway& AddGateway(Ledger::Relay relay = nullptr);
+  virtual std::unique_ptr<Ledger> CreateLedger(
+      boost::asio::io_context& event_loop, Ledger::Listener listener);
 
   // Runs the event loops. Returns false if `condition` stays false for 60 s.
   bool RunUntil(const std::function<bool()>& condition);
