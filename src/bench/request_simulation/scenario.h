@@ -1,0 +1,83 @@
+#ifndef MOESERVE_BENCH_REQUEST_SIMULATION_SCENARIO_H_
+#define MOESERVE_BENCH_REQUEST_SIMULATION_SCENARIO_H_
+
+#include <vector>
+
+#include "bench/request_simulation/environment.h"
+#include "storage/ledger/tenant.h"
+
+namespace moeserve::request_simulation {
+
+// Requests, faults and changes of tenants start within this time.
+inline constexpr Duration kActiveDuration = 5s;
+inline constexpr TimePoint kMonthStartTime(
+    std::chrono::sys_days(std::chrono::year(2027) / 2 / 1).time_since_epoch());
+
+// One request body, which a client may send several times. Its index in the
+// scenario is its seed, and its prompts differ in length, so that each row of
+// the ledger has exactly one prompt.
+struct RequestPlan {
+  Duration start_time{};
+  TenantId tenant_id = 0;
+  bool is_stream = false;
+  bool has_idempotency_key = false;
+  bool has_logprobs = false;
+  int prompt_count = 1;
+  int first_prompt_token_count = 0;  // Each further prompt has one more.
+  int max_tokens = 0;
+};
+
+enum class FaultKind {
+  kGatewayKill,
+  kGatewayDrain,
+  kGatewayLoss,  // With its spool, and without closing connections.
+  kGatewayFreeze,
+  kGatewayPartition,     // From all but its clients.
+  kLedgerChannelOutage,  // Of some connections of one gateway.
+  kLedgerOutage,
+  kOrchestratorRestart,
+};
+
+struct Fault {
+  FaultKind kind;
+  Duration start_time;
+  Duration duration;
+};
+
+enum class TenantChangeKind { kKeyRotation, kSuspension, kCapChange };
+
+struct TenantChange {
+  TenantChangeKind kind;
+  TenantId tenant_id;
+  Duration start_time;
+  Duration duration;                          // Of a suspension.
+  int64_t monthly_expert_calls = kUnlimited;  // Of a change of the cap.
+};
+
+// The parameters of one seed. Each seed enables only some features, so that
+// rare combinations occur.
+struct Scenario {
+  TimePoint start_time;
+  bool has_month_end = false;
+  int gateway_count = 1;
+  Duration token_interval{};
+  Duration ledger_latency{};  // The maximum, one way.
+  // The probabilities that a transaction takes far longer, that an orchestrator
+  // ends a session, that a connection fails, that a request is also sent on
+  // another connection, and that it is cancelled.
+  double slow_transaction_probability = 0;
+  double session_fault_probability = 0;
+  double connection_fault_probability = 0;
+  double concurrency_probability = 0;
+  double cancel_probability = 0;
+  std::vector<TenantUpdate> tenants;  // The index is the id less 1.
+  std::vector<RequestPlan> requests;
+  std::vector<Fault> faults;
+  std::vector<TenantChange> tenant_changes;
+};
+
+Scenario DrawScenario(Environment& environment);
+
+}  // namespace moeserve::request_simulation
+
+#endif  // MOESERVE_BENCH_REQUEST_SIMULATION_SCENARIO_H_
