@@ -4,6 +4,7 @@ import pytest
 
 from faults.testing import run_harness
 from harness.cluster import format_flags
+from harness.ledger import get_ledger
 from harness.load import LONG_BODY, SHORT_BODY, wait_for_record
 from harness.program import wait_until
 
@@ -51,9 +52,11 @@ def test_request_does_not_continue_on_another_model(start_cluster):
 
 def test_usage_outlasts_the_retention_of_its_requests(start_cluster):
     cluster = start_cluster()
-    usage = cluster.make_client().open_stream(SHORT_BODY).read_to_end().usage
+    client = cluster.make_client()
+    usage = client.open_stream(SHORT_BODY).read_to_end().usage
 
-    client = restart_cluster(cluster, gateway_flag=["--resume-window=1", "--retention=2s"])
+    get_ledger(cluster).run_command("retention", "--resume-window=1", "--retention=2s",
+                                    "--dispute-period=0")
     wait_until(lambda: not client.get_json("/v1/requests")["data"], "the deletion of the request")
 
     assert client.get_json("/v1/usage")["expert_calls"] == usage["expert_calls"] > 0

@@ -114,9 +114,7 @@ CommandAction ConfigureGateway(CLI::App& app) {
                  "Time that a request waits for PostgreSQL");
   AddSecondsFlag(app, "--settlement-timeout", options.ledger.settlement_timeout,
                  "Time that a finished stream waits for its bill to commit");
-  AddRetentionFlags(app, options.ledger);
-  AddSecondsFlag(app, "--finality-delay", options.ledger.finality_delay,
-                 "Time after which the usage of a period is final");
+  AddGatewayRetentionFlags(app, options.ledger);
   return [flags] { return RunGateway(*flags); };
 }
 

@@ -1,6 +1,7 @@
 #include "cli/retention_flags.h"
 
 #include "cli/flag_types.h"
+#include "storage/ledger/retention_store.h"
 
 namespace moeserve {
 namespace {
@@ -19,40 +20,50 @@ std::string RequireUnitIfAmbiguous(const std::string& text) {
   return text;
 }
 
+// An absent flag leaves `duration` empty.
+CLI::Option* AddDurationFlag(CLI::App& app, const std::string& name,
+                             std::optional<Duration>& duration,
+                             double min_seconds, const std::string& help) {
+  return app
+      .add_option_function<double>(
+          name,
+          [&duration](double seconds) { duration = FromSeconds(seconds); },
+          help)
+      ->transform(RequireDuration(min_seconds, 1e9))
+      ->type_name("DURATION");
+}
+
 }  // namespace
 
-void AddRetentionFlags(CLI::App& app, LedgerOptions& options) {
-  AddSecondsFlag(app, "--resume-window", options.resume_window,
-                 "Time for which an ended request keeps its prompt and tokens");
-  const CLI::Option* retention_flag =
-      AddSecondsFlag(
-          app, "--retention", options.retention,
-          "Time for which idempotency keys and usage by second are kept, and "
-          "requests at least; usage totals are permanent")
-          ->transform(RequireUnitIfAmbiguous)
-          ->default_str("30d");
-  const CLI::Option* dispute_flag =
-      app.add_option_function<double>(
-             "--dispute-period",
-             [&options](double seconds) {
-               options.dispute_period = FromSeconds(seconds);
-             },
-             "Time after the end of a UTC month for which its requests can "
-             "still be "
-             "listed (default: 60d, or 0 for none with --retention below 30d)")
-          ->transform(RequireDuration(0, 1e9))
-          ->transform(RequireUnitIfAmbiguous)
-          ->type_name("DURATION");
-  app.final_callback([&options, retention_flag, dispute_flag] {
-    if (*retention_flag && options.retention < options.resume_window) {
-      throw CLI::ValidationError(
-          "--retention",
-          fmt::format("must be at least --resume-window = {}s; got {}s",
-                      ToSeconds(options.resume_window),
-                      ToSeconds(options.retention)));
-    }
-    if (!*dispute_flag && options.retention < LedgerOptions().retention)
-      options.dispute_period = {};
+void AddRetentionFlags(CLI::App& app, RetentionPolicy& policy) {
+  AddDurationFlag(app, "--resume-window", policy.resume_window, 1e-6,
+                  "Time for which an ended request keeps its prompt and tokens "
+                  "(default: the ledger's, initially 15min)");
+  AddDurationFlag(
+      app, "--retention", policy.retention, 1e-6,
+      "Time for which idempotency keys and usage by second are kept, and "
+      "requests at least; usage totals are permanent (default: the ledger's, "
+      "initially 30d)")
+      ->transform(RequireUnitIfAmbiguous);
+  AddDurationFlag(
+      app, "--dispute-period", policy.dispute_period, 0,
+      "Time after the end of a UTC month for which its requests can "
+      "still be listed, or 0 for none (default: the ledger's, initially 60d)")
+      ->transform(RequireUnitIfAmbiguous);
+  AddDurationFlag(app, "--finality-delay", policy.finality_delay, 1e-6,
+                  "Time after which the usage of a period is final (default: "
+                  "the ledger's, initially 1h)");
+}
+
+void AddGatewayRetentionFlags(CLI::App& app, RetentionPolicy& policy) {
+  AddRetentionFlags(app, policy);
+  app.final_callback([&policy] {
+    if (!policy.retention) return;
+    const absl::Status status = ValidateRetention(
+        *policy.retention, policy.resume_window.value_or(kDefaultResumeWindow));
+    if (!status.ok()) throw CLI::ValidationError(std::string(status.message()));
+    if (!policy.dispute_period && policy.retention < kDefaultRetention)
+      policy.dispute_period = Duration::zero();
   });
 }
 

@@ -3,13 +3,15 @@
 
 #include <CLI/CLI.hpp>
 
-#include "storage/ledger/ledger.h"
+#include "storage/ledger/retention_policy.h"
 
 namespace moeserve {
 
-// Declares the flags that decide when the ledger deletes data. Sets the final
-// callback of `app`.
-void AddRetentionFlags(CLI::App& app, LedgerOptions& options);
+// Declares the flags that decide when the ledger deletes and finalizes data.
+void AddRetentionFlags(CLI::App& app, RetentionPolicy& policy);
+
+// Also checks them against each other, in the final callback of `app`.
+void AddGatewayRetentionFlags(CLI::App& app, RetentionPolicy& policy);
 
 }  // namespace moeserve
 

@@ -63,6 +63,7 @@ json::object DescribeRecord(const RequestRecord& record) {
           {"status", GetStatusName(record.status)},
           {"seed", record.seed},
           {"usage", json::parse(FormatUsage(ConvertUsage(record.usage)))},
+          {"usage_is_final", record.is_usage_final},
           {"error", std::move(error)}};
 }
 

@@ -28,7 +28,7 @@ class RequestRunnerTest : public GatewayFixture {
     OpenTransaction(
         ledger_url_,
         "SELECT cancel_requests(ARRAY[id], ARRAY[tenant_id], '{f}') "
-        "FROM (SELECT * FROM requests JOIN payloads USING (id) "
+        "FROM (SELECT requests.* FROM requests JOIN payloads USING (id) "
         "ORDER BY payload LIMIT " +
             std::to_string(cancel_count) + ") AS prompts")
         .Commit();
@@ -491,9 +491,8 @@ TEST_F(RequestRunnerTest, KnownIssueOwnDebtAllowsAResumeWithinItsWindow) {
       quotas_.GetState(tenant_.tenant.id, 1, Clock::now(),
                        HashRequestId(original.GetHeader("x-request-id")));
 
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_LT(state.refill_delay, LedgerOptions().resume_window),
-      "refill_delay");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(state.refill_delay, kDefaultResumeWindow),
+                          "refill_delay");
 }
 
 TEST_F(RequestRunnerTest, KeyedConnectionLeavesADeliveringResume) {

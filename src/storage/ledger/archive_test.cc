@@ -8,6 +8,7 @@
 #include "storage/ledger/ledger_fixture_testing.h"
 #include "storage/ledger/open_transaction_testing.h"
 #include "storage/ledger/request_store.h"
+#include "storage/ledger/retention_store.h"
 #include "storage/ledger/schema.h"
 #include "storage/ledger/schema_testing.h"
 
@@ -215,7 +216,8 @@ TEST_F(ArchiveTest, RetentionDropsPartitionsAndListingsSaySo) {
   FinishMaintenance();
   EXPECT_FALSE(ReadRequestPage(*connection_, {tenant_id_})->deleted_before);
 
-  options_.dispute_period = {};
+  ASSERT_OK(
+      WriteRetentionPolicy(*connection_, {.dispute_period = Duration::zero()}));
   FinishMaintenance();
   FinishMaintenance();
 
@@ -237,7 +239,8 @@ TEST_F(ArchiveTest, LockOfADumpPostponesOnlyTheDrop) {
   // That request is backdated to before the cursor.
   ASSERT_OK(
       connection_->Execute("UPDATE archive_state SET next_created_time = 0"));
-  options_.dispute_period = {};
+  ASSERT_OK(
+      WriteRetentionPolicy(*connection_, {.dispute_period = Duration::zero()}));
   {
     ASSERT_OK_AND_ASSIGN(auto dump, OpenLedger(options_.url));
     // The error is that the transaction stays open.

@@ -18,6 +18,7 @@
 #include "storage/ledger/owner_call.h"
 #include "storage/ledger/request_owner.h"
 #include "storage/ledger/request_store.h"
+#include "storage/ledger/retention_store.h"
 #include "storage/ledger/spool_replayer.h"
 #include "storage/ledger/tenant_store.h"
 #include "storage/ledger/tenant_watcher.h"
@@ -440,13 +441,14 @@ class PostgresLedger : public Ledger {
 };
 
 absl::StatusOr<TenantWatcher::Snapshot> StartLease(LedgerConnector& connector,
-                                                   Duration timeout,
+                                                   const LedgerOptions& options,
                                                    LeaseId lease_id,
                                                    SpoolReplayer& replayer) {
   ASSIGN_OR_RETURN(postgres::Connection connection, connector.Open());
   connection.RequireReplicatedReads();
   RETURN_IF_ERROR(replayer.ReplayFiles(&connection));
-  connection.set_deadline(Clock::now() + timeout);
+  connection.set_deadline(Clock::now() + options.timeout);
+  RETURN_IF_ERROR(CheckRetentionFlags(connection, options));
   const wire::OwnerCall renewal =
       MakeNoticePoll(lease_id, {}, /*should_renew_lease=*/true);
   RETURN_IF_ERROR(ExecuteOwnerCall(connection, renewal).status());
@@ -472,14 +474,14 @@ absl::StatusOr<std::unique_ptr<Ledger>> Ledger::Create(
   const LeaseId lease_id = GenerateId();
   auto connector = std::make_unique<LedgerConnector>(options.url);
   listener.relay = AddLedgerIds(std::move(listener.relay), *connector);
-  const auto tenants =
-      StartLease(*connector, options.timeout, lease_id, replayer);
+  const auto tenants = StartLease(*connector, options, lease_id, replayer);
   if (!tenants.ok()) {
     if (!absl::IsUnavailable(tenants.status())) return tenants.status();
     // Compaction keeps restarts during an outage from filling the disk.
     RETURN_IF_ERROR(replayer.ReplayFiles(/*connection=*/nullptr));
   }
-  auto spool = Spool::Create(*spool_directory, options.spool_slot_count);
+  auto spool =
+      Spool::Create(*spool_directory, options.spool_slot_count, lease_id);
   if (!spool.ok()) return MakeSpoolError(spool.status());
   return std::make_unique<PostgresLedger>(
       event_loop, options, metrics, std::move(listener), std::move(connector),

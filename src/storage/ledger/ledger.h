@@ -14,11 +14,14 @@
 #include "storage/ledger/owner.pb.h"
 #include "storage/ledger/request_log.h"
 #include "storage/ledger/request_record_reader.h"
+#include "storage/ledger/retention_policy.h"
 #include "storage/ledger/tenant_admin.h"
 
 namespace moeserve {
 
-struct LedgerOptions {
+// The retention values are a gateway's flags; see get_expiry_delay() in
+// functions/retention.sql.
+struct LedgerOptions : RetentionPolicy {
   // A libpq connection string or URI. It may list several hosts; the client
   // selects the one that accepts writes.
   std::string url;
@@ -34,18 +37,9 @@ struct LedgerOptions {
   Duration settlement_timeout = std::chrono::seconds(60);
   // The requests of an owner that is silent for this long become kFailed.
   Duration lease_duration = std::chrono::seconds(12);
-  // Payloads and tokens are deleted this long after a request last ended.
-  Duration resume_window = std::chrono::minutes(15);
   // Accept() fails with ResourceExhausted while the tenant's stored payloads
   // have this size.
   size_t max_tenant_payload_bytes = size_t{8} << 30;
-  // Idempotency keys and the usage by second are deleted after this time.
-  Duration retention = std::chrono::days(30);
-  // A request is deleted once `retention` has passed and, unless this is zero,
-  // its UTC month has been over for this long.
-  Duration dispute_period = std::chrono::days(60);
-  // The usage of a period is final this long after the period's end.
-  Duration finality_delay = std::chrono::hours(1);
 };
 
 // A gateway's client of the ledger in PostgreSQL. Use it only on `event_loop`;

@@ -41,9 +41,8 @@ int RunSoakLoad(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
   InitializeLogging("ledger-soak");
 
-  LedgerLoad load(
-      {.url = url, .resume_window = FromSeconds(resume_window_seconds)},
-      request_rate);
+  LedgerLoad load({{.resume_window = FromSeconds(resume_window_seconds)}, url},
+                  request_rate);
   for (int index = 0; index < interval_count; ++index) {
     const size_t accept_count = load.results().accept_latencies_ms.size();
     load.RunFor(FromSeconds(interval_seconds));

@@ -95,6 +95,8 @@ struct RequestRecord {
   RequestError error;  // Set if kFailed.
   // This request's part of the tenant's usage; zero until it first ends.
   Usage usage;
+  // Nothing can change `usage` any more. Not set in a Claim.
+  bool is_usage_final = false;
   // Set only in listings, and empty if 0.5.0 or earlier accepted the request.
   std::string key_id;
 

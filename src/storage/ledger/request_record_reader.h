@@ -22,6 +22,7 @@ class RequestRecordReader {
 
   // Includes every committed settlement. The bounds are exact to the second
   // within the retention period; older ones are rounded down to 15 minutes.
+  // InvalidArgument if that could change the usage of a final period.
   virtual void GetUsage(TenantId tenant_id, Period period,
                         LedgerCallback<PeriodUsage> callback) = 0;
 };

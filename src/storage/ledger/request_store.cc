@@ -9,6 +9,7 @@
 #include "base/parameter_error.h"
 #include "base/status_macros.h"
 #include "model/generation_request.h"
+#include "storage/ledger/retention_store.h"
 
 namespace moeserve {
 namespace {
@@ -118,6 +119,33 @@ std::optional<GrantDenial> FindGrantDenial(const RequestRecord& record) {
   return std::nullopt;
 }
 
+// Sets `is_usage_final`. It stays false if the usage has changed since it was
+// read.
+absl::Status ReadUsageFinality(Connection& connection,
+                               std::span<std::optional<Claim>> claims) {
+  std::vector<RequestRecord*> records;
+  for (std::optional<Claim>& claim : claims) {
+    if (claim && claim->record.status != RequestStatus::kRunning)
+      records.push_back(&claim->record);
+  }
+  if (records.empty()) return absl::OkStatus();
+  constexpr const char* kStatement = R"(
+    SELECT billed_tokens = token_count AND is_usage_final(request.id, status)
+    FROM unnest($1, $2) WITH ORDINALITY AS items (id, token_count, number),
+         read_request(items.id) AS request
+    ORDER BY number)";
+  Parameters parameters;
+  parameters.AddArray(records, &RequestRecord::id)
+      .AddArray(records, [](const RequestRecord* record) {
+        return record->usage.completion_tokens;
+      });
+  ASSIGN_OR_RETURN(const Result result,
+                   connection.Execute(kStatement, parameters));
+  for (int index = 0; index < result.GetRowCount(); ++index)
+    records[index]->is_usage_final = result.GetRow(index).ReadBool();
+  return absl::OkStatus();
+}
+
 int64_t CountCalls(const NewRequest& request, int token_count) {
   return CountExpertCalls(request.layer_count, request.prompt_token_count,
                           request.cached_token_count, token_count);
@@ -135,7 +163,8 @@ std::pair<int64_t, int64_t> ClampPeriod(const Period& period) {
           std::clamp(period.end_time.value_or(kMaxTime), start_time, kMaxTime)};
 }
 
-// Calls a function that takes intervals and returns whether work remains.
+// Calls a function that takes intervals and this machine's time, and returns
+// whether work remains.
 absl::StatusOr<bool> CallMaintenanceFunction(
     Connection& connection, std::string_view function,
     const std::vector<Duration>& durations) {
@@ -146,6 +175,9 @@ absl::StatusOr<bool> CallMaintenanceFunction(
     arguments.push_back(
         fmt::format("${} * interval '1 s'", arguments.size() + 1));
   }
+  parameters.Add(
+      ToSeconds(std::chrono::system_clock::now().time_since_epoch()));
+  arguments.push_back(fmt::format("to_timestamp(${})", arguments.size() + 1));
   ASSIGN_OR_RETURN(const Result result,
                    connection.Execute(fmt::format("SELECT {}({})", function,
                                                   fmt::join(arguments, ", ")),
@@ -320,8 +352,10 @@ BatchResult CancelRequests(Connection& connection,
   parameters.AddArray(items, GetSanitizedId)
       .AddArray(items, &CancelItem::tenant_id)
       .AddArray(items, &CancelItem::can_supersede);
-  return CallBatchFunction(connection, "cancel_requests", parameters,
-                           items.size());
+  ASSIGN_OR_RETURN(auto claims, CallBatchFunction(connection, "cancel_requests",
+                                                  parameters, items.size()));
+  RETURN_IF_ERROR(ReadUsageFinality(connection, claims));
+  return claims;
 }
 
 BatchResult FindRequests(Connection& connection,
@@ -336,22 +370,26 @@ BatchResult FindRequests(Connection& connection,
                       query.id.empty() ? query.idempotency_key : "");
                 })
       .AddArray(items, &RequestQuery::include_payload);
-  return CallBatchFunction(connection, "find_requests", parameters,
-                           items.size());
+  ASSIGN_OR_RETURN(auto claims, CallBatchFunction(connection, "find_requests",
+                                                  parameters, items.size()));
+  RETURN_IF_ERROR(ReadUsageFinality(connection, claims));
+  return claims;
 }
 
 absl::StatusOr<bool> RunMaintenance(Connection& connection,
                                     const LedgerOptions& options) {
+  ASSIGN_OR_RETURN(const RetentionPolicy policy,
+                   ResolveRetentionFlags(connection, options));
   ASSIGN_OR_RETURN(
       const bool has_ledger_work,
       CallMaintenanceFunction(connection, "maintain_ledger",
-                              {options.lease_duration, options.resume_window,
-                               options.retention, options.finality_delay}));
+                              {options.lease_duration, *policy.resume_window,
+                               *policy.retention, *policy.finality_delay}));
   // The archive would pass over requests whose streams are yet to be deleted.
   if (has_ledger_work) return true;
   return CallMaintenanceFunction(
       connection, "maintain_archive",
-      {options.resume_window, options.retention, options.dispute_period});
+      {*policy.resume_window, *policy.retention, *policy.dispute_period});
 }
 
 absl::StatusOr<RequestPage> ReadRequestPage(Connection& connection,
@@ -376,7 +414,7 @@ absl::StatusOr<RequestPage> ReadRequestPage(Connection& connection,
         std::min(upper_bound, {cursor[0]->record.created_time, query.after_id});
   }
   constexpr const char* kStatement = R"(
-    SELECT result.*, key_id
+    SELECT result.*, key_id, is_usage_final(request.id, request.status)
     FROM list_newest_requests($1, nullif(lower($2), ''), $3, $4, $5, $6)
            AS request,
          build_request_result(0, request, NULL, NULL, NULL, NULL) AS result
@@ -397,6 +435,7 @@ absl::StatusOr<RequestPage> ReadRequestPage(Connection& connection,
     row.ReadInteger();  // item_number
     page.requests.push_back(ReadClaim(row).record);
     page.requests.back().key_id = row.ReadString();
+    page.requests.back().is_usage_final = row.ReadBool();
   }
   ASSIGN_OR_RETURN(page.deleted_before, FindDeletionTime(connection, query));
   return page;
@@ -407,7 +446,8 @@ absl::StatusOr<PeriodUsage> ReadUsage(Connection& connection,
                                       const Period& period) {
   constexpr const char* kStatement = R"(
     SELECT *, get_adjustment_calls($1, $2, $3),
-           $3 <= (SELECT final_time FROM usage_detail)
+           $3 <= (SELECT final_time FROM usage_detail),
+           is_bound_inexact($1, $2), is_bound_inexact($1, $3)
     FROM get_usage($1, $2, $3))";
   const auto [start_time, end_time] = ClampPeriod(period);
   ASSIGN_OR_RETURN(
@@ -416,13 +456,24 @@ absl::StatusOr<PeriodUsage> ReadUsage(Connection& connection,
           kStatement,
           Parameters().Add(tenant_id).Add(start_time).Add(end_time)));
   RowReader row = result.GetRow(0);
-  return PeriodUsage{{.requests = row.ReadInteger(),
-                      .prompt_tokens = row.ReadInteger(),
-                      .cached_tokens = row.ReadInteger(),
-                      .completion_tokens = row.ReadInteger(),
-                      .expert_calls = row.ReadInteger()},
-                     /*adjustment_expert_calls=*/row.ReadInteger(),
-                     /*is_final=*/row.ReadBool()};
+  const PeriodUsage usage{{.requests = row.ReadInteger(),
+                           .prompt_tokens = row.ReadInteger(),
+                           .cached_tokens = row.ReadInteger(),
+                           .completion_tokens = row.ReadInteger(),
+                           .expert_calls = row.ReadInteger()},
+                          /*adjustment_expert_calls=*/row.ReadInteger(),
+                          /*is_final=*/row.ReadBool()};
+  if (!usage.is_final) return usage;
+  for (const auto& [name, bound] :
+       {std::pair("start_time", start_time), std::pair("end_time", end_time)}) {
+    if (!row.ReadBool()) continue;
+    return MakeParameterError(
+        name, fmt::format("{} of a final period must be a multiple of 900 (a "
+                          "quarter of an hour) "
+                          "once its usage by second is past retention; got {}",
+                          name, bound));
+  }
+  return usage;
 }
 
 }  // namespace moeserve

@@ -17,10 +17,12 @@ absl::StatusOr<postgres::Connection> CreateLedgerAtVersion(
                    postgres::Connection::Open(url, "test"));
   std::string script =
       "CREATE TABLE migrations (version integer PRIMARY KEY, "
-      "applied_at timestamptz DEFAULT now());";
+      "applied_at timestamptz DEFAULT now()); "
+      "CREATE TABLE compatible_migrations (LIKE migrations INCLUDING ALL);";
   for (int index = 0; index < version; ++index) {
-    script += fmt::format("{}; INSERT INTO migrations VALUES ({});",
-                          kScripts.at(index), index + 1);
+    script += fmt::format("{}; INSERT INTO {} VALUES ({});", kScripts.at(index),
+                          index < 11 ? "migrations" : "compatible_migrations",
+                          index + 1);
   }
   RETURN_IF_ERROR(connection.ExecuteScript(script));
   return connection;

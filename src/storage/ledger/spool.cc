@@ -13,6 +13,8 @@
 #include <numeric>
 #include <utility>
 
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
 #include "base/clock.h"
 #include "base/crypto.h"
 #include "base/status_macros.h"
@@ -64,14 +66,26 @@ absl::StatusOr<std::filesystem::path> GetDefaultSpoolDirectory() {
 }
 
 std::filesystem::path GenerateSpoolPath(
-    const std::filesystem::path& directory) {
-  return directory / (GenerateRandomHex(8) + kSpoolExtension);
+    const std::filesystem::path& directory,
+    std::optional<int64_t> writer_lease_id) {
+  std::string name = GenerateRandomHex(8);
+  if (writer_lease_id) name += fmt::format("_{}", *writer_lease_id);
+  return directory / (name + kSpoolExtension);
+}
+
+std::optional<int64_t> ParseWriterLeaseId(const std::filesystem::path& path) {
+  const std::pair<std::string, std::string> parts =
+      absl::StrSplit(path.stem().string(), '_');
+  int64_t lease_id = 0;
+  if (!absl::SimpleAtoi(parts.second, &lease_id)) return std::nullopt;
+  return lease_id;
 }
 
 absl::StatusOr<std::unique_ptr<Spool>> Spool::Create(
-    const std::filesystem::path& directory, size_t slot_count) {
+    const std::filesystem::path& directory, size_t slot_count,
+    std::optional<int64_t> writer_lease_id) {
   const std::filesystem::path path =
-      GenerateSpoolPath(std::filesystem::absolute(directory));
+      GenerateSpoolPath(std::filesystem::absolute(directory), writer_lease_id);
   RETURN_IF_ERROR(CreatePrivateDirectories(path.parent_path()));
   ASSIGN_OR_RETURN(File file,
                    File::Open(path, O_RDWR | O_CREAT | O_EXCL, 0600));

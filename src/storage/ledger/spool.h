@@ -21,8 +21,15 @@ inline constexpr const char* kSpoolExtension = ".spool1";  // Format 1.
 // Returns ~/.local/state/moeserve/spool.
 absl::StatusOr<std::filesystem::path> GetDefaultSpoolDirectory();
 
-// Returns an unused name for a spool file in `directory`.
-std::filesystem::path GenerateSpoolPath(const std::filesystem::path& directory);
+// Returns an unused name for a spool file in `directory`. With
+// `writer_lease_id`, the file is the last evidence of that gateway's deliveries
+// once it has exited.
+std::filesystem::path GenerateSpoolPath(
+    const std::filesystem::path& directory,
+    std::optional<int64_t> writer_lease_id = {});
+
+// Returns the `writer_lease_id` of a path from GenerateSpoolPath().
+std::optional<int64_t> ParseWriterLeaseId(const std::filesystem::path& path);
 
 // One process's deliveries, in a preallocated file with one slot
 // per ownership. A write survives the process at once;
@@ -40,7 +47,8 @@ class Spool {
 
   // Creates `directory` if it is missing. Fails if the disk has no room.
   static absl::StatusOr<std::unique_ptr<Spool>> Create(
-      const std::filesystem::path& directory, size_t slot_count);
+      const std::filesystem::path& directory, size_t slot_count,
+      std::optional<int64_t> writer_lease_id = {});
 
   // Syncs the file, or deletes it if all slots are free.
   ~Spool();

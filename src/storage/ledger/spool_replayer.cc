@@ -55,6 +55,18 @@ absl::Status CommitBatch(postgres::Connection& connection,
   return absl::OkStatus();
 }
 
+// See is_usage_final().
+absl::Status RecordReplayedLease(postgres::Connection& connection,
+                                 LeaseId lease_id, Duration statement_timeout) {
+  connection.set_deadline(Clock::now() + statement_timeout);
+  return connection
+      .Execute(
+          "INSERT INTO replayed_leases VALUES ($1) "
+          "ON CONFLICT (lease_id) DO UPDATE SET replayed_at = now()",
+          postgres::Parameters().Add(lease_id))
+      .status();
+}
+
 absl::Status WriteCompactedFile(const std::filesystem::path& path,
                                 std::span<const SpoolRecord> records) {
   std::string bytes;
@@ -135,11 +147,15 @@ absl::Status SpoolReplayer::ReplayFile(const std::filesystem::path& path,
                  contents.corrupt_record_count, path.string());
   }
 
+  const std::optional<LeaseId> writer_lease_id = ParseWriterLeaseId(path);
   std::vector<SpoolRecord> remaining = contents.records;
   if (connection != nullptr) {
     ASSIGN_OR_RETURN(
         remaining,
         CommitSpoolRecords(*connection, contents.records, statement_timeout_));
+    if (writer_lease_id)
+      RETURN_IF_ERROR(RecordReplayedLease(*connection, *writer_lease_id,
+                                          statement_timeout_));
     replayed_paths_.insert(path);
     spdlog::log(
         remaining.empty() ? spdlog::level::info : spdlog::level::warn,
@@ -155,7 +171,8 @@ absl::Status SpoolReplayer::ReplayFile(const std::filesystem::path& path,
     return absl::OkStatus();
   if (!remaining.empty()) {
     // With a new name, concurrent replayers at worst duplicate the records.
-    const std::filesystem::path compacted_path = GenerateSpoolPath(directory_);
+    const std::filesystem::path compacted_path =
+        GenerateSpoolPath(directory_, writer_lease_id);
     RETURN_IF_ERROR(WriteCompactedFile(compacted_path, remaining));
     if (connection != nullptr) replayed_paths_.insert(compacted_path);
   }

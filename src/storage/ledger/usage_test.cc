@@ -108,7 +108,7 @@ TEST_F(UsageTest, ListingRefusesABadLimitOrCursor) {
 TEST_F(UsageTest, UsageOutlivesPromptsAndRequestRows) {
   options_.resume_window = std::chrono::milliseconds(1);
   options_.retention = std::chrono::hours(1);
-  options_.dispute_period = {};
+  options_.dispute_period = Duration::zero();
   Gateway& gateway = AddGateway();
   const std::string old_id = Complete(gateway, start_time_ + 10, 2);
   const std::string new_id = Complete(gateway, std::time(nullptr), 3);

@@ -128,19 +128,29 @@ RETURNS bigint LANGUAGE sql STABLE RETURN floor(extract(epoch FROM least(
 -- Archives and deletes old requests. It is a transaction of its own, so that it
 -- delays no other maintenance. Returns true if work remains.
 CREATE OR REPLACE FUNCTION maintain_archive(
-  resume_window interval, retention interval, dispute_period interval)
+  resume_window interval, retention interval, dispute_period interval,
+  gateway_time timestamptz DEFAULT NULL)
 RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   row_limit CONSTANT integer := 2000;
-  retention_start bigint := get_retention_start(now(), retention, dispute_period);
-  key_start bigint := floor(extract(epoch FROM now() - retention));
+  retention_start bigint;
+  key_start bigint;
   deleted_count integer;
   archived_count integer;
 BEGIN
+  resume_window := get_expiry_delay('resume_window', resume_window, gateway_time);
+  retention := get_expiry_delay('retention', retention, gateway_time);
+  dispute_period := get_expiry_delay('dispute_period', dispute_period, gateway_time);
+  retention_start := get_retention_start(now(), retention, dispute_period);
+  key_start := floor(extract(epoch FROM now() - retention));
   IF NOT pg_try_advisory_xact_lock(hashtext('moeserve archive'))
      OR NOT is_clock_stable() THEN
     RETURN false;
   END IF;
+  DELETE FROM superseded_owners WHERE ctid = ANY (ARRAY(
+    SELECT ctid FROM superseded_owners
+    WHERE superseded_at < to_timestamp(retention_start)
+    ORDER BY superseded_at LIMIT row_limit FOR UPDATE SKIP LOCKED));
   DELETE FROM unsettled_accepts WHERE id = ANY (ARRAY(
     SELECT id FROM unsettled_accepts WHERE ended_time < retention_start
     ORDER BY ended_time LIMIT row_limit FOR UPDATE SKIP LOCKED));

@@ -5,6 +5,7 @@ DECLARE
     SELECT id FROM streams WHERE ended_at < now() - resume_window
     ORDER BY ended_at LIMIT row_limit FOR UPDATE SKIP LOCKED);
 BEGIN
+  PERFORM retain_outputs(ids);
   DELETE FROM streams WHERE id = ANY (ids);
   DELETE FROM payloads WHERE id = ANY (ids);
   RETURN cardinality(ids);
@@ -52,6 +53,7 @@ BEGIN
     IF NOT FOUND THEN RETURN 0; END IF;
     last_id := '';
   END IF;
+  IF purge_deleted_outputs(row_limit) = row_limit THEN RETURN row_limit; END IF;
   ids := ARRAY(SELECT id FROM streams WHERE id > last_id
                ORDER BY id LIMIT row_limit);
   FOR request IN
@@ -79,25 +81,27 @@ END $$;
 -- remains.
 CREATE OR REPLACE FUNCTION maintain_ledger(
   lease_duration interval, resume_window interval, retention interval,
-  finality_delay interval)
+  finality_delay interval, gateway_time timestamptz DEFAULT NULL)
 RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   row_limit CONSTANT integer := 2000;
   row_count integer;
 BEGIN
+  resume_window := get_expiry_delay('resume_window', resume_window, gateway_time);
+  retention := get_expiry_delay('retention', retention, gateway_time);
+  finality_delay := get_expiry_delay('finality_delay', finality_delay, gateway_time);
   IF NOT pg_try_advisory_xact_lock(hashtext('moeserve maintenance')) THEN
     RETURN false;
   END IF;
   PERFORM observe_clock(row_limit);
   row_count := greatest(expire_leases(lease_duration, row_limit),
                         purge_deleted_tenants(row_limit));
-  DELETE FROM superseded_owners WHERE ctid = ANY (ARRAY(
-    SELECT ctid FROM superseded_owners WHERE superseded_at < now() - resume_window
-    LIMIT row_limit FOR UPDATE SKIP LOCKED));
   PERFORM roll_up_usage();
+  PERFORM roll_up_payload_changes();
   IF is_clock_stable() THEN
     row_count := greatest(row_count, delete_content(resume_window, row_limit),
-                          delete_history(retention, row_limit));
+                          delete_history(retention, row_limit),
+                          delete_expired_outputs(retention, row_limit));
     PERFORM expire_grants(greatest(finality_delay, resume_window), row_limit);
     UPDATE usage_detail SET final_time =
       greatest(final_time, floor(extract(epoch FROM now() - finality_delay)));

@@ -26,8 +26,6 @@ BEGIN
     ELSIF result.status IN ('running', 'failed')
           AND NOT stream.is_cancel_requested THEN
       PERFORM notify_owner(stream, true);
-      INSERT INTO superseded_owners SELECT item.id, stream.epoch, stream.lease_id
-        WHERE stream.lease_id IS NOT NULL;
       UPDATE streams SET epoch = epoch + 1, lease_id = owner_lease_id,
         claim_id = item.claim_id, ended_at = NULL WHERE id = item.id;
       UPDATE requests SET status = 'running', error_code = NULL,

@@ -42,4 +42,7 @@ BEGIN
              -billed_tokens, -call_count
       FROM deleted WHERE billed_tokens IS NOT NULL;
   END LOOP;
+  -- An undone claim has delivered nothing.
+  DELETE FROM superseded_owners
+    WHERE request_id = ANY (ids) AND claim_id = ANY (claim_ids);
 END $$;

@@ -10,6 +10,16 @@ BEGIN
               THEN bound / 900 * 900 ELSE bound END;
 END $$;
 
+-- Returns true if round_period_bound() may move some of the tenant's usage
+-- across `bound`.
+CREATE OR REPLACE FUNCTION is_bound_inexact(tenant bigint, bound bigint)
+RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN round_period_bound(bound) <> bound AND EXISTS (
+    SELECT FROM usage_rollups WHERE tenant_id = tenant AND span_seconds = 900
+      AND start_time = bound / 900 * 900);
+END $$;
+
 -- Returns the usage in [period_start, period_end): the days between the
 -- midnights nearest to the bounds, corrected at each bound by the rollups of
 -- each shorter span. STABLE makes it read one snapshot, in which each delta is
