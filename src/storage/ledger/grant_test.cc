@@ -145,6 +145,20 @@ TEST_F(GrantTest, AmpleBudgetGrantsAllTokensWithoutWaitingForOtherAccepts) {
   EXPECT_EQ(AcceptOne().grant, Grant{kMaxTokens});
 }
 
+TEST_F(GrantTest, LockedBudgetGrantsNothingInsteadOfWaiting) {
+  OpenTransaction other(
+      options_.url,
+      "SELECT pg_advisory_xact_lock((1::bigint << 32) + id) FROM tenants");
+  ASSERT_OK(connection_->ExecuteScript("SET lock_timeout = '1s'"));
+
+  const Claim claim = AcceptOne();
+
+  EXPECT_EQ(claim.grant, Grant{0});
+  EXPECT_EQ(Renew(claim.ownership.value(), {0, 1, 1}).token_count(), 0);
+  other.Commit();
+  EXPECT_EQ(Renew(*claim.ownership, {0, 1, 1}).token_count(), 1);
+}
+
 TEST_F(GrantTest, StreamSpendsTheWholeCapInSlices) {
   const Claim claim = AcceptOne();
   EXPECT_THAT(claim.grant.token_count, AllOf(Ge(1), Lt(kCapTokenCount / 4)));
@@ -161,8 +175,8 @@ TEST_F(GrantTest, StreamSpendsTheWholeCapInSlices) {
 }
 
 TEST_F(GrantTest, ConcurrentAcceptsExceedTheCapByLessThanOneDelivery) {
-  // Most of the grants come from allowances.
-  const int64_t cap = 600 * CountCalls(2);
+  // The first half of the grants come from allowances.
+  const int64_t cap = 300 * CountCalls(2);
   SetCap(cap);
   std::atomic<int64_t> granted_calls = 0;
   const auto accept_until_denied = [&] {
@@ -173,6 +187,8 @@ TEST_F(GrantTest, ConcurrentAcceptsExceedTheCapByLessThanOneDelivery) {
       ASSERT_OK_AND_ASSIGN(
           auto claims, AcceptRequests(kGrantLeaseId, connection, {&item, 1}));
       granted_calls += CountCalls(claims[0]->grant.token_count);
+      if (claims[0]->grant == Grant{0})  // The budget was locked.
+        ReportTokens(connection, item.id, 0);
       denial_count += claims[0]->grant.denial.has_value();
     }
   };
@@ -353,6 +369,17 @@ TEST_F(GrantTest, PreviousMonthPaysWhileItsCapAllows) {
 
   EXPECT_THAT(ReadMonthlyCalls(),
               Pair(CountCalls(120), AllOf(Ge(cap_), Lt(cap_ + 96))));
+}
+
+TEST_F(GrantTest, RequestOfThePreviousMonthDoesNotWaitForItsOwnCalls) {
+  const Ownership first = *AcceptOne().ownership;
+  Renew(first, {0, 150, 150});
+  Report(first, 150, "completed");
+  const Ownership owner = *AcceptOne(MakePreviousMonthItem()).ownership;
+  const int count = RenewUntilDenied(owner, 0);
+  Report(owner, count);
+
+  EXPECT_TRUE(Renew(owner, {count, count + 1, kMaxTokens}).is_cap_reached());
 }
 
 TEST_F(GrantTest, ReservationOfThePreviousMonthCountsInThisOne) {

@@ -1,8 +1,9 @@
 -- Divides the rest of a monthly cap among grants. A delivery is granted only
 -- while the committed calls are below the cap, so they exceed it by less than one.
 --
--- A transaction locks its streams first, and then budgets in the order of tenant
--- ids. It never waits for an allowance.
+-- No transaction waits for an allowance or for the lock of a budget, because it
+-- also has other tenants' requests. Without either, it grants nothing, and the
+-- owners try again.
 
 -- Returns false if no unlocked allowance has `calls`.
 CREATE OR REPLACE FUNCTION draw_allowance(tenant bigint, calls bigint)
@@ -12,7 +13,7 @@ BEGIN
     WHERE tenant_id = tenant AND id = (
       SELECT id FROM allowances
       WHERE tenant_id = tenant AND call_count >= calls
-        AND month_start = get_month_start()
+        AND month_start <= get_month_start()
         AND tenant_xmin = (SELECT xmin FROM tenants WHERE id = tenant)
       LIMIT 1 FOR UPDATE SKIP LOCKED);
   RETURN FOUND;
@@ -28,10 +29,10 @@ END $$;
 
 -- Requires the lock of the tenant's budget. Gives each item a share of the rest,
 -- which shrinks with the number of reservations, so that it lasts for any number.
--- If the rest far exceeds `max_calls`, an eighth of it becomes 16 allowances.
+-- If the rest far exceeds `request_calls`, half of it becomes 16 allowances.
 -- Returns the denial of the items that it leaves below their `required_tokens`.
 CREATE OR REPLACE FUNCTION allocate_budget(tenant bigint, items grant_request[],
-                                           max_calls bigint)
+                                           request_calls bigint)
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
   settings record;
@@ -44,6 +45,7 @@ DECLARE
   old_count integer;
   new_count integer;
   past_months bigint[] := '{}';
+  is_past_month_denied boolean := false;
 BEGIN
   SELECT xmin AS version, monthly_expert_calls AS cap INTO settings
     FROM tenants WHERE id = tenant;
@@ -58,8 +60,12 @@ BEGIN
       last_delivery_number := item.delivery_number;
       is_granted := free_calls > 0;
     END IF;
-    EXIT WHEN NOT is_granted;
     SELECT * INTO request FROM requests WHERE id = item.request_id;
+    IF NOT is_granted THEN
+      is_past_month_denied := is_past_month_denied
+                              OR request.created_time < get_month_start();
+      CONTINUE;
+    END IF;
     SELECT token_count INTO old_count FROM grants
       WHERE request_id = item.request_id AND epoch = item.epoch;
     new_count := greatest(old_count, item.required_tokens, least(
@@ -75,15 +81,18 @@ BEGIN
       past_months := past_months || get_month_bound(request.created_time, 0);
     END IF;
   END LOOP;
-  -- The current month has reserved these calls too, and pays if theirs cannot.
-  IF EXISTS (SELECT FROM (SELECT DISTINCT unnest(past_months)) AS months (start_time),
-                         sum_spending(ARRAY[tenant], start_time)
-             WHERE committed_calls > settings.cap) THEN
+  -- This month has also reserved the calls of past months' requests. It pays them
+  -- if their month cannot, or if such a request would wait for its own calls.
+  IF is_past_month_denied OR EXISTS (
+       SELECT FROM (SELECT DISTINCT unnest(past_months)) AS months (start_time),
+                   sum_spending(ARRAY[tenant], start_time)
+       WHERE committed_calls > settings.cap) THEN
     PERFORM close_past_months(tenant);
+    SELECT * INTO spending FROM sum_spending(ARRAY[tenant], get_month_start());
   END IF;
   INSERT INTO allowances (tenant_id, month_start, tenant_xmin, call_count)
-    SELECT tenant, get_month_start(), settings.version, free_calls / 128
-    FROM generate_series(1, 16) WHERE free_calls / 128 >= max_calls;
+    SELECT tenant, get_month_start(), settings.version, free_calls / 32
+    FROM generate_series(1, 16) WHERE free_calls / 128 >= request_calls;
   RETURN CASE WHEN spending.delivered_calls >= settings.cap THEN 'cap_reached'
               ELSE 'cap_reserved' END;
 END $$;
@@ -95,10 +104,10 @@ RETURNS TABLE (tenant_items grant_request[], denial text) LANGUAGE plpgsql AS $$
 DECLARE
   batch record;
   item grant_request;
-  is_drawn boolean;
 BEGIN
   FOR batch IN
     SELECT tenant_id, array_agg(listed) AS items, sum(max_calls)::bigint AS max_calls,
+           max(max_calls) AS request_calls,
            min(created_time) >= get_month_start() AS is_current,
            (SELECT monthly_expert_calls FROM tenants WHERE id = tenant_id) AS cap
     FROM unnest(items) AS listed, LATERAL (
@@ -107,22 +116,14 @@ BEGIN
       FROM requests WHERE id = listed.request_id OFFSET 0) AS request
     GROUP BY tenant_id ORDER BY tenant_id
   LOOP
-    is_drawn := CASE WHEN batch.is_current
-                     THEN draw_allowance(batch.tenant_id, batch.max_calls) END;
-    IF is_drawn IS NOT TRUE THEN
-      -- The other advisory locks have 32-bit keys.
-      PERFORM pg_advisory_xact_lock((1::bigint << 32) + batch.tenant_id);
-      -- The previous holder may have added allowances.
-      is_drawn := CASE WHEN batch.is_current
-                       THEN draw_allowance(batch.tenant_id, batch.max_calls) END;
-    END IF;
-    IF is_drawn THEN
+    IF batch.is_current AND draw_allowance(batch.tenant_id, batch.max_calls) THEN
       FOREACH item IN ARRAY batch.items LOOP
         PERFORM raise_grant(item, item.max_tokens, batch.cap);
       END LOOP;
-    ELSE
+    -- The other advisory locks have 32-bit keys.
+    ELSIF pg_try_advisory_xact_lock((1::bigint << 32) + batch.tenant_id) THEN
       tenant_items := batch.items;
-      denial := allocate_budget(batch.tenant_id, batch.items, batch.max_calls);
+      denial := allocate_budget(batch.tenant_id, batch.items, batch.request_calls);
       IF denial IS NOT NULL THEN RETURN NEXT; END IF;
     END IF;
   END LOOP;

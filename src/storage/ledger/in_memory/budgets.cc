@@ -47,11 +47,20 @@ GrantDenial Budgets::RaiseGrants(std::span<const GrantItem> items) {
   const int64_t cap = GetCap(*items.front().row);
   const int64_t month_start = GetCurrentMonthStart();
   const Spending spending = SumSpending(tenant_id, month_start);
-  const GrantDenial denial = spending.delivered_calls >= cap
-                                 ? GrantDenial::kCapReached
-                                 : GrantDenial::kCapReserved;
+  const auto get_denial = [&] {
+    return SumSpending(tenant_id, month_start).delivered_calls >= cap
+               ? GrantDenial::kCapReached
+               : GrantDenial::kCapReserved;
+  };
   int64_t free_calls = cap - spending.committed_calls;
-  if (free_calls <= 0) return denial;
+  if (free_calls <= 0) {
+    // A past month's request would otherwise wait for its own calls.
+    for (const GrantItem& item : items) {
+      if (item.row->request.created_time < month_start)
+        closing_times_[tenant_id] = month_start;
+    }
+    return get_denial();
+  }
   int share_count = kMinShareCount + spending.reservation_count;
   for (const auto& [row, required_count, max_count] : items) {
     GrantRow& grant = row->grants.at(row->epoch);
@@ -72,7 +81,7 @@ GrantDenial Budgets::RaiseGrants(std::span<const GrantItem> items) {
       closing_times_[tenant_id] = month_start;
     }
   }
-  return denial;
+  return get_denial();
 }
 
 int64_t Budgets::GetPostingMonth(const RequestRow& row) const {

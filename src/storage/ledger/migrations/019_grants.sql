@@ -26,7 +26,7 @@ CREATE INDEX ON grants (tenant_id);
 CREATE TABLE allowances (
   tenant_id bigint NOT NULL,
   id uuid NOT NULL DEFAULT gen_random_uuid(),
-  -- A row is usable only in this month, and while its tenant is unchanged.
+  -- A row is usable from this month on, while its tenant is unchanged.
   month_start bigint NOT NULL,
   tenant_xmin xid NOT NULL,
   call_count bigint NOT NULL,
