@@ -17,7 +17,7 @@ std::string FormatBody(const RequestHistory& request) {
   const RequestPlan& plan = request.plan;
   std::vector<std::string> prompts;
   for (int index = 0; index < plan.prompt_count; ++index) {
-    const std::vector<int> tokens(plan.first_prompt_token_count + index, 1000);
+    const std::vector<int> tokens(plan.first_prompt_token_count + index, 99);
     prompts.push_back(fmt::format("[{}]", fmt::join(tokens, ",")));
   }
   return fmt::format(

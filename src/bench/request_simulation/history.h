@@ -51,7 +51,8 @@ struct PromptHistory {
   // The most that any connection has received or resumed past, and was sent.
   int received_token_count = 0;
   int written_token_count = 0;
-  std::string accepted_id;  // From a response with status 200.
+  std::string accepted_id;               // From a response with status 200.
+  std::optional<int> final_token_count;  // From a record with usage_is_final.
   bool is_cancel_sent = false;
   TimePoint cancel_confirmation_time = TimePoint::max();
 };
@@ -97,6 +98,7 @@ struct Attempt {
   int http_status = 0;
   std::string request_id;
   std::vector<WrittenToken> tokens;
+  int64_t body_call_count = 0;  // The expert calls of a body with status 200.
   std::optional<ResponseError> error;
   bool has_ended = false;      // For the client.
   bool is_fully_read = false;  // The client has the last byte.

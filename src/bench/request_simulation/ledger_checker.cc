@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "bench/request_simulation/reference_model.h"
-
 namespace moeserve::request_simulation {
 namespace {
 
@@ -28,6 +26,7 @@ const RequestRow* FindRow(const in_memory::Store& store,
 
 void LedgerChecker::CheckRows() {
   for (const RequestHistory& request : history_.requests) {
+    RecordBodyGrant(request);
     for (int index = 0; index < request.plan.prompt_count; ++index)
       CheckPrompt(request, index);
   }
@@ -91,6 +90,12 @@ void LedgerChecker::CheckChange(const PromptHistory& prompt,
       std::ranges::mismatch(row.tokens, prompt.reference_output).in1 ==
           row.tokens.end(),
       "wrong_token", "{} has a wrong token in the ledger", prompt.name);
+  environment_.Require(
+      state.billed_token_count ==
+          prompt.final_token_count.value_or(state.billed_token_count),
+      "final_usage_changed",
+      "{} has {} billed tokens after a final usage of {}", prompt.name,
+      state.billed_token_count, prompt.final_token_count.value_or(0));
   const bool was_final = previous.status == RequestStatus::kCompleted ||
                          previous.status == RequestStatus::kCancelled;
   environment_.Require(!was_final || state.status == previous.status,
@@ -130,19 +135,31 @@ void LedgerChecker::CheckCap(TenantId tenant_id) {
   }
 }
 
+// Resumes can use the grant of a body that was never sent.
+void LedgerChecker::RecordBodyGrant(const RequestHistory& request) {
+  int64_t& largest_count = largest_body_grants_[request.plan.tenant_id];
+  if (request.plan.is_stream) return;
+  int64_t call_count = 0;
+  for (int index = 0; index < request.plan.prompt_count; ++index) {
+    const RequestRow* row = FindRow(store_, request, index);
+    if (row == nullptr || !row->grants.contains(row->epoch)) continue;
+    const int token_count = request.prompts[index].reference_output.size();
+    if (row->grants.at(row->epoch).token_count >= token_count)
+      call_count += row->CountCalls(token_count);
+  }
+  largest_count = std::max(largest_count, call_count);
+}
+
+// A delivery is a stream's token, the first with its prompt, or a whole body.
 int64_t LedgerChecker::CountLargestDelivery(TenantId tenant_id) const {
-  int64_t largest_count = 0;
-  for (const RequestHistory& request : history_.requests) {
-    const RequestPlan& plan = request.plan;
-    if (plan.tenant_id != tenant_id) continue;
-    int64_t call_count = 0;
-    for (int index = 0; index < plan.prompt_count; ++index) {
-      call_count += CountExpertCalls(
-          GetModelConfig().layer_count, plan.first_prompt_token_count + index,
-          /*cached_token_count=*/0,
-          plan.is_stream ? 1 : request.prompts[index].reference_output.size());
-    }
-    largest_count = std::max(largest_count, call_count);
+  int64_t largest_count = largest_body_grants_.at(tenant_id);
+  for (const RequestRow& row : store_.requests()) {
+    if (row.request.tenant_id == tenant_id && row.CountRecordedTokens() > 0)
+      largest_count = std::max(largest_count, row.CountCalls(1));
+  }
+  for (const Attempt& attempt : history_.attempts) {
+    if (attempt.request->plan.tenant_id == tenant_id)
+      largest_count = std::max(largest_count, attempt.body_call_count);
   }
   return largest_count;
 }

@@ -50,6 +50,7 @@ class LedgerChecker {
                    const in_memory::RequestRow& row, const RowState& previous,
                    const RowState& state);
   void CheckCap(TenantId tenant_id);
+  void RecordBodyGrant(const RequestHistory& request);
   int64_t CountLargestDelivery(TenantId tenant_id) const;
   void CheckAcknowledgedTokens(const Attempt& attempt);
   void CheckRefusals(const RequestHistory& request);
@@ -58,6 +59,7 @@ class LedgerChecker {
   const History& history_;
   const in_memory::Store& store_;
   std::map<const PromptHistory*, KnownRow> known_rows_;
+  std::map<TenantId, int64_t> largest_body_grants_;  // In expert calls.
 };
 
 }  // namespace moeserve::request_simulation

@@ -19,9 +19,10 @@ namespace {
 constexpr Duration kConnectTime = 50ms;
 constexpr Duration kSampleInterval = 100ms;
 constexpr Duration kMaxPhaseDuration = 150s;
-// A session can outlast its stream slot by the delay of a notice and the time
-// in which it waits for its publication.
-constexpr Duration kMaxSessionOverlap = 1s;
+// A session can overlap its successor by the delay of a notice. With a full KV
+// page, it then waits for its publication.
+constexpr Duration kMaxNoticeDelay = 300ms;
+constexpr Duration kMaxPublicationDelay = 600ms;
 constexpr const char* kOrchestratorName = "orchestrator";
 
 thread_local Environment* current_environment = nullptr;
@@ -178,6 +179,9 @@ class RequestSimulation {
   // Each further gateway can admit one more request. Faults allow more.
   void CheckStreamLimits() {
     if (Clock::now() >= history_.first_fault_time) return;
+    const Duration max_overlap =
+        kMaxNoticeDelay +
+        (scenario_.has_long_prompts ? kMaxPublicationDelay : 0s);
     for (const Tenant& tenant : store_.tenants().directory()->tenants()) {
       if (tenant.max_streams == kUnlimited) continue;
       int max_prompt_count = 1;
@@ -185,14 +189,14 @@ class RequestSimulation {
         if (plan.tenant_id == tenant.id)
           max_prompt_count = std::max(max_prompt_count, plan.prompt_count);
       }
-      const int session_count = orchestrator_.CountSessions(
-          tenant.id, Clock::now() - kMaxSessionOverlap);
+      const int session_count =
+          orchestrator_.CountSessions(tenant.id, Clock::now() - max_overlap);
       environment_.Require(
           session_count <= tenant.max_streams +
                                (scenario_.gateway_count - 1) * max_prompt_count,
           "max_streams",
           "{} has generated {} streams for {} s; max_streams is {}",
-          tenant.name, session_count, ToSeconds(kMaxSessionOverlap),
+          tenant.name, session_count, ToSeconds(max_overlap),
           tenant.max_streams);
     }
   }

@@ -176,9 +176,10 @@ void ResponseChecker::CheckBody(std::string_view body) {
     CheckChoice(choice.as_object(), body, text_offset);
   }
   environment_.Require(
-      value.at_pointer("/usage/completion_tokens") == attempt_.tokens.size(),
-      "wrong_bill", "the usage of {} differs from its {} tokens", attempt_.name,
-      attempt_.tokens.size());
+      value.at_pointer("/usage/completion_tokens") == attempt_.tokens.size() &&
+          value.at_pointer("/usage/expert_calls") == attempt_.body_call_count,
+      "wrong_bill", "the usage of {} differs from its {} tokens and {} calls",
+      attempt_.name, attempt_.tokens.size(), attempt_.body_call_count);
 }
 
 void ResponseChecker::CheckChoice(const json::object& choice,
@@ -203,6 +204,11 @@ void ResponseChecker::CheckChoice(const json::object& choice,
                        "{} has a wrong token at position {} of choice {}",
                        attempt_.name, position, index);
   CheckFinishReason(choice, index, position);
+  const in_memory::RequestRow* row = FindRow(store_, *attempt_.request, index);
+  environment_.Require(row != nullptr, "lost_request",
+                       "{} has choice {} without its row", attempt_.name,
+                       index);
+  if (row != nullptr) attempt_.body_call_count += row->CountCalls(position);
 }
 
 void ResponseChecker::CheckCancelRecord(const json::object& record) {
@@ -210,6 +216,12 @@ void ResponseChecker::CheckCancelRecord(const json::object& record) {
   environment_.Require(outcome_ == "cancelled" || outcome_ == "completed",
                        "wrong_status", "{} reports the status {}",
                        attempt_.name, outcome_);
+  if (record.at("usage_is_final").as_bool()) {
+    attempt_.prompt().final_token_count =
+        record.at("usage").at("completion_tokens").as_int64();
+  } else {
+    environment_.Count("cancel: usage is not final");
+  }
   TimePoint& time = attempt_.prompt().cancel_confirmation_time;
   if (outcome_ == "cancelled") time = std::min(time, Clock::now());
 }

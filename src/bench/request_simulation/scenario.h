@@ -59,6 +59,7 @@ struct TenantChange {
 struct Scenario {
   TimePoint start_time;
   bool has_month_end = false;
+  bool has_long_prompts = false;  // Only these requests fill a KV page.
   int gateway_count = 1;
   Duration token_interval{};
   Duration ledger_latency{};  // The maximum, one way.

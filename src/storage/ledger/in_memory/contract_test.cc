@@ -126,9 +126,11 @@ TEST_P(RequestLogContractTest, CancelSupersedesASilentOwner) {
                                 ownership.request_id));
 
   ExpectRecord(other, ownership.request_id, RequestStatus::kCancelled, 2);
+  EXPECT_FALSE(Find(other, ownership.request_id).value().is_usage_final);
   owner.is_frozen = false;
   EXPECT_TRUE(absl::IsAborted(Settle(owner, ownership, 6).status()));
   ExpectRecord(other, ownership.request_id, RequestStatus::kCancelled, 6);
+  EXPECT_TRUE(Find(other, ownership.request_id).value().is_usage_final);
 }
 
 TEST_P(RequestLogContractTest, OwnerCanSettleAfterItsLeaseHasExpired) {

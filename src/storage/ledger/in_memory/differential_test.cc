@@ -44,10 +44,10 @@ class DifferentialTest : public ContractFixture,
   };
 
   static std::string FormatRecord(const RequestRecord& record) {
-    return fmt::format("{} {} cancel={} tokens={} billed={}",
+    return fmt::format("{} {} cancel={} tokens={} billed={} final={}",
                        GetStatusName(record.status), record.error.code,
                        record.is_cancel_requested, record.tokens.size(),
-                       record.usage.expert_calls);
+                       record.usage.expert_calls, record.is_usage_final);
   }
 
   static std::string FormatGrant(const Grant& grant) {

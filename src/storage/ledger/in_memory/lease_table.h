@@ -49,6 +49,12 @@ class LeaseTable {
            IsExpired(lease_id, kSilenceTimeout);
   }
 
+  // Records that the gateway has exited, and that its spool is committed.
+  void MarkReplayed(LeaseId lease_id) { leases_[lease_id].is_replayed = true; }
+  bool IsReplayed(LeaseId lease_id) const {
+    return leases_[lease_id].is_replayed;
+  }
+
   void AddNotice(LeaseId lease_id, Notice notice) {
     leases_[lease_id].notices.push_back(std::move(notice));
   }
@@ -64,6 +70,7 @@ class LeaseTable {
 
   struct Lease {
     TimePoint renewal_time;
+    bool is_replayed = false;
     std::vector<Notice> notices;
   };
 

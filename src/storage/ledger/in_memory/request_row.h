@@ -48,7 +48,7 @@ struct RequestRow {
   std::vector<TokenId> tokens;
   int reported_token_count = 0;           // By spools, which have no token ids.
   std::optional<int> billed_token_count;  // Absent until it first ends.
-  std::map<int, LeaseId> superseded_owners;  // By epoch, until they settle.
+  std::map<int, ClaimId> superseded_owners;  // By epoch, until they settle.
   std::map<int, GrantRow> grants;            // Likewise.
   std::map<int64_t, int64_t> posted_calls;   // By the start of the month.
 };

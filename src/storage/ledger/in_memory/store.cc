@@ -165,12 +165,11 @@ absl::StatusOr<Claim> Store::TakeOverRequest(const TakeoverItem& item) {
   RETURN_IF_ERROR(tenants_.CheckAccess(item.tenant_id, item.key_id));
   Claim claim;
   if (IsRunningOrFailed(*row) && !row->is_cancel_requested) {
-    NotifyOwner(*row, OwnerNotice::kSuperseded);
-    if (row->lease_id) row->superseded_owners[row->epoch] = *row->lease_id;
+    SupersedeOwner(*row);
     row->lease_id = item.claim_id.lease_id;
     row->claim_id = item.claim_id;
     MarkRunning(*row);
-    claim.ownership = {item.request_id, ++row->epoch};
+    claim.ownership = {item.request_id, row->epoch};
     claim.grant = budgets_.OpenGrant(*row);
   }
   claim.record = MakeRecord(*row, /*include_payload=*/false);
@@ -183,18 +182,38 @@ void Store::ReleaseClaim(const Undo& undo) {
   std::erase_if(row->grants, [&undo](const auto& entry) {
     return entry.second.claim_id == undo.claim_id;
   });
-  if (row->claim_id != undo.claim_id || !row->lease_id) return;
-  if (row->epoch > 1) {
+  if (row->claim_id == undo.claim_id && row->lease_id) {
+    if (row->epoch == 1) {
+      requests_.remove_if(
+          [row](const RequestRow& other) { return &other == row; });
+      return;
+    }
     EndWithoutOwner(*row);
     row->lease_id.reset();
-    return;
   }
-  requests_.remove_if([row](const RequestRow& other) { return &other == row; });
+  std::erase_if(row->superseded_owners, [&undo](const auto& owner) {
+    return owner.second == undo.claim_id;
+  });
 }
 
 void Store::NotifyOwner(const RequestRow& row, OwnerNotice kind) {
   if (row.lease_id)
     leases_.AddNotice(*row.lease_id, {{row.request.id, row.epoch}, kind});
+}
+
+void Store::SupersedeOwner(RequestRow& row) {
+  NotifyOwner(row, OwnerNotice::kSuperseded);
+  if (row.lease_id) row.superseded_owners[row.epoch] = row.claim_id;
+  ++row.epoch;
+  row.lease_id.reset();
+}
+
+bool Store::IsUsageFinal(const RequestRow& row) const {
+  if (row.status != RequestStatus::kCancelled)
+    return row.status == RequestStatus::kCompleted;
+  return std::ranges::all_of(row.superseded_owners, [this](const auto& owner) {
+    return leases_.IsReplayed(owner.second.lease_id);
+  });
 }
 
 void Store::BillRequest(RequestRow& row, RequestStatus status,
@@ -215,11 +234,7 @@ void Store::BillRequest(RequestRow& row, RequestStatus status,
 
 void Store::EndWithoutOwner(RequestRow& row) {
   row.has_ended = true;
-  if (row.is_cancel_requested) {
-    NotifyOwner(row, OwnerNotice::kSuperseded);
-    ++row.epoch;
-    row.lease_id.reset();
-  }
+  if (row.is_cancel_requested) SupersedeOwner(row);
   BillRequest(
       row, RequestStatus::kFailed,
       {"gateway_lost", "the gateway of this request stopped responding"});
@@ -286,10 +301,12 @@ absl::StatusOr<RequestRecord> Store::CancelRequest(
       EndWithoutOwner(*row);
   }
   RequestRecord record = MakeRecord(*row, /*include_payload=*/false);
+  record.is_usage_final = IsUsageFinal(*row);
   if (row->status == RequestStatus::kCancelled && !can_supersede) {
     record.is_cancel_requested =
         std::ranges::any_of(row->superseded_owners, [this](const auto& owner) {
-          return !leases_.IsExpired(owner.second, kSupersededOwnerTimeout);
+          return !leases_.IsExpired(owner.second.lease_id,
+                                    kSupersededOwnerTimeout);
         });
   }
   return record;
@@ -298,7 +315,9 @@ absl::StatusOr<RequestRecord> Store::CancelRequest(
 absl::StatusOr<RequestRecord> Store::FindRequest(const RequestQuery& query) {
   const RequestRow* row = FindRow(query);
   if (row == nullptr) return MakeNotFoundError();
-  return MakeRecord(*row, query.include_payload);
+  RequestRecord record = MakeRecord(*row, query.include_payload);
+  record.is_usage_final = IsUsageFinal(*row);
+  return record;
 }
 
 PeriodUsage Store::GetUsage(TenantId tenant_id, const Period& period) const {

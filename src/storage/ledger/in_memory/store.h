@@ -87,6 +87,8 @@ class Store {
       const AcceptItem& item,
       std::map<TenantId, std::optional<GrantDenial>>& denials);
   void NotifyOwner(const RequestRow& row, OwnerNotice kind);
+  void SupersedeOwner(RequestRow& row);
+  bool IsUsageFinal(const RequestRow& row) const;
   void BillRequest(RequestRow& row, RequestStatus status, RequestError error);
   void EndWithoutOwner(RequestRow& row);
   void RecordDelivery(RequestRow& row, const Progress& progress);
