@@ -54,6 +54,8 @@ It now has an absolute limit.
 
 `test_partial_bodies.py`, all of which fails on 0.7.0; `ResponseFormatterTest.Delivers*`; `CpuLimitTest.CountsTheFormattingOfRereads`.
 
+With 2,000 unread bodies, the gateway now uses 16% of a core, for polling their acknowledgements, and another tenant's median first token stays at 5 ms. It was 604 ms with 1,360 of them.
+
 ## Size
 
 239 lines of the program were added, and 185 deleted.

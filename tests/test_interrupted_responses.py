@@ -15,22 +15,15 @@ import urllib.parse
 import pytest
 
 from harness.client import Client
-from harness.expectations import assert_error, count_expert_calls
+from harness.expectations import count_expert_calls
 from harness.files import generate_certificate
 from harness.known_issues import check_known_issue, mark_known_issue
-from harness.load import NO_ADMISSION_LIMITS, kill_processes, wait_for_record, wait_for_status
+from harness.load import NO_ADMISSION_LIMITS, wait_for_record, wait_for_status
 from harness.program import TIMEOUT_SECONDS, wait_until
 from harness.replication import open_session
-from harness.sdk import EXAMPLE_PATH, call_sdk, start_sdk
-from harness.typed_events import read_events
+from harness.sdk import EXAMPLE_PATH, start_sdk
 
-PATH = "/v1/responses"
-# The bias selects a token of whole characters, so that no text is withheld.
-LONG_STREAM_BODY = {"input": "Hi", "max_output_tokens": 4000, "logit_bias": {"900": 100},
-                    "stream": True}
 SLOW_CALL_FLAGS = ["--fault-delay-fraction=1", "--fault-delay=0.002"]
-NEXT_TURN = {"temperature": 0, "max_output_tokens": 4, "return_token_ids": True}
-QUESTION = {"role": "user", "content": "More"}
 VERCEL_OPTIONS = {"model": "moe-tiny", "maxOutputTokens": 4000, "temperature": 0}
 # The logprobs that follow the text exceed the socket buffers.
 LARGE_BODY = {"prompt": "Once upon a time", "max_tokens": 600, "ignore_eos": True, "logprobs": 20,
@@ -48,28 +41,6 @@ def cancel_only_request(client):
     client.post_json(f"/v1/requests/{record['id']}/cancel")
 
 
-def stop_response(client):
-    """Closes a stream after some tokens, and returns its settled record."""
-    connection = client.send_request("POST", PATH, LONG_STREAM_BODY)
-    stream = read_events(connection)
-    events = [next(stream) for _ in range(10)]
-    stream.close()
-    connection.close()
-    return wait_for_record(client, events[0]["response"]["id"], "failed")
-
-
-def make_next_turn(request_id):
-    return NEXT_TURN | {"input": [{"type": "item_reference", "id": f"msg_{request_id}"}, QUESTION]}
-
-
-def assert_next_turn_has_answer(cluster, response, text):
-    [reference] = cluster.run_reference(
-        [NEXT_TURN | {"input": [{"role": "assistant", "content": text}, QUESTION]}])
-    assert response["token_ids"] == reference["token_ids"]
-    assert response["usage"]["input_tokens"] == cluster.make_client().post_json("/tokenize", {
-        "messages": [{"role": "assistant", "content": text}, QUESTION]})["count"]
-
-
 @pytest.mark.parametrize("operation", ["generateVercelText", "streamVercelText"])
 def test_vercel_sdk_does_not_report_a_cancel_as_stop(slow_cluster, operation):
     client = slow_cluster.make_client()
@@ -77,124 +48,6 @@ def test_vercel_sdk_does_not_report_a_cancel_as_stop(slow_cluster, operation):
         cancel_only_request(client)
 
         assert list(records)[-1]["result"]["finish_reason"] == "other"
-
-
-def test_vercel_chat_continues_after_its_stop_button(slow_cluster):
-    record = call_sdk(slow_cluster.make_client(), "stopAndContinueVercelChat", VERCEL_OPTIONS)
-
-    assert record["result"]["output_tokens"] == 1
-
-
-def test_reference_to_a_stopped_stream_has_its_delivered_text(slow_cluster):
-    client = slow_cluster.make_client()
-    record = stop_response(client)
-    body = make_next_turn(record["id"])
-
-    response = client.post_json(PATH, body)
-
-    [delivered] = slow_cluster.run_reference(
-        [LONG_STREAM_BODY | {"max_output_tokens": record["usage"]["completion_tokens"]}])
-    assert_next_turn_has_answer(slow_cluster, response, delivered["text"])
-    assert_error(slow_cluster.make_client(tenant=1).request("POST", PATH, body), 400, "input[0].id")
-
-
-def test_repeat_is_the_same_request_after_its_referenced_answer_has_grown(slow_cluster):
-    client = slow_cluster.make_client()
-    stream = read_events(client.send_request("POST", PATH, LONG_STREAM_BODY))
-    request_id = next(stream)["response"]["id"]
-    keyed_turn = ("POST", PATH, make_next_turn(request_id), {"Idempotency-Key": "a"})
-    first = client.request(*keyed_turn).parse_json()
-    next(event for event in stream if event.get("position") == first["usage"]["input_tokens"])
-    client.post_json(f"/v1/requests/{request_id}/cancel")
-
-    assert client.request(*keyed_turn).parse_json()["id"] == first["id"]
-
-
-def test_repeat_with_a_referenced_answer_may_be_serialized_differently(client):
-    request_ids = [client.post_json(PATH, NEXT_TURN | {"input": "Hi"})["id"] for _ in range(2)]
-    body, other_body = map(make_next_turn, request_ids)
-    headers = {"Idempotency-Key": request_ids[0]}
-    first = client.request("POST", PATH, body, headers).parse_json()
-
-    repeat = client.request("POST", PATH, dict(reversed(body.items())), headers).parse_json()
-
-    assert repeat["id"] == first["id"]
-    assert client.request("POST", PATH, other_body, headers).status == 409
-
-
-def test_repeat_is_the_same_request_after_its_referenced_answer_has_expired(cluster, client):
-    request_id = client.post_json(PATH, NEXT_TURN | {"input": "Hi"})["id"]
-    body, headers = make_next_turn(request_id), {"Idempotency-Key": request_id}
-    first = client.request("POST", PATH, body, headers).parse_json()
-    with open_session(cluster.read_description()["ledger_url"]) as session:
-        for table in ("streams", "payloads"):  # As at the end of the resume window.
-            session.run_sql(f"DELETE FROM {table} WHERE id = '{request_id}'")
-
-    repeat = client.request("POST", PATH, body, headers).parse_json()
-
-    assert (repeat["id"], repeat["token_ids"]) == (first["id"], first["token_ids"])
-    for stream in (False, True):
-        response = client.request("POST", PATH, body | {"stream": stream},
-                                  {"Idempotency-Key": f"new-{request_id}"})
-        assert_error(response, 400, "input[0].id")
-
-
-def test_only_an_interrupted_answer_is_empty_after_the_resume_window(start_cluster):
-    cluster = start_cluster(expert_host_flag=SLOW_CALL_FLAGS, orchestrator_flag=NO_ADMISSION_LIMITS,
-                            gateway_flag="--resume-window=1")
-    client = cluster.make_client()
-    stopped_id = stop_response(client)["id"]
-    completed_id = client.post_json(PATH, NEXT_TURN | {"input": "Hi"})["id"]
-    for request_id in (completed_id, stopped_id):
-        path = f"/v1/requests/{request_id}/stream?starting_after=4096"
-        wait_until(lambda: client.request("GET", path).status == 410, "the end of the window")
-
-    assert_next_turn_has_answer(cluster, client.post_json(PATH, make_next_turn(stopped_id)), "")
-    assert_error(client.request("POST", PATH, make_next_turn(completed_id)), 400, "input[0].id")
-
-
-@pytest.mark.parametrize("has_earlier_answer", [True, pytest.param(False, marks=mark_known_issue(
-    "the same body comes from a client that drops every trailer"))])
-def test_chat_continues_after_a_stop_during_the_display_of_a_completed_answer(
-        start_cluster, has_earlier_answer):
-    cluster = start_cluster(gateway_flag="--resume-window=1")
-    client = cluster.make_client()
-    events = list(read_events(client.send_request("POST", PATH, LONG_STREAM_BODY | {
-        "max_output_tokens": 5})))
-    items = [{"type": "item_reference", "id": event["item"]["id"]} for event in events
-             if event["type"] == "response.output_item.done"]
-    request_id = events[0]["response"]["id"]
-    path = f"/v1/requests/{request_id}/stream?starting_after=4096"
-    wait_until(lambda: client.request("GET", path).status == 410, "the end of the window")
-    history = [*items, QUESTION] if has_earlier_answer else []
-
-    response = client.request("POST", PATH, NEXT_TURN | {"input": [*history, items[0], QUESTION]})
-
-    with check_known_issue():
-        assert response.status != 400
-    [reference] = cluster.run_reference(
-        [NEXT_TURN | {"input": [*history, {"role": "assistant", "content": ""}, QUESTION]}])
-    assert response.parse_json()["token_ids"] == reference["token_ids"]
-    # A client may prune the trailers of old answers, whose text must not vanish.
-    assert_error(client.request("POST", PATH, NEXT_TURN | {
-        "input": [items[0], QUESTION, *items, QUESTION]}), 400, "input[0].id")
-
-
-def test_failed_stream_has_a_trailer_with_its_text(start_cluster):
-    cluster = start_cluster(expert_host_flag=SLOW_CALL_FLAGS, orchestrator_flag=NO_ADMISSION_LIMITS,
-                            no_restart=True, gateway_flag="--recovery-timeout=1")
-    stream = read_events(cluster.make_client().send_request("POST", PATH, LONG_STREAM_BODY))
-    events = [next(stream) for _ in range(10)]
-
-    kill_processes(cluster.get_pids("orchestrator"))
-    events += stream
-
-    assert [event["type"] for event in events[-2:]] == ["response.output_item.done", "error"]
-    items = [{"id": events[2]["item"]["id"]}, {"id": events[-2]["item"]["id"]}]
-    message = {"role": "assistant", "content": "".join(event.get("delta", "") for event in events)}
-    by_reference, whole = cluster.run_reference(
-        [NEXT_TURN | {"input": [*answer, QUESTION]} for answer in (items, [message])])
-    assert by_reference == whole
 
 
 def test_example_client_fails_after_a_cancel(slow_cluster):

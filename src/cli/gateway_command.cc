@@ -80,6 +80,9 @@ CommandAction ConfigureGateway(CLI::App& app) {
   app.add_option("--spool-dir", options.ledger.spool_directory,
                  "Directory for deliveries that the ledger has yet to commit "
                  "(default: ~/.local/state/moeserve/spool)");
+  AddByteSizeFlag(
+      app, "--max-tenant-payload-size", options.ledger.max_tenant_payload_bytes,
+      "Prompts and parameters that one tenant may have in the ledger");
   AddEndpointFlag(app, "--shared-listen", options.shared_listen,
                   "A second address for clients, whose connections the kernel "
                   "divides among this user's gateways on this machine");

@@ -18,7 +18,7 @@ constexpr size_t kMaxIdempotencyKeySize = 255;
 constexpr int kSeedBitCount = 53;  // Exact in a JSON number.
 constexpr Duration kStorageTimePerByte = std::chrono::nanoseconds(50);
 
-// Each prompt of an array stores its own copy of `logit_bias` and `stop`.
+// Each prompt of an array serializes its own copy of `logit_bias` and `stop`.
 Duration EstimateStorageTime(const ParsedRequest& parsed) {
   constexpr int64_t kBytesPerBias = 10;
   const GenerationRequest& generation = parsed.generations.front();
@@ -217,7 +217,8 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
         .header = {GenerateRequestId(GetRequestIdPrefix(parsed.options)),
                    created_time, context_.config.name},
         .generation = std::move(parsed.generations[index]),
-        .options = parsed.options};
+        .options = parsed.options,
+        .should_retain_output = parsed.should_retain_output};
     content.generation.sampling.seed = seed;
     // No header value contains a line break, so derived keys collide with none.
     runners[index]->StartNew(

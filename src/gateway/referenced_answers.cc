@@ -1,7 +1,10 @@
 #include "gateway/referenced_answers.h"
 
+#include <limits>
+#include <memory>
 #include <utility>
 
+#include "base/timer.h"
 #include "gateway/http_responses.h"
 #include "gateway/request_content.h"
 #include "gateway/request_errors.h"
@@ -12,37 +15,47 @@ namespace {
 
 constexpr size_t kMaxReferencedAnswerCount = 64;  // In one body.
 constexpr int kMaxPendingAnswerLookups = 2048;
+// A running request's record has each delivered token after this delay.
+constexpr Duration kMaxCheckpointDelay = std::chrono::seconds(1);
+constexpr Duration kRunningAnswerPollInterval = std::chrono::milliseconds(100);
 
-bool HasTokens(const RequestContext& context, const RequestRecord& record) {
-  return record.has_content &&
-         record.model_fingerprint == context.config.fingerprint;
-}
-
-// Returns the text of the recorded tokens. Once those have expired, an
-// interrupted answer is empty, so that its conversation can continue.
+// Returns the text that the client got, or nothing if the record lacks a part.
 std::optional<std::string> DecodeAnswer(const RequestContext& context,
                                         const RequestRecord& record) {
-  if (!HasTokens(context, record)) return "";
-  const auto content = RestoreContent(record, context.config);
-  if (!content.ok()) return std::nullopt;
-  OutputDecoder decoder(context.tokenizer, content->generation);
+  if (record.model_fingerprint != context.config.fingerprint ||
+      std::ssize(record.tokens) < record.usage.completion_tokens ||
+      (record.status == RequestStatus::kRunning && !record.has_content) ||
+      !AreTokensValid(record.tokens, context.config)) {
+    return std::nullopt;
+  }
+  // Retained output has no stop strings, so only its end matters.
+  GenerationRequest request{
+      .max_tokens = record.status == RequestStatus::kCompleted
+                        ? static_cast<int>(record.tokens.size())
+                        : std::numeric_limits<int>::max(),
+      .ignore_eos = true};
+  if (record.has_content) {
+    auto content = RestoreContent(record, context.config);
+    if (!content.ok()) return std::nullopt;
+    request = std::move(content->generation);
+  }
+  OutputDecoder decoder(context.tokenizer, request);
   std::string text;
   for (const TokenId token : record.tokens) {
     text += decoder.DecodeToken(token).text;
   }
+  // Only a cancel sends the withheld text.
+  if (record.status == RequestStatus::kCancelled)
+    text += decoder.withheld_text();
   return text;
 }
 
 }  // namespace
 
 std::optional<std::string> ReferencedAnswers::FindAnswer(
-    std::string_view request_id, bool follows_trailer) {
+    std::string_view request_id) {
   if (!IsValidRequestId(request_id)) return std::nullopt;
   if (is_loaded_) {
-    // A client that drops trailers would silently lose every answer. One that
-    // keeps them was stopped while it displayed this answer.
-    if (!follows_trailer && expired_ids_.contains(request_id))
-      return std::nullopt;
     const auto entry = texts_.find(request_id);
     if (entry == texts_.end()) return std::nullopt;
     return entry->second;
@@ -67,10 +80,11 @@ void AnswerLoader::LoadAnswers(const Tenant& tenant, ReferencedAnswers& answers,
   }
   shares_.Acquire(tenant.id, 1);
   auto& ids = answers.unloaded_ids_;
-  context_.ledger.FindRequest(
+  FindCurrentRecord(
       {.tenant_id = tenant.id,
        .id = ids.extract(ids.begin()).value(),
        .include_payload = true},
+      answers.arrival_time_,
       [this, tenant, &answers,
        on_done = std::move(on_done)](absl::StatusOr<RequestRecord> record) {
         shares_.Release(tenant.id, 1);
@@ -84,13 +98,29 @@ void AnswerLoader::LoadAnswers(const Tenant& tenant, ReferencedAnswers& answers,
       });
 }
 
+void AnswerLoader::FindCurrentRecord(const RequestQuery& query,
+                                     TimePoint arrival_time,
+                                     LedgerCallback<RequestRecord> on_record) {
+  const bool is_current = Clock::now() >= arrival_time + kMaxCheckpointDelay;
+  context_.ledger.FindRequest(
+      query, [=, this, on_record = std::move(on_record)](
+                 absl::StatusOr<RequestRecord> record) {
+        if (is_current || !record.ok() ||
+            record->status != RequestStatus::kRunning) {
+          return on_record(std::move(record));
+        }
+        const auto timer = std::make_shared<Timer>(context_.event_loop,
+                                                   kRunningAnswerPollInterval);
+        timer->async_wait(
+            [this, timer, query, arrival_time, on_record](auto /*error*/) {
+              FindCurrentRecord(query, arrival_time, on_record);
+            });
+      });
+}
+
 void AnswerLoader::SubmitDecoding(const Tenant& tenant, RequestRecord record,
                                   ReferencedAnswers& answers,
                                   const Callback& on_done) {
-  if (record.status == RequestStatus::kCompleted &&
-      !HasTokens(context_, record)) {
-    answers.expired_ids_.insert(record.id);
-  }
   const size_t record_size =
       record.payload.size() + record.tokens.size() * sizeof(TokenId);
   worker_.Submit({.tenant = tenant,

@@ -20,9 +20,9 @@ namespace moeserve {
 // journal/bug-interrupted-stream-breaks-chat.md.
 class ReferencedAnswers {
  public:
-  // An AnswerFinder. Until the answers are loaded, each is empty.
-  std::optional<std::string> FindAnswer(std::string_view request_id,
-                                        bool follows_trailer);
+  // An AnswerFinder. Until the answers are loaded, each is an empty
+  // placeholder.
+  std::optional<std::string> FindAnswer(std::string_view request_id);
 
   bool needs_load() const { return !unloaded_ids_.empty(); }
   bool is_loaded() const { return is_loaded_; }
@@ -35,8 +35,7 @@ class ReferencedAnswers {
   std::string id_list_;
   std::set<std::string> unloaded_ids_;
   std::map<std::string, std::string, std::less<>> texts_;
-  // Completed answers whose tokens have expired.
-  std::set<std::string, std::less<>> expired_ids_;
+  TimePoint arrival_time_ = Clock::now();
   bool is_loaded_ = false;
 };
 
@@ -55,6 +54,10 @@ class AnswerLoader {
                    Callback on_done);
 
  private:
+  // Runs `on_record` once the record has all tokens that were delivered before
+  // `arrival_time`.
+  void FindCurrentRecord(const RequestQuery& query, TimePoint arrival_time,
+                         LedgerCallback<RequestRecord> on_record);
   void SubmitDecoding(const Tenant& tenant, RequestRecord record,
                       ReferencedAnswers& answers, const Callback& on_done);
 

@@ -17,19 +17,23 @@ std::string SerializePayload(const RequestContent& content) {
   return payload.SerializeAsString();
 }
 
+bool AreTokensValid(std::span<const TokenId> tokens,
+                    const ModelConfig& config) {
+  return std::ranges::all_of(tokens, [&config](TokenId token) {
+    return token >= 0 && token < config.vocabulary_size;
+  });
+}
+
 absl::StatusOr<RequestContent> RestoreContent(const RequestRecord& record,
                                               const ModelConfig& config) {
-  const auto is_in_vocabulary = [&config](TokenId token) {
-    return token >= 0 && token < config.vocabulary_size;
-  };
   wire::RequestPayload payload;
   const bool is_parsed = payload.ParseFromString(record.payload);
   GenerationRequest generation = ConvertFromWire(
       payload.has_generation() ? payload.generation()
                                : payload.responses_generation());
   if (!is_parsed || generation.prompt.empty() ||
-      !std::ranges::all_of(generation.prompt, is_in_vocabulary) ||
-      !std::ranges::all_of(record.tokens, is_in_vocabulary)) {
+      !AreTokensValid(generation.prompt, config) ||
+      !AreTokensValid(record.tokens, config)) {
     return absl::DataLossError("the ledger record of request " + record.id +
                                " is damaged");
   }

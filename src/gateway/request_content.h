@@ -1,6 +1,7 @@
 #ifndef MOESERVE_GATEWAY_REQUEST_CONTENT_H_
 #define MOESERVE_GATEWAY_REQUEST_CONTENT_H_
 
+#include <span>
 #include <string>
 
 #include "absl/status/statusor.h"
@@ -14,10 +15,14 @@ struct RequestContent {
   ResponseHeader header;
   GenerationRequest generation;
   ResponseOptions options;
+  bool should_retain_output = false;  // For NewRequest; not in the payload.
 };
 
 // Returns NewRequest::payload.
 std::string SerializePayload(const RequestContent& content);
+
+// Returns true if all of `tokens` are in the vocabulary of `config`.
+bool AreTokensValid(std::span<const TokenId> tokens, const ModelConfig& config);
 
 // Requires a record with its payload. Returns DataLoss if the payload or the
 // recorded tokens do not fit `config`.

@@ -327,6 +327,7 @@ void RequestRunner::Execute(ownership::AcceptRequest /*action*/) {
        .cached_token_count = *source_.cached_token_count(),
        .payload = SerializePayload(request),
        .key_id = key_id_,
+       .should_retain_output = request.should_retain_output,
        .max_tokens = request.generation.max_tokens},
       MakeClaimCallback());
 }

@@ -234,7 +234,7 @@ TEST_F(RequestRunnerTest, ArrayOfOnlyCancelledPromptsExpires) {
   EXPECT_EQ(WaitForEnd(SendArray(MakeKeyHeader())).response().status, 410);
 }
 
-TEST_F(RequestRunnerTest, KnownIssueStoresTheStopStringsOfAnArrayOnce) {
+TEST_F(RequestRunnerTest, StoresTheStopStringsOfAnArrayOnce) {
   const std::string stop_string(256, 'x');
   const FakeExchange& client =
       WaitForEnd(Send("POST", "/v1/completions",
@@ -243,10 +243,13 @@ TEST_F(RequestRunnerTest, KnownIssueStoresTheStopStringsOfAnArrayOnce) {
   ASSERT_EQ(client.response().status, 200);
 
   const int64_t copy_count =
-      QueryInteger("SELECT sum(length(payload)) FROM payloads") /
+      QueryInteger(
+          "SELECT sum(length(payload)) FROM (SELECT payload FROM payloads "
+          "UNION ALL "
+          "SELECT payload FROM shared_payloads) AS stored") /
       std::ssize(stop_string);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copy_count, 1), "Which is: 3");
+  EXPECT_EQ(copy_count, 1);
 }
 
 TEST_F(RequestRunnerTest, ConcurrentRepeatsOfAnArrayAllGetItsBody) {

@@ -2,8 +2,8 @@
 #define MOESERVE_GATEWAY_API_OUTPUT_ITEM_ID_H_
 
 // The ids of the output items of /v1/responses. A client may send back an id
-// instead of an earlier message. Responses are not stored, so an id contains
-// the text. A stream's message gets its id before the text exists, so it is
+// instead of an earlier message. Stored text expires, so an id contains the
+// text. A stream's message gets its id before the text exists, so it is
 // followed by a trailer: an empty reasoning item whose id has the text. See
 // journal/responses-api.md.
 
@@ -16,9 +16,8 @@ namespace moeserve {
 
 // Returns the delivered text of a request, or nothing if it is unknown. It
 // resolves the message id of a stream that ended before its trailer.
-// `follows_trailer` is true if an earlier answer of the input has its trailer.
-using AnswerFinder = std::function<std::optional<std::string>(
-    std::string_view request_id, bool follows_trailer)>;
+using AnswerFinder =
+    std::function<std::optional<std::string>(std::string_view request_id)>;
 
 std::string MakeMessageId(std::string_view request_id);
 std::string AppendTextToId(std::string_view id, std::string_view text);

@@ -140,7 +140,6 @@ class InputItemReader {
     if (!text) return false;
     if (reference_ && IsTrailerIdOf(id, reference_->id)) {
       reference_->text = std::move(text);
-      has_trailer_ = true;
     }
     return true;
   }
@@ -148,13 +147,13 @@ class InputItemReader {
   absl::Status ResolveReference() {
     if (!reference_) return absl::OkStatus();
     auto [id, path, text] = *std::exchange(reference_, std::nullopt);
-    if (!text && find_answer_)
-      text = find_answer_(ExtractRequestId(id), has_trailer_);
+    if (!text && find_answer_) text = find_answer_(ExtractRequestId(id));
     if (!text) {
       return MakeValueError(
           path,
-          "the id of an output item, followed by that of its reasoning item if "
-          "it was streamed; otherwise send the message itself",
+          "the id of an answer whose delivered text is still on record, or be "
+          "followed by the id of its reasoning item; otherwise send the "
+          "message itself",
           json::string(id));
     }
     messages_.push_back({kAssistantToken, *std::move(text)});
@@ -167,7 +166,6 @@ class InputItemReader {
   // Set while the last message is an answer that a trailer may follow. Any
   // other reference to a trailer stands for its message.
   std::optional<std::string_view> answer_id_;
-  bool has_trailer_ = false;
 };
 
 absl::Status ReadObjectArray(

@@ -303,6 +303,10 @@ absl::StatusOr<ParsedRequest> ParseGenerationRequest(
               : reader.ReadCompletionPrompts(fields));
   RETURN_IF_ERROR(CheckTools(fields));
   RETURN_IF_ERROR(fields.RejectUnsupportedFields());
+  // Only `store: false` has passed that check.
+  parsed.should_retain_output = is_responses_api && parsed.options.stream &&
+                                common.stop_strings.empty() &&
+                                fields.Find("store") == nullptr;
   if (parsed.options.stream && prompts.size() > 1) {
     return MakeParameterError(
         "prompt",

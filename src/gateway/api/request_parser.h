@@ -30,6 +30,9 @@ struct ParsedRequest {
   ResponseOptions options;
   // If false, every `sampling.seed` is 0 and the caller should draw one.
   bool has_seed = false;
+  // True if a later request may refer to the answer by an id without its text.
+  // Stop strings exclude that, because the tokens alone then give no text.
+  bool should_retain_output = false;
 };
 
 // Validates a JSON body and tokenizes its prompts. Pass errors to ToApiError().

@@ -140,7 +140,9 @@ class PostgresLedger : public Ledger {
 
   void Accept(NewRequest request, Callback<Claim> callback) override {
     RequestReference reference{request.tenant_id, request.id, GenerateId()};
-    AddClaim(accepts_, AcceptItem{std::move(request), reference.claim_id},
+    AddClaim(accepts_,
+             AcceptItem{std::move(request), reference.claim_id,
+                        options_.max_tenant_payload_bytes},
              reference, std::move(callback));
   }
 

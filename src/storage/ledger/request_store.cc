@@ -9,6 +9,7 @@
 #include "base/parameter_error.h"
 #include "base/status_macros.h"
 #include "model/generation_request.h"
+#include "storage/ledger/payload_sharing.h"
 #include "storage/ledger/retention_store.h"
 
 namespace moeserve {
@@ -234,12 +235,20 @@ absl::Status CheckClaimRefusal(const Claim& claim) {
     return absl::OkStatus();
   if (claim.record.error.code == "tenant_suspended")
     return absl::PermissionDeniedError("the tenant is suspended");
+  if (claim.record.error.code == "payload_limit") {
+    return absl::ResourceExhaustedError(
+        "the tenant's stored prompts and parameters have reached "
+        "--max-tenant-payload-size; each request's are deleted at the end of "
+        "its "
+        "resume window");
+  }
   return absl::UnauthenticatedError("the API key is invalid or revoked");
 }
 
 BatchResult AcceptRequests(LeaseId lease_id, Connection& connection,
                            std::span<const AcceptItem> items) {
   using Request = const NewRequest&;
+  const std::vector<SplitPayload> payloads = SplitPayloads(items);
   Parameters parameters;
   parameters.Add(lease_id)
       .AddArray(items, &NewRequest::id)
@@ -263,9 +272,13 @@ BatchResult AcceptRequests(LeaseId lease_id, Connection& connection,
                   return HashIdempotencyKey(request.idempotency_key);
                 })
       .AddArray(items, [](Request request) { return Bytes{request.body_hash}; })
-      .AddArray(items, [](Request request) { return Bytes{request.payload}; })
+      .AddArray(payloads, &SplitPayload::prefix)
       .AddArray(items, &NewRequest::key_id)
-      .AddArray(items, &NewRequest::max_tokens);
+      .AddArray(items, &NewRequest::max_tokens)
+      .AddArray(items, &NewRequest::should_retain_output)
+      .AddArray(items, &AcceptItem::max_tenant_payload_bytes)
+      .AddArray(payloads, &SplitPayload::shared_id)
+      .AddArray(payloads, &SplitPayload::suffix);
   ASSIGN_OR_RETURN(auto claims,
                    CallBatchFunction(connection, "accept_requests", parameters,
                                      items.size(), kClaimColumns));

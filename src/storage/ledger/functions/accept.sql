@@ -1,26 +1,33 @@
--- Returns a refusal for an item without access, and the earlier request for one
--- whose idempotency key is in use. See grant_accepts() for capped tenants.
+-- Returns a refusal for an item without access or past its payload limit, and the
+-- earlier request for one whose idempotency key is in use. See grant_accepts() for
+-- capped tenants, and SplitPayloads() for `shared_ids` and `shared_suffixes`.
 CREATE OR REPLACE FUNCTION accept_requests(
   owner_lease_id bigint, ids text[], claim_ids bigint[], tenant_ids bigint[],
   created_times bigint[], seeds bigint[], fingerprints bigint[],
   prompt_counts integer[], cached_counts integer[], prompt_call_counts bigint[],
   token_call_counts bigint[], idempotency_hashes bytea[], body_hashes bytea[],
-  new_payloads bytea[], key_ids text[], max_counts integer[] DEFAULT NULL)
+  new_payloads bytea[], key_ids text[], max_counts integer[] DEFAULT NULL,
+  retention_flags boolean[] DEFAULT NULL, payload_limits bigint[] DEFAULT NULL,
+  shared_ids bytea[] DEFAULT NULL, shared_suffixes bytea[] DEFAULT NULL)
 RETURNS SETOF request_result LANGUAGE plpgsql AS $$
 DECLARE
   item record;
 BEGIN
   PERFORM require_replication();
   FOR item IN
-    SELECT *, find_access_error(tenant_id, key_id) AS access_error
+    SELECT *, coalesce(find_access_error(tenant_id, key_id),
+                       find_payload_limit_error(tenant_id, payload_limit))
+                AS access_error
     FROM unnest(ids, claim_ids, tenant_ids, created_times, seeds,
                 fingerprints, prompt_counts, cached_counts,
                 prompt_call_counts, token_call_counts,
-                idempotency_hashes, body_hashes, new_payloads, key_ids)
+                idempotency_hashes, body_hashes, new_payloads, key_ids,
+                retention_flags, payload_limits, shared_ids)
       WITH ORDINALITY AS items (id, claim_id, tenant_id, created_time, seed,
                                 fingerprint, prompt_count, cached_count,
                                 prompt_calls, token_calls, hash, body_hash,
-                                payload, key_id, number)
+                                payload, key_id, should_retain_output,
+                                payload_limit, shared_id, number)
     ORDER BY tenant_id, hash, number
   LOOP
     IF item.access_error IS NOT NULL THEN
@@ -42,7 +49,15 @@ BEGIN
       IF FOUND THEN
         INSERT INTO streams (id, lease_id, claim_id)
           VALUES (item.id, owner_lease_id, item.claim_id);
-        INSERT INTO payloads VALUES (item.id, item.payload);
+        INSERT INTO payloads VALUES (item.id, item.payload, item.tenant_id,
+          item.shared_id, item.should_retain_output IS TRUE);
+        IF item.shared_id IS NOT NULL THEN
+          INSERT INTO shared_payloads
+            SELECT item.shared_id, item.tenant_id, array_agg(id), string_agg(suffix, '')
+            FROM unnest(ids, shared_ids, shared_suffixes) AS members (id, shared_id, suffix)
+            WHERE shared_id = item.shared_id
+          ON CONFLICT DO NOTHING;
+        END IF;
         EXIT;
       END IF;
       EXIT WHEN EXISTS (SELECT FROM requests WHERE id = item.id);
