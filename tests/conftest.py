@@ -1,6 +1,7 @@
 """Fixtures shared by the cluster tests. MOESERVE_BINARY selects the program under test."""
 
 import contextlib
+import itertools
 import re
 
 import pytest
@@ -10,6 +11,7 @@ pytest.register_assert_rewrite("harness")
 from harness.cluster import Cluster  # noqa: E402
 from harness.files import create_temporary_directory  # noqa: E402
 from harness.ledger import Ledger, get_ledger  # noqa: E402
+from harness.ledger_copies import RESTORE_METHODS, restore_dump  # noqa: E402
 
 
 @contextlib.contextmanager
@@ -64,3 +66,12 @@ def create_ledger(cluster, tmp_path):
         url = re.sub("//.*@", f"//{name}:a%23b%3Dc%20d@", server.url)
         return Ledger(url.replace("/postgres?", f"/{name}?"), tmp_path / name)
     return create
+
+
+@pytest.fixture(params=RESTORE_METHODS)
+def restore(request, create_ledger):
+    """A function that restores a dump by either method, and returns the restored ledger."""
+    counter = itertools.count()
+    return lambda ledger, dump_file, unverified_keys=None: restore_dump(
+        ledger, dump_file, request.param, lambda: create_ledger(f"t{next(counter)}"),
+        unverified_keys)

@@ -17,26 +17,22 @@ ROUND_COUNT = 3
 
 
 class Model:
-    """A restore returns the bills and keys of its target time, less every key ever revoked."""
+    """A restore returns the weight of its target time, and keeps all bills and keys."""
 
     def __init__(self, ledger, generator):
         self.ledger = ledger
         self.generator = generator
         self.bills = {}
         self.key_ids = self.fetch_key_ids()
-        self.issued_ids = set(self.key_ids)  # With those that a restore has discarded.
-        self.revoked_ids = set()
-        self.snapshots = {}  # The bills and key IDs by time.
+        self.weight = 1
+        self.snapshots = {}  # The weights by time.
 
     def fetch_key_ids(self):
         return {key["key_id"] for key in self.ledger.call_admin("GET", "acme/keys")["data"]}
 
     def add_key(self, revoke_others=False):
         key = self.ledger.call_admin("POST", "acme/keys", {"revoke_others": revoke_others}, 201)
-        if revoke_others:
-            self.revoked_ids |= self.issued_ids
-        self.issued_ids.add(key["key_id"])
-        self.key_ids = self.key_ids - self.revoked_ids | {key["key_id"]}
+        self.key_ids = (set() if revoke_others else self.key_ids) | {key["key_id"]}
         self.ledger.client = self.ledger.deployment.make_client(key["api_key"])
         wait_until(lambda: try_get_json(self.ledger.client, "/v1/usage"), "the new key")
 
@@ -45,14 +41,16 @@ class Model:
 
     def send_load(self):
         self.bills = self.bills | self.ledger.complete_requests(self.generator.randint(1, 3))
-        self.snapshots[self.ledger.mark_time()] = self.bills, self.key_ids
+        self.weight = len(self.snapshots) + 2
+        self.ledger.set_weight(self.weight)
+        self.snapshots[self.ledger.mark_time()] = self.weight
 
     def restore(self):
         target_time = self.generator.choice([None, *self.snapshots])
         print(f"restore to {target_time} of {list(self.snapshots)}")
         self.ledger.restore(*[f"--time={target_time}"] * bool(target_time))
-        self.bills, key_ids = self.snapshots.get(target_time, (self.bills, self.key_ids))
-        self.key_ids = key_ids - self.revoked_ids
+        self.weight = self.snapshots.get(target_time, self.weight)
+        assert self.ledger.fetch_weight() == self.weight
         assert self.ledger.fetch_bills() == self.bills
         assert self.fetch_key_ids() == self.key_ids
         self.add_key()

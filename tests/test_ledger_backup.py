@@ -39,7 +39,7 @@ def test_a_backup_restores_tenants_requests_and_usage(start_cluster, dump_file):
     wait_for_status(target.make_client(), BODY, 200)
 
 
-def test_restore_lifts_a_cap_before_the_next_request(start_cluster, dump_file):
+def test_restore_lifts_no_cap(start_cluster, dump_file):
     cluster = start_cluster()
     ledger = get_ledger(cluster)
     client = cluster.create_tenant("acme", monthly_expert_calls=500)
@@ -48,10 +48,8 @@ def test_restore_lifts_a_cap_before_the_next_request(start_cluster, dump_file):
 
     ledger.run_command("restore", dump_file)
 
-    admin = cluster.make_admin_client()
-    wait_until(lambda: b'"active"' in admin.request("GET", "/admin/tenants/acme").content,
-               "the state active")
-    assert client.complete(BODY).status != 429
+    wait_for_status(cluster.make_client(), BODY, 200)
+    assert client.complete(BODY).parse_json(429)["error"]["code"] == "insufficient_quota"
 
 
 def test_restore_keeps_revocations_suspensions_and_newer_keys(start_cluster, dump_file):
@@ -76,7 +74,7 @@ def test_restore_keeps_revocations_suspensions_and_newer_keys(start_cluster, dum
                "the restored tenants")
     assert revoked_client.complete(BODY).status == 401
     assert cluster.make_client(tenant=1).complete(BODY).status == 403
-    assert ledger.count_requests() == 1
+    wait_until(lambda: ledger.count_requests() == 2, "the bills from before the restore")
     wait_for_status(Client(admin.base_url, new_key["api_key"]), BODY, 200)
     wait_for_status(newer_client, BODY, 200)
 
@@ -178,9 +176,10 @@ def test_restore_reaches_the_primary_and_waits_for_a_standby(start_cluster, dump
     for index in range(len(hosts)):
         rotated_url = url.replace(",".join(hosts), ",".join(hosts[index:] + hosts[:index]))
         wait_for_status(cluster.make_client(), BODY, 200)
-        assert ledger.count_requests() == 1
+        ledger.run_command("tenant", "update", "tenant-0", "--weight=5")
         Ledger(rotated_url, dump_file.with_name("url")).run_command("restore", dump_file)
-        assert ledger.count_requests() == 0
+        assert ledger.read_report("tenant", "list")[0]["weight"] == 1
+        assert ledger.count_requests() == index + 1
 
     with open_session(ledger.url) as session, stall_replication(session, cluster.process.pid), \
             interrupt_replication_waits(session, "pg_cancel_backend"):

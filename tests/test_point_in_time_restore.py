@@ -46,9 +46,12 @@ def test_restore_returns_to_a_time_after_the_base_backup(deployment):
     # pgBackRest selects a backup by whole seconds.
     wait_until(lambda: int(time.time()) > backup["timestamp"]["stop"], "the next second")
     client = deployment.create_tenant("acme")
-    kept = client.open_stream(SHORT_BODY).read_to_end()
+    earlier = client.open_stream(SHORT_BODY).read_to_end()
     target_time = datetime.datetime.now(datetime.UTC).isoformat()
-    client.open_stream(SHORT_BODY).read_to_end()
+    later = client.open_stream(SHORT_BODY).read_to_end()
+    admin = deployment.make_admin_client()
+    admin.request("PUT", "/admin/tenants/acme",
+                  {"weight": 2, "monthly_expert_calls": 10**9}).parse_json(200)
     hosts[0].run(*PGBACKREST, "check")  # Archives the current WAL segment.
     for host in hosts:
         host.stop_unit(LEDGER_UNIT)
@@ -64,8 +67,11 @@ def test_restore_returns_to_a_time_after_the_base_backup(deployment):
 
     wait_for_redundancy(monitor_urls)
     page = wait_until(lambda: try_get_json(client, "/v1/requests"), "the restored ledger")
-    assert [record["id"] for record in page["data"]] == [kept.request_id]
-    assert client.get_json("/v1/usage")["expert_calls"] == kept.usage["expert_calls"]
+    assert [record["id"] for record in page["data"]] == [later.request_id, earlier.request_id]
+    assert client.get_json("/v1/usage")["expert_calls"] == \
+        earlier.usage["expert_calls"] + later.usage["expert_calls"]
+    wait_until(lambda: admin.get_json("/admin/tenants/acme")["weight"] == 1, "the target's weight")
+    assert admin.get_json("/admin/tenants/acme")["monthly_expert_calls"] == 10**9
     deployment.wait_for_gateway(deployment.hosts["worker"])
     assert client.open_stream(SHORT_BODY).read_to_end().is_done
     hosts[0].run(*PGBACKREST, "check")

@@ -1,36 +1,17 @@
-"""The bills of final periods after particular sequences of dumps and restores."""
+"""The bills after particular sequences of dumps, losses, damage and restores."""
 
 import time
 
 import pytest
 
-from harness.known_issues import check_known_issue, mark_known_issue
-from test_later_changes import carry_changes, load_dump, open_cursor
+from harness.ledger_copies import (EMPTY_LEDGER, bill_request, count_calls, finalize_periods,
+                                   format_accept, format_progress, get_released_dump, load_dump,
+                                   open_cursor, restore_to_target, run_query)
+from ledger_export import export_ledger
+from wal_replay import RestoreError
 
-PROMPT_CALLS, CALLS_PER_TOKEN = 92, 96
-
-
-def run_query(ledger, statement):
-    with open_cursor(ledger) as cursor:
-        cursor.execute(statement)
-        return cursor.fetchall() if cursor.description else None
-
-
-def accept_request(ledger, request_id, created_time):
-    run_query(ledger, f"""
-        INSERT INTO requests (id, tenant_id, created_time, seed, model_fingerprint, prompt_tokens,
-                              cached_tokens, prompt_calls, calls_per_token, body_hash)
-          SELECT '{request_id}', id, {created_time}, 1, 1, 2, 0, {PROMPT_CALLS},
-                 {CALLS_PER_TOKEN}, '' FROM tenants""")
-
-
-def bill_tokens(ledger, request_id, token_count):
-    run_query(ledger, f"UPDATE requests SET status = 'failed' WHERE id = '{request_id}'; "
-                      f"SELECT bill_after_resume_window('{request_id}', {token_count}, false)")
-
-
-def finalize_periods(ledger, final_time):
-    run_query(ledger, f"SELECT roll_up_usage(); UPDATE usage_detail SET final_time = {final_time}")
+CREATED_TIME = int(time.time()) - 100
+END_TIME = CREATED_TIME + 1
 
 
 def fetch_usage(ledger, end_time=1 << 32):
@@ -38,191 +19,298 @@ def fetch_usage(ledger, end_time=1 << 32):
     return [count or 0 for count in usage]
 
 
+def sum_bills(*counts):
+    return [len(counts), 2 * len(counts), 0, sum(counts), sum(map(count_calls, counts))]
+
+
 def check_bills(ledger, token_counts):
-    """`token_counts` has None for a request without a bill."""
     assert dict(run_query(ledger, "SELECT id, billed_tokens FROM requests")) == token_counts
-    counts = list(filter(None, token_counts.values()))
-    assert fetch_usage(ledger) == [len(counts), 2 * len(counts), 0, sum(counts),
-                                   PROMPT_CALLS * len(counts) + CALLS_PER_TOKEN * sum(counts)]
+    assert fetch_usage(ledger) == sum_bills(*token_counts.values())
 
 
-@pytest.mark.parametrize("is_new_ledger", [False, True])
-@pytest.mark.parametrize("is_past_retention", [False, True])
-def test_a_newer_dump_completes_the_bill_of_an_older_one(
-        create_ledger, tmp_path, is_new_ledger, is_past_retention):
+def expire_records(ledger):
+    finalize_periods(ledger, END_TIME)
+    run_query(ledger, "TRUNCATE requests, streams, payloads; "
+                      f"UPDATE archive_state SET retained_since = {END_TIME}")
+
+
+def replace_lost_ledger(ledger, dump_file):
+    run_query(ledger, EMPTY_LEDGER)
+    ledger.run_command("restore", dump_file, "--unverified-keys=keep")
+
+
+@pytest.fixture
+def ledger(create_ledger):
     ledger = create_ledger("first")
     ledger.run_command("tenant", "create", "acme")
-    created_time = int(time.time()) - 100
-    accept_request(ledger, "request", created_time)
-    ledger.run_command("backup", tmp_path / "older")
-    bill_tokens(ledger, "request", 9)
-    ledger.run_command("backup", tmp_path / "newer")
-    if is_new_ledger:
-        ledger = create_ledger("new")
-        ledger.run_command("tenant", "list")
-        finalize_periods(ledger, created_time + 1)
-    ledger.run_command("restore", tmp_path / "older", "--unverified-keys=keep")
-    bill_tokens(ledger, "request", 2)
-    finalize_periods(ledger, created_time + 1)
-    if is_past_retention:
-        run_query(ledger, "DELETE FROM requests; "
-                          f"UPDATE archive_state SET retained_since = {created_time + 1}")
+    return ledger
+
+
+def test_a_restore_keeps_the_usage_of_open_periods(ledger, restore, dump_file):
+    run_query(ledger, format_accept("running", CREATED_TIME))
+    ledger.run_command("backup", dump_file)
+    run_query(ledger, format_progress("running", 5) + "SELECT roll_up_usage()")
+    bill_request(ledger, "later", CREATED_TIME, 9)
 
     for _ in range(2):
-        ledger.run_command("restore", tmp_path / "newer", "--unverified-keys=keep")
+        ledger = restore(ledger, dump_file)
 
-        check_bills(ledger, {"request": 9})
+        check_bills(ledger, {"running": 5, "later": 9})
+        assert run_query(ledger, "SELECT roll_up_usage(); TABLE usage_adjustments") == []
 
 
-def test_a_newer_dump_keeps_its_checkpoint(create_ledger, dump_file):
-    ledger = create_ledger("first")
-    ledger.run_command("tenant", "create", "acme")
-    created_time = int(time.time()) - 100
-    accept_request(ledger, "request", created_time)
+def test_a_request_is_billed_once_for_each_position_after_a_restore(ledger, restore, dump_file):
+    run_query(ledger, format_accept("request", CREATED_TIME)
+              + format_progress("request", 2, "NULL"))
     ledger.run_command("backup", dump_file)
-    run_query(ledger, "UPDATE requests SET reported_tokens = 9")
-    ledger.run_command("backup", dump_file.with_name("newer"))
-    ledger.run_command("restore", dump_file)
-    bill_tokens(ledger, "request", 2)
-    finalize_periods(ledger, created_time + 1)
+    run_query(ledger, format_progress("request", 5))
+    ledger = restore(ledger, dump_file)
 
-    ledger.run_command("restore", dump_file.with_name("newer"))
-    bill_tokens(ledger, "request", 2)
+    for token_count, expected in [(3, 5), (5, 5), (9, 9)]:
+        run_query(ledger, "SELECT replay_deliveries('{request}', '{1}', '{1}', "
+                          f"'{{{token_count}}}', '{{running}}', '{{a}}')")
 
-    check_bills(ledger, {"request": 9})
+        check_bills(ledger, {"request": expected})
 
 
-def test_undoing_a_foreign_dump_returns_the_final_usage(create_ledger, tmp_path):
-    ledger, other = create_ledger("own"), create_ledger("other")
-    for copy in (ledger, other):
-        copy.run_command("tenant", "create", "acme")
-    created_time = int(time.time()) - 100
-    accept_request(ledger, "request", created_time)
-    bill_tokens(ledger, "request", 9)
-    ledger.run_command("backup", tmp_path / "own.dump")
-    for copy in (ledger, other):
-        finalize_periods(copy, created_time + 1)
-    other.run_command("backup", tmp_path / "other.dump")
-    final_usage = fetch_usage(ledger, created_time + 1)
+@pytest.mark.parametrize("is_ledger_lost", [False, True])
+@pytest.mark.parametrize("is_past_retention", [False, True])
+def test_requests_keep_the_bills_of_different_branches(
+        ledger, restore, tmp_path, is_ledger_lost, is_past_retention):
+    for request_id in ("first", "second", "both"):
+        bill_request(ledger, request_id, CREATED_TIME, 1)
+    ledger.run_command("backup", tmp_path / "older")
+    run_query(ledger, format_progress("first", 5) + format_progress("both", 4))
+    bill_request(ledger, "discarded", CREATED_TIME, 6)
+    ledger.run_command("backup", tmp_path / "newer")
+    if is_ledger_lost:
+        replace_lost_ledger(ledger, tmp_path / "older")
+    else:
+        ledger = restore(ledger, tmp_path / "older")
+    run_query(ledger, format_progress("second", 9) + format_progress("both", 3))
+    bill_request(ledger, "new", CREATED_TIME, 7)
+    finalize_periods(ledger, END_TIME)
+    if is_past_retention:
+        expire_records(ledger)
+    final_usage = fetch_usage(ledger, END_TIME)
 
-    for name in ("other.dump", "own.dump"):
-        ledger.run_command("restore", tmp_path / name, "--unverified-keys=keep")
+    for name in ("newer", "older", "newer"):
+        ledger = restore(ledger, tmp_path / name)
 
-    assert fetch_usage(ledger, created_time + 1) == final_usage
+        assert fetch_usage(ledger) == sum_bills(5, 9, 4, 6, 7)
+        assert fetch_usage(ledger, END_TIME) == final_usage
 
 
-@pytest.mark.parametrize("method", ["dump", "point_in_time"])
-def test_an_adjusted_request_is_billed_once_without_its_usage_by_second(
-        create_ledger, dump_file, method):
-    ledger = create_ledger("first")
-    ledger.run_command("tenant", "create", "acme")
-    end_time = int(time.time()) // 900 * 900 - 900
-    accept_request(ledger, "request", end_time - 100)
+def test_a_period_that_became_final_after_a_loss_stays(ledger, restore, tmp_path):
+    ledger.run_command("backup", tmp_path / "older")
+    bill_request(ledger, "lost", CREATED_TIME, 9)
+    finalize_periods(ledger, END_TIME)
+    ledger.run_command("backup", tmp_path / "newer")
+    replace_lost_ledger(ledger, tmp_path / "older")
+    finalize_periods(ledger, END_TIME)
+
+    ledger = restore(ledger, tmp_path / "newer")
+
+    assert fetch_usage(ledger, END_TIME) == sum_bills()
+    check_bills(ledger, {"lost": 9})
+
+
+def test_a_damaged_backup_lowers_no_final_period(ledger, restore, dump_file):
+    bill_request(ledger, "request", CREATED_TIME - 2000, 9)
+    finalize_periods(ledger, END_TIME)
+    run_query(ledger, "UPDATE usage_rollups SET expert_calls = expert_calls - 96")
+    ledger.run_command("backup", dump_file)
+    run_query(ledger, "UPDATE usage_rollups SET expert_calls = expert_calls + 96")
+
+    assert fetch_usage(restore(ledger, dump_file), END_TIME) == sum_bills(9)
+
+
+def test_a_newer_dump_adds_its_checkpoint_and_its_outcome(ledger, restore, tmp_path):
+    run_query(ledger, format_accept("running", CREATED_TIME) + format_accept("ended", CREATED_TIME))
+    ledger.run_command("backup", tmp_path / "older")
+    run_query(ledger, format_progress("running", 9, "NULL")
+              + format_progress("ended", 5, "completed"))
+    ledger.run_command("backup", tmp_path / "newer")
+    replace_lost_ledger(ledger, tmp_path / "older")
+
+    ledger = restore(ledger, tmp_path / "newer")
+    run_query(ledger, format_progress("running", 2))
+
+    check_bills(ledger, {"running": 9, "ended": 5})
+    assert run_query(ledger, "SELECT status FROM requests WHERE id = 'ended'") == [("completed",)]
+
+
+def test_a_request_past_retention_does_not_run_again(ledger, restore, dump_file):
+    run_query(ledger, format_accept("expired", CREATED_TIME)
+              + format_progress("expired", 2, "NULL"))
+    ledger.run_command("backup", dump_file)
+    run_query(ledger, format_progress("expired", 9))
+    expire_records(ledger)
+
+    for _ in range(2):
+        ledger = restore(ledger, dump_file)
+
+        assert run_query(ledger, "SELECT id FROM requests WHERE status = 'running' "
+                                 "UNION ALL SELECT id FROM streams") == []
+        assert fetch_usage(ledger) == fetch_usage(ledger, END_TIME) == sum_bills(9)
+
+
+def test_an_adjusted_request_is_billed_once_without_its_usage_by_second(ledger, restore, dump_file):
+    end_time = CREATED_TIME // 900 * 900 - 900
+    run_query(ledger, format_accept("request", end_time - 100))
     finalize_periods(ledger, end_time)
     ledger.run_command("backup", dump_file)
-    bill_tokens(ledger, "request", 9)
+    run_query(ledger, format_progress("request", 9))
     finalize_periods(ledger, end_time + 1)
     run_query(ledger, f"UPDATE usage_detail SET start_time = {end_time}")
 
-    if method == "point_in_time":
-        latest, ledger = ledger, load_dump(create_ledger("target"), dump_file)
-        carry_changes(latest, ledger, start_time=end_time)
-    else:
-        ledger.run_command("restore", dump_file)
+    ledger = restore(ledger, dump_file)
 
     check_bills(ledger, {"request": 9})
+    assert fetch_usage(ledger, end_time) == sum_bills()
 
 
-def expire_records(ledger, end_time):
-    finalize_periods(ledger, end_time)
-    run_query(ledger, f"DELETE FROM requests; UPDATE archive_state SET retained_since = {end_time}")
+def test_another_ledgers_dump_needs_a_ledger_without_usage(ledger, create_ledger, dump_file):
+    other = create_ledger("other")
+    other.run_command("tenant", "create", "acme")
+    for copy, request_id, token_count in ((other, "other", 5), (ledger, "own", 9)):
+        bill_request(copy, request_id, CREATED_TIME, token_count)
+        finalize_periods(copy, END_TIME)
+    other.run_command("backup", dump_file)
+
+    result = ledger.run_command("restore", dump_file, "--unverified-keys=keep", check=False)
+
+    assert fetch_usage(ledger, END_TIME) == sum_bills(9)
+    assert result.returncode == 1 and "the dump is of another ledger" in result.stderr
+    check_bills(ledger, {"own": 9})
 
 
-def test_a_foreign_dump_adds_to_a_final_period_until_it_is_undone(create_ledger, tmp_path):
-    created_time = int(time.time()) - 100
-    for name, token_count in (("other", 5), ("own", 9)):
-        ledger = create_ledger(name)
-        ledger.run_command("tenant", "create", "acme")
-        accept_request(ledger, name, created_time)
-        bill_tokens(ledger, name, token_count)
-        finalize_periods(ledger, created_time + 1)
-        ledger.run_command("backup", tmp_path / f"{name}.dump")
-
-    for name, expected in [("other", {"own": 9, "other": 5})] * 2 + [("own", {"own": 9})]:
-        ledger.run_command("restore", tmp_path / f"{name}.dump", "--unverified-keys=keep")
-
-        check_bills(ledger, expected)
-        assert fetch_usage(ledger, created_time + 1) == fetch_usage(ledger)
-
-
-@pytest.mark.parametrize("is_new_ledger", [False, True])
-def test_different_requests_without_records_need_an_empty_ledger(
-        create_ledger, tmp_path, is_new_ledger):
-    ledger = create_ledger("first")
-    ledger.run_command("tenant", "create", "acme")
-    created_time = int(time.time()) - 100
-    for name in ("older", "newer"):
-        accept_request(ledger, name, created_time)
-        bill_tokens(ledger, name, 9)
-        ledger.run_command("backup", tmp_path / name)
-    if is_new_ledger:
-        ledger = create_ledger("new")
-    ledger.run_command("restore", tmp_path / "older", "--unverified-keys=keep")
-    expire_records(ledger, created_time + 1)
-    usage = fetch_usage(ledger)
-
-    result = ledger.run_command("restore", tmp_path / "newer", check=False)
-
-    assert result.returncode == 1
-    assert "tenant acme" in result.stderr and "into an empty ledger" in result.stderr
-    assert fetch_usage(ledger) == usage
-    run_query(ledger, "DROP SCHEMA public CASCADE; CREATE SCHEMA public")
-    ledger.run_command("restore", tmp_path / "newer", "--unverified-keys=keep")
-    check_bills(ledger, {"older": 9, "newer": 9})
-
-
-def bill_on_different_branches(ledger, tmp_path):
-    """Returns the requests' creation time. The dump `newer` has the discarded branch."""
-    ledger.run_command("tenant", "create", "acme")
-    created_time = int(time.time()) - 100
-    for request_id in ("first", "second"):
-        accept_request(ledger, request_id, created_time)
-        bill_tokens(ledger, request_id, 1)
+def test_a_new_ledger_takes_the_periods_and_the_later_dumps_of_a_lost_one(
+        ledger, create_ledger, tmp_path):
+    bill_request(ledger, "first", CREATED_TIME, 5)
     ledger.run_command("backup", tmp_path / "older")
-    bill_tokens(ledger, "first", 5)
+    bill_request(ledger, "second", CREATED_TIME, 9)
     ledger.run_command("backup", tmp_path / "newer")
-    ledger.run_command("restore", tmp_path / "older")
-    bill_tokens(ledger, "second", 9)
-    return created_time
+    new = create_ledger("new")
+    new.run_command("tenant", "list")
+    finalize_periods(new, END_TIME)
+
+    for name in ("older", "newer"):
+        new.run_command("restore", tmp_path / name, "--unverified-keys=keep")
+
+    assert fetch_usage(new, END_TIME) == sum_bills(5, 9)
 
 
-@pytest.mark.parametrize("method", ["dump", "point_in_time"])
-@pytest.mark.parametrize("is_past_retention", [False, True])
-def test_a_restore_warns_if_it_can_only_compare_sums(
-        create_ledger, tmp_path, caplog, method, is_past_retention):
-    ledger = create_ledger("first")
-    end_time = bill_on_different_branches(ledger, tmp_path) + 1
-    (expire_records if is_past_retention else finalize_periods)(ledger, end_time)
+def test_a_point_in_time_restore_ignores_another_ledger_only_by_choice(
+        ledger, create_ledger):
+    bill_request(ledger, "own", CREATED_TIME, 9)
+    other = create_ledger("other")
+    other.run_command("tenant", "create", "acme")
+    bill_request(other, "other", CREATED_TIME, 5)
 
-    if method == "point_in_time":
-        latest, ledger = ledger, load_dump(create_ledger("target"), tmp_path / "newer")
-        carry_changes(latest, ledger)
-        output = caplog.text
+    with pytest.raises(RestoreError, match="another ledger.*Pass --unverified-keys"):
+        restore_to_target(other, ledger)
+    restore_to_target(other, ledger, "keep")
+
+    check_bills(ledger, {"own": 9})
+
+
+@pytest.mark.parametrize("damage", [
+    "DROP TABLE usage_deltas CASCADE", "DROP TABLE usage_rollups", "DROP TABLE usage_adjustments",
+    "DROP TABLE usage_detail CASCADE", "DROP TABLE requests CASCADE", "DROP TABLE streams CASCADE",
+    "DROP TABLE tenants CASCADE", "ALTER TABLE tenants DROP weight", "DELETE FROM usage_rollups",
+    "TRUNCATE requests, streams, payloads"])
+def test_damage_and_a_key_choice_discard_no_readable_usage(ledger, restore, dump_file, damage):
+    bill_request(ledger, "final", CREATED_TIME - 1, 3)
+    run_query(ledger, format_accept("running", CREATED_TIME)
+              + format_progress("running", 2, "NULL"))
+    finalize_periods(ledger, CREATED_TIME)
+    ledger.run_command("backup", dump_file)
+    run_query(ledger, format_progress("running", 5))
+    bill_request(ledger, "later", CREATED_TIME, 9)
+    finalize_periods(ledger, END_TIME)
+    run_query(ledger, damage)
+
+    if "DROP" in damage:
+        with pytest.raises(RestoreError, match="Pass --unverified-keys"):
+            restore(ledger, dump_file)
+    ledger = restore(ledger, dump_file, "keep")
+    run_query(ledger, "SELECT end_without_owner(streams) FROM streams WHERE ended_at IS NULL")
+
+    assert fetch_usage(ledger) == fetch_usage(ledger, END_TIME) == sum_bills(3, 5, 9)
+    assert fetch_usage(ledger, CREATED_TIME) == sum_bills(3)
+    assert len(ledger.list_key_ids("acme")) == 1
+
+
+@pytest.mark.parametrize("release", ["0.6.0", "0.7.0"])
+@pytest.mark.parametrize("is_migrated", [False, True])
+def test_later_bills_reach_a_target_of_an_earlier_release(create_ledger, release, is_migrated):
+    latest, target = (load_dump(create_ledger(name), get_released_dump(release))
+                      for name in ("new", "old"))
+    [(start_time,)] = run_query(target, "SELECT final_time FROM usage_detail")
+    end_time = max(int(time.time()), start_time + 86400)
+    if is_migrated:
+        latest.run_command("tenant", "list")
+    # Both copies have issued one id, each to another tenant.
+    for copy, names in ((target, ["kept"]), (latest, ["later", "kept"])):
+        for tenant_id, name in enumerate(names, 1000):
+            run_query(copy, f"""
+                INSERT INTO tenants OVERRIDING SYSTEM VALUE
+                  VALUES ({tenant_id}, '{name}', -1, -1, 1, false);
+                INSERT INTO api_keys VALUES (sha256('{name}'), {tenant_id})""")
+    for name, created_time in (("later", end_time - 1), ("kept", end_time - 2),
+                               ("kept", start_time - 1000), ("later", end_time)):
+        request_id = f"cmpl-{1000 * created_time:012x}{0:020x}"
+        bill_request(latest, request_id, created_time, 3, name)
+        run_query(latest, f"DELETE FROM streams WHERE id = '{request_id}'; "
+                          f"SELECT archive_requests('{{{request_id}}}')")
+    finalize_periods(latest, end_time)
+    run_query(latest, f"UPDATE archive_state SET retained_since = {start_time - 2000}")
+
+    restore_to_target(latest, target)
+
+    assert run_query(target, "SELECT retained_since FROM archive_state") == [(start_time - 2000,)]
+    for name in ("acme", "later", "kept"):
+        for report in ("usage", "requests"):
+            for bound in (start_time, end_time, end_time + 1):
+                arguments = report, "--tenant", name, "--start=0", f"--end={bound}"
+                assert target.read_report(*arguments) == latest.read_report(*arguments)
+    assert len(target.read_report("requests", "--tenant=kept", "--start=0",
+                                  f"--end={end_time}")) == 2
+
+
+@pytest.mark.parametrize("release", ["0.7.0", None], ids=["earlier_release", "same_release"])
+def test_a_later_request_keeps_its_shared_payload(create_ledger, restore, dump_file, release):
+    ledger = create_ledger("latest")
+    if release:
+        load_dump(ledger, get_released_dump(release))
     else:
-        output = ledger.run_command("restore", tmp_path / "newer").stderr
+        ledger.run_command("tenant", "create", "acme")
+    ledger.run_command("backup", dump_file)
+    ledger.run_command("tenant", "list")
+    run_query(ledger, format_accept("request", CREATED_TIME) + """
+        UPDATE payloads SET shared_id = 'id' WHERE id = 'request';
+        INSERT INTO shared_payloads SELECT 'id', tenant_id, '{request}', ' suffix'
+          FROM requests WHERE id = 'request'""")
 
-    assert ("may stay unbilled" in output) == is_past_retention
-    if not is_past_retention:
-        check_bills(ledger, {"first": 5, "second": 9})
+    [(payload,)] = run_query(restore(ledger, dump_file),
+                             "SELECT payload FROM get_request(1, 'request', true, true)")
+
+    assert bytes(payload) == b"prompt suffix"
 
 
-@mark_known_issue("without the records, a restore can only compare the sums of two requests")
-def test_expired_requests_keep_the_bills_of_different_branches(create_ledger, tmp_path):
-    ledger = create_ledger("first")
-    expire_records(ledger, bill_on_different_branches(ledger, tmp_path) + 1)
+def test_the_export_is_not_quadratic_in_the_adjustments(ledger, tmp_path):
+    run_query(ledger, """
+        INSERT INTO requests (id, tenant_id, created_time, seed, model_fingerprint, prompt_tokens,
+                              cached_tokens, prompt_calls, calls_per_token, body_hash)
+          SELECT quarter, id, 900 * quarter, 1, 1, 2, 0, 92, 96, ''
+          FROM tenants, generate_series(1, 100000) AS quarter;
+        INSERT INTO usage_adjustments (tenant_id, start_time, created_time)
+          SELECT id, 1e9, 900 * quarter FROM tenants, generate_series(99991, 200000) AS quarter;
+        ANALYZE""")
 
-    ledger.run_command("restore", tmp_path / "newer")
+    with open_cursor(ledger) as cursor:
+        cursor.execute("SET work_mem = '64kB'; SET statement_timeout = '60s'")
+        export = export_ledger(cursor, 5 * 10 ** 8, tmp_path)
 
-    usage = fetch_usage(ledger)
-    with check_known_issue():
-        assert usage[3] == 5 + 9
+    assert len(export.get_path("requests").read_text().splitlines()) == 10

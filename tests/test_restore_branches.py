@@ -18,16 +18,18 @@ def test_restores_follow_the_timeline_of_their_target_and_keep_restrictions():
     with run_backed_up_ledger() as ledger:
         suspended_client = ledger.deployment.create_tenant("suspended")
         key = ledger.call_admin("POST", "acme/keys", {}, 201)
-        first_bills = ledger.complete_requests(2)
+        bills = ledger.complete_requests(2)
         first_time = ledger.mark_time()
-        second_bills = ledger.complete_requests(2)
+        bills |= ledger.complete_requests(2)
+        ledger.set_weight(2)
         second_time = ledger.mark_time()
         ledger.take_backup()
         ledger.call_admin("DELETE", f"acme/keys/{key['key_id']}")
         ledger.call_admin("PUT", "suspended", {"suspended": True})
 
         ledger.restore(f"--time={first_time}")
-        assert ledger.fetch_bills() == first_bills
+        assert (ledger.fetch_weight(), ledger.fetch_bills()) == (1, bills)
+        ledger.set_weight(3)
         # This normally precedes the new timeline's first backup.
         third_time = ledger.mark_time()
         ledger.wait_for_backups(3)
@@ -39,16 +41,16 @@ def test_restores_follow_the_timeline_of_their_target_and_keep_restrictions():
         ledger.hosts[0].run("rm", "-r", DATA_DIRECTORY)
         ledger.run_restore(f"--time={second_time}")
         ledger.start_restored_ledger()
-        assert ledger.fetch_bills() == first_bills | second_bills
+        assert (ledger.fetch_weight(), ledger.fetch_bills()) == (2, bills)
 
         ledger.restore(f"--time={third_time}")
-        assert ledger.fetch_bills() == first_bills
+        assert (ledger.fetch_weight(), ledger.fetch_bills()) == (3, bills)
         revoked_client = ledger.deployment.make_client(key["api_key"])
         assert [client.request("POST", "/v1/completions", {"prompt": "Hi", "max_tokens": 1}).status
                 for client in (ledger.client, revoked_client, suspended_client)] == [200, 401, 403]
 
 
-def test_a_second_restore_keeps_the_restrictions_of_tenants_that_the_first_discarded():
+def test_two_restores_keep_later_tenants_and_their_restrictions():
     with run_backed_up_ledger() as ledger:
         first_time = ledger.mark_time()
         clients = [ledger.deployment.create_tenant(name)
@@ -59,7 +61,7 @@ def test_a_second_restore_keeps_the_restrictions_of_tenants_that_the_first_disca
         ledger.call_admin("DELETE", "deleted")
 
         ledger.restore(f"--time={first_time}")
-        ledger.call_admin("GET", "suspended", expected_status=404)
+        assert ledger.call_admin("GET", "suspended")["suspended"]
         ledger.restore(f"--time={second_time}")
 
         assert [client.complete(SHORT_BODY).status for client in clients] == [200, 401, 403, 401]
@@ -69,6 +71,7 @@ def test_a_time_during_a_failover_is_restored():
     with run_backed_up_ledger() as ledger:
         ledger.archive_wal()  # Restarts archive_timeout.
         bills = ledger.complete_requests(2)
+        ledger.set_weight(2)
         segment = ledger.run_sql(ledger.wait_for_primary(),
                                  "SELECT pg_walfile_name(pg_current_wal_lsn())")
 
@@ -77,11 +80,12 @@ def test_a_time_during_a_failover_is_restored():
             return datetime.datetime.now(datetime.UTC).isoformat()
 
         target_time = ledger.fail_over(mark_time_without_primary)
-        ledger.complete_requests(2)
+        bills |= ledger.complete_requests(2)
+        ledger.set_weight(3)
 
         ledger.restore(f"--time={target_time}")
 
-        assert ledger.fetch_bills() == bills
+        assert (ledger.fetch_weight(), ledger.fetch_bills()) == (2, bills)
         # A later restore would otherwise take this timeline for a failover of replaced hosts.
         assert "\tbefore " in ledger.hosts[0].run(
             "sh", "-c", f"cat {DATA_DIRECTORY}/pg_wal/*.history").stdout
@@ -107,7 +111,7 @@ def test_a_final_period_keeps_its_usage():
         final_usage = ledger.client.get_json(path)
         assert final_usage["expert_calls"] == sum(bills.values()) + 96
         wait_until(lambda: time.time() > end_time, "the next period")
-        ledger.complete_requests(1)
+        bills |= ledger.complete_requests(1)
 
         ledger.restore(f"--time={target_time}")
 

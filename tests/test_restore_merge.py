@@ -1,6 +1,5 @@
-"""What `moeserve restore` keeps of the ledger that it replaces: ids, keys and final periods."""
+"""What `moeserve restore` keeps of the ledger that it replaces: ids, keys, bills and streams."""
 
-import json
 import shutil
 import subprocess
 import time
@@ -41,6 +40,12 @@ def complete_request(client):
     return request_id
 
 
+def erase_usage(ledger):
+    ledger.run_sql("BEGIN; SELECT pg_advisory_xact_lock(hashtext('moeserve maintenance')); "
+                   "DELETE FROM streams; DELETE FROM payloads; DELETE FROM requests; "
+                   "DELETE FROM usage_deltas; DELETE FROM usage_rollups; COMMIT")
+
+
 def list_all_keys(ledger, name):
     return ledger.read_report("tenant", "list-keys", name, "--include-revoked")
 
@@ -53,8 +58,10 @@ def test_a_running_cluster_never_takes_one_tenant_for_another(start_cluster, dum
     request_ids = {name: complete_request(client) for name, client in old_clients.items()}
     get_ledger(old).run_command("backup", dump_file)
     beta = add_key(new, "beta")
-    wait_for_status(beta, PRIVATE_BODY, 200)
+    wait_for_record(beta, wait_for_status(beta, PRIVATE_BODY, 200).parse_json()["id"], "completed")
     ledger = get_ledger(new)
+    # The prompt stays in the prefix cache, but only a ledger without usage takes the dump.
+    erase_usage(ledger)
     previous_ids = read_tenant_ids(ledger)
 
     ledger.run_command("restore", dump_file, "--unverified-keys=keep")
@@ -217,11 +224,10 @@ def test_final_periods_do_not_change(start_cluster, dump_file, is_old):
 def test_usage_that_a_final_period_lacks_becomes_an_adjustment(start_cluster, tmp_path):
     cluster = start_cluster()
     ledger = get_ledger(cluster)
-    ledger.run_command("backup", tmp_path / "older")
     complete_request(cluster.make_client())
     ledger.run_command("backup", tmp_path / "newer")
     [total] = ledger.read_report("usage", "--tenant=tenant-0")
-    ledger.run_command("restore", tmp_path / "older")
+    erase_usage(ledger)  # As by an accepted loss.
     end_time = int(time.time()) + 1
     ledger.run_sql(f"UPDATE usage_detail SET final_time = {end_time}")
     final_usage = ledger.read_report("usage", f"--end={end_time}")
@@ -250,35 +256,28 @@ def test_a_final_request_that_runs_in_the_dump_is_billed_once(start_cluster, dum
         stream.usage["expert_calls"]
 
 
-def test_a_keyed_stream_that_a_restore_removes_ends_with_a_retryable_error(
-        start_cluster, dump_file):
-    cluster = start_cluster()
-    ledger, client = get_ledger(cluster), cluster.make_client()
-    ledger.run_command("backup", dump_file)
-    stream = client.open_stream(LONG_BODY, {"Idempotency-Key": "removed"}).read_tokens(1)
-
-    ledger.run_command("restore", dump_file)
-
-    assert stream.read_to_end().error["retryable"]
-
-
-def test_a_request_that_a_restore_removes_gets_no_unbilled_body(start_cluster, dump_file):
+@pytest.mark.parametrize("is_streaming", [False, True])
+def test_a_request_from_after_the_dump_continues_and_is_billed(
+        start_cluster, dump_file, is_streaming):
     cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS)
     ledger, client = get_ledger(cluster), cluster.make_client()
     ledger.run_command("backup", dump_file)
-    connection = client.send_request("POST", "/v1/completions", LONG_BODY | {"max_tokens": 4000})
-    wait_until(lambda: client.get_json("/v1/requests")["data"], "the accept")
+    connection = client.send_request("POST", "/v1/completions",
+                                     LONG_BODY | {"max_tokens": 4000, "stream": is_streaming})
+    [record] = wait_until(lambda: client.get_json("/v1/requests")["data"], "the accept")
 
     with freeze_processes(cluster.get_pids("expert-host")):
         ledger.run_command("restore", dump_file)
-        wait_until(lambda: not ledger.run_sql("SELECT id FROM notices"), "the gateway's poll")
 
     response = connection.getresponse()
-    assert response.status == 503
-    assert json.loads(response.read())["error"]["retryable"]
+    assert response.status == 200 and b'"finish_reason":"length"' in response.read()
+    usage = wait_for_record(client, record["id"], "completed")["usage"]
+    assert usage["completion_tokens"] == 4000
+    assert client.get_json("/v1/usage")["expert_calls"] == usage["expert_calls"]
 
 
-def test_a_restore_ends_a_stream_that_was_resumed_after_the_dump(start_cluster, dump_file):
+def test_a_stream_that_was_resumed_after_the_dump_continues_and_is_billed_once(
+        start_cluster, dump_file):
     cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS)
     ledger, client = get_ledger(cluster), cluster.make_client()
     first_stream = client.open_stream(LONG_BODY | {"max_tokens": 4000}).read_tokens(1)
@@ -289,14 +288,14 @@ def test_a_restore_ends_a_stream_that_was_resumed_after_the_dump(start_cluster, 
 
     with freeze_processes(cluster.get_pids("expert-host")):
         ledger.run_command("restore", dump_file)
-        error = stream.read_to_end().error
 
-    assert error["code"] == "request_superseded" and error["retryable"]
-    wait_for_status(client, SHORT_BODY, 200)
-    assert client.resume_stream(stream.request_id, stream.positions[-1]).read_to_end().is_done
+    assert stream.read_to_end().is_done
+    [usage] = ledger.read_report("usage", "--tenant=tenant-0")
+    assert (usage["requests"], usage["expert_calls"]) == (1, stream.usage["expert_calls"])
 
 
-def test_a_request_that_runs_in_the_dump_ends_while_its_gateway_lives(start_cluster, dump_file):
+def test_a_request_that_runs_in_the_dump_of_a_lost_ledger_ends_while_its_gateway_lives(
+        start_cluster, dump_file):
     cluster = start_cluster()
     ledger, client = get_ledger(cluster), cluster.make_client()
     stream = client.open_stream(LONG_BODY).read_tokens(10)
@@ -304,10 +303,11 @@ def test_a_request_that_runs_in_the_dump_ends_while_its_gateway_lives(start_clus
                "a checkpoint")
     ledger.run_command("backup", dump_file)
     assert stream.read_to_end().is_done
+    erase_usage(ledger)
 
     ledger.run_command("restore", dump_file)
 
-    wait_until(lambda: ledger.count_requests() == 1, "the bill")
-    wait_for_status(client, SHORT_BODY, 200)
     record = wait_for_record(client, stream.request_id, "failed")
     assert 0 < record["usage"]["expert_calls"] < stream.usage["expert_calls"]
+    assert ledger.read_report("usage", "--tenant=tenant-0")[0]["expert_calls"] == \
+        record["usage"]["expert_calls"]

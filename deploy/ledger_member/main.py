@@ -41,9 +41,6 @@ def parse_arguments() -> argparse.Namespace:
                          help="the one to follow if two sets of hosts have used a repository")
     restore.add_argument("--unverified-keys", choices=["revoke", "keep"],
                          help="revoke all keys, or keep them even if later revocations are unknown")
-    restore.add_argument("--discard-unmerged-periods", action="store_true",
-                         help="if the periods that became final after --time cannot be merged, "
-                         "restore without their usage and requests")
     commands.add_parser("accept-data-loss", help="promote the reachable member with the newest "
                         "WAL, although it may lack confirmed commits")
     commands.add_parser("check-promotion", help="Patroni's pre_promote hook")
@@ -72,8 +69,7 @@ def run_command(arguments: argparse.Namespace) -> bool:
     if arguments.command == "check-archive":
         return check_archive(config)
     if arguments.command == "restore-backup":
-        return restore_backup(config, arguments.time, arguments.timeline, arguments.unverified_keys,
-                              arguments.discard_unmerged_periods)
+        return restore_backup(config, arguments.time, arguments.timeline, arguments.unverified_keys)
     if arguments.command == "start-etcd":
         supervise_etcd(config)
     elif arguments.command == "start-backups":

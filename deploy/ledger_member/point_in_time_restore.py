@@ -14,8 +14,8 @@ from confirmed_position import fetch_position_key
 from election_rule import WalPosition
 from epoch import EPOCH_KEY, format_epoch_file_name
 from etcd_client import access_key
-from later_changes import (LaterChanges, apply_later_changes, export_later_changes,
-                           find_earlier_start_time, require_key_choice)
+from ledger_export import LedgerExport, export_ledger
+from ledger_union import ExportTooShortError, finish_restore, require_key_choice
 from member_config import MemberConfig, sync_directory
 from restore_plan import Archive, Branch
 from timeline_conflict import SYSTEM_ID_KEY, fetch_ledger_position
@@ -28,20 +28,17 @@ from wal_replay import RestoreError, prepare_replay, replay_wal
 FINALITY_MARGIN_SECONDS = 86400
 
 
-def fetch_later_changes(config: MemberConfig, archive: Archive, periods_start_time: int,
-                        directory: Path) -> LaterChanges:
-    """Reads them at the end of the archive, as far as it is readable."""
-    changes = LaterChanges()
+def export_latest_ledger(config: MemberConfig, archive: Archive, start_time: int,
+                         directory: Path) -> tuple[LedgerExport | None, str]:
+    """Reads it at the last readable time. Returns why that is not the end of the archive, or ""."""
     try:
         _, branch = prepare_replay(config, archive, None, directory)
         with replay_wal(config, branch, None, directory) as replay:
-            if replay.cursor:
-                changes = export_later_changes(replay.cursor, periods_start_time, directory.parent)
-            if not replay.is_complete:
-                changes.problem = replay.description
+            export = (export_ledger(replay.cursor, start_time, directory.parent)
+                      if replay.cursor else None)
+            return export, "" if replay.is_complete else replay.description
     except RestoreError as error:
-        changes.problem = " ".join(str(error).split())
-    return changes
+        return None, " ".join(str(error).split())
 
 
 def remove_unlisted_ancestors(position: WalPosition, archive: Archive,
@@ -89,26 +86,25 @@ def describe_later_wal(config: MemberConfig, archive: Archive) -> Iterator[str]:
 
 
 def restore_target(config: MemberConfig, archive: Archive, target_time: datetime.datetime | None,
-                   unverified_keys: str | None, directory: Path,
-                   may_discard_periods: bool = False) -> tuple[Backup, str]:
+                   unverified_keys: str | None, directory: Path) -> tuple[Backup, str]:
     """Returns the base backup, and a description of the replay. The disk holds one copy at a time,
     so both replays are repeated if the target needs earlier periods than were expected."""
     start_time = int(target_time.timestamp()) - FINALITY_MARGIN_SECONDS if target_time else 0
     while True:
-        changes = (fetch_later_changes(config, archive, start_time, directory) if target_time
-                   else LaterChanges())
-        changes.problem = ", and because ".join(
-            filter(None, [changes.problem, *describe_later_wal(config, archive)]))
-        require_key_choice(changes.problem, unverified_keys)
+        export, problem = (export_latest_ledger(config, archive, start_time, directory)
+                           if target_time else (None, ""))
+        if problems := list(filter(None, [problem, *describe_later_wal(config, archive)])):
+            require_key_choice(", and because ".join(problems), unverified_keys)
         backup, branch = prepare_replay(config, archive, target_time, directory)
         skip_used_timelines(config, directory / "pg_wal", archive.highest_timeline)
-        with replay_wal(config, branch, target_time, directory) as replay:
-            if not replay.is_complete:
-                raise RestoreError(replay.description)
-            if (earlier_time := find_earlier_start_time(replay.cursor, changes)) is None:
-                apply_later_changes(replay.cursor, changes, unverified_keys, may_discard_periods)
+        try:
+            with replay_wal(config, branch, target_time, directory) as replay:
+                if not replay.is_complete:
+                    raise RestoreError(replay.description)
+                finish_restore(replay.cursor, export, unverified_keys)
                 return backup, replay.description
-        start_time = earlier_time
+        except ExportTooShortError as error:
+            start_time = error.start_time
 
 
 def install_restored_data(config: MemberConfig, backup: Backup, directory: Path) -> None:
@@ -127,8 +123,7 @@ def install_restored_data(config: MemberConfig, backup: Backup, directory: Path)
 
 
 def restore_backup(config: MemberConfig, target_time: datetime.datetime | None,
-                   timeline: int | None, unverified_keys: str | None,
-                   may_discard_periods: bool) -> bool:
+                   timeline: int | None, unverified_keys: str | None) -> bool:
     """Requires a quorum of etcd. Creates the data directory only if the target was reached."""
     if not config.backup_config_file:
         raise OSError("the inventory has no table [backup]")
@@ -144,7 +139,7 @@ def restore_backup(config: MemberConfig, target_time: datetime.datetime | None,
     directory.parent.mkdir(0o700, exist_ok=True)
     try:
         backup, description = restore_target(config, archive, target_time, unverified_keys,
-                                             directory, may_discard_periods)
+                                             directory)
         if target_time:
             mark_last_switch_as_restore(directory / "pg_wal", target_time)
         else:  # Confirmed commits may have followed the end of the archive.

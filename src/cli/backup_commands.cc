@@ -54,7 +54,7 @@ const CommandRegistration kBackupCommand("backup",
                                          {"Write a dump of the ledger",
                                           ConfigureBackup});
 const CommandRegistration kRestoreCommand(
-    "restore", {"Replace the ledger's requests and usage with those of a dump",
+    "restore", {"Restore a dump, and keep the ledger's bills and revocations",
                 ConfigureRestore});
 
 }  // namespace

@@ -118,6 +118,14 @@ class BackedUpLedger:
         self.run_sql(self.wait_for_primary(), "SELECT pg_logical_emit_message(true, '', '')")
         return target_time
 
+    def set_weight(self, weight):
+        """Unlike a bill, a weight returns to its value at the target, which it so identifies."""
+        self.call_admin("PUT", "acme", {"weight": weight})
+
+    def fetch_weight(self):
+        admin = self.deployment.make_admin_client()
+        return wait_until(lambda: try_get_json(admin, "/admin/tenants/acme"), "acme")["weight"]
+
     def find_standby(self):
         primary = self.wait_for_primary()
         return next(host for host in self.hosts if host is not primary)

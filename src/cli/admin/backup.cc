@@ -130,13 +130,11 @@ absl::StatusOr<boost::json::array> RestoreLedger(
   ASSIGN_OR_RETURN(const File null_device, File::Open("/dev/null", O_WRONLY));
   RETURN_IF_ERROR(WriteDumpAsSql(dump_file, null_device.descriptor()));
 
-  // PQbackendPID() would return a number that a pooler has invented.
-  ASSIGN_OR_RETURN(const postgres::Result backend_pid,
-                   connection.Execute("SELECT pg_backend_pid()"));
-  RETURN_IF_ERROR(
-      PipeDumpToPsql(connection.GetSettings(),
-                     BuildRestorePrologue(backend_pid.GetRow(0).ReadInteger()),
-                     dump_file, BuildRestoreEpilogue(unverified_keys)));
+  // The restore terminates the sessions whose name starts with "moeserve".
+  RETURN_IF_ERROR(connection.ExecuteScript("SET application_name = 'restore'"));
+  RETURN_IF_ERROR(PipeDumpToPsql(connection.GetSettings(), GetRestorePrologue(),
+                                 dump_file,
+                                 BuildRestoreEpilogue(unverified_keys)));
   return ConfirmRestore(connection);
 }
 

@@ -17,8 +17,8 @@ enum class UnverifiedKeys { kRefuse, kRevoke, kKeep };
 absl::Status BackUpLedger(const postgres::Connection& connection,
                           const std::filesystem::path& dump_file);
 
-// Replaces the ledger with `dump_file` in one transaction, and keeps its
-// tenant ids, tenants, keys, revocations, suspensions and final periods.
+// Replaces the ledger with its union with `dump_file`, in one transaction. That
+// lowers no bill, changes no final period and revives no key.
 // Returns a report row for each tenant once the commit is replicated.
 // `connection` comes from OpenLedger(). See journal/restore.md.
 absl::StatusOr<boost::json::array> RestoreLedger(

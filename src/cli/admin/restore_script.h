@@ -5,14 +5,14 @@
 
 #include "cli/admin/backup.h"
 
-// The SQL around the statements of a dump. See journal/restore.md.
+// The SQL around the statements of a dump. See journal/restore.md, and
+// deploy/ledger_member/union.sql.
 namespace moeserve {
 
-// Begins the transaction, and terminates the other sessions of moeserve except
-// the server process `caller_pid`.
-std::string BuildRestorePrologue(int caller_pid);
+// Begins the transaction, and terminates the other sessions of moeserve.
+std::string GetRestorePrologue();
 
-// Migrates the dump, merges the replaced ledger into it, and commits.
+// Migrates the dump, unites it with the replaced ledger, and commits.
 std::string BuildRestoreEpilogue(UnverifiedKeys unverified_keys);
 
 }  // namespace moeserve

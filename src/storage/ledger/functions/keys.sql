@@ -21,8 +21,8 @@ BEGIN
 END $$;
 
 -- Revokes the key `id`, or with NULL all keys, among those of the tenant that a
--- point-in-time restore has discarded, since another restore can bring them back.
--- deploy/ledger_member/restrictions.sql creates the table.
+-- point-in-time restore of 0.7.0 has discarded, since another restore can bring them
+-- back. Only a restore creates the table.
 CREATE OR REPLACE FUNCTION revoke_discarded_keys(tenant bigint, id text)
 RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

@@ -1,0 +1,176 @@
+-- A restore is the union of two copies of a ledger: the backup, in the schema `public`,
+-- and the ledger that it replaces, in the schema `previous`. Both kinds of restore run
+-- this file, union_tenants.sql and union_bills.sql, in one transaction, on the schema
+-- of 0.6.0 or later. The functions last until the end of the session.
+
+-- The tables without which the union may lack a revocation or a bill.
+CREATE FUNCTION pg_temp.list_required_tables() RETURNS SETOF text LANGUAGE sql AS $$
+  SELECT unnest('{tenants, api_keys, revoked_api_keys, requests, archived_requests, streams,
+                  usage_detail, usage_deltas, usage_rollups, usage_adjustments}'::text[])
+$$;
+
+CREATE FUNCTION pg_temp.list_columns(table_name text) RETURNS name[] LANGUAGE sql AS $$
+  SELECT ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = to_regclass(table_name)
+               AND attnum > 0 AND NOT attisdropped ORDER BY attnum)
+$$;
+
+-- Gives `previous` each table of the backup, with the same columns. The copies may be
+-- of different releases. A missing or damaged table becomes an empty one, and is listed
+-- in `unreadable_tables`. No row of `archive_state` is copied, so it stays as it is.
+CREATE FUNCTION pg_temp.align_tables() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  table_name text;
+  shared_columns text;
+BEGIN
+  CREATE TEMPORARY TABLE unreadable_tables (name text);
+  -- Up to 0.7.0, each payload is whole.
+  IF to_regclass('shared_payloads') IS NULL
+     AND to_regclass('previous.shared_payloads') IS NOT NULL
+     AND to_regclass('previous.payloads') IS NOT NULL THEN
+    UPDATE previous.payloads AS own SET payload = own.payload || shared.payload
+      FROM previous.shared_payloads AS shared WHERE shared.shared_id = own.shared_id;
+  END IF;
+  FOR table_name IN
+    SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace
+      AND relkind IN ('r', 'p') AND NOT relispartition AND relname <> 'archive_state'
+      AND pg_temp.list_columns('public.' || quote_ident(relname))
+          <> pg_temp.list_columns('previous.' || quote_ident(relname))
+  LOOP
+    SELECT string_agg(quote_ident(name), ', ') INTO shared_columns
+      FROM unnest(pg_temp.list_columns('public.' || quote_ident(table_name))) AS name
+      WHERE name = ANY (pg_temp.list_columns('previous.' || quote_ident(table_name)));
+    EXECUTE format('CREATE TABLE previous.aligned (LIKE public.%I INCLUDING DEFAULTS)',
+                   table_name);
+    BEGIN
+      EXECUTE format('INSERT INTO previous.aligned (%2$s) SELECT %2$s FROM previous.%1$I',
+                     table_name, coalesce(shared_columns, 'missing'));
+    EXCEPTION WHEN undefined_table OR undefined_column OR not_null_violation THEN
+      INSERT INTO unreadable_tables
+        SELECT table_name INTERSECT SELECT pg_temp.list_required_tables();
+    END;
+    EXECUTE format('DROP TABLE IF EXISTS previous.%1$I CASCADE; '
+                   'ALTER TABLE previous.aligned RENAME TO %1$I', table_name);
+  END LOOP;
+END $$;
+
+-- Returns the rows of `query`, or none if a copy lacks its table.
+CREATE FUNCTION pg_temp.list_if_present(query text) RETURNS SETOF bigint
+LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN QUERY EXECUTE query;
+EXCEPTION WHEN undefined_table OR undefined_column THEN
+  RETURN;
+END $$;
+
+CREATE FUNCTION pg_temp.get_if_present(query text) RETURNS bigint LANGUAGE sql
+  AS $$ SELECT pg_temp.list_if_present(query) $$;
+
+CREATE FUNCTION pg_temp.list_identities(schema_name text) RETURNS SETOF bigint
+LANGUAGE sql AS $$
+  SELECT pg_temp.list_if_present(format('TABLE %I.ledger_identities', schema_name))
+  UNION SELECT pg_temp.list_if_present(format(
+    'SELECT (extract(epoch FROM applied_at) * 1000000)::bigint FROM %I.migrations '
+    'WHERE version = 1', schema_name))
+$$;
+
+CREATE FUNCTION pg_temp.is_same_ledger() RETURNS boolean LANGUAGE sql AS $$
+  SELECT EXISTS (SELECT pg_temp.list_identities('public')
+                 INTERSECT SELECT pg_temp.list_identities('previous'))
+$$;
+
+-- Returns the time up to which the backup has the ledger's final periods. That ends at a
+-- restore that only one copy has had, and where the backup lacks calls.
+CREATE FUNCTION pg_temp.find_fork_time() RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+  final_time bigint := least((SELECT detail.final_time FROM usage_detail AS detail),
+                             (SELECT detail.final_time FROM previous.usage_detail AS detail));
+BEGIN
+  RETURN least(final_time, pg_temp.get_if_present('
+      SELECT min(fork_time) FROM restores FULL JOIN previous.restores AS ledger
+        USING (id, fork_time) WHERE restores.id IS NULL OR ledger.id IS NULL'), (
+    SELECT min(start_time) FROM (
+      SELECT start_time FROM (SELECT 1 AS sign, * FROM previous.usage_rollups
+                              UNION ALL SELECT -1, * FROM usage_rollups) AS rollups
+      WHERE span_seconds = 900 AND start_time + 900 <= final_time
+      GROUP BY start_time HAVING sum(sign * expert_calls) > 0) AS quarters));
+END $$;
+
+-- Without a `fork_time`, this copy shares all its final periods with its sources.
+CREATE FUNCTION pg_temp.record_restore(fork_time bigint DEFAULT NULL) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF to_regclass('restores') IS NULL THEN RETURN; END IF;
+  INSERT INTO restores (fork_time, end_time)
+    SELECT coalesce(fork_time, final_time), greatest(
+             extract(epoch FROM now())::bigint,
+             (SELECT max(created_time) FROM requests)) / 900 * 900 + 900
+    FROM usage_detail;
+END $$;
+
+-- Replaces the backup's rows of `table_name` with the ledger's, where `key_column` is in
+-- the result of `key_query`, which by default lists all keys of the ledger.
+CREATE FUNCTION pg_temp.replace_rows(table_name text, key_column text,
+                                     key_query text DEFAULT NULL)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF to_regclass(table_name) IS NULL THEN RETURN; END IF;
+  EXECUTE format('
+    DELETE FROM %1$I WHERE %2$I IN (%3$s);
+    INSERT INTO %1$I OVERRIDING SYSTEM VALUE
+      SELECT * FROM previous.%1$I WHERE %2$I IN (%3$s)', table_name, key_column,
+    coalesce(key_query, format('SELECT %I FROM previous.%I', key_column, table_name)));
+END $$;
+
+-- The usage of two ledgers has no common history, so no union could keep the final
+-- periods of both.
+CREATE FUNCTION pg_temp.require_no_usage() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF EXISTS (SELECT FROM previous.requests UNION ALL SELECT FROM previous.archived_requests
+             UNION ALL SELECT FROM previous.usage_deltas
+             UNION ALL SELECT FROM previous.usage_rollups WHERE requests <> 0) THEN
+    RAISE 'the dump is of another ledger, and this ledger has usage of its own; nothing '
+      'was restored. Restore it into an empty database';
+  END IF;
+END $$;
+
+-- Follows align_tables(). `unverified_keys` is 'refuse', 'revoke' or 'keep'.
+CREATE FUNCTION pg_temp.unite_copies(unverified_keys text, has_revocation_records boolean)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  is_same_ledger boolean := pg_temp.is_same_ledger();
+  unreadable_names text := (SELECT string_agg(name, ', ' ORDER BY name) FROM unreadable_tables);
+  fork_time bigint;
+  has_diverged boolean;
+BEGIN
+  IF NOT is_same_ledger THEN
+    PERFORM pg_temp.require_no_usage();
+    -- Its periods are empty, so the backup decides which are final or past retention.
+    TRUNCATE previous.usage_detail, previous.restores;
+    DROP TABLE IF EXISTS previous.archive_state;
+    DELETE FROM previous.retention_settings WHERE name IN (SELECT name FROM retention_settings);
+  END IF;
+  IF unreadable_names IS NOT NULL AND unverified_keys = 'refuse' THEN
+    RAISE 'later revocations or usage may be unknown, because the replaced ledger has lost '
+      '%; nothing was restored. Pass --unverified-keys=revoke or --unverified-keys=keep',
+      unreadable_names;
+  END IF;
+  fork_time := pg_temp.find_fork_time();
+  has_diverged := fork_time < least((SELECT final_time FROM usage_detail),
+                                    (SELECT final_time FROM previous.usage_detail));
+
+  PERFORM roll_up_usage();
+  PERFORM pg_temp.renumber_tenants(is_same_ledger);
+  PERFORM pg_temp.unite_bills(fork_time);
+  PERFORM pg_temp.unite_tenants();
+  PERFORM pg_temp.unite_keys(unverified_keys, is_same_ledger, has_revocation_records);
+
+  -- The ledger's owners continue. One may still acknowledge a notice by its id.
+  DELETE FROM notices;
+  PERFORM setval('notices_id_seq', (extract(epoch FROM clock_timestamp()) * 1e6)::bigint);
+  PERFORM pg_temp.replace_rows(table_name, key_column)
+    FROM (VALUES ('notices', 'id'), ('leases', 'id'), ('replayed_leases', 'lease_id'),
+                 ('ledger_identities', 'id'), ('restores', 'id'), ('retention_settings', 'name'))
+      AS united_tables (table_name, key_column);
+  PERFORM pg_temp.record_restore(CASE WHEN has_diverged THEN fork_time END);
+  IF to_regproc('rebuild_budgets') IS NOT NULL THEN PERFORM rebuild_budgets(); END IF;
+END $$;

@@ -1,1 +1,0 @@
--- Changes only functions.

@@ -1,0 +1,96 @@
+"""Bills requests by SQL, and restores one database onto another. Two databases stand for the target
+of a point-in-time restore and for the end of its archive."""
+
+import contextlib
+import subprocess
+import tempfile
+from pathlib import Path
+
+import psycopg2
+
+from harness.program import REPOSITORY_ROOT
+from ledger_export import export_ledger
+from ledger_union import ExportTooShortError, finish_restore
+from wal_replay import RestoreError
+
+PROMPT_CALLS, CALLS_PER_TOKEN = 92, 96
+RESTORE_METHODS = ["dump", "point_in_time"]
+EMPTY_LEDGER = "DROP SCHEMA public CASCADE; CREATE SCHEMA public"
+
+
+def get_released_dump(release):
+    return REPOSITORY_ROOT / f"tests/releases/{release}/ledger.dump"
+
+
+@contextlib.contextmanager
+def open_cursor(ledger):
+    with contextlib.closing(psycopg2.connect(ledger.url)) as connection:
+        connection.autocommit = True
+        yield connection.cursor()
+
+
+def run_query(ledger, statement):
+    with open_cursor(ledger) as cursor:
+        cursor.execute(statement)
+        return cursor.fetchall() if cursor.description else None
+
+
+def load_dump(ledger, dump_file):
+    """Loads it into an empty database, without migrating it."""
+    subprocess.run(["pg_restore", "--no-owner", "--dbname", ledger.url, dump_file], check=True)
+    return ledger
+
+
+def restore_to_target(latest, target, unverified_keys=None, start_time=1 << 32):
+    """Like a point-in-time restore, it repeats an export that starts too late."""
+    try:
+        with tempfile.TemporaryDirectory() as directory:
+            with open_cursor(latest) as cursor:
+                export = export_ledger(cursor, start_time, Path(directory))
+            with open_cursor(target) as cursor:
+                finish_restore(cursor, export, unverified_keys)
+    except ExportTooShortError as error:
+        restore_to_target(latest, target, unverified_keys, error.start_time)
+
+
+def restore_dump(ledger, dump_file, method, create_target, unverified_keys=None):
+    """Returns the restored ledger. Raises RestoreError if the restore is refused."""
+    if method == "point_in_time":
+        target = load_dump(create_target(), dump_file)
+        restore_to_target(ledger, target, unverified_keys)
+        return target
+    result = ledger.run_command("restore", dump_file, "--unverified-keys",
+                                unverified_keys or "refuse", check=False)
+    if result.returncode:
+        raise RestoreError(result.stderr)
+    return ledger
+
+
+def format_accept(request_id, created_time, tenant="acme", prompt_tokens=2):
+    """Like format_progress(), it runs on the schema of 0.6.0 or later."""
+    return f"""
+        SELECT accept_requests(1, '{{{request_id}}}', '{{1}}', ARRAY[id], '{{{created_time}}}',
+          '{{1}}', '{{1}}', '{{{prompt_tokens}}}', '{{0}}', '{{{PROMPT_CALLS}}}',
+          '{{{CALLS_PER_TOKEN}}}', '{{NULL}}', '{{a}}', '{{prompt}}',
+          ARRAY[(SELECT min(get_key_id(hash)) FROM api_keys WHERE tenant_id = id)])
+        FROM tenants WHERE name = '{tenant}';"""
+
+
+def format_progress(request_id, token_count, status="failed"):
+    """The status NULL makes it a checkpoint."""
+    return f"""
+        SELECT record_progress('{{{request_id}}}', '{{1}}', '{{0}}', '{{"{"abcd" * token_count}"}}',
+                               '{{{status}}}', '{{a}}', '{{a}}');"""
+
+
+def bill_request(ledger, request_id, created_time, token_count, tenant="acme"):
+    run_query(ledger, format_accept(request_id, created_time, tenant)
+              + format_progress(request_id, token_count))
+
+
+def finalize_periods(ledger, final_time):
+    run_query(ledger, f"SELECT roll_up_usage(); UPDATE usage_detail SET final_time = {final_time}")
+
+
+def count_calls(token_count):
+    return PROMPT_CALLS + CALLS_PER_TOKEN * token_count if token_count else 0

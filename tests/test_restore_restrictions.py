@@ -1,0 +1,192 @@
+"""Revocations, suspensions, deletions and lowered caps outlast both kinds of restore."""
+
+import json
+import re
+import time
+
+import pytest
+
+from harness.ledger_copies import (bill_request, format_accept, get_released_dump, load_dump,
+                                   open_cursor, restore_to_target, run_query)
+from ledger_union import UNION_FILES, finish_restore
+from member_config import SOURCE_DIRECTORY
+from wal_replay import RestoreError
+
+READABLE_IDS = """SELECT result.id FROM requests, get_request(1, requests.id, true, true) AS result
+                  WHERE requests.id LIKE 'test-%' AND has_content"""
+
+
+def read_tenants(ledger, column):
+    return {row["name"]: row[column] for row in ledger.read_report("tenant", "list")}
+
+
+@pytest.fixture
+def ledger(create_ledger):
+    ledger = create_ledger("latest")
+    ledger.run_command("tenant", "create", "acme")
+    return ledger
+
+
+def test_a_restore_raises_no_cap(ledger, restore, dump_file):
+    ledger.run_command("tenant", "create", "lowered", "--monthly-expert-calls=1000")
+    ledger.run_command("backup", dump_file)
+    ledger.run_command("tenant", "update", "acme", "--monthly-expert-calls=5000", "--weight=5")
+    ledger.run_command("tenant", "update", "lowered", "--monthly-expert-calls=500")
+    bill_request(ledger, "request", int(time.time()), 9, "lowered")
+
+    ledger = restore(ledger, dump_file)
+
+    assert read_tenants(ledger, "monthly_expert_calls") == {"acme": 5000, "lowered": 500}
+    assert read_tenants(ledger, "state") == {"acme": "active", "lowered": "cap_reached"}
+    assert read_tenants(ledger, "weight")["acme"] == 1
+
+
+def test_a_restore_keeps_the_ledgers_retention(ledger, create_ledger, restore, dump_file):
+    def set_retention(copy, days):
+        run_query(copy, "DELETE FROM retention_settings; INSERT INTO retention_settings "
+                        f"VALUES ('retention', '{days} days', now())")
+
+    new = create_ledger("new")
+    new.run_command("tenant", "list")
+    set_retention(new, 30)
+    set_retention(ledger, 60)
+    ledger.run_command("backup", dump_file)
+    set_retention(ledger, 90)
+
+    ledger = restore(ledger, dump_file)
+    new.run_command("restore", dump_file, "--unverified-keys=keep")
+
+    assert [run_query(copy, "SELECT duration FROM retention_settings")[0][0].days
+            for copy in (ledger, new)] == [90, 60]
+
+
+def test_the_union_covers_every_table(ledger):
+    """A new table must be named in the union, or listed here."""
+    kept_from_backup = {"allowances", "availability", "compatible_migrations", "controller_reports",
+                        "leadership", "maintenance_clock", "payload_changes", "payload_totals",
+                        "tenant_maintenance", "tenant_version"}
+    union = "".join((SOURCE_DIRECTORY / name).read_text() for name in UNION_FILES)
+    tables = run_query(ledger, "SELECT tablename FROM pg_tables WHERE schemaname = 'public'")
+
+    assert {name for name, in tables if not re.search(rf"\b{name}\b", union)} == kept_from_backup
+
+
+def test_later_tenants_keep_their_ids_keys_and_restrictions(ledger, restore, tmp_path):
+    ledger.run_command("backup", tmp_path / "older")
+    names = ["unchanged", "rotate-key", "suspend", "delete"]
+    for name in names:
+        ledger.run_command("tenant", "create", name)
+    ledger.run_command("backup", tmp_path / "newer")
+    for name in names[1:]:
+        ledger.run_command("tenant", name, name)
+
+    def read_state():
+        return (read_tenants(ledger, "state"), list(map(ledger.list_key_ids, names)),
+                run_query(ledger, "SELECT id, name FROM tenants ORDER BY id"))
+
+    expected = read_state()
+    for name in ("older", "newer"):
+        ledger = restore(ledger, tmp_path / name)
+
+        assert read_state() == expected
+
+
+@pytest.mark.parametrize("release", ["0.6.0", "0.7.0"])
+def test_deleted_content_stays_deleted_in_a_backup_of_an_earlier_release(
+        create_ledger, restore, dump_file, release):
+    ledger = load_dump(create_ledger("latest"), get_released_dump(release))
+    run_query(ledger, format_accept("test-deleted", 1000))
+    ledger.run_command("backup", dump_file)
+    assert run_query(ledger, READABLE_IDS) == [("test-deleted",)]
+    ledger.run_command("tenant", "delete", "acme")
+    ledger.run_command("tenant", "unsuspend", "acme")
+
+    ledger = restore(ledger, dump_file)
+
+    assert read_tenants(ledger, "state")["acme"] == "active"  # This migrates it.
+    assert run_query(ledger, READABLE_IDS) == []
+
+
+def test_content_stays_deleted_without_a_record_of_the_deletion(create_ledger, restore, dump_file):
+    """On 0.6.0, `unsuspend` erased that record."""
+    ledger = load_dump(create_ledger("latest"), get_released_dump("0.6.0"))
+    for request_id in ("test-deleted", "test-kept"):
+        bill_request(ledger, request_id, int(time.time()), 3)
+    ledger.run_command("backup", dump_file)
+    run_query(ledger, "DELETE FROM streams WHERE id = 'test-deleted'; "
+                      "DELETE FROM payloads WHERE id = 'test-deleted'")
+
+    for _ in range(2):
+        ledger = restore(ledger, dump_file)
+
+        assert run_query(ledger, READABLE_IDS) == [("test-kept",)]
+
+
+def test_the_restrictions_of_tenants_that_0_7_0_discarded_stay(ledger, restore, dump_file):
+    for name in ("revoked", "suspended", "deleted"):
+        ledger.run_command("tenant", "create", name)
+    bill_request(ledger, "test-deleted", int(time.time()), 3, "deleted")
+    ledger.run_command("backup", dump_file)
+    now = "2027-01-01T00:00:00Z"
+    items = [
+        ("revocations", {"name": "revoked", "key_id": ledger.list_key_ids("revoked")[0],
+                         "created_at": now, "revoked_at": now}),
+        ("suspensions", {"name": "suspended", "is_discarded": True}),
+        ("suspensions", {"name": "acme", "is_discarded": True}),  # Of an earlier tenant.
+        ("deletions", {"name": "deleted", "deleted_at": now,
+                       "key_ids": ledger.list_key_ids("deleted")})]
+    run_query(ledger, """
+        DELETE FROM api_keys USING tenants WHERE id = tenant_id AND name <> 'acme';
+        DELETE FROM tenants WHERE name <> 'acme';
+        TRUNCATE revoked_api_keys, requests, streams, payloads, usage_deltas;
+        CREATE TABLE discarded_records (kind text NOT NULL, item jsonb NOT NULL);
+        INSERT INTO discarded_records VALUES """ + ", ".join(
+        f"('{kind}', '{json.dumps(item)}')" for kind, item in items))
+
+    ledger = restore(ledger, dump_file, "keep")
+
+    assert ledger.list_key_ids("revoked") == []
+    assert [name for name, state in read_tenants(ledger, "state").items()
+            if state != "active"] == ["suspended"]
+    assert run_query(ledger, READABLE_IDS) == []
+
+
+def test_a_damaged_table_of_requests_hides_no_revocation(ledger, restore, dump_file):
+    ledger.run_command("backup", dump_file)
+    ledger.run_command("tenant", "rotate-key", "acme")
+    expected = ledger.list_key_ids("acme")
+    run_query(ledger, "DROP TABLE requests CASCADE")
+
+    assert restore(ledger, dump_file, "keep").list_key_ids("acme") == expected
+
+
+def test_a_key_that_the_latest_ledger_never_had_needs_a_choice(
+        ledger, create_ledger, restore, tmp_path):
+    ledger.run_command("backup", tmp_path / "older")
+    ledger.run_command("tenant", "add-key", "acme")
+    ledger.run_command("backup", tmp_path / "newer")
+    latest = load_dump(create_ledger("behind"), tmp_path / "older")  # As after an accepted loss.
+
+    with pytest.raises(RestoreError, match="no record of 1 keys.*Pass --unverified-keys"):
+        restore(latest, tmp_path / "newer")
+
+    assert len(restore(latest, tmp_path / "newer", "keep").list_key_ids("acme")) == 2
+
+
+def test_the_choice_to_revoke_needs_no_evidence_of_lost_wal(ledger):
+    with open_cursor(ledger) as cursor:
+        finish_restore(cursor, None, "revoke")
+
+    assert ledger.list_key_ids("acme") == []
+
+
+def test_the_choice_to_revoke_covers_the_keys_after_the_target(ledger, create_ledger, dump_file):
+    ledger.run_command("backup", dump_file)
+    restored = load_dump(create_ledger("restored"), dump_file)
+    ledger.run_command("tenant", "add-key", "acme")
+    ledger.run_command("tenant", "create", "later")
+    restore_to_target(ledger, restored, "revoke")
+
+    restore_to_target(restored, ledger)
+
+    assert ledger.list_key_ids("acme") == ledger.list_key_ids("later") == []
