@@ -1,18 +1,15 @@
 """A gateway that is cut off from PostgreSQL acts for its streams through another gateway."""
 
-import subprocess
+import socket
 import threading
-import urllib.parse
-from pathlib import Path
 
 import pytest
 
 from harness.client import Client
 from harness.expectations import assert_usage
-from harness.known_issues import check_known_issue, mark_known_issue
-from harness.load import LONG_BODY, SHORT_BODY, kill_processes, wait_for_health, wait_for_status
+from harness.ledger_proxy import restart_gateway, run_gateway_behind_proxy
+from harness.load import LONG_BODY, SHORT_BODY, kill_processes, wait_for_status
 from harness.program import run_moeserve, wait_until
-from harness.proxy import TcpProxy
 
 
 @pytest.fixture
@@ -23,29 +20,8 @@ def two_gateway_cluster(start_cluster):
 @pytest.fixture
 def gateways(two_gateway_cluster):
     """A client of a gateway whose ledger is behind a proxy, one of its peer, and the proxy."""
-    cluster = two_gateway_cluster
-    description = cluster.read_description()
-    port = urllib.parse.urlsplit(description["ledger_url"]).port
-    gateway = cluster.get_processes("gateway")[0]
-    kill_processes([gateway["pid"]])
-    wait_until(lambda: not Path(f"/proc/{gateway['pid']}").exists(), "the gateway's exit")
-    with TcpProxy(port) as proxy:
-        threading.Thread(target=proxy.serve_forever, daemon=True).start()
-        url_path = cluster.directory / "proxy-url"
-        url_path.write_text(
-            description["ledger_url"].replace(f":{port}/", f":{proxy.server_address[1]}/"))
-        command = gateway["command"]
-        command[command.index("--ledger-url-file") + 1] = url_path
-        with open(cluster.directory / "gateway.log", "w") as log, subprocess.Popen(
-                command, stdout=log, stderr=log) as process:
-            try:
-                client = Client(description["gateways"][0], description["tenants"][0]["api_key"])
-                wait_for_health(client)
-                yield client, cluster.make_client(gateway=1), proxy
-            finally:
-                process.kill()
-                proxy.is_forwarding.set()
-                proxy.shutdown()
+    with run_gateway_behind_proxy(two_gateway_cluster) as (client, proxy):
+        yield client, two_gateway_cluster.make_client(gateway=1), proxy
 
 
 def test_cancel_stops_an_owner_without_a_ledger_and_is_final(gateways):
@@ -85,15 +61,37 @@ def test_key_rotation_reaches_a_gateway_without_a_ledger(two_gateway_cluster, ga
     assert Client(gateway_url, response.parse_json(201)["api_key"]).get_json("/v1/models")["data"]
 
 
-@mark_known_issue("a gateway that is cut off cannot tell that from an outage of the ledger")
-def test_key_rotation_reaches_a_gateway_without_a_ledger_and_peers(two_gateway_cluster, gateways):
+@pytest.mark.parametrize(("command", "status", "error_code"), [
+    ("rotate-key", 401, "invalid_api_key"), ("suspend", 403, "tenant_suspended")])
+def test_revocation_reaches_a_gateway_without_a_ledger_and_peers(
+        two_gateway_cluster, gateways, command, status, error_code):
     client, _, proxy = gateways
     kill_processes([two_gateway_cluster.get_processes("gateway")[-1]["pid"]])
+    stream = client.open_stream(LONG_BODY | {"logprobs": 20}).read_tokens(5)
     proxy.is_forwarding.clear()
 
-    run_moeserve("tenant", "rotate-key", "tenant-0", "--cluster",
-                 two_gateway_cluster.description_file)
+    run_moeserve("tenant", command, "tenant-0", "--cluster", two_gateway_cluster.description_file)
 
-    with check_known_issue():
-        wait_until(lambda: client.request("GET", "/v1/models").status == 401, "the revocation",
-                   timeout=5)
+    wait_until(lambda: client.complete(SHORT_BODY).status == status, "the revocation", timeout=5)
+    proxy.is_forwarding.set()  # The error event waits for the settlement.
+    assert stream.read_to_end().error["code"] == error_code
+    assert len(stream.positions) < LONG_BODY["max_tokens"]
+
+
+def test_revocation_comes_from_another_gateway_through_an_orchestrator(two_gateway_cluster,
+                                                                       gateways):
+    cluster = two_gateway_cluster
+    client, peer, proxy = gateways
+    with socket.socket() as closed_port:
+        # The peer advertises 127.0.0.1, where this socket refuses every connection.
+        closed_port.bind(("127.0.0.1", 0))
+        gateway = cluster.get_processes("gateway")[-1]
+        gateway["command"].append(f"--peer-listen=127.0.0.2:{closed_port.getsockname()[1]}")
+        with restart_gateway(cluster, gateway, peer.base_url):
+            kill_processes(cluster.get_pids("controller"))
+            proxy.is_forwarding.clear()
+
+            run_moeserve("tenant", "rotate-key", "tenant-0", "--cluster", cluster.description_file)
+
+            wait_until(lambda: client.request("GET", "/v1/models").status == 401,
+                       "the revocation", timeout=5)

@@ -1,4 +1,4 @@
 add_module(controller
            PARTS workers
-           DEPENDS autoscaling client ledger placement supervisor Boost::json
+           DEPENDS autoscaling client ledger placement relay supervisor Boost::json
            TEST_DEPENDS admin cluster_testing)

@@ -58,6 +58,7 @@ ControllerServer::ControllerServer(NodeRuntime& runtime,
       control_plane_(options.placement, options.workers),
       metrics_(runtime.metrics()),
       ledger_watcher_(options.ledger_monitors, runtime.metrics()),
+      owner_call_server_(runtime.event_loop(), options.ledger_url),
       update_timer_(runtime.event_loop()) {}
 
 void ControllerServer::Resign(std::function<void()> on_done) {
@@ -79,6 +80,8 @@ void ControllerServer::HandleLeadership(const Leadership& leadership) {
 
 absl::Status ControllerServer::HandleFrame(Connection& connection,
                                            const Frame& frame) {
+  if (frame.type == MessageType::kOwnerCall)
+    return owner_call_server_.HandleCall(connection, frame);
   if (frame.type != MessageType::kNodeMessage) return absl::OkStatus();
   metrics_.RecordReceivedBytes(frame.payload.size());
   wire::NodeMessage message;

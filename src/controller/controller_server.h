@@ -11,6 +11,7 @@
 #include "controller/control_plane.h"
 #include "controller/controller_metrics.h"
 #include "controller/ledger_watcher.h"
+#include "controller/owner_call_server.h"
 #include "controller/traffic_window.h"
 #include "net/node/node_runtime.h"
 #include "net/rpc/rpc_server.h"
@@ -66,6 +67,7 @@ class ControllerServer {
   ControlPlane control_plane_;
   ControllerMetrics metrics_;
   LedgerWatcher ledger_watcher_;
+  OwnerCallServer owner_call_server_;
   absl::flat_hash_map<std::string, Connection*> connections_;
   absl::flat_hash_map<Connection*, std::string> addresses_;
 

@@ -105,6 +105,15 @@ absl::Status Gateway::CreateRequestServices(const ModelConfig& config,
   ASSIGN_OR_RETURN(ledger_,
                    Ledger::Create(runtime_.event_loop(), options_.ledger,
                                   runtime_.metrics(), std::move(listener)));
+  spool_replicator_.emplace(
+      runtime_.event_loop(),
+      SpoolReplicator::Dependencies{
+          .change_log = ledger_->spool_change_log(),
+          .is_commit_stalled = [this] { return ledger_->IsCommitStalled(); },
+          .adopt_records =
+              std::bind_front(&Ledger::AdoptSpoolRecords, ledger_.get()),
+          .list_orchestrators =
+              [this] { return orchestrators_.ListConnections(); }});
   UpdateQuotaLimits();
   context_.emplace(RequestContext{runtime_.event_loop(), config, tokenizer,
                                   *ledger_, orchestrators_, quotas_, metrics_,
@@ -243,6 +252,8 @@ void Gateway::ReloadCertificateOnSignal() {
 
 absl::Status Gateway::HandleOrchestratorFrame(Connection& connection,
                                               const Frame& frame) {
+  RETURN_IF_ERROR(
+      spool_replicator_->HandleOrchestratorFrame(connection, frame));
   return ledger_relay_->HandleOrchestratorFrame(connection, frame);
 }
 

@@ -10,6 +10,7 @@
 #include "gateway/generation_endpoints.h"
 #include "gateway/ledger_relay.h"
 #include "gateway/quota/quota_gossip.h"
+#include "gateway/spool_replicator.h"
 #include "net/http/http_server.h"
 #include "net/node/node_runtime.h"
 #include "protocol/cluster/cluster_agent.h"
@@ -96,6 +97,7 @@ class Gateway {
   std::unique_ptr<PeerMesh> peers_;
   std::optional<QuotaGossip> gossip_;
   std::optional<LedgerRelay> ledger_relay_;
+  std::optional<SpoolReplicator> spool_replicator_;
   std::string address_;
   std::string peer_address_;
   std::optional<ClusterAgent> agent_;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/status_macros.h"
+#include "storage/ledger/owner_call.h"
 
 namespace moeserve {
 namespace {
@@ -29,7 +30,7 @@ LedgerRelay::LedgerRelay(PeerMesh& mesh,
 void LedgerRelay::Send(const wire::OwnerCall& call, Callback callback) {
   // In an outage, the retries of the other calls would load orchestrators with
   // every uncommitted token. SpoolReplicator protects those.
-  if (!call.has_known_tenant_version())
+  if (GetCallKind(call) != OwnerCallKind::kPollTenants)
     return peer_client_.Send(mesh_.ListConnections(), call,
                              std::move(callback));
   peer_client_.Send(

@@ -310,7 +310,11 @@ TEST_F(GrantTest, LostOwnerKeepsItsGrantUntilItsSpoolIsReplayed) {
   SpoolRecord record{owner.request_id, kGrantLeaseId, owner.epoch};
   record.token_count = 20;
 
+  // Another gateway may have adopted the record of a live owner.
   ASSERT_OK(ReplayDeliveries(*connection_, {&record, 1}));
+  EXPECT_EQ(ReadCommittedCalls(), CountCalls(50));
+  ASSERT_OK(connection_->Execute(
+      fmt::format("SELECT record_replayed_lease({})", kGrantLeaseId)));
 
   EXPECT_EQ(ReadCommittedCalls(), CountCalls(20));
 }

@@ -18,7 +18,9 @@
 #include "storage/ledger/owner_call.h"
 #include "storage/ledger/request_owner.h"
 #include "storage/ledger/request_store.h"
+#include "storage/ledger/resume_window_queue.h"
 #include "storage/ledger/retention_store.h"
+#include "storage/ledger/spool_adopter.h"
 #include "storage/ledger/spool_replayer.h"
 #include "storage/ledger/tenant_store.h"
 #include "storage/ledger/tenant_watcher.h"
@@ -111,6 +113,9 @@ class PostgresLedger : public Ledger {
                    return owner_.IsOwnedOrClaimed(ownership) ||
                           undoer_.HasUndo(ownership.request_id);
                  }),
+        adopter_(maintenance_worker_, options.timeout, replayer_, lease_id,
+                 *spool_),
+        resume_windows_(query_worker_),
         timer_(event_loop, kTickInterval, [this] { Tick(); }) {
     if (tenants.tenants != nullptr) owner_channel_.RecordRenewal(Clock::now());
   }
@@ -185,6 +190,21 @@ class PostgresLedger : public Ledger {
               std::span<const TokenId> delivered_tokens, Settlement settlement,
               Callback<Outcome> callback) override {
     owner_.Settle(ownership, delivered_tokens, settlement, std::move(callback));
+  }
+
+  bool IsCommitStalled() const override {
+    return !IsAvailable() || owner_channel_.IsInDoubt();
+  }
+
+  SpoolChangeLog& spool_change_log() override { return spool_->change_log(); }
+
+  bool AdoptSpoolRecords(std::string_view bytes) override {
+    return adopter_.AdoptRecords(bytes);
+  }
+
+  void RestartResumeWindow(const RequestQuery& query,
+                           Duration retry_delay) override {
+    resume_windows_.AddRequest(query, retry_delay);
   }
 
   void ServeRelayedCall(wire::OwnerCall call,
@@ -407,6 +427,8 @@ class PostgresLedger : public Ledger {
     available_gauge_.Set(IsHealthy() ? 1 : 0);
     queue_gauge_.Set(owner_.GetQueueSize());
     undoer_.Tick(now);
+    adopter_.ReplayRecords();
+    resume_windows_.Tick(now);
     owner_channel_.Advance(now);
     owner_.Tick(now);
   }
@@ -432,6 +454,8 @@ class PostgresLedger : public Ledger {
   RequestBatcher<CancelItem> cancels_;
   RequestBatcher<RequestQuery> lookups_;
   OrphanSweeper sweeper_;
+  SpoolAdopter adopter_;
+  ResumeWindowQueue resume_windows_;
   absl::flat_hash_map<std::string, RequestReference> open_accepts_;  // By id.
   // By request id. None is empty.
   absl::flat_hash_map<std::string, std::deque<CancelWaiter>> cancel_waiters_;

@@ -15,6 +15,7 @@
 #include "storage/ledger/request_log.h"
 #include "storage/ledger/request_record_reader.h"
 #include "storage/ledger/retention_policy.h"
+#include "storage/ledger/spool_change_log.h"
 #include "storage/ledger/tenant_admin.h"
 
 namespace moeserve {
@@ -88,6 +89,18 @@ class Ledger : public RequestLog,
 
   // Returns true while a write is queued or in flight. A drain waits for it.
   virtual bool HasPendingWrites() const = 0;
+
+  // Returns true while spool records may wait for their commit without a bound.
+  virtual bool IsCommitStalled() const = 0;
+  virtual SpoolChangeLog& spool_change_log() = 0;
+  // As SpoolAdopter::AdoptRecords(). The ledger commits them when it can.
+  virtual bool AdoptSpoolRecords(std::string_view bytes) = 0;
+
+  // Makes the resume window of a request start after `retry_delay` at the
+  // earliest. An idempotency key stands for all prompts of its array. Takes
+  // effect within 0.6 s, or up to 5 s in a burst; a flood's excess is dropped.
+  virtual void RestartResumeWindow(const RequestQuery& query,
+                                   Duration retry_delay) = 0;
 
   // Executes a call of another gateway's Listener::relay.
   virtual void ServeRelayedCall(wire::OwnerCall call,

@@ -27,7 +27,7 @@ void OwnerChannel::Call(std::shared_ptr<const wire::OwnerCall> call,
 }
 
 void OwnerChannel::ServeRelayedCall(wire::OwnerCall call, Callback callback) {
-  if (!renewal_time_ || IsStalled(Clock::now())) {
+  if (IsInDoubt()) {
     return Post(
         std::bind_front(std::move(callback),
                         absl::UnavailableError("the ledger is unavailable")));

@@ -28,6 +28,9 @@ class OwnerChannel {
   // Executes another gateway's call, unless this one's connection is in doubt.
   void ServeRelayedCall(wire::OwnerCall call, Callback callback);
 
+  // Returns true while this gateway's own connection fails or stalls.
+  bool IsInDoubt() const { return !renewal_time_ || IsStalled(Clock::now()); }
+
   // Starts the attempts that are due. Call it every 100 ms.
   void Advance(TimePoint now);
 

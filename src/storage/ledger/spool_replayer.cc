@@ -60,10 +60,8 @@ absl::Status RecordReplayedLease(postgres::Connection& connection,
                                  LeaseId lease_id, Duration statement_timeout) {
   connection.set_deadline(Clock::now() + statement_timeout);
   return connection
-      .Execute(
-          "INSERT INTO replayed_leases VALUES ($1) "
-          "ON CONFLICT (lease_id) DO UPDATE SET replayed_at = now()",
-          postgres::Parameters().Add(lease_id))
+      .Execute("SELECT record_replayed_lease($1)",
+               postgres::Parameters().Add(lease_id))
       .status();
 }
 

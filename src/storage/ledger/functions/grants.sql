@@ -138,13 +138,15 @@ BEGIN
     FROM unnest(owned_numbers) AS number;
 END $$;
 
--- A spool's count is final, so nothing beyond it stays reserved. The row stays,
--- because a running request's recorded tokens count only through it.
-CREATE OR REPLACE FUNCTION empty_grant(id text, owner_epoch integer, owner_lease_id bigint)
+-- Requires that the counts of the lease are final. The rows stay, because a
+-- running request's recorded tokens count only through them.
+CREATE OR REPLACE FUNCTION empty_grants(owner_lease_id bigint)
 RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  UPDATE grants SET token_count = 0
-    WHERE request_id = id AND epoch = owner_epoch AND lease_id = owner_lease_id;
+  PERFORM FROM streams WHERE id = ANY (ARRAY(
+    SELECT request_id FROM grants WHERE lease_id = owner_lease_id))
+    ORDER BY id FOR UPDATE;
+  UPDATE grants SET token_count = 0 WHERE lease_id = owner_lease_id;
 END $$;
 
 -- Releases the grants of lost owners, once they are `duration` old and their

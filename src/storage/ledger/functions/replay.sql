@@ -18,7 +18,6 @@ BEGIN
                                 number)
     ORDER BY id COLLATE "C", epoch, number
   LOOP
-    PERFORM empty_grant(item.id, item.epoch, item.lease_id);
     IF item.epoch = 0 THEN
       PERFORM record_resume_position(item.id, item.token_count, '');
     ELSIF item.status = 'running' THEN
@@ -35,4 +34,14 @@ BEGIN
     result := get_request(item.number, item.id, false, false);
     IF result.id IS NOT NULL THEN RETURN NEXT result; END IF;
   END LOOP;
+END $$;
+
+-- Follows the replay of the spool file of an exited gateway. Only then are its
+-- counts final: a record that another gateway has adopted may have a live owner.
+CREATE OR REPLACE FUNCTION record_replayed_lease(writer_lease_id bigint)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM empty_grants(writer_lease_id);
+  INSERT INTO replayed_leases VALUES (writer_lease_id)
+    ON CONFLICT (lease_id) DO UPDATE SET replayed_at = now();
 END $$;

@@ -42,6 +42,12 @@ class InMemoryRequestLog final : public Ledger {
   bool IsHealthy() const override { return IsAvailable(); }
   int64_t GetClockSkewSeconds() const override { return 0; }
   bool HasPendingWrites() const override;
+  // Its spool has no replica, and its requests never expire.
+  bool IsCommitStalled() const override { return !IsAvailable(); }
+  SpoolChangeLog& spool_change_log() override { return spool_change_log_; }
+  bool AdoptSpoolRecords(std::string_view /*bytes*/) override { return false; }
+  void RestartResumeWindow(const RequestQuery& /*query*/,
+                           Duration /*retry_delay*/) override {}
   void ServeRelayedCall(wire::OwnerCall call,
                         Callback<wire::OwnerReply> callback) override;
 
@@ -118,6 +124,7 @@ class InMemoryRequestLog final : public Ledger {
   boost::asio::io_context& event_loop_;
   Store& store_;
   SpoolDirectory& spool_;
+  SpoolChangeLog spool_change_log_;
   const LedgerOptions options_;
   const Listener listener_;
   const LeaseId lease_id_;
