@@ -310,6 +310,13 @@ bool GenerationEndpoints::CheckLimits(const HttpCall& call, int stream_count,
       context_.quotas.ReserveForResume(call.tenant.id, *resume_hash,
                                        Clock::now());
     }
+    // The tenant's debt may outlast the window of the request that it repeats.
+    context_.ledger.RestartResumeWindow(
+        {.tenant_id = call.tenant.id,
+         .id = resume_hash ? call.path_arguments[0] : "",
+         .idempotency_key =
+             std::string(call.request.GetHeader("idempotency-key"))},
+        std::min(state.refill_delay, kMaxRetryDelay));
     Refuse(call,
            MakeQuotaRefusal(call.tenant, state, context_.config.layer_count));
     return false;

@@ -9,8 +9,6 @@
 namespace moeserve {
 namespace {
 
-// SDKs ignore longer hints.
-constexpr Duration kMaxRetryDelay = std::chrono::seconds(60);
 constexpr Duration kMaxQuotaJitter = std::chrono::milliseconds(250);
 constexpr Duration kMaxOverloadJitter = std::chrono::milliseconds(3500);
 

@@ -10,6 +10,9 @@
 
 namespace moeserve {
 
+// SDKs ignore longer hints.
+inline constexpr Duration kMaxRetryDelay = std::chrono::seconds(60);
+
 // A retryable error gets a retry hint: `min_retry_delay` plus a random part, so
 // that clients that were refused together do not return together.
 HttpResponse MakeErrorResponse(

@@ -482,22 +482,6 @@ TEST_F(RequestRunnerTest, CachedPrefixOfAResumeIsRefunded) {
             CountCalls(4) - CountCalls(2));
 }
 
-TEST_F(RequestRunnerTest, KnownIssueOwnDebtAllowsAResumeWithinItsWindow) {
-  SetQuota(/*max_streams=*/10, /*expert_calls_per_second=*/1);
-  orchestrator_->SetTokenLimit(20);
-  FakeExchange& original = StartStream(30);
-  WaitForEvents(original, 20);
-  original.Disconnect();
-  WaitUntil([this] { return responders_->size() == 0; });
-
-  const QuotaState state =
-      quotas_.GetState(tenant_.tenant.id, 1, Clock::now(),
-                       HashRequestId(original.GetHeader("x-request-id")));
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(state.refill_delay, kDefaultResumeWindow),
-                          "refill_delay");
-}
-
 TEST_F(RequestRunnerTest, KeyedConnectionLeavesADeliveringResume) {
   constexpr int kRecordedCount = 400;
   orchestrator_->SetTokenLimit(kRecordedCount);

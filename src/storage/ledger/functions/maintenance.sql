@@ -3,6 +3,9 @@ RETURNS integer LANGUAGE plpgsql AS $$
 DECLARE
   ids text[] := ARRAY(
     SELECT id FROM streams WHERE ended_at < now() - resume_window
+      -- Only a clock that was ahead writes a later `retry_at`.
+      AND (retry_at BETWEEN now() - resume_window AND now() + interval '2 min')
+          IS NOT TRUE
     ORDER BY ended_at LIMIT row_limit FOR UPDATE SKIP LOCKED);
 BEGIN
   PERFORM retain_outputs(ids);
