@@ -10,10 +10,12 @@ from harness.program import PREVIOUS_BINARY
 def test_promises_hold_during_a_rolling_upgrade(tmp_path):
     history = run_harness(
         tmp_path, f"--upgrade-from={PREVIOUS_BINARY}", "--prompts=conversations", "--rate=20",
-        "--nodes=2", "--fault-interval=10",
+        "--nodes=2", "--fault-interval=10", "--capped-tenant-rate=1", "--suspensions",
         "--faults", "controller:kill", "expert-host:kill", "orchestrator:kill", "gateway:kill")
 
     upgraded_nodes = [fault for fault in history.run["faults"] if "upgraded_node" in fault]
     assert len(upgraded_nodes) == 8
     assert history.counts["faults under load"] == 8 + 4
     assert history.counts["ledger completed"] > 0
+    assert history.counts["tenants at their cap"] > 0
+    assert history.counts["resume 200 complete"] > 0

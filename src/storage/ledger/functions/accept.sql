@@ -15,9 +15,11 @@ DECLARE
 BEGIN
   PERFORM require_replication();
   FOR item IN
-    SELECT *, coalesce(find_access_error(tenant_id, key_id),
-                       find_payload_limit_error(tenant_id, payload_limit))
-                AS access_error
+    -- 0.7.0 passes no max_counts, and cannot read a refusal.
+    SELECT *, CASE WHEN max_counts IS NOT NULL THEN
+                coalesce(find_access_error(tenant_id, key_id),
+                         find_payload_limit_error(tenant_id, payload_limit))
+              END AS access_error
     FROM unnest(ids, claim_ids, tenant_ids, created_times, seeds,
                 fingerprints, prompt_counts, cached_counts,
                 prompt_call_counts, token_call_counts,

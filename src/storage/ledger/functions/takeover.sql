@@ -9,7 +9,9 @@ DECLARE
 BEGIN
   PERFORM require_replication();
   FOR item IN
-    SELECT *, find_access_error(tenant_id, key_id) AS access_error
+    -- 0.7.0 passes no key_ids, and cannot read a refusal.
+    SELECT *, CASE WHEN key_ids IS NOT NULL
+                THEN find_access_error(tenant_id, key_id) END AS access_error
     FROM unnest(ids, claim_ids, tenant_ids, key_ids)
       WITH ORDINALITY AS items (id, claim_id, tenant_id, key_id, number)
     ORDER BY id COLLATE "C", number
