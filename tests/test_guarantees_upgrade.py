@@ -18,4 +18,6 @@ def test_promises_hold_during_a_rolling_upgrade(tmp_path):
     assert history.counts["faults under load"] == 8 + 4
     assert history.counts["ledger completed"] > 0
     assert history.counts["tenants at their cap"] > 0
+    # Rule `cap_exceeded` applies to the tenants that only upgraded gateways have served.
+    assert history.run["capped_tenants"][-1]["start_time"] > upgraded_nodes[-1]["end_time"]
     assert history.counts["resume 200 complete"] > 0
