@@ -240,9 +240,7 @@ TenantDirectory DecodeTenants(const wire::OwnerReply& reply) {
          .expert_calls_per_second = message.expert_calls_per_second(),
          .weight = message.weight(),
          .is_suspended = message.is_suspended(),
-         .monthly_expert_calls = message.has_monthly_expert_calls()
-                                     ? message.monthly_expert_calls()
-                                     : kUnlimited,
+         .monthly_expert_calls = message.monthly_expert_calls(),
          .is_cap_reached = message.is_cap_reached(),
          .is_deleted = message.is_deleted()},
         {message.key_hashes().begin(), message.key_hashes().end()});
