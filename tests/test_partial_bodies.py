@@ -94,7 +94,7 @@ def test_tls_client_is_billed_the_text_that_it_can_decrypt(
     cluster = start_cluster(
         gateway_flag=[f"--tls-certificate-file={certificate}", f"--tls-key-file={key}"])
     word = cluster.make_client().post_json("/detokenize", {"tokens": [WORD_TOKEN]})["prompt"]
-    body = {"prompt": "Hi", "max_tokens": 2000, "logit_bias": {WORD_TOKEN: 100}}
+    body = {"prompt": "Hi", "max_tokens": 1300, "logit_bias": {WORD_TOKEN: 100}}
     for flags in (["-maxfraglen", "512"], ["-maxfraglen", "512", "-tls1_2"], []):
         client = cluster.create_tenant()
         with socket.create_server(("127.0.0.1", 0)) as listener, subprocess.Popen(
@@ -104,7 +104,7 @@ def test_tls_client_is_billed_the_text_that_it_can_decrypt(
             process.stdin.write(format_request(client, body))
             listener.settimeout(TIMEOUT_SECONDS)
             with listener.accept()[0] as tls_client, connect_with_small_window(client) as gateway:
-                received_count = relay_part_of_response(tls_client, gateway, 6000)
+                received_count = relay_part_of_response(tls_client, gateway, 5000)
             text = process.stdout.read().partition(b'"text":"')[2]
 
         assert count_billed_tokens(client) == text.count(word.encode()) < body["max_tokens"]
