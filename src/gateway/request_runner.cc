@@ -225,8 +225,10 @@ void RequestRunner::Execute(const ownership::LoadTokens& action) {
   pending_events_.emplace_back(MakeOutputEvent());
 }
 
-void RequestRunner::Execute(ownership::StartReplay /*action*/) {
+void RequestRunner::Execute(ownership::StartReplay action) {
   if (source_.is_complete()) return;
+  if (action.is_reread && context_.quotas.IsOverStreamLimit(tenant_id_))
+    source_.Release();
   if (!source_.has_stream_slot()) {
     if (context_.quotas.GetState(tenant_id_, 1, Clock::now()).excess !=
         QuotaState::Excess::kNone) {

@@ -375,6 +375,28 @@ TEST_P(LogprobsFollowerTest, GeneratesOnlyInAFreeSlot) {
 
 INSTANTIATE_TEST_SUITE_P(HasFreeSlot, LogprobsFollowerTest, testing::Bool());
 
+TEST_F(RequestRunnerTest, RereadGeneratesNoLogprobsBeyondMaxStreams) {
+  SetQuota(/*max_streams=*/1, kUnlimited);
+  FakeExchange& original = Send("POST", "/v1/completions",
+                                MakeBody(4, R"("stream":true,"logprobs":0)"));
+  original.SetAcknowledgementLimit(0);
+  WaitForEvents(original, 4);
+  const std::string id = original.GetHeader("x-request-id");
+  orchestrator_->SetTokenLimit(1);
+  FakeExchange& owner = Resume(id, -1);
+  WaitForEvents(owner, 1);
+  original.SetAcknowledgementLimit(4);
+  WaitForEnd(original);
+
+  FakeExchange& reread = Resume(id, -1);
+
+  WaitUntil([&] { return reread.has_response(); });
+  EXPECT_EQ(reread.response().status, 429);
+  orchestrator_->SetTokenLimit(4);
+  WaitForEnd(owner);
+  EXPECT_EQ(WaitForEnd(Resume(id, -1)).events().size(), 4);
+}
+
 TEST_F(RequestRunnerTest, SupersededDeliveryOfTheLastTokenCompletesARequest) {
   FakeExchange& original = StartStream(4);
   original.SetAcknowledgementLimit(0);

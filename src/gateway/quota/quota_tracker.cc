@@ -151,6 +151,13 @@ QuotaState QuotaTracker::GetState(int64_t tenant_id, int stream_count,
   return state;
 }
 
+bool QuotaTracker::IsOverStreamLimit(int64_t tenant_id) {
+  const Account& account = accounts_[tenant_id];
+  return account.limits.max_streams &&
+         account.local_stream_count + account.remote_stream_count >
+             *account.limits.max_streams;
+}
+
 bool QuotaTracker::ReserveForResume(int64_t tenant_id, RequestHash hash,
                                     TimePoint now) {
   const QuotaState state = GetState(tenant_id, 1, now, hash);

@@ -86,6 +86,10 @@ class QuotaTracker {
   QuotaState GetState(int64_t tenant_id, int stream_count, TimePoint now,
                       std::optional<RequestHash> resume_hash = std::nullopt);
 
+  // Returns true while the known streams exceed `max_streams`, as they may from
+  // the admission of a resume until its takeover frees a slot.
+  bool IsOverStreamLimit(int64_t tenant_id);
+
   // If the quota refuses the resume `hash`, keeps new requests from taking what
   // its retry needs. Returns true if a sync may find its request on a peer.
   bool ReserveForResume(int64_t tenant_id, RequestHash hash, TimePoint now);

@@ -24,7 +24,10 @@ struct LoadTokens {
 };
 
 // Generates the rest of the output. Without a stream slot, it needs a free one.
-struct StartReplay {};
+struct StartReplay {
+  // The claim has superseded no connection, and so has freed no slot.
+  bool is_reread = false;
+};
 
 // Stops the generation, and returns the stream slot and the unused calls.
 struct ReleaseQuota {};

@@ -142,7 +142,7 @@ void OwnershipMachine::HandleTakeover(const Claim& claim) {
     if (is_cancel_requested_) return;
   }
   LoadNewTokens(record);
-  actions_.emplace_back(StartReplay{});
+  actions_.emplace_back(StartReplay{.is_reread = IsIn<Rereading>()});
 }
 
 // The previous owner may still commit the tokens that are being regenerated.
