@@ -53,8 +53,7 @@ class RequestSimulation {
       : environment_(environment),
         scenario_(scenario),
         network_(environment.events(), {}),
-        ledger_network_(environment, scenario,
-                        [this] { ledger_checker_.CheckRows(); }),
+        ledger_network_(environment, scenario, [this] { HandleCommit(); }),
         orchestrator_host_(environment, network_, kOrchestratorName),
         orchestrator_(environment, scenario, orchestrator_host_.process,
                       std::bind_front(&LedgerChecker::CheckPublication,
@@ -75,6 +74,12 @@ class RequestSimulation {
   }
 
  private:
+  void HandleCommit() {
+    ledger_checker_.CheckRows();
+    store_.set_is_budget_locked(
+        environment_.DrawBool(scenario_.budget_lock_probability));
+  }
+
   void CreateTenants() {
     for (const TenantUpdate& update : scenario_.tenants) {
       const PutTenantResult created = store_.PutTenant(update);

@@ -117,7 +117,8 @@ Scenario DrawScenario(Environment& environment) {
       .connection_fault_probability = DrawProbability(environment, 0.4),
       .concurrency_probability =
           has_contention ? 0.7 : DrawProbability(environment, 0.5),
-      .cancel_probability = DrawProbability(environment, 0.25)};
+      .cancel_probability = DrawProbability(environment, 0.25),
+      .budget_lock_probability = DrawProbability(environment, 0.15)};
   scenario.start_time =
       kMonthStartTime + (scenario.has_month_end
                              ? -environment.DrawDuration(1s, kActiveDuration)

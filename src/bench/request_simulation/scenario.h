@@ -71,7 +71,8 @@ struct Scenario {
   double connection_fault_probability = 0;
   double concurrency_probability = 0;
   double cancel_probability = 0;
-  std::vector<TenantUpdate> tenants;  // The index is the id less 1.
+  double budget_lock_probability = 0;  // That a transaction finds it taken.
+  std::vector<TenantUpdate> tenants;   // The index is the id less 1.
   std::vector<RequestPlan> requests;
   std::vector<Fault> faults;
   std::vector<TenantChange> tenant_changes;

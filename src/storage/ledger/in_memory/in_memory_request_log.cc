@@ -56,6 +56,7 @@ InMemoryRequestLog::InMemoryRequestLog(boost::asio::io_context& event_loop,
 
 // A real spool has these records from the time of each call.
 InMemoryRequestLog::~InMemoryRequestLog() {
+  spool_.lease_ids.push_back(lease_id_);
   std::ranges::move(ownerships_.ListUncommittedProgress(),
                     std::back_inserter(spool_.progress));
   for (const OpenClaim& claim : open_claims_) {
@@ -351,6 +352,8 @@ void InMemoryRequestLog::RunMaintenance() {
         for (const Undo& undo : spool.undos) store.ReleaseClaim(undo);
         for (const Progress& record : spool.progress)
           store.ReplayProgress(record);
+        for (const LeaseId lease_id : spool.lease_ids)
+          store.leases().MarkReplayed(lease_id);
         store.RunMaintenance(duration);
         return true;
       },

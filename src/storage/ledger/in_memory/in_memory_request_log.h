@@ -15,8 +15,9 @@ namespace moeserve::in_memory {
 
 // The uncommitted writes of the gateways that have exited on one disk.
 struct SpoolDirectory {
-  bool empty() const { return progress.empty() && undos.empty(); }
+  bool empty() const { return lease_ids.empty(); }
 
+  std::vector<LeaseId> lease_ids;
   std::vector<Progress> progress;
   std::vector<Undo> undos;
 };

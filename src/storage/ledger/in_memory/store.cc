@@ -108,7 +108,9 @@ absl::StatusOr<Claim> Store::AcceptRequest(
   RequestRow& row = requests_.emplace_back(
       RequestRow{request, item.claim_id, item.claim_id.lease_id});
   Claim claim{.ownership = Ownership{request.id, 1}};
-  if (budgets_.OpenGrant(row).token_count == kUnlimitedGrant) return claim;
+  claim.grant = budgets_.OpenGrant(row);
+  if (claim.grant.token_count == kUnlimitedGrant || is_budget_locked_)
+    return claim;
   const GrantItem grant_item{&row, 1, request.max_tokens};
   const GrantDenial denial = budgets_.RaiseGrants({&grant_item, 1});
   claim.grant = budgets_.OpenGrant(row);
@@ -142,8 +144,10 @@ std::vector<absl::StatusOr<Grant>> Store::RenewGrants(
         {row, request.required_token_count, request.max_token_count});
   }
   std::map<int64_t, GrantDenial> denials;
-  for (const auto& [number, delivery] : deliveries)
-    denials[number] = budgets_.RaiseGrants(delivery);
+  for (const auto& [number, delivery] : deliveries) {
+    denials[number] = is_budget_locked_ ? GrantDenial::kCapReserved
+                                        : budgets_.RaiseGrants(delivery);
+  }
   std::vector<absl::StatusOr<Grant>> grants;
   for (size_t index = 0; index < items.size(); ++index) {
     if (rows[index] == nullptr) {

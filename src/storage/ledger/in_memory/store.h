@@ -72,6 +72,10 @@ class Store {
   PutTenantResult PutTenant(const TenantUpdate& update);
   void RunMaintenance(Duration lease_duration);
 
+  // As when another transaction has the lock of the budget: no grant is raised,
+  // and no accept is denied.
+  void set_is_budget_locked(bool is_locked) { is_budget_locked_ = is_locked; }
+
   TenantTable& tenants() { return tenants_; }
   const TenantTable& tenants() const { return tenants_; }
   LeaseTable& leases() { return leases_; }
@@ -97,6 +101,7 @@ class Store {
   LeaseTable leases_;
   RequestTable requests_;
   Budgets budgets_{tenants_, requests_};
+  bool is_budget_locked_ = false;
 };
 
 }  // namespace moeserve::in_memory
