@@ -181,11 +181,6 @@ class PostgresLedger : public Ledger {
     owner_.Checkpoint(ownership, delivered_tokens, std::move(on_commit));
   }
 
-  void RaisePosition(const std::string& request_id,
-                     std::span<const TokenId> tokens) override {
-    owner_.RaisePosition(request_id, tokens);
-  }
-
   void Settle(const Ownership& ownership,
               std::span<const TokenId> delivered_tokens, Settlement settlement,
               Callback<Outcome> callback) override {

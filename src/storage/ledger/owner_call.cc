@@ -15,9 +15,6 @@ using postgres::Parameters;
 using postgres::Result;
 using postgres::RowReader;
 
-// No ownership has this epoch.
-constexpr int kRaisePositionEpoch = 0;
-
 wire::SettledRequest EncodeOutcome(const RequestRecord& record) {
   wire::SettledRequest settled;
   settled.set_status(std::string(GetStatusName(record.status)));
@@ -56,8 +53,7 @@ absl::StatusOr<wire::OwnerReply> WriteProgress(Connection& connection,
   for (int index = 0; index < call.progress_size(); ++index) {
     if (claims[index].has_value()) {
       (*reply.mutable_settled())[index] = EncodeOutcome(claims[index]->record);
-    } else if (GetProgressKind(call.progress(index)) !=
-               ProgressKind::kCheckpoint) {
+    } else if (call.progress(index).has_status()) {
       unsettled_indices.push_back(index);
     }
   }
@@ -165,15 +161,6 @@ OwnerCallKind GetCallKind(const wire::OwnerCall& call) {
   if (!call.renewals().empty()) return OwnerCallKind::kRenewGrants;
   if (!call.progress().empty()) return OwnerCallKind::kRecordProgress;
   return OwnerCallKind::kPollNotices;
-}
-
-ProgressKind GetProgressKind(const wire::RequestProgress& item) {
-  if (item.epoch() == kRaisePositionEpoch) return ProgressKind::kRaisePosition;
-  return item.has_status() ? ProgressKind::kSettle : ProgressKind::kCheckpoint;
-}
-
-Ownership MakeRaisePositionOwnership(std::string request_id) {
-  return {std::move(request_id), kRaisePositionEpoch};
 }
 
 wire::OwnerCall MakeUndoCall(LeaseId lease_id,

@@ -23,13 +23,7 @@ enum class OwnerCallKind {
   kPollTenants
 };
 
-enum class ProgressKind { kCheckpoint, kSettle, kRaisePosition };
-
 OwnerCallKind GetCallKind(const wire::OwnerCall& call);
-ProgressKind GetProgressKind(const wire::RequestProgress& item);
-
-// Returns the pseudo-ownership whose progress is of the kind kRaisePosition.
-Ownership MakeRaisePositionOwnership(std::string request_id);
 
 wire::OwnerCall MakeUndoCall(LeaseId lease_id,
                              std::span<const RequestReference> claims);

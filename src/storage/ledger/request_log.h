@@ -86,10 +86,6 @@ class RequestLog {
   virtual void TakeOver(TenantId tenant_id, const std::string& request_id,
                         const std::string& key_id,
                         LedgerCallback<Claim> callback) = 0;
-  void TakeOver(TenantId tenant_id, const std::string& request_id,
-                LedgerCallback<Claim> callback) {
-    TakeOver(tenant_id, request_id, /*key_id=*/"", std::move(callback));
-  }
 
   // Replaces the grant of `ownership`; that of a capped tenant's takeover is 0.
   // Until a callback has a Grant, only `request.sent_token_count` is granted.
@@ -98,7 +94,7 @@ class RequestLog {
   virtual void RenewGrant(const Ownership& ownership, GrantRequest request,
                           LedgerCallback<Grant> callback) = 0;
 
-  // The next three methods write to the spool before they return, so their
+  // The next two methods write to the spool before they return, so their
   // token counts and outcomes survive this process.
 
   // Records that `delivered_tokens`, from position 0, have reached the client.
@@ -115,11 +111,6 @@ class RequestLog {
                   std::span<const TokenId> delivered_tokens) {
     Checkpoint(ownership, delivered_tokens, nullptr);
   }
-
-  // Raises the delivered position to the end of `tokens`, without an ownership.
-  // A cancelled request stays unchanged.
-  virtual void RaisePosition(const std::string& request_id,
-                             std::span<const TokenId> tokens) = 0;
 
   // Like Checkpoint(), but also ends the request and bills it. `callback` may
   // be empty. The outcome is kCancelled instead of kFailed if a cancel was

@@ -98,7 +98,7 @@ void RequestOwner::AddRequest(const Ownership& ownership,
 
 void RequestOwner::WriteToSpool(OwnedRequest& request) {
   request.spool_record.token_count = GetEndPosition(request.unconfirmed);
-  // A slot is missing only if RaisePosition() has found the spool nearly full.
+  // A slot is missing only if its claim has found the spool full.
   if (!request.spool_slot) return;
   spool_.WriteRecord(*request.spool_slot, request.spool_record);
 }
@@ -129,14 +129,6 @@ void RequestOwner::Checkpoint(const Ownership& ownership,
     request->checkpoint_time == TimePoint() ? EnqueueUrgently(*request)
                                             : Enqueue(*request);
   }
-}
-
-void RequestOwner::RaisePosition(const std::string& request_id,
-                                 std::span<const TokenId> tokens) {
-  if (tokens.empty()) return;
-  const Ownership ownership = MakeRaisePositionOwnership(request_id);
-  AddRequest(ownership, /*recorded_token_count=*/0);
-  Checkpoint(ownership, tokens, /*on_commit=*/nullptr);
 }
 
 void RequestOwner::Settle(const Ownership& ownership,
@@ -262,9 +254,7 @@ void RequestOwner::ConfirmProgress(const wire::RequestProgress& item,
         .push_back(std::move(callback));
   }
   Ledger::Callback<Outcome> on_settled;
-  const ProgressKind kind = GetProgressKind(item);
-  if (kind == ProgressKind::kSettle ||
-      (kind == ProgressKind::kRaisePosition && !request.is_checkpoint_queued)) {
+  if (item.has_status()) {
     on_settled = std::move(request.on_settled);
     settlement_deadlines_.erase({request.settlement_deadline, entry->first});
     if (absl::IsNotFound(outcome.status())) {

@@ -38,8 +38,6 @@ class RequestOwner {
   // As in RequestLog.
   void Checkpoint(const Ownership& ownership, std::span<const TokenId> tokens,
                   std::function<void()> on_commit);
-  void RaisePosition(const std::string& request_id,
-                     std::span<const TokenId> tokens);
   void Settle(const Ownership& ownership, std::span<const TokenId> tokens,
               const Settlement& settlement, Ledger::Callback<Outcome> callback);
 

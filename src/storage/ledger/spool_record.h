@@ -30,7 +30,7 @@ struct SpoolRecord {
 
   std::string request_id;
   int64_t lease_id = 0;
-  int epoch = 0;  // 0 for Ledger::RaisePosition().
+  int epoch = 0;  // Before 0.8.0, 0 for a resume without an ownership.
   int token_count = 0;
   RequestStatus status = RequestStatus::kRunning;  // kRunning until settled.
   std::string error_code;                          // Stored up to 31 bytes.

@@ -62,8 +62,8 @@ TEST_F(SpoolReplayerTest, RestartCommitsEveryKindOfEvidenceOnce) {
     ledger.Settle(failed, MakeTokens(30), {kFailed, {"gateway_draining"}},
                   nullptr);
     ledger.Checkpoint(running, MakeTokens(7));
-    ledger.RaisePosition(resumed.request_id, MakeTokens(9));
   });
+  WriteSpoolFile({resumed.request_id, /*lease_id=*/1, /*epoch=*/0, 9});
   const TemporaryDirectory old_copy;
   std::filesystem::copy(options_.spool_directory, old_copy.path());
   options_.lease_duration = std::chrono::seconds(1);

@@ -184,11 +184,6 @@ void InMemoryRequestLog::Checkpoint(const Ownership& ownership,
   ownerships_.Checkpoint(ownership, tokens, std::move(on_commit));
 }
 
-void InMemoryRequestLog::RaisePosition(const std::string& request_id,
-                                       std::span<const TokenId> tokens) {
-  ownerships_.RaisePosition(request_id, tokens);
-}
-
 void InMemoryRequestLog::Settle(const Ownership& ownership,
                                 std::span<const TokenId> tokens,
                                 Settlement settlement,

@@ -61,8 +61,6 @@ class InMemoryRequestLog final : public Ledger {
                   Callback<Grant> callback) override;
   void Checkpoint(const Ownership& ownership, std::span<const TokenId> tokens,
                   std::function<void()> on_commit) override;
-  void RaisePosition(const std::string& request_id,
-                     std::span<const TokenId> tokens) override;
   void Settle(const Ownership& ownership, std::span<const TokenId> tokens,
               Settlement settlement, Callback<Outcome> callback) override;
   void Cancel(TenantId tenant_id, const std::string& request_id,

@@ -52,14 +52,6 @@ void OwnershipTable::Checkpoint(const Ownership& ownership,
     WriteDueProgress();
 }
 
-void OwnershipTable::RaisePosition(const std::string& request_id,
-                                   std::span<const TokenId> tokens) {
-  if (tokens.empty()) return;
-  const Ownership ownership{request_id, Progress::kUnownedEpoch};
-  if (FindUnsettled(ownership) == nullptr) AddOwnership(ownership);
-  Checkpoint(ownership, tokens, /*on_commit=*/nullptr);
-}
-
 void OwnershipTable::Settle(const Ownership& ownership,
                             std::span<const TokenId> tokens,
                             Settlement settlement,
@@ -142,9 +134,7 @@ void OwnershipTable::ConfirmProgress(std::list<Entry>::iterator entry,
     return true;
   });
   LedgerCallback<Outcome> on_settled;
-  if (progress.settlement ||
-      (progress.ownership.epoch == Progress::kUnownedEpoch &&
-       !entry->NeedsWrite())) {
+  if (progress.settlement) {
     on_settled = std::move(entry->on_settled);
     entries_.erase(entry);
   }

@@ -34,8 +34,6 @@ class OwnershipTable {
   // As in RequestLog.
   void Checkpoint(const Ownership& ownership, std::span<const TokenId> tokens,
                   std::function<void()> on_commit);
-  void RaisePosition(const std::string& request_id,
-                     std::span<const TokenId> tokens);
   void Settle(const Ownership& ownership, std::span<const TokenId> tokens,
               Settlement settlement, LedgerCallback<Outcome> callback);
 

@@ -259,10 +259,6 @@ std::optional<Outcome> Store::RecordProgress(const Progress& progress) {
   const int epoch = progress.ownership.epoch;
   RequestRow* row = FindRow(progress.ownership.request_id);
   if (row == nullptr) return std::nullopt;
-  if (epoch == Progress::kUnownedEpoch &&
-      (row->is_cancel_requested || row->status == RequestStatus::kCancelled)) {
-    return std::nullopt;
-  }
   if (progress.settlement) row->grants.erase(epoch);
   if (epoch != row->epoch || !row->lease_id) {
     RecordDelivery(*row, progress);
@@ -281,8 +277,7 @@ std::optional<Outcome> Store::RecordProgress(const Progress& progress) {
 }
 
 void Store::ReplayProgress(const Progress& progress) {
-  if (progress.settlement ||
-      progress.ownership.epoch == Progress::kUnownedEpoch) {
+  if (progress.settlement) {
     RecordProgress(progress);
   } else if (RequestRow* row = FindRow(progress.ownership.request_id)) {
     const auto grant = row->grants.find(progress.ownership.epoch);

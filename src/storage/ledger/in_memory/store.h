@@ -34,10 +34,8 @@ struct Undo {
   ClaimId claim_id;
 };
 
-// A checkpoint, a settlement, or the position of a resume without an ownership.
+// A checkpoint or a settlement.
 struct Progress {
-  static constexpr int kUnownedEpoch = 0;
-
   Ownership ownership;
   int token_count = 0;
   std::vector<TokenId> tokens;  // From position 0. Empty if from a spool.
