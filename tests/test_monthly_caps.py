@@ -162,15 +162,16 @@ def test_resumes_of_the_previous_month_spend_exactly_the_new_cap(start_cluster):
 
 
 def test_stream_of_the_previous_month_spends_exactly_the_cap_across_an_outage(start_cluster):
-    cluster = start_cluster(gateway_flag=LATE_FINALITY_FLAG, orchestrator_flag=NO_ADMISSION_LIMITS)
-    _, [client] = create_clients(cluster)
+    cluster = start_cluster(gateways=2, gateway_flag=LATE_FINALITY_FLAG,
+                            orchestrator_flag=NO_ADMISSION_LIMITS)
+    _, [client, other_client] = create_clients(cluster)
     # The previous month has 60% of its cap.
     client.open_stream(make_body(0, max_tokens=125)).read_to_end()
     with contextlib.ExitStack() as outage:
         with freeze_processes(cluster.get_pids("expert-host")):
             first = client.open_stream(make_body(1))
             month_start = move_to_previous_month(cluster)
-            stream = client.resume_stream(first.request_id)
+            stream = other_client.resume_stream(first.request_id)
             first.close()
             outage.enter_context(cluster.freeze_postgres())
         time.sleep(3)
@@ -178,8 +179,8 @@ def test_stream_of_the_previous_month_spends_exactly_the_cap_across_an_outage(st
     assert_ended_at_cap([stream.read_to_end()])
 
     monthly_calls = read_monthly_calls(client, month_start)
-    assert monthly_calls[0] == count_expert_calls(2, 0, 125)
     assert CAP <= monthly_calls[1] < CAP + FIRST_TOKEN_CALLS
+    assert monthly_calls[0] == count_expert_calls(2, 0, 125)
 
 
 def test_lower_usage_lifts_the_cap_at_once(start_cluster):

@@ -23,7 +23,7 @@ constexpr int kCapTokenCount = 200;
 constexpr LeaseId kGrantLeaseId = 1;
 constexpr int64_t kAmpleCap = 1'000'000'000'000;
 
-// The cap pays for one request of kCapTokenCount tokens.
+// The tenant's cap pays for one request of kCapTokenCount tokens.
 class GrantTest : public LedgerTest {
  protected:
   void SetUp() override {
@@ -166,9 +166,9 @@ TEST_F(GrantTest, StreamSpendsTheWholeCapInSlices) {
   EXPECT_EQ(RenewUntilDenied(*claim.ownership, claim.grant.token_count),
             kCapTokenCount);
 
-  EXPECT_EQ(AcceptOne().grant, Grant(0, GrantDenial::kCapReserved));
+  EXPECT_EQ(AcceptOne().grant, (Grant{0, GrantDenial::kCapReserved}));
   Report(*claim.ownership, kCapTokenCount);
-  EXPECT_EQ(AcceptOne().grant, Grant(0, GrantDenial::kCapReached));
+  EXPECT_EQ(AcceptOne().grant, (Grant{0, GrantDenial::kCapReached}));
   EXPECT_TRUE(Renew(*claim.ownership, {kCapTokenCount, kMaxTokens, kMaxTokens})
                   .is_cap_reached());
   EXPECT_EQ(QueryInteger("SELECT count(*) FROM requests"), 1);
@@ -244,7 +244,7 @@ TEST_F(GrantTest, GroupOfRenewalsIsOneDelivery) {
   ASSERT_TRUE(RunUntil([&] { return grants.size() == 3; }));
   EXPECT_THAT(grants,
               testing::ElementsAre(Grant{kMaxTokens}, Grant{kMaxTokens},
-                                   Grant(0, GrantDenial::kCapReserved)));
+                                   (Grant{0, GrantDenial::kCapReserved})));
 }
 
 TEST_F(GrantTest, LateOrRepeatedRenewalChangesNothing) {

@@ -44,7 +44,7 @@ BEGIN
 END $$;
 
 -- Grants the requests that accept_requests() has just inserted. Returns a row with
--- `owner_epoch` for each that has a grant. If a tenant's budget grants none, it
+-- `owner_epoch` for each that has a grant. If a tenant's budget is exhausted, it
 -- deletes them and returns refusals. A gateway of 0.7.0 passes no `max_counts` and
 -- ignores grants, so its requests get empty ones and no rows.
 CREATE OR REPLACE FUNCTION grant_accepts(ids text[], tenant_ids bigint[],
