@@ -264,13 +264,11 @@ absl::Status GenerationEndpoints::HandleResume(HttpCall& call) {
 
 bool GenerationEndpoints::Admit(const HttpCall& call, int stream_count,
                                 std::optional<RequestHash> resume_hash,
-                                std::function<void()> on_admission,
-                                TimePoint sync_deadline) {
+                                std::function<void()> on_admission) {
   if (!call.exchange->IsConnected()) return false;
   if (!CheckLimits(call, stream_count, resume_hash)) return false;
   const TimePoint now = Clock::now();
-  if (now >= sync_deadline ||
-      !context_.quotas.GetState(call.tenant.id, stream_count, now, resume_hash)
+  if (!context_.quotas.GetState(call.tenant.id, stream_count, now, resume_hash)
            .needs_sync) {
     if (resume_hash)
       context_.quotas.RecordResumeAdmission(call.tenant.id, *resume_hash);
@@ -278,9 +276,8 @@ bool GenerationEndpoints::Admit(const HttpCall& call, int stream_count,
     return true;
   }
   context_.quotas.WaitForSync([this, &call, stream_count, resume_hash,
-                               sync_deadline,
                                on_admission = std::move(on_admission)] {
-    Admit(call, stream_count, resume_hash, on_admission, sync_deadline);
+    Admit(call, stream_count, resume_hash, on_admission);
   });
   return true;
 }

@@ -6,7 +6,6 @@
 
 #include "gateway/api/request_parser.h"
 #include "gateway/body_worker.h"
-#include "gateway/quota/quota_gossip.h"
 #include "gateway/referenced_answers.h"
 #include "gateway/responder_set.h"
 #include "gateway/router.h"
@@ -39,13 +38,12 @@ class GenerationEndpoints {
   // Returns true, or else sends a refusal.
   bool CheckLimits(const HttpCall& call, int stream_count,
                    std::optional<RequestHash> resume_hash = std::nullopt);
-  // Runs `on_admission`, which must own `call`, or else sends a refusal. Until
-  // `sync_deadline`, it may first wait for the other gateways' use of the
-  // quota. Returns false if it refused the request without waiting.
+  // Runs `on_admission`, which must own `call`, or else sends a refusal. It may
+  // first wait for the other gateways' use of the quota. Returns false if it
+  // refused the request without waiting.
   bool Admit(const HttpCall& call, int stream_count,
              std::optional<RequestHash> resume_hash,
-             std::function<void()> on_admission,
-             TimePoint sync_deadline = Clock::now() + kQuotaSyncTimeout);
+             std::function<void()> on_admission);
   void Refuse(const HttpCall& call, const HttpResponse& response);
   std::vector<std::shared_ptr<RequestRunner>> AddResponder(HttpCall& call,
                                                            int runner_count,
