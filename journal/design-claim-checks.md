@@ -18,8 +18,9 @@ Two bugs had one cause: a gateway trusted what it had cached, and its commits ve
 | `is_key_revoked` | Not built. It passes a key that a restore has removed without a record |
 | The key is in `api_keys`, by an index on its id | Chosen: two index lookups and no lock. `ClaimsDoNotWaitForTheLocksOfTheTenant` holds both rows while it claims |
 
-For 0.7.0, an accept without a result row has succeeded. So a refusal is a row without a request, which that release answers with a
-final 410 or 409. Raising an error would have failed the other tenants' claims in the batch.
+For 0.7.0, an accept without a result row has succeeded. So a refusal is a row without a request; an error would have failed the other
+tenants' claims in the batch. The first version sent such rows to 0.7.0 too, which answered 409 or 410 instead of 401 or 403. That release is
+now exempt, and relies on its cache until it is upgraded.
 
 A statement is repeated after a lost connection. If the key was revoked in between, a plain check would refuse a claim that had committed, and
 nobody would undo it. So a repeat keeps its result.
@@ -51,3 +52,7 @@ encoding, because spool files and 0.7.0's relayed calls have it. A `oneof` in `O
 and top-level, so `owner_call.cc` builds and classifies the four kinds.
 
 The reader interface could not be named `RequestReader`, which the HTTP server has.
+
+## Lines
+
+Without tests and docs, 864 added and 331 deleted, of which about 150 only moved to `owner_call.cc`. The estimate of 150 added lines had no typed writes.

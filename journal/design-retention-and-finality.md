@@ -25,6 +25,8 @@ The lead was to skip maintenance beyond the hour of skew at which requests are r
 to each delay: data expires only when it is old by both clocks. A gateway whose own clock is behind only deletes less. If both clocks are
 wrong, as on one machine, the 15-minute pause after a step is still the only protection.
 
+With only PostgreSQL 40 days ahead under libfaketime, one gateway moved `final_time` to 3,452,399 s after the real time on 0.7.0, and now to 3,601 s before it.
+
 ## A cancelled request's bill rose without notice (O21)
 
 `usage_is_final` must never be true too early, and should become true. The first plan derived it from `superseded_owners`, which was wrong
@@ -45,3 +47,7 @@ A bound that is not on a quarter of an hour is rounded once the usage by second 
 | Refuse every rounded bound | "The last 90 days" gets 400 |
 | Keep the partial sums of each bound that was reported final | A write in a read path, and a row for each second that a tenant asks for |
 | Refuse only a final period whose rounded quarter of an hour has usage | Chosen. These are exactly the queries that could have changed |
+
+## Lines
+
+Without tests and docs, 541 added and 93 deleted.

@@ -150,8 +150,10 @@ def expire_history(ledger: SoakLedger, interval_seconds: float,
     for day_count in range(HISTORY_DAY_COUNT - 1, 0, -1):
         if stop_event.wait(interval_seconds):
             return
-        ledger.run_sql("SELECT pg_advisory_xact_lock(hashtext('moeserve archive'));"
-                       f"SELECT maintain_archive('15 min', '{day_count} days', '0')")
+        ledger.run_sql(f"""
+            UPDATE retention_settings SET adoption_end = now(), duration = CASE name
+                WHEN 'retention' THEN interval '{day_count} days' ELSE interval '0' END
+            WHERE name IN ('retention', 'dispute_period')""")
 
 
 def run_soak(ledger: SoakLedger, arguments: argparse.Namespace) -> dict[str, Any]:
