@@ -106,8 +106,9 @@ GatewayNode::GatewayNode(GatewayDependencies& dependencies, int index)
 GatewayNode::~GatewayNode() = default;
 
 void GatewayNode::Start() {
-  simulation::Process& process =
-      hosts_.emplace_back(environment_, dependencies_.network, name_).process;
+  host_ = &dependencies_.hosts.emplace_back(environment_, dependencies_.network,
+                                            name_);
+  simulation::Process& process = host_->process;
   lifetime_ = std::make_shared<bool>();
   services_ = std::make_unique<Services>(
       dependencies_, process.runtime(), spool_,
@@ -121,7 +122,7 @@ void GatewayNode::SendRequest(HttpRequest request,
       [this, request = std::move(request), &connection]() mutable {
         if (!services_) return connection.Reset();
         connections_.push_back(&connection);
-        simulation::Process& process = hosts_.back().process;
+        simulation::Process& process = host_->process;
         process.Post([this, request = std::move(request), &connection,
                       &process]() mutable {
           services_->router.Dispatch(std::move(request),
@@ -133,9 +134,8 @@ void GatewayNode::SendRequest(HttpRequest request,
 void GatewayNode::Kill(Duration duration, bool loses_disk) {
   if (!services_) return;
   const TimePoint now = Clock::now();
-  Host& host = hosts_.back();
-  host.process.Pause();
-  if (loses_disk) host.machine.condition().partition_end_time = now + 1000s;
+  host_->process.Pause();
+  if (loses_disk) host_->machine.condition().partition_end_time = now + 1000s;
   exits_.push_back(
       {now, now < freeze_end_time_ + kMaxEvidenceAge ? freeze_start_time_ : now,
        services_->ledger.lease_id(), services_->ledger.HasOpenClaims()});
@@ -155,7 +155,7 @@ void GatewayNode::Kill(Duration duration, bool loses_disk) {
 
 void GatewayNode::Drain(Duration duration) {
   if (!services_) return;
-  hosts_.back().process.Post([this, duration] {
+  host_->process.Post([this, duration] {
     services_->is_draining = true;
     services_->responders.InterruptAll(MakeShutdownError(),
                                        services_->ledger.IsAvailable());
@@ -171,14 +171,14 @@ void GatewayNode::Freeze(Duration duration) {
   if (Clock::now() >= freeze_end_time_ + kMaxEvidenceAge)
     freeze_start_time_ = Clock::now();
   freeze_end_time_ = std::max(freeze_end_time_, Clock::now() + duration);
-  simulation::Process& process = hosts_.back().process;
+  simulation::Process& process = host_->process;
   process.Pause();
   environment_.Schedule(duration, [&process] { process.Resume(); });
 }
 
 void GatewayNode::Partition(Duration duration) {
   if (!services_) return;
-  TimePoint& end_time = hosts_.back().machine.condition().partition_end_time;
+  TimePoint& end_time = host_->machine.condition().partition_end_time;
   end_time = std::max(end_time, Clock::now() + duration);
   dependencies_.ledger_network.StartOutage(
       {.end_time = end_time, .gateway_index = index_});

@@ -30,6 +30,8 @@ struct GatewayDependencies {
   Network& network;
   LedgerNetwork& ledger_network;
   in_memory::Store& store;
+  // One is added for each start. Connections and events refer to old ones.
+  std::deque<Host>& hosts;
   wire::ClusterTable table;
 };
 
@@ -85,7 +87,7 @@ class GatewayNode {
   const int index_;
   const std::string name_;
   in_memory::SpoolDirectory spool_;
-  std::deque<Host> hosts_;  // One for each start; events refer to old ones.
+  Host* host_ = nullptr;  // Of the last start.
   // Both are null while the gateway is down.
   std::shared_ptr<bool> lifetime_;
   std::unique_ptr<Services> services_;

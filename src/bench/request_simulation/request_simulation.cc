@@ -213,10 +213,11 @@ class RequestSimulation {
   LedgerChecker ledger_checker_{environment_, history_, store_};
   simulation::SimulatedNetwork network_;
   LedgerNetwork ledger_network_;
+  std::deque<Host> gateway_hosts_;
   Host orchestrator_host_;
   PacedOrchestrator orchestrator_;
   GatewayDependencies dependencies_{environment_, network_, ledger_network_,
-                                    store_};
+                                    store_, gateway_hosts_};
   Clients clients_{environment_, scenario_, history_, store_, gateways_};
   std::deque<GatewayNode> gateways_;
   FaultInjector fault_injector_{environment_, scenario_,       history_,
