@@ -22,7 +22,8 @@ BEGIN
     DELETE FROM grants WHERE request_id = item.id AND claim_id = item.claim_id;
     IF stream.id IS NOT NULL THEN
       CONTINUE WHEN stream.claim_id <> item.claim_id OR stream.lease_id IS NULL;
-      IF stream.epoch > 1 THEN
+      -- A cancel that is recorded stays, because a repeat may have reported it.
+      IF stream.epoch > 1 OR stream.is_cancel_requested THEN
         PERFORM end_without_owner(stream);
         UPDATE streams SET lease_id = NULL WHERE id = item.id;
         CONTINUE;

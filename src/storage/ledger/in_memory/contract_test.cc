@@ -165,6 +165,25 @@ TEST_P(RequestLogContractTest, WithdrawnAcceptIsUndone) {
   Accept(gateway, MakeKeyedRequest("key"));
 }
 
+TEST_P(RequestLogContractTest, UndoKeepsARecordedCancel) {
+  Gateway& owner = AddGateway();
+  Gateway& other = AddGateway();
+  ASSERT_TRUE(RunUntil([&] { return owner.ledger->IsAvailable(); }));
+  const NewRequest request = MakeKeyedRequest();
+  owner.ledger->Accept(request, [](const auto& /*claim*/) {});
+  owner.ledger->WithdrawAccept(request.id);
+  owner.is_frozen = true;
+  ASSERT_TRUE(WaitForStatus(other, request.id, RequestStatus::kRunning));
+  other.ledger->Cancel(tenant_id_, request.id, [](const auto& /*record*/) {});
+  ASSERT_TRUE(RunUntil(
+      [&] { return Find(other, request.id).value().is_cancel_requested; }));
+
+  owner.is_frozen = false;
+  WaitForWrites(owner);
+
+  ExpectRecord(other, request.id, RequestStatus::kCancelled, 0);
+}
+
 TEST_P(RequestLogContractTest, ClaimsCheckTheKeyAndTheSuspension) {
   Gateway& gateway = AddGateway();
   const std::string id = Accept(gateway, MakeKeyedRequest()).request_id;

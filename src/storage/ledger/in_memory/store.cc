@@ -187,7 +187,7 @@ void Store::ReleaseClaim(const Undo& undo) {
     return entry.second.claim_id == undo.claim_id;
   });
   if (row->claim_id == undo.claim_id && row->lease_id) {
-    if (row->epoch == 1) {
+    if (row->epoch == 1 && !row->is_cancel_requested) {
       requests_.remove_if(
           [row](const RequestRow& other) { return &other == row; });
       return;
