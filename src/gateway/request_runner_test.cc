@@ -397,6 +397,30 @@ TEST_F(RequestRunnerTest, RereadGeneratesNoLogprobsBeyondMaxStreams) {
   EXPECT_EQ(WaitForEnd(Resume(id, -1)).events().size(), 4);
 }
 
+TEST_F(RequestRunnerTest, ResumeReplacesNoSlotBeyondMaxStreams) {
+  orchestrator_->SetTokenLimit(4);
+  StartStream(20);
+  FakeExchange& running = StartStream(10);
+  FakeExchange& unacknowledged = StartStream(4);
+  unacknowledged.SetAcknowledgementLimit(0);
+  SetQuota(/*max_streams=*/2, kUnlimited);
+  WaitForEvents(unacknowledged, 4);
+  const std::string id = unacknowledged.GetHeader("x-request-id");
+  WaitUntil([this] { return quotas_.IsOverStreamLimit(tenant_.tenant.id); });
+
+  FakeExchange& refused = Resume(id, -1);
+
+  EXPECT_EQ(WaitForEnd(refused).response().status, 429);
+  orchestrator_->SetTokenLimit(10);
+  WaitForEnd(running);
+  WaitUntil([&] {
+    return quotas_
+               .GetState(tenant_.tenant.id, 1, Clock::now(), HashRequestId(id))
+               .excess == QuotaState::Excess::kNone;
+  });
+  EXPECT_EQ(WaitForEnd(Resume(id, -1)).events().size(), 4);
+}
+
 TEST_F(RequestRunnerTest, SupersededDeliveryOfTheLastTokenCompletesARequest) {
   FakeExchange& original = StartStream(4);
   original.SetAcknowledgementLimit(0);

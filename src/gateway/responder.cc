@@ -134,6 +134,10 @@ void Responder::ReleaseSlotsIfDelivered() {
   for (const auto& runner : runners()) runner->source().Release();
 }
 
+void Responder::OfferSlotsToResumes() {
+  for (const auto& runner : runners()) runner->source().OfferSlotToResumes();
+}
+
 void Responder::MarkFlushOverdue() {
   is_flush_overdue_ = true;
   AdvanceUnlessFinished();

@@ -52,6 +52,9 @@ class Responder : private HttpExchange::Observer,
   // acknowledged the response since the last poll. Costs a system call.
   void ReleaseSlotsIfDelivered();
 
+  // Calls TokenSource::OfferSlotToResumes() for those slots.
+  void OfferSlotsToResumes();
+
   const std::string& key_hash() const { return setup_.key_hash; }
 
  protected:

@@ -86,6 +86,10 @@ void ResponderSet::TickNextGroup() {
   for (const auto& [number, responder] : groups_[tick_count_++ % kGroupCount]) {
     responder->HandleTick();
   }
+  if (tick_count_ % kGroupCount != 0) return;
+  for (const auto& [tenant_id, responders] : flushing_responders_) {
+    for (Responder* responder : responders) responder->OfferSlotsToResumes();
+  }
 }
 
 }  // namespace moeserve

@@ -51,7 +51,15 @@ class TokenSource : private Generation::Observer {
 
   // Takes a stream slot again after Release(), until the next Release().
   void ReacquireStreamSlot() {
-    quota_.emplace(context_.quotas, tenant_id_).SetOwnedRequest(owned_hash_);
+    quota_.emplace(context_.quotas, tenant_id_);
+    OfferSlotToResumes();
+  }
+
+  // Lets a resume replace a reacquired slot, unless the tenant is over
+  // `max_streams`: the resume would generate, which that slot does not.
+  void OfferSlotToResumes() {
+    if (quota_ && !context_.quotas.IsOverStreamLimit(tenant_id_))
+      quota_->SetOwnedRequest(owned_hash_);
   }
 
   // Call it after a claim. The stream slot then blocks no resume of the
