@@ -37,3 +37,16 @@ Dropping a `NOT NULL` column looked harmless, since no supported program reads i
 the upgrade copies the newer ledger's tables into the older schema, and failed on the missing column. Only the new
 `tests/test_deployment_upgrade.py` found that: it starts a deployment with the previous release's generator and program, upgrades it,
 and restores its first backup.
+
+## The rolling upgrade from 0.7.0
+
+The fault harness upgraded ten nodes under load. With capped tenants and suspensions, seed 4 had 14 violations: gateways of 0.7.0
+answered a suspended tenant with 409 `idempotency_key_reused` or 410. The ledger's new access check returned a refusal as a result row,
+and 0.7.0 takes every such row for an earlier request. Unchanged result columns had not been enough, since a row had gained a meaning.
+
+| Option | Result |
+|---|---|
+| Raise an error for such a caller | It fails the whole batch, with other tenants' requests |
+| Skip the check for a caller that omits the new arguments | Chosen. That gateway checks keys and suspensions itself, as it did before the upgrade |
+
+The same seed then had no violation, and neither had seeds 3 and 5. `AccessCheckTest.ThePreviousReleaseGetsNoRefusal` covers it.
