@@ -112,8 +112,14 @@ void FaultInjector::ChangeCap(TenantId tenant_id,
         const in_memory::RequestRow* row = FindRow(store_, request, index);
         if (row == nullptr || request.plan.tenant_id != tenant_id) continue;
         const PromptHistory& prompt = request.prompts[index];
-        call_count += row->CountCalls(
-            std::max(prompt.written_token_count, prompt.received_token_count));
+        int token_count =
+            std::max(prompt.written_token_count, prompt.received_token_count);
+        // Such a slice may precede the reports of the other requests.
+        for (const auto& [epoch, grant] : row->grants) {
+          if (grant.cap == history.min_cap)
+            token_count = std::max(token_count, grant.token_count);
+        }
+        call_count += row->CountCalls(token_count);
       }
     }
     history.calls_at_lowered_cap = call_count;

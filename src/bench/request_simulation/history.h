@@ -37,8 +37,8 @@ struct TenantHistory {
   // The lowest and the highest cap so far. No cap is the maximum.
   int64_t min_cap = 0;
   int64_t max_cap = 0;
-  // After the cap was lowered, the calls that were sent until all gateways
-  // knew. Absent if a fault may have delayed that.
+  // After the cap was lowered, the calls that were sent, or granted under it,
+  // until all gateways knew. Absent if a fault may have delayed that.
   std::optional<int64_t> calls_at_lowered_cap;
   // The grant of a lost owner, which outlasts the simulation, can exhaust the
   // cap.
