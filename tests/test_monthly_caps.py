@@ -195,3 +195,22 @@ def test_lower_usage_lifts_the_cap_at_once(start_cluster):
     time.sleep(1)  # Within which a change of a tenant reaches every gateway.
 
     assert client.complete(make_body(1, max_tokens=2)).status == 200
+
+
+def test_follower_does_not_reserve_the_calls_that_its_owner_needs(start_cluster):
+    """The first attempt's grant is for one token, and reserves the whole cap."""
+    cluster = start_cluster(gateways=2, orchestrator_flag=NO_ADMISSION_LIMITS)
+    _, clients = create_clients(cluster, cap=FIRST_TOKEN_CALLS)
+    body, headers = make_body(0, max_tokens=5), {"Idempotency-Key": "a"}
+    ledger = get_ledger(cluster)
+
+    with ThreadPoolExecutor(len(clients)) as executor:
+        with freeze_processes(cluster.get_pids("expert-host")):
+            futures = []
+            for epoch, client in enumerate(clients, start=1):
+                futures.append(executor.submit(client.complete, body, headers))
+                wait_until(lambda: ledger.run_sql("SELECT epoch FROM streams") == [str(epoch)],
+                           f"epoch {epoch}")
+
+    assert futures[0].result().parse_json() == futures[1].result().parse_json()
+    assert read_settled_calls(clients[0]) == count_expert_calls(2, 0, 5)

@@ -20,6 +20,10 @@ int OwnershipMachine::CountResumedTokens(const OpenOwnership& open) const {
   return std::min({start_position_, token_count_, open.granted_count});
 }
 
+int OwnershipMachine::CountSentTokens(const OpenOwnership& open) const {
+  return std::max(written_count_, CountResumedTokens(open));
+}
+
 void OwnershipMachine::Handle(TokensWritten event) {
   if (event.token_count <= written_count_) return;
   CheckInvariant(event.token_count <= GetDeliverableCount(),
@@ -44,7 +48,7 @@ void OwnershipMachine::RenewGrantIfDue(Owning& owner) {
       has_output_ended_) {
     return;
   }
-  const int sent_count = std::max(written_count_, CountResumedTokens(owner));
+  const int sent_count = CountSentTokens(owner);
   if (is_complete_ && sent_count == token_count_) return;
   const bool is_used_up = !is_body() && sent_count >= owner.granted_count;
   if (!is_used_up && !is_grant_stale_) return;
@@ -52,6 +56,16 @@ void OwnershipMachine::RenewGrantIfDue(Owning& owner) {
     owner.grant_wait_start_time = now_;
   StartRenewal(owner,
                {sent_count, sent_count + 1, content_.generation.max_tokens});
+}
+
+// A follower waits for the new owner, which may be waiting for these calls.
+void OwnershipMachine::ReleaseUnsentGrant(Superseded& follower) {
+  if (follower.renewal != OpenOwnership::Renewal::kIdle ||
+      follower.granted_count == kUnlimitedGrant) {
+    return;
+  }
+  const int sent_count = CountSentTokens(follower);
+  StartRenewal(follower, {sent_count, sent_count, sent_count});
 }
 
 void OwnershipMachine::Handle(GrantPermitted /*event*/) {
@@ -66,17 +80,24 @@ void OwnershipMachine::Handle(GrantPermitted /*event*/) {
 }
 
 // The ledger may release the rest of the grant, even if its reply is lost.
-void OwnershipMachine::StartRenewal(Owning& owner, GrantRequest request) {
+void OwnershipMachine::StartRenewal(OpenOwnership& open, GrantRequest request) {
   is_grant_stale_ = false;
-  owner.renewal = Owning::Renewal::kInFlight;
-  owner.granted_count = request.sent_token_count;
-  actions_.emplace_back(RenewGrant{owner.ownership, request});
+  open.renewal = OpenOwnership::Renewal::kInFlight;
+  open.granted_count = request.sent_token_count;
+  actions_.emplace_back(RenewGrant{open.ownership, request});
+}
+
+void OwnershipMachine::DelayRenewal(OpenOwnership& open) {
+  open.renewal = OpenOwnership::Renewal::kDelayed;
+  actions_.emplace_back(StartGrantDelay{now_ + kGrantRetryDelay});
 }
 
 void OwnershipMachine::Handle(const GrantReturned& event) {
+  const absl::StatusOr<Grant>& grant = event.grant;
+  if (IsIn<Superseded>() && !absl::IsAborted(grant.status()))
+    return DelayRenewal(std::get<Superseded>(state_));
   auto* owner = std::get_if<Owning>(&state_);
   if (owner == nullptr) return;
-  const absl::StatusOr<Grant>& grant = event.grant;
   if (grant.ok())
     owner->granted_count = std::max(owner->granted_count, grant->token_count);
   if (grant.ok() && !grant->denial) {
@@ -84,7 +105,7 @@ void OwnershipMachine::Handle(const GrantReturned& event) {
     owner->grant_wait_start_time.reset();
     return;
   }
-  owner->renewal = Owning::Renewal::kDelayed;
+  DelayRenewal(*owner);
   if (is_cancel_requested_ || has_output_ended_) return;
   const Duration timeout =
       can_start_response_ ? kGrantTimeout : kFirstGrantTimeout;
@@ -92,14 +113,13 @@ void OwnershipMachine::Handle(const GrantReturned& event) {
                                     : ConvertLedgerError(grant.status());
   if (!error.retryable ||
       now_ - owner->grant_wait_start_time.value_or(now_) >= timeout) {
-    return Fail(error);
+    Fail(error);
   }
-  actions_.emplace_back(StartGrantDelay{now_ + kGrantRetryDelay});
 }
 
 void OwnershipMachine::Handle(GrantDelayElapsed /*event*/) {
-  if (auto* owner = std::get_if<Owning>(&state_))
-    owner->renewal = Owning::Renewal::kIdle;
+  if (OpenOwnership* open = FindOpenOwnership())
+    open->renewal = OpenOwnership::Renewal::kIdle;
 }
 
 }  // namespace moeserve::ownership

@@ -29,6 +29,8 @@ std::vector<Action> OwnershipMachine::HandleEvent(Event event, TimePoint now) {
 
 void OwnershipMachine::AdvanceDelivery() {
   can_start_response_ = can_start_response_ || CanStartResponse();
+  if (auto* follower = std::get_if<Superseded>(&state_))
+    return ReleaseUnsentGrant(*follower);
   auto* owner = std::get_if<Owning>(&state_);
   if (owner == nullptr) return;
   // The client's position is evidence of delivery once it is known to exist.

@@ -104,7 +104,10 @@ class OwnershipMachine {
   void Handle(GrantDelayElapsed event);
   void Handle(TenantUpdated event);
   void RenewGrantIfDue(Owning& owner);
-  void StartRenewal(Owning& owner, GrantRequest request);
+  void ReleaseUnsentGrant(Superseded& follower);
+  void StartRenewal(OpenOwnership& open, GrantRequest request);
+  void DelayRenewal(OpenOwnership& open);
+  int CountSentTokens(const OpenOwnership& open) const;
   int CountResumedTokens(const OpenOwnership& open) const;
 
   // In ownership_delivery.cc.

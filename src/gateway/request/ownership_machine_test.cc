@@ -88,8 +88,9 @@ class OwnershipMachineTest : public testing::Test {
     Handle(ClaimReturned{Claim{Ownership{"old", 2}, record}});
   }
 
-  void OwnCappedRequest(int granted_count, int token_count) {
-    StartAccept();
+  void OwnCappedRequest(int granted_count, int token_count,
+                        const std::string& key = "") {
+    StartAccept(key);
     Handle(ClaimReturned{
         Claim{.ownership = Ownership{"new", 1}, .grant = {granted_count}}});
     Handle(OutputChanged{token_count});
@@ -351,6 +352,22 @@ TEST_F(OwnershipMachineTest, StreamWaitsForAReservedCapUntilItsTimeout) {
 
   EXPECT_EQ(now_ - start_time, std::chrono::seconds(60));
   EXPECT_EQ(GetErrorCode(), "rate_limit_exceeded");
+}
+
+TEST_F(OwnershipMachineTest, FollowerReleasesItsUnsentGrantOnce) {
+  OwnCappedRequest(/*granted_count=*/4, /*token_count=*/5, "key");
+  Handle(TokensWritten{2});
+
+  Handle(NoticeReceived{OwnerNotice::kSuperseded});
+
+  EXPECT_THAT(GetRenewal(), ElementsAre(2, 2, 2));
+  Handle(GrantReturned{absl::UnavailableError("")});
+  EXPECT_TRUE(FindAction<StartGrantDelay>());
+  Handle(GrantDelayElapsed{});
+  EXPECT_THAT(GetRenewal(), ElementsAre(2, 2, 2));
+  Handle(GrantReturned{absl::AbortedError("")});
+  EXPECT_THAT(actions_, IsEmpty());
+  EXPECT_FALSE(machine_.error());
 }
 
 TEST_F(OwnershipMachineTest, NewCapSuspendsTheGrantUntilItIsRenewed) {

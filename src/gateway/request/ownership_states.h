@@ -20,10 +20,13 @@ namespace moeserve::ownership {
 
 // An ownership that has yet to be settled.
 struct OpenOwnership {
+  enum class Renewal { kIdle, kInFlight, kDelayed };
   Ownership ownership;
   // The positions that are granted, or were recorded before the claim.
   int granted_count = 0;
   int checkpoint_count = 0;  // The tokens of its last checkpoint.
+  // Stays kInFlight once the ledger has answered Aborted, which is final.
+  Renewal renewal = Renewal::kIdle;
 };
 
 struct LookingUp {
@@ -49,8 +52,6 @@ struct TakingOver {
 
 struct Owning : OpenOwnership {
   static constexpr char kName[] = "Owning";
-  enum class Renewal { kIdle, kInFlight, kDelayed };
-  Renewal renewal = Renewal::kIdle;
   // When the renewals for the next delivery began.
   std::optional<TimePoint> grant_wait_start_time;
 };

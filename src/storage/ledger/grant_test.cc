@@ -264,7 +264,8 @@ TEST_F(GrantTest, TakeoverCountsNothingTwiceAndKeepsTheSupersededGrant) {
   Renew(first, {0, kCapTokenCount, kCapTokenCount});
   const Claim second = TakeOverOne(first.request_id);
   EXPECT_EQ(second.grant, Grant{0});
-  EXPECT_FALSE(Renew(first, {0, 1, 1}).is_owner());
+  EXPECT_FALSE(
+      Renew(first, {kCapTokenCount, kMaxTokens, kMaxTokens}).is_owner());
   EXPECT_EQ(ReadCommittedCalls(), cap_);
 
   EXPECT_EQ(Renew(*second.ownership, {0, 1, kMaxTokens}).token_count(),
@@ -275,6 +276,29 @@ TEST_F(GrantTest, TakeoverCountsNothingTwiceAndKeepsTheSupersededGrant) {
   Report(first, 9, "failed");
   EXPECT_EQ(ReadCommittedCalls(), CountCalls(9));
   EXPECT_EQ(QueryInteger("SELECT count(*) FROM grants"), 0);
+}
+
+TEST_F(GrantTest, SupersededOwnerReleasesOnlyItsUnsentTokens) {
+  const Ownership first = *AcceptOne().ownership;
+  Renew(first, {0, 50, 50}, /*renewal_number=*/2);
+  TakeOverOne(first.request_id);
+  Renew(first, {0, 1, 1}, /*renewal_number=*/1);
+  EXPECT_EQ(ReadCommittedCalls(), CountCalls(50));
+
+  EXPECT_FALSE(Renew(first, {7, 7, 7}, /*renewal_number=*/3).is_owner());
+
+  EXPECT_EQ(ReadCommittedCalls(), CountCalls(7));
+}
+
+TEST_F(GrantTest, LostOwnerKeepsItsGrantAfterTheResumeWindow) {
+  const Ownership owner = *AcceptOne().ownership;
+  Renew(owner, {0, 50, 50});
+
+  ASSERT_OK(connection_->ExecuteScript(
+      "SELECT end_without_owner(streams) FROM streams; DELETE FROM streams; "
+      "SELECT archive_requests(ARRAY(SELECT id FROM requests))"));
+
+  EXPECT_EQ(ReadCommittedCalls(), CountCalls(50));
 }
 
 TEST_F(GrantTest, TakeoverInheritsNoGrantOfAHigherCap) {

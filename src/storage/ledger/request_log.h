@@ -90,7 +90,8 @@ class RequestLog {
   // Replaces the grant of `ownership`; that of a capped tenant's takeover is 0.
   // Until a callback has a Grant, only `request.sent_token_count` is granted.
   // The calls in one GroupCalls() are one delivery, which is granted whole or
-  // not at all. Aborted means that the ownership was superseded or settled.
+  // not at all. Aborted means that the ownership was superseded or settled, and
+  // has released the rest of its grant.
   virtual void RenewGrant(const Ownership& ownership, GrantRequest request,
                           LedgerCallback<Grant> callback) = 0;
 

@@ -70,7 +70,8 @@ EXCEPTION WHEN lock_not_available THEN
   RETURN;
 END $$;
 
--- Moves those of the requests `ids` to the archive that have no stream.
+-- Moves those of the requests `ids` to the archive that have no stream, and no
+-- grant, which counts only through a row of `requests`.
 CREATE OR REPLACE FUNCTION archive_requests(ids text[])
 RETURNS integer LANGUAGE plpgsql AS $$
 DECLARE
@@ -81,6 +82,8 @@ BEGIN
       SELECT ctid FROM requests
       WHERE id = ANY (ids) AND abs(get_id_time(id) - created_time) <= 3600
         AND (SELECT true FROM streams WHERE streams.id = requests.id) IS NULL
+        AND (SELECT true FROM grants
+             WHERE request_id = requests.id AND token_count > 0 LIMIT 1) IS NULL
       FOR UPDATE SKIP LOCKED))
     RETURNING convert_to_archived(requests) AS archived)
   SELECT array_agg(archived) INTO moved_rows FROM moved;
@@ -92,8 +95,8 @@ BEGIN
 END $$;
 
 -- Visits each request before `end_time` once, in whole seconds. One that has a
--- stream or an idempotency key stays until the retention period ends. So the
--- visits stay 5 minutes behind the deletion of streams, which can have a backlog.
+-- stream, a grant or an idempotency key stays until the retention period ends. So
+-- the visits stay 5 minutes behind the deletion of streams, which can have a backlog.
 -- Returns true if work remains.
 CREATE OR REPLACE FUNCTION archive_recent_requests(
   end_time bigint, row_limit integer)

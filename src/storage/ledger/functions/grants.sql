@@ -85,7 +85,8 @@ BEGIN
 END $$;
 
 -- Executes the GrantRenewal items of owner.proto. Returns a row for each whose
--- ownership is current. A repeated or late call changes nothing.
+-- ownership is current, and only lowers the grants of the others. A repeated or
+-- late call changes nothing.
 CREATE OR REPLACE FUNCTION renew_grants(
   call_number bigint, ids text[], epochs integer[], delivery_numbers bigint[],
   sent_counts integer[], required_counts integer[], max_counts integer[])
@@ -108,9 +109,13 @@ BEGIN
                                  required_count, max_count, number)
     ORDER BY id COLLATE "C"
   LOOP
-    SELECT * INTO stream FROM streams
-      WHERE id = item.id AND epoch = item.epoch AND lease_id IS NOT NULL FOR UPDATE;
-    CONTINUE WHEN NOT FOUND;
+    SELECT * INTO stream FROM streams WHERE id = item.id FOR UPDATE;
+    IF stream.epoch IS DISTINCT FROM item.epoch OR stream.lease_id IS NULL THEN
+      UPDATE grants SET renewal_number = call_number,
+          token_count = least(token_count, item.sent_count)
+        WHERE request_id = item.id AND epoch = item.epoch AND renewal_number < call_number;
+      CONTINUE;
+    END IF;
     SELECT * INTO request FROM requests WHERE id = item.id;
     SELECT monthly_expert_calls INTO tenant_cap FROM tenants WHERE id = request.tenant_id;
     owned_numbers := owned_numbers || item.number;

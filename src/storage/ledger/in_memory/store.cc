@@ -132,8 +132,14 @@ std::vector<absl::StatusOr<Grant>> Store::RenewGrants(
   std::map<int64_t, std::vector<GrantItem>> deliveries;
   for (const auto& [ownership, request, delivery_number] : items) {
     RequestRow* row = FindRow(ownership.request_id);
-    if (row != nullptr && (row->epoch != ownership.epoch || !row->lease_id))
+    if (row != nullptr && (row->epoch != ownership.epoch || !row->lease_id)) {
+      if (const auto grant = row->grants.find(ownership.epoch);
+          grant != row->grants.end()) {
+        int& token_count = grant->second.token_count;
+        token_count = std::min(token_count, request.sent_token_count);
+      }
       row = nullptr;
+    }
     rows.push_back(row);
     if (row == nullptr ||
         budgets_.OpenGrant(*row).token_count == kUnlimitedGrant) {
