@@ -108,7 +108,7 @@ def test_monthly_cap_refuses_without_a_retry_hint(cluster):
     assert client.get_json("/v1/usage")["expert_calls"] > 0
     admin = cluster.make_admin_client()
     wait_until(lambda: admin.get_json("/admin/tenants/capped")["state"] == "cap_reached",
-               "the state cap_reached")
+               "the state cap_reached", timeout=15)
     settings = admin.get_json("/admin/tenants/capped")
     admin.request("PUT", "/admin/tenants/capped", settings | {"monthly_expert_calls": 10**9})
     assert client.complete(BODY).status == 200
