@@ -56,3 +56,7 @@ The reader interface could not be named `RequestReader`, which the HTTP server h
 ## Lines
 
 Without tests and docs, 864 added and 331 deleted, of which about 150 only moved to `owner_call.cc`. The estimate of 150 added lines had no typed writes.
+
+## Cost on `peak`
+
+The median CPU time of gateways and ledger changed by +6%, with overlapping ranges; [design-costs-on-peak.md](design-costs-on-peak.md) has the runs.

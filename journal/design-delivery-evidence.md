@@ -64,3 +64,7 @@ recipient, the orchestrator kept the record until a new gateway took it; with an
 token, before the gateway could see the acknowledgement. Its replacement waits the documented 2 s, and checks an ended and a running stream.
 
 **Lines.** About 1,070 added and 130 deleted, besides 670 and 150 of tests. The design deletes no mechanism; the estimate was 300.
+
+## Cost on `peak`
+
+The median CPU time of gateways and ledger changed by 0%, with overlapping ranges; [design-costs-on-peak.md](design-costs-on-peak.md) has the runs.

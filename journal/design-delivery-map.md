@@ -59,3 +59,7 @@ With 2,000 unread bodies, the gateway now uses 16% of a core, for polling their 
 ## Size
 
 239 lines of the program were added, and 185 deleted.
+
+## Cost on `peak`
+
+The median CPU time of gateways and ledger changed by +1%, with overlapping ranges; [design-costs-on-peak.md](design-costs-on-peak.md) has the runs.

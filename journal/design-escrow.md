@@ -58,10 +58,23 @@ a busy VM (load average 27 to 200); a synchronous standby shared one with the lo
 | All tenants capped | 0 | 14, 9, 11% | 497, 321, 392 | 1,232, 912, 1,003 | 5, 0, 0 | 805, 786, 816 |
 | Control: no allowances, and waiting for the lock | 79, 80, 79% | 0% | 6,318, 5,848, 6,145 | 9,280, 8,704, 9,248 | 27,448, 31,333, 31,929 | |
 
-Caps cost 14% more CPU and 0.7 kB of WAL for each request. That saturated the three cores, which explains the latency; it was not measured with idle cores. About a third of it is
+Caps cost 14% more CPU and 0.7 kB of WAL for each request. That saturated the three cores, which explains the latency. About a third of it is
 maintenance, which sums the running requests of capped tenants every 2 s, as it did in 0.7.0. The usage queries of 0.7.0, which took 1.0 core for 400 capped tenants, are gone.
+
+The same load with all checkpoints, at c510eab on an idle 32-core AMD EPYC VM with 12 cores for the primary, in three alternated runs of 15 s:
+
+| | Waits for any lock | Accept p50, ms | Accept p99, ms | Worst, ms | Failed accepts | Primary's CPU per request, µs |
+|---|---|---|---|---|---|---|
+| No caps | 0.3, 0.3, 0.4% | 4.3, 4.0, 3.6 | 26, 23, 22 | 66, 41, 44 | 0 | 2,465, 2,456, 2,402 |
+| All tenants capped | 0.7, 0.6, 0.6% | 6.1, 6.9, 6.2 | 27, 30, 29 | 55, 52, 53 | 0 | 2,660, 2,710, 2,700 |
+
+Those waits are table extensions, so ample caps cause no convoy. The run in which the largest tenant's cap runs out was not repeated there.
 
 ## Lines
 
 Deleted: `monthly_spending` and `request_spending` (501 lines, and 533 of tests), and about 100 lines of their callers. Added: about 400 of SQL, 210 in the ledger's client, and 410 of its tests.
 The runner's side is in `request/ownership_grants.cc`.
+
+## Cost on `peak`
+
+The median CPU time of gateways and ledger changed by −5%, with overlapping ranges; [design-costs-on-peak.md](design-costs-on-peak.md) has the runs.

@@ -59,3 +59,7 @@ would stop it sooner, because a renewal first releases the unused part.
 `OwnershipMachineTest` needs no database. These failed on 0.7.0: `test_resume_and_its_earlier_connection_stay_within_max_streams` (O23),
 `test_lost_connection_with_a_key_frees_its_slot_when_its_request_completes` (O51), `KeyedConnectionLeavesADeliveringResume` (O52),
 `test_keyed_body_leaves_a_stalled_resume` (O53) and `test_superseded_body_that_is_read_to_its_end_completes_its_request` (O76).
+
+## Cost on `peak`
+
+The median CPU time of gateways and ledger changed by +4%, with overlapping ranges; [design-costs-on-peak.md](design-costs-on-peak.md) has the runs.

@@ -74,3 +74,7 @@ The second replay stays, since the later facts are only in the WAL.
   of its six cases, and only the bounds in that one.
 - A period that became final before an accepted loss, and again after it with fewer calls, returns to the backup's figures.
 - A backup's request whose accept the ledger has undone comes back as `failed`, with no calls.
+
+## Cost on `peak`
+
+The median CPU time of gateways and ledger changed by −3%, with overlapping ranges; [design-costs-on-peak.md](design-costs-on-peak.md) has the runs.
