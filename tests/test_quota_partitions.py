@@ -1,6 +1,7 @@
 """Gateways that do not hear each other divide each quota."""
 
 import os
+import signal
 import subprocess
 import time
 
@@ -11,7 +12,8 @@ from faults import network
 from harness.client import Client
 from harness.deployment import CLIENT_ADDRESS
 from harness.expectations import count_expert_calls
-from harness.load import LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, kill_processes
+from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
+                          kill_processes)
 from harness.namespaces import enter_private_network
 from harness.program import wait_until
 
@@ -19,6 +21,7 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and nftabl
 
 GATEWAY_COUNT = 3
 LIVENESS_SECONDS = 2.5  # After this time, a gateway has closed a silent connection.
+TABLE_DELAY_SECONDS = 1  # After this time, each gateway has the controller's table.
 
 
 @pytest.fixture
@@ -95,3 +98,23 @@ def test_whole_quota_returns_after_a_fault(cluster, fault):
 
     wait_until(lambda: count_remaining_streams(client) == remaining_count, "the whole quota",
                timeout=10)
+
+
+def test_drained_gateway_leaves_no_share_unused(cluster):
+    """The frozen controller prolongs the interval in which the table lists an exited gateway."""
+    client = create_clients(cluster, max_streams=12, expert_calls_per_second=None)[0]
+    remaining_count = count_remaining_streams(client)
+    pid = cluster.get_pids("gateway")[1]
+    stream = cluster.make_client(gateway=1).open_stream(LONG_BODY)
+    kill_processes([pid], signal.SIGTERM)
+    admin = cluster.make_admin_client()
+    wait_until(lambda: any(node["state"] == "draining"
+                           for node in admin.get_json("/admin/status")["nodes"]), "the drain")
+    time.sleep(TABLE_DELAY_SECONDS)
+
+    with freeze_processes(cluster.get_pids("controller")):
+        stream.close()
+        wait_until(lambda: not psutil.pid_exists(pid), "the gateway's exit")
+
+        wait_until(lambda: count_remaining_streams(client) == remaining_count, "the whole quota",
+                   timeout=3)

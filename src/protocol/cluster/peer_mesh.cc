@@ -42,7 +42,7 @@ void PeerMesh::SetMembers(const wire::ClusterTable& table,
     if (!endpoint.ok() || member.peer_address() == own_peer_address) continue;
     Peer& peer = peers_[member.peer_address()];
     peer.is_member = true;
-    peer.is_reachable = member.state() != wire::MEMBER_STATE_UNREACHABLE;
+    peer.is_active = member.state() == wire::MEMBER_STATE_ACTIVE;
     if (peer.client) continue;
     peer.client =
         std::make_unique<RpcClient>(event_loop_, *endpoint, options_,
@@ -63,7 +63,7 @@ std::map<std::string, Connection*> PeerMesh::ListConnections() const {
 int PeerMesh::CountLivePeers() const {
   return std::ranges::count_if(peers_, [](const auto& item) {
     const Peer& peer = item.second;
-    return (peer.is_member && peer.is_reachable) ||
+    return (peer.is_member && peer.is_active) ||
            peer.client->GetConnection() != nullptr;
   });
 }

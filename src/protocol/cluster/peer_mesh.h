@@ -35,7 +35,7 @@ class PeerMesh {
   std::map<std::string, Connection*> ListConnections() const;
 
   // Counts the peers that may be serving: those that are connected, or that the
-  // controller reaches.
+  // controller lists as active.
   int CountLivePeers() const;
 
   size_t peer_count() const { return peers_.size(); }
@@ -46,7 +46,7 @@ class PeerMesh {
   struct Peer {
     std::unique_ptr<RpcClient> client;
     bool is_member = true;
-    bool is_reachable = true;  // By the controller.
+    bool is_active = true;  // Neither draining nor unreachable.
   };
 
   PeerMesh(boost::asio::io_context& event_loop, ConnectionOptions options);
