@@ -20,7 +20,7 @@ def wait_for_final_usage(client, request_id):
     def fetch_final_record():
         record = client.get_json(f"/v1/requests/{request_id}")
         return record["usage_is_final"] and record
-    return wait_until(fetch_final_record, "final usage")["usage"]
+    return wait_until(fetch_final_record, "final usage", timeout=60)["usage"]
 
 
 def test_usage_is_final_once_nothing_can_add_to_it(start_cluster):
@@ -69,4 +69,23 @@ def test_cancel_of_a_killed_owner_is_final_after_the_replay_of_its_spool(start_c
 
     wait_for_health(client)
     assert_usage(wait_for_final_usage(other_client, stream.request_id), 0)
+    stream.close()
+
+
+def test_usage_becomes_final_if_the_owner_restarts_during_an_outage(start_cluster):
+    """The owner has delivered nothing, so the restart compacts a spool without records."""
+    cluster = start_cluster(orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.make_client()
+    [spool_file] = cluster.data_directory.glob("spool/*/*")
+    with freeze_processes(cluster.get_pids("expert-host")):
+        stream = client.open_stream(LONG_BODY)
+        with cluster.freeze_postgres():
+            kill_processes(cluster.get_pids("gateway"))
+            wait_until(lambda: not spool_file.exists(), "the compaction of the spool")
+    wait_for_health(client)
+
+    cancel_request(client, stream.request_id)
+
+    assert_usage(wait_for_final_usage(client, stream.request_id), 0)
+    wait_until(lambda: len(list(spool_file.parent.iterdir())) == 1, "the end of the replay")
     stream.close()

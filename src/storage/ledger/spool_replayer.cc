@@ -71,6 +71,8 @@ absl::Status WriteCompactedFile(const std::filesystem::path& path,
   for (const SpoolRecord& record : records) {
     bytes.append(EncodeSpoolRecord(record).data(), kSpoolRecordSize);
   }
+  // A file of size 0 would be skipped as that of a starting writer.
+  if (bytes.empty()) bytes.assign(kSpoolRecordSize, '\0');
   absl::Status status = WriteFileAtomically(path, bytes, 0600);
   // On a full disk, each retry would leave another temporary file.
   if (!status.ok()) unlink((path.string() + ".tmp").c_str());
@@ -167,7 +169,8 @@ absl::Status SpoolReplayer::ReplayFile(const std::filesystem::path& path,
 
   if (remaining.size() * kSpoolRecordSize == bytes.size())
     return absl::OkStatus();
-  if (!remaining.empty()) {
+  // Even without records, the name keeps a lease for RecordReplayedLease().
+  if (!remaining.empty() || (connection == nullptr && writer_lease_id)) {
     // With a new name, concurrent replayers at worst duplicate the records.
     const std::filesystem::path compacted_path =
         GenerateSpoolPath(directory_, writer_lease_id);
