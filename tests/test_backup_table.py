@@ -25,6 +25,8 @@ ENCRYPTED = PATH + 'repo1-cipher-type = "aes-256-cbc"\n'
     (ENCRYPTED + 'repo1-cipher-pass = "hidden\\n"', "backup.repo1-cipher-pass must be"),
     (PLAIN + 'repo1-cipher-pass = "hidden"', '"aes-256-cbc" with backup.repo1-cipher-pass'),
     (PLAIN + 'repo2-cipher-type = "none"', "backup.repo2-path must be set"),
+    (PLAIN + 'repo3-path = "/backup/"\nrepo3-cipher-type = "none"',
+     "backup.repo3-path must be different from backup.repo1-path"),
     (PLAIN + 'repo5-path = "/fifth"', "unknown option backup.repo5-path"),
     (PLAIN + 'repo1-type = "s3"', "backup.repo1-s3-bucket must be set"),
     (PLAIN + 'repo1-s3-bucket = "a"', 'backup.repo1-type must be "s3" with backup.repo1-s3-bucket'),

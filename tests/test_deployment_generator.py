@@ -179,7 +179,8 @@ def test_a_metrics_certificate_is_no_credential_of_the_ledger(tmp_path):
     generate_files(EXAMPLE, tmp_path)
 
     def is_signed_by(authority_file):
-        return subprocess.run(["openssl", "verify", "-CAfile", authority_file,
+        # Python's default context is as strict, from its version 3.13.
+        return subprocess.run(["openssl", "verify", "-x509_strict", "-CAfile", authority_file,
                                "metrics-10.0.0.11.crt"], cwd=tmp_path / "output/secrets"
                               ).returncode == 0
 

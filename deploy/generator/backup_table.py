@@ -137,6 +137,17 @@ def check_repository(table: Table) -> None:
                           f'"aes-256-cbc" with {table.prefix}cipher-pass')
 
 
+def check_mounted_paths_differ(table: Table) -> None:
+    names_by_path: dict[str, str] = {}
+    for prefix in REPOSITORY_PREFIXES:
+        name = prefix + "path"
+        if (name in table.values and prefix + "host" not in table.values
+                and table.values.get(prefix + "type", "posix") in MOUNTED_TYPES):
+            first_name = names_by_path.setdefault(table.values[name].rstrip("/"), name)
+            table.check_value(first_name == name, name,
+                              f"different from {table.prefix}{first_name}")
+
+
 def parse_backup_options(table: Table) -> dict[str, str]:
     for name in table.values:
         if name not in OPTIONS:
@@ -153,4 +164,5 @@ def parse_backup_options(table: Table) -> dict[str, str]:
         if values := {name.removeprefix(prefix): value for name, value in options.items()
                       if name.startswith(prefix)}:
             check_repository(Table(values, table.prefix + prefix))
+    check_mounted_paths_differ(table)
     return options

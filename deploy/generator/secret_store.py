@@ -45,7 +45,8 @@ class SecretStore:
 
     def get_authority_certificate(self, authority: str) -> str:
         """Returns the PEM certificate of LEDGER_AUTHORITY or METRICS_AUTHORITY."""
-        return self._get_key_pair(f"{authority}-ca", ["-subj", AUTHORITY_SUBJECTS[authority]])[0]
+        return self._get_key_pair(f"{authority}-ca", [
+            "-subj", AUTHORITY_SUBJECTS[authority], "-addext", "keyUsage=critical,keyCertSign"])[0]
 
     def get_host_key_pair(self, host: Host, authority: str) -> tuple[str, str]:
         """Returns the PEM certificate and key for the address of `host`."""
