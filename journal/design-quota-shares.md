@@ -13,7 +13,7 @@ Each gateway holds a replica of every quota. It forgot a peer whose connection c
 | One quota owner for each tenant | Also removes the all-to-all traffic, but needs the same rule for an owner that is silent. Left to the work on the gateway mesh |
 | **Leave the share of each unheard gateway unused** | No new message, and nothing changes while all are heard |
 
-A gateway counts the peers that are connected or that the controller reaches. It hears one that has sent reports and has not
+A gateway counts the peers that are connected or that the controller lists as active. It hears one that has sent reports and has not
 missed a sync. Counting every member of the table was wrong: a dead gateway stays there for 10 minutes, as `unreachable`.
 
 For the rate, three forms were considered.
@@ -28,4 +28,4 @@ request, and none waits for a peer that is already silent, so the wait ends with
 ## What remains
 
 A gateway that the controller does not reach either is indistinguishable from a dead one. The others take its share, and it keeps
-1/G. Reserving that share too would lower every quota for 10 minutes after each crash.
+1/G. So is one that drains and has no connection. Reserving that share too would lower every quota for 10 minutes after each crash.
