@@ -1,4 +1,4 @@
-"""A response that is not streamed is billed the tokens in the part that its client received."""
+"""A partly received response is billed the tokens in the part that its client received."""
 
 import contextlib
 import json
@@ -13,6 +13,7 @@ import pytest
 
 from harness.client import get_generation_path
 from harness.files import generate_certificate
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.program import TIMEOUT_SECONDS, wait_until
 
 END_OF_SEQUENCE_TOKEN = 2
@@ -71,6 +72,23 @@ def test_tokens_without_text_are_billed_before_their_ids_and_logprobs(cluster, f
 
     assert b'"logprobs"' in content and b'"usage"' not in content
     assert count_billed_tokens(client) == body["max_tokens"]
+
+
+@mark_known_issue("a streamed token is billed with the last byte of its event")
+def test_first_streamed_token_is_billed_once_its_text_has_arrived(cluster):
+    client = cluster.create_tenant()
+    word = client.post_json("/detokenize", {"tokens": [WORD_TOKEN]})["prompt"]
+    body = {"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 1, "stream": True,
+            "logprobs": True, "top_logprobs": 20, "logit_bias": {WORD_TOKEN: 100}}
+    with connect_with_small_window(client) as connection:
+        connection.sendall(format_request(client, body))
+        wait_until(lambda: word.encode() in connection.recv(65536, socket.MSG_PEEK), "the text")
+
+        end_and_drain(connection)
+
+    token_count = count_billed_tokens(client)
+    with check_known_issue():
+        assert token_count == 1
 
 
 def relay_part_of_response(tls_client, gateway, byte_count):

@@ -306,6 +306,24 @@ TEST_F(RequestRunnerTest, LostBodyTakesNoRequestBackFromAResume) {
   EXPECT_EQ(metrics_.resumed_requests.Value(), 1);
 }
 
+TEST_F(RequestRunnerTest, SupersededBodyPublishesItsPrefix) {
+  FakeExchange& original =
+      Send("POST", "/v1/completions", MakeBody(4, R"("stream":false)"));
+  original.SetAcknowledgementLimit(0);
+  WaitUntil([&] { return original.has_response(); });
+  orchestrator_->SetTokenLimit(1);
+  FakeExchange& resume = Resume(original.GetHeader("x-request-id"), -1);
+  resume.SetAcknowledgementLimit(0);
+  WaitForEvents(resume, 1);
+  EXPECT_THAT(orchestrator_->published_output_counts, testing::IsEmpty());
+
+  original.SetAcknowledgementLimit(FakeExchange::kNoLimit);
+
+  WaitUntil([this] {
+    return orchestrator_->published_output_counts == std::vector{3};
+  });
+}
+
 TEST_F(RequestRunnerTest, SupersededStreamHoldsNoQuota) {
   orchestrator_->SetTokenLimit(2);
   FakeExchange& original = StartStream(10, MakeKeyHeader());
