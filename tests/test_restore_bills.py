@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from harness.known_issues import check_known_issue, mark_known_issue
 from harness.ledger_copies import (EMPTY_LEDGER, bill_request, count_calls, finalize_periods,
                                    format_accept, format_progress, get_released_dump, load_dump,
                                    open_cursor, restore_to_target, run_query)
@@ -240,6 +241,29 @@ def test_damage_and_a_key_choice_discard_no_readable_usage(ledger, restore, dump
     assert fetch_usage(ledger) == fetch_usage(ledger, END_TIME) == sum_bills(3, 5, 9)
     assert fetch_usage(ledger, CREATED_TIME) == sum_bills(3)
     assert len(ledger.list_key_ids("acme")) == 1
+
+
+@mark_known_issue("a restored record lacks the tokens that were billed after the backup")
+def test_a_request_whose_record_was_deleted_is_billed_once(ledger, dump_file):
+    bill_request(ledger, "request", CREATED_TIME, 2)
+    ledger.run_command("backup", dump_file)
+    run_query(ledger, format_progress("request", 9) + "TRUNCATE requests, streams, payloads")
+    ledger.run_command("restore", dump_file)
+    assert fetch_usage(ledger) == sum_bills(9)
+
+    run_query(ledger, format_progress("request", 9))
+
+    with check_known_issue():
+        assert fetch_usage(ledger) == sum_bills(9)
+
+
+def test_a_restore_brings_back_lost_payloads(ledger, restore, dump_file):
+    bill_request(ledger, "request", CREATED_TIME, 2)
+    ledger.run_command("backup", dump_file)
+    run_query(ledger, "DROP TABLE payloads")
+
+    assert run_query(restore(ledger, dump_file), "SELECT encode(payload, 'escape') "
+                     "FROM get_request(1, 'request', true, true)") == [("prompt",)]
 
 
 @pytest.mark.parametrize("release", ["0.6.0", "0.7.0"])

@@ -6,8 +6,8 @@ import time
 
 import pytest
 
-from harness.ledger_copies import (bill_request, format_accept, get_released_dump, load_dump,
-                                   open_cursor, restore_to_target, run_query)
+from harness.ledger_copies import (bill_request, format_accept, format_progress, get_released_dump,
+                                   load_dump, open_cursor, restore_to_target, run_query)
 from ledger_union import UNION_FILES, finish_restore
 from member_config import SOURCE_DIRECTORY
 from wal_replay import RestoreError
@@ -120,6 +120,38 @@ def test_content_stays_deleted_without_a_record_of_the_deletion(create_ledger, r
         ledger = restore(ledger, dump_file)
 
         assert run_query(ledger, READABLE_IDS) == [("test-kept",)]
+
+
+def test_a_deletion_in_the_backup_spares_the_content_of_later_keys(ledger, restore, dump_file):
+    run_query(ledger, format_accept("test-deleted", int(time.time())))
+    ledger.run_command("tenant", "delete", "acme")
+    ledger.run_command("backup", dump_file)
+    for command in ("unsuspend", "add-key"):
+        ledger.run_command("tenant", command, "acme")
+    bill_request(ledger, "test-kept", int(time.time()), 3)
+
+    ledger = restore(ledger, dump_file)
+    run_query(ledger, "SELECT purge_deleted_tenants(2000)")
+    state = read_tenants(ledger, "state")["acme"]
+    ledger.run_command("tenant", "unsuspend", "acme")
+
+    assert run_query(ledger, READABLE_IDS) == [("test-kept",)]
+    assert state == "suspended"
+
+
+def test_a_shared_payload_is_deleted_with_its_last_request(ledger, restore, dump_file):
+    ledger.run_command("backup", dump_file)
+    run_query(ledger, format_accept("request", int(time.time())) + """
+        UPDATE payloads SET shared_id = 'id';
+        INSERT INTO shared_payloads SELECT 'id', tenant_id, '{request}', 'suffix' FROM requests;
+        """ + format_progress("request", 3))
+    run_query(ledger, "SELECT roll_up_payload_changes(), delete_content('0', 2000)")
+
+    ledger = restore(ledger, dump_file)
+    run_query(ledger, "SELECT roll_up_payload_changes(), roll_up_payload_changes()")
+
+    assert run_query(ledger, "TABLE shared_payloads") == []
+    assert run_query(ledger, "SELECT 1 FROM payload_totals WHERE byte_count <> 0") == []
 
 
 def test_the_restrictions_of_tenants_that_0_7_0_discarded_stay(ledger, restore, dump_file):

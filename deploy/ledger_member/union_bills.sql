@@ -79,13 +79,18 @@ BEGIN
   UPDATE requests AS backup SET idempotency_hash = NULL FROM previous.requests AS ledger
     WHERE (ledger.tenant_id, ledger.idempotency_hash)
           = (backup.tenant_id, backup.idempotency_hash) AND ledger.id <> backup.id;
-  PERFORM pg_temp.replace_rows('shared_payloads', 'shared_id');
   PERFORM pg_temp.replace_rows(table_name, key_column,
                                'SELECT id FROM united_records WHERE is_ledger')
     FROM (VALUES ('requests', 'id'), ('archived_requests', 'id'), ('streams', 'id'),
-                 ('payloads', 'id'), ('unsettled_accepts', 'id'),
-                 ('superseded_owners', 'request_id'), ('grants', 'request_id'))
+                 ('unsettled_accepts', 'id'), ('superseded_owners', 'request_id'),
+                 ('grants', 'request_id'))
       AS request_tables (table_name, key_column);
+  -- A stream whose payload the ledger has lost keeps the backup's.
+  PERFORM pg_temp.replace_rows('payloads', 'id', 'SELECT id FROM united_records WHERE is_ledger
+    EXCEPT (SELECT id FROM previous.streams EXCEPT SELECT id FROM previous.payloads)');
+  -- Only the deletion of a payload deletes a shared one, so each must have a payload.
+  PERFORM pg_temp.replace_rows('shared_payloads', 'shared_id',
+    'SELECT shared_id FROM previous.shared_payloads INTERSECT SELECT shared_id FROM payloads');
   PERFORM pg_temp.replace_rows('retained_outputs', 'id');
   PERFORM pg_temp.replace_rows('retained_bills', 'id');
 

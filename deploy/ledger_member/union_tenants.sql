@@ -54,6 +54,11 @@ BEGIN
       deleted_at = coalesce(deleted_at, (item ->> 'deleted_at')::timestamptz)
     FROM discarded_records WHERE kind = 'suspensions' AND name = item ->> 'name'
       AND united.id NOT IN (SELECT id FROM previous.tenants);
+  -- `deleted_at` covers all content, but a deletion must spare that of later keys.
+  UPDATE united_tenants AS united SET deleted_at = NULL
+    FROM (SELECT tenant_id, created_at FROM previous.api_keys
+          UNION ALL SELECT tenant_id, created_at FROM previous.revoked_api_keys) AS keys
+    WHERE tenant_id = united.id AND keys.created_at > deleted_at;
   UPDATE united_tenants AS united SET
       is_suspended = united.is_suspended OR ledger.is_suspended,
       deleted_at = coalesce(united.deleted_at, ledger.deleted_at),
