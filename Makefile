@@ -141,7 +141,7 @@ build/previous/moeserve: Makefile | packages-build
 build/python-sdk/bin/python:
 	micromamba create --yes --quiet --prefix $(CURDIR)/build/python-sdk \
 	  --override-channels --channel conda-forge \
-	  python=3.11 openai=2.29 psutil pytest pytest-xdist
+	  python=3.11 openai=2.29 psutil psycopg2 pytest pytest-xdist
 
 tests/node/node_modules: tests/node/package-lock.json | packages-test
 	cd tests/node && npm ci --no-audit --no-fund
