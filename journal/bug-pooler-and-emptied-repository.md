@@ -20,7 +20,7 @@ without an info file.
 
 **Fix.** If neither of the stanza's directories has an info file, and neither has changed for 30 s, they are renamed. That deletes
 nothing, even in a repository that only lost its info files. It replaces the deletion of a failed `stanza-create`'s temporary file,
-which was a special case. Object storage cannot rename, so it still needs an operator, after the alert.
+which was a special case. Object storage cannot rename; see [its own entry](bug-emptied-object-storage.md).
 
 **Tests.** `test_a_repository_that_was_emptied_during_a_backup_gets_backups_and_wal`, and
 `test_only_the_stale_files_of_an_uninitialized_repository_are_moved`.

@@ -280,23 +280,21 @@ INCOMPLETE_BACKUP_FILE = "backup/moeserve/20270101-000000F/pg_data/PG_VERSION.zs
 TEMPORARY_INFO_FILE = "archive/moeserve/archive.info.pgbackrest.tmp"
 
 
-@pytest.mark.parametrize("file_names, is_stale, repository_type, is_moved", [
-    ([INCOMPLETE_BACKUP_FILE], True, "posix", True),
-    ([TEMPORARY_INFO_FILE], True, "posix", True),
-    ([TEMPORARY_INFO_FILE], False, "posix", False),
-    ([INCOMPLETE_BACKUP_FILE], True, "s3", False),
-    ([INCOMPLETE_BACKUP_FILE, "archive/moeserve/archive.info"], True, "posix", False),
-    ([INCOMPLETE_BACKUP_FILE, "backup/moeserve/backup.info.copy"], True, "posix", False)])
+@pytest.mark.parametrize("file_names, is_stale, is_moved", [
+    ([INCOMPLETE_BACKUP_FILE], True, True),
+    ([TEMPORARY_INFO_FILE], True, True),
+    ([TEMPORARY_INFO_FILE], False, False),
+    ([INCOMPLETE_BACKUP_FILE, "archive/moeserve/archive.info"], True, False),
+    ([INCOMPLETE_BACKUP_FILE, "backup/moeserve/backup.info.copy"], True, False)])
 def test_only_the_stale_files_of_an_uninitialized_repository_are_moved(
-        monkeypatch, tmp_path, file_names, is_stale, repository_type, is_moved):
+        monkeypatch, tmp_path, file_names, is_stale, is_moved):
     for name in file_names:
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).touch()
     for path in tmp_path.rglob("*"):
         os.utime(path, (0, 0) if is_stale else None)
     monkeypatch.setattr(base_backup, "read_backup_options", lambda _: {
-        "repo1-path": str(tmp_path), "repo1-type": repository_type, "lock-path": "",
-        "spool-path": ""})
+        "repo1-path": str(tmp_path), "lock-path": "", "spool-path": ""})
     monkeypatch.setattr(base_backup, "build_repository_command", lambda _: ["false"])
 
     base_backup.take_backup(None, Repository(None, 1), "full")

@@ -7,7 +7,6 @@ import os
 import subprocess
 import time
 from collections.abc import Callable
-from pathlib import Path
 
 from backup_options import (build_repository_command, build_repository_environment,
                             read_backup_options)
@@ -16,6 +15,7 @@ from backup_schedule import list_backup_arguments, select_backup_type
 from backup_status import write_backup_status
 from election_rule import State
 from etcd_client import access_key
+from incomplete_stanza import move_incomplete_stanza
 from member_config import MemberConfig
 from observer import Observer, find_primary, list_reports
 from patroni_config import BACKUP_PROGRAM, build_backup_command
@@ -116,32 +116,10 @@ def check_repositories(config: MemberConfig, primary: SqlSession,
     return due_backups
 
 
-def set_aside_incomplete_stanza(repository_path: Path) -> None:
-    """`stanza-create` refuses nonempty directories without an info file. Its own failure leaves
-    those, and so does a backup during which the repository was replaced. A recent one may be in
-    use by another member."""
-    directories = [directory for name in ("archive", "backup")
-                   if (directory := repository_path / name / "moeserve").exists()]
-    if any(path.name.endswith((".info", ".info.copy"))
-           or time.time() - directory.stat().st_mtime < CHECK_INTERVAL_SECONDS
-           for directory in directories for path in directory.iterdir()):
-        return
-    for directory in directories:
-        if any(directory.iterdir()):
-            path = directory.rename(
-                repository_path / f"incomplete-{directory.parent.name}-{time.time():.0f}")
-            logging.warning("moved the unusable %s to %s; you can delete it", directory, path)
-
-
 def take_backup(config: MemberConfig, repository: Repository, backup_type: str) -> None:
     options = read_backup_options(config)
-    prefix = f"repo{repository.key}"
-    if (not repository.system_id and f"{prefix}-host" not in options
-            and options.get(f"{prefix}-type", "posix") in ("posix", "cifs")):
-        try:
-            set_aside_incomplete_stanza(Path(options[f"{prefix}-path"]))
-        except OSError as error:
-            logging.error("%s cannot be initialized: %s", prefix, error)
+    if not repository.system_id:
+        move_incomplete_stanza(repository, options)
     environment = build_repository_environment(options, repository.key)
     if (subprocess.call(build_repository_command("stanza-create"), env=environment) == 0
             and subprocess.call(build_backup_command(
