@@ -26,6 +26,13 @@ A model that had not written the union tried to break it, on cores that were hea
   The usage was unchanged. The ledger is down for that time.
 - **`test_restore_sequences.py` does not hang.** Its six cases passed in 61 to 118 s each, at a load average above 100 on 32 cores. PostgreSQL's JIT makes no difference to a small restore.
 
+## Earlier reproductions
+
+Of 23 scripts for bugs of 0.6.0 in administration, backups and restores, 21 pass. Those with a repository ran as copies that set `cipher-type`, which is now required.
+Three more follow the union: a request that completed after the dump stays `completed`, later requests are listed after the first of two restores,
+and replaced hosts pass `--unverified-keys=keep`. Two missed the 60 s of `accept-data-loss` with seven deployments on four cores, and passed with two.
+The script that restores another ledger's dump under traffic is now refused, as documented. The one for a migration behind a dump was not run.
+
 ## Edited tests
 
 The edits that replace a rewound bill with a rewound weight still prove the target time, and now also require every bill. The tests of undoing another ledger's dump
