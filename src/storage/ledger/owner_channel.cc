@@ -42,7 +42,11 @@ void OwnerChannel::ServeRelayedCall(wire::OwnerCall call, Callback callback) {
 void OwnerChannel::Advance(TimePoint now) {
   const bool is_stalled = IsStalled(now);
   for (const auto& pending : pending_calls_) {
-    if (!pending->is_submitted && !is_stalled) Submit(pending, now);
+    // Calls that are submitted together expire together. On a failing
+    // connection they take turns, or the first would starve the others.
+    const bool can_submit =
+        renewal_time_ ? !is_stalled : submission_times_.empty();
+    if (!pending->is_submitted && can_submit) Submit(pending, now);
     if (relay_ && !pending->is_being_relayed &&
         (is_stalled || !renewal_time_)) {
       Relay(pending);
@@ -72,6 +76,7 @@ void OwnerChannel::Submit(const std::shared_ptr<PendingCall>& pending,
           RecordRenewal(now);
         }
         FinishAttempt(pending, std::move(reply));
+        Advance(Clock::now());
       });
 }
 
