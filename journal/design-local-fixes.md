@@ -39,3 +39,15 @@ LiteLLM adds `provider_specific_fields` to a reply, and OpenAI's SDK `parsed`. A
 empty `refusal`, `reasoning_content`, `thinking_blocks` and `images`. Ignoring every unknown field of a message was rejected:
 non-empty `tool_calls` or `reasoning_content` would silently leave the prompt. Three turns through LiteLLM 1.117.1 pass, as objects and as
 dictionaries, streamed and not. That version also passed on 0.7.0, so the regression test is the parser's, with the reported body.
+
+## Two failures of the full test run on overloaded cores
+
+**A settlement was never attempted while commits stalled.** `AVisibleButUnreplicatedSettlementIsNotConfirmed` hung in 11 of 32 runs, and in 0 of 32 on
+0.7.0. My first guess, a row lock of maintenance, was wrong. PostgreSQL's statement log showed that the tenant poll now shares the owner's connection. Calls that
+were submitted together had one deadline, which the first used up, and the retries kept their order. On a failing connection they now go one at a time: 0 of 36.
+
+**A ledger stayed without a primary.** `test_a_diverged_member_keeps_its_data_until_the_clone_is_complete` failed once here, and in 1 of 12 runs of 0.7.0.
+The diverged member's log showed a new `primary_conninfo`, while the same WAL receiver kept its connection to a candidate that had yielded. With two
+upstreams, the member supported nobody. The monitor now ends such a receiver while there is no primary. A test that only changed the candidate passed
+without the fix, and the fix never acted in 27 further runs, so the race is narrow. The regression test freezes the startup process in its place:
+it failed 2 of 2 times before, and passes 6 of 6.

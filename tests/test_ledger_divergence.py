@@ -85,6 +85,26 @@ def test_a_diverged_member_keeps_its_data_until_the_clone_is_complete(start_clus
     check_ledger(cluster.make_client(), streams + complete_requests(cluster))
 
 
+def test_a_wal_receiver_that_misses_a_change_of_candidate_blocks_no_election(start_cluster):
+    cluster = start_cluster(ledger_replicas=3)
+    former, primary, third, streams = replace_diverged_primary(cluster)
+    kill_members(third)
+    primary.run_sql("CREATE TABLE newer ()")
+    kill_members(primary)
+    expire_leader_key(third)
+    third.start()
+    former.start()
+    wait_until(lambda: "forked off" in former.read_log(), "the WAL receiver to reach `third`")
+
+    # Only the startup process restarts the receiver, and it can miss that change.
+    with freeze_processes([former.find_processes(": startup")[0].pid]):
+        primary.start()  # It has newer WAL, so `third` yields.
+        primary.wait_for_state("primary")
+
+    assert wait_for_replication(cluster)[0].name == primary.name
+    check_ledger(cluster.make_client(), streams + complete_requests(cluster))
+
+
 def test_a_diverged_member_with_the_later_history_file_reports_its_own_timeline(start_cluster):
     cluster = start_cluster(ledger_replicas=3)
     former, primary, third, streams = replace_diverged_primary(cluster)

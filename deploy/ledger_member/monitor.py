@@ -17,8 +17,8 @@ from epoch import watch_epoch
 from etcd_leader import keep_etcd_leadership
 from lease_guard import guard_lease
 from member_config import MemberConfig, load_client_hosts
-from observer import (CAUGHT_UP_MARKER, Observation, Observer, call_patroni, find_primary,
-                      list_reports, observe_member)
+from observer import (CAUGHT_UP_MARKER, Observation, Observer, call_patroni, fetch_upstream_names,
+                      find_primary, list_reports, observe_member)
 from patroni_config import write_patroni_config
 from progress import ProgressTracker, find_startup_process
 from sql_session import SqlSession
@@ -87,6 +87,17 @@ class Monitor:
                 self._mark_if_caught_up(local.report.position, primary.report.position)
             self._session.execute(DROP_SLOTS_STATEMENT)
 
+    def stop_stale_wal_receiver(self, local: Observation) -> None:
+        """The WAL receiver of a diverged member idles between attempts. It then misses a new
+        primary_conninfo and keeps its old sender, so the member supports no candidate."""
+        member_names = {member.name for member in self._config.members}
+        if len(local.report.upstream_names & member_names) < 2:
+            return
+        for (pid,) in self._session.execute("SELECT pid FROM pg_stat_wal_receiver"):
+            if len(fetch_upstream_names(self._config, self._session) & member_names) > 1:
+                os.kill(pid, signal.SIGTERM)
+                logging.warning("stopped a WAL receiver that ignored the new primary_conninfo")
+
     def _request_clone(self, message: str) -> None:
         self.progress.reset()
         member = self._config.local_member
@@ -124,4 +135,5 @@ def run_monitor(config: MemberConfig, patroni_pid: int) -> None:
                 monitor.update_standby(primary)
             else:
                 monitor.progress.reset()
+                monitor.stop_stale_wal_receiver(observations[config.name])
         time.sleep(POLL_INTERVAL_SECONDS)
