@@ -40,7 +40,7 @@ empty `refusal`, `reasoning_content`, `thinking_blocks` and `images`. Ignoring e
 non-empty `tool_calls` or `reasoning_content` would silently leave the prompt. Three turns through LiteLLM 1.117.1 pass, as objects and as
 dictionaries, streamed and not. That version also passed on 0.7.0, so the regression test is the parser's, with the reported body.
 
-## Two failures of the full test run on overloaded cores
+## Three failures of the full test run on overloaded cores
 
 **A settlement was never attempted while commits stalled.** `AVisibleButUnreplicatedSettlementIsNotConfirmed` hung in 11 of 32 runs, and in 0 of 32 on
 0.7.0. My first guess, a row lock of maintenance, was wrong. PostgreSQL's statement log showed that the tenant poll now shares the owner's connection. Calls that
@@ -51,3 +51,7 @@ The diverged member's log showed a new `primary_conninfo`, while the same WAL re
 upstreams, the member supported nobody. The monitor now ends such a receiver while there is no primary. A test that only changed the candidate passed
 without the fix, and the fix never acted in 27 further runs, so the race is narrow. The regression test freezes the startup process in its place:
 it failed 2 of 2 times before, and passes 6 of 6.
+
+**Clients took the ledger's descriptors.** `test_gateway_serves_at_its_open_file_limit` failed in 7 of 24 runs, and in 0 of 24 on 0.7.0. A timer read
+the open-file limit, so a lowered one was applied late, and the ledger's workers could not connect meanwhile. That window is old; I did not find why the
+workers now fall into it. Each accept now reads the limit: 0 of 42.

@@ -100,6 +100,8 @@ bool HttpServer::EvictConnections(size_t connection_count) {
 }
 
 void HttpServer::Accept(boost::asio::ip::tcp::socket socket) {
+  // With a stale limit, clients could take the ledger's descriptors.
+  UpdateConnectionLimit();
   if (!EvictConnections(connection_limit_ - 1)) return;
   const auto connection =
       std::make_shared<HttpConnection>(*this, std::move(socket));
