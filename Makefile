@@ -24,7 +24,7 @@ PYTEST_FLAGS ?=
 PYTHON := /usr/bin/python3
 # test-python-sdk runs its file with another interpreter.
 PYTEST = $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -r fEs \
-  $(if $(PYTHON_SDK_TEST),--ignore tests/test_python_sdk.py) $(PYTEST_FLAGS)
+  $(if $(PYTHON_SDK_TEST),--ignore tests/api/test_python_sdk.py) $(PYTEST_FLAGS)
 CTEST := ctest --parallel $(JOBS) --output-on-failure --timeout 900
 NINJA := ninja -j $(JOBS)
 # The sanitizers of clang 14 cannot map their shadow memory under the address
@@ -84,7 +84,7 @@ test-cluster: packages-run packages-test package tests/node/node_modules \
 	$(PYTEST)
 
 test-python-sdk: packages-run build build/python-sdk/bin/python
-	build/python-sdk/bin/python -m pytest tests/test_python_sdk.py
+	build/python-sdk/bin/python -m pytest tests/api/test_python_sdk.py
 
 test-sanitizers: packages-run packages-test build-asan build-tsan \
   tests/node/node_modules

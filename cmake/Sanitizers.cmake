@@ -1,4 +1,4 @@
-# Sanitizer builds use clang. See journal/build-time.md.
+# Sanitizer builds use clang. See journal/design/build-time.md.
 
 # Selects the portable kernels that g++ builds. Highway's emulated vectors, the
 # default with clang, are not shipped and are far slower to compile and to run.

@@ -129,7 +129,7 @@ def build_patroni_config(config: MemberConfig, is_candidate: bool,
                       "no_leader": True},
             "use_pg_rewind": False,  # The monitor has a diverged member cloned.
             # The unit makes Patroni 3.0 refresh primary_conninfo of a standby that is still
-            # starting, which may otherwise never follow a leader. See journal/deployment.md.
+            # starting, which may otherwise never follow a leader. See journal/design/deployment.md.
             "recovery_conf": {"recovery_min_apply_delay": "0ms"},
             "parameters": build_required_parameters(config),
             "pg_hba": build_access_rules(config),

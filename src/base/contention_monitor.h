@@ -11,7 +11,7 @@ namespace moeserve {
 
 // Decides whether a thread should poll. If another program uses its core, a
 // polling thread waits for whole time slices, but a sleeping one preempts that
-// program when it wakes. See journal/contention-detection.md.
+// program when it wakes. See journal/design/contention-detection.md.
 class ContentionMonitor {
  public:
   // `get_wait_time` returns the total time that the thread has waited for its

@@ -15,7 +15,8 @@ namespace moeserve {
 // Decides when each worker of a pool computes, polls and sleeps. Of the workers
 // that the pools of a machine have on one core, only the core's owner is awake.
 // Between tasks it passes the core to the pool with the most urgent task. See
-// journal/core-arbitration.md. Thread-safe, with one thread per `worker_index`.
+// journal/design/core-arbitration.md. Thread-safe, with one thread per
+// `worker_index`.
 class CoreArbiter {
  public:
   explicit CoreArbiter(const ThreadOptions& options);

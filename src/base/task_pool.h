@@ -58,7 +58,8 @@ class TaskPool final : public Executor {
   // of this run. If its thread is descheduled, another runs the task again.
   // Returns true in exactly one of the runs, and the other must then access no
   // shared data. The rest of a task never runs concurrently with another run's
-  // rest. Call it at most once in a task. See journal/straggler-tasks.md.
+  // rest. Call it at most once in a task. See
+  // journal/design/straggler-tasks.md.
   static bool RunRepeatable(absl::FunctionRef<void()> compute);
 
   // Returns whether an earlier run of the current task has reached

@@ -18,7 +18,7 @@ constexpr std::chrono::milliseconds kScanInterval(200);
 constexpr double kFailureBackoffSeconds = 0.1;
 // A thread that waits in epoll is woken for every token, which on loopback
 // costs the gateway too. With many streams it reads in batches instead, and
-// times events late by up to one interval. See journal/many-streams.md.
+// times events late by up to one interval. See journal/design/many-streams.md.
 constexpr size_t kMinBatchedStreamCount = 500;
 constexpr std::chrono::microseconds kReadIntervalPerStream(1);
 constexpr Duration kMaxReadInterval = std::chrono::milliseconds(2);

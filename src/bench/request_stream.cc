@@ -20,7 +20,7 @@ constexpr size_t kReadSize = 4096;
 // A gateway sends no keep-alive while it replays a stream; see docs/api.md.
 constexpr Duration kMinResumeStatusTimeout = std::chrono::seconds(30);
 // The backoff doubles. At a fixed interval, the retries of a ledger outage
-// would delay new requests; see journal/cluster-runner.md.
+// would delay new requests; see journal/design/cluster-runner.md.
 constexpr double kMinBackoffSeconds = 0.2;
 constexpr double kMaxBackoffSeconds = 8;
 constexpr double kMaxBackoffJitter = 0.25;

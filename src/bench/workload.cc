@@ -21,7 +21,7 @@ constexpr size_t kMinRequestsPerThread = 1000;
 
 // The relative rates of the ten periods of a burst cycle, whose mean is 1. They
 // and the lengths of `bursty` are statistics of the BurstGPT trace (Wang et
-// al., KDD 2025, CC BY 4.0); see journal/workloads.md.
+// al., KDD 2025, CC BY 4.0); see journal/design/workloads.md.
 constexpr std::array kBurstRateFactors = {0.26, 0.42, 0.55, 0.74, 0.89,
                                           1.04, 1.15, 1.32, 1.62, 2.01};
 constexpr double kBurstPeriodSeconds = 2;

@@ -17,7 +17,7 @@ namespace {
 struct ControllerFlags {
   NodeOptions node{.listen = {"127.0.0.1", 7400}};
   // Larger blocks leave almost nothing idle at night; see
-  // journal/autoscaling.md.
+  // journal/design/autoscaling.md.
   ControllerOptions controller{.placement = {.layout = {.block_size = 1}}};
   std::string start_command;
   std::string stop_command;

@@ -91,7 +91,7 @@ CommandAction ConfigureGateway(CLI::App& app) {
                   "free port on the host of --listen)");
   // Off by default, because it only helps beside pinned compute threads, where
   // `up` sets it. It then keeps a flood's refusals under 100 ms. See
-  // journal/refusal-cost.md.
+  // journal/design/refusal-cost.md.
   app.add_option(
          "--event-loop-core", flags->event_loop_core,
          "Pin the event loop to this core, which no compute thread should use")

@@ -56,7 +56,7 @@ void AddNodeFlags(CLI::App& app, NodeOptions& options) {
   certificate_flag->needs(key_flag);
   key_flag->needs(certificate_flag);
   // On one machine, TLS costs up to four times the CPU of a message and hides
-  // nothing. See journal/design-encryption.md.
+  // nothing. See journal/design/encryption.md.
   app.add_flag("--require-tls", options.requires_tls,
                "Require TLS between nodes and for metrics on loopback too, "
                "where a tunnel may end");
@@ -67,7 +67,8 @@ void AddThreadFlags(CLI::App& app, const NodeOptions& node,
   AddCoresFlag(app, "--cores", options.cores,
                "Compute only on these cores, such as 1-7 (default: all)");
   // Pinning and polling halve the time of a layer, but a pinned thread cannot
-  // leave a core that another program uses. See journal/core-arbitration.md.
+  // leave a core that another program uses. See
+  // journal/design/core-arbitration.md.
   const CLI::Option* threads_flag =
       app.add_option("--threads", options.count,
                      "Use this many compute threads, which are not pinned and "

@@ -19,7 +19,7 @@ struct PlacementOptions {
   // Serving replicas of each layer under load. More than 1 lets orchestrators
   // divide a batch among hosts, which shortens a layer whose time is spent on
   // reading weights. It is off because each costs a copy of the experts. Raise
-  // it for large experts or small hosts; see journal/layer-splitting.md.
+  // it for large experts or small hosts; see journal/design/layer-splitting.md.
   int min_replica_count = 1;
   AutoscalerOptions autoscaler;
   bool should_measure_host_speed = true;

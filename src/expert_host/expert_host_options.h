@@ -10,7 +10,8 @@
 namespace moeserve {
 
 // All off by default: they only make the host slower. Turn them on to reproduce
-// the failures of journal/expert-tail-latency.md and journal/cold-starts.md.
+// the failures of journal/design/expert-tail-latency.md and
+// journal/design/cold-starts.md.
 struct FaultInjectionOptions {
   double delay_fraction = 0;  // Of call messages, which wait for `delay`.
   Duration delay = std::chrono::milliseconds(100);

@@ -32,7 +32,7 @@ Duration EstimateCachedTokenTime(const Tenant& tenant, int token_count);
 // A weighted fair queue of jobs over tenants, by CPU time. The time of jobs
 // that no quota pays for is a debt, which its tenant repays at a fixed fraction
 // of a core. A small debt makes the tenant's jobs background work, and a large
-// one holds them. Performs no I/O. See journal/gateway-fairness.md.
+// one holds them. Performs no I/O. See journal/design/gateway-fairness.md.
 class BodyScheduler {
  public:
   // Returns true if `job` costs less than its transfer to a thread would.

@@ -30,7 +30,7 @@ struct GatewayOptions {
   Duration quota_burst = std::chrono::seconds(2);
   Duration drain_timeout = std::chrono::seconds(30);
   // Behind a load balancer, set it above the time in which the health check
-  // fails. See journal/client-endpoint.md.
+  // fails. See journal/design/client-endpoint.md.
   Duration min_drain_time = std::chrono::milliseconds(20);
   LedgerOptions ledger;
   HttpLimits http;

@@ -17,7 +17,7 @@ namespace moeserve {
 // The earlier answers that one body of /v1/responses refers to without their
 // text, because their streams were interrupted. A first parse collects the ids,
 // an AnswerLoader reads the ledger, and a second parse gets the texts. See
-// journal/bug-interrupted-stream-breaks-chat.md.
+// journal/bugs/api/interrupted-stream-breaks-chat.md.
 class ReferencedAnswers {
  public:
   // An AnswerFinder. Until the answers are loaded, each is an empty

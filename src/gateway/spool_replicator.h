@@ -13,7 +13,7 @@ namespace moeserve {
 
 // While commits stall, copies the spool to one orchestrator, on another machine
 // if there is one. It also adopts the copies that orchestrators have of lost
-// gateways. See journal/design-delivery-evidence.md.
+// gateways. See journal/design/delivery-evidence.md.
 class SpoolReplicator {
  public:
   struct Dependencies {

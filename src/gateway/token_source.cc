@@ -10,7 +10,7 @@ namespace {
 
 // A request that may stop early reserves at most this many output tokens, so
 // that a generous max_tokens does not throttle its tenant. See
-// journal/quota-enforcement.md.
+// journal/design/quota-enforcement.md.
 constexpr int kMaxReservedTokenCount = 256;
 
 }  // namespace

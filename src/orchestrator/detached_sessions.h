@@ -13,7 +13,7 @@
 namespace moeserve {
 
 // The paused sessions of lost gateways. A resume continues one instead of
-// replaying its prompt and output. See journal/resume-latency.md.
+// replaying its prompt and output. See journal/design/resume-latency.md.
 class DetachedSessions {
  public:
   // Keeps `session`, and returns true, if it has finished its prefill.

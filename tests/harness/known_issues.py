@@ -1,4 +1,4 @@
-"""Marks the tests of the README's known issues."""
+"""Marks the tests of known issues."""
 
 import contextlib
 

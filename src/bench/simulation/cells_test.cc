@@ -14,7 +14,7 @@ namespace {
 // Requests/s of each worker, near the highest rate at which 99% are good.
 constexpr double kPeakRatePerWorker = 5;
 
-// A strict expected failure, for a known issue of README.md: `check` must miss
+// A strict expected failure, for a known issue: `check` must miss
 // a target for one of three seeds, and break no invariant.
 void ExpectKnownIssue(absl::FunctionRef<void(int seed)> check) {
   testing::TestPartResultArray failures;

@@ -203,7 +203,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, SeededLivenessTest, testing::Range(0, 12));
 
 class RepeatedPreemptionTest : public SeededLivenessTest {};
 
-// A known issue in README.md, so the failure is expected.
+// A known issue, so the failure is expected.
 TEST_P(RepeatedPreemptionTest, ReplayIsPreemptedOverFiveTimesWithoutAToken) {
   Scenario scenario = DrawCluster();
   AddMemoryPressure(scenario);
@@ -332,7 +332,7 @@ TEST_F(LivenessTest, ReplayIsNotPreemptedRepeatedlyDuringItsPrefill) {
   EXPECT_LE(result.admissions[1].max_failover_count, 5);
 }
 
-// A known issue in README.md, so the failure is expected.
+// A known issue, so the failure is expected.
 TEST_F(LivenessTest, ReplayOfALargeTenantFailsIfSmallOnesKeepTheMemoryFull) {
   const SimulationResult result = RunLargeTenantAmongSmallOnes(0.3);
 
@@ -340,7 +340,7 @@ TEST_F(LivenessTest, ReplayOfALargeTenantFailsIfSmallOnesKeepTheMemoryFull) {
                           "recovery timeout");
 }
 
-// A known issue in README.md, so the failure is expected.
+// A known issue, so the failure is expected.
 TEST_F(LivenessTest, ReplayFailsIfStreamsOfEqualTenantsOutgrowTheMemory) {
   Scenario scenario = MakeSmallMemoryScenario();
   for (int index = 0; index < 12; ++index) {
@@ -393,7 +393,7 @@ TEST_P(RoundTripTest, LightLoadIsAdmittedSoonAfterRoundTripsLengthen) {
 INSTANTIATE_TEST_SUITE_P(Delays, RoundTripTest,
                          testing::Range(1600, 2700, 200));
 
-// A known issue in README.md, so the failure is expected.
+// A known issue, so the failure is expected.
 TEST_F(LivenessTest, LightLoadIsRefusedIfRoundTripsLeaveLittleOfTheGapLimit) {
   EXPECT_NONFATAL_FAILURE(ExpectLightLoadAfterRoundTripsLengthen(1100),
                           "another stream would miss the gap limit");

@@ -52,7 +52,7 @@ void ChargeDenseProduct(size_t row_count, double weight_count) {
 }
 
 // Reading weights overlaps with arithmetic, but not fully. The hypotenuse fits
-// the real kernels; see journal/simulation.md.
+// the real kernels; see journal/design/simulation.md.
 double GetExpertSeconds(ExpertShape shape, size_t expert_count,
                         size_t row_count) {
   const double weight_count = 3.0 * shape.hidden_size * shape.intermediate_size;

@@ -20,7 +20,7 @@ absl::Status BackUpLedger(const postgres::Connection& connection,
 // Replaces the ledger with its union with `dump_file`, in one transaction. That
 // lowers no bill, changes no final period and revives no key.
 // Returns a report row for each tenant once the commit is replicated.
-// `connection` comes from OpenLedger(). See journal/restore.md.
+// `connection` comes from OpenLedger(). See journal/design/restore.md.
 absl::StatusOr<boost::json::array> RestoreLedger(
     postgres::Connection& connection, const std::filesystem::path& dump_file,
     UnverifiedKeys unverified_keys);

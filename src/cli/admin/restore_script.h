@@ -5,7 +5,7 @@
 
 #include "cli/admin/backup.h"
 
-// The SQL around the statements of a dump. See journal/restore.md, and
+// The SQL around the statements of a dump. See journal/design/restore.md, and
 // deploy/ledger_member/union.sql.
 namespace moeserve {
 

@@ -36,7 +36,7 @@ struct ClusterOptions {
   bool is_restart_disabled = false;
   // A row never changes cores, which saves a third of the CPU time on `tiny`.
   // Off by default, because larger models need the batches and the latency of
-  // many threads. See journal/polling-event-loops.md.
+  // many threads. See journal/design/polling-event-loops.md.
   bool is_single_threaded = false;
   // For a machine whose cores other programs use too.
   bool is_pinning_disabled = false;

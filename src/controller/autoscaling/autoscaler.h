@@ -11,7 +11,7 @@ enum class SparePolicy {
   kNever,
   // Under load, if the cluster has several machines, if reloading a failed
   // host's blocks would be slow, if a host is slow, or if calls stall. See
-  // journal/autoscaling.md.
+  // journal/design/autoscaling.md.
   kAuto,
   kUnderLoad,
 };
@@ -33,7 +33,7 @@ struct AutoscalerOptions {
       0.0025;  // Half of the tail-latency target.
   // Unless the cluster is under load, blocks are released ahead of their idle
   // timeout if one host could reload all resident ones in this time. See
-  // journal/early-release.md.
+  // journal/design/early-release.md.
   bool enable_early_release = true;
   Duration max_early_reload_time = std::chrono::seconds(1);
 };

@@ -32,7 +32,7 @@ enum class Replication {
   // All blocks, so that every token needs one host.
   kWholeLayer,
   // Only the blocks that take most calls. It saves memory, but tokens then need
-  // two hosts; see journal/placement.md.
+  // two hosts; see journal/design/placement.md.
   kHotBlocks,
   // No additional replicas, and blocks are striped over all hosts regardless of
   // load. It gains nothing and exists to reproduce skew; see the same entry.

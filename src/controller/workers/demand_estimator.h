@@ -25,7 +25,8 @@ struct DemandEstimate {
 };
 
 // Compares the demand that the gateways are offered with the capacities that
-// the orchestrators report. See journal/worker-autoscaling.md. Performs no I/O.
+// the orchestrators report. See journal/design/worker-autoscaling.md. Performs
+// no I/O.
 class DemandEstimator {
  public:
   explicit DemandEstimator(const WorkerOptions& options);

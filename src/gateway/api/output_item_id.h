@@ -5,7 +5,7 @@
 // instead of an earlier message. Stored text expires, so an id contains the
 // text. A stream's message gets its id before the text exists, so it is
 // followed by a trailer: an empty reasoning item whose id has the text. See
-// journal/responses-api.md.
+// journal/design/responses-api.md.
 
 #include <functional>
 #include <optional>

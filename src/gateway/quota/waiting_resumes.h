@@ -31,7 +31,7 @@ struct ResumeReport {
 
 // The resumes of one tenant that its quota has refused on any gateway, until
 // they are admitted or their retry is overdue. See
-// journal/bug-resume-starvation.md.
+// journal/bugs/api/resume-starvation.md.
 class WaitingResumes {
  public:
   // Returns true if the resume was not waiting here, and now is.

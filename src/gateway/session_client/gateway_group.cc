@@ -10,7 +10,7 @@ namespace moeserve {
 namespace {
 
 // With more, token messages saturate a gateway's network stack. With fewer,
-// prefix and expert affinity suffer. See journal/full-size.md.
+// prefix and expert affinity suffer. See journal/design/full-size.md.
 constexpr int kGroupOrchestratorCount = 72;
 // Fewer gateways cause few messages, and would divide the load unevenly.
 constexpr int kMinGroupGatewayCount = 6;

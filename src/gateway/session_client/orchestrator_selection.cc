@@ -12,8 +12,8 @@ namespace {
 
 constexpr size_t kPrefixKeyTokenCount = 32;
 
-// Costs are in seconds of prefill delay. journal/routing-by-reports.md has the
-// measurements behind these constants.
+// Costs are in seconds of prefill delay. journal/design/routing-by-reports.md
+// has the measurements behind these constants.
 
 // The cost of not using the longest cached prefix, times the speedup that it
 // gives. The tenant pays for a miss, so this does not depend on the machine's

@@ -1,5 +1,6 @@
-// The constants of this file were tuned in journal/seeded-model.md. The only
-// function of <cmath> that it uses is sqrt, which IEEE 754 defines exactly.
+// The constants of this file were tuned in journal/design/seeded-model.md. The
+// only function of <cmath> that it uses is sqrt, which IEEE 754 defines
+// exactly.
 
 #include "model/generator/seeded_weights.h"
 

@@ -24,7 +24,8 @@ namespace moeserve::HWY_NAMESPACE {
 inline constexpr int kMaxHeadCount = kPackVectorCount;
 
 // Whether a tile prefetches the next one into L1, so that KvPrefetcher may stop
-// at L2. That is slower on the other targets; see journal/prefetch-level.md.
+// at L2. That is slower on the other targets; see
+// journal/design/prefetch-level.md.
 inline constexpr bool kPrefetchesInTwoStages = HWY_TARGET == HWY_AVX3_DL;
 
 // The query heads of a group. They are stored as the planes of an Operand,

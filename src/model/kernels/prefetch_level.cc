@@ -3,7 +3,7 @@
 namespace moeserve {
 namespace {
 
-// Measured in journal/prefetch-level.md. Family 19h is Zen 3 and Zen 4.
+// Measured in journal/design/prefetch-level.md. Family 19h is Zen 3 and Zen 4.
 CacheLevel SelectStreamPrefetchLevel() noexcept {
   __builtin_cpu_init();
   return __builtin_cpu_is("amdfam19h") ? CacheLevel::kL2 : CacheLevel::kL1;

@@ -50,7 +50,7 @@ enum class TokenKind {
 // Token arguments must be in [0, vocabulary_size()). Thread-safe.
 //
 // Does not use libsentencepiece, whose exported copy of protobuf crashes a
-// process that also links libprotobuf. See journal/tokenizer.md.
+// process that also links libprotobuf. See journal/design/tokenizer.md.
 class Tokenizer {
  public:
   // Reads `model_directory` / kTokenizerFileName. Returns DataLoss if it does

@@ -19,7 +19,7 @@ ssl::context& GetClientTlsContext() {
     ssl::context result(ssl::context::tls_client);
     result.set_default_verify_paths();
     // OpenSSL's default order. A host that prefers P-384 would spend 3 ms per
-    // handshake on each side; see journal/cluster-runner.md.
+    // handshake on each side; see journal/design/cluster-runner.md.
     SSL_CTX_set1_groups_list(result.native_handle(),
                              "X25519:P-256:P-521:P-384");
     return result;

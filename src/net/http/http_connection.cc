@@ -371,7 +371,7 @@ void HttpConnection::UpdateBufferedByteCount() {
 }
 
 // A client can read the bytes in flight even after a reset, so the reset waits
-// until they count as delivered. See journal/delivery-tracking.md.
+// until they count as delivered. See journal/design/delivery-tracking.md.
 void HttpConnection::Abort() {
   if (!IsActive()) return;
   if (observer_ == nullptr || socket_.TryStopTransmission()) {

@@ -23,7 +23,7 @@ struct TcpSenderState {
 // reset, so that the client receives no byte beyond the acknowledged offset.
 // No system call both stops transmission and reads that offset, so it excludes
 // each cause of a transmission: an incoming segment, and the timers for pacing,
-// window probes and retransmission. See journal/delivery-tracking.md.
+// window probes and retransmission. See journal/design/delivery-tracking.md.
 class ResetPolicy {
  public:
   enum class Action { kWait, kDropSegments, kAcceptSegments, kReset };

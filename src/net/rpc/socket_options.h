@@ -13,7 +13,7 @@ bool IsLoopbackHost(const std::string& host);
 bool IsPeerLocal(const boost::asio::ip::tcp::socket& socket);
 
 // Makes a connected socket non-blocking and tunes it for calls between nodes.
-// journal/transport.md has the gain of each option.
+// journal/design/transport.md has the gain of each option.
 void ConfigureSocket(boost::asio::ip::tcp::socket& socket, bool is_local);
 
 }  // namespace moeserve

@@ -347,7 +347,7 @@ TEST_F(CallTimeoutTest, RepeatsNoProgressingLoadOnEquallySlowHost) {
   EXPECT_EQ(hosts_[1]->GetReport().block_loads_total(), 0);
 }
 
-// A strict expected failure, for a known issue of README.md.
+// A strict expected failure, for a known issue.
 TEST_F(CallTimeoutTest, KnownIssueLeavesSlowDiskForFastOne) {
   RunSlowlyLoadedBatch(/*is_spare_slow=*/false);
 

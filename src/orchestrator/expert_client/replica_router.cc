@@ -23,7 +23,7 @@ constexpr Duration kMaxResidencyAge = std::chrono::seconds(1);
 constexpr double kMaxSplitShare = 0.7;
 // Over a layer's fastest copy. Below it the table's weights hold, so that a
 // host keeps few layers in its caches. Hosts on the orchestrator's cores differ
-// more from one second to the next. See journal/latency-routing.md.
+// more from one second to the next. See journal/design/latency-routing.md.
 constexpr double kToleratedLatencyRatio = 1.02;
 constexpr double kToleratedLocalLatencyRatio = 1.5;
 // A host that is 10% above the tolerated latency keeps a tenth of its calls.

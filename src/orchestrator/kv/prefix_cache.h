@@ -33,7 +33,8 @@ class PrefixCache {
     std::vector<KvPage> pages;
   };
 
-  // Bounds the memory of traffic without reuse. See journal/conversations.md.
+  // Bounds the memory of traffic without reuse. See
+  // journal/design/conversations.md.
   static constexpr double kProbationFraction = 0.25;
 
   explicit PrefixCache(int page_capacity);

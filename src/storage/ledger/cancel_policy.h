@@ -9,7 +9,7 @@ namespace moeserve {
 
 // Decides when a cancel that polls the ledger may supersede a silent owner: the
 // ledger must have answered promptly for 3 s, or else the owner may be cut off
-// by the same fault. See journal/ledger-protocol.md.
+// by the same fault. See journal/design/ledger-protocol.md.
 class CancelPolicy {
  public:
   explicit CancelPolicy(TimePoint now)

@@ -13,7 +13,7 @@ namespace moeserve {
 
 // Executes OwnerCalls on this gateway's connection to PostgreSQL and, while
 // that stalls or fails, through another gateway. The first success is the
-// result. See journal/ledger-protocol.md.
+// result. See journal/design/ledger-protocol.md.
 class OwnerChannel {
  public:
   using Callback = Ledger::Callback<wire::OwnerReply>;

@@ -14,7 +14,7 @@ namespace moeserve {
 // The part of Ledger that restarts the resume window of requests whose resumes
 // the quota has refused. However many refusals there are, it writes at most two
 // statements a second, each with a bounded number of items per tenant. See
-// journal/bug-quota-debt-outlasts-resume-window.md.
+// journal/bugs/api/quota-debt-outlasts-resume-window.md.
 class ResumeWindowQueue {
  public:
   // `worker` must be destroyed together with the queue.

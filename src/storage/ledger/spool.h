@@ -36,7 +36,7 @@ std::optional<int64_t> ParseWriterLeaseId(const std::filesystem::path& path);
 // a thread syncs it within about 250 ms. A failed write is only logged, because
 // the ledger still gets the checkpoints. The file is locked while this object
 // exists, and afterwards belongs to SpoolReplayer. Not thread-safe. See
-// journal/delivery-spool.md.
+// journal/design/delivery-spool.md.
 class Spool {
  public:
   // Two records that are written alternately, so that a torn write leaves the

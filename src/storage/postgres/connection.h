@@ -56,7 +56,7 @@ bool IsStatementError(const absl::Status& status);
 // statement is its own transaction, so a frozen client holds no lock. Errors
 // are Unavailable; the outcome of the statement is then unknown and the
 // connection must be dropped. A write succeeds only if the synchronous standbys
-// have flushed it; see journal/replicated-results.md. Not thread-safe.
+// have flushed it; see journal/design/replicated-results.md. Not thread-safe.
 class Connection {
  public:
   // Connects to the host of `url` that accepts writes, and gives up after

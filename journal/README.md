@@ -1,0 +1,94 @@
+# Journal
+
+Each entry records a problem, the options that were measured, and the decision. Entries describe the code of their time; [docs/](../docs) describes the product.
+
+| Directory | Entries |
+|---|---|
+| [design/](design) | Design decisions, listed below |
+| [bugs/](bugs) | One bug each, by area |
+| [checks/](checks) | Independent attempts to break a change |
+
+## Designs
+
+- [Admission and fairness in the orchestrator](design/admission.md)
+- [Bit-exact arithmetic that is also fast](design/arithmetic.md)
+- [The attention kernel](design/attention-kernel.md)
+- [Autoscaling: spares, packing and the default block size](design/autoscaling.md)
+- [Measuring goodput without flattering the server](design/benchmark-method.md)
+- [Scheduling between machines](design/between-machines.md)
+- [Time of `make test`](design/build-time.md)
+- [Passing nearer to saturation](design/bursts-and-overload.md)
+- [Cells](design/cells.md)
+- [A transaction checks its own preconditions (G1)](design/claim-checks.md)
+- [The client endpoint](design/client-endpoint.md)
+- [Running the generated deployment on many machines](design/cluster-runner.md)
+- [Cohort counts, and the time outside tasks](design/cohort-counts.md)
+- [Cohorts: per process, and decode apart from prefill](design/cohort-scheduling.md)
+- [Cold starts, stampedes and releasing memory on expert hosts](design/cold-starts.md)
+- [When a polling thread should sleep](design/contention-detection.md)
+- [Controller failover without disturbing streams](design/controller-failover.md)
+- [Conversations reuse their earlier turns](design/conversations.md)
+- [Sharing cores between nodes, and when to poll](design/core-arbitration.md)
+- [What the root-cause designs cost on `peak`](design/costs-on-peak.md)
+- [A verdict on the dashboard](design/dashboard-verdict.md)
+- [A deadline scheduler with one cost model](design/deadline-scheduler.md)
+- [Placement without flags, on machines that run both roles](design/default-placement.md)
+- [Evidence of delivery, and revocations, travel through orchestrators](design/delivery-evidence.md)
+- [One delivery map](design/delivery-map.md)
+- [The spool, and final billing periods](design/delivery-spool.md)
+- [Knowing which tokens were delivered](design/delivery-tracking.md)
+- [Deploying from an inventory](design/deployment.md)
+- [Releasing blocks before their idle timeout](design/early-release.md)
+- [No password in clear text, and a required choice for backups](design/encryption.md)
+- [Monthly caps: reserve calls before they are delivered](design/escrow.md)
+- [How an expert host runs a batch](design/expert-batching.md)
+- [The expert kernel](design/expert-kernel.md)
+- [Tail latency and host failures in expert calls](design/expert-tail-latency.md)
+- [Auditing the promises from outside](design/fault-harness.md)
+- [The run on 247 machines](design/full-size.md)
+- [Fairness and CPU time in the gateway](design/gateway-fairness.md)
+- [Goodput per core on one machine](design/goodput-per-core.md)
+- [Routing expert calls by latency](design/latency-routing.md)
+- [Splitting a layer over hosts](design/layer-splitting.md)
+- [Failover of the ledger](design/ledger-failover.md)
+- [Ledger writes: ownership and unknown outcomes](design/ledger-protocol.md)
+- [Ledger throughput and growth](design/ledger-throughput.md)
+- [Small fixes by root cause: SQL files, the heap, admin bodies and replies as history](design/local-fixes.md)
+- [30,000 streams on one machine](design/many-streams.md)
+- [Model files and their verification](design/model-directory.md)
+- [A tenant far over its quota](design/noisy-tenant.md)
+- [A margin under overload](design/overload-margin.md)
+- [Placement: what to replicate, and when to move it](design/placement.md)
+- [Event loops that poll and compute](design/polling-event-loops.md)
+- [The cache level of prefetches](design/prefetch-level.md)
+- [Pausing prefill for late decoding](design/prefill-pauses.md)
+- [Only the previous release runs during an upgrade](design/previous-release-only.md)
+- [Enforcing quotas across gateways](design/quota-enforcement.md)
+- [Quotas of gateways that do not hear each other (O24)](design/quota-shares.md)
+- [The cost of a refusal](design/refusal-cost.md)
+- [Replays, pacing and slow orchestrators](design/replays-and-pacing.md)
+- [Confirming only replicated commits](design/replicated-results.md)
+- [Keeping 100 million requests a day](design/request-archive.md)
+- [One owner for each request, as a state machine](design/request-ownership.md)
+- [Simulating the request path](design/request-simulation.md)
+- [One path for new requests, resumes and repeats](design/request-state-machine.md)
+- [The Responses API without stored responses](design/responses-api.md)
+- [A restore is the union of two copies](design/restore-union.md)
+- [Restoring a dump without reviving keys](design/restore.md)
+- [The time from a failure to the next token](design/resume-latency.md)
+- [Retention and finality (L3, L4, L9, L10)](design/retention-and-finality.md)
+- [Routing by reported state](design/routing-by-reports.md)
+- [Running the scenarios at full length](design/scenario-runs.md)
+- [Seeded weights with skew, locality and varied output](design/seeded-model.md)
+- [Choosing an orchestrator](design/session-routing.md)
+- [A deterministic simulation of the cluster](design/simulation.md)
+- [What the ledger stores of a request's content](design/stored-content.md)
+- [Tasks on descheduled cores](design/straggler-tasks.md)
+- [The role chunk and the keep-alive comment](design/stream-framing.md)
+- [Pairing decode tasks with prefill tasks](design/task-pairing.md)
+- [Caps, imports, deletions and two clusters](design/tenant-lifecycle.md)
+- [Tokenizer](design/tokenizer.md)
+- [A prioritized, encrypted transport](design/transport.md)
+- [Autoscaling workers](design/worker-autoscaling.md)
+- [What limits a worker with both roles](design/worker-network.md)
+- [Workloads and scenarios beyond `peak`](design/workloads.md)
