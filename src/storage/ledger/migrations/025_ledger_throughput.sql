@@ -1,0 +1,1 @@
+-- Batched commits and the export of old archive partitions.

@@ -1,0 +1,1 @@
+-- Bills that survive any restore.
