@@ -48,6 +48,17 @@ BEGIN
   ANALYZE records;
 END $$;
 
+-- Deletes the content of the requests `ids`, and fails each request that has no stream.
+CREATE FUNCTION pg_temp.end_resume_windows(ids text[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  DELETE FROM streams WHERE id IN (SELECT unnest(ids));
+  DELETE FROM payloads WHERE id IN (SELECT unnest(ids));
+  UPDATE requests SET status = 'failed', error_code = 'gateway_lost',
+      error_message = 'the gateway of this request stopped responding'
+    WHERE status = 'running' AND id IN (SELECT id FROM united_records)
+      AND NOT EXISTS (SELECT FROM streams WHERE streams.id = requests.id);
+END $$;
+
 -- A request keeps the ledger's record, owner and content, unless only the backup has its
 -- outcome. It is billed for the tokens of both, or if it still runs, when it ends.
 CREATE FUNCTION pg_temp.unite_requests() RETURNS void LANGUAGE plpgsql AS $$
@@ -94,12 +105,7 @@ BEGIN
   PERFORM pg_temp.replace_rows('retained_outputs', 'id');
   PERFORM pg_temp.replace_rows('retained_bills', 'id');
 
-  DELETE FROM streams WHERE id IN (SELECT id FROM united_records WHERE is_expired);
-  DELETE FROM payloads WHERE id IN (SELECT id FROM united_records WHERE is_expired);
-  UPDATE requests SET status = 'failed', error_code = 'gateway_lost',
-      error_message = 'the gateway of this request stopped responding'
-    WHERE status = 'running' AND id IN (SELECT id FROM united_records)
-      AND NOT EXISTS (SELECT FROM streams WHERE streams.id = requests.id);
+  PERFORM pg_temp.end_resume_windows(ARRAY(SELECT id FROM united_records WHERE is_expired));
   UPDATE requests SET billed_tokens = united.billed_tokens,
       reported_tokens = greatest(reported_tokens, token_count)
     FROM united_records AS united WHERE united.id = requests.id
@@ -159,6 +165,7 @@ BEGIN
            unnest(usage) WITH ORDINALITY AS amounts (amount, metric)
       WHERE unix_time >= start_time / 900 * 900 OR has_changed GROUP BY 1, 2, 3)
     SELECT tenant_id, bucket,
+           bool_or(ledger_direct + ledger_created > united_bills) AS has_unknown_bills,
            array_agg(CASE WHEN is_from_ledger THEN ledger_direct + ledger_posted - backup_rollup
                           ELSE 0 END ORDER BY metric) AS rollup_change,
            array_agg(greatest(ledger_direct + ledger_created, backup_direct + backup_created,
@@ -216,6 +223,13 @@ BEGIN
   PERFORM pg_temp.load_records(first_time);
   PERFORM pg_temp.unite_requests();
   PERFORM pg_temp.compare_usage(first_time, end_time, detail_start);
+  -- The ledger has billed more than the records show, so a request that only the backup
+  -- has may be billed already for the positions that a resume would deliver.
+  PERFORM pg_temp.end_resume_windows(ARRAY(
+    SELECT id FROM united_records AS united JOIN usage_changes AS changes
+      ON (changes.tenant_id, bucket)
+         = (united.tenant_id, pg_temp.get_bucket(created_time, detail_start))
+    WHERE has_unknown_bills AND NOT is_ledger));
 
   DELETE FROM usage_adjustments WHERE start_time >= first_time AND start_time < end_time;
   INSERT INTO usage_adjustments SELECT * FROM previous.usage_adjustments

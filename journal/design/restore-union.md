@@ -56,6 +56,9 @@ The second replay stays, since the later facts are only in the WAL.
 - The first alignment of the two schemas emptied a table that lacked a NOT NULL column. Migration 22 drops one from `archive_state`,
   so a target on 0.7.0 would have lost the retention bound. An upgrade test's author, a model, noticed it by reading.
 - A target on 0.7.0 has no shared payloads, so copying the common columns would have truncated prompts. They are now joined first.
+- A record that damage had deleted came back as the backup had it, while the usage kept its later tokens. A resume then billed 1,998 tokens for 1,000.
+  Sharing the excess among a second's records is a guess, so the restore ends the resume window of those that only the backup has, wherever
+  the ledger's usage exceeds the united bills. Late reports of a running owner are still billed.
 
 ## Cost
 

@@ -4,10 +4,12 @@ import re
 import stat
 import subprocess
 
+import psutil
 import pytest
 
 from harness.client import Client
 from harness.ledger import Ledger, get_ledger
+from harness.ledger_copies import run_query
 from harness.load import wait_for_status
 from harness.program import wait_until
 from harness.replication import interrupt_replication_waits, open_session, stall_replication
@@ -37,6 +39,29 @@ def test_a_backup_restores_tenants_requests_and_usage(start_cluster, dump_file):
         streams[0].token_ids
     wait_for_status(client, BODY, 200)
     wait_for_status(target.make_client(), BODY, 200)
+
+
+@pytest.mark.parametrize("starting_after", [None, 998])
+def test_a_request_whose_record_was_deleted_is_billed_once(
+        start_cluster, dump_file, starting_after):
+    cluster = start_cluster()
+    ledger, client = get_ledger(cluster), cluster.make_client()
+    stream = client.open_stream(BODY | {"max_tokens": 1000})
+    [orchestrator] = map(psutil.Process, cluster.get_pids("orchestrator"))
+    orchestrator.suspend()
+    ledger.run_command("backup", dump_file)
+    orchestrator.resume()
+    stream.read_to_end()
+    usage = client.get_json("/v1/usage")
+    run_query(ledger, "TRUNCATE requests, streams, payloads")
+    ledger.run_command("restore", dump_file)
+    query = "" if starting_after is None else f"?starting_after={starting_after}"
+
+    response = client.request("GET", f"/v1/requests/{stream.request_id}/stream{query}")
+
+    assert client.get_json("/v1/usage") == usage
+    assert usage["completion_tokens"] == 1000
+    assert response.status == 410
 
 
 def test_restore_lifts_no_cap(start_cluster, dump_file):

@@ -4,7 +4,6 @@ import time
 
 import pytest
 
-from harness.known_issues import check_known_issue, mark_known_issue
 from harness.ledger_copies import (EMPTY_LEDGER, bill_request, count_calls, finalize_periods,
                                    format_accept, format_progress, get_released_dump, load_dump,
                                    open_cursor, restore_to_target, run_query)
@@ -243,18 +242,17 @@ def test_damage_and_a_key_choice_discard_no_readable_usage(ledger, restore, dump
     assert len(ledger.list_key_ids("acme")) == 1
 
 
-@mark_known_issue("a restored record lacks the tokens that were billed after the backup")
-def test_a_request_whose_record_was_deleted_is_billed_once(ledger, dump_file):
-    bill_request(ledger, "request", CREATED_TIME, 2)
+def test_a_deleted_record_is_resumable_only_if_its_bill_is_known(ledger, restore, dump_file):
+    bill_request(ledger, "unchanged", CREATED_TIME - 1, 3)
+    bill_request(ledger, "continued", CREATED_TIME, 2)
     ledger.run_command("backup", dump_file)
-    run_query(ledger, format_progress("request", 9) + "TRUNCATE requests, streams, payloads")
-    ledger.run_command("restore", dump_file)
-    assert fetch_usage(ledger) == sum_bills(9)
+    run_query(ledger, format_progress("continued", 9) + "TRUNCATE requests, streams, payloads")
 
-    run_query(ledger, format_progress("request", 9))
+    for _ in range(2):
+        ledger = restore(ledger, dump_file)
 
-    with check_known_issue():
-        assert fetch_usage(ledger) == sum_bills(9)
+        assert fetch_usage(ledger) == sum_bills(3, 9)
+        assert run_query(ledger, "SELECT id FROM streams") == [("unchanged",)]
 
 
 def test_a_restore_brings_back_lost_payloads(ledger, restore, dump_file):
