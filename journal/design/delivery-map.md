@@ -45,6 +45,20 @@ Each offset is the end of a write that the socket made, so no record size is ass
 A client can see a part of the one token, event or 64-byte record in which its receive window ends, and `Content-Length` shows the size of a body. Billing at a token's first byte would
 close the first, but would bill an honest client for an event that it cannot parse. A client that withholds acknowledgements gets more than that anyway.
 
+## The first token of a stream
+
+That remainder was larger for the first token, which carries the prompt's cost. With `top_logprobs: 20` and a receive buffer of 1 kB, an unprivileged client
+read a one-token answer and paid nothing for its prompt.
+
+| Option | Result |
+|---|---|
+| Bill every token at its text | A slow client's window usually ends inside an event, so a quarter of those that then close would pay for an event that they cannot parse |
+| Put the text last | The logprobs then come first, and tell more than the text |
+| Write an event only when the window has room for it | A window of 1 kB never has |
+| Bill only the first token at its text, as in a body | Chosen. An ordinary window never ends in the first event. What remains is a part of one later event, which is worth 96 calls |
+
+The fault harness's upper bound now allows the first token once a byte of its text has arrived in an incomplete event.
+
 ## A wrong guess
 
 The first test of O71 compared the CPU time of waiting with that of sending the bodies, and passed on 0.7.0: sending took long enough to include many ticks.

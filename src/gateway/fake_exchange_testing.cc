@@ -59,7 +59,9 @@ uint64_t FakeExchange::SendMappedResponse(const HttpResponse& response,
   return ++write_count_ * kWriteSize;
 }
 
-uint64_t FakeExchange::WriteStream(std::string_view data, bool /*is_urgent*/) {
+uint64_t FakeExchange::WriteMappedStream(std::string_view data,
+                                         size_t /*prefix_size*/,
+                                         bool /*is_urgent*/) {
   if (data.starts_with(':')) return write_count_ * kWriteSize;  // A comment.
   events_.emplace_back(data);
   return ++write_count_ * kWriteSize;

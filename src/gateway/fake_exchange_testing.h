@@ -48,7 +48,8 @@ class FakeExchange : public HttpExchange {
   uint64_t SendMappedResponse(const HttpResponse& response,
                               std::span<uint64_t> offsets) override;
   void StartStream(const HttpResponse& head) override { response_ = head; }
-  uint64_t WriteStream(std::string_view data, bool is_urgent) override;
+  uint64_t WriteMappedStream(std::string_view data, size_t prefix_size,
+                             bool is_urgent) override;
   void EndStream(std::string_view data) override;
   bool IsWriteBlocked() const override { return write_count_ >= write_limit_; }
   bool IsConnected() const override { return is_connected_; }

@@ -100,10 +100,13 @@ void StreamResponder::WriteTokens() {
                              source.recorded_token_count());
     }
     event.clear();
-    formatter_->AppendTokenEvent(source.GetToken(formatter_->token_count()),
-                                 event);
+    const int position = formatter_->token_count();
+    const size_t text_end =
+        formatter_->AppendTokenEvent(source.GetToken(position), event);
     const bool is_last = formatter_->finish_reason() != FinishReason::kNone;
-    delivery_map_.AddToken(exchange().WriteStream(event, is_last));
+    // The first token carries the prompt's cost, so its text alone delivers it.
+    delivery_map_.AddToken(exchange().WriteMappedStream(
+        event, position == 0 ? text_end : event.size(), is_last));
     last_write_time_ = Clock::now();
   }
   if (source.tokens().size() == formatter_->token_count())

@@ -13,7 +13,6 @@ import pytest
 
 from harness.client import get_generation_path
 from harness.files import generate_certificate
-from harness.known_issues import check_known_issue, mark_known_issue
 from harness.program import TIMEOUT_SECONDS, wait_until
 
 END_OF_SEQUENCE_TOKEN = 2
@@ -74,7 +73,6 @@ def test_tokens_without_text_are_billed_before_their_ids_and_logprobs(cluster, f
     assert count_billed_tokens(client) == body["max_tokens"]
 
 
-@mark_known_issue("a streamed token is billed with the last byte of its event")
 def test_first_streamed_token_is_billed_once_its_text_has_arrived(cluster):
     client = cluster.create_tenant()
     word = client.post_json("/detokenize", {"tokens": [WORD_TOKEN]})["prompt"]
@@ -84,11 +82,25 @@ def test_first_streamed_token_is_billed_once_its_text_has_arrived(cluster):
         connection.sendall(format_request(client, body))
         wait_until(lambda: word.encode() in connection.recv(65536, socket.MSG_PEEK), "the text")
 
-        end_and_drain(connection)
+        content = end_and_drain(connection)
 
-    token_count = count_billed_tokens(client)
-    with check_known_issue():
-        assert token_count == 1
+    assert b'"position"' not in content
+    assert count_billed_tokens(client) == 1
+
+
+def test_first_streamed_token_is_not_billed_before_its_text(cluster):
+    client = cluster.create_tenant()
+    body = {"prompt": [WORD_TOKEN] * 1000, "max_tokens": 1, "stream": True,
+            "return_token_ids": True}
+    with connect_with_small_window(client) as connection:
+        connection.sendall(format_request(client, body))
+        wait_until(lambda: b"prompt_token_ids" in connection.recv(65536, socket.MSG_PEEK),
+                   "the start of the event")
+
+        content = end_and_drain(connection)
+
+    assert b'"text"' not in content
+    assert count_billed_tokens(client) == 0
 
 
 def relay_part_of_response(tls_client, gateway, byte_count):

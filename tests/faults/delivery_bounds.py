@@ -80,7 +80,9 @@ def get_delivery_bounds(request, request_id, fault_log):
     responses = [response for attempt in request.attempts
                  if (response := attempt.include_unread_data()).is_generation
                  and response.request_id == request_id]
+    # The first token needs only its text, and every other its whole event.
+    first_token_count = int(any(response.has_text_of_incomplete_event for response in responses))
     return (max([count_proven_tokens(response, request.reference, fault_log)
                  for response in responses], default=0),
-            max([count for response in responses
-                 for count, _ in list_deliveries(response, request.reference)], default=0))
+            max([first_token_count, *(count for response in responses for count, _
+                                      in list_deliveries(response, request.reference))]))

@@ -75,7 +75,8 @@ class Exchange:
         end_time = time.time()
         parser.feed(self.connection.close(), log.get("drop_time", end_time))
         log |= {"ending": ending, "end_time": end_time, "is_aborted": self.connection.is_aborted,
-                "comment_times": parser.comment_times, "tls_error": self.connection.tls_error}
+                "comment_times": parser.comment_times, "tls_error": self.connection.tls_error,
+                "has_text_of_incomplete_event": parser.has_text_of_incomplete_event}
         events = parser.events[len(log["events"]):]
         partial_content = parser.get_partial_content()
         if events or partial_content or parser.content != log["content"]:

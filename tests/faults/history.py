@@ -29,7 +29,7 @@ class Response:
     """One exchange. Besides the attributes below, it has the fields of Exchange.log."""
 
     header_time = half_close_time = unread = tls_error = None
-    is_paused = is_taken_over = is_aborted = False
+    is_paused = is_taken_over = is_aborted = has_text_of_incomplete_event = False
     comment_times = partial_content = ()
 
     def __init__(self, log):

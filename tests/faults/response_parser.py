@@ -1,5 +1,10 @@
 """An incremental parser of one HTTP response, with a Content-Length or with server-sent events."""
 
+import re
+
+# A byte of a token's text, or its closing quote. The chunk with a chat's role does not match.
+TOKEN_TEXT = re.compile(rb'(?:\{"content"|"text"|"delta"):".')
+
 
 class ResponseParser:
     """An event is in `events` once its last byte has been fed, even within an incomplete chunk."""
@@ -9,6 +14,7 @@ class ResponseParser:
         self.events = []  # (receive_time, data)
         self.comment_times = []
         self.content = None
+        self.has_text_of_incomplete_event = False
         self.is_complete = False
         self._buffer = b""
         self._body_parts = []
@@ -63,6 +69,7 @@ class ResponseParser:
                 data, self._buffer = self._buffer[:remaining_size], self._buffer[remaining_size:]
                 remaining_size -= len(data)
                 *events, text = (text + data).split(b"\n\n")
+                self.has_text_of_incomplete_event = bool(TOKEN_TEXT.search(text))
                 for event in events:
                     if event.startswith(b":"):
                         self.comment_times.append(self._receive_time)

@@ -41,7 +41,8 @@ class ClientConnection::Exchange final : public HttpExchange {
     connection_.Transmit();
   }
 
-  uint64_t WriteStream(std::string_view data, bool /*is_urgent*/) override {
+  uint64_t WriteMappedStream(std::string_view data, size_t /*prefix_size*/,
+                             bool /*is_urgent*/) override {
     connection_.Write(data, /*is_last=*/false);
     return connection_.written_offset_;
   }

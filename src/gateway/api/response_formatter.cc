@@ -162,8 +162,8 @@ StreamFormatter::StreamFormatter(const Tokenizer& tokenizer,
   }
 }
 
-void StreamFormatter::AppendTokenEvent(const SampledToken& token,
-                                       std::string& output) {
+size_t StreamFormatter::AppendTokenEvent(const SampledToken& token,
+                                         std::string& output) {
   const int position = token_count();
   const DecodedToken decoded = decoder_.DecodeToken(token.token);
   if (responses_formatter_) {
@@ -173,10 +173,10 @@ void StreamFormatter::AppendTokenEvent(const SampledToken& token,
 
   AppendRoleEventOnce(output);
   output += event_prefix_;
-  // The event's last byte delivers the token, so this large field precedes it.
   output += R"([{"index":0)" + TakePromptTokenIdsField();
   output += options_.is_chat ? R"(,"delta":{"content":)" : R"(,"text":)";
   AppendJsonString(decoded.text, output);
+  const size_t text_end = output.size() - !decoded.text.empty();
   if (options_.is_chat) output += '}';
   output += R"(,"logprobs":)";
   if (has_logprobs_) {
@@ -195,6 +195,7 @@ void StreamFormatter::AppendTokenEvent(const SampledToken& token,
   output += R"(,"position":)";
   AppendJsonInteger(position, output);
   output += "}\n\n";
+  return text_end;
 }
 
 void StreamFormatter::SkipToken(TokenId token) {

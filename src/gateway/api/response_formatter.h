@@ -32,8 +32,9 @@ class StreamFormatter {
                   const ResponseOptions& options, const ResponseHeader& header);
 
   // Appends the event of the next position. Its finish_reason is always null.
-  // Requires finish_reason() == FinishReason::kNone.
-  void AppendTokenEvent(const SampledToken& token, std::string& output);
+  // Requires finish_reason() == FinishReason::kNone. Returns the size of the
+  // prefix of `output` that has the token's text, as in FormattedBody.
+  size_t AppendTokenEvent(const SampledToken& token, std::string& output);
 
   // Advances past a token that the client already has. Same requirement.
   void SkipToken(TokenId token);

@@ -250,6 +250,26 @@ TEST_F(ResponseFormatterTest, DeliversTokenWithoutTextWithTheNextByte) {
               ElementsAre(R"(")", R"(")"));
 }
 
+TEST_F(ResponseFormatterTest, ReturnsTheEndOfAStreamedTokensText) {
+  request_.ignore_eos = true;
+  request_.sampling.top_logprob_count = 1;
+  for (const ResponseOptions& options :
+       {ResponseOptions{}, ResponseOptions{.is_chat = true},
+        ResponseOptions{.is_chat = true, .is_responses_api = true}}) {
+    for (const auto& [token, expected] :
+         {std::pair{tokens_.back().token, R"(":" the)"},
+          std::pair{kEosToken, R"(":"")"}}) {
+      StreamFormatter formatter(tokenizer_, request_, options, header_);
+      std::string output;
+
+      const size_t size = formatter.AppendTokenEvent({token}, output);
+
+      EXPECT_THAT(output.substr(0, size), ::testing::EndsWith(expected));
+      EXPECT_LE(size, output.rfind(R"(,"logprobs":)"));
+    }
+  }
+}
+
 TEST_F(ResponseFormatterTest, PromptTokenIdsPrecedeTheFirstStreamedToken) {
   options_.return_token_ids = true;
 

@@ -66,9 +66,9 @@ void ResponsesApiFormatter::AddToken(TokenId token, std::string_view text) {
   text_ += text;
 }
 
-void ResponsesApiFormatter::AppendTokenEvent(TokenId token,
-                                             std::string_view text,
-                                             std::string& output) {
+size_t ResponsesApiFormatter::AppendTokenEvent(TokenId token,
+                                               std::string_view text,
+                                               std::string& output) {
   AppendOpeningEventsOnce(output);
   json::object fields = MakeDelta(text);
   fields["position"] = tokens_.size();
@@ -77,6 +77,8 @@ void ResponsesApiFormatter::AppendTokenEvent(TokenId token,
   AppendTypedEvent(kDeltaEventType, GetNextSequenceNumber(), std::move(fields),
                    output);
   AddToken(token, text);
+  // No string contains this, because its quotes would be escaped.
+  return output.rfind(R"(,"logprobs":)") - !text.empty();
 }
 
 // The specification has the error's fields at the top level, but SDKs raise

@@ -27,8 +27,8 @@ class ResponsesApiFormatter {
   // Adds a token to the output without an event.
   void AddToken(TokenId token, std::string_view text);
 
-  void AppendTokenEvent(TokenId token, std::string_view text,
-                        std::string& output);
+  size_t AppendTokenEvent(TokenId token, std::string_view text,
+                          std::string& output);
   void AppendErrorEvent(const ApiError& error, std::string& output);
 
   // Ends the output where `decoder`, which has decoded the same tokens, is.

@@ -75,7 +75,14 @@ class HttpExchange {
 
   // Sends `data`, which must not be empty, and returns its end offset.
   // `is_urgent` costs a second packet and avoids a delayed acknowledgement.
-  virtual uint64_t WriteStream(std::string_view data, bool is_urgent) = 0;
+  uint64_t WriteStream(std::string_view data, bool is_urgent) {
+    return WriteMappedStream(data, data.size(), is_urgent);
+  }
+
+  // Like WriteStream(), but returns the offset whose acknowledgement lets the
+  // client read the first `prefix_size` bytes of `data`.
+  virtual uint64_t WriteMappedStream(std::string_view data, size_t prefix_size,
+                                     bool is_urgent) = 0;
 
   // Sends `data`, which may be empty, and completes the response.
   virtual void EndStream(std::string_view data) = 0;

@@ -261,7 +261,7 @@ uint64_t HttpConnection::SendMappedResponse(const HttpResponse& response,
   if (!is_head_request_) bytes.append(response.body);
   if (observer_ == nullptr) return Write(bytes, /*is_last=*/!is_keep_alive_);
   // A FIN would distort the delivered offset, which an observer reads. The last
-  // byte is a segment of its own, for the reason given in WriteStream().
+  // byte is a segment of its own, for the reason given in WriteMappedStream().
   socket_.WriteMapped({bytes.data(), bytes.size() - 1}, offsets);
   return Write({&bytes.back(), 1});
 }
@@ -280,20 +280,27 @@ void HttpConnection::StartStream(const HttpResponse& head) {
   if (IsConnected()) Write(FormatHead(head, std::nullopt));
 }
 
-uint64_t HttpConnection::WriteStream(std::string_view data, bool is_urgent) {
-  if (!supports_chunks_) return Write(data);
-  const std::string& chunk = FormatChunk(data);
-  if (is_urgent) {
-    // Linux acknowledges as soon as its application has read two small
-    // segments, but delays the acknowledgement of a single one by up to 40 ms,
-    // in which a reset would hide it.
-    const uint64_t end_offset =
-        Write({chunk.data(), chunk.size() - kLineEnd.size()});
-    Write(kLineEnd);
-    return end_offset;
+uint64_t HttpConnection::WriteMappedStream(std::string_view data,
+                                           size_t prefix_size, bool is_urgent) {
+  std::string_view bytes = supports_chunks_ ? FormatChunk(data) : data;
+  const size_t line_end_size = supports_chunks_ ? kLineEnd.size() : 0;
+  const size_t suffix_size = data.size() - prefix_size + line_end_size;
+  // Linux acknowledges as soon as its application has read two small segments,
+  // but delays the acknowledgement of a single one by up to 40 ms, in which a
+  // reset would hide it.
+  const size_t last_segment_size = is_urgent ? line_end_size : 0;
+  uint64_t offset = bytes.size() - suffix_size;
+  bytes.remove_suffix(last_segment_size);
+  if (prefix_size < data.size() && IsConnected()) {
+    socket_.WriteMapped(bytes, {&offset, 1});
+    HandleWrite();
+  } else {
+    // A client can use `data` without the line end, but not part of a record.
+    offset = Write(bytes) -
+             (socket_.has_tls() ? 0 : line_end_size - last_segment_size);
   }
-  // A client can use `data` without the line end, but not part of a TLS record.
-  return Write(chunk) - (socket_.has_tls() ? 0 : kLineEnd.size());
+  if (last_segment_size > 0) Write(kLineEnd);
+  return offset;
 }
 
 void HttpConnection::EndStream(std::string_view data) {
@@ -308,10 +315,14 @@ void HttpConnection::EndStream(std::string_view data) {
 
 uint64_t HttpConnection::Write(std::string_view data, bool is_last) {
   const uint64_t end_offset = socket_.Write(data, is_last);
+  HandleWrite();
+  return end_offset;
+}
+
+void HttpConnection::HandleWrite() {
   UpdateBufferedByteCount();
   WaitUntilWritable();
   if (socket_.has_failed()) WaitUntilReadable();
-  return end_offset;
 }
 
 void HttpConnection::WaitUntilWritable() {

@@ -46,7 +46,8 @@ class HttpConnection
   uint64_t SendMappedResponse(const HttpResponse& response,
                               std::span<uint64_t> offsets) override;
   void StartStream(const HttpResponse& head) override;
-  uint64_t WriteStream(std::string_view data, bool is_urgent) override;
+  uint64_t WriteMappedStream(std::string_view data, size_t prefix_size,
+                             bool is_urgent) override;
   void EndStream(std::string_view data) override;
   bool IsWriteBlocked() const override {
     return socket_.unsent_byte_count() > 0;
@@ -83,6 +84,7 @@ class HttpConnection
   std::string FormatHead(const HttpResponse& response,
                          std::optional<size_t> content_length);
   uint64_t Write(std::string_view data, bool is_last = false);
+  void HandleWrite();
   void WaitUntilWritable();
   void PollDelivery(Duration delay);
   bool NotifyIfDelivered();
