@@ -258,7 +258,7 @@ TEST_F(ResponseFormatterTest, ReturnsTheEndOfAStreamedTokensText) {
         ResponseOptions{.is_chat = true, .is_responses_api = true}}) {
     for (const auto& [token, expected] :
          {std::pair{tokens_.back().token, R"(":" the)"},
-          std::pair{kEosToken, R"(":"")"}}) {
+          std::pair{TokenId{kEosToken}, R"(":"")"}}) {
       StreamFormatter formatter(tokenizer_, request_, options, header_);
       std::string output;
 
