@@ -205,3 +205,43 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: host}
             exp_annotations: {summary: host has loaded nothing for 2 minutes; check its disk.}
+
+  - name: requests are late, then refused, and then fail
+    interval: 1m
+    input_series:
+      - series: moeserve_gateway_request_verdicts_total{verdict="good"}
+        values: 0+1000x80
+      - series: moeserve_gateway_request_verdicts_total{verdict="late_gaps"}
+        values: 0+6x80
+      - series: moeserve_gateway_refused_requests_total{reason="unavailable"}
+        values: 0x20 0+6x20 120x40
+      - series: moeserve_gateway_request_verdicts_total{verdict="failed"}
+        values: 0x60 0+2x20
+    alert_rule_test:
+      - {eval_time: 20m, alertname: MoeserveGoodFractionLow}
+      - eval_time: 40m
+        alertname: MoeserveGoodFractionLow
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: Under 99% of requests are good.}
+      - {eval_time: 60m, alertname: MoeserveRequestsFailing}
+      - eval_time: 75m
+        alertname: MoeserveRequestsFailing
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: More than 0.1% of accepted requests end with a server error.}
+
+  - name: a certificate expires in 14 days and 10 minutes, and another gateway has none
+    interval: 1m
+    input_series:
+      - series: moeserve_gateway_certificate_expiry_timestamp_seconds{instance="tls"}
+        values: 1210200x20
+      - series: moeserve_gateway_certificate_expiry_timestamp_seconds{instance="plain"}
+        values: 0x20
+    alert_rule_test:
+      - {eval_time: 5m, alertname: MoeserveCertificateExpiring}
+      - eval_time: 15m
+        alertname: MoeserveCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: tls}
+            exp_annotations: {summary: "The endpoint's certificate on tls expires within 14 days."}

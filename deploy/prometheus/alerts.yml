@@ -120,6 +120,31 @@ groups:
         annotations:
           summary: More than 1% of requests get status 503.
 
+      - alert: MoeserveGoodFractionLow
+        expr: >
+          sum(rate(moeserve_gateway_request_verdicts_total{verdict="good"}[5m])) < 0.99 * (
+          sum(rate(moeserve_gateway_request_verdicts_total[5m]))
+          + sum(rate(moeserve_gateway_refused_requests_total{reason="unavailable"}[5m])))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Under 99% of requests are good.
+
+      - alert: MoeserveRequestsFailing
+        expr: >
+          sum(rate(moeserve_gateway_request_verdicts_total{verdict="failed"}[5m]))
+          > 0.001 * sum(rate(moeserve_gateway_request_verdicts_total[5m]))
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: More than 0.1% of accepted requests end with a server error.
+
+      - alert: MoeserveCertificateExpiring
+        expr: (moeserve_gateway_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The endpoint's certificate on {{ $labels.instance }} expires within 14 days."
+
       - alert: MoeserveFirstTokenSlow
         expr: >
           histogram_quantile(0.95,

@@ -177,6 +177,7 @@ absl::Status Gateway::StartListening() {
   if (!options_.tls_certificate_path.empty()) {
     ASSIGN_OR_RETURN(tls_context, LoadTlsContext(options_.tls_certificate_path,
                                                  options_.tls_key_path));
+    metrics_.certificate_expiry_time.Set(GetCertificateExpiryTime(tls_context));
     reload_signals_.add(SIGHUP);
     ReloadCertificateOnSignal();
   }
@@ -245,6 +246,7 @@ void Gateway::ReloadCertificateOnSignal() {
       return spdlog::error("{}; keeping the previous certificate",
                            std::string(context.status().message()));
     }
+    metrics_.certificate_expiry_time.Set(GetCertificateExpiryTime(*context));
     server_->SetTlsContext(*std::move(context));
     spdlog::info("reloaded {}", options_.tls_certificate_path.string());
   });

@@ -25,6 +25,9 @@ GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
                               "Incomplete requests and unsent responses.")),
       health(AddGauge(registry, "gateway_healthy",
                       "1 if GET /health returns 200, otherwise 0.")),
+      certificate_expiry_time(AddGauge(
+          registry, "gateway_certificate_expiry_timestamp_seconds",
+          "When the endpoint's certificate expires, or 0 without TLS.")),
       accepted_requests(AddCounter(registry, "gateway_accepted_requests_total",
                                    "Requests committed to the ledger.")),
       resumed_requests(AddCounter(registry, "gateway_resumed_requests_total",

@@ -38,6 +38,7 @@ class GatewayMetrics {
   prometheus::Gauge& connections;
   prometheus::Gauge& buffered_bytes;
   prometheus::Gauge& health;
+  prometheus::Gauge& certificate_expiry_time;
   prometheus::Counter& accepted_requests;
   prometheus::Counter& resumed_requests;
   prometheus::Counter& completion_tokens;

@@ -14,11 +14,11 @@ def create_temporary_directory():
         yield Path(directory)
 
 
-def generate_certificate(directory, host="127.0.0.1"):
+def generate_certificate(directory, host="127.0.0.1", day_count=30):
     """Returns the paths of a self-signed certificate for an IPv4 address or name, and its key."""
     certificate, key = directory / "certificate.pem", directory / "certificate.pem.key"
     name_type = "IP" if host[0].isdigit() else "DNS"
     subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test",
                     "-addext", f"subjectAltName={name_type}:{host}", "-out", certificate,
-                    "-keyout", key], check=True)
+                    "-keyout", key, "-days", str(day_count)], check=True)
     return certificate, key

@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 
 #include <array>
+#include <ctime>
 
 #include "absl/strings/str_cat.h"
 
@@ -45,6 +46,13 @@ absl::StatusOr<TlsContext> LoadTlsContext(
         "; it must match the certificate and have no passphrase");
   }
   return context;
+}
+
+int64_t GetCertificateExpiryTime(const TlsContext& context) {
+  std::tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context.get())),
+                  &time);
+  return timegm(&time);
 }
 
 }  // namespace moeserve
