@@ -48,7 +48,16 @@ struct SequenceRequest {
 
 // The generation state of one request. Only the event loop modifies it.
 struct Sequence {
-  enum class State { kWaiting, kPrefilling, kDecoding, kStopped };
+  // A sequence only advances in this order, except from kPaused to kDecoding.
+  enum class State {
+    kAwaitingPrefix,  // In the PrefixPublisher.
+    kQueued,          // In the PrefillScheduler, and not yet admitted.
+    kPrefilling,
+    kDecoding,
+    kPaused,    // Its owner takes no further token for now.
+    kFinished,  // It keeps its pages until they are billed.
+    kReleased,  // No further handler runs.
+  };
 
   Sequence(SequenceRequest sequence_request, KvCache& kv_cache)
       : request(std::move(sequence_request)),
@@ -58,14 +67,21 @@ struct Sequence {
                   request.known_tokens.end());
   }
 
-  bool is_stopped() const { return state == State::kStopped; }
-  bool is_waiting() const { return state == State::kWaiting; }
+  // Updates the prompt load of `account`. Throws std::logic_error if
+  // `next_state` cannot follow `state`.
+  void TransitionTo(State next_state);
+
+  // Returns the cached positions, and counts them as scheduled.
+  PrefixCache::Match FindPrefix(PrefixCache& cache, TimePoint now);
+
+  bool is_waiting() const { return state < State::kPrefilling; }
+  bool is_stopped() const { return state > State::kDecoding; }
+  bool is_released() const { return state == State::kReleased; }
   RowLoad GetUnscheduledLoad() const {
     return RowLoad::FromRange(scheduled_count, tokens.size());
   }
 
-  State state = State::kWaiting;
-  bool is_released = false;  // No further handler runs.
+  State state = State::kAwaitingPrefix;
   // It was admitted while another request was waiting for KV memory.
   bool is_backfill = false;
   // For each layer, the positions that are cached or whose prefill has started

@@ -128,7 +128,7 @@ TEST_F(PrefillPlannerTest, SharesByWeightRegardlessOfOfferedRate) {
     fair_queue_.RecordAdmission(
         *sequence->account, /*is_replay=*/false,
         prefill_planner_.GetServiceSeconds(sequence->GetUnscheduledLoad()));
-    sequence->state = Sequence::State::kStopped;
+    sequence->state = Sequence::State::kReleased;
     // The first admissions use up the burst credits, which are equal.
     heavy_count += index >= 100 && sequence->account->weight == 3;
   }

@@ -1,4 +1,4 @@
-#include "orchestrator/scheduling/pending_prefixes.h"
+#include "orchestrator/kv/pending_prefixes.h"
 
 #include <algorithm>
 #include <utility>
@@ -67,7 +67,7 @@ bool PendingPrefixes::ShouldWait(const Sequence& waiting, TimePoint now) const {
     const Entry& entry = item->second;
     if (entry.published_count >= entry.position_count) continue;
     const std::shared_ptr<Sequence> sequence = entry.sequence.lock();
-    if (!sequence || sequence->is_released) continue;
+    if (!sequence || sequence->is_released()) continue;
     const auto tokens = std::span(sequence->tokens).first(entry.position_count);
     size_t match_count =
         std::ranges::mismatch(prompt, tokens).in1 - prompt.begin();
