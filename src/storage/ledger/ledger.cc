@@ -1,59 +1,26 @@
 #include "storage/ledger/ledger.h"
 
-#include <deque>
-#include <type_traits>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
 #include "absl/strings/str_cat.h"
 #include "base/crypto.h"
 #include "base/status_macros.h"
 #include "net/node/metrics.h"
 #include "net/rpc/periodic_timer.h"
-#include "storage/ledger/cancel_policy.h"
-#include "storage/ledger/claim_undoer.h"
+#include "storage/ledger/claim_writer.h"
 #include "storage/ledger/grant_renewer.h"
-#include "storage/ledger/ledger_connector.h"
-#include "storage/ledger/orphan_sweeper.h"
+#include "storage/ledger/ledger_maintainer.h"
 #include "storage/ledger/owner_call.h"
-#include "storage/ledger/request_owner.h"
-#include "storage/ledger/request_store.h"
+#include "storage/ledger/request_canceller.h"
 #include "storage/ledger/resume_window_queue.h"
 #include "storage/ledger/retention_store.h"
-#include "storage/ledger/spool_adopter.h"
-#include "storage/ledger/spool_replayer.h"
 #include "storage/ledger/tenant_store.h"
 #include "storage/ledger/tenant_watcher.h"
-#include "storage/postgres/batcher.h"
 
 namespace moeserve {
 namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
-constexpr Duration kMaintenanceInterval = std::chrono::seconds(2);
-// An outage fails accepts once, since none is sent until their undo commits.
-constexpr int kUnhealthyFailureCount = 3;
-// Outlasts the 30 s of the alerts. It must end, because a load balancer sends
-// no requests to an unhealthy gateway.
-constexpr Duration kUnhealthyDuration = std::chrono::seconds(45);
-
-template <typename Item>
-using RequestBatcher = postgres::Batcher<Item, std::optional<Claim>>;
-using ItemResult = absl::StatusOr<std::optional<Claim>>;
-
-int64_t GenerateId() { return static_cast<int64_t>(GenerateRandomUint64()); }
-
-absl::StatusOr<Claim> GetClaim(ItemResult result) {
-  if (!result.ok()) return result.status();
-  if (!result->has_value()) return absl::NotFoundError("no such request");
-  RETURN_IF_ERROR(CheckClaimRefusal(**result));
-  return **std::move(result);
-}
-
-absl::StatusOr<RequestRecord> GetRecord(ItemResult result) {
-  ASSIGN_OR_RETURN(Claim claim, GetClaim(std::move(result)));
-  return std::move(claim.record);
-}
 
 // Makes the calls of `relay`, which may be empty, name the pinned ledger.
 Ledger::Relay AddLedgerIds(Ledger::Relay relay,
@@ -74,18 +41,12 @@ class PostgresLedger : public Ledger {
                  Listener listener, std::unique_ptr<LedgerConnector> connector,
                  LeaseId lease_id, const TenantWatcher::Snapshot& tenants,
                  std::unique_ptr<Spool> spool, SpoolReplayer replayer)
-      : options_(options),
-        connector_(std::move(connector)),
+      : connector_(std::move(connector)),
         spool_(std::move(spool)),
-        replayer_(std::move(replayer)),
         available_gauge_(AddGauge(metrics, "ledger_available",
                                   "1 if the ledger accepts writes")),
         queue_gauge_(AddGauge(metrics, "ledger_queued_writes",
                               "Checkpoints and settlements not yet sent")),
-        claim_histogram_(AddHistogram(
-            metrics, "ledger_claim_duration_seconds",
-            "Time to commit an accept or a takeover",
-            {0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 5})),
         owner_channel_(
             event_loop,
             connector_->GetWorkerOptions("progress", options.timeout),
@@ -94,49 +55,34 @@ class PostgresLedger : public Ledger {
                         std::move(listener.on_tenants_changed), owner_channel_),
         owner_(owner_channel_, options, lease_id, *spool_,
                std::move(listener.on_owner_notice)),
-        claim_worker_(event_loop,
-                      connector_->GetWorkerOptions(GetClaimWorkerName(lease_id),
-                                                   options.timeout)),
+        claims_(event_loop, *connector_, options, metrics, lease_id, *spool_,
+                owner_, std::move(listener.relay)),
         query_worker_(event_loop,
                       connector_->GetWorkerOptions("queries", options.timeout)),
         report_worker_(event_loop, connector_->GetWorkerOptions(
                                        "reports", options.timeout)),
-        maintenance_worker_(event_loop, GetMaintenanceOptions()),
-        accepts_(claim_worker_, std::bind_front(AcceptRequests, lease_id)),
-        takeovers_(claim_worker_, std::bind_front(TakeOverRequests, lease_id)),
-        undoer_(claim_worker_, lease_id, *spool_, std::move(listener.relay)),
-        cancels_(query_worker_, CancelRequests),
+        canceller_(query_worker_, options.lease_duration + options.timeout),
         lookups_(query_worker_, FindRequests),
-        sweeper_(event_loop, maintenance_worker_, lease_id,
-                 options.lease_duration / 2,
-                 [this](const Ownership& ownership) {
-                   return owner_.IsOwnedOrClaimed(ownership) ||
-                          undoer_.HasUndo(ownership.request_id);
-                 }),
-        adopter_(maintenance_worker_, options.timeout, replayer_, lease_id,
-                 *spool_),
+        maintainer_(event_loop, *connector_, options, lease_id, *spool_,
+                    std::move(replayer), owner_,
+                    [this](const Ownership& ownership) {
+                      return owner_.IsOwnedOrClaimed(ownership) ||
+                             claims_.HasUndo(ownership.request_id);
+                    }),
         resume_windows_(query_worker_),
         timer_(event_loop, kTickInterval, [this] { Tick(); }) {
     if (tenants.tenants != nullptr) owner_channel_.RecordRenewal(Clock::now());
   }
 
-  bool IsAvailable() const override {
-    return !undoer_.HasFailedClaims() && owner_.IsHealthy(Clock::now());
-  }
-
-  bool IsHealthy() const override {
-    return IsAvailable() &&
-           (accept_failure_count_ < kUnhealthyFailureCount ||
-            Clock::now() >= accept_failure_time_ + kUnhealthyDuration);
-  }
+  bool IsAvailable() const override { return claims_.IsAvailable(); }
+  bool IsHealthy() const override { return claims_.IsHealthy(); }
 
   int64_t GetClockSkewSeconds() const override {
     return tenant_watcher_.GetClockSkewSeconds();
   }
 
   bool HasPendingWrites() const override {
-    return owner_.HasPendingWrites() || !undoer_.IsIdle() ||
-           !accepts_.IsIdle() || !takeovers_.IsIdle();
+    return owner_.HasPendingWrites() || !claims_.IsIdle();
   }
 
   std::shared_ptr<const TenantDirectory> tenants() const override {
@@ -144,30 +90,23 @@ class PostgresLedger : public Ledger {
   }
 
   void Accept(NewRequest request, Callback<Claim> callback) override {
-    RequestReference reference{request.tenant_id, request.id, GenerateId()};
-    AddClaim(accepts_,
-             AcceptItem{std::move(request), reference.claim_id,
-                        options_.max_tenant_payload_bytes},
-             reference, std::move(callback));
+    claims_.Accept(std::move(request), std::move(callback));
   }
 
   void WithdrawAccept(const std::string& request_id) override {
-    const auto accept = open_accepts_.find(request_id);
-    if (accept != open_accepts_.end()) undoer_.RecordUndo(accept->second);
+    claims_.WithdrawAccept(request_id);
   }
 
   void GroupCalls(absl::FunctionRef<void()> make_calls) override {
-    renewer_.GroupCalls([&] {
-      accepts_.AddGroup(
-          [&] { takeovers_.AddGroup([&] { lookups_.AddGroup(make_calls); }); });
-    });
+    renewer_.GroupCalls(
+        [&] { claims_.GroupCalls([&] { lookups_.AddGroup(make_calls); }); });
   }
 
   void TakeOver(TenantId tenant_id, const std::string& request_id,
                 const std::string& key_id, Callback<Claim> callback) override {
-    const RequestReference reference{tenant_id, request_id, GenerateId(),
-                                     key_id};
-    AddClaim(takeovers_, reference, reference, std::move(callback));
+    claims_.TakeOver(
+        {.tenant_id = tenant_id, .id = request_id, .key_id = key_id},
+        std::move(callback));
   }
 
   void RenewGrant(const Ownership& ownership, GrantRequest request,
@@ -194,7 +133,7 @@ class PostgresLedger : public Ledger {
   SpoolChangeLog& spool_change_log() override { return spool_->change_log(); }
 
   bool AdoptSpoolRecords(std::string_view bytes) override {
-    return adopter_.AdoptRecords(bytes);
+    return maintainer_.AdoptRecords(bytes);
   }
 
   void RestartResumeWindow(const RequestQuery& query,
@@ -209,27 +148,14 @@ class PostgresLedger : public Ledger {
 
   void Cancel(TenantId tenant_id, const std::string& request_id,
               Callback<RequestRecord> callback) override {
-    const TimePoint now = Clock::now();
-    const RequestReference reference{tenant_id, request_id};
-    cancels_.Add(
-        {reference, /*can_supersede=*/false}, [=, this](ItemResult result) {
-          const absl::StatusOr<RequestRecord> record =
-              GetRecord(std::move(result));
-          if (!record.ok() || !record->is_cancel_requested)
-            return callback(record);
-          auto& waiters = cancel_waiters_[reference.id];
-          waiters.push_back(
-              {now + options_.lease_duration + options_.timeout, callback});
-          if (waiters.size() == 1)
-            ContinueCancel(reference, CancelPolicy(now), record);
-        });
+    canceller_.Cancel({tenant_id, request_id}, callback);
   }
 
   void FindRequest(RequestQuery query,
                    Callback<RequestRecord> callback) override {
     lookups_.Add(std::move(query),
                  [callback = std::move(callback)](ItemResult result) {
-                   callback(GetRecord(std::move(result)));
+                   callback(UnwrapRecord(std::move(result)));
                  });
   }
 
@@ -302,162 +228,33 @@ class PostgresLedger : public Ledger {
   }
 
  private:
-  struct CancelWaiter {
-    TimePoint deadline;
-    Callback<RequestRecord> callback;
-  };
-
-  // A restore ends all connections, and may bring back requests whose spool
-  // records the ledger did not recognize.
-  postgres::Worker::Options GetMaintenanceOptions() {
-    auto options =
-        connector_->GetWorkerOptions("maintenance", 2 * options_.timeout);
-    options.prepare_connection = [this, prepare = options.prepare_connection](
-                                     postgres::Connection& connection) {
-      replayer_.ForgetReplayedFiles();
-      return prepare(connection);
-    };
-    return options;
-  }
-
-  template <typename Item>
-  void AddClaim(RequestBatcher<Item>& batcher, Item item,
-                const RequestReference& reference, Callback<Claim> callback) {
-    if (!IsAvailable()) {
-      claim_worker_.Post(
-          std::bind_front(std::move(callback),
-                          absl::UnavailableError("the ledger is unavailable")));
-      return;
-    }
-    owner_.BeginClaim(reference.id);
-    if (std::is_same_v<Item, AcceptItem>)
-      open_accepts_[reference.id] = reference;
-    batcher.Add(
-        std::move(item), [this, reference, start_time = Clock::now(),
-                          callback = std::move(callback)](ItemResult result) {
-          claim_histogram_.Observe(ToSeconds(Clock::now() - start_time));
-          if (std::is_same_v<Item, AcceptItem>) {
-            open_accepts_.erase(reference.id);
-            RecordAcceptResult(result.status());
-          }
-          if (!result.ok()) undoer_.RecordUndo(reference);
-          if (undoer_.StartUndo(reference, /*has_failed=*/!result.ok()) &&
-              result.ok()) {
-            result = absl::CancelledError("the accept was withdrawn");
-          }
-          absl::StatusOr<Claim> claim = GetClaim(std::move(result));
-          owner_.EndClaim(reference.id, claim.ok() ? &*claim : nullptr);
-          callback(std::move(claim));
-        });
-  }
-
-  void RecordAcceptResult(const absl::Status& status) {
-    if (status.ok()) {
-      accept_failure_count_ = 0;
-    } else if (postgres::IsStatementError(status) &&
-               !undoer_.HasFailedClaims()) {
-      ++accept_failure_count_;
-      accept_failure_time_ = Clock::now();
-    }
-  }
-
-  // All cancels of a request share one poll, so that repeats fill no queue.
-  void ContinueCancel(const RequestReference& reference, CancelPolicy policy,
-                      const absl::StatusOr<RequestRecord>& record) {
-    const TimePoint now = Clock::now();
-    policy.RecordReply(now);
-    const bool is_pending = record.ok() && record->is_cancel_requested;
-    auto& waiters = cancel_waiters_.at(reference.id);
-    while (!waiters.empty() &&
-           (!is_pending || now >= waiters.front().deadline)) {
-      waiters.front().callback(record);
-      waiters.pop_front();
-    }
-    if (waiters.empty()) {
-      cancel_waiters_.erase(reference.id);
-      return;
-    }
-    retries_.emplace_back([=, this] {
-      cancels_.Add(
-          {reference, policy.CanSupersede()}, [=, this](ItemResult result) {
-            ContinueCancel(reference, policy, GetRecord(std::move(result)));
-          });
-    });
-  }
-
-  // Moves them to a file of their own, so that they fill no spool slots.
-  void SaveUnknownRecords() {
-    if (owner_.unknown_records().empty()) return;
-    maintenance_worker_.Submit<size_t>(
-        [this, records = owner_.unknown_records()](
-            auto& /*connection*/) -> absl::StatusOr<size_t> {
-          RETURN_IF_ERROR(replayer_.AddFile(records));
-          return records.size();
-        },
-        [this](const absl::StatusOr<size_t>& record_count) {
-          owner_.ReleaseUnknownRecords(record_count.value_or(0));
-        });
-  }
-
-  void Maintain() {
-    maintenance_time_ = TimePoint::max();
-    SaveUnknownRecords();
-    maintenance_worker_.Submit<bool>(
-        [this](auto& connection) -> absl::StatusOr<bool> {
-          RETURN_IF_ERROR(replayer_.ReplayFiles(&connection));
-          return RunMaintenance(connection, options_);
-        },
-        [this](const absl::StatusOr<bool>& has_more_work) {
-          maintenance_time_ = Clock::now();
-          if (!has_more_work.value_or(false)) {
-            maintenance_time_ += kMaintenanceInterval;
-          }
-        });
-  }
-
   void Tick() {
     const TimePoint now = Clock::now();
-    for (const auto& retry : std::exchange(retries_, {})) retry();
-    if (now >= maintenance_time_) Maintain();
+    canceller_.Tick();
+    maintainer_.Tick(now);
     available_gauge_.Set(IsHealthy() ? 1 : 0);
     queue_gauge_.Set(owner_.GetQueueSize());
-    undoer_.Tick(now);
-    adopter_.ReplayRecords();
+    claims_.Tick(now);
     resume_windows_.Tick(now);
     owner_channel_.Advance(now);
     owner_.Tick(now);
   }
 
-  const LedgerOptions options_;
   const std::unique_ptr<LedgerConnector> connector_;
   const std::unique_ptr<Spool> spool_;
-  SpoolReplayer replayer_;  // Used by the thread of `maintenance_worker_`.
   prometheus::Gauge& available_gauge_;
   prometheus::Gauge& queue_gauge_;
-  prometheus::Histogram& claim_histogram_;
   OwnerChannel owner_channel_;
   TenantWatcher tenant_watcher_;
   RequestOwner owner_;
   GrantRenewer renewer_{owner_channel_};
-  postgres::Worker claim_worker_;
+  ClaimWriter claims_;
   postgres::Worker query_worker_;
   postgres::Worker report_worker_;  // Keeps slow reads from delaying resumes.
-  postgres::Worker maintenance_worker_;
-  RequestBatcher<AcceptItem> accepts_;
-  RequestBatcher<RequestReference> takeovers_;
-  ClaimUndoer undoer_;
-  RequestBatcher<CancelItem> cancels_;
+  RequestCanceller canceller_;
   RequestBatcher<RequestQuery> lookups_;
-  OrphanSweeper sweeper_;
-  SpoolAdopter adopter_;
+  LedgerMaintainer maintainer_;
   ResumeWindowQueue resume_windows_;
-  absl::flat_hash_map<std::string, RequestReference> open_accepts_;  // By id.
-  // By request id. None is empty.
-  absl::flat_hash_map<std::string, std::deque<CancelWaiter>> cancel_waiters_;
-  std::vector<std::function<void()>> retries_;  // Run at the next tick.
-  TimePoint maintenance_time_;
-  int64_t accept_failure_count_ = 0;  // Since the last success.
-  TimePoint accept_failure_time_;
   PeriodicTimer timer_;
 };
 
@@ -492,7 +289,7 @@ absl::StatusOr<std::unique_ptr<Ledger>> Ledger::Create(
                                    : options.spool_directory;
   if (!spool_directory.ok()) return MakeSpoolError(spool_directory.status());
   SpoolReplayer replayer(*spool_directory, 2 * options.timeout);
-  const LeaseId lease_id = GenerateId();
+  const auto lease_id = static_cast<LeaseId>(GenerateRandomUint64());
   auto connector = std::make_unique<LedgerConnector>(options.url);
   listener.relay = AddLedgerIds(std::move(listener.relay), *connector);
   const auto tenants = StartLease(*connector, options, lease_id, replayer);

@@ -7,10 +7,11 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/status_macros.h"
 #include "storage/ledger/ledger.h"
 #include "storage/ledger/request_record.h"
 #include "storage/ledger/spool_record.h"
-#include "storage/postgres/connection.h"
+#include "storage/postgres/batcher.h"
 
 // Blocking, idempotent statements about requests and usage. They call the
 // functions of functions/, which hold the logic.
@@ -39,11 +40,27 @@ struct CancelItem : RequestReference {
 // One entry for each item of a batch; absent if its request was not found.
 using BatchResult = absl::StatusOr<std::vector<std::optional<Claim>>>;
 
+using ItemResult = absl::StatusOr<std::optional<Claim>>;
+template <typename Item>
+using RequestBatcher = postgres::Batcher<Item, std::optional<Claim>>;
+
 // Returns the name of the postgres::Worker that makes the claims of `lease_id`.
 std::string GetClaimWorkerName(LeaseId lease_id);
 
 // Returns the error if `claim`, from one of the next two, is a refusal.
 absl::Status CheckClaimRefusal(const Claim& claim);
+
+// Both turn an absent entry into NotFound, and a refusal into its error.
+inline absl::StatusOr<Claim> UnwrapClaim(ItemResult result) {
+  if (!result.ok()) return result.status();
+  if (!result->has_value()) return absl::NotFoundError("no such request");
+  RETURN_IF_ERROR(CheckClaimRefusal(**result));
+  return **std::move(result);
+}
+inline absl::StatusOr<RequestRecord> UnwrapRecord(ItemResult result) {
+  ASSIGN_OR_RETURN(Claim claim, UnwrapClaim(std::move(result)));
+  return std::move(claim.record);
+}
 
 BatchResult AcceptRequests(LeaseId lease_id, postgres::Connection& connection,
                            std::span<const AcceptItem> items);

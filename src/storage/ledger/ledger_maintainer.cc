@@ -1,0 +1,76 @@
+#include "storage/ledger/ledger_maintainer.h"
+
+#include <utility>
+
+#include "base/status_macros.h"
+
+namespace moeserve {
+namespace {
+
+constexpr Duration kMaintenanceInterval = std::chrono::seconds(2);
+
+}  // namespace
+
+LedgerMaintainer::LedgerMaintainer(boost::asio::io_context& event_loop,
+                                   LedgerConnector& connector,
+                                   const LedgerOptions& options,
+                                   LeaseId lease_id, Spool& spool,
+                                   SpoolReplayer replayer, RequestOwner& owner,
+                                   OrphanSweeper::ActivityCheck is_active)
+    : options_(options),
+      owner_(owner),
+      replayer_(std::move(replayer)),
+      worker_(event_loop, GetWorkerOptions(connector)),
+      sweeper_(event_loop, worker_, lease_id, options.lease_duration / 2,
+               std::move(is_active)),
+      adopter_(worker_, options.timeout, replayer_, lease_id, spool) {}
+
+// A restore ends all connections, and may bring back requests whose spool
+// records the ledger did not recognize.
+postgres::Worker::Options LedgerMaintainer::GetWorkerOptions(
+    LedgerConnector& connector) {
+  auto options =
+      connector.GetWorkerOptions("maintenance", 2 * options_.timeout);
+  options.prepare_connection = [this, prepare = options.prepare_connection](
+                                   postgres::Connection& connection) {
+    replayer_.ForgetReplayedFiles();
+    return prepare(connection);
+  };
+  return options;
+}
+
+void LedgerMaintainer::Tick(TimePoint now) {
+  if (now >= maintenance_time_) Maintain();
+  adopter_.ReplayRecords();
+}
+
+// Moves them to a file of their own, so that they fill no spool slots.
+void LedgerMaintainer::SaveUnknownRecords() {
+  if (owner_.unknown_records().empty()) return;
+  worker_.Submit<size_t>(
+      [this, records = owner_.unknown_records()](
+          auto& /*connection*/) -> absl::StatusOr<size_t> {
+        RETURN_IF_ERROR(replayer_.AddFile(records));
+        return records.size();
+      },
+      [this](const absl::StatusOr<size_t>& record_count) {
+        owner_.ReleaseUnknownRecords(record_count.value_or(0));
+      });
+}
+
+void LedgerMaintainer::Maintain() {
+  maintenance_time_ = TimePoint::max();
+  SaveUnknownRecords();
+  worker_.Submit<bool>(
+      [this](auto& connection) -> absl::StatusOr<bool> {
+        RETURN_IF_ERROR(replayer_.ReplayFiles(&connection));
+        return RunMaintenance(connection, options_);
+      },
+      [this](const absl::StatusOr<bool>& has_more_work) {
+        maintenance_time_ = Clock::now();
+        if (!has_more_work.value_or(false))
+          maintenance_time_ += kMaintenanceInterval;
+      });
+}
+
+}  // namespace moeserve

@@ -1,0 +1,48 @@
+#ifndef MOESERVE_STORAGE_LEDGER_LEDGER_MAINTAINER_H_
+#define MOESERVE_STORAGE_LEDGER_LEDGER_MAINTAINER_H_
+
+#include <string_view>
+
+#include "storage/ledger/ledger_connector.h"
+#include "storage/ledger/orphan_sweeper.h"
+#include "storage/ledger/request_owner.h"
+#include "storage/ledger/spool_adopter.h"
+#include "storage/ledger/spool_replayer.h"
+
+namespace moeserve {
+
+// The part of Ledger that no client waits for: it runs maintenance, replays
+// spool files and adopted records, and ends orphaned streams.
+class LedgerMaintainer {
+ public:
+  // The references must be destroyed together with the maintainer.
+  LedgerMaintainer(boost::asio::io_context& event_loop,
+                   LedgerConnector& connector, const LedgerOptions& options,
+                   LeaseId lease_id, Spool& spool, SpoolReplayer replayer,
+                   RequestOwner& owner, OrphanSweeper::ActivityCheck is_active);
+
+  // As in SpoolAdopter.
+  bool AdoptRecords(std::string_view bytes) {
+    return adopter_.AdoptRecords(bytes);
+  }
+
+  // Call every 100 ms.
+  void Tick(TimePoint now);
+
+ private:
+  postgres::Worker::Options GetWorkerOptions(LedgerConnector& connector);
+  void SaveUnknownRecords();
+  void Maintain();
+
+  const LedgerOptions options_;
+  RequestOwner& owner_;
+  SpoolReplayer replayer_;  // Used by the thread of `worker_`.
+  postgres::Worker worker_;
+  OrphanSweeper sweeper_;
+  SpoolAdopter adopter_;
+  TimePoint maintenance_time_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_STORAGE_LEDGER_LEDGER_MAINTAINER_H_
