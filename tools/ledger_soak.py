@@ -7,7 +7,10 @@ import argparse
 import concurrent.futures
 import contextlib
 import json
+import os
+import secrets
 import shutil
+import socket
 import subprocess
 import sys
 import tempfile
@@ -18,18 +21,24 @@ from pathlib import Path
 from typing import Any
 
 POSTGRES_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
-PRIMARY_PORT, STANDBY_PORT = 5432, 5433  # They only name the sockets in the private directory.
 HISTORY_DAY_COUNT = 20
-TOKENS_PER_REQUEST = 200
-MAX_ACCEPT_P99_MS = 50
+MAX_ACCEPT_P99_MS = 150
+MAX_ACCEPT_MS = 500
 MIN_FREE_BYTES = 2**30
+AMPLE_CAP = 10**15
 
+# As on a deployed ledger host.
 SERVER_SETTINGS = """
-listen_addresses = ''
+listen_addresses = '127.0.0.1'
 unix_socket_directories = '{directory}'
+ssl = on
+ssl_cert_file = '{directory}/server.crt'
+ssl_key_file = '{directory}/server.key'
+max_connections = 1000
 shared_buffers = 1GB
-max_wal_size = {max_wal_size}
+max_wal_size = 4GB
 wal_compression = lz4
+autovacuum_naptime = 5s
 archive_command = 'pgbackrest --config={directory}/pgbackrest.conf --stanza=soak archive-push %p'
 """
 
@@ -46,9 +55,10 @@ process-max=2
 [soak]
 pg1-path={directory}/primary
 pg1-socket-path={directory}
+pg1-port={primary_port}
 pg2-path={remote_directory}/standby
 pg2-socket-path={directory}
-pg2-port=5433
+pg2-port={standby_port}
 """
 
 # Tenants are log-uniform, as in the load.
@@ -68,6 +78,27 @@ SELECT json_object_agg(name, size) FROM (
   FROM pg_stat_user_tables GROUP BY 1 ORDER BY 1) AS sizes WHERE size > 0
 """
 
+COUNTER_QUERY = """
+SELECT pg_current_wal_lsn() - '0/0', pg_snapshot_xmax(pg_current_snapshot())
+"""
+
+
+def find_free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return int(server.getsockname()[1])
+
+
+def read_cpu_seconds(data_directory: Path) -> float:
+    """Returns the CPU time of a server's processes, including those that have exited."""
+    pid = (data_directory / "postmaster.pid").read_text().split()[0]
+    tick_count = 0
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            fields = path.read_text().rpartition(")")[2].split()
+            if pid in (path.parent.name, fields[1]):
+                tick_count += sum(map(int, fields[11:15]))
+    return tick_count / os.sysconf("SC_CLK_TCK")
+
 
 def run_program(*command: object) -> str:
     return subprocess.run(list(map(str, command)), check=True, stdout=subprocess.PIPE,
@@ -78,7 +109,15 @@ class SoakLedger:
     def __init__(self, directory: Path, remote_directory: Path) -> None:
         self.directory = directory
         self.remote_directory = remote_directory
-        self.url = f"host={directory} port={PRIMARY_PORT} dbname=postgres"
+        self.primary_port, self.standby_port = find_free_port(), find_free_port()
+        self.url = f"host={directory} port={self.primary_port} dbname=postgres"
+        self.tls_url = (f"{self.url} host=127.0.0.1 sslmode=require "
+                        f"passfile={directory}/pgpass")
+
+    def read_counters(self) -> dict[str, float]:
+        lsn, transaction_id = map(float, self.run_sql(COUNTER_QUERY).split("|"))
+        return {"wal_mb_per_s": lsn / 1e6, "commits_per_s": transaction_id,
+                "primary_cores": read_cpu_seconds(self.directory / "primary")}
 
     def run_sql(self, statement: str) -> str:
         return run_program("psql", "-XAtq", self.url, "--command", statement)
@@ -97,21 +136,30 @@ class SoakLedger:
             run_program(*command, "stop", "--mode=fast")
 
     def create_history(self, arguments: argparse.Namespace) -> None:
+        password = secrets.token_hex(16)
+        (self.directory / "password").write_text(password)
+        (self.directory / "pgpass").write_text(f"*:*:*:*:{password}")
+        (self.directory / "pgpass").chmod(0o600)
         run_program(POSTGRES_DIRECTORY / "initdb", "--data-checksums", "--no-locale", "-EUTF8",
-                    "--auth=trust", self.directory / "primary")
+                    "--auth-local=trust", "--auth-host=scram-sha-256", "--no-sync",
+                    f"--pwfile={self.directory}/password", self.directory / "primary")
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj",
+                        "/CN=ledger", "-keyout", "server.key", "-out", "server.crt"],
+                       cwd=self.directory, check=True, capture_output=True)
         with open(self.directory / "primary/postgresql.conf", "a") as file:
-            file.write(SERVER_SETTINGS.format(directory=self.directory,
-                                              max_wal_size=arguments.max_wal_size))
-        (self.directory / "pgbackrest.conf").write_text(
-            BACKUP_SETTINGS.format(directory=self.directory,
-                                   remote_directory=self.remote_directory))
+            print(SERVER_SETTINGS.format(directory=self.directory), f"port = {self.primary_port}",
+                  *arguments.set, sep="\n", file=file)
+        (self.directory / "pgbackrest.conf").write_text(BACKUP_SETTINGS.format(**vars(self)))
         midnights = [(int(time.time()) // 86400 - age) * 86400
                      for age in range(1, HISTORY_DAY_COUNT + 1)]
         with self.run_server(self.directory / "primary", "-c fsync=off"):
-            run_program(arguments.program, self.url, 0, 1, 0, 0)  # Applies the migrations.
-            self.run_sql("INSERT INTO tenants (name, max_streams, expert_calls_per_second, weight, "
-                         "is_suspended, monthly_expert_calls) "
-                         "SELECT n, -1, -1, 1, false, 1e15 FROM generate_series(1, 400) AS n")
+            # Applies the migrations, and adds the tenants.
+            run_program(arguments.program, self.url, f"--resume-window={arguments.resume_window}")
+            if arguments.caps:
+                self.run_sql(f"UPDATE tenants SET monthly_expert_calls = {AMPLE_CAP}")
+            if arguments.largest_cap is not None:
+                self.run_sql(f"UPDATE tenants SET monthly_expert_calls = {arguments.largest_cap} "
+                             "WHERE id = 1")
             self.run_sql(f"SELECT create_partition(unnest(ARRAY{midnights}))")
             with concurrent.futures.ThreadPoolExecutor(4) as executor:
                 list(executor.map(self.run_sql, (HISTORY_STATEMENT.format(
@@ -127,8 +175,8 @@ class SoakLedger:
                              "-c archive_mode=on -c synchronous_standby_names=standby"):
             run_program(POSTGRES_DIRECTORY / "pg_basebackup", "--checkpoint=fast", "-R",
                         "--create-slot", "--slot=standby", "--pgdata", standby_directory,
-                        "--dbname", f"{self.url} application_name=standby")
-            with self.run_server(standby_directory, f"-p {STANDBY_PORT}"):
+                        "--dbname", f"{self.tls_url} application_name=standby")
+            with self.run_server(standby_directory, f"-p {self.standby_port}"):
                 self.run_pgbackrest("stanza-create")
                 self.run_pgbackrest("check")
                 run_program("sync", "--file-system", self.directory)
@@ -157,9 +205,12 @@ def expire_history(ledger: SoakLedger, interval_seconds: float,
 
 
 def run_soak(ledger: SoakLedger, arguments: argparse.Namespace) -> dict[str, Any]:
-    """Returns the results of the whole run."""
-    command = [arguments.program, ledger.url, arguments.rate, arguments.resume_window, 60,
-               arguments.minutes]
+    """Returns the results of the whole run, with the rates of its last interval."""
+    interval_count = max(1, round(arguments.duration / arguments.interval))
+    command = [arguments.program, ledger.tls_url, f"--rate={arguments.rate}",
+               f"--streams={arguments.streams}", f"--gateways={arguments.gateways}",
+               f"--resume-window={arguments.resume_window}", f"--interval={arguments.interval}",
+               f"--interval-count={interval_count}"]
     stop_event = threading.Event()
     with (concurrent.futures.ThreadPoolExecutor() as executor,
           subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE) as load):
@@ -168,11 +219,17 @@ def run_soak(ledger: SoakLedger, arguments: argparse.Namespace) -> dict[str, Any
                                  arguments.rows / HISTORY_DAY_COUNT / arguments.rate, stop_event)
         try:
             assert load.stdout
-            for minute in range(1, arguments.minutes + 1):
-                sample = {"minute": minute} | json.loads(load.stdout.readline())
+            load.stdout.readline()
+            counters = ledger.read_counters()
+            for number in range(1, interval_count + 1):
+                sample = {"second": number * arguments.interval}
+                sample |= json.loads(load.stdout.readline())
+                previous_counters, counters = counters, ledger.read_counters()
+                rates = {name: round((value - previous_counters[name]) / arguments.interval, 1)
+                         for name, value in counters.items()}
                 free_bytes = shutil.disk_usage(ledger.directory).free
-                print(json.dumps(sample | {"free_mb": free_bytes // 10**6, "table_mb": json.loads(
-                    ledger.run_sql(SIZE_QUERY) or "{}")}), flush=True)
+                print(json.dumps(sample | rates | {
+                    "table_mb": json.loads(ledger.run_sql(SIZE_QUERY) or "{}")}), flush=True)
                 if free_bytes < MIN_FREE_BYTES:
                     sys.exit(f"error: {ledger.directory} has only {free_bytes} bytes free")
             totals: dict[str, Any] = json.loads(load.communicate()[0])
@@ -181,19 +238,25 @@ def run_soak(ledger: SoakLedger, arguments: argparse.Namespace) -> dict[str, Any
             load.terminate()
             ledger.run_sql("CHECKPOINT")  # The last backup may be waiting for a spread one.
     expiry.result()
-    return totals | {"backup_count": backups.result()}
+    return totals | rates | {"backup_count": backups.result()}
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--program", default="build/ledger_soak_benchmark", help="the load")
-    parser.add_argument("--rate", type=int, default=3000, help="requests per second")
-    parser.add_argument("--minutes", type=int, default=30, help="duration of the load")
+    parser.add_argument("--rate", type=int, default=5000, help="requests per second")
+    parser.add_argument("--streams", type=int, default=100_000, help="concurrent streams")
+    parser.add_argument("--gateways", type=int, default=36, help="ledger clients")
+    parser.add_argument("--duration", type=int, default=1800, help="of the load, in seconds")
+    parser.add_argument("--interval", type=int, default=60, help="of the reports, in seconds")
     parser.add_argument("--rows", type=int, default=3_000_000, help="archived at the start")
-    parser.add_argument("--resume-window", type=int, default=30,
-                        help="in seconds; 900 needs 35 GB more of TMPDIR at the default rate")
-    parser.add_argument("--max-wal-size", default="1536MB", help="of each server")
+    parser.add_argument("--resume-window", type=int, default=60,
+                        help="in seconds; 900 needs 60 GB more of TMPDIR at the default rate")
+    parser.add_argument("--caps", action="store_true", help="give all tenants ample monthly caps")
+    parser.add_argument("--largest-cap", type=int,
+                        help="of the largest tenant, which has 12%% of the requests")
+    parser.add_argument("--set", action="append", default=[], help="a line of postgresql.conf")
     parser.add_argument("--remote-dir", help="for the standby and the backup repository, which "
                         "otherwise share the primary's disk")
     arguments = parser.parse_args()
@@ -206,16 +269,20 @@ def main() -> None:
             results = run_soak(ledger, arguments)
             results |= json.loads(ledger.run_sql(f"""SELECT json_build_object(
               'wal_mb', round((pg_current_wal_lsn() - '{start_lsn}') / 1e6),
+              'unarchived_wal_file_count', (SELECT count(*) FROM pg_ls_archive_statusdir()
+                                            WHERE name ~ 'ready$'),
+              'largest_bill', (SELECT expert_call_sum FROM get_usage(1, 0, 1::bigint << 40)),
               'history_row_count', (SELECT count(*) FROM archived_requests
                                     WHERE created_time < {start_time}),
               'new_row_count', (SELECT count(*) FROM requests) + (
                 SELECT count(*) FROM archived_requests WHERE created_time >= {start_time}),
               'billed_token_count', (SELECT sum(completion_sum)
                                      FROM tenants, get_usage(id, 0, 1::bigint << 40)))"""))
-    request_count = results["accepted_count"]
-    has_passed = (results["total_error_count"] == 0 and results["new_row_count"] == request_count
-                  and results["billed_token_count"] == request_count * TOKENS_PER_REQUEST
-                  and results["accept_p99_ms"] < MAX_ACCEPT_P99_MS)
+    has_passed = (results["error_count"] == 0
+                  and results["new_row_count"] == results["accepted_count"]
+                  and results["billed_token_count"] == results["settled_token_count"]
+                  and results["accept_p99_ms"] < MAX_ACCEPT_P99_MS
+                  and results["accept_max_ms"] < MAX_ACCEPT_MS)
     print(json.dumps(results | {"has_passed": has_passed}))
     sys.exit(0 if has_passed else 1)
 

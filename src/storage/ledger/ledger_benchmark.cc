@@ -89,9 +89,13 @@ double GetCpuSeconds(int who) {
 }
 
 void RunLoad(const Server& server, benchmark::State& state) {
-  LedgerLoad load({.url = server.url()}, state.range(0));
+  const LedgerLoad::Options options{
+      .ledger = {.url = server.url()},
+      .request_rate = static_cast<double>(state.range(0))};
+  LedgerLoad load(options);
+  load.StartArrivals();
   load.RunFor(kRunDuration);
-  const LedgerLoad::Results& results = load.results();
+  const LedgerLoad::Results results = load.TakeResults();
   for (const int percentile : {50, 99}) {
     state.counters[fmt::format("accept_p{}_ms", percentile)] =
         ComputeLatencyQuantile(results.accept_latencies_ms, percentile / 100.0);
@@ -100,8 +104,8 @@ void RunLoad(const Server& server, benchmark::State& state) {
   }
   state.counters["settled_per_s"] =
       results.settle_latencies_ms.size() /
-      ToSeconds(kRunDuration - LedgerLoad::kStreamDuration);
-  state.counters["streams"] = load.GetStreamCount();
+      ToSeconds(kRunDuration - options.stream_duration);
+  state.counters["streams"] = load.GetOpenRequestCount();
   state.counters["errors"] = results.error_count;
 }
 

@@ -1,6 +1,7 @@
 #include "storage/ledger/ledger_load_testing.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ctime>
 
 #include "base/crypto.h"
@@ -8,30 +9,61 @@
 #include "storage/ledger/schema.h"
 
 namespace moeserve {
+namespace {
 
-LedgerLoad::LedgerLoad(LedgerOptions options, double request_rate)
-    : request_rate_(request_rate) {
-  options.spool_directory = spool_directory_.path();
-  // Each tenant's key has the id of Accept().
-  constexpr const char* kCreateTenants = R"(
-    WITH created AS (
-      INSERT INTO tenants OVERRIDING SYSTEM VALUE
-        SELECT id, 'tenant-' || id, -1, -1, 1, false
-        FROM generate_series(1, $1) AS id
-      ON CONFLICT DO NOTHING RETURNING id)
-    INSERT INTO api_keys
-      SELECT '\x0123456789ab'::bytea || int8send(id), id FROM created)";
-  OpenLedger(options.url)
+constexpr int kMeanOutputTokenCount = 200;
+constexpr int kLoadMaxTokens = 1000;
+constexpr int kMaxPromptTokenCount = 8000;
+constexpr Duration kFirstTokenDelay = std::chrono::milliseconds(500);
+// A gateway reports every delivery, but its client writes only these.
+constexpr Duration kLoadCheckpointInterval = std::chrono::milliseconds(800);
+constexpr Duration kLoadRenewalRetryDelay = std::chrono::milliseconds(200);
+
+// Each tenant's key has the id of Accept().
+constexpr const char* kCreateLoadTenants = R"(
+  WITH created AS (
+    INSERT INTO tenants OVERRIDING SYSTEM VALUE
+      SELECT id, 'tenant-' || id, -1, -1, 1, false
+      FROM generate_series(1, $1) AS id
+    ON CONFLICT DO NOTHING RETURNING id)
+  INSERT INTO api_keys
+    SELECT '\x0123456789ab'::bytea || int8send(id), id FROM created)";
+
+}  // namespace
+
+void LedgerLoad::Results::Add(const Results& other) {
+  std::ranges::copy(other.accept_latencies_ms,
+                    std::back_inserter(accept_latencies_ms));
+  std::ranges::copy(other.settle_latencies_ms,
+                    std::back_inserter(settle_latencies_ms));
+  error_count += other.error_count;
+  denied_count += other.denied_count;
+  renewal_count += other.renewal_count;
+  settled_token_count += other.settled_token_count;
+}
+
+LedgerLoad::LedgerLoad(Options options)
+    : options_(std::move(options)),
+      random_(options_.seed),
+      tokens_(1 << 18),
+      payload_bytes_(1 << 22, '\0') {
+  for (TokenId& token : tokens_) token = random_() % 16384;
+  // Token ids as varints of two bytes.
+  for (size_t index = 0; index < payload_bytes_.size(); ++index)
+    payload_bytes_[index] = random_() % 128 + (index % 2 == 0 ? 128 : 0);
+  options_.ledger.spool_directory = spool_directory_.path();
+  OpenLedger(options_.ledger.url)
       .value()
-      .Execute(kCreateTenants,
+      .Execute(kCreateLoadTenants,
                postgres::Parameters().Add(int64_t{kTenantCount}))
       .value();
-  for (auto& ledger : ledgers_) {
-    ledger = Ledger::Create(event_loop_, options, metrics_,
-                            {[](const Ownership&, OwnerNotice) {}})
-                 .value();
+  for (int index = 0; index < options_.gateway_count; ++index) {
+    ledgers_.push_back(Ledger::Create(event_loop_, options_.ledger, metrics_,
+                                      {[](const Ownership&, OwnerNotice) {}})
+                           .value());
+    // Staggers the gateways' timers.
+    event_loop_.run_for(std::chrono::milliseconds(3));
   }
-  start_time_ = Clock::now();
 }
 
 void LedgerLoad::RunFor(Duration duration) {
@@ -41,65 +73,118 @@ void LedgerLoad::RunFor(Duration duration) {
 }
 
 void LedgerLoad::Drain() {
-  request_rate_ = 0;
-  while (std::ssize(results_.settle_latencies_ms) + results_.error_count <
-         request_count_)
-    RunFor(std::chrono::milliseconds(100));
+  start_time_.reset();
+  while (open_request_count_ > 0) RunFor(std::chrono::milliseconds(100));
 }
 
 void LedgerLoad::SendDueOperations() {
   const TimePoint now = Clock::now();
-  for (; request_count_ < ToSeconds(now - start_time_) * request_rate_;
+  const double rate = options_.request_rate;
+  for (; start_time_ && request_count_ < ToSeconds(now - *start_time_) * rate;
        ++request_count_) {
-    Accept(*ledgers_[request_count_ % ledgers_.size()],
-           start_time_ + FromSeconds(request_count_ / request_rate_));
+    Accept(*ledgers_[random_() % ledgers_.size()],
+           *start_time_ + FromSeconds(request_count_ / rate));
   }
-  for (; !checkpoints_.empty() && checkpoints_[0].due_time <= now;
-       checkpoints_.pop_front()) {
-    Stream stream = checkpoints_[0];
-    const auto age = stream.due_time - stream.start_time;
-    stream.ledger->Checkpoint(
-        stream.ownership,
-        std::span(tokens_).first(kTokenCount * age / kStreamDuration));
-    const bool is_last = age + kCheckpointInterval >= kStreamDuration;
-    stream.due_time += is_last ? kStreamDuration - age : kCheckpointInterval;
-    (is_last ? settlements_ : checkpoints_).push_back(std::move(stream));
-  }
-  for (; !settlements_.empty() && settlements_[0].due_time <= now;
-       settlements_.pop_front()) {
-    settlements_[0].ledger->Settle(
-        settlements_[0].ownership, tokens_, {},
-        [this, now](const auto& record) {
-          RecordLatency(record.ok(), now, results_.settle_latencies_ms);
-        });
-  }
+  while (!streams_.empty() && streams_.begin()->first <= now)
+    ContinueStream(std::move(streams_.extract(streams_.begin()).mapped()));
 }
 
 void LedgerLoad::Accept(Ledger& ledger, TimePoint arrival_time) {
   // Log-uniform, which is close to Zipf(1).
-  const double tenant =
-      std::pow(kTenantCount, std::generate_canonical<double, 32>(random_));
+  const auto tenant_id = static_cast<TenantId>(
+      std::pow(kTenantCount, std::generate_canonical<double, 32>(random_)));
+  if (ledger.tenants()->tenants()[tenant_id - 1].is_cap_reached) {
+    ++results_.denied_count;
+    return;
+  }
+  // The mean is 1,000.
+  const int prompt_token_count = static_cast<int>(std::clamp<double>(
+      std::lognormal_distribution<double>(std::log(1000) - 0.32, 0.8)(random_),
+      8, kMaxPromptTokenCount));
+  const size_t payload_offset = random_() % (payload_bytes_.size() / 4) * 2;
+  ++open_request_count_;
   ledger.Accept(
       {.id = GenerateRequestId("cmpl-"),
-       .tenant_id = static_cast<TenantId>(tenant),
+       .tenant_id = tenant_id,
        .created_time = std::time(nullptr),
-       .body_hash = std::string(32, 'h'),
+       .body_hash = GenerateRandomBytes(32),
        .layer_count = 24,
-       .prompt_token_count = 1000,
-       .payload = GenerateRandomBytes(2000),
-       .key_id = "0123456789ab"},
+       .prompt_token_count = prompt_token_count,
+       .payload =
+           payload_bytes_.substr(payload_offset, 2 * prompt_token_count + 30),
+       .key_id = "0123456789ab",
+       .max_tokens = kLoadMaxTokens},
       [this, &ledger, arrival_time](const absl::StatusOr<Claim>& claim) {
-        RecordLatency(claim.ok(), arrival_time, results_.accept_latencies_ms);
-        if (!claim.ok()) return;
-        checkpoints_.push_back({&ledger, *claim->ownership, Clock::now(),
-                                Clock::now() + kCheckpointInterval});
+        if (!claim.ok() || !claim->ownership) {
+          ++(claim.ok() ? results_.denied_count : results_.error_count);
+          --open_request_count_;
+          return;
+        }
+        const TimePoint now = Clock::now();
+        results_.accept_latencies_ms.push_back(
+            ToMilliseconds(now - arrival_time));
+        const size_t token_count =
+            kMeanOutputTokenCount * (80 + random_() % 41) / 100;
+        const size_t token_offset = random_() % (tokens_.size() / 2);
+        const Stream stream{
+            .ledger = &ledger,
+            .ownership = *claim->ownership,
+            .tokens = std::span(tokens_).subspan(token_offset, token_count),
+            .granted_count = claim->grant.token_count};
+        if (stream.granted_count == 0) return RenewGrant(stream);
+        streams_.emplace(now + kFirstTokenDelay, stream);
       });
 }
 
-void LedgerLoad::RecordLatency(bool is_ok, TimePoint start_time,
-                               std::vector<double>& latencies) {
-  results_.error_count += is_ok ? 0 : 1;
-  if (is_ok) latencies.push_back(ToMilliseconds(Clock::now() - start_time));
+void LedgerLoad::ContinueStream(Stream stream) {
+  stream.delivered_count = std::min(stream.next_count, stream.granted_count);
+  if (stream.delivered_count == std::ssize(stream.tokens))
+    return Settle(stream, {});
+  stream.ledger->Checkpoint(stream.ownership,
+                            stream.tokens.first(stream.delivered_count));
+  if (stream.delivered_count == stream.granted_count) return RenewGrant(stream);
+  ScheduleDelivery(std::move(stream));
+}
+
+void LedgerLoad::ScheduleDelivery(Stream stream) {
+  const Duration token_interval =
+      (options_.stream_duration - kFirstTokenDelay) / kMeanOutputTokenCount;
+  const int step_count =
+      static_cast<int>(kLoadCheckpointInterval / token_interval) + 1;
+  stream.next_count =
+      std::min({stream.delivered_count + step_count, stream.granted_count,
+                static_cast<int>(stream.tokens.size())});
+  const Duration delay =
+      token_interval * (stream.next_count - stream.delivered_count);
+  streams_.emplace(Clock::now() + delay, std::move(stream));
+}
+
+void LedgerLoad::RenewGrant(const Stream& stream) {
+  ++results_.renewal_count;
+  const int sent_count = stream.delivered_count;
+  stream.ledger->RenewGrant(
+      stream.ownership, {sent_count, sent_count + 1, kLoadMaxTokens},
+      [this, renewed = stream](const absl::StatusOr<Grant>& grant) mutable {
+        if (grant.ok() && grant->denial == GrantDenial::kCapReached)
+          return Settle(renewed, {.status = RequestStatus::kFailed});
+        if (grant.ok() && !grant->denial) {
+          renewed.granted_count = grant->token_count;
+          return ScheduleDelivery(renewed);
+        }
+        streams_.emplace(Clock::now() + kLoadRenewalRetryDelay, renewed);
+      });
+}
+
+void LedgerLoad::Settle(const Stream& stream, const Settlement& settlement) {
+  results_.settled_token_count += stream.delivered_count;
+  stream.ledger->Settle(stream.ownership,
+                        stream.tokens.first(stream.delivered_count), settlement,
+                        [this, start_time = Clock::now()](const auto& outcome) {
+                          --open_request_count_;
+                          results_.error_count += outcome.ok() ? 0 : 1;
+                          results_.settle_latencies_ms.push_back(
+                              ToMilliseconds(Clock::now() - start_time));
+                        });
 }
 
 double ComputeLatencyQuantile(std::span<const double> values, double fraction) {

@@ -1,67 +1,82 @@
 #ifndef MOESERVE_STORAGE_LEDGER_LEDGER_LOAD_TESTING_H_
 #define MOESERVE_STORAGE_LEDGER_LEDGER_LOAD_TESTING_H_
 
-#include <array>
-#include <deque>
+#include <map>
+#include <memory>
 #include <random>
+#include <vector>
 
 #include "base/temporary_directory_testing.h"
 #include "storage/ledger/ledger.h"
 
 namespace moeserve {
 
-// Open-loop arrivals, on four gateways, of streams that checkpoint and settle.
+// Open-loop arrivals of streams that checkpoint, renew their grants and settle
+// as a gateway's do, through one production client for each gateway.
 class LedgerLoad {
  public:
   static constexpr int kTenantCount = 400;
-  static constexpr int kTokenCount = 200;
-  static constexpr Duration kStreamDuration = std::chrono::milliseconds(7500);
 
-  // Latencies count from the scheduled time, and are in order of completion.
-  struct Results {
-    std::vector<double> accept_latencies_ms;
-    std::vector<double> settle_latencies_ms;
-    int error_count = 0;
+  struct Options {
+    LedgerOptions ledger;
+    double request_rate = 0;
+    Duration stream_duration = std::chrono::milliseconds(7500);  // The mean.
+    int gateway_count = 4;
+    uint64_t seed = 0;
   };
 
-  LedgerLoad(LedgerOptions options, double request_rate);
+  // Latencies count from the scheduled time.
+  struct Results {
+    void Add(const Results& other);
 
+    std::vector<double> accept_latencies_ms;
+    std::vector<double> settle_latencies_ms;
+    int64_t error_count = 0;
+    int64_t denied_count = 0;  // Accepts that a monthly cap has refused.
+    int64_t renewal_count = 0;
+    int64_t settled_token_count = 0;
+  };
+
+  explicit LedgerLoad(Options options);
+
+  void StartArrivals() { start_time_ = Clock::now(); }
   void RunFor(Duration duration);
   // Stops the arrivals, and runs until every request has ended.
   void Drain();
 
-  const Results& results() const { return results_; }
-  size_t GetStreamCount() const {
-    return checkpoints_.size() + settlements_.size();
-  }
+  // Returns the results since the last call.
+  Results TakeResults() { return std::exchange(results_, {}); }
+  int64_t GetOpenRequestCount() const { return open_request_count_; }
 
  private:
-  static constexpr Duration kCheckpointInterval =
-      std::chrono::milliseconds(800);
-
   struct Stream {
-    Ledger* ledger;
+    Ledger* ledger = nullptr;
     Ownership ownership;
-    TimePoint start_time;
-    TimePoint due_time;
+    std::span<const TokenId> tokens;  // The whole output.
+    int delivered_count = 0;
+    int granted_count = 0;
+    int next_count = 1;  // Delivered at the next step.
   };
 
   void SendDueOperations();
   void Accept(Ledger& ledger, TimePoint arrival_time);
-  void RecordLatency(bool is_ok, TimePoint start_time,
-                     std::vector<double>& latencies);
+  void ContinueStream(Stream stream);
+  void ScheduleDelivery(Stream stream);
+  void RenewGrant(const Stream& stream);
+  void Settle(const Stream& stream, const Settlement& settlement);
 
-  double request_rate_;
-  const std::vector<TokenId> tokens_ = std::vector<TokenId>(kTokenCount, 1000);
+  Options options_;
+  std::mt19937_64 random_;
+  std::vector<TokenId> tokens_;
+  std::string payload_bytes_;
   boost::asio::io_context event_loop_;
   prometheus::Registry metrics_;
   TemporaryDirectory spool_directory_;
-  std::array<std::unique_ptr<Ledger>, 4> ledgers_;
-  TimePoint start_time_;
-  std::mt19937 random_;
-  std::deque<Stream> checkpoints_;
-  std::deque<Stream> settlements_;
+  std::vector<std::unique_ptr<Ledger>> ledgers_;
+  std::optional<TimePoint> start_time_;
+  std::multimap<TimePoint, Stream> streams_;  // By the time of the next step.
   int64_t request_count_ = 0;
+  int64_t open_request_count_ = 0;
   Results results_;
 };
 
