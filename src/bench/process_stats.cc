@@ -25,6 +25,13 @@ std::string ReadProcFile(pid_t pid, const std::string& name) {
   return ReadFile(fmt::format("/proc/{}/{}", pid, name)).value_or("");
 }
 
+void Add(ProcessUsage& total, const ProcessUsage& usage) {
+  total.cpu_seconds += usage.cpu_seconds;
+  total.resident_bytes += usage.resident_bytes;
+}
+
+}  // namespace
+
 std::vector<pid_t> ListThreads(pid_t pid) {
   std::vector<pid_t> thread_ids;
   std::error_code error;
@@ -36,13 +43,6 @@ std::vector<pid_t> ListThreads(pid_t pid) {
   }
   return thread_ids;
 }
-
-void Add(ProcessUsage& total, const ProcessUsage& usage) {
-  total.cpu_seconds += usage.cpu_seconds;
-  total.resident_bytes += usage.resident_bytes;
-}
-
-}  // namespace
 
 std::vector<ServerProcess> SelectLocalProcesses(
     const std::vector<ServerProcess>& processes) {

@@ -12,6 +12,8 @@
 
 namespace moeserve::bench {
 
+std::vector<pid_t> ListThreads(pid_t pid);
+
 // Returns `processes` if they run on this machine, and otherwise none.
 std::vector<ServerProcess> SelectLocalProcesses(
     const std::vector<ServerProcess>& processes);

@@ -68,6 +68,40 @@ double GetHotExpertShare(const ServerSnapshot& first,
   return Divide(Sum(calls), total);
 }
 
+// Returns the mean layer of a phase. Its computations are their task times over
+// the thread counts, and the rest of a step or call is time in queues.
+json::object SummarizeLayers(const ServerSnapshot& first,
+                             const ServerSnapshot& last,
+                             std::string_view phase) {
+  const auto get_growth = [&](std::string_view name) {
+    return GetCounterGrowth(
+        first, last,
+        fmt::format("/orchestrator/{}_layers/{}_total", phase, name));
+  };
+  const double call_count = get_growth("calls");
+  const auto get_mean_us = [&](std::string_view name) {
+    return Divide(1e6 * get_growth(name), call_count);
+  };
+  const double step_us = Divide(get_mean_us("step_task_seconds"),
+                                GetMeanThreadCount(last, "orchestrator"));
+  const double expert_us = Divide(get_mean_us("expert_task_seconds"),
+                                  GetMeanThreadCount(last, "expert-host"));
+  const double network_us = get_mean_us("network_seconds");
+  const double row_count = Divide(get_growth("rows"), call_count);
+  return {
+      {"calls_per_second", Divide(call_count, last.time_s - first.time_s)},
+      {"rows", row_count},
+      {"step_queue_us", get_mean_us("step_seconds") - step_us},
+      {"step_compute_us", step_us},
+      {"network_us", network_us},
+      {"expert_queue_us", get_mean_us("call_seconds") - network_us - expert_us},
+      {"expert_compute_us", expert_us},
+      {"step_cpu_us_per_row",
+       Divide(get_mean_us("step_task_seconds"), row_count)},
+      {"expert_cpu_us_per_row",
+       Divide(get_mean_us("expert_task_seconds"), row_count)}};
+}
+
 }  // namespace
 
 ServerSnapshot TakeServerSnapshot(const Deployment& deployment, double time_s) {
@@ -127,6 +161,8 @@ json::object SummarizeServer(const ServerSnapshot& first,
       {"call_messages_per_token", Divide(message_count, token_count)},
       {"prefilled_tokens_per_token",
        Divide(get_orchestrator_growth("prefilled_tokens"), token_count)},
+      {"decode_layer", SummarizeLayers(first, last, "decode")},
+      {"prefill_layer", SummarizeLayers(first, last, "prefill")},
       {"hot_8_percent_share", GetHotExpertShare(first, last)},
       {"hedges", hedge_count},
       {"hedge_fraction", Divide(hedge_count, message_count - hedge_count)},

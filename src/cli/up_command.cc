@@ -86,6 +86,24 @@ void AddClusterFlags(CLI::App& app, ClusterOptions& options) {
                  "boot of a machine")
       ->transform(RequireRange(0.0, 3600.0))
       ->needs(autoscale_flag);
+  WorkerNetworkOptions& network = options.worker_network;
+  CLI::Option* worker_cores_flag =
+      app.add_option("--worker-cores", network.core_count,
+                     "Give each worker this many cores and a network namespace "
+                     "of its own, to measure a cluster; requires root")
+          ->transform(RequireRange(1, CPU_SETSIZE))
+          ->default_str("")
+          ->needs(workers_flag)
+          ->excludes("--single-threaded");
+  AddSecondsFlag(app, "--round-trip", network.round_trip_time,
+                 "Round-trip time to add between those namespaces")
+      ->needs(worker_cores_flag);
+  AddSecondsFlag(app, "--packet-cost", network.packet_cost,
+                 "CPU time to add for each packet that a worker sends")
+      ->needs(worker_cores_flag);
+  app.add_option("--mtu", network.mtu, "Largest packet between workers")
+      ->transform(RequireRange(1280, 65535))
+      ->needs(worker_cores_flag);
   app.add_option("--ledger-replicas", options.ledger_replica_count,
                  "Number of PostgreSQL servers; more than 1 runs Patroni and "
                  "etcd with synchronous replication")

@@ -7,6 +7,17 @@ void SetCounter(prometheus::Counter& counter, double total) {
   counter.Increment(total - counter.Value());
 }
 
+void FillLayerTimes(const PipelineStatistics& pipeline,
+                    wire::LayerTimeReport& report) {
+  report.set_calls_total(pipeline.call_count);
+  report.set_rows_total(pipeline.call_row_count);
+  report.set_step_seconds_total(ToSeconds(pipeline.calling_step_time));
+  report.set_step_task_seconds_total(ToSeconds(pipeline.step_task_time));
+  report.set_call_seconds_total(ToSeconds(pipeline.call_time));
+  report.set_network_seconds_total(ToSeconds(pipeline.network_time));
+  report.set_expert_task_seconds_total(ToSeconds(pipeline.expert_task_time));
+}
+
 }  // namespace
 
 OrchestratorMetrics::PipelineCounters::PipelineCounters(
@@ -63,7 +74,7 @@ OrchestratorMetrics::OrchestratorMetrics(prometheus::Registry& registry)
                               "Replicated records of gateways' spools.")),
       pipelines_{{registry, "decode"}, {registry, "prefill"}} {}
 
-void OrchestratorMetrics::Update(const wire::OrchestratorReport& report,
+void OrchestratorMetrics::Update(wire::OrchestratorReport& report,
                                  const SchedulerStatistics& statistics,
                                  size_t kv_resident_bytes) {
   SetCounter(generated_tokens_, report.generated_tokens_total());
@@ -82,6 +93,9 @@ void OrchestratorMetrics::Update(const wire::OrchestratorReport& report,
   prefix_cache_bytes_.Set(report.prefix_cache_bytes());
   prefill_delay_seconds_.Set(ToSeconds(statistics.prefill_delay));
   utilization_ratio_.Set(statistics.utilization);
+  FillLayerTimes(statistics.pipelines.urgent, *report.mutable_decode_layers());
+  FillLayerTimes(statistics.pipelines.background,
+                 *report.mutable_prefill_layers());
   for (const Priority priority : kPriorities) {
     const PipelineStatistics& pipeline = statistics.pipelines[priority];
     const PipelineCounters& counters = pipelines_[priority];

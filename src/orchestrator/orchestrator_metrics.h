@@ -12,7 +12,8 @@ class OrchestratorMetrics {
  public:
   explicit OrchestratorMetrics(prometheus::Registry& registry);
 
-  void Update(const wire::OrchestratorReport& report,
+  // Also adds the layer times to `report`.
+  void Update(wire::OrchestratorReport& report,
               const SchedulerStatistics& statistics, size_t kv_resident_bytes);
   void SetSpoolRecordCount(size_t count) { spool_records_.Set(count); }
 

@@ -1,5 +1,6 @@
 #include "bench/scenarios/scenario_cluster.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -87,6 +88,15 @@ absl::StatusOr<std::unique_ptr<ScenarioCluster>> ScenarioCluster::Start(
   while (!std::filesystem::exists(cluster_file)) {
     if (up->PollExitCode()) return up->DescribeExit();
     std::this_thread::sleep_for(kPollInterval);
+  }
+  if (std::ranges::any_of(spec.flags, [](const std::string& flag) {
+        return flag.starts_with("--worker-cores");
+      })) {
+    ASSIGN_OR_RETURN(
+        const File network_namespace,
+        File::Open(fmt::format("/proc/{}/ns/net", up->pid()), O_RDONLY));
+    RETURN_IF_ERROR(
+        cluster->namespace_guard_.emplace().Enter(network_namespace));
   }
   do {
     if (up->PollExitCode()) return up->DescribeExit();

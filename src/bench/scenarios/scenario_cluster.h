@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/machine.h"
+#include "base/network_namespace.h"
 #include "base/supervisor/child_process.h"
 #include "net/client/deployment.h"
 
@@ -55,6 +56,10 @@ class ScenarioCluster {
   // Restarts the first process of `role` with one more flag.
   absl::Status RestartProcess(const std::string& role, const std::string& flag);
 
+  // With `up --worker-cores`. The thread that called Start() is then in the
+  // network namespace of the gateways until it destroys this object.
+  bool has_worker_network() const { return namespace_guard_.has_value(); }
+
   pid_t GetUpPid() const { return children_.front()->pid(); }
 
   // Removes the orchestrators and expert hosts from deployment(), so that they
@@ -69,6 +74,7 @@ class ScenarioCluster {
   absl::StatusOr<ChildProcess*> StartProcess(std::vector<std::string> command);
 
   CoreSet cores_;
+  std::optional<NetworkNamespaceGuard> namespace_guard_;
   std::filesystem::path directory_;
   std::vector<std::unique_ptr<ChildProcess>> children_;  // `up` is the first.
   Deployment deployment_;

@@ -9,6 +9,7 @@ namespace moeserve::bench {
 const std::map<std::string, Scenario>& GetScenarios() {
   static const std::map<std::string, Scenario> kScenarios = {
       {"goodput", {RunGoodput}},
+      {"call-cost", {RunCallCost}},
       {"block-size", {RunBlockSize}},
       {"tail-latency", {RunTailLatency}},
       {"slow-host", {RunSlowHost}},

@@ -25,6 +25,9 @@ absl::StatusOr<json::object> RunScenario(ScenarioOptions options);
 absl::Status RunGoodput(ScenarioRunner& runner);
 absl::Status RunBlockSize(ScenarioRunner& runner);
 
+// call_cost_scenario.cc
+absl::Status RunCallCost(ScenarioRunner& runner);
+
 // tail_scenarios.cc
 absl::Status RunTailLatency(ScenarioRunner& runner);
 absl::Status RunSlowHost(ScenarioRunner& runner);

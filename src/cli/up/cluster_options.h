@@ -7,12 +7,21 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
+
 namespace moeserve {
 
 struct RoleOptions {
   int count = 1;
   // Arguments for each process. They replace those with the same name.
   std::vector<std::string> flags;
+};
+
+struct WorkerNetworkOptions {
+  int core_count = 0;  // Of each worker; 0 means no such network.
+  Duration round_trip_time{};
+  Duration packet_cost{};  // In CPU time of the sending machine.
+  int mtu = 1500;
 };
 
 // The flags of `moeserve up`.
@@ -31,6 +40,7 @@ struct ClusterOptions {
   RoleOptions controllers;
   // Orchestrator N and expert host N are one machine. Their counts are equal.
   bool has_workers = false;
+  WorkerNetworkOptions worker_network;
   bool should_autoscale = false;  // The workers.
   double worker_start_seconds = 0;
   bool is_restart_disabled = false;

@@ -139,13 +139,19 @@ class LocalCluster {
     const fs::path model_directory = fs::weakly_canonical(fs::absolute(
         options_.model_directory.empty() ? directory_.path() / "model"
                                          : options_.model_directory));
+    if (options_.worker_network.core_count > 0) {
+      ASSIGN_OR_RETURN(network_,
+                       WorkerNetwork::Create(options_.orchestrators.count,
+                                             options_.worker_network));
+    }
     ClusterOptions node_options = options_;
     node_options.model_directory = model_directory;
     ASSIGN_OR_RETURN(const LedgerServices ledger, PlanLedger());
     std::ranges::copy(ledger.controller_flags,
                       std::back_inserter(node_options.controllers.flags));
-    ASSIGN_OR_RETURN(const NodeServices nodes,
-                     PlanNodeServices(node_options, directory_, ports_));
+    ASSIGN_OR_RETURN(
+        const NodeServices nodes,
+        PlanNodeServices(node_options, directory_, network_.get(), ports_));
     RETURN_IF_ERROR(StartServices(ledger.services, nodes));
     ASSIGN_OR_RETURN(const ModelConfig model,
                      PrepareModel(options_, model_directory));
@@ -257,6 +263,7 @@ class LocalCluster {
 
   const ClusterOptions options_;
   const DataDirectory directory_;
+  std::unique_ptr<WorkerNetwork> network_;
   PortAllocator ports_;
   Supervisor supervisor_;
   json::object description_;

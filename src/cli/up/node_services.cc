@@ -50,9 +50,17 @@ absl::StatusOr<std::vector<std::string>> ReserveAddresses(
   return addresses;
 }
 
-absl::StatusOr<CoreLayout> ChooseCoreLayout(const ClusterOptions& options) {
+absl::StatusOr<CoreLayout> ChooseCoreLayout(const ClusterOptions& options,
+                                            const WorkerNetwork* network) {
   const CoreSet cores = GetAffinity(0);
   const int orchestrator_count = options.orchestrators.count;
+  if (network != nullptr) {
+    CoreLayout layout{.other_cores = network->GetCores(0)};
+    for (int index = 0; index < orchestrator_count; ++index)
+      layout.orchestrators.push_back(network->GetCores(index + 1));
+    layout.expert_hosts = layout.orchestrators;
+    return layout;
+  }
   const int host_count = options.expert_hosts.count;
   if (!options.is_single_threaded)
     return PlanCoreLayout(cores, orchestrator_count, host_count,
@@ -123,6 +131,7 @@ std::vector<Role> DescribeRoles(const ClusterOptions& options,
 
 absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
                                               const DataDirectory& directory,
+                                              const WorkerNetwork* network,
                                               PortAllocator& ports) {
   const bool has_tls =
       std::ranges::any_of(options.gateways.flags, [](const std::string& flag) {
@@ -132,13 +141,20 @@ absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
     return absl::InvalidArgumentError(
         "--demo cannot be combined with --gateway-flag=--tls-certificate-file");
   }
-  ASSIGN_OR_RETURN(const CoreLayout layout, ChooseCoreLayout(options));
+  ASSIGN_OR_RETURN(const CoreLayout layout, ChooseCoreLayout(options, network));
   std::vector<Role> roles = DescribeRoles(options, directory, layout);
   // The gateways go first, so that no free port is picked from theirs.
   for (auto role = roles.rbegin(); role != roles.rend(); ++role) {
     const int first_port = role->name == "gateway" ? options.port : 0;
     ASSIGN_OR_RETURN(role->addresses,
                      ReserveAddresses(role->options.count, first_port, ports));
+    if (network == nullptr || role->name == "gateway") continue;
+    for (int index = 0; index < role->options.count; ++index) {
+      std::string& address = role->addresses[index];
+      address.replace(
+          0, address.find(':'),
+          WorkerNetwork::GetHost(role->cores.empty() ? 0 : index + 1));
+    }
   }
   Flags flags = {
       {"--model-dir", options.model_directory},
@@ -181,10 +197,14 @@ absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
         process_flags["--spool-dir"] =
             directory.GetSpoolDirectory(service.name);
       }
-      service.start = std::bind_front(
-          ChildProcess::Start,
-          ProcessOptions{.command = BuildCommand(role, process_flags),
-                         .log_file = directory.GetLogFile(service.name)});
+      const ProcessOptions process{
+          .command = BuildCommand(role, process_flags),
+          .log_file = directory.GetLogFile(service.name)};
+      service.start = [process, index,
+                       network = is_worker ? network : nullptr] {
+        return network != nullptr ? network->StartProcess(index + 1, process)
+                                  : ChildProcess::Start(process);
+      };
       service.details = {
           {"address", role.addresses[index]},
           {"metrics_url", "http://" + metrics_addresses[index] + "/metrics"}};

@@ -9,6 +9,7 @@
 #include "base/supervisor/supervisor.h"
 #include "cli/up/cluster_options.h"
 #include "cli/up/data_directory.h"
+#include "cli/up/worker_network.h"
 
 namespace moeserve {
 
@@ -21,9 +22,11 @@ struct NodeServices {
 };
 
 // Reserves the ports and builds the command line of every moeserve process.
-// `options.model_directory` must be absolute.
+// `options.model_directory` must be absolute. `network` is null if all
+// processes use loopback.
 absl::StatusOr<NodeServices> PlanNodeServices(const ClusterOptions& options,
                                               const DataDirectory& directory,
+                                              const WorkerNetwork* network,
                                               PortAllocator& ports);
 
 }  // namespace moeserve

@@ -230,6 +230,13 @@ void LayerPipeline::RecordCompleteCall(const Cohort& cohort) {
   const TimePoint now = Clock::now();
   statistics_.call_time += now - *cohort.call_time;
   const ExpertBatch& batch = *cohort.step->batch();
+  ++statistics_.call_count;
+  statistics_.call_row_count += batch.row_count;
+  statistics_.calling_step_time += *cohort.call_time - cohort.start_time;
+  statistics_.step_task_time += cohort.task_time;
+  statistics_.network_time += batch.timing.network_time;
+  statistics_.expert_task_time +=
+      batch.timing.compute_time * batch.timing.host_thread_count;
   if (batch.row_count < cohort.load.row_count)
     return;  // A prompt's last layer.
   handlers_.on_layer_complete({cohort.load, cohort.task_time,

@@ -20,6 +20,13 @@ struct PipelineStatistics {
   Duration step_time{};    // From submission to completion.
   Duration call_time{};    // From the expert call to its last result.
   Duration inline_time{};  // Of the steps that ran on the event loop.
+  // Of the steps whose expert call is complete.
+  int64_t call_count = 0;
+  int64_t call_row_count = 0;
+  Duration calling_step_time{};
+  Duration step_task_time{};
+  Duration network_time{};
+  Duration expert_task_time{};
 };
 
 // Moves cohorts of segments through the layers, alternating between a LayerStep
