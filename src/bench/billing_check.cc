@@ -50,7 +50,7 @@ absl::Status FetchRequestUsage(const Deployment& deployment, TimePoint deadline,
 
 }  // namespace
 
-void CheckUsage(int layer_count, RequestRecord& record) {
+void CheckUsage(BillingRates rates, RequestRecord& record) {
   if (record.id.empty()) return;
   if (!record.usage)
     return record.AddViolation(ViolationKind::kWrongBill,
@@ -82,8 +82,8 @@ void CheckUsage(int layer_count, RequestRecord& record) {
                 prompt_length);
   }
   check_range("cached_tokens", usage.cached_tokens, 0, prompt_length - 1);
-  const int64_t expected_calls = CountExpertCalls(
-      layer_count, prompt_length, usage.cached_tokens, usage.completion_tokens);
+  const int64_t expected_calls = rates.CountCalls(
+      prompt_length, usage.cached_tokens, usage.completion_tokens);
   check_range("expert_calls", usage.expert_calls, expected_calls,
               expected_calls);
 }

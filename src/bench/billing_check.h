@@ -5,13 +5,14 @@
 #include <vector>
 
 #include "bench/request_record.h"
+#include "model/billing_rates.h"
 #include "net/client/deployment.h"
 
 namespace moeserve::bench {
 
 // Records a violation if `record.usage` breaks the billing formula or disagrees
 // with what the client sent and read.
-void CheckUsage(int layer_count, RequestRecord& record);
+void CheckUsage(BillingRates rates, RequestRecord& record);
 
 // Asks the servers for the usage of accepted requests that ended without one,
 // waiting until `deadline` for each to leave the `running` state.

@@ -18,7 +18,7 @@ std::string CheckBill(Outcome outcome, int64_t billed_token_count,
   record.usage->completion_tokens = billed_token_count;
   record.usage->expert_calls +=
       96 * (billed_token_count - 10) + extra_call_count;
-  CheckUsage(24, record);
+  CheckUsage({92, 96}, record);
   return record.violation;
 }
 
@@ -42,12 +42,12 @@ TEST(BillingCheckTest, BilledTokensMustFitTheOutcome) {
 TEST(BillingCheckTest, DetectsMissingUsageAndWrongPromptLength) {
   RequestRecord record = BuildRecord(0, 0.1, 0.01);
   record.usage->prompt_tokens = 101;
-  CheckUsage(24, record);
+  CheckUsage({92, 96}, record);
   EXPECT_THAT(record.violation, HasSubstr("prompt_tokens must be 100"));
 
   record = BuildRecord(0, 0.1, 0.01);
   record.usage.reset();
-  CheckUsage(24, record);
+  CheckUsage({92, 96}, record);
   EXPECT_THAT(record.violation, HasSubstr("no usage"));
 }
 

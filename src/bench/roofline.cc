@@ -19,8 +19,9 @@ double ComputeRoofline(const ModelConfig& config,
   const double query_size = config.head_count * config.head_size;
   const double kv_size = 2.0 * config.kv_head_count * config.head_size;
   const double layer_macs =
-      config.hidden_size * (3.0 * kExpertsPerToken * config.intermediate_size +
-                            2 * query_size + kv_size + config.expert_count);
+      config.hidden_size *
+      (3.0 * config.experts_per_token * config.intermediate_size +
+       2 * query_size + kv_size + config.expert_count);
   const double decode_macs = config.layer_count * layer_macs +
                              config.hidden_size * config.vocabulary_size;
 

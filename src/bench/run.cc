@@ -208,7 +208,7 @@ class Run {
     const TimePoint deadline = Clock::now() + options_.check_timeout;
     RETURN_IF_ERROR(FetchMissingUsage(deployment_, output_.records, deadline));
     for (RequestRecord& record : output_.records) {
-      CheckUsage(model_->config().layer_count, record);
+      CheckUsage(GetBillingRates(model_->config()), record);
     }
     ASSIGN_OR_RETURN(
         result_.usage_after,

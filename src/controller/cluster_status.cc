@@ -122,11 +122,11 @@ void AddBlocks(const ControlPlane& control_plane, int layer,
     }
   }
   for (const ExpertMask block : layout.ListBlocks()) {
-    const int first_expert = std::countr_zero(block);
+    const int first_expert = GetFirstExpert(block);
     wire::BlockStatus& entry = *status.add_blocks();
     entry.set_layer(layer);
     entry.set_first_expert(first_expert);
-    entry.set_expert_count(std::popcount(block));
+    entry.set_expert_count(CountExperts(block));
     for (const Replica& copy : copies) {
       const auto* host = control_plane.tracker().FindHost(copy.host);
       const ExpertMask resident =

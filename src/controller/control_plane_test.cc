@@ -7,6 +7,7 @@
 #include "controller/cluster_status.h"
 #include "controller/message_json.h"
 #include "protocol/cluster/cluster_testing.h"
+#include "protocol/cluster/expert_mask_fields.h"
 
 namespace moeserve {
 namespace {
@@ -75,7 +76,7 @@ TEST_F(ControlPlaneTest, PublishesCompleteTableInFirstUpdateAsLeader) {
   EXPECT_THAT(Update(), testing::ElementsAre("orchestrator:1"));
   for (const auto& layer : control_plane_.table().layers()) {
     ASSERT_EQ(layer.replicas_size(), 1);
-    EXPECT_EQ(layer.replicas(0).experts(), 0xff);
+    EXPECT_EQ(GetExperts(layer.replicas(0)), 0xff);
   }
   EXPECT_THAT(Update(1s), testing::IsEmpty());
 }
@@ -203,7 +204,7 @@ TEST_F(ControlPlaneTest, ReportsStatusAsJsonAndAsTable) {
   wire::ExpertHostReport& report = *host.mutable_expert_host();
   report.set_resident_bytes(4'000'000);
   report.set_expert_calls_total((uint64_t{1} << 60) + 1);
-  report.add_layers()->set_resident_mask(0xf0);
+  SetResidentExperts(0xf0, *report.add_layers());
   Connect(host);
   for (const char* address : {"gateway:1", "gateway:2"}) {
     auto gateway = MakeHeartbeat(wire::ROLE_GATEWAY, address);

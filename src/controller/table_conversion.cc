@@ -1,6 +1,7 @@
 #include "controller/table_conversion.h"
 
 #include "absl/container/flat_hash_map.h"
+#include "protocol/cluster/expert_mask_fields.h"
 
 namespace moeserve {
 
@@ -23,7 +24,7 @@ wire::ClusterTable MakeTable(const BlockLayout& layout,
       if (index == host_indices.end()) continue;
       wire::Replica& entry = *layer.add_replicas();
       entry.set_member_index(index->second);
-      entry.set_experts(replica.experts);
+      SetExperts(replica.experts, entry);
       entry.set_weight(replica.weight);
     }
   }
@@ -37,7 +38,7 @@ Placement ExtractPlacement(const BlockLayout& layout,
     for (const wire::Replica& replica : table.layers(layer).replicas()) {
       placement[layer].push_back(
           {table.members(replica.member_index()).address(),
-           replica.experts() & layout.GetLayerMask(), replica.weight()});
+           GetExperts(replica) & layout.GetLayerMask(), replica.weight()});
     }
   }
   return placement;

@@ -111,9 +111,8 @@ BatchScheduler::BatchIterator BatchScheduler::FormBatch(Priority priority) {
 
 ExpertReply BatchScheduler::AllocateReply(const CallPart& part,
                                           std::vector<BatchRow>& rows) const {
-  const auto get_output_size = [this](const ExpertInput& input) {
-    return CountOutputVectors(input) *
-           QuantizedVector::GetByteSize(shape_.hidden_size);
+  const auto get_output_size = [&part](const ExpertInput& input) {
+    return CountOutputVectors(input) * part.call->layout.output_byte_size();
   };
   size_t byte_count = 0;
   for (const int row_index : part.row_indices) {
@@ -124,8 +123,8 @@ ExpertReply BatchScheduler::AllocateReply(const CallPart& part,
                           part.row_indices, byte_count);
   std::byte* output = reply.vectors.data();
   for (const int row_index : part.row_indices) {
-    const ExpertInput& input = part.call->GetInput(row_index);
-    rows.push_back({&input, output});
+    const ExpertInput input = part.call->GetInput(row_index);
+    rows.push_back({input, output});
     output += get_output_size(input);
   }
   return reply;

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "protocol/cluster/cluster_table.h"
@@ -139,7 +138,7 @@ void BlockCache::ReleaseMemory(int layer, ExpertMask experts) {
   if (experts == 0) return;
   spdlog::debug("releasing layer={} experts={:016x}", layer, experts);
   arena_.Release(layer, experts);
-  AddResidentExperts(-std::popcount(experts));
+  AddResidentExperts(-CountExperts(experts));
 }
 
 void BlockCache::AddResidentExperts(int expert_count) {

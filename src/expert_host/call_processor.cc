@@ -196,13 +196,14 @@ void CallProcessor::SendReply(const CallPart& part, ExpertReply& reply) {
   const ReceivedCall& call = *part.call;
   const TimePoint now = Clock::now();
   ExpertReplyHeader& header = *reply.header;
-  header.warm_experts = cache_.residency().GetWarmExperts(call.header.layer);
-  header.failed_experts =
-      cache_.residency().GetFailedExperts(call.header.layer, now);
+  const SharedBuffer suffix = StoreResidency(
+      {cache_.residency().GetWarmExperts(call.header.layer),
+       cache_.residency().GetFailedExperts(call.header.layer, now)},
+      header);
   header.host_microseconds = ToWireMicroseconds(now - call.start_time);
   header.load_microseconds = ToWireMicroseconds(part.load_time);
   metrics_.sent_bytes.Increment(reply.payload.size());
-  call.connection->Send(MessageType::kExpertReply, {reply.payload},
+  call.connection->Send(MessageType::kExpertReply, {reply.payload, suffix},
                         call.header.priority);
 }
 

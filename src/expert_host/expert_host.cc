@@ -3,12 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "base/heap.h"
 #include "base/status_macros.h"
 #include "protocol/cluster/cluster_table.h"
+#include "protocol/cluster/expert_mask_fields.h"
 
 namespace moeserve {
 namespace {
@@ -117,7 +117,7 @@ absl::Status ExpertHost::HandleCall(Connection& connection,
   auto call = std::make_shared<ReceivedCall>(
       std::move(parsed), connection.shared_from_this(), queued_byte_count_);
   total_network_time_ += call->header.network_time * kNetworkTimeUnit;
-  requested_expert_counts_[call->header.layer] += std::popcount(call->experts);
+  requested_expert_counts_[call->header.layer] += CountExperts(call->experts);
   last_call_time_ = call->start_time;
   is_heap_in_use_ = true;
   if (const double fraction = options_.faults.delay_fraction;
@@ -150,7 +150,7 @@ absl::Status ExpertHost::HandleControl(Connection& connection,
         MessageType::kExpertControl,
         {SerializeRecord(ExpertControl{ExpertControl::Kind::kPong})});
   } else if (control.kind == ExpertControl::Kind::kPrefetch) {
-    PrewarmBlocks(control.layer, control.experts, control.block_size, {},
+    PrewarmBlocks(control.layer, control.GetExperts(), control.block_size, {},
                   Priority::kUrgent);
   }
   return absl::OkStatus();
@@ -169,7 +169,7 @@ void ExpertHost::ApplyDirective(const wire::HostDirective& directive) {
   };
   for (const wire::BlockSet& blocks : directive.release()) {
     if (!is_valid(blocks)) continue;
-    processor_.cache().ReleaseBlocks(blocks.layer(), blocks.experts());
+    processor_.cache().ReleaseBlocks(blocks.layer(), GetExperts(blocks));
   }
   const auto get_idle_time = [&](const wire::BlockSet& blocks) {
     const double idle_seconds = std::max(0.0, blocks.idle_seconds());
@@ -179,13 +179,13 @@ void ExpertHost::ApplyDirective(const wire::HostDirective& directive) {
   };
   for (const wire::BlockSet& blocks : directive.retain()) {
     if (!is_valid(blocks)) continue;
-    processor_.cache().RetainBlocks(blocks.layer(), blocks.experts(),
+    processor_.cache().RetainBlocks(blocks.layer(), GetExperts(blocks),
                                     get_idle_time(blocks));
   }
   for (const wire::BlockSet& blocks : directive.prewarm()) {
     const Duration idle_time = get_idle_time(blocks);
     if (!is_valid(blocks) || idle_time == options_.idle_timeout) continue;
-    PrewarmBlocks(blocks.layer(), blocks.experts(), directive.block_size(),
+    PrewarmBlocks(blocks.layer(), GetExperts(blocks), directive.block_size(),
                   idle_time, Priority::kBackground);
   }
 }
@@ -224,8 +224,8 @@ wire::ExpertHostReport ExpertHost::MakeReport() {
   for (int layer = 0; layer < config_.layer_count; ++layer) {
     wire::LayerReport& layer_report = *report.add_layers();
     layer_report.set_layer(layer);
-    layer_report.set_resident_mask(residency.GetWarmExperts(layer));
-    layer_report.set_loading_mask(residency.GetLoadingExperts(layer));
+    SetResidentExperts(residency.GetWarmExperts(layer), layer_report);
+    SetLoadingExperts(residency.GetLoadingExperts(layer), layer_report);
     layer_report.set_requested_experts_total(requested_expert_counts_[layer]);
     const auto& counts = processor_.scheduler().GetExpertCallCounts(layer);
     if (std::ranges::max(counts) == 0) continue;

@@ -1,6 +1,5 @@
 #include "expert_host/expert_host.h"
 
-#include <bit>
 #include <limits>
 #include <map>
 #include <optional>
@@ -10,6 +9,7 @@
 #include "expert_host/expert_host_testing.h"
 #include "gtest/gtest.h"
 #include "net/rpc/event_loop_testing.h"
+#include "protocol/cluster/expert_mask_fields.h"
 
 namespace moeserve {
 namespace {
@@ -48,9 +48,8 @@ class ExpertHostTest : public testing::Test {
     ASSERT_TRUE(RunUntil(runtime_->event_loop(), condition));
   }
 
-  ExpertInput& GetInput(const SharedBuffer& inputs, int row_index) const {
-    return *reinterpret_cast<ExpertInput*>(inputs.data() +
-                                           row_index * input_size_);
+  ExpertInput GetInput(const SharedBuffer& inputs, int row_index) const {
+    return ExpertRowLayout(config_).GetInput(inputs.data(), row_index);
   }
 
   SharedBuffer MakeInputs(int row_count, ExpertMask experts = kAllExperts) {
@@ -99,13 +98,13 @@ class ExpertHostTest : public testing::Test {
 
   void WaitForWarmExperts(int layer, ExpertMask experts) {
     WaitUntil([&] {
-      return host_->GetReport().layers(layer).resident_mask() == experts;
+      return GetResidentExperts(host_->GetReport().layers(layer)) == experts;
     });
   }
 
   const ExpertStore& store_ = GetTinyExpertStore();
   const ModelConfig& config_ = store_.config();
-  const size_t input_size_ = ExpertInput::GetByteSize(config_.hidden_size);
+  const size_t input_size_ = ExpertRowLayout(config_).input_byte_size();
   const size_t layer_size_ = config_.expert_count * store_.GetExpertByteSize();
   std::mt19937_64 random_{1};
   std::unique_ptr<NodeRuntime> runtime_ = CreateTestRuntime(config_);
@@ -125,7 +124,8 @@ TEST_F(ExpertHostTest, ComputesEachRowOnceAtEveryBatchSize) {
   WaitForAllCalls();
 
   const wire::ExpertHostReport report = host_->GetReport();
-  EXPECT_EQ(report.expert_calls_total(), kExpertsPerToken * total_row_count);
+  EXPECT_EQ(report.expert_calls_total(),
+            config_.experts_per_token * total_row_count);
   EXPECT_EQ(report.call_messages_total(), 8);
   EXPECT_EQ(report.block_loads_total(), 6);
   EXPECT_EQ(report.resident_bytes(), 24 * store_.GetExpertByteSize());
@@ -152,7 +152,7 @@ TEST_F(ExpertHostTest, ReturnsOneVectorForEachExpertOfPartialRow) {
     ForEachExpert(absent_slots, [&](int slot) {
       GetInput(inputs, absent_slots).experts[slot] = ExpertInput::kNoExpert;
     });
-    expert_call_count += kExpertsPerToken - std::popcount(absent_slots);
+    expert_call_count += config_.experts_per_token - CountExperts(absent_slots);
   }
   WaitForOutcome(SendCall(0, inputs));
 
@@ -241,7 +241,7 @@ TEST_F(ExpertHostTest, ServesCallsThatRaceWithRelease) {
   StartHost({.threads = {2}, .idle_timeout = 1ms});
   wire::HostDirective directive;
   directive.set_block_size(4);
-  directive.add_release()->set_experts(kAllExperts);
+  SetExperts(kAllExperts, *directive.add_release());
   for (int index = 0; index < 50; ++index) {
     const SentCall& call = SendCall(0, MakeInputs(40, 0xff));
     WaitUntil([&] {
@@ -277,7 +277,7 @@ TEST_F(ExpertHostTest, PrewarmsWholeBlocksAndIgnoresInvalidLayer) {
   wire::HostDirective directive;
   directive.set_block_size(8);
   directive.add_prewarm()->set_layer(config_.layer_count);
-  directive.add_prewarm()->set_experts(0x100);
+  SetExperts(0x100, *directive.add_prewarm());
   host_->ApplyDirective(directive);
 
   WaitForWarmExperts(0, 0xff00);

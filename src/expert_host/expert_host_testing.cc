@@ -89,7 +89,7 @@ void TestExpertHost::RunOnEventLoop(const std::function<void()>& function) {
 std::string ComputeExpectedOutput(int layer, const ExpertInput& input) {
   const ModelConfig& config = GetTinyExpertStore().config();
   const size_t vector_size = QuantizedVector::GetByteSize(config.hidden_size);
-  const SharedBuffer buffer(kExpertsPerToken * vector_size);
+  const SharedBuffer buffer(input.experts.size() * vector_size);
   auto* const first = reinterpret_cast<QuantizedVector*>(buffer.data());
   std::vector<const QuantizedVector*> outputs;
   for (const uint8_t expert : input.experts) {
@@ -101,7 +101,7 @@ std::string ComputeExpectedOutput(int layer, const ExpertInput& input) {
               std::array{&input.activation}, {&output, 1});
     outputs.push_back(output);
   }
-  if (outputs.size() == kExpertsPerToken) {
+  if (outputs.size() == input.experts.size()) {
     CombineExpertOutputs(config.hidden_size, outputs, input.gates, first);
   }
   return {reinterpret_cast<const char*>(first),

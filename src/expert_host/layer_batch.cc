@@ -38,7 +38,7 @@ LayerBatch::LayerBatch(ExpertShape shape, const WeightArena& arena, int layer,
 
 void LayerBatch::GroupRowsByExpert() {
   for (const BatchRow& row : rows_) {
-    for (const uint8_t expert : row.input->experts) {
+    for (const uint8_t expert : row.input.experts) {
       if (expert != ExpertInput::kNoExpert) ++expert_call_counts_[expert];
     }
   }
@@ -57,11 +57,12 @@ void LayerBatch::GroupRowsByExpert() {
     outputs_[index] = GetOutput(index, 0);
 
   for (size_t row_index = 0; row_index < rows_.size(); ++row_index) {
-    const ExpertInput& input = *rows_[row_index].input;
-    for (int slot = 0; slot < kExpertsPerToken; ++slot) {
-      int& index = call_indices_[row_index][slot] = kNoCall;
+    const ExpertInput& input = rows_[row_index].input;
+    call_indices_[row_index].fill(kNoCall);
+    for (size_t slot = 0; slot < input.experts.size(); ++slot) {
       if (input.experts[slot] == ExpertInput::kNoExpert) continue;
-      index = next_indices[input.experts[slot]]++;
+      const int index = next_indices[input.experts[slot]]++;
+      call_indices_[row_index][slot] = index;
       inputs_[index] = &input.activation;
     }
   }
@@ -173,7 +174,8 @@ void LayerBatch::PrefetchSummands(size_t row_index) const {
   for (const int index : call_indices_[row_index]) {
     if (index != kNoCall) Prefetch(GetOutput(index, 0), vector_size);
   }
-  Prefetch(rows_[row_index].input, sizeof(ExpertInput));
+  const std::span<const float> gates = rows_[row_index].input.gates;
+  Prefetch(gates.data(), gates.size_bytes());
   PrefetchForWriting(rows_[row_index].output, vector_size);
 }
 
@@ -191,17 +193,17 @@ void LayerBatch::CombineOutputs(int task_index) const {
 }
 
 void LayerBatch::CombineRow(size_t row_index) const {
-  std::array<const QuantizedVector*, kExpertsPerToken> outputs{};
+  std::array<const QuantizedVector*, kMaxExpertsPerToken> outputs{};
   int output_count = 0;
   for (const int index : call_indices_[row_index]) {
     if (index != kNoCall)
       outputs[output_count++] = GetOutput(index, run_indices_[index]);
   }
   const BatchRow& row = rows_[row_index];
-  if (output_count == kExpertsPerToken) {
+  if (output_count == std::ssize(row.input.experts)) {
     return kernels_.combine_outputs(
-        shape_.hidden_size, outputs, row.input->gates,
-        reinterpret_cast<QuantizedVector*>(row.output));
+        shape_.hidden_size, std::span(outputs).first(output_count),
+        row.input.gates, reinterpret_cast<QuantizedVector*>(row.output));
   }
   const size_t vector_size = QuantizedVector::GetByteSize(shape_.hidden_size);
   for (int index = 0; index < output_count; ++index)

@@ -19,7 +19,7 @@
 namespace moeserve {
 
 struct BatchRow {
-  const ExpertInput* input;
+  ExpertInput input;
   std::byte* output;  // Receives CountOutputVectors() contiguous vectors.
 };
 
@@ -85,7 +85,7 @@ class LayerBatch {
   std::vector<uint8_t>
       run_indices_;  // Of the run whose output counts, by call.
   // For each row, the call of each expert slot, or kNoCall.
-  std::vector<std::array<int, kExpertsPerToken>> call_indices_;
+  std::vector<std::array<int, kMaxExpertsPerToken>> call_indices_;
   std::vector<ExpertInvocation> invocations_;
   // The first invocation of each task, and then the number of invocations.
   std::vector<int> task_begins_;

@@ -47,17 +47,18 @@ TEST_P(LayerBatchTest, ThreadsWithStragglerMatchInlineRun) {
   }
   const QuantizedBatch activations =
       random.GenerateBatch(kRowCount, shape.hidden_size);
-  const size_t input_size = ExpertInput::GetByteSize(shape.hidden_size);
-  const SharedBuffer inputs(kRowCount * input_size);
+  const ExpertRowLayout layout({.hidden_size = shape.hidden_size});
+  const SharedBuffer inputs(kRowCount * layout.input_byte_size());
   const QuantizedBatch expected(kRowCount, shape.hidden_size);
   const QuantizedBatch actual(kRowCount, shape.hidden_size);
   std::vector<BatchRow> inline_rows;
   std::vector<BatchRow> parallel_rows;
   for (int row = 0; row < kRowCount; ++row) {
-    auto* input = new (inputs.data() + row * input_size)
-        ExpertInput{{0, 1, 2, static_cast<uint8_t>(row == 9 ? 4 : 3)},
-                    {0.1, 0.2, 0.3, 0.4}};
-    std::memcpy(&input->activation, &activations[row],
+    const ExpertInput input = layout.GetInput(inputs.data(), row);
+    std::ranges::copy(std::array{0, 1, 2, row == 9 ? 4 : 3},
+                      input.experts.begin());
+    std::ranges::copy(std::array{0.1, 0.2, 0.3, 0.4}, input.gates.begin());
+    std::memcpy(&input.activation, &activations[row],
                 QuantizedVector::GetByteSize(shape.hidden_size));
     inline_rows.push_back(
         {input, reinterpret_cast<std::byte*>(&expected[row])});

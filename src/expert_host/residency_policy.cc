@@ -1,7 +1,6 @@
 #include "expert_host/residency_policy.h"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "protocol/cluster/cluster_table.h"
@@ -54,11 +53,11 @@ std::optional<ResidencyPolicy::LoadPlan> ResidencyPolicy::StartLoads(
   LoadPlan plan{.loads = request.blocks &
                          ~(state.warm | state.loading | state.failed)};
   int excess_count =
-      occupied_count_ + std::popcount(plan.loads) - options_.capacity;
+      occupied_count_ + CountExperts(plan.loads) - options_.capacity;
   if (excess_count > 0 && request.may_evict) {
     for (const LayerExperts& block : ListEvictableBlocks(request, now)) {
       plan.evictions.push_back(block);
-      excess_count -= std::popcount(block.experts);
+      excess_count -= CountExperts(block.experts);
       if (excess_count <= 0) break;
     }
   }
@@ -67,7 +66,7 @@ std::optional<ResidencyPolicy::LoadPlan> ResidencyPolicy::StartLoads(
     ReleaseExperts(block.layer, block.experts);
   }
   state.loading |= plan.loads;
-  occupied_count_ += std::popcount(plan.loads);
+  occupied_count_ += CountExperts(plan.loads);
   ForEachExpert(plan.loads, [&](int expert) {
     state.last_use_times[expert] = now - request.idle_time;
     state.load_times[expert] = now;
@@ -92,7 +91,7 @@ ExpertMask ResidencyPolicy::ReleaseExperts(int layer, ExpertMask experts) {
   Layer& state = layers_[layer];
   const ExpertMask released = experts & state.warm & ~state.pinned;
   state.warm &= ~released;
-  occupied_count_ -= std::popcount(released);
+  occupied_count_ -= CountExperts(released);
   return released;
 }
 
@@ -136,7 +135,7 @@ std::vector<LayerExperts> ResidencyPolicy::ListEvictableBlocks(
   std::ranges::stable_sort(blocks, {}, [&](const LayerExperts& block) {
     const Duration idle_time =
         now -
-        layers_[block.layer].last_use_times[std::countr_zero(block.experts)];
+        layers_[block.layer].last_use_times[GetFirstExpert(block.experts)];
     return idle_time >= kStaleTime ? -idle_time : idle_time;
   });
   return blocks;

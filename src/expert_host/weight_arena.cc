@@ -4,7 +4,6 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "base/status_macros.h"
@@ -49,8 +48,8 @@ void WeightArena::CollapseHugePages(int layer, int expert) const {
 void WeightArena::SetCommitted(int layer, ExpertMask experts,
                                bool is_committed) {
   while (experts != 0) {
-    const int first = std::countr_zero(experts);
-    const int end = first + std::countr_one(experts >> first);
+    const int first = GetFirstExpert(experts);
+    const int end = first + GetFirstExpert(~(experts >> first));
     SetRangeCommitted(GetOffset(layer, first), GetOffset(layer, end),
                       is_committed);
     experts &= ~MakeLayerMask(end);

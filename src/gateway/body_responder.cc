@@ -125,8 +125,9 @@ void BodyResponder::StartFormatting() {
     usage.cached_tokens += *source.cached_token_count();
     usage.completion_tokens += tokens.size();
     usage.expert_calls +=
-        CountExpertCalls(context_.config.layer_count, request.prompt.size(),
-                         *source.cached_token_count(), tokens.size());
+        GetBillingRates(context_.config)
+            .CountCalls(request.prompt.size(), *source.cached_token_count(),
+                        tokens.size());
   }
   const int logprob_count =
       content.generation.sampling.top_logprob_count.value_or(0);

@@ -73,8 +73,8 @@ std::string GatewayFixture::MakeBody(int max_tokens,
 }
 
 int64_t GatewayFixture::CountCalls(int token_count, int cached_token_count) {
-  return CountExpertCalls(GetConfig().layer_count, kPromptTokenCount,
-                          cached_token_count, token_count);
+  return GetBillingRates(GetConfig())
+      .CountCalls(kPromptTokenCount, cached_token_count, token_count);
 }
 
 FakeExchange& GatewayFixture::Send(const std::string& method,

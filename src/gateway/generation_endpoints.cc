@@ -314,8 +314,9 @@ bool GenerationEndpoints::CheckLimits(const HttpCall& call, int stream_count,
          .idempotency_key =
              std::string(call.request.GetHeader("idempotency-key"))},
         std::min(state.refill_delay, kMaxRetryDelay));
-    Refuse(call,
-           MakeQuotaRefusal(call.tenant, state, context_.config.layer_count));
+    Refuse(call, MakeQuotaRefusal(
+                     call.tenant, state,
+                     GetBillingRates(context_.config).calls_per_output_token));
     return false;
   }
   const std::optional<ApiError> error = check_availability_(call.tenant.id);
@@ -346,7 +347,7 @@ std::vector<std::shared_ptr<RequestRunner>> GenerationEndpoints::AddResponder(
        .quota_headers = MakeQuotaHeaders(
            call.tenant,
            context_.quotas.GetState(call.tenant.id, 0, Clock::now()),
-           context_.config.layer_count),
+           GetBillingRates(context_.config).calls_per_output_token),
        .on_refusal =
            std::bind_front(&GatewayMetrics::RecordRefusal, &metrics,
                            std::ref(metrics.GetTenantReport(call.tenant))),

@@ -25,7 +25,7 @@ QuotaLimits GetQuotaLimits(const Tenant& tenant) {
 }
 
 HttpHeaders MakeQuotaHeaders(const Tenant& tenant, const QuotaState& state,
-                             int layer_count) {
+                             int calls_per_token) {
   HttpHeaders headers;
   const auto add_headers = [&headers](const std::string& unit, int64_t limit,
                                       int64_t remaining) {
@@ -37,7 +37,6 @@ HttpHeaders MakeQuotaHeaders(const Tenant& tenant, const QuotaState& state,
     add_headers("requests", tenant.max_streams, state.remaining_streams);
   }
   if (tenant.expert_calls_per_second != kUnlimited) {
-    const int calls_per_token = kExpertsPerToken * layer_count;
     add_headers("expert-calls", tenant.expert_calls_per_second,
                 state.remaining_expert_calls);
     add_headers("tokens", tenant.expert_calls_per_second / calls_per_token,
@@ -47,7 +46,7 @@ HttpHeaders MakeQuotaHeaders(const Tenant& tenant, const QuotaState& state,
 }
 
 HttpResponse MakeQuotaRefusal(const Tenant& tenant, const QuotaState& state,
-                              int layer_count) {
+                              int calls_per_token) {
   const bool is_stream_excess = state.excess == QuotaState::Excess::kStreams;
   return MakeErrorResponse(
       {.http_status = 429,
@@ -58,7 +57,7 @@ HttpResponse MakeQuotaRefusal(const Tenant& tenant, const QuotaState& state,
                             : tenant.expert_calls_per_second),
        .code = "rate_limit_exceeded",
        .retryable = true},
-      MakeQuotaHeaders(tenant, state, layer_count),
+      MakeQuotaHeaders(tenant, state, calls_per_token),
       is_stream_excess ? kStreamRetryDelay : state.refill_delay);
 }
 

@@ -11,11 +11,11 @@ QuotaLimits GetQuotaLimits(const Tenant& tenant);
 
 // Returns the x-ratelimit-* headers of the tenant's finite limits.
 HttpHeaders MakeQuotaHeaders(const Tenant& tenant, const QuotaState& state,
-                             int layer_count);
+                             int calls_per_token);
 
 // Returns the 429 response for `state.excess`.
 HttpResponse MakeQuotaRefusal(const Tenant& tenant, const QuotaState& state,
-                              int layer_count);
+                              int calls_per_token);
 
 }  // namespace moeserve
 

@@ -324,7 +324,7 @@ void RequestRunner::Execute(ownership::AcceptRequest /*action*/) {
        .body_hash = machine_.idempotency_key().body_hash,
        .seed = static_cast<int64_t>(request.generation.sampling.seed),
        .model_fingerprint = context_.config.fingerprint,
-       .layer_count = context_.config.layer_count,
+       .rates = GetBillingRates(context_.config),
        .prompt_token_count = static_cast<int>(request.generation.prompt.size()),
        .cached_token_count = *source_.cached_token_count(),
        .payload = SerializePayload(request),

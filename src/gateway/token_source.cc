@@ -19,7 +19,7 @@ TokenSource::TokenSource(RequestContext& context, const Tenant& tenant,
                          const RequestContent& content,
                          std::function<void()> on_change)
     : context_(context),
-      calls_per_token_(kExpertsPerToken * context.config.layer_count),
+      calls_per_token_(GetBillingRates(context.config).calls_per_output_token),
       tenant_id_(tenant.id),
       tenant_weight_(tenant.weight),
       content_(content),
@@ -28,9 +28,9 @@ TokenSource::TokenSource(RequestContext& context, const Tenant& tenant,
 
 int64_t TokenSource::CountPrefillCalls(int cached_token_count) const {
   // The last position belongs to the token that it samples.
-  return CountExpertCalls(context_.config.layer_count,
-                          content_.generation.prompt.size() + tokens_.size(),
-                          cached_token_count, 1) -
+  return GetBillingRates(context_.config)
+             .CountCalls(content_.generation.prompt.size() + tokens_.size(),
+                         cached_token_count, 1) -
          calls_per_token_;
 }
 

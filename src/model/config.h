@@ -1,6 +1,7 @@
 #ifndef MOESERVE_MODEL_CONFIG_H_
 #define MOESERVE_MODEL_CONFIG_H_
 
+#include <bit>
 #include <cstdint>
 #include <string>
 
@@ -8,11 +9,38 @@ namespace moeserve {
 
 using TokenId = int32_t;
 
-inline constexpr int kExpertsPerToken = 4;
+inline constexpr int kMaxExpertsPerToken = 8;
+// The top-k of the seeded presets, which the simulators assume too.
+inline constexpr int kPresetExpertsPerToken = 4;
 
-// A set of experts of one layer; bit `i` stands for expert `i`.
-using ExpertMask = uint64_t;
-inline constexpr int kMaxExpertCount = 64;
+// A set of experts of one layer; bit `i` stands for expert `i`. Messages carry
+// it as two 64-bit halves.
+using ExpertMask = __uint128_t;
+inline constexpr int kMaxExpertCount = 128;
+
+constexpr uint64_t GetLowHalf(ExpertMask experts) {
+  return static_cast<uint64_t>(experts);
+}
+constexpr uint64_t GetHighHalf(ExpertMask experts) {
+  return static_cast<uint64_t>(experts >> 64);
+}
+constexpr ExpertMask JoinHalves(uint64_t low, uint64_t high) {
+  return ExpertMask{high} << 64 | low;
+}
+
+// std::popcount is a library call in a build for every x86-64 CPU.
+constexpr int CountExperts(ExpertMask experts) {
+  const uint64_t high = GetHighHalf(experts);
+  return std::popcount(GetLowHalf(experts)) +
+         (high == 0 ? 0 : std::popcount(high));
+}
+
+// Returns the lowest index in `experts`, or kMaxExpertCount if it is empty.
+constexpr int GetFirstExpert(ExpertMask experts) {
+  const uint64_t low = GetLowHalf(experts);
+  return low != 0 ? std::countr_zero(low)
+                  : 64 + std::countr_zero(GetHighHalf(experts));
+}
 
 // The contents of config.json.
 struct ModelConfig {
@@ -30,6 +58,7 @@ struct ModelConfig {
   float norm_epsilon = 0;
   TokenId bos_token = 0;
   TokenId eos_token = 0;
+  int experts_per_token = kPresetExpertsPerToken;
   // Identifies the weights, the tokenizer and the arithmetic version.
   uint64_t fingerprint = 0;
 };

@@ -128,20 +128,19 @@ void RouteTokens(const DenseWeights& weights, int layer,
                  std::span<const TokenRow> tile, std::byte* expert_inputs) {
   const ModelConfig& config = weights.config;
   const LayerWeights& layer_weights = weights.layers[layer];
-  TileArray<ExpertInput*> inputs;
+  const ExpertRowLayout layout(config);
   TileArray<QuantizedVector*> activations;
   for (size_t i = 0; i < tile.size(); ++i) {
-    inputs[i] = reinterpret_cast<ExpertInput*>(
-        expert_inputs + i * ExpertInput::GetByteSize(config.hidden_size));
-    activations[i] = &inputs[i]->activation;
+    activations[i] = &layout.InitializeInput(expert_inputs, i).activation;
   }
   const auto logits = GetThreadScratch().GetFloatRows(
       tile.size(), layer_weights.router.shape.row_count);
   NormalizeAndMultiply(config, layer_weights.expert_norm, layer_weights.router,
                        tile, std::span(activations).first(tile.size()), logits);
   for (size_t i = 0; i < tile.size(); ++i) {
-    SelectExperts(std::span(logits[i], config.expert_count), inputs[i]->experts,
-                  inputs[i]->gates);
+    const ExpertInput input = layout.GetInput(expert_inputs, i);
+    SelectExperts(std::span(logits[i], config.expert_count), input.experts,
+                  input.gates);
   }
 }
 
@@ -207,7 +206,7 @@ void KernelDecoder::ProjectQkv(int layer,
 
 void KernelDecoder::AttendAndRoute(int layer, std::span<const TokenRow> rows,
                                    std::byte* expert_inputs) const {
-  const size_t record_size = ExpertInput::GetByteSize(config().hidden_size);
+  const size_t record_size = ExpertRowLayout(config()).input_byte_size();
   ForEachTile(rows, [&](std::span<const TokenRow> tile, size_t start) {
     const std::span records(expert_inputs + start * record_size,
                             tile.size() * record_size);
@@ -223,7 +222,9 @@ void KernelDecoder::AddExpertResult(const ExpertInput& input,
   const QuantizedVector* combined = result.combined;
   if (combined == nullptr) {
     QuantizedVector* sum = GetThreadScratch().GetVectors(1, hidden_size)[0];
-    CombineExpertOutputs(hidden_size, result.outputs, input.gates, sum);
+    CombineExpertOutputs(hidden_size,
+                         std::span(result.outputs).first(input.gates.size()),
+                         input.gates, sum);
     combined = sum;
   }
   AddQuantizedVector(*combined, std::span(residual, hidden_size));

@@ -15,7 +15,8 @@ namespace {
 constexpr int kSequenceCount = 3;
 constexpr int kRowCount = kSequenceCount * kKvPagePositionCount;
 constexpr int kHiddenSize = 64;
-constexpr size_t kRecordSize = ExpertInput::GetByteSize(kHiddenSize);
+const size_t kRecordSize =
+    ExpertRowLayout({.hidden_size = kHiddenSize}).input_byte_size();
 
 using Residual = std::array<float, kHiddenSize>;
 
@@ -76,18 +77,21 @@ TEST(DecoderTest, CombinedAndSeparateExpertResultsAreEquivalent) {
     QuantizedVector header;
     std::array<int8_t, kHiddenSize> values;
   };
-  const ExpertInput input = {.gates = {0.1, 0.2, 0.3, 0.4}};
-  std::array<Vector, kExpertsPerToken> outputs{};
+  std::array<float, kPresetExpertsPerToken> gates = {0.1, 0.2, 0.3, 0.4};
+  Vector activation{};
+  const ExpertInput input = {.gates = gates, .activation = activation.header};
+  std::array<Vector, kPresetExpertsPerToken> outputs{};
   ExpertResult separate_result;
-  for (int slot = 0; slot < kExpertsPerToken; ++slot) {
+  for (int slot = 0; slot < kPresetExpertsPerToken; ++slot) {
     Residual values;
     decoder->EmbedToken(100 + slot, values.data());
     QuantizeVector(values, &outputs[slot].header);
     separate_result.outputs[slot] = &outputs[slot].header;
   }
   Vector combined{};
-  CombineExpertOutputs(kHiddenSize, separate_result.outputs, input.gates,
-                       &combined.header);
+  CombineExpertOutputs(kHiddenSize,
+                       std::span(separate_result.outputs).first(gates.size()),
+                       input.gates, &combined.header);
 
   Residual from_separate{};
   Residual from_combined{};

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "model/billing_rates.h"
 #include "model/config.h"
 #include "model/sampler.h"
 
@@ -20,18 +21,6 @@ struct GenerationRequest {
 };
 
 enum class FinishReason { kNone, kStop, kLength };
-
-// Returns the expert calls that contribute to `output_token_count` tokens after
-// a prompt whose first `cached_token_count` tokens came from the prefix cache.
-// The last layer's experts run only where a token is sampled.
-constexpr int64_t CountExpertCalls(int layer_count, int64_t prompt_token_count,
-                                   int64_t cached_token_count,
-                                   int64_t output_token_count) {
-  if (output_token_count == 0) return 0;
-  return kExpertsPerToken *
-         ((layer_count - 1) * (prompt_token_count - cached_token_count - 1) +
-          layer_count * output_token_count);
-}
 
 }  // namespace moeserve
 

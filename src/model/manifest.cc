@@ -27,7 +27,7 @@ constexpr int kMaxVocabularySize = 1 << 18;
 
 constexpr std::array<IntegerField, 11> kIntegerFields = {{
     {"num_hidden_layers", &ModelConfig::layer_count, 1, 255},
-    {"num_local_experts", &ModelConfig::expert_count, kExpertsPerToken,
+    {"num_local_experts", &ModelConfig::expert_count, kPresetExpertsPerToken,
      kMaxExpertCount},
     {"hidden_size", &ModelConfig::hidden_size, 1, 8192, kDimensionMultiple},
     {"intermediate_size", &ModelConfig::intermediate_size, 1, kMaxColumnCount,
@@ -123,7 +123,8 @@ absl::Status ValidateRelations(const ModelConfig& config) {
 }
 
 absl::StatusOr<ModelConfig> ParseDimensions(const json::object& root) {
-  RETURN_IF_ERROR(RequireValue(root, "num_experts_per_tok", kExpertsPerToken));
+  RETURN_IF_ERROR(
+      RequireValue(root, "num_experts_per_tok", kPresetExpertsPerToken));
   ModelConfig config;
   for (const IntegerField& field : kIntegerFields) {
     ASSIGN_OR_RETURN(
@@ -151,7 +152,7 @@ std::string SerializeManifest(const ModelManifest& manifest) {
   const auto append_field = [&text](const char* key, const auto& value) {
     text += fmt::format("  \"{}\": {},\n", key, value);
   };
-  append_field("num_experts_per_tok", kExpertsPerToken);
+  append_field("num_experts_per_tok", kPresetExpertsPerToken);
   for (const IntegerField& field : kIntegerFields) {
     append_field(field.key, manifest.config.*field.member);
   }

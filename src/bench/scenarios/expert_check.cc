@@ -13,9 +13,9 @@ namespace moeserve::bench {
 namespace {
 
 struct CheckedRow {
-  const ExpertInput* input;
+  ExpertInput input;
   const ExpertResult* result;
-  std::array<QuantizedVector*, kExpertsPerToken> outputs;
+  std::vector<QuantizedVector*> outputs;
 };
 
 absl::Status ComputeOutputs(const ExpertStore& store, int layer,
@@ -28,9 +28,9 @@ absl::Status ComputeOutputs(const ExpertStore& store, int layer,
     std::vector<const QuantizedVector*> inputs;
     std::vector<QuantizedVector*> outputs;
     for (const CheckedRow& row : rows) {
-      for (int slot = 0; slot < kExpertsPerToken; ++slot) {
-        if (row.input->experts[slot] != expert) continue;
-        inputs.push_back(&row.input->activation);
+      for (int slot = 0; slot < config.experts_per_token; ++slot) {
+        if (row.input.experts[slot] != expert) continue;
+        inputs.push_back(&row.input.activation);
         outputs.push_back(row.outputs[slot]);
       }
     }
@@ -44,16 +44,18 @@ absl::Status ComputeOutputs(const ExpertStore& store, int layer,
 }
 
 // Overwrites the row's first output.
-bool IsResultCorrect(int hidden_size, const CheckedRow& row) {
+bool IsResultCorrect(const ModelConfig& config, const CheckedRow& row) {
   const auto is_equal = [&](const QuantizedVector* left,
                             const QuantizedVector* right) {
     return std::memcmp(left, right,
-                       QuantizedVector::GetByteSize(hidden_size)) == 0;
+                       ExpertRowLayout(config).output_byte_size()) == 0;
   };
   if (row.result->combined == nullptr) {
-    return std::ranges::equal(row.outputs, row.result->outputs, is_equal);
+    return std::ranges::equal(
+        row.outputs, std::span(row.result->outputs).first(row.outputs.size()),
+        is_equal);
   }
-  CombineExpertOutputs(hidden_size, row.outputs, row.input->gates,
+  CombineExpertOutputs(config.hidden_size, row.outputs, row.input.gates,
                        row.outputs[0]);
   return is_equal(row.outputs[0], row.result->combined);
 }
@@ -63,20 +65,19 @@ bool IsResultCorrect(int hidden_size, const CheckedRow& row) {
 absl::StatusOr<int> CountWrongRows(
     const ExpertStore& store,
     std::span<const std::shared_ptr<ExpertBatch>> batches) {
-  const int hidden_size = store.config().hidden_size;
-  const size_t vector_size = QuantizedVector::GetByteSize(hidden_size);
+  const ExpertRowLayout layout(store.config());
+  const size_t vector_size = layout.output_byte_size();
   std::vector<SharedBuffer> buffers;
   std::vector<CheckedRow> rows;
   for (const std::shared_ptr<ExpertBatch>& batch : batches) {
     std::byte* next_output =
-        buffers.emplace_back(vector_size * kExpertsPerToken * batch->row_count)
+        buffers
+            .emplace_back(vector_size * layout.slot_count() * batch->row_count)
             .data();
     for (int index = 0; index < batch->row_count; ++index) {
-      CheckedRow& row = rows.emplace_back(
-          CheckedRow{reinterpret_cast<const ExpertInput*>(
-                         batch->inputs.data() +
-                         index * ExpertInput::GetByteSize(hidden_size)),
-                     &batch->results[index]});
+      CheckedRow& row = rows.emplace_back(CheckedRow{
+          layout.GetInput(batch->inputs.data(), index), &batch->results[index],
+          std::vector<QuantizedVector*>(layout.slot_count())});
       for (QuantizedVector*& output : row.outputs) {
         output = reinterpret_cast<QuantizedVector*>(next_output);
         next_output += vector_size;
@@ -85,7 +86,7 @@ absl::StatusOr<int> CountWrongRows(
   }
   RETURN_IF_ERROR(ComputeOutputs(store, batches.front()->layer, rows));
   return std::ranges::count_if(rows, [&](const CheckedRow& row) {
-    return !IsResultCorrect(hidden_size, row);
+    return !IsResultCorrect(store.config(), row);
   });
 }
 

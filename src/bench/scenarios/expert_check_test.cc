@@ -22,8 +22,8 @@ TEST(ExpertCheckTest, CountsRowsWhoseResultDiffers) {
   std::vector<std::string> outputs(kRowCount);
   for (int row = 0; row < kRowCount; ++row) {
     outputs[row] = ComputeExpectedOutput(
-        kLayer, *reinterpret_cast<const ExpertInput*>(
-                    inputs.data() + row * inputs.size() / kRowCount));
+        kLayer, ExpertRowLayout(GetTinyExpertStore().config())
+                    .GetInput(inputs.data(), row));
     batches[0]->results.push_back(
         {reinterpret_cast<const QuantizedVector*>(outputs[row].data())});
   }

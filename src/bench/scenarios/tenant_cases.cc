@@ -19,9 +19,9 @@ absl::StatusOr<RequestCost> EstimateCost(const ScenarioRunner& runner,
     const TraceRequest request = workload.GenerateRequest(i);
     const int64_t length = std::ssize(request.prompt);
     sum.output_tokens += request.max_tokens;
-    sum.expert_calls += CountExpertCalls(
-        config.layer_count, length,
-        (length - 1) * options.shared_prefix_fraction, request.max_tokens);
+    sum.expert_calls += GetBillingRates(config).CountCalls(
+        length, (length - 1) * options.shared_prefix_fraction,
+        request.max_tokens);
   }
   return RequestCost{sum.output_tokens / kSampleSize,
                      sum.expert_calls / kSampleSize};

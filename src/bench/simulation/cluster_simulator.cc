@@ -192,7 +192,7 @@ void ClusterSimulator::CallLayer(int layer,
   const double step_tokens = kTokensPerStreamSecond * ToSeconds(kStep);
   const bool is_last_layer = layer == layout_.layer_count - 1;
   const double call_count = traffic.stream_count * step_tokens *
-                            kExpertsPerToken *
+                            kPresetExpertsPerToken *
                             (is_last_layer ? 1 : 1 + kPromptTokensPerToken);
   const double message_count =
       step_tokens *

@@ -3,6 +3,7 @@
 #include "bench/simulation/cluster_simulator.h"
 #include "bench/simulation/office_day.h"
 #include "gmock/gmock.h"
+#include "protocol/cluster/expert_mask_fields.h"
 
 namespace moeserve {
 namespace {
@@ -154,7 +155,7 @@ TEST(ScalingTest, ColdStampedeStartsAtMostTwoCopiesOfEachBlock) {
     for (const auto& [address, node] : simulator.nodes()) {
       for (const auto& layer : node.heartbeat.expert_host().layers()) {
         copy_counts[layer.layer()] +=
-            (layer.resident_mask() | layer.loading_mask()) != 0;
+            (GetResidentExperts(layer) | GetLoadingExperts(layer)) != 0;
       }
     }
     ASSERT_THAT(copy_counts, testing::Each(testing::AnyOf(1, 2)));

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "protocol/cluster/cluster_table.h"
+#include "protocol/cluster/expert_mask_fields.h"
 
 namespace moeserve {
 
@@ -24,7 +25,7 @@ bool SimulatedHost::CallExpert(int layer, int expert, uint64_t call_count,
   Block& block = blocks_[layer][expert / layout_.block_size];
   block.use_time = now;
   wire::LayerReport& layer_report = *report_.mutable_layers(layer);
-  if ((layer_report.resident_mask() & block.experts) == 0) {
+  if ((GetResidentExperts(layer_report) & block.experts) == 0) {
     StartLoad(block, now);
     return false;
   }
@@ -44,21 +45,21 @@ void SimulatedHost::ApplyDirective(const wire::HostDirective& directive,
                                    TimePoint now) {
   for (const wire::BlockSet& set : directive.prewarm()) {
     for (Block& block : blocks_[set.layer()]) {
-      if ((block.experts & set.experts()) != 0 && StartLoad(block, now)) {
+      if ((block.experts & GetExperts(set)) != 0 && StartLoad(block, now)) {
         block.use_time = now - FromSeconds(set.idle_seconds());
       }
     }
   }
   for (const wire::BlockSet& set : directive.retain()) {
     for (Block& block : blocks_[set.layer()]) {
-      if ((block.experts & set.experts()) == 0) continue;
+      if ((block.experts & GetExperts(set)) == 0) continue;
       block.use_time =
           std::max(block.use_time, now - FromSeconds(set.idle_seconds()));
     }
   }
   for (const wire::BlockSet& set : directive.release()) {
     for (const Block& block : blocks_[set.layer()]) {
-      if ((block.experts & set.experts()) != 0 &&
+      if ((block.experts & GetExperts(set)) != 0 &&
           block.load_time <= now - options_.idle_timeout) {
         Release(block);
       }
@@ -79,8 +80,8 @@ void SimulatedHost::FinishStep(Duration step, TimePoint now) {
     report_.set_loaded_bytes_total(report_.loaded_bytes_total() + bytes);
     if (bytes < missing_bytes) break;
     wire::LayerReport& layer = *report_.mutable_layers(block.layer);
-    layer.set_loading_mask(layer.loading_mask() & ~block.experts);
-    layer.set_resident_mask(layer.resident_mask() | block.experts);
+    SetLoadingExperts(GetLoadingExperts(layer) & ~block.experts, layer);
+    SetResidentExperts(GetResidentExperts(layer) | block.experts, layer);
     queue_head_loaded_bytes_ = 0;
     load_queue_.pop_front();
   }
@@ -89,11 +90,11 @@ void SimulatedHost::FinishStep(Duration step, TimePoint now) {
 
   uint64_t resident_bytes = 0;
   for (const wire::LayerReport& layer : report_.layers()) {
-    if (layer.resident_mask() == 0) continue;
+    if (GetResidentExperts(layer) == 0) continue;
     for (const Block& block : blocks_[layer.layer()]) {
       if (now - block.use_time >= options_.idle_timeout) Release(block);
     }
-    resident_bytes += layout_.GetByteCount(layer.resident_mask());
+    resident_bytes += layout_.GetByteCount(GetResidentExperts(layer));
   }
   report_.set_resident_bytes(resident_bytes);
   report_.set_resident_byte_seconds_total(
@@ -118,12 +119,13 @@ void SimulatedHost::FinishStep(Duration step, TimePoint now) {
 
 bool SimulatedHost::StartLoad(Block& block, TimePoint now) {
   wire::LayerReport& layer = *report_.mutable_layers(block.layer);
-  if (((layer.resident_mask() | layer.loading_mask()) & block.experts) != 0) {
+  if (((GetResidentExperts(layer) | GetLoadingExperts(layer)) &
+       block.experts) != 0) {
     return false;
   }
   if (block.load_time > now - options_.idle_timeout) ++repeated_load_count_;
   block.load_time = now;
-  layer.set_loading_mask(layer.loading_mask() | block.experts);
+  SetLoadingExperts(GetLoadingExperts(layer) | block.experts, layer);
   report_.set_block_loads_total(report_.block_loads_total() + 1);
   load_queue_.push_back(&block);
   return true;
@@ -131,7 +133,7 @@ bool SimulatedHost::StartLoad(Block& block, TimePoint now) {
 
 void SimulatedHost::Release(const Block& block) {
   wire::LayerReport& layer = *report_.mutable_layers(block.layer);
-  layer.set_resident_mask(layer.resident_mask() & ~block.experts);
+  SetResidentExperts(GetResidentExperts(layer) & ~block.experts, layer);
 }
 
 }  // namespace moeserve

@@ -37,7 +37,7 @@ constexpr int kActivationDivisor = 8;
 constexpr int kTokenElement = 0;
 constexpr int kValidLayerCountElement = 1;
 
-constexpr std::array<float, kExpertsPerToken> kGates = {1, 2, 3, 4};
+constexpr std::array<float, kPresetExpertsPerToken> kGates = {1, 2, 3, 4};
 
 // Tags and their gated sums are integers below 2^24, so floats hold them
 // exactly.
@@ -71,7 +71,7 @@ void CopyTags(const ExpertInvocation& invocation) {
 float SumTags(std::span<const QuantizedVector* const> outputs,
               std::span<const float> gates) {
   float sum = 0;
-  for (size_t slot = 0; slot < outputs.size(); ++slot)
+  for (size_t slot = 0; slot < gates.size(); ++slot)
     sum += gates[slot] * outputs[slot]->scale;
   return sum;
 }
@@ -103,18 +103,18 @@ void SimulateCombination(int hidden_size,
 }
 
 // `experts` starts with the layer's hot experts, followed by the topic's.
-std::array<uint8_t, kExpertsPerToken> DrawRoute(
+std::array<uint8_t, kPresetExpertsPerToken> DrawRoute(
     std::span<const uint8_t> experts, std::mt19937_64& random) {
-  const size_t hot_count =
-      std::binomial_distribution(kExpertsPerToken, kHotCallFraction)(random);
+  const size_t hot_count = std::binomial_distribution(kPresetExpertsPerToken,
+                                                      kHotCallFraction)(random);
   std::set<uint8_t> selected;
-  while (selected.size() < kExpertsPerToken) {
+  while (selected.size() < kPresetExpertsPerToken) {
     selected.insert(
         experts[selected.size() < hot_count
                     ? random() % kHotExpertCount
                     : kHotExpertCount + random() % kExpertsPerTopic]);
   }
-  std::array<uint8_t, kExpertsPerToken> route{};
+  std::array<uint8_t, kPresetExpertsPerToken> route{};
   std::ranges::copy(selected, route.begin());
   return route;
 }
@@ -129,8 +129,8 @@ ModelConfig ShortenActivations(ModelConfig config) {
 
 double GetExpertMessageScale(const ModelConfig& config) {
   const auto get_row_bytes = [](int hidden_size) -> double {
-    return ExpertInput::GetByteSize(hidden_size) +
-           QuantizedVector::GetByteSize(hidden_size);
+    const ExpertRowLayout layout({.hidden_size = hidden_size});
+    return layout.input_byte_size() + layout.output_byte_size();
   };
   return get_row_bytes(config.hidden_size) /
          get_row_bytes(config.hidden_size / kActivationDivisor);
@@ -180,7 +180,7 @@ void SimulatedDecoder::AttendAndRoute(int layer, std::span<const TokenRow> rows,
       config_.head_count * kSoftmaxSecondsPerScore;
   const double read_seconds_per_position =
       2 * config_.kv_head_count * config_.head_size / kKvBytesPerSecond;
-  const size_t input_size = ExpertInput::GetByteSize(config_.hidden_size);
+  const ExpertRowLayout layout(config_);
   double seconds = rows.size() * kRowOverheadSeconds;
   int position_count = 0;  // Summed over the adjacent rows of one sequence.
   for (size_t index = 0; index < rows.size(); ++index) {
@@ -192,12 +192,12 @@ void SimulatedDecoder::AttendAndRoute(int layer, std::span<const TokenRow> rows,
           std::exchange(position_count, 0) * compute_seconds_per_position);
     }
     const auto token = static_cast<TokenId>(row.residual[kTokenElement]);
-    auto& input =
-        *reinterpret_cast<ExpertInput*>(expert_inputs + index * input_size);
-    input.experts = routes_[(layer * kTopicCount + token / kTokensPerTopic) *
-                                kRoutesPerTopic +
-                            token % kRoutesPerTopic];
-    input.gates = kGates;
+    const ExpertInput input = layout.GetInput(expert_inputs, index);
+    std::ranges::copy(routes_[(layer * kTopicCount + token / kTokensPerTopic) *
+                                  kRoutesPerTopic +
+                              token % kRoutesPerTopic],
+                      input.experts.begin());
+    std::ranges::copy(kGates, input.gates.begin());
     input.activation.scale = GetRowTag(token, row.position, layer);
   }
   ChargeCpuSeconds(seconds);

@@ -48,7 +48,7 @@ class SimulatedDecoder final : public Decoder {
   const ModelConfig config_;
   const int full_hidden_size_;
   // [layer_count, kTopicCount, kRoutesPerTopic]
-  std::vector<std::array<uint8_t, kExpertsPerToken>> routes_;
+  std::vector<std::array<uint8_t, kPresetExpertsPerToken>> routes_;
 };
 
 // The counterpart of SimulatedDecoder on an expert host.

@@ -20,8 +20,9 @@ TokenId GenerateToken(std::optional<int> stale_layer) {
   const ModelConfig& config = decoder.config();
   std::vector<float> residual(config.hidden_size);
   const TokenRow row{.residual = residual.data(), .position = kInputPosition};
-  const SharedBuffer record(ExpertInput::GetByteSize(config.hidden_size));
-  const auto& input = *reinterpret_cast<ExpertInput*>(record.data());
+  const ExpertRowLayout layout(config);
+  const SharedBuffer record(layout.input_byte_size());
+  const ExpertInput input = layout.GetInput(record.data(), 0);
   QuantizedVector output{};
   const std::array inputs = {&input.activation};
   const std::array outputs = {&output};

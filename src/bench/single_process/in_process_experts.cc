@@ -29,31 +29,30 @@ absl::StatusOr<std::unique_ptr<InProcessExperts>> InProcessExperts::Load(
           store->ReadExpert(layer, expert, arena.GetWeights(layer, expert)));
     }
   }
-  return std::unique_ptr<InProcessExperts>(new InProcessExperts(
-      event_loop, {config.hidden_size, config.intermediate_size},
-      std::move(arena), threads));
+  return std::unique_ptr<InProcessExperts>(
+      new InProcessExperts(event_loop, config, std::move(arena), threads));
 }
 
 InProcessExperts::InProcessExperts(boost::asio::io_context& event_loop,
-                                   ExpertShape shape, WeightArena arena,
+                                   const ModelConfig& config, WeightArena arena,
                                    const ThreadOptions& threads)
     : event_loop_(event_loop),
-      shape_(shape),
+      shape_{config.hidden_size, config.intermediate_size},
+      layout_(config),
       arena_(std::move(arena)),
       pool_(threads, "expert") {}
 
 void InProcessExperts::CallExperts(std::shared_ptr<ExpertBatch> batch,
                                    Handlers handlers) {
-  const size_t input_size = ExpertInput::GetByteSize(shape_.hidden_size);
-  const size_t output_size = QuantizedVector::GetByteSize(shape_.hidden_size);
+  const size_t output_size = layout_.output_byte_size();
   std::byte* outputs =
       batch->result_buffers.emplace_back(batch->row_count * output_size).data();
-  std::vector<BatchRow> rows(batch->row_count);
+  std::vector<BatchRow> rows;
+  rows.reserve(batch->row_count);
   batch->results.resize(batch->row_count);
   for (int row = 0; row < batch->row_count; ++row) {
-    rows[row] = {reinterpret_cast<const ExpertInput*>(batch->inputs.data() +
-                                                      row * input_size),
-                 outputs + row * output_size};
+    rows.push_back({layout_.GetInput(batch->inputs.data(), row),
+                    outputs + row * output_size});
     batch->results[row].combined =
         reinterpret_cast<const QuantizedVector*>(rows[row].output);
   }

@@ -28,11 +28,13 @@ class InProcessExperts : public ExpertClient {
   double GetMeanBatchSize() const { return call_count_ / invocation_count_; }
 
  private:
-  InProcessExperts(boost::asio::io_context& event_loop, ExpertShape shape,
-                   WeightArena arena, const ThreadOptions& threads);
+  InProcessExperts(boost::asio::io_context& event_loop,
+                   const ModelConfig& config, WeightArena arena,
+                   const ThreadOptions& threads);
 
   boost::asio::io_context& event_loop_;
   const ExpertShape shape_;
+  const ExpertRowLayout layout_;
   WeightArena arena_;
   double call_count_ = 0;
   double invocation_count_ = 0;

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "protocol/cluster/expert_mask_fields.h"
+
 namespace moeserve {
 namespace {
 
@@ -71,10 +73,10 @@ void ExpertTracker::RecordReport(const std::string& address,
     const wire::LayerReport& layer_report = *layer_reports[layer];
     HostLayer& state = host.layers[layer];
     const ExpertMask resident =
-        layer_report.resident_mask() & layout_.GetLayerMask();
+        GetResidentExperts(layer_report) & layout_.GetLayerMask();
     state.load_times.Record(resident & ~state.resident, now);
     state.resident = resident;
-    state.loading = layer_report.loading_mask() & layout_.GetLayerMask();
+    state.loading = GetLoadingExperts(layer_report) & layout_.GetLayerMask();
 
     ExpertMask called_experts = 0;
     for (int expert = 0; expert < layer_report.expert_call_counts_size();

@@ -92,7 +92,7 @@ std::vector<LayerAssigner::ExistingReplica> LayerAssigner::ListExistingReplicas(
     const PlacementHost& description = problem_.hosts[host];
     host_indices[description.address] = host;
     for (int layer = 0; layer < description.resident_experts.size(); ++layer) {
-      const int count = std::popcount(description.resident_experts[layer]);
+      const int count = CountExperts(description.resident_experts[layer]);
       if (count > 0 && !FindReplica(current[layer], description.address)) {
         replicas.push_back({layer, host, -1.0 / count});
       }

@@ -2,7 +2,6 @@
 #define MOESERVE_CONTROLLER_PLACEMENT_PLACEMENT_H_
 
 #include <array>
-#include <bit>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -20,7 +19,7 @@ struct BlockLayout {
     return ExpandToBlocks(experts, block_size, expert_count);
   }
   uint64_t GetByteCount(ExpertMask experts) const {
-    return std::popcount(experts) * expert_bytes;
+    return CountExperts(experts) * expert_bytes;
   }
   uint64_t GetLayerBytes() const { return expert_count * expert_bytes; }
   uint64_t GetModelBytes() const { return layer_count * GetLayerBytes(); }

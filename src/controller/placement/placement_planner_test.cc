@@ -25,8 +25,9 @@ PlacementProblem MakeProblem(int host_count, int hosts_per_machine = 1) {
   std::mt19937 random(1);
   for (int layer = 0; layer < kLayout.layer_count; ++layer) {
     const double layer_load = layer == kLayout.layer_count - 1 ? 0.25 : 1;
-    ExpertValues& loads = problem.expert_loads.emplace_back();
-    loads.fill(layer_load * 0.4 / 59);
+    const auto loads = std::span(problem.expert_loads.emplace_back())
+                           .first(kLayout.expert_count);
+    std::ranges::fill(loads, layer_load * 0.4 / 59);
     std::fill_n(loads.begin(), 5, layer_load * 0.6 / 5);
     std::ranges::shuffle(loads, random);
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/cluster/expert_mask_fields.h"
+
 namespace moeserve {
 namespace {
 
@@ -25,7 +27,7 @@ void AddBlockSet(google::protobuf::RepeatedPtrField<wire::BlockSet>& sets,
                  int layer, ExpertMask experts, Duration idle_time) {
   wire::BlockSet& set = *sets.Add();
   set.set_layer(layer);
-  set.set_experts(experts);
+  SetExperts(experts, set);
   set.set_idle_seconds(ToSeconds(idle_time));
 }
 

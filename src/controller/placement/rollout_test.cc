@@ -1,6 +1,7 @@
 #include "controller/placement/rollout.h"
 
 #include "gtest/gtest.h"
+#include "protocol/cluster/expert_mask_fields.h"
 
 namespace moeserve {
 namespace {
@@ -28,7 +29,7 @@ class RolloutTest : public testing::Test {
     wire::ExpertHostReport report;
     report.set_idle_timeout_seconds(60);
     wire::LayerReport& layer = *report.add_layers();
-    layer.set_resident_mask(resident);
+    SetResidentExperts(resident, layer);
     layer.add_expert_call_counts(call_count);
     tracker_.RecordReport(host, report, now_);
   }
@@ -50,7 +51,7 @@ TEST_F(RolloutTest, PrewarmsCalledBlocksWithTheirIdleTimeBeforeSwitching) {
   const wire::HostDirective directive = Advance(10s).at("new");
 
   ASSERT_EQ(directive.prewarm_size(), 1);
-  EXPECT_EQ(directive.prewarm(0).experts(), kFirstBlock);
+  EXPECT_EQ(GetExperts(directive.prewarm(0)), kFirstBlock);
   EXPECT_EQ(directive.prewarm(0).idle_seconds(), 10.5);
   EXPECT_EQ(rollout_.published(), kOnOldHost);
 
@@ -68,7 +69,7 @@ TEST_F(RolloutTest, OptionalMovePrewarmsOnlyAfterACallAndWithoutIdleTime) {
   const wire::HostDirective directive = Advance(0s).at("new");
 
   ASSERT_EQ(directive.prewarm_size(), 1);
-  EXPECT_EQ(directive.prewarm(0).experts(), kFirstBlock);
+  EXPECT_EQ(GetExperts(directive.prewarm(0)), kFirstBlock);
   EXPECT_EQ(directive.prewarm(0).idle_seconds(), 0);
 }
 
@@ -76,7 +77,7 @@ TEST_F(RolloutTest, OptionalMoveWaitsForABlockThatIsStillLoading) {
   rollout_.SetTarget(kOnNewHost, now_);
   wire::ExpertHostReport report;
   report.set_idle_timeout_seconds(60);
-  report.add_layers()->set_loading_mask(kFirstBlock);
+  SetLoadingExperts(kFirstBlock, *report.add_layers());
   tracker_.RecordReport("new", report, now_);
 
   Advance(10s);
@@ -143,7 +144,7 @@ TEST_F(RolloutTest, RetainsBlocksOfASpareOnlyWhileAnotherReplicaHasCalls) {
   const Rollout::Directives directives = Advance(0s);
 
   ASSERT_EQ(directives.size(), 1);
-  EXPECT_EQ(directives.at("new").retain(0).experts(), kFirstBlock);
+  EXPECT_EQ(GetExperts(directives.at("new").retain(0)), kFirstBlock);
   EXPECT_TRUE(Advance(1s).empty());
 }
 
@@ -155,7 +156,7 @@ TEST_F(RolloutTest, ReleasesUnlistedBlocksUnlessRecentlyLoadedOrCalled) {
   const wire::HostDirective directive = Advance(1s).at("old");
 
   ASSERT_EQ(directive.release_size(), 1);
-  EXPECT_EQ(directive.release(0).experts(), 0xff & ~kFirstBlock);
+  EXPECT_EQ(GetExperts(directive.release(0)), 0xff & ~kFirstBlock);
 }
 
 TEST_F(RolloutTest, ReleasesListedBlocksEarlyOnlyAnIdleTimeoutAfterTheirLoad) {
@@ -163,8 +164,8 @@ TEST_F(RolloutTest, ReleasesListedBlocksEarlyOnlyAnIdleTimeoutAfterTheirLoad) {
   EXPECT_TRUE(Advance(59s).empty());
   Report("old", 0xff, /*call_count=*/2);
 
-  EXPECT_EQ(Advance(1s).at("old").release(0).experts(), 0xff & ~kFirstBlock);
-  EXPECT_EQ(Advance(1s).at("old").release(0).experts(), 0xff);
+  EXPECT_EQ(GetExperts(Advance(1s).at("old").release(0)), 0xff & ~kFirstBlock);
+  EXPECT_EQ(GetExperts(Advance(1s).at("old").release(0)), 0xff);
   rollout_.set_releases_early(false);
   EXPECT_TRUE(Advance(1s).empty());
 }

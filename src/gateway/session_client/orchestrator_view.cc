@@ -12,7 +12,7 @@ constexpr float kCohortRowCount = 64;
 
 ExpertSignature ComputeSurprisals(ExpertSignature fractions) {
   const float min_fraction =
-      1 / (kCohortRowCount * kExpertsPerToken * kSignatureLayerCount);
+      1 / (kCohortRowCount * kPresetExpertsPerToken * kSignatureLayerCount);
   for (float& value : fractions) value = -std::log(value + min_fraction);
   return fractions;
 }

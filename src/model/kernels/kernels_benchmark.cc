@@ -255,16 +255,16 @@ void BenchmarkCombine(benchmark::State& state) {
 }
 
 void BenchmarkRouter(benchmark::State& state) {
+  constexpr int kLogitCount = 64;
   // Too many rows for the branch predictor to memorize.
   constexpr int kRowCount = 16384;
   const std::vector<float> logits =
-      RandomInputs().GenerateFloats(kRowCount * kMaxRouterLogitCount, 1);
+      RandomInputs().GenerateFloats(kRowCount * kLogitCount, 1);
   std::array<uint8_t, 4> experts;
   std::array<float, 4> gates;
   for (size_t i = 0; state.KeepRunning(); ++i) {
     SelectExperts(
-        std::span(logits).subspan(i % kRowCount * kMaxRouterLogitCount,
-                                  kMaxRouterLogitCount),
+        std::span(logits).subspan(i % kRowCount * kLogitCount, kLogitCount),
         experts, gates);
   }
 }

@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cmath>
 #include <limits>
+
+#include "model/config.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "model/kernels/router.cc"
@@ -14,6 +17,10 @@
 HWY_BEFORE_NAMESPACE();
 namespace moeserve::HWY_NAMESPACE {
 namespace {
+
+// The shape that the sorting network handles, which is that of the presets.
+constexpr int kMaxRouterLogitCount = 64;
+constexpr int kSelectedExpertCount = 4;
 
 constexpr int kVectorCount = kMaxRouterLogitCount / kLaneCount;
 constexpr float kLowest = -std::numeric_limits<float>::infinity();
@@ -87,9 +94,8 @@ HWY_INLINE uint64_t SelectLogits(const float* logits, int logit_count,
   return selected;
 }
 
-void SelectExperts(std::span<const float> logits,
-                   std::span<uint8_t, kSelectedExpertCount> experts,
-                   std::span<float, kSelectedExpertCount> gates) {
+void SelectFourExperts(std::span<const float> logits,
+                       std::span<uint8_t> experts, std::span<float> gates) {
   std::array<float, kMaxRouterLogitCount> padded;
   const float* values = logits.data();
   if (logits.size() < padded.size()) {
@@ -122,6 +128,60 @@ void SelectExperts(std::span<const float> logits,
     gates[slot] = exponentials[slot] / sum;
 }
 
+// Selects by rank, which is the number of logits that precede a logit.
+void SelectAnyExperts(std::span<const float> logits, std::span<uint8_t> experts,
+                      std::span<float> gates) {
+  const int logit_count = logits.size();
+  std::array<float, kMaxExpertCount> values;
+  values.fill(kLowest);
+  for (int i = 0; i < logit_count; ++i) {
+    if (!std::isnan(logits[i])) values[i] = logits[i];
+  }
+  std::array<int32_t, kMaxExpertCount> ranks;
+  Floats largest = Splat(kLowest);
+  for (int begin = 0; begin < logit_count; begin += kLaneCount) {
+    const Floats own = LoadFloats(&values[begin]);
+    const auto indices = hn::Iota(kIntegers, begin);
+    auto counts = hn::Zero(kIntegers);
+    for (int i = 0; i < logit_count; ++i) {
+      const Floats other = Splat(values[i]);
+      const auto wins_tie = hn::And(hn::RebindMask(kIntegers, other == own),
+                                    hn::Set(kIntegers, i) < indices);
+      counts = counts -
+               hn::VecFromMask(
+                   kIntegers,
+                   hn::Or(hn::RebindMask(kIntegers, other > own), wins_tie));
+    }
+    hn::StoreU(counts, kIntegers, &ranks[begin]);
+    largest = hn::Max(largest, own);
+  }
+  largest = hn::MaxOfLanes(kFloats, largest);
+  std::array<float, kMaxExpertCount> exponentials;
+  for (int begin = 0; begin < logit_count; begin += kLaneCount) {
+    StoreFloats(Exp2((LoadFloats(&values[begin]) - largest) * Splat(kLog2E)),
+                &exponentials[begin]);
+  }
+  int selected_count = 0;
+  float sum = 0;
+  for (int expert = 0; expert < logit_count; ++expert) {
+    if (ranks[expert] >= std::ssize(experts)) continue;
+    experts[selected_count++] = expert;
+    sum += exponentials[expert];
+  }
+  for (size_t slot = 0; slot < experts.size(); ++slot)
+    gates[slot] = exponentials[experts[slot]] / sum;
+}
+
+void SelectExperts(std::span<const float> logits, std::span<uint8_t> experts,
+                   std::span<float> gates) {
+  if (experts.size() == kSelectedExpertCount &&
+      logits.size() <= kMaxRouterLogitCount) {
+    SelectFourExperts(logits, experts, gates);
+  } else {
+    SelectAnyExperts(logits, experts, gates);
+  }
+}
+
 }  // namespace
 }  // namespace moeserve::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -131,9 +191,8 @@ namespace moeserve {
 
 HWY_EXPORT(SelectExperts);
 
-void SelectExperts(std::span<const float> logits,
-                   std::span<uint8_t, kSelectedExpertCount> experts,
-                   std::span<float, kSelectedExpertCount> gates) {
+void SelectExperts(std::span<const float> logits, std::span<uint8_t> experts,
+                   std::span<float> gates) {
   HWY_DYNAMIC_DISPATCH(SelectExperts)(logits, experts, gates);
 }
 

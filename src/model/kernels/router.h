@@ -6,16 +6,12 @@
 
 namespace moeserve {
 
-inline constexpr int kMaxRouterLogitCount = 64;
-inline constexpr int kSelectedExpertCount = 4;
-
-// Selects the kSelectedExpertCount largest of at most kMaxRouterLogitCount
+// Selects the `experts.size()` largest of at most kMaxExpertCount
 // `logits`, the lower index on ties. Writes their indices in ascending order to
 // `experts` and the softmax over them to `gates`. The indices are distinct and
 // in range for any logits, NaN included.
-void SelectExperts(std::span<const float> logits,
-                   std::span<uint8_t, kSelectedExpertCount> experts,
-                   std::span<float, kSelectedExpertCount> gates);
+void SelectExperts(std::span<const float> logits, std::span<uint8_t> experts,
+                   std::span<float> gates);
 
 }  // namespace moeserve
 

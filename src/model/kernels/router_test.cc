@@ -23,22 +23,22 @@ using testing::ElementsAre;
 struct Selection {
   bool operator==(const Selection&) const = default;
 
-  std::array<uint8_t, 4> experts;
-  std::array<float, 4> gates;
+  std::vector<uint8_t> experts;
+  std::vector<float> gates;
 };
 
-Selection Select(const std::vector<float>& logits) {
-  Selection selection;
+Selection Select(const std::vector<float>& logits, size_t count = 4) {
+  Selection selection{std::vector<uint8_t>(count), std::vector<float>(count)};
   SelectExperts(logits, selection.experts, selection.gates);
   return selection;
 }
 
-Selection SelectBySorting(const std::vector<float>& logits) {
+Selection SelectBySorting(const std::vector<float>& logits, size_t count = 4) {
   std::vector<uint8_t> ranking(logits.size());
   std::iota(ranking.begin(), ranking.end(), 0);
   std::ranges::stable_sort(ranking,
                            [&](int a, int b) { return logits[a] > logits[b]; });
-  Selection selection;
+  Selection selection{std::vector<uint8_t>(count), std::vector<float>(count)};
   std::copy_n(ranking.begin(), selection.experts.size(),
               selection.experts.begin());
   std::ranges::sort(selection.experts);
@@ -76,6 +76,21 @@ TEST(RouterTest, MatchesSortingImplementation) {
   });
 }
 
+TEST(RouterTest, MatchesSortingImplementationForAnyShape) {
+  RandomInputs random;
+  ForEachInstructionSet([&] {
+    for (int trial = 0; trial < 1000; ++trial) {
+      std::vector<float> logits = random.GenerateFloats(8 + trial % 121, 2);
+      if (trial % 3 == 0) {
+        for (float& logit : logits) logit = std::round(logit);
+      }
+      const int count = 1 + trial % 8;
+      EXPECT_EQ(Select(logits, count), SelectBySorting(logits, count))
+          << "trial " << trial;
+    }
+  });
+}
+
 TEST(RouterTest, SelectsDistinctExpertsForLogitsThatAreNotFinite) {
   constexpr float kInfinity = std::numeric_limits<float>::infinity();
   ForEachInstructionSet([&] {
@@ -87,6 +102,7 @@ TEST(RouterTest, SelectsDistinctExpertsForLogitsThatAreNotFinite) {
           std::set(selection.experts.begin(), selection.experts.end()).size(),
           4);
       EXPECT_THAT(selection.experts, testing::Each(testing::Lt(6)));
+      EXPECT_THAT(Select(logits, 6).experts, ElementsAre(0, 1, 2, 3, 4, 5));
     }
   });
 }

@@ -54,8 +54,8 @@ struct Experiment {
 void ExpectDetection(const ReferenceModel& model, Fault fault,
                      Experiment experiment) {
   const auto [trial_count, prompt_length, output_length] = experiment;
-  const int64_t call_count = CountExpertCalls(model.config().layer_count,
-                                              prompt_length, 0, output_length);
+  const int64_t call_count = GetBillingRates(model.config())
+                                 .CountCalls(prompt_length, 0, output_length);
   std::atomic<int> detected_by_tokens = 0;
   std::atomic<int> detected_by_logprobs = 0;
   TaskPool(GetCoreCount(), "test").RunAndWait(trial_count, [&](int trial) {

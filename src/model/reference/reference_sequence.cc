@@ -60,10 +60,10 @@ absl::Status ReferenceSequence::Append(std::span<const TokenId> tokens,
                     length_ + tokens.size()));
   }
   residuals_.resize(tokens.size() * config.hidden_size);
-  expert_inputs_.resize(tokens.size() *
-                        ExpertInput::GetByteSize(config.hidden_size));
-  expert_outputs_.resize(tokens.size() * kExpertsPerToken *
-                         QuantizedVector::GetByteSize(config.hidden_size));
+  const ExpertRowLayout layout(config);
+  expert_inputs_.resize(tokens.size() * layout.input_byte_size());
+  expert_outputs_.resize(tokens.size() * layout.slot_count() *
+                         layout.output_byte_size());
   rows_.resize(tokens.size());
   for (size_t i = 0; i < tokens.size(); ++i) {
     rows_[i] = {.residual = &residuals_[i * config.hidden_size],
@@ -101,8 +101,8 @@ absl::Status ReferenceSequence::RunExperts(int layer,
   std::vector<ExpertBatch> batches(model_->config().expert_count);
   std::vector<ExpertResult> results(rows.size());
   for (size_t row = 0; row < rows.size(); ++row) {
-    const ExpertInput& input = GetExpertInput(row);
-    for (int slot = 0; slot < kExpertsPerToken; ++slot) {
+    const ExpertInput input = GetExpertInput(row);
+    for (int slot = 0; slot < std::ssize(input.experts); ++slot) {
       ExpertBatch& batch = batches[input.experts[slot]];
       batch.inputs.push_back(&input.activation);
       batch.outputs.push_back(GetExpertOutput(row, slot));
@@ -122,16 +122,15 @@ absl::Status ReferenceSequence::RunExperts(int layer,
   return absl::OkStatus();
 }
 
-const ExpertInput& ReferenceSequence::GetExpertInput(size_t row) const {
-  const size_t stride = ExpertInput::GetByteSize(model_->config().hidden_size);
-  return *reinterpret_cast<const ExpertInput*>(&expert_inputs_[row * stride]);
+ExpertInput ReferenceSequence::GetExpertInput(size_t row) {
+  return ExpertRowLayout(model_->config()).GetInput(expert_inputs_.data(), row);
 }
 
 QuantizedVector* ReferenceSequence::GetExpertOutput(size_t row, int slot) {
-  const size_t stride =
-      QuantizedVector::GetByteSize(model_->config().hidden_size);
+  const ExpertRowLayout layout(model_->config());
   return reinterpret_cast<QuantizedVector*>(
-      &expert_outputs_[(row * kExpertsPerToken + slot) * stride]);
+      &expert_outputs_[(row * layout.slot_count() + slot) *
+                       layout.output_byte_size()]);
 }
 
 }  // namespace moeserve

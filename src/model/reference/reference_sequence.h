@@ -36,7 +36,7 @@ class ReferenceSequence {
   // Adds the experts of `layer` to `rows`, whose inputs are `expert_inputs_`.
   absl::Status RunExperts(int layer, std::span<const TokenRow> rows);
 
-  const ExpertInput& GetExpertInput(size_t row) const;
+  ExpertInput GetExpertInput(size_t row);
   QuantizedVector* GetExpertOutput(size_t row, int slot);
 
   const ReferenceModel* model_;

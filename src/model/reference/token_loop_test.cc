@@ -49,7 +49,8 @@ TEST(TokenLoopTest, MakesExactlyTheBilledCalls) {
     EXPECT_EQ(output.tokens.size(), max_tokens);
     EXPECT_EQ(output.finish_reason, FinishReason::kLength);
     EXPECT_EQ(output.expert_call_count,
-              CountExpertCalls(24, prompt_length, 0, max_tokens));
+              GetBillingRates({.layer_count = 24})
+                  .CountCalls(prompt_length, 0, max_tokens));
   }
 }
 

@@ -16,7 +16,7 @@ OutputDecoder::OutputDecoder(const Tokenizer& tokenizer,
 DecodedToken OutputDecoder::DecodeToken(TokenId token) {
   assert(finish_reason_ == FinishReason::kNone);
   ++token_count_;
-  if (token == kEosToken && !ignore_eos_) {
+  if (tokenizer_->IsEndOfSequence(token) && !ignore_eos_) {
     finish_reason_ = FinishReason::kStop;
   } else if (token_count_ >= max_tokens_) {
     finish_reason_ = FinishReason::kLength;

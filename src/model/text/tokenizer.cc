@@ -57,7 +57,9 @@ absl::StatusOr<Tokenizer> Tokenizer::Load(
   ASSIGN_OR_RETURN(const std::string serialized_model, ReadFile(path));
   RETURN_IF_ERROR(CompareChecksums(path.string(), manifest.tokenizer_checksum,
                                    ComputeChecksum(serialized_model)));
-  return Parse(serialized_model);
+  ASSIGN_OR_RETURN(Tokenizer tokenizer, Parse(serialized_model));
+  tokenizer.eos_token_ = manifest.config.eos_token;
+  return tokenizer;
 }
 
 absl::StatusOr<Tokenizer> Tokenizer::Parse(std::string_view serialized_model) {

@@ -80,6 +80,9 @@ class Tokenizer {
 
   TokenId GetByteToken(unsigned char byte) const { return byte_tokens_[byte]; }
 
+  // Returns whether `token` ends an output.
+  bool IsEndOfSequence(TokenId token) const { return token == eos_token_; }
+
   int vocabulary_size() const { return static_cast<int>(pieces_.size()); }
   // The largest GetBytes().size().
   size_t max_token_size() const { return max_token_size_; }
@@ -97,6 +100,7 @@ class Tokenizer {
   std::vector<Piece> pieces_;
   std::array<TokenId, kByteValueCount> byte_tokens_ = {};
   size_t max_token_size_ = 0;
+  TokenId eos_token_ = kEosToken;
 };
 
 }  // namespace moeserve

@@ -58,7 +58,7 @@ LayerStep::LayerStep(const Decoder& decoder, int layer, SegmentList segments,
     : decoder_(decoder),
       layer_(layer),
       is_last_layer_(layer == decoder.config().layer_count - 1),
-      input_size_(ExpertInput::GetByteSize(decoder.config().hidden_size)),
+      layout_(decoder.config()),
       segments_(std::move(segments)),
       batch_(std::make_shared<ExpertBatch>()) {
   if (layer == decoder.config().layer_count) {
@@ -74,7 +74,7 @@ LayerStep::LayerStep(const Decoder& decoder, int layer, SegmentList segments,
   batch_row_indices_.push_back(batch_->row_count);
   batch_->layer = layer;
   batch_->priority = priority;
-  batch_->inputs = SharedBuffer(batch_->row_count * input_size_);
+  batch_->inputs = SharedBuffer(batch_->row_count * layout_.input_byte_size());
   if (priority == Priority::kUrgent) {
     PlanDecodeTasks(thread_count);
   } else {
@@ -178,9 +178,9 @@ void LayerStep::PrepareResiduals(const Segment& segment, int begin,
     if (row + kPrefetchRowCount < end)
       PrefetchRow(segment, row + kPrefetchRowCount);
     const int batch_row = segment.batch_row_index + row - first_routed_row;
-    const auto* input = reinterpret_cast<const ExpertInput*>(
-        segment.batch->inputs.data() + batch_row * input_size_);
-    decoder_.AddExpertResult(*input, segment.batch->results[batch_row],
+    const ExpertInput input =
+        layout_.GetInput(segment.batch->inputs.data(), batch_row);
+    decoder_.AddExpertResult(input, segment.batch->results[batch_row],
                              segment.rows[row].residual);
   }
 }
@@ -193,7 +193,7 @@ void LayerStep::PrefetchRow(const Segment& segment, int row) const {
   const ExpertResult& result =
       segment.batch->results[segment.batch_row_index + row];
   if (result.combined != nullptr)
-    Prefetch(result.combined, QuantizedVector::GetByteSize(hidden_size));
+    Prefetch(result.combined, layout_.output_byte_size());
 }
 
 // Overlaps the cache misses of all rows, one level of pointers at a time.
@@ -225,8 +225,9 @@ void LayerStep::AttendRepeatably(std::span<const TokenRow> rows,
   const size_t query_size = decoder_.GetQueryByteSize();
   thread_local ScratchArray<std::byte> scratch;
   static_assert(kMaxDecodeRowsPerTask <= kKvPagePositionCount);
-  std::byte* bytes = scratch.Reserve(
-      kKvPagePositionCount * (residual_size + query_size + input_size_));
+  std::byte* bytes =
+      scratch.Reserve(kKvPagePositionCount *
+                      (residual_size + query_size + layout_.input_byte_size()));
   std::array<TokenRow, kKvPagePositionCount> copies;
   for (size_t index = 0; index < rows.size(); ++index) {
     TokenRow& copy = copies[index] = rows[index];
@@ -236,14 +237,14 @@ void LayerStep::AttendRepeatably(std::span<const TokenRow> rows,
     std::memcpy(copy.query, rows[index].query, query_size);
     bytes += residual_size + query_size;
   }
-  PrefetchForWriting(expert_inputs, rows.size() * input_size_);
+  PrefetchForWriting(expert_inputs, rows.size() * layout_.input_byte_size());
   if (!TaskPool::RunRepeatable([&] {
         decoder_.AttendAndRoute(layer_, std::span(copies).first(rows.size()),
                                 bytes);
       })) {
     return;
   }
-  std::memcpy(expert_inputs, bytes, rows.size() * input_size_);
+  std::memcpy(expert_inputs, bytes, rows.size() * layout_.input_byte_size());
   for (size_t index = 0; index < rows.size(); ++index)
     std::memcpy(rows[index].residual, copies[index].residual, residual_size);
 }
@@ -297,7 +298,7 @@ void LayerStep::RunSampleTask(const Task& task) const {
 }
 
 std::byte* LayerStep::GetExpertInput(int batch_row_index) const {
-  return batch_->inputs.data() + batch_row_index * input_size_;
+  return batch_->inputs.data() + batch_row_index * layout_.input_byte_size();
 }
 
 }  // namespace moeserve

@@ -64,7 +64,7 @@ class LayerStep {
   const Decoder& decoder_;
   const int layer_;
   const bool is_last_layer_;
-  const size_t input_size_;
+  const ExpertRowLayout layout_;
   SegmentList segments_;
   std::vector<int> batch_row_indices_;
   std::shared_ptr<ExpertBatch> batch_;

@@ -16,7 +16,8 @@ namespace moeserve {
 // expert is kept, so duplicated calls are harmless. Performs no I/O.
 class BatchProgress {
  public:
-  BatchProgress(std::shared_ptr<ExpertBatch> batch, int hidden_size);
+  BatchProgress(std::shared_ptr<ExpertBatch> batch,
+                const ExpertRowLayout& layout);
 
   bool IsComplete() const { return incomplete_row_count_ == 0; }
 
@@ -36,10 +37,10 @@ class BatchProgress {
                                 const ExpertReply& reply);
 
  private:
-  const ExpertInput& GetInput(int row_index) const;
+  ExpertInput GetInput(int row_index) const;
 
   const std::shared_ptr<ExpertBatch> batch_;
-  const int hidden_size_;
+  const ExpertRowLayout layout_;
   std::vector<ExpertMask> missing_experts_;  // By row.
   int incomplete_row_count_;
 };
@@ -48,7 +49,7 @@ class BatchProgress {
 // that it answers. Their experts are cleared in `requests`, unless the reply is
 // invalid.
 absl::StatusOr<RowRequests> TakeAnsweredRows(const ExpertReply& reply,
-                                             int hidden_size,
+                                             const ExpertRowLayout& layout,
                                              std::span<RowRequest> requests);
 
 }  // namespace moeserve

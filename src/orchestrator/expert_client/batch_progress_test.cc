@@ -1,5 +1,6 @@
 #include "orchestrator/expert_client/batch_progress.h"
 
+#include "absl/types/span.h"
 #include "base/status_testing.h"
 #include "expert_host/expert_host_testing.h"
 #include "gmock/gmock.h"
@@ -11,7 +12,8 @@ using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
 constexpr int kHiddenSize = 8;
-constexpr size_t kInputSize = ExpertInput::GetByteSize(kHiddenSize);
+const ExpertRowLayout kLayout({.hidden_size = kHiddenSize});
+const size_t kInputSize = kLayout.input_byte_size();
 
 ExpertReply MakeReply(const std::vector<uint16_t>& rows, int vector_count) {
   return AllocateExpertReply(
@@ -26,8 +28,9 @@ class BatchProgressTest : public testing::Test {
   std::shared_ptr<ExpertBatch> batch_ =
       std::make_shared<ExpertBatch>(ExpertBatch{
           0, Priority::kUrgent, 3,
-          MakeRandomInputs({.hidden_size = kHiddenSize}, 3, 0xf, random_)});
-  BatchProgress progress_{batch_, kHiddenSize};
+          MakeRandomInputs({.expert_count = 4, .hidden_size = kHiddenSize}, 3,
+                           0xf, random_)});
+  BatchProgress progress_{batch_, kLayout};
 };
 
 TEST_F(BatchProgressTest, CopiesInputsOnlyForPartialOrScatteredRows) {
@@ -37,7 +40,7 @@ TEST_F(BatchProgressTest, CopiesInputsOnlyForPartialOrScatteredRows) {
   const SharedBuffer inputs =
       progress_.GetCallInputs(RowRequests{{0, 0b0110}, {2, 0xf}});
   EXPECT_THAT(
-      reinterpret_cast<const ExpertInput*>(inputs.data())->experts,
+      absl::MakeConstSpan(kLayout.GetInput(inputs.data(), 0).experts.data(), 4),
       ElementsAre(ExpertInput::kNoExpert, 1, 2, ExpertInput::kNoExpert));
   EXPECT_TRUE(std::ranges::equal(inputs.bytes().last(kInputSize),
                                  batch_->inputs.bytes().last(kInputSize)));
@@ -67,13 +70,13 @@ TEST(TakeAnsweredRowsTest, RejectsRepliesThatDoNotMatchCall) {
   constexpr auto kDataLoss = absl::StatusCode::kDataLoss;
   RowRequests requests = {{4, 0xf}, {7, 0b11}};
 
-  EXPECT_THAT(TakeAnsweredRows(MakeReply({2}, 1), kHiddenSize, requests),
+  EXPECT_THAT(TakeAnsweredRows(MakeReply({2}, 1), kLayout, requests),
               HasError(kDataLoss, "got 2"));
-  EXPECT_THAT(TakeAnsweredRows(MakeReply({0, 1}, 2), kHiddenSize, requests),
+  EXPECT_THAT(TakeAnsweredRows(MakeReply({0, 1}, 2), kLayout, requests),
               HasError(kDataLoss, "must have 36 bytes; got 24"));
-  EXPECT_EQ(TakeAnsweredRows(MakeReply({1}, 2), kHiddenSize, requests).value(),
+  EXPECT_EQ(TakeAnsweredRows(MakeReply({1}, 2), kLayout, requests).value(),
             (RowRequests{{7, 0b11}}));
-  EXPECT_THAT(TakeAnsweredRows(MakeReply({1}, 2), kHiddenSize, requests),
+  EXPECT_THAT(TakeAnsweredRows(MakeReply({1}, 2), kLayout, requests),
               HasError(kDataLoss, "unanswered"));
   EXPECT_EQ(requests[0].experts, 0xf);
 }

@@ -155,7 +155,7 @@ void ClusterExpertClient::HedgeCall(Call& call, TimePoint now) {
   const ExpertMask experts = GetRequestedExperts(missing);
   const auto target =
       std::ranges::max_element(targets, {}, [&](const CallTarget& candidate) {
-        return std::popcount(candidate.experts & experts);
+        return CountExperts(candidate.experts & experts);
       });
   if (target == targets.end() || (target->experts & experts) == 0 ||
       !hedge_policy.AcquireHedge(missing.size())) {
@@ -177,7 +177,8 @@ void ClusterExpertClient::PrefetchAllLayers(ExpertMask waiting_experts,
           {.kind = ExpertControl::Kind::kPrefetch,
            .block_size = static_cast<uint8_t>(router_.block_size()),
            .layer = static_cast<uint16_t>(layer),
-           .experts = target.experts});
+           .low_experts = GetLowHalf(target.experts),
+           .high_experts = GetHighHalf(target.experts)});
     }
   }
 }

@@ -66,12 +66,13 @@ void ClusterExpertClient::CallExperts(std::shared_ptr<ExpertBatch> batch,
   const uint64_t batch_id = next_id_++;
   const int layer = batch->layer;
   const Priority priority = batch->priority;
-  PendingBatch pending{layer, priority,
-                       BatchProgress(std::move(batch), config_.hidden_size),
-                       std::move(handlers), now};
+  PendingBatch pending{
+      layer, priority,
+      BatchProgress(std::move(batch), ExpertRowLayout(config_)),
+      std::move(handlers), now};
   RowRequests requests = pending.progress.ListAllRows();
   const ExpertMask experts = GetRequestedExperts(requests);
-  pending.progress.timing().expert_count = std::popcount(experts);
+  pending.progress.timing().expert_count = CountExperts(experts);
   batches_.emplace(batch_id, std::move(pending));
   const CallTargets targets =
       router_.RouteBatch(layer, experts, requests.size(), priority, now);
@@ -90,7 +91,7 @@ void ClusterExpertClient::SendRows(uint64_t batch_id, RowRequests requests,
   absl::InlinedVector<ExpertMask, 4> target_experts(targets.size());
   std::ranges::transform(targets, target_experts.begin(), &CallTarget::experts);
   RowCover cover = CoverRows(std::move(requests), target_experts);
-  const size_t max_row_count = GetMaxCallRowCount(config_.hidden_size);
+  const size_t max_row_count = GetMaxCallRowCount(ExpertRowLayout(config_));
   for (size_t index = 0; index < targets.size(); ++index) {
     RowRequests& rows = cover.by_target[index];
     if (HostConnections::GetConnection(*targets[index].host) == nullptr) {
@@ -180,20 +181,21 @@ absl::Status ClusterExpertClient::HandleReply(HostState& host,
                     header.call_id));
   }
   Call& call = entry->second;
-  if (header.failed_experts != 0 &&
+  if (reply.residency.failed_experts != 0 &&
       host.residency[call.layer].failed_experts == 0) {
     spdlog::error("expert host {} cannot load weights of layer {}",
                   host.address, call.layer);
   }
-  host.residency[call.layer] = {header.warm_experts, header.failed_experts,
-                                Clock::now()};
+  host.residency[call.layer] = {reply.residency.warm_experts,
+                                reply.residency.failed_experts, Clock::now()};
   if (header.outcome == RowOutcome::kWaitingForLoad) {
     metrics_.load_waits.Increment();
     call.is_waiting_for_load = options_.enable_load_awareness;
     return absl::OkStatus();
   }
-  ASSIGN_OR_RETURN(const RowRequests answered,
-                   TakeAnsweredRows(reply, config_.hidden_size, call.requests));
+  ASSIGN_OR_RETURN(
+      const RowRequests answered,
+      TakeAnsweredRows(reply, ExpertRowLayout(config_), call.requests));
   if (header.outcome == RowOutcome::kComputed) RecordTiming(call, header);
   const uint64_t batch_id = call.batch_id;
   const bool owns_rows = call.owns_rows;
@@ -271,7 +273,7 @@ void ClusterExpertClient::HandleRefusal(uint64_t batch_id,
   if (outcome == RowOutcome::kLoadFailed) {
     batch.last_error = fmt::format(
         "{} has corrupt or unreadable weights for expert {}", host.address,
-        std::countr_zero(host.residency[batch.layer].failed_experts));
+        GetFirstExpert(host.residency[batch.layer].failed_experts));
     return RetryRows(batch_id, requests, CallKind::kRetry);
   }
   RowRequests missing = batch.progress.SelectMissing(requests);

@@ -13,6 +13,7 @@
 #include "net/rpc/event_loop_testing.h"
 #include "net/rpc/rpc_server.h"
 #include "protocol/cluster/cluster_testing.h"
+#include "protocol/cluster/expert_mask_fields.h"
 
 namespace moeserve {
 namespace {
@@ -57,15 +58,16 @@ class ClusterExpertClientTest : public testing::Test {
     EXPECT_FALSE(batch.is_row_complete[row_index]);
     batch.is_row_complete[row_index] = true;
     ++batch.completed_row_count;
-    const auto& input = *reinterpret_cast<const ExpertInput*>(
-        batch.inputs.data() +
-        row_index * ExpertInput::GetByteSize(config_.hidden_size));
+    const ExpertInput input =
+        ExpertRowLayout(config_).GetInput(batch.inputs.data(), row_index);
     const ExpertResult& result = batch.results[row_index];
     std::string output(QuantizedVector::GetByteSize(config_.hidden_size), 0);
     if (result.combined != nullptr) {
       std::memcpy(output.data(), result.combined, output.size());
     } else {
-      CombineExpertOutputs(config_.hidden_size, result.outputs, input.gates,
+      CombineExpertOutputs(config_.hidden_size,
+                           std::span(result.outputs).first(input.gates.size()),
+                           input.gates,
                            reinterpret_cast<QuantizedVector*>(output.data()));
     }
     EXPECT_EQ(output, ComputeExpectedOutput(batch.layer, input));
@@ -113,10 +115,10 @@ class ClusterExpertClientTest : public testing::Test {
   void PrewarmFirstLayer(int host_index) {
     wire::HostDirective directive;
     directive.set_block_size(4);
-    directive.add_prewarm()->set_experts(kAllExperts);
+    SetExperts(kAllExperts, *directive.add_prewarm());
     hosts_[host_index]->ApplyDirective(directive);
     WaitUntil([&] {
-      return hosts_[host_index]->GetReport().layers(0).loading_mask() == 0;
+      return GetLoadingExperts(hosts_[host_index]->GetReport().layers(0)) == 0;
     });
   }
 
@@ -188,10 +190,10 @@ TEST_F(ClusterExpertClientTest, AvoidsFrozenHostForAllLayersUntilItAnswers) {
 
   WaitUntil([&] {
     RunBatch(7, 1);
-    return hosts_[0]->GetReport().layers(7).resident_mask() != 0;
+    return GetResidentExperts(hosts_[0]->GetReport().layers(7)) != 0;
   });
   for (int layer = 2; layer < 6; ++layer) {
-    EXPECT_EQ(hosts_[0]->GetReport().layers(layer).resident_mask(), 0);
+    EXPECT_EQ(GetResidentExperts(hosts_[0]->GetReport().layers(layer)), 0);
   }
 }
 

@@ -23,7 +23,7 @@ class TestCluster {
  public:
   explicit TestCluster(int thread_count)
       : host_({.threads = {thread_count}}, GetModelDirectory()) {
-    TableBuilder table(config_.layer_count, kMaxExpertCount);
+    TableBuilder table(config_.layer_count, config_.expert_count);
     table.AddReplicaToAllLayers(
         table.AddMember(wire::ROLE_EXPERT_HOST, host_.address()), 1);
     client_.UpdateTable(table.table());
@@ -40,12 +40,12 @@ class TestCluster {
     for (size_t offset = 0; offset < inputs.size();
          offset += inputs.size() / row_count) {
       std::set<uint8_t> experts;
-      while (experts.size() < kExpertsPerToken) {
+      while (experts.size() < config_.experts_per_token) {
         experts.insert(distribution(random_));
       }
-      std::ranges::copy(experts,
-                        reinterpret_cast<ExpertInput*>(inputs.data() + offset)
-                            ->experts.data());
+      std::ranges::copy(experts, ExpertRowLayout(config_)
+                                     .GetInput(inputs.data() + offset, 0)
+                                     .experts.begin());
     }
     return inputs;
   }
@@ -53,7 +53,7 @@ class TestCluster {
   void StartBatch(int layer, const SharedBuffer& inputs,
                   const std::function<void()>& on_complete) {
     const int row_count =
-        inputs.size() / ExpertInput::GetByteSize(config_.hidden_size);
+        inputs.size() / ExpertRowLayout(config_).input_byte_size();
     const auto batch = std::make_shared<ExpertBatch>(
         ExpertBatch{layer, Priority::kUrgent, row_count, inputs});
     client_.CallExperts(
@@ -129,7 +129,7 @@ void BenchmarkWarmCalls(benchmark::State& state) {
   const double cpu_seconds =
       static_cast<double>(std::clock() - start_cpu_time) / CLOCKS_PER_SEC;
   const double gigamacs = 3e-9 * config.hidden_size * config.intermediate_size *
-                          kExpertsPerToken * row_count * started_count;
+                          config.experts_per_token * row_count * started_count;
   state.counters["gmac_per_cpu_second"] = gigamacs / cpu_seconds;
   state.counters["gmac_per_second"] = {gigamacs, benchmark::Counter::kIsRate};
   state.counters["round_trip_us"] = 1e6 * cluster.GetNetworkSeconds();

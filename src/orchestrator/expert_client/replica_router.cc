@@ -1,7 +1,6 @@
 #include "orchestrator/expert_client/replica_router.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 #include <functional>
 #include <numbers>
@@ -12,6 +11,7 @@
 #include "model/tensor_specs.h"
 #include "orchestrator/expert_client/expert_client.h"
 #include "protocol/cluster/cluster_table.h"
+#include "protocol/cluster/expert_mask_fields.h"
 
 namespace moeserve {
 namespace {
@@ -55,6 +55,7 @@ bool IsUsable(const HostState& host, TimePoint now) {
 ReplicaRouter::ReplicaRouter(const ModelConfig& config,
                              const ExpertClientOptions& options)
     : expert_count_(config.expert_count),
+      experts_per_token_(config.experts_per_token),
       expert_streaming_seconds_(GetExpertTensorByteSize(config) /
                                 kNominalMemoryBytesPerSecond),
       options_(options),
@@ -189,7 +190,7 @@ CallTargets ReplicaRouter::RouteHedge(
 }
 
 bool ReplicaRouter::IsMostOfLayer(ExpertMask experts) const {
-  return 2 * std::popcount(experts) > expert_count_;
+  return 2 * CountExperts(experts) > expert_count_;
 }
 
 CallTargets ReplicaRouter::RoutePrefetch(int layer, ExpertMask waiting_experts,
@@ -221,11 +222,11 @@ ReplicaRouter::Candidates ReplicaRouter::ListReplicas(int layer, TimePoint now,
     // Rows wait for a first connection only if there is no warm copy.
     const bool is_bypassed =
         !host->is_connected &&
-        (replica.experts() & GetWarmExpertsOnOtherHosts(layer, host)) != 0;
+        (GetExperts(replica) & GetWarmExpertsOnOtherHosts(layer, host)) != 0;
     replicas.push_back(
         {.host = host,
-         .experts =
-             replica.experts() & ~host->residency[layer].GetFailedExperts(now),
+         .experts = GetExperts(replica) &
+                    ~host->residency[layer].GetFailedExperts(now),
          .weight = replica.weight(),
          .is_stalled =
              is_bypassed || host->timed_out_call_count > 0 ||
@@ -297,7 +298,7 @@ ReplicaRouter::Candidates ReplicaRouter::ListFallbacks(int layer,
   std::vector<int> member_indices = GetFallbackHosts(table_, layer);
   // A host with a replica of some blocks can serve the layer's others too.
   for (const wire::Replica& replica : table_.layers(layer).replicas()) {
-    if (!IsSubset(MakeLayerMask(expert_count_), replica.experts())) {
+    if (!IsSubset(MakeLayerMask(expert_count_), GetExperts(replica))) {
       member_indices.push_back(replica.member_index());
     }
   }
@@ -349,9 +350,9 @@ bool ReplicaRouter::ShouldSplit(const CallTarget& target, int row_count,
     total_weight += replica.weight;
     max_weight = std::max(max_weight, replica.weight);
   }
-  const int expert_count = std::popcount(target.experts);
+  const int expert_count = CountExperts(target.experts);
   return max_weight <= kMaxSplitShare * total_weight &&
-         row_count * kExpertsPerToken <
+         row_count * experts_per_token_ <
              kWeightStreamingRowCount * expert_count &&
          expert_count * expert_streaming_seconds_ / target.host->thread_count >
              ToSeconds(options_.split_threshold);

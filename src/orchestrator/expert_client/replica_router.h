@@ -103,6 +103,7 @@ class ReplicaRouter {
                                         const HostState* excluded) const;
 
   const int expert_count_;
+  const int experts_per_token_;
   const double expert_streaming_seconds_;  // With one thread.
   const ExpertClientOptions options_;
   wire::ClusterTable table_;

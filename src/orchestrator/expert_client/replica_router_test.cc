@@ -1,6 +1,5 @@
 #include "orchestrator/expert_client/replica_router.h"
 
-#include <bit>
 #include <deque>
 
 #include "gmock/gmock.h"
@@ -277,7 +276,7 @@ TEST_F(ReplicaRouterTest, SplitsLargeExpertsAmongWarmReplicasByWeight) {
     ASSERT_EQ(targets.size(), 2);
     EXPECT_EQ(targets[1].host, &hosts_[1]);
     EXPECT_EQ(targets[0].experts ^ targets[1].experts, kLayer);
-    EXPECT_NEAR(std::popcount(targets[0].experts), 4, 1);
+    EXPECT_NEAR(CountExperts(targets[0].experts), 4, 1);
     first_expert_count += targets[0].experts & 1;
   }
   EXPECT_NEAR(first_expert_count, 25, 5);

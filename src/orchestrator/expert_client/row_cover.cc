@@ -1,7 +1,6 @@
 #include "orchestrator/expert_client/row_cover.h"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "protocol/expert/expert_mask.h"
@@ -32,7 +31,7 @@ RowCover CoverRows(RowRequests requests,
     for (ExpertMask remaining = experts & available; remaining != 0;) {
       const auto best = std::ranges::max_element(
           target_experts, {}, [remaining](ExpertMask target) {
-            return std::popcount(target & remaining);
+            return CountExperts(target & remaining);
           });
       cover.by_target[best - target_experts.begin()].push_back(
           {row_index, remaining & *best});

@@ -77,7 +77,7 @@ CostModel::CostModel(const ModelConfig& config, int thread_count)
         .task_seconds = {{dense_size * byte_seconds,
                           2 * dense_size * mac_seconds, position_seconds}},
         .host_seconds = {{expert_size_per_thread * byte_seconds,
-                          kExpertsPerToken * expert_size_per_thread *
+                          config.experts_per_token * expert_size_per_thread *
                               mac_seconds,
                           expert_size_per_thread * byte_seconds}},
         .half_coverage_row_count = expert_count_ / 2.0};

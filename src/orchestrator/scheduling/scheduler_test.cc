@@ -157,8 +157,8 @@ TEST_P(SchedulerThreadTest, MatchesReferenceAndBillingFormula) {
   for (const int prompt_size : {1, 2, 63, 64, 65, 129, 300, 5, 40, 1}) {
     const int max_tokens = 1 + random_() % 70;
     StartStream(MakeRequest(prompt_size, max_tokens));
-    expected_call_count += CountExpertCalls(model_.config().layer_count,
-                                            prompt_size, 0, max_tokens);
+    expected_call_count +=
+        GetBillingRates(model_.config()).CountCalls(prompt_size, 0, max_tokens);
   }
 
   RunUntilIdle();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/cluster/cluster_table.h"
+#include "protocol/cluster/expert_mask_fields.h"
 
 namespace moeserve {
 namespace {
@@ -85,7 +86,7 @@ wire::LayerPlacement SelectLayerReplicas(const wire::ClusterTable& table,
   std::map<ExpertMask, std::vector<wire::Replica>, std::greater<>> rings;
   std::vector<wire::Replica> replicas;
   for (const wire::Replica& replica : table.layers(layer).replicas())
-    (replica.weight() > 0 ? rings[replica.experts()] : replicas)
+    (replica.weight() > 0 ? rings[GetExperts(replica)] : replicas)
         .push_back(replica);
   for (auto& [experts, ring] : rings) {
     std::ranges::move(SelectArc(table, layer, std::move(ring), position),

@@ -7,6 +7,7 @@
 #include "absl/status/status.h"
 #include "model/config.h"
 #include "protocol/cluster/cluster.pb.h"
+#include "protocol/cluster/expert_mask_fields.h"
 
 namespace moeserve {
 

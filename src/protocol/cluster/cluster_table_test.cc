@@ -54,7 +54,7 @@ TEST(ClusterTableTest, RejectsInvalidBlockSizeHostAndWeight) {
   };
 
   EXPECT_OK(validate(64, 0, 0));
-  EXPECT_THAT(validate(65, 0, 1), HasError(kInvalidArgument, "block_size"));
+  EXPECT_THAT(validate(129, 0, 1), HasError(kInvalidArgument, "block_size"));
   EXPECT_THAT(validate(4, 1, 1), HasError(kInvalidArgument, "member_index"));
   EXPECT_THAT(validate(4, 2, 1), HasError(kInvalidArgument, "member_index"));
   EXPECT_THAT(validate(4, 0, NAN), HasError(kInvalidArgument, "weight"));
@@ -62,7 +62,8 @@ TEST(ClusterTableTest, RejectsInvalidBlockSizeHostAndWeight) {
 
 TEST(ClusterTableTest, ExpandsExpertsToBlocksWithShortLastBlock) {
   EXPECT_EQ(ExpandToBlocks(0b1'000'010, 3, 8), 0b11'000'111);
-  EXPECT_EQ(ExpandToBlocks(1, 64, 64), ~ExpertMask{0});
+  EXPECT_EQ(ExpandToBlocks(1, 64, 64), UINT64_MAX);
+  EXPECT_EQ(ExpandToBlocks(1, 128, 128), ~ExpertMask{0});
   EXPECT_EQ(ExpandToBlocks(0, 4, 64), 0);
 }
 

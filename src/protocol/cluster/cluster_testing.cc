@@ -1,5 +1,7 @@
 #include "protocol/cluster/cluster_testing.h"
 
+#include "protocol/cluster/expert_mask_fields.h"
+
 namespace moeserve {
 
 TableBuilder::TableBuilder(int layer_count, int block_size) {
@@ -23,7 +25,7 @@ void TableBuilder::AddReplica(int layer, int member_index, float weight,
   wire::Replica& replica = *table_.mutable_layers(layer)->add_replicas();
   replica.set_member_index(member_index);
   replica.set_weight(weight);
-  replica.set_experts(experts);
+  SetExperts(experts, replica);
 }
 
 void TableBuilder::AddReplicaToAllLayers(int member_index, float weight,

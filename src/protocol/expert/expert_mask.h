@@ -1,7 +1,6 @@
 #ifndef MOESERVE_PROTOCOL_EXPERT_EXPERT_MASK_H_
 #define MOESERVE_PROTOCOL_EXPERT_EXPERT_MASK_H_
 
-#include <bit>
 #include <cstdint>
 
 #include "model/expert_row.h"
@@ -21,7 +20,7 @@ constexpr bool IsSubset(ExpertMask subset, ExpertMask superset) {
 // Calls `visit` with each expert index, in ascending order.
 template <typename Visitor>
 constexpr void ForEachExpert(ExpertMask experts, Visitor visit) {
-  for (; experts != 0; experts &= experts - 1) visit(std::countr_zero(experts));
+  for (; experts != 0; experts &= experts - 1) visit(GetFirstExpert(experts));
 }
 
 constexpr ExpertMask GetInputExperts(const ExpertInput& input) {

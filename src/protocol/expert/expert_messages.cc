@@ -1,12 +1,14 @@
 #include "protocol/expert/expert_messages.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <limits>
 #include <type_traits>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
 #include "base/mapped_memory.h"
 #include "base/status_macros.h"
 #include "net/rpc/frame.h"
@@ -18,6 +20,10 @@ namespace {
 static_assert(std::has_unique_object_representations_v<ExpertCallHeader>);
 static_assert(std::has_unique_object_representations_v<ExpertReplyHeader>);
 static_assert(std::has_unique_object_representations_v<ExpertControl>);
+
+using HighHalves = std::array<uint64_t, 2>;
+
+constexpr size_t kShortControlSize = offsetof(ExpertControl, high_experts);
 
 absl::Status CheckRange(const char* name, size_t value, size_t minimum,
                         size_t maximum) {
@@ -68,13 +74,29 @@ ExpertReply MakeReplyView(SharedBuffer payload, size_t row_count) {
 
 }  // namespace
 
-int GetMaxCallRowCount(int hidden_size) {
-  const size_t row_byte_size = std::max(
-      ExpertInput::GetByteSize(hidden_size),
-      sizeof(uint16_t) +
-          (kExpertsPerToken - 1) * QuantizedVector::GetByteSize(hidden_size));
+SharedBuffer SerializeRecord(const ExpertControl& control) {
+  return SerializeRecord<ExpertControl>(control).Slice(
+      0, control.high_experts == 0 ? kShortControlSize : sizeof control);
+}
+
+SharedBuffer StoreResidency(const ReplyResidency& residency,
+                            ExpertReplyHeader& header) {
+  header.low_warm_experts = GetLowHalf(residency.warm_experts);
+  header.low_failed_experts = GetLowHalf(residency.failed_experts);
+  const HighHalves halves = {GetHighHalf(residency.warm_experts),
+                             GetHighHalf(residency.failed_experts)};
+  header.has_high_halves = halves != HighHalves{};
+  return header.has_high_halves ? SerializeRecord(halves) : SharedBuffer();
+}
+
+int GetMaxCallRowCount(const ExpertRowLayout& layout) {
+  const size_t row_byte_size =
+      std::max(layout.input_byte_size(),
+               sizeof(uint16_t) + std::max(layout.slot_count() - 1, 1) *
+                                      layout.output_byte_size());
   return std::min<size_t>(
-      (kMaxFramePayloadSize - GetVectorOffset(1)) / row_byte_size,
+      (kMaxFramePayloadSize - GetVectorOffset(1) - sizeof(HighHalves)) /
+          row_byte_size,
       std::numeric_limits<uint16_t>::max());
 }
 
@@ -103,22 +125,21 @@ absl::StatusOr<ExpertCall> ParseExpertCall(SharedBuffer payload,
                              static_cast<size_t>(ColdPolicy::kRefuse)));
   RETURN_IF_ERROR(CheckRange("priority", static_cast<size_t>(header.priority),
                              0, static_cast<size_t>(Priority::kBackground)));
-  RETURN_IF_ERROR(CheckRange("row_count", header.row_count, 1,
-                             GetMaxCallRowCount(config.hidden_size)));
-  ExpertCall call{header, std::move(payload),
-                  ExpertInput::GetByteSize(config.hidden_size)};
+  const ExpertRowLayout layout(config);
+  RETURN_IF_ERROR(
+      CheckRange("row_count", header.row_count, 1, GetMaxCallRowCount(layout)));
+  ExpertCall call{header, std::move(payload), layout};
   const size_t expected_size =
-      sizeof header + header.row_count * call.input_byte_size;
+      sizeof header + header.row_count * layout.input_byte_size();
   RETURN_IF_ERROR(CheckRange("payload size", call.payload.size(), expected_size,
                              expected_size));
   for (int row_index = 0; row_index < header.row_count; ++row_index) {
-    const ExpertInput& input = call.GetInput(row_index);
+    const ExpertInput input = call.GetInput(row_index);
     if (!HasValidExperts(input, config.expert_count)) {
       return absl::InvalidArgumentError(absl::StrCat(
           "experts of row ", row_index, " must be ascending, below ",
-          config.expert_count, " and not all absent; got ", input.experts[0],
-          ", ", input.experts[1], ", ", input.experts[2], ", ",
-          input.experts[3]));
+          config.expert_count, " and not all absent; got ",
+          absl::StrJoin(input.experts, ", ")));
     }
     call.experts |= GetInputExperts(input);
   }
@@ -127,10 +148,19 @@ absl::StatusOr<ExpertCall> ParseExpertCall(SharedBuffer payload,
 
 absl::StatusOr<ExpertControl> ParseExpertControl(const SharedBuffer& payload,
                                                  const ModelConfig& config) {
-  ASSIGN_OR_RETURN(const auto control, ParseRecord<ExpertControl>(payload));
+  RETURN_IF_ERROR(CheckRange("payload size", payload.size(), kShortControlSize,
+                             kMaxFramePayloadSize));
+  ExpertControl control;
+  std::memcpy(static_cast<void*>(&control), payload.data(),
+              std::min(payload.size(), sizeof control));
   RETURN_IF_ERROR(CheckBlockAddress(control.layer, control.block_size, config));
-  RETURN_IF_ERROR(CheckRange("experts", control.experts, 0,
-                             MakeLayerMask(config.expert_count)));
+  const ExpertMask excess =
+      control.GetExperts() & ~MakeLayerMask(config.expert_count);
+  if (excess != 0) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("experts must be below ", config.expert_count, "; got ",
+                     GetFirstExpert(excess)));
+  }
   return control;
 }
 
@@ -141,11 +171,20 @@ absl::StatusOr<ExpertReply> ParseExpertReply(SharedBuffer payload) {
   RETURN_IF_ERROR(CheckRange("row_count", header.row_count, 1,
                              std::numeric_limits<uint16_t>::max()));
   const size_t vector_offset = GetVectorOffset(header.row_count);
+  HighHalves halves{};
+  if (header.has_high_halves != 0) {
+    // The header is longer than `halves`.
+    const size_t offset = payload.size() - sizeof halves;
+    std::memcpy(halves.data(), payload.data() + offset, sizeof halves);
+    payload = payload.Slice(0, offset);
+  }
   RETURN_IF_ERROR(CheckRange("payload size", payload.size(), vector_offset,
                              header.outcome == RowOutcome::kComputed
                                  ? kMaxFramePayloadSize
                                  : vector_offset));
   ExpertReply reply = MakeReplyView(std::move(payload), header.row_count);
+  reply.residency = {JoinHalves(header.low_warm_experts, halves[0]),
+                     JoinHalves(header.low_failed_experts, halves[1])};
   const auto unordered =
       std::adjacent_find(reply.row_indices.begin(), reply.row_indices.end(),
                          std::greater_equal<>());

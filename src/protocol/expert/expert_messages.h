@@ -60,9 +60,9 @@ enum class RowOutcome : uint8_t {
 // CountOutputVectors() QuantizedVector records of each row follow those.
 struct ExpertReplyHeader {
   uint64_t call_id = 0;
-  // The present state of the call's layer on the host.
-  ExpertMask warm_experts = 0;
-  ExpertMask failed_experts = 0;
+  // The low halves of the ReplyResidency.
+  uint64_t low_warm_experts = 0;
+  uint64_t low_failed_experts = 0;
   uint32_t host_microseconds = 0;  // Since the host received the call.
   // The part of that in which the rows waited for loads.
   uint32_t load_microseconds = 0;
@@ -70,7 +70,14 @@ struct ExpertReplyHeader {
   uint32_t compute_microseconds = 0;
   uint16_t row_count = 0;
   RowOutcome outcome = RowOutcome::kComputed;
-  uint8_t reserved = 0;
+  // If not zero, the payload ends with the high halves, in the same order.
+  uint8_t has_high_halves = 0;
+};
+
+// The present state of a call's layer on the host.
+struct ReplyResidency {
+  ExpertMask warm_experts = 0;
+  ExpertMask failed_experts = 0;
 };
 
 // MessageType::kExpertControl. A receiver ignores kinds that it does not know.
@@ -78,26 +85,30 @@ struct ExpertControl {
   enum class Kind : uint8_t {
     kPing,      // To a host, whose event loop answers with kPong.
     kPong,      // From a host.
-    kPrefetch,  // To a host: load the blocks that hold `experts`.
+    kPrefetch,  // To a host: load the blocks that hold GetExperts().
   };
+
+  ExpertMask GetExperts() const {
+    return JoinHalves(low_experts, high_experts);
+  }
 
   Kind kind = Kind::kPing;
   uint8_t block_size = 1;
   uint16_t layer = 0;
   uint32_t reserved = 0;
-  ExpertMask experts = 0;
+  uint64_t low_experts = 0;
+  uint64_t high_experts = 0;  // Omitted from the message if it is zero.
 };
 
 // A validated call.
 struct ExpertCall {
-  const ExpertInput& GetInput(int row_index) const {
-    return *reinterpret_cast<const ExpertInput*>(
-        payload.data() + sizeof header + row_index * input_byte_size);
+  ExpertInput GetInput(int row_index) const {
+    return layout.GetInput(payload.data() + sizeof header, row_index);
   }
 
   ExpertCallHeader header;
   SharedBuffer payload;
-  size_t input_byte_size = 0;
+  ExpertRowLayout layout;
   ExpertMask experts = 0;  // Of all rows.
 };
 
@@ -107,6 +118,7 @@ struct ExpertReply {
   ExpertReplyHeader* header = nullptr;
   std::span<const uint16_t> row_indices;
   std::span<std::byte> vectors;
+  ReplyResidency residency;  // Set by ParseExpertReply().
 };
 
 // A row that names all of its experts gets their gated sum. Any other row gets
@@ -114,11 +126,11 @@ struct ExpertReply {
 constexpr int CountOutputVectors(const ExpertInput& input) {
   const int absent_count =
       std::ranges::count(input.experts, ExpertInput::kNoExpert);
-  return absent_count == 0 ? 1 : kExpertsPerToken - absent_count;
+  return absent_count == 0 ? 1 : std::ssize(input.experts) - absent_count;
 }
 
 // Returns the row limit of a call, for which every reply fits in a frame.
-int GetMaxCallRowCount(int hidden_size);
+int GetMaxCallRowCount(const ExpertRowLayout& layout);
 
 template <typename Record>
 SharedBuffer SerializeRecord(const Record& record) {
@@ -126,6 +138,13 @@ SharedBuffer SerializeRecord(const Record& record) {
   std::memcpy(buffer.data(), &record, sizeof record);
   return buffer;
 }
+
+SharedBuffer SerializeRecord(const ExpertControl& control);
+
+// Stores `residency` in `header`. Returns the bytes, usually none, that must
+// follow the reply's payload.
+SharedBuffer StoreResidency(const ReplyResidency& residency,
+                            ExpertReplyHeader& header);
 
 // Returns a reply whose `vector_byte_count` bytes of vectors are uninitialized.
 ExpertReply AllocateExpertReply(uint64_t call_id, RowOutcome outcome,

@@ -16,7 +16,7 @@ void CheckCall(const ExpertCall& call, const ModelConfig& config) {
   const ExpertMask blocks =
       ExpandToBlocks(call.experts, call.header.block_size, config.expert_count);
   for (int index = 0; index < call.header.row_count; ++index) {
-    const ExpertInput& input = call.GetInput(index);
+    const ExpertInput input = call.GetInput(index);
     const auto* end = reinterpret_cast<const std::byte*>(
         input.activation.values() + config.hidden_size);
     Require(end <= call.payload.data() + call.payload.size());
@@ -32,8 +32,8 @@ void ParseAllMessages(const SharedBuffer& payload) {
     CheckCall(*call, config);
   }
   if (const auto control = ParseExpertControl(payload, config); control.ok()) {
-    Require(IsSubset(control->experts,
-                     ExpandToBlocks(control->experts, control->block_size,
+    Require(IsSubset(control->GetExperts(),
+                     ExpandToBlocks(control->GetExperts(), control->block_size,
                                     config.expert_count)));
   }
   if (const auto reply = ParseExpertReply(payload); reply.ok()) {

@@ -10,7 +10,7 @@
 namespace moeserve {
 namespace {
 
-using Experts = std::array<uint8_t, kExpertsPerToken>;
+using Experts = std::array<uint8_t, kPresetExpertsPerToken>;
 
 constexpr uint8_t kNone = ExpertInput::kNoExpert;
 constexpr auto kInvalid = absl::StatusCode::kInvalidArgument;
@@ -21,12 +21,12 @@ const ModelConfig kConfig{
 
 SharedBuffer MakeCall(const ExpertCallHeader& header,
                       const std::vector<Experts>& rows) {
-  const size_t input_size = ExpertInput::GetByteSize(kConfig.hidden_size);
+  const size_t input_size = ExpertRowLayout(kConfig).input_byte_size();
   SharedBuffer payload(sizeof header + rows.size() * input_size);
   std::memcpy(payload.data(), &header, sizeof header);
   for (size_t index = 0; index < rows.size(); ++index) {
     std::memcpy(payload.data() + sizeof header + index * input_size,
-                rows[index].data(), kExpertsPerToken);
+                rows[index].data(), kPresetExpertsPerToken);
   }
   return payload;
 }
@@ -103,9 +103,40 @@ TEST(ExpertReplyTest, RejectsInvalidReplies) {
               HasError(kInvalid, "payload size"));
 }
 
+TEST(ExpertReplyTest, CarriesHighHalvesOnlyIfTheyAreNotEmpty) {
+  const std::vector<uint16_t> rows = {3};
+  for (const int expert : {63, 64, 127}) {
+    const ExpertReply sent =
+        AllocateExpertReply(1, RowOutcome::kComputed, rows, 12);
+    const SharedBuffer suffix = StoreResidency(
+        {MakeExpertMask(expert) | 1, MakeExpertMask(expert - 1)}, *sent.header);
+    EXPECT_EQ(suffix.size(), expert < 64 ? 0 : 16);
+    const SharedBuffer payload(sent.payload.size() + suffix.size());
+    std::ranges::copy(
+        suffix.bytes(),
+        std::ranges::copy(sent.payload.bytes(), payload.data()).out);
+
+    const ExpertReply received = ParseExpertReply(payload).value();
+
+    EXPECT_EQ(received.residency.warm_experts, MakeExpertMask(expert) | 1);
+    EXPECT_EQ(received.residency.failed_experts, MakeExpertMask(expert - 1));
+    EXPECT_EQ(received.vectors.size(), 12);
+  }
+}
+
+TEST(ExpertControlTest, CarriesHighHalfOnlyIfItIsNotEmpty) {
+  const ModelConfig config{.layer_count = 1, .expert_count = 128};
+  EXPECT_EQ(SerializeRecord(ExpertControl{.low_experts = 1}).size(), 16);
+  const SharedBuffer payload =
+      SerializeRecord(ExpertControl{.low_experts = 1, .high_experts = 2});
+  EXPECT_EQ(ParseExpertControl(payload, config)->GetExperts(),
+            1 | MakeExpertMask(65));
+}
+
 TEST(ExpertReplyTest, LargestReplyFitsInFrame) {
   for (const int hidden_size : {64, 256, 1024}) {
-    const std::vector<uint16_t> rows(GetMaxCallRowCount(hidden_size));
+    const std::vector<uint16_t> rows(
+        GetMaxCallRowCount(ExpertRowLayout({.hidden_size = hidden_size})));
     const size_t vector_byte_count =
         rows.size() * 3 * QuantizedVector::GetByteSize(hidden_size);
     EXPECT_LE(
@@ -117,10 +148,11 @@ TEST(ExpertReplyTest, LargestReplyFitsInFrame) {
 
 TEST(ExpertControlTest, RejectsExpertsOutsideLayer) {
   EXPECT_OK(ParseExpertControl(SerializeRecord(ExpertControl()), kConfig));
-  EXPECT_THAT(ParseExpertControl(
-                  SerializeRecord(ExpertControl{.experts = MakeExpertMask(40)}),
-                  kConfig),
-              HasError(kInvalid, "experts"));
+  EXPECT_THAT(
+      ParseExpertControl(
+          SerializeRecord(ExpertControl{.low_experts = uint64_t{1} << 40}),
+          kConfig),
+      HasError(kInvalid, "experts"));
 }
 
 }  // namespace

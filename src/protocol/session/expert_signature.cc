@@ -10,7 +10,7 @@ namespace moeserve {
 std::optional<int> GetSignatureOffset(int layer, int layer_count) {
   for (int index = 0; index < kSignatureLayerCount; ++index) {
     if (layer == (2 * index + 1) * layer_count / (2 * kSignatureLayerCount)) {
-      return index * kMaxExpertCount;
+      return index * kSignatureExpertCount;
     }
   }
   return std::nullopt;

@@ -11,11 +11,13 @@
 namespace moeserve {
 
 inline constexpr int kSignatureLayerCount = 4;
+// Experts whose indices are equal modulo this count share an element.
+inline constexpr int kSignatureExpertCount = 64;
 
 // The calls of each expert at a few evenly spaced layers, as counts or as
 // fractions of their sum.
 using ExpertSignature =
-    std::array<float, size_t{kSignatureLayerCount} * kMaxExpertCount>;
+    std::array<float, size_t{kSignatureLayerCount} * kSignatureExpertCount>;
 
 // Returns the index of expert 0 of `layer`, if a signature covers that layer.
 std::optional<int> GetSignatureOffset(int layer, int layer_count);

@@ -96,7 +96,7 @@ NewRequest LedgerTest::MakeRequest() const {
           .body_hash = "hash",
           .seed = -7,
           .model_fingerprint = ~uint64_t{1},
-          .layer_count = 24,
+          .rates = {92, 96},
           .prompt_token_count = 10,
           .cached_token_count = 3,
           .payload = std::string("\0\xff payload", 10)};

@@ -108,7 +108,7 @@ void LedgerLoad::Accept(Ledger& ledger, TimePoint arrival_time) {
        .tenant_id = tenant_id,
        .created_time = std::time(nullptr),
        .body_hash = GenerateRandomBytes(32),
-       .layer_count = 24,
+       .rates = {92, 96},
        .prompt_token_count = prompt_token_count,
        .payload =
            payload_bytes_.substr(payload_offset, 2 * prompt_token_count + 30),

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "model/billing_rates.h"
 #include "model/config.h"
 #include "storage/ledger/tenant.h"
 
@@ -65,7 +66,7 @@ struct NewRequest {
   std::string body_hash;        // Any bytes; see RequestRecord.
   int64_t seed = 0;
   uint64_t model_fingerprint = 0;
-  int layer_count = 0;
+  BillingRates rates;
   int prompt_token_count = 0;
   int cached_token_count = 0;
   // Whatever a resume needs. Opaque, and deleted after the resume window.

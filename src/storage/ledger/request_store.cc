@@ -148,8 +148,8 @@ absl::Status ReadUsageFinality(Connection& connection,
 }
 
 int64_t CountCalls(const NewRequest& request, int token_count) {
-  return CountExpertCalls(request.layer_count, request.prompt_token_count,
-                          request.cached_token_count, token_count);
+  return request.rates.CountCalls(request.prompt_token_count,
+                                  request.cached_token_count, token_count);
 }
 
 int64_t CountCallsPerToken(const NewRequest& request) {

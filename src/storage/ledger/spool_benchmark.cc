@@ -25,7 +25,7 @@ std::vector<Ownership> AcceptStreams(boost::asio::io_context& event_loop,
     ledger.Accept({.id = GenerateRequestId("cmpl-"),
                    .tenant_id = 1,
                    .created_time = std::time(nullptr),
-                   .layer_count = 24,
+                   .rates = {92, 96},
                    .prompt_token_count = 10},
                   [&](const absl::StatusOr<Claim>& claim) {
                     ownerships.push_back(claim.value().ownership.value());

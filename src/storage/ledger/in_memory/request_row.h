@@ -29,8 +29,8 @@ struct GrantRow {
 // A request with its stream.
 struct RequestRow {
   int64_t CountCalls(int token_count) const {
-    return CountExpertCalls(request.layer_count, request.prompt_token_count,
-                            request.cached_token_count, token_count);
+    return request.rates.CountCalls(request.prompt_token_count,
+                                    request.cached_token_count, token_count);
   }
 
   int CountRecordedTokens() const {
