@@ -47,7 +47,8 @@ const LedgerOutage* LedgerNetwork::FindOutage(const Call& call) const {
 void LedgerNetwork::HandleArrival(Call call) {
   using Mode = LedgerOutage::Mode;
   const LedgerOutage* outage = FindOutage(call);
-  if (outage != nullptr && outage->mode == Mode::kHang &&
+  // The client also waits for a server that refuses connections.
+  if (outage != nullptr && outage->mode != Mode::kLoseReplies &&
       outage->end_time < call.deadline) {
     environment_.events().Schedule(outage->end_time,
                                    [this, call = std::move(call)]() mutable {

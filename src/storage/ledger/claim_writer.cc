@@ -63,11 +63,11 @@ void ClaimWriter::GroupCalls(absl::FunctionRef<void()> make_calls) {
 }
 
 bool ClaimWriter::IsAvailable() const {
-  return !undoer_.HasFailedClaims() && owner_.IsHealthy(Clock::now());
+  return !undoer_.HasFailedClaims() && owner_.CanAddOwnership(Clock::now());
 }
 
 bool ClaimWriter::IsHealthy() const {
-  return IsAvailable() &&
+  return IsAvailable() && !owner_.IsRenewalLate(Clock::now()) &&
          (accept_failure_count_ < kUnhealthyFailureCount ||
           Clock::now() >= accept_failure_time_ + kUnhealthyDuration);
 }

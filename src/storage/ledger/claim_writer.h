@@ -29,6 +29,11 @@ class ClaimWriter {
   void TakeOver(RequestReference reference, LedgerCallback<Claim> callback);
   void GroupCalls(absl::FunctionRef<void()> make_calls);
 
+  void set_commit_interval(Duration interval) {
+    accepts_.set_interval(interval);
+    takeovers_.set_interval(interval);
+  }
+
   // Call every 100 ms.
   void Tick(TimePoint now) { undoer_.Tick(now); }
 

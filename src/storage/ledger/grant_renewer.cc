@@ -49,7 +49,9 @@ void GrantRenewer::GroupCalls(absl::FunctionRef<void()> make_calls) {
 }
 
 void GrantRenewer::SendQueuedRenewals() {
-  if (is_call_in_flight_ || is_group_open_ || queued_callbacks_.empty()) return;
+  if (is_call_in_flight_ || is_group_open_ || queued_callbacks_.empty() ||
+      !pacer_.TryStartCommit())
+    return;
   is_call_in_flight_ = true;
   queued_call_.set_renewal_number(++call_count_);
   const auto call =

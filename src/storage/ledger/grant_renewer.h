@@ -7,6 +7,7 @@
 #include "absl/functional/function_ref.h"
 #include "storage/ledger/owner_channel.h"
 #include "storage/ledger/request_log.h"
+#include "storage/postgres/commit_pacer.h"
 
 namespace moeserve {
 
@@ -15,7 +16,11 @@ namespace moeserve {
 class GrantRenewer {
  public:
   // `channel` must be destroyed together with the renewer.
-  explicit GrantRenewer(OwnerChannel& channel) : channel_(channel) {}
+  explicit GrantRenewer(OwnerChannel& channel)
+      : channel_(channel),
+        pacer_(channel.event_loop(), [this] { SendQueuedRenewals(); }) {}
+
+  void set_commit_interval(Duration interval) { pacer_.set_interval(interval); }
 
   // As in RequestLog.
   void RenewGrant(const Ownership& ownership, const GrantRequest& request,
@@ -26,6 +31,7 @@ class GrantRenewer {
   void SendQueuedRenewals();
 
   OwnerChannel& channel_;
+  postgres::CommitPacer pacer_;
   wire::OwnerCall queued_call_;
   std::vector<LedgerCallback<Grant>> queued_callbacks_;
   int64_t call_count_ = 0;

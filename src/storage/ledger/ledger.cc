@@ -1,5 +1,6 @@
 #include "storage/ledger/ledger.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "absl/strings/str_cat.h"
@@ -21,6 +22,10 @@ namespace moeserve {
 namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
+// A commit costs PostgreSQL far more than an item, so all gateways together
+// start one transaction of each kind in this interval, until the next bound.
+constexpr Duration kLedgerCommitInterval = std::chrono::milliseconds(1);
+constexpr Duration kMaxClaimInterval = std::chrono::milliseconds(40);
 
 // Makes the calls of `relay`, which may be empty, name the pinned ledger.
 Ledger::Relay AddLedgerIds(Ledger::Relay relay,
@@ -230,6 +235,13 @@ class PostgresLedger : public Ledger {
  private:
   void Tick() {
     const TimePoint now = Clock::now();
+    const Duration claim_interval =
+        std::min(kMaxClaimInterval,
+                 kLedgerCommitInterval * tenant_watcher_.GetGatewayCount());
+    claims_.set_commit_interval(claim_interval);
+    renewer_.set_commit_interval(claim_interval);
+    // No token waits for a checkpoint or a settlement.
+    owner_.set_commit_interval(2 * claim_interval);
     canceller_.Tick();
     maintainer_.Tick(now);
     available_gauge_.Set(IsHealthy() ? 1 : 0);

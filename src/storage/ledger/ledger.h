@@ -32,6 +32,7 @@ struct LedgerOptions : RetentionPolicy {
   // Limits the ownerships whose settlement is not committed. 256 bytes each.
   size_t spool_slot_count = 131072;
   // Every callback runs within about this time, even if PostgreSQL is frozen.
+  // Calls wait that long for a failover, and fail at once in a longer outage.
   Duration timeout = std::chrono::seconds(5);
   // The same for Settle(), which retries and so outlasts a failover. Unless its
   // status is kCompleted, it waits for at most 10 s.
@@ -75,12 +76,13 @@ class Ledger : public RequestLog,
       boost::asio::io_context& event_loop, const LedgerOptions& options,
       prometheus::Registry& metrics, Listener listener);
 
-  // Returns false while writes fail or stall, or the spool is full; answer new
-  // requests with 503.
+  // Returns false once writes have failed or stalled for the timeout, or while
+  // the spool is full; answer new requests with 503.
   virtual bool IsAvailable() const = 0;
 
-  // Also returns false for a while after accepts have failed repeatedly, as on
-  // a full disk. Only another accept shows the recovery, so it refuses none.
+  // Also returns false while the lease's renewal is 2 s late, and for a while
+  // after accepts have failed repeatedly, as on a full disk. Only another
+  // accept shows the recovery, so it refuses none.
   virtual bool IsHealthy() const = 0;
 
   // Returns by how many seconds this machine's wall clock is ahead of

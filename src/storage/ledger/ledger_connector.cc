@@ -16,6 +16,8 @@ absl::StatusOr<postgres::Connection> LedgerConnector::Open() {
 postgres::Worker::Options LedgerConnector::GetWorkerOptions(
     const std::string& name, Duration timeout) {
   auto options = moeserve::GetWorkerOptions(url_, name, timeout);
+  options.should_wait_for_server = true;
+  options.watcher = watcher_;
   options.prepare_connection = [this, migrate = options.prepare_connection](
                                    postgres::Connection& connection) {
     RETURN_IF_ERROR(migrate(connection));

@@ -2,6 +2,7 @@
 #define MOESERVE_STORAGE_LEDGER_LEDGER_CONNECTOR_H_
 
 #include <cstdint>
+#include <memory>
 #include <mutex>
 #include <span>
 #include <string>
@@ -20,7 +21,9 @@ namespace moeserve {
 // has several ids after a restore has merged two. Thread-safe.
 class LedgerConnector {
  public:
-  explicit LedgerConnector(std::string url) : url_(std::move(url)) {}
+  explicit LedgerConnector(std::string url)
+      : url_(std::move(url)),
+        watcher_(postgres::PrimaryWatcher::Create(url_)) {}
 
   // As in schema.h. The connector must outlive the worker.
   absl::StatusOr<postgres::Connection> Open();
@@ -34,6 +37,7 @@ class LedgerConnector {
   absl::Status RequirePinnedLedger(postgres::Connection& connection);
 
   const std::string url_;
+  const std::shared_ptr<postgres::PrimaryWatcher> watcher_;
   mutable std::mutex mutex_;
   std::vector<int64_t> pinned_ids_;
 };

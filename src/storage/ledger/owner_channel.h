@@ -39,6 +39,8 @@ class OwnerChannel {
     worker_.Post(std::move(callback));
   }
 
+  boost::asio::io_context& event_loop() const { return worker_.event_loop(); }
+
   // Returns the time since the start of the last renewal of the lease on this
   // gateway's own connection, or the maximum if a call has failed on it since.
   Duration GetRenewalAge(TimePoint now) const {

@@ -15,7 +15,7 @@ constexpr int kMaxBatchSize = 1024;
 // because the next token may have been acknowledged just after that report.
 constexpr Duration kMinCheckpointInterval = std::chrono::milliseconds(800);
 constexpr Duration kMaxRenewalInterval = std::chrono::seconds(1);
-// A renewal that is this late marks the ledger as unavailable.
+// A renewal that is this late makes the gateway unhealthy.
 constexpr Duration kMaxRenewalDelay = std::chrono::seconds(2);
 constexpr Duration kMaxIncompleteSettlementTimeout = std::chrono::seconds(10);
 
@@ -63,9 +63,11 @@ RequestOwner::RequestOwner(OwnerChannel& channel, const LedgerOptions& options,
       lease_id_(lease_id),
       renewal_interval_(
           std::min(kMaxRenewalInterval, options.lease_duration / 4)),
+      timeout_(options.timeout),
       settlement_timeout_(options.settlement_timeout),
       spool_(spool),
-      on_notice_(std::move(on_notice)) {}
+      on_notice_(std::move(on_notice)),
+      pacer_(channel.event_loop(), [this] { WriteBatch(); }) {}
 
 void RequestOwner::BeginClaim(const std::string& request_id) {
   ++open_claim_counts_[request_id];
@@ -167,9 +169,13 @@ void RequestOwner::Tick(TimePoint now) {
   ExpireSettlementCallbacks(now);
 }
 
-bool RequestOwner::IsHealthy(TimePoint now) const {
+bool RequestOwner::CanAddOwnership(TimePoint now) const {
   return !has_write_failed_ && spool_.GetFreeSlotCount() > open_claim_count_ &&
-         channel_.GetRenewalAge(now) < renewal_interval_ + kMaxRenewalDelay;
+         channel_.GetRenewalAge(now) < renewal_interval_ + timeout_;
+}
+
+bool RequestOwner::IsRenewalLate(TimePoint now) const {
+  return channel_.GetRenewalAge(now) >= renewal_interval_ + kMaxRenewalDelay;
 }
 
 void RequestOwner::Enqueue(OwnedRequest& request) {
@@ -211,11 +217,16 @@ wire::OwnerCall RequestOwner::TakeBatch(TimePoint now) {
   return batch;
 }
 
+bool RequestOwner::HasDueWrite(TimePoint now) const {
+  return !settlement_queue_.empty() ||
+         (!checkpoint_queue_.empty() &&
+          checkpoint_queue_.begin()->first <= now);
+}
+
 void RequestOwner::WriteBatch() {
-  if (is_writing_) return;
-  const auto batch =
-      std::make_shared<const wire::OwnerCall>(TakeBatch(Clock::now()));
-  if (batch->progress().empty()) return;
+  const TimePoint now = Clock::now();
+  if (is_writing_ || !HasDueWrite(now) || !pacer_.TryStartCommit()) return;
+  const auto batch = std::make_shared<const wire::OwnerCall>(TakeBatch(now));
   is_writing_ = true;
   channel_.Call(
       batch, [this, batch](const auto& reply) { FinishBatch(*batch, reply); });
@@ -239,6 +250,7 @@ void RequestOwner::FinishBatch(const wire::OwnerCall& batch,
   is_writing_ = false;
   // Other checkpoints, and retries, wait for the next tick.
   const bool has_backlog = batch.progress_size() == kMaxBatchSize;
+  if (has_backlog) pacer_.SkipInterval();
   if (reply.ok() && (has_backlog || has_urgent_write_)) WriteBatch();
 }
 

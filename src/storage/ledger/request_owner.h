@@ -15,6 +15,7 @@
 #include "storage/ledger/owner_channel.h"
 #include "storage/ledger/request_store.h"
 #include "storage/ledger/spool.h"
+#include "storage/postgres/commit_pacer.h"
 
 namespace moeserve {
 
@@ -48,12 +49,15 @@ class RequestOwner {
   }
   void ReleaseUnknownRecords(size_t record_count);  // The oldest ones.
 
+  void set_commit_interval(Duration interval) { pacer_.set_interval(interval); }
+
   // Call every 100 ms.
   void Tick(TimePoint now);
 
-  // Returns true if the lease was renewed recently without a relay, the
-  // last write has not failed, and the spool has a slot for another claim.
-  bool IsHealthy(TimePoint now) const;
+  // Returns true unless the last write has failed, a renewal of the lease
+  // without a relay is overdue by LedgerOptions::timeout, or the spool is full.
+  bool CanAddOwnership(TimePoint now) const;
+  bool IsRenewalLate(TimePoint now) const;
   bool IsOwnedOrClaimed(const Ownership& ownership) const {
     return requests_.contains(GetKey(ownership)) ||
            open_claim_counts_.contains(ownership.request_id);
@@ -98,6 +102,7 @@ class RequestOwner {
   void Enqueue(OwnedRequest& request);
   void EnqueueUrgently(OwnedRequest& request);
   wire::OwnerCall TakeBatch(TimePoint now);
+  bool HasDueWrite(TimePoint now) const;
   void WriteBatch();
   void FinishBatch(const wire::OwnerCall& batch,
                    const absl::StatusOr<wire::OwnerReply>& reply);
@@ -110,9 +115,11 @@ class RequestOwner {
   OwnerChannel& channel_;
   const LeaseId lease_id_;
   const Duration renewal_interval_;
+  const Duration timeout_;
   const Duration settlement_timeout_;
   Spool& spool_;
   const NoticeCallback on_notice_;
+  postgres::CommitPacer pacer_;
   absl::flat_hash_map<Key, OwnedRequest> requests_;
   absl::flat_hash_map<std::string, int> open_claim_counts_;
   size_t open_claim_count_ = 0;  // The sum of `open_claim_counts_`.

@@ -17,6 +17,7 @@ postgres::Worker::Options GetWriteWorkerOptions(LedgerConnector& connector,
                                                 Duration timeout) {
   auto worker_options = connector.GetWorkerOptions("admin", timeout);
   worker_options.idle_timeout = std::chrono::seconds(10);
+  worker_options.should_wait_for_server = false;  // See Write().
   return worker_options;
 }
 
@@ -26,11 +27,15 @@ absl::StatusOr<TenantWatcher::Snapshot> TenantWatcher::ReadSnapshot(
     postgres::Connection& connection, const Snapshot& previous) {
   std::optional<ClockSample> sample = previous.clock_sample;
   if (!sample || Clock::now() >= sample->read_time + kClockSampleInterval) {
-    ASSIGN_OR_RETURN(
-        const postgres::Result result,
-        connection.Execute(
-            "SELECT extract(epoch FROM statement_timestamp())::bigint"));
-    sample = ClockSample{result.GetRow(0).ReadInteger(), Clock::now()};
+    constexpr const char* kStatement = R"(
+      SELECT extract(epoch FROM statement_timestamp())::bigint, count(*)
+      FROM leases WHERE renewed_at > now() - interval '5 s')";
+    ASSIGN_OR_RETURN(const postgres::Result result,
+                     connection.Execute(kStatement));
+    postgres::RowReader row = result.GetRow(0);
+    sample = ClockSample{.ledger_time = row.ReadInteger(),
+                         .read_time = Clock::now(),
+                         .gateway_count = static_cast<int>(row.ReadInteger())};
   }
   // The version is read first, so a change between the reads causes a reload.
   ASSIGN_OR_RETURN(std::string version, ReadTenantVersion(connection));

@@ -25,6 +25,7 @@ class TenantWatcher {
   struct ClockSample {
     int64_t ledger_time = 0;  // In Unix seconds.
     TimePoint read_time;
+    int gateway_count = 0;  // Those that have recently renewed their lease.
   };
 
   struct Snapshot {
@@ -76,6 +77,11 @@ class TenantWatcher {
 
   // As in Ledger.
   int64_t GetClockSkewSeconds() const;
+
+  // Of all clusters on this ledger, or 0 if it is unknown.
+  int GetGatewayCount() const {
+    return snapshot_.clock_sample ? snapshot_.clock_sample->gateway_count : 0;
+  }
 
  private:
   void Refresh(std::function<void()> on_done);

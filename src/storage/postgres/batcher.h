@@ -9,6 +9,7 @@
 
 #include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
+#include "storage/postgres/commit_pacer.h"
 #include "storage/postgres/worker.h"
 
 namespace moeserve::postgres {
@@ -28,7 +29,12 @@ class Batcher {
   static constexpr size_t kMaxQueuedItems = 16384;
 
   Batcher(Worker& worker, Statement statement)
-      : worker_(worker), statement_(std::move(statement)) {}
+      : worker_(worker),
+        statement_(std::move(statement)),
+        pacer_(worker.event_loop(), [this] { SubmitBatch(); }) {}
+
+  // The least time from the start of one statement to that of the next.
+  void set_interval(Duration interval) { pacer_.set_interval(interval); }
 
   void Add(Item item, Callback callback) {
     if (queue_.size() >= kMaxQueuedItems && !has_group_item_) {
@@ -39,7 +45,7 @@ class Batcher {
     }
     queue_.push_back({std::move(item), std::move(callback),
                       std::exchange(has_group_item_, is_group_open_)});
-    if (in_flight_.empty() && !is_group_open_) SubmitBatch();
+    if (!is_group_open_) SubmitBatch();
   }
 
   // The items that `add_items` adds go into one statement.
@@ -47,10 +53,10 @@ class Batcher {
     is_group_open_ = true;
     add_items();
     is_group_open_ = has_group_item_ = false;
-    if (in_flight_.empty() && !queue_.empty()) SubmitBatch();
+    SubmitBatch();
   }
 
-  bool IsIdle() const { return in_flight_.empty(); }
+  bool IsIdle() const { return in_flight_.empty() && queue_.empty(); }
 
  private:
   struct Entry {
@@ -60,6 +66,8 @@ class Batcher {
   };
 
   void SubmitBatch() {
+    if (!in_flight_.empty() || queue_.empty() || !pacer_.TryStartCommit())
+      return;
     std::vector<Item> items;
     for (; !queue_.empty() &&
            (items.size() < kMaxBatchSize || queue_.front().continues_group);
@@ -82,7 +90,7 @@ class Batcher {
       for (const Callback& callback : callbacks) callback(outputs.status());
       return;
     }
-    if (!queue_.empty()) SubmitBatch();
+    SubmitBatch();
     for (size_t index = 0; index < callbacks.size(); ++index) {
       callbacks[index](std::move((*outputs)[index]));
     }
@@ -90,6 +98,7 @@ class Batcher {
 
   Worker& worker_;
   Statement statement_;
+  CommitPacer pacer_;
   std::deque<Entry> queue_;
   std::vector<Callback> in_flight_;
   bool is_group_open_ = false;

@@ -57,7 +57,8 @@ void CopyOptions(const OptionArray& options, ConnectionSettings& settings) {
   }
 }
 
-// Returns the settings of `url` over the defaults.
+}  // namespace
+
 absl::StatusOr<ConnectionSettings> ParseUrl(const std::string& url) {
   // The message of libpq is dropped because it may quote the password.
   const OptionArray options(PQconninfoParse(url.c_str(), nullptr),
@@ -77,8 +78,6 @@ absl::StatusOr<ConnectionSettings> ParseUrl(const std::string& url) {
   CopyOptions(options, settings);
   return settings;
 }
-
-}  // namespace
 
 int64_t RowReader::ReadInteger() {
   const std::string bytes = ReadString();
@@ -105,7 +104,15 @@ absl::StatusOr<Connection> Connection::Open(const std::string& url,
                                             const std::string& application_name,
                                             std::stop_token stop_token) {
   ASSIGN_OR_RETURN(ConnectionSettings settings, ParseUrl(url));
-  settings["target_session_attrs"] = "read-write";
+  return Open(std::move(settings), application_name, std::move(stop_token));
+}
+
+absl::StatusOr<Connection> Connection::Open(ConnectionSettings settings,
+                                            const std::string& application_name,
+                                            std::stop_token stop_token,
+                                            Target target) {
+  settings["target_session_attrs"] =
+      target == Target::kPrimary ? "read-write" : "any";
   settings["client_encoding"] = "UTF8";
   settings["application_name"] = application_name;
   auto search = std::make_unique<PrimarySearch>(settings);
@@ -132,8 +139,17 @@ ConnectionSettings Connection::GetSettings() const {
   return settings;
 }
 
+absl::StatusOr<int64_t> Connection::ReadTimeline() {
+  constexpr const char* kStatement = R"(
+    SELECT CASE WHEN current_setting('transaction_read_only') = 'off' THEN
+      ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint
+    END)";
+  ASSIGN_OR_RETURN(const Result result, Execute(kStatement));
+  return result.GetRow(0).ReadInteger();
+}
+
 void Connection::RequireReplicatedReads() {
-  AddPrecondition(kReplicationBarrier);
+  preconditions_.emplace_back(kReplicationBarrier);
 }
 
 absl::StatusOr<Result> Connection::Execute(const std::string& statement,
@@ -202,10 +218,13 @@ absl::Status Connection::GetLastError() const {
 
 absl::Status Connection::WaitForSocket(int16_t events) {
   pollfd socket{.fd = PQsocket(connection_.get()), .events = events};
+  const TimePoint start_time = Clock::now();
   while (poll(&socket, 1, kPollTimeoutMs) <= 0) {
     if (Clock::now() >= deadline_ || stop_token_.stop_requested()) {
       return MakeUnavailableError("no reply before the deadline");
     }
+    if (is_stale_ && is_stale_(Clock::now() - start_time))
+      return MakeUnavailableError("another host has become the primary");
   }
   if (PQconsumeInput(connection_.get()) == 0) return GetLastError();
   return absl::OkStatus();

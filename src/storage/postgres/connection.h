@@ -4,6 +4,7 @@
 #include <libpq-fe.h>
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <span>
@@ -52,6 +53,9 @@ class Result {
 // failed or timed out.
 bool IsStatementError(const absl::Status& status);
 
+// Returns the settings of `url` over the defaults, or InvalidArgument.
+absl::StatusOr<ConnectionSettings> ParseUrl(const std::string& url);
+
 // A blocking connection whose deadline holds whatever the server does. Every
 // statement is its own transaction, so a frozen client holds no lock. Errors
 // are Unavailable; the outcome of the statement is then unknown and the
@@ -59,16 +63,32 @@ bool IsStatementError(const absl::Status& status);
 // have flushed it; see journal/design/replicated-results.md. Not thread-safe.
 class Connection {
  public:
+  enum class Target { kPrimary, kAnyServer };
+
   // Connects to the host of `url` that accepts writes, and gives up after
   // 2 s. Returns InvalidArgument if `url` is malformed. A stop request on
   // `stop_token` interrupts statements.
   static absl::StatusOr<Connection> Open(const std::string& url,
                                          const std::string& application_name,
                                          std::stop_token stop_token = {});
+  static absl::StatusOr<Connection> Open(ConnectionSettings settings,
+                                         const std::string& application_name,
+                                         std::stop_token stop_token,
+                                         Target target = Target::kPrimary);
 
   // Statements fail after `deadline`. The default is one minute after Open().
   void set_deadline(TimePoint deadline) { deadline_ = deadline; }
   TimePoint deadline() const { return deadline_; }
+
+  // While the server is silent, `is_stale` runs every 50 ms with the duration
+  // of that silence. The statement fails if it returns true.
+  void set_staleness_check(std::function<bool(Duration)> is_stale) {
+    is_stale_ = std::move(is_stale);
+  }
+
+  // Returns the server's timeline, which each promotion raises, or 0 if it
+  // accepts no writes.
+  absl::StatusOr<int64_t> ReadTimeline();
 
   // A commit whose replication wait was interrupted is visible, although a
   // failover may undo it. After this call, Execute() succeeds only once the
@@ -111,6 +131,7 @@ class Connection {
   ConnectionHandle connection_;
   std::vector<std::string> preconditions_;
   std::stop_token stop_token_;
+  std::function<bool(Duration)> is_stale_;
   std::map<std::string, std::string> statement_names_;
   TimePoint deadline_;
 };

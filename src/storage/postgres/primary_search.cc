@@ -8,10 +8,7 @@
 #include "base/catch_exceptions.h"
 
 namespace moeserve::postgres {
-namespace {
 
-// Returns the settings of each host. A list of another length, such as one port
-// for all hosts, is left to libpq.
 std::vector<ConnectionSettings> SplitByHost(ConnectionSettings settings) {
   std::map<std::string, std::vector<std::string>> lists;
   for (const char* keyword : {"host", "hostaddr", "port"}) {
@@ -27,8 +24,6 @@ std::vector<ConnectionSettings> SplitByHost(ConnectionSettings settings) {
   }
   return hosts;
 }
-
-}  // namespace
 
 PrimarySearch::PrimarySearch(const ConnectionSettings& settings) {
   for (const ConnectionSettings& host : SplitByHost(settings)) {

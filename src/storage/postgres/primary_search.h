@@ -20,6 +20,10 @@ using ConnectionHandle = std::unique_ptr<PGconn, decltype(&PQfinish)>;
 // libpq's connection parameters, by keyword.
 using ConnectionSettings = std::map<std::string, std::string>;
 
+// Returns the settings of each host. A list of another length, such as one port
+// for all hosts, is left to libpq.
+std::vector<ConnectionSettings> SplitByHost(ConnectionSettings settings);
+
 // Connects to all hosts of a connection string at once. libpq alone tries them
 // in order, so a lost host would delay every connection by `connect_timeout`.
 // A host whose thread cannot be created is tried by the constructor itself.

@@ -12,7 +12,11 @@ namespace moeserve::postgres {
 namespace {
 
 constexpr size_t kMaxQueuedJobs = 1024;
+// Of a job that the server rejects, or that does not wait for the server.
 constexpr int kMaxAttempts = 2;
+constexpr Duration kReconnectDelay = std::chrono::milliseconds(100);
+// Far above the time of a commit, and below that of a failover.
+constexpr Duration kStallDuration = std::chrono::milliseconds(500);
 
 absl::Status TerminatePredecessors(Connection& connection) {
   const std::string predecessors =
@@ -75,17 +79,40 @@ void Worker::RunJobs(const std::stop_token& stop_token) {
     });
     lock.unlock();
 
-    absl::Status status =
-        absl::UnavailableError("PostgreSQL: no reply before the deadline");
-    for (int attempt = 0;
-         attempt < kMaxAttempts && absl::IsUnavailable(status) &&
-         Clock::now() < job.deadline && !stop_token.stop_requested();
-         ++attempt) {
-      status = RunJob(job, stop_token);
-    }
+    const absl::Status status = RunAttempts(job, stop_token);
     if (!stop_token.stop_requested()) LogStateChange(status);
     Post(std::bind_front(std::exchange(job.on_done, nullptr), status));
   }
+}
+
+absl::Status Worker::RunAttempts(const Job& job,
+                                 const std::stop_token& stop_token) {
+  absl::Status status =
+      absl::UnavailableError("PostgreSQL: no reply before the deadline");
+  int rejection_count = 0;
+  for (int attempt_count = 1;
+       Clock::now() < job.deadline && !stop_token.stop_requested();
+       ++attempt_count) {
+    const TimePoint start_time = Clock::now();
+    status = RunJob(job, stop_token);
+    if (!absl::IsUnavailable(status)) {
+      first_failure_time_.reset();
+      break;
+    }
+    // After a period without jobs, the failure may be that of another outage.
+    if (!first_failure_time_ ||
+        start_time > last_failure_time_ + options_.timeout)
+      first_failure_time_ = start_time;
+    last_failure_time_ = Clock::now();
+    rejection_count += IsStatementError(status) ? 1 : 0;
+    if (attempt_count < kMaxAttempts) continue;
+    if (!options_.should_wait_for_server || rejection_count >= kMaxAttempts ||
+        last_failure_time_ >= *first_failure_time_ + options_.timeout) {
+      break;
+    }
+    std::this_thread::sleep_for(kReconnectDelay);
+  }
+  return status;
 }
 
 absl::Status Worker::RunJob(const Job& job, const std::stop_token& stop_token) {
@@ -96,11 +123,26 @@ absl::Status Worker::RunJob(const Job& job, const std::stop_token& stop_token) {
   return status;
 }
 
+absl::StatusOr<Connection> Worker::OpenConnection(
+    const std::stop_token& stop_token) {
+  if (!options_.watcher ||
+      (!first_failure_time_ && options_.watcher->GetTimeline() == 0))
+    return Connection::Open(options_.url, application_name_, stop_token);
+  ASSIGN_OR_RETURN(ConnectionSettings primary,
+                   options_.watcher->WaitForPrimary(stop_token));
+  return Connection::Open(std::move(primary), application_name_, stop_token);
+}
+
 absl::Status Worker::Connect(const std::stop_token& stop_token) {
-  ASSIGN_OR_RETURN(
-      Connection connection,
-      Connection::Open(options_.url, application_name_, stop_token));
+  ASSIGN_OR_RETURN(Connection connection, OpenConnection(stop_token));
   connection.set_deadline(Clock::now() + options_.timeout);
+  if (options_.watcher) {
+    ASSIGN_OR_RETURN(const int64_t timeline, connection.ReadTimeline());
+    connection.set_staleness_check([this, timeline](Duration silence_duration) {
+      if (silence_duration >= kStallDuration) options_.watcher->Activate();
+      return options_.watcher->GetTimeline() > timeline;
+    });
+  }
   RETURN_IF_ERROR(TerminatePredecessors(connection));
   RETURN_IF_ERROR(options_.prepare_connection(connection));
   connection.RequireReplicatedReads();

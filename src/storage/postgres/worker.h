@@ -14,6 +14,7 @@
 
 #include "absl/status/statusor.h"
 #include "storage/postgres/connection.h"
+#include "storage/postgres/primary_watcher.h"
 
 namespace moeserve::postgres {
 
@@ -31,13 +32,17 @@ class Worker {
     std::function<absl::Status(Connection&)> prepare_connection;
     // If set, the connection closes after this long without a job.
     std::optional<Duration> idle_timeout;
+    // In the first `timeout` of an outage, jobs wait for the server to return.
+    bool should_wait_for_server = false;
+    // If set, replaces a connection whose host is no longer the primary.
+    std::shared_ptr<PrimaryWatcher> watcher;
   };
 
   Worker(boost::asio::io_context& event_loop, Options options);
 
   // Runs `job` on the worker's thread and then `callback` on the loop, unless
-  // the worker is destroyed first. A job that fails with Unavailable runs a
-  // second time on a new connection, so it must be idempotent. Jobs with
+  // the worker is destroyed first. A job that fails with Unavailable runs
+  // again on a new connection, so it must be idempotent. Jobs with
   // different `fairness_key`s run round-robin instead of in order.
   template <typename Value>
   void Submit(std::function<absl::StatusOr<Value>(Connection&)> job,
@@ -60,6 +65,8 @@ class Worker {
   // Runs `callback` on the loop, unless the worker is destroyed first.
   void Post(std::function<void()> callback);
 
+  boost::asio::io_context& event_loop() const { return event_loop_; }
+
  private:
   struct Job {
     std::function<absl::Status(Connection&)> run;
@@ -70,7 +77,9 @@ class Worker {
 
   void Enqueue(Job job);
   void RunJobs(const std::stop_token& stop_token);
+  absl::Status RunAttempts(const Job& job, const std::stop_token& stop_token);
   absl::Status RunJob(const Job& job, const std::stop_token& stop_token);
+  absl::StatusOr<Connection> OpenConnection(const std::stop_token& stop_token);
   absl::Status Connect(const std::stop_token& stop_token);
   void LogStateChange(const absl::Status& status);
 
@@ -82,6 +91,9 @@ class Worker {
   std::condition_variable_any job_added_;
   std::deque<Job> jobs_;
   std::optional<Connection> connection_;
+  // Of the attempts that have failed since the last success.
+  std::optional<TimePoint> first_failure_time_;
+  TimePoint last_failure_time_;
   bool is_failing_ = false;
   std::jthread thread_;
 };

@@ -11,7 +11,6 @@ namespace {
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 constexpr Duration kRefreshInterval = std::chrono::milliseconds(200);
 constexpr Duration kRenewalInterval = std::chrono::seconds(1);
-constexpr Duration kMaxRenewalAge = std::chrono::seconds(3);
 constexpr Duration kMaintenanceInterval = std::chrono::seconds(2);
 
 // Returns a Batcher's statement that calls `method` for each item.
@@ -80,7 +79,8 @@ void InMemoryRequestLog::PostError(Callback<Value> callback,
 }
 
 bool InMemoryRequestLog::IsAvailable() const {
-  return renewal_time_ && Clock::now() < *renewal_time_ + kMaxRenewalAge &&
+  return renewal_time_ &&
+         Clock::now() < *renewal_time_ + kRenewalInterval + options_.timeout &&
          !ownerships_.has_write_failed() &&
          std::ranges::none_of(open_claims_, &OpenClaim::has_failed);
 }

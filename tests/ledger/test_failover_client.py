@@ -1,0 +1,87 @@
+"""Requests wait while the ledger has no primary, and gateways follow a promotion."""
+
+import contextlib
+import os
+import shutil
+import socket
+import subprocess
+import tempfile
+import time
+import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness.ledger import Ledger, get_ledger
+from harness.ledger_proxy import restart_gateway
+from harness.load import SHORT_BODY, kill_processes
+from harness.program import wait_until
+
+POSTGRES_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
+SERVER_USER = "postgres" if os.geteuid() == 0 else None
+
+
+def run_postgres_program(name, *arguments):
+    subprocess.run([POSTGRES_DIRECTORY / name, *arguments], user=SERVER_USER, cwd="/", check=True,
+                   stdout=subprocess.DEVNULL)
+
+
+@contextlib.contextmanager
+def run_standby(primary):
+    """Yields the port of a synchronous standby, and a function that promotes it."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    with tempfile.TemporaryDirectory() as directory:
+        if SERVER_USER:
+            shutil.chown(directory, SERVER_USER)
+        data_flag = f"--pgdata={directory}/data"
+        run_postgres_program("pg_basebackup", data_flag, "-R", "--checkpoint=fast", "--no-sync",
+                             f"--dbname={primary.url}")
+        run_postgres_program(
+            "pg_ctl", "start", data_flag, f"--log={directory}/log", "-o",
+            f"-p {port} -h 127.0.0.1 -k '' -F -c max_connections=400 -c cluster_name=standby")
+        try:
+            primary.run_sql("ALTER SYSTEM SET synchronous_standby_names = standby")
+            primary.run_sql("SELECT pg_reload_conf()")
+            wait_until(lambda: primary.run_sql("SELECT sync_state FROM pg_stat_replication")
+                       == ["sync"], "synchronous replication")
+            yield port, lambda: run_postgres_program("pg_ctl", "promote", data_flag)
+        finally:
+            run_postgres_program("pg_ctl", "stop", data_flag, "--mode=immediate")
+
+
+# A detached primary still accepts connections and writes, but confirms none.
+@pytest.mark.parametrize("fault", ["killed", "frozen", "detached"])
+def test_no_request_is_refused_during_a_failover(start_cluster, fault):
+    cluster = start_cluster(no_restart=True)
+    primary = get_ledger(cluster)
+    address = urllib.parse.urlsplit(primary.url).netloc.rpartition("@")[2]
+    gateway = cluster.get_processes("gateway")[0]
+    with run_standby(primary) as (port, promote), contextlib.ExitStack() as stack:
+        standby = Ledger(primary.url.replace(address, f"127.0.0.1:{port}"),
+                         cluster.directory / "standby-url")
+        both = Ledger(primary.url.replace(address, f"{address},127.0.0.1:{port}"),
+                      cluster.directory / "both-url")
+        gateway["command"][gateway["command"].index("--ledger-url-file") + 1] = both.url_file
+        client = stack.enter_context(
+            restart_gateway(cluster, gateway, cluster.read_description()["gateways"][0]))
+        assert client.complete(SHORT_BODY).status == 200
+        executor = stack.enter_context(ThreadPoolExecutor(20))
+
+        if fault == "killed":
+            kill_processes(cluster.get_pids("postgres"))
+        elif fault == "frozen":
+            stack.enter_context(cluster.freeze_postgres())
+        else:
+            primary.run_sql("ALTER SYSTEM SET synchronous_standby_names = absent")
+            primary.run_sql("SELECT pg_reload_conf()")
+        responses = []
+        for index in range(20):
+            responses.append(executor.submit(client.complete, SHORT_BODY))
+            time.sleep(0.1)
+            if index == 10:
+                promote()
+
+        assert [response.result().status for response in responses] == [200] * 20
+        wait_until(lambda: standby.count_requests() == 21, "one bill for each request")
