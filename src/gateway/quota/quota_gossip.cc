@@ -12,7 +12,7 @@ namespace {
 
 // Limits a gateway to 500 messages/s at any number of peers.
 constexpr Duration kIntervalPerPeer = std::chrono::milliseconds(2);
-// Tenants without limits are reported too, in case they get one.
+// Also reports tenants without limits, in case they get one.
 constexpr Duration kBackgroundInterval = std::chrono::milliseconds(500);
 
 void AppendReports(const std::vector<QuotaReport>& reports,
@@ -68,7 +68,7 @@ QuotaGossip::QuotaGossip(PeerMesh& mesh, QuotaTracker& tracker,
       sync_timer_(mesh.event_loop()),
       background_timer_(mesh.event_loop(), kBackgroundInterval, [this] {
         tracker_.ExpireResumes(Clock::now());
-        BroadcastReports();
+        SendPeriodicReports();
         UpdateGateways();
         if (!silent_peers_.empty()) ScheduleSync();
       }) {
@@ -122,7 +122,7 @@ absl::Status QuotaGossip::HandleFrame(Connection& connection,
   if (message.answered_sync_id() != 0) silent_peers_.erase(peer);
   if (!silent_peers_.contains(peer) && heard_peers_.insert(peer).second)
     UpdateGateways();
-  if (message.sync_id() != 0) AnswerSync(message);
+  if (!message.sync_address().empty()) AnswerSync(message);
   if (sync_id_ != 0 && message.answered_sync_id() == sync_id_ &&
       awaited_peers_.erase(peer) > 0 && awaited_peers_.empty()) {
     FinishSync();
@@ -130,13 +130,15 @@ absl::Status QuotaGossip::HandleFrame(Connection& connection,
   return absl::OkStatus();
 }
 
+Duration QuotaGossip::GetMessageInterval() const {
+  return kIntervalPerPeer * static_cast<int>(mesh_.peer_count());
+}
+
 void QuotaGossip::ScheduleBroadcast() {
   if (mesh_.peer_count() == 0 || std::exchange(is_broadcast_scheduled_, true)) {
     return;
   }
-  broadcast_timer_.expires_at(last_broadcast_time_ +
-                              kIntervalPerPeer *
-                                  static_cast<int>(mesh_.peer_count()));
+  broadcast_timer_.expires_at(last_broadcast_time_ + GetMessageInterval());
   broadcast_timer_.async_wait([this](boost::system::error_code error) {
     if (error) return;
     is_broadcast_scheduled_ = false;
@@ -153,6 +155,28 @@ void QuotaGossip::BroadcastReports() {
   }
 }
 
+void QuotaGossip::SendPeriodicReports() {
+  CollectReports();
+  const TimePoint now = Clock::now();
+  // An answer takes up to one interval, and a gateway of 0.7.0 gives none.
+  const bool can_start_sync =
+      sync_id_ == 0 || (is_sync_deferred_ &&
+                        now > sync_start_time_ + 3 * kBackgroundInterval / 2);
+  const bool is_sync_started = can_start_sync && !heard_peers_.empty() &&
+                               !is_sync_scheduled_ && tracker_.StartSync();
+  if (is_sync_started) ExpectAnswers(/*is_deferred=*/true);
+  for (const auto& [address, connection] : mesh_.ListConnections()) {
+    wire::QuotaReports& message = unsent_reports_[connection];
+    if (is_sync_started) {
+      message.set_sync_address(own_peer_address_);
+      message.set_deferred_sync_id(sync_id_);
+    }
+    if (is_sync_started || !message.reports().empty() ||
+        message.answered_sync_id() != 0)
+      SendReports(*connection);
+  }
+}
+
 void QuotaGossip::CollectReports() {
   const std::vector<QuotaReport> reports = tracker_.TakeReports();
   for (const auto& [address, connection] : mesh_.ListConnections()) {
@@ -166,24 +190,46 @@ void QuotaGossip::SendReports(Connection& connection) {
   message.Clear();
 }
 
-// The delay lets the sync cover all that the current handler admits.
+// The delay lets the sync cover all that the current handler admits. Requests
+// that expect a refusal wait longer, so that they cause few messages.
 void QuotaGossip::ScheduleSync() {
-  if (std::exchange(is_syncing_, true)) return;
-  sync_timer_.expires_after(Duration::zero());
+  if (sync_id_ != 0 && !is_sync_deferred_) return;
+  sync_id_ = 0;
+  const bool is_only_for_slots =
+      tracker_.HasSlotWaiter() && !tracker_.HasSyncWaiter();
+  const TimePoint now = Clock::now();
+  const TimePoint start_time =
+      is_only_for_slots ? std::max(now, slot_sync_time_) : now;
+  if (std::exchange(is_sync_scheduled_, true) &&
+      sync_timer_.expiry() <= start_time)
+    return;
+  sync_timer_.expires_at(start_time);
   sync_timer_.async_wait([this](boost::system::error_code error) {
-    if (!error) StartSync();
+    if (!error && is_sync_scheduled_) StartSync();
   });
 }
 
-void QuotaGossip::StartSync() {
-  CollectReports();
-  tracker_.StartSync();
+void QuotaGossip::ExpectAnswers(bool is_deferred) {
   awaited_peers_ = heard_peers_;
   sync_id_ = GenerateRandomUint64() | 1;
+  is_sync_deferred_ = is_deferred;
+  sync_start_time_ = Clock::now();
+}
+
+void QuotaGossip::StartSync() {
+  is_sync_scheduled_ = false;
+  CollectReports();
+  tracker_.StartSync();
+  ExpectAnswers(/*is_deferred=*/false);
+  const std::vector<int64_t> tenant_ids = tracker_.PromoteSlotWaiters();
+  if (!tenant_ids.empty())
+    slot_sync_time_ = sync_start_time_ + GetMessageInterval();
   for (const auto& [address, connection] : mesh_.ListConnections()) {
     wire::QuotaReports& message = unsent_reports_[connection];
     message.set_sync_address(own_peer_address_);
     message.set_sync_id(sync_id_);
+    message.mutable_blocked_tenant_ids()->Add(tenant_ids.begin(),
+                                              tenant_ids.end());
     SendReports(*connection);
   }
   if (awaited_peers_.empty()) return FinishSync();
@@ -199,18 +245,24 @@ void QuotaGossip::AnswerSync(const wire::QuotaReports& request) {
   const auto connections = mesh_.ListConnections();
   const auto entry = connections.find(request.sync_address());
   if (entry == connections.end()) return;
+  Connection* connection = entry->second;
+  // Every later message follows a CollectReports().
+  unsent_reports_[connection].set_answered_sync_id(
+      std::max(request.sync_id(), request.deferred_sync_id()));
+  if (request.sync_id() == 0) return;
+  for (const int64_t tenant_id : request.blocked_tenant_ids())
+    tracker_.ReleaseDeliveredSlots(tenant_id);
   CollectReports();
-  unsent_reports_[entry->second].set_answered_sync_id(request.sync_id());
-  SendReports(*entry->second);
+  SendReports(*connection);
 }
 
 void QuotaGossip::FinishSync() {
-  is_syncing_ = false;
   sync_id_ = 0;
   for (const QuotaTracker::PeerId peer : std::exchange(awaited_peers_, {}))
     silent_peers_.insert(heard_peers_.extract(peer));
   UpdateGateways();
   tracker_.FinishSync();
+  if (tracker_.HasSlotWaiter()) ScheduleSync();
 }
 
 }  // namespace moeserve

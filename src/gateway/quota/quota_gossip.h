@@ -16,6 +16,8 @@ namespace moeserve {
 inline constexpr Duration kQuotaSyncTimeout = std::chrono::milliseconds(50);
 
 // Exchanges the reports of a QuotaTracker directly with all other gateways.
+// Only urgent reports and syncs cost messages of their own. All other reports
+// share a periodic message, whose answer completes a deferred sync.
 // Destroy it only when the event loop has stopped.
 class QuotaGossip {
  public:
@@ -36,9 +38,12 @@ class QuotaGossip {
   // Moves the tracker's reports to `unsent_reports_`.
   void CollectReports();
   void SendReports(Connection& connection);
+  void SendPeriodicReports();
   void ScheduleSync();
+  void ExpectAnswers(bool is_deferred);
   void StartSync();
   void AnswerSync(const wire::QuotaReports& request);
+  Duration GetMessageInterval() const;
   void FinishSync();
 
   PeerMesh& mesh_;
@@ -51,8 +56,13 @@ class QuotaGossip {
   bool is_broadcast_scheduled_ = false;
   TimePoint last_broadcast_time_;
   Timer sync_timer_;
-  bool is_syncing_ = false;  // Or about to.
-  uint64_t sync_id_ = 0;     // 0 while no answer is expected.
+  bool is_sync_scheduled_ = false;
+  uint64_t sync_id_ = 0;  // 0 while no answer is expected.
+  // Of the sync with `sync_id_`. A deferred one has no timeout, and any other
+  // replaces it.
+  bool is_sync_deferred_ = false;
+  TimePoint sync_start_time_;
+  TimePoint slot_sync_time_;  // The earliest sync that only asks for slots.
   // Incoming connections. Each that has sent reports is heard or silent.
   std::set<QuotaTracker::PeerId> heard_peers_;
   std::set<QuotaTracker::PeerId> silent_peers_;

@@ -1,7 +1,5 @@
 #include "gateway/quota/quota_gossip.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <deque>
 
 #include "base/status_testing.h"
@@ -98,11 +96,13 @@ class QuotaSyncTest : public testing::Test {
     }));
   }
 
-  void OfferRequest(QuotaTracker& tracker) {
+  void OfferRequest(QuotaTracker& tracker, bool has_waited = false) {
+    const auto offer_again = [this, &tracker] { OfferRequest(tracker, true); };
+    if (!has_waited &&
+        tracker.MayPeersFreeSlots(kGossipTenant, 1, Clock::now()))
+      return tracker.WaitForPeerSlots(kGossipTenant, offer_again);
     const QuotaState state = tracker.GetState(kGossipTenant, 1, Clock::now());
-    if (state.needs_sync) {
-      return tracker.WaitForSync([this, &tracker] { OfferRequest(tracker); });
-    }
+    if (state.needs_sync) return tracker.WaitForSync(offer_again);
     ++decided_count_;
     if (state.excess != QuotaState::Excess::kNone) return;
     ++admitted_count_;
@@ -136,7 +136,7 @@ TEST_F(QuotaSyncTest, BurstExceedsStreamQuotaByOneRequestPerPeer) {
               testing::AllOf(testing::Ge(50), testing::Le(53)));
 }
 
-TEST_F(QuotaSyncTest, KnownIssueFreedSlotIsAvailableOnAnotherGatewayAtOnce) {
+TEST_F(QuotaSyncTest, FreedSlotIsAvailableOnAnotherGatewayAtOnce) {
   StartGateways({.max_streams = 1}, std::chrono::minutes(1));
   ASSERT_EQ(OfferBurst({1}), 1);
   ASSERT_TRUE(RunUntil(event_loop_, [this] {
@@ -146,9 +146,49 @@ TEST_F(QuotaSyncTest, KnownIssueFreedSlotIsAvailableOnAnotherGatewayAtOnce) {
   }));
 
   gateways_[0].tracker.AddUsage(kGossipTenant, -1, 0, Clock::now());
-  const int admitted_count = OfferBurst({0, 1});
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(admitted_count, 2), "Which is: 1");
+  EXPECT_EQ(OfferBurst({0, 1}), 2);
+}
+
+TEST_F(QuotaSyncTest, PeerReleasesADeliveredSlotBeforeARefusal) {
+  StartGateways({.max_streams = 1}, std::chrono::minutes(1));
+  ASSERT_EQ(OfferBurst({1}), 1);
+  ASSERT_TRUE(RunUntil(event_loop_, [this] {
+    return gateways_[1].tracker.MayPeersFreeSlots(kGossipTenant, 1,
+                                                  Clock::now());
+  }));
+  ASSERT_EQ(OfferBurst({0, 1}), 1);
+
+  gateways_[0].tracker.set_slot_releaser([this](int64_t tenant_id) {
+    gateways_[0].tracker.AddUsage(tenant_id, -1, 0, Clock::now());
+  });
+
+  EXPECT_EQ(OfferBurst({0, 1}), 2);
+}
+
+TEST_F(QuotaSyncTest, OnlyUseNearALimitIsUrgent) {
+  StartGateways({.max_streams = 100}, std::chrono::minutes(1));
+  QuotaTracker& tracker = gateways_[0].tracker;
+  int urgent_count = 0;
+  tracker.set_on_urgent_report([&] { ++urgent_count; });
+
+  EXPECT_EQ(OfferBurst({15}), 15);
+  EXPECT_EQ(urgent_count, 0);
+  EXPECT_EQ(OfferBurst({10}), 25);
+  EXPECT_GT(urgent_count, 0);
+}
+
+TEST_F(QuotaSyncTest, PeriodicReportsRenewTheShare) {
+  StartGateways({.max_streams = 100}, std::chrono::minutes(1));
+  const auto needs_sync = [this] {
+    return gateways_[0]
+        .tracker.GetState(kGossipTenant, 1, Clock::now())
+        .needs_sync;
+  };
+  ASSERT_EQ(OfferBurst({25}), 25);
+  ASSERT_TRUE(needs_sync());
+
+  EXPECT_TRUE(RunUntil(event_loop_, [&] { return !needs_sync(); }));
 }
 
 TEST_F(QuotaSyncTest, BurstExceedsBucketByOneRequestPerGateway) {

@@ -11,11 +11,18 @@ namespace {
 constexpr double kMaxBalance = 1e18;
 constexpr double kMaxRefillSeconds = 1e6;
 
+// Calls beyond the quota become debt, so a gateway reports at once only a use
+// of this fraction of the balance, however small its share is.
+constexpr int kMaxUrgentBalanceDivisor = 8;
+
 // More refusals than a client with retries and backoff causes.
 constexpr int kFloodRefusalsPerAdmission = 10;
 constexpr int kMinFloodScore = 50;
 constexpr int kMaxFloodScore = 100;
 constexpr Duration kFloodTimeout = std::chrono::seconds(5);
+
+// Each holds its request's body.
+constexpr size_t kMaxSlotWaiterCount = 64;
 
 // A refused resume keeps its reservation for its retry hint, which is at most
 // the first of these, and for the second more.
@@ -207,6 +214,8 @@ void QuotaTracker::AddUnusedCalls(int64_t tenant_id,
 void QuotaTracker::AddUsage(int64_t tenant_id, int stream_delta,
                             int64_t expert_call_delta, TimePoint now) {
   Account& account = accounts_[tenant_id];
+  Charge(account, 0, now);
+  const bool was_near_limit = IsNearLimit(account);
   account.local_stream_count += stream_delta;
   account.unreported_call_count += expert_call_delta;
   if (stream_delta > 0) {
@@ -215,8 +224,22 @@ void QuotaTracker::AddUsage(int64_t tenant_id, int stream_delta,
   }
   account.unsynced_streams.Add(stream_delta);
   account.unsynced_calls.Add(expert_call_delta);
+  changed_tenants_.insert(tenant_id);
   Charge(account, expert_call_delta, now);
-  ScheduleReport(tenant_id, account);
+  if (was_near_limit || IsNearLimit(account))
+    ScheduleReport(tenant_id, account);
+}
+
+bool QuotaTracker::IsNearLimit(const Account& account) const {
+  const auto& [max_streams, rate] = account.limits;
+  const int64_t stream_count = account.local_stream_count +
+                               account.remote_stream_count +
+                               account.resumes.reserved_slot_count();
+  return (max_streams && (*max_streams - stream_count) / gateway_count_ <=
+                             account.unsynced_streams.GetTotal()) ||
+         (rate && account.heard_balance /
+                          std::min(gateway_count_, kMaxUrgentBalanceDivisor) <=
+                      account.unsynced_calls.GetTotal());
 }
 
 void QuotaTracker::ScheduleReport(int64_t tenant_id, const Account& account) {
@@ -281,8 +304,10 @@ void QuotaTracker::ApplyReport(PeerId peer, const QuotaReport& report,
   Charge(account, report.expert_call_delta + due_call_count, now);
   use = {report.stream_count, report.unused_call_count,
          use.uncharged_call_count - due_call_count};
-  if (account.resumes.ApplyReport(peer, report.resumes))
+  if (account.resumes.ApplyReport(peer, report.resumes) ||
+      (changed_tenants_.contains(report.tenant_id) && IsNearLimit(account))) {
     ScheduleReport(report.tenant_id, account);
+  }
 }
 
 void QuotaTracker::RemovePeer(PeerId peer) {
@@ -302,11 +327,41 @@ void QuotaTracker::WaitForSync(std::function<void()> callback) {
   if (on_sync_needed_) on_sync_needed_();
 }
 
-void QuotaTracker::StartSync() {
+bool QuotaTracker::MayPeersFreeSlots(int64_t tenant_id, int stream_count,
+                                     TimePoint now) {
+  return accounts_[tenant_id].remote_stream_count > 0 &&
+         GetState(tenant_id, stream_count, now).excess ==
+             QuotaState::Excess::kStreams &&
+         !IsFlooding(tenant_id, now) &&
+         slot_waiters_.size() < kMaxSlotWaiterCount;
+}
+
+void QuotaTracker::WaitForPeerSlots(int64_t tenant_id,
+                                    std::function<void()> callback) {
+  slot_waiters_.emplace_back(tenant_id, std::move(callback));
+  if (on_sync_needed_) on_sync_needed_();
+}
+
+std::vector<int64_t> QuotaTracker::PromoteSlotWaiters() {
+  absl::flat_hash_set<int64_t> tenant_ids;
+  for (auto& [tenant_id, callback] : std::exchange(slot_waiters_, {})) {
+    tenant_ids.insert(tenant_id);
+    sync_callbacks_.push_back(std::move(callback));
+  }
+  std::vector<int64_t> sorted_ids(tenant_ids.begin(), tenant_ids.end());
+  std::ranges::sort(sorted_ids);
+  return sorted_ids;
+}
+
+bool QuotaTracker::StartSync() {
+  bool has_unsynced_use = false;
   for (auto& [tenant_id, account] : accounts_) {
     account.unsynced_streams.StartSync();
     account.unsynced_calls.StartSync();
+    has_unsynced_use |= account.unsynced_streams.before_sync > 0 ||
+                        account.unsynced_calls.before_sync > 0;
   }
+  return has_unsynced_use;
 }
 
 void QuotaTracker::FinishSync() {

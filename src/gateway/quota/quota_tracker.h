@@ -64,14 +64,23 @@ class QuotaTracker {
   explicit QuotaTracker(Duration burst_duration)
       : burst_seconds_(ToSeconds(burst_duration)) {}
 
-  // `on_urgent_report` runs when a tenant with a limit has a new report.
+  // `on_urgent_report` runs when a tenant has a new report, and is near a limit
+  // or has a waiting resume. The shares cover the delay of all other reports.
   void set_on_urgent_report(std::function<void()> on_urgent_report) {
     on_urgent_report_ = std::move(on_urgent_report);
   }
 
-  // `on_sync_needed` runs when WaitForSync() is called.
+  // `on_sync_needed` runs when WaitForSync() or WaitForPeerSlots() is called.
   void set_on_sync_needed(std::function<void()> on_sync_needed) {
     on_sync_needed_ = std::move(on_sync_needed);
+  }
+
+  // `release_slots` frees a tenant's slots whose responses were acknowledged.
+  void set_slot_releaser(std::function<void(int64_t)> release_slots) {
+    release_slots_ = std::move(release_slots);
+  }
+  void ReleaseDeliveredSlots(int64_t tenant_id) const {
+    if (release_slots_) release_slots_(tenant_id);
   }
 
   // Both counts include this gateway. `silent_peers` are connected but unheard.
@@ -123,8 +132,19 @@ class QuotaTracker {
 
   // `callback` runs in the next FinishSync().
   void WaitForSync(std::function<void()> callback);
-  // Call it when all reports so far are sent to the peers.
-  void StartSync();
+  // Returns true if a request for `stream_count` streams lacks slots that a
+  // peer may have freed just now. The requests of a flood do not wait for that.
+  bool MayPeersFreeSlots(int64_t tenant_id, int stream_count, TimePoint now);
+  // `callback` runs after a sync that starts later, and asks for such slots.
+  void WaitForPeerSlots(int64_t tenant_id, std::function<void()> callback);
+  bool HasSyncWaiter() const { return !sync_callbacks_.empty(); }
+  bool HasSlotWaiter() const { return !slot_waiters_.empty(); }
+  // Makes those wait for the next FinishSync(), and returns their tenants.
+  std::vector<int64_t> PromoteSlotWaiters();
+
+  // Call it when all reports so far are sent to the peers. Returns false if
+  // the last FinishSync() has covered all of this gateway's use.
+  bool StartSync();
   // Call it when every peer has received those, and its own reports up to then
   // are applied.
   void FinishSync();
@@ -170,6 +190,7 @@ class QuotaTracker {
   };
 
   void ScheduleReport(int64_t tenant_id, const Account& account);
+  bool IsNearLimit(const Account& account) const;
   double GetCapacity(double rate) const;
   void Charge(Account& account, int64_t call_count, TimePoint now) const;
   void ReleaseBalanceIfFull(int64_t tenant_id, Account& account, TimePoint now);
@@ -190,7 +211,9 @@ class QuotaTracker {
   absl::flat_hash_set<int64_t> resuming_tenants_;
   std::function<void()> on_urgent_report_;
   std::function<void()> on_sync_needed_;
+  std::function<void(int64_t)> release_slots_;
   std::vector<std::function<void()>> sync_callbacks_;
+  std::vector<std::pair<int64_t, std::function<void()>>> slot_waiters_;
   // By peer, then by tenant.
   absl::flat_hash_map<PeerId, absl::flat_hash_map<int64_t, PeerUse>> peer_uses_;
 };
