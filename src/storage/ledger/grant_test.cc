@@ -159,6 +159,39 @@ TEST_F(GrantTest, LockedBudgetGrantsNothingInsteadOfWaiting) {
   EXPECT_EQ(Renew(*claim.ownership, {0, 1, 1}).token_count(), 1);
 }
 
+TEST_F(GrantTest, LargeTenantNearItsCapIsDeniedWithoutTheLockAndRenewsRarely) {
+  constexpr int kRunningCount = 1001;
+  SetCap(kAmpleCap);
+  std::vector<AcceptItem> items(kRunningCount);
+  std::ranges::generate(items, [this] { return MakeItem(); });
+  ASSERT_OK(AcceptRequests(kGrantLeaseId, *connection_, items));
+  SetCap((kRunningCount + 36) * CountCalls(kMaxTokens));
+  EXPECT_THAT(AcceptOne().grant.token_count,
+              AllOf(Ge(kMaxTokens / 3), Lt(kMaxTokens)));
+  // Stops the clock of the functions.
+  ASSERT_OK(connection_->ExecuteScript(
+      "CREATE FUNCTION clock_timestamp() RETURNS timestamptz LANGUAGE sql "
+      "RETURN (SELECT max(exclusive_until) FROM allowances); SET search_path = "
+      "public, pg_catalog"));
+
+  EXPECT_EQ(AcceptOne().grant.denial, GrantDenial::kCapReserved);
+
+  SetCap(kAmpleCap);
+  EXPECT_EQ(AcceptOne().grant, Grant{kMaxTokens});
+}
+
+TEST_F(GrantTest, MaintenanceSumsOnlyTenantsThatMayHaveReachedTheirCap) {
+  const std::string count_query =
+      "SELECT cardinality(list_tenants_near_cap(get_month_start()))";
+  SetCap(kAmpleCap);
+  const Claim claim = AcceptOne();
+  EXPECT_EQ(QueryInteger(count_query), 0);
+
+  TakeOverOne(claim.ownership->request_id);  // Opens an empty grant.
+
+  EXPECT_EQ(QueryInteger(count_query), 1);
+}
+
 TEST_F(GrantTest, StreamSpendsTheWholeCapInSlices) {
   const Claim claim = AcceptOne();
   EXPECT_THAT(claim.grant.token_count, AllOf(Ge(1), Lt(kCapTokenCount / 4)));

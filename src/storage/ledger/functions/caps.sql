@@ -86,28 +86,48 @@ BEGIN
     ON CONFLICT (tenant_id) DO UPDATE SET end_time = excluded.end_time;
 END $$;
 
+-- Returns the capped tenants whose deliveries may have reached the cap in the month
+-- from `period_start`. Summing every running request would take most of a second. An
+-- allowance shows that the grants are below the cap, and only the owner of an empty
+-- grant, such as a gateway of 0.7.0, delivers more.
+CREATE OR REPLACE FUNCTION list_tenants_near_cap(period_start bigint)
+RETURNS bigint[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(
+    SELECT id FROM tenants, LATERAL (
+      SELECT coalesce(sum(call_count), 0) AS allowed_calls FROM allowances
+      WHERE tenant_id = tenants.id AND tenant_xmin = tenants.xmin) AS allowed
+    WHERE monthly_expert_calls >= 0 AND (
+      is_cap_reached OR allowed_calls = 0
+      OR id IN (SELECT tenant_id FROM grants WHERE token_count = 0 AND (
+                  SELECT ended_at IS NULL FROM streams WHERE streams.id = request_id))
+      OR monthly_expert_calls <= allowed_calls + (
+           SELECT sum(expert_calls) FROM usage_rollups WHERE tenant_id = tenants.id
+             AND span_seconds = 86400 AND start_time >= period_start)));
+END $$;
+
 -- Compares each cap with the deliveries of this month and, until it is final, of
 -- the previous one, at most once a second.
 CREATE OR REPLACE FUNCTION update_caps() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   month_start bigint := get_month_start();
-  tenant_ids bigint[] := ARRAY(SELECT id FROM tenants WHERE monthly_expert_calls >= 0);
+  previous_start bigint := get_month_bound(month_start, -1);
   spending record;
 BEGIN
   UPDATE tenant_maintenance SET caps_updated_at = now()
     WHERE caps_updated_at NOT BETWEEN now() - interval '1 s' AND now()
-      AND cardinality(tenant_ids) > 0;
+      AND EXISTS (SELECT FROM tenants WHERE monthly_expert_calls >= 0);
   IF NOT FOUND THEN RETURN; END IF;
   IF (SELECT final_time FROM usage_detail) < month_start THEN
     -- In the order in which issue_grants() locks them.
     PERFORM close_past_months(tenant)
-    FROM sum_spending(tenant_ids, get_month_bound(month_start, -1))
+    FROM sum_spending(list_tenants_near_cap(previous_start), previous_start)
     WHERE (SELECT monthly_expert_calls BETWEEN 0 AND delivered_calls
            FROM tenants WHERE id = tenant)
     ORDER BY tenant;
   END IF;
   FOR spending IN
-    SELECT * FROM sum_spending(tenant_ids, month_start)
+    SELECT * FROM sum_spending(list_tenants_near_cap(month_start), month_start)
     WHERE (SELECT is_cap_reached <> (monthly_expert_calls BETWEEN 0 AND delivered_calls)
            FROM tenants WHERE id = tenant)
   LOOP

@@ -28,7 +28,8 @@ BEGIN
 END $$;
 
 -- Requires the lock of the tenant's budget. Gives each item a share of the rest,
--- which shrinks with the number of reservations, so that it lasts for any number.
+-- which shrinks with the first 64 reservations, so that it lasts for many. Smaller
+-- shares would make each stream of a large tenant renew for every token.
 -- If the rest far exceeds `request_calls`, half of it becomes 16 allowances.
 -- Returns the denial of the items that it leaves below their `required_tokens`.
 CREATE OR REPLACE FUNCTION allocate_budget(tenant bigint, items grant_request[],
@@ -71,7 +72,7 @@ BEGIN
     new_count := greatest(old_count, item.required_tokens, least(
       item.max_tokens,
       (count_expert_calls(request, old_count) - request.prompt_calls
-         + greatest(free_calls, 0) / (8 + spending.reservation_count))
+         + greatest(free_calls, 0) / (8 + least(spending.reservation_count, 64)))
         / request.calls_per_token));
     PERFORM raise_grant(item, new_count, settings.cap);
     free_calls := free_calls - count_expert_calls(request, new_count)
@@ -93,13 +94,20 @@ BEGIN
   INSERT INTO allowances (tenant_id, month_start, tenant_xmin, call_count)
     SELECT tenant, get_month_start(), settings.version, free_calls / 32
     FROM generate_series(1, 16) WHERE free_calls / 128 >= request_calls;
+  -- Near the cap of a tenant with many reservations, accepts would hold the lock for
+  -- one slow sum after another, and the others would queue for renewals.
+  INSERT INTO allowances (tenant_id, month_start, tenant_xmin, call_count, exclusive_until)
+    SELECT tenant, get_month_start(), settings.version, 0,
+           clock_timestamp() + interval '1 s'
+    WHERE spending.reservation_count > 1000
+      AND free_calls < (spending.committed_calls - spending.delivered_calls) / 4;
   RETURN CASE WHEN spending.delivered_calls >= settings.cap THEN 'cap_reached'
               ELSE 'cap_reserved' END;
 END $$;
 
 -- Raises the existing grants of `items`, whose streams the caller has locked.
 -- Returns the items of each tenant whose budget may have denied some.
-CREATE OR REPLACE FUNCTION issue_grants(items grant_request[])
+CREATE OR REPLACE FUNCTION issue_grants(items grant_request[], is_accept boolean)
 RETURNS TABLE (tenant_items grant_request[], denial text) LANGUAGE plpgsql AS $$
 DECLARE
   batch record;
@@ -120,6 +128,13 @@ BEGIN
       FOREACH item IN ARRAY batch.items LOOP
         PERFORM raise_grant(item, item.max_tokens, batch.cap);
       END LOOP;
+    ELSIF is_accept AND EXISTS (
+        SELECT FROM allowances WHERE tenant_id = batch.tenant_id
+          AND exclusive_until - clock_timestamp() BETWEEN '0' AND '1 s'
+          AND tenant_xmin = (SELECT xmin FROM tenants WHERE id = batch.tenant_id)) THEN
+      tenant_items := batch.items;
+      denial := 'cap_reserved';
+      RETURN NEXT;
     -- The other advisory locks have 32-bit keys.
     ELSIF pg_try_advisory_xact_lock((1::bigint << 32) + batch.tenant_id) THEN
       tenant_items := batch.items;

@@ -64,7 +64,7 @@ BEGIN
     SELECT ROW(id, 1, number, 1, greatest(max_counts[number], 1))::grant_request
     FROM open_grants(capped_ids) AS id, array_position(ids, id) AS number);
   IF max_counts IS NULL THEN RETURN; END IF;
-  FOR denied IN SELECT * FROM issue_grants(items) LOOP
+  FOR denied IN SELECT * FROM issue_grants(items, true) LOOP
     CONTINUE WHEN EXISTS (SELECT FROM unnest(denied.tenant_items)
                           WHERE get_granted_tokens(request_id, 1) > 0);
     denied_ids := ARRAY(SELECT request_id FROM unnest(denied.tenant_items));
@@ -135,7 +135,8 @@ BEGIN
     items := items || ROW(item.id, item.epoch, item.delivery_number, item.required_count,
                           greatest(item.max_count, item.required_count))::grant_request;
   END LOOP;
-  reached_ids := ARRAY(SELECT request_id FROM issue_grants(items), unnest(tenant_items)
+  reached_ids := ARRAY(SELECT request_id
+                       FROM issue_grants(items, false), unnest(tenant_items)
                        WHERE denial = 'cap_reached');
   RETURN QUERY
     SELECT number, ids[number] = ANY (reached_ids),

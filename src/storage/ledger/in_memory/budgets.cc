@@ -8,6 +8,7 @@ namespace {
 
 // A grant gets the free calls, divided by this plus the number of reservations.
 constexpr int kMinShareCount = 8;
+constexpr int kMaxShareCount = kMinShareCount + 64;
 
 int64_t GetCurrentMonthStart() { return GetMonthStart(GetUnixTime()); }
 
@@ -65,7 +66,8 @@ GrantDenial Budgets::RaiseGrants(std::span<const GrantItem> items) {
   for (const auto& [row, required_count, max_count] : items) {
     GrantRow& grant = row->grants.at(row->epoch);
     const int64_t old_calls = row->CountCalls(grant.token_count);
-    const int64_t share = std::max<int64_t>(free_calls, 0) / share_count;
+    const int64_t share = std::max<int64_t>(free_calls, 0) /
+                          std::min(share_count, kMaxShareCount);
     share_count += grant.token_count == 0;
     grant.token_count = std::max(grant.token_count, required_count);
     while (grant.token_count < max_count &&

@@ -4,3 +4,7 @@
 ALTER TABLE payloads SET (autovacuum_vacuum_cost_limit = 300,
   autovacuum_vacuum_insert_scale_factor = 0, autovacuum_vacuum_insert_threshold = 10000);
 ALTER TABLE streams SET (autovacuum_vacuum_cost_limit = 300);
+
+-- Until this time, the tenant's accepts get only allowances; see allocate_budget().
+ALTER TABLE allowances ADD exclusive_until timestamptz;
+DROP FUNCTION IF EXISTS issue_grants;
