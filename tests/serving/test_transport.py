@@ -23,6 +23,7 @@ HOST_ROLES = {"edge": ["ledger", "controller", "gateway"],
               "orchestrator": ["ledger", "orchestrator"],
               "experts": ["ledger", "expert-host"]}
 ORCHESTRATOR_PORT = 7100
+ORCHESTRATOR_METRICS_PORT = 7101
 EXPERT_HOST_PORT = 7200
 # Token ids below 128, which a session command encodes as these same bytes.
 PROMPT = b"a confidential prompt"
@@ -121,10 +122,37 @@ class TestBetweenHosts:
 
         with make_verified_load(deployment.create_tenant("damaged"),
                                 deployment.model_directory) as load:
-            add_table("damage", "input", [rule], host)
+            add_table("damage", "input", [rule, f"udp dport {EXPERT_HOST_PORT} drop"], host)
             wait_until(lambda: "TLS record checksum mismatch" in log_file.read_text(), "the report")
             run_nft("delete", "table", "ip", "damage", host=host)
             load.wait_for_progress()
+
+    @pytest.mark.parametrize("port_field, fault", [
+        ("dport", "drop"), ("sport", "numgen random mod 10 0 @th,800,8 set 0xa5")])
+    def test_calls_use_tcp_while_datagrams_fail(self, deployment, port_field, fault):
+        host = deployment.hosts["experts" if port_field == "dport" else "orchestrator"]
+
+        def count_calls():
+            metrics = deployment.fetch_metrics(deployment.hosts["orchestrator"],
+                                               ORCHESTRATOR_METRICS_PORT)
+            return {name: float(re.search(rf"^moeserve_expert_client_{name}_total\S* (\S+)$",
+                                          metrics, re.MULTILINE)[1])
+                    for name in ("datagram_calls", "retries")}
+
+        def wait_for_datagram_calls():
+            expected_count = count_calls()["datagram_calls"] + 100
+            wait_until(lambda: count_calls()["datagram_calls"] > expected_count, "calls over UDP")
+
+        tenant = deployment.create_tenant(f"udp-{port_field}")
+        with make_verified_load(tenant, deployment.model_directory) as load:
+            wait_for_datagram_calls()
+            retry_count = count_calls()["retries"]
+            add_table("fault", "input", [f"udp {port_field} {EXPERT_HOST_PORT} {fault}"], host)
+            load.wait_for_progress()
+            run_nft("delete", "table", "ip", "fault", host=host)
+            wait_for_datagram_calls()
+
+        assert count_calls()["retries"] == retry_count
 
 
 @needs_namespaces

@@ -70,6 +70,7 @@ class NodeRuntime {
   ConnectionOptions GetExpertConnectionOptions() const {
     ConnectionOptions expert_options = connection_options();
     expert_options.allows_slow_keepalives = true;
+    expert_options.allows_datagrams = true;
     return expert_options;
   }
   const ConnectionOptions& connection_options() const {

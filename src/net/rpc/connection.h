@@ -31,6 +31,9 @@ struct ConnectionOptions {
   // If both sides of a connection between machines set it, they multiply the
   // timeout by kSlowKeepaliveFactor after the handshake.
   bool allows_slow_keepalives = false;
+  // If both sides of a connection between machines set it, expert calls and
+  // replies use UDP, with the addresses and ports of the TCP connection.
+  bool allows_datagrams = false;
   // A peer that leaves this much unread is closed.
   size_t max_queued_bytes = size_t{256} << 20;
   // Must outlive every RpcClient and RpcServer that has these options.
@@ -83,6 +86,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual TimePoint last_receive_time() const = 0;
   // Returns the bytes that count toward ConnectionOptions::max_queued_bytes.
   virtual size_t GetQueuedByteCount() const { return 0; }
+  // Returns the number of messages that were sent over UDP.
+  virtual uint64_t GetDatagramFrameCount() const { return 0; }
 
  private:
   virtual void SendParts(MessageType type, std::span<const SharedBuffer> parts,

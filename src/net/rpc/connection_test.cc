@@ -173,6 +173,79 @@ TEST_F(ConnectionTest, KeepsItsTimeoutIfThePeerAllowsNoSlowKeepalives) {
               HasError(absl::StatusCode::kDeadlineExceeded, " 1000 ms"));
 }
 
+// Both ends treat their loopback connection as one between machines.
+class DatagramConnectionTest : public ConnectionTest {
+ protected:
+  void ConnectToEchoServer(const std::string& address,
+                           bool server_allows_datagrams) {
+    tcp::acceptor acceptor(event_loop_,
+                           {boost::asio::ip::make_address(address), 0});
+    tcp::socket socket(event_loop_);
+    socket.connect(acceptor.local_endpoint());
+    ConnectionOptions options = MakeOptions();
+    options.allows_datagrams = true;
+    client_ =
+        std::make_shared<TcpConnection>(event_loop_, Connection::Side::kClient,
+                                        options, MakeRecordingHandlers());
+    options.allows_datagrams = server_allows_datagrams;
+    echo_server_ = std::make_shared<TcpConnection>(
+        event_loop_, Connection::Side::kServer, options,
+        ConnectionHandlers{
+            .on_frame =
+                [](Connection& connection, const Frame& frame) {
+                  connection.Send(frame.type, {frame.payload});
+                  return absl::OkStatus();
+                },
+            .on_close = [](Connection&, const absl::Status&) {}});
+    client_->Start(std::move(socket), /*is_local=*/false);
+    echo_server_->Start(acceptor.accept(), /*is_local=*/false);
+    ASSERT_TRUE(RunUntil(event_loop_, [&] { return client_->is_open(); }));
+  }
+
+  // Sends all calls before it reads any echo.
+  void ExpectEchoes(const std::vector<size_t>& sizes) {
+    frames_.clear();
+    for (const size_t size : sizes) {
+      const SharedBuffer payload(size);
+      std::ranges::fill(payload.bytes(), std::byte{7});
+      client_->Send(MessageType::kExpertCall, {payload});
+    }
+    ASSERT_TRUE(
+        RunUntil(event_loop_, [&] { return frames_.size() == sizes.size(); }));
+    for (size_t index = 0; index < sizes.size(); ++index) {
+      EXPECT_EQ(
+          std::ranges::count(frames_[index].payload.bytes(), std::byte{7}),
+          sizes[index]);
+    }
+  }
+
+  std::shared_ptr<TcpConnection> client_;
+  std::shared_ptr<TcpConnection> echo_server_;
+};
+
+TEST_F(DatagramConnectionTest, SendsCallsThatFitInTheWindowAsDatagrams) {
+  for (const std::string address : {"127.0.0.1", "::ffff:127.0.0.1"}) {
+    ConnectToEchoServer(address, /*server_allows_datagrams=*/true);
+    ExpectEchoes({1});
+    ExpectEchoes({1});  // This echo confirms the probe at the latest.
+    const uint64_t old_count = client_->GetDatagramFrameCount();
+
+    ExpectEchoes({0, kMaxFramePayloadSize, 3, 100'000});
+
+    EXPECT_EQ(client_->GetDatagramFrameCount() - old_count, 3) << address;
+    EXPECT_GT(echo_server_->GetDatagramFrameCount(), 0) << address;
+  }
+}
+
+TEST_F(DatagramConnectionTest, UsesOnlyTcpWithAPeerWithoutDatagrams) {
+  ConnectToEchoServer("127.0.0.1", /*server_allows_datagrams=*/false);
+
+  ExpectEchoes({1});
+  ExpectEchoes({0, 3, 100'000});
+
+  EXPECT_EQ(client_->GetDatagramFrameCount(), 0);
+}
+
 TEST(EndpointTest, ParsesAndFormats) {
   for (const std::string text : {"node-1:80", "[::1]:65535", "0.0.0.0:0"}) {
     ASSERT_OK_AND_ASSIGN(const Endpoint endpoint, Endpoint::Parse(text));

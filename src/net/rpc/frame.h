@@ -19,6 +19,10 @@ enum class MessageType : uint16_t {
   kHello = 1,
   kAuthentication = 2,
   kKeepalive = 3,
+  // See net/rpc/datagram_channel.h.
+  kNumberedFrame = 4,
+  kResendRequest = 5,
+  kPathProbe = 6,
   // Between nodes and controllers; see protocol/cluster/cluster.proto.
   kNodeMessage = 16,
   kControllerMessage = 17,

@@ -72,6 +72,14 @@ void TcpConnection::Start(tcp::socket socket, bool is_local) {
 void TcpConnection::SendParts(MessageType type,
                               std::span<const SharedBuffer> parts,
                               Priority priority) {
+  if (is_open() && datagram_channel_)
+    return datagram_channel_->SendFrame(type, parts, priority);
+  SendToStream(type, parts, priority);
+}
+
+void TcpConnection::SendToStream(MessageType type,
+                                 std::span<const SharedBuffer> parts,
+                                 Priority priority) {
   if (state_ == State::kConnecting || state_ == State::kClosed) return;
   codec_->QueueFrame(type, parts, priority);
   if (codec_->queued_byte_count() > options_.max_queued_bytes) {
@@ -87,9 +95,11 @@ void TcpConnection::Close(const absl::Status& reason) {
   if (connector_) connector_->Cancel();
   boost::system::error_code ignored_error;
   socket_.close(ignored_error);
+  if (datagram_socket_) datagram_socket_->Close();
   boost::asio::post(event_loop_, [self = GetSharedThis(), reason] {
     self->liveness_timer_.reset();
     self->codec_.reset();
+    self->datagram_channel_.reset();
     if (!self->is_abandoned_) self->handlers_.on_close(*self, reason);
   });
 }
@@ -97,6 +107,45 @@ void TcpConnection::Close(const absl::Status& reason) {
 void TcpConnection::Abandon() {
   is_abandoned_ = true;
   Close(absl::CancelledError());
+}
+
+void TcpConnection::StartDatagramChannel() {
+  DatagramChannel::Options options{
+      .send_secret = codec_->ExportKey("EXPORTER-moeserve-client-datagrams"),
+      .receive_secret = codec_->ExportKey("EXPORTER-moeserve-server-datagrams"),
+      .datagram_size = datagram_socket_->datagram_size(),
+      .window_size = datagram_socket_->window_size()};
+  if (side_ == Side::kServer)
+    std::swap(options.send_secret, options.receive_secret);
+  datagram_channel_.emplace(
+      options,
+      DatagramChannel::Handlers{
+          std::bind_front(&DatagramSocket::WriteDatagrams, &*datagram_socket_),
+          std::bind_front(&TcpConnection::SendToStream, this),
+          std::bind_front(&TcpConnection::DeliverFrame, this)});
+  datagram_channel_->ProbePath();
+  WaitForDatagrams();
+}
+
+void TcpConnection::WaitForDatagrams() {
+  datagram_socket_->WaitUntilReadable([self = GetSharedThis()] {
+    if (const absl::Status status = self->ReceiveDatagrams(); !status.ok())
+      self->Close(status);
+    if (self->is_open()) self->WaitForDatagrams();
+  });
+}
+
+absl::Status TcpConnection::ReceiveDatagrams() {
+  if (!is_open()) return absl::OkStatus();
+  return datagram_socket_->ReadDatagrams([this](auto bytes) {
+    return datagram_channel_->ReceiveDatagrams(bytes);
+  });
+}
+
+absl::Status TcpConnection::DeliverFrame(Frame frame) {
+  if (!is_open() || frame.type == MessageType::kKeepalive)
+    return absl::OkStatus();
+  return handlers_.on_frame(*this, std::move(frame));
 }
 
 void TcpConnection::StartRead() {
@@ -116,6 +165,7 @@ void TcpConnection::StartRead() {
 }
 
 absl::Status TcpConnection::ReceiveFrames(size_t byte_count) {
+  if (datagram_channel_) RETURN_IF_ERROR(ReceiveDatagrams());
   const TimePoint now = Clock::now();
   const uint64_t old_plaintext_size = codec_->received_plaintext_size();
   codec_->CommitReceivedBytes(byte_count);
@@ -140,14 +190,18 @@ void TcpConnection::SendHello() {
   hello.set_model_fingerprint(options_.model_fingerprint);
   hello.set_allows_slow_keepalives(options_.allows_slow_keepalives &&
                                    !is_local_);
+  // The connection then has TLS, from which the datagrams' keys derive.
+  if (options_.allows_datagrams && !is_local_)
+    datagram_socket_ = DatagramSocket::Open(socket_);
+  hello.set_allows_datagrams(datagram_socket_.has_value());
   own_hello_ = hello.SerializeAsString();
   Send(MessageType::kHello, hello);
 }
 
 absl::Status TcpConnection::HandleFrame(Frame frame) {
   if (is_open()) {
-    if (frame.type == MessageType::kKeepalive) return absl::OkStatus();
-    return handlers_.on_frame(*this, std::move(frame));
+    return datagram_channel_ ? datagram_channel_->ReceiveStreamFrame(frame)
+                             : DeliverFrame(std::move(frame));
   }
   if (state_ == State::kAwaitingHello && frame.type == MessageType::kHello) {
     return HandleHello(frame);
@@ -167,6 +221,7 @@ absl::Status TcpConnection::HandleHello(const Frame& frame) {
                      frame.payload.size());
   peer_fingerprint_ = hello.model_fingerprint();
   peer_allows_slow_keepalives_ = hello.allows_slow_keepalives();
+  if (!hello.allows_datagrams()) datagram_socket_.reset();
   state_ = State::kAwaitingProof;
   wire::Authentication authentication;
   authentication.set_proof(
@@ -195,7 +250,8 @@ absl::Status TcpConnection::HandleAuthentication(const Frame& frame) {
       peer_allows_slow_keepalives_)
     StartLivenessTimer(kSlowKeepaliveFactor * options_.liveness_timeout);
   silent_interval_count_ = 0;
-  codec_->AllowLargeFrames();
+  codec_->AllowLargeFrames(datagram_socket_ ? sizeof(NumberedHeader) : 0);
+  if (datagram_socket_) StartDatagramChannel();
   if (handlers_.on_open) handlers_.on_open(*this);
   return absl::OkStatus();
 }
@@ -239,6 +295,7 @@ void TcpConnection::CheckLiveness(Duration timeout) {
     return Close(absl::DeadlineExceededError(
         absl::StrCat("peer was silent for ", ToMilliseconds(timeout), " ms")));
   }
+  if (is_open() && datagram_channel_) datagram_channel_->ProbePath();
   if (is_open() && !has_sent_in_interval_) Send(MessageType::kKeepalive, {});
   has_sent_in_interval_ = false;
 }

@@ -6,13 +6,16 @@
 #include <optional>
 
 #include "net/rpc/connection.h"
+#include "net/rpc/datagram_channel.h"
+#include "net/rpc/datagram_socket.h"
 #include "net/rpc/periodic_timer.h"
 #include "net/rpc/tcp_connector.h"
 #include "net/rpc/wire_codec.h"
 
 namespace moeserve {
 
-// A Connection over a TCP socket. Its handlers run as Network specifies.
+// A Connection over a TCP socket and, if both sides allow datagrams, a UDP one.
+// Its handlers run as Network specifies.
 class TcpConnection final : public Connection {
  public:
   TcpConnection(boost::asio::io_context& event_loop, Side side,
@@ -32,6 +35,9 @@ class TcpConnection final : public Connection {
   size_t GetQueuedByteCount() const override {
     return codec_ ? codec_->queued_byte_count() : 0;
   }
+  uint64_t GetDatagramFrameCount() const override {
+    return datagram_channel_ ? datagram_channel_->datagram_frame_count() : 0;
+  }
 
  private:
   enum class State {
@@ -47,6 +53,12 @@ class TcpConnection final : public Connection {
   }
   void SendParts(MessageType type, std::span<const SharedBuffer> parts,
                  Priority priority) override;
+  void SendToStream(MessageType type, std::span<const SharedBuffer> parts,
+                    Priority priority);
+  void StartDatagramChannel();
+  void WaitForDatagrams();
+  absl::Status ReceiveDatagrams();
+  absl::Status DeliverFrame(Frame frame);
   void StartRead();
   absl::Status ReceiveFrames(size_t byte_count);
   void SendHello();
@@ -77,6 +89,9 @@ class TcpConnection final : public Connection {
   std::optional<WireCodec> codec_;  // Set by Start().
   TimePoint last_receive_time_;
   bool is_waiting_until_writable_ = false;
+
+  std::optional<DatagramSocket> datagram_socket_;
+  std::optional<DatagramChannel> datagram_channel_;  // Set once it is open.
 
   std::optional<PeriodicTimer> liveness_timer_;
   int silent_interval_count_ = 0;

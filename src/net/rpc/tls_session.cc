@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 
 #include <array>
+#include <cstdlib>
 
 #include "absl/strings/str_cat.h"
 
@@ -150,6 +151,16 @@ void TlsSession::Shutdown(std::string& ciphertext) {
   BioBinding binding(session_.get(), {}, ciphertext);
   SSL_shutdown(session_.get());
   ERR_clear_error();
+}
+
+std::string TlsSession::ExportKey(std::string_view label) const {
+  std::string key(32, 0);
+  if (SSL_export_keying_material(
+          session_.get(), reinterpret_cast<uint8_t*>(key.data()), key.size(),
+          label.data(), label.size(), nullptr, 0, 0) != 1) {
+    std::abort();
+  }
+  return key;
 }
 
 absl::Status TlsSession::TakeError() const {

@@ -46,6 +46,9 @@ class TlsSession {
   // Produces the close_notify alert.
   void Shutdown(std::string& ciphertext);
 
+  // Returns 32 bytes that both sides derive for `label`, as in RFC 5705.
+  std::string ExportKey(std::string_view label) const;
+
   bool is_established() const { return is_established_; }
 
  private:

@@ -21,10 +21,16 @@ class WireCodec {
   WireCodec(Connection::Side side, std::string cluster_secret,
             bool allows_plaintext);
 
-  // Raises the size limit of received frames from that of the handshake.
+  // Raises the size limit of received frames from that of the handshake,
+  // to a payload that follows `header_size` bytes.
   // Requires that a frame has been received.
-  void AllowLargeFrames() {
-    decoder_->set_max_payload_size(kMaxFramePayloadSize);
+  void AllowLargeFrames(size_t header_size = 0) {
+    decoder_->set_max_payload_size(kMaxFramePayloadSize + header_size);
+  }
+
+  // Requires an established TLS session.
+  std::string ExportKey(std::string_view label) const {
+    return tls_->ExportKey(label);
   }
 
   // Whether the preambles and any TLS handshake are complete.

@@ -8,6 +8,8 @@ ClientMetrics::ClientMetrics(prometheus::Registry& registry)
       same_machine_calls(
           AddCounter(registry, "expert_client_same_machine_calls_total",
                      "Call messages to a host with the same --machine")),
+      datagram_calls(AddCounter(registry, "expert_client_datagram_calls_total",
+                                "Call messages that were sent over UDP")),
       hedges(AddCounter(registry, "expert_client_hedges_total",
                         "Call messages that duplicated a late call")),
       retries(

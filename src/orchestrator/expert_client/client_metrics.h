@@ -11,6 +11,7 @@ struct ClientMetrics {
 
   prometheus::Counter& call_messages;
   prometheus::Counter& same_machine_calls;
+  prometheus::Counter& datagram_calls;
   prometheus::Counter& hedges;
   prometheus::Counter& retries;
   prometheus::Counter& late_calls;

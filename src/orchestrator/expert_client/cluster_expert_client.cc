@@ -127,10 +127,13 @@ void ClusterExpertClient::SendCall(uint64_t batch_id, const CallTarget& target,
                                 EncodeNetworkTime(*target.host)};
   const TimePoint now = Clock::now();
   if (connection != nullptr) {
+    const uint64_t old_count = connection->GetDatagramFrameCount();
     connection->Send(
         MessageType::kExpertCall,
         {SerializeRecord(header), batch.progress.GetCallInputs(requests)},
         batch.priority);
+    metrics_.datagram_calls.Increment(connection->GetDatagramFrameCount() -
+                                      old_count);
   }
   HedgePolicy& hedge_policy = hedge_policies_[batch.priority];
   const TimePoint hedge_time = now + hedge_policy.GetHedgeDelay(row_count);
