@@ -10,12 +10,12 @@ import pytest
 
 from harness.cluster import format_flags
 from harness.expectations import assert_error, assert_stream_matches
-from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
                           wait_for_record, wait_for_status)
 from harness.program import TIMEOUT_SECONDS, wait_until
 
 CLIENT_PAUSE_SECONDS = 10
+PAGE_POSITION_COUNT = 64
 
 
 def get_orchestrator_node(cluster):
@@ -100,19 +100,26 @@ def test_complete_unread_output_frees_its_kv_memory(start_cluster, unread_body):
                    timeout=CLIENT_PAUSE_SECONDS)
 
 
-@mark_known_issue("the pages must outlast the delivery, or the next turn pays for them again")
-@pytest.mark.parametrize("flags", [[], ["--idle-timeout=1"]], ids=["default", "idle_timeout"])
-def test_pages_of_unread_output_are_released(start_cluster, unread_body, flags):
-    cluster = start_cluster(gateway_flag="--send-timeout=1000",
-                            orchestrator_flag=[*NO_ADMISSION_LIMITS, *flags])
+@pytest.mark.parametrize("is_idle", [False, True], ids=["default", "idle_timeout"])
+def test_pages_of_unread_output_are_released(start_cluster, unread_body, is_idle):
+    cluster = start_cluster(gateway_flag="--send-timeout=1000", orchestrator_flag=[
+        *NO_ADMISSION_LIMITS, *["--idle-timeout=1"] * is_idle])
+    client = cluster.make_client()
+    client.complete({"prompt": [900] * PAGE_POSITION_COUNT, "max_tokens": 1}).parse_json()
+    page_bytes = wait_until(lambda: get_orchestrator_report(cluster)["prefix_cache_bytes"],
+                            "a cached page")
 
-    def is_released():
-        report = get_orchestrator_report(cluster)
-        return report["kv_bytes"] + report["prefix_cache_bytes"] == 0
+    with contextlib.closing(send_unread_request(cluster, client, unread_body)):
+        wait_until(lambda: get_orchestrator_report(cluster)["kv_bytes"] == 0, "the release",
+                   timeout=CLIENT_PAUSE_SECONDS)
+        cache_bytes = get_orchestrator_report(cluster)["prefix_cache_bytes"]
 
-    with contextlib.closing(send_unread_request(cluster, cluster.make_client(), unread_body)):
-        with check_known_issue():
-            wait_until(is_released, "the release", timeout=CLIENT_PAUSE_SECONDS)
+    # The tokens that the client's kernel took are billed, so their full pages may be cached.
+    request_id = client.get_json("/v1/requests")["data"][0]["id"]
+    record = wait_until(lambda: (record := client.get_json(f"/v1/requests/{request_id}"))[
+        "status"] != "running" and record, "the bill")
+    billed_page_count = 1 + record["usage"]["total_tokens"] // PAGE_POSITION_COUNT
+    assert cache_bytes <= (0 if is_idle else billed_page_count * page_bytes)
 
 
 def test_pages_of_unread_output_are_not_reused_before_their_bill(start_cluster):
@@ -140,7 +147,7 @@ def test_next_turn_is_exact_after_pages_of_unread_output_were_evicted(start_clus
     connection = send_unread_request(cluster, client, body)
     report = wait_until(lambda: not (report := get_orchestrator_report(cluster))["kv_bytes"]
                         and report, "the release")
-    assert 0 < report["prefix_cache_bytes"] <= report["kv_budget_bytes"] / 4
+    assert report["prefix_cache_bytes"] <= report["kv_budget_bytes"] / 4
 
     response = connection.getresponse()
     response.read()
@@ -149,7 +156,7 @@ def test_next_turn_is_exact_after_pages_of_unread_output_were_evicted(start_clus
     next_body = LONG_BODY | {"prompt": body["prompt"] + reference["token_ids"], "max_tokens": 5}
     stream = client.open_stream(next_body).read_to_end()
     assert stream.token_ids == cluster.run_reference([next_body])[0]["token_ids"]
-    assert 0 < stream.usage["prompt_tokens_details"]["cached_tokens"] < len(body["prompt"])
+    assert stream.usage["prompt_tokens_details"]["cached_tokens"] == len(next_body["prompt"]) - 1
 
 
 def test_prefix_of_a_request_that_delivered_no_token_is_not_cached(cluster):

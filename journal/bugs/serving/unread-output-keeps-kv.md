@@ -17,7 +17,9 @@ Applying `--idle-timeout` to these pages would bill a slow transfer's next turn 
 **A regression.** At first a stream took these pages only after all billed ones. The tester of this fix, a model, showed that unread output then cost another tenant its
 conversation: 103,428 calls instead of 3,332. They now go first while they are over a quarter of the cache.
 
-**Still open.** The scheduler tester, a model, showed that the bytes only move from `kv_bytes` to `prefix_cache_bytes`: with four unread streams, the
+**Superseded** by the credits of [the KV wait queue](../../design/kv-wait-queue.md#unread-output), which close the following.
+
+**Was open.** The scheduler tester, a model, showed that the bytes only move from `kv_bytes` to `prefix_cache_bytes`: with four unread streams, the
 process had 61.6 MB resident before and after the fix. `test_pages_of_unread_output_are_released` is an expected failure, with the default idle timeout and with 1 s.
 
 **Cost.** If the cache or the memory is at its limit and such pages hold over a quarter of the cache, the oldest are evicted, and their next turn pays for them.

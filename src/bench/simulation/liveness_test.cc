@@ -203,8 +203,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, SeededLivenessTest, testing::Range(0, 12));
 
 class RepeatedPreemptionTest : public SeededLivenessTest {};
 
-// A known issue, so the failure is expected.
-TEST_P(RepeatedPreemptionTest, ReplayIsPreemptedOverFiveTimesWithoutAToken) {
+TEST_P(RepeatedPreemptionTest, ReplayGetsATokenBeforeItsNextPreemption) {
   Scenario scenario = DrawCluster();
   AddMemoryPressure(scenario);
 
@@ -213,8 +212,7 @@ TEST_P(RepeatedPreemptionTest, ReplayIsPreemptedOverFiveTimesWithoutAToken) {
                        &AdmissionRecord::max_failover_count)
           .max_failover_count;
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_failover_count, 5),
-                          "max_failover_count");
+  EXPECT_LE(max_failover_count, 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RepeatedPreemptionTest, testing::Values(21));
@@ -332,16 +330,14 @@ TEST_F(LivenessTest, ReplayIsNotPreemptedRepeatedlyDuringItsPrefill) {
   EXPECT_LE(result.admissions[1].max_failover_count, 5);
 }
 
-// A known issue, so the failure is expected.
-TEST_F(LivenessTest, ReplayOfALargeTenantFailsIfSmallOnesKeepTheMemoryFull) {
+TEST_F(LivenessTest, ReplayOfALargeTenantRunsIfSmallOnesKeepTheMemoryFull) {
   const SimulationResult result = RunLargeTenantAmongSmallOnes(0.3);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.records[1].error, ""),
-                          "recovery timeout");
+  EXPECT_EQ(result.records[1].error, "");
+  EXPECT_LE(GetMaxGapSeconds(result.records[1]), 5);
 }
 
-// A known issue, so the failure is expected.
-TEST_F(LivenessTest, ReplayFailsIfStreamsOfEqualTenantsOutgrowTheMemory) {
+TEST_F(LivenessTest, StreamsOfEqualTenantsThatOutgrowTheMemoryComplete) {
   Scenario scenario = MakeSmallMemoryScenario();
   for (int index = 0; index < 12; ++index) {
     AddFlood(scenario, {.start_s = 0.5 * index,
@@ -357,7 +353,7 @@ TEST_F(LivenessTest, ReplayFailsIfStreamsOfEqualTenantsOutgrowTheMemory) {
     errors += record.error;
   }
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(errors, ""), "recovery timeout");
+  EXPECT_EQ(errors, "");
 }
 
 void ExpectLightLoadAfterRoundTripsLengthen(int added_microseconds) {

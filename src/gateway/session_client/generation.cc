@@ -310,6 +310,13 @@ void Generation::ScheduleRecoveryCheck(size_t token_count) {
   const Duration delay =
       std::min(kMemoryCheckInterval, GetRecoveryDeadline() - Clock::now());
   Schedule(delay, [this, token_count] {
+    // The wait queue for KV memory serves every replay in turn.
+    if (link_->LacksMemory(GetReplayTokenCount())) {
+      recovery_deadline_ =
+          std::max(recovery_deadline_,
+                   std::min(Clock::now() + options_.recovery_timeout,
+                            last_token_time_ + options_.stall_timeout));
+    }
     const bool should_move = ShouldMoveReplay();
     const bool is_overdue = Clock::now() >= GetRecoveryDeadline();
     if (!should_move && !is_overdue) return ScheduleRecoveryCheck(token_count);

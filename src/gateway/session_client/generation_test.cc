@@ -215,6 +215,20 @@ TEST_F(GenerationTest, PreemptedSessionFailsAtRecoveryTimeout) {
   EXPECT_THAT(WaitForFailure(), HasError(kUnavailable, "recovery timeout"));
 }
 
+TEST_F(GenerationTest, ReplayWaitsForMemoryUntilTheStallTimeout) {
+  StartPartialGeneration();
+  const TimePoint start_time = Clock::now();
+  options_.recovery_timeout = std::chrono::milliseconds(50);
+  options_.stall_timeout = std::chrono::milliseconds(600);
+  first_->is_queueing = true;
+  first_->SetFreePositionCount(0);
+
+  first_->PreemptSessions();
+
+  EXPECT_THAT(WaitForFailure(), HasError(kUnavailable, "recovery timeout"));
+  EXPECT_GT(Clock::now() - start_time, options_.stall_timeout / 2);
+}
+
 TEST_F(GenerationTest, WaitingReplayMovesToOrchestratorWithFreeMemory) {
   StartPartialGeneration();
   first_->is_queueing = true;

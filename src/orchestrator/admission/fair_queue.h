@@ -26,10 +26,7 @@ struct TenantAccount {
   RowLoad decode_load;            // The next token of each stream.
   // One token of each admitted sequence, at the end of its KV reservation.
   RowLoad reserved_load;
-  // Only replays up to `max_replay_token_count` can then be admitted.
-  bool is_waiting_for_memory = false;
-  size_t max_replay_token_count = SIZE_MAX;
-  TimePoint replay_backoff_end_time = TimePoint::min();
+  bool is_waiting_for_memory = false;  // As of the last prefill cohort.
 };
 
 // Start-time fair queueing over tenants. Service is in seconds of CostModel,

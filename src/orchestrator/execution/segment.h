@@ -33,6 +33,7 @@ struct Segment {
   }
 
   const std::shared_ptr<Sequence> sequence;
+  const KvCache::PagePin page_pin{sequence->page_table};
   const int begin;
   const int end;
   const bool samples_token;  // Its last position is the sequence's last.

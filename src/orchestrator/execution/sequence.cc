@@ -14,7 +14,8 @@ bool IsValidTransition(Sequence::State from, Sequence::State to) {
     case kAwaitingPrefix:
       return false;
     case kQueued:
-      return from == kAwaitingPrefix;
+      return from == kAwaitingPrefix || from == kAwaitingMemory;
+    case kAwaitingMemory:
     case kPrefilling:
       return from == kQueued;
     case kDecoding:
@@ -36,7 +37,7 @@ void Sequence::TransitionTo(State next_state) {
         fmt::format("a sequence cannot go from state {} to state {}",
                     static_cast<int>(state), static_cast<int>(next_state)));
   }
-  if (next_state == State::kQueued) {
+  if (next_state == State::kQueued && state < State::kQueued) {
     prompt_load = GetUnscheduledLoad();
     account->prompt_load += prompt_load;
   } else if (next_state > State::kPrefilling) {

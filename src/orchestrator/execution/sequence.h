@@ -1,6 +1,7 @@
 #ifndef MOESERVE_ORCHESTRATOR_EXECUTION_SEQUENCE_H_
 #define MOESERVE_ORCHESTRATOR_EXECUTION_SEQUENCE_H_
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -20,6 +21,9 @@ struct SequenceRequest {
   int GetMaxPositionCount() const {
     return generation.prompt.size() + generation.max_tokens - 1;
   }
+
+  // A migration is a replay that is no recovery.
+  bool is_new() const { return !is_recovery && known_tokens.empty(); }
 
   TenantId tenant = 0;
   double tenant_weight = 1;
@@ -48,14 +52,16 @@ struct SequenceRequest {
 
 // The generation state of one request. Only the event loop modifies it.
 struct Sequence {
-  // A sequence only advances in this order, except from kPaused to kDecoding.
+  // A sequence advances in this order, and returns only from kAwaitingMemory
+  // to kQueued, and from kPaused to kDecoding.
   enum class State {
     kAwaitingPrefix,  // In the PrefixPublisher.
     kQueued,          // In the PrefillScheduler, and not yet admitted.
+    kAwaitingMemory,  // Also in the queue of the KvMemoryManager.
     kPrefilling,
     kDecoding,
     kPaused,    // Its owner takes no further token for now.
-    kFinished,  // It keeps its pages until they are billed.
+    kFinished,  // Its pages await their bill.
     kReleased,  // No further handler runs.
   };
 
@@ -74,6 +80,12 @@ struct Sequence {
   // Returns the cached positions, and counts them as scheduled.
   PrefixCache::Match FindPrefix(PrefixCache& cache, TimePoint now);
 
+  // Returns the positions for which the request is not billed.
+  int CountUnbilledPositions() const {
+    return std::max(cached_token_count, credited_token_count);
+  }
+
+  bool has_memory() const { return page_table.has_reservation(); }
   bool is_waiting() const { return state < State::kPrefilling; }
   bool is_stopped() const { return state > State::kDecoding; }
   bool is_released() const { return state == State::kReleased; }
@@ -82,8 +94,6 @@ struct Sequence {
   }
 
   State state = State::kAwaitingPrefix;
-  // It was admitted while another request was waiting for KV memory.
-  bool is_backfill = false;
   // For each layer, the positions that are cached or whose prefill has started
   // that layer.
   std::vector<int> projected_counts;
@@ -94,12 +104,14 @@ struct Sequence {
   // Both are estimates until the admission.
   int cached_token_count = 0;
   int scheduled_count = 0;  // Positions that are cached or have had a segment.
+  int credited_token_count = 0;  // See PrefixCredits.
 
   TimePoint arrival_time;  // At the gateway.
   TimePoint deadline;      // Of the next token.
   // The time of the next token that gives a mean gap of one period.
   TimePoint mean_gap_deadline;
   TimePoint last_token_time;
+  TimePoint reservation_time;  // Of its first KV page.
   // Its owner sets it at the request's last token.
   TimePoint finish_time = TimePoint::max();
 

@@ -17,17 +17,13 @@ int CountPages(int position_count) {
 KvCache::PageTable::PageTable(KvCache& cache, int max_position_count)
     : cache_(cache), addresses_(CountPages(max_position_count)) {}
 
-KvCache::PageTable::~PageTable() {
-  cache_.reserved_page_count_ -= reserved_page_count_;
-  if (evictable_entry_) cache_.evictable_tables_.erase(*evictable_entry_);
-}
+KvCache::PageTable::~PageTable() { Release(); }
 
-void KvCache::PageTable::ReleaseReservation(TimePoint now) {
+void KvCache::PageTable::Release() {
+  is_release_pending_ = pin_count_ > 0;
+  if (is_release_pending_) return;
+  pages_.clear();
   cache_.reserved_page_count_ -= std::exchange(reserved_page_count_, 0);
-  std::list<PageTable*>& tables = cache_.evictable_tables_;
-  if (evictable_entry_) tables.erase(*evictable_entry_);
-  evictable_entry_ = tables.insert(tables.end(), this);
-  last_use_time_ = now;
 }
 
 bool KvCache::PageTable::TryReserve(int position_count) {
@@ -78,51 +74,10 @@ double KvCache::GetReservedFraction() const {
          GetPositionCapacity();
 }
 
-int KvCache::CountCachedPages() const {
-  int page_count = prefix_cache_.GetPageCount();
-  for (const PageTable* table : evictable_tables_) {
-    for (const KvPage& page : table->pages_)
-      page_count += page.use_count() == 1;
-  }
-  return page_count;
-}
-
-void KvCache::TrimEvictableTables(TimePoint expiry_time) {
-  for (PageTable* table : evictable_tables_) {
-    if (table->last_use_time_ <= expiry_time) table->pages_.clear();
-  }
-  const int capacity = prefix_cache_.page_capacity();
-  int table_page_count = CountCachedPages() - prefix_cache_.GetPageCount();
-  while (table_page_count + prefix_cache_.GetPageCount() > capacity) {
-    if (table_page_count > PrefixCache::kProbationFraction * capacity) {
-      EvictTablePage();
-      --table_page_count;
-    } else {
-      prefix_cache_.EvictPage();
-    }
-  }
-}
-
-bool KvCache::EvictTablePage() {
-  for (PageTable* table : evictable_tables_) {
-    while (!table->pages_.empty()) {
-      const bool is_last_reference = table->pages_.back().use_count() == 1;
-      table->pages_.pop_back();
-      if (is_last_reference) return true;
-    }
-  }
-  return false;
-}
-
 KvPage KvCache::AllocatePage() {
   while (true) {
     if (KvPage page = pool_->Allocate()) return page;
-    // Like pages on probation, they must not displace the reused ones.
-    const int page_count = CountCachedPages();
-    if (page_count - prefix_cache_.GetPageCount() >
-        PrefixCache::kProbationFraction * page_count) {
-      EvictTablePage();
-    } else if (!prefix_cache_.EvictPage() && !EvictTablePage()) {
+    if (!prefix_cache_.EvictPage()) {
       throw std::logic_error("KV reservations exceed the page capacity");
     }
   }

@@ -1,9 +1,7 @@
 #ifndef MOESERVE_ORCHESTRATOR_KV_KV_CACHE_H_
 #define MOESERVE_ORCHESTRATOR_KV_KV_CACHE_H_
 
-#include <list>
 #include <memory>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -32,11 +30,11 @@ class KvCache {
       return reserved_page_count_ * kKvPagePositionCount;
     }
 
-    // Makes the pages cache memory that no lookup finds. They must not be
-    // written again, and eviction can shorten pages(). A repeated call renews
-    // their time of use.
-    void ReleaseReservation(TimePoint now);
-    bool is_evictable() const { return evictable_entry_.has_value(); }
+    // Frees the pages and the reservation, as soon as no PagePin exists.
+    void Release();
+    bool has_reservation() const {
+      return reserved_page_count_ > 0 && !is_release_pending_;
+    }
 
     // Starts an empty table with a match from the prefix cache.
     void AdoptPrefix(PrefixCache::Match match);
@@ -56,8 +54,24 @@ class KvCache {
     int reserved_page_count_ = 0;
     std::vector<KvPage> pages_;
     std::vector<std::byte*> addresses_;
-    std::optional<std::list<PageTable*>::iterator> evictable_entry_;
-    TimePoint last_use_time_;  // Set only if it is evictable.
+    int pin_count_ = 0;
+    bool is_release_pending_ = false;
+  };
+
+  // Keeps the pages of a table, which must outlive it, while other threads may
+  // use them.
+  class PagePin {
+   public:
+    explicit PagePin(PageTable& table) : table_(table) { ++table_.pin_count_; }
+    PagePin(const PagePin&) = delete;
+    PagePin& operator=(const PagePin&) = delete;
+    ~PagePin() {
+      if (--table_.pin_count_ == 0 && table_.is_release_pending_)
+        table_.Release();
+    }
+
+   private:
+    PageTable& table_;
   };
 
   KvCache(std::unique_ptr<KvPagePool> pool, size_t prefix_cache_bytes);
@@ -65,27 +79,16 @@ class KvCache {
   // Returns the positions that can be reserved in all.
   int64_t GetPositionCapacity() const;
   double GetReservedFraction() const;
-
-  // Counts the pages of the prefix cache, and those that only one evictable
-  // table holds.
-  int CountCachedPages() const;
-
-  // Empties the evictable tables that were last used by `expiry_time`, and
-  // evicts pages until CountCachedPages() is within `prefix_cache_bytes`.
-  void TrimEvictableTables(TimePoint expiry_time);
+  int CountCachedPages() const { return prefix_cache_.GetPageCount(); }
 
   KvPagePool& pool() { return *pool_; }
   PrefixCache& prefix_cache() { return prefix_cache_; }
 
  private:
   KvPage AllocatePage();
-  // Frees one page, from the end of the least recently used evictable tables.
-  // Returns false if that is impossible.
-  bool EvictTablePage();
 
   std::unique_ptr<KvPagePool> pool_;
   PrefixCache prefix_cache_;
-  std::list<PageTable*> evictable_tables_;  // Least recently used first.
   int reserved_page_count_ = 0;
 };
 

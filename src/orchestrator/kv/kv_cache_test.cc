@@ -113,55 +113,22 @@ std::unique_ptr<KvCache::PageTable> AllocateTable(KvCache& cache,
   return table;
 }
 
-TEST(KvCacheTest, SequenceTakesOnlyTheMemoryThatItNeedsFromEvictableTable) {
-  KvCache cache(CreatePool(), kPageCapacity * kPageSize);
-  const auto finished = AllocateTable(cache, 40);
-  const std::byte* first_address = finished->pages()[0].get();
-  finished->ReleaseReservation(TimePoint());
+TEST(KvCacheTest, ReleaseWaitsForTheLastPin) {
+  KvCache cache(CreatePool(), 0);
+  const auto table = AllocateTable(cache, 40);
+  {
+    const KvCache::PagePin first_pin(*table);
+    {
+      const KvCache::PagePin second_pin(*table);
+      table->Release();
+    }
+    EXPECT_FALSE(table->has_reservation());
+    EXPECT_GT(cache.GetReservedFraction(), 0);
+    EXPECT_EQ(cache.pool().used_page_count(), 40);
+  }
+
   EXPECT_EQ(cache.GetReservedFraction(), 0);
-  EXPECT_EQ(cache.CountCachedPages(), 40);
-
-  const auto running = AllocateTable(cache, kPageCapacity - 30);
-
-  ASSERT_EQ(finished->pages().size(), 30);
-  EXPECT_EQ(finished->pages()[0].get(), first_address);
-}
-
-TEST(KvCacheTest, SequenceTakesMemoryFromLargeEvictableTableBeforePrefixCache) {
-  KvCache cache(CreatePool(), kPageCapacity * kPageSize);
-  const std::vector<TokenId> history(10 * kKvPagePositionCount);
-  cache.prefix_cache().Insert(1, history, AllocateTable(cache, 10)->pages(),
-                              TimePoint());
-  const auto finished = AllocateTable(cache, 30);
-  finished->ReleaseReservation(TimePoint());
-
-  const auto running = AllocateTable(cache, kPageCapacity - 20);
-
-  EXPECT_EQ(cache.prefix_cache().GetPageCount(), 10);
-  EXPECT_EQ(finished->pages().size(), 10);
-}
-
-TEST(KvCacheTest, EvictableTablesHaveTheLimitAndTheExpiryOfThePrefixCache) {
-  KvCache cache(CreatePool(), 32 * kPageSize);
-  const auto renewed = AllocateTable(cache, 20);
-  const auto unused = AllocateTable(cache, 20);
-  const TimePoint start_time = Clock::now();
-  renewed->ReleaseReservation(start_time);
-  unused->ReleaseReservation(start_time);
-  cache.prefix_cache().Insert(1, std::vector<TokenId>(4 * kKvPagePositionCount),
-                              renewed->pages(), start_time);
-  renewed->ReleaseReservation(start_time + Duration(1));
-
-  cache.TrimEvictableTables(start_time - Duration(1));
-
-  EXPECT_EQ(cache.CountCachedPages(), 32);
-  EXPECT_EQ(cache.prefix_cache().GetPageCount(), 4);
-  EXPECT_EQ(unused->pages().size(), 12);
-
-  cache.TrimEvictableTables(start_time);
-
-  EXPECT_EQ(renewed->pages().size(), 20);
-  EXPECT_EQ(cache.pool().used_page_count(), 20);
+  EXPECT_EQ(cache.pool().used_page_count(), 0);
 }
 
 TEST(KvCacheTest, CopiesPartlyMatchingPage) {

@@ -5,36 +5,46 @@
 #include <memory>
 #include <vector>
 
-#include "orchestrator/admission/reservations.h"
+#include "orchestrator/execution/sequence.h"
 
 namespace moeserve {
 
 // The error of a sequence that is refused or preempted for lack of KV memory.
 absl::Status MakeKvMemoryFullError();
 
-// Decides which sequences have KV memory. Use it only on the event loop.
+// Reserves KV memory a little ahead of each sequence, because a request need
+// not run to its max_tokens. Those that lack memory wait in one queue, ordered
+// by what their tenants hold per unit of weight. Free pages go to its head, so
+// a later waiter gets memory only by a preemption. See
+// journal/design/kv-wait-queue.md. Use it only on the event loop.
 class KvMemoryManager {
  public:
-  // `preempt` must stop the sequence and make its owner release it. New
-  // requests leave the fraction `headroom` of the memory unused.
-  KvMemoryManager(KvCache& kv_cache, const FairQueue& fair_queue,
-                  double headroom, std::function<void(Sequence&)> preempt);
+  // A replay that has waited this long may preempt streams that have held
+  // their memory this long.
+  static constexpr Duration kTimeSlice = std::chrono::seconds(3);
+  // A finished sequence that is still unbilled after this long loses its pages.
+  static constexpr Duration kUnbilledPageLifetime = std::chrono::seconds(5);
 
-  // Returns whether an earlier waiter keeps `sequence` from being admitted.
-  bool IsBlocked(const Sequence& sequence) const;
+  // `preempt` must release the sequence. New requests leave the fraction
+  // `headroom` of the memory unused.
+  KvMemoryManager(KvCache& kv_cache, double headroom,
+                  std::function<void(Sequence&)> preempt);
+
+  // Returns whether `sequence`, which is in State::kQueued, has memory and now
+  // counts in load(). Otherwise it is in State::kAwaitingMemory until it has.
   bool TryAdmit(const std::shared_ptr<Sequence>& sequence, TimePoint now);
-  void RecordFailedAdmission(const Sequence& sequence);
-  void MarkWaiting(const std::shared_ptr<TenantAccount>& account);
-  void ClearWaits();
-  // Returns the waiting sequence for which others were preempted, or null.
-  std::shared_ptr<Sequence> GetPreemptor() const;
 
   // Call it after each token. Preempts `sequence`, and returns false, if its
   // present tokens get no memory.
-  bool ExtendOrPreempt(Sequence& sequence);
+  bool ExtendOrPreempt(const std::shared_ptr<Sequence>& sequence,
+                       TimePoint now);
 
-  // Call it when `sequence` stops. It keeps its reservation.
-  void RemoveLoad(Sequence& sequence) { reservations_.RemoveLoad(sequence); }
+  // Gives memory to the waiters that can have it.
+  void ServeWaiters(TimePoint now);
+  bool has_waiters() const { return !waiters_.empty(); }
+
+  // Call it when `sequence` stops. It keeps its pages unless it is released.
+  void RecordStop(Sequence& sequence);
 
   // Frees what has not been used recently. With `is_idle`, that is the whole
   // prefix cache.
@@ -44,27 +54,36 @@ class KvMemoryManager {
   double GetMaxPositionCount() const {
     return (1 - headroom_) * kv_cache_.GetPositionCapacity();
   }
-  // As in wire::OrchestratorLoad, if `queued_position_count` are spoken for.
+  // As in wire::OrchestratorLoad, less `queued_position_count`.
   int64_t CountFreePositions(int64_t queued_position_count) const;
 
   // The sum of TenantAccount::reserved_load.
-  RowLoad load() const { return reservations_.load(); }
+  RowLoad load() const { return load_; }
   KvCache& kv_cache() { return kv_cache_; }
 
  private:
-  bool ShouldAwaitHeadroom(const Sequence& sequence, TimePoint now) const;
-  bool IsAboveMinShare(const TenantAccount& account) const;
-  void Preempt(Sequence& sequence);
+  struct Waiter {
+    std::shared_ptr<Sequence> sequence;
+    // Its memory is free once no cohort pins the pages of released sequences.
+    bool has_claim = false;
+    double start_tag = 0;
+  };
+  class Snapshot;
+
+  bool TryReserve(const std::shared_ptr<Sequence>& sequence, TimePoint now);
+  void RemoveFormerHolders();
+  void SortWaiters(const Snapshot& snapshot);
+  void Reclaim(const std::shared_ptr<Sequence>& victim);
+  void SetLoad(Sequence& sequence, RowLoad load);
 
   KvCache& kv_cache_;
-  const FairQueue& fair_queue_;
   const double headroom_;
   const std::function<void(Sequence&)> preempt_;
-  Reservations reservations_;
-  // Those with `is_waiting_for_memory`, as of the last prefill cohort.
-  std::vector<std::shared_ptr<TenantAccount>> waiting_accounts_;
-  bool is_backfill_blocked_ = false;  // No request may pass those tenants'.
-  std::weak_ptr<Sequence> preemptor_;
+  // The sequences with a reservation, oldest first.
+  std::vector<std::weak_ptr<Sequence>> holders_;
+  // Those in State::kAwaitingMemory, and streams that could not grow.
+  std::vector<Waiter> waiters_;
+  RowLoad load_;
 };
 
 }  // namespace moeserve

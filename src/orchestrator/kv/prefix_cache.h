@@ -37,6 +37,9 @@ class PrefixCache {
   // journal/design/conversations.md.
   static constexpr double kProbationFraction = 0.25;
 
+  // A page expires this long after its last use.
+  static constexpr Duration kPageLifetime = std::chrono::minutes(5);
+
   explicit PrefixCache(int page_capacity);
   ~PrefixCache();
 

@@ -39,8 +39,14 @@ void PrefixPublisher::AwaitPrefix(const std::shared_ptr<Sequence>& sequence) {
 bool PrefixPublisher::TryEndWait(const std::shared_ptr<Sequence>& sequence) {
   const TimePoint now = Clock::now();
   sequence->FindPrefix(cache_, now);
-  if (!sequence->request.is_recovery && pending_.ShouldWait(*sequence, now))
-    return false;
+  const SequenceRequest& request = sequence->request;
+  if (!request.is_recovery && pending_.ShouldWait(*sequence, now)) return false;
+  if (request.is_new()) {
+    sequence->credited_token_count = credits_.Take(
+        request.tenant,
+        std::span(sequence->tokens).first(sequence->tokens.size() - 1),
+        sequence->cached_token_count);
+  }
   on_ready_(sequence,
             std::max(sequence->arrival_time,
                      now - PendingPrefixes::kSharedPrefixWaitTimeout),
@@ -86,15 +92,26 @@ void PrefixPublisher::Publish(Sequence& sequence, size_t output_token_count) {
   }
   const size_t position_count =
       CountCacheablePositions(sequence, output_token_count);
-  KvCache::PageTable& table = sequence.page_table;
-  const size_t resident_count =
-      std::min(position_count, table.pages().size() * kKvPagePositionCount);
-  cache_.Insert(request.tenant,
-                std::span(sequence.tokens).first(resident_count), table.pages(),
-                Clock::now());
-  if (table.is_evictable()) table.ReleaseReservation(Clock::now());
+  const auto tokens = std::span(sequence.tokens).first(position_count);
+  if (sequence.has_memory()) {
+    cache_.Insert(request.tenant, tokens, sequence.page_table.pages(),
+                  Clock::now());
+  } else if (cache_.page_capacity() > 0) {
+    credits_.Add(request.tenant, tokens, Clock::now());
+  }
   pending_.RecordPublication(sequence, position_count);
   ScheduleCheck();
+}
+
+void PrefixPublisher::ReturnCredit(const Sequence& sequence) {
+  credits_.Add(sequence.request.tenant,
+               std::span(sequence.tokens).first(sequence.credited_token_count),
+               Clock::now());
+}
+
+void PrefixPublisher::RemoveExpired(TimePoint now) {
+  pending_.RemoveDestroyedSequences();
+  credits_.RemoveExpired(now);
 }
 
 }  // namespace moeserve

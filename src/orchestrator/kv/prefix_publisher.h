@@ -7,6 +7,7 @@
 
 #include "base/timer.h"
 #include "orchestrator/kv/pending_prefixes.h"
+#include "orchestrator/kv/prefix_credits.h"
 
 namespace moeserve {
 
@@ -36,7 +37,10 @@ class PrefixPublisher {
   // prefix may be pending is released.
   void ScheduleCheck(Duration delay = {});
 
-  void RemoveDestroyedSequences() { pending_.RemoveDestroyedSequences(); }
+  // Call it when `sequence` is released without an admission.
+  void ReturnCredit(const Sequence& sequence);
+
+  void RemoveExpired(TimePoint now);
 
  private:
   bool TryEndWait(const std::shared_ptr<Sequence>& sequence);
@@ -44,6 +48,7 @@ class PrefixPublisher {
   PrefixCache& cache_;
   const ReadyHandler on_ready_;
   PendingPrefixes pending_{cache_};
+  PrefixCredits credits_{cache_};
   std::vector<std::shared_ptr<Sequence>> waiting_sequences_;
   Timer timer_;
 };

@@ -64,8 +64,13 @@ AdmissionPolicy PrefillScheduler::MakeAdmissionPolicy() const {
 
 Verdict PrefillScheduler::CheckSequence(const AdmissionPolicy& policy,
                                         const Sequence& sequence) const {
-  return memory_.IsBlocked(sequence) ? Verdict::kKvMemoryFull
-                                     : policy.CheckTenant(*sequence.account);
+  if (sequence.state == Sequence::State::kAwaitingMemory)
+    return Verdict::kKvMemoryFull;
+  if (sequence.request.is_recovery) return Verdict::kFeasible;
+  const Verdict verdict = policy.CheckTenant(*sequence.account);
+  return verdict == Verdict::kKvMemoryFull && sequence.has_memory()
+             ? Verdict::kFeasible
+             : verdict;
 }
 
 bool PrefillScheduler::CanAdmit(const AdmissionPolicy& policy,
@@ -74,9 +79,7 @@ bool PrefillScheduler::CanAdmit(const AdmissionPolicy& policy,
       planner_.GetServiceSeconds(pipeline_.in_flight_load()) >
       kMaxStalledWindowCount * planner_.window_seconds();
   return !(is_stalled && sequence.account->admitted_prompt_count > 0) &&
-         CheckSequence(policy, sequence) <= (sequence.request.is_recovery
-                                                 ? Verdict::kDecodingFull
-                                                 : Verdict::kFeasible);
+         CheckSequence(policy, sequence) == Verdict::kFeasible;
 }
 
 bool PrefillScheduler::TryAdmitSequence(
@@ -93,20 +96,22 @@ bool PrefillScheduler::TryAdmitSequence(
       planner_.GetServiceSeconds(sequence->GetUnscheduledLoad()));
   planner_.RecordAdmission();
   if (request.group_id != 0) planner_.CommitGroup(request.group_id);
-  // A migration is a replay that is no recovery.
-  if (!request.is_recovery && request.known_tokens.empty())
-    context_.statistics.cached_token_count += sequence->cached_token_count;
+  if (request.is_new()) {
+    context_.statistics.cached_token_count +=
+        sequence->CountUnbilledPositions();
+  }
   ++context_.statistics.admitted_request_count;
-  request.on_admission(sequence->cached_token_count);
+  request.on_admission(sequence->CountUnbilledPositions());
   return true;
 }
 
+void PrefillScheduler::ClearMemoryWaits() {
+  for (const auto& account : std::exchange(memory_waiters_, {}))
+    account->is_waiting_for_memory = false;
+}
+
 void PrefillScheduler::LaunchCohorts(TimePoint now) {
-  if (const auto preemptor = memory_.GetPreemptor()) {
-    memory_.ClearWaits();
-    TryAdmitSequence(preemptor, now);
-  }
-  if (planner_.queued_seconds() == 0) memory_.ClearWaits();
+  if (planner_.queued_seconds() == 0) ClearMemoryWaits();
   while (planner_.queued_seconds() > 0 && TryLaunchCohort(now))
     planner_.UpdatePlan();
   RefuseExpiredSequences(now);
@@ -134,22 +139,21 @@ SegmentList PrefillScheduler::FormCohort(RowLoad active_load, TimePoint now,
     return load.row_count < planner_.cohort_row_count() &&
            planner_.GetServiceSeconds(load) < planner_.cohort_seconds();
   };
-  memory_.ClearWaits();
+  ClearMemoryWaits();
   while (has_room()) {
     const AdmissionPolicy policy = MakeAdmissionPolicy();
     const std::shared_ptr<Sequence> sequence = planner_.SelectSequence(
         [&](const Sequence& waiting) {
           if (CanAdmit(policy, waiting)) return true;
-          if (CheckSequence(policy, waiting) == Verdict::kKvMemoryFull)
-            memory_.MarkWaiting(waiting.account);
+          if (CheckSequence(policy, waiting) == Verdict::kKvMemoryFull &&
+              !std::exchange(waiting.account->is_waiting_for_memory, true)) {
+            memory_waiters_.push_back(waiting.account);
+          }
           return false;
         },
         active_load + load, now, max_slack);
     if (!sequence) break;
-    if (sequence->is_waiting() && !TryAdmitSequence(sequence, now)) {
-      memory_.RecordFailedAdmission(*sequence);
-      continue;
-    }
+    if (sequence->is_waiting() && !TryAdmitSequence(sequence, now)) continue;
     while (has_room() && !sequence->GetUnscheduledLoad().empty()) {
       segments.push_back(std::make_unique<Segment>(sequence, context_.decoder,
                                                    context_.cost_model,
@@ -176,7 +180,6 @@ void PrefillScheduler::RefuseExpiredSequences(TimePoint now) {
   const RowLoad active_load = GetActivity().load;
   for (const auto& sequence :
        planner_.ListExpiredSequences(can_admit, active_load, now)) {
-    if (sequence == memory_.GetPreemptor()) continue;
     ++context_.statistics.refused_request_count;
     // A refusal that only the overload causes must not prolong it.
     if (!sequence->request.has_alternative &&

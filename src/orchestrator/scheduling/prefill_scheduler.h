@@ -2,6 +2,7 @@
 #define MOESERVE_ORCHESTRATOR_SCHEDULING_PREFILL_SCHEDULER_H_
 
 #include <memory>
+#include <vector>
 
 #include "orchestrator/admission/admission_policy.h"
 #include "orchestrator/kv/kv_memory_manager.h"
@@ -50,6 +51,7 @@ class PrefillScheduler {
   bool CanAdmit(const AdmissionPolicy& policy, const Sequence& sequence) const;
   bool TryAdmitSequence(const std::shared_ptr<Sequence>& sequence,
                         TimePoint now);
+  void ClearMemoryWaits();
   bool TryLaunchCohort(TimePoint now);
   SegmentList FormCohort(RowLoad active_load, TimePoint now,
                          Duration max_slack);
@@ -59,6 +61,8 @@ class PrefillScheduler {
   KvMemoryManager& memory_;
   const DecodePlanner& decode_planner_;
   PrefillPlanner planner_;
+  // Those with `is_waiting_for_memory`.
+  std::vector<std::shared_ptr<TenantAccount>> memory_waiters_;
   LayerPipeline pipeline_;
 };
 

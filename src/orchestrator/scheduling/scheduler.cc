@@ -29,7 +29,7 @@ Scheduler::Scheduler(boost::asio::io_context& event_loop,
                    std::bind_front(&Scheduler::CompletePass, this),
                .fail_sequence = std::bind_front(&Scheduler::FailSequence, this),
                .on_capacity_available = [this] { LaunchCohorts(); }},
-      memory_(kv_cache, context_.fair_queue, options.headroom,
+      memory_(kv_cache, options.headroom,
               std::bind_front(&Scheduler::PreemptSequence, this)),
       publisher_(event_loop, kv_cache.prefix_cache(),
                  std::bind_front(&Scheduler::QueueSequence, this)),
@@ -55,10 +55,11 @@ void Scheduler::QueueSequence(const std::shared_ptr<Sequence>& sequence,
 
 void Scheduler::StopSequence(Sequence& sequence, State state) {
   const bool was_stopped = sequence.is_stopped();
+  if (sequence.is_waiting()) publisher_.ReturnCredit(sequence);
   if (!sequence.is_released()) sequence.TransitionTo(state);
-  if (was_stopped) return;
+  memory_.RecordStop(sequence);
+  if (was_stopped && !memory_.has_waiters()) return;
   decode_.RemoveSequence(sequence);
-  memory_.RemoveLoad(sequence);
   last_activity_time_ = Clock::now();
   ScheduleLaunch(last_activity_time_);
 }
@@ -138,6 +139,7 @@ void Scheduler::ScheduleLaunch(TimePoint time) {
 // so it then starts as late as the deadlines allow.
 void Scheduler::LaunchCohorts() {
   const TimePoint now = Clock::now();
+  memory_.ServeWaiters(now);
   prefill_.UpdatePlan();
   ScheduleLaunch(
       decode_.LaunchCohorts(now, /*is_paced=*/prefill_.HasBacklog()));
@@ -182,18 +184,20 @@ void Scheduler::CompletePass(Priority priority, const SegmentList& segments) {
 void Scheduler::EnqueueDecode(const std::shared_ptr<Sequence>& sequence,
                               TimePoint now) {
   sequence->TransitionTo(State::kDecoding);
-  if (memory_.ExtendOrPreempt(*sequence)) decode_.AddSequence(sequence, now);
+  if (memory_.ExtendOrPreempt(sequence, now))
+    decode_.AddSequence(sequence, now);
 }
 
 void Scheduler::RunMaintenance() {
   const TimePoint now = Clock::now();
   context_.fair_queue.RemoveIdleAccounts();
-  publisher_.RemoveDestroyedSequences();
+  publisher_.RemoveExpired(now);
   memory_.ReleaseUnusedMemory(
       now, /*is_idle=*/memory_.load().empty() &&
                now - last_activity_time_ >=
                    context_.options.idle_timeout - 2 * kMaintenanceInterval);
   publisher_.ScheduleCheck();
+  if (memory_.has_waiters()) ScheduleLaunch(now);
   if (now < last_expiry_time_ + kExpiryInterval) return;
   last_expiry_time_ = now;
   context_.cost_model.ExpireSamples();

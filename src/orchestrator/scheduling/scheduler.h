@@ -27,8 +27,8 @@ class Scheduler {
   // any PendingPrefixes that it extends. Its handlers never run in this call.
   std::shared_ptr<Sequence> StartSequence(SequenceRequest request);
 
-  // Stops `sequence` and its handlers. Its KV memory is freed with the last
-  // reference to it.
+  // Stops `sequence` and its handlers. Its KV memory is freed once no cohort
+  // pins it.
   void ReleaseSequence(Sequence& sequence);
 
   // Decodes further tokens of a paused sequence. If memory is lacking,
