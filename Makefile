@@ -22,9 +22,12 @@ UP_FLAGS ?=
 PYTEST_FLAGS ?=
 
 PYTHON := /usr/bin/python3
-# test-python-sdk runs its file with another interpreter.
+# test-python-sdk runs these with another interpreter.
+PYTHON_SDK_FILES := tests/api/test_python_sdk.py \
+  tests/api/test_python_libraries.py
 PYTEST = $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -r fEs \
-  $(if $(PYTHON_SDK_TEST),--ignore tests/api/test_python_sdk.py) $(PYTEST_FLAGS)
+  $(if $(PYTHON_SDK_TEST),$(addprefix --ignore ,$(PYTHON_SDK_FILES))) \
+  $(PYTEST_FLAGS)
 CTEST := ctest --parallel $(JOBS) --output-on-failure --timeout 900
 NINJA := ninja -j $(JOBS)
 # The sanitizers of clang 14 cannot map their shadow memory under the address
@@ -83,8 +86,8 @@ test-cluster: packages-run packages-test package tests/node/node_modules \
   $(PREVIOUS_BINARY)
 	$(PYTEST)
 
-test-python-sdk: packages-run build build/python-sdk/bin/python
-	build/python-sdk/bin/python -m pytest tests/api/test_python_sdk.py
+test-python-sdk: packages-run build build/python-sdk/installed
+	build/python-sdk/bin/python -m pytest $(PYTHON_SDK_FILES)
 
 test-sanitizers: packages-run packages-test build-asan build-tsan \
   tests/node/node_modules
@@ -138,10 +141,14 @@ build/previous/moeserve: Makefile | packages-build
 	  -DMOESERVE_BUILD_TESTS=OFF
 	$(NINJA) -C $(@D) moeserve
 
-build/python-sdk/bin/python:
-	micromamba create --yes --quiet --prefix $(CURDIR)/build/python-sdk \
+# conda-forge's builds of the client libraries conflict with each other.
+build/python-sdk/installed: tests/api/python_sdk_requirements.txt
+	rm -rf $(@D)
+	micromamba create --yes --quiet --prefix $(CURDIR)/$(@D) \
 	  --override-channels --channel conda-forge \
-	  python=3.11 openai=2.29 psutil psycopg2 pytest pytest-xdist
+	  python=3.11 pip psutil psycopg2 pytest pytest-xdist
+	$(@D)/bin/python -m pip install --quiet --requirement $<
+	touch $@
 
 tests/node/node_modules: tests/node/package-lock.json | packages-test
 	cd tests/node && npm ci --no-audit --no-fund

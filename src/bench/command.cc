@@ -27,10 +27,11 @@ absl::Status VerifyDeferredStreams(const std::filesystem::path& model_directory,
   }
   ASSIGN_OR_RETURN(const ReferenceModel model,
                    ReferenceModel::Load(model_directory));
+  ASSIGN_OR_RETURN(const Tokenizer tokenizer, Tokenizer::Load(model_directory));
   std::vector<RequestRecord> records;
   std::ranges::transform(std::exchange(result.unverified_streams, {}),
                          std::back_inserter(records), ConvertToRecord);
-  RETURN_IF_ERROR(VerifyRecords(model, /*fraction=*/1, records));
+  RETURN_IF_ERROR(VerifyRecords(model, /*fraction=*/1, records, &tokenizer));
   for (const RequestRecord& record : records) {
     AddCheckResults(record, result.totals);
     ListViolation(record, result);

@@ -10,6 +10,10 @@
 
 namespace moeserve::bench {
 
+// Returns the schema of structured requests. It requires more records than fit
+// an output, so the lengths are those of the same trace without it.
+const json::value& GetStructuredSchema();
+
 // Returns the JSON body of `request`. `tokenizer` is needed only for chat.
 std::string FormatRequestBody(const TraceRequest& request, RequestFormat format,
                               const Deployment& deployment,

@@ -101,10 +101,11 @@ struct StreamSample {
   uint64_t seed = 0;
   std::vector<TokenId> tokens;
   std::vector<uint32_t> logprob_bits;
+  bool is_structured = false;
 };
 BOOST_DESCRIBE_STRUCT(StreamSample, (),
                       (id, tenant, prompt, temperature, seed, tokens,
-                       logprob_bits))
+                       logprob_bits, is_structured))
 
 }  // namespace moeserve::bench
 

@@ -77,7 +77,8 @@ class Run {
     }
     const bool has_open_ended_request =
         std::ranges::any_of(load.trace, &TraceRequest::is_open_ended);
-    if (options_.client.format.is_chat || has_open_ended_request) {
+    if (options_.client.format.is_chat || has_open_ended_request ||
+        std::ranges::any_of(load.trace, &TraceRequest::is_structured)) {
       ASSIGN_OR_RETURN(tokenizer_,
                        Tokenizer::Load(deployment_.model_directory));
     }
@@ -230,7 +231,8 @@ class Run {
                         options_.deferred_stream_count, output_.records);
       return absl::OkStatus();
     }
-    return VerifyRecords(*model_, options_.verify_fraction, output_.records);
+    return VerifyRecords(*model_, options_.verify_fraction, output_.records,
+                         tokenizer_ ? &*tokenizer_ : nullptr);
   }
 
   void Summarize() {

@@ -9,14 +9,17 @@
 #include "base/crypto.h"
 #include "base/status_macros.h"
 #include "bench/reference_tasks.h"
+#include "bench/request_body.h"
 #include "bench/service_level.h"
+#include "gateway/api/constraint_fields.h"
 #include "model/reference/verifier.h"
 
 namespace moeserve::bench {
 
 namespace {
 
-absl::Status VerifyRecord(const ReferenceModel& model, RequestRecord& record) {
+absl::Status VerifyRecord(const ReferenceModel& model, RequestRecord& record,
+                          TokenFilter filter) {
   record.is_verified = true;
   if (record.logprobs.size() != record.tokens.size()) {
     record.AddViolation(
@@ -28,7 +31,8 @@ absl::Status VerifyRecord(const ReferenceModel& model, RequestRecord& record) {
   const SamplingOptions sampling{
       .temperature = static_cast<float>(record.request.temperature),
       .seed = record.request.seed,
-      .top_logprob_count = 0};
+      .top_logprob_count = 0,
+      .filter = std::move(filter)};
   const auto mismatch = VerifyTokens(model, record.request.prompt, sampling,
                                      record.tokens, record.logprobs);
   if (absl::IsInvalidArgument(mismatch.status())) {
@@ -71,10 +75,23 @@ bool WasAffectedByFault(const RequestRecord& record) {
 }
 
 absl::Status VerifyRecords(const ReferenceModel& model, double fraction,
-                           std::vector<RequestRecord>& records) {
+                           std::vector<RequestRecord>& records,
+                           const Tokenizer* tokenizer) {
   const std::vector<RequestRecord*> selected = SelectRecords(fraction, records);
+  std::shared_ptr<const Grammar> grammar;
+  if (tokenizer != nullptr) {
+    ASSIGN_OR_RETURN(
+        grammar,
+        CompileGrammar(
+            {.content = SchemaParameter{"schema", &GetStructuredSchema()}},
+            *tokenizer));
+  }
   return RunReferenceTasks("verified", selected.size(), [&](int index) {
-    return VerifyRecord(model, *selected[index]);
+    RequestRecord& record = *selected[index];
+    return VerifyRecord(model, record,
+                        grammar && record.request.is_structured
+                            ? tokenizer->MakeFilter(grammar)
+                            : nullptr);
   });
 }
 
@@ -95,7 +112,8 @@ std::vector<StreamSample> SampleStreams(double fraction, size_t max_count,
                        .prompt = record->request.prompt,
                        .temperature = record->request.temperature,
                        .seed = record->request.seed,
-                       .tokens = record->tokens});
+                       .tokens = record->tokens,
+                       .is_structured = record->request.is_structured});
     for (const float logprob : record->logprobs) {
       samples.back().logprob_bits.push_back(std::bit_cast<uint32_t>(logprob));
     }
@@ -107,7 +125,8 @@ RequestRecord ConvertToRecord(const StreamSample& sample) {
   RequestRecord record{.request = {.tenant = sample.tenant,
                                    .prompt = sample.prompt,
                                    .temperature = sample.temperature,
-                                   .seed = sample.seed},
+                                   .seed = sample.seed,
+                                   .is_structured = sample.is_structured},
                        .id = sample.id,
                        .tokens = sample.tokens};
   for (const uint32_t bits : sample.logprob_bits) {

@@ -5,6 +5,7 @@
 
 #include "bench/request_record.h"
 #include "model/reference/reference_model.h"
+#include "model/text/tokenizer.h"
 
 namespace moeserve::bench {
 
@@ -13,9 +14,11 @@ bool WasAffectedByFault(const RequestRecord& record);
 
 // Compares tokens and logprobs bit for bit with the reference, on all cores of
 // the calling thread. Verifies `fraction` of the records, and all that met a
-// fault. Sets `is_verified`, and `violation` on a mismatch.
+// fault. Sets `is_verified`, and `violation` on a mismatch. Only structured
+// requests need `tokenizer`.
 absl::Status VerifyRecords(const ReferenceModel& model, double fraction,
-                           std::vector<RequestRecord>& records);
+                           std::vector<RequestRecord>& records,
+                           const Tokenizer* tokenizer = nullptr);
 
 // Returns the random sample that VerifyRecords() would verify, reduced to
 // `max_count` streams. Those that met a fault have priority for half of them.

@@ -41,6 +41,7 @@ absl::StatusOr<TraceRequest> ParseRequest(std::string_view line) {
   RETURN_IF_ERROR(ReadOptionalField(root, "open_ended", request.is_open_ended));
   RETURN_IF_ERROR(
       ReadOptionalField(root, "conversation", request.conversation));
+  RETURN_IF_ERROR(ReadOptionalField(root, "structured", request.is_structured));
   if (request.is_open_ended && request.conversation >= 0) {
     return absl::InvalidArgumentError(fmt::format(
         "conversation must be omitted if open_ended is true; got {}",
@@ -109,6 +110,7 @@ std::string FormatTrace(const Trace& trace) {
       text += fmt::format(R"(,"read_delay_ms":{})", request.read_delay_ms);
     }
     if (request.is_open_ended) text += R"(,"open_ended":true)";
+    if (request.is_structured) text += R"(,"structured":true)";
     if (request.conversation >= 0) {
       text += fmt::format(R"(,"conversation":{})", request.conversation);
     }

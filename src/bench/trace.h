@@ -32,7 +32,8 @@ struct TraceRequest {
   double read_delay_ms = 0;      // Pause after reading each token.
   // Is sent as a chat without `max_tokens`, which is then the expected length.
   bool is_open_ended = false;
-  std::string stop_string;  // Set by PrepareOpenEndedRequests().
+  bool is_structured = false;  // Is sent as a chat with GetStructuredSchema().
+  std::string stop_string;     // Set by PrepareOpenEndedRequests().
   // If not negative, `prompt` is appended to the prompt and the output of the
   // previous request with this value.
   int64_t conversation = -1;

@@ -107,6 +107,7 @@ const std::map<std::string, WorkloadOptions>& GetNamedWorkloads() {
         .output_mean = 64,
         .output_sigma = 0}},
       {"chat", {.format = {.is_chat = true}}},
+      {"structured", {.format = {.is_chat = true}, .is_structured = true}},
       {"non-streaming", {.format = {.is_streaming = false}}},
   };
   return kWorkloads;
@@ -228,7 +229,8 @@ TraceRequest Workload::GenerateTenantRequest(int tenant, uint64_t index) const {
   const auto [prompt_length, max_tokens] = DrawLengths(random);
   TraceRequest request{.tenant = tenant,
                        .max_tokens = max_tokens,
-                       .is_open_ended = options_.is_open_ended};
+                       .is_open_ended = options_.is_open_ended,
+                       .is_structured = options_.is_structured};
   DrawContent(prompt_length, options_.shared_prefix_fraction, random, request);
   return request;
 }

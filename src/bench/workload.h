@@ -14,7 +14,7 @@ namespace moeserve::bench {
 
 struct RequestFormat {
   bool IsChat(const TraceRequest& request) const {
-    return is_chat || request.is_open_ended;
+    return is_chat || request.is_open_ended || request.is_structured;
   }
 
   bool is_chat = false;  // Sends the prompt as the text of one user message.
@@ -39,6 +39,7 @@ struct WorkloadOptions {
   double off_topic_fraction = 0.1;
   RequestFormat format;
   bool is_open_ended = false;  // See TraceRequest.
+  bool is_structured = false;  // Likewise.
   // Above 1, requests form conversations; see ConversationPlanner.
   double mean_turn_count = 1;
   double message_mean = 100;  // New prompt tokens of a turn after the first.

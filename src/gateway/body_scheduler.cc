@@ -50,7 +50,7 @@ Duration EstimateCachedTokenTime(const Tenant& tenant, int token_count) {
 }
 
 bool BodyScheduler::CanRunInline(const BodyJob& job, TimePoint now) {
-  return job.body_size <= kMaxInlineBodySize &&
+  return !job.is_slow && job.body_size <= kMaxInlineBodySize &&
          GetPriority(job, now) == Priority::kUrgent;
 }
 

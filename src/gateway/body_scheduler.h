@@ -19,6 +19,7 @@ struct BodyJob {
   Tenant tenant;
   size_t body_size = 0;
   bool precedes_first_token = false;
+  bool is_slow = false;  // Whatever its size, it must leave the event loop.
   std::function<void()> work;
   // Returns true if the tenant's quota pays for the request.
   std::function<bool()> on_done;

@@ -18,7 +18,8 @@ constexpr size_t kMaxIdempotencyKeySize = 255;
 constexpr int kSeedBitCount = 53;  // Exact in a JSON number.
 constexpr Duration kStorageTimePerByte = std::chrono::nanoseconds(50);
 
-// Each prompt of an array serializes its own copy of `logit_bias` and `stop`.
+// Each prompt of an array serializes its own copy of `logit_bias`, `stop` and
+// the grammar.
 Duration EstimateStorageTime(const ParsedRequest& parsed) {
   constexpr int64_t kBytesPerBias = 10;
   const GenerationRequest& generation = parsed.generations.front();
@@ -26,6 +27,8 @@ Duration EstimateStorageTime(const ParsedRequest& parsed) {
       kBytesPerBias * std::ssize(generation.sampling.adjustments.biases);
   for (const std::string& stop_string : generation.stop_strings)
     byte_count += std::ssize(stop_string);
+  if (generation.grammar) byte_count += std::ssize(generation.grammar->bytes());
+  byte_count += std::ssize(parsed.echoed_fields);
   return std::ssize(parsed.generations) * byte_count * kStorageTimePerByte;
 }
 
@@ -80,6 +83,7 @@ struct GenerationEndpoints::PendingRequest {
   std::string unresolved_hash;  // Of the request without the answers' texts.
   std::optional<ParsedRequest> unresolved;   // That request, if it has a key.
   std::optional<ApiError> resolution_error;  // Only a repeat can succeed.
+  GrammarLookup grammar_lookup;
 };
 
 GenerationEndpoints::GenerationEndpoints(RequestContext& context,
@@ -127,16 +131,22 @@ absl::Status GenerationEndpoints::HandleGeneration(RequestKind kind,
 
 void GenerationEndpoints::ParseRequest(
     const std::shared_ptr<PendingRequest>& pending) {
+  GrammarLookup& lookup = pending->grammar_lookup;
+  lookup.tenant_id = pending->call.tenant.id;
+  lookup.may_compile = lookup.has_missed;
   const auto parse_body = [this, pending] {
     pending->parsed = ParseGenerationRequest(
         pending->call.request.body, pending->kind, context_.config,
         context_.tokenizer,
-        std::bind_front(&ReferencedAnswers::FindAnswer, &pending->answers));
+        std::bind_front(&ReferencedAnswers::FindAnswer, &pending->answers),
+        std::bind_front(&GrammarCache::GetGrammar, &grammars_,
+                        std::ref(pending->grammar_lookup)));
   };
   worker_.Submit(
       {.tenant = pending->call.tenant,
        .body_size = pending->call.request.body.size(),
        .precedes_first_token = true,
+       .is_slow = lookup.may_compile,
        .work = parse_body,
        .on_done = [this, pending] { return HandleParsedRequest(pending); },
        .on_refusal =
@@ -148,6 +158,12 @@ void GenerationEndpoints::ParseRequest(
 bool GenerationEndpoints::HandleParsedRequest(
     const std::shared_ptr<PendingRequest>& pending) {
   const HttpCall& call = pending->call;
+  if (pending->grammar_lookup.has_missed &&
+      !pending->grammar_lookup.may_compile) {
+    pending->answers = {};
+    ParseRequest(pending);
+    return false;
+  }
   if (pending->answers.needs_load()) {
     pending->unresolved_hash =
         ComputeSha256(pending->answers.id_list() +
@@ -192,7 +208,9 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
   HttpCall& call = pending.call;
   ParsedRequest& parsed = *pending.parsed;
   const int prompt_count = parsed.generations.size();
-  worker_.ChargeCpuTime(call.tenant, EstimateStorageTime(parsed));
+  worker_.ChargeCpuTime(
+      call.tenant,
+      EstimateStorageTime(parsed) + pending.grammar_lookup.compilation_time);
   const std::string key(call.request.GetHeader("idempotency-key"));
   std::string body_hash;
   if (!key.empty()) {
@@ -215,7 +233,7 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
     runners[index]->set_new_request_error(pending.resolution_error);
     RequestContent content{
         .header = {GenerateRequestId(GetRequestIdPrefix(parsed.options)),
-                   created_time, context_.config.name},
+                   created_time, context_.config.name, parsed.echoed_fields},
         .generation = std::move(parsed.generations[index]),
         .options = parsed.options,
         .should_retain_output = parsed.should_retain_output};

@@ -6,6 +6,7 @@
 
 #include "gateway/api/request_parser.h"
 #include "gateway/body_worker.h"
+#include "gateway/grammar_cache.h"
 #include "gateway/referenced_answers.h"
 #include "gateway/responder_set.h"
 #include "gateway/router.h"
@@ -54,6 +55,7 @@ class GenerationEndpoints {
   ResponderSet& responders_;
   const AvailabilityCheck check_availability_;
   AnswerLoader answer_loader_{context_, worker_};
+  GrammarCache grammars_{context_.tokenizer};
 };
 
 }  // namespace moeserve

@@ -14,6 +14,7 @@ std::string SerializePayload(const RequestContent& content) {
                                      : payload.mutable_generation()) =
       ConvertToWire(content.generation);
   payload.set_response_option_bits(content.options.ToBits());
+  payload.set_echoed_fields(content.header.echoed_fields);
   return payload.SerializeAsString();
 }
 
@@ -28,18 +29,19 @@ absl::StatusOr<RequestContent> RestoreContent(const RequestRecord& record,
                                               const ModelConfig& config) {
   wire::RequestPayload payload;
   const bool is_parsed = payload.ParseFromString(record.payload);
-  GenerationRequest generation = ConvertFromWire(
+  absl::StatusOr<GenerationRequest> generation = ConvertFromWire(
       payload.has_generation() ? payload.generation()
                                : payload.responses_generation());
-  if (!is_parsed || generation.prompt.empty() ||
-      !AreTokensValid(generation.prompt, config) ||
+  if (!is_parsed || !generation.ok() || generation->prompt.empty() ||
+      !AreTokensValid(generation->prompt, config) ||
       !AreTokensValid(record.tokens, config)) {
     return absl::DataLossError("the ledger record of request " + record.id +
                                " is damaged");
   }
   return RequestContent{
-      .header = {record.id, record.created_time, config.name},
-      .generation = std::move(generation),
+      .header = {record.id, record.created_time, config.name,
+                 payload.echoed_fields()},
+      .generation = *std::move(generation),
       .options = ResponseOptions::FromBits(payload.response_option_bits())};
 }
 

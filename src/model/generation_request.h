@@ -2,6 +2,7 @@
 #define MOESERVE_MODEL_GENERATION_REQUEST_H_
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,8 @@
 
 namespace moeserve {
 
+class Grammar;
+
 // Everything that determines the output of one request.
 struct GenerationRequest {
   std::vector<TokenId> prompt;  // Not empty.
@@ -18,6 +21,7 @@ struct GenerationRequest {
   SamplingOptions sampling;
   std::vector<std::string> stop_strings;
   bool ignore_eos = false;
+  std::shared_ptr<const Grammar> grammar;  // Null if any output is valid.
 };
 
 enum class FinishReason { kNone, kStop, kLength };

@@ -1,6 +1,7 @@
 #include "model/sampler.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <limits>
 #include <utility>
@@ -26,12 +27,42 @@ std::span<const float> PadLogits(std::span<const float> logits) {
   return padded;
 }
 
+// Copies `logits`, with -infinity for each token that is not allowed. A word of
+// the mask costs a step for each bit that differs from its majority.
+void CopyAllowedLogits(std::span<const float> logits,
+                       std::span<const uint64_t> allowed_tokens,
+                       float* output) {
+  constexpr int kWordSize = 64;
+  static_assert(kSamplingBlockSize % kWordSize == 0);
+  constexpr float kExcluded = -std::numeric_limits<float>::infinity();
+  for (size_t begin = 0; begin < logits.size(); begin += kWordSize) {
+    const uint64_t word = allowed_tokens[begin / kWordSize];
+    const bool is_sparse = std::popcount(word) < kWordSize / 2;
+    if (is_sparse) {
+      std::fill_n(output + begin, kWordSize, kExcluded);
+    } else {
+      std::copy_n(&logits[begin], kWordSize, output + begin);
+    }
+    for (uint64_t bits = is_sparse ? word : ~word; bits != 0;
+         bits &= bits - 1) {
+      const size_t token = begin + std::countr_zero(bits);
+      output[token] = is_sparse ? logits[token] : kExcluded;
+    }
+  }
+}
+
 std::span<const float> AdjustLogits(std::span<const float> logits,
                                     const LogitAdjustments& adjustments,
-                                    std::span<const TokenId> previous_tokens) {
+                                    std::span<const TokenId> previous_tokens,
+                                    std::span<const uint64_t> allowed_tokens) {
   thread_local ScratchArray<float> scratch;
   const std::span adjusted(scratch.Reserve(logits.size()), logits.size());
-  std::ranges::copy(logits, adjusted.begin());
+  if (allowed_tokens.empty()) {
+    std::ranges::copy(logits, adjusted.begin());
+  } else {
+    CopyAllowedLogits(logits, allowed_tokens, adjusted.data());
+  }
+  if (adjustments.empty()) return adjusted;
   for (const auto& [token, bias] : adjustments.biases) {
     if (token >= 0 && token < adjusted.size()) adjusted[token] += bias;
   }
@@ -94,9 +125,11 @@ SampledToken SampleToken(std::span<const float> logits,
   const TokenId first_token = FindMaxLogit(logits);
   SampledToken result{.token = first_token};
   std::span<const float> adjusted_logits = logits;
-  if (!options.adjustments.empty()) {
-    adjusted_logits =
-        AdjustLogits(logits, options.adjustments, previous_tokens);
+  std::span<const uint64_t> allowed_tokens;
+  if (options.filter) allowed_tokens = options.filter(previous_tokens);
+  if (!options.adjustments.empty() || !allowed_tokens.empty()) {
+    adjusted_logits = AdjustLogits(logits, options.adjustments, previous_tokens,
+                                   allowed_tokens);
     result.token = FindMaxLogit(adjusted_logits);
   }
   if (options.temperature > 0) {

@@ -2,6 +2,7 @@
 #define MOESERVE_MODEL_SAMPLER_H_
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <utility>
@@ -26,6 +27,11 @@ struct LogitAdjustments {
   std::vector<std::pair<TokenId, float>> biases;
 };
 
+// Returns a bit for each token, set if it may follow `output`, or an empty span
+// if all may. It serves one output, on one thread at a time.
+using TokenFilter =
+    std::function<std::span<const uint64_t>(std::span<const TokenId> output)>;
+
 struct SamplingOptions {
   float temperature = 1;  // 0 selects the largest logit.
   float top_p = 1;
@@ -34,6 +40,8 @@ struct SamplingOptions {
   // If set, report the sampled token's logprob and this many alternatives.
   std::optional<int> top_logprob_count;
   LogitAdjustments adjustments;
+  // Optional. Whoever samples makes it from GenerationRequest::grammar.
+  TokenFilter filter;
 };
 
 struct TokenLogprob {

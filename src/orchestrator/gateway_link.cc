@@ -179,9 +179,11 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
           start.request_id(), start.tenant_id(), start.known_tokens_size())) {
     return session;
   }
+  ASSIGN_OR_RETURN(GenerationRequest generation,
+                   ConvertFromWire(start.request()));
   SequenceRequest request{.tenant = start.tenant_id(),
                           .tenant_weight = start.tenant_weight(),
-                          .generation = ConvertFromWire(start.request()),
+                          .generation = std::move(generation),
                           .known_tokens = {start.known_tokens().begin(),
                                            start.known_tokens().end()},
                           .is_recovery = start.is_recovery(),

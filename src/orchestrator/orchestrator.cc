@@ -300,6 +300,7 @@ absl::Status RunOrchestrator(const OrchestratorOptions& options) {
   const std::filesystem::path& model_directory = options.node.model_directory;
   ASSIGN_OR_RETURN(const auto decoder, Decoder::Load(model_directory));
   ASSIGN_OR_RETURN(const Tokenizer tokenizer, Tokenizer::Load(model_directory));
+  tokenizer.GetTokenIndex();  // Otherwise a request would wait for it.
   const ModelConfig& config = decoder->config();
 
   ASSIGN_OR_RETURN(auto page_pool,

@@ -21,6 +21,8 @@ absl::StatusOr<std::unique_ptr<Session>> Session::Start(
     for (const TokenId token : request.known_tokens)
       session->tokens_.push_back({.token = token});
   }
+  request.generation.sampling.filter =
+      tokenizer.MakeFilter(request.generation.grammar);
   request.on_token = [self = session.get()](int /*position*/,
                                             const SampledToken& token) {
     return self->HandleToken(token);

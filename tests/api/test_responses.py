@@ -62,9 +62,9 @@ def test_resumes_on_another_gateway_and_bills_once(start_cluster):
 @pytest.mark.parametrize("fields, param", [
     ({"input": None}, "input"), ({"store": True}, "store"), ({"top_logprobs": 2}, "top_logprobs"),
     ({"previous_response_id": "a"}, "previous_response_id"),
-    ({"text": {"format": {"type": "json_object"}}}, "text"),
-    ({"input": [{"type": "function_call"}]}, "input[0].type"),
-    ({"input": [{"type": "reasoning"}, {"type": "function_call"}]}, "input[1].type"),
+    ({"text": {"format": {"type": "grammar"}}}, "text.format.type"),
+    ({"input": [{"type": "computer_call"}]}, "input[0].type"),
+    ({"input": [{"type": "reasoning"}, {"type": "computer_call"}]}, "input[1].type"),
     ({"input": [{"type": "reasoning"}]}, "input")])
 def test_unsupported_field_is_named(client, fields, param):
     assert_error(client.request("POST", PATH, BODY | fields), 400, param)

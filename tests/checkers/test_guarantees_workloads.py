@@ -40,6 +40,15 @@ def test_promises_hold_for_conversations(tmp_path):
     assert history.counts["ledger completed"] > 0
 
 
+def test_promises_hold_for_schemas_and_tool_calls(tmp_path):
+    history = run_harness(
+        tmp_path, "--constraints", "--extended-api", "--rate=15", "--duration=10", "--nodes=2",
+        "--fault-interval=2", "--faults", "orchestrator:kill", "gateway:kill", "postgres:freeze")
+
+    assert history.counts["repeated or resumed tool calls"] > 0
+    assert history.counts["ledger completed"] > 0
+
+
 def test_promises_hold_while_workers_are_autoscaled(tmp_path):
     """Slow expert calls and little KV memory need more than two workers of any speed."""
     history = run_harness(

@@ -15,6 +15,7 @@ from pathlib import Path
 from faults import ledger_checks, node_checks, quota_checks, stream_checks, time_checks
 from faults.array_checks import add_array_references, check_arrays
 from faults.cap_checks import check_capped_tenants
+from faults.constraints import check_tool_calls, flatten_reference
 from faults.delivery_bounds import get_delivery_bounds
 from faults.history import FaultLog, Request, read_requests
 from faults.partial_body import read_token_bytes
@@ -60,7 +61,7 @@ class Checker:
         self._add_violations(itertools.chain(
             stream_checks.check_order(request), stream_checks.check_tokens(request),
             stream_checks.check_repeated_output(request),
-            stream_checks.check_withheld_text(request),
+            stream_checks.check_withheld_text(request), check_tool_calls(request),
             stream_checks.check_endings(request, self._fault_log),
             stream_checks.check_statuses(request), stream_checks.check_cancellation(request),
             ledger_checks.check_rows(request, self._fault_log),
@@ -79,6 +80,8 @@ class Checker:
                                        *(attempt.end_time for attempt in request.attempts))
         self.counts.update(requests=1, accepted=bool(request.request_id),
                            tokens=request.received_count)
+        if "tool_calls" in request.reference:
+            self.counts["repeated or resumed tool calls"] += len(request.generations) > 1
         for response in request.attempts:
             outcome = response.error["code"] if response.error else response.ending
             self.counts[f"{response.kind} {response.status} {outcome}"] += 1
@@ -166,6 +169,7 @@ def add_references(records, model_directory):
         results = run_reference(model_directory, [record["body"] for record in batch])
         for result in results:
             result["token_bytes"] = [token_bytes[token] for token in result["token_ids"]]
+            flatten_reference(result)
         return zip(batch, results)
 
     with concurrent.futures.ThreadPoolExecutor() as threads:

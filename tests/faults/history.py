@@ -4,7 +4,8 @@ import collections
 import gzip
 import json
 
-from faults.responses_api import is_final_event, parse_message
+from faults.constraints import flatten_output
+from faults.responses_api import attach_opened_calls, is_final_event, parse_message
 
 # A gateway settles within 1 s, and needs a moment to reconnect after a fault.
 SETTLEMENT_SECONDS = 3
@@ -21,8 +22,10 @@ def read_requests(directory):
 
 
 def get_choice_text(choice):
-    return choice["text"] if "text" in choice else (
-        choice.get("delta") or choice["message"])["content"]
+    if "text" in choice:
+        return choice["text"]
+    message = choice["delta"] if "delta" in choice else choice["message"]
+    return flatten_output(message.get("content"), message.get("tool_calls"))
 
 
 class Response:
@@ -39,6 +42,7 @@ class Response:
         self.is_done = any(is_final_event(data) for _, data in self.events)
         self.chunks = [chunk | {"time": time} for time, data in self.events
                        if data != "[DONE]" and (chunk := parse_message(data)) is not None]
+        attach_opened_calls(self.chunks)
         self.tokens = [
             Token(chunk["position"], *choice["token_ids"], get_choice_text(choice),
                   choice["logprobs"], chunk["time"])

@@ -8,8 +8,11 @@ from pathlib import Path
 
 import sentencepiece  # type: ignore[import]
 
-# The text, which ends before an incomplete escape sequence, and its closing quote.
-TEXT_FIELD = re.compile(r'"(?:text|content)":"((?:[^"\\]|\\u[0-9a-f]{4}|\\[^u])*)("?)')
+from harness.constraints import TOOL_CALL_MARKER
+
+# The text or a part of a tool call, which ends before an incomplete escape, and its closing quote.
+TEXT_FIELD = re.compile(
+    r'"(?:text|content|name|arguments)":"((?:[^"\\]|\\u[0-9a-f]{4}|\\[^u])*)("?)')
 
 
 def read_token_bytes(model_directory):
@@ -37,7 +40,9 @@ def list_required_sizes(reference):
     decoder = codecs.getincrementaldecoder("utf-8")(errors="replace")
     required_sizes, decoded_size, start = [], 0, 0
     for position, token_bytes in enumerate(reference["token_bytes"], 1):
-        decoded_size += len(decoder.decode(token_bytes).encode())
+        is_marker = ("tool_calls" in reference
+                     and reference["token_ids"][position - 1] == TOOL_CALL_MARKER)
+        decoded_size += len(decoder.decode(token_bytes, final=is_marker).encode())
         end = decoded_size + len(decoder.getstate()[0])
         if position == len(reference["token_bytes"]):
             end = text_size
@@ -49,10 +54,14 @@ def list_required_sizes(reference):
 def list_body_deliveries(partial_content, reference):
     """Returns (token_count, receive_time) for each part of ResponseParser.get_partial_content()."""
     required_sizes = list_required_sizes(reference)
+    call_count = len(reference.get("tool_calls", []))
+    field_count = 2 * call_count + bool(not call_count or reference["content"])
     deliveries, body = [], ""
     for receive_time, data in partial_content:
         body += data
-        if match := TEXT_FIELD.search(body):
-            text_size = len(json.loads(f'"{match[1]}"')) + len(match[2])
+        if fields := TEXT_FIELD.findall(body)[:field_count]:
+            text_size = sum(len(json.loads(f'"{text}"')) for text, _ in fields)
+            if len(fields) == field_count:
+                text_size += len(fields[-1][1])
             deliveries.append((bisect.bisect_right(required_sizes, text_size), receive_time))
     return deliveries

@@ -26,6 +26,7 @@ from faults.arrays import send_arrays
 from faults.capped_tenants import spend_caps
 from faults.client import RequestDriver
 from faults.connection import BlockingClient
+from faults.constraints import constrain_request
 from faults.conversations import Conversations
 from faults.ledger_checks import sum_counter
 from faults.node_checks import list_active_nodes
@@ -63,6 +64,8 @@ def add_load_arguments(parser):
     parser.add_argument("--prompts", choices=PROMPT_WEIGHTS, default="short",
                         help="long prompts share nested prefixes, and some fill the context; "
                              "conversations append to earlier prompts and their output")
+    parser.add_argument("--constraints", action="store_true",
+                        help="add JSON schemas and tools to most requests")
     parser.add_argument("--extended-api", action="store_true",
                         help="also use /v1/responses, penalties and logit_bias")
     parser.add_argument("--array-rate", type=float, default=0,
@@ -218,6 +221,8 @@ async def send_shard(arguments, cluster, api_keys, shard, start_time, faults_end
         request = make_request(arguments.seed, index, arguments.behaviors, arguments.prompts)
         if arguments.extended_api:
             extend_request(arguments.seed, request)
+        if arguments.constraints:
+            constrain_request(arguments.seed, request)
         request["may_be_suspended"] = (arguments.suspensions
                                        and request["tenant"] == SUSPENDED_TENANT)
         conversations.add_request(request)

@@ -3,7 +3,8 @@
 import re
 
 # A byte of a token's text, or its closing quote. The chunk with a chat's role does not match.
-TOKEN_TEXT = re.compile(rb'(?:\{"content"|"text"|"delta"):".')
+# The marker of tool calls has no text, and is delivered before its id.
+TOKEN_TEXT = re.compile(rb'(?:\{"content"|"text"|"delta"):".|"delta":\{\}|event: keepalive')
 
 
 class ResponseParser:

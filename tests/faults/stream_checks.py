@@ -17,7 +17,7 @@ def slice_logprobs(logprobs, position):
 def is_role_chunk(chunk):
     """Whether it has the form of a chat stream's first chunk: a role, and no output."""
     choice, *_ = chunk.get("choices") or [{}]
-    return (choice.get("delta") == {"role": "assistant", "content": ""}
+    return (choice.get("delta") in [{"role": "assistant", "content": text} for text in ("", None)]
             and not any(map(choice.get, ("finish_reason", "logprobs", "token_ids"))))
 
 

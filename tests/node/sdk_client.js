@@ -3,7 +3,10 @@
 // Usage: node sdk_client.js OPERATION BODY_JSON
 // Prints one JSON line per HTTP response, stream chunk, keep-alive comment, result or error.
 import { openai } from "@ai-sdk/openai";
-import { convertToModelMessages, generateText, readUIMessageStream, streamText } from "ai";
+import {
+  Output, convertToModelMessages, generateText, jsonSchema, readUIMessageStream, stepCountIs,
+  streamText,
+} from "ai";
 import OpenAI from "openai";
 import { ChatCompletionStream } from "openai/lib/ChatCompletionStream";
 import { Agent, Response, fetch } from "undici";
@@ -47,6 +50,7 @@ const operations = {
     return requestCount;
   },
   createChatCompletion: (body) => client.chat.completions.create(body),
+  parseChatCompletion: (body) => client.chat.completions.parse(body),
   streamCompletion: async (body) => {
     const stream = await client.completions.create({ ...body, stream: true });
     for await (const chunk of stream) print({ chunk });
@@ -78,6 +82,20 @@ const operations = {
       messages.push(...(await result.response).messages);
     }
     return answers;
+  },
+  // Calls a tool in the first step, and returns its inputs and the object of the second.
+  runVercelTool: async ({ model, stream, parameters, schema }) => {
+    const inputs = [];
+    const options = {
+      model: openai(model),
+      prompt: "Hi",
+      tools: { save: { inputSchema: jsonSchema(parameters), execute: (input) => inputs.push(input) } },
+      output: Output.object({ schema: jsonSchema(schema) }),
+      prepareStep: ({ stepNumber }) => ({ toolChoice: stepNumber === 0 ? "required" : "none" }),
+      stopWhen: stepCountIs(2),
+    };
+    const result = stream ? streamText(options) : await generateText(options);
+    return { output: await result.output, inputs };
   },
   // As useChat does, stops the first answer after it has text, and keeps it in the history.
   stopAndContinueVercelChat: async ({ model, ...body }) => {

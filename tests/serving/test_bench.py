@@ -34,7 +34,8 @@ def assert_all_tokens_verified(report):
     assert report["checks"]["tokens_verified"] == report["checks"]["tokens_received"] > 0
 
 
-@pytest.mark.parametrize("workload", ["peak", "bursty", "open-ended", "chat", "non-streaming"])
+@pytest.mark.parametrize("workload", [
+    "peak", "bursty", "open-ended", "chat", "structured", "non-streaming"])
 def test_workload_is_verified(cluster, workload):
     report = run_bench(get_cluster_flag(cluster), f"--workload={workload}", "--seed=1", *LIGHT_LOAD)
 

@@ -3,9 +3,11 @@
 #include "base/status_macros.h"
 #include "boost/json.hpp"
 #include "fmt/format.h"
+#include "gateway/api/constraint_fields.h"
 #include "gateway/api/error.h"
 #include "gateway/api/field_reader.h"
 #include "gateway/api/prompt_fields.h"
+#include "gateway/api/tool_history.h"
 
 namespace moeserve {
 namespace {
@@ -30,7 +32,11 @@ absl::StatusOr<std::vector<TokenId>> TokenizeFields(
   }
   ASSIGN_OR_RETURN(const bool add_generation_prompt,
                    fields.ReadBool("add_generation_prompt", true));
-  ASSIGN_OR_RETURN(const auto messages, ReadMessages(fields));
+  ASSIGN_OR_RETURN(auto messages, ReadMessages(fields));
+  ASSIGN_OR_RETURN(const ConstraintFields constraint,
+                   ReadConstraintFields(fields, {.is_chat = true}));
+  RETURN_IF_ERROR(
+      RenderTools(tokenizer, constraint.tool_descriptions, messages));
   RETURN_IF_ERROR(CheckTextSize("messages", GetContentSize(messages)));
   return ApplyChatTemplate(tokenizer, messages, add_generation_prompt);
 }

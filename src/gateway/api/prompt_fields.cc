@@ -12,6 +12,7 @@
 #include "fmt/format.h"
 #include "gateway/api/error.h"
 #include "gateway/api/output_item_id.h"
+#include "gateway/api/tool_history.h"
 
 namespace moeserve {
 namespace {
@@ -22,10 +23,10 @@ absl::StatusOr<SpecialToken> ReadRole(FieldReader& message) {
   ASSIGN_OR_RETURN(const std::string_view name, message.RequireString("role"));
   const std::string role = absl::AsciiStrToLower(std::string(name));
   if (role == "system" || role == "developer") return kSystemToken;
-  if (role == "user") return kUserToken;
+  if (role == "user" || role == "tool") return kUserToken;
   if (role == "assistant") return kAssistantToken;
   return MakeValueError(message.GetPath("role"),
-                        "system, developer, user or assistant",
+                        "system, developer, user, assistant or tool",
                         json::string(name));
 }
 
@@ -43,11 +44,10 @@ absl::StatusOr<std::string_view> ReadTextPart(const json::value& value,
 }
 
 absl::StatusOr<std::string> ReadContent(FieldReader& message,
-                                        SpecialToken role) {
-  if (role == kAssistantToken && message.Find("content") == nullptr) return "";
-  ASSIGN_OR_RETURN(const json::value* content, message.Require("content"));
+                                        const char* name) {
+  ASSIGN_OR_RETURN(const json::value* content, message.Require(name));
   if (content->is_string()) return std::string(content->get_string());
-  const std::string path = message.GetPath("content");
+  const std::string path = message.GetPath(name);
   if (!content->is_array()) {
     return MakeValueError(path, "a string or an array of text parts", *content);
   }
@@ -61,16 +61,32 @@ absl::StatusOr<std::string> ReadContent(FieldReader& message,
   return absl::StrJoin(texts, "\n");
 }
 
-absl::StatusOr<ChatMessage> ReadMessage(FieldReader& message) {
-  ASSIGN_OR_RETURN(const SpecialToken role, ReadRole(message));
-  ASSIGN_OR_RETURN(std::string content, ReadContent(message, role));
-  // Client libraries add these to a reply, which then returns as history.
-  if (role == kAssistantToken) {
-    for (const char* name : {"parsed", "provider_specific_fields"})
-      message.Find(name);
+absl::StatusOr<ChatMessage> ReadMessage(FieldReader& fields) {
+  ChatMessage message;
+  ASSIGN_OR_RETURN(message.role, ReadRole(fields));
+  const bool is_answer = message.role == kAssistantToken;
+  if (!is_answer || fields.Find("content") != nullptr) {
+    ASSIGN_OR_RETURN(message.content, ReadContent(fields, "content"));
   }
-  RETURN_IF_ERROR(message.RejectUnsupportedFields());
-  return ChatMessage{role, std::move(content)};
+  if (is_answer) {
+    RETURN_IF_ERROR(ReadToolCalls(fields, message));
+    // Client libraries add these to a reply, which then returns as history.
+    for (const char* name : {"parsed", "provider_specific_fields"})
+      fields.Find(name);
+  } else if (absl::EqualsIgnoreCase(fields.Find("role")->get_string().c_str(),
+                                    "tool")) {
+    ASSIGN_OR_RETURN(message.tool_call_id,
+                     fields.RequireString("tool_call_id"));
+  }
+  RETURN_IF_ERROR(fields.RejectUnsupportedFields());
+  return message;
+}
+
+absl::StatusOr<ChatMessage> ReadFunctionCallOutput(FieldReader& item) {
+  ChatMessage message;
+  ASSIGN_OR_RETURN(message.tool_call_id, item.RequireString("call_id"));
+  ASSIGN_OR_RETURN(message.content, ReadContent(item, "output"));
+  return message;
 }
 
 // Reads the elements of `input`, in order; see output_item_id.h.
@@ -92,15 +108,23 @@ class InputItemReader {
       return absl::OkStatus();
     }
     RETURN_IF_ERROR(ResolveReference());
+    answer_id_.reset();
+    if (type != nullptr && *type == "function_call")
+      return ReadFunctionCallItem(item, messages_);
+    if (type != nullptr && *type == "function_call_output") {
+      ASSIGN_OR_RETURN(messages_.emplace_back(), ReadFunctionCallOutput(item));
+      return absl::OkStatus();
+    }
     if (type != nullptr && *type != "message") {
       return MakeValueError(item.GetPath("type"),
-                            R"("message", "item_reference" or "reasoning")",
+                            R"("message", "function_call", )"
+                            R"("function_call_output", "item_reference" or )"
+                            R"("reasoning")",
                             *type);
     }
     // An output item that is sent back has these fields.
     for (const char* name : {"status", "phase"}) item.Find(name);
     ASSIGN_OR_RETURN(messages_.emplace_back(), ReadMessage(item));
-    answer_id_.reset();
     if (messages_.back().role == kAssistantToken) {
       answer_id_ = id != nullptr && id->is_string()
                        ? std::string_view(id->get_string())
@@ -236,7 +260,11 @@ absl::StatusOr<std::vector<ChatMessage>> ReadInputMessages(
 
 size_t GetContentSize(std::span<const ChatMessage> messages) {
   size_t size = 0;
-  for (const ChatMessage& message : messages) size += message.content.size();
+  for (const ChatMessage& message : messages) {
+    size += message.content.size();
+    for (const ToolCall& call : message.tool_calls)
+      size += call.name.size() + call.arguments.size();
+  }
   return size;
 }
 

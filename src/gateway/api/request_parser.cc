@@ -11,6 +11,7 @@
 #include "gateway/api/error.h"
 #include "gateway/api/field_reader.h"
 #include "gateway/api/prompt_fields.h"
+#include "gateway/api/tool_history.h"
 
 namespace moeserve {
 namespace {
@@ -117,20 +118,6 @@ absl::StatusOr<LogitAdjustments> ReadLogitAdjustments(FieldReader& fields,
   return adjustments;
 }
 
-// The chat template has no tools, so those that cannot be called are ignored.
-absl::Status CheckTools(FieldReader& fields) {
-  const json::value* tools = fields.Find("tools");
-  if (tools == nullptr) return absl::OkStatus();
-  if (!tools->is_array()) return MakeValueError("tools", "an array", *tools);
-  if (tools->get_array().empty()) return absl::OkStatus();
-  const json::value* choice = fields.Find("tool_choice");
-  if (choice != nullptr && *choice == "none") return absl::OkStatus();
-  return MakeParameterError(
-      "tools",
-      R"(tool calls are not supported; omit tools or set tool_choice to "none")",
-      "unsupported_parameter");
-}
-
 absl::StatusOr<SamplingOptions> ReadSamplingOptions(
     FieldReader& fields, const ResponseOptions& options, int vocabulary_size) {
   ASSIGN_OR_RETURN(const auto temperature,
@@ -186,11 +173,13 @@ class PromptReader {
 
   absl::StatusOr<std::vector<Prompt>> ReadChatPrompt(
       FieldReader& fields, bool is_responses_api,
+      std::span<const std::string> tool_descriptions,
       const AnswerFinder& find_answer) const {
     const char* name = is_responses_api ? "input" : "messages";
-    ASSIGN_OR_RETURN(const auto messages,
-                     is_responses_api ? ReadInputMessages(fields, find_answer)
-                                      : ReadMessages(fields));
+    ASSIGN_OR_RETURN(auto messages, is_responses_api
+                                        ? ReadInputMessages(fields, find_answer)
+                                        : ReadMessages(fields));
+    RETURN_IF_ERROR(RenderTools(tokenizer_, tool_descriptions, messages));
     RETURN_IF_ERROR(CheckTextSize(name, GetContentSize(messages)));
     std::vector<Prompt> prompts = {ApplyChatTemplate(tokenizer_, messages)};
     RETURN_IF_ERROR(CheckTokenCount(name, prompts[0].size()));
@@ -270,7 +259,8 @@ class PromptReader {
 
 absl::StatusOr<ParsedRequest> ParseGenerationRequest(
     std::string_view body, RequestKind kind, const ModelConfig& config,
-    const Tokenizer& tokenizer, const AnswerFinder& find_answer) {
+    const Tokenizer& tokenizer, const AnswerFinder& find_answer,
+    const GrammarSource& get_grammar) {
   ASSIGN_OR_RETURN(const json::object object, ParseJsonBody(body));
   FieldReader fields(object);
   RETURN_IF_ERROR(CheckModelField(fields, config.name));
@@ -296,22 +286,33 @@ absl::StatusOr<ParsedRequest> ParseGenerationRequest(
     ASSIGN_OR_RETURN(limit, fields.ReadInteger(limit_name, 1, kMaxInt));
   }
 
+  ASSIGN_OR_RETURN(ConstraintFields constraint,
+                   ReadConstraintFields(fields, parsed.options));
+  const OutputSpecification& specification = constraint.specification;
+  parsed.echoed_fields = std::move(constraint.echoed_fields);
   const PromptReader reader(config, tokenizer);
   ASSIGN_OR_RETURN(
       std::vector<Prompt> prompts,
-      is_chat ? reader.ReadChatPrompt(fields, is_responses_api, find_answer)
+      is_chat ? reader.ReadChatPrompt(fields, is_responses_api,
+                                      constraint.tool_descriptions, find_answer)
               : reader.ReadCompletionPrompts(fields));
-  RETURN_IF_ERROR(CheckTools(fields));
   RETURN_IF_ERROR(fields.RejectUnsupportedFields());
   // Only `store: false` has passed that check.
   parsed.should_retain_output = is_responses_api && parsed.options.stream &&
                                 common.stop_strings.empty() &&
+                                specification.tools.empty() &&
                                 fields.Find("store") == nullptr;
   if (parsed.options.stream && prompts.size() > 1) {
     return MakeParameterError(
         "prompt",
         fmt::format("prompt must hold one prompt when stream is true; got {}",
                     prompts.size()));
+  }
+
+  if (!specification.empty()) {
+    ASSIGN_OR_RETURN(common.grammar,
+                     get_grammar ? get_grammar(specification)
+                                 : CompileGrammar(specification, tokenizer));
   }
 
   for (Prompt& prompt : prompts) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "gateway/api/constraint_fields.h"
 #include "gateway/api/output_item_id.h"
 #include "gateway/api/response_options.h"
 #include "model/generation_request.h"
@@ -31,17 +32,19 @@ struct ParsedRequest {
   // If false, every `sampling.seed` is 0 and the caller should draw one.
   bool has_seed = false;
   // True if a later request may refer to the answer by an id without its text.
-  // Stop strings exclude that, because the tokens alone then give no text.
+  // Stop strings and tools exclude that: the tokens alone then give no text.
   bool should_retain_output = false;
+  std::string echoed_fields;  // For ResponseHeader.
 };
 
 // Validates a JSON body and tokenizes its prompts. Pass errors to ToApiError().
 // The caller limits the size of `body`; time and memory are linear in it, and
 // text that cannot fit the context is refused without being tokenized.
-// Thread-safe.
+// Without `get_grammar`, it also compiles any schemas. Thread-safe.
 absl::StatusOr<ParsedRequest> ParseGenerationRequest(
     std::string_view body, RequestKind kind, const ModelConfig& config,
-    const Tokenizer& tokenizer, const AnswerFinder& find_answer = nullptr);
+    const Tokenizer& tokenizer, const AnswerFinder& find_answer = nullptr,
+    const GrammarSource& get_grammar = nullptr);
 
 }  // namespace moeserve
 

@@ -48,10 +48,10 @@ TEST(RequestParserTest, ReadsEveryParameter) {
 
   EXPECT_THAT(request.prompt, ElementsAre(7, 8));
   EXPECT_EQ(request.max_tokens, 98);
-  EXPECT_THAT(
-      request.sampling,
-      ::testing::FieldsAre(0.5, 0.25, 5, UINT64_MAX, 3,
-                           testing::FieldsAre(0, 0, testing::IsEmpty())));
+  EXPECT_THAT(request.sampling,
+              ::testing::FieldsAre(0.5, 0.25, 5, UINT64_MAX, 3,
+                                   testing::FieldsAre(0, 0, testing::IsEmpty()),
+                                   testing::IsNull()));
   EXPECT_THAT(request.stop_strings, ElementsAre("a", "b"));
   EXPECT_TRUE(request.ignore_eos);
   EXPECT_TRUE(parsed.has_seed);
@@ -130,7 +130,7 @@ TEST(RequestParserTest, NamesInvalidParameter) {
       {R"("n": 2)", "n"},
       {R"("max_token": 5)", "max_token"},
       {R"("messages": [])", "messages"},
-      {R"("messages": [{"role": "tool"}])", "messages[0].role"},
+      {R"("messages": [{"role": "function"}])", "messages[0].role"},
       {R"("messages": [{"role": "user"}])", "messages[0].content"},
       {R"("messages": [{"role": "user", "content": [{"type": "image_url"}]}])",
        "messages[0].content[0].type"},

@@ -11,6 +11,8 @@ struct ResponseHeader {
   std::string id;
   int64_t created = 0;  // Unix seconds.
   std::string model;
+  // Empty, or a JSON object of the parameters that /v1/responses repeats.
+  std::string echoed_fields;
 };
 
 struct TokenUsage {

@@ -1,19 +1,21 @@
 #include "gateway/api/response_formatter.h"
 
-#include <algorithm>
 #include <utility>
 
 #include "fmt/format.h"
+#include "gateway/api/decoded_choice.h"
 #include "gateway/api/json_text.h"
 #include "gateway/api/logprobs_formatter.h"
+#include "model/grammar/grammar.h"
 
 namespace moeserve {
 namespace {
 
-const char* FormatFinishReasonField(FinishReason reason) {
+const char* FormatFinishReasonField(FinishReason reason, bool has_tool_calls) {
   switch (reason) {
     case FinishReason::kStop:
-      return R"(,"finish_reason":"stop")";
+      return has_tool_calls ? R"(,"finish_reason":"tool_calls")"
+                            : R"(,"finish_reason":"stop")";
     case FinishReason::kLength:
       return R"(,"finish_reason":"length")";
     default:
@@ -51,77 +53,65 @@ void AppendLogprobs(const Tokenizer& tokenizer, bool is_chat,
   }
 }
 
-struct DecodedChoice {
-  std::vector<TokenId> token_ids;
-  std::string text;
-  // For each token, the size of the prefix of `text` that it ends in.
-  std::vector<size_t> text_sizes;
-  std::string logprobs;  // JSON; empty unless requested.
-  FinishReason finish_reason = FinishReason::kNone;
-};
-
-DecodedChoice DecodeChoice(const Tokenizer& tokenizer, bool is_chat,
-                           const CompletedChoice& choice) {
-  DecodedChoice decoded;
-  OutputDecoder decoder(tokenizer, *choice.request);
-  std::vector<int> text_offsets;
-  size_t previous_size = 0;
-  for (const SampledToken& token : choice.tokens) {
-    const DecodedToken decoded_token = decoder.DecodeToken(token.token);
-    decoded.token_ids.push_back(token.token);
-    decoded.text += decoded_token.text;
-    text_offsets.push_back(decoded_token.text_offset);
-    const size_t size = decoded.text.size() + decoder.GetWithheldByteCount();
-    decoded.text_sizes.push_back(std::max(size, previous_size + 1));
-    previous_size = std::max(size, previous_size);
+// Appends an element of `tool_calls`, without `index` unless `is_delta`.
+void AppendToolCall(std::string_view request_id, const ToolCallDelta& call,
+                    bool is_delta, std::string& output) {
+  output += is_delta ? fmt::format(R"({{"index":{},)", call.index) : "{";
+  if (call.name.empty()) {
+    output += R"("function":{)";
+  } else {
+    output += fmt::format(R"("id":"{}","type":"function","function":{{"name":)",
+                          MakeToolCallId(request_id, call.index));
+    AppendJsonString(call.name, output);
+    output += ',';
   }
-  decoded.text += decoder.withheld_text();
-  decoded.finish_reason = decoder.finish_reason();
-  if (choice.request->sampling.top_logprob_count) {
-    AppendLogprobs(tokenizer, is_chat, choice.tokens, text_offsets,
-                   decoded.logprobs);
-  }
-  return decoded;
+  output += R"("arguments":)";
+  AppendJsonString(call.arguments, output);
+  output += "}}";
 }
 
-// Returns how many leading bytes of `escaped`, which is inside a JSON string,
-// stand for one byte of text. Only ASCII characters are escaped.
-size_t GetEscapedByteSize(std::string_view escaped) {
-  if (escaped.starts_with("\\u")) return 6;
-  return escaped.starts_with('\\') ? 2 : 1;
-}
-
-// Requires that `body.json` has the escaped text at `text_offset`.
-void AddTokenOffsets(const DecodedChoice& decoded, size_t text_offset,
-                     FormattedBody& body) {
-  const size_t size_with_quote = decoded.text.size() + 1;
-  size_t offset = text_offset;
-  size_t size = 0;
-  for (const size_t token_end : decoded.text_sizes) {
-    for (; size < std::min(token_end, size_with_quote); ++size) {
-      offset += GetEscapedByteSize(std::string_view(body.json).substr(offset));
-    }
-    body.token_offsets.push_back(offset);
-  }
+// Returns a field with its leading comma, or nothing without calls.
+std::string FormatToolCallsField(std::string_view request_id,
+                                 std::span<const ToolCall> calls) {
+  if (calls.empty()) return "";
+  std::string field = R"(,"tool_calls":)";
+  int index = 0;
+  AppendJsonList(calls, field, [&](const ToolCall& call) {
+    AppendToolCall(request_id, {index++, call.name, call.arguments},
+                   /*is_delta=*/false, field);
+  });
+  return field;
 }
 
 void AppendChoice(const Tokenizer& tokenizer, const ResponseOptions& options,
-                  const CompletedChoice& choice, int index,
-                  FormattedBody& body) {
+                  std::string_view request_id, const CompletedChoice& choice,
+                  int index, FormattedBody& body) {
   std::string& output = body.json;
   const DecodedChoice decoded =
-      DecodeChoice(tokenizer, options.is_chat, choice);
+      DecodeChoice(tokenizer, *choice.request, choice.tokens);
+  const size_t start_offset = output.size();
   output += R"({"index":)";
   AppendJsonInteger(index, output);
   output += options.is_chat ? R"(,"message":{"role":"assistant","content":)"
                             : R"(,"text":)";
-  const size_t text_offset = output.size() + 1;  // After the quote.
-  AppendJsonString(decoded.text, output);
-  AddTokenOffsets(decoded, text_offset, body);
+  if (decoded.has_content()) {
+    AppendJsonString(decoded.text, output);
+  } else {
+    output += "null";
+  }
+  output += FormatToolCallsField(request_id, decoded.tool_calls);
+  AppendTokenOffsets(decoded, output, start_offset,
+                     options.is_chat ? "content" : "text", body.token_offsets);
   if (options.is_chat) output += R"(,"refusal":null})";
   output += R"(,"logprobs":)";
-  output += decoded.logprobs.empty() ? "null" : decoded.logprobs;
-  output += FormatFinishReasonField(decoded.finish_reason);
+  if (choice.request->sampling.top_logprob_count) {
+    AppendLogprobs(tokenizer, options.is_chat, choice.tokens,
+                   decoded.text_offsets, output);
+  } else {
+    output += "null";
+  }
+  output += FormatFinishReasonField(decoded.finish_reason,
+                                    !decoded.tool_calls.empty());
   if (options.return_token_ids) {
     output += R"(,"token_ids":)";
     AppendJsonTokenIds(decoded.token_ids, output);
@@ -151,6 +141,8 @@ StreamFormatter::StreamFormatter(const Tokenizer& tokenizer,
       decoder_(tokenizer, request),
       options_(options),
       has_logprobs_(request.sampling.top_logprob_count.has_value()),
+      may_call_tools_(request.grammar && request.grammar->has_tool_calls()),
+      request_id_(header.id),
       event_prefix_("data: " +
                     FormatResponsePrefix(header, options.is_chat
                                                      ? "chat.completion.chunk"
@@ -167,17 +159,13 @@ size_t StreamFormatter::AppendTokenEvent(const SampledToken& token,
   const int position = token_count();
   const DecodedToken decoded = decoder_.DecodeToken(token.token);
   if (responses_formatter_) {
-    return responses_formatter_->AppendTokenEvent(token.token, decoded.text,
-                                                  output);
+    return responses_formatter_->AppendTokenEvent(token.token, decoded, output);
   }
 
   AppendRoleEventOnce(output);
   output += event_prefix_;
   output += R"([{"index":0)" + TakePromptTokenIdsField();
-  output += options_.is_chat ? R"(,"delta":{"content":)" : R"(,"text":)";
-  AppendJsonString(decoded.text, output);
-  const size_t text_end = output.size() - !decoded.text.empty();
-  if (options_.is_chat) output += '}';
+  const size_t text_end = AppendDelta(decoded, output);
   output += R"(,"logprobs":)";
   if (has_logprobs_) {
     AppendLogprobs(*tokenizer_, options_.is_chat, {&token, 1},
@@ -198,10 +186,30 @@ size_t StreamFormatter::AppendTokenEvent(const SampledToken& token,
   return text_end;
 }
 
+size_t StreamFormatter::AppendDelta(const DecodedToken& decoded,
+                                    std::string& output) const {
+  if (!decoded.tool_call_deltas.empty()) {
+    output += R"(,"delta":{"tool_calls":)";
+    AppendJsonList(
+        decoded.tool_call_deltas, output, [&](const ToolCallDelta& delta) {
+          AppendToolCall(request_id_, delta, /*is_delta=*/true, output);
+        });
+    return output.append("}").size();
+  }
+  // Clients take even an empty `content` for the start of a message.
+  if (may_call_tools_ && decoded.text.empty())
+    return output.append(R"(,"delta":{})").size();
+  output += options_.is_chat ? R"(,"delta":{"content":)" : R"(,"text":)";
+  AppendJsonString(decoded.text, output);
+  const size_t text_end = output.size() - !decoded.text.empty();
+  if (options_.is_chat) output += '}';
+  return text_end;
+}
+
 void StreamFormatter::SkipToken(TokenId token) {
   TakePromptTokenIdsField();
   const DecodedToken decoded = decoder_.DecodeToken(token);
-  if (responses_formatter_) responses_formatter_->AddToken(token, decoded.text);
+  if (responses_formatter_) responses_formatter_->SkipToken(token, decoded);
 }
 
 void StreamFormatter::AppendErrorEvent(const ApiError& error,
@@ -227,7 +235,7 @@ void StreamFormatter::AppendFinalEvents(const TokenUsage& usage,
   }
   if (options_.is_chat) output += '}';
   output += R"(,"logprobs":null)";
-  output += FormatFinishReasonField(finish_reason());
+  output += FormatFinishReasonField(finish_reason(), decoder_.has_tool_calls());
   output += "}]";
   if (options_.include_usage) {
     output += ",\"usage\":null}\n\n" + event_prefix_ + "[]";
@@ -243,8 +251,9 @@ void StreamFormatter::AppendFinalEvents(const TokenUsage& usage,
 void StreamFormatter::AppendRoleEventOnce(std::string& output) {
   if (!options_.is_chat || std::exchange(has_role_event_, true)) return;
   output += event_prefix_;
-  output += R"([{"index":0,"delta":{"role":"assistant","content":""},)"
-            R"("logprobs":null,"finish_reason":null}])";
+  output += R"([{"index":0,"delta":{"role":"assistant","content":)";
+  output += may_call_tools_ ? "null" : R"("")";
+  output += R"(},"logprobs":null,"finish_reason":null}])";
   // As in vLLM: at the top level for chat, in the choice for completions.
   output += TakePromptTokenIdsField();
   if (options_.include_usage) output += R"(,"usage":null)";
@@ -264,19 +273,17 @@ FormattedBody FormatResponseBody(const Tokenizer& tokenizer,
   const GenerationRequest& request = *choices.front().request;
   if (options.is_responses_api) {
     const DecodedChoice decoded =
-        DecodeChoice(tokenizer, options.is_chat, choices.front());
+        DecodeChoice(tokenizer, request, choices.front().tokens);
     body.json = ResponsesApiFormatter(request, options, header)
-                    .FormatBody(decoded.token_ids, decoded.text,
-                                decoded.finish_reason, usage);
-    AddTokenOffsets(decoded, ResponsesApiFormatter::FindTextOffset(body.json),
-                    body);
+                    .FormatBody(decoded, usage);
+    AppendTokenOffsets(decoded, body.json, 0, "text", body.token_offsets);
     return body;
   }
   body.json = FormatResponsePrefix(
       header, options.is_chat ? "chat.completion" : "text_completion");
   int index = 0;
   AppendJsonList(choices, body.json, [&](const CompletedChoice& choice) {
-    AppendChoice(tokenizer, options, choice, index++, body);
+    AppendChoice(tokenizer, options, header.id, choice, index++, body);
   });
   if (options.is_chat) body.json += FormatPromptTokenIdsField(options, request);
   body.json += R"(,"usage":)" + FormatUsage(usage) + "}";
@@ -288,15 +295,21 @@ std::string FormatReferenceResult(const Tokenizer& tokenizer,
                                   const CompletedChoice& choice,
                                   int64_t expert_calls) {
   const DecodedChoice decoded =
-      DecodeChoice(tokenizer, options.is_chat, choice);
+      DecodeChoice(tokenizer, *choice.request, choice.tokens);
   std::string line = R"({"token_ids":)";
   AppendJsonTokenIds(decoded.token_ids, line);
   line += R"(,"text":)";
   AppendJsonString(decoded.text, line);
-  line += FormatFinishReasonField(decoded.finish_reason);
+  line += FormatToolCallsField("", decoded.tool_calls);
+  line += FormatFinishReasonField(decoded.finish_reason,
+                                  !decoded.tool_calls.empty());
   line += R"(,"expert_calls":)";
   AppendJsonInteger(expert_calls, line);
-  if (!decoded.logprobs.empty()) line += R"(,"logprobs":)" + decoded.logprobs;
+  if (choice.request->sampling.top_logprob_count) {
+    line += R"(,"logprobs":)";
+    AppendLogprobs(tokenizer, options.is_chat, choice.tokens,
+                   decoded.text_offsets, line);
+  }
   return line + "}";
 }
 

@@ -52,6 +52,8 @@ class StreamFormatter {
   FinishReason finish_reason() const { return decoder_.finish_reason(); }
 
  private:
+  // Returns the result of AppendTokenEvent().
+  size_t AppendDelta(const DecodedToken& decoded, std::string& output) const;
   void AppendRoleEventOnce(std::string& output);
   // Returns an empty string after the first call.
   std::string TakePromptTokenIdsField();
@@ -60,6 +62,8 @@ class StreamFormatter {
   OutputDecoder decoder_;
   ResponseOptions options_;
   bool has_logprobs_;
+  bool may_call_tools_;
+  std::string request_id_;
   std::string event_prefix_;
   std::string prompt_token_ids_field_;
   bool has_role_event_ = false;
@@ -79,7 +83,8 @@ struct FormattedBody {
   // For each token of each choice, the size of the prefix of `json` that
   // delivers it: up to the last byte of its text. A token without text needs
   // the next byte, and none needs more than the text's closing quote. No other
-  // data of a token precedes that quote.
+  // data of a token precedes that quote. The names and arguments of tool calls
+  // continue the text.
   std::vector<uint64_t> token_offsets;
 };
 
@@ -92,8 +97,8 @@ FormattedBody FormatResponseBody(const Tokenizer& tokenizer,
                                  const TokenUsage& usage);
 
 // Returns one line of `moeserve reference`, without the newline: `token_ids`,
-// `text`, `finish_reason`, `expert_calls` and, if requested, `logprobs` exactly
-// as in a non-streaming response.
+// `text`, any `tool_calls`, `finish_reason`, `expert_calls` and, if requested,
+// `logprobs` exactly as in a non-streaming response.
 std::string FormatReferenceResult(const Tokenizer& tokenizer,
                                   const ResponseOptions& options,
                                   const CompletedChoice& choice,

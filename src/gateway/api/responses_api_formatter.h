@@ -7,6 +7,7 @@
 
 #include "boost/json/object.hpp"
 #include "boost/json/value.hpp"
+#include "gateway/api/decoded_choice.h"
 #include "gateway/api/error.h"
 #include "gateway/api/response_fields.h"
 #include "gateway/api/response_options.h"
@@ -15,19 +16,21 @@
 
 namespace moeserve {
 
-// Formats the output of /v1/responses: one message with one text part. Give it
-// every token in order, from position 0. The first Append call prepends the
-// events that open the response, which SDKs also require in a resumed stream.
+// Formats the output of /v1/responses: a message with one text part, function
+// calls, or both. Give it every token in order, from position 0. The first
+// Append call prepends the events that open the response and the items so far,
+// which SDKs also require in a resumed stream.
 class ResponsesApiFormatter {
  public:
   ResponsesApiFormatter(const GenerationRequest& request,
                         const ResponseOptions& options,
                         const ResponseHeader& header);
 
-  // Adds a token to the output without an event.
-  void AddToken(TokenId token, std::string_view text);
+  // Advances past a token that the client already has.
+  void SkipToken(TokenId token, const DecodedToken& decoded);
 
-  size_t AppendTokenEvent(TokenId token, std::string_view text,
+  // As in StreamFormatter. The last event has the token's position.
+  size_t AppendTokenEvent(TokenId token, const DecodedToken& decoded,
                           std::string& output);
   void AppendErrorEvent(const ApiError& error, std::string& output);
 
@@ -37,31 +40,46 @@ class ResponsesApiFormatter {
                          std::string& output);
 
   // Returns a response that is not streamed. Call no other method.
-  std::string FormatBody(std::vector<TokenId> tokens, std::string text,
-                         FinishReason reason, const TokenUsage& usage);
-
-  // Returns the offset of the text, after its opening quote, in FormatBody().
-  static size_t FindTextOffset(std::string_view body);
+  std::string FormatBody(const DecodedChoice& choice, const TokenUsage& usage);
 
  private:
-  void AppendOpeningEventsOnce(std::string& output);
-  // Advances `sequence_number` past the events.
-  void AppendTrailerEvents(int& sequence_number, std::string& output) const;
-  boost::json::object MakeDelta(std::string_view text) const;
-  int GetNextSequenceNumber() const;
-  // Returns `fields` with the ids of the message and of its text part.
-  boost::json::object AddPartLocation(boost::json::object fields) const;
+  // These add to `events_`. While tokens are skipped, only the events that open
+  // an item are kept.
+  void AddEvent(const char* type, boost::json::object fields);
+  void AddOpeningEvent(const char* type, boost::json::object fields);
+  void AddToken(TokenId token, const DecodedToken& decoded);
+  // Continues the open item. With `token`, the event has the next position.
+  void AddDeltaEvent(std::string_view text, const TokenId* token = nullptr);
+  void OpenResponseOnce();
+  void OpenMessage();
+  void CloseItem(const char* status);
+  void AddTrailerEvents();
+  void MoveEventsTo(std::string& output);
+
+  bool is_message_open() const { return has_message_ && calls_.empty(); }
+  // Returns `fields` with the id and index of the open item.
+  boost::json::object AddLocation(boost::json::object fields) const;
+  int GetOutputIndex() const;
   boost::json::object MakeMessage(const char* status,
                                   boost::json::array content) const;
+  boost::json::object MakeTrailer() const;
+  std::string MakeCallItemId(int index) const;
+  boost::json::object MakeCall(int index, const char* status) const;
   boost::json::object MakeFinalResponse(FinishReason reason,
                                         const TokenUsage& usage) const;
 
   boost::json::object initial_response_;
+  std::string request_id_;
   std::string message_id_;
   bool return_token_ids_;
-  bool has_opening_events_ = false;
+  bool may_call_tools_;
+  bool is_skipping_ = false;
+  int sequence_number_ = 0;
+  std::string events_;
   std::vector<TokenId> tokens_;
+  bool has_message_ = false;
   std::string text_;
+  std::vector<ToolCall> calls_;
 };
 
 }  // namespace moeserve

@@ -88,8 +88,9 @@ absl::StatusOr<LineResult> VerifyLine(const ReferenceModel& model,
   body.erase(kTokensKey);
   body.erase(kLogprobsKey);
   ASSIGN_OR_RETURN(
-      const GenerationRequest request,
+      GenerationRequest request,
       ParseVerifiedRequest(model, tokenizer, json::serialize(body)));
+  request.sampling.filter = tokenizer.MakeFilter(request.grammar);
   ASSIGN_OR_RETURN(
       std::optional<Mismatch> mismatch,
       VerifyTokens(model, request.prompt, request.sampling, tokens, logprobs));

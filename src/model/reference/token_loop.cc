@@ -19,8 +19,10 @@ absl::Status ValidateRequest(const GenerationRequest& request,
         "the prompt length and max_tokens must be at least 1; got {} and {}",
         request.prompt.size(), request.max_tokens));
   }
-  if (tokenizer == nullptr && !request.stop_strings.empty()) {
-    return absl::InvalidArgumentError("stop_strings require a tokenizer");
+  if (tokenizer == nullptr &&
+      (!request.stop_strings.empty() || request.grammar)) {
+    return absl::InvalidArgumentError(
+        "stop_strings and grammar require a tokenizer");
   }
   return absl::OkStatus();
 }
@@ -47,14 +49,18 @@ absl::StatusOr<ReferenceOutput> RunReference(const ReferenceModel& model,
       ReferenceSequence sequence,
       ReferenceSequence::Create(model, inputs.size() + request.max_tokens));
   std::optional<OutputDecoder> text_decoder;
-  if (tokenizer != nullptr) text_decoder.emplace(*tokenizer, request);
+  SamplingOptions sampling = request.sampling;
+  if (tokenizer != nullptr) {
+    text_decoder.emplace(*tokenizer, request);
+    sampling.filter = tokenizer->MakeFilter(request.grammar);
+  }
 
   ReferenceOutput output;
   std::vector<TokenId> token_ids;
   while (output.finish_reason == FinishReason::kNone) {
     RETURN_IF_ERROR(sequence.Append(inputs, /*output_count=*/1));
     output.tokens.push_back(
-        SampleToken(sequence.ComputeLogits(0, 1), request.sampling, token_ids));
+        SampleToken(sequence.ComputeLogits(0, 1), sampling, token_ids));
     const TokenId& token = token_ids.emplace_back(output.tokens.back().token);
     inputs = {&token, 1};
     if (text_decoder) output.text += text_decoder->DecodeToken(token).text;

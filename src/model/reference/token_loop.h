@@ -22,7 +22,7 @@ struct ReferenceOutput {
 
 // Defines the correct output of `request`: runs the prompt and then one token
 // at a time through all layers, on the calling thread. `tokenizer` may be null
-// if the request has no stop strings. Thread-safe.
+// if the request has no stop strings and no grammar. Thread-safe.
 absl::StatusOr<ReferenceOutput> RunReference(
     const ReferenceModel& model, const GenerationRequest& request,
     const Tokenizer* tokenizer = nullptr);

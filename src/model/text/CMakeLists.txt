@@ -1,1 +1,1 @@
-add_module(text DEPENDS model protobuf::libprotobuf)
+add_module(text DEPENDS grammar model protobuf::libprotobuf)

@@ -10,6 +10,7 @@ std::vector<TokenId> ApplyChatTemplate(const Tokenizer& tokenizer,
     const std::vector<TokenId> content = tokenizer.Encode(message.content);
     tokens.push_back(message.role);
     tokens.insert(tokens.end(), content.begin(), content.end());
+    AppendToolCallTokens(tokenizer, message.tool_calls, tokens);
     tokens.push_back(kEosToken);
   }
   if (add_generation_prompt) tokens.push_back(kAssistantToken);

@@ -1,6 +1,7 @@
 #ifndef MOESERVE_MODEL_TEXT_CHAT_TEMPLATE_H_
 #define MOESERVE_MODEL_TEXT_CHAT_TEMPLATE_H_
 
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -10,8 +11,11 @@
 namespace moeserve {
 
 struct ChatMessage {
-  SpecialToken role = kUserToken;  // The system, user or assistant token.
-  std::string content;             // Valid UTF-8.
+  SpecialToken role = kUserToken;    // The system, user or assistant token.
+  std::string content;               // Valid UTF-8.
+  std::vector<ToolCall> tool_calls;  // They follow an assistant's content.
+  // Set in a user message that is the result of a call; see RenderToolText().
+  std::optional<std::string> tool_call_id;
 };
 
 // Returns <s>, then the role token, content and </s> of each message, then

@@ -4,6 +4,8 @@
 #include <cassert>
 #include <utility>
 
+#include "model/grammar/grammar.h"
+
 namespace moeserve {
 
 OutputDecoder::OutputDecoder(const Tokenizer& tokenizer,
@@ -11,7 +13,14 @@ OutputDecoder::OutputDecoder(const Tokenizer& tokenizer,
     : tokenizer_(&tokenizer),
       stop_strings_(request.stop_strings),
       max_tokens_(request.max_tokens),
-      ignore_eos_(request.ignore_eos) {}
+      ignore_eos_(request.ignore_eos) {
+  if (!request.grammar) return;
+  if (request.grammar->has_tool_calls() && tokenizer.tool_format() != nullptr)
+    tool_call_marker_ = tokenizer.tool_format()->call_syntax.marker;
+  if (request.grammar->message().has_free_text()) return;
+  stop_strings_.clear();
+  ignore_eos_ = false;
+}
 
 DecodedToken OutputDecoder::DecodeToken(TokenId token) {
   assert(finish_reason_ == FinishReason::kNone);
@@ -24,20 +33,37 @@ DecodedToken OutputDecoder::DecodeToken(TokenId token) {
 
   std::string text = std::exchange(withheld_text_, {});
   const std::string_view bytes = tokenizer_->GetBytes(token);
-  const bool is_last = finish_reason_ != FinishReason::kNone;
+  const bool starts_calls = !tool_call_parser_ && token == tool_call_marker_;
+  const bool is_last = finish_reason_ != FinishReason::kNone || starts_calls;
   // A last token without bytes starts after an incomplete character.
   if (is_last && bytes.empty()) utf8_decoder_.Flush(text);
   const int text_offset = utf8_decoder_.GetCharacterIndex(bytes);
   utf8_decoder_.Append(bytes, text);
   if (is_last) utf8_decoder_.Flush(text);
+  if (tool_call_parser_)
+    return {"", finish_reason_, text_offset, ParseToolCalls(token, text)};
 
   if (TruncateAtStopString(text)) finish_reason_ = FinishReason::kStop;
-  if (finish_reason_ == FinishReason::kNone) {
+  if (starts_calls) {
+    tool_call_parser_.emplace(tokenizer_->tool_format()->call_syntax);
+    ignore_eos_ = false;
+  } else if (finish_reason_ == FinishReason::kNone) {
     const size_t released_size = text.size() - GetPartialMatchSize(text);
     withheld_text_.assign(text, released_size);
     text.resize(released_size);
   }
   return {std::move(text), finish_reason_, text_offset};
+}
+
+std::vector<ToolCallDelta> OutputDecoder::ParseToolCalls(
+    TokenId token, std::string_view text) {
+  std::vector<ToolCallDelta> deltas;
+  for (const unsigned char byte : text)
+    tool_call_parser_->ConsumeSymbol(byte, deltas);
+  if (tokenizer_->GetBytes(token).empty() &&
+      finish_reason_ == FinishReason::kNone)
+    tool_call_parser_->ConsumeSymbol(ConvertToSymbol(token), deltas);
+  return deltas;
 }
 
 bool OutputDecoder::TruncateAtStopString(std::string& text) const {

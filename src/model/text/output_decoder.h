@@ -1,6 +1,7 @@
 #ifndef MOESERVE_MODEL_TEXT_OUTPUT_DECODER_H_
 #define MOESERVE_MODEL_TEXT_OUTPUT_DECODER_H_
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,7 @@ struct DecodedToken {
   // The index of the code point in which the token starts. Counts withheld text
   // and stop strings.
   int text_offset = 0;
+  std::vector<ToolCallDelta> tool_call_deltas;  // Never together with `text`.
 };
 
 // Turns the output tokens of one request into text and applies its stop
@@ -24,7 +26,8 @@ struct DecodedToken {
 //
 // An incomplete character, or text that may begin a stop string, is withheld
 // until a later token decides it. The output ends before the stop string that
-// is completed first; of those that end together, the longest.
+// is completed first; of those that end together, the longest. Stop strings and
+// `ignore_eos` apply only to text that no grammar constrains.
 class OutputDecoder {
  public:
   // `tokenizer` must outlive the decoder; `request` need not.
@@ -35,15 +38,22 @@ class OutputDecoder {
 
   // The text that may begin a stop string. It ends a cancelled output.
   const std::string& withheld_text() const { return withheld_text_; }
-  // Also counts the bytes of an incomplete character.
+  // Also counts the bytes of an incomplete character or tool name.
   size_t GetWithheldByteCount() const {
-    return withheld_text_.size() + utf8_decoder_.incomplete_byte_count();
+    return withheld_text_.size() + utf8_decoder_.incomplete_byte_count() +
+           (tool_call_parser_ ? tool_call_parser_->incomplete_name_size() : 0);
   }
 
   int token_count() const { return token_count_; }
   FinishReason finish_reason() const { return finish_reason_; }
+  bool has_tool_calls() const {
+    return tool_call_parser_ && tool_call_parser_->call_count() > 0;
+  }
 
  private:
+  // `text` is what `token`, which follows the marker, has completed.
+  std::vector<ToolCallDelta> ParseToolCalls(TokenId token,
+                                            std::string_view text);
   // Truncates `text` at a stop string and returns true if it contains one.
   bool TruncateAtStopString(std::string& text) const;
   // Returns the size of the longest suffix that begins a stop string.
@@ -53,8 +63,10 @@ class OutputDecoder {
   std::vector<std::string> stop_strings_;
   int max_tokens_;
   bool ignore_eos_;
+  std::optional<TokenId> tool_call_marker_;
 
   Utf8Decoder utf8_decoder_;
+  std::optional<ToolCallParser> tool_call_parser_;  // From the marker on.
   std::string withheld_text_;
   int token_count_ = 0;
   FinishReason finish_reason_ = FinishReason::kNone;

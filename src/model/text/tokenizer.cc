@@ -9,6 +9,7 @@
 #include "base/status_macros.h"
 #include "fmt/format.h"
 #include "model/checksum.h"
+#include "model/grammar/grammar_matcher.h"
 #include "model/manifest.h"
 #include "model/text/tokenizer_model.pb.h"
 #include "model/text/utf8_decoder.h"
@@ -70,6 +71,8 @@ absl::StatusOr<Tokenizer> Tokenizer::Parse(std::string_view serialized_model) {
   RETURN_IF_ERROR(ValidateModel(model));
 
   Tokenizer tokenizer;
+  tokenizer.output_bounds_ = kSeededOutputBounds;
+  tokenizer.tool_format_ = MakeSeededToolFormat();
   absl::flat_hash_map<std::string, TokenId> byte_pieces;
   for (TokenId token = 0; token < model.pieces_size(); ++token) {
     const ModelPiece& piece = model.pieces(token);
@@ -110,6 +113,24 @@ std::vector<TokenId> Tokenizer::Encode(std::string_view text) const {
     }
   }
   return tokens;
+}
+
+TokenFilter Tokenizer::MakeFilter(
+    std::shared_ptr<const Grammar> grammar) const {
+  if (!grammar) return nullptr;
+  return std::bind_front(
+      &GrammarMatcher::ComputeMask,
+      std::make_shared<GrammarMatcher>(std::move(grammar), GetTokenIndex()));
+}
+
+const TokenIndex& Tokenizer::GetTokenIndex() const {
+  std::call_once(token_index_->flag, [this] {
+    std::vector<std::string> token_bytes(vocabulary_size());
+    for (TokenId token = 0; token < vocabulary_size(); ++token)
+      token_bytes[token] = GetBytes(token);
+    token_index_->index = std::make_shared<TokenIndex>(std::move(token_bytes));
+  });
+  return *token_index_->index;
 }
 
 std::string Tokenizer::Decode(std::span<const TokenId> tokens) const {

@@ -4,6 +4,9 @@
 #include <array>
 #include <cstddef>
 #include <filesystem>
+#include <memory>
+#include <mutex>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -11,9 +14,15 @@
 
 #include "absl/status/statusor.h"
 #include "model/config.h"
+#include "model/grammar/output_bounds.h"
+#include "model/sampler.h"
 #include "model/text/merge_table.h"
+#include "model/text/tool_format.h"
 
 namespace moeserve {
+
+class Grammar;
+class TokenIndex;
 
 // Name of the SentencePiece model within a model directory.
 inline constexpr std::string_view kTokenizerFileName = "tokenizer.model";
@@ -83,6 +92,18 @@ class Tokenizer {
   // Returns whether `token` ends an output.
   bool IsEndOfSequence(TokenId token) const { return token == eos_token_; }
 
+  // Returns null if `grammar` is. The tokenizer must outlive the filter.
+  TokenFilter MakeFilter(std::shared_ptr<const Grammar> grammar) const;
+  // The first call builds it.
+  const TokenIndex& GetTokenIndex() const;
+
+  TokenId eos_token() const { return eos_token_; }
+  const OutputBounds& output_bounds() const { return output_bounds_; }
+  // Null if the model cannot call tools.
+  const ToolFormat* tool_format() const {
+    return tool_format_ ? &*tool_format_ : nullptr;
+  }
+
   int vocabulary_size() const { return static_cast<int>(pieces_.size()); }
   // The largest GetBytes().size().
   size_t max_token_size() const { return max_token_size_; }
@@ -94,6 +115,11 @@ class Tokenizer {
     std::string label;
   };
 
+  struct LazyTokenIndex {
+    std::once_flag flag;
+    std::shared_ptr<const TokenIndex> index;
+  };
+
   Tokenizer() = default;
 
   MergeTable merge_table_;
@@ -101,6 +127,10 @@ class Tokenizer {
   std::array<TokenId, kByteValueCount> byte_tokens_ = {};
   size_t max_token_size_ = 0;
   TokenId eos_token_ = kEosToken;
+  OutputBounds output_bounds_;
+  std::optional<ToolFormat> tool_format_;
+  std::shared_ptr<LazyTokenIndex> token_index_ =
+      std::make_shared<LazyTokenIndex>();
 };
 
 }  // namespace moeserve

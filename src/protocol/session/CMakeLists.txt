@@ -1,1 +1,1 @@
-add_module(session_rpc DEPENDS rpc)
+add_module(session_rpc DEPENDS grammar rpc)

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/status_macros.h"
+#include "model/grammar/grammar.h"
+
 namespace moeserve {
 
 static_assert(static_cast<int>(FinishReason::kStop) ==
@@ -24,6 +27,11 @@ wire::GenerationRequest ConvertToWire(const GenerationRequest& request) {
     message.add_stop_strings(stop_string);
   }
   message.set_ignore_eos(request.ignore_eos);
+  if (request.grammar) {
+    wire::OutputConstraint& constraint = *message.mutable_constraint();
+    constraint.mutable_prompt()->Swap(message.mutable_prompt());
+    constraint.set_grammar(request.grammar->bytes());
+  }
   const LogitAdjustments& adjustments = request.sampling.adjustments;
   if (adjustments.empty()) return message;
   wire::LogitAdjustments& wire_adjustments = *message.mutable_adjustments();
@@ -38,24 +46,29 @@ wire::GenerationRequest ConvertToWire(const GenerationRequest& request) {
   return message;
 }
 
-GenerationRequest ConvertFromWire(const wire::GenerationRequest& message) {
-  GenerationRequest request{
-      .prompt = {message.prompt().begin(), message.prompt().end()},
-      .max_tokens = message.max_tokens(),
-      .sampling = {.temperature = message.temperature(),
-                   .top_p = message.top_p(),
-                   .top_k = message.top_k(),
-                   .seed = message.seed()},
-      .stop_strings = {message.stop_strings().begin(),
-                       message.stop_strings().end()},
-      .ignore_eos = message.ignore_eos()};
+absl::StatusOr<GenerationRequest> ConvertFromWire(
+    const wire::GenerationRequest& message) {
+  const auto& prompt = message.has_constraint() ? message.constraint().prompt()
+                       : message.has_adjustments()
+                           ? message.adjustments().prompt()
+                           : message.prompt();
+  GenerationRequest request{.prompt = {prompt.begin(), prompt.end()},
+                            .max_tokens = message.max_tokens(),
+                            .sampling = {.temperature = message.temperature(),
+                                         .top_p = message.top_p(),
+                                         .top_k = message.top_k(),
+                                         .seed = message.seed()},
+                            .stop_strings = {message.stop_strings().begin(),
+                                             message.stop_strings().end()},
+                            .ignore_eos = message.ignore_eos()};
   if (message.has_top_logprob_count()) {
     request.sampling.top_logprob_count = message.top_logprob_count();
   }
-  if (!message.has_adjustments()) return request;
+  if (message.has_constraint()) {
+    ASSIGN_OR_RETURN(request.grammar,
+                     Grammar::Parse(message.constraint().grammar()));
+  }
   const wire::LogitAdjustments& adjustments = message.adjustments();
-  request.prompt.assign(adjustments.prompt().begin(),
-                        adjustments.prompt().end());
   request.sampling.adjustments = {
       .frequency_penalty = adjustments.frequency_penalty(),
       .presence_penalty = adjustments.presence_penalty()};

@@ -1,13 +1,15 @@
 #ifndef MOESERVE_PROTOCOL_SESSION_CONVERSION_H_
 #define MOESERVE_PROTOCOL_SESSION_CONVERSION_H_
 
+#include "absl/status/statusor.h"
 #include "model/generation_request.h"
 #include "protocol/session/session.pb.h"
 
 namespace moeserve {
 
 wire::GenerationRequest ConvertToWire(const GenerationRequest& request);
-GenerationRequest ConvertFromWire(const wire::GenerationRequest& message);
+absl::StatusOr<GenerationRequest> ConvertFromWire(
+    const wire::GenerationRequest& message);
 
 // Sets the token and logprob fields of `message`.
 void SetSampledToken(const SampledToken& token, wire::GeneratedToken& message);

@@ -1,0 +1,85 @@
+#include "gateway/api/decoded_choice.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "absl/strings/escaping.h"
+#include "base/crypto.h"
+#include "fmt/format.h"
+
+namespace moeserve {
+namespace {
+
+// Returns how many leading bytes of `escaped`, which is inside a JSON string,
+// stand for one byte of text. Only ASCII characters are escaped.
+size_t GetEscapedByteSize(std::string_view escaped) {
+  if (escaped.starts_with("\\u")) return 6;
+  return escaped.starts_with('\\') ? 2 : 1;
+}
+
+}  // namespace
+
+DecodedChoice DecodeChoice(const Tokenizer& tokenizer,
+                           const GenerationRequest& request,
+                           std::span<const SampledToken> tokens) {
+  DecodedChoice choice;
+  OutputDecoder decoder(tokenizer, request);
+  size_t released_size = 0;
+  size_t previous_size = 0;
+  for (const SampledToken& token : tokens) {
+    const DecodedToken decoded = decoder.DecodeToken(token.token);
+    choice.token_ids.push_back(token.token);
+    choice.text_offsets.push_back(decoded.text_offset);
+    choice.text += decoded.text;
+    released_size += decoded.text.size();
+    for (const ToolCallDelta& delta : decoded.tool_call_deltas) {
+      ApplyToolCallDelta(delta, choice.tool_calls);
+      released_size += delta.name.size() + delta.arguments.size();
+    }
+    const size_t size = released_size + decoder.GetWithheldByteCount();
+    choice.prefix_sizes.push_back(std::max(size, previous_size + 1));
+    previous_size = std::max(size, previous_size);
+  }
+  choice.text += decoder.withheld_text();
+  choice.finish_reason = decoder.finish_reason();
+  return choice;
+}
+
+void AppendTokenOffsets(const DecodedChoice& choice, std::string_view body,
+                        size_t start_offset, std::string_view text_key,
+                        std::vector<uint64_t>& offsets) {
+  std::vector<std::pair<std::string_view, size_t>> members;
+  if (choice.has_content()) members.emplace_back(text_key, choice.text.size());
+  for (const ToolCall& call : choice.tool_calls) {
+    members.emplace_back("name", call.name.size());
+    members.emplace_back("arguments", call.arguments.size());
+  }
+  ++members.back().second;  // The closing quote.
+  auto prefix_size = choice.prefix_sizes.begin();
+  size_t offset = start_offset;
+  size_t size = 0;
+  for (const auto& [key, member_size] : members) {
+    // No string contains this, because its quotes would be escaped.
+    const std::string opening = fmt::format(R"("{}":")", key);
+    offset = body.find(opening, offset) + opening.size();
+    for (const size_t end = size + member_size; size < end;) {
+      offset += GetEscapedByteSize(body.substr(offset));
+      for (++size;
+           prefix_size != choice.prefix_sizes.end() && *prefix_size <= size;
+           ++prefix_size) {
+        offsets.push_back(offset);
+      }
+    }
+  }
+  offsets.insert(offsets.end(), choice.prefix_sizes.end() - prefix_size,
+                 offset);
+}
+
+std::string MakeToolCallId(std::string_view request_id, int index) {
+  constexpr int kHashByteCount = 12;
+  return "call_" + absl::BytesToHexString(
+                       ComputeSha256(fmt::format("{} {}", request_id, index))
+                           .substr(0, kHashByteCount));
+}
+
+}  // namespace moeserve

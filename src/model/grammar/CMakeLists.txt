@@ -1,0 +1,1 @@
+add_module(grammar DEPENDS json protobuf::libprotobuf)

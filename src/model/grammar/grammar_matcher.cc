@@ -1,0 +1,263 @@
+#include "model/grammar/grammar_matcher.h"
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <utility>
+
+namespace moeserve {
+namespace {
+
+using NodeMessage = wire::GrammarNode;
+
+// Nested ambiguous anyOf multiplies branches. Those past these limits are
+// dropped, which leaves fewer valid outputs and never an invalid one.
+constexpr int kMaxBranchCost = 2 * kMaxAlternativeCount;
+constexpr int kPatternBranchCost = 32;
+constexpr int kMaxVisitCount = 8 * kMaxAlternativeCount;
+
+void UniteMasks(const TokenMask& source, TokenMask& target) {
+  std::ranges::transform(source, target, target.begin(), std::bit_or());
+}
+
+}  // namespace
+
+void GrammarMatcher::BranchSet::Clear() {
+  branches.clear();
+  cost = 0;
+  last_automaton = -1;
+}
+
+void GrammarMatcher::BranchSet::AddBranch(const Branch& branch, int automaton) {
+  if (cost >= kMaxBranchCost) return;
+  branches.push_back(branch);
+  const bool is_new_pattern =
+      automaton >= 0 && std::exchange(last_automaton, automaton) != automaton;
+  cost += is_new_pattern ? kPatternBranchCost : 1;
+}
+
+GrammarMatcher::GrammarMatcher(std::shared_ptr<const Grammar> grammar,
+                               const TokenIndex& index)
+    : grammar_(std::move(grammar)),
+      index_(index),
+      is_in_free_text_(grammar_->message().has_free_text()) {
+  StartStep(current_);
+  EnterNode(grammar_->message().root(), -1, 0, current_);
+  current_.frame_count = frames_.size();
+}
+
+std::span<const uint64_t> GrammarMatcher::ComputeMask(
+    std::span<const TokenId> output) {
+  for (; token_count_ < output.size(); ++token_count_)
+    ConsumeToken(output[token_count_]);
+  if (is_in_free_text_) return {};
+
+  thread_local TokenMask mask;
+  mask.assign(index_.GetPlainTokens(0).size(), 0);
+  if (std::ranges::any_of(current_.branches, [](const Branch& branch) {
+        const auto* string = std::get_if<StringState>(&branch.state);
+        return string != nullptr && string->is_between_characters();
+      })) {
+    AddTokensInString(mask);
+  } else {
+    AddTokensByByte(index_.all_tokens_by_byte(), current_, mask);
+  }
+  const auto add_control_token = [&](TokenId token) {
+    if (token >= 0 && token < index_.vocabulary_size()) AddToMask(token, mask);
+  };
+  bool can_end = false;
+  for (const Branch& branch : current_.branches) {
+    can_end |= std::holds_alternative<EndState>(branch.state);
+    if (std::holds_alternative<TokenState>(branch.state))
+      add_control_token(GetNode(branch.node).token());
+  }
+  if (can_end || std::ranges::all_of(mask, std::logical_not()))
+    add_control_token(grammar_->message().end_token());
+  return mask;
+}
+
+const wire::CharacterAutomaton* GrammarMatcher::FindAutomaton(
+    const NodeMessage& node) const {
+  return node.has_automaton() ? &grammar_->message().automata(node.automaton())
+                              : nullptr;
+}
+
+void GrammarMatcher::ConsumeToken(TokenId token) {
+  if (is_in_free_text_ && token != grammar_->message().tool_call_marker())
+    return;
+  is_in_free_text_ = false;
+  thread_local BranchSet next;
+  const auto consume_symbol = [&](Symbol symbol) {
+    ConsumeSymbol(current_, symbol, next);
+    current_ = next;
+    ++symbol_count_;
+  };
+  const std::string_view bytes = index_.GetBytes(token);
+  if (bytes.empty()) consume_symbol(ConvertToSymbol(token));
+  for (const unsigned char byte : bytes) consume_symbol(byte);
+  const int closing_size = grammar_->message().closing_size();
+  is_closing_ = closing_size > 0 && symbol_count_ >= closing_size;
+}
+
+void GrammarMatcher::StartStep(BranchSet& to) {
+  to.Clear();
+  ++step_;
+  visit_count_ = 0;
+}
+
+void GrammarMatcher::ConsumeSymbol(const BranchSet& from, Symbol symbol,
+                                   BranchSet& to) {
+  StartStep(to);
+  frames_.resize(from.frame_count);  // Drops those of other continuations.
+  for (Branch branch : from.branches) {
+    const NodeMessage& node = GetNode(branch.node);
+    const auto leave_node = [&] {
+      EnterNode(node.next(), branch.frame, 0, to);
+    };
+    if (symbol >= kFirstControlSymbol) {
+      if (std::holds_alternative<TokenState>(branch.state) &&
+          symbol == ConvertToSymbol(node.token())) {
+        leave_node();
+      }
+    } else if (std::holds_alternative<LiteralState>(branch.state)) {
+      ConsumeLiteralByte(branch, symbol, to);
+    } else if (std::holds_alternative<SpaceState>(branch.state)) {
+      if (symbol == ' ') leave_node();
+    } else if (auto* string = std::get_if<StringState>(&branch.state)) {
+      const auto result =
+          string->ConsumeByte(node, FindAutomaton(node), symbol);
+      if (result == StringState::Result::kClosed) leave_node();
+      if (result == StringState::Result::kContinued)
+        to.AddBranch(branch, node.has_automaton() ? node.automaton() : -1);
+    } else if (auto* number = std::get_if<NumberState>(&branch.state)) {
+      if (!number->ConsumeByte(node, symbol)) continue;
+      if (number->IsComplete(node)) leave_node();
+      to.AddBranch(branch);
+    }
+  }
+  to.frame_count = frames_.size();
+}
+
+void GrammarMatcher::ConsumeLiteralByte(Branch branch, int byte,
+                                        BranchSet& to) {
+  const NodeMessage& node = GetNode(branch.node);
+  auto& [begin, end, size] = std::get<LiteralState>(branch.state);
+  const auto literals = node.literals().begin();
+  const auto matches = std::ranges::equal_range(
+      literals + begin, literals + end, byte, {},
+      [offset = size](const std::string& literal) {
+        return static_cast<unsigned char>(literal[offset]);
+      });
+  if (matches.empty()) return;
+  begin = matches.begin() - literals;
+  end = matches.end() - literals;
+  if (literals[begin].size() == ++size) {
+    ++begin;
+    EnterNode(node.next(), branch.frame, 0, to);
+    if (node.allows_space())
+      to.AddBranch({branch.node, branch.frame, SpaceState()});
+  }
+  if (begin < end) to.AddBranch(branch);
+}
+
+void GrammarMatcher::EnterNode(int index, int frame, int call_count,
+                               BranchSet& to) {
+  if (to.cost >= kMaxBranchCost || ++visit_count_ > kMaxVisitCount) return;
+  const NodeMessage& node = GetNode(index);
+  switch (node.kind()) {
+    case NodeMessage::RETURN:
+      if (frame < 0) return to.AddBranch({index, frame, EndState()});
+      // Branches that end the same value together continue as one.
+      if (std::exchange(frames_[frame].return_step, step_) == step_) return;
+      return EnterNode(frames_[frame].node, frames_[frame].parent,
+                       frames_[frame].call_count, to);
+    case NodeMessage::CHOICE:
+      for (const int child : node.children()) {
+        if (!is_closing_ || grammar_->GetClosingCost(child) <=
+                                grammar_->GetClosingCost(index)) {
+          EnterNode(child, frame, 0, to);
+        }
+      }
+      return;
+    case NodeMessage::REPEAT:
+      if (call_count >= node.minimum()) EnterNode(node.next(), frame, 0, to);
+      if (call_count < (is_closing_ ? node.minimum() : node.maximum())) {
+        frames_.push_back({index, call_count + 1, frame});
+        EnterNode(node.children(call_count > 0), frames_.size() - 1, 0, to);
+      }
+      return;
+    case NodeMessage::LITERALS:
+      return to.AddBranch(
+          {index, frame, LiteralState{.end = node.literals_size()}});
+    case NodeMessage::TOKEN:
+      return to.AddBranch({index, frame, TokenState()});
+    case NodeMessage::STRING:
+      return to.AddBranch({index, frame, StringState()},
+                          node.has_automaton() ? node.automaton() : -1);
+    default:
+      return to.AddBranch({index, frame, NumberState()});
+  }
+}
+
+void GrammarMatcher::AddTokensByByte(const TokenTrie& trie,
+                                     const BranchSet& from, TokenMask& mask) {
+  thread_local std::vector<BranchSet> scratch;
+  scratch.resize(std::max<size_t>(scratch.size(), index_.max_token_size() + 1));
+  const std::span sets(scratch);
+  sets[0] = from;
+  trie.AddAcceptedTokens(mask, [&](int depth, int byte) {
+    ConsumeSymbol(sets[depth], byte, sets[depth + 1]);
+    return !sets[depth + 1].branches.empty();
+  });
+}
+
+// Every branch is inside a string, which a plain token does not leave.
+void GrammarMatcher::AddTokensInString(TokenMask& mask) {
+  BranchSet literals{.frame_count = current_.frame_count};
+  std::map<std::pair<const wire::CharacterAutomaton*, int>, int64_t>
+      max_lengths;
+  for (const Branch& branch : current_.branches) {
+    const auto* string = std::get_if<StringState>(&branch.state);
+    if (string == nullptr) {
+      literals.AddBranch(branch);
+      continue;
+    }
+    const NodeMessage& node = GetNode(branch.node);
+    int64_t& max_length =
+        max_lengths[{FindAutomaton(node), string->automaton_state()}];
+    max_length = std::max(max_length, node.maximum() - string->length());
+  }
+  if (!literals.branches.empty()) {
+    AddTokensByByte(index_.all_tokens_by_byte(), literals, mask);
+    std::ranges::transform(mask, index_.GetPlainTokens(index_.max_token_size()),
+                           mask.begin(), std::bit_and());
+  }
+  for (const auto& [position, max_length] : max_lengths)
+    AddPlainTokens(position.first, position.second, max_length, mask);
+  AddTokensByByte(index_.other_tokens_by_byte(), current_, mask);
+}
+
+void GrammarMatcher::AddPlainTokens(const wire::CharacterAutomaton* automaton,
+                                    int state, int64_t max_length,
+                                    TokenMask& mask) {
+  if (automaton == nullptr)
+    return UniteMasks(index_.GetPlainTokens(max_length), mask);
+  // A higher limit excludes no token, so a loop of the pattern repeats its key.
+  const std::tuple key(
+      automaton, state,
+      std::min<int64_t>(max_length,
+                        index_.max_token_size() + automaton->distances_size()));
+  if (std::exchange(pattern_key_, key) == key)
+    return UniteMasks(pattern_mask_, mask);
+  pattern_mask_.assign(mask.size(), 0);
+  std::vector<int> states(index_.max_token_size() + 1, state);
+  index_.plain_tokens_by_character().AddAcceptedTokens(
+      pattern_mask_, [&](int depth, int character) {
+        const int next = FindTransition(*automaton, states[depth], character);
+        states[depth + 1] = next;
+        return next >= 0 && automaton->distances(next) < max_length - depth;
+      });
+  UniteMasks(pattern_mask_, mask);
+}
+
+}  // namespace moeserve

@@ -1,0 +1,106 @@
+#ifndef MOESERVE_MODEL_GRAMMAR_GRAMMAR_MATCHER_H_
+#define MOESERVE_MODEL_GRAMMAR_GRAMMAR_MATCHER_H_
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <tuple>
+#include <variant>
+#include <vector>
+
+#include "model/grammar/grammar.h"
+#include "model/grammar/scalar_states.h"
+#include "model/grammar/token_index.h"
+#include "model/grammar/tool_call_syntax.h"
+
+namespace moeserve {
+
+// Follows one output through a grammar, and lists the tokens that may come
+// next. Its state is a function of the output, so a new matcher takes over at
+// any position. Not thread-safe.
+class GrammarMatcher {
+ public:
+  // `index` must outlive the matcher.
+  GrammarMatcher(std::shared_ptr<const Grammar> grammar,
+                 const TokenIndex& index);
+
+  // Returns the TokenMask of the tokens that may follow `output`, which has at
+  // least one, or an empty span if all may. `output` must extend that of the
+  // last call. The result is valid until the thread's next call.
+  std::span<const uint64_t> ComputeMask(std::span<const TokenId> output);
+
+ private:
+  // The literals from `begin` to `end` start with the `size` consumed bytes.
+  struct LiteralState {
+    int begin = 0;
+    int end = 0;
+    int size = 0;
+  };
+  struct SpaceState {};
+  struct TokenState {};
+  struct EndState {};
+
+  // One way to parse the output so far.
+  struct Branch {
+    int node = 0;
+    int frame = -1;
+    std::variant<LiteralState, SpaceState, TokenState, StringState, NumberState,
+                 EndState>
+        state;
+  };
+
+  // The branches after a symbol, in the order of the schema.
+  struct BranchSet {
+    void Clear();
+    void AddBranch(const Branch& branch, int automaton = -1);
+
+    std::vector<Branch> branches;
+    int cost = 0;  // Of computing their mask.
+    int last_automaton = -1;
+    size_t frame_count = 0;  // The size of `frames_` after the symbol.
+  };
+
+  // A call from a REPEAT node. Branches share their callers' frames.
+  struct Frame {
+    int node;
+    int call_count;
+    int parent;
+    int64_t return_step = -1;
+  };
+
+  const wire::GrammarNode& GetNode(int index) const {
+    return grammar_->message().nodes(index);
+  }
+  const wire::CharacterAutomaton* FindAutomaton(
+      const wire::GrammarNode& node) const;
+
+  void ConsumeToken(TokenId token);
+  void ConsumeSymbol(const BranchSet& from, Symbol symbol, BranchSet& to);
+  void ConsumeLiteralByte(Branch branch, int byte, BranchSet& to);
+  void StartStep(BranchSet& to);
+  void EnterNode(int index, int frame, int call_count, BranchSet& to);
+
+  void AddTokensByByte(const TokenTrie& trie, const BranchSet& from,
+                       TokenMask& mask);
+  void AddTokensInString(TokenMask& mask);
+  void AddPlainTokens(const wire::CharacterAutomaton* automaton, int state,
+                      int64_t max_length, TokenMask& mask);
+
+  const std::shared_ptr<const Grammar> grammar_;
+  const TokenIndex& index_;
+  bool is_in_free_text_;
+  bool is_closing_ = false;
+  size_t token_count_ = 0;
+  int64_t symbol_count_ = 0;
+  BranchSet current_;
+  std::vector<Frame> frames_;
+  int64_t step_ = 0;
+  int visit_count_ = 0;  // Of nodes, in this step.
+  // The last result of AddPlainTokens() for a pattern, and its arguments.
+  TokenMask pattern_mask_;
+  std::tuple<const wire::CharacterAutomaton*, int, int64_t> pattern_key_;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_MODEL_GRAMMAR_GRAMMAR_MATCHER_H_

@@ -1,0 +1,136 @@
+#include "model/grammar/grammar_matcher.h"
+
+#include <random>
+
+#include "base/status_testing.h"
+#include "boost/json.hpp"
+#include "gtest/gtest.h"
+#include "model/grammar/grammar_testing.h"
+#include "model/grammar/output_grammar.h"
+
+namespace moeserve {
+namespace {
+
+constexpr char kMixedSchema[] = R"({"properties": {
+    "a": {"anyOf": [{"type": "string", "maxLength": 5}, {"enum": ["abababab", 12]},
+                    {"pattern": "^[abé]+@.{1,3}$"}, {"pattern": "^a*b$", "maxLength": 9}]},
+    "b": {"items": {"minimum": -12.5, "maximum": 120}}, "ab": {}},
+    "required": ["a", "ab"]})";
+
+std::vector<TokenId> ListAllowedTokens(GrammarMatcher& matcher,
+                                       const std::vector<TokenId>& output,
+                                       const TokenIndex& index) {
+  const auto mask = matcher.ComputeMask(output);
+  std::vector<TokenId> tokens;
+  for (TokenId token = 0; token < index.vocabulary_size(); ++token) {
+    if (IsTokenAllowed(mask, token)) tokens.push_back(token);
+  }
+  return tokens;
+}
+
+// The definition of a mask: a token is allowed if each of its bytes is.
+bool AreBytesAllowed(GrammarMatcher matcher, std::vector<TokenId> output,
+                     std::string_view bytes) {
+  for (const unsigned char byte : bytes) {
+    if (!IsTokenAllowed(matcher.ComputeMask(output), byte)) return false;
+    output.push_back(byte);
+  }
+  return true;
+}
+
+TEST(GrammarMatcherTest, MaskEqualsTheBytewiseDefinition) {
+  const TokenIndex index(MakeTestVocabulary(300));
+  const TokenIndex byte_index(MakeTestVocabulary(0));
+  ASSERT_OK_AND_ASSIGN(const auto grammar, CompileTestSchema(kMixedSchema));
+  std::mt19937 random;
+  for (int run = 0; run < 6; ++run) {
+    GrammarMatcher matcher(grammar, index);
+    GrammarMatcher byte_matcher(grammar, byte_index);
+    std::vector<TokenId> output;
+    std::vector<TokenId> bytes;
+    while (output.size() < 30) {
+      const auto allowed = ListAllowedTokens(matcher, output, index);
+      auto expected = ListAllowedTokens(byte_matcher, bytes, byte_index);
+      for (TokenId token = byte_index.vocabulary_size();
+           token < index.vocabulary_size(); ++token) {
+        const std::string_view text = index.GetBytes(token);
+        if (std::ranges::count(expected, static_cast<unsigned char>(text[0])) >
+                0 &&
+            AreBytesAllowed(byte_matcher, bytes, text)) {
+          expected.push_back(token);
+        }
+      }
+      ASSERT_EQ(allowed, expected) << std::string(bytes.begin(), bytes.end());
+      output.push_back(allowed[random() % allowed.size()]);
+      if (output.back() == kTestEndToken) break;
+      for (const unsigned char byte : index.GetBytes(output.back()))
+        bytes.push_back(byte);
+    }
+  }
+}
+
+TEST(GrammarMatcherTest, RandomOutputsEndAsJsonAndSurviveATakeover) {
+  const TokenIndex index(MakeTestVocabulary(1000));
+  OutputBounds bounds = kSeededOutputBounds;
+  bounds.closing_size = 60;
+  ASSERT_OK_AND_ASSIGN(const auto grammar,
+                       CompileTestSchema(kMixedSchema, bounds));
+  ASSERT_OK_AND_ASSIGN(const auto restored, Grammar::Parse(grammar->bytes()));
+  std::mt19937 random;
+  for (int run = 0; run < 30; ++run) {
+    GrammarMatcher matcher(grammar, index);
+    std::vector<TokenId> output;
+    std::string text;
+    while (output.empty() || output.back() != kTestEndToken) {
+      ASSERT_LT(output.size(), 200) << text;
+      const auto allowed = ListAllowedTokens(matcher, output, index);
+      GrammarMatcher successor(restored, index);
+      ASSERT_EQ(ListAllowedTokens(successor, output, index), allowed);
+      output.push_back(allowed[random() % allowed.size()]);
+      text += index.GetBytes(output.back());
+    }
+    EXPECT_TRUE(boost::json::parse(text).as_object().contains("ab"));
+  }
+}
+
+TEST(GrammarMatcherTest, ConstrainsFreeTextFromTheMarkerOn) {
+  const TokenIndex index(MakeTestVocabulary(0));
+  const boost::json::value schema = boost::json::parse(R"({"properties": {}})");
+  ASSERT_OK_AND_ASSIGN(
+      const auto grammar,
+      CompileOutputGrammar(
+          {.tools = {{"f", {"", &schema}}, {"g", {"", &schema}}}},
+          {.end_token = kTestEndToken,
+           .tool_call_syntax =
+               ToolCallSyntax{kTestMarkerToken,
+                              U"[",
+                              U":",
+                              {',', ConvertToSymbol(kTestMarkerToken)},
+                              U"]"}}));
+  GrammarMatcher matcher(grammar, index);
+  std::vector<TokenId> output;
+  const auto list_after = [&](std::vector<TokenId> tokens) {
+    output.insert(output.end(), tokens.begin(), tokens.end());
+    return ListAllowedTokens(matcher, output, index);
+  };
+  using testing::ElementsAre;
+
+  EXPECT_EQ(list_after({'a'}).size(), index.vocabulary_size());
+  EXPECT_THAT(list_after({kTestMarkerToken, '['}), ElementsAre('f', 'g'));
+  EXPECT_THAT(list_after({'f', ':', '{', '}'}), ElementsAre(',', ']'));
+  EXPECT_THAT(list_after({','}), ElementsAre(kTestMarkerToken));
+  EXPECT_THAT(list_after({kTestMarkerToken, 'g', ':', '{', '}', ']'}),
+              ElementsAre(kTestEndToken));
+}
+
+TEST(GrammarMatcherTest, RejectsADamagedGrammar) {
+  ASSERT_OK_AND_ASSIGN(const auto grammar, CompileTestSchema(kMixedSchema));
+  wire::Grammar message = grammar->message();
+  message.mutable_nodes(1)->set_next(message.nodes_size());
+
+  EXPECT_THAT(Grammar::Parse(message.SerializeAsString()),
+              HasError(absl::StatusCode::kInvalidArgument, "malformed"));
+}
+
+}  // namespace
+}  // namespace moeserve

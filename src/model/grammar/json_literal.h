@@ -1,0 +1,17 @@
+#ifndef MOESERVE_MODEL_GRAMMAR_JSON_LITERAL_H_
+#define MOESERVE_MODEL_GRAMMAR_JSON_LITERAL_H_
+
+#include <string>
+
+#include "boost/json/value.hpp"
+
+namespace moeserve {
+
+// Serializes `value` with the shortest decimal numbers, where Boost.JSON writes
+// 1E-1. With `has_spaces`, one follows each comma and colon, as in Python.
+std::string FormatJsonLiteral(const boost::json::value& value,
+                              bool has_spaces = false);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_MODEL_GRAMMAR_JSON_LITERAL_H_

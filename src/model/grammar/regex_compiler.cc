@@ -1,0 +1,272 @@
+#include "model/grammar/regex_compiler.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "base/status_macros.h"
+#include "model/grammar/regex_parser.h"
+
+namespace moeserve {
+namespace {
+
+using RegexKind = RegexNode::Kind;
+
+constexpr int kMaxAutomatonStateCount = 4096;
+constexpr int kStepsPerNfaState = 32;
+
+// A nondeterministic automaton with one component for each pattern.
+class PatternNfa {
+ public:
+  struct State {
+    RegexKind kind;  // kChoice consumes nothing; kSequence accepts.
+    std::vector<int> successors;
+    const std::vector<CharacterRange>* ranges = nullptr;
+  };
+
+  explicit PatternNfa(WorkBudget& budget) : budget_(budget) {}
+
+  // Returns the initial state of a component. `regex` must outlive this.
+  absl::StatusOr<int> AddPattern(const RegexNode& regex) {
+    states_.push_back({RegexKind::kSequence});
+    ++pattern_count_;
+    return AddNode(regex, states_.size() - 1);
+  }
+
+  const State& GetState(int index) const { return states_[index]; }
+
+  // Returns the sorted states that `states` reach without a character, other
+  // than those that pass through.
+  absl::StatusOr<std::vector<int>> ComputeClosure(std::vector<int> states,
+                                                  bool is_start, bool is_end) {
+    visit_marks_.resize(states_.size());
+    ++visit_mark_;
+    std::vector<int> closure;
+    int step_count = 8;
+    for (; !states.empty(); ++step_count) {
+      const int index = states.back();
+      states.pop_back();
+      if (std::exchange(visit_marks_[index], visit_mark_) == visit_mark_)
+        continue;
+      const State& state = states_[index];
+      if (state.kind == RegexKind::kChoice ||
+          (state.kind == RegexKind::kStart && is_start) ||
+          (state.kind == RegexKind::kEnd && is_end)) {
+        states.insert(states.end(), state.successors.begin(),
+                      state.successors.end());
+      } else if (state.kind != RegexKind::kStart) {
+        closure.push_back(index);
+      }
+    }
+    RETURN_IF_ERROR(budget_.SpendSteps(step_count));
+    std::ranges::sort(closure);
+    return closure;
+  }
+
+  absl::StatusOr<bool> IsAccepting(const std::vector<int>& states) {
+    ASSIGN_OR_RETURN(const auto closure, ComputeClosure(states, false, true));
+    return pattern_count_ == std::ranges::count_if(closure, [&](int index) {
+             return states_[index].kind == RegexKind::kSequence;
+           });
+  }
+
+ private:
+  int AddState(State state) {
+    states_.push_back(std::move(state));
+    return states_.size() - 1;
+  }
+
+  absl::StatusOr<int> AddNode(const RegexNode& node, int next) {
+    RETURN_IF_ERROR(budget_.SpendSteps(kStepsPerNfaState));
+    if (node.kind == RegexKind::kRepeat) return AddRepeat(node, next);
+    if (node.kind == RegexKind::kSequence) {
+      for (int index = std::ssize(node.children) - 1; index >= 0; --index) {
+        ASSIGN_OR_RETURN(next, AddNode(node.children[index], next));
+      }
+      return next;
+    }
+    if (node.kind != RegexKind::kChoice) {
+      return AddState({node.kind, {next}, &node.ranges});
+    }
+    std::vector<int> successors;
+    for (const RegexNode& child : node.children) {
+      ASSIGN_OR_RETURN(successors.emplace_back(), AddNode(child, next));
+    }
+    return AddState({RegexKind::kChoice, std::move(successors)});
+  }
+
+  absl::StatusOr<int> AddRepeat(const RegexNode& node, int next) {
+    const RegexNode& child = node.children[0];
+    int start = next;
+    if (node.max_count == RegexNode::kUnbounded) {
+      start = AddState({RegexKind::kChoice, {next}});
+      ASSIGN_OR_RETURN(const int body, AddNode(child, start));
+      states_[start].successors.push_back(body);
+    }
+    for (int count = node.min_count; count < node.max_count; ++count) {
+      ASSIGN_OR_RETURN(const int body, AddNode(child, start));
+      start = AddState({RegexKind::kChoice, {body, next}});
+    }
+    for (int count = 0; count < node.min_count; ++count) {
+      ASSIGN_OR_RETURN(start, AddNode(child, start));
+    }
+    return start;
+  }
+
+  WorkBudget& budget_;
+  std::vector<State> states_;
+  int pattern_count_ = 0;
+  std::vector<int> visit_marks_;
+  int visit_mark_ = 0;
+};
+
+struct DfaState {
+  bool is_accepting = false;
+  std::vector<std::pair<CharacterRange, int>> transitions;
+};
+
+// Divides the characters into ranges, and returns the successors of each.
+absl::StatusOr<std::vector<std::pair<CharacterRange, std::vector<int>>>>
+ListSuccessors(const PatternNfa& nfa, const std::vector<int>& states,
+               WorkBudget& budget) {
+  std::vector<int> bounds;
+  for (const int index : states) {
+    const PatternNfa::State& state = nfa.GetState(index);
+    if (state.kind != RegexKind::kCharacter) continue;
+    RETURN_IF_ERROR(budget.SpendSteps(2 * state.ranges->size()));
+    for (const auto& [first, last] : *state.ranges)
+      bounds.insert(bounds.end(), {first, last + 1});
+  }
+  std::ranges::sort(bounds);
+  bounds.erase(std::unique(bounds.begin(), bounds.end()), bounds.end());
+  std::vector<std::pair<CharacterRange, std::vector<int>>> successors;
+  for (size_t index = 1; index < bounds.size(); ++index)
+    successors.push_back({{bounds[index - 1], bounds[index] - 1}, {}});
+  for (const int index : states) {
+    const PatternNfa::State& state = nfa.GetState(index);
+    if (state.kind != RegexKind::kCharacter) continue;
+    RETURN_IF_ERROR(budget.SpendSteps(bounds.size() / 4));
+    for (const auto& [first, last] : *state.ranges) {
+      for (auto bound = std::ranges::lower_bound(bounds, first); *bound <= last;
+           ++bound) {
+        successors[bound - bounds.begin()].second.push_back(
+            state.successors[0]);
+      }
+    }
+  }
+  return successors;
+}
+
+// The subset construction.
+absl::StatusOr<std::vector<DfaState>> BuildDfa(PatternNfa& nfa,
+                                               std::vector<int> initial_states,
+                                               WorkBudget& budget) {
+  ASSIGN_OR_RETURN(initial_states,
+                   nfa.ComputeClosure(std::move(initial_states), true, false));
+  std::map<std::vector<int>, int> indices = {{initial_states, 0}};
+  std::vector<const std::vector<int>*> subsets = {&indices.begin()->first};
+  std::vector<DfaState> dfa;
+  while (dfa.size() < subsets.size()) {
+    if (subsets.size() > kMaxAutomatonStateCount) {
+      return absl::InvalidArgumentError(fmt::format(
+          "exceeds the limit of {} automaton states", kMaxAutomatonStateCount));
+    }
+    const std::vector<int>& subset = *subsets[dfa.size()];
+    DfaState& state = dfa.emplace_back();
+    ASSIGN_OR_RETURN(state.is_accepting, nfa.IsAccepting(subset));
+    ASSIGN_OR_RETURN(auto successors, ListSuccessors(nfa, subset, budget));
+    for (auto& [range, states] : successors) {
+      if (states.empty()) continue;
+      ASSIGN_OR_RETURN(states,
+                       nfa.ComputeClosure(std::move(states), false, false));
+      const auto [entry, is_new] =
+          indices.emplace(std::move(states), subsets.size());
+      if (is_new) subsets.push_back(&entry->first);
+      auto& transitions = state.transitions;
+      if (!transitions.empty() && transitions.back().second == entry->second &&
+          transitions.back().first.last + 1 == range.first) {
+        transitions.back().first.last = range.last;
+      } else {
+        transitions.emplace_back(range, entry->second);
+      }
+    }
+  }
+  return dfa;
+}
+
+// Returns the distance of each state from an accepting one, or -1.
+std::vector<int> ComputeDistances(const std::vector<DfaState>& dfa) {
+  std::vector<std::vector<int>> predecessors(dfa.size());
+  std::vector<int> distances(dfa.size(), -1);
+  std::vector<int> queue;
+  for (int index = 0; index < std::ssize(dfa); ++index) {
+    for (const auto& [range, target] : dfa[index].transitions)
+      predecessors[target].push_back(index);
+    if (!dfa[index].is_accepting) continue;
+    distances[index] = 0;
+    queue.push_back(index);
+  }
+  for (size_t next = 0; next < queue.size(); ++next) {
+    for (const int predecessor : predecessors[queue[next]]) {
+      if (distances[predecessor] >= 0) continue;
+      distances[predecessor] = distances[queue[next]] + 1;
+      queue.push_back(predecessor);
+    }
+  }
+  return distances;
+}
+
+absl::StatusOr<wire::CharacterAutomaton> RemoveDeadStates(
+    const std::vector<DfaState>& dfa) {
+  const std::vector<int> distances = ComputeDistances(dfa);
+  if (distances[0] < 0) return absl::InvalidArgumentError("matches no string");
+  wire::CharacterAutomaton automaton;
+  std::vector<int> new_indices;
+  for (const int distance : distances) {
+    new_indices.push_back(automaton.distances_size());
+    if (distance >= 0) automaton.add_distances(distance);
+  }
+  automaton.add_offsets(0);
+  for (size_t index = 0; index < dfa.size(); ++index) {
+    if (distances[index] < 0) continue;
+    for (const auto& [range, target] : dfa[index].transitions) {
+      if (distances[target] < 0) continue;
+      automaton.add_first_characters(range.first);
+      automaton.add_last_characters(range.last);
+      automaton.add_targets(new_indices[target]);
+    }
+    automaton.add_offsets(automaton.targets_size());
+  }
+  return automaton;
+}
+
+RegexNode MatchAnyText(int min_length) {
+  const RegexNode character{.kind = RegexKind::kCharacter,
+                            .ranges = {{0, kFirstSurrogate - 1},
+                                       {kLastSurrogate + 1, kLastCharacter}}};
+  return {
+      RegexKind::kRepeat, {character}, {}, min_length, RegexNode::kUnbounded};
+}
+
+}  // namespace
+
+absl::StatusOr<wire::CharacterAutomaton> CompilePatterns(
+    std::span<const std::string> patterns, int min_length, WorkBudget& budget) {
+  std::vector<RegexNode> regexes = {MatchAnyText(min_length)};
+  for (const std::string& pattern : patterns) {
+    ASSIGN_OR_RETURN(RegexNode regex, ParseRegex(pattern));
+    regexes.push_back({RegexKind::kSequence,
+                       {MatchAnyText(0), std::move(regex), MatchAnyText(0)}});
+  }
+  PatternNfa nfa(budget);
+  std::vector<int> initial_states;
+  for (const RegexNode& regex : regexes) {
+    ASSIGN_OR_RETURN(initial_states.emplace_back(), nfa.AddPattern(regex));
+  }
+  ASSIGN_OR_RETURN(const auto dfa,
+                   BuildDfa(nfa, std::move(initial_states), budget));
+  return RemoveDeadStates(dfa);
+}
+
+}  // namespace moeserve

@@ -1,0 +1,39 @@
+#include "model/text/tool_call_parser.h"
+
+#include <utility>
+
+namespace moeserve {
+
+void ApplyToolCallDelta(const ToolCallDelta& delta,
+                        std::vector<ToolCall>& calls) {
+  if (delta.index == calls.size()) calls.push_back({delta.name});
+  calls.back().arguments += delta.arguments;
+}
+
+void ToolCallParser::ConsumeSymbol(Symbol symbol,
+                                   std::vector<ToolCallDelta>& deltas) {
+  if (skipped_count_ > 0) {
+    --skipped_count_;
+    return;
+  }
+  if (!is_in_arguments_) {
+    if (symbol != syntax_->infix[0]) return name_.push_back(symbol);
+    deltas.push_back({call_count_++, std::exchange(name_, {})});
+    skipped_count_ = syntax_->infix.size() - 1;
+    is_in_arguments_ = true;
+    return;
+  }
+  if (deltas.empty()) deltas.push_back({call_count_ - 1});
+  deltas.back().arguments.push_back(symbol);
+  if (std::exchange(is_escaped_, false)) return;
+  is_escaped_ = symbol == '\\';
+  if (symbol == '"') is_in_string_ = !is_in_string_;
+  if (is_in_string_) return;
+  if (symbol == '{') ++object_depth_;
+  if (symbol == '}' && --object_depth_ == 0) {
+    skipped_count_ = syntax_->separator.size();
+    is_in_arguments_ = false;
+  }
+}
+
+}  // namespace moeserve

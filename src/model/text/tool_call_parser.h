@@ -1,0 +1,59 @@
+#ifndef MOESERVE_MODEL_TEXT_TOOL_CALL_PARSER_H_
+#define MOESERVE_MODEL_TEXT_TOOL_CALL_PARSER_H_
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "model/grammar/tool_call_syntax.h"
+
+namespace moeserve {
+
+struct ToolCall {
+  friend bool operator==(const ToolCall&, const ToolCall&) = default;
+
+  std::string name;
+  std::string arguments;  // JSON text.
+  std::string id;         // Only of a call in a prompt.
+};
+
+// Continues the call `index`. Only its first delta has the name, and has all of
+// it.
+struct ToolCallDelta {
+  int index = 0;
+  std::string name;
+  std::string arguments;
+};
+
+// Applies `delta` to the calls that the earlier deltas have built.
+void ApplyToolCallDelta(const ToolCallDelta& delta,
+                        std::vector<ToolCall>& calls);
+
+// Splits the output after a marker into calls. A grammar has enforced the
+// syntax, so its fixed parts are skipped by their size.
+class ToolCallParser {
+ public:
+  // `syntax` must outlive the parser.
+  explicit ToolCallParser(const ToolCallSyntax& syntax)
+      : syntax_(&syntax), skipped_count_(syntax.prefix.size()) {}
+
+  // Merges what `symbol` adds into `deltas`.
+  void ConsumeSymbol(Symbol symbol, std::vector<ToolCallDelta>& deltas);
+
+  int call_count() const { return call_count_; }
+  size_t incomplete_name_size() const { return name_.size(); }
+
+ private:
+  const ToolCallSyntax* syntax_;
+  int skipped_count_;  // Fixed symbols that come next.
+  int call_count_ = 0;
+  std::string name_;
+  bool is_in_arguments_ = false;
+  bool is_in_string_ = false;
+  bool is_escaped_ = false;
+  int object_depth_ = 0;
+};
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_MODEL_TEXT_TOOL_CALL_PARSER_H_

@@ -1,0 +1,44 @@
+#ifndef MOESERVE_MODEL_TEXT_TOOL_FORMAT_H_
+#define MOESERVE_MODEL_TEXT_TOOL_FORMAT_H_
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "model/grammar/tool_call_syntax.h"
+#include "model/text/tool_call_parser.h"
+
+namespace moeserve {
+
+class Tokenizer;
+struct ChatMessage;
+
+// How a model's prompts and outputs represent tools.
+struct ToolFormat {
+  ToolCallSyntax call_syntax;
+  // Around the lines that describe the tools, at the end of the system message.
+  std::string list_prefix;
+  std::string list_suffix;
+  // Around each result. Consecutive results are the lines of one user message.
+  std::string result_prefix;
+  std::string result_suffix;
+};
+
+// Returns the format of the seeded models.
+ToolFormat MakeSeededToolFormat();
+
+// Turns `descriptions`, one JSON object for each tool, and the tool results
+// among `messages` into the text of ordinary messages.
+void RenderToolText(const ToolFormat& format,
+                    std::span<const std::string> descriptions,
+                    std::vector<ChatMessage>& messages);
+
+// Appends `calls` as the model generates them. Unless they are empty,
+// `tokenizer` must have a tool format.
+void AppendToolCallTokens(const Tokenizer& tokenizer,
+                          std::span<const ToolCall> calls,
+                          std::vector<TokenId>& tokens);
+
+}  // namespace moeserve
+
+#endif  // MOESERVE_MODEL_TEXT_TOOL_FORMAT_H_
