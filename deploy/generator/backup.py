@@ -2,13 +2,13 @@
 
 from host_files import CONFIG_DIRECTORY, HostFiles
 from inventory import Host, Inventory
-from ledger import (BACKUP_PORT, MEMBER_COMMAND, POSTGRES_PORT, STATE_DIRECTORY,
+from ledger import (BACKUP_PORT, POSTGRES_PORT, STATE_DIRECTORY, format_member_command,
                     add_ledger_authority)
 from secret_store import SecretStore
 
 DEFAULT_OPTIONS = {
     "backup-standby": "y",
-    "repo1-retention-full": "2",  # For the others, see ledger_member/backup_schedule.py.
+    "repo1-retention-full": "2",  # For the others, see src/ledger_member/rules/backup_rule.h.
     "archive-mode-check": "n",  # archive_mode is `always`, but only the primary pushes.
     "compress-type": "zst",
     "compress-level": "1",
@@ -49,6 +49,6 @@ def add_backup(host: Host, inventory: Inventory, secrets: SecretStore, files: Ho
                        | {f"tls-server-{name}": value for name, value in server.items()}),
         *(f"tls-server-auth={peer.address}=moeserve\n" for peer in peers),
         format_section("moeserve", stanza)]), group="postgres")
-    files.add_service("backup", f"{MEMBER_COMMAND} start-backups", [
+    files.add_service("backup", format_member_command(inventory, "start-backups"), [
         "User=postgres", "StateDirectory=moeserve-ledger", "Nice=10",
         *inventory.list_backup_unit_settings()])

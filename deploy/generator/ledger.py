@@ -3,7 +3,7 @@
 import json
 from pathlib import Path
 
-from host_files import CONFIG_DIRECTORY, HostFiles
+from host_files import HostFiles
 from inventory import Host, Inventory
 from secret_store import LEDGER_AUTHORITY, SecretStore
 
@@ -17,8 +17,11 @@ LEDGER_PORTS = (POSTGRES_PORT, BACKUP_PORT, MONITOR_PORT, PATRONI_PORT, ETCD_CLI
                 ETCD_PEER_PORT)
 
 STATE_DIRECTORY = "/var/lib/moeserve-ledger"
-MEMBER_COMMAND = f"/usr/bin/python3 -B {CONFIG_DIRECTORY}/ledger_member/main.py"
 MEMBER_SOURCE_DIRECTORY = Path(__file__).resolve().parents[1] / "ledger_member"
+
+
+def format_member_command(inventory: Inventory, subcommand: str) -> str:
+    return f"{inventory.program} ledger-member {subcommand}"
 
 
 def add_ledger_authority(secrets: SecretStore, files: HostFiles) -> str:
@@ -42,7 +45,7 @@ def add_member(host: Host, inventory: Inventory, tls_files: dict[str, str], secr
         "bootstrap.sql",
         f"CREATE ROLE moeserve LOGIN PASSWORD '{secrets.get_password('ledger-password')}';\n"
         "CREATE DATABASE moeserve OWNER moeserve;\n", group="postgres")
-    files.add_config("ledger-member.json", json.dumps({  # See ledger_member/member_config.py.
+    files.add_config("ledger-member.json", json.dumps({  # See src/ledger_member/io/member_config.h.
         "name": host.name,
         "members": [{"name": member.name, "host": str(member.address),
                      "postgres_port": POSTGRES_PORT, "patroni_port": PATRONI_PORT,
@@ -53,6 +56,7 @@ def add_member(host: Host, inventory: Inventory, tls_files: dict[str, str], secr
         "state_directory": STATE_DIRECTORY,
         "etcd_directory": "/var/lib/moeserve-etcd",
         "postgres_directory": "/usr/lib/postgresql/15/bin",
+        "program_file": str(inventory.program),
         "authority_file": tls_files["cacert"],
         "certificate_file": tls_files["cert"],
         "key_file": tls_files["key"],
@@ -66,11 +70,11 @@ def add_member(host: Host, inventory: Inventory, tls_files: dict[str, str], secr
         **({"backup_config_file": "pgbackrest.conf"} if inventory.backup_options else {}),
         "bootstrap_file": bootstrap_file}, indent=2), group="postgres")
     for source in MEMBER_SOURCE_DIRECTORY.iterdir():
-        if source.suffix in (".py", ".sh", ".sql"):
+        if source.suffix in (".py", ".sql"):
             files.add_config(f"ledger_member/{source.name}", source.read_text())
-    files.add_service("etcd", f"{MEMBER_COMMAND} start-etcd",
+    files.add_service("etcd", format_member_command(inventory, "start-etcd"),
                       ["User=postgres", "StateDirectory=moeserve-etcd"])
-    files.add_service("ledger", f"{MEMBER_COMMAND} start", [
+    files.add_service("ledger", format_member_command(inventory, "start"), [
         "User=postgres", "StateDirectory=moeserve-ledger", "Environment=LC_ALL=C.UTF-8",
         *inventory.list_backup_unit_settings()])
 

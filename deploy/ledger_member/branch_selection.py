@@ -7,8 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from restore_plan import Archive, Branch, select_branch
-from timeline_history import WAL_SEGMENT_BYTES
-from wal_history import FAILOVER_REASON, get_segment_number
+from wal_history import FAILOVER_REASON, WAL_SEGMENT_BYTES, get_segment_number
 
 
 class CommitReader:

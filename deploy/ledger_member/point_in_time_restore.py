@@ -10,18 +10,13 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from backup_repository import Backup
-from confirmed_position import fetch_position_key
-from election_rule import WalPosition
-from epoch import EPOCH_KEY, format_epoch_file_name
-from etcd_client import access_key
 from ledger_export import LedgerExport, export_ledger
 from ledger_union import ExportTooShortError, finish_restore, require_key_choice
-from member_config import MemberConfig, sync_directory
+from member_command import call_member
+from member_config import MemberConfig
 from restore_plan import Archive, Branch
-from timeline_conflict import SYSTEM_ID_KEY, fetch_ledger_position
-from timeline_reservation import (mark_last_switch_as_loss, mark_last_switch_as_restore,
-                                  skip_used_timelines)
-from wal_history import SEGMENT_PATTERN
+from timeline_conflict import fetch_ledger_position
+from wal_history import SEGMENT_PATTERN, WalPosition
 from wal_replay import RestoreError, prepare_replay, replay_wal
 
 # How long before the target the periods of the restored ledger are expected to be final.
@@ -58,7 +53,7 @@ def describe_later_wal(config: MemberConfig, archive: Archive) -> Iterator[str]:
     choice of --unverified-keys waives them all, so none may hide another."""
     for key in archive.unreadable_keys:
         yield f"repo{key} cannot be read, and may have later commits"
-    position = fetch_ledger_position(config, archive)
+    position = fetch_ledger_position(archive)
     branch = next(iter(archive.list_branches(archive.highest_timeline)
                        or archive.list_branches(1)), None)
     if not (position and branch and branch.end_position.contains(position)):
@@ -96,7 +91,7 @@ def restore_target(config: MemberConfig, archive: Archive, target_time: datetime
         if problems := list(filter(None, [problem, *describe_later_wal(config, archive)])):
             require_key_choice(", and because ".join(problems), unverified_keys)
         backup, branch = prepare_replay(config, archive, target_time, directory)
-        skip_used_timelines(config, directory / "pg_wal", archive.highest_timeline)
+        call_member("member.skip_used_timelines", directory / "pg_wal", archive.highest_timeline)
         try:
             with replay_wal(config, branch, target_time, directory) as replay:
                 if not replay.is_complete:
@@ -107,23 +102,8 @@ def restore_target(config: MemberConfig, archive: Archive, target_time: datetime
             start_time = error.start_time
 
 
-def install_restored_data(config: MemberConfig, backup: Backup, directory: Path) -> None:
-    if access_key(config, "GET", SYSTEM_ID_KEY, quorum="true") != str(backup.system_id):
-        if leader := access_key(config, "GET", "leader", quorum="true"):
-            raise RestoreError(f"{leader} leads another ledger; stop moeserve-ledger on every "
-                               "ledger host first")
-        access_key(config, "DELETE", fetch_position_key(config))  # It is the other ledger's.
-        access_key(config, "PUT", SYSTEM_ID_KEY, value=str(backup.system_id))
-    # Otherwise a backup from before an accepted loss would count as superseded.
-    if epoch := access_key(config, "GET", EPOCH_KEY, quorum="true"):
-        (directory / format_epoch_file_name(epoch)).touch()
-    sync_directory(directory)
-    directory.rename(config.data_directory)
-    sync_directory(config.state_directory)
-
-
 def restore_backup(config: MemberConfig, target_time: datetime.datetime | None,
-                   timeline: int | None, unverified_keys: str | None) -> bool:
+                   timeline: int | None, unverified_keys: str | None) -> None:
     """Requires a quorum of etcd. Creates the data directory only if the target was reached."""
     if not config.backup_config_file:
         raise OSError("the inventory has no table [backup]")
@@ -141,11 +121,10 @@ def restore_backup(config: MemberConfig, target_time: datetime.datetime | None,
         backup, description = restore_target(config, archive, target_time, unverified_keys,
                                              directory)
         if target_time:
-            mark_last_switch_as_restore(directory / "pg_wal", target_time)
+            call_member("wal.mark_last_switch_as_restore", directory / "pg_wal", target_time)
         else:  # Confirmed commits may have followed the end of the archive.
-            mark_last_switch_as_loss(directory / "pg_wal")
-        install_restored_data(config, backup, directory)
+            call_member("wal.mark_last_switch_as_loss", directory / "pg_wal")
+        call_member("member.install_restored_data", backup.system_id, directory)
     finally:
         shutil.rmtree(directory.parent)
     logging.info("%s", description)
-    return True

@@ -13,10 +13,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from backup_repository import Backup, fetch_repositories, read_output
-from election_rule import WalPosition
 from member_config import MemberConfig
-from timeline_history import WAL_SEGMENT_BYTES
-from wal_history import History, format_history_file_name, get_segment_number, get_timeline
+from wal_history import (WAL_SEGMENT_BYTES, History, WalPosition, format_history_file_name,
+                         get_segment_number, get_timeline)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -61,7 +60,7 @@ class Archive:
     def __init__(self, config: MemberConfig, selected_timeline: int | None = None) -> None:
         self._config = config
         self.selected_timeline = selected_timeline
-        repositories = fetch_repositories(config)
+        repositories = fetch_repositories()
         for repository in repositories:
             if repository.has_timed_out:  # `archive-get` would hang too.
                 raise OSError(f"repo{repository.key} hangs; repair it, or remove it from "
@@ -112,7 +111,7 @@ class Archive:
                           data_directory: Path) -> list[datetime.datetime]:
         """Omits those before `start_lsn`. Aborts count, since a recovery can end at them too."""
         path = data_directory.parent / segment
-        read_output(self._config, *list_get_arguments(data_directory), segment, str(path))
+        read_output(*list_get_arguments(data_directory), segment, str(path))
         is_first = get_segment_number(segment) == start_lsn // WAL_SEGMENT_BYTES
         records = subprocess.run(
             [self._config.postgres_directory / "pg_waldump", "--rmgr=Transaction", str(path),

@@ -8,21 +8,25 @@ import functools
 from pathlib import Path
 
 from branch_selection import CommitReader
-from confirmed_position import fetch_confirmed_position
-from election_rule import WalPosition
-from etcd_client import access_key
-from member_config import MemberConfig
+from member_command import call_member
 from restore_plan import Archive, Branch, select_branch
+from wal_history import WalPosition
 
-SYSTEM_ID_KEY = "initialize"  # Patroni exits if the data directory has another one.
+
+def fetch_system_id() -> str:
+    return str(call_member("member.fetch_system_id"))
 
 
-def fetch_ledger_position(config: MemberConfig, archive: Archive) -> WalPosition | None:
+def fetch_confirmed_position() -> WalPosition | None:
+    fields = call_member("member.fetch_confirmed_position")
+    return WalPosition(tuple(fields[0]), fields[1]) if fields else None
+
+
+def fetch_ledger_position(archive: Archive) -> WalPosition | None:
     """Returns the confirmed position in etcd, if it is that of the ledger of `archive`."""
-    if access_key(config, "GET", SYSTEM_ID_KEY, quorum="true") not in map(
-            str, archive.list_system_ids()):
+    if fetch_system_id() not in map(str, archive.list_system_ids()):
         return None
-    return fetch_confirmed_position(config)
+    return fetch_confirmed_position()
 
 
 def describe_overlap(reader: CommitReader, branches: list[Branch]) -> str:
@@ -47,13 +51,12 @@ def describe_branch(reader: CommitReader, branch: Branch, position: WalPosition 
             + (", last used by these hosts" if is_local else ""))
 
 
-def require_unambiguous_timeline(config: MemberConfig, archive: Archive,
-                                 data_directory: Path) -> None:
+def require_unambiguous_timeline(archive: Archive, data_directory: Path) -> None:
     """Raises a plain OSError, which --unverified-keys does not waive."""
     if archive.selected_timeline:
         return
     reader, branches = CommitReader(archive, data_directory), archive.list_branches(1)
-    position = fetch_ledger_position(config, archive)
+    position = fetch_ledger_position(archive)
     conflict = (f"timeline {branches[0].history.timeline} lacks commits that this ledger confirmed"
                 if position and branches[0].diverges_before(position)
                 else describe_overlap(reader, branches))

@@ -16,10 +16,9 @@ from typing import Any
 
 import psycopg2  # type: ignore[import]
 
-from backup_repository import Backup
+from backup_repository import Backup, build_backup_command
 from branch_selection import BranchSelector
 from member_config import MemberConfig
-from patroni_config import build_backup_command
 from restore_plan import Archive, Branch, list_get_arguments
 from timeline_conflict import require_unambiguous_timeline
 from wal_history import format_history_file_name, read_latest_history
@@ -39,14 +38,14 @@ class Replay:
     cursor: Any = None  # Of the database moeserve, if the server has started. It autocommits.
 
 
-def restore_files(config: MemberConfig, backups: list[Backup], directory: Path) -> Backup:
+def restore_files(backups: list[Backup], directory: Path) -> Backup:
     """Restores the first of `backups` that is readable. After an error, those of other
     repositories come first, since those of one repository share files."""
     while backups:
         backup = backups[0]
         shutil.rmtree(directory, ignore_errors=True)
         if subprocess.call(build_backup_command(
-                config, f"--pg1-path={directory}", f"--repo={backup.repository_key}",
+                f"--pg1-path={directory}", f"--repo={backup.repository_key}",
                 f"--set={backup.label}", "--type=none", "restore")) == 0:
             return backup
         backups = sorted(backups[1:],
@@ -65,18 +64,18 @@ def prepare_replay(config: MemberConfig, archive: Archive, target_time: datetime
                    directory: Path) -> tuple[Backup, Branch]:
     """Restores a base backup to `directory`. Returns it, and the branch to replay."""
     backups = archive.list_backups(target_time)
-    backup = restore_files(config, backups, directory)
+    backup = restore_files(backups, directory)
     branches = archive.list_branches(backup.timeline)
     if not branches:
         raise RestoreError(f"no repository has the WAL of the backup {backup.label}")
-    require_unambiguous_timeline(config, archive, directory)
+    require_unambiguous_timeline(archive, directory)
     branch = branches[0]
     if target_time:
         branch = BranchSelector(archive, branches, target_time,
                                 directory).select_target_branch(backup.timeline)
     if not backup.is_part_of(branch.history):
         backup = restore_files(
-            config, [other for other in backups if other.is_part_of(branch.history)], directory)
+            [other for other in backups if other.is_part_of(branch.history)], directory)
     if branch.history.timeline > 1:
         (directory / "pg_wal" / format_history_file_name(branch.history.timeline)).write_text(
             branch.history.content)
@@ -111,7 +110,7 @@ def build_server_command(config: MemberConfig, branch: Branch,
                          target_time: datetime.datetime | None, directory: Path) -> list[str]:
     """The server archives nothing, and listens only on a socket beside `directory`."""
     parameters = {
-        "listen_addresses": "", "port": config.local_member.postgres_port,
+        "listen_addresses": "", "port": config.postgres_port,
         "unix_socket_directories": directory.parent, "ssl": "off",
         "hba_file": directory / "pg_hba.conf", "ident_file": directory / "pg_ident.conf",
         "hot_standby": "off", "synchronous_standby_names": "",
@@ -120,7 +119,7 @@ def build_server_command(config: MemberConfig, branch: Branch,
         "logging_collector": "off", "log_destination": "stderr", "log_min_messages": "warning",
         "lc_messages": "C", "timezone": "UTC",
         "restore_command": shlex.join(
-            build_backup_command(config, *list_get_arguments(directory), "%f", "%p")),
+            build_backup_command(*list_get_arguments(directory), "%f", "%p")),
         "recovery_target_timeline": branch.history.timeline}
     if target_time:  # PostgreSQL exits if the WAL ends before it.
         parameters |= {"recovery_target_time": target_time, "recovery_target_action": "promote"}
@@ -159,7 +158,7 @@ def replay_wal(config: MemberConfig, branch: Branch, target_time: datetime.datet
             cursor = None
             if READY_MESSAGE in log:
                 connection = psycopg2.connect(host=directory.parent, dbname="moeserve",
-                                              port=config.local_member.postgres_port)
+                                              port=config.postgres_port)
                 stack.callback(connection.close)
                 connection.autocommit = True
                 cursor = connection.cursor()

@@ -71,7 +71,7 @@ def start_host(bundle: Bundle, address: str, output_directory: Path, log_directo
     for unit in units.list_units():
         if state_root:
             link_state_directory(unit, state_root)
-        if units.read_unit(unit)["ExecStart"].startswith(str(PROGRAM)):
+        if not units.read_unit(unit)["ExecStart"].startswith(f"{PROGRAM} ledger-member"):
             bundle.generate_model(MODEL_DIRECTORY)  # The ledger's units start meanwhile.
         start_supervised(get_short_name(unit), [sys.executable, "-IS", units.__file__, unit],
                          log_directory)

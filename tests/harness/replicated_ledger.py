@@ -19,6 +19,7 @@ from harness.program import TIMEOUT_SECONDS, wait_until
 
 BODY = {"prompt": "Hello", "max_tokens": 8, "seed": 1, "ignore_eos": True}
 LEADER_KEY = "/service/moeserve/leader"
+LEASE_SECONDS = 20
 
 
 class Load(BackgroundLoad):

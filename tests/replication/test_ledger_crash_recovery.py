@@ -9,8 +9,8 @@ import psutil
 from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import freeze_processes
 from harness.program import TIMEOUT_SECONDS, wait_until
-from harness.replicated_ledger import LEADER_KEY, kill_members, run_etcdctl, wait_for_replication
-from patroni_config import LEASE_SECONDS
+from harness.replicated_ledger import (LEADER_KEY, LEASE_SECONDS, kill_members, run_etcdctl,
+                                       wait_for_replication)
 
 
 def extend_lease(member):

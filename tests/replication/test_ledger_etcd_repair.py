@@ -1,9 +1,7 @@
 """Tests the replacement of two ledger hosts at once, and where etcd's leader runs."""
 
 import re
-import types
 
-import etcd_leader
 from harness.known_issues import check_known_issue, mark_known_issue
 from harness.program import TIMEOUT_SECONDS, wait_until
 from harness.replicated_ledger import (check_ledger, complete_requests, kill_members, run_etcdctl,
@@ -122,13 +120,3 @@ def test_the_leadership_of_etcd_returns_to_the_host_of_the_primary(start_cluster
     etcd.start()
 
     wait_until(lambda: list_leaders() == [standby.fetch_status()["primary"]], "the transfer")
-
-
-def test_empty_statistics_of_etcd_only_postpone_the_transfer(monkeypatch):
-    paths = []
-    monkeypatch.setattr(etcd_leader, "request_etcd",
-                        lambda config, member, method, path: paths.append(path) or {})
-
-    etcd_leader.acquire_etcd_leadership(types.SimpleNamespace(local_member=None))
-
-    assert paths == ["/v2/stats/self"]

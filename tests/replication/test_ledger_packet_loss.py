@@ -9,7 +9,7 @@ from harness.backups import run_backed_up_ledger
 from harness.known_issues import check_known_issue, mark_known_issue
 from harness.namespaces import can_create_hosts
 from harness.program import wait_until
-from patroni_config import LEASE_SECONDS
+from harness.replicated_ledger import LEASE_SECONDS
 
 pytestmark = pytest.mark.skipif(not can_create_hosts(), reason="needs root and namespaces")
 

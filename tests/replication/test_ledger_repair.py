@@ -49,7 +49,7 @@ def test_a_killed_monitor_is_restarted(start_cluster):
     cluster = start_cluster(ledger_replicas=3)
     standby = wait_for_replication(cluster)[1]
     patroni_pid = standby.describe()["pid"]
-    [monitor] = standby.find_processes("main.py start$")
+    [monitor] = standby.find_processes("ledger-member .* start$")
 
     monitor.kill()
 

@@ -9,7 +9,6 @@ import time
 from harness.program import TIMEOUT_SECONDS, wait_until
 from harness.proxy import TcpProxy
 from harness.replicated_ledger import kill_members, wait_for_replication
-from member_config import format_slot_name
 
 BACKLOG_SECONDS = 8  # Exceeds wal_sender_timeout.
 ATTEMPT_COUNT = 3  # A busy machine may pause pg_basebackup for that timeout.
@@ -43,7 +42,7 @@ def test_a_clone_survives_a_backlog_of_wal(start_cluster):
     state_directory = standby.data_directory.parent
     # Patroni would drop the slot of a member that is down.
     command = ["patronictl", "-c", state_directory / "patroni.yml", "edit-config", "--force",
-               "--quiet", "--set", f"ignore_slots=[{{name: {format_slot_name(standby.name)}}}]"]
+               "--quiet", "--set", f"ignore_slots=[{{name: {standby.name.replace('-', '_')}}}]"]
     wait_until(lambda: subprocess.run(command).returncode == 0, "the new ignore_slots")
     kill_members(standby)
     standby.replace_disk()

@@ -7,12 +7,13 @@ import types
 
 import pytest
 
-import base_backup
 from backup_repository import fetch_repositories
 from harness.files import create_temporary_directory
+from harness.member_config import write_member_config
 from harness.s3_server import run_s3_server
-from patroni_config import BACKUP_PROGRAM
+from member_command import COMMAND
 
+BACKUP_PROGRAM = "/usr/bin/pgbackrest"
 POSTGRES_DIRECTORY = "/usr/lib/postgresql/15/bin"
 AS_POSTGRES = ["runuser", "-u", "postgres", "--"]
 BACKUP_DIRECTORY = "backup/moeserve/20270101-000000F"
@@ -50,7 +51,10 @@ def config(directory, bucket):
         + f"lock-path={directory}/locks\nspool-path={directory}/spool\nlog-level-file=off\n"
         "compress-type=zst\nstart-fast=y\nrepo1-storage-upload-chunk-size=64MiB\n"
         f"[moeserve]\npg1-path={directory}/data\npg1-socket-path={directory}\npg1-user=postgres\n")
-    return types.SimpleNamespace(backup_config_file=path)
+    member_file = write_member_config(directory, backup_config_file=str(path))
+    COMMAND.append(f"--config={member_file}")
+    yield types.SimpleNamespace(backup_config_file=path)
+    COMMAND.pop()
 
 
 @pytest.fixture
@@ -70,15 +74,15 @@ def postgres(directory, config):
 
 
 def take_full_backup(config):
-    [repository] = fetch_repositories(config)
+    [repository] = fetch_repositories()
     assert not repository.error
-    base_backup.take_backup(config, repository, "full")
+    subprocess.run([*COMMAND, "take-backup", "--repo=1", "--type=full"])
 
 
 def test_an_emptied_bucket_gets_a_backup_and_wal(bucket, config, postgres):
     take_full_backup(config)
 
-    [repository] = fetch_repositories(config)
+    [repository] = fetch_repositories()
     assert len(repository.backups) == 1 and repository.last_segment
     assert MOVED_OBJECTS.items() <= bucket.objects.items()
 

@@ -3,9 +3,9 @@
 import pytest
 
 from branch_selection import BranchSelector, CommitReader
+from member_command import call_member
 from restore_plan import Branch
 from timeline_conflict import describe_overlap
-from timeline_reservation import mark_accepted_loss, mark_last_switch_as_loss
 from wal_history import FAILOVER_REASON, History, get_timeline, read_latest_history
 
 RESTORE_REASON = "before 2027-01-31 09:00:00+00"
@@ -57,7 +57,7 @@ def test_a_restore_does_not_prove_the_end_of_its_parent():
 
 
 def test_an_accepted_loss_does_not_prove_the_end_of_its_parent(tmp_path):
-    mark_accepted_loss(tmp_path)
+    call_member("wal.mark_accepted_loss", tmp_path)
     archive = create_forked_archive(FAILOVER_REASON)
     successor = archive.branches[0]
     history = History(2, (tmp_path / "00000001.history").read_text() + "\n"
@@ -73,13 +73,13 @@ def test_an_accepted_loss_does_not_prove_the_end_of_its_parent(tmp_path):
 def test_the_mark_of_a_loss_adds_no_entry_to_the_history(tmp_path, lost_timeline, is_restore):
     for timeline in (1, 2, 3):
         if timeline == lost_timeline and not is_restore:
-            mark_accepted_loss(tmp_path)
+            call_member("wal.mark_accepted_loss", tmp_path)
         parent_file = tmp_path / f"{timeline:08X}.history"
         (tmp_path / f"{timeline + 1:08X}.history").write_text(  # As PostgreSQL does.
             (parent_file.read_text() + "\n" if parent_file.exists() else "")
             + f"{timeline}\t0/{timeline}\t{FAILOVER_REASON}\n")
         if timeline == lost_timeline and is_restore:
-            mark_last_switch_as_loss(tmp_path)
+            call_member("wal.mark_last_switch_as_loss", tmp_path)
     history = read_latest_history(tmp_path)
 
     assert [line.split()[1] for line in history.content.splitlines() if line] == [

@@ -27,20 +27,6 @@ int GetExitCode(int wait_status) {
                                 : 128 + WTERMSIG(wait_status);
 }
 
-std::vector<pid_t> ListChildren(pid_t parent_pid) {
-  const std::string parent_line = fmt::format("\nPPid:\t{}\n", parent_pid);
-  std::vector<pid_t> children;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
-    pid_t pid = 0;
-    if (absl::SimpleAtoi(entry.path().filename().string(), &pid) &&
-        ReadFile(entry.path() / "status").value_or("").find(parent_line) !=
-            std::string::npos) {
-      children.push_back(pid);
-    }
-  }
-  return children;
-}
-
 // Orphans become children of the reaper, so this reaches every descendant.
 void KillDescendants() {
   while (waitpid(-1, nullptr, WNOHANG) >= 0) {
@@ -104,9 +90,11 @@ bool SwitchAccount(const Account& account) {
 [[noreturn]] void RunProgram(const ProcessOptions& options, pid_t parent_pid,
                              int log_descriptor) {
   setpgid(0, 0);
-  dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
-  dup2(log_descriptor, STDOUT_FILENO);
-  dup2(log_descriptor, STDERR_FILENO);
+  const auto [input, output, error_output] = options.standard_streams.value_or(
+      std::array{open("/dev/null", O_RDONLY), log_descriptor, log_descriptor});
+  dup2(input, STDIN_FILENO);
+  dup2(output, STDOUT_FILENO);
+  dup2(error_output, STDERR_FILENO);
   int first_unused_descriptor = kInheritedDescriptor;
   if (options.descriptor >= 0) {
     dup2(options.descriptor, kInheritedDescriptor);
@@ -159,6 +147,20 @@ void SignalWithDescendants(pid_t pid, int signal_number) {
 }
 
 }  // namespace
+
+std::vector<pid_t> ListChildren(pid_t parent_pid) {
+  const std::string parent_line = fmt::format("\nPPid:\t{}\n", parent_pid);
+  std::vector<pid_t> children;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    pid_t pid = 0;
+    if (absl::SimpleAtoi(entry.path().filename().string(), &pid) &&
+        ReadFile(entry.path() / "status").value_or("").find(parent_line) !=
+            std::string::npos) {
+      children.push_back(pid);
+    }
+  }
+  return children;
+}
 
 absl::StatusOr<std::unique_ptr<ChildProcess>> ChildProcess::Start(
     const ProcessOptions& options) {

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -35,7 +36,11 @@ struct ProcessOptions {
   bool has_descendants = false;
   // With `has_descendants`: they keep running if the program exits with code 0.
   bool keeps_descendants_on_success = false;
+  // The descriptors of stdin, stdout and stderr, in place of `log_file`.
+  std::optional<std::array<int, 3>> standard_streams;
 };
+
+std::vector<pid_t> ListChildren(pid_t parent_pid);
 
 // A program in its own process group. It shares the session, because Linux
 // schedules sessions as groups, which defeats yielding between two of them. It

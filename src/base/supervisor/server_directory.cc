@@ -8,8 +8,10 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <map>
 #include <thread>
 
+#include "absl/strings/strip.h"
 #include "base/clock.h"
 #include "base/status_macros.h"
 
@@ -81,8 +83,35 @@ absl::Status ServerDirectory::CreateDirectory(const std::string& name) const {
   return SetOwner(path() / name);
 }
 
+absl::StatusOr<ServerProgram> ServerDirectory::ShareOwnProgram() const {
+  constexpr const char* kOwnProgram = "/proc/self/exe";
+  // The suffix appears once an upgrade has replaced the file.
+  const fs::path file = std::string(
+      absl::StripSuffix(fs::read_symlink(kOwnProgram).string(), " (deleted)"));
+  if (fs::exists(file) && (!account_ || AreParentsSearchable(file / ""))) {
+    return ServerProgram{file};
+  }
+  ServerProgram program{"program/moeserve"};
+  std::map<std::string, fs::path> sources = {{program.file, kOwnProgram}};
+  if (const fs::path libraries = file.parent_path() / "../lib/moeserve";
+      fs::exists(libraries)) {
+    program.library_directory = "program";
+    for (const auto& entry : fs::directory_iterator(libraries)) {
+      sources["program" / entry.path().filename()] = entry.path();
+    }
+  }
+  RETURN_IF_ERROR(CreateDirectory("program"));
+  for (const auto& [name, source] : sources) {
+    ASSIGN_OR_RETURN(const std::string contents, ReadFile(source));
+    RETURN_IF_ERROR(WriteFileAtomically(path() / name, contents, 0700));
+    RETURN_IF_ERROR(SetOwner(path() / name));
+  }
+  return program;
+}
+
 std::string ServerDirectory::GetServerPath(const std::string& name) const {
-  if (!account_ || AreParentsSearchable(path())) return path() / name;
+  if (!account_ || name.starts_with('/') || AreParentsSearchable(path()))
+    return path() / name;
   return fmt::format("/proc/self/fd/{}/{}", kInheritedDescriptor, name);
 }
 

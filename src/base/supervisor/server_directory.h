@@ -16,6 +16,12 @@ namespace moeserve {
 // descriptor is closed. Returns Aborted if another holder keeps it for 3 s.
 absl::StatusOr<File> LockDirectory(const std::filesystem::path& directory);
 
+// The paths are absolute, or relative to a ServerDirectory.
+struct ServerProgram {
+  std::string file;
+  std::string library_directory;  // For LD_LIBRARY_PATH, unless it is empty.
+};
+
 // The private directory of a server that must not run as root. If this process
 // is root, the server runs as the `postgres` user, who needs no access to the
 // directory's parents.
@@ -32,6 +38,10 @@ class ServerDirectory {
 
   // Creates a subdirectory that the server owns, unless it exists.
   absl::Status CreateDirectory(const std::string& name) const;
+
+  // Returns this process's program, for the server to run. If the server has no
+  // access to it, copies it here, with the libraries of its archive.
+  absl::StatusOr<ServerProgram> ShareOwnProgram() const;
 
   // Returns the path by which the server reaches `name`. It is under
   // /proc/self/fd if the real path is not accessible.

@@ -2,8 +2,7 @@ add_module(local_cluster DEPENDS api bench ledger model_generator supervisor)
 
 # Embeds deploy/ledger_member as pairs of a path and its contents.
 set(deploy_directory ${PROJECT_SOURCE_DIR}/deploy)
-file(GLOB member_files CONFIGURE_DEPENDS ${deploy_directory}/ledger_member/*.py
-     ${deploy_directory}/ledger_member/*.sh)
+file(GLOB member_files CONFIGURE_DEPENDS ${deploy_directory}/ledger_member/*.py)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${member_files})
 set(entries "")
 foreach(member_file ${member_files})

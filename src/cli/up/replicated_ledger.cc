@@ -31,7 +31,7 @@ struct SourceFile {
   const char* contents;
 };
 
-// The files of deploy/ledger_member, which starts etcd and Patroni.
+// The files of deploy/ledger_member, the entry point of operators' commands.
 constexpr SourceFile kMemberSources[] = {
 #include "cli/up/ledger_member.inc"
 };
@@ -98,7 +98,7 @@ absl::Status GenerateCertificate(const DataDirectory& directory,
   return absl::OkStatus();
 }
 
-// See deploy/ledger_member/member_config.py.
+// See ledger_member/io/member_config.h.
 json::object BuildMemberConfig(const Topology& topology, const Member& member,
                                const fs::path& programs) {
   json::array members;
@@ -137,17 +137,29 @@ ProcessResult StartMember(const Topology& topology, const Member& member,
   RETURN_IF_ERROR(directory.WriteFile(kKey, topology.key));
   ASSIGN_OR_RETURN(const fs::path programs,
                    FindPostgresPrograms(directory.path() / "data"));
-  RETURN_IF_ERROR(directory.WriteFile(
-      "ledger-member.json",
-      json::serialize(BuildMemberConfig(topology, member, programs))));
+  ASSIGN_OR_RETURN(const ServerProgram program, directory.ShareOwnProgram());
+  json::object config = BuildMemberConfig(topology, member, programs);
+  config["program_file"] = program.file;
+  if (!program.library_directory.empty()) {
+    config["library_directory"] = program.library_directory;
+  }
+  RETURN_IF_ERROR(
+      directory.WriteFile("ledger-member.json", json::serialize(config)));
   RETURN_IF_ERROR(directory.CreateDirectory("ledger_member"));
   for (const SourceFile& source : kMemberSources) {
     RETURN_IF_ERROR(directory.WriteFile(source.path, source.contents));
   }
-  return ChildProcess::Start(directory.GetProcessOptions(
-      {"/usr/bin/python3", "-B",
-       directory.GetServerPath("ledger_member/main.py"), subcommand},
-      member.log_file));
+  std::vector<std::string> command = {
+      directory.GetServerPath(program.file), "ledger-member", "--config",
+      directory.GetServerPath("ledger-member.json"), subcommand};
+  if (!program.library_directory.empty()) {
+    command.insert(command.begin(),
+                   {"/usr/bin/env",
+                    "LD_LIBRARY_PATH=" +
+                        directory.GetServerPath(program.library_directory)});
+  }
+  return ChildProcess::Start(
+      directory.GetProcessOptions(command, member.log_file));
 }
 
 absl::Status CheckReplication(const Topology& topology) {

@@ -1,0 +1,95 @@
+#include "ledger_member/admission.h"
+
+#include <spdlog/spdlog.h>
+
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
+#include "base/status_macros.h"
+#include "ledger_member/epoch.h"
+#include "ledger_member/io/files.h"
+#include "ledger_member/io/observer.h"
+#include "ledger_member/io/tasks.h"
+
+namespace moeserve::ledger_member {
+namespace {
+
+constexpr std::chrono::milliseconds kReloadPollInterval(10);
+
+constexpr const char* kPendingQuery = R"(
+SELECT application_name FROM pg_stat_replication
+WHERE sync_priority = 0 AND flush_lsn IS NOT NULL AND NOT pg_is_in_recovery())";
+
+constexpr const char* kAdmissionsQuery = R"(
+SELECT FROM pg_settings
+WHERE name = 'synchronous_standby_names' AND sourcefile ~ 'auto[.]conf$')";
+
+}  // namespace
+
+std::string FormatStandbyNames(const NameSet& names) {
+  return absl::StrCat("ANY ", kCopyCount - 1, " (\"",
+                      absl::StrJoin(names, "\", \""), "\")");
+}
+
+absl::Status RevokeAdmissions(SqlSession& session) {
+  RETURN_IF_ERROR(
+      session.Execute("ALTER SYSTEM RESET synchronous_standby_names"));
+  RETURN_IF_ERROR(session.Execute("SELECT pg_reload_conf()"));
+  while (true) {
+    ASSIGN_OR_RETURN(const auto rows, session.FetchRows(kAdmissionsQuery));
+    if (rows.empty()) return absl::OkStatus();
+    SleepFor(kReloadPollInterval);
+  }
+}
+
+StandbyAdmitter::StandbyAdmitter(const MemberConfig& config) : config_(config) {
+  for (const Member& member : config.members) {
+    sessions_.emplace(member.name, SqlSession(config, member));
+  }
+}
+
+absl::Status StandbyAdmitter::AdmitPendingStandbys() {
+  ASSIGN_OR_RETURN(const std::vector<Row> rows,
+                   sessions_.at(config_.name).FetchRows(kPendingQuery));
+  for (const Row& row : rows) {
+    if (sessions_.contains(row[0])) AdmitMember(row[0]).IgnoreError();
+  }
+  return absl::OkStatus();
+}
+
+absl::Status StandbyAdmitter::AdmitMember(const std::string& name) {
+  SqlSession& session = sessions_.at(config_.name);
+  ASSIGN_OR_RETURN(Observation primary,
+                   ObserveServer(config_, config_.name, session));
+  if (primary.report.state != State::kPrimary || !primary.report.position) {
+    return absl::OkStatus();
+  }
+  const WalPosition position = *primary.report.position;
+  if (position.lsn < GetAdmissionLsn(position, kWalSegmentBytes)) {
+    RETURN_IF_ERROR(session.Execute("SELECT pg_switch_wal()"));
+  }
+  ASSIGN_OR_RETURN(const Observation standby,
+                   ObserveServer(config_, name, sessions_.at(name)));
+  if (standby.timeline != primary.timeline ||
+      !MayAdmit(standby.report, position, kWalSegmentBytes)) {
+    return absl::OkStatus();
+  }
+  // A superseded timeline may have the same number and the same switch points.
+  if (const std::string epoch = FetchEpoch(config_); !epoch.empty()) {
+    ASSIGN_OR_RETURN(const std::vector<Row> files,
+                     sessions_.at(name).FetchRows(
+                         "SELECT FROM pg_ls_dir('.') AS name WHERE name = " +
+                         QuoteLiteral(FormatEpochFileName(epoch))));
+    if (files.empty()) return absl::OkStatus();
+  }
+  fs::remove(config_.GetDataDirectory() / kNewLedgerFile);
+  RETURN_IF_ERROR(SyncDirectory(config_.GetDataDirectory()));
+  primary.admitted_names.insert(name);
+  RETURN_IF_ERROR(session.Execute(
+      "ALTER SYSTEM SET synchronous_standby_names = " +
+      QuoteLiteral(FormatStandbyNames(primary.admitted_names))));
+  RETURN_IF_ERROR(session.Execute("SELECT pg_reload_conf()"));
+  spdlog::info("admitted {} as a synchronous standby", name);
+  return absl::OkStatus();
+}
+
+}  // namespace moeserve::ledger_member

@@ -1,0 +1,45 @@
+#ifndef MOESERVE_LEDGER_MEMBER_ADMISSION_H_
+#define MOESERVE_LEDGER_MEMBER_ADMISSION_H_
+
+#include <map>
+#include <string>
+
+#include "ledger_member/io/sql_session.h"
+#include "ledger_member/rules/election_rule.h"
+
+namespace moeserve::ledger_member {
+
+// Decides whose acknowledgements the primary counts.
+//
+// An acknowledgement is a bare LSN, and a standby's first one is the end of its
+// own WAL, even if that has diverged. PostgreSQL then confirms every commit up
+// to that LSN. So a new primary counts nobody, and adds each member to
+// synchronous_standby_names once that member has replayed its timeline.
+
+// Returns a value of synchronous_standby_names.
+std::string FormatStandbyNames(const NameSet& names);
+
+// Returns once the server of `session` counts no member. Must precede each
+// promotion.
+absl::Status RevokeAdmissions(SqlSession& session);
+
+class StandbyAdmitter {
+ public:
+  // `config` must outlive this object.
+  explicit StandbyAdmitter(const MemberConfig& config);
+
+  // Admits each connected standby that qualifies. Fails if the local server
+  // does not answer.
+  absl::Status AdmitPendingStandbys();
+
+ private:
+  // Fails if the local server restarts meanwhile.
+  absl::Status AdmitMember(const std::string& name);
+
+  const MemberConfig& config_;
+  std::map<std::string, SqlSession> sessions_;
+};
+
+}  // namespace moeserve::ledger_member
+
+#endif  // MOESERVE_LEDGER_MEMBER_ADMISSION_H_

@@ -1,0 +1,24 @@
+#ifndef MOESERVE_LEDGER_MEMBER_BACKUP_BASE_BACKUP_H_
+#define MOESERVE_LEDGER_MEMBER_BACKUP_BASE_BACKUP_H_
+
+#include <string>
+
+#include "ledger_member/backup/pgbackrest.h"
+
+namespace moeserve::ledger_member {
+
+// Checks that each repository can restore the present, and takes base backups;
+// see docs/backup.md.
+
+// Initializes `repository` if necessary.
+absl::Status TakeBackup(const MemberConfig& config,
+                        const Repository& repository,
+                        const std::string& backup_type);
+
+// Serves the other members' pgBackRest, and takes backups while this is the
+// first standby. Returns only after an error.
+absl::Status RunBackups(const MemberConfig& config);
+
+}  // namespace moeserve::ledger_member
+
+#endif  // MOESERVE_LEDGER_MEMBER_BACKUP_BASE_BACKUP_H_

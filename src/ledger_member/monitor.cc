@@ -1,0 +1,256 @@
+#include "ledger_member/monitor.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+
+#include "base/file.h"
+#include "ledger_member/admission.h"
+#include "ledger_member/confirmed_position.h"
+#include "ledger_member/epoch.h"
+#include "ledger_member/etcd_member.h"
+#include "ledger_member/io/etcd_client.h"
+#include "ledger_member/io/observer.h"
+#include "ledger_member/io/patroni_client.h"
+#include "ledger_member/io/server_processes.h"
+#include "ledger_member/io/tasks.h"
+#include "ledger_member/patroni_config.h"
+#include "ledger_member/status_server.h"
+
+namespace moeserve::ledger_member {
+namespace {
+
+constexpr std::chrono::milliseconds kMonitorPollInterval(500);
+// Commits on a new primary wait for the first admission.
+constexpr std::chrono::milliseconds kAdmissionPollInterval(100);
+constexpr std::chrono::seconds kSlowPollInterval(1);
+
+constexpr const char* kDropSlotsStatement = R"(
+SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+WHERE NOT active AND pg_is_in_recovery())";
+
+// Each task has a thread, because any of them may block on a silent member, on
+// etcd or on the disk.
+class Monitor {
+ public:
+  Monitor(const MemberConfig& config, pid_t patroni_pid)
+      : config_(config),
+        patroni_pid_(patroni_pid),
+        applied_client_hosts_(config.client_hosts) {}
+
+  absl::Status Start() {
+    using Task = absl::Status (Monitor::*)();
+    for (const auto& [task, interval] :
+         std::initializer_list<std::pair<Task, Duration>>{
+             {&Monitor::UpdateMember, kMonitorPollInterval},
+             {&Monitor::AdmitStandbys, kAdmissionPollInterval},
+             {&Monitor::PublishPosition, kSlowPollInterval},
+             {&Monitor::CheckEpoch, kSlowPollInterval},
+             {&Monitor::GuardLease, kMonitorPollInterval},
+             {&Monitor::ProbeDisk, kDiskPollInterval},
+             {&Monitor::GuardDisk, Duration::zero()},
+             {&Monitor::KeepEtcdLeadership, kMonitorPollInterval}}) {
+      RunPeriodically(interval, std::bind_front(task, this));
+    }
+    ASSIGN_OR_RETURN(status_server_,
+                     StartStatusServer(config_, observer_, clone_count_));
+    return absl::OkStatus();
+  }
+
+ private:
+  // Calls a method of the state machine.
+  template <typename Method, typename... Arguments>
+  std::invoke_result_t<Method, MemberStateMachine&, Arguments...> Decide(
+      Method method, const Arguments&... arguments) {
+    const std::lock_guard lock(mutex_);
+    return (machine_.*method)(arguments...);
+  }
+
+  absl::Status UpdateMember() {
+    const Observations observations = observer_.GetObservations();
+    RETURN_IF_ERROR(UpdatePatroniConfig(observations));
+    const std::optional<Observation> primary = observations.FindPrimary();
+    if (primary && primary->report.name != config_.name) {
+      return UpdateStandby(*primary);
+    }
+    Decide(&MemberStateMachine::HandleMissingUpstream);
+    return StopStaleWalReceiver(observations.Get(config_.name).report);
+  }
+
+  // Applies this member's candidacy, and the client hosts of a newly installed
+  // inventory.
+  absl::Status UpdatePatroniConfig(const Observations& observations) {
+    const Candidacy candidacy =
+        Decide(&MemberStateMachine::DecideCandidacy, observations);
+    MemberConfig config = config_;
+    ASSIGN_OR_RETURN(config.client_hosts, LoadClientHosts(config_.file));
+    if (candidacy == applied_candidacy_ &&
+        config.client_hosts == applied_client_hosts_) {
+      return absl::OkStatus();
+    }
+    // Fails until Patroni has started, and so handles SIGHUP.
+    RETURN_IF_ERROR(FetchPatroniStatus(config_, local_member_).status());
+    RETURN_IF_ERROR(WritePatroniConfig(config, candidacy));
+    kill(patroni_pid_, SIGHUP);
+    applied_candidacy_ = candidacy;
+    applied_client_hosts_ = config.client_hosts;
+    return absl::OkStatus();
+  }
+
+  // Marks the local server as caught up with `primary`, or has it cloned if it
+  // cannot catch up.
+  absl::Status UpdateStandby(const Observation& primary) {
+    const StandbyPoll poll{
+        .primary = primary,
+        .local = ObserveMember(config_, local_member_, standby_session_),
+        .connect_time = standby_session_.connect_time(),
+        .startup_process = FindStartupProcess(config_)};
+    const StandbyActions actions =
+        Decide(&MemberStateMachine::HandleStandbyPoll, poll, GetBootTime());
+    if (actions.should_mark_caught_up) {
+      RETURN_IF_ERROR(standby_session_.SetMarker(kCaughtUpMarker));
+    }
+    if (actions.should_drop_slots) {
+      RETURN_IF_ERROR(standby_session_.Execute(kDropSlotsStatement));
+    }
+    if (actions.clone_reason.empty()) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const json::value status,
+                     FetchPatroniStatus(config_, local_member_));
+    // An operator who has paused Patroni may have stopped PostgreSQL.
+    if (FindJson(status, "/pause") != nullptr) return absl::OkStatus();
+    RETURN_IF_ERROR(RequestClone(config_));
+    ++clone_count_;
+    spdlog::warn("cloning {}: {}", primary.report.name, actions.clone_reason);
+    return absl::OkStatus();
+  }
+
+  bool HasSeveralMembers(const NameSet& names) const {
+    return std::ranges::count_if(config_.members, [&](const Member& member) {
+             return names.contains(member.name);
+           }) > 1;
+  }
+
+  // The WAL receiver of a diverged member idles between attempts. It then
+  // misses a new primary_conninfo and keeps its old sender, so the member
+  // supports no candidate.
+  absl::Status StopStaleWalReceiver(const Report& local) {
+    if (!HasSeveralMembers(local.upstream_names)) return absl::OkStatus();
+    ASSIGN_OR_RETURN(
+        const std::vector<Row> receivers,
+        standby_session_.FetchRows("SELECT pid FROM pg_stat_wal_receiver"));
+    ASSIGN_OR_RETURN(const NameSet upstream_names,
+                     FetchUpstreamNames(config_, standby_session_));
+    if (!receivers.empty() && HasSeveralMembers(upstream_names)) {
+      kill(std::stoi(receivers[0][0]), SIGTERM);
+      spdlog::warn(
+          "stopped a WAL receiver that ignored the new primary_conninfo");
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status AdmitStandbys() {
+    absl::Status status = admitter_.AdmitPendingStandbys();
+    // A server that is starting logs each attempt.
+    if (!status.ok()) SleepFor(kSlowPollInterval);
+    return status;
+  }
+
+  absl::Status PublishPosition() {
+    return PublishConfirmedPosition(config_, position_session_,
+                                    published_position_);
+  }
+
+  // Has Patroni stop and clone a superseded member that returns without a
+  // restart.
+  absl::Status CheckEpoch() {
+    return HasSupersededData(config_) ? RequestClone(config_)
+                                      : absl::OkStatus();
+  }
+
+  // Acts as a watchdog device would.
+  absl::Status GuardLease() {
+    const TimePoint now = GetBootTime();
+    if (Decide(&MemberStateMachine::HandleLeaseTimer, now)) {
+      spdlog::warn(
+          "stopping the primary: Patroni has not reached etcd for {} s",
+          kLeaseDuration.count());
+      StopServer(config_);
+    }
+    ASSIGN_OR_RETURN(const json::value status,
+                     FetchPatroniStatus(config_, local_member_));
+    const std::string_view role = GetJsonString(status, "/role");
+    Decide(&MemberStateMachine::HandlePatroniStatus,
+           PatroniStatus{
+               role == "master" || role == "primary" || role == "promoted",
+               GetJsonNumber(status, "/dcs_last_seen")},
+           now);
+    return absl::OkStatus();
+  }
+
+  absl::Status ProbeDisk() {
+    const auto file = File::Open(config_.state_directory / "disk-probe",
+                                 O_WRONLY | O_CREAT | O_DSYNC, 0600);
+    // PostgreSQL stops by itself if its writes fail.
+    absl::Status status =
+        file.ok() ? file->WriteAt(0, std::as_bytes(std::span("\n", 1)))
+                  : file.status();
+    has_completed_write_ = true;
+    return status;
+  }
+
+  absl::Status GuardDisk() {
+    has_completed_write_ = false;
+    SleepFor(kDiskPollInterval);
+    if (Decide(&MemberStateMachine::HandleDiskPoll, has_completed_write_.load(),
+               observer_.GetObservations())) {
+      StopServer(config_);
+      DeleteKey(config_, kLeaderKey, {{"prevValue", config_.name}});
+      spdlog::warn(
+          "stopped the primary: its disk has completed no write for {} s",
+          (kMaxStalledDiskPollCount * kDiskPollInterval).count());
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status KeepEtcdLeadership() {
+    const bool has_succeeded =
+        FetchKeyspace(config_, local_member_).has_value();
+    return Decide(&MemberStateMachine::HandleEtcdProbe, has_succeeded,
+                  observer_.GetObservations())
+               ? AcquireEtcdLeadership(config_)
+               : absl::OkStatus();
+  }
+
+  const MemberConfig& config_;
+  const Member& local_member_ = config_.GetLocalMember();
+  const pid_t patroni_pid_;
+  const Observer observer_{config_, kMonitorPollInterval};
+  std::atomic<int> clone_count_ = 0;
+  std::atomic<bool> has_completed_write_ = false;
+  std::shared_ptr<void> status_server_;
+
+  std::mutex mutex_;
+  MemberStateMachine machine_{config_.name};
+
+  // Each of these belongs to one task.
+  Candidacy applied_candidacy_;
+  std::vector<std::string> applied_client_hosts_;
+  SqlSession standby_session_{config_, local_member_};
+  StandbyAdmitter admitter_{config_};
+  SqlSession position_session_{config_, local_member_};
+  WalPosition published_position_;
+};
+
+}  // namespace
+
+absl::Status RunMonitor(const MemberConfig& config, pid_t patroni_pid) {
+  static auto* const monitor = new Monitor(config, patroni_pid);
+  RETURN_IF_ERROR(monitor->Start());
+  while (getppid() == patroni_pid) SleepFor(kMonitorPollInterval);
+  return absl::OkStatus();
+}
+
+}  // namespace moeserve::ledger_member

@@ -1,0 +1,163 @@
+#include "ledger_member/promotion.h"
+
+#include <spdlog/spdlog.h>
+
+#include "absl/strings/str_join.h"
+#include "ledger_member/admission.h"
+#include "ledger_member/confirmed_position.h"
+#include "ledger_member/epoch.h"
+#include "ledger_member/io/etcd_client.h"
+#include "ledger_member/io/observer.h"
+#include "ledger_member/io/tasks.h"
+#include "ledger_member/rules/state_machine.h"
+#include "ledger_member/timeline_files.h"
+
+namespace moeserve::ledger_member {
+namespace {
+
+constexpr std::chrono::milliseconds kElectionPollInterval(200);
+// Patroni excludes a member that has yielded for one lease, and an old leader
+// key lasts another.
+constexpr std::chrono::seconds kConsentTimeout = 3 * kLeaseDuration;
+// A consent is valid while its command keeps a marker on the candidate and etcd
+// holds this key, which the next promotion deletes.
+constexpr const char* kConsentKey = "consent";
+// Ends the marker of a command whose host is lost or frozen.
+constexpr const char* kConsentSessionOptions = "-c idle_session_timeout=5s";
+
+// Patroni creates the slots only after the promotion, but a member may need WAL
+// from the candidate before it can report a position.
+std::string FormatCreateSlotsStatement(const MemberConfig& config) {
+  std::vector<std::string> names;
+  for (const Member& member : config.ListPeers()) {
+    names.push_back(QuoteLiteral(FormatSlotName(member.name)));
+  }
+  return absl::StrCat(
+      "SELECT pg_create_physical_replication_slot(name, true) "
+      "FROM unnest(ARRAY[",
+      absl::StrJoin(names, ", "),
+      "]) AS name "
+      "WHERE name NOT IN (SELECT slot_name FROM pg_replication_slots)");
+}
+
+void ResetStandbys(const MemberConfig& config) {
+  for (const Member& member : config.members) {
+    SqlSession(config, member)
+        .Execute(
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity "
+            "WHERE application_name = " +
+            QuoteLiteral(kCaughtUpMarker))
+        .IgnoreError();
+  }
+}
+
+NameSet ListContainedMembers(const Report& candidate, const Reports& reports) {
+  NameSet names;
+  for (const Report& report : reports) {
+    if (candidate.position && report.position &&
+        candidate.position->Contains(*report.position)) {
+      names.insert(report.name);
+    }
+  }
+  return names;
+}
+
+absl::Status DescribeConsentTimeout(const Reports& reports) {
+  std::vector<std::string> names;
+  for (const Report& report : reports) {
+    if (report.state == State::kStarting) names.push_back(report.name);
+  }
+  return absl::DeadlineExceededError(absl::StrCat(
+      "no member was promoted within ", kConsentTimeout.count(), " s; ",
+      absl::StrJoin(names, " and "),
+      names.empty() ? "an election needs a quorum of etcd and a running member "
+                      "that has data"
+                    : " may have the newest WAL: run this again once no member "
+                      "is `starting`, or stop one that cannot start"));
+}
+
+}  // namespace
+
+absl::StatusOr<bool> CheckPromotion(const MemberConfig& config) {
+  if (HasSupersededData(config)) {
+    spdlog::info("election: yield: a data loss was accepted without {}",
+                 config.name);
+    return false;
+  }
+  SqlSession session(config, config.GetLocalMember());
+  const Observer observer(config, kElectionPollInterval);
+  RETURN_IF_ERROR(RevokeAdmissions(session));
+  ASSIGN_OR_RETURN(const auto confirmed_position,
+                   FetchConfirmedPosition(config));
+  std::optional<Decision> last_decision;
+  while (true) {
+    // Fails if this server has stopped.
+    RETURN_IF_ERROR(session.Execute(FormatCreateSlotsStatement(config)));
+    SleepFor(kElectionPollInterval);
+    const Observations observations = observer.GetObservations();
+    const Observation& local = observations.Get(config.name);
+    const Reports reports = observations.ListReports();
+    const bool is_loss_accepted = local.is_loss_accepted &&
+                                  observations.HasPolledAll() &&
+                                  !ReadKey(config, kConsentKey).empty();
+    const Decision decision = DecidePromotion(
+        local.report, reports, is_loss_accepted, confirmed_position);
+    // This may block, so it precedes the log line.
+    if (decision.action == Action::kPromote) DeleteKey(config, kConsentKey);
+    if (decision != last_decision) {
+      spdlog::info("election: {}: {}", GetActionName(decision.action),
+                   decision.reason);
+    }
+    if (decision.may_lose_data) {
+      RETURN_IF_ERROR(
+          StartEpoch(config, ListContainedMembers(local.report, reports)));
+    }
+    if (decision.action == Action::kReset) ResetStandbys(config);
+    if (decision.action == Action::kYield) return false;
+    if (decision.action == Action::kPromote) {
+      RETURN_IF_ERROR(ReserveTimeline(config, decision.may_lose_data));
+      return true;
+    }
+    last_decision = decision;
+  }
+}
+
+absl::Status AcceptDataLoss(const MemberConfig& config) {
+  const Observer observer(config, kElectionPollInterval);
+  while (!observer.GetObservations().HasPolledAll()) {
+    SleepFor(kElectionPollInterval);
+  }
+  if (const auto primary = observer.GetObservations().FindPrimary()) {
+    return absl::FailedPreconditionError(
+        primary->report.name +
+        " is the primary, so there is no loss to accept");
+  }
+  std::map<std::string, SqlSession> sessions;
+  for (const Member& member : config.members) {
+    sessions.emplace(
+        member.name,
+        SqlSession(config, member, {{"options", kConsentSessionOptions}}));
+  }
+  const TimePoint deadline = GetBootTime() + kConsentTimeout;
+  const std::string path = FormatKeyPath(
+      kConsentKey, {{"value", config.name},
+                    {"ttl", std::to_string(kConsentTimeout.count())}});
+  RETURN_IF_ERROR(CallEtcdUntil(config, {"PUT", path}, deadline).status());
+  while (true) {
+    const Observations observations = observer.GetObservations();
+    if (const auto primary = observations.FindPrimary()) {
+      spdlog::info("{} is the primary; commits that it lacks are lost",
+                   primary->report.name);
+      return absl::OkStatus();
+    }
+    const Reports reports = observations.ListReports();
+    if (GetBootTime() > deadline) return DescribeConsentTimeout(reports);
+    for (const Report& report : reports) {
+      if (!report.position) continue;
+      sessions.at(report.name).SetMarker(kLossAcceptedMarker).IgnoreError();
+    }
+    SleepFor(kElectionPollInterval);
+  }
+}
+
+}  // namespace moeserve::ledger_member
