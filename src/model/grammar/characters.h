@@ -14,9 +14,6 @@ inline constexpr int kLastSurrogate = 0xdfff;
 
 // Code points from `first` to `last`, inclusive.
 struct CharacterRange {
-  friend auto operator<=>(const CharacterRange&,
-                          const CharacterRange&) = default;
-
   int first = 0;
   int last = 0;
 };

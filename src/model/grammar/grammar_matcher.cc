@@ -143,14 +143,16 @@ void GrammarMatcher::ConsumeLiteralByte(Branch branch, int byte,
   const NodeMessage& node = GetNode(branch.node);
   auto& [begin, end, size] = std::get<LiteralState>(branch.state);
   const auto literals = node.literals().begin();
-  const auto matches = std::ranges::equal_range(
-      literals + begin, literals + end, byte, {},
-      [offset = size](const std::string& literal) {
-        return static_cast<unsigned char>(literal[offset]);
-      });
-  if (matches.empty()) return;
-  begin = matches.begin() - literals;
-  end = matches.end() - literals;
+  const auto get_byte = [offset = size](const std::string& literal) -> int {
+    return static_cast<unsigned char>(literal[offset]);
+  };
+  begin = std::ranges::lower_bound(literals + begin, literals + end, byte, {},
+                                   get_byte) -
+          literals;
+  if (begin == end || get_byte(literals[begin]) != byte) return;
+  end = std::ranges::upper_bound(literals + begin, literals + end, byte, {},
+                                 get_byte) -
+        literals;
   if (literals[begin].size() == ++size) {
     ++begin;
     EnterNode(node.next(), branch.frame, 0, to);

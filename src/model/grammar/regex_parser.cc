@@ -19,7 +19,7 @@ constexpr int kMaxRepeatCount = 100'000;
 // Returns the ascending ranges of all other scalar values.
 Ranges ComplementRanges(Ranges ranges) {
   ranges.push_back({kFirstSurrogate, kLastSurrogate});
-  std::ranges::sort(ranges);
+  std::ranges::sort(ranges, {}, &CharacterRange::first);
   Ranges complement;
   int next = 0;
   for (const auto& [first, last] : ranges) {

@@ -30,7 +30,8 @@ std::string DecodePercentEscapes(std::string_view text) {
   for (; !text.empty(); text.remove_prefix(1)) {
     if (text.size() > 2 && text[0] == '%' && ParseHexDigit(text[1]) >= 0 &&
         ParseHexDigit(text[2]) >= 0) {
-      decoded += ParseHexDigit(text[1]) * 16 + ParseHexDigit(text[2]);
+      decoded += static_cast<char>(ParseHexDigit(text[1]) * 16 +
+                                   ParseHexDigit(text[2]));
       text.remove_prefix(2);
     } else {
       decoded += text[0];
@@ -85,7 +86,7 @@ class SchemaCompiler {
   absl::Status SpendSteps(size_t element_count) {
     const absl::Status status =
         builder_.budget().SpendSteps(kStepsPerElement * element_count);
-    if (status.ok()) return status;
+    if (status.ok()) return absl::OkStatus();
     return absl::InvalidArgumentError("the schema " +
                                       std::string(status.message()));
   }
