@@ -10,8 +10,12 @@
 #include "model/config.h"
 #include "model/expert_row.h"
 #include "model/kernels/attention.h"
+#include "model/kernels/kv_page_copy.h"
 
 namespace moeserve {
+
+// Changes with the layout of a KV page, which orchestrators exchange.
+inline constexpr int kKvLayoutVersion = 1;
 
 // One token on its way through the layers.
 struct TokenRow {
@@ -35,6 +39,15 @@ class Decoder {
   virtual const ModelConfig& config() const = 0;
   size_t GetKvPageByteSize() const;  // A multiple of 64.
   size_t GetQueryByteSize() const;   // A multiple of 64.
+
+  // Copies the first `position_count` positions of a KV page, and touches no
+  // byte of another position.
+  virtual void CopyKvPositions(int position_count, const std::byte* source,
+                               std::byte* destination) const {
+    CopyKvPagePositions(
+        {config().head_count, config().kv_head_count, config().head_size},
+        config().layer_count, position_count, source, destination);
+  }
 
   virtual void EmbedToken(TokenId token, float* residual) const = 0;
 

@@ -74,7 +74,11 @@ absl::Status GatewayLink::HandleFrame(const Frame& frame) {
       dependencies_.scheduler.PublishPrefix(
           session->second->sequence(), command.publish().output_token_count());
     } else if (command.has_close()) {
-      sessions_.erase(command.close().session_id());
+      auto entry = sessions_.extract(command.close().session_id());
+      if (entry && command.close().is_moving()) {
+        dependencies_.detached_sessions.Add(std::move(entry.mapped()),
+                                            Clock::now());
+      }
     }
   }
   return absl::OkStatus();
@@ -193,7 +197,8 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
                           .is_tenant_flooding = start.is_tenant_flooding(),
                           .group_id = start.group_id(),
                           .group_token_count = start.group_token_count(),
-                          .publication_time = start.publication_time()};
+                          .publication_time = start.publication_time(),
+                          .prefix_source = start.prefix_source()};
   RETURN_IF_ERROR(ValidateRequest(request, dependencies_.config));
   return Session::Start(dependencies_.scheduler, dependencies_.tokenizer,
                         start.request_id(), std::move(request));

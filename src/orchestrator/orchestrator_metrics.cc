@@ -40,6 +40,12 @@ OrchestratorMetrics::OrchestratorMetrics(prometheus::Registry& registry)
       cached_tokens_(AddCounter(
           registry, "orchestrator_cached_tokens_total",
           "Prompt tokens of new requests that came from the prefix cache.")),
+      fetched_tokens_(AddCounter(
+          registry, "orchestrator_fetched_tokens_total",
+          "Positions whose KV pages came from another orchestrator.")),
+      failed_fetches_(
+          AddCounter(registry, "orchestrator_failed_fetches_total",
+                     "Fetches of KV pages that ended in an error.")),
       admitted_sessions_(AddCounter(registry,
                                     "orchestrator_admitted_sessions_total",
                                     "Sessions admitted.")),
@@ -80,6 +86,8 @@ void OrchestratorMetrics::Update(wire::OrchestratorReport& report,
   SetCounter(generated_tokens_, report.generated_tokens_total());
   SetCounter(prefilled_tokens_, report.prefilled_tokens_total());
   SetCounter(cached_tokens_, report.cached_tokens_total());
+  SetCounter(fetched_tokens_, statistics.fetched_token_count);
+  SetCounter(failed_fetches_, statistics.failed_fetch_count);
   SetCounter(admitted_sessions_, report.admitted_sessions_total());
   SetCounter(refused_sessions_, report.refused_sessions_total());
   SetCounter(preempted_sessions_, statistics.preempted_sequence_count);

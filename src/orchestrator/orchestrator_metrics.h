@@ -29,6 +29,8 @@ class OrchestratorMetrics {
   prometheus::Counter& generated_tokens_;
   prometheus::Counter& prefilled_tokens_;
   prometheus::Counter& cached_tokens_;
+  prometheus::Counter& fetched_tokens_;
+  prometheus::Counter& failed_fetches_;
   prometheus::Counter& admitted_sessions_;
   prometheus::Counter& refused_sessions_;
   prometheus::Counter& preempted_sessions_;

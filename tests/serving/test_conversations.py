@@ -81,15 +81,13 @@ def test_next_turn_finds_its_partial_page_behind_a_shared_prompt(start_cluster):
         assert get_cached_count(stream) == len(history)
 
 
-@mark_known_issue("gateways know a partial page only by the hash of all its tokens")
 def test_next_turn_finds_a_partial_page_from_which_it_differs(start_cluster):
     client, histories = cache_two_histories(start_cluster)
 
     for history in histories:
         body = {"prompt": history[:-1] + MESSAGE, "max_tokens": 1}
         cached_count = get_cached_count(client.open_stream(body).read_to_end())
-        with check_known_issue():
-            assert cached_count == len(history) - 1
+        assert cached_count == len(history) - 1
 
 
 def wait_until_all_orchestrators_serve(cluster, client):

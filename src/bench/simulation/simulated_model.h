@@ -35,6 +35,9 @@ class SimulatedDecoder final : public Decoder {
   ~SimulatedDecoder() override;
 
   const ModelConfig& config() const override { return config_; }
+  // Its pages have no contents. The network charges for their bytes.
+  void CopyKvPositions(int /*position_count*/, const std::byte* /*source*/,
+                       std::byte* /*destination*/) const override {}
   void EmbedToken(TokenId token, float* residual) const override;
   void ProjectQkv(int layer, std::span<const TokenRow> rows) const override;
   void AttendAndRoute(int layer, std::span<const TokenRow> rows,

@@ -49,6 +49,11 @@ int Generation::GetReplayTokenCount() const {
   return task_.request->prompt.size() + task_.known_tokens.size();
 }
 
+bool Generation::CanMove() const {
+  return !is_finished_ &&
+         (!is_admitted_ || task_.known_tokens.size() > admission_position_);
+}
+
 RoutingRequest Generation::MakeRoutingRequest() const {
   const std::vector<TokenId>& prompt = task_.request->prompt;
   return {.prefix_key = prefix_key_,
@@ -115,6 +120,12 @@ void Generation::StartSession() {
   }
   tried_addresses_.push_back(link_->address());
   wire::StartSession command = MakeStartCommand();
+  if (!moved_session_address_.empty()) {
+    command.set_prefix_source(moved_session_address_);
+  } else if (const OrchestratorLink* source =
+                 pool_.FindPrefixSource(routing_request, *link_)) {
+    command.set_prefix_source(source->address());
+  }
   command.set_has_alternative(tried_addresses_.size() < kMaxAttemptCount &&
                               pool_.HasCapacity(tried_addresses_));
   session_id_ = link_->StartSession(std::move(command), routing_request, *this);
@@ -147,6 +158,8 @@ void Generation::StartMigration() {
   command.set_is_recovery(false);
   command.set_has_alternative(true);
   command.clear_group_id();
+  if (link_->CanSendPages(Clock::now()))
+    command.set_prefix_source(link_->address());
   command.set_unpaced_token_count(task_.known_tokens.size() +
                                   kUnpacedMigrationTokenCount);
   migration_.emplace(*link, std::move(command), request,
@@ -201,6 +214,8 @@ void Generation::PublishPrefix(int billed_token_count) {
 
 void Generation::HandleAdmission(int cached_token_count) {
   is_admitted_ = true;
+  admission_position_ = task_.known_tokens.size();
+  moved_session_address_.clear();
   published_page_count_ = 0;
   tried_addresses_ = {};
   refusal_reason_.clear();
@@ -267,6 +282,10 @@ void Generation::HandleFailure(const std::string& reason) {
 }
 
 void Generation::HandleLoss() {
+  if (is_admitted_ && link_ != nullptr && link_->is_draining() &&
+      link_->CanSendPages(Clock::now())) {
+    moved_session_address_ = link_->address();
+  }
   link_ = nullptr;
   if (is_finished_) return;
   if (is_admitted_) {

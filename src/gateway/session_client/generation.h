@@ -112,6 +112,7 @@ class Generation : private SessionObserver {
   void HandleFailure(const std::string& reason) override;
   void HandleLoss() override;
   int GetReplayTokenCount() const final;
+  bool CanMove() const override;
 
   OrchestratorPool& pool_;
   const GenerationOptions& options_;
@@ -121,7 +122,10 @@ class Generation : private SessionObserver {
 
   OrchestratorLink* link_ = nullptr;  // Null without a session.
   uint64_t session_id_ = 0;
-  bool is_admitted_ = false;  // The current session.
+  bool is_admitted_ = false;       // The current session.
+  size_t admission_position_ = 0;  // Its count of known tokens.
+  // The orchestrator that keeps the pages of the last admitted session.
+  std::string moved_session_address_;
   bool is_finished_ = false;  // By the last token, or by Stop().
   bool is_stopped_ = false;
   int published_page_count_ = 0;

@@ -167,6 +167,43 @@ TEST_F(GenerationTest, LeavesDrainingOrchestratorAndDiscardsItsLateTokens) {
   EXPECT_EQ(tokens_.size(), kMaxTokens);
 }
 
+TEST_F(GenerationTest, DrainMovesASessionAfterItsPrefillAndNamesItsSource) {
+  first_->serves_kv_pages = true;
+  first_->SetTokenLimit(0);
+  Start();
+  ASSERT_TRUE(RunUntil(event_loop_, [this] { return !admissions_.empty(); }));
+  const auto second = fleet_.AddOrchestrator();
+  first_->SetDraining();
+  event_loop_.run_for(std::chrono::milliseconds(250));
+  EXPECT_EQ(failover_count_, 0);
+
+  first_->SetTokenLimit(4);
+
+  WaitForTokens(kMaxTokens);
+  EXPECT_EQ(second->starts.at(0).prefix_source(), first_->GetAddress());
+}
+
+TEST_F(GenerationTest, PrefixSourceHasMorePagesThanTheTargetAndServesThem) {
+  const OrchestratorLink& source = *fleet_.pool().SelectLink({});
+  const auto second = fleet_.AddOrchestrator();
+  const OrchestratorLink& target =
+      *fleet_.pool().SelectLink({}, {&source.address(), 1});
+  const RoutingRequest request{.token_count = 130, .page_hashes = {2, 4}};
+  first_->sends_routing_reports = true;
+  first_->page_hashes = {2, 4};
+  first_->SetDraining();
+  ASSERT_TRUE(RunUntil(event_loop_, [&] { return source.is_draining(); }));
+  EXPECT_EQ(fleet_.pool().FindPrefixSource(request, target), nullptr);
+
+  first_->serves_kv_pages = true;
+  first_->SetDraining();
+
+  EXPECT_TRUE(RunUntil(event_loop_, [&] {
+    return fleet_.pool().FindPrefixSource(request, target) == &source;
+  }));
+  EXPECT_EQ(fleet_.pool().FindPrefixSource(request, source), nullptr);
+}
+
 TEST_F(GenerationTest, FailsOverInsteadOfAcceptingPositionGap) {
   StartPartialGeneration();
   first_->position_error = 1;

@@ -45,6 +45,13 @@ bool OrchestratorLink::IsAvailable(TimePoint now) const {
          now - connection->last_receive_time() <= max_silence_;
 }
 
+bool OrchestratorLink::CanSendPages(TimePoint now) const {
+  const Connection* connection = client_.GetConnection();
+  return connection != nullptr && load().serves_kv_pages() &&
+         silence_ < stall_timeout_ / 2 && !is_isolated() &&
+         now - connection->last_receive_time() <= max_silence_;
+}
+
 OrchestratorCandidate OrchestratorLink::MakeCandidate(
     const RoutingRequest& request) const {
   OrchestratorCandidate candidate =
@@ -73,17 +80,21 @@ void OrchestratorLink::PublishPrefix(uint64_t session_id,
   command.set_output_token_count(output_token_count);
 }
 
-void OrchestratorLink::CloseSession(uint64_t session_id) {
+void OrchestratorLink::CloseSession(uint64_t session_id, bool is_moving) {
   sessions_.erase(session_id);
-  AddCommand().mutable_close()->set_session_id(session_id);
+  wire::CloseSession& command = *AddCommand().mutable_close();
+  command.set_session_id(session_id);
+  command.set_is_moving(is_moving);
 }
 
 void OrchestratorLink::EvictSessions(size_t count, uint64_t min_session_id) {
+  const bool is_moving = CanSendPages(Clock::now());
   // A copy, because observers close and start sessions.
   std::vector<uint64_t> session_ids;
   for (const auto& [session_id, observer] : sessions_) {
     if (session_ids.size() == count) break;
-    if (session_id >= min_session_id) session_ids.push_back(session_id);
+    if (session_id >= min_session_id && (!is_moving || observer->CanMove()))
+      session_ids.push_back(session_id);
   }
   // Longest processing time first: the longest replays get the shortest queues.
   std::ranges::stable_sort(session_ids, std::greater(), [this](uint64_t id) {
@@ -91,7 +102,7 @@ void OrchestratorLink::EvictSessions(size_t count, uint64_t min_session_id) {
   });
   for (const uint64_t session_id : session_ids) {
     if (SessionObserver* observer = FindSession(session_id)) {
-      CloseSession(session_id);
+      CloseSession(session_id, is_moving);
       observer->HandleLoss();
     }
   }

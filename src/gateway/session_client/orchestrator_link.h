@@ -31,6 +31,9 @@ class SessionObserver {
   virtual void HandleLoss() = 0;  // The orchestrator is gone or draining.
   // Returns the positions that another orchestrator would prefill after a loss.
   virtual int GetReplayTokenCount() const { return 0; }
+  // Returns false if a move now would lose a prefill, or pages that await their
+  // bill.
+  virtual bool CanMove() const { return true; }
 };
 
 // The connection to one orchestrator, and the sessions on it. Commands of one
@@ -54,15 +57,22 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
     sessions_.at(session_id) = &observer;
   }
   // Discards all later events of the session.
-  void CloseSession(uint64_t session_id);
+  void CloseSession(uint64_t session_id, bool is_moving = false);
 
-  // Closes up to `count` sessions and reports them as lost.
+  // Closes up to `count` sessions and reports them as lost. If another
+  // orchestrator can fetch their KV pages, it takes only those that can move.
   void EvictSessions(size_t count, uint64_t min_session_id = 0);
+
+  // Returns whether other orchestrators can fetch KV pages from this one.
+  bool CanSendPages(TimePoint now) const;
 
   // Returns whether the orchestrator can take a session.
   bool IsAvailable(TimePoint now) const;
   // Requires IsAvailable().
   OrchestratorCandidate MakeCandidate(const RoutingRequest& request) const;
+  int CountCachedTokens(const RoutingRequest& request) const {
+    return view_.CountCachedTokens(request);
+  }
 
   // Returns the token count of the request's detached session, if the
   // orchestrator has reported one that reaches `position`.

@@ -155,6 +155,25 @@ OrchestratorLink* OrchestratorPool::SelectFasterLink(
   });
 }
 
+// Among equals, requests spread over those that are not about to exit.
+const OrchestratorLink* OrchestratorPool::FindPrefixSource(
+    const RoutingRequest& request, const OrchestratorLink& target) const {
+  const TimePoint now = Clock::now();
+  const int target_count = target.CountCachedTokens(request);
+  std::vector<const OrchestratorLink*> sources;
+  std::pair<int, bool> max_rank;
+  for (const auto& [address, entry] : entries_) {
+    const OrchestratorLink& link = *entry.link;
+    const std::pair rank(link.CountCachedTokens(request), !link.is_draining());
+    if (rank.first <= target_count || rank < max_rank ||
+        !link.CanSendPages(now))
+      continue;
+    if (std::exchange(max_rank, rank) < rank) sources.clear();
+    sources.push_back(&link);
+  }
+  return sources.empty() ? nullptr : sources[request.id_hash % sources.size()];
+}
+
 OrchestratorLink* OrchestratorPool::SelectLinkIf(
     const RoutingRequest& request, LinkPredicate predicate) const {
   std::vector<OrchestratorCandidate> candidates;

@@ -50,6 +50,11 @@ class OrchestratorPool {
   OrchestratorLink* SelectFasterLink(const RoutingRequest& request,
                                      const OrchestratorLink& source) const;
 
+  // Returns the link with the longest cached prefix of `request`, if that is
+  // longer than the prefix of `target`, and otherwise null.
+  const OrchestratorLink* FindPrefixSource(
+      const RoutingRequest& request, const OrchestratorLink& target) const;
+
   // Returns true if SelectLink() would return a link.
   bool HasAvailableLink(
       std::span<const std::string> excluded_addresses = {}) const;

@@ -72,8 +72,7 @@ int OrchestratorView::CountCachedTokens(const RoutingRequest& request) const {
   const int token_count =
       kHashedPageTokenCount * (first_missing - request.page_hashes.begin());
   if (token_count == 0) return 0;
-  // A next turn extends the partial last page of its history. A repeat of a
-  // prompt does not, so repeats can spread over the orchestrators.
+  // The last prompt token is always computed.
   int length = std::min<int>(kHashedPageTokenCount,
                              std::ssize(request.prompt) - token_count);
   while (--length > 0) {

@@ -24,6 +24,8 @@ class OrchestratorView {
   OrchestratorCandidate MakeCandidate(const RoutingRequest& request,
                                       int own_session_count) const;
 
+  int CountCachedTokens(const RoutingRequest& request) const;
+
   // Returns whether the KV memory has no room for `position_count` more.
   bool LacksMemory(int position_count) const;
 
@@ -39,7 +41,6 @@ class OrchestratorView {
   };
 
   void ApplyReport(const wire::RoutingReport& report);
-  int CountCachedTokens(const RoutingRequest& request) const;
 
   wire::OrchestratorLoad load_;
   bool has_load_ = false;

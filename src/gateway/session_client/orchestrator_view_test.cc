@@ -33,18 +33,18 @@ class OrchestratorViewTest : public testing::Test {
   OrchestratorView view_;
 };
 
-TEST_F(OrchestratorViewTest, CountsPartialPageOnlyIfThePromptExtendsIt) {
+TEST_F(OrchestratorViewTest, CountsPartialPageInStepsUnlessThePromptExtendsIt) {
   ApplyPageChanges(ComputeAllPageHashes(1, std::span(prompt_).first(187)));
   request_.prompt = prompt_;
   EXPECT_EQ(MakeCandidate().cached_token_count, 187);
 
   prompt_[186] = 6;
-  EXPECT_EQ(MakeCandidate().cached_token_count, 128);
+  EXPECT_EQ(MakeCandidate().cached_token_count, 184);
 
   prompt_[186] = 5;
   request_.prompt = request_.prompt.first(187);
   request_.page_hashes = ComputePageHashes(1, request_.prompt);
-  EXPECT_EQ(MakeCandidate().cached_token_count, 128);
+  EXPECT_EQ(MakeCandidate().cached_token_count, 184);
 }
 
 TEST_F(OrchestratorViewTest, TracksLongestCachedPrefixOfTenant) {

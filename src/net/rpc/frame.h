@@ -29,6 +29,9 @@ enum class MessageType : uint16_t {
   // Between gateways and orchestrators; see protocol/session/session.proto.
   kSessionCommands = 32,
   kSessionEvents = 33,
+  // Between orchestrators; see protocol/session/kv_transfer.proto.
+  kKvRequest = 34,
+  kKvReply = 35,
   // Between orchestrators and expert hosts; see protocol/expert/.
   kExpertCall = 48,
   kExpertReply = 49,

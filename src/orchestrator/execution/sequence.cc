@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <stdexcept>
 #include <utility>
 
@@ -13,8 +14,10 @@ bool IsValidTransition(Sequence::State from, Sequence::State to) {
   switch (to) {
     case kAwaitingPrefix:
       return false;
+    case kReceivingKv:
+      return from == kAwaitingPrefix;
     case kQueued:
-      return from == kAwaitingPrefix || from == kAwaitingMemory;
+      return from < kQueued || from == kAwaitingMemory;
     case kAwaitingMemory:
     case kPrefilling:
       return from == kQueued;
@@ -49,12 +52,17 @@ void Sequence::TransitionTo(State next_state) {
 }
 
 PrefixCache::Match Sequence::FindPrefix(PrefixCache& cache, TimePoint now) {
-  const std::span<const TokenId> prompt = request.generation.prompt;
-  // The last prompt token is always computed, to get its logits.
   PrefixCache::Match match =
-      cache.FindPrefix(request.tenant, prompt.first(prompt.size() - 1), now);
-  cached_token_count = scheduled_count = match.token_count;
+      cache.FindPrefix(request.tenant, GetReusableTokens(), now);
+  cached_token_count = scheduled_count =
+      std::max(match.token_count, page_table.prefix_position_count());
   return match;
+}
+
+void Sequence::AdoptPrefix(PrefixCache& cache, TimePoint now) {
+  PrefixCache::Match match = FindPrefix(cache, now);
+  if (match.token_count == cached_token_count)
+    page_table.AdoptPrefix(std::move(match));
 }
 
 }  // namespace moeserve

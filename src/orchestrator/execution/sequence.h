@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <functional>
 #include <memory>
+#include <span>
+#include <string>
 #include <vector>
 
 #include "absl/status/status.h"
@@ -38,6 +40,7 @@ struct SequenceRequest {
   uint64_t group_id = 0;
   int group_token_count = 0;
   wire::PublicationTime publication_time{};
+  std::string prefix_source;
 
   std::function<void(int cached_token_count)> on_admission;
   // Receives each new token and returns whether to generate another.
@@ -56,6 +59,7 @@ struct Sequence {
   // to kQueued, and from kPaused to kDecoding.
   enum class State {
     kAwaitingPrefix,  // In the PrefixPublisher.
+    kReceivingKv,     // In the KvFetcher.
     kQueued,          // In the PrefillScheduler, and not yet admitted.
     kAwaitingMemory,  // Also in the queue of the KvMemoryManager.
     kPrefilling,
@@ -77,8 +81,16 @@ struct Sequence {
   // `next_state` cannot follow `state`.
   void TransitionTo(State next_state);
 
-  // Returns the cached positions, and counts them as scheduled.
+  // The last token is always computed, to get its logits.
+  std::span<const TokenId> GetReusableTokens() const {
+    return std::span(tokens).first(tokens.size() - 1);
+  }
+
+  // Returns the match of `cache`. Counts it, or a longer prefix that was
+  // fetched, as cached and scheduled.
   PrefixCache::Match FindPrefix(PrefixCache& cache, TimePoint now);
+  // The same, and starts the page table with that prefix.
+  void AdoptPrefix(PrefixCache& cache, TimePoint now);
 
   // Returns the positions for which the request is not billed.
   int CountUnbilledPositions() const {

@@ -23,6 +23,7 @@ void KvCache::PageTable::Release() {
   is_release_pending_ = pin_count_ > 0;
   if (is_release_pending_) return;
   pages_.clear();
+  prefix_position_count_ = 0;
   cache_.reserved_page_count_ -= std::exchange(reserved_page_count_, 0);
 }
 
@@ -39,6 +40,8 @@ bool KvCache::PageTable::TryReserve(int position_count) {
 }
 
 void KvCache::PageTable::AdoptPrefix(PrefixCache::Match match) {
+  pages_.clear();
+  prefix_position_count_ = match.token_count;
   if (match.token_count % kKvPagePositionCount != 0) {
     KvPage copy = cache_.AllocatePage();
     std::memcpy(copy.get(), match.pages.back().get(),
@@ -74,13 +77,15 @@ double KvCache::GetReservedFraction() const {
          GetPositionCapacity();
 }
 
+KvPage KvCache::TryAllocatePage() {
+  KvPage page = pool_->Allocate();
+  while (!page && prefix_cache_.EvictPage()) page = pool_->Allocate();
+  return page;
+}
+
 KvPage KvCache::AllocatePage() {
-  while (true) {
-    if (KvPage page = pool_->Allocate()) return page;
-    if (!prefix_cache_.EvictPage()) {
-      throw std::logic_error("KV reservations exceed the page capacity");
-    }
-  }
+  if (KvPage page = TryAllocatePage()) return page;
+  throw std::logic_error("KV reservations exceed the page capacity");
 }
 
 }  // namespace moeserve

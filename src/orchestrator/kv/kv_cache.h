@@ -36,8 +36,16 @@ class KvCache {
       return reserved_page_count_ > 0 && !is_release_pending_;
     }
 
-    // Starts an empty table with a match from the prefix cache.
+    // Replaces the pages with a match from the prefix cache.
     void AdoptPrefix(PrefixCache::Match match);
+    // Allocates further positions of a prefix of full pages. The caller writes
+    // them.
+    void ExtendPrefix(int position_count) {
+      AllocatePositions(position_count);
+      prefix_position_count_ = position_count;
+    }
+    // The positions that came from those two, and so need no prefill.
+    int prefix_position_count() const { return prefix_position_count_; }
 
     void AllocatePositions(int position_count);
 
@@ -54,6 +62,7 @@ class KvCache {
     int reserved_page_count_ = 0;
     std::vector<KvPage> pages_;
     std::vector<std::byte*> addresses_;
+    int prefix_position_count_ = 0;
     int pin_count_ = 0;
     bool is_release_pending_ = false;
   };
@@ -80,6 +89,9 @@ class KvCache {
   int64_t GetPositionCapacity() const;
   double GetReservedFraction() const;
   int CountCachedPages() const { return prefix_cache_.GetPageCount(); }
+
+  // Evicts from the prefix cache if it must. Returns null if that is empty.
+  KvPage TryAllocatePage();
 
   KvPagePool& pool() { return *pool_; }
   PrefixCache& prefix_cache() { return prefix_cache_; }

@@ -186,6 +186,32 @@ bool KvMemoryManager::TryAdmit(const std::shared_ptr<Sequence>& sequence,
   return true;
 }
 
+bool KvMemoryManager::TryReserveForTransfer(
+    const std::shared_ptr<Sequence>& sequence, TimePoint now) {
+  return !has_waiters() && kv_cache_.GetReservedFraction() <= 1 - headroom_ &&
+         TryReserve(sequence, now);
+}
+
+PrefixCache::Match KvMemoryManager::FindComputedPrefix(
+    TenantId tenant, std::span<const TokenId> tokens) const {
+  PrefixCache::Match match;
+  for (const std::weak_ptr<Sequence>& entry : holders_) {
+    const std::shared_ptr<Sequence> sequence = entry.lock();
+    if (!sequence || sequence->request.tenant != tenant ||
+        sequence->state < SequenceState::kDecoding || !sequence->has_memory()) {
+      continue;
+    }
+    const int token_count =
+        std::ranges::mismatch(tokens, sequence->GetReusableTokens()).in1 -
+        tokens.begin();
+    if (token_count <= match.token_count) continue;
+    const auto pages = sequence->page_table.pages().first(
+        DivideRoundingUp(token_count, kKvPagePositionCount));
+    match = {token_count, {pages.begin(), pages.end()}};
+  }
+  return match;
+}
+
 bool KvMemoryManager::ExtendOrPreempt(const std::shared_ptr<Sequence>& sequence,
                                       TimePoint now) {
   if (TryReserve(sequence, now)) return true;

@@ -34,6 +34,16 @@ class KvMemoryManager {
   // counts in load(). Otherwise it is in State::kAwaitingMemory until it has.
   bool TryAdmit(const std::shared_ptr<Sequence>& sequence, TimePoint now);
 
+  // Reserves memory for the KV pages that `sequence` is to receive, unless that
+  // would pass a waiter or use the headroom. A waiter may take it back.
+  bool TryReserveForTransfer(const std::shared_ptr<Sequence>& sequence,
+                             TimePoint now);
+
+  // Returns the longest prefix of `tokens` that a sequence of `tenant` has
+  // computed, billed or not. Other positions of its last page may be changing.
+  PrefixCache::Match FindComputedPrefix(TenantId tenant,
+                                        std::span<const TokenId> tokens) const;
+
   // Call it after each token. Preempts `sequence`, and returns false, if its
   // present tokens get no memory.
   bool ExtendOrPreempt(const std::shared_ptr<Sequence>& sequence,

@@ -55,11 +55,9 @@ void PendingPrefixes::RecordPublication(const Sequence& sequence,
   if (position_count >= entry.position_count) SetPageHashes(entry, {});
 }
 
-bool PendingPrefixes::ShouldWait(const Sequence& waiting, TimePoint now) const {
-  const TenantId tenant = waiting.request.tenant;
-  std::span<const TokenId> prompt = waiting.request.generation.prompt;
-  // The last prompt token is always computed.
-  prompt = prompt.first(prompt.size() - 1);
+bool PendingPrefixes::ShouldWait(TenantId tenant,
+                                 std::span<const TokenId> prompt,
+                                 int cached_count, Duration wait_time) const {
   // A shorter prompt cannot contain a history that is cached.
   if (prompt.size() < kKvPagePositionCount) return false;
   for (auto item = entries_.lower_bound({tenant, nullptr});
@@ -80,11 +78,10 @@ bool PendingPrefixes::ShouldWait(const Sequence& waiting, TimePoint now) const {
     }
     match_count = std::min(
         match_count, size_t{kKvPagePositionCount} * cache_.page_capacity());
-    if (match_count <=
-        std::max<size_t>(entry.published_count, waiting.cached_token_count)) {
+    if (match_count <= std::max<size_t>(entry.published_count, cached_count)) {
       continue;
     }
-    if (now < waiting.arrival_time + timeout) return true;
+    if (wait_time < timeout) return true;
   }
   return false;
 }

@@ -27,9 +27,15 @@ class PendingPrefixes {
   void Add(const std::shared_ptr<Sequence>& sequence, size_t position_count);
   void RecordPublication(const Sequence& sequence, size_t position_count);
 
-  // Returns whether pending positions would raise `waiting.cached_token_count`,
-  // and the timeout has not passed since `waiting.arrival_time`.
-  bool ShouldWait(const Sequence& waiting, TimePoint now) const;
+  // Returns whether pending positions would raise the `cached_count` of the
+  // reusable tokens of a `prompt`, and `wait_time` is below the timeout.
+  bool ShouldWait(TenantId tenant, std::span<const TokenId> prompt,
+                  int cached_count, Duration wait_time) const;
+  bool ShouldWait(const Sequence& waiting, TimePoint now) const {
+    const std::span<const TokenId> prompt = waiting.request.generation.prompt;
+    return ShouldWait(waiting.request.tenant, prompt.first(prompt.size() - 1),
+                      waiting.cached_token_count, now - waiting.arrival_time);
+  }
 
   void RemoveDestroyedSequences();
 

@@ -1,8 +1,8 @@
 #include "orchestrator/kv/prefix_cache.h"
 
 #include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
 #include <iterator>
-#include <optional>
 #include <utility>
 
 namespace moeserve {
@@ -21,8 +21,8 @@ struct PrefixCache::Node {
   Children children;
   bool is_protected = false;
   LruList::iterator list_entry;
-  TimePoint last_use_time;
-  std::optional<PageHash> hash;  // Insert() sets it.
+  TimePoint last_use_time = TimePoint::min();
+  std::vector<PageHash> hashes;  // Insert() sets them.
 };
 
 PrefixCache::PrefixCache(int page_capacity) : page_capacity_(page_capacity) {}
@@ -47,12 +47,11 @@ PrefixCache::Key PrefixCache::MakeKey(TenantId tenant,
   return key;
 }
 
-PrefixCache::Match PrefixCache::FindPrefix(TenantId tenant,
-                                           std::span<const TokenId> tokens,
-                                           TimePoint now) {
+std::pair<PrefixCache::Match, PrefixCache::Node*> PrefixCache::MatchPath(
+    TenantId tenant, std::span<const TokenId> tokens) const {
   Match match;
   Node* last_node = nullptr;
-  for (Children* children = &roots_;; children = &last_node->children) {
+  for (const Children* children = &roots_;; children = &last_node->children) {
     const Key key = MakeKey(tenant, tokens.subspan(match.token_count));
     // The longest common prefix is with a neighbor of `key` in sorted order.
     Node* best_node = nullptr;
@@ -72,18 +71,53 @@ PrefixCache::Match PrefixCache::FindPrefix(TenantId tenant,
     match.token_count += best_length;
     match.pages.push_back(best_node->page);
     if (best_length < kKvPagePositionCount) break;
-    protected_.splice(protected_.end(), GetList(*best_node),
-                      best_node->list_entry);
-    best_node->is_protected = true;
+  }
+  return {std::move(match), last_node};
+}
+
+PrefixCache::Match PrefixCache::FindPrefix(TenantId tenant,
+                                           std::span<const TokenId> tokens,
+                                           TimePoint now) {
+  auto [match, last_node] = MatchPath(tenant, tokens);
+  // Only a page that matches in full has had a hit.
+  for (Node* node = match.token_count % kKvPagePositionCount == 0
+                        ? last_node
+                        : last_node->parent;
+       node != nullptr; node = node->parent) {
+    protected_.splice(protected_.end(), GetList(*node), node->list_entry);
+    node->is_protected = true;
   }
   MarkPathUsed(last_node, now);
-  return match;
+  return std::move(match);
+}
+
+std::vector<PrefixCache::History> PrefixCache::ListHistoriesUsedAfter(
+    TimePoint time) const {
+  std::vector<History> histories;
+  for (const LruList* list : {&probation_, &protected_}) {
+    for (const Node* leaf : boost::adaptors::reverse(*list)) {
+      if (leaf->last_use_time <= time) break;
+      if (!leaf->children.empty()) continue;
+      History& history = histories.emplace_back(
+          History{leaf->parent_entry->first.tenant, {}, leaf->last_use_time});
+      for (const Node* node = leaf; node != nullptr; node = node->parent) {
+        const auto& tokens = node->parent_entry->first.tokens;
+        std::remove_copy(tokens.rbegin(), tokens.rend(),
+                         std::back_inserter(history.tokens), kPaddingToken);
+        history.reused_page_count += node->is_protected;
+      }
+      std::ranges::reverse(history.tokens);
+    }
+  }
+  std::ranges::stable_sort(histories, {}, &History::last_use_time);
+  return histories;
 }
 
 // No key is a prefix of a sibling's, so only the neighbors of `key` can extend
 // it or be extended by it.
 PrefixCache::Node* PrefixCache::InsertChild(Node* parent, const Key& key,
-                                            const KvPage& page) {
+                                            const KvPage& page,
+                                            bool is_protected) {
   Children& children = parent ? parent->children : roots_;
   const auto successor = children.lower_bound(key);
   if (successor != children.end() && key.IsPrefixOf(successor->first)) {
@@ -96,26 +130,31 @@ PrefixCache::Node* PrefixCache::InsertChild(Node* parent, const Key& key,
   const auto entry = children.try_emplace(successor, key);
   entry->second = std::make_unique<Node>(Node{page, parent, entry});
   Node* node = entry->second.get();
-  node->list_entry = probation_.insert(probation_.end(), node);
+  node->is_protected = is_protected;
+  LruList& list = GetList(*node);
+  node->list_entry = list.insert(list.begin(), node);
   return node;
 }
 
 void PrefixCache::Insert(TenantId tenant, std::span<const TokenId> tokens,
-                         std::span<const KvPage> pages, TimePoint now) {
+                         std::span<const KvPage> pages, TimePoint use_time,
+                         int reused_page_count) {
   const std::vector<PageHash> hashes = ComputeAllPageHashes(tenant, tokens);
   if (hashes.empty()) return;
   Node* parent = nullptr;
-  for (size_t index = 0; index * kKvPagePositionCount < tokens.size();
-       ++index) {
+  const int page_count = DivideRoundingUp(tokens.size(), kKvPagePositionCount);
+  for (int index = 0; index < page_count; ++index) {
     parent = InsertChild(
         parent, MakeKey(tenant, tokens.subspan(index * kKvPagePositionCount)),
-        pages[index]);
-    if (!parent->hash) {
-      parent->hash = hashes[index];
-      RetainPageHash(hashes[index]);
-    }
+        pages[index], /*is_protected=*/index < reused_page_count);
+    if (!parent->hashes.empty()) continue;
+    // A partial page has all the remaining hashes.
+    const auto begin = hashes.begin() + index;
+    parent->hashes.assign(begin,
+                          index + 1 < page_count ? begin + 1 : hashes.end());
+    for (const PageHash hash : parent->hashes) RetainPageHash(hash);
   }
-  MarkPathUsed(parent, now);
+  MarkPathUsed(parent, use_time);
   while (probation_.size() > kProbationFraction * page_capacity_) {
     RemoveSubtree(probation_.front());
   }
@@ -163,11 +202,21 @@ std::vector<uint32_t> PrefixCache::TakePageChanges() {
 }
 
 // Goes from leaf to root, so that a prefix is evicted after its continuations.
-void PrefixCache::MarkPathUsed(Node* last_node, TimePoint now) {
+void PrefixCache::MarkPathUsed(Node* last_node, TimePoint time) {
+  const auto find_first_newer = [time](LruList& list) {
+    return std::find_if(
+               list.rbegin(), list.rend(),
+               [time](const Node* node) { return node->last_use_time <= time; })
+        .base();
+  };
+  const auto probation_entry = find_first_newer(probation_);
+  const auto protected_entry = find_first_newer(protected_);
   for (Node* node = last_node; node != nullptr; node = node->parent) {
+    if (node->last_use_time > time) continue;
     LruList& list = GetList(*node);
-    list.splice(list.end(), list, node->list_entry);
-    node->last_use_time = now;
+    list.splice(node->is_protected ? protected_entry : probation_entry, list,
+                node->list_entry);
+    node->last_use_time = time;
   }
 }
 
@@ -179,7 +228,7 @@ void PrefixCache::RemoveSubtree(Node* node) {
   while (!node->children.empty()) {
     RemoveSubtree(node->children.begin()->second.get());
   }
-  if (node->hash) ReleasePageHash(*node->hash);
+  for (const PageHash hash : node->hashes) ReleasePageHash(hash);
   GetList(*node).erase(node->list_entry);
   (node->parent ? node->parent->children : roots_).erase(node->parent_entry);
 }

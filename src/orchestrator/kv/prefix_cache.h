@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -33,6 +34,14 @@ class PrefixCache {
     std::vector<KvPage> pages;
   };
 
+  // The tokens of a path from a root to a leaf.
+  struct History {
+    TenantId tenant = 0;
+    std::vector<TokenId> tokens;
+    TimePoint last_use_time;
+    int reused_page_count = 0;  // The leading pages that have had a hit.
+  };
+
   // Bounds the memory of traffic without reuse. See
   // journal/design/conversations.md.
   static constexpr double kProbationFraction = 0.25;
@@ -47,10 +56,20 @@ class PrefixCache {
   Match FindPrefix(TenantId tenant, std::span<const TokenId> tokens,
                    TimePoint now);
 
+  // The same, without counting as a use.
+  Match PeekPrefix(TenantId tenant, std::span<const TokenId> tokens) const {
+    return MatchPath(tenant, tokens).first;
+  }
+
+  // Returns them in the order of their last use.
+  std::vector<History> ListHistoriesUsedAfter(TimePoint time) const;
+
   // Adds the pages of `tokens`, which must never be written again. The last
-  // may be partial, unless it is also the first.
+  // may be partial, unless it is also the first. The first
+  // `reused_page_count` have had a hit in another cache.
   void Insert(TenantId tenant, std::span<const TokenId> tokens,
-              std::span<const KvPage> pages, TimePoint now);
+              std::span<const KvPage> pages, TimePoint use_time,
+              int reused_page_count = 0);
 
   // Drops the least valuable page. Returns false if the cache is empty.
   bool EvictPage();
@@ -88,8 +107,12 @@ class PrefixCache {
   using LruList = std::list<Node*>;  // Least recently used first.
 
   static Key MakeKey(TenantId tenant, std::span<const TokenId> tokens);
-  Node* InsertChild(Node* parent, const Key& key, const KvPage& page);
-  void MarkPathUsed(Node* last_node, TimePoint now);
+  // Also returns the last node of the match, or null.
+  std::pair<Match, Node*> MatchPath(TenantId tenant,
+                                    std::span<const TokenId> tokens) const;
+  Node* InsertChild(Node* parent, const Key& key, const KvPage& page,
+                    bool is_protected);
+  void MarkPathUsed(Node* last_node, TimePoint time);
   LruList& GetList(const Node& node);
   void RemoveSubtree(Node* node);
 

@@ -79,14 +79,12 @@ TEST(PrefixCacheTest, ReplacesAPartialPageByItsExtension) {
     EXPECT_EQ(cache.GetPageCount(), 2);
   }
 
-  const auto get_hash = [](int token_count) {
-    return ComputeAllPageHashes(kTenant, MakeTokens(0, token_count)).back();
-  };
-  EXPECT_THAT(
-      cache.TakePageChanges(),
-      testing::ElementsAre(get_hash(64), get_hash(70),
-                           get_hash(70) | kPageRemovedBit, get_hash(100),
-                           get_hash(100) | kPageRemovedBit, get_hash(128)));
+  EXPECT_THAT(cache.ListPageHashes(),
+              testing::UnorderedElementsAreArray(
+                  ComputePageHashes(kTenant, MakeTokens(0, 128))));
+  // Two full pages, and one and five hashes of partial pages that came and
+  // left.
+  EXPECT_EQ(cache.TakePageChanges().size(), 2 + 2 * (1 + 5));
 }
 
 TEST(PrefixCacheTest, FindsTheLongestPrefixOfRandomBranches) {
@@ -160,6 +158,22 @@ TEST(PrefixCacheTest, EvictsEndOfPromptFirst) {
 
   EXPECT_EQ(CountCachedTokens(cache, tokens), 128);
   EXPECT_EQ(pages[3].use_count(), 1);
+}
+
+TEST(PrefixCacheTest, PagesOfAnotherCacheKeepTheirAgeAndTheirHits) {
+  PrefixCache cache(4 * 2);
+  const std::vector<KvPage> pages =
+      InsertPrompt(cache, MakeTokens(0, 128), kStartTime + 10s);
+
+  cache.Insert(kTenant, MakeTokens(500, 128), pages, kStartTime + 5s,
+               /*reused_page_count=*/1);
+
+  const auto histories = cache.ListHistoriesUsedAfter(kStartTime);
+  ASSERT_EQ(histories.size(), 2);
+  EXPECT_EQ(histories[0].tokens, MakeTokens(500, 64));
+  EXPECT_EQ(histories[0].reused_page_count, 1);
+  EXPECT_EQ(histories[1].tokens, MakeTokens(0, 128));
+  EXPECT_EQ(cache.ListHistoriesUsedAfter(kStartTime + 5s).size(), 1);
 }
 
 TEST(PrefixCacheTest, ExpiresPagesByLastUse) {

@@ -34,23 +34,17 @@ void PrefixPublisher::AwaitPrefix(const std::shared_ptr<Sequence>& sequence) {
   if (waiting_sequences_.size() == 1) ScheduleCheck(kPrefixCheckInterval);
 }
 
-// A next turn's longer wait for its prefix does not count toward the deadline,
-// so it causes no refusal.
 bool PrefixPublisher::TryEndWait(const std::shared_ptr<Sequence>& sequence) {
   const TimePoint now = Clock::now();
   sequence->FindPrefix(cache_, now);
   const SequenceRequest& request = sequence->request;
-  if (!request.is_recovery && pending_.ShouldWait(*sequence, now)) return false;
   if (request.is_new()) {
-    sequence->credited_token_count = credits_.Take(
-        request.tenant,
-        std::span(sequence->tokens).first(sequence->tokens.size() - 1),
-        sequence->cached_token_count);
+    if (pending_.ShouldWait(*sequence, now)) return false;
+    sequence->credited_token_count =
+        credits_.Take(request.tenant, sequence->GetReusableTokens(),
+                      sequence->cached_token_count);
   }
-  on_ready_(sequence,
-            std::max(sequence->arrival_time,
-                     now - PendingPrefixes::kSharedPrefixWaitTimeout),
-            now);
+  on_ready_(sequence);
   return true;
 }
 

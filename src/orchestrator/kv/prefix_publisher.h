@@ -16,10 +16,8 @@ namespace moeserve {
 // only on the event loop.
 class PrefixPublisher {
  public:
-  // Receives a sequence that waits no longer, and the time from which its
-  // deadline counts.
-  using ReadyHandler = std::function<void(const std::shared_ptr<Sequence>&,
-                                          TimePoint start_time, TimePoint now)>;
+  // Receives a sequence that waits no longer.
+  using ReadyHandler = std::function<void(const std::shared_ptr<Sequence>&)>;
 
   PrefixPublisher(boost::asio::io_context& event_loop, PrefixCache& cache,
                   ReadyHandler on_ready);
@@ -41,6 +39,9 @@ class PrefixPublisher {
   void ReturnCredit(const Sequence& sequence);
 
   void RemoveExpired(TimePoint now);
+
+  const PendingPrefixes& pending() const { return pending_; }
+  PrefixCredits& credits() { return credits_; }
 
  private:
   bool TryEndWait(const std::shared_ptr<Sequence>& sequence);

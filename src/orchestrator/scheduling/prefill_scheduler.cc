@@ -86,8 +86,7 @@ bool PrefillScheduler::TryAdmitSequence(
     const std::shared_ptr<Sequence>& sequence, TimePoint now) {
   if (!memory_.TryAdmit(sequence, now)) return false;
   const SequenceRequest& request = sequence->request;
-  sequence->page_table.AdoptPrefix(
-      sequence->FindPrefix(memory_.kv_cache().prefix_cache(), now));
+  sequence->AdoptPrefix(memory_.kv_cache().prefix_cache(), now);
   sequence->projected_counts.assign(context_.decoder.config().layer_count,
                                     sequence->cached_token_count);
   sequence->TransitionTo(Sequence::State::kPrefilling);

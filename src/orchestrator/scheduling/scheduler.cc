@@ -19,7 +19,7 @@ constexpr Duration kExpiryInterval = std::chrono::seconds(5);
 Scheduler::Scheduler(boost::asio::io_context& event_loop,
                      const Decoder& decoder, KvCache& kv_cache,
                      ExpertClient& expert_client, Executor& executor,
-                     const SchedulerOptions& options)
+                     const SchedulerOptions& options, KvPeers* peers)
     : context_{.event_loop = event_loop,
                .decoder = decoder,
                .expert_client = expert_client,
@@ -32,10 +32,15 @@ Scheduler::Scheduler(boost::asio::io_context& event_loop,
       memory_(kv_cache, options.headroom,
               std::bind_front(&Scheduler::PreemptSequence, this)),
       publisher_(event_loop, kv_cache.prefix_cache(),
-                 std::bind_front(&Scheduler::QueueSequence, this)),
+                 std::bind_front(&Scheduler::FetchPrefix, this)),
       launch_timer_(event_loop),
       maintenance_timer_(event_loop, kMaintenanceInterval,
-                         [this] { RunMaintenance(); }) {}
+                         [this] { RunMaintenance(); }) {
+  if (peers == nullptr) return;
+  fetcher_.emplace(event_loop, decoder, kv_cache.prefix_cache(), *peers,
+                   context_.statistics,
+                   std::bind_front(&Scheduler::QueueSequence, this));
+}
 
 std::shared_ptr<Sequence> Scheduler::StartSequence(SequenceRequest request) {
   auto sequence =
@@ -47,9 +52,26 @@ std::shared_ptr<Sequence> Scheduler::StartSequence(SequenceRequest request) {
   return sequence;
 }
 
-void Scheduler::QueueSequence(const std::shared_ptr<Sequence>& sequence,
-                              TimePoint start_time, TimePoint now) {
-  prefill_.AddSequence(sequence, start_time, now);
+void Scheduler::FetchPrefix(const std::shared_ptr<Sequence>& sequence) {
+  if (sequence->request.prefix_source.empty() ||
+      !memory_.TryReserveForTransfer(sequence, Clock::now())) {
+    return QueueSequence(sequence);
+  }
+  sequence->TransitionTo(State::kReceivingKv);
+  fetcher_.value().StartFetch(sequence);
+}
+
+// A next turn's longer wait for its prefix does not count toward the deadline,
+// so it causes no refusal.
+void Scheduler::QueueSequence(const std::shared_ptr<Sequence>& sequence) {
+  const TimePoint now = Clock::now();
+  if (sequence->state == State::kReceivingKv)
+    sequence->FindPrefix(memory_.kv_cache().prefix_cache(), now);
+  prefill_.AddSequence(
+      sequence,
+      std::max(sequence->arrival_time,
+               now - PendingPrefixes::kSharedPrefixWaitTimeout),
+      now);
   ScheduleLaunch(now);
 }
 

@@ -2,6 +2,7 @@
 #define MOESERVE_ORCHESTRATOR_SCHEDULING_SCHEDULER_H_
 
 #include <memory>
+#include <optional>
 
 #include "base/timer.h"
 #include "orchestrator/kv/kv_memory_manager.h"
@@ -9,6 +10,7 @@
 #include "orchestrator/scheduling/capacity_model.h"
 #include "orchestrator/scheduling/decode_scheduler.h"
 #include "orchestrator/scheduling/prefill_scheduler.h"
+#include "orchestrator/transfer/kv_fetcher.h"
 
 namespace moeserve {
 
@@ -18,9 +20,10 @@ namespace moeserve {
 // states. Use it only on the event loop.
 class Scheduler {
  public:
+  // Without `peers`, no request may have a `prefix_source`.
   Scheduler(boost::asio::io_context& event_loop, const Decoder& decoder,
             KvCache& kv_cache, ExpertClient& expert_client, Executor& executor,
-            const SchedulerOptions& options);
+            const SchedulerOptions& options, KvPeers* peers = nullptr);
   ~Scheduler() { context_.executor.Drain(); }  // Tasks use the cohorts.
 
   // Queues `request`, which must be valid for the model, for admission, after
@@ -41,6 +44,13 @@ class Scheduler {
     publisher_.Publish(sequence, output_token_count);
   }
 
+  // What other orchestrators may fetch.
+  PrefixPublisher& publisher() { return publisher_; }
+  const KvMemoryManager& memory() const { return memory_; }
+
+  // Restarts the idle timeout of the prefix cache.
+  void RecordActivity() { last_activity_time_ = Clock::now(); }
+
   SchedulerStatistics GetStatistics() const;
 
   SchedulerCapacity GetCapacity(bool shares_machine_with_host) const {
@@ -50,8 +60,8 @@ class Scheduler {
   }
 
  private:
-  void QueueSequence(const std::shared_ptr<Sequence>& sequence,
-                     TimePoint start_time, TimePoint now);
+  void FetchPrefix(const std::shared_ptr<Sequence>& sequence);
+  void QueueSequence(const std::shared_ptr<Sequence>& sequence);
   // `state` is kPaused or a later one.
   void StopSequence(Sequence& sequence, Sequence::State state);
   void FailSequence(Sequence& sequence, const absl::Status& status);
@@ -66,6 +76,7 @@ class Scheduler {
   SchedulingContext context_;
   KvMemoryManager memory_;
   PrefixPublisher publisher_;
+  std::optional<KvFetcher> fetcher_;
   TimePoint last_activity_time_;
   TimePoint last_expiry_time_ = Clock::now();
   Timer launch_timer_;

@@ -10,7 +10,9 @@ namespace moeserve {
 struct SchedulerStatistics {
   int64_t generated_token_count = 0;
   int64_t prefilled_token_count = 0;
-  int64_t cached_token_count = 0;  // Of new requests, without replays.
+  int64_t cached_token_count = 0;   // Of new requests, without replays.
+  int64_t fetched_token_count = 0;  // From other orchestrators.
+  int64_t failed_fetch_count = 0;
   int64_t admitted_request_count = 0;
   int64_t refused_request_count = 0;
   int64_t preempted_sequence_count = 0;

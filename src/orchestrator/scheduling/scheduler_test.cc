@@ -192,7 +192,7 @@ TEST_F(SchedulerTest, CachedTokenStatisticOmitsReplays) {
   RunUntilIdle();
 
   EXPECT_EQ(repeat->sequence->cached_token_count, 199);
-  EXPECT_EQ(replay->sequence->cached_token_count, 199);
+  EXPECT_EQ(replay->sequence->cached_token_count, 200);
   EXPECT_EQ(scheduler_->GetStatistics().cached_token_count, 199);
 }
 

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
+
 namespace moeserve {
 
 std::vector<PageHash> ComputePageHashes(int64_t tenant_id,
@@ -28,8 +30,14 @@ std::vector<PageHash> ComputeAllPageHashes(int64_t tenant_id,
                                            std::span<const TokenId> tokens) {
   std::vector<PageHash> hashes = ComputePageHashes(tenant_id, tokens);
   const auto partial_page = tokens.last(tokens.size() % kHashedPageTokenCount);
-  if (!hashes.empty() && !partial_page.empty())
-    hashes.push_back(ComputePartialPageHash(hashes.back(), partial_page));
+  if (hashes.empty()) return hashes;
+  constexpr size_t kStepTokenCount = 8;
+  const PageHash previous_hash = hashes.back();
+  for (size_t length = 0; length < partial_page.size();) {
+    length = std::min(length + kStepTokenCount, partial_page.size());
+    hashes.push_back(
+        ComputePartialPageHash(previous_hash, partial_page.first(length)));
+  }
   return hashes;
 }
 

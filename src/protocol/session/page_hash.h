@@ -26,7 +26,9 @@ std::vector<PageHash> ComputePageHashes(int64_t tenant_id,
 PageHash ComputePartialPageHash(PageHash previous_hash,
                                 std::span<const TokenId> tokens);
 
-// As ComputePageHashes(), and then the hash of a partial page after them.
+// As ComputePageHashes(), and then the hashes of a partial page after them: of
+// each multiple of 8 of its tokens, and of all. A next turn can differ from its
+// history near the end.
 std::vector<PageHash> ComputeAllPageHashes(int64_t tenant_id,
                                            std::span<const TokenId> tokens);
 

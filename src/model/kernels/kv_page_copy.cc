@@ -1,0 +1,41 @@
+#include "model/kernels/kv_page_copy.h"
+
+#include <cstring>
+
+#include "model/kernels/layout.h"
+
+namespace moeserve {
+
+void CopyKvPagePositions(AttentionShape shape, int layer_count,
+                         int position_count, const std::byte* source,
+                         std::byte* destination) {
+  if (position_count == kKvPagePositionCount) {
+    std::memcpy(destination, source, layer_count * shape.GetKvLayerByteSize());
+    return;
+  }
+  const int head_size = shape.head_size;
+  const int grouped_count = position_count / kGroupSize * kGroupSize;
+  for (int layer = 0; layer < layer_count; ++layer) {
+    for (int kv_head = 0; kv_head < shape.kv_head_count; ++kv_head) {
+      const KvBlock from(shape, const_cast<std::byte*>(source), layer, kv_head);
+      const KvBlock to(shape, destination, layer, kv_head);
+      std::memcpy(to.scales(), from.scales(),
+                  position_count * sizeof(KvScales));
+      for (int index = 0; index < head_size; index += kGroupSize) {
+        const size_t offset =
+            GetInterleavedOffset(kKvPagePositionCount, 0, index);
+        std::memcpy(to.keys() + offset, from.keys() + offset,
+                    position_count * kGroupSize);
+      }
+      std::memcpy(to.values(), from.values(), grouped_count * head_size);
+      for (int slot = grouped_count; slot < position_count; ++slot) {
+        for (int index = 0; index < head_size; ++index) {
+          const size_t offset = GetInterleavedOffset(head_size, index, slot);
+          to.values()[offset] = from.values()[offset];
+        }
+      }
+    }
+  }
+}
+
+}  // namespace moeserve
