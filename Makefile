@@ -60,7 +60,8 @@ CMAKE_FLAGS_build/tsan := $(SANITIZER_FLAGS) -DMOESERVE_SANITIZER=thread \
   -DMOESERVE_BUILD_TESTS=OFF
 
 .PHONY: build run package test test-unit test-cluster test-sanitizers fuzz \
-  test-python-sdk lint format clean build-tests build-asan build-tsan \
+  test-python-sdk test-transformers lint format clean \
+  build-tests build-asan build-tsan \
   generated-headers
 
 build: build/build.ninja packages-build
@@ -88,6 +89,10 @@ test-cluster: packages-run packages-test package tests/node/node_modules \
 
 test-python-sdk: packages-run build build/python-sdk/installed
 	build/python-sdk/bin/python -m pytest $(PYTHON_SDK_FILES)
+
+# Compares imported models with Hugging Face's libraries, and downloads 2.7 GB.
+test-transformers: packages-run build build/transformers/bin/python
+	build/transformers/bin/python -m pytest -r s tests/serving/test_transformers.py
 
 test-sanitizers: packages-run packages-test build-asan build-tsan \
   tests/node/node_modules
@@ -149,6 +154,11 @@ build/python-sdk/installed: tests/api/python_sdk_requirements.txt
 	  python=3.11 pip psutil psycopg2 pytest pytest-xdist
 	$(@D)/bin/python -m pip install --quiet --requirement $<
 	touch $@
+
+build/transformers/bin/python:
+	micromamba create --yes --quiet --prefix $(CURDIR)/build/transformers \
+	  --override-channels --channel conda-forge \
+	  pytorch-cpu transformers=5 psutil psycopg2 pytest pytest-xdist
 
 tests/node/node_modules: tests/node/package-lock.json | packages-test
 	cd tests/node && npm ci --no-audit --no-fund

@@ -140,6 +140,8 @@ def describe_model(model: ModelDirectory, tensor_type: TensorType) -> Iterator[T
 
 def export_model(model_directory: Path, output_path: Path, tensor_type: TensorType) -> None:
     model = ModelDirectory(model_directory)
+    if model.is_imported:
+        raise ModelError(f"{model_directory} holds an imported model; convert its checkpoint")
     temporary_path = output_path.with_name(output_path.name + ".tmp")
     try:
         with temporary_path.open("wb") as file:

@@ -8,7 +8,8 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-FORMAT_VERSION = 1
+SEEDED_VERSION = 1
+IMPORTED_VERSION = 2
 PANEL_ROW_COUNT = 64
 GROUP_SIZE = 4
 DTYPES = {"I8": np.int8, "U8": np.uint8, "F32": np.float32}
@@ -72,8 +73,9 @@ class ModelDirectory:
         self._path = path
         self.config: dict[str, Any] = json.loads((path / "config.json").read_bytes())
         version = self.config.get("moeserve_format_version")
-        if version != FORMAT_VERSION:
-            raise ModelError(f"moeserve_format_version must be {FORMAT_VERSION}; got {version}")
+        if version not in (SEEDED_VERSION, IMPORTED_VERSION):
+            raise ModelError(f"moeserve_format_version must be 1 or 2; got {version}")
+        self.is_imported: bool = version == IMPORTED_VERSION
         self._dense = SafetensorsFile(
             path / "dense.safetensors", self.config["dense_header_checksum"])
         self._experts = SafetensorsFile(

@@ -5,12 +5,14 @@
 
 #include "base/file.h"
 #include "base/status_macros.h"
+#include "base/text_file.h"
 #include "bench/progress.h"
 #include "bench/rate_search.h"
 #include "bench/report.h"
 #include "bench/roofline.h"
 #include "bench/token_check.h"
 #include "model/config_file.h"
+#include "model/text/utf8_decoder.h"
 
 namespace moeserve::bench {
 
@@ -118,10 +120,25 @@ absl::StatusOr<RunResult> ReplayTrace(CommandOptions& options) {
   return std::move(output.result);
 }
 
+absl::Status LoadPromptFile(const std::filesystem::path& model_directory,
+                            CommandOptions& options) {
+  if (options.prompt_file.empty()) return absl::OkStatus();
+  if (model_directory.empty())
+    return absl::InvalidArgumentError("--prompt-file needs --model-dir");
+  ASSIGN_OR_RETURN(const Tokenizer tokenizer, Tokenizer::Load(model_directory));
+  ASSIGN_OR_RETURN(const std::string text, ReadTextFile(options.prompt_file));
+  options.prompt_file_tokens = tokenizer.Encode(ReplaceInvalidUtf8(text));
+  options.workload.text_tokens = options.prompt_file_tokens;
+  if (!options.prompt_file_tokens.empty()) return absl::OkStatus();
+  return absl::InvalidArgumentError(options.prompt_file.string() +
+                                    " has no text");
+}
+
 absl::StatusOr<SearchOutput> RunGeneratedLoad(CommandOptions& options) {
   WorkloadOptions& workload = options.workload;
   ASSIGN_OR_RETURN(const Deployment deployment,
                    OpenDeployment(options, workload.tenant_count));
+  RETURN_IF_ERROR(LoadPromptFile(deployment.model_directory, options));
   if (std::ssize(deployment.tenants) < workload.tenant_count) {
     PrintProgress(
         "warning: the workload has {} tenants; using the cluster's {}",
@@ -162,6 +179,7 @@ absl::StatusOr<json::object> RunCommand(CommandOptions options) {
     settings.rate = options.trace_file.empty() ? 1 : 0;
   }
   if (!options.trace_output_file.empty()) {
+    RETURN_IF_ERROR(LoadPromptFile(options.model_directory, options));
     const Trace trace = GenerateRunTrace(options.workload, options.run);
     RETURN_IF_ERROR(
         WriteFileAtomically(options.trace_output_file, FormatTrace(trace)));

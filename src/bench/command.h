@@ -16,6 +16,8 @@ struct CommandOptions {
   std::vector<std::string> urls;
   std::string api_key;
   std::filesystem::path model_directory;  // Replaces that of the cluster file.
+  std::filesystem::path prompt_file;
+  std::vector<TokenId> prompt_file_tokens;  // For `workload.text_tokens`.
   WorkloadOptions workload;
   std::filesystem::path trace_file;
   std::optional<double> warm_up_s;

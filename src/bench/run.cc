@@ -81,6 +81,9 @@ class Run {
         std::ranges::any_of(load.trace, &TraceRequest::is_structured)) {
       ASSIGN_OR_RETURN(tokenizer_,
                        Tokenizer::Load(deployment_.model_directory));
+      if (tokenizer_->chat_format() == nullptr)
+        return absl::InvalidArgumentError(
+            "a chat workload needs a model with a chat format");
     }
     if (has_open_ended_request) {
       ASSIGN_OR_RETURN(const ReferenceModel model,

@@ -270,6 +270,14 @@ Workload::Random Workload::CreateRandom(Stream stream, uint64_t index) const {
 
 void Workload::AppendTokens(int tenant, int count, Random& random,
                             std::vector<TokenId>& tokens) const {
+  if (const auto text = options_.text_tokens; !text.empty()) {
+    size_t index =
+        (tenant_topics_[tenant] * text.size() + random() % text.size()) /
+        kTopicCount;
+    for (int i = 0; i < count; ++i)
+      tokens.push_back(text[index++ % text.size()]);
+    return;
+  }
   std::bernoulli_distribution is_off_topic(options_.off_topic_fraction);
   for (int i = 0; i < count; ++i) {
     uint64_t topic = tenant_topics_[tenant];

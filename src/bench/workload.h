@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <random>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,8 @@ struct WorkloadOptions {
   double shared_prefix_fraction = 0.4;
   int topic_count = kTopicCount;  // Topics in use; their shares are Zipf(1).
   double off_topic_fraction = 0.1;
+  // If not empty, prompts are excerpts of it; each topic is one part.
+  std::span<const TokenId> text_tokens;
   RequestFormat format;
   bool is_open_ended = false;  // See TraceRequest.
   bool is_structured = false;  // Likewise.

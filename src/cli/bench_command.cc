@@ -86,6 +86,9 @@ void AddWorkloadFlags(CLI::App& app, CommandOptions& options) {
   app.add_option("--off-topic-fraction", workload.off_topic_fraction,
                  "Part of the prompt tokens that is off topic")
       ->transform(RequireRange<double>(0, 1));
+  app.add_option("--prompt-file", options.prompt_file,
+                 "Text whose excerpts are the prompts, for an imported model")
+      ->check(CLI::ExistingFile);
   options.run.settings.seed = GenerateRandomUint64() >> 11;
   app.add_option("--seed", options.run.settings.seed,
                  "Seed of the workload (default: random)")

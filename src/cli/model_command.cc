@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/status_macros.h"
+#include "base/text_file.h"
 #include "bench/workload.h"
 #include "cli/command.h"
 #include "cli/flag_types.h"
@@ -10,17 +11,24 @@
 #include "model/config_file.h"
 #include "model/generator/generator.h"
 #include "model/generator/presets.h"
+#include "model/import/importer.h"
 #include "model/inspection/integrity_check.h"
 #include "model/inspection/model_statistics.h"
+#include "model/manifest.h"
+#include "model/text/chat_format.h"
 #include "model/text/tokenizer.h"
 
 namespace moeserve {
 namespace {
 
+constexpr int kTextWindowSize = 1024;
+
 struct ModelFlags {
   std::string model_directory;
   int thread_count = GetCoreCount();
   GeneratorOptions generator;
+  ImportOptions importer;
+  std::string text_path;
   int request_count = 64;
   uint64_t workload_seed = 1;
   bench::WorkloadOptions workload;
@@ -51,15 +59,31 @@ void PrintOutputStatistics(std::string_view kind,
                   statistics.new_pair_fraction);
 }
 
+absl::StatusOr<ModelStatistics> MeasureInput(const ModelFlags& flags,
+                                             const ReferenceModel& model,
+                                             const Tokenizer& tokenizer) {
+  if (!flags.text_path.empty()) {
+    ASSIGN_OR_RETURN(const std::string text, ReadTextFile(flags.text_path));
+    return MeasureText(model, tokenizer, text,
+                       std::min(kTextWindowSize, model.config().context_length),
+                       flags.thread_count);
+  }
+  if (model.config().IsImported())
+    return absl::InvalidArgumentError("an imported model needs --text");
+  const bench::Workload workload(flags.workload, flags.workload_seed);
+  return MeasureModel(model, tokenizer, workload, flags.request_count,
+                      flags.thread_count);
+}
+
 absl::Status InspectModel(const ModelFlags& flags) {
   ASSIGN_OR_RETURN(const ReferenceModel model,
                    ReferenceModel::Load(flags.model_directory));
   ASSIGN_OR_RETURN(const Tokenizer tokenizer,
                    Tokenizer::Load(flags.model_directory));
-  const bench::Workload workload(flags.workload, flags.workload_seed);
   ASSIGN_OR_RETURN(const ModelStatistics statistics,
-                   MeasureModel(model, tokenizer, workload, flags.request_count,
-                                flags.thread_count));
+                   MeasureInput(flags, model, tokenizer));
+  if (statistics.perplexity > 0)
+    fmt::print("{:<44}{:>10.4f}\n", "perplexity", statistics.perplexity);
   fmt::print("{:<44}{:>10}\n", "expert calls", statistics.expert_call_count);
   PrintPercentage(fmt::format("  to the hottest {:.0f}% of experts",
                               100 * kHotExpertFraction),
@@ -94,7 +118,33 @@ void AddGenerateOptions(CLI::App& command, GeneratorOptions& options) {
       "How strongly a token's topic selects its experts, from 0 to 1");
 }
 
+void AddImportOptions(CLI::App& command, ImportOptions& options) {
+  command
+      .add_option("checkpoint-dir", options.checkpoint_directory,
+                  "Directory with Hugging Face's config.json, tokenizer.json "
+                  "and safetensors files")
+      ->type_name("DIR")
+      ->required();
+  command.add_option(
+      "--name", options.name,
+      "The `model` of the API; by default the name of checkpoint-dir");
+  command
+      .add_option("--context-length", options.context_length,
+                  "Largest token count of a request; by default the "
+                  "checkpoint's, up to 32768")
+      ->transform(RequireRange(2, kMaxContextLength));
+  command.add_option(
+      "--chat-format", options.chat_format,
+      fmt::format("{} or a JSON file; by default that of a known chat template",
+                  fmt::join(ListBuiltInChatFormats(), ", ")));
+}
+
 void AddInspectOptions(CLI::App& command, ModelFlags& flags) {
+  command
+      .add_option("--text", flags.text_path,
+                  "Measure the perplexity and routing of this text, in "
+                  "requests of 1024 tokens, instead of the workload")
+      ->type_name("FILE");
   command.add_option("--requests", flags.request_count, "Request count")
       ->transform(RequireRange(1, 100000));
   command.add_option("--seed", flags.workload_seed, "Seed of the workload")
@@ -111,6 +161,10 @@ CommandAction ConfigureModel(CLI::App& app) {
   AddGenerateOptions(
       AddSubcommand(app, "generate", "Write a seeded model", *flags),
       flags->generator);
+  AddImportOptions(
+      AddSubcommand(app, "import", "Convert a trained Hugging Face checkpoint",
+                    *flags),
+      flags->importer);
   AddSubcommand(app, "check", "Verify every checksum of a model", *flags);
   AddInspectOptions(
       AddSubcommand(app, "inspect",
@@ -121,16 +175,20 @@ CommandAction ConfigureModel(CLI::App& app) {
   return [flags, &app]() -> absl::Status {
     if (app.got_subcommand("inspect")) return InspectModel(*flags);
     flags->generator.thread_count = flags->thread_count;
+    flags->importer.thread_count = flags->thread_count;
     RETURN_IF_ERROR(
         app.got_subcommand("generate")
             ? GenerateModel(flags->generator, flags->model_directory)
+        : app.got_subcommand("import")
+            ? ImportModel(flags->importer, flags->model_directory)
             : CheckModelIntegrity(flags->model_directory, flags->thread_count));
     return PrintIdentity(*flags);
   };
 }
 
 const CommandRegistration kModelCommand(
-    "model", {"Generate, check or inspect a model directory", ConfigureModel});
+    "model",
+    {"Generate, import, check or inspect a model directory", ConfigureModel});
 
 }  // namespace
 }  // namespace moeserve

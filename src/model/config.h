@@ -1,9 +1,13 @@
 #ifndef MOESERVE_MODEL_CONFIG_H_
 #define MOESERVE_MODEL_CONFIG_H_
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <string>
+#include <vector>
+
+#include "model/kernels/arithmetic.h"
 
 namespace moeserve {
 
@@ -42,8 +46,17 @@ constexpr int GetFirstExpert(ExpertMask experts) {
                   : 64 + std::countr_zero(GetHighHalf(experts));
 }
 
+// The extent of the RMSNorm of queries and keys, before their rotation.
+enum class QueryKeyNorm { kNone, kPerHead, kPerProjection };
+
 // The contents of config.json.
 struct ModelConfig {
+  bool IsImported() const { return arithmetic == Arithmetic::kTrained; }
+  bool IsEndOfSequence(TokenId token) const {
+    return token == eos_token ||
+           std::ranges::count(other_eos_tokens, token) > 0;
+  }
+
   std::string name;  // The `model` of the HTTP API, such as "moe-standard".
   int layer_count = 0;
   int expert_count = 0;  // Per layer; at most kMaxExpertCount.
@@ -58,7 +71,12 @@ struct ModelConfig {
   float norm_epsilon = 0;
   TokenId bos_token = 0;
   TokenId eos_token = 0;
+  // Seeded models have the defaults of these.
   int experts_per_token = kPresetExpertsPerToken;
+  Arithmetic arithmetic = Arithmetic::kSeeded;
+  GateSoftmax gate_softmax = GateSoftmax::kOverSelected;
+  QueryKeyNorm query_key_norm = QueryKeyNorm::kNone;
+  std::vector<TokenId> other_eos_tokens;
   // Identifies the weights, the tokenizer and the arithmetic version.
   uint64_t fingerprint = 0;
 };

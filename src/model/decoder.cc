@@ -14,6 +14,8 @@
 namespace moeserve {
 namespace {
 
+static_assert(kMaxExpertCount <= kMaxRouterLogitCount);
+
 // Rows are processed in tiles, which bounds the scratch memory of a thread and
 // keeps intermediate results in its cache.
 constexpr size_t kTileRowCount = 96;
@@ -80,7 +82,8 @@ Scratch& GetThreadScratch() {
 AttentionShape GetAttentionShape(const ModelConfig& config) {
   return {.head_count = config.head_count,
           .kv_head_count = config.kv_head_count,
-          .head_size = config.head_size};
+          .head_size = config.head_size,
+          .arithmetic = config.arithmetic};
 }
 
 std::span<const AttentionRow> GetAttentionRows(
@@ -102,9 +105,27 @@ void NormalizeAndMultiply(const ModelConfig& config, const float* norm_weights,
   Prefetch(matrix.bytes, kMatrixPrefetchSize);
   for (size_t i = 0; i < tile.size(); ++i) {
     NormalizeAndQuantize(std::span(tile[i].residual, config.hidden_size),
-                         norm_weights, config.norm_epsilon, normalized[i]);
+                         norm_weights, config.norm_epsilon, normalized[i],
+                         config.arithmetic);
   }
   MultiplyMatrix(matrix.shape, matrix.bytes, normalized, outputs);
+}
+
+// `projection` starts with the query heads, which the key heads follow.
+void NormalizeQueryAndKey(const ModelConfig& config,
+                          const LayerWeights& weights, float* projection) {
+  const auto normalize = [&](const float* norm, int head_count) {
+    const int total_size = head_count * config.head_size;
+    const int size = config.query_key_norm == QueryKeyNorm::kPerHead
+                         ? config.head_size
+                         : total_size;
+    for (int begin = 0; begin < total_size; begin += size)
+      NormalizeVector(std::span(projection + begin, size), norm + begin,
+                      config.norm_epsilon);
+    projection += total_size;
+  };
+  normalize(weights.query_norm, config.head_count);
+  normalize(weights.key_norm, config.kv_head_count);
 }
 
 // Also prefetches `expert_inputs`, which RouteTokens() writes next.
@@ -140,7 +161,7 @@ void RouteTokens(const DenseWeights& weights, int layer,
   for (size_t i = 0; i < tile.size(); ++i) {
     const ExpertInput input = layout.GetInput(expert_inputs, i);
     SelectExperts(std::span(logits[i], config.expert_count), input.experts,
-                  input.gates);
+                  input.gates, config.gate_softmax);
   }
 }
 
@@ -198,6 +219,10 @@ void KernelDecoder::ProjectQkv(int layer,
     NormalizeAndMultiply(config(), layer_weights.attention_norm, matrix, tile,
                          scratch.GetVectors(tile.size(), config().hidden_size),
                          projections);
+    if (config().query_key_norm != QueryKeyNorm::kNone) {
+      for (float* projection : projections)
+        NormalizeQueryAndKey(config(), layer_weights, projection);
+    }
     TileArray<AttentionRow> attention_rows;
     StoreQueryKeyValue(GetAttentionShape(config()), weights_->rope_table, layer,
                        GetAttentionRows(tile, attention_rows), projections);
@@ -227,20 +252,35 @@ void KernelDecoder::AddExpertResult(const ExpertInput& input,
                          input.gates, sum);
     combined = sum;
   }
-  AddQuantizedVector(*combined, std::span(residual, hidden_size));
+  AddQuantizedVector(*combined, std::span(residual, hidden_size),
+                     config().arithmetic);
 }
 
 void KernelDecoder::ComputeLogits(std::span<const TokenRow> rows,
                                   float* logits) const {
+  const size_t vocabulary_size = config().vocabulary_size;
+  const PackedMatrix& head = weights_->output_head;
+  // The padding rows of the last panel would overwrite the next row's logits.
+  const int whole_count =
+      vocabulary_size / kDimensionMultiple * kDimensionMultiple;
+  const PackedMatrix whole_panels = {{whole_count, head.shape.column_count},
+                                     head.bytes};
+  Scratch& scratch = GetThreadScratch();
   ForEachTile(rows, [&](std::span<const TokenRow> tile, size_t start) {
     TileArray<float*> outputs;
-    for (size_t i = 0; i < tile.size(); ++i) {
-      outputs[i] = logits + (start + i) * config().vocabulary_size;
-    }
-    NormalizeAndMultiply(
-        config(), weights_->final_norm, weights_->output_head, tile,
-        GetThreadScratch().GetVectors(tile.size(), config().hidden_size),
-        std::span(outputs).first(tile.size()));
+    for (size_t i = 0; i < tile.size(); ++i)
+      outputs[i] = logits + (start + i) * vocabulary_size;
+    const auto inputs = scratch.GetVectors(tile.size(), config().hidden_size);
+    NormalizeAndMultiply(config(), weights_->final_norm, whole_panels, tile,
+                         inputs, std::span(outputs).first(tile.size()));
+    if (whole_count == vocabulary_size) return;
+    const auto tails = scratch.GetFloatRows(tile.size(), kDimensionMultiple);
+    MultiplyMatrix({kDimensionMultiple, head.shape.column_count},
+                   head.bytes + whole_panels.shape.GetPackedByteSize(), inputs,
+                   tails);
+    for (size_t i = 0; i < tile.size(); ++i)
+      std::copy_n(tails[i], vocabulary_size - whole_count,
+                  outputs[i] + whole_count);
   });
 }
 

@@ -73,6 +73,12 @@ class ParameterLoader {
       case DenseRole::kValue:
         weights_.layers[layer].query_key_value = StoreMatrix(parameter.shape);
         break;
+      case DenseRole::kQueryNorm:
+        weights_.layers[layer].query_norm = StoreArray(floats_);
+        break;
+      case DenseRole::kKeyNorm:
+        weights_.layers[layer].key_norm = StoreArray(floats_);
+        break;
       case DenseRole::kAttentionOutput:
         weights_.layers[layer].attention_output = StoreMatrix(parameter.shape);
         break;
@@ -91,13 +97,12 @@ class ParameterLoader {
     }
   }
 
-  // Moves `elements` to the memory. Its size is a multiple of 64, which keeps
-  // the next address aligned.
+  // Moves `elements` to the memory. The next address stays 64-byte aligned.
   template <typename Element>
   const Element* StoreArray(std::vector<Element>& elements) {
     auto* destination = reinterpret_cast<Element*>(next_address_);
     std::copy(elements.begin(), elements.end(), destination);
-    next_address_ += elements.size() * sizeof(Element);
+    next_address_ += RoundUp(elements.size() * sizeof(Element), 64);
     elements.clear();
     return destination;
   }

@@ -25,6 +25,10 @@ struct PackedMatrix {
 struct LayerWeights {
   const float* attention_norm = nullptr;
   PackedMatrix query_key_value;
+  // One weight for each element of the projection. Null with
+  // QueryKeyNorm::kNone.
+  const float* query_norm = nullptr;
+  const float* key_norm = nullptr;
   PackedMatrix attention_output;
   const float* expert_norm = nullptr;
   PackedMatrix router;

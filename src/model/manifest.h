@@ -11,13 +11,12 @@
 
 namespace moeserve {
 
-// Increment it when the files change, the packed layout of an expert included.
-inline constexpr int kModelFormatVersion = 1;
+// Its value is that of the model's Arithmetic. Add a version when the files
+// change, the packed layout of an expert included.
 inline constexpr char kFormatVersionKey[] = "moeserve_format_version";
 
-// Increment it when the same weights and request give a different bit of
-// output. It is part of the fingerprint, so nodes that differ do not connect.
-inline constexpr int kArithmeticVersion = 1;
+inline constexpr int kMaxVocabularySize = 1 << 18;
+inline constexpr int kMaxContextLength = 32768;
 
 inline constexpr char kConfigFileName[] = "config.json";
 inline constexpr char kDenseFileName[] = "dense.safetensors";
@@ -31,7 +30,14 @@ struct ModelManifest {
   uint64_t tokenizer_checksum = 0;
   uint64_t dense_header_checksum = 0;
   uint64_t experts_header_checksum = 0;
+  // Of an imported model; as json::serialize() writes it; see
+  // text/chat_format.h. Empty if it has none.
+  std::string chat_format;
 };
+
+// Returns an error, which names the key of config.json, unless the kernels
+// support `config`.
+absl::Status ValidateModelConfig(const ModelConfig& config);
 
 // Ignores `manifest.config.fingerprint`, which is derived when parsing.
 std::string SerializeManifest(const ModelManifest& manifest);

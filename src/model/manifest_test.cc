@@ -76,9 +76,10 @@ TEST(ManifestTest, NamesInvalidFieldAndValue) {
     std::string old_text, new_text, message;
   };
   const Case cases[] = {
-      {"version\": 1", "version\": 9", "format_version must be 1; got 9"},
+      {"version\": 1", "version\": 9",
+       "format_version must be in [1, 2]; got 9"},
       {"tok\": 4", "tok\": 2", "num_experts_per_tok must be 4; got 2"},
-      {"experts\": 64", "experts\": 129", "must be in [4, 128]; got 129"},
+      {"experts\": 64", "experts\": 129", "must be in [1, 128]; got 129"},
       {": 1024", ": 1000", "hidden_size must be a multiple of 64; got 1000"},
       {": 1024", ": \"x\"", "hidden_size is invalid"},
       {"hidden_size", "other", "hidden_size is missing"},

@@ -48,7 +48,9 @@ absl::StatusOr<uint64_t> ParseDataOffset(const json::object& root,
                   json::serialize(expected), json::serialize(entry)));
 }
 
-absl::StatusOr<std::string> ReadHeader(const File& file) {
+}  // namespace
+
+absl::StatusOr<std::string> ReadSafetensorsHeader(const File& file) {
   uint64_t length = 0;
   RETURN_IF_ERROR(
       file.ReadAt(0, std::as_writable_bytes(std::span(&length, 1))));
@@ -74,8 +76,6 @@ absl::Status VerifyFileSize(const File& file, uint64_t expected_size) {
                   file.path().string(), expected_size, attributes.st_size));
 }
 
-}  // namespace
-
 size_t TensorSpec::GetByteSize() const {
   size_t byte_size = type == TensorType::kFloat32 ? sizeof(float) : 1;
   for (const int64_t extent : shape) byte_size *= extent;
@@ -100,7 +100,7 @@ absl::StatusOr<std::vector<TensorLocation>> ParseTensorIndex(
 absl::StatusOr<std::vector<TensorLocation>> ReadTensorIndex(
     const File& file, uint64_t header_checksum,
     std::span<const TensorSpec> specs) {
-  ASSIGN_OR_RETURN(const std::string header, ReadHeader(file));
+  ASSIGN_OR_RETURN(const std::string header, ReadSafetensorsHeader(file));
   RETURN_IF_ERROR(CompareChecksums("the header of " + file.path().string(),
                                    header_checksum, ComputeChecksum(header)));
   auto locations = ParseTensorIndex(header, specs);
@@ -124,7 +124,7 @@ absl::Status ReadTensor(const File& file, std::string_view name,
 
 absl::StatusOr<SafetensorsWriter> SafetensorsWriter::Create(
     const std::filesystem::path& path, std::vector<TensorSpec> specs) {
-  ASSIGN_OR_RETURN(File file, File::Open(path.string() + ".tmp",
+  ASSIGN_OR_RETURN(File file, File::Open(path.string() + kTemporarySuffix,
                                          O_WRONLY | O_CREAT | O_TRUNC));
   return SafetensorsWriter(path, std::move(file), std::move(specs));
 }

@@ -33,6 +33,13 @@ struct TensorLocation {
   uint64_t checksum = 0;
 };
 
+// Returns the JSON header of any safetensors file. Its data follows the header,
+// which follows its 8-byte length.
+absl::StatusOr<std::string> ReadSafetensorsHeader(const File& file);
+
+// Returns DataLoss if `file` has fewer than `expected_size` bytes.
+absl::Status VerifyFileSize(const File& file, uint64_t expected_size);
+
 // Returns the location of each of `specs`, given the JSON `header` of a file.
 // Returns an error if one is absent or has another type or shape.
 absl::StatusOr<std::vector<TensorLocation>> ParseTensorIndex(
@@ -47,6 +54,8 @@ absl::StatusOr<std::vector<TensorLocation>> ReadTensorIndex(
 absl::Status ReadTensor(const File& file, std::string_view name,
                         TensorLocation location,
                         std::span<std::byte> destination);
+
+inline constexpr char kTemporarySuffix[] = ".tmp";
 
 // Writes a file under a temporary name, and renames it when it is complete.
 class SafetensorsWriter {

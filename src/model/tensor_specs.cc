@@ -47,6 +47,10 @@ DenseFileLayout GetDenseFileLayout(const ModelConfig& config) {
     add("self_attn.q_proj", kQuery, {query_size, hidden_size});
     add("self_attn.k_proj", kKey, key_or_value);
     add("self_attn.v_proj", kValue, key_or_value);
+    if (config.query_key_norm != QueryKeyNorm::kNone) {
+      add("self_attn.q_norm", kQueryNorm, {0, query_size});
+      add("self_attn.k_norm", kKeyNorm, {0, key_or_value.row_count});
+    }
     add("self_attn.o_proj", kAttentionOutput, {hidden_size, query_size});
     add("post_attention_layernorm", kExpertNorm, norm);
     add("block_sparse_moe.gate", kRouter, {config.expert_count, hidden_size});

@@ -19,6 +19,8 @@ enum class DenseRole {
   kQuery,
   kKey,
   kValue,
+  kQueryNorm,
+  kKeyNorm,
   kAttentionOutput,
   kExpertNorm,
   kRouter,

@@ -50,6 +50,13 @@ def quantize_kv(x: Array) -> Quantized:
     return np.rint(x * (float32(1) / scale)), scale
 
 
+def apply_hadamard(x: Array) -> Array:
+    for distance in (1, 2, 4, 8, 16, 32):
+        first, second = x.reshape(-1, 2, distance).swapaxes(0, 1)
+        x = np.stack([first + second, first - second], axis=1).reshape(x.shape)
+    return x * float32(0.125)
+
+
 def compute_dot(rows: Array, vector: Array) -> Array:
     dots: Array = rows.astype(np.int64) @ vector.astype(np.int64)
     return dots.astype(float32)
@@ -120,7 +127,8 @@ def rotate_head(head: Array, cos: Array, sin: Array) -> Array:
 class HeadCache:
     """The keys and values of one KV head of one layer."""
 
-    def __init__(self, capacity: int, head_size: int) -> None:
+    def __init__(self, capacity: int, head_size: int, is_imported: bool) -> None:
+        self.is_imported = is_imported
         self.length = 0
         self.keys, self.values = np.zeros((2, capacity, head_size), np.int8)
         self.key_scales, self.value_scales = np.zeros((2, capacity), float32)
@@ -141,27 +149,34 @@ class HeadCache:
             scores = compute_dot(self.keys[span], query) * self.key_scales[span]
             value_max = self.value_scales[span].max()
             exponentials = compute_coarse_exp2((scores - scores.max()) * query_scale)
-            weights = np.rint(
-                exponentials * (self.value_scales[span] * (float32(60.75) / value_max)))
+            if self.is_imported:
+                products = exponentials * self.value_scales[span]
+                weights = np.rint(products * (float32(255) / products.max()))
+                weight_scale = products.max() / float32(255)
+            else:
+                weights = np.rint(
+                    exponentials * (self.value_scales[span] * (float32(60.75) / value_max)))
+                weight_scale = value_max / float32(60.75)
             maxima = np.array([maximum, scores.max()])
             maximum = maxima.max()
             old_factor, span_factor = compute_exp2((maxima - maximum) * query_scale)
             denominators = (
                 denominators * old_factor + compute_partial_sums(exponentials) * span_factor)
             output = output * old_factor + compute_dot(self.values[span].T, weights) * (
-                span_factor * (value_max / float32(60.75)))
+                span_factor * weight_scale)
         return output * (float32(1) / reduce_sums(denominators))
 
 
 class Sequence:
     def __init__(self, directory: ModelDirectory) -> None:
         self._config = config = directory.config
+        self._mix = apply_hadamard if directory.is_imported else np.asarray
         self._get_norm = functools.cache(directory.read_norm)
         self._get_matrix = functools.cache(directory.read_matrix)
         self._get_expert = functools.cache(directory.read_expert)
         self._rope_rows = generate_rope_rows(config["head_dim"], config["rope_theta"])
         self._caches = [
-            [HeadCache(config["max_position_embeddings"], config["head_dim"])
+            [HeadCache(config["max_position_embeddings"], config["head_dim"], directory.is_imported)
              for _ in range(config["num_key_value_heads"])]
             for _ in range(config["num_hidden_layers"])]
 
@@ -179,9 +194,17 @@ class Sequence:
         return multiply(self._get_matrix("lm_head"), self._normalize(x, "model.norm"))
 
     def _normalize(self, x: Array, name: str) -> Quantized:
-        values, scale = quantize(x * self._get_norm(name))
+        values, scale = quantize(self._mix(x * self._get_norm(name)))
+        return values, scale / self._compute_rms(x)
+
+    def _compute_rms(self, x: Array) -> float32:
         mean_square = reduce_sums(compute_partial_sums(x * x)) / float32(len(x))
-        return values, scale / np.sqrt(mean_square + float32(self._config["rms_norm_eps"]))
+        return float32(np.sqrt(mean_square + float32(self._config["rms_norm_eps"])))
+
+    def _normalize_heads(self, heads: Array, name: str) -> Array:
+        parts = heads if self._config["qk_norm"] == 1 else heads.reshape(1, -1)
+        factors = np.array([[float32(1) / self._compute_rms(part)] for part in parts])
+        return (parts * self._get_norm(name).reshape(parts.shape) * factors).reshape(heads.shape)
 
     def _run_attention(self, layer: int, x: Array, cos: Array, sin: Array) -> Array:
         prefix = f"model.layers.{layer}"
@@ -189,12 +212,15 @@ class Sequence:
         queries, keys, values = (
             multiply(self._get_matrix(f"{prefix}.self_attn.{name}_proj"), normalized)
             .reshape(-1, self._config["head_dim"]) for name in "qkv")
+        if self._config.get("qk_norm"):
+            queries = self._normalize_heads(queries, f"{prefix}.self_attn.q_norm")
+            keys = self._normalize_heads(keys, f"{prefix}.self_attn.k_norm")
         caches = self._caches[layer]
         for cache, key, value in zip(caches, keys, values):
-            cache.append_position(rotate_head(key, cos, sin), value)
+            cache.append_position(self._mix(rotate_head(key, cos, sin)), value)
         group_size = len(queries) // len(caches)
-        heads = [caches[head // group_size].compute_attention(rotate_head(query, cos, sin))
-                 for head, query in enumerate(queries)]
+        heads = [caches[head // group_size].compute_attention(
+            self._mix(rotate_head(query, cos, sin))) for head, query in enumerate(queries)]
         return multiply(
             self._get_matrix(f"{prefix}.self_attn.o_proj"), quantize(np.concatenate(heads)))
 
@@ -202,15 +228,16 @@ class Sequence:
         prefix = f"model.layers.{layer}"
         normalized = self._normalize(x, f"{prefix}.post_attention_layernorm")
         logits = multiply(self._get_matrix(f"{prefix}.block_sparse_moe.gate"), normalized)
-        experts = np.sort(rank_logits(logits)[:4])
-        weights = compute_exp2((logits[experts] - logits.max()) * LOG2E)
-        gates = weights / (weights[0] + weights[1] + weights[2] + weights[3])
+        experts = np.sort(rank_logits(logits)[:self._config["num_experts_per_tok"]])
+        weights = compute_exp2((logits - logits.max()) * LOG2E)
+        summands = weights if self._config.get("gate_softmax") else weights[experts]
+        gates = weights[experts] / np.cumsum(summands)[-1]
         total = np.zeros_like(x)
         for expert, gate in zip(experts, gates):
             values, scale = self._run_expert(layer, int(expert), normalized)
             total = total + values * (gate * scale)
         values, scale = quantize(total)
-        return values * scale
+        return self._mix(values) * scale
 
     def _run_expert(self, layer: int, expert: int, normalized: Quantized) -> Quantized:
         weights = self._get_expert(layer, expert)

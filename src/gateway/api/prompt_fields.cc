@@ -294,7 +294,9 @@ std::vector<TokenId> EncodePrompt(const Tokenizer& tokenizer,
                                   std::string_view text,
                                   bool add_special_tokens) {
   std::vector<TokenId> tokens = tokenizer.Encode(text);
-  if (add_special_tokens) tokens.insert(tokens.begin(), kBosToken);
+  const std::vector<TokenId>& prefix = tokenizer.prompt_prefix();
+  if (add_special_tokens)
+    tokens.insert(tokens.begin(), prefix.begin(), prefix.end());
   return tokens;
 }
 

@@ -78,6 +78,13 @@ absl::Status ReadFunctionCallItem(FieldReader& item,
 absl::Status RenderTools(const Tokenizer& tokenizer,
                          std::span<const std::string> tool_descriptions,
                          std::vector<ChatMessage>& messages) {
+  if (tokenizer.chat_format() == nullptr) {
+    return MakeParameterError(
+        "model",
+        "the served model has no chat format; use /v1/completions, or import "
+        "it with --chat-format",
+        "unsupported_parameter");
+  }
   if (tool_descriptions.empty() &&
       std::ranges::none_of(messages, [](const ChatMessage& message) {
         return message.tool_call_id || !message.tool_calls.empty();

@@ -23,6 +23,7 @@ absl::Status ReadFunctionCallItem(FieldReader& item,
 
 // Renders `tool_descriptions` and the results as text. Prompts have no call
 // ids, so consecutive results are first put in the order of their calls.
+// Returns an error if the model has no format for `messages`.
 absl::Status RenderTools(const Tokenizer& tokenizer,
                          std::span<const std::string> tool_descriptions,
                          std::vector<ChatMessage>& messages);

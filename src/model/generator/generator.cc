@@ -1,13 +1,7 @@
 #include "model/generator/generator.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
-#include <unistd.h>
 
-#include <cerrno>
-
-#include "absl/strings/match.h"
 #include "base/file.h"
 #include "base/mapped_memory.h"
 #include "base/parallel_tasks.h"
@@ -17,6 +11,7 @@
 #include "model/generator/presets.h"
 #include "model/generator/seeded_weights.h"
 #include "model/manifest.h"
+#include "model/model_directory.h"
 #include "model/text/tokenizer_generator.h"
 
 namespace moeserve {
@@ -40,38 +35,6 @@ absl::StatusOr<ModelManifest> DescribeModel(const GeneratorOptions& options) {
       .origin = fmt::format("generator={} model={} seed={} locality={}",
                             kSeededWeightsVersion, config.name, options.seed,
                             options.locality)};
-}
-
-// Creates `path` and locks it until the result is destroyed.
-absl::StatusOr<File> CreateAndLockDirectory(const fs::path& path) {
-  std::error_code error;
-  fs::create_directories(path, error);
-  if (error) {
-    return absl::ErrnoToStatus(error.value(), "cannot create " + path.string());
-  }
-  ASSIGN_OR_RETURN(File directory, File::Open(path, O_RDONLY | O_DIRECTORY));
-  if (TEMP_FAILURE_RETRY(flock(directory.descriptor(), LOCK_EX)) != 0) {
-    return absl::ErrnoToStatus(errno, "cannot lock " + path.string());
-  }
-  return directory;
-}
-
-// Durably removes config.json, unless it belongs to another program.
-absl::Status InvalidateModel(const File& directory) {
-  const fs::path path = directory.path() / kConfigFileName;
-  const absl::StatusOr<std::string> text = ReadFile(path);
-  if (absl::IsNotFound(text.status())) return absl::OkStatus();
-  RETURN_IF_ERROR(text.status());
-  // Not parsed, so that a damaged model can be generated again.
-  if (!absl::StrContains(*text, kFormatVersionKey)) {
-    return absl::FailedPreconditionError(fmt::format(
-        "{} was not written by moeserve; remove it or choose another directory",
-        path.string()));
-  }
-  if (unlink(path.c_str()) != 0) {
-    return absl::ErrnoToStatus(errno, "cannot remove " + path.string());
-  }
-  return directory.Sync();
 }
 
 absl::Status WriteParameter(const SeededWeights& weights,

@@ -8,11 +8,14 @@
 #include <set>
 #include <vector>
 
+#include "base/parallel_tasks.h"
 #include "base/progress_counter.h"
 #include "base/status_macros.h"
 #include "base/task_pool.h"
+#include "model/reference/reference_sequence.h"
 #include "model/reference/token_loop.h"
 #include "model/text/tokenizer_generator.h"
+#include "model/text/utf8_decoder.h"
 
 namespace moeserve {
 namespace {
@@ -38,11 +41,6 @@ class CountingExecutor : public ExpertExecutor {
  private:
   const ReferenceModel& model_;
   std::vector<int64_t> call_counts_;
-};
-
-struct Observation {
-  std::shared_ptr<CountingExecutor> executor;
-  absl::StatusOr<ReferenceOutput> output;
 };
 
 std::vector<GenerationRequest> GenerateRequests(const bench::Workload& workload,
@@ -97,8 +95,41 @@ void AddStream(const Tokenizer& tokenizer, const std::vector<TokenId>& prompt,
   }
 }
 
-void SummarizeCalls(std::vector<int64_t> call_counts,
-                    ModelStatistics& statistics) {
+// Returns the sum of -logprob of the tokens after the first.
+absl::StatusOr<double> SumSurprisals(const ReferenceModel& model,
+                                     std::span<const TokenId> tokens) {
+  constexpr size_t kLogitRowCount = 32;
+  const size_t count = tokens.size() - 1;
+  const size_t vocabulary_size = model.config().vocabulary_size;
+  ASSIGN_OR_RETURN(ReferenceSequence sequence,
+                   ReferenceSequence::Create(model, count));
+  RETURN_IF_ERROR(sequence.Append(tokens.first(count), count));
+  double sum = 0;
+  std::span<const float> rows;
+  for (size_t index = 0; index < count; ++index) {
+    if (rows.empty())
+      rows = sequence.ComputeLogits(index,
+                                    std::min(kLogitRowCount, count - index));
+    const std::span<const float> logits = rows.first(vocabulary_size);
+    rows = rows.subspan(vocabulary_size);
+    const SampledToken first =
+        SampleToken(logits, {.temperature = 0, .top_logprob_count = 0}, {});
+    sum += logits[first.token] - logits[tokens[index + 1]] - first.logprob;
+  }
+  return sum;
+}
+
+// Each of `executors` served one request.
+void SummarizeCalls(
+    std::span<const std::shared_ptr<CountingExecutor>> executors,
+    ModelStatistics& statistics) {
+  std::vector<int64_t> call_counts(executors[0]->call_counts().size());
+  for (const auto& executor : executors) {
+    std::ranges::transform(call_counts, executor->call_counts(),
+                           call_counts.begin(), std::plus());
+    statistics.request_idle_fraction +=
+        GetIdleFraction(executor->call_counts()) / executors.size();
+  }
   std::ranges::sort(call_counts, std::greater());
   const auto hot_end = call_counts.begin() +
                        std::lround(call_counts.size() * kHotExpertFraction);
@@ -122,30 +153,61 @@ absl::StatusOr<ModelStatistics> MeasureModel(const ReferenceModel& model,
                                       std::to_string(request_count));
   }
   const auto requests = GenerateRequests(workload, request_count);
-  std::vector<Observation> observations(requests.size());
+  std::vector<std::shared_ptr<CountingExecutor>> executors(requests.size());
+  std::vector<absl::StatusOr<ReferenceOutput>> outputs(requests.size());
   ProgressCounter progress("requests run", request_count);
   TaskPool(thread_count, "inspect").RunAndWait(requests.size(), [&](int index) {
-    auto& [executor, output] = observations[index];
-    executor = std::make_shared<CountingExecutor>(model);
-    output = RunReference({model.decoder, executor}, requests[index]);
+    executors[index] = std::make_shared<CountingExecutor>(model);
+    outputs[index] =
+        RunReference({model.decoder, executors[index]}, requests[index]);
     progress.Increment();
   });
 
   ModelStatistics statistics;
-  std::vector<int64_t> total_counts(
-      observations[0].executor->call_counts().size());
+
   for (size_t i = 0; i < requests.size(); ++i) {
-    const auto& [executor, output] = observations[i];
+    const auto& output = outputs[i];
     RETURN_IF_ERROR(output.status());
-    std::ranges::transform(total_counts, executor->call_counts(),
-                           total_counts.begin(), std::plus());
-    statistics.request_idle_fraction +=
-        GetIdleFraction(executor->call_counts()) / requests.size();
+
     AddStream(tokenizer, requests[i].prompt, output->tokens,
               requests[i].sampling.temperature == 0 ? statistics.greedy
                                                     : statistics.sampled);
   }
-  SummarizeCalls(std::move(total_counts), statistics);
+  SummarizeCalls(executors, statistics);
+  return statistics;
+}
+
+absl::StatusOr<ModelStatistics> MeasureText(const ReferenceModel& model,
+                                            const Tokenizer& tokenizer,
+                                            std::string_view text,
+                                            int window_size, int thread_count) {
+  std::vector<std::vector<TokenId>> windows;
+  for (const TokenId token : tokenizer.Encode(ReplaceInvalidUtf8(text))) {
+    if (windows.empty() || std::ssize(windows.back()) >= window_size)
+      windows.push_back(tokenizer.prompt_prefix());
+    windows.back().push_back(token);
+  }
+  std::erase_if(windows, [](const auto& window) { return window.size() < 2; });
+  if (windows.empty())
+    return absl::InvalidArgumentError("the text must have at least 2 tokens");
+  std::vector<std::shared_ptr<CountingExecutor>> executors(windows.size());
+  std::vector<double> sums(windows.size());
+  ProgressCounter progress("requests run", windows.size());
+  TaskPool pool(thread_count, "inspect");
+  RETURN_IF_ERROR(RunTasks(pool, windows.size(), [&](int index) {
+    executors[index] = std::make_shared<CountingExecutor>(model);
+    ASSIGN_OR_RETURN(
+        sums[index],
+        SumSurprisals({model.decoder, executors[index]}, windows[index]));
+    progress.Increment();
+    return absl::OkStatus();
+  }));
+  size_t token_count = 0;
+  for (const auto& window : windows) token_count += window.size() - 1;
+  ModelStatistics statistics{
+      .perplexity = std::exp(std::accumulate(sums.begin(), sums.end(), 0.0) /
+                             token_count)};
+  SummarizeCalls(executors, statistics);
   return statistics;
 }
 

@@ -33,6 +33,7 @@ struct ModelStatistics {
   double total_idle_fraction = 0;
   OutputStatistics greedy;
   OutputStatistics sampled;
+  double perplexity = 0;  // Only of MeasureText().
 };
 
 // Runs the first `request_count` requests of `workload` through the reference,
@@ -42,6 +43,14 @@ absl::StatusOr<ModelStatistics> MeasureModel(const ReferenceModel& model,
                                              const bench::Workload& workload,
                                              int request_count,
                                              int thread_count);
+
+// Runs `text` through the reference, as requests of up to `window_size` tokens
+// that each start with the tokenizer's prompt prefix. The perplexity covers all
+// but the first token of each.
+absl::StatusOr<ModelStatistics> MeasureText(const ReferenceModel& model,
+                                            const Tokenizer& tokenizer,
+                                            std::string_view text,
+                                            int window_size, int thread_count);
 
 }  // namespace moeserve
 

@@ -6,6 +6,17 @@
 
 namespace moeserve {
 
+// The values are the versions in a model's fingerprint. Add a version if the
+// same weights and request give a different bit of output.
+enum class Arithmetic {
+  kSeeded = 1,
+  // Tolerates the outlier channels and attention sinks of trained weights.
+  kTrained = 2,
+};
+
+// The logits that the softmax of the gates covers.
+enum class GateSoftmax { kOverSelected, kOverAll };
+
 // A float sum keeps this many partial sums, whatever the vector width.
 inline constexpr int kPartialSumCount = 16;
 
@@ -25,6 +36,13 @@ inline constexpr int kSpanPositionCount = 256;
 
 // Maps the largest coarse exponential, kCoarseExp2Constant, to 255.
 inline constexpr float kProbabilityFactor = 60.75F;
+
+// With Arithmetic::kTrained, a span's largest weight is this.
+inline constexpr float kMaxAttentionWeight = 255;
+
+// The orthonormal Hadamard transform mixes blocks of this many elements.
+inline constexpr int kHadamardSize = 64;
+inline constexpr float kHadamardFactor = 0.125F;
 
 // The sampler's integer weight of the largest logit.
 inline constexpr float kMaxSamplingWeight = 0x1p24F;

@@ -63,7 +63,7 @@ void AttendRun(AttentionShape shape, int layer, const AttentionRun& run,
     for (int begin = 0; begin < run.position_count;
          begin += kSpanPositionCount) {
       Attention attention(
-          run.rows[0].kv_pages + begin / kKvPagePositionCount,
+          shape.arithmetic, run.rows[0].kv_pages + begin / kKvPagePositionCount,
           KvBlock::GetOffset(shape, layer, kv_head),
           prefetcher.StartSpan(
               run, begin,

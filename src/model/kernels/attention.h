@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <span>
 
+#include "model/kernels/arithmetic.h"
 #include "model/kernels/quantized_vector.h"
 #include "model/kernels/rope_table.h"
 
@@ -27,6 +28,8 @@ struct AttentionShape {
   int head_count = 0;
   int kv_head_count = 0;
   int head_size = 0;
+  Arithmetic arithmetic =
+      Arithmetic::kSeeded;  // kTrained needs head_size >= 64.
 };
 
 struct AttentionRow {

@@ -151,7 +151,9 @@ class SpanSoftmax {
     }
     const float max_value_scale = ReduceMax(maxima);
     weight_factor_ = kProbabilityFactor / max_value_scale * -kPowerCorrection;
-    weight_scale_ = max_value_scale / kProbabilityFactor;
+    for (int head = 0; head < kHeadCount; head += kLaneCount)
+      StoreFloats(Splat(max_value_scale / kProbabilityFactor),
+                  &weight_scales_[head]);
   }
 
   // Stores the scores of the positions of `tile`, which start at `begin`, and
@@ -190,22 +192,45 @@ class SpanSoftmax {
   // exponentials, divided by kPowerCorrection, to `sums`.
   HWY_INLINE Floats ComputeBiasedWeights(int head, ptrdiff_t position,
                                          Floats& sums) const {
-    const Floats exponents = hn::Max(
-        (LoadFloats(&scores_[head][position]) - Splat(max_scores_[head])) *
-            Splat(query_scales_[head]),
-        LoadFloats(&min_exponents_[position]));
-    const Floats bias = Splat(kRoundingBias + kPowerBias);
-    const Floats biased = exponents + bias;
-    const Floats fractions = exponents - (biased - bias);
-    const Floats mantissas =
-        (fractions + Splat(kCoarseExp2Linear)) * fractions +
-        Splat(kCoarseExp2Constant);
-    const Floats powers =
-        hn::BitCast(kFloats, hn::ShiftLeft<23>(hn::BitCast(kIntegers, biased)));
-    sums = hn::MulAdd(mantissas, powers, sums);
+    const auto [mantissas, powers] = ComputeExponentials(head, position, sums);
     const Floats factors =
         LoadFloats(&value_scales_[position]) * Splat(weight_factor_);
     return hn::MulAdd(mantissas * factors, powers, Splat(-kRoundingBias));
+  }
+
+  // Replaces scores by their unquantized weights, divided by kPowerCorrection,
+  // and returns those. Updates `sums` as ComputeBiasedWeights() does.
+  HWY_INLINE Floats ComputeFloatWeights(int head, ptrdiff_t position,
+                                        Floats& sums) {
+    const auto [mantissas, powers] = ComputeExponentials(head, position, sums);
+    const Floats weights =
+        mantissas * powers * LoadFloats(&value_scales_[position]);
+    StoreFloats(weights, &scores_[head][position]);
+    return weights;
+  }
+
+  // Stores the weights of positions [0, end), given the `maxima` of the results
+  // of ComputeFloatWeights().
+  HWY_INLINE void QuantizeFloatWeights(const FloatVectors<kHeadCount>& maxima,
+                                       ptrdiff_t end) {
+    HeadFloats factors;
+    ReduceMaxima<kHeadCount>(maxima, factors);
+    for (int head = 0; head < kHeadCount; head += kLaneCount) {
+      const Floats largest = LoadFloats(&factors[head]);
+      StoreFloats(largest / Splat(kMaxAttentionWeight / kPowerCorrection),
+                  &weight_scales_[head]);
+      StoreFloats(Splat(-kMaxAttentionWeight) / largest, &factors[head]);
+    }
+    for (ptrdiff_t position = 0; position < end; position += kLaneCount) {
+      FloatVectors<kHeadCount> weights;
+#pragma GCC unroll 4
+      for (int head = 0; head < kHeadCount; ++head) {
+        weights[head] =
+            LoadFloats(&scores_[head][position]) * Splat(factors[head]) -
+            Splat(kRoundingBias);
+      }
+      StoreWeights(weights, position);
+    }
   }
 
   // Stores the results of ComputeBiasedWeights() of all heads. Call it for
@@ -279,6 +304,30 @@ class SpanSoftmax {
   static constexpr float kPowerBias = 128;
   static constexpr float kPowerCorrection = 0.5F;
 
+  // The product of the two is the coarse exponential / kPowerCorrection.
+  struct Exponentials {
+    Floats mantissas;
+    Floats powers;
+  };
+
+  HWY_INLINE Exponentials ComputeExponentials(int head, ptrdiff_t position,
+                                              Floats& sums) const {
+    const Floats exponents = hn::Max(
+        (LoadFloats(&scores_[head][position]) - Splat(max_scores_[head])) *
+            Splat(query_scales_[head]),
+        LoadFloats(&min_exponents_[position]));
+    const Floats bias = Splat(kRoundingBias + kPowerBias);
+    const Floats biased = exponents + bias;
+    const Floats fractions = exponents - (biased - bias);
+    const Floats mantissas =
+        (fractions + Splat(kCoarseExp2Linear)) * fractions +
+        Splat(kCoarseExp2Constant);
+    const Floats powers =
+        hn::BitCast(kFloats, hn::ShiftLeft<23>(hn::BitCast(kIntegers, biased)));
+    sums = hn::MulAdd(mantissas, powers, sums);
+    return {mantissas, powers};
+  }
+
   HWY_INLINE void MergeMaxScores(SoftmaxState<kHeadCount>& state) {
     for (int head = 0; head < kHeadCount; head += kLaneCount) {
       // The side with the larger maximum has the factor exp2(0) = 1.
@@ -291,7 +340,8 @@ class SpanSoftmax {
       const Floats span_factors =
           hn::IfThenElse(old_max < span_max, Splat(1), decay);
       StoreFloats(span_factors, &span_factors_[head]);
-      StoreFloats(span_factors * Splat(weight_scale_), &product_factors_[head]);
+      StoreFloats(span_factors * LoadFloats(&weight_scales_[head]),
+                  &product_factors_[head]);
       StoreFloats(hn::Max(old_max, span_max), &state.max_scores[head]);
     }
   }
@@ -309,9 +359,10 @@ class SpanSoftmax {
   HeadFloats old_factors_;
   HeadFloats span_factors_;
   HeadFloats product_factors_;
+  HeadFloats weight_scales_;
   alignas(16) float query_scales_[kMaxHeadCount];
   float weight_factor_;
-  float weight_scale_;
+
   size_t outlier_count_ = 0;
   OutlierWeights outliers_[kSpanPositionCount / kLaneCount];
 };

@@ -64,9 +64,12 @@ class SpanAttention {
 
   // `pages` starts at the span's first page, and `block_offset` is that of the
   // KvBlock in each page.
-  HWY_INLINE SpanAttention(std::byte* const* pages, size_t block_offset,
-                           KvPrefetcher::Pace pace)
-      : pages_(pages), block_offset_(block_offset), pace_(pace) {}
+  HWY_INLINE SpanAttention(Arithmetic arithmetic, std::byte* const* pages,
+                           size_t block_offset, KvPrefetcher::Pace pace)
+      : pages_(pages),
+        block_offset_(block_offset),
+        pace_(pace),
+        arithmetic_(arithmetic) {}
 
   // Adds the first `position_count` >= 1 positions to `state`, that of heads
   // [first_head, first_head + kHeadCount). `state` is complete after the next
@@ -80,8 +83,10 @@ class SpanAttention {
     }
     ComputeScores(query.values(first_head),
                   query.bias_corrections() + first_head);
-    // The values of the previous call hide the latencies of this softmax.
-    if (!TryInterleavedWeights(state)) {
+    if (arithmetic_ == Arithmetic::kTrained) {
+      Finish();
+      ComputeFullRangeWeights(state);
+    } else if (!TryInterleavedWeights(state)) {
       Finish();
       ComputeWeights(state);
     }
@@ -161,7 +166,34 @@ class SpanAttention {
     pace_ = pace;
   }
 
+  // Scales each head's weights by their largest, which takes a second pass.
+  HWY_NOINLINE void ComputeFullRangeWeights(State& state) {
+    KvPrefetcher::Pace pace = pace_;
+    typename Softmax::ExponentialSums sums;
+    FloatVectors<kHeadCount> maxima;
+#pragma GCC unroll 4
+    for (Floats& maximum : maxima) maximum = hn::Zero(kFloats);
+    const ptrdiff_t end = RoundUp(position_count_, kSliceSize);
+    for (ptrdiff_t begin = 0; begin < end; begin += kSliceSize) {
+#pragma GCC unroll 2
+      for (int step = 0; step < kSoftmaxStepCount; ++step) pace.Step();
+#pragma GCC unroll 2
+      for (int i = 0; i < kPartialSumVectorCount; ++i) {
+#pragma GCC unroll 4
+        for (int head = 0; head < kHeadCount; ++head) {
+          maxima[head] = hn::Max(maxima[head], softmax_.ComputeFloatWeights(
+                                                   head, begin + i * kLaneCount,
+                                                   sums.vectors[head][i]));
+        }
+      }
+    }
+    softmax_.QuantizeFloatWeights(maxima, end);
+    softmax_.Merge(sums, state.softmax);
+    pace_ = pace;
+  }
+
   // Does the work of Finish() and ComputeWeights(), if they can share a loop.
+  // The values of the previous call then hide the latencies of this softmax.
   HWY_INLINE bool TryInterleavedWeights(State& state) {
     // The other targets lack the registers, or the idle adders.
     if constexpr (HWY_TARGET == HWY_AVX3_DL) {
@@ -258,6 +290,7 @@ class SpanAttention {
   std::byte* const* pages_;
   size_t block_offset_;
   KvPrefetcher::Pace pace_;
+  Arithmetic arithmetic_;
   State* pending_state_ = nullptr;
   int pending_position_count_ = 0;
   int position_count_ = 0;  // For which `softmax_` has decoded the scales.

@@ -11,7 +11,7 @@
 #define HWY_TARGET_INCLUDE "model/kernels/attention_store.cc"
 #include "hwy/foreach_target.h"
 // Per-target headers must follow foreach_target.h.
-#include "model/kernels/vector-inl.h"
+#include "model/kernels/hadamard-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace moeserve::HWY_NAMESPACE {
@@ -31,7 +31,7 @@ class HeadVectors {
       vectors_[i] = LoadFloats(head + i * kLaneCount);
   }
 
-  HWY_INLINE void Rotate(const float* rotations) {
+  HWY_INLINE void Rotate(const float* rotations, Arithmetic arithmetic) {
     constexpr int kHalf = kVectorCount / 2;
 #pragma GCC unroll 4
     for (int i = 0; i < kHalf; ++i) {
@@ -41,6 +41,12 @@ class HeadVectors {
       const Floats second = vectors_[kHalf + i];
       vectors_[i] = first * cosines - second * sines;
       vectors_[kHalf + i] = second * cosines + first * sines;
+    }
+    if constexpr (kHeadSize >= kHadamardSize) {
+      if (arithmetic != Arithmetic::kTrained) return;
+#pragma GCC unroll 2
+      for (int i = 0; i < kVectorCount; i += kHadamardVectorCount)
+        TransformBlock(&vectors_[i]);
     }
   }
 
@@ -76,9 +82,9 @@ HWY_INLINE void StoreBytes(Integers lanes, Byte* bytes) {
 
 template <int kHeadSize>
 HWY_INLINE void StoreQuery(const float* projection, const float* rotations,
-                           QueryView query, int head) {
+                           Arithmetic arithmetic, QueryView query, int head) {
   HeadVectors<kHeadSize> vectors(projection);
-  vectors.Rotate(rotations);
+  vectors.Rotate(rotations, arithmetic);
   const float magnitude = vectors.ComputeMagnitude();
   int8_t* const values = query.values(head);
   Integers sums = hn::Zero(kIntegers);
@@ -95,9 +101,9 @@ HWY_INLINE void StoreQuery(const float* projection, const float* rotations,
 
 template <int kHeadSize>
 HWY_INLINE void StoreKey(const float* projection, const float* rotations,
-                         KvBlock block, int slot) {
+                         Arithmetic arithmetic, KvBlock block, int slot) {
   HeadVectors<kHeadSize> vectors(projection);
-  vectors.Rotate(rotations);
+  vectors.Rotate(rotations, arithmetic);
   const uint16_t scale = vectors.ComputeKvScale();
   block.scales()[slot].key = scale;
   alignas(kCacheLineSize) std::array<uint8_t, kHeadSize> key;
@@ -191,11 +197,12 @@ void StoreRows(AttentionShape shape, const RopeTable& rope_table, int layer,
     const int slot = row.position % kKvPagePositionCount;
     const float* projection = projections[i];
     for (int head = 0; head < shape.head_count; ++head, projection += kHeadSize)
-      StoreQuery<kHeadSize>(projection, rotations, query, head);
+      StoreQuery<kHeadSize>(projection, rotations, shape.arithmetic, query,
+                            head);
     for (int kv_head = 0; kv_head < shape.kv_head_count;
          ++kv_head, projection += kHeadSize) {
       const KvBlock block = GetBlock(shape, row, layer, kv_head);
-      StoreKey<kHeadSize>(projection, rotations, block, slot);
+      StoreKey<kHeadSize>(projection, rotations, shape.arithmetic, block, slot);
       StoreValue<kHeadSize>(projection + shape.kv_head_count * kHeadSize, block,
                             slot);
     }

@@ -260,5 +260,11 @@ INSTANTIATE_TEST_SUITE_P(Shapes, AttentionTest,
                                          AttentionShape{2, 2, 64},
                                          AttentionShape{6, 1, 32}));
 
+INSTANTIATE_TEST_SUITE_P(
+    TrainedShapes, AttentionTest,
+    testing::Values(AttentionShape{2, 1, 64, Arithmetic::kTrained},
+                    AttentionShape{4, 1, 128, Arithmetic::kTrained},
+                    AttentionShape{1, 1, 128, Arithmetic::kTrained}));
+
 }  // namespace
 }  // namespace moeserve

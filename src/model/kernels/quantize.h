@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "model/kernels/arithmetic.h"
 #include "model/kernels/quantized_vector.h"
 
 namespace moeserve {
@@ -12,12 +13,22 @@ namespace moeserve {
 // Quantizes `input` to values in [-127, 127].
 void QuantizeVector(std::span<const float> input, QuantizedVector* output);
 
-// Quantizes RMSNorm(input) * weights.
-void NormalizeAndQuantize(std::span<const float> input, const float* weights,
-                          float epsilon, QuantizedVector* output);
+// Applies the Hadamard transform, which is its own inverse, to each block.
+void ApplyHadamard(std::span<float> values);
 
-// Adds the dequantized `input` to `sum`.
-void AddQuantizedVector(const QuantizedVector& input, std::span<float> sum);
+// Replaces `values` by RMSNorm(values) * weights.
+void NormalizeVector(std::span<float> values, const float* weights,
+                     float epsilon);
+
+// Quantizes RMSNorm(input) * weights, or with kTrained its Hadamard transform.
+void NormalizeAndQuantize(std::span<const float> input, const float* weights,
+                          float epsilon, QuantizedVector* output,
+                          Arithmetic arithmetic = Arithmetic::kSeeded);
+
+// Adds the dequantized `input`, or with kTrained its Hadamard transform, to
+// `sum`.
+void AddQuantizedVector(const QuantizedVector& input, std::span<float> sum,
+                        Arithmetic arithmetic = Arithmetic::kSeeded);
 
 }  // namespace moeserve
 

@@ -27,7 +27,7 @@ TEST(QuantizeTest, RoundsTiesToEven) {
   });
 }
 
-TEST(QuantizeTest, MatchesScalarBits) {
+void ExpectScalarBits(Arithmetic arithmetic) {
   RandomInputs random;
   for (const int size : {64, 256, 1024}) {
     for (const float deviation : {0.0F, 1e-42F, 1e-13F, 0.02F, 1.0F, 1e15F}) {
@@ -39,19 +39,44 @@ TEST(QuantizeTest, MatchesScalarBits) {
       std::vector<float> expected_sum = weights;
       scalar::QuantizeVector(input, &expected[0]);
       scalar::NormalizeAndQuantize(input, weights.data(), kEpsilon,
-                                   &expected[1]);
-      scalar::AddQuantizedVector(expected[1], expected_sum);
+                                   &expected[1], arithmetic);
+      scalar::AddQuantizedVector(expected[1], expected_sum, arithmetic);
+      std::vector<float> expected_values = input;
+      scalar::NormalizeVector(expected_values, weights.data(), kEpsilon);
+      scalar::ApplyHadamard(expected_values);
       ForEachInstructionSet([&] {
         const QuantizedBatch actual(2, size);
         std::vector<float> actual_sum = weights;
         QuantizeVector(input, &actual[0]);
-        NormalizeAndQuantize(input, weights.data(), kEpsilon, &actual[1]);
-        AddQuantizedVector(actual[1], actual_sum);
+        NormalizeAndQuantize(input, weights.data(), kEpsilon, &actual[1],
+                             arithmetic);
+        AddQuantizedVector(actual[1], actual_sum, arithmetic);
+        std::vector<float> actual_values = input;
+        NormalizeVector(actual_values, weights.data(), kEpsilon);
+        ApplyHadamard(actual_values);
+        EXPECT_EQ(actual_values, expected_values);
         EXPECT_TRUE(actual == expected);
         EXPECT_EQ(actual_sum, expected_sum);
       });
     }
   }
+}
+
+TEST(QuantizeTest, MatchesScalarBits) {
+  ExpectScalarBits(Arithmetic::kSeeded);
+  ExpectScalarBits(Arithmetic::kTrained);
+}
+
+TEST(QuantizeTest, HadamardTransformSpreadsOutlierAndIsItsOwnInverse) {
+  std::vector<float> input(2 * kHadamardSize);
+  input[kHadamardSize + 37] = 80;
+  std::vector<float> values = input;
+
+  ApplyHadamard(values);
+  for (int i = 0; i < values.size(); ++i)
+    EXPECT_EQ(std::abs(values[i]), i < kHadamardSize ? 0 : 10);
+  ApplyHadamard(values);
+  EXPECT_EQ(values, input);
 }
 
 TEST(QuantizeTest, ApproximatesExactRmsNorm) {

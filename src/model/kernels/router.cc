@@ -6,8 +6,6 @@
 #include <cmath>
 #include <limits>
 
-#include "model/config.h"
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "model/kernels/router.cc"
 #include "hwy/foreach_target.h"
@@ -19,10 +17,10 @@ namespace moeserve::HWY_NAMESPACE {
 namespace {
 
 // The shape that the sorting network handles, which is that of the presets.
-constexpr int kMaxRouterLogitCount = 64;
+constexpr int kNetworkLogitCount = 64;
 constexpr int kSelectedExpertCount = 4;
 
-constexpr int kVectorCount = kMaxRouterLogitCount / kLaneCount;
+constexpr int kVectorCount = kNetworkLogitCount / kLaneCount;
 constexpr float kLowest = -std::numeric_limits<float>::infinity();
 
 // Returns the lanes of `mask` as bits.
@@ -77,12 +75,12 @@ HWY_INLINE uint64_t SelectLogits(const float* logits, int logit_count,
   uint64_t larger = 0;
   uint64_t equal = 0;
 #pragma GCC unroll 16
-  for (int begin = 0; begin < kMaxRouterLogitCount; begin += kLaneCount) {
+  for (int begin = 0; begin < kNetworkLogitCount; begin += kLaneCount) {
     const Floats values = LoadFloats(logits + begin);
     larger |= GetMaskBits(values > threshold) << begin;
     equal |= GetMaskBits(values == threshold) << begin;
   }
-  equal &= ~uint64_t{0} >> (kMaxRouterLogitCount - logit_count);
+  equal &= ~uint64_t{0} >> (kNetworkLogitCount - logit_count);
   uint64_t selected = larger;
   // This repeats only after a tie, and runs out of equal logits only with NaN.
   for (int count = std::popcount(larger); count < kSelectedExpertCount;
@@ -96,7 +94,7 @@ HWY_INLINE uint64_t SelectLogits(const float* logits, int logit_count,
 
 void SelectFourExperts(std::span<const float> logits,
                        std::span<uint8_t> experts, std::span<float> gates) {
-  std::array<float, kMaxRouterLogitCount> padded;
+  std::array<float, kNetworkLogitCount> padded;
   const float* values = logits.data();
   if (logits.size() < padded.size()) {
     std::fill(std::ranges::copy(logits, padded.begin()).out, padded.end(),
@@ -130,14 +128,14 @@ void SelectFourExperts(std::span<const float> logits,
 
 // Selects by rank, which is the number of logits that precede a logit.
 void SelectAnyExperts(std::span<const float> logits, std::span<uint8_t> experts,
-                      std::span<float> gates) {
+                      std::span<float> gates, GateSoftmax softmax) {
   const int logit_count = logits.size();
-  std::array<float, kMaxExpertCount> values;
+  std::array<float, kMaxRouterLogitCount> values;
   values.fill(kLowest);
   for (int i = 0; i < logit_count; ++i) {
     if (!std::isnan(logits[i])) values[i] = logits[i];
   }
-  std::array<int32_t, kMaxExpertCount> ranks;
+  std::array<int32_t, kMaxRouterLogitCount> ranks;
   Floats largest = Splat(kLowest);
   for (int begin = 0; begin < logit_count; begin += kLaneCount) {
     const Floats own = LoadFloats(&values[begin]);
@@ -156,7 +154,7 @@ void SelectAnyExperts(std::span<const float> logits, std::span<uint8_t> experts,
     largest = hn::Max(largest, own);
   }
   largest = hn::MaxOfLanes(kFloats, largest);
-  std::array<float, kMaxExpertCount> exponentials;
+  std::array<float, kMaxRouterLogitCount> exponentials;
   for (int begin = 0; begin < logit_count; begin += kLaneCount) {
     StoreFloats(Exp2((LoadFloats(&values[begin]) - largest) * Splat(kLog2E)),
                 &exponentials[begin]);
@@ -164,21 +162,23 @@ void SelectAnyExperts(std::span<const float> logits, std::span<uint8_t> experts,
   int selected_count = 0;
   float sum = 0;
   for (int expert = 0; expert < logit_count; ++expert) {
-    if (ranks[expert] >= std::ssize(experts)) continue;
-    experts[selected_count++] = expert;
-    sum += exponentials[expert];
+    const bool is_selected = ranks[expert] < std::ssize(experts);
+    if (is_selected) experts[selected_count++] = expert;
+    if (is_selected || softmax == GateSoftmax::kOverAll)
+      sum += exponentials[expert];
   }
   for (size_t slot = 0; slot < experts.size(); ++slot)
     gates[slot] = exponentials[experts[slot]] / sum;
 }
 
 void SelectExperts(std::span<const float> logits, std::span<uint8_t> experts,
-                   std::span<float> gates) {
-  if (experts.size() == kSelectedExpertCount &&
-      logits.size() <= kMaxRouterLogitCount) {
+                   std::span<float> gates, GateSoftmax softmax) {
+  if (softmax == GateSoftmax::kOverSelected &&
+      experts.size() == kSelectedExpertCount &&
+      logits.size() <= kNetworkLogitCount) {
     SelectFourExperts(logits, experts, gates);
   } else {
-    SelectAnyExperts(logits, experts, gates);
+    SelectAnyExperts(logits, experts, gates, softmax);
   }
 }
 
@@ -192,8 +192,8 @@ namespace moeserve {
 HWY_EXPORT(SelectExperts);
 
 void SelectExperts(std::span<const float> logits, std::span<uint8_t> experts,
-                   std::span<float> gates) {
-  HWY_DYNAMIC_DISPATCH(SelectExperts)(logits, experts, gates);
+                   std::span<float> gates, GateSoftmax softmax) {
+  HWY_DYNAMIC_DISPATCH(SelectExperts)(logits, experts, gates, softmax);
 }
 
 }  // namespace moeserve

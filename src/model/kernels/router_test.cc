@@ -62,6 +62,17 @@ TEST(RouterTest, ReturnsSoftmaxOfLargestLogitsInIndexOrder) {
                                                   {0.2, 0.1, 0.4, 0.3}));
 }
 
+TEST(RouterTest, ReturnsPartOfSoftmaxOverAllLogits) {
+  Selection selection{std::vector<uint8_t>(2), std::vector<float>(2)};
+  SelectExperts(
+      std::array{std::log(4.0F), 0.0F, std::log(3.0F), std::log(2.0F)},
+      selection.experts, selection.gates, GateSoftmax::kOverAll);
+
+  EXPECT_THAT(selection.experts, ElementsAre(0, 2));
+  EXPECT_THAT(selection.gates,
+              testing::Pointwise(testing::FloatNear(1e-6), {0.4, 0.3}));
+}
+
 TEST(RouterTest, MatchesSortingImplementation) {
   RandomInputs random;
   ForEachInstructionSet([&] {

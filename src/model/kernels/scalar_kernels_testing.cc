@@ -77,15 +77,16 @@ std::vector<float> Multiply(MatrixShape shape, const std::byte* packed,
 }
 
 std::vector<float> Rotate(const float* head, const float* rotations,
-                          int head_size) {
-  const int half = head_size / 2;
-  std::vector<float> rotated(head_size);
+                          AttentionShape shape) {
+  const int half = shape.head_size / 2;
+  std::vector<float> rotated(shape.head_size);
   for (int i = 0; i < half; ++i) {
     const float cosine = rotations[i];
     const float sine = rotations[half + i];
     rotated[i] = head[i] * cosine - head[half + i] * sine;
     rotated[half + i] = head[half + i] * cosine + head[i] * sine;
   }
+  if (shape.arithmetic == Arithmetic::kTrained) ApplyHadamard(rotated);
   return rotated;
 }
 
@@ -133,13 +134,26 @@ void AttendHead(AttentionShape shape, int layer, const AttentionRow& row,
     }
     PartialSums span_denominators{};
     std::vector<int32_t> sums(shape.head_size);
+    std::vector<float> exponentials;
+    float max_weight = 0;
+    for (const CachedPosition& position : span) {
+      exponentials.push_back(
+          ComputeCoarseExp2((position.score - span_max_score) * query_scale));
+      max_weight =
+          std::max(max_weight, exponentials.back() * position.value_scale);
+    }
+    const bool is_trained = shape.arithmetic == Arithmetic::kTrained;
+    const float weight_scale = is_trained
+                                   ? max_weight / kMaxAttentionWeight
+                                   : max_value_scale / kProbabilityFactor;
     for (size_t j = 0; j < span.size(); ++j) {
-      const float exponential =
-          ComputeCoarseExp2((span[j].score - span_max_score) * query_scale);
+      const float exponential = exponentials[j];
       span_denominators[j % kPartialSumCount] += exponential;
       const int weight = RoundToNearest(
-          exponential *
-          (span[j].value_scale * (kProbabilityFactor / max_value_scale)));
+          is_trained ? exponential * span[j].value_scale *
+                           (kMaxAttentionWeight / max_weight)
+                     : exponential * (span[j].value_scale *
+                                      (kProbabilityFactor / max_value_scale)));
       for (int i = 0; i < shape.head_size; ++i)
         sums[i] += weight * span[j].values[i];
     }
@@ -155,8 +169,7 @@ void AttendHead(AttentionShape shape, int layer, const AttentionRow& row,
     }
     for (int i = 0; i < shape.head_size; ++i) {
       output[i] = output[i] * old_factor +
-                  static_cast<float>(sums[i]) *
-                      (span_factor * (max_value_scale / kProbabilityFactor));
+                  static_cast<float>(sums[i]) * (span_factor * weight_scale);
     }
   }
   for (float& x : output) x *= 1 / ReducePartialSums(denominators);
@@ -181,21 +194,47 @@ void QuantizeVector(std::span<const float> input, QuantizedVector* output) {
 }
 
 void NormalizeAndQuantize(std::span<const float> input, const float* weights,
-                          float epsilon, QuantizedVector* output) {
+                          float epsilon, QuantizedVector* output,
+                          Arithmetic arithmetic) {
   PartialSums squares{};
   std::vector<float> weighted(input.size());
   for (size_t i = 0; i < input.size(); ++i) {
     squares[i % kPartialSumCount] += input[i] * input[i];
     weighted[i] = input[i] * weights[i];
   }
+  if (arithmetic == Arithmetic::kTrained) ApplyHadamard(weighted);
   output->scale =
       Quantize(weighted, output->values()) /
       std::sqrt(ReducePartialSums(squares) / input.size() + epsilon);
 }
 
-void AddQuantizedVector(const QuantizedVector& input, std::span<float> sum) {
-  for (size_t i = 0; i < sum.size(); ++i)
-    sum[i] += input.values()[i] * input.scale;
+void AddQuantizedVector(const QuantizedVector& input, std::span<float> sum,
+                        Arithmetic arithmetic) {
+  std::vector<float> values(input.values(), input.values() + sum.size());
+  if (arithmetic == Arithmetic::kTrained) ApplyHadamard(values);
+  for (size_t i = 0; i < sum.size(); ++i) sum[i] += values[i] * input.scale;
+}
+
+void ApplyHadamard(std::span<float> values) {
+  for (size_t distance = 1; distance < kHadamardSize; distance *= 2) {
+    for (size_t i = 0; i < values.size(); ++i) {
+      if ((i & distance) != 0) continue;
+      const float first = values[i];
+      values[i] = first + values[i + distance];
+      values[i + distance] = first - values[i + distance];
+    }
+  }
+  for (float& value : values) value *= kHadamardFactor;
+}
+
+void NormalizeVector(std::span<float> values, const float* weights,
+                     float epsilon) {
+  PartialSums squares{};
+  for (size_t i = 0; i < values.size(); ++i)
+    squares[i % kPartialSumCount] += values[i] * values[i];
+  const float factor =
+      1 / std::sqrt(ReducePartialSums(squares) / values.size() + epsilon);
+  for (float& value : values) value = value * *weights++ * factor;
 }
 
 void MultiplyMatrixAndAdd(MatrixShape shape, const std::byte* packed,
@@ -248,7 +287,7 @@ void StoreQueryKeyValue(AttentionShape shape, const RopeTable& rope_table,
   const QueryView query(shape, row.query);
   for (int h = 0; h < shape.head_count; ++h, head += head_size) {
     query.scales()[h] =
-        Quantize(Rotate(head, rotations, head_size), query.values(h)) *
+        Quantize(Rotate(head, rotations, shape), query.values(h)) *
         (kLog2E / std::sqrt(static_cast<float>(head_size)));
     query.bias_corrections()[h] = 0;
     for (int i = 0; i < head_size; ++i) {
@@ -262,7 +301,7 @@ void StoreQueryKeyValue(AttentionShape shape, const RopeTable& rope_table,
     std::vector<int8_t> key(head_size);
     std::vector<int8_t> value(head_size);
     block.scales()[slot].key =
-        QuantizeKv(Rotate(head, rotations, head_size), key.data());
+        QuantizeKv(Rotate(head, rotations, shape), key.data());
     block.scales()[slot].value = QuantizeKv(
         {head + shape.kv_head_count * head_size, value.size()}, value.data());
     for (int i = 0; i < head_size; ++i) {

@@ -17,8 +17,13 @@ float ComputeExp2(float x);
 
 void QuantizeVector(std::span<const float> input, QuantizedVector* output);
 void NormalizeAndQuantize(std::span<const float> input, const float* weights,
-                          float epsilon, QuantizedVector* output);
-void AddQuantizedVector(const QuantizedVector& input, std::span<float> sum);
+                          float epsilon, QuantizedVector* output,
+                          Arithmetic arithmetic = Arithmetic::kSeeded);
+void AddQuantizedVector(const QuantizedVector& input, std::span<float> sum,
+                        Arithmetic arithmetic = Arithmetic::kSeeded);
+void ApplyHadamard(std::span<float> values);
+void NormalizeVector(std::span<float> values, const float* weights,
+                     float epsilon);
 void MultiplyMatrixAndAdd(MatrixShape shape, const std::byte* packed,
                           const QuantizedVector& input, float* output);
 void RunExpert(ExpertShape shape, const std::byte* weights,

@@ -31,7 +31,7 @@ absl::Status ValidateRequest(const GenerationRequest& request,
 FinishReason GetFinishReason(const ModelConfig& config,
                              const GenerationRequest& request,
                              std::span<const SampledToken> tokens) {
-  if (tokens.back().token == config.eos_token && !request.ignore_eos) {
+  if (config.IsEndOfSequence(tokens.back().token) && !request.ignore_eos) {
     return FinishReason::kStop;
   }
   return tokens.size() == request.max_tokens ? FinishReason::kLength

@@ -17,7 +17,7 @@ ReferenceOutput RunTiny(const GenerationRequest& request,
   return RunReference(GetTinyReferenceModel(), request, tokenizer).value();
 }
 
-// The golden values change only with kArithmeticVersion, the tokenizer or
+// The golden values change only with the Arithmetic, the tokenizer or
 // kSeededWeightsVersion.
 TEST(TokenLoopTest, TinyProducesGoldenTokens) {
   const ReferenceOutput greedy = RunTiny(MakeSeededRequest(3, 300, 8));

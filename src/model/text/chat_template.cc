@@ -1,20 +1,96 @@
 #include "model/text/chat_template.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace moeserve {
+namespace {
+
+// Encodes each run of text between special tokens as a whole, as the source of
+// a template is encoded.
+class PromptBuilder {
+ public:
+  explicit PromptBuilder(const Tokenizer& tokenizer) : tokenizer_(tokenizer) {}
+
+  void AppendText(std::string_view text) { text_ += text; }
+
+  void AppendSymbols(std::u32string_view symbols) {
+    for (const Symbol symbol : symbols) {
+      if (symbol < kFirstControlSymbol) {
+        text_ += static_cast<char>(symbol);
+      } else {
+        EncodeText();
+        tokens_.push_back(static_cast<TokenId>(symbol - kFirstControlSymbol));
+      }
+    }
+  }
+
+  // Appends `calls` as the model generates them.
+  void AppendToolCalls(std::span<const ToolCall> calls) {
+    if (calls.empty()) return;
+    const ToolCallSyntax& syntax = tokenizer_.tool_format()->call_syntax;
+    AppendSymbols(SymbolString{ConvertToSymbol(syntax.marker)});
+    for (const ToolCall& call : calls) {
+      AppendSymbols(&call == calls.data() ? syntax.prefix : syntax.separator);
+      AppendText(call.name);
+      AppendSymbols(syntax.infix);
+      AppendText(call.arguments);
+    }
+    AppendSymbols(syntax.suffix);
+  }
+
+  std::vector<TokenId> TakeTokens() {
+    EncodeText();
+    return std::move(tokens_);
+  }
+
+ private:
+  void EncodeText() {
+    if (text_.empty()) return;
+    const std::vector<TokenId> tokens =
+        tokenizer_.Encode(std::exchange(text_, {}), tokens_.empty());
+    tokens_.insert(tokens_.end(), tokens.begin(), tokens.end());
+  }
+
+  const Tokenizer& tokenizer_;
+  std::vector<TokenId> tokens_;
+  std::string text_;
+};
+
+const MessageFrame& GetFrame(const Tokenizer& tokenizer,
+                             const ChatMessage& message) {
+  const ChatFormat& format = *tokenizer.chat_format();
+  if (message.is_tool_list) return format.tool_list;
+  if (message.tool_call_id && tokenizer.tool_format()->has_own_messages)
+    return format.tool_result;
+  if (message.role == kSystemToken) return format.system;
+  return message.role == kUserToken ? format.user : format.assistant;
+}
+
+}  // namespace
 
 std::vector<TokenId> ApplyChatTemplate(const Tokenizer& tokenizer,
                                        std::span<const ChatMessage> messages,
                                        bool add_generation_prompt) {
-  std::vector<TokenId> tokens = {kBosToken};
-  for (const ChatMessage& message : messages) {
-    const std::vector<TokenId> content = tokenizer.Encode(message.content);
-    tokens.push_back(message.role);
-    tokens.insert(tokens.end(), content.begin(), content.end());
-    AppendToolCallTokens(tokenizer, message.tool_calls, tokens);
-    tokens.push_back(kEosToken);
+  const ChatFormat& format = *tokenizer.chat_format();
+  PromptBuilder prompt(tokenizer);
+  prompt.AppendSymbols(format.prefix);
+  if (!messages.empty() && messages[0].role != kSystemToken) {
+    const SymbolString& text = messages[0].is_tool_list
+                                   ? format.default_system_with_tools
+                                   : format.default_system;
+    if (!text.empty())
+      prompt.AppendSymbols(format.system.prefix + text + format.system.suffix);
   }
-  if (add_generation_prompt) tokens.push_back(kAssistantToken);
-  return tokens;
+  for (const ChatMessage& message : messages) {
+    const MessageFrame& frame = GetFrame(tokenizer, message);
+    prompt.AppendSymbols(frame.prefix);
+    prompt.AppendText(message.content);
+    prompt.AppendToolCalls(message.tool_calls);
+    prompt.AppendSymbols(frame.suffix);
+  }
+  if (add_generation_prompt) prompt.AppendSymbols(format.assistant.prefix);
+  return prompt.TakeTokens();
 }
 
 }  // namespace moeserve

@@ -16,11 +16,12 @@ struct ChatMessage {
   std::vector<ToolCall> tool_calls;  // They follow an assistant's content.
   // Set in a user message that is the result of a call; see RenderToolText().
   std::optional<std::string> tool_call_id;
+  bool is_tool_list = false;  // See ToolFormat::has_own_messages.
 };
 
-// Returns <s>, then the role token, content and </s> of each message, then
-// <|assistant|> if `add_generation_prompt`. Content is encoded as plain text,
-// so it cannot produce a special token.
+// Returns the prompt of `messages`. `tokenizer` must have a chat format and, if
+// there are tool calls, a tool format. Content is encoded as plain text, so it
+// cannot produce a special token.
 std::vector<TokenId> ApplyChatTemplate(const Tokenizer& tokenizer,
                                        std::span<const ChatMessage> messages,
                                        bool add_generation_prompt = true);

@@ -20,7 +20,7 @@ struct Merge {
 };
 
 // An element of a doubly linked list, stored at the symbol's first byte.
-struct Symbol {
+struct SymbolLinks {
   int previous = -1;
   int next = -1;  // -1 if no symbol starts here.
 };
@@ -32,21 +32,32 @@ const MergeTable::Entry* MergeTable::FindPiece(std::string_view text) const {
   return entry == entries_.end() ? nullptr : &entry->second;
 }
 
+const float* MergeTable::FindScore(PairView pair) const {
+  if (pair_scores_.empty()) {
+    const Entry* entry = FindPiece(pair.first);
+    return entry == nullptr ? nullptr : &entry->score;
+  }
+  const auto entry = pair_scores_.find(pair);
+  return entry == pair_scores_.end() ? nullptr : &entry->second;
+}
+
 std::vector<std::string_view> MergeTable::SplitIntoPieces(
     std::string_view text) const {
   const int size = static_cast<int>(text.size());
-  std::vector<Symbol> symbols(size + 1);
+  std::vector<SymbolLinks> symbols(size + 1);
   std::priority_queue<Merge> merges;
   const auto propose_merge_at = [&](int middle) {
     const auto [start, end] = symbols[middle];
     if (start < 0 || end < 0) return;
-    if (const Entry* entry = FindPiece(text.substr(start, end - start))) {
-      merges.push({entry->score, start, middle, end});
+    if (const float* score =
+            FindScore({text.substr(start, end - start), middle - start})) {
+      merges.push({*score, start, middle, end});
     }
   };
 
   for (int start = 0, end = 1; end <= size; ++end) {
-    if (end < size && IsContinuationByte(text[end])) continue;
+    if (end < size && !splits_into_bytes_ && IsContinuationByte(text[end]))
+      continue;
     symbols[start].next = end;
     symbols[end].previous = start;
     propose_merge_at(start);

@@ -11,6 +11,7 @@
 #include "model/checksum.h"
 #include "model/grammar/grammar_matcher.h"
 #include "model/manifest.h"
+#include "model/text/json_tokenizer.h"
 #include "model/text/tokenizer_model.pb.h"
 #include "model/text/utf8_decoder.h"
 
@@ -40,6 +41,23 @@ absl::Status ValidateModel(const wire::TokenizerModel& model) {
   return absl::OkStatus();
 }
 
+std::string FormatByteLabel(std::string_view bytes) {
+  std::string label = "bytes:";
+  for (const uint8_t byte : bytes) label += fmt::format("\\x{:02x}", byte);
+  return label;
+}
+
+// <s>, then the role's token, the content and </s> of each message.
+ChatFormat MakeSeededChatFormat() {
+  const auto make_frame = [](TokenId role) {
+    return MessageFrame{{ConvertToSymbol(role)}, {ConvertToSymbol(kEosToken)}};
+  };
+  return {{ConvertToSymbol(kBosToken)},
+          make_frame(kSystemToken),
+          make_frame(kUserToken),
+          make_frame(kAssistantToken)};
+}
+
 bool IsWord(std::string_view text) {
   return text.size() >= 3 && text[0] == ' ' &&
          std::all_of(text.begin() + 1, text.end(), absl::ascii_isalpha);
@@ -54,12 +72,52 @@ std::string FormatBytePiece(int value) {
 absl::StatusOr<Tokenizer> Tokenizer::Load(
     const std::filesystem::path& model_directory) {
   ASSIGN_OR_RETURN(const ModelManifest manifest, LoadManifest(model_directory));
-  const std::filesystem::path path = model_directory / kTokenizerFileName;
+  const std::filesystem::path path =
+      model_directory / (manifest.config.IsImported() ? kJsonTokenizerFileName
+                                                      : kTokenizerFileName);
   ASSIGN_OR_RETURN(const std::string serialized_model, ReadFile(path));
   RETURN_IF_ERROR(CompareChecksums(path.string(), manifest.tokenizer_checksum,
                                    ComputeChecksum(serialized_model)));
+  if (manifest.config.IsImported())
+    return ParseImported(serialized_model, manifest);
   ASSIGN_OR_RETURN(Tokenizer tokenizer, Parse(serialized_model));
-  tokenizer.eos_token_ = manifest.config.eos_token;
+  tokenizer.eos_tokens_ = {manifest.config.eos_token};
+  return tokenizer;
+}
+
+absl::StatusOr<Tokenizer> Tokenizer::ParseImported(
+    std::string_view json_text, const ModelManifest& manifest) {
+  ASSIGN_OR_RETURN(JsonTokenizer source, JsonTokenizer::Parse(json_text));
+  Tokenizer tokenizer;
+  SpecialTokenIds special_tokens;
+  for (const auto& [is_special, text, is_byte_fallback] : source.tokens()) {
+    const TokenId token = tokenizer.vocabulary_size();
+    if (is_special) {
+      special_tokens[text] = token;
+      tokenizer.pieces_.push_back(
+          {TokenKind::kSpecial, "",
+           text.empty() ? fmt::format("<unused{}>", token) : text});
+      continue;
+    }
+    const bool is_text = !is_byte_fallback && ReplaceInvalidUtf8(text) == text;
+    const TokenKind kind =
+        IsWord(text) ? TokenKind::kWord : TokenKind::kFragment;
+    tokenizer.pieces_.push_back(
+        {kind, text, is_text ? text : FormatByteLabel(text)});
+    tokenizer.max_token_size_ =
+        std::max(tokenizer.max_token_size_, text.size());
+  }
+  tokenizer.prompt_prefix_ = source.prompt_prefix();
+  tokenizer.json_tokenizer_ =
+      std::make_shared<JsonTokenizer>(std::move(source));
+  tokenizer.eos_tokens_ = manifest.config.other_eos_tokens;
+  tokenizer.eos_tokens_.insert(tokenizer.eos_tokens_.begin(),
+                               manifest.config.eos_token);
+  if (manifest.chat_format.empty()) return tokenizer;
+  ASSIGN_OR_RETURN(ParsedChatFormat format,
+                   ParseChatFormat(manifest.chat_format, special_tokens));
+  tokenizer.chat_format_ = std::move(format.chat);
+  tokenizer.tool_format_ = std::move(format.tools);
   return tokenizer;
 }
 
@@ -72,6 +130,7 @@ absl::StatusOr<Tokenizer> Tokenizer::Parse(std::string_view serialized_model) {
 
   Tokenizer tokenizer;
   tokenizer.output_bounds_ = kSeededOutputBounds;
+  tokenizer.chat_format_ = MakeSeededChatFormat();
   tokenizer.tool_format_ = MakeSeededToolFormat();
   absl::flat_hash_map<std::string, TokenId> byte_pieces;
   for (TokenId token = 0; token < model.pieces_size(); ++token) {
@@ -96,14 +155,16 @@ absl::StatusOr<Tokenizer> Tokenizer::Parse(std::string_view serialized_model) {
       return MakeModelError("must have the piece " + FormatBytePiece(value));
     }
     tokenizer.byte_tokens_[value] = entry->second;
-    tokenizer.pieces_[entry->second] = {
-        TokenKind::kByte, std::string(1, static_cast<char>(value)),
-        fmt::format("bytes:\\x{:02x}", value)};
+    const std::string bytes(1, static_cast<char>(value));
+    tokenizer.pieces_[entry->second] = {TokenKind::kByte, bytes,
+                                        FormatByteLabel(bytes)};
   }
   return tokenizer;
 }
 
-std::vector<TokenId> Tokenizer::Encode(std::string_view text) const {
+std::vector<TokenId> Tokenizer::Encode(std::string_view text,
+                                       bool is_first) const {
+  if (json_tokenizer_) return json_tokenizer_->Encode(text, is_first);
   std::vector<TokenId> tokens;
   for (const std::string_view piece : merge_table_.SplitIntoPieces(text)) {
     if (const MergeTable::Entry* entry = merge_table_.FindPiece(piece)) {

@@ -1,6 +1,7 @@
 #ifndef MOESERVE_MODEL_TEXT_TOKENIZER_H_
 #define MOESERVE_MODEL_TEXT_TOKENIZER_H_
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <filesystem>
@@ -16,16 +17,21 @@
 #include "model/config.h"
 #include "model/grammar/output_bounds.h"
 #include "model/sampler.h"
+#include "model/text/chat_format.h"
 #include "model/text/merge_table.h"
 #include "model/text/tool_format.h"
 
 namespace moeserve {
 
 class Grammar;
+class JsonTokenizer;
+struct ModelManifest;
 class TokenIndex;
 
-// Name of the SentencePiece model within a model directory.
+// The file of a seeded model, a SentencePiece model, and that of an imported
+// one.
 inline constexpr std::string_view kTokenizerFileName = "tokenizer.model";
+inline constexpr std::string_view kJsonTokenizerFileName = "tokenizer.json";
 
 // The number of byte fallback tokens.
 inline constexpr int kByteValueCount = 256;
@@ -36,7 +42,8 @@ std::string FormatBytePiece(int value);
 // U+2581, which stands for a space in the pieces of a SentencePiece model.
 inline constexpr char kSpaceSymbol[] = "\xe2\x96\x81";
 
-// Ids that every tokenizer has. No text encodes to any of them.
+// The ids of the seeded models, which also name the roles of any model's chat
+// messages. No text encodes to a special token.
 enum SpecialToken : TokenId {
   kUnknownToken = 0,
   kBosToken = 1,
@@ -55,21 +62,27 @@ enum class TokenKind {
   kWord,      // A space and at least two letters.
 };
 
-// Converts between UTF-8 text and token ids. Decode(Encode(text)) == text.
+// Converts between UTF-8 text and token ids. Decode(Encode(text)) == text,
+// unless a tokenizer.json normalizes text.
 // Token arguments must be in [0, vocabulary_size()). Thread-safe.
 //
 // Does not use libsentencepiece, whose exported copy of protobuf crashes a
 // process that also links libprotobuf. See journal/design/tokenizer.md.
 class Tokenizer {
  public:
-  // Reads `model_directory` / kTokenizerFileName. Returns DataLoss if it does
-  // not have the checksum that config.json records.
+  // Returns DataLoss if the tokenizer's file in `model_directory` does not have
+  // the checksum that config.json records.
   static absl::StatusOr<Tokenizer> Load(
       const std::filesystem::path& model_directory);
   static absl::StatusOr<Tokenizer> Parse(std::string_view serialized_model);
+  static absl::StatusOr<Tokenizer> ParseImported(std::string_view json_text,
+                                                 const ModelManifest& manifest);
 
-  // Adds no special token. `text` must be valid UTF-8.
-  std::vector<TokenId> Encode(std::string_view text) const;
+  // Adds no special token. `text` must be valid UTF-8. It `is_first` unless a
+  // special token precedes it, which decides a leading space in some
+  // vocabularies.
+  std::vector<TokenId> Encode(std::string_view text,
+                              bool is_first = true) const;
 
   // Returns valid UTF-8: each invalid sequence becomes U+FFFD. Special tokens
   // are omitted.
@@ -87,17 +100,26 @@ class Tokenizer {
 
   TokenKind GetKind(TokenId token) const { return pieces_[token].kind; }
 
+  // Only of a seeded model.
   TokenId GetByteToken(unsigned char byte) const { return byte_tokens_[byte]; }
 
   // Returns whether `token` ends an output.
-  bool IsEndOfSequence(TokenId token) const { return token == eos_token_; }
+  bool IsEndOfSequence(TokenId token) const {
+    return std::ranges::count(eos_tokens_, token) > 0;
+  }
 
   // Returns null if `grammar` is. The tokenizer must outlive the filter.
   TokenFilter MakeFilter(std::shared_ptr<const Grammar> grammar) const;
   // The first call builds it.
   const TokenIndex& GetTokenIndex() const;
 
-  TokenId eos_token() const { return eos_token_; }
+  TokenId eos_token() const { return eos_tokens_[0]; }
+  // The special tokens before a completion's prompt.
+  const std::vector<TokenId>& prompt_prefix() const { return prompt_prefix_; }
+  // Null if the model cannot chat.
+  const ChatFormat* chat_format() const {
+    return chat_format_ ? &*chat_format_ : nullptr;
+  }
   const OutputBounds& output_bounds() const { return output_bounds_; }
   // Null if the model cannot call tools.
   const ToolFormat* tool_format() const {
@@ -122,11 +144,15 @@ class Tokenizer {
 
   Tokenizer() = default;
 
+  // If set, it replaces `merge_table_` and `byte_tokens_`.
+  std::shared_ptr<const JsonTokenizer> json_tokenizer_;
   MergeTable merge_table_;
   std::vector<Piece> pieces_;
   std::array<TokenId, kByteValueCount> byte_tokens_ = {};
   size_t max_token_size_ = 0;
-  TokenId eos_token_ = kEosToken;
+  std::vector<TokenId> eos_tokens_ = {kEosToken};
+  std::vector<TokenId> prompt_prefix_ = {kBosToken};
+  std::optional<ChatFormat> chat_format_;
   OutputBounds output_bounds_;
   std::optional<ToolFormat> tool_format_;
   std::shared_ptr<LazyTokenIndex> token_index_ =

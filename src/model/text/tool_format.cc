@@ -6,6 +6,40 @@
 #include "model/text/chat_template.h"
 
 namespace moeserve {
+namespace {
+
+// Gives the JSON `text` the layout of Python's json.dumps(indent=4).
+std::string IndentJson(std::string_view text) {
+  constexpr int kIndent = 4;
+  std::string result;
+  size_t depth = 0;
+  const auto start_line = [&] {
+    result.append("\n").append(depth * kIndent, ' ');
+  };
+  bool is_in_string = false;
+  for (size_t i = 0; i < text.size(); ++i) {
+    const char byte = text[i];
+    if (is_in_string || byte == '"') {
+      result += byte;
+      if (byte == '\\') result += text[++i];
+      if (byte == '"') is_in_string = !is_in_string;
+    } else if (text.substr(i, 2) == "{}" || text.substr(i, 2) == "[]") {
+      result += text.substr(i++, 2);
+    } else if (byte == '}' || byte == ']') {
+      --depth;
+      start_line();
+      result += byte;
+    } else if (byte != ' ') {
+      result += byte;
+      if (byte == ':') result += ' ';
+      if (byte == '{' || byte == '[') ++depth;
+      if (byte == '{' || byte == '[' || byte == ',') start_line();
+    }
+  }
+  return result;
+}
+
+}  // namespace
 
 ToolFormat MakeSeededToolFormat() {
   return {.call_syntax = {.marker = kAssistantToken,
@@ -18,6 +52,16 @@ ToolFormat MakeSeededToolFormat() {
 void RenderToolText(const ToolFormat& format,
                     std::span<const std::string> descriptions,
                     std::vector<ChatMessage>& messages) {
+  if (format.has_own_messages) {
+    if (descriptions.empty()) return;
+    const bool has_system =
+        !messages.empty() && messages[0].role == kSystemToken;
+    messages.insert(messages.begin() + has_system,
+                    {.content = IndentJson(
+                         fmt::format("[{}]", fmt::join(descriptions, ","))),
+                     .is_tool_list = true});
+    return;
+  }
   bool follows_result = false;
   for (ChatMessage& message : std::exchange(messages, {})) {
     const bool is_result = message.tool_call_id.has_value();
@@ -38,38 +82,6 @@ void RenderToolText(const ToolFormat& format,
   content +=
       fmt::format("{}{}{}{}", content.empty() ? "" : "\n\n", format.list_prefix,
                   fmt::join(descriptions, "\n"), format.list_suffix);
-}
-
-void AppendToolCallTokens(const Tokenizer& tokenizer,
-                          std::span<const ToolCall> calls,
-                          std::vector<TokenId>& tokens) {
-  if (calls.empty()) return;
-  const ToolCallSyntax& syntax = tokenizer.tool_format()->call_syntax;
-  std::string text;
-  const auto encode_text = [&] {
-    const std::vector<TokenId> encoded =
-        tokenizer.Encode(std::exchange(text, {}));
-    tokens.insert(tokens.end(), encoded.begin(), encoded.end());
-  };
-  const auto append_symbols = [&](const SymbolString& symbols) {
-    for (const Symbol symbol : symbols) {
-      if (symbol < kFirstControlSymbol) {
-        text.push_back(symbol);
-      } else {
-        encode_text();
-        tokens.push_back(symbol - kFirstControlSymbol);
-      }
-    }
-  };
-  tokens.push_back(syntax.marker);
-  for (const ToolCall& call : calls) {
-    append_symbols(&call == calls.data() ? syntax.prefix : syntax.separator);
-    text += call.name;
-    append_symbols(syntax.infix);
-    text += call.arguments;
-  }
-  append_symbols(syntax.suffix);
-  encode_text();
 }
 
 }  // namespace moeserve

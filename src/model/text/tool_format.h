@@ -10,7 +10,6 @@
 
 namespace moeserve {
 
-class Tokenizer;
 struct ChatMessage;
 
 // How a model's prompts and outputs represent tools.
@@ -22,6 +21,9 @@ struct ToolFormat {
   // Around each result. Consecutive results are the lines of one user message.
   std::string result_prefix;
   std::string result_suffix;
+  // If true, those four are unused. The list, a JSON array, and each result are
+  // messages with their own frames in the ChatFormat.
+  bool has_own_messages = false;
 };
 
 // Returns the format of the seeded models.
@@ -32,12 +34,6 @@ ToolFormat MakeSeededToolFormat();
 void RenderToolText(const ToolFormat& format,
                     std::span<const std::string> descriptions,
                     std::vector<ChatMessage>& messages);
-
-// Appends `calls` as the model generates them. Unless they are empty,
-// `tokenizer` must have a tool format.
-void AppendToolCallTokens(const Tokenizer& tokenizer,
-                          std::span<const ToolCall> calls,
-                          std::vector<TokenId>& tokens);
 
 }  // namespace moeserve
 

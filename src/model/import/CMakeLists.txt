@@ -1,0 +1,1 @@
+add_module(model_import DEPENDS model text)

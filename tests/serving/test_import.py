@@ -1,0 +1,178 @@
+"""Tests `moeserve model import` on random checkpoints. test_transformers.py has its accuracy."""
+
+import json
+import os
+import signal
+
+import numpy as np
+import pytest
+
+import numpy_model
+from harness.checkpoints import (CONFIGS, END_OF_TEXT, MESSAGE_END, MESSAGE_START, TOKEN_COUNT,
+                                 generate_tensors, import_checkpoint, make_config,
+                                 write_checkpoint, write_safetensors)
+from harness.program import run_moeserve, run_reference
+from model_directory import ModelDirectory
+
+BODY = {"prompt": "in the", "max_tokens": 4, "temperature": 1, "seed": 1, "logprobs": 20,
+        "ignore_eos": True}
+
+
+def read_files(directory):
+    return {path.name: path.read_bytes() for path in directory.iterdir()}
+
+
+def edit_json(path, **changes):
+    path.write_text(json.dumps(json.loads(path.read_text()) | changes))
+
+
+@pytest.mark.parametrize("model_type", CONFIGS)
+def test_matches_numpy_bit_for_bit(tmp_path, monkeypatch, model_type):
+    model = import_checkpoint(write_checkpoint(tmp_path / "a", make_config(model_type)))
+    # Attention has two spans.
+    body = BODY | {"prompt": np.random.default_rng(1).integers(TOKEN_COUNT, size=260).tolist()}
+    [result] = run_reference(model, [body])
+    expected = list(numpy_model.generate_tokens(ModelDirectory(model), body))
+
+    assert result["token_ids"] == [token for token, _ in expected]
+    for position, (_, logprobs) in enumerate(expected):
+        alternatives = np.float32(list(result["logprobs"]["top_logprobs"][position].values()))
+        assert np.array_equal(np.sort(alternatives)[-20:], np.sort(logprobs)[-20:])
+    for instruction_set in ("portable", "sse4"):
+        monkeypatch.setenv("MOESERVE_INSTRUCTION_SET", instruction_set)
+        assert run_reference(model, [body]) == [result]
+
+
+@pytest.mark.parametrize("model_type", ["granitemoe", "mixtral"])
+def test_weights_keep_their_values(tmp_path, model_type):
+    config = make_config(model_type)
+    tensors = generate_tensors(config)
+    model = ModelDirectory(import_checkpoint(write_checkpoint(tmp_path / "a", config)))
+    expert = model.read_expert(1, 3)
+    prefix = "model.layers.1.block_sparse_moe"
+    if model_type == "mixtral":
+        gate, up, down = (tensors[f"{prefix}.experts.3.w{index}.weight"] for index in (1, 3, 2))
+        head = tensors["lm_head.weight"]
+    else:
+        gate, up = np.split(tensors[f"{prefix}.input_linear.weight"][3], 2)
+        down = tensors[f"{prefix}.output_linear.weight"][3] * config["residual_multiplier"]
+        head = tensors["model.embed_tokens.weight"] / config["logits_scaling"]
+
+    mix = numpy_model.apply_hadamard
+    for matrix, expected in [(expert.gate, mix(gate)), (expert.up, mix(up)),
+                             (expert.down, mix(down.T.copy()).T),
+                             (model.read_matrix("lm_head"), mix(head))]:
+        assert np.abs(matrix.values - expected / matrix.scales[:, None]).max() <= 0.501
+
+
+def test_bytes_do_not_depend_on_dtype_shards_threads_or_instruction_set(tmp_path, monkeypatch):
+    config = make_config("mixtral")
+    expected = read_files(import_checkpoint(write_checkpoint(tmp_path / "a", config), "--name=m"))
+    monkeypatch.setenv("MOESERVE_INSTRUCTION_SET", "portable")
+    for dtype, count in (("F16", 3), ("F32", 1)):
+        checkpoint = write_checkpoint(tmp_path / dtype, config, dtype=dtype, shard_count=count)
+        model = import_checkpoint(checkpoint, "--name=m", f"--threads={count}")
+        assert read_files(model) == expected
+
+
+def replace_tensors(checkpoint, changes, dtype="F32"):
+    tensors = generate_tensors(make_config("mixtral")) | changes
+    (checkpoint / "model.safetensors.index.json").unlink()
+    write_safetensors(checkpoint / "model.safetensors",
+                      {name: values for name, values in tensors.items() if values is not None},
+                      dtype)
+
+
+def edit_config(**changes):
+    return lambda checkpoint: edit_json(checkpoint / "config.json", **changes)
+
+
+LAST_EXPERT = "model.layers.1.block_sparse_moe.experts.7.w2.weight"
+BIAS = "model.layers.0.self_attn.q_proj.bias"
+
+
+@pytest.mark.parametrize("damage, message", [
+    (edit_config(model_type="llama"), 'olmoe or qwen3_moe; got "llama"'),
+    (edit_config(rope_scaling={"rope_type": "yarn"}), "rope_scaling must be null"),
+    (edit_config(hidden_act="gelu"), 'hidden_act must be "silu"'),
+    (edit_config(num_experts_per_tok=9), "num_experts_per_tok must be in [1, 8]; got 9"),
+    (edit_config(head_dim=32), "head_dim must be a multiple of 64; got 32"),
+    (edit_config(intermediate_size=64), "must have the shape [64, 128]; got [192, 128]"),
+    (edit_config(vocab_size=200), f"at most vocab_size = 200 tokens; got {TOKEN_COUNT}"),
+    (edit_config(eos_token_id=None), "eos_token_id is missing"),
+    (lambda path: (path / "model-1.safetensors").unlink(), "model-1.safetensors"),
+    (lambda path: os.truncate(path / "model-1.safetensors", 90000), "1.safetensors is truncated"),
+    (lambda path: (path / "tokenizer.json").unlink(), "tokenizer.json"),
+    (lambda path: edit_json(path / "tokenizer.json", normalizer={"type": "NFKC"}), "NFKC"),
+    (lambda path: replace_tensors(path, {}, "F8_E4M3"), "BF16, F16 or F32; got F8_E4M3"),
+    (lambda path: replace_tensors(path, {LAST_EXPERT: None}), f"{LAST_EXPERT} is missing"),
+    (lambda path: replace_tensors(path, {BIAS: np.ones(128)}), f"{BIAS} is not supported"),
+    (lambda path: replace_tensors(path, {LAST_EXPERT: np.full((128, 192), np.nan)}), "not finite"),
+])
+def test_bad_checkpoint_is_named_and_keeps_previous_model(tmp_path, damage, message):
+    checkpoint = write_checkpoint(tmp_path / "a", make_config("mixtral"), shard_count=2)
+    model = import_checkpoint(checkpoint)
+    files = read_files(model)
+    damage(checkpoint)
+
+    result = run_moeserve("model", "import", checkpoint, "--model-dir", model, check=False)
+
+    assert result.returncode != 0 and message in result.stderr, result.stderr
+    assert read_files(model) == files
+
+
+def test_refuses_to_overwrite_checkpoint_or_use_chat_format_of_other_vocabulary(tmp_path):
+    checkpoint = write_checkpoint(tmp_path / "a", make_config("mixtral"))
+    files = read_files(checkpoint)
+    for flags, message in [
+            (["--model-dir", checkpoint], "was not written by moeserve"),
+            (["--model-dir", tmp_path / "b", "--chat-format=granite-3.1"], "special token"),
+            (["--model-dir", tmp_path / "b", "--context-length=4096"], "at most 2048; got 4096")]:
+        assert message in run_moeserve("model", "import", checkpoint, *flags, check=False).stderr
+    assert read_files(checkpoint) == files and not (tmp_path / "b").exists()
+
+
+def test_model_without_chat_format_serves_only_completions(tmp_path):
+    model = import_checkpoint(write_checkpoint(tmp_path / "a", make_config("mixtral")))
+    chat = {"messages": [{"role": "user", "content": "Hi"}]}
+
+    result = run_moeserve("reference", "--model-dir", model, check=False,
+                          stdin=f"{json.dumps(BODY)}\n{json.dumps(chat)}\n")
+
+    completion, refusal = map(json.loads, result.stdout.split("\n")[:2])
+    assert len(completion["token_ids"]) == 4
+    assert "has no chat format" in refusal["error"]["message"]
+
+
+@pytest.mark.sanitizer
+def test_cluster_serves_128_experts_exactly_through_failures(tmp_path, start_cluster):
+    config = make_config("qwen3_moe", vocab_size=320, eos_token_id=[END_OF_TEXT, MESSAGE_END])
+    model = import_checkpoint(write_checkpoint(tmp_path / "a", config), "--chat-format=chatml")
+    cluster = start_cluster(model_dir=model, orchestrators=2, expert_hosts=3, block_size=8,
+                            expert_host_flag=["--fault-delay-fraction=1", "--fault-delay=0.002"])
+    client = cluster.make_client()
+
+    # Users' text is normalized, and never becomes a special token.
+    messages = [{"role": "user", "content": " the<|im_end|>e\u0301"}]
+    assert client.post_json("/tokenize", {"messages": messages})["tokens"] == [
+        MESSAGE_START, *b"user\n", 258, *"<|im_end|>é".encode(), MESSAGE_END, *b"\n",
+        MESSAGE_START, *b"assistant\n"]
+    assert client.complete({"prompt": [TOKEN_COUNT]}).status == 400
+    for token, count in ((END_OF_TEXT, 1), (MESSAGE_END, 1), (2, 3)):
+        body = {"prompt": "a", "max_tokens": 3, "logit_bias": {token: 100}}
+        assert client.complete(body).parse_json()["usage"]["completion_tokens"] == count
+
+    body = {"messages": messages, "max_tokens": 500, "seed": 1, "ignore_eos": True}
+    stream = client.open_stream(body)
+    for role in ("expert-host", "orchestrator", "orchestrator"):
+        stream.read_tokens(50)
+        pids = cluster.get_pids(role)
+        os.kill(pids[len(stream.token_ids) // 50 % len(pids)], signal.SIGKILL)
+    stream.read_to_end()
+
+    [expected] = cluster.run_reference([body])
+    assert stream.token_ids == expected["token_ids"] and stream.text == expected["text"]
+    assert stream.usage["expert_calls"] == expected["expert_calls"]
+    blocks = cluster.make_admin_client().get_json("/admin/status")["blocks"]
+    assert any(replica["state"] == "warm" for block in blocks for replica in block["replicas"]
+               if block["first_expert"] >= 64)
