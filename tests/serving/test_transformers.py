@@ -184,39 +184,21 @@ def test_trained_model_has_equal_prompts_and_answers(
 
     tokenizer = transformers.AutoTokenizer.from_pretrained(trained_checkpoint)
     date_line = f"Today's Date: {datetime.date.today():%B %d, %Y}.\n"
-
-    def assert_equal_prompts(body, messages):
-        source = tokenizer.apply_chat_template(messages, body.get("tools"), tokenize=False,
-                                               add_generation_prompt=True)
-        assert (client.post_json("/tokenize", body)["tokens"]
-                == tokenizer.encode(source.replace(date_line, "")))
-
     question = {"role": "user", "content": "What is the capital of France?"}
     system = {"role": "system", "content": "\nBe brief. "}
-    tools = [{"type": "function", "function": {
-        "name": "get_weather", "description": 'The "weather", in °C: {now}', "parameters": {
-            "type": "object", "properties": {"city": {"type": "string", "enum": ["Oslo", "Rom"]}},
-            "required": ["city"], "$defs": {}}}}]
     for messages in ([question], [system, question, {"role": "assistant", "content": " x\n"},
                                   question]):
-        assert_equal_prompts({"messages": messages}, messages)
-        assert_equal_prompts({"messages": messages, "tools": tools}, messages)
-    call = {"name": "get_weather", "arguments": '{"city": "Oslo"}'}
-    assert_equal_prompts({"tools": tools, "messages": [
-        question,
-        {"role": "assistant", "tool_calls": [{"id": "a", "type": "function", "function": call}]},
-        {"role": "tool", "tool_call_id": "a", "content": "3"}]}, [
-        question,
-        {"role": "assistant",
-         "content": '<|tool_call|>[{"name": "get_weather", "arguments": {"city": "Oslo"}}]'},
-        {"role": "tool_response", "content": "3"}])
+        source = tokenizer.apply_chat_template(messages, tokenize=False, add_generation_prompt=True)
+        assert (client.post_json("/tokenize", {"messages": messages})["tokens"]
+                == tokenizer.encode(source.replace(date_line, "")))
 
     body = {"messages": [question], "temperature": 0, "max_tokens": 100}
     stream = client.open_stream(body)
     stream.read_to_end()
     assert "Paris" in stream.text and stream.finish_reason == "stop"
     assert stream.token_ids == cluster.run_reference([body])[0]["token_ids"]
-    answer = client.complete(body | {"tools": tools, "messages": [
-        {"role": "user", "content": "What is the weather in Oslo?"}]}).parse_json()
-    [actual_call] = answer["choices"][0]["message"]["tool_calls"]
-    assert json.loads(actual_call["function"]["arguments"]) == {"city": "Oslo"}
+    schema = {"type": "object", "properties": {"city": {"type": "string"}}, "required": ["city"],
+              "additionalProperties": False}
+    answer = client.complete(body | {"response_format": {
+        "type": "json_schema", "json_schema": {"name": "a", "schema": schema}}}).parse_json()
+    assert json.loads(answer["choices"][0]["message"]["content"]) == {"city": "Paris"}

@@ -8,20 +8,22 @@
 
 // The input is a safetensors header or a config.json.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  using namespace moeserve;
   const std::string_view text(reinterpret_cast<const char*>(data), size);
-  if (const auto tensors = ParseCheckpointHeader(text); tensors.ok()) {
+  if (const auto tensors = moeserve::ParseCheckpointHeader(text);
+      tensors.ok()) {
     for (const auto& [name, tensor] : *tensors) {
       if (tensor.end < tensor.begin) std::abort();
     }
   }
-  const auto root = ParseJson(text);
+  const auto root = moeserve::ParseJson(text);
   if (!root.ok()) return 0;
-  const auto architecture = Architecture::Parse(*root, false);
+  const auto architecture = moeserve::Architecture::Parse(*root, false);
   if (!architecture.ok()) return 0;
   for (const auto& parameter :
        GetDenseFileLayout(architecture->config()).parameters) {
-    if (architecture->GetSource(parameter).shape.back() % kHadamardSize != 0)
+    if (architecture->GetSource(parameter).shape.back() %
+            moeserve::kHadamardSize !=
+        0)
       std::abort();
   }
   return 0;

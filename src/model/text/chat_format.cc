@@ -29,20 +29,7 @@ constexpr std::array<BuiltInFormat, 2> kBuiltInFormats = {{
       "assistant":
         ["<|start_of_role|>assistant<|end_of_role|>", "<|end_of_text|>\n"],
       "default_system": "Knowledge Cutoff Date: April 2024.\nYou are Granite, )"
-     R"(developed by IBM. You are a helpful AI assistant.",
-      "tools": {
-        "default_system": "Knowledge Cutoff Date: April 2024.\nYou are )"
-     R"(Granite, developed by IBM. You are a helpful AI assistant with )"
-     R"(access to the following tools. When a tool is required to answer )"
-     R"(the user's query, respond with <|tool_call|> followed by a JSON list )"
-     R"(of tools used. If a tool does not exist in the provided list of )"
-     R"(tools, notify the user that you do not have the ability to fulfill )"
-     R"(the request.",
-        "list": ["<|start_of_role|>tools<|end_of_role|>", "<|end_of_text|>\n"],
-        "result":
-          ["<|start_of_role|>tool_response<|end_of_role|>", "<|end_of_text|>\n"],
-        "call": ["<|tool_call|>[{\"name\": \"", "\", \"arguments\": ",
-                 "}, {\"name\": \"", "}]"]}})"},
+     R"(developed by IBM. You are a helpful AI assistant."})"},
 }};
 
 template <typename Key>
@@ -58,29 +45,22 @@ class ChatFormatReader {
   explicit ChatFormatReader(const SpecialTokenIds& special_tokens)
       : special_tokens_(special_tokens) {}
 
-  absl::StatusOr<ParsedChatFormat> Read(const json::value& root) const {
-    ParsedChatFormat result;
-    ChatFormat& chat = result.chat;
-    RETURN_IF_ERROR(CheckKeys(root, {"prefix", "system", "user", "assistant",
-                                     "default_system", "tools"}));
+  absl::StatusOr<ChatFormat> Read(const json::value& root) const {
+    ChatFormat chat;
+    RETURN_IF_ERROR(CheckKeys(
+        root, {"prefix", "system", "user", "assistant", "default_system"}));
     RETURN_IF_ERROR(ReadText(root, "prefix", chat.prefix));
     RETURN_IF_ERROR(ReadText(root, "default_system", chat.default_system));
-    RETURN_IF_ERROR(
-        ReadTexts(root, "system", {&chat.system.prefix, &chat.system.suffix}));
-    RETURN_IF_ERROR(
-        ReadTexts(root, "user", {&chat.user.prefix, &chat.user.suffix}));
-    RETURN_IF_ERROR(ReadTexts(
-        root, "assistant", {&chat.assistant.prefix, &chat.assistant.suffix}));
+    RETURN_IF_ERROR(ReadFrame(root, "system", chat.system));
+    RETURN_IF_ERROR(ReadFrame(root, "user", chat.user));
+    RETURN_IF_ERROR(ReadFrame(root, "assistant", chat.assistant));
     // This rejects a format for another vocabulary, whose names are plain text.
     if (std::ranges::none_of(chat.assistant.suffix, [](Symbol symbol) {
           return symbol >= kFirstControlSymbol;
         }))
       return absl::InvalidArgumentError(
           "the suffix of assistant must have a special token of the tokenizer");
-    if (const json::value* tools = FindJson(root, "/tools")) {
-      ASSIGN_OR_RETURN(result.tools, ReadTools(*tools, chat));
-    }
-    return result;
+    return chat;
   }
 
  private:
@@ -97,34 +77,6 @@ class ChatFormatReader {
     return absl::OkStatus();
   }
 
-  absl::StatusOr<ToolFormat> ReadTools(const json::value& root,
-                                       ChatFormat& chat) const {
-    ToolFormat format{.has_own_messages = true};
-    ToolCallSyntax& call = format.call_syntax;
-    RETURN_IF_ERROR(
-        CheckKeys(root, {"default_system", "list", "result", "call"}));
-    RETURN_IF_ERROR(
-        ReadText(root, "default_system", chat.default_system_with_tools));
-    RETURN_IF_ERROR(ReadTexts(
-        root, "list", {&chat.tool_list.prefix, &chat.tool_list.suffix}));
-    RETURN_IF_ERROR(ReadTexts(
-        root, "result", {&chat.tool_result.prefix, &chat.tool_result.suffix}));
-    RETURN_IF_ERROR(
-        ReadTexts(root, "call",
-                  {&call.prefix, &call.infix, &call.separator, &call.suffix}));
-    if (call.prefix.empty() || call.prefix[0] < kFirstControlSymbol ||
-        call.infix.find_first_of(U"\"\n(") != 0 ||
-        call.separator.size() <= call.suffix.size()) {
-      return absl::InvalidArgumentError(
-          "call must have a prefix that starts with a special token, an infix "
-          "that starts with a quote, a newline or a parenthesis, and a "
-          "separator that is longer than its suffix");
-    }
-    call.marker = static_cast<TokenId>(call.prefix[0] - kFirstControlSymbol);
-    call.prefix.erase(0, 1);
-    return format;
-  }
-
   absl::Status ReadText(const json::value& root, const std::string& key,
                         SymbolString& symbols) const {
     std::string text;
@@ -133,16 +85,14 @@ class ChatFormatReader {
     return absl::OkStatus();
   }
 
-  absl::Status ReadTexts(const json::value& root, const std::string& key,
-                         std::initializer_list<SymbolString*> targets) const {
+  absl::Status ReadFrame(const json::value& root, const std::string& key,
+                         MessageFrame& frame) const {
     std::vector<std::string> texts;
     RETURN_IF_ERROR(ReadRequiredField(root, key, texts));
-    if (texts.size() != targets.size())
+    if (texts.size() != 2)
       return absl::InvalidArgumentError(
-          fmt::format("{} must have {} strings; got {}", key, targets.size(),
-                      texts.size()));
-    for (size_t i = 0; i < texts.size(); ++i)
-      *targets.begin()[i] = ConvertToSymbols(texts[i]);
+          fmt::format("{} must have 2 strings; got {}", key, texts.size()));
+    frame = {ConvertToSymbols(texts[0]), ConvertToSymbols(texts[1])};
     return absl::OkStatus();
   }
 
@@ -167,10 +117,10 @@ class ChatFormatReader {
 
 }  // namespace
 
-absl::StatusOr<ParsedChatFormat> ParseChatFormat(
+absl::StatusOr<ChatFormat> ParseChatFormat(
     std::string_view text, const SpecialTokenIds& special_tokens) {
   ASSIGN_OR_RETURN(const json::value root, ParseJson(text));
-  absl::StatusOr<ParsedChatFormat> format =
+  absl::StatusOr<ChatFormat> format =
       ChatFormatReader(special_tokens).Read(root);
   if (format.ok()) return format;
   return absl::InvalidArgumentError("the chat format is invalid: " +

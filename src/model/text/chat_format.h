@@ -1,14 +1,13 @@
 #ifndef MOESERVE_MODEL_TEXT_CHAT_FORMAT_H_
 #define MOESERVE_MODEL_TEXT_CHAT_FORMAT_H_
 
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/status/statusor.h"
-#include "model/text/tool_format.h"
+#include "model/grammar/tool_call_syntax.h"
 
 namespace moeserve {
 
@@ -27,21 +26,12 @@ struct ChatFormat {
   MessageFrame assistant;  // Its prefix is also the generation prompt.
   // The system message of a conversation that starts with none, unless empty.
   SymbolString default_system;
-  // Only with ToolFormat::has_own_messages.
-  SymbolString default_system_with_tools;
-  MessageFrame tool_list;
-  MessageFrame tool_result;
-};
-
-struct ParsedChatFormat {
-  ChatFormat chat;
-  std::optional<ToolFormat> tools;
 };
 
 using SpecialTokenIds = absl::flat_hash_map<std::string, TokenId>;
 
 // In the format's own text, the name of a special token stands for that token.
-absl::StatusOr<ParsedChatFormat> ParseChatFormat(
+absl::StatusOr<ChatFormat> ParseChatFormat(
     std::string_view text, const SpecialTokenIds& special_tokens);
 
 std::vector<std::string_view> ListBuiltInChatFormats();

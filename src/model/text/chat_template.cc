@@ -57,12 +57,8 @@ class PromptBuilder {
   std::string text_;
 };
 
-const MessageFrame& GetFrame(const Tokenizer& tokenizer,
+const MessageFrame& GetFrame(const ChatFormat& format,
                              const ChatMessage& message) {
-  const ChatFormat& format = *tokenizer.chat_format();
-  if (message.is_tool_list) return format.tool_list;
-  if (message.tool_call_id && tokenizer.tool_format()->has_own_messages)
-    return format.tool_result;
   if (message.role == kSystemToken) return format.system;
   return message.role == kUserToken ? format.user : format.assistant;
 }
@@ -75,15 +71,13 @@ std::vector<TokenId> ApplyChatTemplate(const Tokenizer& tokenizer,
   const ChatFormat& format = *tokenizer.chat_format();
   PromptBuilder prompt(tokenizer);
   prompt.AppendSymbols(format.prefix);
-  if (!messages.empty() && messages[0].role != kSystemToken) {
-    const SymbolString& text = messages[0].is_tool_list
-                                   ? format.default_system_with_tools
-                                   : format.default_system;
-    if (!text.empty())
-      prompt.AppendSymbols(format.system.prefix + text + format.system.suffix);
+  if (!messages.empty() && messages[0].role != kSystemToken &&
+      !format.default_system.empty()) {
+    prompt.AppendSymbols(format.system.prefix + format.default_system +
+                         format.system.suffix);
   }
   for (const ChatMessage& message : messages) {
-    const MessageFrame& frame = GetFrame(tokenizer, message);
+    const MessageFrame& frame = GetFrame(format, message);
     prompt.AppendSymbols(frame.prefix);
     prompt.AppendText(message.content);
     prompt.AppendToolCalls(message.tool_calls);

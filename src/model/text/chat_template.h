@@ -16,7 +16,6 @@ struct ChatMessage {
   std::vector<ToolCall> tool_calls;  // They follow an assistant's content.
   // Set in a user message that is the result of a call; see RenderToolText().
   std::optional<std::string> tool_call_id;
-  bool is_tool_list = false;  // See ToolFormat::has_own_messages.
 };
 
 // Returns the prompt of `messages`. `tokenizer` must have a chat format and, if

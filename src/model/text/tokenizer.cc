@@ -114,10 +114,9 @@ absl::StatusOr<Tokenizer> Tokenizer::ParseImported(
   tokenizer.eos_tokens_.insert(tokenizer.eos_tokens_.begin(),
                                manifest.config.eos_token);
   if (manifest.chat_format.empty()) return tokenizer;
-  ASSIGN_OR_RETURN(ParsedChatFormat format,
+  ASSIGN_OR_RETURN(tokenizer.chat_format_,
                    ParseChatFormat(manifest.chat_format, special_tokens));
-  tokenizer.chat_format_ = std::move(format.chat);
-  tokenizer.tool_format_ = std::move(format.tools);
+
   return tokenizer;
 }
 

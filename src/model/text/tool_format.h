@@ -21,9 +21,6 @@ struct ToolFormat {
   // Around each result. Consecutive results are the lines of one user message.
   std::string result_prefix;
   std::string result_suffix;
-  // If true, those four are unused. The list, a JSON array, and each result are
-  // messages with their own frames in the ChatFormat.
-  bool has_own_messages = false;
 };
 
 // Returns the format of the seeded models.
