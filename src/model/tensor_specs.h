@@ -13,19 +13,21 @@ namespace moeserve {
 
 // The names, shapes and order of the tensors of a model directory.
 
+// The values seed the generated weights, so a new role goes last.
 enum class DenseRole {
   kEmbedding,
   kAttentionNorm,
   kQuery,
   kKey,
   kValue,
-  kQueryNorm,
-  kKeyNorm,
+
   kAttentionOutput,
   kExpertNorm,
   kRouter,
   kFinalNorm,
   kOutputHead,
+  kQueryNorm,
+  kKeyNorm,
 };
 
 // A norm is one float tensor, `weight`. A matrix is a row-major int8 `weight`
@@ -40,7 +42,7 @@ struct DenseParameter {
 };
 
 struct DenseFileLayout {
-  std::vector<DenseParameter> parameters;  // By layer, then by role.
+  std::vector<DenseParameter> parameters;  // In the order of use.
   std::vector<TensorSpec> tensors;
 };
 
