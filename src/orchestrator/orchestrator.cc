@@ -79,7 +79,11 @@ Orchestrator::Orchestrator(NodeRuntime& runtime,
                 options.prefix_cache_fraction * options.kv_memory_bytes),
       expert_client_(runtime, decoder.config(), options.expert_client),
       scheduler_(runtime.event_loop(), decoder, kv_cache_, expert_client_,
-                 executor, options.scheduler),
+                 executor, options.scheduler,
+                 // After its timeout, a first token can still be on time.
+                 std::make_unique<KvPeerClient>(
+                     runtime.event_loop(), runtime.connection_options(),
+                     std::min(first_token_limit_ / 2, KvFetcher::kTimeout))),
       link_dependencies_{
           runtime.event_loop(),
           decoder.config(),
@@ -144,8 +148,7 @@ int Orchestrator::CountSessions() const {
 
 void Orchestrator::StopAdmission(const wire::StopAdmission& message) {
   if (!message.is_forced() && CountSessions() > 0) return;
-  is_admitting_ = false;
-  for (const auto& link : links_) link->SetDraining(true);
+  if (std::exchange(is_admitting_, false)) ReportLoad();
 }
 
 void Orchestrator::AddLink(Connection& connection) {
@@ -163,8 +166,9 @@ void Orchestrator::AddLink(Connection& connection) {
 }
 
 void Orchestrator::RemoveLink(Connection& connection) {
-  spool_replicas_.RemoveConnection(connection);
   const auto entry = links_by_connection_.extract(&connection);
+  if (!entry) return;  // It is another orchestrator's.
+  spool_replicas_.RemoveConnection(connection);
   std::erase(links_, entry.mapped());
   const std::vector<std::string> request_ids = entry.mapped()->DetachSessions();
   for (const auto& link : links_) {
@@ -174,9 +178,15 @@ void Orchestrator::RemoveLink(Connection& connection) {
 
 absl::Status Orchestrator::HandleGatewayFrame(Connection& connection,
                                               const Frame& frame) {
+  if (frame.type == MessageType::kKvRequest) {
+    RemoveLink(connection);  // The peer is no gateway.
+    return scheduler_.kv_exchange().HandleRequest(connection, frame);
+  }
+  const auto link = links_by_connection_.find(&connection);
+  if (link == links_by_connection_.end()) return absl::OkStatus();
   RETURN_IF_ERROR(call_forwarder_.HandleGatewayFrame(connection, frame));
   RETURN_IF_ERROR(spool_replicas_.HandleFrame(connection, frame));
-  return links_by_connection_.at(&connection)->HandleFrame(frame);
+  return link->second->HandleFrame(frame);
 }
 
 // The hash includes the gateway's ephemeral port, so orchestrators try gateways
@@ -194,6 +204,7 @@ wire::OrchestratorLoad Orchestrator::GetLoad() const {
   const SchedulerStatistics statistics = scheduler_.GetStatistics();
   wire::OrchestratorLoad load;
   load.set_thread_count(thread_count_);
+  load.set_serves_kv_pages(true);
   load.set_session_count(statistics.running_sequence_count);
   load.set_prefill_delay_seconds(ToSeconds(statistics.prefill_delay));
   load.set_prefill_seconds_per_token(statistics.prefill_seconds_per_token);
@@ -260,8 +271,15 @@ void Orchestrator::ReportLoad() {
     if (has_changed) link->QueueReport(report);
     link->SendReportIfDue(Clock::now());
   }
-  if (drain_deadline_ &&
-      (CountSessions() == 0 || Clock::now() > *drain_deadline_)) {
+  KvExchange& exchange = scheduler_.kv_exchange();
+  if (!drain_deadline_ && is_admitting_) return exchange.CancelHandoff();
+  if (agent_->table()) {
+    exchange.ContinueHandoff(*agent_->table(),
+                             runtime_.GetAdvertisedAddress(server_->GetPort()),
+                             /*has_sessions=*/CountSessions() > 0);
+  }
+  if (drain_deadline_ && ((CountSessions() == 0 && !exchange.IsHandingOff()) ||
+                          Clock::now() > *drain_deadline_)) {
     runtime_.Stop();
   }
 }
@@ -281,7 +299,10 @@ void Orchestrator::FillReport(wire::OrchestratorReport& report) {
                                 thread_count_);
   report.set_session_count(statistics.running_sequence_count);
   report.set_kv_bytes(kv_cache_.GetReservedFraction() * budget_bytes);
-  report.set_is_admitting(is_admitting_ && agent_->is_cordoned());
+  // The controller stops the machine once this is false.
+  report.set_is_admitting(
+      (is_admitting_ || scheduler_.kv_exchange().IsHandingOff()) &&
+      agent_->is_cordoned());
   report.set_kv_budget_bytes(budget_bytes);
   report.set_prefix_cache_bytes(kv_cache_.CountCachedPages() *
                                 pool.page_size());

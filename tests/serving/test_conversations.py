@@ -8,7 +8,6 @@ import psutil
 import pytest
 
 from harness.expectations import assert_stream_matches
-from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import (NO_ADMISSION_LIMITS, freeze_processes, kill_processes, wait_for_health,
                           wait_for_record, wait_for_status)
 from harness.program import wait_until
@@ -105,7 +104,6 @@ def wait_until_all_orchestrators_serve(cluster, client):
     wait_until(have_all_served, "a request on each orchestrator")
 
 
-@mark_known_issue("only one orchestrator has the pages, and an uncached position is billed")
 def test_next_turn_is_cached_after_its_orchestrator_has_drained(start_cluster):
     cluster = start_cluster(orchestrators=2, no_restart=True, orchestrator_flag=NO_ADMISSION_LIMITS)
     client = cluster.make_client()
@@ -118,9 +116,33 @@ def test_next_turn_is_cached_after_its_orchestrator_has_drained(start_cluster):
     psutil.Process(pid).terminate()
     wait_until(lambda: not psutil.pid_exists(pid), "the end of the drain")
 
-    cached_count = send_next_turn(cluster, client, reply)
-    with check_known_issue():
-        assert cached_count == 128 + 19
+    assert send_next_turn(cluster, client, reply) == 128 + 19
+
+
+def read_counter(cluster, process, name):
+    pattern = rf"\nmoeserve_orchestrator_{name}_total (.+)"
+    return float(re.search(pattern, cluster.fetch_metrics(process))[1])
+
+
+@pytest.mark.sanitizer
+def test_drain_moves_a_stream_and_its_history_without_a_replay(start_cluster):
+    cluster = start_cluster(orchestrators=2, no_restart=True, expert_host_flag=SLOW_CALL_FLAGS,
+                            orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.make_client()
+    body = BODY | {"max_tokens": 150, "frequency_penalty": 0.5}
+    stream = client.open_stream(body).read_tokens(5)
+    processes = cluster.get_processes("orchestrator")
+    [source] = wait_until(lambda: [process for process in processes
+                                   if read_counter(cluster, process, "generated_tokens")],
+                          "the stream's orchestrator")
+    [target] = [process for process in processes if process != source]
+
+    psutil.Process(source["pid"]).terminate()
+
+    assert_stream_matches(stream.read_to_end(), *cluster.run_reference([body]))
+    wait_until(lambda: read_counter(cluster, target, "generated_tokens"), "the target's report")
+    assert read_counter(cluster, target, "prefilled_tokens") == 1
+    assert send_next_turn(cluster, client, stream.token_ids) == 128 + 149
 
 
 @pytest.mark.parametrize("role", ["orchestrator", "gateway"])

@@ -19,7 +19,8 @@ constexpr Duration kExpiryInterval = std::chrono::seconds(5);
 Scheduler::Scheduler(boost::asio::io_context& event_loop,
                      const Decoder& decoder, KvCache& kv_cache,
                      ExpertClient& expert_client, Executor& executor,
-                     const SchedulerOptions& options, KvPeers* peers)
+                     const SchedulerOptions& options,
+                     std::unique_ptr<KvPeers> peers)
     : context_{.event_loop = event_loop,
                .decoder = decoder,
                .expert_client = expert_client,
@@ -37,9 +38,10 @@ Scheduler::Scheduler(boost::asio::io_context& event_loop,
       maintenance_timer_(event_loop, kMaintenanceInterval,
                          [this] { RunMaintenance(); }) {
   if (peers == nullptr) return;
-  fetcher_.emplace(event_loop, decoder, kv_cache.prefix_cache(), *peers,
-                   context_.statistics,
-                   std::bind_front(&Scheduler::QueueSequence, this));
+  exchange_ = std::make_unique<KvExchange>(
+      context_, memory_, publisher_, std::move(peers),
+      std::bind_front(&Scheduler::QueueSequence, this),
+      /*on_store=*/[this] { last_activity_time_ = Clock::now(); });
 }
 
 std::shared_ptr<Sequence> Scheduler::StartSequence(SequenceRequest request) {
@@ -53,12 +55,12 @@ std::shared_ptr<Sequence> Scheduler::StartSequence(SequenceRequest request) {
 }
 
 void Scheduler::FetchPrefix(const std::shared_ptr<Sequence>& sequence) {
-  if (sequence->request.prefix_source.empty() ||
+  if (!exchange_ || sequence->request.prefix_source.empty() ||
       !memory_.TryReserveForTransfer(sequence, Clock::now())) {
     return QueueSequence(sequence);
   }
   sequence->TransitionTo(State::kReceivingKv);
-  fetcher_.value().StartFetch(sequence);
+  exchange_->fetcher().StartFetch(sequence);
 }
 
 // A next turn's longer wait for its prefix does not count toward the deadline,

@@ -2,7 +2,6 @@
 #define MOESERVE_ORCHESTRATOR_SCHEDULING_SCHEDULER_H_
 
 #include <memory>
-#include <optional>
 
 #include "base/timer.h"
 #include "orchestrator/kv/kv_memory_manager.h"
@@ -10,7 +9,7 @@
 #include "orchestrator/scheduling/capacity_model.h"
 #include "orchestrator/scheduling/decode_scheduler.h"
 #include "orchestrator/scheduling/prefill_scheduler.h"
-#include "orchestrator/transfer/kv_fetcher.h"
+#include "orchestrator/transfer/kv_exchange.h"
 
 namespace moeserve {
 
@@ -20,10 +19,11 @@ namespace moeserve {
 // states. Use it only on the event loop.
 class Scheduler {
  public:
-  // Without `peers`, no request may have a `prefix_source`.
+  // Without `peers`, it transfers no KV pages.
   Scheduler(boost::asio::io_context& event_loop, const Decoder& decoder,
             KvCache& kv_cache, ExpertClient& expert_client, Executor& executor,
-            const SchedulerOptions& options, KvPeers* peers = nullptr);
+            const SchedulerOptions& options,
+            std::unique_ptr<KvPeers> peers = nullptr);
   ~Scheduler() { context_.executor.Drain(); }  // Tasks use the cohorts.
 
   // Queues `request`, which must be valid for the model, for admission, after
@@ -44,12 +44,8 @@ class Scheduler {
     publisher_.Publish(sequence, output_token_count);
   }
 
-  // What other orchestrators may fetch.
-  PrefixPublisher& publisher() { return publisher_; }
-  const KvMemoryManager& memory() const { return memory_; }
-
-  // Restarts the idle timeout of the prefix cache.
-  void RecordActivity() { last_activity_time_ = Clock::now(); }
+  // Requires `peers`.
+  KvExchange& kv_exchange() { return *exchange_; }
 
   SchedulerStatistics GetStatistics() const;
 
@@ -76,7 +72,7 @@ class Scheduler {
   SchedulingContext context_;
   KvMemoryManager memory_;
   PrefixPublisher publisher_;
-  std::optional<KvFetcher> fetcher_;
+  std::unique_ptr<KvExchange> exchange_;
   TimePoint last_activity_time_;
   TimePoint last_expiry_time_ = Clock::now();
   Timer launch_timer_;

@@ -47,19 +47,17 @@ wire::KvReply KvPageServer::FetchPages(TenantId tenant,
   wire::KvReply reply;
   PrefixCache::Match match =
       kv_cache_.prefix_cache().PeekPrefix(tenant, tokens);
-  PrefixPublisher& publisher = scheduler_.publisher();
   if (fetch.is_replay()) {
-    PrefixCache::Match computed =
-        scheduler_.memory().FindComputedPrefix(tenant, tokens);
+    PrefixCache::Match computed = memory_.FindComputedPrefix(tenant, tokens);
     if (computed.token_count > match.token_count) match = std::move(computed);
-  } else if (publisher.pending().ShouldWait(
+  } else if (publisher_.pending().ShouldWait(
                  tenant, tokens, match.token_count,
                  ConvertPeerSeconds(fetch.wait_seconds()))) {
     reply.set_is_pending(true);
     return reply;
   } else {
     reply.set_credited_position_count(
-        publisher.credits().Take(tenant, tokens, match.token_count));
+        publisher_.credits().Take(tenant, tokens, match.token_count));
   }
   reply.set_position_count(match.token_count);
   if (fetch.first_page_index() < std::ssize(match.pages)) {
@@ -87,7 +85,7 @@ absl::Status KvPageServer::StorePages(TenantId tenant,
       return absl::OkStatus();
   }
   codec_.Decode(message, pages);
-  scheduler_.RecordActivity();
+  on_store_();
   cache.Insert(tenant, tokens, pages,
                Clock::now() - ConvertPeerSeconds(store.idle_seconds()),
                store.reused_page_count());

@@ -1,7 +1,11 @@
 #ifndef MOESERVE_ORCHESTRATOR_TRANSFER_KV_PAGE_SERVER_H_
 #define MOESERVE_ORCHESTRATOR_TRANSFER_KV_PAGE_SERVER_H_
 
-#include "orchestrator/scheduling/scheduler.h"
+#include <functional>
+#include <utility>
+
+#include "orchestrator/kv/kv_memory_manager.h"
+#include "orchestrator/kv/prefix_publisher.h"
 #include "orchestrator/transfer/kv_page_codec.h"
 
 namespace moeserve {
@@ -10,8 +14,12 @@ namespace moeserve {
 // a peer that vanishes leaks nothing. Use it only on the event loop.
 class KvPageServer {
  public:
-  KvPageServer(const Decoder& decoder, KvCache& kv_cache, Scheduler& scheduler)
-      : codec_(decoder), kv_cache_(kv_cache), scheduler_(scheduler) {}
+  KvPageServer(const Decoder& decoder, KvMemoryManager& memory,
+               PrefixPublisher& publisher, std::function<void()> on_store)
+      : codec_(decoder),
+        memory_(memory),
+        publisher_(publisher),
+        on_store_(std::move(on_store)) {}
 
   // Returns an error if `request` is malformed or has damaged pages.
   absl::StatusOr<wire::KvReply> HandleRequest(const wire::KvRequest& request,
@@ -24,8 +32,10 @@ class KvPageServer {
                           const wire::KvStore& store);
 
   const KvPageCodec codec_;
-  KvCache& kv_cache_;
-  Scheduler& scheduler_;
+  KvMemoryManager& memory_;
+  KvCache& kv_cache_ = memory_.kv_cache();
+  PrefixPublisher& publisher_;
+  const std::function<void()> on_store_;
 };
 
 }  // namespace moeserve

@@ -17,7 +17,9 @@ KvPeerClient::KvPeerClient(boost::asio::io_context& event_loop,
                            ConnectionOptions options, Duration reply_timeout)
     : event_loop_(event_loop),
       options_(std::move(options)),
-      reply_timeout_(reply_timeout) {}
+      reply_timeout_(reply_timeout),
+      idle_timer_(event_loop, kIdlePeerTimeout,
+                  [this] { CloseIdleConnections(Clock::now()); }) {}
 
 KvPeerClient::~KvPeerClient() {
   for (auto& [address, peer] : peers_) peer.connection->Abandon();

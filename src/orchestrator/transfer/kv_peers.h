@@ -37,8 +37,6 @@ class KvPeerClient final : public KvPeers {
   void SendRequest(const std::string& address, wire::KvRequest request,
                    ReplyHandler on_reply) override;
 
-  void CloseIdleConnections(TimePoint now);
-
  private:
   struct Peer {
     std::shared_ptr<Connection> connection;
@@ -55,6 +53,7 @@ class KvPeerClient final : public KvPeers {
   std::shared_ptr<Connection> Connect(const std::string& address,
                                       const Endpoint& endpoint);
   void CompleteCall(uint64_t id, const absl::StatusOr<wire::KvReply>& reply);
+  void CloseIdleConnections(TimePoint now);
   void RemovePeer(const std::string& address, const absl::Status& reason);
 
   boost::asio::io_context& event_loop_;
@@ -63,6 +62,7 @@ class KvPeerClient final : public KvPeers {
   std::map<std::string, Peer> peers_;  // By address.
   std::map<uint64_t, Call> calls_;
   uint64_t next_call_id_ = 1;
+  PeriodicTimer idle_timer_;
 };
 
 }  // namespace moeserve

@@ -8,15 +8,33 @@
 #include "model/model_testing.h"
 #include "model/reference/token_loop.h"
 #include "orchestrator/execution/local_expert_client_testing.h"
-#include "orchestrator/transfer/cache_handoff.h"
-#include "orchestrator/transfer/kv_page_server.h"
+#include "orchestrator/scheduling/scheduler.h"
 
 namespace moeserve {
 namespace {
 
 constexpr TenantId kTransferTenant = 5;
 
-class KvTransferTest : public testing::Test, private KvPeers {
+struct PeerCall {
+  std::string address;
+  wire::KvRequest request;
+  KvPeers::ReplyHandler on_reply;
+};
+
+class FakePeers : public KvPeers {
+ public:
+  explicit FakePeers(std::deque<PeerCall>& calls) : calls_(calls) {}
+
+  void SendRequest(const std::string& address, wire::KvRequest request,
+                   ReplyHandler on_reply) override {
+    calls_.push_back({address, std::move(request), std::move(on_reply)});
+  }
+
+ private:
+  std::deque<PeerCall>& calls_;
+};
+
+class KvTransferTest : public testing::Test {
  protected:
   struct Node {
     explicit Node(KvTransferTest& test)
@@ -27,25 +45,13 @@ class KvTransferTest : public testing::Test, private KvPeers {
                     task_pool,
                     {.gap_limit = std::chrono::hours(1),
                      .first_token_limit = std::chrono::hours(1)},
-                    &test.peers()),
-          server(test.decoder_, kv_cache, scheduler) {}
+                    std::make_unique<FakePeers>(test.calls_)) {}
 
     KvCache kv_cache;
     TaskPool task_pool{1, "test"};
     Scheduler scheduler;
-    KvPageServer server;
+    KvPageServer& server = scheduler.kv_exchange().server();
   };
-  struct PeerCall {
-    std::string address;
-    wire::KvRequest request;
-    ReplyHandler on_reply;
-  };
-
-  KvPeers& peers() { return *this; }
-  void SendRequest(const std::string& address, wire::KvRequest request,
-                   ReplyHandler on_reply) override {
-    calls_.push_back({address, std::move(request), std::move(on_reply)});
-  }
 
   void AnswerCall() {
     const PeerCall call = std::move(calls_.front());
@@ -140,9 +146,9 @@ class KvTransferTest : public testing::Test, private KvPeers {
   const ReferenceModel model_ = *ReferenceModel::Load(GetTinyModelDirectory());
   const Decoder& decoder_ = *model_.decoder;
   LocalExpertClient experts_{model_};
+  std::deque<PeerCall> calls_;
   Node source_{*this};
   Node target_{*this};
-  std::deque<PeerCall> calls_;
   std::function<void(absl::StatusOr<wire::KvReply>&)> alter_reply_;
   SampledToken last_token_;
 };
@@ -203,9 +209,7 @@ TEST_F(KvTransferTest, CreditOfTheSourceFollowsTheNextTurnOnce) {
   source_.scheduler.PublishPrefix(*first, 0);
 
   EXPECT_EQ(RunOnTarget(first->tokens), 100);
-  EXPECT_EQ(source_.scheduler.publisher().credits().Take(kTransferTenant,
-                                                         first->tokens, 0),
-            0);
+  EXPECT_EQ(RunOnTarget(first->tokens), 0);
 }
 
 TEST_F(KvTransferTest, ReplayTakesThePagesOfAStreamThatStillRuns) {
@@ -287,11 +291,14 @@ TEST_F(KvTransferTest, MessageHasNoByteOfAnUnwrittenPosition) {
       }
     }
     const auto sequence = ComputeHistory(source_, std::vector<TokenId>(39, 7));
-    const wire::KvPages message = KvPageCodec(decoder_).Encode(
-        kTransferTenant, sequence->tokens,
-        source_.scheduler.memory().FindComputedPrefix(kTransferTenant,
-                                                      sequence->tokens),
-        /*first_page_index=*/0);
+    wire::KvRequest request;
+    request.set_tenant_id(kTransferTenant);
+    request.mutable_tokens()->Add(sequence->tokens.begin(),
+                                  sequence->tokens.end());
+    request.mutable_fetch()->set_is_replay(true);
+    const wire::KvPages message =
+        source_.server.HandleRequest(request, /*is_draining=*/false)->pages();
+    EXPECT_EQ(message.end_position(), 39);
     source_.scheduler.ReleaseSequence(*sequence);
     return message.data();
   };
@@ -319,7 +326,8 @@ TEST_F(KvTransferTest, HandoffSendsEveryHistoryToAPeerThatIsNotDraining) {
   history.resize(200);
   history[150] ^= 1;
   const auto branch_prompt = CacheHistory(source_, history);
-  CacheHandoff handoff(decoder_, source_.kv_cache.prefix_cache(), peers());
+  FakePeers peers(calls_);
+  CacheHandoff handoff(decoder_, source_.kv_cache.prefix_cache(), peers);
 
   do {
     handoff.SendNewHistories(std::vector<std::string>{"draining", "target"});
