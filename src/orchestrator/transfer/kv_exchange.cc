@@ -28,7 +28,8 @@ std::vector<std::string> ListPeerAddresses(const wire::ClusterTable& table,
     }
   }
   std::ranges::sort(addresses);
-  std::ranges::rotate(addresses, std::ranges::upper_bound(addresses, address));
+  std::rotate(addresses.begin(), std::ranges::upper_bound(addresses, address),
+              addresses.end());
   return addresses;
 }
 
