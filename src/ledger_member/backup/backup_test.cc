@@ -1,3 +1,5 @@
+#include <sys/stat.h>
+
 #include <future>
 
 #include "base/file.h"
@@ -5,6 +7,7 @@
 #include "base/temporary_directory_testing.h"
 #include "gmock/gmock.h"
 #include "ledger_member/backup/backup_status.h"
+#include "ledger_member/backup/base_backup.h"
 #include "ledger_member/backup/incomplete_stanza.h"
 #include "ledger_member/backup/wal_archiver.h"
 #include "ledger_member/backup/wal_push.h"
@@ -124,6 +127,29 @@ TEST_F(WalArchiverTest, StoppedServerReportsNoArchiveDelay) {
       GetArchiveStatusFile(wal_directory_, FormatTestSegment(1, 1), "ready"));
 
   EXPECT_EQ(ReadBackupStatus(config_).at("archive_delay_seconds"), 0);
+}
+
+TEST(BaseBackupTest, EndsBackupOfRepositoryThatHangs) {
+  if (!fs::exists(kBackupProgram)) GTEST_SKIP() << "needs pgbackrest";
+  const TemporaryDirectory directory;
+  const std::string path = directory.path();
+  const MemberConfig config{.backup_config_file = path + "/pgbackrest.conf"};
+  ASSERT_OK(ReplaceFileUnsynced(
+      config.backup_config_file,
+      "[global]\nlog-level-file=off\nrepo1-path=" + path +
+          "\nlock-path=" + path + "/locks\nspool-path=" + path +
+          "/spool\n[moeserve]\npg1-path=" + path + "/data\n"));
+  fs::create_directories(path + "/backup/moeserve");
+  // Opening it blocks.
+  ASSERT_EQ(mkfifo((path + "/backup/moeserve/backup.info").c_str(), 0600), 0);
+
+  const absl::Status status = RunBackupCommand(
+      config, 1,
+      {BuildBackupCommand(
+          config, {"repo-get", "--raw", "backup/moeserve/backup.info"})},
+      std::chrono::milliseconds(200));
+
+  EXPECT_TRUE(absl::IsDeadlineExceeded(status)) << status;
 }
 
 TEST(BackupOptionsTest, ParsesQueueLimit) {

@@ -114,6 +114,23 @@ void TakeDueBackup(const MemberConfig& config, const DueBackup& backup) {
 
 }  // namespace
 
+absl::Status RunBackupCommand(const MemberConfig& config, int repository_key,
+                              Invocation invocation, Duration probe_timeout) {
+  TimePoint probe_time = GetBootTime() + probe_timeout;
+  invocation.check_progress = [&] {
+    if (GetBootTime() < probe_time) return absl::OkStatus();
+    const absl::Status status =
+        QueryRepository(config, repository_key, {"info"}, probe_timeout)
+            .status();
+    probe_time = GetBootTime() + probe_timeout;
+    return absl::IsDeadlineExceeded(status) ? status : absl::OkStatus();
+  };
+  ASSIGN_OR_RETURN(const int exit_code, RunProgram(invocation));
+  if (exit_code == 0) return absl::OkStatus();
+  return absl::UnavailableError(
+      absl::StrCat("pgbackrest exited with status ", exit_code));
+}
+
 absl::Status TakeBackup(const MemberConfig& config,
                         const Repository& repository,
                         const std::string& backup_type) {
@@ -126,18 +143,14 @@ absl::Status TakeBackup(const MemberConfig& config,
                     std::string(status.message()));
     }
   }
-  for (const Invocation& invocation :
-       {BuildInvocation(SelectRepositoryOptions(options, repository.key),
-                        {"stanza-create"}),
-        Invocation{BuildBackupCommand(
-            config, ListBackupArguments(repository, backup_type, options))}}) {
-    ASSIGN_OR_RETURN(const int exit_code, RunProgram(invocation));
-    if (exit_code != 0) {
-      return absl::UnavailableError(
-          absl::StrCat("pgbackrest exited with status ", exit_code));
-    }
-  }
-  return absl::OkStatus();
+  RETURN_IF_ERROR(RunBackupCommand(
+      config, repository.key,
+      BuildInvocation(SelectRepositoryOptions(options, repository.key),
+                      {"stanza-create"})));
+  return RunBackupCommand(
+      config, repository.key,
+      {BuildBackupCommand(
+          config, ListBackupArguments(repository, backup_type, options))});
 }
 
 absl::Status RunBackups(const MemberConfig& config) {

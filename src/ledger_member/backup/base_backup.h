@@ -10,6 +10,13 @@ namespace moeserve::ledger_member {
 // Checks that each repository can restore the present, and takes base backups;
 // see docs/backup.md.
 
+// Runs a command that may take hours. Ends it if its repository does not answer
+// a probe within `probe_timeout`, since it would keep the other repositories
+// from getting a backup.
+absl::Status RunBackupCommand(const MemberConfig& config, int repository_key,
+                              Invocation invocation,
+                              Duration probe_timeout = kBackupCommandTimeout);
+
 // Initializes `repository` if necessary.
 absl::Status TakeBackup(const MemberConfig& config,
                         const Repository& repository,

@@ -56,15 +56,23 @@ absl::StatusOr<int> RunWithOutputs(const Invocation& invocation,
            .standard_streams = {
                {input_descriptor, output_descriptor, error_descriptor}}}));
   const TimePoint start_time = Clock::now();
-  while (invocation.timeout && !process->PollExitCode()) {
-    if (Clock::now() - start_time > *invocation.timeout) {
+  while ((invocation.timeout || invocation.check_progress) &&
+         !process->PollExitCode()) {
+    absl::Status status;
+    if (invocation.check_progress) status = invocation.check_progress();
+    // Its workers may hang too, and hold its locks.
+    if (!status.ok()) process->SignalTree(SIGKILL);
+    if (invocation.timeout && Clock::now() - start_time > *invocation.timeout) {
       process->Signal(SIGKILL);
+      status = absl::DeadlineExceededError(absl::StrFormat(
+          "%s did not end within %g s", absl::StrJoin(invocation.command, " "),
+          ToSeconds(*invocation.timeout)));
+    }
+    if (!status.ok()) {
       std::thread([killed = std::move(process)] {
         killed->WaitForExit();
       }).detach();
-      return absl::DeadlineExceededError(absl::StrFormat(
-          "%s did not end within %g s", absl::StrJoin(invocation.command, " "),
-          ToSeconds(*invocation.timeout)));
+      return status;
     }
     SleepFor(kExitPollInterval);
   }

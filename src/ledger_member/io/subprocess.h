@@ -1,6 +1,7 @@
 #ifndef MOESERVE_LEDGER_MEMBER_IO_SUBPROCESS_H_
 #define MOESERVE_LEDGER_MEMBER_IO_SUBPROCESS_H_
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -18,6 +19,8 @@ struct Invocation {
   Settings variables;   // Added to the environment of this process.
   std::string input;
   std::optional<Duration> timeout;
+  // Is polled while the program runs. An error has the effect of the timeout.
+  std::function<absl::Status()> check_progress;
 };
 
 struct ProgramResult {
