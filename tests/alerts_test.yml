@@ -145,6 +145,19 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: A backup repository has no base backup of the last 30 hours.}
 
+  - name: a ledger member's disk fills
+    interval: 1m
+    input_series:
+      - series: moeserve_controller_ledger_disk_free_ratio{instance="a"}
+        values: 0.3x2 0.1x3
+    alert_rule_test:
+      - {eval_time: 2m, alertname: MoeserveLedgerDiskLow}
+      - eval_time: 5m
+        alertname: MoeserveLedgerDiskLow
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: A ledger member's disk is over 80% full.}
+
   - name: a ledger standby is cloned again, and then an election is refused
     interval: 1m
     input_series:

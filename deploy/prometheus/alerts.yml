@@ -91,6 +91,13 @@ groups:
         annotations:
           summary: A ledger member has diverged or fallen behind, and is cloned again.
 
+      - alert: MoeserveLedgerDiskLow
+        expr: min(moeserve_controller_ledger_disk_free_ratio) < 0.2
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A ledger member's disk is over 80% full.
+
       - alert: MoeserveLedgerArchiveFailing
         expr: max(moeserve_controller_ledger_archive_delay_seconds) > 120
         for: 1m

@@ -28,6 +28,13 @@ wire::LedgerStatus ConvertLedgerStatus(const json::value& body) {
   return status;
 }
 
+// Returns 1 if the monitor did not tell.
+double GetDiskFreeRatio(const json::value& body) {
+  const double total_bytes = GetJsonNumber(body, "/disk/total_bytes");
+  return total_bytes > 0 ? GetJsonNumber(body, "/disk/free_bytes") / total_bytes
+                         : 1;
+}
+
 int CountMembers(const wire::LedgerStatus& status, const std::string& state) {
   return std::ranges::count(status.members(), state,
                             &wire::LedgerMemberStatus::state);
@@ -56,8 +63,13 @@ LedgerWatcher::LedgerWatcher(const std::vector<Endpoint>& monitors,
                               "Age of the oldest WAL file to be archived.")),
       archive_gap_(AddGauge(registry, "controller_ledger_archive_gap",
                             "1 if WAL since the last base backup is missing.")),
+      disk_free_ratio_(
+          AddGauge(registry, "controller_ledger_disk_free_ratio",
+                   "Free part of the fullest ledger member's disk.")),
       views_(monitors.size()),
-      backup_views_(monitors.size()) {
+      backup_views_(monitors.size()),
+      disk_free_ratios_(monitors.size(), 1) {
+  disk_free_ratio_.Set(1);
   for (const char* state : {"primary", "standby", "restarted", "empty",
                             "starting", "unreachable"}) {
     members_by_state_[state] =
@@ -102,6 +114,8 @@ void LedgerWatcher::PollMonitor(const std::stop_token& stop_token,
     std::unique_lock lock(mutex_);
     views_[index] = ConvertLedgerStatus(body.value_or(json::value()));
     backup_views_[index] = ParseBackupView(body.value_or(json::value()));
+    disk_free_ratios_[index] = GetDiskFreeRatio(body.value_or(json::value()));
+    disk_free_ratio_.Set(std::ranges::min(disk_free_ratios_));
     UpdateStatus();
     UpdateBackupMetrics();
     stop_condition_.wait_for(lock, stop_token, kPollInterval,

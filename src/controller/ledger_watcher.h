@@ -47,6 +47,7 @@ class LedgerWatcher {
   prometheus::Gauge& backup_age_;
   prometheus::Gauge& archive_delay_;
   prometheus::Gauge& archive_gap_;
+  prometheus::Gauge& disk_free_ratio_;
   std::map<std::string, prometheus::Gauge*> members_by_state_;
 
   mutable std::mutex mutex_;
@@ -54,6 +55,7 @@ class LedgerWatcher {
   // One for each monitor; it has no members if the monitor did not answer.
   std::vector<wire::LedgerStatus> views_;
   std::vector<std::optional<BackupView>> backup_views_;
+  std::vector<double> disk_free_ratios_;
   std::optional<wire::LedgerStatus> status_;
   std::vector<std::jthread> threads_;
 };

@@ -79,6 +79,12 @@ absl::StatusOr<std::shared_ptr<void>> StartStatusServer(
         auto [status, is_healthy] =
             BuildStatus(config.name, observer.GetObservations(), *view);
         status["clone_count"] = clone_count.load();
+        std::error_code error;
+        const fs::space_info space = fs::space(config.state_directory, error);
+        if (!error) {
+          status["disk"] = {{"free_bytes", space.available},
+                            {"total_bytes", space.capacity}};
+        }
         if (config.HasBackups()) status["backup"] = ReadBackupStatus(config);
         return HttpResponse{
             .status = request.target == "/health" && !is_healthy ? 503 : 200,
