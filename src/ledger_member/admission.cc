@@ -23,6 +23,15 @@ constexpr const char* kAdmissionsQuery = R"(
 SELECT FROM pg_settings
 WHERE name = 'synchronous_standby_names' AND sourcefile ~ 'auto[.]conf$')";
 
+// Waiting commits are released only by the standby's next message, which new
+// WAL prompts.
+absl::Status RequestAcknowledgement(SqlSession& session) {
+  SleepFor(kReloadPollInterval);
+  return session.Execute(
+      "SET LOCAL synchronous_commit = local; "
+      "SELECT pg_logical_emit_message(true, 'moeserve', '')");
+}
+
 }  // namespace
 
 std::string FormatStandbyNames(const NameSet& names) {
@@ -30,10 +39,14 @@ std::string FormatStandbyNames(const NameSet& names) {
                       absl::StrJoin(names, "\", \""), "\")");
 }
 
-absl::Status RevokeAdmissions(SqlSession& session) {
+absl::Status StartRevokingAdmissions(SqlSession& session) {
   RETURN_IF_ERROR(
       session.Execute("ALTER SYSTEM RESET synchronous_standby_names"));
-  RETURN_IF_ERROR(session.Execute("SELECT pg_reload_conf()"));
+  return session.Execute("SELECT pg_reload_conf()");
+}
+
+absl::Status RevokeAdmissions(SqlSession& session) {
+  RETURN_IF_ERROR(StartRevokingAdmissions(session));
   while (true) {
     ASSIGN_OR_RETURN(const auto rows, session.FetchRows(kAdmissionsQuery));
     if (rows.empty()) return absl::OkStatus();
@@ -41,7 +54,9 @@ absl::Status RevokeAdmissions(SqlSession& session) {
   }
 }
 
-StandbyAdmitter::StandbyAdmitter(const MemberConfig& config) : config_(config) {
+StandbyAdmitter::StandbyAdmitter(const MemberConfig& config,
+                                 SharedStateMachine& machine)
+    : config_(config), machine_(machine) {
   for (const Member& member : config.members) {
     sessions_.emplace(member.name, SqlSession(config, member));
   }
@@ -83,13 +98,18 @@ absl::Status StandbyAdmitter::AdmitMember(const std::string& name) {
   }
   fs::remove(config_.GetDataDirectory() / kNewLedgerFile);
   RETURN_IF_ERROR(SyncDirectory(config_.GetDataDirectory()));
+  const Fence fence = machine_->fence();
+  if (fence.timeline() != primary.timeline ||
+      fence.Decide(GetBootTime()) != FenceAction::kNone) {
+    return absl::OkStatus();
+  }
   primary.admitted_names.insert(name);
   RETURN_IF_ERROR(session.Execute(
       "ALTER SYSTEM SET synchronous_standby_names = " +
       QuoteLiteral(FormatStandbyNames(primary.admitted_names))));
   RETURN_IF_ERROR(session.Execute("SELECT pg_reload_conf()"));
   spdlog::info("admitted {} as a synchronous standby", name);
-  return absl::OkStatus();
+  return RequestAcknowledgement(session);
 }
 
 }  // namespace moeserve::ledger_member

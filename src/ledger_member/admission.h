@@ -5,7 +5,7 @@
 #include <string>
 
 #include "ledger_member/io/sql_session.h"
-#include "ledger_member/rules/election_rule.h"
+#include "ledger_member/rules/shared_state_machine.h"
 
 namespace moeserve::ledger_member {
 
@@ -19,14 +19,17 @@ namespace moeserve::ledger_member {
 // Returns a value of synchronous_standby_names.
 std::string FormatStandbyNames(const NameSet& names);
 
-// Returns once the server of `session` counts no member. Must precede each
+// Has the server of `session` count no member from its next reload on.
+absl::Status StartRevokingAdmissions(SqlSession& session);
+
+// Returns once it counts none. Must precede each
 // promotion.
 absl::Status RevokeAdmissions(SqlSession& session);
 
 class StandbyAdmitter {
  public:
-  // `config` must outlive this object.
-  explicit StandbyAdmitter(const MemberConfig& config);
+  // The arguments must outlive this object.
+  StandbyAdmitter(const MemberConfig& config, SharedStateMachine& machine);
 
   // Admits each connected standby that qualifies. Fails if the local server
   // does not answer.
@@ -37,6 +40,7 @@ class StandbyAdmitter {
   absl::Status AdmitMember(const std::string& name);
 
   const MemberConfig& config_;
+  SharedStateMachine& machine_;
   std::map<std::string, SqlSession> sessions_;
 };
 

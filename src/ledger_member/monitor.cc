@@ -12,6 +12,7 @@
 #include "ledger_member/confirmed_position.h"
 #include "ledger_member/epoch.h"
 #include "ledger_member/etcd_member.h"
+#include "ledger_member/fast_failover.h"
 #include "ledger_member/io/etcd_client.h"
 #include "ledger_member/io/observer.h"
 #include "ledger_member/io/patroni_client.h"
@@ -25,7 +26,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kMonitorPollInterval(500);
 // Commits on a new primary wait for the first admission.
-constexpr std::chrono::milliseconds kAdmissionPollInterval(100);
+constexpr std::chrono::milliseconds kAdmissionPollInterval(50);
 constexpr std::chrono::seconds kSlowPollInterval(1);
 
 constexpr const char* kDropSlotsStatement = R"(
@@ -55,20 +56,13 @@ class Monitor {
              {&Monitor::KeepEtcdLeadership, kMonitorPollInterval}}) {
       RunPeriodically(interval, std::bind_front(task, this));
     }
+    StartFastFailover(config_, machine_);
     ASSIGN_OR_RETURN(status_server_,
                      StartStatusServer(config_, observer_, clone_count_));
     return absl::OkStatus();
   }
 
  private:
-  // Calls a method of the state machine.
-  template <typename Method, typename... Arguments>
-  std::invoke_result_t<Method, MemberStateMachine&, Arguments...> Decide(
-      Method method, const Arguments&... arguments) {
-    const std::lock_guard lock(mutex_);
-    return (machine_.*method)(arguments...);
-  }
-
   absl::Status UpdateMember() {
     const Observations observations = observer_.GetObservations();
     RETURN_IF_ERROR(UpdatePatroniConfig(observations));
@@ -76,15 +70,14 @@ class Monitor {
     if (primary && primary->report.name != config_.name) {
       return UpdateStandby(*primary);
     }
-    Decide(&MemberStateMachine::HandleMissingUpstream);
+    machine_->HandleMissingUpstream();
     return StopStaleWalReceiver(observations.Get(config_.name).report);
   }
 
   // Applies this member's candidacy, and the client hosts of a newly installed
   // inventory.
   absl::Status UpdatePatroniConfig(const Observations& observations) {
-    const Candidacy candidacy =
-        Decide(&MemberStateMachine::DecideCandidacy, observations);
+    const Candidacy candidacy = machine_->DecideCandidacy(observations);
     MemberConfig config = config_;
     ASSIGN_OR_RETURN(config.client_hosts, LoadClientHosts(config_.file));
     if (candidacy == applied_candidacy_ &&
@@ -109,7 +102,7 @@ class Monitor {
         .connect_time = standby_session_.connect_time(),
         .startup_process = FindStartupProcess(config_)};
     const StandbyActions actions =
-        Decide(&MemberStateMachine::HandleStandbyPoll, poll, GetBootTime());
+        machine_->HandleStandbyPoll(poll, GetBootTime());
     if (actions.should_mark_caught_up) {
       RETURN_IF_ERROR(standby_session_.SetMarker(kCaughtUpMarker));
     }
@@ -173,7 +166,7 @@ class Monitor {
   // Acts as a watchdog device would.
   absl::Status GuardLease() {
     const TimePoint now = GetBootTime();
-    if (Decide(&MemberStateMachine::HandleLeaseTimer, now)) {
+    if (machine_->HandleLeaseTimer(now)) {
       spdlog::warn(
           "stopping the primary: Patroni has not reached etcd for {} s",
           kLeaseDuration.count());
@@ -182,11 +175,11 @@ class Monitor {
     ASSIGN_OR_RETURN(const json::value status,
                      FetchPatroniStatus(config_, local_member_));
     const std::string_view role = GetJsonString(status, "/role");
-    Decide(&MemberStateMachine::HandlePatroniStatus,
-           PatroniStatus{
-               role == "master" || role == "primary" || role == "promoted",
-               GetJsonNumber(status, "/dcs_last_seen")},
-           now);
+    machine_->HandlePatroniStatus(
+        PatroniStatus{
+            role == "master" || role == "primary" || role == "promoted",
+            GetJsonNumber(status, "/dcs_last_seen")},
+        now);
     return absl::OkStatus();
   }
 
@@ -204,8 +197,8 @@ class Monitor {
   absl::Status GuardDisk() {
     has_completed_write_ = false;
     SleepFor(kDiskPollInterval);
-    if (Decide(&MemberStateMachine::HandleDiskPoll, has_completed_write_.load(),
-               observer_.GetObservations())) {
+    if (machine_->HandleDiskPoll(has_completed_write_.load(),
+                                 observer_.GetObservations())) {
       StopServer(config_);
       DeleteKey(config_, kLeaderKey, {{"prevValue", config_.name}});
       spdlog::warn(
@@ -218,10 +211,11 @@ class Monitor {
   absl::Status KeepEtcdLeadership() {
     const bool has_succeeded =
         FetchKeyspace(config_, local_member_).has_value();
-    return Decide(&MemberStateMachine::HandleEtcdProbe, has_succeeded,
-                  observer_.GetObservations())
-               ? AcquireEtcdLeadership(config_)
-               : absl::OkStatus();
+    if (!machine_->HandleEtcdProbe(has_succeeded,
+                                   observer_.GetObservations())) {
+      return absl::OkStatus();
+    }
+    return AcquireEtcdLeadership(config_);
   }
 
   const MemberConfig& config_;
@@ -232,14 +226,13 @@ class Monitor {
   std::atomic<bool> has_completed_write_ = false;
   std::shared_ptr<void> status_server_;
 
-  std::mutex mutex_;
-  MemberStateMachine machine_{config_.name};
+  SharedStateMachine machine_{config_.name};
 
   // Each of these belongs to one task.
   Candidacy applied_candidacy_;
   std::vector<std::string> applied_client_hosts_;
   SqlSession standby_session_{config_, local_member_};
-  StandbyAdmitter admitter_{config_};
+  StandbyAdmitter admitter_{config_, machine_};
   SqlSession position_session_{config_, local_member_};
   WalPosition published_position_;
 };

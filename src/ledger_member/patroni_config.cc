@@ -96,11 +96,19 @@ json::object BuildApiSection(const MemberConfig& config) {
 }
 
 json::object BuildEtcdSection(const MemberConfig& config) {
-  json::array hosts;
-  for (const Member& member : config.members) {
-    hosts.emplace_back(absl::StrCat(member.host, ":", member.etcd_port));
-  }
+  const auto format_address = [](const Member& member) {
+    return absl::StrCat(member.host, ":", member.etcd_port);
+  };
+  // With use_proxies, Patroni tries these in order. A write that was forwarded
+  // to a lost leader of etcd times out, and Patroni then moves to the second
+  // entry, which must not be the lost host. So that is the local member again,
+  // with a user name that only makes the entry distinct.
+  const std::string local_address = format_address(config.GetLocalMember());
+  json::array hosts = {local_address, "retry@" + local_address};
+  for (const Member& peer : config.ListPeers())
+    hosts.emplace_back(format_address(peer));
   return {{"hosts", hosts},
+          {"use_proxies", true},
           {"protocol", "https"},
           {"cacert", config.authority_file.string()},
           {"cert", config.certificate_file.string()},

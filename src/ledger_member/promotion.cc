@@ -6,6 +6,7 @@
 #include "ledger_member/admission.h"
 #include "ledger_member/confirmed_position.h"
 #include "ledger_member/epoch.h"
+#include "ledger_member/fast_failover.h"
 #include "ledger_member/io/etcd_client.h"
 #include "ledger_member/io/observer.h"
 #include "ledger_member/io/tasks.h"
@@ -15,7 +16,8 @@
 namespace moeserve::ledger_member {
 namespace {
 
-constexpr std::chrono::milliseconds kElectionPollInterval(200);
+constexpr std::chrono::milliseconds kElectionPollInterval(100);
+constexpr std::chrono::milliseconds kDecisionInterval(25);
 // Patroni excludes a member that has yielded for one lease, and an old leader
 // key lasts another.
 constexpr std::chrono::seconds kConsentTimeout = 3 * kLeaseDuration;
@@ -89,11 +91,14 @@ absl::StatusOr<bool> CheckPromotion(const MemberConfig& config) {
   RETURN_IF_ERROR(RevokeAdmissions(session));
   ASSIGN_OR_RETURN(const auto confirmed_position,
                    FetchConfirmedPosition(config));
+  const Duration delay =
+      HasDeposedPeer(config) ? kPromotionDelay : Duration::zero();
+  TimePoint promotion_time = TimePoint::max();
   std::optional<Decision> last_decision;
   while (true) {
     // Fails if this server has stopped.
     RETURN_IF_ERROR(session.Execute(FormatCreateSlotsStatement(config)));
-    SleepFor(kElectionPollInterval);
+    SleepFor(kDecisionInterval);
     const Observations observations = observer.GetObservations();
     const Observation& local = observations.Get(config.name);
     const Reports reports = observations.ListReports();
@@ -102,6 +107,11 @@ absl::StatusOr<bool> CheckPromotion(const MemberConfig& config) {
                                   !ReadKey(config, kConsentKey).empty();
     const Decision decision = DecidePromotion(
         local.report, reports, is_loss_accepted, confirmed_position);
+    promotion_time = decision.action == Action::kPromote
+                         ? std::min(promotion_time, GetBootTime() + delay)
+                         : TimePoint::max();
+    if (decision.action == Action::kPromote && GetBootTime() < promotion_time)
+      continue;
     // This may block, so it precedes the log line.
     if (decision.action == Action::kPromote) DeleteKey(config, kConsentKey);
     if (decision != last_decision) {
@@ -112,7 +122,10 @@ absl::StatusOr<bool> CheckPromotion(const MemberConfig& config) {
       RETURN_IF_ERROR(
           StartEpoch(config, ListContainedMembers(local.report, reports)));
     }
-    if (decision.action == Action::kReset) ResetStandbys(config);
+    if (decision.action == Action::kReset) {
+      ResetStandbys(config);
+      SleepFor(kElectionPollInterval);
+    }
     if (decision.action == Action::kYield) return false;
     if (decision.action == Action::kPromote) {
       RETURN_IF_ERROR(ReserveTimeline(config, decision.may_lose_data));

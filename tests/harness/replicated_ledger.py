@@ -109,6 +109,13 @@ def expire_leader_key(member):
     run_etcdctl(member.get_etcd_member(), "rm", LEADER_KEY)
 
 
+def disable_fast_failover(member):
+    """Returns once etcd has the setting, so that only the leader key starts an election."""
+    command = ["patronictl", "-c", member.data_directory.parent / "patroni.yml", "edit-config",
+               "--force", "--quiet", "--set", "fast_failover=false"]
+    wait_until(lambda: subprocess.run(command).returncode == 0, "the new setting")
+
+
 class Member:
     """A Patroni and its PostgreSQL server, or an etcd member."""
 

@@ -6,8 +6,8 @@ import subprocess
 
 from harness.program import TIMEOUT_SECONDS, wait_until
 from harness.replicated_ledger import (LEADER_KEY, check_ledger, complete_requests,
-                                       expire_leader_key, kill_members, run_etcdctl,
-                                       wait_for_replication)
+                                       disable_fast_failover, expire_leader_key, kill_members,
+                                       run_etcdctl, wait_for_replication)
 
 MARKER = "moeserve-loss-accepted"
 
@@ -38,6 +38,7 @@ def wait_for_log(member, text, offset):
 def test_the_consent_of_a_silent_command_expires_and_covers_no_later_election(start_cluster):
     cluster = start_cluster(ledger_replicas=3)
     former, *standbys = wait_for_replication(cluster)
+    disable_fast_failover(former)
     kill_members(former)
     assert run_etcdctl(former.get_etcd_member(), "set", LEADER_KEY, former.name)  # No TTL.
     with start_accepting_loss(standbys[0]) as command:

@@ -1,4 +1,4 @@
-"""Shows a known issue: Patroni keeps the lease while its crashed PostgreSQL recovers."""
+"""Tests the failover from a crashed PostgreSQL, whose Patroni keeps renewing the lease."""
 
 import os
 import re
@@ -6,7 +6,6 @@ import subprocess
 
 import psutil
 
-from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import freeze_processes
 from harness.program import TIMEOUT_SECONDS, wait_until
 from harness.replicated_ledger import (LEADER_KEY, LEASE_SECONDS, kill_members, run_etcdctl,
@@ -36,7 +35,6 @@ def crash_server(member):
                    "the server's processes to exit")
 
 
-@mark_known_issue("Patroni waits for primary_start_timeout, which is 300 s")
 def test_a_standby_leads_during_the_crash_recovery_of_the_primary(start_cluster):
     cluster = start_cluster(ledger_replicas=3)
     extend_lease(wait_for_replication(cluster)[0])
@@ -45,8 +43,7 @@ def test_a_standby_leads_during_the_crash_recovery_of_the_primary(start_cluster)
 
     try:
         crash_server(primary)
-        with check_known_issue():
-            wait_until(lambda: standby.fetch_status()["primary"] not in ("", primary.name),
-                       "a successor", timeout=LEASE_SECONDS)
+        wait_until(lambda: standby.fetch_status()["primary"] not in ("", primary.name),
+                   "a successor", timeout=LEASE_SECONDS)
     finally:
         kill_members(primary)

@@ -71,7 +71,7 @@ def test_a_diverged_member_keeps_its_data_until_the_clone_is_complete(start_clus
     with freeze_processes([primary.find_processes("checkpointer")[0].pid]):
         former.start()
         wait_until(lambda: former.find_processes("pg_basebackup"), "the clone")
-        for process in former.find_processes(r"^\S*python.* clone |pg_basebackup"):
+        for process in former.find_processes(r"^\S*moeserve .* clone |pg_basebackup"):
             process.kill()
         wait_until(lambda: former.read_log().count("cloning") > 1, "the next clone")
         kill_members(former)

@@ -96,11 +96,11 @@ std::string FormatKeyPath(const std::string& key, const Settings& parameters) {
                       FormatQuery(parameters));
 }
 
-Keyspace FetchKeyspace(const MemberConfig& config, const Member& member) {
-  const auto response =
-      RequestEtcd(config, member,
-                  {.path = "/v2/keys?quorum=true&recursive=true",
-                   .timeout = kEtcdProbeTimeout});
+Keyspace FetchKeyspace(const MemberConfig& config, const Member& member,
+                       Duration timeout) {
+  const auto response = RequestEtcd(
+      config, member,
+      {.path = "/v2/keys?quorum=true&recursive=true", .timeout = timeout});
   const json::value* root =
       response.ok() ? FindJson(*response, "/node") : nullptr;
   if (root == nullptr) return std::nullopt;

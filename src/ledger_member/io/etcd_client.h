@@ -51,7 +51,8 @@ void DeleteKey(const MemberConfig& config, const std::string& key,
 std::string FormatKeyPath(const std::string& key, const Settings& parameters);
 
 // Returns the result of a quorum read of all keys from `member`.
-Keyspace FetchKeyspace(const MemberConfig& config, const Member& member);
+Keyspace FetchKeyspace(const MemberConfig& config, const Member& member,
+                       Duration timeout = kEtcdProbeTimeout);
 
 }  // namespace moeserve::ledger_member
 

@@ -12,6 +12,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "base/catch_exceptions.h"
 
 namespace moeserve::ledger_member {
 namespace {
@@ -34,12 +35,8 @@ class BlockingConnection {
                        : Exchange(socket_, request);
   }
 
-  bool is_reusable() const { return is_reusable_; }
-
- private:
-  using Parser = beast::http::response_parser<beast::http::string_body>;
-
   void Connect(const MemberRequest& request) {
+    timeout_ = request.timeout;
     RunStep([&](auto handler) {
       socket_.async_connect(
           {asio::ip::make_address(request.host), request.port}, handler);
@@ -47,6 +44,11 @@ class BlockingConnection {
     socket_.socket().set_option(asio::ip::tcp::no_delay(true));
     fcntl(socket_.socket().native_handle(), F_SETFD, FD_CLOEXEC);
   }
+
+  bool is_reusable() const { return is_reusable_; }
+
+ private:
+  using Parser = beast::http::response_parser<beast::http::string_body>;
 
   void StartTls(const MemberConfig& config, const std::string& host) {
     asio::ssl::context& context =
@@ -139,6 +141,14 @@ absl::StatusOr<MemberResponse> SendRequest(const MemberConfig& config,
     }
     return absl::UnavailableError(error.code().message());
   }
+}
+
+absl::Status ProbePort(const std::string& host, uint16_t port,
+                       Duration timeout) {
+  return CatchExceptions([&] {
+    BlockingConnection().Connect(
+        {.host = host, .port = port, .timeout = timeout});
+  });
 }
 
 std::string FormatQuery(const Settings& parameters) {

@@ -34,6 +34,10 @@ struct MemberResponse {
 absl::StatusOr<MemberResponse> SendRequest(const MemberConfig& config,
                                            const MemberRequest& request);
 
+// Succeeds if the host completes a TCP handshake.
+absl::Status ProbePort(const std::string& host, uint16_t port,
+                       Duration timeout);
+
 // Returns the percent-encoded query of a URL.
 std::string FormatQuery(const Settings& parameters);
 

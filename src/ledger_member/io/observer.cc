@@ -126,7 +126,8 @@ absl::StatusOr<Observation> ObserveServer(const MemberConfig& config,
       .is_loss_accepted = markers.contains(kLossAcceptedMarker),
       .timeline = timeline,
       .replay_lsn = replay_lsn,
-      .admitted_names = ListQuotedNames(details[3])};
+      .admitted_names = ListQuotedNames(details[3]),
+      .has_lost_primary = markers.contains(kPrimaryLostMarker)};
 }
 
 Observation ObserveMember(const MemberConfig& config, const Member& member,

@@ -15,6 +15,7 @@ namespace moeserve::ledger_member {
 
 inline constexpr const char* kCaughtUpMarker = "moeserve-caught-up";
 inline constexpr const char* kLossAcceptedMarker = "moeserve-loss-accepted";
+inline constexpr const char* kPrimaryLostMarker = "moeserve-primary-lost";
 // In the data directory; see Report::is_new.
 inline constexpr const char* kNewLedgerFile = "moeserve-new-ledger";
 

@@ -10,12 +10,14 @@ namespace {
 absl::StatusOr<std::string> CallPatroni(const MemberConfig& config,
                                         const Member& member,
                                         const std::string& method,
-                                        const std::string& path) {
+                                        const std::string& path,
+                                        const std::string& body = "") {
   MemberRequest request{.host = member.host,
                         .port = member.patroni_port,
                         .has_tls = config.has_postgres_tls,
                         .method = method,
                         .target = path,
+                        .body = body,
                         .timeout = kRequestTimeout};
   if (method != "GET") {
     request.headers["Authorization"] =
@@ -39,6 +41,12 @@ absl::StatusOr<json::value> FetchPatroniStatus(const MemberConfig& config,
     return absl::UnavailableError("GET /patroni returned no role: " + body);
   }
   return status;
+}
+
+absl::Status WakePatroni(const MemberConfig& config, const Member& member) {
+  // Every patch does that. This one removes a setting that does not exist.
+  return CallPatroni(config, member, "PATCH", "/config", R"({"wakeup": null})")
+      .status();
 }
 
 absl::Status RequestClone(const MemberConfig& config) {

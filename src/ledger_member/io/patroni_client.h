@@ -12,6 +12,9 @@ namespace moeserve::ledger_member {
 absl::StatusOr<json::value> FetchPatroniStatus(const MemberConfig& config,
                                                const Member& member);
 
+// Has the Patroni of `member` read the leader key now.
+absl::Status WakePatroni(const MemberConfig& config, const Member& member);
+
 // Has the local Patroni stop PostgreSQL and run the clone hook. Fails if it is
 // busy, or if there is no leader.
 absl::Status RequestClone(const MemberConfig& config);

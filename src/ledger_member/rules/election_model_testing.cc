@@ -122,8 +122,9 @@ class StepLister {
     }
     if (node_.state == State::kPrimary) return ListPrimarySteps();
     for (int peer = 0; peer < kNodeCount; ++peer) {
-      if (peer != index_ && (world_.nodes[peer].state != State::kPrimary ||
-                             peer == world_.latest_primary)) {
+      if (peer != index_ &&
+          (world_.nodes[peer].state != State::kPrimary ||
+           peer == world_.latest_primary || model_.has_takeovers)) {
         AddStep(absl::StrCat("follows ", peer),
                 [&](World&, Node& node) { node.upstream = peer; });
       }
@@ -233,6 +234,14 @@ class StepLister {
       });
     }
     if (source.state != State::kPrimary) return;
+    if (model_.has_takeovers && model_.has_fence &&
+        node_.upstream != world_.latest_primary) {
+      if (!HasDisk(node_) ||
+          HasDiverged(GetPosition(node_.wal), GetPosition(source.wal))) {
+        ListRepairs(source);
+      }
+      return;
+    }
     if (is_prefix || (model_.has_diverged_acknowledgements && HasDisk(node_) &&
                       CanConnectDiverged(node_.wal, source.wal))) {
       ListAcknowledgements(source);

@@ -90,6 +90,12 @@ struct Model {
   bool has_simultaneous_disk_faults = false;
   bool deletes_after_failed_rewind = false;
   bool keeps_unreached_timelines = false;
+  // After a takeover within the lease, the deposed primary may regain the
+  // leader key, and the standbys may follow it.
+  bool has_takeovers = false;
+  // It then counts no standby, which fast_failover_test.cc shows. It stops long
+  // before a standby would clone it for lack of progress.
+  bool has_fence = true;
 };
 
 struct Exploration {

@@ -80,6 +80,15 @@ TEST(ElectionModelTest, LossOfOnlyThePrimaryElectsAnother) {
   EXPECT_GT(healthy_count, 0);
 }
 
+TEST(ElectionModelTest, TakeoverLosesCommitOnlyWithoutFence) {
+  Model model = BuildElectionModel(2, 2);
+  model.has_takeovers = true;
+  ExploreWithoutLoss(model);
+
+  model.has_fence = false;
+  EXPECT_THAT(Explore(model).loss_trace, HasSubstr("follows 0"));
+}
+
 // 0.4.0 promoted the synchronous standby that etcd named, here member 1.
 TEST(ElectionModelTest, RejectsPromotionOfTheSynchronousStandby) {
   Model model = BuildElectionModel(2, 1);

@@ -18,7 +18,8 @@ struct Observation {
   bool is_loss_accepted = false;
   uint32_t timeline = 0;  // The number of the one that it replays or writes.
   Lsn replay_lsn = 0;
-  NameSet admitted_names;  // See admission.h.
+  NameSet admitted_names;         // See admission.h.
+  bool has_lost_primary = false;  // See takeover_rule.h.
 };
 
 // The latest of each configured member, in the order of the configuration.

@@ -87,6 +87,13 @@ bool MemberStateMachine::HandleLeaseTimer(TimePoint now) {
   return true;
 }
 
+void MemberStateMachine::HandleSilenceTimer(TimePoint now) {
+  lost_names_.clear();
+  for (auto& [name, detector] : silence_detectors_) {
+    if (detector.HandleTimer(now)) lost_names_.insert(name);
+  }
+}
+
 bool MemberStateMachine::HandleDiskPoll(bool has_completed_write,
                                         const Observations& observations) {
   stalled_disk_poll_count_ =

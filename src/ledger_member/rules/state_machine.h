@@ -2,12 +2,15 @@
 #define MOESERVE_LEDGER_MEMBER_RULES_STATE_MACHINE_H_
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <string>
 #include <utility>
 
+#include "ledger_member/rules/fence.h"
 #include "ledger_member/rules/observation.h"
 #include "ledger_member/rules/progress_tracker.h"
+#include "ledger_member/rules/takeover_rule.h"
 
 namespace moeserve::ledger_member {
 
@@ -47,7 +50,7 @@ struct StandbyActions {
 };
 
 // All decisions of a member's monitor, and all state on which they depend.
-// Performs no I/O: each method takes what a task of monitor.cc has seen, and
+// Performs no I/O: each method takes what a task of the monitor has seen, and
 // returns what that task must do. Not thread-safe.
 class MemberStateMachine {
  public:
@@ -78,8 +81,21 @@ class MemberStateMachine {
   // standby into an outage.
   bool HandleEtcdProbe(bool has_succeeded, const Observations& observations);
 
+  SilenceDetector& GetSilenceDetector(const std::string& peer_name) {
+    return silence_detectors_[peer_name];
+  }
+  void HandleSilenceTimer(TimePoint now);
+  // The members that were primaries, and have become silent.
+  const NameSet& lost_names() const { return lost_names_; }
+
+  Fence& fence() { return fence_; }
+
  private:
   const std::string name_;
+
+  std::map<std::string, SilenceDetector> silence_detectors_;
+  NameSet lost_names_;
+  Fence fence_;
 
   ProgressTracker progress_;
   // The position with which the session of `target_connect_time_` must catch

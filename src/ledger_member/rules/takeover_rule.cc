@@ -1,0 +1,47 @@
+#include "ledger_member/rules/takeover_rule.h"
+
+#include <algorithm>
+
+namespace moeserve::ledger_member {
+namespace {
+
+// So that a frozen machine does not time out.
+constexpr Duration kMaxSilencePerTimer = std::chrono::milliseconds(200);
+
+}  // namespace
+
+void SilenceDetector::HandleServerAnswer(bool has_fence) {
+  has_fence_ = has_fence;
+  server_silence_ = host_silence_ = {};
+}
+
+bool SilenceDetector::HandleTimer(TimePoint now) {
+  const Duration elapsed =
+      std::min(now - timer_time_.value_or(now), kMaxSilencePerTimer);
+  timer_time_ = now;
+  server_silence_ += elapsed;
+  host_silence_ += elapsed;
+  return has_fence_ &&
+         (host_silence_ >= kHostTimeout || server_silence_ >= kServerTimeout);
+}
+
+bool MayTakeOver(const std::string& name, const std::string& primary_name,
+                 const Observations& observations) {
+  Reports reports;
+  for (const Observation& member : observations.members) {
+    if (member.report.name == primary_name) {
+      reports.push_back({primary_name, State::kUnreachable});
+      continue;
+    }
+    if (!member.has_lost_primary || !member.report.FollowsOnly(primary_name)) {
+      return false;
+    }
+    reports.push_back(member.report);
+    reports.back().upstream_names = {name};
+  }
+  const Report& newest = FindNewest(reports);
+  return newest.name == name &&
+         DecidePromotion(newest, reports).action == Action::kPromote;
+}
+
+}  // namespace moeserve::ledger_member

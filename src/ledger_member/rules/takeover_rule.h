@@ -1,0 +1,46 @@
+#ifndef MOESERVE_LEDGER_MEMBER_RULES_TAKEOVER_RULE_H_
+#define MOESERVE_LEDGER_MEMBER_RULES_TAKEOVER_RULE_H_
+
+#include <optional>
+#include <string>
+
+#include "ledger_member/rules/observation.h"
+
+namespace moeserve::ledger_member {
+
+// Decides when a standby takes the leader key from a lost primary, without
+// waiting for the lease. That only makes it a candidate; see election_rule.h.
+
+// For a host or unit that is down or cut off. Its kernel completes a TCP
+// handshake under any load.
+inline constexpr std::chrono::seconds kHostTimeout(1);
+// For a server that is frozen, overloaded or in crash recovery.
+inline constexpr std::chrono::seconds kServerTimeout(8);
+
+// Tracks whether one other member is a primary that has become silent.
+class SilenceDetector {
+ public:
+  // `has_fence` tells that it is a primary, and that its monitor runs a Fence.
+  void HandleServerAnswer(bool has_fence);
+  void HandleHostAnswer() { host_silence_ = {}; }
+  // Returns whether it is lost. Must be called several times a second.
+  bool HandleTimer(TimePoint now);
+
+  bool has_fence() const { return has_fence_; }
+
+ private:
+  bool has_fence_ = false;
+  Duration server_silence_{};
+  Duration host_silence_{};
+  std::optional<TimePoint> timer_time_;
+};
+
+// Returns true if `name` should depose `primary_name`: all other members have
+// lost that primary, and would elect `name`. `observations` must be later than
+// the read of the leader key.
+bool MayTakeOver(const std::string& name, const std::string& primary_name,
+                 const Observations& observations);
+
+}  // namespace moeserve::ledger_member
+
+#endif  // MOESERVE_LEDGER_MEMBER_RULES_TAKEOVER_RULE_H_
