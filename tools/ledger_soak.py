@@ -49,6 +49,7 @@ repo1-retention-full=1
 lock-path={directory}/locks
 log-level-file=off
 backup-standby=y
+start-fast=y
 compress-type=zst
 compress-level=1
 process-max=2
@@ -79,7 +80,9 @@ SELECT json_object_agg(name, size) FROM (
 """
 
 COUNTER_QUERY = """
-SELECT pg_current_wal_lsn() - '0/0', pg_snapshot_xmax(pg_current_snapshot())
+SELECT pg_current_wal_lsn() - '0/0', pg_snapshot_xmax(pg_current_snapshot()),
+       n_tup_upd - n_tup_hot_upd, n_tup_del
+FROM pg_stat_user_tables WHERE relname = 'streams'
 """
 
 
@@ -115,8 +118,10 @@ class SoakLedger:
                         f"passfile={directory}/pgpass")
 
     def read_counters(self) -> dict[str, float]:
-        lsn, transaction_id = map(float, self.run_sql(COUNTER_QUERY).split("|"))
+        lsn, transaction_id, move_count, deletion_count = map(
+            float, self.run_sql(COUNTER_QUERY).split("|"))
         return {"wal_mb_per_s": lsn / 1e6, "commits_per_s": transaction_id,
+                "stream_moves_per_s": move_count, "stream_deletions_per_s": deletion_count,
                 "primary_cores": read_cpu_seconds(self.directory / "primary")}
 
     def run_sql(self, statement: str) -> str:
@@ -160,6 +165,8 @@ class SoakLedger:
             if arguments.largest_cap is not None:
                 self.run_sql(f"UPDATE tenants SET monthly_expert_calls = {arguments.largest_cap} "
                              "WHERE id = 1")
+            for statement in arguments.sql:
+                self.run_sql(statement)
             self.run_sql(f"SELECT create_partition(unnest(ARRAY{midnights}))")
             with concurrent.futures.ThreadPoolExecutor(4) as executor:
                 list(executor.map(self.run_sql, (HISTORY_STATEMENT.format(
@@ -184,9 +191,9 @@ class SoakLedger:
                 yield
 
 
-def repeat_backups(ledger: SoakLedger, stop_event: threading.Event) -> int:
+def repeat_backups(ledger: SoakLedger, interval_seconds: float, stop_event: threading.Event) -> int:
     backup_count = 0
-    while not stop_event.is_set():
+    while not stop_event.wait(interval_seconds):
         ledger.run_pgbackrest("--type=full", "backup")
         backup_count += 1
     return backup_count
@@ -214,7 +221,7 @@ def run_soak(ledger: SoakLedger, arguments: argparse.Namespace) -> dict[str, Any
     stop_event = threading.Event()
     with (concurrent.futures.ThreadPoolExecutor() as executor,
           subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE) as load):
-        backups = executor.submit(repeat_backups, ledger, stop_event)
+        backups = executor.submit(repeat_backups, ledger, arguments.backup_interval, stop_event)
         expiry = executor.submit(expire_history, ledger,
                                  arguments.rows / HISTORY_DAY_COUNT / arguments.rate, stop_event)
         try:
@@ -256,6 +263,9 @@ def main() -> None:
     parser.add_argument("--caps", action="store_true", help="give all tenants ample monthly caps")
     parser.add_argument("--largest-cap", type=int,
                         help="of the largest tenant, which has 12%% of the requests")
+    parser.add_argument("--backup-interval", type=int, default=240,
+                        help="seconds between full backups, each of which expires the older WAL")
+    parser.add_argument("--sql", action="append", default=[], help="a statement to run first")
     parser.add_argument("--set", action="append", default=[], help="a line of postgresql.conf")
     parser.add_argument("--remote-dir", help="for the standby and the backup repository, which "
                         "otherwise share the primary's disk")

@@ -12,6 +12,8 @@ DEFAULT_OPTIONS = {
     "archive-mode-check": "n",  # archive_mode is `always`, but only the primary pushes.
     "compress-type": "zst",
     "compress-level": "1",
+    # The wait for a spread checkpoint holds a snapshot on the primary, and so bloats its tables.
+    "start-fast": "y",
     # While the repository fails, later WAL is discarded, so that the ledger's disk does not fill.
     "archive-push-queue-max": "16GiB",
     # A backup holds a lock on every host. If its host is lost, these release them after 90 s.
