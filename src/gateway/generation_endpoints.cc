@@ -93,7 +93,10 @@ GenerationEndpoints::GenerationEndpoints(RequestContext& context,
     : context_(context),
       worker_(worker),
       responders_(responders),
-      check_availability_(std::move(check_availability)) {}
+      check_availability_(std::move(check_availability)) {
+  context_.quotas.set_slot_releaser(
+      std::bind_front(&ResponderSet::ReleaseDeliveredSlots, &responders_));
+}
 
 void GenerationEndpoints::AddRoutes(Router& router) {
   router.set_denial_handler(
@@ -123,9 +126,17 @@ absl::Status GenerationEndpoints::HandleGeneration(RequestKind kind,
         fmt::format("Idempotency-Key must be at most {} bytes; got {}",
                     kMaxIdempotencyKeySize, key_size));
   }
-  if (!CheckLimits(call, 1)) return absl::OkStatus();
-  ParseRequest(std::make_shared<PendingRequest>(
-      PendingRequest{std::move(call), Clock::now(), kind, ParsedRequest()}));
+  const auto pending = std::make_shared<PendingRequest>(
+      PendingRequest{std::move(call), Clock::now(), kind, ParsedRequest()});
+  const auto check_and_parse = [this, pending] {
+    if (CheckLimits(pending->call, 1)) ParseRequest(pending);
+  };
+  const TenantId tenant_id = pending->call.tenant.id;
+  if (context_.quotas.MayPeersFreeSlots(tenant_id, 1, pending->arrival_time)) {
+    context_.quotas.WaitForPeerSlots(tenant_id, check_and_parse);
+  } else {
+    check_and_parse();
+  }
   return absl::OkStatus();
 }
 
@@ -199,9 +210,16 @@ bool GenerationEndpoints::HandleParsedRequest(
                                      call.tenant.max_streams, prompt_count))));
     return false;
   }
-  return Admit(call, prompt_count, /*resume_hash=*/std::nullopt,
-               [this, pending] { StartGeneration(*pending); }) &&
-         !pending->resolution_error;
+  const auto admit = [this, pending, prompt_count] {
+    return Admit(pending->call, prompt_count, /*resume_hash=*/std::nullopt,
+                 [this, pending] { StartGeneration(*pending); });
+  };
+  if (!context_.quotas.MayPeersFreeSlots(call.tenant.id, prompt_count,
+                                         Clock::now())) {
+    return admit() && !pending->resolution_error;
+  }
+  context_.quotas.WaitForPeerSlots(call.tenant.id, admit);
+  return !pending->resolution_error;
 }
 
 void GenerationEndpoints::StartGeneration(PendingRequest& pending) {

@@ -11,7 +11,6 @@ import pytest
 
 from harness.expectations import count_expert_calls
 from harness.client import Client, Response
-from harness.known_issues import check_known_issue, mark_known_issue
 from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
                           kill_processes, open_unread_body, wait_for_record, wait_for_status)
 from harness.program import wait_until
@@ -170,28 +169,15 @@ def test_body_that_is_read_late_frees_its_slot_at_once(cluster):
             assert client.complete(SHORT_BODY).status == 200
 
 
-def read_body_between_polls(cluster, first, second):
-    """Reads a body from `first` late, and returns whether `second` then has a free slot."""
-    with open_unread_body(first) as connection:
-        for client in (first, second):
-            wait_for_status(client, {}, 429)
-        with freeze_processes(cluster.get_pids("gateway")[:1]):  # Delays its next poll.
+def test_body_that_is_read_late_frees_its_slot_on_another_gateway_at_once(cluster):
+    first, second = create_clients(cluster, max_streams=1)
+    for _ in range(5):
+        with open_unread_body(first) as connection:
+            for client in (first, second):
+                wait_for_status(client, {}, 429)
             Response(connection.getresponse()).parse_json(200)
-            response = second.complete({})  # It is parsed, and gets 400, only with a free slot.
-    if response.status != 400:
-        assert "max_streams" in response.parse_json(429)["error"]["message"]
-    return response.status == 400
 
-
-@mark_known_issue("an acknowledgement raises no event, and only its own gateway can poll it")
-def test_body_that_is_read_late_frees_its_slot_on_another_gateway_at_once(start_cluster):
-    cluster = start_cluster(gateways=2, no_restart=True, orchestrator_flag=NO_ADMISSION_LIMITS)
-    clients = create_clients(cluster, max_streams=1)
-    for _ in range(5):  # A freeze that outlasts the timeout between gateways also frees the slot.
-        has_free_slot = read_body_between_polls(cluster, *clients)
-
-        with check_known_issue():
-            assert has_free_slot
+            assert second.complete({}).status == 400  # It is parsed only with a free slot.
 
 
 def test_dead_gateway_releases_its_unused_expert_calls(start_cluster):
