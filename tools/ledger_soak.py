@@ -27,7 +27,7 @@ MAX_ACCEPT_MS = 500
 MIN_FREE_BYTES = 2**30
 AMPLE_CAP = 10**15
 
-# As on a deployed ledger host.
+# As on a deployed ledger host, with the sizes that docs/ledger.md gives for this load.
 SERVER_SETTINGS = """
 listen_addresses = '127.0.0.1'
 unix_socket_directories = '{directory}'
@@ -35,8 +35,8 @@ ssl = on
 ssl_cert_file = '{directory}/server.crt'
 ssl_key_file = '{directory}/server.key'
 max_connections = 1000
-shared_buffers = 1GB
-max_wal_size = 4GB
+shared_buffers = 4GB
+max_wal_size = 16GB
 wal_compression = lz4
 autovacuum_naptime = 5s
 archive_command = 'pgbackrest --config={directory}/pgbackrest.conf --stanza=soak archive-push %p'

@@ -78,3 +78,15 @@ The runner's side is in `request/ownership_grants.cc`.
 ## Cost on `peak`
 
 The median CPU time of gateways and ledger changed by −5%, with overlapping ranges; [design/costs-on-peak.md](costs-on-peak.md) has the runs.
+
+## A large tenant's cap running out
+
+With 12,000 running requests, one sum takes about 0.1 s, and a slice of rest / 12,008 is one token. Three changes followed from that. They were measured only together.
+
+- A slice is at least 1/72 of the rest, so a stream renews once or twice.
+- Near the cap of a tenant with over 1,000 reservations, accepts get only allowances for a second after each sum, and are otherwise denied. With a threshold of 256,
+  `ConcurrentAcceptsExceedTheCapByLessThanOneDelivery` got its denials with 16% of the cap unreserved. That is the price, and why smaller tenants keep the exact answer.
+- Maintenance sums only tenants without an allowance, with an empty grant, or whose usage and allowances reach the cap.
+
+At 5,000 requests/s and 100,000 streams, accepts then had a p99 of 65 ms and a worst case of 329 ms, none failed, and there were at most 125 renewals a second.
+That is one run of 72 s. It ended with 94% of the cap billed and over nine tenths of the tenant's requests denied, so the last calls were not observed.

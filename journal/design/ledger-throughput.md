@@ -109,3 +109,35 @@ item was invisible among the live processes: short-lived autovacuum workers.
 Maintenance itself was only 0.17%, so part of the second gain is noise or the longer window (60 s
 against 20 s). The tenant poll and the leader's renewals were left alone, since they set the delay of
 a revocation and of a controller failover.
+
+## 5,000 requests/s and 100,000 streams
+
+`tools/ledger_soak.py` runs 36 production clients over TLS, with WAL archiving and a resume window of 25 s. The primary had the disk of a 32-core
+AMD EPYC VM; the standby and the repository used tmpfs. Each row is one run, and none lasted the required 30 minutes. No run billed a token wrongly.
+
+| Version | Seconds | Accept p99 / worst, ms | Errors | Cores | WAL, MB/s | `streams`, MB |
+|---|---|---|---|---|---|---|
+| Before; continuous backups; heavy CPU steal | 40 | 898 / 1,179 | 1,369 | 7 | 46, falling behind | 1,054 |
+| Paced commits and vacuum settings; the same conditions | 100 | 879 / 1,649 | 0 | 10 | 100 | 3,729 |
+| Also no long snapshot, 4 GB of buffers and 16 GB of WAL; no backup, no steal | 110 | 249 / 539 | 0 | 7 | 67 | 517 |
+| The same, all tenants capped, and the largest cap running out | 72 | 65 / 329 | 0 | 8 | 67 | 496 |
+
+The third row changes several things at once. Of its accepts that ran for over 80 ms, 89% of the samples waited for the standby, against none in the
+fourth row, at the same WAL rate. I suspect the VM's first use of the tmpfs pages, but have not shown it.
+
+**Commits.** Before, the gateways committed 9,250 times a second, on 8.5 cores, until the primary saturated. A fixed interval between batches would delay
+a single gateway for nothing, so it is 1 ms for each gateway with a recent lease. In the same first 10 s that gave 2,040 commits/s on 3.6 cores, and a
+median accept of 26 ms instead of 5.
+
+**Snapshots.** `streams` then grew by 50 MB/s. I blamed small new rows, of which a page takes more than it can later hold, and padded them by 360 B.
+At 300 requests/s that cut the updates that leave their page from 441 to 257 a second, but the table grew from 13 to 19 MB and the WAL did not change. So it was not kept.
+The likely cause was the benchmark's own backups: `pg_backup_start()` holds a snapshot until a spread checkpoint ends, 16 s in one profile, and no page is
+pruned meanwhile. Deployments did the same daily, so `start-fast` is now their default. `ANALYZE` holds one too, and now samples a tenth of the pages.
+
+**Vacuum.** An earlier experiment saw it write 299 MB of page images in 1.6 s, which delayed accepts by 2.2 s on a link of 1 Gbit/s. Its settings, frequent and slow
+vacuums, are in migration 25. They were not measured again behind such a link.
+
+**A checkpoint log** was not built. Checkpoints fit in 8 cores, and takeovers, cancels, caps and restores would all have to fold it. It is the next step if the
+WAL must shrink: two standbys take 1.1 Gbit/s.
+
+**A gateway** used 71 µs per token at 2,000 tokens/s on busy cores. The kernel had 56% of that, `sendto` 29% and the spool's writes 3.5%; no function of ours had over 1.1%.

@@ -79,3 +79,26 @@ about 50, one run each):
 |---|---|---|---|---|
 | Re-read of 4,000 tokens | `/health` | 22 / 132 ms | A backlog yields the event loop after 16 events | 1.0 / 8.9 ms |
 | A list of 1,000 requests | `/v1/usage` | 347 / 370 ms | Report queries run round-robin by tenant | 35 / 46 ms |
+
+## Many gateways
+
+Every change went to every peer, which cost 0.8 to 1.3 ms for each request with 36 gateways. But the shares bound the overshoot without that. So a change is now
+urgent only near a limit. The others join a message every 0.5 s, and the peers' next messages answer it, which renews the share without a sync of its own.
+
+`quota_benchmark` offers 20 requests/s to each gateway, with tenants that use up to about a quarter of their quotas. One run each, at the same time, on busy cores and without TLS:
+
+| Gateways | Messages for each request, before; after | CPU above idle for each request, µs, before; after |
+|---|---|---|
+| 4 | 5.2; 0.3 | 481; 275 |
+| 12 | 16.6; 1.1 | 509; 154 |
+| 36 | 13.1; 2.7 | 334; 96 |
+
+The CPU time includes the load's timer, which dominates with few requests. The periodic messages still grow with the gateways, as do the pings of an idle mesh.
+A tenant at its limit still costs a message to each peer, up to about 1,000 a second for a gateway.
+
+**One owner for each tenant** was compared only on paper. It needs four messages for each request at any size (query, answer, charge and release), so it would win above about 50
+gateways at this rate, and for tenants at their limit. But it adds a round trip to every request, needs a rule for a silent owner and a handover of the debt, and gateways
+of 0.7.0 would not see its counts during an upgrade.
+
+**A freed slot reached other gateways late (O59)**, so a tenant at `max_streams` got 429 there. A refusal now follows a sync in which the peers poll that tenant's
+acknowledgements. The old test of the late body froze the first gateway, which then could not poll; its replacement does not.

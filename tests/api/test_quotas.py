@@ -11,8 +11,8 @@ import pytest
 
 from harness.expectations import count_expert_calls
 from harness.client import Client, Response
-from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
-                          kill_processes, open_unread_body, wait_for_record, wait_for_status)
+from harness.load import (LONG_BODY, SHORT_BODY, freeze_processes, kill_processes,
+                          open_unread_body, wait_for_record, wait_for_status)
 from harness.program import wait_until
 
 RESUME_RESERVATION_SECONDS = 3

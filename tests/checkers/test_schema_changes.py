@@ -1,0 +1,19 @@
+"""A ledger gets the files of functions/ only with a migration that it has not applied yet."""
+
+import hashlib
+
+from harness.program import REPOSITORY_ROOT
+
+LEDGER_DIRECTORY = REPOSITORY_ROOT / "src/storage/ledger"
+# By the number of the newest migration. Never change the entry of a released one.
+FUNCTION_CHECKSUMS = {26: "382e82a39355f459"}
+
+
+def test_changed_functions_have_a_new_migration():
+    migration_count = len(list(LEDGER_DIRECTORY.glob("migrations/*.sql")))
+    paths = sorted(LEDGER_DIRECTORY.glob("functions/*.sql"))
+    checksum = hashlib.sha256(b"\n".join(path.read_bytes() for path in paths)).hexdigest()[:16]
+
+    assert FUNCTION_CHECKSUMS.get(migration_count) == checksum, (
+        f"existing ledgers would keep the old functions: add a migration, unless number "
+        f"{migration_count} is unreleased, and record {checksum!r} for the newest one")
