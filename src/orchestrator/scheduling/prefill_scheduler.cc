@@ -10,6 +10,9 @@ using Verdict = AdmissionPolicy::Verdict;
 
 // Prefill windows that may be stalled before a tenant's next prompt must wait.
 constexpr double kMaxStalledWindowCount = 4;
+// A request that arrives with over this fraction of the first-token limit used
+// has been refused elsewhere. In an overload, most such requests are again.
+constexpr double kRetryWaitFraction = 0.25;
 
 absl::Status MakeRefusal(Verdict verdict) {
   if (verdict == Verdict::kKvMemoryFull) return MakeKvMemoryFullError();
@@ -53,6 +56,21 @@ void PrefillScheduler::AddSequence(const std::shared_ptr<Sequence>& sequence,
 bool PrefillScheduler::HasCapacity(Duration slack) const {
   return MakeAdmissionPolicy().verdict() == Verdict::kFeasible &&
          planner_.PredictWaitTime({}) <= std::max(Duration::zero(), slack);
+}
+
+bool PrefillScheduler::TryRefuseBeforeFetch(
+    const std::shared_ptr<Sequence>& sequence, TimePoint now) {
+  const SequenceRequest& request = sequence->request;
+  if (!request.is_new() || request.group_id != 0 ||
+      request.wait_time <
+          context_.options.first_token_limit * kRetryWaitFraction ||
+      CanAdmit(MakeAdmissionPolicy(), *sequence)) {
+    return false;
+  }
+  sequence->TransitionTo(Sequence::State::kQueued);
+  sequence->deadline = now;
+  planner_.AddSequence(sequence, /*should_redirect=*/true);
+  return true;
 }
 
 AdmissionPolicy PrefillScheduler::MakeAdmissionPolicy() const {

@@ -32,6 +32,11 @@ class PrefillScheduler {
   // Returns whether a new request would be launched within `slack`.
   bool HasCapacity(Duration slack) const;
 
+  // Queues `sequence` for an immediate refusal, and returns true, if it is so
+  // unlikely to be admitted that a fetch of its pages would be wasted.
+  bool TryRefuseBeforeFetch(const std::shared_ptr<Sequence>& sequence,
+                            TimePoint now);
+
   void ExpireRefusals() { planner_.ExpireRefusals(); }
 
   const PrefillPlanner& planner() const { return planner_; }

@@ -55,10 +55,12 @@ std::shared_ptr<Sequence> Scheduler::StartSequence(SequenceRequest request) {
 }
 
 void Scheduler::FetchPrefix(const std::shared_ptr<Sequence>& sequence) {
-  if (!exchange_ || sequence->request.prefix_source.empty() ||
-      !memory_.TryReserveForTransfer(sequence, Clock::now())) {
+  const TimePoint now = Clock::now();
+  if (!exchange_ || sequence->request.prefix_source.empty())
     return QueueSequence(sequence);
-  }
+  if (prefill_.TryRefuseBeforeFetch(sequence, now)) return ScheduleLaunch(now);
+  if (!memory_.TryReserveForTransfer(sequence, now))
+    return QueueSequence(sequence);
   sequence->TransitionTo(State::kReceivingKv);
   exchange_->fetcher().StartFetch(sequence);
 }

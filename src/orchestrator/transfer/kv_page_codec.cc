@@ -10,9 +10,9 @@
 namespace moeserve {
 namespace {
 
-// Copying and hashing this much holds the event loop for about 0.3 ms. A
-// message has at least one page.
-constexpr size_t kMaxKvMessageBytes = size_t{1} << 20;
+// A larger message delays decode calls on the event loop, and a smaller one
+// adds round trips. A message has at least one page.
+constexpr size_t kMaxKvMessageBytes = size_t{512} << 10;
 
 int CountPagePositions(const wire::KvPages& message, int page_index) {
   return std::min(kKvPagePositionCount,

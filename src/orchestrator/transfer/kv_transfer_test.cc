@@ -281,6 +281,26 @@ TEST_F(KvTransferTest, FetchesNothingWithoutMemoryForTheWholePrompt) {
   EXPECT_THAT(calls_, testing::IsEmpty());
 }
 
+TEST_F(KvTransferTest, FullTargetRefusesARetriedRequestWithoutAFetch) {
+  const auto prompt = CacheHistory(source_, DrawTokens(100));
+  for (int index = 0; index < 200; ++index)
+    target_.scheduler.StartSequence(MakeRequest({1}, 1000));
+  RunUntil([&] {
+    return target_.scheduler.GetStatistics().free_position_count < 0 &&
+           target_.kv_cache.GetReservedFraction() > 0.92;
+  });
+  SequenceRequest request = MakeRequest(prompt, 2, "source");
+  request.wait_time = std::chrono::minutes(20);
+  absl::Status failure;
+  request.on_failure = [&](const absl::Status& status) { failure = status; };
+
+  const auto sequence = target_.scheduler.StartSequence(std::move(request));
+
+  EXPECT_THAT(calls_, testing::IsEmpty());
+  RunUntil([&] { return !failure.ok(); });
+  EXPECT_TRUE(absl::IsResourceExhausted(failure));
+}
+
 TEST_F(KvTransferTest, MessageHasNoByteOfAnUnwrittenPosition) {
   const auto encode_on_recycled_pages = [&](int filler) {
     {
