@@ -8,6 +8,7 @@ from pathlib import Path
 
 import sentencepiece  # type: ignore[import]
 
+from harness.checkpoints import list_byte_pieces
 from harness.constraints import TOOL_CALL_MARKER
 
 # The text or a part of a tool call, which ends before an incomplete escape, and its closing quote.
@@ -17,6 +18,11 @@ TEXT_FIELD = re.compile(
 
 def read_token_bytes(model_directory):
     """Returns the bytes of each token id. It shares no code with the gateway's tokenizer."""
+    if (path := Path(model_directory) / "tokenizer.json").exists():
+        source = json.loads(path.read_text())
+        values = {piece: value for value, piece in enumerate(list_byte_pieces())}
+        return ([bytes(map(values.get, piece)) for piece in source["model"]["vocab"]]
+                + [b""] * len(source["added_tokens"]))
     tokenizer = sentencepiece.SentencePieceProcessor(
         model_file=str(Path(model_directory) / "tokenizer.model"))
 

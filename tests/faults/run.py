@@ -27,6 +27,7 @@ from faults.record import (add_load_arguments, create_tenants, get_status, list_
 from faults.schedule import (ALL_FAULTS, REPLICA_FAULTS, SLOW_FAULT, draw_schedule,
                              make_upgrade_schedule)
 from faults.workers import INITIAL_WORKER_COUNT
+from harness.checkpoints import import_model_like_presets
 from harness.program import BINARY, wait_until
 
 # An orchestrator keeps the KV memory of a lost gateway's sessions for this long, for resumes.
@@ -65,6 +66,8 @@ def parse_arguments():
     parser.add_argument("--expert-hosts", type=int, default=2,
                         help="under light load, the controller leaves all but two of them unused")
     parser.add_argument("--preset", default="tiny", help="as for `moeserve up`")
+    parser.add_argument("--imported", action="store_true",
+                        help="serve an imported random checkpoint with 128 experts")
     placement = parser.add_mutually_exclusive_group()
     placement.add_argument("--threads", type=int, default=1,
                            help="compute threads per node, without pinning")
@@ -91,7 +94,7 @@ def parse_arguments():
         parser.error(f"--faults matches no fault type; got {arguments.faults}")
     if arguments.deployment:
         for name in ("preset", "server_cores", "orchestrator_flag", "expert_host_flag",
-                     "controller_flag", "workers", "upgrade_from"):
+                     "controller_flag", "workers", "upgrade_from", "imported"):
             if getattr(arguments, name) != parser.get_default(name):
                 parser.error(f"--deployment does not support --{name.replace('_', '-')}")
     return arguments
@@ -157,6 +160,8 @@ def start_cluster(arguments, directory):
     idle_flag = f"--idle-timeout={arguments.idle_timeout}"
     if arguments.workers:
         node_counts |= {"worker": arguments.workers, "orchestrator": [], "expert-host": []}
+    if arguments.imported:
+        import_model_like_presets(directory / "checkpoint", directory / "model")
     return run_nodes(directory, arguments.threads, arguments.server_cores,
                      arguments.upgrade_from or BINARY, preset=arguments.preset,
                      **{f"{role}s".replace("-", "_"): count for role, count in node_counts.items()},

@@ -43,8 +43,9 @@ def list_byte_pieces():
             for byte in range(256)]
 
 
-def make_tokenizer():
+def make_tokenizer(token_count=TOKEN_COUNT):
     pieces = list_byte_pieces() + [left + right for left, right in MERGES]
+    pieces += [f"Ġword{index}" for index in range(token_count - TOKEN_COUNT)]
     byte_level = {"type": "ByteLevel", "add_prefix_space": False, "trim_offsets": True}
     return {"added_tokens": [{"id": len(pieces) + index, "content": name, "special": True}
                              for index, name in enumerate(SPECIAL_TOKENS)],
@@ -137,3 +138,15 @@ def import_checkpoint(checkpoint_directory, *flags):
     model_directory = checkpoint_directory.with_name(checkpoint_directory.name + "-model")
     run_moeserve("model", "import", checkpoint_directory, "--model-dir", model_directory, *flags)
     return model_directory
+
+
+def import_model_like_presets(checkpoint_directory, model_directory):
+    """Imports 128 experts, with the presets' layer count, top-k, vocabulary size and context."""
+    config = make_config(
+        "qwen3_moe", num_hidden_layers=24, num_experts_per_tok=4, vocab_size=8192, hidden_size=64,
+        max_position_embeddings=4096, head_dim=64, num_attention_heads=1, num_key_value_heads=1,
+        eos_token_id=8191)
+    write_checkpoint(checkpoint_directory, config)
+    (checkpoint_directory / "tokenizer.json").write_text(json.dumps(make_tokenizer(8192)))
+    run_moeserve("model", "import", checkpoint_directory, "--model-dir", model_directory,
+                 "--chat-format=chatml")

@@ -1,0 +1,93 @@
+# Serving trained checkpoints
+
+## Problem
+
+Only seeded models could be served. Top-k was a constant, a layer had at most 64 experts, serving stopped at
+token 2, and nobody knew what the int8 arithmetic does to trained weights.
+
+Granite 3.1 1B-A400M Instruct was the only trained mixture that could be downloaded. The files of
+Qwen3, OLMoE and a model with Mixtral's kind of tokenizer could not, so those families were checked only
+with random weights and with small tokenizers of the same construction.
+
+## The shape as data
+
+- `ExpertMask` became `__uint128_t`, which keeps every operator. The risk is silent truncation, so the
+  protobuf fields were renamed to `low_*` and `high_*`, and a cluster test serves 128 experts. A reply or
+  a prefetch carries its high half only if that is not empty, so seeded models keep their wire layout.
+- `ExpertInput` became a view, and `ExpertRowLayout` has the offsets. At top-4 the bytes are the same.
+- The sorting network of the router stays for top-4 of at most 64. Other shapes rank by counting.
+- A signature keeps 64 elements per layer; experts 64 apart share one.
+
+## Arithmetic
+
+A PyTorch simulation rounded one step at a time on Granite's weights. The texts were 2 × 512 tokens of
+technical prose. KL is the mean divergence from float32; at this length, perplexity has about 0.4% of noise.
+From layer 8 on, one activation is 3,114, and the median is 0.03.
+
+| Rounded step | KL as seeded | Remedy | KL with it |
+|---|---|---|---|
+| Expert outputs and their sum | 0.0234 | Hadamard blocks of 64 | 0.0025 |
+| Inputs after a norm | 0.0218 | The same; with the norm's weights folded into the matrix | 0.0027; 0.0039 |
+| Weights | 0.0072 | The same, on all matrices | 0.0027 |
+| Attention weights | 0.0061 | Scale by their largest; or position 0 in its own span | 0.0012; 0.0012 |
+| Queries and keys | 0.0044 | Hadamard blocks | 0.0015 |
+| Inputs of `W_down` | 0.0032 | Hadamard blocks | 0.0016 |
+| Inputs of `W_output` | 0.0013 | Hadamard blocks | 0.0015 |
+| Values | 0.0005 | | |
+
+All steps together, on 4 × 512 tokens of prose and C++:
+
+| Arithmetic | Perplexity | KL | Same first token |
+|---|---|---|---|
+| Seeded | +3.6% | 0.0385 | 90.4% |
+| **Chosen:** Hadamard after norms, on queries, keys and expert outputs; weights scaled by their largest | +0.7% | 0.0080 | 95.3% |
+| Without that scaling | +0.9% | 0.0123 | 94.5% |
+| With folded norms | +0.6% | 0.0092 | 95.5% |
+| With unrounded expert outputs, a bound for int16 | +0.1% | 0.0076 | 96.1% |
+| With Hadamard before `W_down` too | 0.0% | 0.0070 | 96.1% |
+| With Hadamard on values and before `W_output` as well | +0.3% | 0.0069 | 96.4% |
+
+The plan had been 16-bit attention weights and int16 replies, which double those products and the reply
+bytes. Neither is needed. The seeded arithmetic scales weights by the largest exponential times the largest
+value scale. A sink has the first but a small value, so no weight comes near 255. Scaling by the largest
+product fixes that in 8 bits, at any position, for one more pass over 256 floats.
+
+The transform of the expert outputs is folded into `W_down`, and undone once per token and layer. So the
+expert kernels and the messages are those of seeded models. The transform before `W_down` was left out: it
+gains 0.001, and removes the mostly small values on which the kernels without VNNI rely. Granite's experts
+are 512 wide. Mixtral's are 14,336, and may need it.
+
+The implementation has a perplexity of 23.25 on docs/guarantees.md, and `transformers` in float32 has 23.12
+(+0.6%). That text was one of the four above, though only its first 512 tokens. On 8,513 tokens of C++, a
+license and Python's manual, which no experiment had used, they are 4.690 and 4.652 (+0.8%).
+
+## Trained routing
+
+| | Seeded `standard` | Granite |
+|---|---|---|
+| Calls to the hottest 8% of experts | 60% | 22% |
+| Experts idle during one request of about 1,000 tokens | 17% | 0.1 to 0.8% |
+
+A token calls 8 of 32 experts, and nearly every request calls nearly all of them. So one request loads the
+whole 1.2 GB at any block size, and memory falls only when the service is idle. The seeded skew and locality are
+not evidence for this model. Block sizes and affinity routing were not measured on it.
+
+## Text
+
+`tokenizer.json` ranks pairs, where SentencePiece ranks pieces. `MergeTable` does both. A template is
+recognized only by the checksum of a source that it was tested against, because a similar one can differ in a
+newline.
+
+Tools were built for Granite, with prompts equal to those of its template, and removed. The template tells
+the model to answer with the special token `<|tool_call|>`. It writes the three ordinary tokens of
+`<tool_call>` instead, and the arguments before the name, so calls came back as content. Serving that needs
+a grammar whose marker is text. The code is in commit 57174cb.
+
+## Mistakes
+
+- Two new values in the middle of `DenseRole` changed all generated weights, because the generator seeds
+  each tensor with its role. The golden tokens failed, but the commit had been merged on a truncated log.
+- The first comparison with random weights used the mean error and one limit. Rounding selects another
+  expert for a few tokens, which dominated the mean (0.07), and the tied embeddings saturated Granite's
+  softmax, so that a control moved it by only 0.008. It now uses the median, and each control must be three times
+  the model's own error.
