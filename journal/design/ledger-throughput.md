@@ -120,10 +120,11 @@ AMD EPYC VM; the standby and the repository used tmpfs. Each row is one run, and
 | Before; continuous backups; heavy CPU steal | 40 | 898 / 1,179 | 1,369 | 7 | 46, falling behind | 1,054 |
 | Paced commits and vacuum settings; the same conditions | 100 | 879 / 1,649 | 0 | 10 | 100 | 3,729 |
 | Also no long snapshot, 4 GB of buffers and 16 GB of WAL; no backup, no steal | 110 | 249 / 539 | 0 | 7 | 67 | 517 |
-| The same, all tenants capped, and the largest cap running out | 72 | 65 / 329 | 0 | 8 | 67 | 496 |
+| The same, after 48 GB of tmpfs was written and freed | 110 | 57 / 185 | 0 | 6.5 | 68 | 495 |
+| As the third, as a VM's second run, with all tenants capped and the largest cap running out | 72 | 65 / 329 | 0 | 8 | 67 | 496 |
 
-The third row changes several things at once. Of its accepts that ran for over 80 ms, 89% of the samples waited for the standby, against none in the
-fourth row, at the same WAL rate. I suspect the VM's first use of the tmpfs pages, but have not shown it.
+The third row changes several things at once. Of its accepts that ran for over 80 ms, 89% of the samples waited for the standby. The fourth row
+shows that this was the VM's first use of its memory, so a slow standby still misses the target. A standby on a real disk was not measured.
 
 **Commits.** Before, the gateways committed 9,250 times a second, on 8.5 cores, until the primary saturated. A fixed interval between batches would delay
 a single gateway for nothing, so it is 1 ms for each gateway with a recent lease. In the same first 10 s that gave 2,040 commits/s on 3.6 cores, and a
@@ -139,5 +140,8 @@ vacuums, are in migration 25. They were not measured again behind such a link.
 
 **A checkpoint log** was not built. Checkpoints fit in 8 cores, and takeovers, cancels, caps and restores would all have to fold it. It is the next step if the
 WAL must shrink: two standbys take 1.1 Gbit/s.
+
+**Old archive partitions** are not exported yet. The API's listings and lookups, late evidence and a restore's union all read them, and gateways cannot reach the
+backup repository. So a clone still copies the whole archive.
 
 **A gateway** used 71 µs per token at 2,000 tokens/s on busy cores. The kernel had 56% of that, `sendto` 29% and the spool's writes 3.5%; no function of ours had over 1.1%.
