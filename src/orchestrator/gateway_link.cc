@@ -185,20 +185,22 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
   }
   ASSIGN_OR_RETURN(GenerationRequest generation,
                    ConvertFromWire(start.request()));
-  SequenceRequest request{.tenant = start.tenant_id(),
-                          .tenant_weight = start.tenant_weight(),
-                          .generation = std::move(generation),
-                          .known_tokens = {start.known_tokens().begin(),
-                                           start.known_tokens().end()},
-                          .is_recovery = start.is_recovery(),
-                          .has_alternative = start.has_alternative(),
-                          .wait_time = FromSeconds(start.wait_seconds()),
-                          .unpaced_token_count = start.unpaced_token_count(),
-                          .is_tenant_flooding = start.is_tenant_flooding(),
-                          .group_id = start.group_id(),
-                          .group_token_count = start.group_token_count(),
-                          .publication_time = start.publication_time(),
-                          .prefix_source = start.prefix_source()};
+  SequenceRequest request{
+      .tenant = start.tenant_id(),
+      .tenant_weight = start.tenant_weight(),
+      .generation = std::move(generation),
+      .known_tokens = {start.known_tokens().begin(),
+                       start.known_tokens().end()},
+      .is_recovery = start.is_recovery(),
+      .has_alternative = start.has_alternative(),
+      .wait_time = FromSeconds(start.wait_seconds()),
+      .unpaced_token_count = start.unpaced_token_count(),
+      .is_tenant_flooding = start.is_tenant_flooding(),
+      .group_id = start.group_id(),
+      .group_token_count = start.group_token_count(),
+      .tenant_stream_fraction = start.tenant_stream_fraction(),
+      .publication_time = start.publication_time(),
+      .prefix_source = start.prefix_source()};
   RETURN_IF_ERROR(ValidateRequest(request, dependencies_.config));
   return Session::Start(dependencies_.scheduler, dependencies_.tokenizer,
                         start.request_id(), std::move(request));

@@ -1,6 +1,6 @@
 # Targets that were missed on many machines (open)
 
-**Found by** the runs in [scale.md](../../../docs/scale.md) and [autoscaling.md](../../../docs/autoscaling.md). No fix was attempted: those machines were no longer available.
+**Found by** the runs in [scale.md](../../../docs/scale.md) and [autoscaling.md](../../../docs/autoscaling.md). The first and the fourth are [fixed in simulation](../../design/misses-on-idle-cores.md).
 
 | Miss | Expected failure |
 |---|---|

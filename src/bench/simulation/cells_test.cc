@@ -126,8 +126,9 @@ TEST_F(CellsTest, AdmittedRequestsAreGoodInAnOverloadWithShortRoundTrips) {
   }
 }
 
-TEST_F(CellsTest, KnownIssueAdmittedRequestsAreGoodDuringAnOverload) {
-  ExpectKnownIssue([](int seed) {
+TEST_F(CellsTest, AdmittedRequestsAreGoodInAnOverloadWithLongRoundTrips) {
+  for (int seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(seed);
     Scenario scenario =
         MakeScenario(/*worker_count=*/14, /*rate=*/280, {10, 20}, seed);
     // The mean round trip becomes 2.9 ms, as in the overloads of docs/scale.md.
@@ -136,7 +137,7 @@ TEST_F(CellsTest, KnownIssueAdmittedRequestsAreGoodDuringAnOverload) {
     const SimulationResult result = RunScenario(scenario);
     EXPECT_GE(result.run.totals.SumTenants().GetAdmittedGoodFraction(),
               bench::kMinGoodFraction);
-  });
+  }
 }
 
 TEST_F(CellsTest, LossOfTheFastestHostMakesNoStreamMiss) {

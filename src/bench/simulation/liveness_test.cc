@@ -377,8 +377,8 @@ void ExpectLightLoadAfterRoundTripsLengthen(int added_microseconds) {
   EXPECT_THAT(CountErrors(RunScenario(scenario), tenant), testing::IsEmpty());
 }
 
-// The parameter is the added round trip in microseconds. With each, round
-// trips alone exceed the gap limit.
+// The parameter is the added round trip in microseconds. Round trips take over
+// half of the gap limit, or exceed it.
 class RoundTripTest : public LongSimulationTest,
                       public testing::WithParamInterface<int> {};
 
@@ -387,13 +387,7 @@ TEST_P(RoundTripTest, LightLoadIsAdmittedSoonAfterRoundTripsLengthen) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Delays, RoundTripTest,
-                         testing::Range(1600, 2700, 200));
-
-// A known issue, so the failure is expected.
-TEST_F(LivenessTest, LightLoadIsRefusedIfRoundTripsLeaveLittleOfTheGapLimit) {
-  EXPECT_NONFATAL_FAILURE(ExpectLightLoadAfterRoundTripsLengthen(1100),
-                          "another stream would miss the gap limit");
-}
+                         testing::Range(1000, 2700, 100));
 
 }  // namespace
 }  // namespace moeserve::simulation

@@ -5,15 +5,16 @@
 #include <vector>
 
 #include "protocol/cluster/cluster_table.h"
+#include "protocol/session/page_hash.h"
 
 namespace moeserve {
 namespace {
 
-// With more, token messages saturate a gateway's network stack. With fewer,
-// prefix and expert affinity suffer. See journal/design/full-size.md.
-constexpr int kGroupOrchestratorCount = 72;
-// Fewer gateways cause few messages, and would divide the load unevenly.
-constexpr int kMinGroupGatewayCount = 6;
+// With fewer, prefix and expert affinity suffer, and bursts find less room.
+constexpr int kGroupOrchestratorCount = 28;
+// Each one costs an orchestrator a message per decode pass. With fewer, the
+// loss of one would move too much of the group's load.
+constexpr int kMinGroupGatewayCount = 4;
 
 uint64_t HashAddress(const std::string& address) {
   return GetFallbackRank(address, /*layer=*/0);
@@ -60,6 +61,15 @@ absl::flat_hash_set<std::string> ListForeignOrchestrators(
     position += member->state() == wire::MEMBER_STATE_ACTIVE;
   }
   return addresses;
+}
+
+// Only a next turn matches a partial page.
+bool IsWorthLeavingGroup(int token_count, int own_cached_count,
+                         int foreign_cached_count) {
+  return foreign_cached_count > own_cached_count &&
+         (foreign_cached_count % kHashedPageTokenCount != 0 ||
+          2 * (token_count - foreign_cached_count) <=
+              token_count - own_cached_count);
 }
 
 }  // namespace moeserve

@@ -14,6 +14,13 @@ namespace moeserve {
 absl::flat_hash_set<std::string> ListForeignOrchestrators(
     const wire::ClusterTable& table, const std::string& gateway_address);
 
+// Returns whether a prompt of `token_count` tokens should use the prefix in
+// another group's cache instead of the longest one in its own group's. That
+// holds for a conversation's next turn, but not for a prefix that many requests
+// share, which each group soon has.
+bool IsWorthLeavingGroup(int token_count, int own_cached_count,
+                         int foreign_cached_count);
+
 }  // namespace moeserve
 
 #endif  // MOESERVE_GATEWAY_SESSION_CLIENT_GATEWAY_GROUP_H_

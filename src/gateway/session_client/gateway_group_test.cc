@@ -5,7 +5,6 @@
 
 #include "absl/strings/str_cat.h"
 #include "gateway/session_client/fake_fleet_testing.h"
-#include "gtest/gtest-spi.h"
 #include "gtest/gtest.h"
 
 namespace moeserve {
@@ -27,21 +26,8 @@ wire::ClusterTable MakeGroupTable(int orchestrator_count, int gateway_count) {
 
 TEST(GatewayGroupTest, SmallClusterIsOneGroup) {
   EXPECT_TRUE(ListForeignOrchestrators({}, "new").empty());
-  EXPECT_TRUE(ListForeignOrchestrators(MakeGroupTable(107, 36), "new").empty());
-  EXPECT_TRUE(ListForeignOrchestrators(MakeGroupTable(500, 10), "new").empty());
-}
-
-TEST(GatewayGroupTest, KnownIssueEveryGatewayReachesTheCacheOfAConversation) {
-  const wire::ClusterTable table = MakeGroupTable(108, 12);
-  int foreign_gateway_count = 0;
-  for (int index = 108; index < table.members_size(); ++index) {
-    foreign_gateway_count +=
-        ListForeignOrchestrators(table, table.members(index).address())
-            .contains("host-0");
-  }
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(foreign_gateway_count, 0),
-                          "foreign_gateway_count");
+  EXPECT_TRUE(ListForeignOrchestrators(MakeGroupTable(41, 36), "new").empty());
+  EXPECT_TRUE(ListForeignOrchestrators(MakeGroupTable(500, 6), "new").empty());
 }
 
 TEST(GatewayGroupTest, LoadStaysEvenWhenGroupLosesItsOrchestrators) {
@@ -49,7 +35,7 @@ TEST(GatewayGroupTest, LoadStaysEvenWhenGroupLosesItsOrchestrators) {
   constexpr int kGatewayCount = 35;
   wire::ClusterTable table = MakeGroupTable(kCount, kGatewayCount);
   const auto survivors = ListForeignOrchestrators(table, "host-300");
-  ASSERT_NEAR(survivors.size(), 0.75 * kCount, 10);
+  ASSERT_NEAR(survivors.size(), 7.0 / 8 * kCount, 10);
   for (int index = 0; index < kCount; ++index) {
     if (!survivors.contains(table.members(index).address()))
       table.mutable_members(index)->set_state(wire::MEMBER_STATE_UNREACHABLE);
@@ -62,13 +48,13 @@ TEST(GatewayGroupTest, LoadStaysEvenWhenGroupLosesItsOrchestrators) {
          ListForeignOrchestrators(table, table.members(index).address())) {
       own.erase(address);
     }
-    EXPECT_NEAR(own.size(), 75, 8);
+    EXPECT_NEAR(own.size(), 34, 5);
     for (const std::string& address : own) loads[address] += 1.0 / own.size();
   }
 
   ASSERT_EQ(loads.size(), survivors.size());
   for (const auto& [address, load] : loads)
-    EXPECT_NEAR(load * survivors.size() / kGatewayCount, 1, 0.02) << address;
+    EXPECT_NEAR(load * survivors.size() / kGatewayCount, 1, 0.03) << address;
 }
 
 TEST(GatewayGroupTest, LostOrchestratorMovesAtMostOneAtEachBoundary) {
@@ -87,67 +73,87 @@ TEST(GatewayGroupTest, LostOrchestratorMovesAtMostOneAtEachBoundary) {
             2);
 }
 
-TEST(GatewayGroupTest, PoolClosesIdleLinksOfOtherGroups) {
-  boost::asio::io_context event_loop;
-  FakeFleet fleet(event_loop);
-  wire::ClusterTable table = MakeGroupTable(0, 12);
-  std::vector<std::unique_ptr<FakeOrchestrator>> orchestrators;
-  for (int index = 0; index < 108; ++index) {
-    orchestrators.push_back(fleet.AddOrchestrator());
-    wire::Member& member = *table.add_members();
-    member.set_address(orchestrators.back()->GetAddress());
-    member.set_role(wire::ROLE_ORCHESTRATOR);
-    member.set_state(wire::MEMBER_STATE_ACTIVE);
+// A pool whose gateway is in one of two groups.
+class GroupedPoolTest : public testing::Test {
+ protected:
+  GroupedPoolTest() {
+    wire::ClusterTable table = MakeGroupTable(0, 8);
+    std::vector<std::unique_ptr<FakeOrchestrator>> orchestrators;
+    for (int index = 0; index < 42; ++index) {
+      orchestrators.push_back(fleet_.AddOrchestrator());
+      wire::Member& member = *table.add_members();
+      member.set_address(orchestrators.back()->GetAddress());
+      member.set_role(wire::ROLE_ORCHESTRATOR);
+      member.set_state(wire::MEMBER_STATE_ACTIVE);
+    }
+    foreign_addresses_ = ListForeignOrchestrators(table, "host-0");
+    for (auto& orchestrator : orchestrators) {
+      (foreign_addresses_.contains(orchestrator->GetAddress()) ? foreign_
+                                                               : own_)
+          .push_back(std::move(orchestrator));
+    }
+    fleet_.pool().SetMembers(table, "host-0");
   }
-  const auto foreign_addresses = ListForeignOrchestrators(table, "host-0");
 
-  fleet.pool().SetMembers(table, "host-0");
-
-  std::vector<std::string> selected_addresses;
-  while (selected_addresses.size() < 54) {
-    const OrchestratorLink* link =
-        fleet.pool().SelectLink({}, selected_addresses);
-    ASSERT_NE(link, nullptr);
-    EXPECT_FALSE(foreign_addresses.contains(link->address()));
-    selected_addresses.push_back(link->address());
+  bool SelectsForeignLink(const RoutingRequest& request) {
+    const OrchestratorLink* link = fleet_.pool().SelectLink(request);
+    return link != nullptr && foreign_addresses_.contains(link->address());
   }
-  EXPECT_TRUE(RunUntil(event_loop, [&] {
-    return !fleet.pool().HasAvailableLink(selected_addresses);
-  }));
-  EXPECT_TRUE(fleet.pool().HasAvailableLink());
+
+  // Returns the selections of a foreign link, out of 100 different requests.
+  int CountForeignSelections(bool is_recovery) {
+    int count = 0;
+    for (uint64_t key = 0; key < 100; ++key) {
+      count += SelectsForeignLink(
+          {.prefix_key = key, .is_recovery = is_recovery, .id_hash = key});
+    }
+    return count;
+  }
+
+  boost::asio::io_context event_loop_;
+  FakeFleet fleet_{event_loop_};
+  absl::flat_hash_set<std::string> foreign_addresses_;
+  std::vector<std::unique_ptr<FakeOrchestrator>> own_;
+  std::vector<std::unique_ptr<FakeOrchestrator>> foreign_;
+};
+
+TEST_F(GroupedPoolTest, NewRequestsStayInTheGroupAndReplaysSpread) {
+  EXPECT_EQ(CountForeignSelections(/*is_recovery=*/false), 0);
+  EXPECT_GT(CountForeignSelections(/*is_recovery=*/true), 10);
 }
 
-TEST(GatewayGroupTest, PoolUsesOtherGroupsWhenItsOwnIsLostWithoutANewTable) {
-  boost::asio::io_context event_loop;
-  FakeFleet fleet(event_loop);
-  wire::ClusterTable table = MakeGroupTable(0, 12);
-  std::vector<std::unique_ptr<FakeOrchestrator>> orchestrators;
-  for (int index = 0; index < 108; ++index) {
-    orchestrators.push_back(fleet.AddOrchestrator());
-    wire::Member& member = *table.add_members();
-    member.set_address(orchestrators.back()->GetAddress());
-    member.set_role(wire::ROLE_ORCHESTRATOR);
-    member.set_state(wire::MEMBER_STATE_ACTIVE);
-  }
-  const auto foreign_addresses = ListForeignOrchestrators(table, "host-0");
-  const auto is_own = [&](const auto& orchestrator) {
-    return !foreign_addresses.contains(orchestrator->GetAddress());
-  };
-  std::vector<std::string> own_addresses;
-  for (const auto& orchestrator : orchestrators) {
-    if (is_own(orchestrator))
-      own_addresses.push_back(orchestrator->GetAddress());
-  }
-  fleet.pool().SetMembers(table, "host-0");
-  ASSERT_TRUE(RunUntil(event_loop, [&] {
-    return !fleet.pool().HasAvailableLink(own_addresses);
+TEST_F(GroupedPoolTest, NextTurnReachesItsCacheInAnotherGroup) {
+  const std::vector<TokenId> prompt(1000, 5);
+  RoutingRequest request{.token_count = 1000,
+                         .prompt = prompt,
+                         .page_hashes = ComputePageHashes(1, prompt)};
+  FakeOrchestrator& holder = *foreign_.front();
+  holder.sends_routing_reports = true;
+  holder.page_hashes.assign(request.page_hashes.begin(),
+                            request.page_hashes.begin() + 14);
+  holder.SetPrefillDelay(0.1);
+
+  EXPECT_TRUE(RunUntil(event_loop_, [&] {
+    return fleet_.pool().SelectLink(request)->address() == holder.GetAddress();
   }));
 
-  std::erase_if(orchestrators, is_own);
+  // The same pages are only a shared prefix of this prompt.
+  request.token_count = 3000;
+  EXPECT_FALSE(SelectsForeignLink(request));
+}
 
-  EXPECT_TRUE(RunUntil(event_loop, [&] {
-    return fleet.pool().HasAvailableLink(own_addresses);
+TEST_F(GroupedPoolTest, UsesOtherGroupsWhenItsOwnIsLostWithoutANewTable) {
+  own_.clear();
+
+  EXPECT_TRUE(RunUntil(event_loop_, [&] {
+    return CountForeignSelections(/*is_recovery=*/false) == 100;
   }));
+}
+
+TEST(GatewayGroupTest, PartialPageIdentifiesANextTurnWithAShortHistory) {
+  EXPECT_TRUE(IsWorthLeavingGroup(1000, 0, 130));
+  EXPECT_FALSE(IsWorthLeavingGroup(1000, 0, 128));
+  EXPECT_FALSE(IsWorthLeavingGroup(1000, 130, 130));
 }
 
 }  // namespace

@@ -84,6 +84,7 @@ wire::StartSession Generation::MakeStartCommand() const {
   command.set_request_id(task_.request_id);
   command.set_tenant_id(task_.tenant_id);
   command.set_tenant_weight(task_.tenant_weight);
+  command.set_tenant_stream_fraction(pool_.GetStreamFraction(task_.tenant_id));
   *command.mutable_request() = ConvertToWire(*task_.request);
   command.mutable_known_tokens()->Add(task_.known_tokens.begin(),
                                       task_.known_tokens.end());

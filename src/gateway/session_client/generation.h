@@ -119,6 +119,8 @@ class Generation : private SessionObserver {
   Task task_;  // `known_tokens` grows; `is_recovery` is set by the admission.
   Observer& observer_;
   const uint64_t prefix_key_;
+  const TenantStreams::Entry stream_entry_{pool_.tenant_streams(),
+                                           task_.tenant_id};
 
   OrchestratorLink* link_ = nullptr;  // Null without a session.
   uint64_t session_id_ = 0;

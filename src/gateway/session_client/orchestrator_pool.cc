@@ -12,8 +12,6 @@ namespace moeserve {
 namespace {
 
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(100);
-// Longer than a connection takes, so that a new table causes no fallback.
-constexpr Duration kGroupFallbackDelay = std::chrono::seconds(1);
 constexpr Duration kProbeInterval = std::chrono::seconds(1);
 // Spreads the replays of a drain over 3 s.
 constexpr size_t kEvictionBatchCount = 30;
@@ -54,26 +52,30 @@ bool OrchestratorPool::IsLastResort(const OrchestratorLink& link,
 }
 
 bool OrchestratorPool::IsLeaving(const OrchestratorLink& link) const {
-  return foreign_addresses_.contains(link.address()) ||
-         (!draining_addresses_.empty() &&
-          draining_addresses_.contains(link.address()));
+  return !draining_addresses_.empty() &&
+         draining_addresses_.contains(link.address());
+}
+
+bool OrchestratorPool::IsForeign(const OrchestratorLink& link) const {
+  return !foreign_addresses_.empty() &&
+         foreign_addresses_.contains(link.address());
 }
 
 // Any other orchestrator would bill the tenant again for those tokens.
 bool OrchestratorPool::HasLongestPrefix(const OrchestratorLink& link,
                                         const RoutingRequest& request,
                                         TimePoint now) const {
-  const int token_count = link.MakeCandidate(request).cached_token_count;
+  const int token_count = link.CountCachedTokens(request);
   return token_count > 0 && !HasLink([&](const OrchestratorLink& other) {
            return IsHealthy(other, now) &&
-                  other.MakeCandidate(request).cached_token_count >=
-                      token_count;
+                  other.CountCachedTokens(request) >= token_count;
          });
 }
 
 bool OrchestratorPool::CanTakeMoreLoad(const OrchestratorLink& link,
                                        TimePoint now) const {
   return link.IsAvailable(now) && !IsLastResort(link, now) &&
+         !(has_fast_quorum_ && IsSlow(link.load().min_gap_fraction())) &&
          HasSpareCapacity(link.load().is_full(), link.load().full_fraction());
 }
 
@@ -94,10 +96,6 @@ void OrchestratorPool::SetMembers(const wire::ClusterTable& table,
   for (auto& [address, entry] : entries_) entry.is_member = false;
   for (const wire::Member& member : table.members()) {
     if (member.role() != wire::ROLE_ORCHESTRATOR) continue;
-    if (foreign_addresses_.contains(member.address()) &&
-        !entries_.contains(member.address())) {
-      continue;
-    }
     AddMember(member.address());
     if (member.state() == wire::MEMBER_STATE_DRAINING) {
       draining_addresses_.insert(member.address());
@@ -113,15 +111,6 @@ void OrchestratorPool::AddMember(const std::string& address) {
   if (entry.link) return;
   entry.link = std::make_shared<OrchestratorLink>(event_loop_, *endpoint,
                                                   options_, on_other_frame_);
-}
-
-// Only a controller can assign other orchestrators, and none may be running.
-void OrchestratorPool::ConnectToOtherGroups() {
-  // Sorted, so that a simulation repeats exactly.
-  for (const std::string& address :
-       std::set(foreign_addresses_.begin(), foreign_addresses_.end())) {
-    AddMember(address);
-  }
 }
 
 OrchestratorLink* OrchestratorPool::SelectLink(
@@ -178,10 +167,32 @@ OrchestratorLink* OrchestratorPool::SelectLinkIf(
     const RoutingRequest& request, LinkPredicate predicate) const {
   std::vector<OrchestratorCandidate> candidates;
   std::vector<OrchestratorLink*> links;
+  std::vector<OrchestratorLink*> foreign_links;
+  int cached_token_count = 0;
+  bool has_spare_capacity = false;
+  const TimePoint now = Clock::now();
   for (const auto& [address, entry] : entries_) {
-    if (!predicate(*entry.link)) continue;
-    candidates.push_back(entry.link->MakeCandidate(request));
-    links.push_back(entry.link.get());
+    OrchestratorLink& link = *entry.link;
+    if (!predicate(link)) continue;
+    // A replay needs the shortest queue, in any group.
+    if (IsForeign(link) && !request.is_recovery) {
+      foreign_links.push_back(&link);
+      continue;
+    }
+    links.push_back(&link);
+    cached_token_count = std::max(
+        cached_token_count, candidates.emplace_back(link.MakeCandidate(request))
+                                .cached_token_count);
+    has_spare_capacity |= CanTakeMoreLoad(link, now);
+  }
+  const bool has_own_link = !links.empty();
+  for (OrchestratorLink* link : foreign_links) {
+    if (!has_own_link || (!has_spare_capacity && CanTakeMoreLoad(*link, now)) ||
+        IsWorthLeavingGroup(request.token_count, cached_token_count,
+                            link->CountCachedTokens(request))) {
+      links.push_back(link);
+      candidates.push_back(link->MakeCandidate(request));
+    }
   }
   return links.empty() ? nullptr
                        : links[SelectOrchestrator(candidates, request)];
@@ -260,35 +271,29 @@ void OrchestratorPool::ProbeSlowLinks() {
   }
   for (auto& [address, entry] : entries_) {
     OrchestratorLink& link = *entry.link;
-    if (!is_fast(link) && IsHealthy(link, now) && link.session_count() == 0 &&
-        link.load().session_count() == 0) {
+    if (!is_fast(link) && IsHealthy(link, now) && !IsForeign(link) &&
+        link.session_count() == 0 && link.load().session_count() == 0) {
       entry.probe.emplace(link);
     }
   }
 }
 
 void OrchestratorPool::MaintainLinks() {
-  const bool has_own_link =
-      HasLink([this, now = Clock::now()](const OrchestratorLink& link) {
-        return link.IsAvailable(now) &&
-               !foreign_addresses_.contains(link.address());
-      });
-  group_outage_time_ = has_own_link ? Duration::zero()
-                                    : group_outage_time_ + kMaintenanceInterval;
-  if (group_outage_time_ >= kGroupFallbackDelay) {
-    group_outage_time_ = Duration::zero();
-    ConnectToOtherGroups();
-  }
-  std::erase_if(entries_, [&](const auto& item) {
+  std::erase_if(entries_, [](const auto& item) {
     const Entry& entry = item.second;
-    return entry.link->session_count() == 0 &&
-           ((!entry.is_member && !entry.link->is_connected()) ||
-            (has_own_link && foreign_addresses_.contains(item.first)));
+    return entry.link->session_count() == 0 && !entry.is_member &&
+           !entry.link->is_connected();
   });
+  int available_count = 0;
+  int fast_count = 0;
   for (auto& [address, entry] : entries_) {
     entry.link->ExpireDetachedSessions(Clock::now());
     entry.link->CheckResponsiveness(kMaintenanceInterval);
+    if (!entry.link->IsAvailable(Clock::now())) continue;
+    ++available_count;
+    fast_count += !IsSlow(entry.link->load().min_gap_fraction());
   }
+  has_fast_quorum_ = HasFastQuorum(fast_count, available_count);
   const bool has_healthy_link =
       HasLink([now = Clock::now()](const OrchestratorLink& link) {
         return IsHealthy(link, now);

@@ -13,6 +13,7 @@
 #include "gateway/session_client/orchestrator_link.h"
 #include "gateway/session_client/signature_table.h"
 #include "gateway/session_client/speed_probe.h"
+#include "gateway/session_client/tenant_streams.h"
 #include "net/rpc/periodic_timer.h"
 #include "protocol/cluster/cluster.pb.h"
 
@@ -21,8 +22,8 @@ namespace moeserve {
 inline constexpr const char* kNoExpertHostMessage =
     "no expert host is available";
 
-// A gateway's links to its group's orchestrators, or to all while none of those
-// is available. It moves sessions off draining orchestrators over a few
+// A gateway's links to all orchestrators. It keeps sessions in its group where
+// that costs nothing, and moves them off draining orchestrators over a few
 // seconds. Use it only on `event_loop`.
 class OrchestratorPool {
  public:
@@ -32,13 +33,12 @@ class OrchestratorPool {
                    OrchestratorLink::FrameHandler on_other_frame = nullptr);
 
   // An orchestrator that has left `table` keeps its link while it is connected.
-  // One that moves to another group keeps it until its sessions end.
   void SetMembers(const wire::ClusterTable& table,
                   const std::string& gateway_address);
 
   // Returns the link for a new session, or null if none but those of
   // `excluded_addresses` can take one. Suspected links, and those that the
-  // table lists as draining or in another group, come last. A suspected link
+  // table lists as draining, come last. A suspected link
   // that responds again does not, for a new request of which it has most
   // cached.
   OrchestratorLink* SelectLink(
@@ -83,12 +83,18 @@ class OrchestratorPool {
   // reaches an expert host or because that ended less than `timeout` ago.
   TimePoint GetMinRecoveryDeadline(Duration timeout) const;
 
+  // Returns the value of wire::StartSession.tenant_stream_fraction.
+  double GetStreamFraction(int64_t tenant_id) const {
+    return entries_.size() > 1 ? tenant_streams_.GetFraction(tenant_id) : 0;
+  }
+
   // Counts a new prompt toward the demand of FillReport().
   void RecordOfferedPrompt(size_t token_count);
   void FillReport(wire::GatewayReport& report) const;
 
   boost::asio::io_context& event_loop() const { return event_loop_; }
   SignatureTable& signatures() { return signatures_; }
+  TenantStreams& tenant_streams() { return tenant_streams_; }
 
  private:
   struct Entry {
@@ -105,12 +111,12 @@ class OrchestratorPool {
                                  LinkPredicate predicate) const;
   bool IsLastResort(const OrchestratorLink& link, TimePoint now) const;
   bool IsLeaving(const OrchestratorLink& link) const;
+  bool IsForeign(const OrchestratorLink& link) const;
   bool HasLongestPrefix(const OrchestratorLink& link,
                         const RoutingRequest& request, TimePoint now) const;
   bool CanTakeMoreLoad(const OrchestratorLink& link, TimePoint now) const;
   bool HasLink(LinkPredicate predicate) const;
   void AddMember(const std::string& address);
-  void ConnectToOtherGroups();
   void MaintainLinks();
   void UpdateExpertOutage();
   void MoveSessions(Entry& entry, bool has_healthy_link);
@@ -122,7 +128,7 @@ class OrchestratorPool {
   std::map<std::string, Entry> entries_;                 // By address.
   absl::flat_hash_set<std::string> draining_addresses_;  // As in the table.
   absl::flat_hash_set<std::string> foreign_addresses_;   // Of other groups.
-  Duration group_outage_time_{};
+  bool has_fast_quorum_ = false;  // Among the available links.
   uint64_t offered_prompt_count_ = 0;
   uint64_t offered_token_count_ = 0;
   uint64_t probed_prompt_count_ = 0;  // Offered before the last probes.
@@ -130,6 +136,7 @@ class OrchestratorPool {
   std::optional<TimePoint> expert_outage_deadline_;
   TimePoint expert_outage_end_time_ = TimePoint::min();
   SignatureTable signatures_;
+  TenantStreams tenant_streams_;
   PeriodicTimer timer_;
   PeriodicTimer probe_timer_;
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <tuple>
 #include <utility>
 
 namespace moeserve {
@@ -47,14 +48,15 @@ constexpr double kMaxSpareFullFraction = 0.25;
 constexpr size_t kRecoveryChoiceCount = 4;
 
 // An orchestrator is bound by latency if a pass leaves less than this fraction
-// of the gap limit for its rows.
-constexpr double kSufficientGapFraction = 0.5;
+// of the gap limit, below kMaxGapFraction, for its rows.
+constexpr double kSufficientGapFraction = 0.4;
 // Without any, its share is about one stream.
 constexpr double kMinCapacityFraction = 0.005;
 
 double GetUsableCapacity(const OrchestratorCandidate& candidate) {
   return candidate.session_capacity *
-         std::clamp((1 - candidate.min_gap_fraction) / kSufficientGapFraction,
+         std::clamp((kMaxGapFraction - candidate.min_gap_fraction) /
+                        kSufficientGapFraction,
                     kMinCapacityFraction, 1.0);
 }
 
@@ -66,7 +68,8 @@ struct ClusterLoad {
   }
 
   bool ShouldAvoidAsSlow(const OrchestratorCandidate& candidate) const {
-    return has_fast_spare_capacity && IsSlow(candidate.min_gap_fraction);
+    return (has_fast_spare_capacity || has_fast_quorum) &&
+           IsSlow(candidate.min_gap_fraction);
   }
 
   double session_count = 0;
@@ -76,16 +79,22 @@ struct ClusterLoad {
   double sharing_weight = 0;
   bool has_spare_capacity = false;
   bool has_fast_spare_capacity = false;
+  bool has_fast_quorum = false;
   bool has_capacities = true;
   double min_cross_entropy = std::numeric_limits<double>::max();
 };
 
 ClusterLoad SumLoads(std::span<const OrchestratorCandidate> candidates) {
   ClusterLoad load;
+  const int slow_count = std::ranges::count_if(
+      candidates, IsSlow, &OrchestratorCandidate::min_gap_fraction);
+  load.has_fast_quorum =
+      HasFastQuorum(candidates.size() - slow_count, candidates.size());
   for (const OrchestratorCandidate& candidate : candidates) {
     load.session_count += candidate.session_count;
     load.session_capacity += GetUsableCapacity(candidate);
-    if (HasSpareCapacity(candidate.is_full, candidate.full_fraction)) {
+    if (HasSpareCapacity(candidate.is_full, candidate.full_fraction) &&
+        !(load.has_fast_quorum && IsSlow(candidate.min_gap_fraction))) {
       load.has_spare_capacity = true;
       load.has_fast_spare_capacity |= !IsSlow(candidate.min_gap_fraction);
     }
@@ -167,11 +176,11 @@ size_t SelectForNewRequest(std::span<const OrchestratorCandidate> candidates,
         return std::pair(-candidate.cached_token_count,
                          ComputeRendezvousRank(candidate, request.prefix_key));
       });
-  std::vector<std::pair<bool, double>> costs;
+  std::vector<std::tuple<bool, bool, double>> costs;
   costs.reserve(candidates.size());
   for (const OrchestratorCandidate& candidate : candidates) {
-    costs.emplace_back((candidate.is_full && cluster.has_spare_capacity) ||
-                           cluster.ShouldAvoidAsSlow(candidate),
+    costs.emplace_back(cluster.ShouldAvoidAsSlow(candidate),
+                       candidate.is_full && cluster.has_spare_capacity,
                        ComputeLoadSeconds(candidate, request, cluster) +
                            (request.is_redirected
                                 ? 0

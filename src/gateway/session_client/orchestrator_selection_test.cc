@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "gtest/gtest-spi.h"
 #include "gtest/gtest.h"
 
 namespace moeserve {
@@ -79,6 +78,21 @@ TEST(OrchestratorSelectionTest, CandidateOverGapLimitGetsNoSession) {
   EXPECT_EQ(candidates[2].session_count, 0);
 }
 
+TEST(OrchestratorSelectionTest, SlowCandidateGetsNoSessionInAnOverload) {
+  auto candidates = MakeCandidates();
+  candidates[0].is_full = candidates[1].is_full = true;
+  candidates[2].min_gap_fraction = 0.95;
+
+  AddSessions(100, candidates);
+  EXPECT_EQ(candidates[2].session_count, 0);
+
+  // One fast candidate in six is too few to take all sessions.
+  candidates.resize(6, candidates[2]);
+  candidates[1].min_gap_fraction = 0.95;
+  AddSessions(1, candidates);
+  EXPECT_EQ(candidates[0].session_count + candidates[1].session_count, 100);
+}
+
 TEST(OrchestratorSelectionTest, SessionShareBoundsExpertAffinity) {
   std::vector<OrchestratorCandidate> candidates(
       14, {.session_count = 100, .expert_cross_entropy = 5});
@@ -133,16 +147,6 @@ TEST_F(PrefillDelaySelectionTest, LongerCachedPrefixIsWorthMoreDelay) {
   EXPECT_FALSE(IsFirstSelected());
   first_.cached_token_count = 1280;
   EXPECT_TRUE(IsFirstSelected());
-}
-
-TEST_F(PrefillDelaySelectionTest, KnownIssueNextTurnStaysOnAFullCandidate) {
-  first_.cached_token_count = 2816;
-  ASSERT_TRUE(IsFirstSelected());
-
-  first_.is_full = true;
-  const bool is_cache_selected = IsFirstSelected();
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_cache_selected), "is_cache_selected");
 }
 
 TEST_F(PrefillDelaySelectionTest, PrefixSpreadsBeforeAConversationMoves) {

@@ -7,11 +7,17 @@ namespace moeserve {
 bool IsSmallLoad(const CostModel& cost_model,
                  const DecodePlanner& decode_planner, RowLoad load,
                  double context_length) {
+  const double min_share_seconds = decode_planner.GetMinShareSeconds();
+  if (!cost_model.HasLocalExperts()) {
+    return cost_model.PredictPassSeconds(Priority::kUrgent, load) -
+               cost_model.PredictPassSeconds(Priority::kUrgent, {}) <=
+           min_share_seconds;
+  }
   return cost_model.GetMarginalSeconds(Priority::kUrgent, load) <=
              cost_model.GetMarginalSeconds(Priority::kUrgent,
                                            {1, context_length}) &&
          cost_model.GetBusySeconds(Priority::kUrgent, load) <=
-             2 * decode_planner.GetMinShareSeconds();
+             2 * min_share_seconds;
 }
 
 AdmissionPolicy::AdmissionPolicy(const CostModel& cost_model,
@@ -29,12 +35,11 @@ AdmissionPolicy::AdmissionPolicy(const CostModel& cost_model,
              : CanDecode(reserved_load) ? Verdict::kFeasible
                                         : Verdict::kDecodingFull;
   if (verdict_ == Verdict::kFeasible) return;
-  const double min_seconds = decode_planner.GetMinShareSeconds();
   large_accounts_ = fair_queue.ListAccounts([&](const TenantAccount& account) {
     return account.reserved_load.position_count >
                kMinShareFraction * max_position_count ||
-           cost_model.GetMarginalSeconds(Priority::kUrgent,
-                                         account.reserved_load) > min_seconds;
+           decode_planner.IsAboveMinShare(account, account.reserved_load,
+                                          reserved_load);
   });
 }
 

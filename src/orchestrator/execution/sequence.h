@@ -39,6 +39,7 @@ struct SequenceRequest {
   bool is_tenant_flooding = false;
   uint64_t group_id = 0;
   int group_token_count = 0;
+  double tenant_stream_fraction = 0;
   wire::PublicationTime publication_time{};
   std::string prefix_source;
 
@@ -124,6 +125,7 @@ struct Sequence {
   TimePoint mean_gap_deadline;
   TimePoint last_token_time;
   TimePoint reservation_time;  // Of its first KV page.
+  Duration gap_slack{};  // The sum, over its gaps, of the limit minus the gap.
   // Its owner sets it at the request's last token.
   TimePoint finish_time = TimePoint::max();
 

@@ -30,6 +30,11 @@ constexpr Duration kInitialError = 10 * kErrorStep;
 // Errors of a steady load come in bursts, so the quantile may stay this high
 // without a recent one.
 constexpr Duration kMaxSteadyError = 25 * kErrorStep;
+// The part of a prefill call's further network time that is due to its further
+// rows. The rest is due to its farther hosts and its lower priority.
+constexpr double kRowNetworkFraction = 0.7;
+// The CPU time of one more call between machines, at each end.
+constexpr double kRemoteCallSeconds = 150e-6;
 
 void AddLatency(double& mean_seconds, double gain, Duration latency) {
   mean_seconds += gain * std::clamp(ToSeconds(latency) - mean_seconds,
@@ -103,6 +108,7 @@ void CostModel::RecordLayer(Priority priority, const LayerSample& sample) {
   AddLatency(phase.queue_seconds, gain,
              sample.latency - call.network_time - call.load_time -
                  call.compute_time - sample.task_time / thread_count_);
+  phase.row_count = std::lerp(phase.row_count, row_count, gain);
   phase.half_coverage_row_count =
       std::lerp(phase.half_coverage_row_count,
                 row_count * (expert_count_ / called_count - 1), gain);
@@ -167,10 +173,33 @@ double CostModel::GetBusySeconds(Priority priority, RowLoad cohort) const {
                                              GetHostSeconds(phase, cohort);
 }
 
+double CostModel::GetCallSeconds() const {
+  return HasLocalExperts() ? 0 : layer_count_ * kRemoteCallSeconds;
+}
+
 double CostModel::PredictPassSeconds(Priority priority, RowLoad cohort) const {
   const Phase& phase = phases_[priority];
+  const double row_seconds = priority == Priority::kUrgent
+                                 ? layer_count_ * GetNetworkSecondsPerRow() *
+                                       (cohort.row_count - phase.row_count)
+                                 : 0;
   return GetStepSeconds(phase, cohort) + GetHostSeconds(phase, cohort) +
-         GetNetworkSeconds(priority) + GetQueueSeconds(priority);
+         GetNetworkSeconds(priority) + row_seconds + GetQueueSeconds(priority);
+}
+
+// Decode cohorts vary too little for a fit, so the slope comes from the larger
+// cohorts of prefill. At least half of a decode call's time counts as fixed.
+double CostModel::GetNetworkSecondsPerRow() const {
+  const Phase& decode = phases_.urgent;
+  const Phase& prefill = phases_.background;
+  if (HasLocalExperts() || decode.row_count == 0 ||
+      prefill.row_count < 2 * decode.row_count) {
+    return 0;
+  }
+  return kRowNetworkFraction *
+         std::clamp((prefill.network_seconds - decode.network_seconds) /
+                        (prefill.row_count - decode.row_count),
+                    0.0, decode.network_seconds / decode.row_count / 2);
 }
 
 double CostModel::GetStepSeconds(const Phase& phase, RowLoad cohort) const {

@@ -52,6 +52,9 @@ class CostModel {
   // Returns for how long the pass of a cohort occupies this machine's cores.
   double GetBusySeconds(Priority priority, RowLoad cohort) const;
 
+  // Returns this machine's CPU time for the messages of any pass.
+  double GetCallSeconds() const;
+
   double PredictPassSeconds(Priority priority, RowLoad cohort) const;
 
   // Unlike the prediction, this follows a slowdown within a part of one pass.
@@ -100,10 +103,12 @@ class CostModel {
     double sampling_seconds = 0;  // Task time per row and pass.
     double network_seconds = 0;
     double queue_seconds = 0;
+    double row_count = 0;  // The mean of the cohorts with those two times.
     int64_t sample_count = 0;
     bool has_recent_sample = false;  // Since ExpireSamples().
   };
 
+  double GetNetworkSecondsPerRow() const;
   double GetStepSeconds(const Phase& phase, RowLoad cohort) const;
   double GetHostSeconds(const Phase& phase, RowLoad cohort) const;
 

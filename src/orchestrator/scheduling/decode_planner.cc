@@ -13,14 +13,26 @@ namespace {
 // The fraction by which another cohort must shorten a pass. Its calls and
 // weight reads load the cluster, which lengthens all passes by nearly as much.
 constexpr double kMinSplitGain = 0.03;
-// A cohort's rows over an equal share of the streams, at most. It lets new
-// streams join the next cohort.
-constexpr double kMaxCohortShare = 1.25;
+// Cohorts merge only below this part of the gain that a split needs.
+constexpr double kMergeGainFactor = 0.6;
+// The margin below the planned pass at which cohorts merge, over the headroom.
+// Between machines a merged pass is often longer than predicted, and each split
+// and merge delays streams by up to a pass.
+constexpr double kLocalMergeMargin = 0.5;
+constexpr double kRemoteMergeMargin = 1.5;
+// A cohort's rows over an equal share of the streams, at most. A larger cohort
+// is slower, so more new streams join it, and it would keep growing.
+constexpr double kMaxCohortShare = 1.08;
 // A planned gap over the gap limit, at most. The p99 gap may be twice the
 // limit.
 constexpr double kMaxGapFactor = 1.25;
 // Tokens in which a late stream is planned to catch up, with more cohorts.
 constexpr int kCatchUpTokenCount = 8;
+// The gaps by which a stream may be behind its limit without counting as late.
+// Its first gap includes the wait for a cohort.
+constexpr double kToleratedDelayGapCount = 0.25;
+// The least fraction of the gap limit that `headroom` applies to.
+constexpr double kMinHeadroomBase = 0.6;
 // The time that prompts may take from large tenants, over that of all streams.
 constexpr double kPromptOverStreamTime = 2;
 // Two full contexts. A tenant with more prompt tokens waiting is overloading
@@ -52,10 +64,25 @@ double DecodePlanner::GetMinShareSeconds() const {
   return kMinShareFraction * GetPeriodSeconds();
 }
 
+// Routing concentrates a tenant's streams on few orchestrators, which must not
+// count against the tenant.
+bool DecodePlanner::IsAboveMinShare(const TenantAccount& account,
+                                    RowLoad tenant_load,
+                                    RowLoad total_load) const {
+  const auto fraction = stream_fractions_.find(&account);
+  const double concentration =
+      fraction == stream_fractions_.end()
+          ? 1
+          : tenant_load.row_count / total_load.row_count / fraction->second;
+  return cost_model_.GetMarginalSeconds(Priority::kUrgent, tenant_load) >
+         std::max(1.0, concentration) * GetMinShareSeconds();
+}
+
 void DecodePlanner::SetNextDeadline(Sequence& sequence, TimePoint now) const {
   const SequenceRequest& request = sequence.request;
   const double period_seconds = GetPeriodSeconds();
   if (sequence.decode_load.empty()) {
+    sequence.gap_slack = {};
     // A new stream may wait for the next cohort, if half of its remaining
     // tokens can recover that time.
     const int token_count =
@@ -79,20 +106,31 @@ void DecodePlanner::SetNextDeadline(Sequence& sequence, TimePoint now) const {
 
 void DecodePlanner::AddSequence(std::shared_ptr<Sequence> sequence,
                                 TimePoint now) {
-  sequence->last_token_time = now;
+  const Duration gap = now - std::exchange(sequence->last_token_time, now);
+  sequence->gap_slack = std::max<Duration>(
+      -kMaxTokenGap,
+      sequence->gap_slack + FromSeconds(GetGapLimitSeconds()) - gap);
   SetNextDeadline(*sequence, now);
-  RemoveSequence(*sequence);
-  sequence->decode_load = sequence->GetUnscheduledLoad();
-  sequence->account->decode_load += sequence->decode_load;
-  load_ += sequence->decode_load;
+  const SequenceRequest& request = sequence->request;
+  if (sequence->decode_load.empty() && request.tenant_stream_fraction > 0)
+    stream_fractions_[sequence->account.get()] = request.tenant_stream_fraction;
+  SetDecodeLoad(*sequence, sequence->GetUnscheduledLoad());
   earliest_deadline_ = std::min(earliest_deadline_, sequence->deadline);
   queue_.push_back(std::move(sequence));
 }
 
 void DecodePlanner::RemoveSequence(Sequence& sequence) {
-  const RowLoad load = std::exchange(sequence.decode_load, {});
-  sequence.account->decode_load -= load;
-  load_ -= load;
+  SetDecodeLoad(sequence, {});
+  if (sequence.account->decode_load.empty())
+    stream_fractions_.erase(sequence.account.get());
+}
+
+void DecodePlanner::SetDecodeLoad(Sequence& sequence, RowLoad load) {
+  for (RowLoad* sum : {&sequence.account->decode_load, &load_}) {
+    *sum -= sequence.decode_load;
+    *sum += load;
+  }
+  sequence.decode_load = load;
 }
 
 DecodePlan DecodePlanner::DivideLoad(RowLoad load, int cohort_count) const {
@@ -106,8 +144,8 @@ DecodePlan DecodePlanner::DivideLoad(RowLoad load, int cohort_count) const {
 }
 
 // Fewer cohorts read the experts less often, and more overlap their waits.
-DecodePlan DecodePlanner::MakePlan(RowLoad load,
-                                   double max_pass_seconds) const {
+DecodePlan DecodePlanner::MakePlan(RowLoad load, double max_pass_seconds,
+                                   double gain_factor) const {
   DecodePlan plan = DivideLoad(load, 1);
   // On one machine, a cohort at each host and one in attention use every core.
   const double max_count =
@@ -117,7 +155,11 @@ DecodePlan DecodePlanner::MakePlan(RowLoad load,
   while (plan.pass_seconds > max_pass_seconds &&
          plan.cohort_count < max_count) {
     const DecodePlan next = DivideLoad(load, plan.cohort_count + 1);
-    if (next.pass_seconds > (1 - kMinSplitGain) * plan.pass_seconds) break;
+    if (plan.pass_seconds - next.pass_seconds <
+        gain_factor * std::max(kMinSplitGain * plan.pass_seconds,
+                               cost_model_.GetCallSeconds())) {
+      break;
+    }
     plan = next;
   }
   return plan;
@@ -125,14 +167,19 @@ DecodePlan DecodePlanner::MakePlan(RowLoad load,
 
 const DecodePlan& DecodePlanner::UpdatePlan() {
   const double period_seconds =
-      GetPeriodSeconds() - ToSeconds(lateness_) / kCatchUpTokenCount;
+      std::max(GetPeriodSeconds(), GetMaxPassSeconds()) -
+      ToSeconds(lateness_) / kCatchUpTokenCount;
   const RowLoad load = load_ * served_fraction_;
-  // A merge makes one cohort wait for another, so it needs a margin.
+  const double merge_margin =
+      cost_model_.HasLocalExperts() ? kLocalMergeMargin : kRemoteMergeMargin;
   plan_ = DivideLoad(
-      load, std::clamp(
-                plan_.cohort_count, MakePlan(load, period_seconds).cohort_count,
-                MakePlan(load, (1 - options_.headroom / 2) * period_seconds)
-                    .cohort_count));
+      load,
+      std::clamp(
+          plan_.cohort_count, MakePlan(load, period_seconds).cohort_count,
+          MakePlan(load,
+                   (1 - options_.headroom * merge_margin) * period_seconds,
+                   kMergeGainFactor)
+              .cohort_count));
   return plan_;
 }
 
@@ -161,18 +208,21 @@ bool DecodePlanner::IsLaunchOverdue(TimePoint now) const {
     return false;
   }
   // The other half covers the error of `pass_time`.
-  return now - queue_.front()->last_token_time >=
-         (kMaxTokenGap - pass_time) / 2;
+  return std::ranges::any_of(queue_, [&](const auto& sequence) {
+    return now - sequence->last_token_time >= (kMaxTokenGap - pass_time) / 2;
+  });
 }
 
-// Headroom applies to the time that round trips leave: once for changes of
-// speed, and again as far as that time is all there is for prefill too.
+// Headroom applies to the time that round trips leave. With local experts it
+// applies twice, because decoding then leaves prefill no waits to use.
 double DecodePlanner::GetMaxPassSeconds() const {
   const double limit_seconds = GetGapLimitSeconds();
   const double free_fraction =
       1 - cost_model_.GetMinNetworkSeconds() / limit_seconds;
-  return limit_seconds *
-         (1 - options_.headroom * free_fraction * (1 + free_fraction));
+  const double headroom_base = cost_model_.HasLocalExperts()
+                                   ? free_fraction * (1 + free_fraction)
+                                   : std::max(kMinHeadroomBase, free_fraction);
+  return limit_seconds * (1 - options_.headroom * headroom_base);
 }
 
 bool DecodePlanner::IsFeasible(RowLoad load) const {
@@ -188,11 +238,24 @@ int DecodePlanner::GetMaxCohortRowCount() const {
 
 std::vector<std::shared_ptr<Sequence>> DecodePlanner::TakeCohort(
     TimePoint now) {
-  last_launch_time_ = now;
-  lateness_ =
-      std::max(Duration::zero(), now - GetLaunchTime(/*is_paced=*/true));
+  const TimePoint previous_launch_time = std::exchange(last_launch_time_, now);
+  const Duration tolerated_delay =
+      FromSeconds(kToleratedDelayGapCount * GetGapLimitSeconds());
+  lateness_ = {};
+  for (const std::shared_ptr<Sequence>& sequence : queue_) {
+    if (!sequence->is_stopped() && !IsSlowed(*sequence->account))
+      lateness_ = std::max(lateness_, -sequence->gap_slack - tolerated_delay);
+  }
   row_limits_ = UpdateRowLimits();
   const int max_row_count = GetMaxCohortRowCount();
+  // The streams with the most slack wait for the next cohort, but only once.
+  if (std::ssize(queue_) > max_row_count) {
+    std::ranges::stable_sort(queue_, {}, [&](const auto& sequence) {
+      return std::pair(
+          std::min(sequence->last_token_time, previous_launch_time),
+          sequence->gap_slack);
+    });
+  }
   std::vector<std::shared_ptr<Sequence>> cohort;
   earliest_deadline_ = TimePoint::max();
   std::erase_if(queue_, [&](const std::shared_ptr<Sequence>& sequence) {
@@ -233,9 +296,9 @@ DecodePlanner::RowLimits DecodePlanner::UpdateRowLimits() {
         const bool is_flooding =
             account.prompt_load.row_count > kMaxSmallBacklogTokenCount;
         has_prompt_flood |= is_flooding;
-        const double seconds = get_seconds(account.decode_load);
-        if (seconds > min_share_seconds) {
-          level = std::max(level, seconds / account.weight);
+        if (IsAboveMinShare(account, account.decode_load, load_)) {
+          level = std::max(level,
+                           get_seconds(account.decode_load) / account.weight);
           return true;
         }
         // Slower streams would hold the memory for longer.
@@ -277,11 +340,12 @@ DecodePlanner::RowLimits DecodePlanner::UpdateRowLimits() {
     }
     served_fraction_ = get_seconds(load) / get_seconds(load_);
     const DecodePlan plan = DivideLoad(load, plan_.cohort_count);
-    // Once slowing starts, it leaves the others time to catch up.
+    // Once slowing starts, it leaves the others time to catch up. With remote
+    // experts, few rows cost little of a pass, so a margin would cut too many.
     const double max_seconds =
-        (1 - options_.headroom) * (limits.empty() && !was_slowing
-                                       ? GetGapLimitSeconds()
-                                       : slowed_limit_seconds);
+        (1 - options_.headroom * cost_model_.HasLocalExperts()) *
+        (limits.empty() && !was_slowing ? GetGapLimitSeconds()
+                                        : slowed_limit_seconds);
     if (std::max(plan.pass_seconds,
                  plan.busy_seconds +
                      std::min(prompt_seconds,

@@ -63,6 +63,11 @@ class DecodePlanner {
   // Returns the service time per period that no tenant's streams are cut below.
   double GetMinShareSeconds() const;
 
+  // Returns whether `tenant_load`, a part of `total_load`, is large enough to
+  // be cut for other tenants.
+  bool IsAboveMinShare(const TenantAccount& account, RowLoad tenant_load,
+                       RowLoad total_load) const;
+
   // Returns the fraction of this machine's time that paced decoding takes.
   double GetUtilization() const {
     return load_.empty() ? 0 : plan_.busy_seconds / GetPeriodSeconds();
@@ -78,8 +83,10 @@ class DecodePlanner {
   // Returns the planned time between a stream's tokens.
   double GetPeriodSeconds() const;
   double GetMaxPassSeconds() const;  // Of a feasible load.
-  DecodePlan MakePlan(RowLoad load, double max_pass_seconds) const;
+  DecodePlan MakePlan(RowLoad load, double max_pass_seconds,
+                      double gain_factor = 1) const;
   DecodePlan DivideLoad(RowLoad load, int cohort_count) const;
+  void SetDecodeLoad(Sequence& sequence, RowLoad load);
   void SetNextDeadline(Sequence& sequence, TimePoint now) const;
   // Returns the rows per cohort of the tenants that must be slowed.
   RowLimits UpdateRowLimits();
@@ -87,14 +94,16 @@ class DecodePlanner {
   const CostModel& cost_model_;
   const FairQueue& fair_queue_;
   const SchedulerOptions& options_;
-  std::vector<std::shared_ptr<Sequence>> queue_;  // Oldest token first.
+  std::vector<std::shared_ptr<Sequence>> queue_;
   TimePoint earliest_deadline_ = TimePoint::max();
   TimePoint last_launch_time_;
-  Duration lateness_{};         // Of the last launch.
+  Duration lateness_{};         // Of the latest stream in the last launch.
   RowLoad load_;                // Queued or in flight.
   double served_fraction_ = 1;  // The part of `load_` in one period.
   RowLimits row_limits_;        // Of the last cohort.
   DecodePlan plan_;
+  // The latest SequenceRequest::tenant_stream_fraction of tenants with streams.
+  absl::flat_hash_map<const TenantAccount*, double> stream_fractions_;
 };
 
 }  // namespace moeserve

@@ -6,9 +6,11 @@ namespace {
 
 class DecodePlannerTest : public PlannerFixture {
  protected:
-  void AddStreams(TenantId tenant, int stream_count) {
+  void AddStreams(TenantId tenant, int stream_count,
+                  double stream_fraction = 0) {
     for (int index = 0; index < stream_count; ++index) {
-      auto sequence = MakeSequence({.tenant = tenant}, 1000);
+      auto sequence = MakeSequence(
+          {.tenant = tenant, .tenant_stream_fraction = stream_fraction}, 1000);
       sequence->scheduled_count = 999;
       decode_planner_.AddSequence(std::move(sequence), now_);
     }
@@ -85,6 +87,40 @@ TEST_F(DecodePlannerTest, SlowsTenantOverItsShareOnlyForAnother) {
   EXPECT_EQ(policy.CheckTenant(*fair_queue_.GetAccount(1, 1)),
             AdmissionPolicy::Verdict::kFeasible);
   EXPECT_TRUE(decode_planner_.IsFeasible(RowLoad{1, 1000} * cohort.size()));
+}
+
+TEST_F(DecodePlannerTest, DoesNotSlowSmallTenantThatRoutingConcentrates) {
+  TrainModel();
+  AddStreams(0, 600, /*stream_fraction=*/0.05);
+  AddStreams(1, 10);
+
+  decode_planner_.TakeCohort(now_);
+  EXPECT_FALSE(decode_planner_.IsSlowed(*fair_queue_.GetAccount(0, 1)));
+
+  AddStreams(0, 1, /*stream_fraction=*/0.9);
+  decode_planner_.TakeCohort(now_);
+  EXPECT_TRUE(decode_planner_.IsSlowed(*fair_queue_.GetAccount(0, 1)));
+}
+
+TEST_F(DecodePlannerTest, FullCohortLeavesTheStreamsWithTheMostSlackOnce) {
+  options_.gap_limit = std::chrono::milliseconds(120);
+  TrainModel(/*round_trip_seconds=*/0.003);
+  AddStreams(0, 100);
+  const auto first_cohort = decode_planner_.TakeCohort(now_);
+  now_ += std::chrono::milliseconds(90);
+  for (const auto& sequence : first_cohort)
+    decode_planner_.AddSequence(sequence, now_);
+  for (const TenantId tenant : {1, 2, 3, 4, 5}) AddStreams(tenant, 50);
+  ASSERT_EQ(decode_planner_.UpdatePlan().cohort_count, 2);
+
+  const auto second_cohort = decode_planner_.TakeCohort(now_);
+  now_ += std::chrono::milliseconds(130);
+  for (const auto& sequence : second_cohort)
+    decode_planner_.AddSequence(sequence, now_);
+
+  EXPECT_LE(second_cohort.size(), 1.1 * 350 / 2);
+  EXPECT_EQ(CountStreams(second_cohort, 0), 0);
+  EXPECT_EQ(CountStreams(decode_planner_.TakeCohort(now_), 0), 100);
 }
 
 TEST_F(DecodePlannerTest, SlowsStreamsForFewPromptsButNotForAFlood) {

@@ -182,11 +182,13 @@ std::optional<Duration> PrefillPlanner::GetMaxLaunchSlack(
       (!is_paced || active_load.empty() || now >= paced_launch_time_)) {
     return Duration::max();
   }
-  if (is_paced && has_room(kUrgentWindowCount * window_seconds_)) {
-    return FromSeconds(kUrgentSlackFraction *
-                       ToSeconds(options_.first_token_limit));
+  if (cost_model_.HasLocalExperts() ||
+      !has_room(kUrgentWindowCount * window_seconds_)) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  // In an overload, only an admitted prompt can run without slack.
+  return FromSeconds(is_paced * kUrgentSlackFraction *
+                     ToSeconds(options_.first_token_limit));
 }
 
 // A window that is filled at once stays closed for a whole pass, which is
@@ -213,6 +215,15 @@ Duration PrefillPlanner::PredictPrefillTime(RowLoad load) const {
                      cost_model_.PredictPassSeconds(Priority::kBackground,
                                                     load * last_fraction) +
                      options_.headroom * ToSeconds(options_.first_token_limit));
+}
+
+// A refusal is a certain miss, so in a burst a prompt may use up the margins of
+// PredictPrefillTime(). In an overload, another prompt can use the time
+// instead, and with local experts a late prompt delays all that follow it.
+Duration PrefillPlanner::GetGraceTime() const {
+  if (IsOverloaded() || cost_model_.HasLocalExperts()) return Duration::zero();
+  return cost_model_.prefill_error() +
+         FromSeconds(options_.headroom * ToSeconds(options_.first_token_limit));
 }
 
 Duration PrefillPlanner::PredictWaitTime(RowLoad in_flight_load) const {
@@ -280,7 +291,7 @@ std::shared_ptr<Sequence> PrefillPlanner::SelectSequence(
                              slack > options_.first_token_limit &&
                              !in_flight_load.empty();
     const bool is_late =
-        entry.can_expire && slack < Duration::zero() && !is_nearly_idle;
+        entry.can_expire && slack < -GetGraceTime() && !is_nearly_idle;
     if (!entry.should_redirect && !is_deferred && !is_late &&
         slack <= max_slack && !sequence.is_stopped() &&
         !sequence.GetUnscheduledLoad().empty() &&
@@ -302,7 +313,7 @@ std::shared_ptr<Sequence> PrefillPlanner::SelectSequence(
   return (IsOverloaded() ||
                   (needs_fairness && !CanMeetDeadlines(candidates, now))
               ? SelectByFairShare(candidates, now)
-              : SelectForFewestRefusals(candidates, now))
+              : SelectForFewestRefusals(candidates, now - GetGraceTime()))
       ->sequence;
 }
 
@@ -392,7 +403,7 @@ std::vector<std::shared_ptr<Sequence>> PrefillPlanner::ListExpiredSequences(
   for (const Entry& entry : entries_) {
     if (!entry.can_expire || !entry.sequence->is_waiting()) continue;
     if (entry.should_redirect ||
-        (entry.latest_start_time < now &&
+        (entry.latest_start_time + GetGraceTime() < now &&
          !(IsNearlyIdle(in_flight_load) && can_admit(*entry.sequence)))) {
       sequences.push_back(entry.sequence);
     }

@@ -107,6 +107,8 @@ class PrefillPlanner {
 
   void UpdateWindow();
   bool IsOverloaded() const;
+  // Returns for how long after its latest start time a prompt may still start.
+  Duration GetGraceTime() const;
   bool IsNearlyIdle(RowLoad in_flight_load) const;
   bool HasExcessBacklog(const TenantAccount& account) const;
   // Returns whether `entries`, launched in order from `start_time`, are all
