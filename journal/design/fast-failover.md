@@ -58,6 +58,7 @@ primary's link is cut. Seconds until the first request that began after the cut 
 | First version, on cores that eleven other test clusters used | 15.3, 13.5 | 96, 95 |
 | The same, beside four clusters at a lower priority | 4.9, 4.6, 5.5 | 0, 0, 47 |
 | With the changes below, and no other cluster | 3.7, 3.8, 3.6, 3.9, 3.9 | 0 |
+| The same, beside two clusters at equal priority, with gateways that hold requests | 5.5, 4.0, 3.9, 3.4 | 0 |
 
 The takeover comes after about 2 s, most of which etcd needs for its own election. In the second row, commits resumed 0.1 to 0.5 s after
 the admission, because a WAL sender releases them only upon the standby's next message. The monitor now writes a record to prompt
