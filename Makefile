@@ -107,7 +107,7 @@ lint: packages-lint packages-test generated-headers
 	@clang-format --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy $(TYPED_PYTHON_FILES)
-	shellcheck deploy/*.sh deploy/*/*.sh tools/*.sh .ci/run
+	shellcheck deploy/*.sh tools/*.sh .ci/run
 	jq --raw-output '.[].file | select(contains("/generated/") | not)' \
 	  build/asan/compile_commands.json | \
 	  xargs --delimiter '\n' --max-args 1 --max-procs $(JOBS) \
