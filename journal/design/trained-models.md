@@ -72,6 +72,24 @@ A token calls 8 of 32 experts, and nearly every request calls nearly all of them
 whole 1.2 GB at any block size, and memory falls only when the service is idle. The seeded skew and locality are
 not evidence for this model. Block sizes and affinity routing were not measured on it.
 
+## Speed
+
+Closed loops of 6 clients on 3 cores, with text prompts of 300 tokens, outputs of 60, windows of 20 s and a gap
+limit of 200 ms. The peer was one ik_llama.cpp 08f38a35 server with 3 threads, at Q8_0. The runs alternated.
+
+| Seed | Throughput: moeserve, peer | Goodput: moeserve, peer |
+|---|---|---|
+| 2 | 53, 23 | 46, 0 |
+| 3 | 56, 36 | 53, 4 |
+| 4 | 54, 11 | 34, 1 |
+
+This does not establish twice the peer's goodput. Other programs shared the cores, at a load average above
+100, which hurts the peer's barriers most, and neither side's best client count was searched. Three
+single-thread servers had a throughput of 17 to 22 and a goodput of up to 9; in two further runs one of them
+exited. conda-forge's llama.cpp uses only SSE3, and was not compared.
+
+The output head is still divided by rows, not by vocabulary, and the default limits are those of the presets.
+
 ## Text
 
 `tokenizer.json` ranks pairs, where SentencePiece ranks pieces. `MergeTable` does both. A template is
