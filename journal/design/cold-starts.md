@@ -109,3 +109,16 @@ history loaded the whole model, even for a prompt that needed a quarter of it.
 The peak of a host with a budget of 100 MiB twice exceeded the allowed 32 MiB of overhead, by 8 kB, beside the other tests. Alone it was
 28.7 to 30.5 MiB, against 27.9 to 29.8 in 0.5.0. I guessed that the new monitoring server was the cause, but idle memory was equal; the cause is not known.
 Mapping buffers from 256 KiB separately gave 26.2 to 27.3 MiB, against 28.7 to 29.7 beside it, in four runs each. Its cost in speed is not measured.
+
+## A disk that is slow but does not hang
+
+The call timeout restarts with every reply, so a host that read 2 to 4 MB/s kept its calls, and a cold start of `standard` took 30 to 115 s.
+A limit on a call's whole time would repeat loads that are slow everywhere, as on shared storage, and misses many short calls in a row.
+
+| Evidence that another disk is faster | Verdict |
+|---|---|
+| Each host reads an expert at its start, and reports the time | Not built: it says nothing of a disk that degrades later, and a lone read is not comparable with a busy host's |
+| The waits that the orchestrator has seen on other hosts | Not built: a prefetch ends most loads before any call waits, and a spare has had none |
+| **After 5 s of waiting in all, another host loads one expert** | Costs one expert per 5 s if all disks are slow |
+
+With a block that takes 13 s and a call timeout of 3 s, a test with the cluster's start took 7.5 and 7.9 s instead of 17.2.

@@ -21,6 +21,8 @@ constexpr int kMaxHedgeCount = 2;
 constexpr int kBacklogTimePerWaitTime = 3;
 // A prefetch is a message for each replica of each layer.
 constexpr Duration kMinPrefetchInterval = std::chrono::seconds(1);
+// A disk is slow if another loads an expert this much faster.
+constexpr int kMinDiskSpeedRatio = 4;
 
 }  // namespace
 
@@ -122,6 +124,30 @@ void ClusterExpertClient::CheckWaitingCall(const Call& call, TimePoint now) {
     load_backlog_deadline_ = std::max(
         load_backlog_deadline_, now + kBacklogTimePerWaitTime * wait_time);
   }
+  if (const std::optional<Duration> time_per_expert =
+          call.host->load_time_meter.RecordWait(now,
+                                                options_.GetCallTimeout())) {
+    ProbeOtherDisk(call, *time_per_expert, now);
+  }
+}
+
+// Moving the rows without this evidence would repeat loads that are slow on
+// every host.
+void ClusterExpertClient::ProbeOtherDisk(const Call& call,
+                                         Duration time_per_expert,
+                                         TimePoint now) {
+  const std::optional<CallTarget> target = router_.RouteLoadProbe(
+      call.layer, GetRequestedExperts(call.requests), *call.host, now);
+  if (!target) return;
+  const auto row =
+      std::ranges::find_if(call.requests, [&](const RowRequest& request) {
+        return (request.experts & target->experts) != 0;
+      });
+  Call& probe =
+      SendCall(call.batch_id, *target, {{row->row_index, target->experts}},
+               CallKind::kLoadProbe);
+  probe.compared_host = call.host;
+  probe.probe_deadline = now + time_per_expert / kMinDiskSpeedRatio;
 }
 
 // The call stays outstanding, because its host may still answer first.

@@ -111,20 +111,23 @@ void ClusterExpertClient::SendRows(uint64_t batch_id, RowRequests requests,
   }
 }
 
-void ClusterExpertClient::SendCall(uint64_t batch_id, const CallTarget& target,
-                                   RowRequests requests, CallKind kind) {
+ClusterExpertClient::Call& ClusterExpertClient::SendCall(
+    uint64_t batch_id, const CallTarget& target, RowRequests requests,
+    CallKind kind) {
   // An earlier call's write may have closed the connection; its on_close
   // handler is then still to come, and retries this call too.
   Connection* connection = HostConnections::GetConnection(*target.host);
   const PendingBatch& batch = *FindBatch(batch_id);
   const int row_count = requests.size();
-  const ExpertCallHeader header{next_id_++,
-                                static_cast<uint16_t>(row_count),
-                                static_cast<uint16_t>(batch.layer),
-                                static_cast<uint8_t>(router_.block_size()),
-                                target.cold_policy,
-                                batch.priority,
-                                EncodeNetworkTime(*target.host)};
+  const ExpertCallHeader header{
+      next_id_++,
+      static_cast<uint16_t>(row_count),
+      static_cast<uint16_t>(batch.layer),
+      static_cast<uint8_t>(kind == CallKind::kLoadProbe ? 1
+                                                        : router_.block_size()),
+      target.cold_policy,
+      batch.priority,
+      EncodeNetworkTime(*target.host)};
   const TimePoint now = Clock::now();
   if (connection != nullptr) {
     const uint64_t old_count = connection->GetDatagramFrameCount();
@@ -138,21 +141,22 @@ void ClusterExpertClient::SendCall(uint64_t batch_id, const CallTarget& target,
   HedgePolicy& hedge_policy = hedge_policies_[batch.priority];
   const TimePoint hedge_time = now + hedge_policy.GetHedgeDelay(row_count);
   ScheduleTimer(hedge_time, now);
-  calls_.emplace(header.call_id, Call{.batch_id = batch_id,
-                                      .layer = batch.layer,
-                                      .priority = batch.priority,
-                                      .host = target.host,
-                                      .requests = std::move(requests),
-                                      .unanswered_row_count = row_count,
-                                      .owns_rows = kind != CallKind::kHedge,
-                                      .send_time = now,
-                                      .hedge_time = hedge_time});
   ++target.host->outstanding_call_count;
   metrics_.call_messages.Increment();
   if (target.host->is_same_machine) metrics_.same_machine_calls.Increment();
   if (kind == CallKind::kFirst) hedge_policy.RecordCall(row_count);
   if (kind == CallKind::kRetry) metrics_.retries.Increment();
   if (kind == CallKind::kHedge) metrics_.hedges.Increment();
+  return calls_[header.call_id] = Call{
+             .batch_id = batch_id,
+             .layer = batch.layer,
+             .priority = batch.priority,
+             .host = target.host,
+             .requests = std::move(requests),
+             .unanswered_row_count = row_count,
+             .owns_rows = kind == CallKind::kFirst || kind == CallKind::kRetry,
+             .send_time = now,
+             .hedge_time = hedge_time};
 }
 
 void ClusterExpertClient::DeferRows(PendingBatch& batch,
@@ -189,6 +193,11 @@ absl::Status ClusterExpertClient::HandleReply(HostState& host,
     spdlog::error("expert host {} cannot load weights of layer {}",
                   host.address, call.layer);
   }
+  if (call.is_waiting_for_load) {
+    host.load_time_meter.RecordLoadedExperts(
+        CountExperts(reply.residency.warm_experts &
+                     ~host.residency[call.layer].warm_experts));
+  }
   host.residency[call.layer] = {reply.residency.warm_experts,
                                 reply.residency.failed_experts, Clock::now()};
   if (header.outcome == RowOutcome::kWaitingForLoad) {
@@ -199,7 +208,14 @@ absl::Status ClusterExpertClient::HandleReply(HostState& host,
   ASSIGN_OR_RETURN(
       const RowRequests answered,
       TakeAnsweredRows(reply, ExpertRowLayout(config_), call.requests));
-  if (header.outcome == RowOutcome::kComputed) RecordTiming(call, header);
+  if (header.outcome == RowOutcome::kComputed) {
+    RecordTiming(call, header);
+    if (call.compared_host != nullptr && Clock::now() <= call.probe_deadline) {
+      spdlog::warn("expert host {} loads weights much more slowly than {}",
+                   call.compared_host->address, host.address);
+      call.compared_host->slow_disk_end_time = Clock::now() + options_.deadline;
+    }
+  }
   const uint64_t batch_id = call.batch_id;
   const bool owns_rows = call.owns_rows;
   call.unanswered_row_count -= answered.size();
@@ -294,6 +310,7 @@ void ClusterExpertClient::HandleDisconnect(HostState& host,
     Call& call = entry->second;
     if (call.host != &host) {
       std::erase(call.hedge_hosts, &host);
+      if (call.compared_host == &host) call.compared_host = nullptr;
       ++entry;
       continue;
     }

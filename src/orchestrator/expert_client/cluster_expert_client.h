@@ -60,7 +60,8 @@ class ClusterExpertClient : public ExpertClient {
     int blocked_call_count = 0;  // Their connections were closed as silent.
   };
 
-  enum class CallKind { kFirst, kRetry, kHedge };
+  // A load probe duplicates one expert of a waiting row, as a block of its own.
+  enum class CallKind { kFirst, kRetry, kHedge, kLoadProbe };
 
   // A call message with unanswered rows. It can outlive its batch.
   struct Call {
@@ -70,7 +71,7 @@ class ClusterExpertClient : public ExpertClient {
     HostState* host = nullptr;
     RowRequests requests;  // An answered row has no experts.
     int unanswered_row_count = 0;
-    // False for a hedge, and once the rows have been sent to another host.
+    // False for a duplicate, and once the rows have been sent to another host.
     bool owns_rows = true;
     bool is_waiting_for_load = false;
     TimePoint send_time;
@@ -81,6 +82,10 @@ class ClusterExpertClient : public ExpertClient {
     Duration unanswered_time{};
     int* timeout_counter = nullptr;  // The counter of `host` that includes it.
     std::vector<const HostState*> hedge_hosts;  // In order.
+    // Of a load probe: the host whose disk is slow if the result meets the
+    // deadline.
+    HostState* compared_host = nullptr;
+    TimePoint probe_deadline;
   };
 
   PendingBatch* FindBatch(uint64_t batch_id);
@@ -88,8 +93,8 @@ class ClusterExpertClient : public ExpertClient {
   // Sending.
   void SendRows(uint64_t batch_id, RowRequests requests,
                 const CallTargets& targets, CallKind kind);
-  void SendCall(uint64_t batch_id, const CallTarget& target,
-                RowRequests requests, CallKind kind);
+  Call& SendCall(uint64_t batch_id, const CallTarget& target,
+                 RowRequests requests, CallKind kind);
   void RetryRows(uint64_t batch_id, const RowRequests& requests, CallKind kind);
   static void DeferRows(PendingBatch& batch, const RowRequests& requests,
                         Duration delay);
@@ -113,6 +118,8 @@ class ClusterExpertClient : public ExpertClient {
   void CheckCall(Call& call, TimePoint now);
   bool ShouldLeaveHost(const Call& call, TimePoint now) const;
   void CheckWaitingCall(const Call& call, TimePoint now);
+  void ProbeOtherDisk(const Call& call, Duration time_per_expert,
+                      TimePoint now);
   void MoveCall(Call& call, TimePoint now);
   void HedgeCall(Call& call, TimePoint now);
   void PrefetchAllLayers(ExpertMask waiting_experts, TimePoint now);

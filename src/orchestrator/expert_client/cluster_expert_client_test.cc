@@ -8,7 +8,6 @@
 #include "base/status_testing.h"
 #include "base/temporary_directory_testing.h"
 #include "expert_host/expert_host_testing.h"
-#include "gtest/gtest-spi.h"
 #include "gtest/gtest.h"
 #include "net/rpc/event_loop_testing.h"
 #include "net/rpc/rpc_server.h"
@@ -346,14 +345,16 @@ TEST_F(CallTimeoutTest, AvoidsHostThatAnswersOnlyPings) {
 TEST_F(CallTimeoutTest, RepeatsNoProgressingLoadOnEquallySlowHost) {
   RunSlowlyLoadedBatch(/*is_spare_slow=*/true);
 
-  EXPECT_EQ(hosts_[1]->GetReport().block_loads_total(), 0);
+  // Only the probe, which loads one expert.
+  EXPECT_LE(hosts_[1]->GetReport().block_loads_total(), 1);
+  EXPECT_LE(hosts_[1]->GetReport().loaded_bytes_total(),
+            store_.GetExpertByteSize());
 }
 
-// A strict expected failure, for a known issue.
-TEST_F(CallTimeoutTest, KnownIssueLeavesSlowDiskForFastOne) {
+TEST_F(CallTimeoutTest, LeavesSlowDiskForFastOne) {
   RunSlowlyLoadedBatch(/*is_spare_slow=*/false);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(CountExecutedCalls(1), 0), "");
+  EXPECT_GT(CountExecutedCalls(1), 1);  // The probe is one.
 }
 
 TEST_F(CallTimeoutTest, CallsHostAgainOnceItsLoadFinishes) {

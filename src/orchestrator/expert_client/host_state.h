@@ -1,6 +1,7 @@
 #ifndef MOESERVE_ORCHESTRATOR_EXPERT_CLIENT_HOST_STATE_H_
 #define MOESERVE_ORCHESTRATOR_EXPERT_CLIENT_HOST_STATE_H_
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -8,6 +9,7 @@
 #include "base/priority.h"
 #include "orchestrator/expert_client/host_slowdown.h"
 #include "orchestrator/expert_client/liveness_monitor.h"
+#include "orchestrator/expert_client/load_time_meter.h"
 #include "protocol/expert/expert_messages.h"
 
 namespace moeserve {
@@ -36,8 +38,10 @@ struct HostState {
   // timeout. It gets the others only if no other host can serve them.
   ExpertMask GetAvailableExperts(int layer) const {
     if (timed_out_call_count > 0) return 0;
-    return timed_out_load_count > 0 ? residency[layer].warm_experts
-                                    : kAllExperts;
+    const bool has_slow_loads =
+        timed_out_load_count > 0 ||
+        (slow_disk_end_time && Clock::now() < *slow_disk_end_time);
+    return has_slow_loads ? residency[layer].warm_experts : kAllExperts;
   }
 
   std::string address;
@@ -54,6 +58,9 @@ struct HostState {
   // others.
   int timed_out_load_count = 0;
   int timed_out_call_count = 0;
+  LoadTimeMeter load_time_meter;
+  // Set when another host has loaded an expert much faster.
+  std::optional<TimePoint> slow_disk_end_time;
   Duration network_time{};  // Of the last urgent call.
   LivenessMonitor liveness;
   ByPriority<HostSlowdown> slowdowns;

@@ -189,6 +189,26 @@ CallTargets ReplicaRouter::RouteHedge(
   return targets;
 }
 
+std::optional<CallTarget> ReplicaRouter::RouteLoadProbe(
+    int layer, ExpertMask experts, const HostState& slow_host,
+    TimePoint now) const {
+  Candidates candidates = ListReplicas(layer, now);
+  std::ranges::copy(ListFallbacks(layer, now), std::back_inserter(candidates));
+  SortInPlace(std::span(candidates), [this](const Candidate& candidate) {
+    return IsAvoided(*candidate.host);
+  });
+  for (const Candidate& candidate : candidates) {
+    HostState* host = candidate.host;
+    const ExpertMask available =
+        experts & candidate.experts & host->GetAvailableExperts(layer);
+    if (host == &slow_host || !host->IsResponsive() || available == 0) continue;
+    const ExpertMask cold = available & ~host->residency[layer].warm_experts;
+    return CallTarget{
+        host, MakeExpertMask(GetFirstExpert(cold != 0 ? cold : available))};
+  }
+  return std::nullopt;
+}
+
 bool ReplicaRouter::IsMostOfLayer(ExpertMask experts) const {
   return 2 * CountExperts(experts) > expert_count_;
 }

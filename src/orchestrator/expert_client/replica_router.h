@@ -1,6 +1,7 @@
 #ifndef MOESERVE_ORCHESTRATOR_EXPERT_CLIENT_REPLICA_ROUTER_H_
 #define MOESERVE_ORCHESTRATOR_EXPERT_CLIENT_REPLICA_ROUTER_H_
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -56,6 +57,12 @@ class ReplicaRouter {
   CallTargets RouteHedge(int layer,
                          std::span<const HostState* const> tried_hosts,
                          TimePoint now) const;
+
+  // Returns the host that would replace `slow_host`, with one of `experts`: a
+  // cold one, unless all are warm there.
+  std::optional<CallTarget> RouteLoadProbe(int layer, ExpertMask experts,
+                                           const HostState& slow_host,
+                                           TimePoint now) const;
 
   // Returns whether `experts` are more than half of a layer. Other layers then
   // need most of theirs too.
