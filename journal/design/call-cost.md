@@ -91,7 +91,8 @@ the handshake, keys, liveness, retransmission, congestion control and older peer
 
 ## The gain in goodput
 
-Simulated, not measured: `simulation_benchmark --layout both-roles --shared-vms --gap-limit 0.12 --machines 17 --gateways 2 --output-sigma 0.4 --warm-up 30 --duration 20`, seeds 1 and 2.
+Simulated, not measured: `simulation_benchmark --layout both-roles --shared-vms --gap-limit 0.12 --machines 17 --gateways 2 --output-sigma 0.4 --warm-up 30 --duration 20`, seeds 1 and 2,
+with the costs scaled in a temporary build.
 
 | | Good at 64 requests/s | Goodput per core at 64 | At 72 |
 |---|---|---|---|
