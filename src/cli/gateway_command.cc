@@ -50,6 +50,10 @@ void AddHttpFlags(CLI::App& app, GatewayOptions& options) {
           ->check(CLI::ExistingFile);
   certificate_flag->needs(key_flag);
   key_flag->needs(certificate_flag);
+  app.add_option("--cors-origins", options.cors_origins,
+                 "Origins whose pages may call the API from a browser, such as "
+                 "https://app.example.com, or *")
+      ->delimiter(',');
   HttpLimits& limits = options.http;
   app.add_option("--max-connections", limits.max_connection_count,
                  "Client connections; lowered to fit the open-file limit")

@@ -10,6 +10,7 @@
 #include "base/mapped_memory.h"
 #include "base/status_macros.h"
 #include "gateway/admin_routes.h"
+#include "gateway/cors_policy.h"
 #include "gateway/dashboard/dashboard.h"
 #include "gateway/http_responses.h"
 #include "gateway/model_routes.h"
@@ -181,11 +182,22 @@ absl::Status Gateway::StartListening() {
     reload_signals_.add(SIGHUP);
     ReloadCertificateOnSignal();
   }
+  const CorsPolicy cors(options_.cors_origins);
   HttpHandlers handlers{
-      .on_request = std::bind_front(&Router::Dispatch, &*router_),
-      .make_error_response = [](int status, const std::string& message) {
-        return MakeErrorResponse(MakeProtocolError(status, message));
-      }};
+      .on_request =
+          [this, cors](HttpRequest request,
+                       std::shared_ptr<HttpExchange> exchange) {
+            if (const auto response = cors.AnswerPreflight(request)) {
+              exchange->SendResponse(*response);
+            } else {
+              router_->Dispatch(std::move(request), std::move(exchange));
+            }
+          },
+      .make_error_response =
+          [](int status, const std::string& message) {
+            return MakeErrorResponse(MakeProtocolError(status, message));
+          },
+      .make_common_headers = std::bind_front(&CorsPolicy::MakeHeaders, cors)};
   ASSIGN_OR_RETURN(
       server_,
       HttpServer::Listen(runtime_.event_loop(), runtime_.options().listen,

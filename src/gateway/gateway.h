@@ -27,6 +27,7 @@ struct GatewayOptions {
   // Both empty for plaintext. SIGHUP reads them again.
   std::filesystem::path tls_certificate_path;
   std::filesystem::path tls_key_path;
+  std::vector<std::string> cors_origins;  // As in CorsPolicy.
   Duration quota_burst = std::chrono::seconds(2);
   Duration drain_timeout = std::chrono::seconds(30);
   // Behind a load balancer, set it above the time in which the health check

@@ -251,7 +251,8 @@ void GenerationEndpoints::StartGeneration(PendingRequest& pending) {
     runners[index]->set_new_request_error(pending.resolution_error);
     RequestContent content{
         .header = {GenerateRequestId(GetRequestIdPrefix(parsed.options)),
-                   created_time, context_.config.name, parsed.echoed_fields},
+                   created_time, context_.config.name, parsed.echoed_fields,
+                   context_.config.fingerprint},
         .generation = std::move(parsed.generations[index]),
         .options = parsed.options,
         .should_retain_output = parsed.should_retain_output};

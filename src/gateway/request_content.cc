@@ -40,7 +40,7 @@ absl::StatusOr<RequestContent> RestoreContent(const RequestRecord& record,
   }
   return RequestContent{
       .header = {record.id, record.created_time, config.name,
-                 payload.echoed_fields()},
+                 payload.echoed_fields(), config.fingerprint},
       .generation = *std::move(generation),
       .options = ResponseOptions::FromBits(payload.response_option_bits())};
 }

@@ -21,6 +21,7 @@ struct GenerationRequest {
   SamplingOptions sampling;
   std::vector<std::string> stop_strings;
   bool ignore_eos = false;
+  std::vector<TokenId> stop_tokens;
   std::shared_ptr<const Grammar> grammar;  // Null if any output is valid.
 };
 

@@ -16,6 +16,8 @@
 namespace moeserve {
 namespace {
 
+constexpr float kExcluded = -std::numeric_limits<float>::infinity();
+
 // Returns `logits` extended to whole blocks by tokens that rank last.
 std::span<const float> PadLogits(std::span<const float> logits) {
   const size_t size = RoundUp(logits.size(), kSamplingBlockSize);
@@ -34,7 +36,6 @@ void CopyAllowedLogits(std::span<const float> logits,
                        float* output) {
   constexpr int kWordSize = 64;
   static_assert(kSamplingBlockSize % kWordSize == 0);
-  constexpr float kExcluded = -std::numeric_limits<float>::infinity();
   for (size_t begin = 0; begin < logits.size(); begin += kWordSize) {
     const uint64_t word = allowed_tokens[begin / kWordSize];
     const bool is_sparse = std::popcount(word) < kWordSize / 2;
@@ -51,10 +52,36 @@ void CopyAllowedLogits(std::span<const float> logits,
   }
 }
 
+void ApplyRepetitionPenalty(const ExtendedSamplingOptions& options,
+                            std::span<const TokenId> previous_tokens,
+                            std::span<float> logits) {
+  std::vector<bool> is_penalized(logits.size());
+  for (const auto tokens : {std::span(options.prompt), previous_tokens}) {
+    for (const TokenId token : tokens) {
+      if (is_penalized[token]) continue;
+      is_penalized[token] = true;
+      float& logit = logits[token];
+      logit = logit > 0 ? logit / options.repetition_penalty
+                        : logit * options.repetition_penalty;
+    }
+  }
+}
+
+// Returns `logits` itself if nothing changes them.
 std::span<const float> AdjustLogits(std::span<const float> logits,
-                                    const LogitAdjustments& adjustments,
-                                    std::span<const TokenId> previous_tokens,
-                                    std::span<const uint64_t> allowed_tokens) {
+                                    const SamplingOptions& options,
+                                    std::span<const TokenId> previous_tokens) {
+  const LogitAdjustments& adjustments = options.adjustments;
+  const ExtendedSamplingOptions& extended = options.extended;
+  std::span<const uint64_t> allowed_tokens;
+  if (options.filter) allowed_tokens = options.filter(previous_tokens);
+  const bool must_continue =
+      allowed_tokens.empty() &&
+      std::ssize(previous_tokens) < extended.min_token_count;
+  if (adjustments.empty() && allowed_tokens.empty() && !must_continue &&
+      extended.repetition_penalty == 1) {
+    return logits;
+  }
   thread_local ScratchArray<float> scratch;
   const std::span adjusted(scratch.Reserve(logits.size()), logits.size());
   if (allowed_tokens.empty()) {
@@ -62,10 +89,16 @@ std::span<const float> AdjustLogits(std::span<const float> logits,
   } else {
     CopyAllowedLogits(logits, allowed_tokens, adjusted.data());
   }
-  if (adjustments.empty()) return adjusted;
+  for (const TokenId token : extended.end_tokens) {
+    if (must_continue && token >= 0 && token < adjusted.size())
+      adjusted[token] = kExcluded;
+  }
   for (const auto& [token, bias] : adjustments.biases) {
     if (token >= 0 && token < adjusted.size()) adjusted[token] += bias;
   }
+  if (extended.repetition_penalty != 1)
+    ApplyRepetitionPenalty(extended, previous_tokens, adjusted);
+  if (adjustments.empty()) return adjusted;
   thread_local std::vector<int> counts;  // All zero between calls.
   counts.resize(logits.size());
   for (const TokenId token : previous_tokens) ++counts[token];
@@ -84,6 +117,15 @@ TokenId DrawToken(std::span<const float> logits, TokenId first_token,
                   std::span<uint32_t> weights) {
   uint64_t total = ComputeSamplingWeights(logits, logits[first_token],
                                           options.temperature, weights);
+  if (options.extended.min_p > 0) {
+    const auto min_weight = static_cast<uint32_t>(
+        std::ceil(std::min(options.extended.min_p, 1.0F) * kMaxSamplingWeight));
+    total = 0;
+    for (uint32_t& weight : weights) {
+      weight = weight < min_weight ? 0 : weight;
+      total += weight;
+    }
+  }
   if (options.top_k > 0 && options.top_k < logits.size())
     total = KeepTopCount(logits, options.top_k, weights);
   if (options.top_p < 1) {
@@ -124,14 +166,10 @@ SampledToken SampleToken(std::span<const float> logits,
   const std::span weights(scratch.Reserve(logits.size()), logits.size());
   const TokenId first_token = FindMaxLogit(logits);
   SampledToken result{.token = first_token};
-  std::span<const float> adjusted_logits = logits;
-  std::span<const uint64_t> allowed_tokens;
-  if (options.filter) allowed_tokens = options.filter(previous_tokens);
-  if (!options.adjustments.empty() || !allowed_tokens.empty()) {
-    adjusted_logits = AdjustLogits(logits, options.adjustments, previous_tokens,
-                                   allowed_tokens);
+  const std::span<const float> adjusted_logits =
+      AdjustLogits(logits, options, previous_tokens);
+  if (adjusted_logits.data() != logits.data())
     result.token = FindMaxLogit(adjusted_logits);
-  }
   if (options.temperature > 0) {
     result.token = DrawToken(adjusted_logits, result.token, options,
                              previous_tokens.size(), weights);

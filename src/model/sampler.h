@@ -27,6 +27,20 @@ struct LogitAdjustments {
   std::vector<std::pair<TokenId, float>> biases;
 };
 
+// The options that an orchestrator of 0.7.0 lacks; see docs/model.md.
+struct ExtendedSamplingOptions {
+  friend bool operator==(const ExtendedSamplingOptions&,
+                         const ExtendedSamplingOptions&) = default;
+
+  float min_p = 0;
+  float repetition_penalty = 1;
+  std::vector<TokenId> prompt;  // Empty unless there is such a penalty.
+  // Without a grammar's mask, no token among the first `min_token_count` is one
+  // of `end_tokens`.
+  int min_token_count = 0;
+  std::vector<TokenId> end_tokens;
+};
+
 // Returns a bit for each token, set if it may follow `output`, or an empty span
 // if all may. It serves one output, on one thread at a time.
 using TokenFilter =
@@ -40,6 +54,7 @@ struct SamplingOptions {
   // If set, report the sampled token's logprob and this many alternatives.
   std::optional<int> top_logprob_count;
   LogitAdjustments adjustments;
+  ExtendedSamplingOptions extended;
   // Optional. Whoever samples makes it from GenerationRequest::grammar.
   TokenFilter filter;
 };

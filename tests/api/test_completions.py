@@ -73,6 +73,16 @@ def test_non_streaming_response_matches_reference(cluster, client, body):
     assert_usage(result["usage"], 24)
 
 
+def test_system_fingerprint_is_the_same_in_a_body_and_a_stream(client):
+    body = {"prompt": "Hi", "max_tokens": 2}
+
+    fingerprint = client.complete(body).parse_json()["system_fingerprint"]
+
+    assert fingerprint.startswith("fp_") and int(fingerprint[3:], 16) != 0
+    assert [event["system_fingerprint"] for event in
+            client.open_stream(body).read_to_end().events[-2:]] == [fingerprint] * 2
+
+
 def test_stream_has_openai_format(client, body):
     stream = client.open_stream(body).read_to_end()
     is_chat = "messages" in body

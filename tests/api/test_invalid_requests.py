@@ -15,7 +15,8 @@ INVALID_FIELDS = [
     ("logprobs", 21), ("stream", "yes"), ("stream_options", True), ("ignore_eos", 1), ("n", 2),
     ("best_of", 2), ("echo", True), ("frequency_penalty", 2.5), ("logit_bias", {"7": 101}),
     ("logit_bias", {"8192": 1}), ("logit_bias", {"7x": 1}), ("logit_bias", [7]),
-    ("presence_penalty", -3), ("repetition_penalty", 1.1), ("tools", [{"type": "function"}]),
+    ("presence_penalty", -3), ("repetition_penalty", 0), ("min_p", 2), ("min_tokens", 5),
+    ("stop_token_ids", [8192]), ("stop_token_ids", [7] * 65), ("tools", [{"type": "function"}]),
     ("temprature", 0.5)]
 MALFORMED_BODIES = [b"", b"{", b"[]", b"prompt=Hello", b'{"prompt": "\xff"}',
                     b'{"prompt": "\\ud800"}', b'{"prompt": ' + b"[" * 100_000]

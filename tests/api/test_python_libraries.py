@@ -34,7 +34,7 @@ class Person(pydantic.BaseModel):
     age: int = pydantic.Field(ge=0, le=120)
     birthday: datetime.date
     address: Address = pydantic.Field(description="Where the person lives.")
-    friends: list["Person"]
+    earlier_addresses: list[Address]
     height: float | None
 
 
@@ -75,7 +75,8 @@ def test_sdk_parses_calls_and_sends_them_back(connection):
     answer = sdk.chat.completions.create(**common, max_tokens=2, messages=[QUESTION, message, *(
         {"role": "tool", "tool_call_id": call.id, "content": "Ada"}
         for call in message.tool_calls)])
-    second_response = sdk.responses.create(**common, max_output_tokens=2, input=[
+    tools = [tool.to_dict() for tool in response.tools]
+    second_response = sdk.responses.create(model=MODEL, tools=tools, max_output_tokens=2, input=[
         QUESTION, *response.output,
         *({"type": "function_call_output", "call_id": item.call_id, "output": "Ada"}
           for item in response.output)])

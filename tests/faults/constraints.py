@@ -13,9 +13,17 @@ KIND_WEIGHTS = {"none": 3, "schema": 2, "object": 1, "required": 2, "named": 1, 
 
 
 def constrain_request(run_seed, request):
-    """Adds a schema to some requests. Tools need a chat, so they replace a prompt of text."""
+    """Adds vLLM's sampling options, schemas and tools, which turn a text prompt into a chat."""
     generator = random.Random(f"constraint {run_seed} {request['index']}")
     body = request["body"]
+    if generator.random() < 0.3:
+        body |= {"min_p": generator.choice([0, 0.05]), "min_tokens": generator.randint(0, 1),
+                 "repetition_penalty": generator.choice([0.7, 1, 1.3])}
+    if generator.random() < 0.15:
+        token = str(generator.randrange(300, 8192))
+        body |= {"stop_token_ids": [int(token)],
+                 "min_tokens": generator.randint(0, body.get("max_tokens", 0))}
+        body.setdefault("logit_bias", {})[token] = generator.uniform(4, 12)
     kind, = generator.choices(list(KIND_WEIGHTS), KIND_WEIGHTS.values())
     # A long prompt leaves no room for more output.
     if kind == "none" or isinstance(body.get("prompt"), list) and len(body["prompt"]) > 200:

@@ -35,7 +35,8 @@ def convert_response(response: Message) -> Message:
                          "token_ids": response["token_ids"], "logprobs": None,
                          "finish_reason": "tool_calls" if calls and reason == "stop" else reason}],
             "usage": {"prompt_tokens": usage["input_tokens"],
-                      "prompt_tokens_details": usage["input_tokens_details"],
+                      "prompt_tokens_details": {
+                          "cached_tokens": usage["input_tokens_details"]["cached_tokens"]},
                       "completion_tokens": usage["output_tokens"],
                       "total_tokens": usage["total_tokens"], "expert_calls": usage["expert_calls"]}}
 

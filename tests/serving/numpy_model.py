@@ -270,6 +270,10 @@ def adjust_logits(logits: Array, request: dict[str, Any], output: list[int]) -> 
     adjusted = logits.copy()
     for key, bias in request.get("logit_bias", {}).items():
         adjusted[int(key)] += float32(bias)
+    penalty = float32(request.get("repetition_penalty", 1))
+    for token in {*request["prompt"], *output}:
+        logit = adjusted[token]
+        adjusted[token] = logit / penalty if logit > 0 else logit * penalty
     frequency_penalty = float32(request.get("frequency_penalty", 0))
     presence_penalty = float32(request.get("presence_penalty", 0))
     for token in set(output):
@@ -282,6 +286,7 @@ def sample_token(logits: Array, request: dict[str, Any], output_position: int) -
     if request["temperature"] == 0:
         return int(ranking[0])
     weights = compute_weights(logits, request["temperature"])
+    weights[weights < math.ceil(float(float32(request.get("min_p", 0))) * 2**24)] = 0
     if request.get("top_k", 0) > 0:
         weights[ranking[request["top_k"]:]] = 0
     required = max(1, math.ceil(float(float32(request.get("top_p", 1))) * int(weights.sum())))

@@ -49,6 +49,9 @@ def assert_matches_numpy(directory, prompt_length, sampling):
     (2, {"temperature": 0, "frequency_penalty": 1.3, "logit_bias": {"700": 30, "701": 30.1}}),
     (2, {"temperature": 0.8, "top_k": 5, "frequency_penalty": 0.7, "presence_penalty": -0.3,
          "logit_bias": {str(token): 20.3 for token in range(700, 706)}}),
+    (40, {"temperature": 1, "repetition_penalty": 0.4, "presence_penalty": 0.1}),
+    (2, {"temperature": 0, "repetition_penalty": 1.3, "logit_bias": {"700": 30, "701": 30.1}}),
+    (2, {"temperature": 1.5, "min_p": 0.2, "top_p": 0.8}),
     (270, {"temperature": 0.7, "top_p": 0.9}),  # Attention has two spans.
 ])
 def test_tiny_matches_numpy_bit_for_bit(tiny_directory, prompt_length, sampling):

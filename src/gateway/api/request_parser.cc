@@ -165,6 +165,36 @@ absl::StatusOr<std::vector<std::string>> ReadStopStrings(FieldReader& fields) {
   return stop_strings;
 }
 
+// Reads vLLM's min_p, repetition_penalty, min_tokens and stop_token_ids.
+absl::Status ReadExtendedOptions(FieldReader& fields,
+                                 const Tokenizer& tokenizer,
+                                 GenerationRequest& request) {
+  ASSIGN_OR_RETURN(const auto min_p, fields.ReadNumber("min_p", 0, 1));
+  ASSIGN_OR_RETURN(const auto penalty,
+                   fields.ReadNumber("repetition_penalty", 0.01, 100));
+  ASSIGN_OR_RETURN(const auto min_tokens,
+                   fields.ReadInteger("min_tokens", 0, kMaxInt));
+  if (const json::value* ids = fields.Find("stop_token_ids")) {
+    ASSIGN_OR_RETURN(request.stop_tokens,
+                     ReadTokenIds(*ids, "stop_token_ids", tokenizer));
+    if (request.stop_tokens.size() > kMaxStopTokenCount) {
+      return MakeValueError(
+          "stop_token_ids",
+          fmt::format("at most {} token ids", kMaxStopTokenCount), *ids);
+    }
+  }
+  ExtendedSamplingOptions& options = request.sampling.extended;
+  options.min_p = min_p.value_or(0);
+  options.repetition_penalty = penalty.value_or(1);
+  options.min_token_count = min_tokens.value_or(0);
+  if (options.min_token_count == 0) return absl::OkStatus();
+  options.end_tokens = request.stop_tokens;
+  for (TokenId token = 0; token < tokenizer.vocabulary_size(); ++token) {
+    if (tokenizer.IsEndOfSequence(token)) options.end_tokens.push_back(token);
+  }
+  return absl::OkStatus();
+}
+
 // Tokenizes prompts and checks that they fit the context.
 class PromptReader {
  public:
@@ -277,6 +307,7 @@ absl::StatusOr<ParsedRequest> ParseGenerationRequest(
       ReadSamplingOptions(fields, parsed.options, tokenizer.vocabulary_size()));
   ASSIGN_OR_RETURN(common.stop_strings, ReadStopStrings(fields));
   ASSIGN_OR_RETURN(common.ignore_eos, fields.ReadBool("ignore_eos", false));
+  RETURN_IF_ERROR(ReadExtendedOptions(fields, tokenizer, common));
 
   const char* limit_name =
       is_responses_api ? "max_output_tokens" : "max_tokens";
@@ -298,10 +329,10 @@ absl::StatusOr<ParsedRequest> ParseGenerationRequest(
               : reader.ReadCompletionPrompts(fields));
   RETURN_IF_ERROR(fields.RejectUnsupportedFields());
   // Only `store: false` has passed that check.
-  parsed.should_retain_output = is_responses_api && parsed.options.stream &&
-                                common.stop_strings.empty() &&
-                                specification.tools.empty() &&
-                                fields.Find("store") == nullptr;
+  parsed.should_retain_output =
+      is_responses_api && parsed.options.stream &&
+      common.stop_strings.empty() && common.stop_tokens.empty() &&
+      specification.tools.empty() && fields.Find("store") == nullptr;
   if (parsed.options.stream && prompts.size() > 1) {
     return MakeParameterError(
         "prompt",
@@ -329,6 +360,14 @@ absl::StatusOr<ParsedRequest> ParseGenerationRequest(
     generation.max_tokens = limit.value_or(
         is_chat ? available_count
                 : std::min(available_count, kDefaultCompletionMaxTokens));
+    ExtendedSamplingOptions& extended = generation.sampling.extended;
+    if (extended.repetition_penalty != 1) extended.prompt = generation.prompt;
+    if (extended.min_token_count > generation.max_tokens) {
+      return MakeValueError(
+          "min_tokens",
+          fmt::format("at most {} = {}", limit_name, generation.max_tokens),
+          extended.min_token_count);
+    }
   }
   return parsed;
 }

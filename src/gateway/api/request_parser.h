@@ -16,6 +16,7 @@ namespace moeserve {
 inline constexpr int kMaxPromptCount = 32;
 inline constexpr int kMaxStopStringCount = 16;
 inline constexpr int kMaxStopStringSize = 256;  // Bytes.
+inline constexpr int kMaxStopTokenCount = 64;
 inline constexpr int kMaxTopLogprobCount = 20;
 
 enum class RequestKind {
@@ -32,7 +33,7 @@ struct ParsedRequest {
   // If false, every `sampling.seed` is 0 and the caller should draw one.
   bool has_seed = false;
   // True if a later request may refer to the answer by an id without its text.
-  // Stop strings and tools exclude that: the tokens alone then give no text.
+  // Stop conditions and tools exclude that: the tokens alone then give no text.
   bool should_retain_output = false;
   std::string echoed_fields;  // For ResponseHeader.
 };

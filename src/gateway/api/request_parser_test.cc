@@ -48,10 +48,11 @@ TEST(RequestParserTest, ReadsEveryParameter) {
 
   EXPECT_THAT(request.prompt, ElementsAre(7, 8));
   EXPECT_EQ(request.max_tokens, 98);
-  EXPECT_THAT(request.sampling,
-              ::testing::FieldsAre(0.5, 0.25, 5, UINT64_MAX, 3,
-                                   testing::FieldsAre(0, 0, testing::IsEmpty()),
-                                   testing::IsNull()));
+  EXPECT_THAT(
+      request.sampling,
+      ::testing::FieldsAre(0.5, 0.25, 5, UINT64_MAX, 3,
+                           testing::FieldsAre(0, 0, testing::IsEmpty()),
+                           ExtendedSamplingOptions(), testing::IsNull()));
   EXPECT_THAT(request.stop_strings, ElementsAre("a", "b"));
   EXPECT_TRUE(request.ignore_eos);
   EXPECT_TRUE(parsed.has_seed);

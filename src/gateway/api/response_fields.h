@@ -13,6 +13,7 @@ struct ResponseHeader {
   std::string model;
   // Empty, or a JSON object of the parameters that /v1/responses repeats.
   std::string echoed_fields;
+  uint64_t model_fingerprint = 0;
 };
 
 struct TokenUsage {

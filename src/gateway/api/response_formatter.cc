@@ -34,6 +34,12 @@ std::string FormatResponsePrefix(const ResponseHeader& header,
   return prefix + R"(,"choices":)";
 }
 
+// Returns a field with its leading comma, or nothing without a fingerprint.
+std::string FormatFingerprintField(uint64_t fingerprint) {
+  if (fingerprint == 0) return "";
+  return fmt::format(R"(,"system_fingerprint":"fp_{:016x}")", fingerprint);
+}
+
 // Returns a field with its leading comma, or nothing if it was not requested.
 std::string FormatPromptTokenIdsField(const ResponseOptions& options,
                                       const GenerationRequest& request) {
@@ -143,6 +149,7 @@ StreamFormatter::StreamFormatter(const Tokenizer& tokenizer,
       has_logprobs_(request.sampling.top_logprob_count.has_value()),
       may_call_tools_(request.grammar && request.grammar->has_tool_calls()),
       request_id_(header.id),
+      model_fingerprint_(header.model_fingerprint),
       event_prefix_("data: " +
                     FormatResponsePrefix(header, options.is_chat
                                                      ? "chat.completion.chunk"
@@ -236,9 +243,12 @@ void StreamFormatter::AppendFinalEvents(const TokenUsage& usage,
   if (options_.is_chat) output += '}';
   output += R"(,"logprobs":null)";
   output += FormatFinishReasonField(finish_reason(), decoder_.has_tool_calls());
-  output += "}]";
+  // Clients read it from the last chunks, so token events are spared its bytes.
+  const std::string fingerprint_field =
+      FormatFingerprintField(model_fingerprint_);
+  output += "}]" + fingerprint_field;
   if (options_.include_usage) {
-    output += ",\"usage\":null}\n\n" + event_prefix_ + "[]";
+    output += ",\"usage\":null}\n\n" + event_prefix_ + "[]" + fingerprint_field;
   }
   if (options_.include_usage || finish_reason() == FinishReason::kNone) {
     output += R"(,"usage":)" + FormatUsage(usage);
@@ -286,6 +296,7 @@ FormattedBody FormatResponseBody(const Tokenizer& tokenizer,
     AppendChoice(tokenizer, options, header.id, choice, index++, body);
   });
   if (options.is_chat) body.json += FormatPromptTokenIdsField(options, request);
+  body.json += FormatFingerprintField(header.model_fingerprint);
   body.json += R"(,"usage":)" + FormatUsage(usage) + "}";
   return body;
 }

@@ -64,6 +64,7 @@ class StreamFormatter {
   bool has_logprobs_;
   bool may_call_tools_;
   std::string request_id_;
+  uint64_t model_fingerprint_;
   std::string event_prefix_;
   std::string prompt_token_ids_field_;
   bool has_role_event_ = false;

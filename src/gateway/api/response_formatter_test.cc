@@ -9,6 +9,7 @@
 #include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
 #include "boost/json.hpp"
+#include "gateway/api/constraint_fields.h"
 #include "gmock/gmock.h"
 #include "gtest/gtest.h"
 #include "model/text/tokenizer_testing.h"
@@ -203,6 +204,32 @@ TEST_F(ResponseFormatterTest, CancelledOutputEndsWithWithheldText) {
                                ::testing::HasSubstr(R"("text":"é\"\n")")));
   EXPECT_EQ(json::parse(FormatBody()).at_pointer("/output/0/content/0/text"),
             "é\"\n");
+}
+
+TEST_F(ResponseFormatterTest, NamesAndArgumentsDeliverTheirTokens) {
+  const json::value schema = json::object();
+  request_.grammar =
+      CompileGrammar({.tools = {{"fn", {"", &schema}}}}, tokenizer_).value();
+  tokens_.clear();
+  for (const std::string_view part : {"a", "fn\n{\"\":1}", "fn\n{}"}) {
+    for (const TokenId token : EncodeAsByteTokens(part))
+      tokens_.push_back({token});
+    tokens_.push_back({kAssistantToken});
+  }
+  tokens_.back().token = kEosToken;
+  request_.max_tokens = tokens_.size();
+  for (const bool is_responses_api : {false, true}) {
+    options_ = {.is_chat = true, .is_responses_api = is_responses_api};
+
+    const std::string body = FormatBody();
+
+    std::string last_bytes;
+    for (const uint64_t offset : token_offsets_) last_bytes += body[offset - 1];
+    // A marker and a line break need the next byte, and the end the quote.
+    EXPECT_EQ(last_bytes, R"(affn{{"":1}ffn{{}")");
+    EXPECT_TRUE(std::ranges::is_sorted(token_offsets_));
+    EXPECT_EQ(token_offsets_.back(), body.find(R"("{}")") + 4);
+  }
 }
 
 TEST_F(ResponseFormatterTest, TextPrecedesAllOtherDataOfItsTokens) {

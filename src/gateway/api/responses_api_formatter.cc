@@ -51,7 +51,8 @@ json::object MakeTextPart(const std::string& text) {
 json::object MakeResponseUsage(const TokenUsage& usage) {
   return {{"input_tokens", usage.prompt_tokens},
           {"input_tokens_details",
-           json::object{{"cached_tokens", usage.cached_tokens}}},
+           json::object{{"cached_tokens", usage.cached_tokens},
+                        {"cache_write_tokens", 0}}},
           {"output_tokens", usage.completion_tokens},
           {"output_tokens_details", json::object{{"reasoning_tokens", 0}}},
           {"total_tokens", usage.prompt_tokens + usage.completion_tokens},

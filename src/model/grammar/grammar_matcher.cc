@@ -15,6 +15,8 @@ using NodeMessage = wire::GrammarNode;
 constexpr int kMaxBranchCost = 2 * kMaxAlternativeCount;
 constexpr int kPatternBranchCost = 32;
 constexpr int kMaxVisitCount = 8 * kMaxAlternativeCount;
+// With more live frames, the output starts closing.
+constexpr size_t kMaxFrameCount = 4096;
 
 void UniteMasks(const TokenMask& source, TokenMask& target) {
   std::ranges::transform(source, target, target.begin(), std::bit_or());
@@ -95,8 +97,35 @@ void GrammarMatcher::ConsumeToken(TokenId token) {
   const std::string_view bytes = index_.GetBytes(token);
   if (bytes.empty()) consume_symbol(ConvertToSymbol(token));
   for (const unsigned char byte : bytes) consume_symbol(byte);
+  RemoveUnusedFrames();
   const int closing_size = grammar_->message().closing_size();
-  is_closing_ = closing_size > 0 && symbol_count_ >= closing_size;
+  is_closing_ |= (closing_size > 0 && symbol_count_ >= closing_size) ||
+                 frames_.size() > kMaxFrameCount;
+}
+
+// A frame follows its parent.
+void GrammarMatcher::RemoveUnusedFrames() {
+  constexpr int kUnused = -1;
+  std::vector<int> new_indices(frames_.size(), kUnused);
+  for (const Branch& branch : current_.branches) {
+    for (int index = branch.frame; index >= 0 && new_indices[index] == kUnused;
+         index = frames_[index].parent) {
+      new_indices[index] = 0;
+    }
+  }
+  const auto translate = [&](int& index) {
+    if (index >= 0) index = new_indices[index];
+  };
+  int count = 0;
+  for (size_t index = 0; index < frames_.size(); ++index) {
+    if (new_indices[index] == kUnused) continue;
+    new_indices[index] = count;
+    frames_[count] = frames_[index];
+    translate(frames_[count++].parent);
+  }
+  for (Branch& branch : current_.branches) translate(branch.frame);
+  frames_.resize(count);
+  current_.frame_count = count;
 }
 
 void GrammarMatcher::StartStep(BranchSet& to) {

@@ -29,6 +29,8 @@ class GrammarMatcher {
   // last call. The result is valid until the thread's next call.
   std::span<const uint64_t> ComputeMask(std::span<const TokenId> output);
 
+  size_t frame_count() const { return current_.frame_count; }
+
  private:
   // The literals from `begin` to `end` start with the `size` consumed bytes.
   struct LiteralState {
@@ -75,6 +77,7 @@ class GrammarMatcher {
       const wire::GrammarNode& node) const;
 
   void ConsumeToken(TokenId token);
+  void RemoveUnusedFrames();
   void ConsumeSymbol(const BranchSet& from, Symbol symbol, BranchSet& to);
   void ConsumeLiteralByte(Branch branch, int byte, BranchSet& to);
   void StartStep(BranchSet& to);

@@ -123,6 +123,23 @@ TEST(GrammarMatcherTest, ConstrainsFreeTextFromTheMarkerOn) {
               ElementsAre(kTestEndToken));
 }
 
+TEST(GrammarMatcherTest, BoundsItsMemory) {
+  const TokenIndex index(MakeTestVocabulary(0));
+  ASSERT_OK_AND_ASSIGN(const auto grammar, CompileTestSchema("{}"));
+  std::vector<TokenId> output = {'['};
+  for (int count = 0; count < 1000; ++count)
+    output.insert(output.end(), {'1', ','});
+  GrammarMatcher matcher(grammar, index);
+
+  EXPECT_TRUE(IsTokenAllowed(matcher.ComputeMask(output), '['));
+  EXPECT_LT(matcher.frame_count(), 10);
+  while (IsTokenAllowed(matcher.ComputeMask(output), '[')) {
+    ASSERT_LT(matcher.frame_count(), 5000);
+    output.push_back('[');
+  }
+  EXPECT_TRUE(IsTokenAllowed(matcher.ComputeMask(output), ']'));
+}
+
 TEST(GrammarMatcherTest, RejectsADamagedGrammar) {
   ASSERT_OK_AND_ASSIGN(const auto grammar, CompileTestSchema(kMixedSchema));
   wire::Grammar message = grammar->message();

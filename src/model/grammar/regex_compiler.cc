@@ -16,22 +16,37 @@ using RegexKind = RegexNode::Kind;
 constexpr int kMaxAutomatonStateCount = 4096;
 constexpr int kStepsPerNfaState = 32;
 
-// A nondeterministic automaton with one component for each pattern.
+RegexNode MatchAnyText(int min_length) {
+  const RegexNode character{.kind = RegexKind::kCharacter,
+                            .ranges = {{0, kFirstSurrogate - 1},
+                                       {kLastSurrogate + 1, kLastCharacter}}};
+  return {
+      RegexKind::kRepeat, {character}, {}, min_length, RegexNode::kUnbounded};
+}
+
+bool IsLookahead(const RegexNode& node) {
+  return node.kind == RegexKind::kLookahead ||
+         node.kind == RegexKind::kNegativeLookahead;
+}
+
+// A nondeterministic automaton with a component for each condition on a string.
 class PatternNfa {
  public:
   struct State {
-    RegexKind kind;  // kChoice consumes nothing; kSequence accepts.
+    RegexKind kind;  // kChoice consumes nothing. A lookahead ends a component.
     std::vector<int> successors;
     const std::vector<CharacterRange>* ranges = nullptr;
   };
 
   explicit PatternNfa(WorkBudget& budget) : budget_(budget) {}
 
-  // Returns the initial state of a component. `regex` must outlive this.
-  absl::StatusOr<int> AddPattern(const RegexNode& regex) {
-    states_.push_back({RegexKind::kSequence});
-    ++pattern_count_;
-    return AddNode(regex, states_.size() - 1);
+  // Returns the initial state of a component, which must match at the start or,
+  // if it is a negative lookahead, must not. `lookahead` must outlive this.
+  absl::StatusOr<int> AddComponent(const RegexNode& lookahead) {
+    if (lookahead.kind == RegexKind::kLookahead) ++required_count_;
+    ASSIGN_OR_RETURN(const int rest,
+                     AddNode(any_text_, AddState({lookahead.kind})));
+    return AddNode(lookahead.children[0], rest);
   }
 
   const State& GetState(int index) const { return states_[index]; }
@@ -64,11 +79,16 @@ class PatternNfa {
     return closure;
   }
 
-  absl::StatusOr<bool> IsAccepting(const std::vector<int>& states) {
-    ASSIGN_OR_RETURN(const auto closure, ComputeClosure(states, false, true));
-    return pattern_count_ == std::ranges::count_if(closure, [&](int index) {
-             return states_[index].kind == RegexKind::kSequence;
-           });
+  absl::StatusOr<bool> IsAccepting(const std::vector<int>& states,
+                                   bool is_start) {
+    ASSIGN_OR_RETURN(const auto closure,
+                     ComputeClosure(states, is_start, true));
+    const auto count_states = [&](RegexKind kind) {
+      return std::ranges::count(closure, kind,
+                                [&](int index) { return states_[index].kind; });
+    };
+    return count_states(RegexKind::kLookahead) == required_count_ &&
+           count_states(RegexKind::kNegativeLookahead) == 0;
   }
 
  private:
@@ -79,6 +99,10 @@ class PatternNfa {
 
   absl::StatusOr<int> AddNode(const RegexNode& node, int next) {
     RETURN_IF_ERROR(budget_.SpendSteps(kStepsPerNfaState));
+    if (IsLookahead(node)) {
+      return absl::InvalidArgumentError(
+          "has a lookahead, which is supported only right after a leading ^");
+    }
     if (node.kind == RegexKind::kRepeat) return AddRepeat(node, next);
     if (node.kind == RegexKind::kSequence) {
       for (int index = std::ssize(node.children) - 1; index >= 0; --index) {
@@ -116,7 +140,8 @@ class PatternNfa {
 
   WorkBudget& budget_;
   std::vector<State> states_;
-  int pattern_count_ = 0;
+  const RegexNode any_text_ = MatchAnyText(0);
+  int required_count_ = 0;
   std::vector<int> visit_marks_;
   int visit_mark_ = 0;
 };
@@ -164,8 +189,9 @@ absl::StatusOr<std::vector<DfaState>> BuildDfa(PatternNfa& nfa,
                                                WorkBudget& budget) {
   ASSIGN_OR_RETURN(initial_states,
                    nfa.ComputeClosure(std::move(initial_states), true, false));
-  std::map<std::vector<int>, int> indices = {{initial_states, 0}};
-  std::vector<const std::vector<int>*> subsets = {&indices.begin()->first};
+  // No transition returns to the initial state, in which alone ^ matches.
+  std::map<std::vector<int>, int> indices;
+  std::vector<const std::vector<int>*> subsets = {&initial_states};
   std::vector<DfaState> dfa;
   while (dfa.size() < subsets.size()) {
     if (subsets.size() > kMaxAutomatonStateCount) {
@@ -174,7 +200,8 @@ absl::StatusOr<std::vector<DfaState>> BuildDfa(PatternNfa& nfa,
     }
     const std::vector<int>& subset = *subsets[dfa.size()];
     DfaState& state = dfa.emplace_back();
-    ASSIGN_OR_RETURN(state.is_accepting, nfa.IsAccepting(subset));
+    ASSIGN_OR_RETURN(state.is_accepting,
+                     nfa.IsAccepting(subset, dfa.size() == 1));
     ASSIGN_OR_RETURN(auto successors, ListSuccessors(nfa, subset, budget));
     for (auto& [range, states] : successors) {
       if (states.empty()) continue;
@@ -241,28 +268,34 @@ absl::StatusOr<wire::CharacterAutomaton> RemoveDeadStates(
   return automaton;
 }
 
-RegexNode MatchAnyText(int min_length) {
-  const RegexNode character{.kind = RegexKind::kCharacter,
-                            .ranges = {{0, kFirstSurrogate - 1},
-                                       {kLastSurrogate + 1, kLastCharacter}}};
-  return {
-      RegexKind::kRepeat, {character}, {}, min_length, RegexNode::kUnbounded};
+// Moves the lookaheads of `^(?=a)(?!b)c` to `components`, and adds the rest.
+void SplitIntoComponents(RegexNode choice, std::vector<RegexNode>& components) {
+  std::vector<RegexNode>& nodes = choice.children[0].children;
+  while (choice.children.size() == 1 && nodes.size() > 1 &&
+         nodes[0].kind == RegexKind::kStart && IsLookahead(nodes[1])) {
+    components.push_back(std::move(nodes[1]));
+    nodes.erase(nodes.begin() + 1);
+  }
+  const RegexNode search{RegexKind::kSequence,
+                         {MatchAnyText(0), std::move(choice)}};
+  components.push_back({RegexKind::kLookahead, {search}});
 }
 
 }  // namespace
 
 absl::StatusOr<wire::CharacterAutomaton> CompilePatterns(
     std::span<const std::string> patterns, int min_length, WorkBudget& budget) {
-  std::vector<RegexNode> regexes = {MatchAnyText(min_length)};
+  std::vector<RegexNode> regexes = {
+      {RegexKind::kLookahead, {MatchAnyText(min_length)}}};
   for (const std::string& pattern : patterns) {
     ASSIGN_OR_RETURN(RegexNode regex, ParseRegex(pattern));
-    regexes.push_back({RegexKind::kSequence,
-                       {MatchAnyText(0), std::move(regex), MatchAnyText(0)}});
+    RETURN_IF_ERROR(budget.SpendSteps(kStepsPerNfaState * pattern.size()));
+    SplitIntoComponents(std::move(regex), regexes);
   }
   PatternNfa nfa(budget);
   std::vector<int> initial_states;
   for (const RegexNode& regex : regexes) {
-    ASSIGN_OR_RETURN(initial_states.emplace_back(), nfa.AddPattern(regex));
+    ASSIGN_OR_RETURN(initial_states.emplace_back(), nfa.AddComponent(regex));
   }
   ASSIGN_OR_RETURN(const auto dfa,
                    BuildDfa(nfa, std::move(initial_states), budget));

@@ -140,18 +140,24 @@ class RegexParser {
   }
 
   absl::StatusOr<RegexNode> ParseGroup(int depth) {
-    if (Consume(U"?=") || Consume(U"?!") || Consume(U"?<=") ||
-        Consume(U"?<!")) {
-      return MakeError("a lookaround, which is not supported,");
+    if (Consume(U"?<=") || Consume(U"?<!")) {
+      return MakeError("a lookbehind, which is not supported,");
     }
-    if (Consume(U"?<") || Consume(U"?P<")) {
+    Kind kind = Kind::kSequence;
+    if (Consume(U"?=")) {
+      kind = Kind::kLookahead;
+    } else if (Consume(U"?!")) {
+      kind = Kind::kNegativeLookahead;
+    } else if (Consume(U"?<") || Consume(U"?P<")) {
       while (!rest_.empty() && TakeCharacter() != '>') continue;
     } else if (!Consume(U"?:") && Consume(U"?")) {
       return MakeError("a group flag, which is not supported,");
     }
     ASSIGN_OR_RETURN(RegexNode group, ParseChoice(depth + 1));
     if (!Consume(U")")) return MakeError("an unmatched (");
-    return group;
+    RegexNode node{kind};
+    node.children.push_back(std::move(group));
+    return node;
   }
 
   absl::StatusOr<Ranges> ParseClass() {

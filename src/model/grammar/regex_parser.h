@@ -11,7 +11,16 @@ namespace moeserve {
 
 // The syntax tree of a regular expression.
 struct RegexNode {
-  enum class Kind { kSequence, kChoice, kRepeat, kCharacter, kStart, kEnd };
+  enum class Kind {
+    kSequence,
+    kChoice,
+    kRepeat,
+    kCharacter,
+    kStart,
+    kEnd,
+    kLookahead,
+    kNegativeLookahead
+  };
   static constexpr int kUnbounded = -1;
 
   Kind kind = Kind::kSequence;
@@ -21,7 +30,7 @@ struct RegexNode {
   int max_count = 0;
 };
 
-// Parses an ECMAScript pattern, which must be valid UTF-8, without lookaround,
+// Parses an ECMAScript pattern, which must be valid UTF-8, without lookbehind,
 // backreferences, word boundaries and Unicode properties. An error's message
 // continues "the pattern".
 absl::StatusOr<RegexNode> ParseRegex(std::string_view pattern);

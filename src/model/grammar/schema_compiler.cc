@@ -201,7 +201,8 @@ class SchemaCompiler {
 
   absl::StatusOr<int> CompileBranches(std::string_view name,
                                       const json::array& branches,
-                                      const SchemaKeywords& keywords) {
+                                      SchemaKeywords keywords) {
+    if (name == "oneOf") RETURN_IF_ERROR(MakeDisjoint(branches, keywords));
     if (name == "allOf" && branches.size() > 1) {
       return absl::InvalidArgumentError(
           R"(the keyword "allOf" is supported only with one branch)");
@@ -212,24 +213,34 @@ class SchemaCompiler {
       ASSIGN_OR_RETURN(nodes.emplace_back(),
                        CompileValue(branch, segment, keywords));
     }
-    if (name == "oneOf") RETURN_IF_ERROR(CheckDisjoint(branches));
     return builder_.AddChoice(nodes);
   }
 
-  // oneOf equals anyOf if its branches differ in type, or are objects that
-  // differ in the constant of a required property.
-  absl::Status CheckDisjoint(const json::array& branches) {
+  // oneOf equals anyOf if its branches differ in type, in their strings, or in
+  // the constant of a property, which then becomes the tag of `outer`.
+  absl::Status MakeDisjoint(const json::array& branches,
+                            SchemaKeywords& outer) {
     int seen_types = 0;
     bool is_disjoint = true;
     size_t object_count = 0;
+    std::set<std::string> strings;
     std::map<std::string_view, std::set<std::string_view>> tags_by_name;
     for (const json::value& branch : branches) {
-      SchemaKeywords keywords;
+      SchemaKeywords keywords(outer.types());
       RETURN_IF_ERROR(AddKeywords(branch, keywords));
       if (const json::value* reference = keywords.Take("$ref")) {
         ASSIGN_OR_RETURN(const json::value* target,
                          ResolveReference(*reference));
         RETURN_IF_ERROR(AddKeywords(*target, keywords));
+      }
+      if (keywords.Find("enum") != nullptr ||
+          keywords.Find("const") != nullptr) {
+        ASSIGN_OR_RETURN(const auto literals, keywords.ListEnumLiterals());
+        if (std::ranges::all_of(literals, [&](const std::string& literal) {
+              return literal[0] == '"' && strings.insert(literal).second;
+            })) {
+          continue;
+        }
       }
       is_disjoint &= (seen_types & keywords.types() & ~kObjectType) == 0;
       seen_types |= keywords.types();
@@ -238,19 +249,21 @@ class SchemaCompiler {
       ASSIGN_OR_RETURN(const auto members, ListMembers(keywords));
       for (const Member& member : members) {
         const json::value* tag = FindMember(member.schema, "const");
-        if (member.is_required && tag != nullptr && tag->is_string())
+        if (tag != nullptr && tag->is_string())
           tags_by_name[member.name].insert(tag->get_string());
       }
     }
-    if (is_disjoint && (object_count < 2 ||
-                        std::ranges::any_of(tags_by_name, [&](auto& entry) {
-                          return entry.second.size() == object_count;
-                        }))) {
+    is_disjoint &= strings.empty() || (seen_types & kStringType) == 0;
+    if (is_disjoint && object_count < 2) return absl::OkStatus();
+    for (const auto& [name, tags] : tags_by_name) {
+      if (!is_disjoint || outer.tag_name() || tags.size() < object_count)
+        continue;
+      outer.set_tag_name(name);
       return absl::OkStatus();
     }
     return absl::InvalidArgumentError(
         R"(the keyword "oneOf" is supported only if its branches differ in )"
-        "type or in the const of a required property; use anyOf");
+        "type, in their strings or in the const of a property; use anyOf");
   }
 
   absl::StatusOr<std::vector<Member>> ListMembers(
@@ -268,7 +281,8 @@ class SchemaCompiler {
     std::vector<Member> members;
     if (const json::value* properties = keywords.Find("properties")) {
       for (const auto& [name, schema] : properties->get_object()) {
-        const bool is_required = required_names.erase(name) > 0;
+        const bool is_required = required_names.erase(name) > 0 ||
+                                 keywords.tag_name() == std::string_view(name);
         if (is_required || schema != false)
           members.push_back({name, &schema, is_required});
       }

@@ -96,6 +96,28 @@ TEST(SchemaCompilerTest, MatchesPatternsAnywhereUnlessAnchored) {
                  {R"("2023-02-29")", R"("1999-01-01")"});
 }
 
+TEST(SchemaCompilerTest, SupportsTheLeadingLookaheadsOfZodAndPydantic) {
+  ExpectLanguage(
+      R"({"format": "email", "pattern": "^(?!\\.)(?!.*\\.\\.)([A-Za-z0-9_'+\\-\\.]*))"
+      R"([A-Za-z0-9_+-]@([A-Za-z0-9][A-Za-z0-9\\-]*\\.)+[A-Za-z]{2,}$"})",
+      {R"("a.b@c.de")"}, {R"("a..b@c.de")"});
+  ExpectLanguage(R"({"pattern": "^(?!^[-+.]*$)[+-]?0*\\d*\\.?\\d*$"})",
+                 {R"("-.5")"}, {R"("")", R"("-.")"});
+  ExpectLanguage(R"({"pattern": "^(?=.*a)(?!b).{2}$"})", {R"("ca")"},
+                 {R"("ba")", R"("cc")"});
+}
+
+TEST(SchemaCompilerTest, GeneratesExactlyOneBranchOfOneOf) {
+  ExpectLanguage(
+      R"({"oneOf": [{"const": "a"}, {"enum": ["b"]}, {"type": "null"},
+      {"type": "object", "properties": {"kind": {"const": "cat"}}},
+      {"type": "object", "properties": {"kind": {"const": "dog"}}}]})",
+      {R"("b")", "null", R"({"kind":"dog"})"}, {"{}"});
+  ExpectSchemaError(R"({"oneOf": [{"const": "a"}, {"enum": ["a"]}]})", "oneOf");
+  ExpectSchemaError(R"({"oneOf": [{"const": "a"}, {"type": "string"}]})",
+                    "oneOf");
+}
+
 TEST(SchemaCompilerTest, AppliesNumericKeywordsExactly) {
   ExpectLanguage(
       R"({"type": "integer", "minimum": -12, "exclusiveMaximum": 120})",
@@ -152,7 +174,7 @@ TEST(SchemaCompilerTest, NamesTheKeywordAndItsLocation) {
            {R"({"properties": {"a": {"$ref": "#"}}, "required": ["a"]})",
             "no finite value"},
            {R"({"pattern": "(a"})", R"("pattern" has an unmatched)"},
-           {R"({"pattern": "(?=a)b"})", "lookaround"},
+           {R"({"pattern": "(?=a)b"})", "lookahead"},
            {R"({"pattern": "(a)\\1"})", "escape \\1"},
            {R"({"pattern": "^a{3}$", "maxLength": 2})", "maxLength"},
            {R"({"format": "color"})", R"("format")"},

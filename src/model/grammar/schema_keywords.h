@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "absl/status/statusor.h"
@@ -35,8 +36,8 @@ class SchemaKeywords {
  public:
   friend bool operator<(const SchemaKeywords& left,
                         const SchemaKeywords& right) {
-    return std::tie(left.types_, left.values_) <
-           std::tie(right.types_, right.values_);
+    return std::tie(left.types_, left.values_, left.tag_name_) <
+           std::tie(right.types_, right.values_, right.tag_name_);
   }
 
   explicit SchemaKeywords(int types = kAnyType) : types_(types) {}
@@ -52,6 +53,11 @@ class SchemaKeywords {
   // Returns the types to generate. Without `type`, the keywords select them.
   int SelectTypes() const;
   int types() const { return types_; }
+
+  // The property that tells the branches of a oneOf apart. It is generated even
+  // if it is optional.
+  std::optional<std::string_view> tag_name() const { return tag_name_; }
+  void set_tag_name(std::string_view name) { tag_name_ = name; }
 
   // Returns `minimum_name` and `maximum_name`, such as minItems and maxItems.
   absl::StatusOr<std::pair<int, int>> GetCountRange(
@@ -69,6 +75,7 @@ class SchemaKeywords {
                           const boost::json::value& value, bool is_strict);
 
   int types_;
+  std::optional<std::string_view> tag_name_;
   std::map<std::string_view, const boost::json::value*> values_;
 };
 

@@ -12,6 +12,8 @@ OutputDecoder::OutputDecoder(const Tokenizer& tokenizer,
                              const GenerationRequest& request)
     : tokenizer_(&tokenizer),
       stop_strings_(request.stop_strings),
+      stop_tokens_(request.stop_tokens),
+      min_token_count_(request.sampling.extended.min_token_count),
       max_tokens_(request.max_tokens),
       ignore_eos_(request.ignore_eos) {
   if (!request.grammar) return;
@@ -19,20 +21,23 @@ OutputDecoder::OutputDecoder(const Tokenizer& tokenizer,
     tool_call_marker_ = tokenizer.tool_format()->call_syntax.marker;
   if (request.grammar->message().has_free_text()) return;
   stop_strings_.clear();
+  stop_tokens_.clear();
   ignore_eos_ = false;
 }
 
 DecodedToken OutputDecoder::DecodeToken(TokenId token) {
   assert(finish_reason_ == FinishReason::kNone);
   ++token_count_;
-  if (tokenizer_->IsEndOfSequence(token) && !ignore_eos_) {
+  const bool is_stop_token = std::ranges::count(stop_tokens_, token) > 0;
+  if (is_stop_token || (tokenizer_->IsEndOfSequence(token) && !ignore_eos_)) {
     finish_reason_ = FinishReason::kStop;
   } else if (token_count_ >= max_tokens_) {
     finish_reason_ = FinishReason::kLength;
   }
 
   std::string text = std::exchange(withheld_text_, {});
-  const std::string_view bytes = tokenizer_->GetBytes(token);
+  const std::string_view bytes =
+      is_stop_token ? "" : tokenizer_->GetBytes(token);
   const bool starts_calls = !tool_call_parser_ && token == tool_call_marker_;
   const bool is_last = finish_reason_ != FinishReason::kNone || starts_calls;
   // A last token without bytes starts after an incomplete character.
@@ -43,11 +48,14 @@ DecodedToken OutputDecoder::DecodeToken(TokenId token) {
   if (tool_call_parser_)
     return {"", finish_reason_, text_offset, ParseToolCalls(token, text)};
 
-  if (TruncateAtStopString(text)) finish_reason_ = FinishReason::kStop;
+  const bool may_stop = token_count_ > min_token_count_;
+  if (may_stop && TruncateAtStopString(text))
+    finish_reason_ = FinishReason::kStop;
   if (starts_calls) {
     tool_call_parser_.emplace(tokenizer_->tool_format()->call_syntax);
+    stop_tokens_.clear();
     ignore_eos_ = false;
-  } else if (finish_reason_ == FinishReason::kNone) {
+  } else if (may_stop && finish_reason_ == FinishReason::kNone) {
     const size_t released_size = text.size() - GetPartialMatchSize(text);
     withheld_text_.assign(text, released_size);
     text.resize(released_size);

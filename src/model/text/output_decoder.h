@@ -26,8 +26,8 @@ struct DecodedToken {
 //
 // An incomplete character, or text that may begin a stop string, is withheld
 // until a later token decides it. The output ends before the stop string that
-// is completed first; of those that end together, the longest. Stop strings and
-// `ignore_eos` apply only to text that no grammar constrains.
+// is completed first; of those that end together, the longest. Stop strings,
+// stop tokens and `ignore_eos` apply only to text that no grammar constrains.
 class OutputDecoder {
  public:
   // `tokenizer` must outlive the decoder; `request` need not.
@@ -61,6 +61,8 @@ class OutputDecoder {
 
   const Tokenizer* tokenizer_;
   std::vector<std::string> stop_strings_;
+  std::vector<TokenId> stop_tokens_;
+  int min_token_count_;
   int max_tokens_;
   bool ignore_eos_;
   std::optional<TokenId> tool_call_marker_;

@@ -180,6 +180,8 @@ void HttpConnection::Dispatch(RequestReader::Complete complete) {
   has_client_requested_close_ = !complete.is_keep_alive;
   is_head_request_ = complete.request.method == "HEAD";
   is_response_complete_ = false;
+  if (server_.handlers_.make_common_headers)
+    common_headers_ = server_.handlers_.make_common_headers(complete.request);
   server_.handlers_.on_request(
       std::move(complete.request),
       std::shared_ptr<HttpExchange>(
@@ -236,8 +238,10 @@ std::string HttpConnection::FormatHead(const HttpResponse& response,
                   response.status, reason, response.content_type,
                   is_keep_alive_ ? "keep-alive" : "close");
   auto output = std::back_inserter(head);
-  for (const auto& [name, value] : response.headers) {
-    fmt::format_to(output, "{}: {}\r\n", name, value);
+  const HttpHeaders common_headers = std::exchange(common_headers_, {});
+  for (const HttpHeaders* headers : {&response.headers, &common_headers}) {
+    for (const auto& [name, value] : *headers)
+      fmt::format_to(output, "{}: {}\r\n", name, value);
   }
   if (content_length) {
     fmt::format_to(output, "Content-Length: {}\r\n", *content_length);

@@ -101,6 +101,7 @@ class HttpConnection
   bool is_polling_for_close_ = false;
 
   Observer* observer_ = nullptr;
+  HttpHeaders common_headers_;  // Of the response to the current request.
   bool supports_chunks_ = true;
   bool is_keep_alive_ = true;
   bool has_client_requested_close_ = false;

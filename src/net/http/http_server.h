@@ -22,6 +22,8 @@ struct HttpHandlers {
   // Formats the errors that the server detects itself, such as 413.
   std::function<HttpResponse(int status, const std::string& message)>
       make_error_response;
+  // Optional. Returns headers that any response to the request gets.
+  std::function<HttpHeaders(const HttpRequest&)> make_common_headers;
 };
 
 // An HTTP/1.1 server on one event loop. At the connection limit, a new

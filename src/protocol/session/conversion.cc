@@ -27,10 +27,20 @@ wire::GenerationRequest ConvertToWire(const GenerationRequest& request) {
     message.add_stop_strings(stop_string);
   }
   message.set_ignore_eos(request.ignore_eos);
-  if (request.grammar) {
+  const ExtendedSamplingOptions& extended = request.sampling.extended;
+  if (request.grammar || !request.stop_tokens.empty() ||
+      extended != ExtendedSamplingOptions()) {
     wire::OutputConstraint& constraint = *message.mutable_constraint();
     constraint.mutable_prompt()->Swap(message.mutable_prompt());
-    constraint.set_grammar(request.grammar->bytes());
+    if (request.grammar) constraint.set_grammar(request.grammar->bytes());
+    constraint.mutable_stop_tokens()->Add(request.stop_tokens.begin(),
+                                          request.stop_tokens.end());
+    constraint.set_min_p(extended.min_p);
+    if (extended.repetition_penalty != 1)
+      constraint.set_repetition_penalty(extended.repetition_penalty);
+    constraint.set_min_token_count(extended.min_token_count);
+    constraint.mutable_end_tokens()->Add(extended.end_tokens.begin(),
+                                         extended.end_tokens.end());
   }
   const LogitAdjustments& adjustments = request.sampling.adjustments;
   if (adjustments.empty()) return message;
@@ -64,10 +74,21 @@ absl::StatusOr<GenerationRequest> ConvertFromWire(
   if (message.has_top_logprob_count()) {
     request.sampling.top_logprob_count = message.top_logprob_count();
   }
-  if (message.has_constraint()) {
-    ASSIGN_OR_RETURN(request.grammar,
-                     Grammar::Parse(message.constraint().grammar()));
+  const wire::OutputConstraint& constraint = message.constraint();
+  if (!constraint.grammar().empty()) {
+    ASSIGN_OR_RETURN(request.grammar, Grammar::Parse(constraint.grammar()));
   }
+  request.stop_tokens.assign(constraint.stop_tokens().begin(),
+                             constraint.stop_tokens().end());
+  ExtendedSamplingOptions& extended = request.sampling.extended;
+  extended.min_p = constraint.min_p();
+  if (constraint.has_repetition_penalty()) {
+    extended.repetition_penalty = constraint.repetition_penalty();
+    extended.prompt = request.prompt;
+  }
+  extended.min_token_count = constraint.min_token_count();
+  extended.end_tokens.assign(constraint.end_tokens().begin(),
+                             constraint.end_tokens().end());
   const wire::LogitAdjustments& adjustments = message.adjustments();
   request.sampling.adjustments = {
       .frequency_penalty = adjustments.frequency_penalty(),

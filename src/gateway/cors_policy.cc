@@ -1,0 +1,39 @@
+#include "gateway/cors_policy.h"
+
+#include <algorithm>
+
+#include "absl/strings/match.h"
+
+namespace moeserve {
+
+bool CorsPolicy::IsAllowed(const HttpRequest& request) const {
+  const std::string origin(request.GetHeader("origin"));
+  return !origin.empty() &&
+         (request.target.starts_with("/v1/") || request.target == "/tokenize" ||
+          request.target == "/detokenize" || request.target == "/health") &&
+         std::ranges::any_of(origins_, [&](const std::string& allowed) {
+           return allowed == "*" || absl::EqualsIgnoreCase(allowed, origin) ||
+                  absl::EqualsIgnoreCase(allowed, origin + "/");
+         });
+}
+
+HttpHeaders CorsPolicy::MakeHeaders(const HttpRequest& request) const {
+  if (origins_.empty()) return {};
+  if (!IsAllowed(request)) return {{"Vary", "Origin"}};
+  return {
+      {"Vary", "Origin"},
+      {"Access-Control-Allow-Origin", std::string(request.GetHeader("origin"))},
+      {"Access-Control-Expose-Headers", "*"}};
+}
+
+std::optional<HttpResponse> CorsPolicy::AnswerPreflight(
+    const HttpRequest& request) const {
+  if (request.method != "OPTIONS" || !IsAllowed(request)) return std::nullopt;
+  // The wildcard does not cover Authorization.
+  return HttpResponse{
+      .headers = {{"Access-Control-Allow-Methods", "GET, POST"},
+                  {"Access-Control-Allow-Headers", "Authorization, *"},
+                  {"Access-Control-Max-Age", "7200"}}};
+}
+
+}  // namespace moeserve
