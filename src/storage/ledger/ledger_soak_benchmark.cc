@@ -41,6 +41,7 @@ void PrintResults(const LedgerLoad::Results& results,
 LedgerLoad::Results RunLoads(std::deque<LedgerLoad>& loads,
                              const std::function<void(LedgerLoad&)>& step) {
   std::vector<std::jthread> threads;
+  threads.reserve(loads.size());
   for (LedgerLoad& load : loads) threads.emplace_back(step, std::ref(load));
   threads.clear();
   LedgerLoad::Results results;
