@@ -19,10 +19,20 @@
 HWY_BEFORE_NAMESPACE();
 namespace moeserve::HWY_NAMESPACE {
 
-template <int kRowCount, int kRunLength, CacheLevel kLevel, typename Epilogue>
+// Larger passes are bound by arithmetic, which the addresses of several streams
+// slow by 6%.
+inline constexpr int kMaxInterleavedRowCount = 4;
+
+// Returns the PrefetchStep() calls of one pass.
+constexpr int CountPassSteps(int column_count) {
+  return (column_count / kGroupSize + 1) * (kPanelRowCount / kPanelTileWidth);
+}
+
+template <int kRowCount, int kRunLength, CacheLevel kLevel, typename Range,
+          typename Epilogue>
 HWY_NOINLINE void RunPass(const std::byte* panel, int column_count,
                           const InputBatch& batch, int first_row,
-                          PrefetchRange prefetches, Epilogue epilogue) {
+                          Range prefetches, Epilogue epilogue) {
   const auto* scales =
       reinterpret_cast<const float*>(panel + kPanelRowCount * column_count);
   PanelPass<kRowCount, kRunLength> pass(panel, column_count, batch, first_row);
@@ -46,24 +56,35 @@ HWY_NOINLINE void RunPass(const std::byte* panel, int column_count,
 // Computes product() of docs/model.md for `row_count` rows of `batch`, which
 // were completed for kRunLength. Passes it in parts to epilogue(row, index,
 // products), where products[i] starts at panel row index + GetVectorOffset(i).
-template <int kRunLength, int kRowCount = kMaxPassRowCount,
-          typename... Arguments>
-HWY_INLINE void DispatchPass(int row_count, const Arguments&... arguments) {
+template <int kRunLength, int kRowCount = kMaxPassRowCount, typename Epilogue>
+HWY_INLINE void DispatchPass(int row_count, const std::byte* panel,
+                             int column_count, const InputBatch& batch,
+                             int first_row, const PrefetchRange& prefetches,
+                             const Epilogue& epilogue) {
   if constexpr (kRowCount > 1) {
-    if (row_count < kRowCount)
-      return DispatchPass<kRunLength, kRowCount - 1>(row_count, arguments...);
+    if (row_count < kRowCount) {
+      return DispatchPass<kRunLength, kRowCount - 1>(
+          row_count, panel, column_count, batch, first_row, prefetches,
+          epilogue);
+    }
+  }
+  if constexpr (HWY_TARGET == HWY_AVX3_DL &&
+                kRowCount <= kMaxInterleavedRowCount) {
+    if (kShouldInterleavePrefetches) {
+      return RunPass<kRowCount, kRunLength, CacheLevel::kL1>(
+          panel, column_count, batch, first_row,
+          InterleavedPrefetchRange(prefetches, CountPassSteps(column_count)),
+          epilogue);
+    }
   }
   // No CPU that needs an older target prefetches into L2.
   if constexpr (HWY_TARGET == HWY_AVX3_DL || HWY_TARGET == HWY_AVX2) {
     if (kStreamPrefetchLevel == CacheLevel::kL2)
-      return RunPass<kRowCount, kRunLength, CacheLevel::kL2>(arguments...);
+      return RunPass<kRowCount, kRunLength, CacheLevel::kL2>(
+          panel, column_count, batch, first_row, prefetches, epilogue);
   }
-  RunPass<kRowCount, kRunLength, CacheLevel::kL1>(arguments...);
-}
-
-// Returns the PrefetchStep() calls of one pass.
-constexpr int CountPassSteps(int column_count) {
-  return (column_count / kGroupSize + 1) * (kPanelRowCount / kPanelTileWidth);
+  RunPass<kRowCount, kRunLength, CacheLevel::kL1>(
+      panel, column_count, batch, first_row, prefetches, epilogue);
 }
 
 // The division of a batch into the fewest, most even passes.

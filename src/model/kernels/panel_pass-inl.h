@@ -46,6 +46,28 @@ HWY_INLINE void PrefetchStep(PrefetchRange& range) {
   range.address += range.step_size;
 }
 
+// Prefetches the quarters of a pass's range in parallel.
+struct InterleavedPrefetchRange {
+  static constexpr int kStreamCount = 4;
+
+  InterleavedPrefetchRange(PrefetchRange range, int step_count)
+      : address(range.address),
+        step_size(DivideRoundingUp(range.step_size, kStreamCount)),
+        stream_size(range.step_size * step_count / kStreamCount) {}
+
+  const std::byte* address;
+  size_t step_size;
+  size_t stream_size;
+};
+
+template <CacheLevel kLevel>
+HWY_INLINE void PrefetchStep(InterleavedPrefetchRange& range) {
+#pragma GCC unroll 4
+  for (int i = 0; i < InterleavedPrefetchRange::kStreamCount; ++i)
+    PrefetchLine<kLevel>(range.address + i * range.stream_size);
+  range.address += range.step_size;
+}
+
 // Keeps GCC from splitting `pointer` into parts that it adds for each access.
 template <typename T>
 HWY_INLINE T* KeepInRegister(T* pointer) {
@@ -61,8 +83,7 @@ using TileSums = Integers[kRowCount][kPanelTileVectorCount];
 template <CacheLevel kLevel, int kRowCount, typename Function>
 HWY_INLINE void VisitGroup(const std::byte* panel,
                            const int8_t* (&rows)[kRowCount], int column,
-                           PrefetchRange& prefetches,
-                           const Function& multiply) {
+                           auto& prefetches, const Function& multiply) {
   Integers weights[kPanelTileVectorCount];
 #pragma GCC unroll 4
   for (int i = 0; i < kPanelTileVectorCount; ++i) {
@@ -83,8 +104,7 @@ HWY_INLINE void VisitGroup(const std::byte* panel,
 template <CacheLevel kLevel, int kRowCount>
 HWY_INLINE void AccumulateTile(const std::byte* panel, int column_count,
                                const int8_t* values, ptrdiff_t row_stride,
-                               PrefetchRange& prefetches,
-                               TileSums<kRowCount>& sums) {
+                               auto& prefetches, TileSums<kRowCount>& sums) {
   const int8_t* const values_end = values + column_count;
   do {
     const int8_t* rows[kRowCount];
@@ -120,7 +140,7 @@ class PanelPass {
 
   // Returns the tile that starts at panel row `index` in `sums`.
   template <CacheLevel kLevel>
-  HWY_INLINE void ComputeTile(int index, PrefetchRange& prefetches,
+  HWY_INLINE void ComputeTile(int index, auto& prefetches,
                               TileSums<kRowCount>& sums) {
 #if MOESERVE_HAS_WORD_SUMS
     if constexpr (kRunLength > 1) AccumulateLongRuns<kLevel>(index, prefetches);
@@ -161,7 +181,7 @@ class PanelPass {
 
   // The 16-bit sums fill the registers, so this adds to `sums_`.
   template <CacheLevel kLevel>
-  HWY_INLINE void AccumulateLongRuns(int index, PrefetchRange& prefetches) {
+  HWY_INLINE void AccumulateLongRuns(int index, auto& prefetches) {
     static_assert(kRunLength * kRunStride == kDimensionMultiple);
     const std::byte* const tile = panel_ + index * kGroupSize;
     const int8_t* const values = values_;

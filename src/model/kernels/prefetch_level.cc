@@ -9,8 +9,14 @@ CacheLevel SelectStreamPrefetchLevel() noexcept {
   return __builtin_cpu_is("amdfam19h") ? CacheLevel::kL2 : CacheLevel::kL1;
 }
 
+bool IsIntelCpu() noexcept {
+  __builtin_cpu_init();
+  return __builtin_cpu_is("intel");
+}
+
 }  // namespace
 
 const CacheLevel kStreamPrefetchLevel = SelectStreamPrefetchLevel();
+const bool kShouldInterleavePrefetches = IsIntelCpu();
 
 }  // namespace moeserve

@@ -9,6 +9,9 @@ enum class CacheLevel { kL1 = 3, kL2 = 2 };
 // The cache into which this CPU prefetches a stream from DRAM fastest.
 extern const CacheLevel kStreamPrefetchLevel;
 
+// Whether a core reads several streams from DRAM faster than one.
+extern const bool kShouldInterleavePrefetches;
+
 template <CacheLevel kLevel>
 [[gnu::always_inline]] inline void PrefetchLine(const void* address) {
   __builtin_prefetch(address, /*rw=*/0, static_cast<int>(kLevel));
