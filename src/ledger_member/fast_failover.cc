@@ -106,11 +106,13 @@ absl::Status ProbeServer(const Member& peer, SharedStateMachine& machine,
   const absl::StatusOr<Row> row = session.FetchRow(absl::StrCat(
       "SELECT NOT pg_is_in_recovery() AND EXISTS (SELECT FROM pg_stat_activity "
       "WHERE usename = current_user AND application_name = '",
-      kFenceMarker, "')"));
-  const bool has_fence = row.ok() && (*row)[0] == "t";
-  if (row.ok())
-    machine->GetSilenceDetector(peer.name).HandleServerAnswer(has_fence);
-  if (!has_fence) SleepFor(kIdleProbeDelay);
+      kFenceMarker, "'), pg_postmaster_start_time()"));
+  const bool has_marker = row.ok() && (*row)[0] == "t";
+  if (row.ok()) {
+    machine->GetSilenceDetector(peer.name).HandleServerAnswer((*row)[1],
+                                                              has_marker);
+  }
+  if (!has_marker) SleepFor(kIdleProbeDelay);
   return row.status();
 }
 
@@ -211,8 +213,9 @@ absl::Status ReplaceLostPrimary(const MemberConfig& config,
   SqlSession& local = sessions.observers.at(config.name);
   const absl::StatusOr<NameSet> upstream_names =
       FetchUpstreamNames(config, local);
-  if (!upstream_names.ok() || upstream_names->size() != 1 ||
-      !machine->lost_names().contains(*upstream_names->begin())) {
+  const std::string primary_name =
+      FindConfiguredUpstream(upstream_names.value_or(NameSet()));
+  if (!machine->lost_names().contains(primary_name)) {
     sessions.marker.reset();
     SleepFor(kIdleProbeDelay);
     return upstream_names.status();
@@ -230,7 +233,7 @@ absl::Status ReplaceLostPrimary(const MemberConfig& config,
   if (!sessions.marker)
     sessions.marker.emplace(config, config.GetLocalMember());
   RETURN_IF_ERROR(sessions.marker->SetMarker(kPrimaryLostMarker));
-  return TakeOver(config, *upstream_names->begin(), sessions.observers);
+  return TakeOver(config, primary_name, sessions.observers);
 }
 
 }  // namespace

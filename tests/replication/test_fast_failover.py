@@ -55,6 +55,23 @@ def test_a_standby_takes_over_from_a_lost_host_and_no_request_is_lost():
         assert 0 < ledger.fetch_metric("disk_free_ratio") < 1
 
 
+def test_a_standby_takes_over_from_a_server_that_outlived_its_monitor():
+    with run_backed_up_ledger() as ledger:
+        primary = ledger.wait_for_primary()
+        primary.kill_unit(LEDGER_UNIT)
+        wait_until(lambda: ledger.run_sql(
+            primary, "SELECT count(*) FROM pg_stat_activity "
+            "WHERE application_name = 'moeserve-fence'") == "0", "the fence's session to end")
+        kill_time = ledger.run_sql(primary, "SELECT now()")
+        wait_until(lambda: ledger.run_sql(
+            primary, "SELECT count(*) FROM pg_stat_activity WHERE client_addr IS NOT NULL "
+            f"AND query LIKE '%moeserve-fence%' AND query_start > '{kill_time}'") == "2",
+            "a probe by each standby")
+
+        with cut_off_primary(ledger, primary):
+            assert ledger.complete_requests(1)
+
+
 def test_a_deposed_primary_is_fenced_while_its_patroni_is_frozen():
     with run_backed_up_ledger() as ledger:
         primary = ledger.wait_for_primary()

@@ -1,4 +1,4 @@
-"""Tests the failover from a crashed PostgreSQL, whose Patroni keeps renewing the lease."""
+"""Tests the failover from a crashed or frozen PostgreSQL, whose lease does not expire."""
 
 import os
 import re
@@ -47,3 +47,14 @@ def test_a_standby_leads_during_the_crash_recovery_of_the_primary(start_cluster)
                    "a successor", timeout=LEASE_SECONDS)
     finally:
         kill_members(primary)
+
+
+def test_a_standby_takes_over_from_a_frozen_primary(start_cluster):
+    """Its kernel accepts connections, so the WAL receivers hang while they reconnect."""
+    cluster = start_cluster(ledger_replicas=3)
+    extend_lease(wait_for_replication(cluster)[0])
+    primary, standby, _ = wait_for_replication(cluster)
+
+    with primary.freeze():
+        wait_until(lambda: standby.fetch_status()["primary"] not in ("", primary.name),
+                   "a successor", timeout=LEASE_SECONDS)

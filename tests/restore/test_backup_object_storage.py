@@ -76,7 +76,10 @@ def postgres(directory, config):
 def take_full_backup(config):
     [repository] = fetch_repositories()
     assert not repository.error
-    subprocess.run([*COMMAND, "take-backup", "--repo=1", "--type=full"])
+    result = subprocess.run([*COMMAND, "take-backup", "--repo=1", "--type=full"],
+                            stderr=subprocess.PIPE, text=True)
+    # Without a server, only the last step fails.
+    assert result.returncode == 0 or "pgbackrest exited with" in result.stderr, result.stderr
 
 
 def test_an_emptied_bucket_gets_a_backup_and_wal(bucket, config, postgres):

@@ -148,7 +148,7 @@ TEST(FenceTest, RecordStopsOnlyTheDeposedTimeline) {
 // Returns how long the server is silent until it counts as lost, or 60 s.
 Duration MeasureDetection(bool has_fence, bool does_host_answer) {
   SilenceDetector detector;
-  detector.HandleServerAnswer(has_fence);
+  detector.HandleServerAnswer("server", has_fence);
   Duration silence{};
   while (silence < std::chrono::seconds(60) &&
          !detector.HandleTimer(kFenceStartTime + silence)) {
@@ -166,11 +166,22 @@ TEST(SilenceDetectorTest, TimeoutDependsOnWhetherTheHostAnswers) {
 
 TEST(SilenceDetectorTest, FrozenObserverLosesNoPrimary) {
   SilenceDetector detector;
-  detector.HandleServerAnswer(true);
+  detector.HandleServerAnswer("server", true);
   detector.HandleTimer(kFenceStartTime);
 
   EXPECT_FALSE(
       detector.HandleTimer(kFenceStartTime + std::chrono::seconds(30)));
+}
+
+TEST(SilenceDetectorTest, MarkerCountsUntilTheServerRestarts) {
+  SilenceDetector detector;
+  detector.HandleServerAnswer("server", true);
+
+  detector.HandleServerAnswer("server", false);
+  EXPECT_TRUE(detector.has_fence());
+
+  detector.HandleServerAnswer("restarted server", false);
+  EXPECT_FALSE(detector.has_fence());
 }
 
 TEST(TakeoverRuleTest, NeedsAllStandbysAndTheNewestWal) {
@@ -185,6 +196,12 @@ TEST(TakeoverRuleTest, NeedsAllStandbysAndTheNewestWal) {
   EXPECT_FALSE(MayTakeOver("b", "a", lost));
 
   Observations observations = lost;
+  observations.members[1].report.upstream_names = {"a", kUnknownUpstream};
+  EXPECT_TRUE(MayTakeOver("c", "a", observations));
+  observations.members[1].report.upstream_names = {"a", "c"};
+  EXPECT_FALSE(MayTakeOver("c", "a", observations));
+
+  observations = lost;
   observations.members[1].has_lost_primary = false;
   EXPECT_FALSE(MayTakeOver("c", "a", observations));
 

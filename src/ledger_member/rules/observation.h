@@ -11,6 +11,9 @@
 namespace moeserve::ledger_member {
 
 // What one poll has learned about a member.
+// In Report::upstream_names, for a WAL receiver that is still connecting.
+inline constexpr const char* kUnknownUpstream = ":";
+
 struct Observation {
   Report report;
   TimePoint start_time;  // Zero until the first poll has ended.

@@ -10,8 +10,10 @@ constexpr Duration kMaxSilencePerTimer = std::chrono::milliseconds(200);
 
 }  // namespace
 
-void SilenceDetector::HandleServerAnswer(bool has_fence) {
-  has_fence_ = has_fence;
+void SilenceDetector::HandleServerAnswer(const std::string& server_id,
+                                         bool has_marker) {
+  has_fence_ = has_marker || (has_fence_ && server_id == server_id_);
+  server_id_ = server_id;
   server_silence_ = host_silence_ = {};
 }
 
@@ -25,6 +27,11 @@ bool SilenceDetector::HandleTimer(TimePoint now) {
          (host_silence_ >= kHostTimeout || server_silence_ >= kServerTimeout);
 }
 
+std::string FindConfiguredUpstream(NameSet upstream_names) {
+  upstream_names.erase(kUnknownUpstream);
+  return upstream_names.size() == 1 ? *upstream_names.begin() : "";
+}
+
 bool MayTakeOver(const std::string& name, const std::string& primary_name,
                  const Observations& observations) {
   Reports reports;
@@ -33,7 +40,8 @@ bool MayTakeOver(const std::string& name, const std::string& primary_name,
       reports.push_back({primary_name, State::kUnreachable});
       continue;
     }
-    if (!member.has_lost_primary || !member.report.FollowsOnly(primary_name)) {
+    if (!member.has_lost_primary ||
+        FindConfiguredUpstream(member.report.upstream_names) != primary_name) {
       return false;
     }
     reports.push_back(member.report);

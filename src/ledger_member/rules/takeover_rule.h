@@ -20,8 +20,10 @@ inline constexpr std::chrono::seconds kServerTimeout(8);
 // Tracks whether one other member is a primary that has become silent.
 class SilenceDetector {
  public:
-  // `has_fence` tells that it is a primary, and that its monitor runs a Fence.
-  void HandleServerAnswer(bool has_fence);
+  // `server_id` changes when the server restarts. `has_marker` tells that it is
+  // a primary, and has the session of a Fence. That session may end before the
+  // server does, so the marker counts until `server_id` changes.
+  void HandleServerAnswer(const std::string& server_id, bool has_marker);
   void HandleHostAnswer() { host_silence_ = {}; }
   // Returns whether it is lost. Must be called several times a second.
   bool HandleTimer(TimePoint now);
@@ -29,11 +31,17 @@ class SilenceDetector {
   bool has_fence() const { return has_fence_; }
 
  private:
+  std::string server_id_;
   bool has_fence_ = false;
   Duration server_silence_{};
   Duration host_silence_{};
   std::optional<TimePoint> timer_time_;
 };
+
+// Returns the only known upstream, or "". Unlike the election rule, this
+// ignores a WAL receiver that is connecting, which is its usual state once the
+// primary has been silent for wal_receiver_timeout.
+std::string FindConfiguredUpstream(NameSet upstream_names);
 
 // Returns true if `name` should depose `primary_name`: all other members have
 // lost that primary, and would elect `name`. `observations` must be later than
