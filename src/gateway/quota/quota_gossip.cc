@@ -211,7 +211,8 @@ void QuotaGossip::ScheduleSync() {
 
 void QuotaGossip::ExpectAnswers(bool is_deferred) {
   awaited_peers_ = heard_peers_;
-  sync_id_ = GenerateRandomUint64() | 1;
+  // Not 0, and of a fixed encoded size, which keeps simulations repeatable.
+  sync_id_ = GenerateRandomUint64() | uint64_t{1} << 63;
   is_sync_deferred_ = is_deferred;
   sync_start_time_ = Clock::now();
 }
