@@ -90,7 +90,9 @@ def test_restart_replaces_the_nodes_and_keeps_the_ledger(runner):
 
     runner.start_servers("restart")
 
-    assert len(list_pids("moeserve") - node_pids) == len(list_pids("moeserve")) == 2
+    # Two nodes, and the `moeserve ledger-member` of both ledger units.
+    assert len(list_pids("moeserve") - node_pids) == len(node_pids - list_pids("moeserve")) == 2
+    assert len(node_pids) == 4
     assert list_pids("etcd") == etcd_pids
 
 

@@ -57,9 +57,16 @@ def test_a_primary_with_an_old_disk_waits_for_slow_standbys(start_cluster):
 def test_a_crashed_postmaster_and_a_switchover_lose_nothing(start_cluster):
     cluster = start_cluster(ledger_replicas=3)
     with Load(cluster.make_client()) as load:
-        primary = wait_for_replication(cluster)[0]
+        members = wait_for_replication(cluster)
+        primary = members[0]
+
+        def count_promotions():
+            return sum(member.read_log().count("election: promote") for member in members)
+
+        assert count_promotions() == 0
         kill_processes([int((primary.data_directory / "postmaster.pid").read_text().split()[0])])
-        wait_until(lambda: "election: promote" in primary.read_log(), "the primary's election")
+        # A standby wins if it has the start of a record that the primary's recovery drops.
+        wait_until(count_promotions, "an election")
         assert "election: reset" in primary.read_log()
         load.wait_for_progress()
 
