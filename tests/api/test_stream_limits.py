@@ -6,6 +6,7 @@ import json
 import socket
 import time
 
+import psutil
 import pytest
 
 from harness.cluster import format_flags
@@ -59,9 +60,7 @@ def unread_body(request):
                         "logprobs": 20, "stream": is_stream}
 
 
-def send_unread_request(cluster, client, body):
-    """Returns the connection once all output has been generated."""
-    expected_count = count_generated_tokens(cluster) + body["max_tokens"]
+def send_with_small_buffer(client, body):
     connection = client.create_connection()
     connection.sock = socket.socket()
     connection.sock.settimeout(TIMEOUT_SECONDS)
@@ -69,6 +68,13 @@ def send_unread_request(cluster, client, body):
     connection.sock.connect((connection.host, connection.port))
     connection.request("POST", "/v1/completions", json.dumps(body),
                        {"Authorization": f"Bearer {client.api_key}"})
+    return connection
+
+
+def send_unread_request(cluster, client, body):
+    """Returns the connection once all output has been generated."""
+    expected_count = count_generated_tokens(cluster) + body["max_tokens"]
+    connection = send_with_small_buffer(client, body)
     wait_until(lambda: get_orchestrator_report(cluster)["generated_tokens_total"] == expected_count,
                "the last token")
     return connection
@@ -88,6 +94,32 @@ def test_output_that_is_read_late_is_cached(start_cluster, unread_body):
 
     record = wait_for_record(client, response.getheader("x-request-id"), "completed")
     assert record["usage"]["completion_tokens"] == unread_body["max_tokens"]
+    usage = client.complete({"prompt": history + [900], "max_tokens": 1}).parse_json()["usage"]
+    assert usage["prompt_tokens_details"]["cached_tokens"] == len(history) - 1
+
+
+def test_output_that_is_read_late_is_cached_after_a_drain(start_cluster):
+    cluster = start_cluster(orchestrators=2, no_restart=True, gateway_flag="--send-timeout=1000",
+                            orchestrator_flag=NO_ADMISSION_LIMITS)
+    client = cluster.make_client()
+    body = LONG_BODY | {"prompt": list(range(300, 500)), "max_tokens": 100, "logprobs": 20,
+                        "stream": True}
+    [reference] = cluster.run_reference([body])
+    history = body["prompt"] + reference["token_ids"]
+    connection = send_with_small_buffer(client, body)
+    [address] = wait_until(lambda: [
+        address for address, report in cluster.fetch_reports("orchestrator").items()
+        if report["generated_tokens_total"] == body["max_tokens"] and not report["kv_bytes"]],
+        "the release")
+    response = connection.getresponse()
+    response.read()
+    wait_for_record(client, response.getheader("x-request-id"), "completed")
+
+    [source] = [psutil.Process(process["pid"]) for process in cluster.get_processes("orchestrator")
+                if process["address"] == address]
+    source.terminate()
+    wait_until(lambda: not source.is_running(), "the end of the drain")
+
     usage = client.complete({"prompt": history + [900], "max_tokens": 1}).parse_json()["usage"]
     assert usage["prompt_tokens_details"]["cached_tokens"] == len(history) - 1
 
@@ -118,7 +150,9 @@ def test_pages_of_unread_output_are_released(start_cluster, unread_body, is_idle
     request_id = client.get_json("/v1/requests")["data"][0]["id"]
     record = wait_until(lambda: (record := client.get_json(f"/v1/requests/{request_id}"))[
         "status"] != "running" and record, "the bill")
-    billed_page_count = 1 + record["usage"]["total_tokens"] // PAGE_POSITION_COUNT
+    usage = record["usage"]
+    billed_position_count = usage["total_tokens"] - 1 if usage["expert_calls"] else 0
+    billed_page_count = 1 + billed_position_count // PAGE_POSITION_COUNT
     assert cache_bytes <= (0 if is_idle else billed_page_count * page_bytes)
 
 

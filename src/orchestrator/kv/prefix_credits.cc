@@ -40,6 +40,20 @@ int PrefixCredits::Take(TenantId tenant, std::span<const TokenId> tokens,
   return max_count;
 }
 
+std::vector<PrefixCache::History> PrefixCredits::ListAddedAfter(
+    TimePoint time) const {
+  std::vector<PrefixCache::History> histories;
+  for (const auto& [tenant, credit] : credits_) {
+    const TimePoint add_time = credit.expiry_time - PrefixCache::kPageLifetime;
+    if (add_time <= time) continue;
+    histories.push_back({.tenant = tenant,
+                         .tokens = credit.tokens,
+                         .last_use_time = add_time,
+                         .is_credit = true});
+  }
+  return histories;
+}
+
 void PrefixCredits::RemoveExpired(TimePoint now) {
   for (auto entry = credits_.begin(); entry != credits_.end();) {
     entry = entry->second.expiry_time <= now ? Remove(entry) : std::next(entry);

@@ -23,6 +23,8 @@ class PrefixCredits {
   // over `cached_count` positions. Returns the length of the match, or 0.
   int Take(TenantId tenant, std::span<const TokenId> tokens, int cached_count);
 
+  std::vector<PrefixCache::History> ListAddedAfter(TimePoint time) const;
+
   void RemoveExpired(TimePoint now);
 
  private:

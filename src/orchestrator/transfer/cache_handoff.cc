@@ -3,15 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 namespace moeserve {
 
 void CacheHandoff::SendNewHistories(std::span<const std::string> addresses) {
-  for (PrefixCache::History& history : cache_.ListHistoriesUsedAfter(
-           std::exchange(last_listing_time_, Clock::now()))) {
-    queue_.push_front(std::move(history));
-  }
+  const TimePoint time = std::exchange(last_listing_time_, Clock::now());
+  std::ranges::move(cache_.ListHistoriesUsedAfter(time),
+                    std::front_inserter(queue_));
+  std::ranges::move(credits_.ListAddedAfter(time), std::front_inserter(queue_));
   for (const std::string& address : addresses) {
     if (busy_addresses_.size() < kMaxPeerCount &&
         !failed_addresses_.contains(address) &&
@@ -43,6 +44,8 @@ void CacheHandoff::SendPages(const std::string& address,
   request.set_tenant_id(history.tenant);
   request.mutable_tokens()->Add(history.tokens.begin(), history.tokens.end());
   wire::KvStore& store = *request.mutable_store();
+  store.set_idle_seconds(ToSeconds(Clock::now() - history.last_use_time));
+  store.set_is_credit(history.is_credit);
   if (position_count >= 0) {
     const PrefixCache::Match match =
         cache_.PeekPrefix(history.tenant, history.tokens);
@@ -50,7 +53,6 @@ void CacheHandoff::SendPages(const std::string& address,
     *store.mutable_pages() =
         codec_.Encode(history.tenant, history.tokens, match,
                       position_count / kKvPagePositionCount);
-    store.set_idle_seconds(ToSeconds(Clock::now() - history.last_use_time));
     store.set_reused_page_count(history.reused_page_count);
   }
   peers_.SendRequest(
@@ -64,10 +66,12 @@ void CacheHandoff::SendPages(const std::string& address,
           queue_.push_front(history);
           failed_addresses_.insert(address);
           busy_addresses_.erase(address);
-        } else if (reply->position_count() > position_count) {
+        } else if (!history.is_credit &&
+                   reply->position_count() > position_count) {
           SendPages(address, history, reply->position_count());
         } else {
-          SendNextHistory(address);  // Its cache is full of newer pages.
+          // The peer has the credit, or its cache is full of newer pages.
+          SendNextHistory(address);
         }
       });
 }

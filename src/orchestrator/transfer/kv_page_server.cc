@@ -71,6 +71,11 @@ wire::KvReply KvPageServer::FetchPages(TenantId tenant,
 absl::Status KvPageServer::StorePages(TenantId tenant,
                                       std::span<const TokenId> tokens,
                                       const wire::KvStore& store) {
+  if (store.is_credit()) {
+    publisher_.credits().Add(
+        tenant, tokens,
+        Clock::now() - ConvertPeerSeconds(store.idle_seconds()));
+  }
   if (!store.has_pages()) return absl::OkStatus();
   const wire::KvPages& message = store.pages();
   RETURN_IF_ERROR(codec_.Verify(tenant, tokens, message));

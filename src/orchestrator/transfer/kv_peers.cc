@@ -10,14 +10,16 @@ namespace moeserve {
 namespace {
 
 constexpr Duration kIdlePeerTimeout = std::chrono::seconds(30);
+// No request waits for a store, and its failure ends the handoff to that peer.
+constexpr Duration kStoreTimeout = std::chrono::milliseconds(2500);
 
 }  // namespace
 
 KvPeerClient::KvPeerClient(boost::asio::io_context& event_loop,
-                           ConnectionOptions options, Duration reply_timeout)
+                           ConnectionOptions options, Duration fetch_timeout)
     : event_loop_(event_loop),
       options_(std::move(options)),
-      reply_timeout_(reply_timeout),
+      fetch_timeout_(fetch_timeout),
       idle_timer_(event_loop, kIdlePeerTimeout,
                   [this] { CloseIdleConnections(Clock::now()); }) {}
 
@@ -29,15 +31,16 @@ void KvPeerClient::SendRequest(const std::string& address,
                                wire::KvRequest request, ReplyHandler on_reply) {
   const uint64_t id = next_call_id_++;
   const absl::StatusOr<Endpoint> endpoint = Endpoint::Parse(address);
+  const Duration timeout = request.has_store() ? kStoreTimeout : fetch_timeout_;
   auto timer = std::make_shared<Timer>(
-      event_loop_, endpoint.ok() ? reply_timeout_ : Duration::zero());
-  timer->async_wait([this, id, weak_timer = std::weak_ptr(timer),
+      event_loop_, endpoint.ok() ? timeout : Duration::zero());
+  timer->async_wait([this, id, timeout, weak_timer = std::weak_ptr(timer),
                      status = endpoint.status()](boost::system::error_code) {
     if (weak_timer.expired()) return;
-    CompleteCall(id, status.ok() ? absl::DeadlineExceededError(fmt::format(
-                                       "no reply within {} ms",
-                                       ToMilliseconds(reply_timeout_)))
-                                 : status);
+    CompleteCall(
+        id, status.ok() ? absl::DeadlineExceededError(fmt::format(
+                              "no reply within {} ms", ToMilliseconds(timeout)))
+                        : status);
   });
   calls_[id] = {address, std::move(on_reply), std::move(timer)};
   if (!endpoint.ok()) return;

@@ -31,7 +31,7 @@ class KvPeers {
 class KvPeerClient final : public KvPeers {
  public:
   KvPeerClient(boost::asio::io_context& event_loop, ConnectionOptions options,
-               Duration reply_timeout);
+               Duration fetch_timeout);
   ~KvPeerClient() override;
 
   void SendRequest(const std::string& address, wire::KvRequest request,
@@ -58,7 +58,7 @@ class KvPeerClient final : public KvPeers {
 
   boost::asio::io_context& event_loop_;
   const ConnectionOptions options_;
-  const Duration reply_timeout_;
+  const Duration fetch_timeout_;
   std::map<std::string, Peer> peers_;  // By address.
   std::map<uint64_t, Call> calls_;
   uint64_t next_call_id_ = 1;

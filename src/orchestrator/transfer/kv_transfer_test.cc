@@ -347,7 +347,9 @@ TEST_F(KvTransferTest, HandoffSendsEveryHistoryToAPeerThatIsNotDraining) {
   history[150] ^= 1;
   const auto branch_prompt = CacheHistory(source_, history);
   FakePeers peers(calls_);
-  CacheHandoff handoff(decoder_, source_.kv_cache.prefix_cache(), peers);
+  const PrefixCredits credits(source_.kv_cache.prefix_cache());
+  CacheHandoff handoff(decoder_, source_.kv_cache.prefix_cache(), credits,
+                       peers);
 
   do {
     handoff.SendNewHistories(std::vector<std::string>{"draining", "target"});
