@@ -132,10 +132,21 @@ def test_complete_unread_output_frees_its_kv_memory(start_cluster, unread_body):
                    timeout=CLIENT_PAUSE_SECONDS)
 
 
-@pytest.mark.parametrize("is_idle", [False, True], ids=["default", "idle_timeout"])
-def test_pages_of_unread_output_are_released(start_cluster, unread_body, is_idle):
-    cluster = start_cluster(gateway_flag="--send-timeout=1000", orchestrator_flag=[
-        *NO_ADMISSION_LIMITS, *["--idle-timeout=1"] * is_idle])
+def test_unread_output_holds_no_pages_after_the_idle_timeout(start_cluster, unread_body):
+    cluster = start_cluster(gateway_flag="--send-timeout=1000",
+                            orchestrator_flag=[*NO_ADMISSION_LIMITS, "--idle-timeout=1"])
+
+    def is_released():
+        report = get_orchestrator_report(cluster)
+        return report["kv_bytes"] + report["prefix_cache_bytes"] == 0
+
+    with contextlib.closing(send_unread_request(cluster, cluster.make_client(), unread_body)):
+        wait_until(is_released, "the release", timeout=CLIENT_PAUSE_SECONDS)
+
+
+def test_pages_of_unread_output_are_released(start_cluster, unread_body):
+    cluster = start_cluster(gateway_flag="--send-timeout=1000",
+                            orchestrator_flag=NO_ADMISSION_LIMITS)
     client = cluster.make_client()
     client.complete({"prompt": [900] * PAGE_POSITION_COUNT, "max_tokens": 1}).parse_json()
     page_bytes = wait_until(lambda: get_orchestrator_report(cluster)["prefix_cache_bytes"],
@@ -153,7 +164,7 @@ def test_pages_of_unread_output_are_released(start_cluster, unread_body, is_idle
     usage = record["usage"]
     billed_position_count = usage["total_tokens"] - 1 if usage["expert_calls"] else 0
     billed_page_count = 1 + billed_position_count // PAGE_POSITION_COUNT
-    assert cache_bytes <= (0 if is_idle else billed_page_count * page_bytes)
+    assert cache_bytes <= billed_page_count * page_bytes
 
 
 def test_pages_of_unread_output_are_not_reused_before_their_bill(start_cluster):
