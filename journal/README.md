@@ -18,6 +18,7 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [Scheduling between machines](design/between-machines.md)
 - [Time of `make test`](design/build-time.md)
 - [Passing nearer to saturation](design/bursts-and-overload.md)
+- [The cost of an expert call](design/call-cost.md)
 - [Cells](design/cells.md)
 - [A transaction checks its own preconditions (G1)](design/claim-checks.md)
 - [The client endpoint](design/client-endpoint.md)
@@ -44,17 +45,23 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [How an expert host runs a batch](design/expert-batching.md)
 - [The expert kernel](design/expert-kernel.md)
 - [Tail latency and host failures in expert calls](design/expert-tail-latency.md)
+- [Requests wait for a failover](design/failover-client.md)
+- [Replacing a lost primary within its lease](design/fast-failover.md)
 - [Auditing the promises from outside](design/fault-harness.md)
 - [The run on 247 machines](design/full-size.md)
 - [Fairness and CPU time in the gateway](design/gateway-fairness.md)
 - [Goodput per core on one machine](design/goodput-per-core.md)
+- [KV transfers between orchestrators](design/kv-transfers.md)
+- [One wait queue for KV memory](design/kv-wait-queue.md)
 - [Routing expert calls by latency](design/latency-routing.md)
 - [Splitting a layer over hosts](design/layer-splitting.md)
 - [Failover of the ledger](design/ledger-failover.md)
+- [The ledger member in C++](design/ledger-member.md)
 - [Ledger writes: ownership and unknown outcomes](design/ledger-protocol.md)
 - [Ledger throughput and growth](design/ledger-throughput.md)
 - [Small fixes by root cause: SQL files, the heap, admin bodies and replies as history](design/local-fixes.md)
 - [30,000 streams on one machine](design/many-streams.md)
+- [Misses on idle cores](design/misses-on-idle-cores.md)
 - [Model files and their verification](design/model-directory.md)
 - [A tenant far over its quota](design/noisy-tenant.md)
 - [A margin under overload](design/overload-margin.md)
@@ -66,6 +73,7 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [Enforcing quotas across gateways](design/quota-enforcement.md)
 - [Quotas of gateways that do not hear each other (O24)](design/quota-shares.md)
 - [The cost of a refusal](design/refusal-cost.md)
+- [Rehearsal on 19 machines](design/rehearsal.md)
 - [Replays, pacing and slow orchestrators](design/replays-and-pacing.md)
 - [Confirming only replicated commits](design/replicated-results.md)
 - [Keeping 100 million requests a day](design/request-archive.md)
@@ -85,10 +93,14 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [What the ledger stores of a request's content](design/stored-content.md)
 - [Tasks on descheduled cores](design/straggler-tasks.md)
 - [The role chunk and the keep-alive comment](design/stream-framing.md)
+- [Structured output and tool calls](design/structured-output.md)
 - [Pairing decode tasks with prefill tasks](design/task-pairing.md)
 - [Caps, imports, deletions and two clusters](design/tenant-lifecycle.md)
 - [Tokenizer](design/tokenizer.md)
+- [Serving trained checkpoints](design/trained-models.md)
 - [A prioritized, encrypted transport](design/transport.md)
+- [Weight reads on workers](design/weight-reads.md)
 - [Autoscaling workers](design/worker-autoscaling.md)
 - [What limits a worker with both roles](design/worker-network.md)
+- [Pairs of workers: a design, not built](design/worker-pairs.md)
 - [Workloads and scenarios beyond `peak`](design/workloads.md)

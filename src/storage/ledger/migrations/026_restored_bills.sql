@@ -1,1 +1,0 @@
--- Bills that survive any restore.
