@@ -62,8 +62,15 @@ At five times the capacity, 1.5% of first tokens were late. An admitted prompt w
 - **Late binding by routing.** A steep cost for the prefill delay gave 87% instead of 97%, and 90% instead of 97% in the data center. It lost cache hits.
 - **More and smaller prefill cohorts** changed nothing on slow cores, where the gap limit causes the refusals.
 
+## Real processes
+
+Six 4-core workers in network namespaces, 2.5 ms apart, got 24 requests/s with 80 output tokens. That was an overload, and **showed no gain**: of about
+925 requests, 473, 456 and 365 missed before, and 356, 496 and 384 after, in alternated runs. No check was violated. The highest passing rate was not searched.
+
 ## Groups
 
 A gateway had no link to other groups, so a next turn there was billed again. Now it keeps an idle link to every orchestrator, and a group is only a preference.
 That allows smaller groups. At 1,250 requests/s on 110 workers and 16 gateways, groups of 28 took 2,869 µs per token and groups of 55 took 2,897; both were 100% good.
+A stream's pages were reported to every gateway at once, twice: an estimated 380 messages a second per orchestrator, which the simulation omits.
+A token bucket now limits those to 50. Responses that are not streamed, or very short, are exempt, since their next turn can come at once.
 The idle links still grow with gateways times orchestrators, at about seven messages a second each. A directory of pages, divided by tenant, would end that.

@@ -233,7 +233,10 @@ Session::Receiver GatewayLink::MakeReceiver(uint64_t session_id) {
       .on_token = std::bind_front(&GatewayLink::SendToken, this, session_id),
       .on_failure =
           std::bind_front(&GatewayLink::HandleFailure, this, session_id),
-      .on_pending_prefix = [this] { dependencies_.on_pending_prefix(this); }};
+      .on_pending_prefix =
+          [this](bool can_defer) {
+            dependencies_.on_pending_prefix(this, can_defer);
+          }};
 }
 
 void GatewayLink::SendPendingEvents() {

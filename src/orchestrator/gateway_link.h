@@ -30,7 +30,7 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
     // Receives the router counts of each new request.
     std::function<void(const ExpertSignature&)> on_prefill_complete;
     // As in SequenceRequest. It receives the link that is sending the token.
-    std::function<void(const GatewayLink*)> on_pending_prefix;
+    std::function<void(const GatewayLink*, bool can_defer)> on_pending_prefix;
   };
 
   GatewayLink(const Dependencies& dependencies,

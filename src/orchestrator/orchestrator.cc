@@ -236,13 +236,16 @@ void Orchestrator::UpdateExpertProfile(const ExpertSignature& counts) {
 }
 
 // The other gateways are told first, since the client may use any of them next.
-void Orchestrator::ReportPageChanges(const GatewayLink* token_link) {
+void Orchestrator::ReportPageChanges(const GatewayLink* token_link,
+                                     bool can_defer) {
   const wire::RoutingReport report =
       MakeRoutingReport(kv_cache_.prefix_cache().TakePageChanges());
   if (report.page_changes().empty()) return;
+  const bool is_deferred =
+      can_defer && !report_budget_.TrySpend(links_.size() - 1, Clock::now());
   for (const auto& link : links_) {
-    link.get() == token_link ? link->QueueReport(report)
-                             : link->SendReport(report);
+    is_deferred || link.get() == token_link ? link->QueueReport(report)
+                                            : link->SendReport(report);
   }
 }
 

@@ -16,6 +16,7 @@
 #include "orchestrator/orchestrator_metrics.h"
 #include "orchestrator/relay/call_forwarder.h"
 #include "orchestrator/relay/spool_replicas.h"
+#include "orchestrator/report_budget.h"
 #include "orchestrator/scheduling/scheduler_options.h"
 #include "protocol/cluster/cluster_agent.h"
 
@@ -52,7 +53,7 @@ class Orchestrator {
   RelayTargets ListGateways() const;
   wire::OrchestratorLoad GetLoad() const;
   void UpdateExpertProfile(const ExpertSignature& counts);
-  void ReportPageChanges(const GatewayLink* token_link);
+  void ReportPageChanges(const GatewayLink* token_link, bool can_defer);
   void ReportLoad();
 
   NodeRuntime& runtime_;
@@ -78,6 +79,7 @@ class Orchestrator {
   std::string last_load_;
   double full_fraction_ = 0;
   ExpertSignature expert_profile_{};
+  ReportBudget report_budget_;
   bool has_profile_changed_ = false;  // Since the last report.
   TimePoint last_connected_time_;     // To any expert host.
   Duration isolation_time_{};         // Without a responsive expert host.

@@ -22,7 +22,8 @@ class Session {
     std::function<void(int position, const SampledToken&, FinishReason)>
         on_token;
     std::function<void(const absl::Status&)> on_failure;
-    std::function<void()> on_pending_prefix;  // As in SequenceRequest.
+    // As in SequenceRequest.
+    std::function<void(bool can_defer)> on_pending_prefix;
   };
 
   // Sets the handlers of `request` and queues it. Attach the session before the

@@ -6,6 +6,8 @@
 namespace moeserve {
 namespace {
 
+// Tokens of a stream within which a deferred report reaches every gateway.
+constexpr size_t kMinReportedTokenCount = 16;
 // How often the timeouts of requests that wait for a prefix are checked.
 constexpr Duration kPrefixCheckInterval = std::chrono::milliseconds(50);
 
@@ -74,7 +76,10 @@ void PrefixPublisher::RecordToken(const std::shared_ptr<Sequence>& sequence) {
   pending_.Add(sequence, CountCacheablePositions(*sequence, output_count));
   if (request.on_pending_prefix &&
       (output_count == 1 || sequence->is_stopped())) {
-    request.on_pending_prefix();
+    request.on_pending_prefix(
+        /*can_defer=*/request.publication_time ==
+            wire::PUBLICATION_TIME_EVERY_TOKEN &&
+        (!sequence->is_stopped() || output_count >= kMinReportedTokenCount));
   }
 }
 
