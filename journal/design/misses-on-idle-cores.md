@@ -62,6 +62,18 @@ At five times the capacity, 1.5% of first tokens were late. An admitted prompt w
 - **Late binding by routing.** A steep cost for the prefill delay gave 87% instead of 97%, and 90% instead of 97% in the data center. It lost cache hits.
 - **More and smaller prefill cohorts** changed nothing on slow cores, where the gap limit causes the refusals.
 
+## An overload of one machine
+
+At twice the capacity of 8 cores, goodput was 95% of that at 1.2 times, within the noise of a seed: fair shares go to small tenants, so 26 to 28% of prompt tokens
+were cached instead of 31%. Goodput per core for seeds 1 to 4:
+
+| | Goodput |
+|---|---|
+| Before | 537, 579, 554, 539 |
+| Preferring any cached prefix, whatever its part of the prompt | 529, 558 |
+| A period of 48 ms instead of 46 | 557, 570, 553, 546 |
+| **A prefill window of 1.5 times, in an overload** | 571, 576, 588, 590 |
+
 ## Real processes
 
 Six 4-core workers in network namespaces, 2.5 ms apart, got 24 requests/s with 80 output tokens. That was an overload, and **showed no gain**: of about

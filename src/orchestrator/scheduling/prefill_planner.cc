@@ -11,6 +11,10 @@ namespace {
 // Seconds of prefill work in flight, besides that on the network. Less would
 // idle cores or shrink the cohorts, and more would delay first tokens.
 constexpr double kPrefillWindowSeconds = 0.22;
+// On one machine, an overload has larger cohorts. It admits fresh prompts,
+// which can afford the longer pass, and caches fewer, so it needs the
+// throughput.
+constexpr double kOverloadWindowFactor = 1.5;
 // In a burst between machines, a prompt whose slack is below this fraction of
 // the first-token limit is urgent: it may fill this many windows, unpaced.
 constexpr double kUrgentSlackFraction = 0.25;
@@ -112,6 +116,7 @@ void PrefillPlanner::UpdateWindow() {
                        cost_model_.GetNetworkSeconds(Priority::kBackground));
   const RowLoad row = {1, kPromptTokensWithinLimit};
   if (cost_model_.HasLocalExperts()) {
+    if (IsOverloaded()) window_seconds_ *= kOverloadWindowFactor;
     cohort_load_ =
         row * std::clamp<double>(window_seconds_ / 2 / GetServiceSeconds(row),
                                  kMinCohortRowCount, kMaxCohortRowCount);
