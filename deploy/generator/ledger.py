@@ -62,8 +62,7 @@ def add_member(host: Host, inventory: Inventory, tls_files: dict[str, str], secr
         "key_file": tls_files["key"],
         "has_postgres_tls": True,
         "has_watchdog": True,  # Used if postgres can open /dev/watchdog.
-        "default_parameters": {"max_connections": str(inventory.max_ledger_connections),
-                               "shared_buffers": "1GB", "max_wal_size": "4GB"},
+        "default_parameters": {"max_connections": str(inventory.max_ledger_connections)},
         "client_hosts": sorted({str(client.address) for role in ("controller", "gateway")
                                 for client in inventory.get_hosts(role)}
                                | set(map(str, inventory.other_ledger_clients))),

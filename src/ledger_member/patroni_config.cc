@@ -1,9 +1,12 @@
 #include "ledger_member/patroni_config.h"
 
+#include <unistd.h>
+
 #include "ledger_member/admission.h"
 #include "ledger_member/backup/pgbackrest.h"
 #include "ledger_member/io/etcd_client.h"
 #include "ledger_member/io/files.h"
+#include "ledger_member/rules/sizing_rule.h"
 
 namespace moeserve::ledger_member {
 namespace {
@@ -150,7 +153,11 @@ json::object BuildPostgresSection(const MemberConfig& config) {
 
 json::object BuildClusterSettings(const MemberConfig& config,
                                   json::object stored) {
-  json::object parameters = {{"max_slot_wal_keep_size", "8GB"}};
+  json::object parameters =
+      json::value_from(
+          ComputeSizeParameters(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE),
+                                fs::space(config.state_directory).capacity))
+          .as_object();
   for (const auto& [name, value] : config.default_parameters) {
     parameters[name] = value;
   }
