@@ -74,6 +74,20 @@ With the deadline scheduler too, and prompts of σ 0.3, saturated throughput equ
 In the last runs on 4 cores, the kernel's default time slice gave 490, and an owner timeout of 1 s gave 524. Both are
 within the noise. A decode layer was 7% shorter than in 0.4.0.
 
+## CPU time of an idle pool
+
+In one run of the whole test suite, an expert host with 30 threads used 3.27 s of CPU time in the 58 s after its last call. The limit is 0.58 s.
+That figure was not reproduced in about 70 runs beside other tests. Loads had ended by then, and after 1.25 s a host uses 0.06% of a core.
+Two causes of wake-ups in that first interval were found. Each wake-up costs about 28 µs.
+
+| 18 or 24 threads, until they exit | Wake-ups in 0.85 s | CPU time, s |
+|---|---|---|
+| The owner timeout applies for 1 s after a submission | 1,800 to 2,500 | 0.08 to 0.11 |
+| And a busy pool's member index differs by 32, so that the two share a futex bit | 5,000 to 11,600 | 0.16 to 0.45 |
+| A bit for each member, and the timeout applies for 250 ms (kept); beside the same busy pool | 290 to 370 | 0.01 to 0.04 |
+
+Only the second grows with the load of other programs, and it needs over 32 pools on one machine, as the test suite has. It is thus the probable cause.
+
 ## CPU time per token
 
 Saturated, at 159 output tokens/s per core with 3.65 prefilled tokens each. The limits are the arithmetic at 87

@@ -22,7 +22,8 @@ constexpr Duration kCoreQuantum = 1ms;
 // stopped or dead. Above a kernel tick, so the timer needs no reprogramming.
 constexpr Duration kOwnerTimeout = 10ms;
 // After this time without a submission, workers sleep without that timeout.
-constexpr Duration kPoolIdleTimeout = 1s;
+// Half of it exceeds the time between two passes.
+constexpr Duration kPoolIdleTimeout = 250ms;
 
 // A core polls for at most this fraction of its task time. With the cost of
 // wake-ups, CPU time then stays under twice the task time.
@@ -56,12 +57,18 @@ std::unique_ptr<CoreTable> OpenCoreTable(const ThreadOptions& options) {
   return std::make_unique<CoreTable>();
 }
 
-uint32_t GetFutexBit(int member_index) { return 1U << member_index % 32; }
+std::atomic<uint32_t>& GetFutex(CoreTable::Core& core, int member_index) {
+  return core.wake_counts[member_index / CoreTable::kMembersPerFutex];
+}
+
+uint32_t GetFutexBit(int member_index) {
+  return 1U << member_index % CoreTable::kMembersPerFutex;
+}
 
 void WakeWorker(CoreTable::Core& core, int member_index) {
-  ++core.wake_count;
-  syscall(SYS_futex, &core.wake_count, FUTEX_WAKE_BITSET,
-          CoreTable::kMaxMemberCount, nullptr, nullptr,
+  std::atomic<uint32_t>& futex = GetFutex(core, member_index);
+  ++futex;
+  syscall(SYS_futex, &futex, FUTEX_WAKE_BITSET, 1, nullptr, nullptr,
           GetFutexBit(member_index));
 }
 
@@ -164,7 +171,7 @@ bool CoreArbiter::WaitForCore(int worker_index) {
   FinishTask(worker, Clock::now());
   bool has_waited = false;
   for (;; has_waited = true) {
-    const uint32_t wake_count = core.wake_count;
+    const uint32_t wake_count = GetFutex(core, table_->member_index());
     if (is_stopping_) return has_waited;
     PublishReadyTimes();
     const TimePoint now = Clock::now();
@@ -256,9 +263,9 @@ bool CoreArbiter::SleepOrTakeCore(Worker& worker, uint32_t wake_count,
   const Duration deadline = (now + kOwnerTimeout).time_since_epoch();
   const timespec timeout = {deadline / 1s, (deadline % 1s).count()};
   const bool is_timed_out =
-      syscall(SYS_futex, &worker.core.wake_count, FUTEX_WAIT_BITSET, wake_count,
-              has_timeout ? &timeout : nullptr, nullptr,
-              GetFutexBit(table_->member_index())) != 0 &&
+      syscall(SYS_futex, &GetFutex(worker.core, table_->member_index()),
+              FUTEX_WAIT_BITSET, wake_count, has_timeout ? &timeout : nullptr,
+              nullptr, GetFutexBit(table_->member_index())) != 0 &&
       errno == ETIMEDOUT;
   worker.acquisition_time = Clock::now();
   if (!is_timed_out || !GetReadyPriority(worker.acquisition_time)) return false;

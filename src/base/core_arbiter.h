@@ -83,7 +83,7 @@ class CoreArbiter {
                                       TimePoint now) const;
   void FinishTask(Worker& worker, TimePoint now);
   void PollOrReleaseCore(Worker& worker, Owner owner, TimePoint now);
-  // Sleeps unless the core's futex differs from `wake_count`. Returns true if
+  // Sleeps unless the worker's futex differs from `wake_count`. Returns true if
   // it has taken the core after a timeout.
   bool SleepOrTakeCore(Worker& worker, uint32_t wake_count, TimePoint now);
   void WakeAllWorkers();

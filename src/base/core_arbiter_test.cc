@@ -1,9 +1,12 @@
 #include "base/core_arbiter.h"
 
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <deque>
 #include <future>
+#include <thread>
 #include <vector>
 
 #include "base/task_pool.h"
@@ -44,6 +47,34 @@ TEST_F(CoreArbiterTest, UrgentTaskPrecedesBackgroundTasksOfOtherPool) {
 
   // On an overloaded machine, each owner timeout allows one more.
   EXPECT_LT(count_at_urgent_task, 50);
+}
+
+// A futex bitset has 32 bits, so it cannot distinguish members 0 and 32.
+TEST_F(CoreArbiterTest, JobsOfOtherPoolsDoNotWakeIdleWorker) {
+  constexpr int kJobCount = 20;
+  CoreArbiter idle_arbiter(one_core_);
+  int64_t sleep_count = 0;
+  std::thread idle_thread([&] {
+    idle_arbiter.WaitForCore(0);
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    sleep_count = usage.ru_nvcsw;
+  });
+  ThreadOptions options = one_core_;
+  options.should_poll = false;
+  std::deque<TaskPool> pools;
+  for (int index = 1; index < CoreTable::kMaxMemberCount; ++index) {
+    TaskPool& pool = pools.emplace_back(options, "test");
+    for (int job = 0; job < kJobCount; ++job) {
+      pool.RunAndWait(1, [](int /*task_index*/) {});
+      pool.Drain();  // Wakes the pool's worker, if the job did not.
+    }
+  }
+  idle_arbiter.BeginStop();
+  idle_thread.join();
+
+  // One sleep on the futex; page faults can add a few.
+  EXPECT_LT(sleep_count, kJobCount / 2);
 }
 
 TEST_F(CoreArbiterTest, TakesCoreFromStoppedPool) {

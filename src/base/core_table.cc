@@ -23,7 +23,7 @@ bool SetByteLock(const File& file, int offset, int16_t type) {
 }  // namespace
 
 std::filesystem::path CoreTable::GetDefaultPath() {
-  return fmt::format("/dev/shm/moeserve-cores-v1-{}", geteuid());
+  return fmt::format("/dev/shm/moeserve-cores-v2-{}", geteuid());
 }
 
 absl::StatusOr<std::unique_ptr<CoreTable>> CoreTable::Join(

@@ -22,6 +22,7 @@ namespace moeserve {
 class CoreTable {
  public:
   static constexpr int kMaxMemberCount = 64;
+  static constexpr int kMembersPerFutex = 32;  // The size of a futex bitset.
   using MemberMask = uint64_t;
 
   enum class CoreState : uint8_t { kFree, kPolling, kComputing, kEventLoop };
@@ -35,8 +36,10 @@ class CoreTable {
 
   struct alignas(64) Core {
     std::atomic<Owner> owner;
-    std::atomic<uint32_t> wake_count;  // The futex of the core's workers.
-    std::atomic<MemberMask> members;   // Those with a worker on the core.
+    // The futexes of the core's workers.
+    std::array<std::atomic<uint32_t>, kMaxMemberCount / kMembersPerFutex>
+        wake_counts;
+    std::atomic<MemberMask> members;  // Those with a worker on the core.
     std::atomic<Duration> poll_budget;
   };
 

@@ -8,6 +8,7 @@ import subprocess
 import time
 from pathlib import Path
 
+import psutil
 import pytest
 
 from harness.files import create_temporary_directory
@@ -30,9 +31,9 @@ def model_directory():
 @pytest.fixture
 def start_single_host(start_cluster, model_directory):
     """Returns a `standard` cluster whose only expert host has the given flags, and its pid."""
-    def start(*flags):
+    def start(*flags, **options):
         cluster = start_cluster(preset="standard", model_dir=model_directory, expert_hosts=1,
-                                expert_host_flag=list(flags))
+                                expert_host_flag=list(flags), **options)
         return cluster, cluster.get_pids("expert-host")[0]
     return start
 
@@ -60,6 +61,15 @@ def read_cpu_seconds(pid):
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
+def format_thread_times(pid):
+    """Returns the CPU seconds of the process and its threads, for the output of a failure."""
+    process = psutil.Process(pid)
+    times = process.cpu_times()
+    thread_seconds = [round(thread.user_time + thread.system_time, 2)
+                      for thread in process.threads()]
+    return f"user={times.user} system={times.system} threads={thread_seconds}"
+
+
 def count_page_cache_bytes(model_directory):
     return int(subprocess.check_output(["fincore", "--bytes", "--noheadings", "--output=RES",
                                         model_directory / "experts.safetensors"]))
@@ -70,14 +80,17 @@ def wait_until_released(pid):
 
 
 def test_releases_all_memory_at_default_idle_timeout(start_single_host, model_directory):
-    cluster, pid = start_single_host()
+    # An early release counts 60 s from a block's load, which precedes start_time.
+    cluster, pid = start_single_host(controller_flag=["--no-early-release"])
     run_request(cluster, make_body(0))
     start_time = time.monotonic()
     run_request(cluster, make_body(1))
     end_time = time.monotonic()
     start_cpu_seconds = read_cpu_seconds(pid)
 
-    time.sleep(max(0, start_time + 59 - time.monotonic()))
+    while (remaining_seconds := start_time + 59 - time.monotonic()) > 0:
+        print(f"{time.monotonic() - end_time:.1f} s: {format_thread_times(pid)}")
+        time.sleep(min(remaining_seconds, 0.2 + (time.monotonic() - end_time) / 2))
     assert read_memory_bytes(pid) > 0.8 * STANDARD_EXPERT_BYTES
     assert read_cpu_seconds(pid) - start_cpu_seconds < 0.01 * (time.monotonic() - end_time)
     time.sleep(max(0, end_time + 61 - time.monotonic()))
