@@ -9,7 +9,7 @@ import pytest
 
 import numpy_model
 from harness.checkpoints import (CONFIGS, END_OF_TEXT, MESSAGE_END, MESSAGE_START, TOKEN_COUNT,
-                                 generate_tensors, import_checkpoint, make_config,
+                                 generate_tensors, import_checkpoint, make_config, make_tokenizer,
                                  write_checkpoint, write_safetensors)
 from harness.program import run_moeserve, run_reference
 from model_directory import ModelDirectory
@@ -87,6 +87,23 @@ def edit_config(**changes):
     return lambda checkpoint: edit_json(checkpoint / "config.json", **changes)
 
 
+def edit_tokenizer(vocab=(), merges=(), added_tokens=(), **changes):
+    """Returns a function that extends the tokenizer. An id of None removes a piece."""
+    tokenizer = make_tokenizer() | changes
+    model = tokenizer["model"]
+    model["vocab"] = {piece: token_id for piece, token_id in (model["vocab"] | dict(vocab)).items()
+                      if token_id is not None}
+    model["merges"] = [*model["merges"], *merges]
+    tokenizer["added_tokens"] += [{"id": token_id, "content": content, "special": False}
+                                  for content, token_id in added_tokens]
+    return lambda checkpoint: (checkpoint / "tokenizer.json").write_text(json.dumps(tokenizer))
+
+
+def make_post_processor(name, token_id):
+    return {"type": "TemplateProcessing", "special_tokens": {name: {"ids": [token_id]}},
+            "single": [{"SpecialToken": {"id": name}}, {"Sequence": {"id": "A"}}]}
+
+
 LAST_EXPERT = "model.layers.1.block_sparse_moe.experts.7.w2.weight"
 BIAS = "model.layers.0.self_attn.q_proj.bias"
 
@@ -104,6 +121,20 @@ BIAS = "model.layers.0.self_attn.q_proj.bias"
     (lambda path: os.truncate(path / "model-1.safetensors", 90000), "1.safetensors is truncated"),
     (lambda path: (path / "tokenizer.json").unlink(), "tokenizer.json"),
     (lambda path: edit_json(path / "tokenizer.json", normalizer={"type": "NFKC"}), "NFKC"),
+    (edit_tokenizer({"a": MESSAGE_START}), '"a" and "<|im_start|>" have the same id, 261'),
+    (edit_tokenizer({"a": 98}), 'the tokens "a" and "b" have the same id, 98'),
+    (edit_tokenizer({"a": None, "aa": 97}), "an ordinary token for the byte 0x61"),
+    (edit_tokenizer({"a": None, "": 97}), "the token 97 is empty"),
+    (edit_tokenizer(merges=[["t", "h"]]), 'merges[4] needs the token "th", which is not in vocab'),
+    (edit_tokenizer(merges=["\u0120th e"]), 'merges[4] needs the token "\u0120th"'),
+    (edit_tokenizer(merges=[["h", "e", "x"]]), "the merge is not supported"),
+    (edit_tokenizer(added_tokens=[("in", TOKEN_COUNT)]), "its id in vocab, 259; got 263"),
+    (edit_tokenizer(added_tokens=[("new", TOKEN_COUNT + 1)]), "the next id, 263; got 264"),
+    (edit_tokenizer(added_tokens=[("<|im_end|>", TOKEN_COUNT)]), '"<|im_end|>" is listed twice'),
+    (edit_tokenizer(post_processor=make_post_processor("<|im_end|>", 5)), "and have its id"),
+    (edit_config(eos_token_id=97), "must be a special token of tokenizer.json; got 97"),
+    (lambda path: (path / "tokenizer_config.json").write_text('{"eos_token": "</s>"}'),
+     "must be a special token of tokenizer.json; got </s>"),
     (lambda path: replace_tensors(path, {}, "F8_E4M3"), "BF16, F16 or F32; got F8_E4M3"),
     (lambda path: replace_tensors(path, {LAST_EXPERT: None}), f"{LAST_EXPERT} is missing"),
     (lambda path: replace_tensors(path, {BIAS: np.ones(128)}), f"{BIAS} is not supported"),
@@ -119,6 +150,18 @@ def test_bad_checkpoint_is_named_and_keeps_previous_model(tmp_path, damage, mess
 
     assert result.returncode != 0 and message in result.stderr, result.stderr
     assert read_files(model) == files
+
+
+def test_added_token_may_repeat_a_piece(tmp_path):
+    checkpoint = write_checkpoint(tmp_path / "a", make_config("mixtral"))
+    edit_tokenizer({"<|endoftext|>": END_OF_TEXT}, added_tokens=[("in", 259), ("\u0120the", 258)],
+                   post_processor=make_post_processor("<|endoftext|>", END_OF_TEXT))(checkpoint)
+    body = BODY | {"logit_bias": {258: 100}}
+
+    from_text, from_ids = run_reference(import_checkpoint(checkpoint),
+                                        [body, body | {"prompt": [END_OF_TEXT, 259, 258]}])
+
+    assert from_text == from_ids and from_text["text"] == " the" * 4
 
 
 def test_refuses_to_overwrite_checkpoint_or_use_chat_format_of_other_vocabulary(tmp_path):

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from harness.checkpoints import (CONFIGS, TOKEN_COUNT, generate_tensors, import_checkpoint,
-                                 make_config, write_checkpoint)
+                                 list_byte_pieces, make_config, write_checkpoint)
 from harness.program import REPOSITORY_ROOT, run_moeserve, run_reference
 
 REASON = "needs Hugging Face's libraries; run `make test-transformers`"
@@ -119,6 +119,7 @@ def train_tokenizer(kind):
     tokenizer.train_from_iterator(
         "\n".join(list_texts()[:40]).split("\n"), tokenizers.trainers.BpeTrainer(
             vocab_size=2000, special_tokens=["<s>", "<|im_end|>"], limit_alphabet=250,
+            initial_alphabet=list_byte_pieces()[9:0xF1] if is_byte_level else [],
             max_token_length=16))
     tokenizer.post_processor = processors.TemplateProcessing("<s> $A", special_tokens=[("<s>", 0)])
     if is_byte_level:

@@ -45,10 +45,15 @@ absl::Status ReadEosTokens(const fs::path& directory, const json::value& root,
   };
   for (const char* path : {"/eos_token", "/eos_token/content"}) {
     const std::string_view name = GetJsonString(settings, path);
-    const auto token = std::ranges::find(tokenizer.tokens(), name,
-                                         &JsonTokenizer::Token::text);
-    if (!name.empty() && token != tokenizer.tokens().end())
-      add_token(token - tokenizer.tokens().begin());
+    if (name.empty()) continue;
+    const TokenId token = tokenizer.FindSpecialToken(name);
+    if (token < 0) {
+      return absl::InvalidArgumentError(
+          fmt::format("eos_token of tokenizer_config.json must be a special "
+                      "token of {}; got {:.80}",
+                      kJsonTokenizerFileName, name));
+    }
+    add_token(token);
   }
   for (const json::value* source : {&generation, &root}) {
     const json::value* ids = FindJson(*source, "/eos_token_id");

@@ -25,6 +25,19 @@ absl::Status MakeUnsupportedError(std::string_view name,
       "{} is not supported; got {:.200}", name, json::serialize(value)));
 }
 
+// Quotes the text of a token for an error message.
+std::string QuoteToken(std::string_view text) {
+  return fmt::format("{:.80}", json::serialize(json::string(text)));
+}
+
+// Published vocabularies omit some control characters and the leading bytes of
+// planes 4 to 16. Without another byte, text would be lost, and a grammar could
+// reach a state that no token continues.
+bool IsRequiredByte(int byte) {
+  return byte == '\t' || byte == '\n' || byte == '\r' ||
+         (byte >= ' ' && byte <= 0xf0 && byte != 0xc0 && byte != 0xc1);
+}
+
 bool GetJsonFlag(const json::value& root, std::string_view path,
                  bool default_value = false) {
   const json::value* value = FindJson(root, path);
@@ -83,9 +96,12 @@ absl::StatusOr<JsonTokenizer> JsonTokenizer::Parse(std::string_view text) {
   RETURN_IF_ERROR(ReadSteps(
       root, "/pre_tokenizer", "/pretokenizers",
       [&](const json::value& step) { return result.ReadPreTokenizer(step); }));
-  RETURN_IF_ERROR(result.ReadAddedTokens(GetJsonArray(root, "/added_tokens")));
-  RETURN_IF_ERROR(result.ReadVocabulary(*model));
-  RETURN_IF_ERROR(result.ReadMerges(GetJsonArray(*model, "/merges")));
+  ASSIGN_OR_RETURN(const PieceIds piece_ids, result.ReadPieceIds(*model));
+  RETURN_IF_ERROR(
+      result.ReadAddedTokens(GetJsonArray(root, "/added_tokens"), piece_ids));
+  RETURN_IF_ERROR(result.AddPieces(piece_ids));
+  RETURN_IF_ERROR(
+      result.ReadMerges(GetJsonArray(*model, "/merges"), piece_ids));
   RETURN_IF_ERROR(ReadSteps(
       root, "/post_processor", "/processors",
       [&](const json::value& step) { return result.ReadPostProcessor(step); }));
@@ -146,31 +162,82 @@ absl::Status JsonTokenizer::AddSplitter(const std::string& pattern) {
   return absl::OkStatus();
 }
 
-absl::Status JsonTokenizer::ReserveId(TokenId id) {
+absl::Status JsonTokenizer::AssignId(TokenId id, const std::string& name) {
   if (id < 0 || id >= kMaxVocabularySize) {
     return absl::InvalidArgumentError(fmt::format(
         "a token id must be in [0, {}]; got {}", kMaxVocabularySize - 1, id));
   }
+  if (name.empty())
+    return absl::InvalidArgumentError(fmt::format("the token {} is empty", id));
   if (id >= std::ssize(tokens_)) tokens_.resize(id + 1);
+  if (!tokens_[id].text.empty() && tokens_[id].text != name) {
+    return absl::InvalidArgumentError(
+        fmt::format("the tokens {} and {} have the same id, {}",
+                    QuoteToken(tokens_[id].text), QuoteToken(name), id));
+  }
+  tokens_[id] = {.is_special = false, .text = name};
   return absl::OkStatus();
 }
 
-absl::Status JsonTokenizer::ReadAddedTokens(const json::array& entries) {
+absl::StatusOr<JsonTokenizer::PieceIds> JsonTokenizer::ReadPieceIds(
+    const json::value& model) {
+  const json::value* vocabulary = FindJson(model, "/vocab");
+  const bool has_fallback =
+      has_space_symbol_ && GetJsonFlag(model, "/byte_fallback");
+  if (GetJsonString(model, "/type") != "BPE" || vocabulary == nullptr ||
+      !vocabulary->is_object() || is_byte_level_ == has_fallback ||
+      GetJsonNumber(model, "/dropout") != 0 ||
+      !GetJsonString(model, "/continuing_subword_prefix").empty() ||
+      !GetJsonString(model, "/end_of_word_suffix").empty()) {
+    return MakeUnsupportedError(
+        "a model other than BPE with byte-level pieces or byte fallback",
+        model);
+  }
+  ignores_merges_ = GetJsonFlag(model, "/ignore_merges");
+  PieceIds piece_ids;
+  for (const auto& entry : vocabulary->get_object()) {
+    const std::string piece(entry.key());
+    ASSIGN_OR_RETURN(const TokenId id,
+                     ConvertJson<TokenId>(entry.value(), piece));
+    RETURN_IF_ERROR(AssignId(id, piece));
+    piece_ids[piece] = id;
+  }
+  return piece_ids;
+}
+
+absl::Status JsonTokenizer::ReadAddedTokens(const json::array& entries,
+                                            const PieceIds& piece_ids) {
+  PieceIds added_ids;
+  TokenId next_id = static_cast<TokenId>(piece_ids.size());
   for (const json::value& entry : entries) {
     TokenId id = 0;
     Token token{.is_special = GetJsonFlag(entry, "/special")};
     RETURN_IF_ERROR(ReadRequiredField(entry, "id", id));
     RETURN_IF_ERROR(ReadRequiredField(entry, "content", token.text));
-    RETURN_IF_ERROR(ReserveId(id));
+    RETURN_IF_ERROR(AssignId(id, token.text));
+    if (!added_ids.emplace(token.text, id).second) {
+      return absl::InvalidArgumentError(fmt::format(
+          "the added token {} is listed twice", QuoteToken(token.text)));
+    }
+    // `tokenizers` ignores the listed id, and assigns this one.
+    const auto piece = piece_ids.find(token.text);
+    const bool is_piece = piece != piece_ids.end();
+    if (const TokenId expected_id = is_piece ? piece->second : next_id;
+        id != expected_id) {
+      return absl::InvalidArgumentError(fmt::format(
+          "the added token {} must have {}, {}; got {}", QuoteToken(token.text),
+          is_piece ? "its id in vocab" : "the next id", expected_id, id));
+    }
+    next_id = std::max(next_id, id + 1);
     const bool is_normalized = GetJsonFlag(entry, "/normalized");
-    if (token.text.empty() || !tokens_[id].text.empty() ||
-        GetJsonFlag(entry, "/lstrip") || GetJsonFlag(entry, "/rstrip") ||
+    if (GetJsonFlag(entry, "/lstrip") || GetJsonFlag(entry, "/rstrip") ||
         GetJsonFlag(entry, "/single_word") ||
         (is_normalized && !token.is_special && has_space_symbol_)) {
       return MakeUnsupportedError("the added token", entry);
     }
     if (!token.is_special)
       (is_normalized ? normalized_tokens_ : raw_tokens_).ids[token.text] = id;
+    token.is_added = true;
     tokens_[id] = std::move(token);
   }
   for (AddedTokens* added : {&raw_tokens_, &normalized_tokens_}) {
@@ -188,8 +255,12 @@ absl::Status JsonTokenizer::ReadAddedTokens(const json::array& entries) {
 
 absl::StatusOr<std::string> JsonTokenizer::DecodePiece(
     std::string_view piece) const {
-  if (!is_byte_level_)
+  if (!is_byte_level_) {
+    // It would have the bytes of the piece with a space symbol.
+    if (piece.find(' ') != std::string_view::npos)
+      return MakeUnsupportedError("a piece with a space", json::string(piece));
     return absl::StrReplaceAll(std::string(piece), {{kSpaceSymbol, " "}});
+  }
   static const std::vector<int> kBytes = ListBytesByCodePoint();
   std::string bytes;
   for (std::string_view rest = piece; !rest.empty();) {
@@ -205,66 +276,67 @@ absl::StatusOr<std::string> JsonTokenizer::DecodePiece(
   return bytes;
 }
 
-absl::Status JsonTokenizer::ReadVocabulary(const json::value& model) {
-  const json::value* vocabulary = FindJson(model, "/vocab");
-  const bool has_fallback =
-      has_space_symbol_ && GetJsonFlag(model, "/byte_fallback");
-  if (GetJsonString(model, "/type") != "BPE" || vocabulary == nullptr ||
-      !vocabulary->is_object() || is_byte_level_ == has_fallback ||
-      GetJsonNumber(model, "/dropout") != 0 ||
-      !GetJsonString(model, "/continuing_subword_prefix").empty() ||
-      !GetJsonString(model, "/end_of_word_suffix").empty()) {
-    return MakeUnsupportedError(
-        "a model other than BPE with byte-level pieces or byte fallback",
-        model);
-  }
-  ignores_merges_ = GetJsonFlag(model, "/ignore_merges");
-  absl::flat_hash_map<std::string, int> fallback_bytes;
-  for (int byte = 0; has_fallback && byte < kByteValueCount; ++byte)
-    fallback_bytes[FormatBytePiece(byte)] = byte;
-  for (const auto& entry : vocabulary->get_object()) {
-    const std::string piece(entry.key());
-    ASSIGN_OR_RETURN(const TokenId id,
-                     ConvertJson<TokenId>(entry.value(), piece));
-    RETURN_IF_ERROR(ReserveId(id));
-    Token& token = tokens_[id];
-    const bool is_added = !token.text.empty();
-    if (const auto byte = fallback_bytes.find(piece);
-        byte != fallback_bytes.end()) {
-      token = {false, std::string(1, static_cast<char>(byte->second)), true};
-      byte_tokens_[byte->second] = id;
-      continue;
+absl::Status JsonTokenizer::AddPieces(const PieceIds& piece_ids) {
+  for (int byte = 0; !is_byte_level_ && byte < kByteValueCount; ++byte) {
+    const auto entry = piece_ids.find(FormatBytePiece(byte));
+    if (entry == piece_ids.end()) {
+      return absl::InvalidArgumentError("byte_fallback needs the piece " +
+                                        FormatBytePiece(byte));
     }
+    byte_tokens_[byte] = entry->second;
+    tokens_[entry->second] = {.is_special = false,
+                              .text = std::string(1, static_cast<char>(byte)),
+                              .is_byte_fallback = true};
+  }
+  for (TokenId id = 0; id < std::ssize(tokens_); ++id) {
+    Token& token = tokens_[id];
+    if (token.is_special || token.is_byte_fallback ||
+        !piece_ids.contains(token.text))
+      continue;
     // Some added tokens are listed with their plain text, which no merge forms.
-    const absl::StatusOr<std::string> bytes = DecodePiece(piece);
-    if (is_added && (token.is_special || !bytes.ok())) continue;
+    const absl::StatusOr<std::string> bytes = DecodePiece(token.text);
+    if (token.is_added && !bytes.ok()) continue;
     RETURN_IF_ERROR(bytes.status());
-    if (!is_added) token = {false, *bytes};
+    token.text = *bytes;
     merge_table_.AddPiece(*bytes, {id});
     if (is_byte_level_ && bytes->size() == 1)
       byte_tokens_[static_cast<uint8_t>(bytes->front())] = id;
   }
-  if (has_fallback && std::ranges::count(byte_tokens_, -1) > 0)
-    return absl::InvalidArgumentError(
-        "byte_fallback needs all pieces from <0x00> to <0xFF>");
+  for (int byte = 0; byte < kByteValueCount; ++byte) {
+    if (byte_tokens_[byte] >= 0 || !IsRequiredByte(byte)) continue;
+    return absl::InvalidArgumentError(fmt::format(
+        "vocab must have an ordinary token for the byte 0x{:02X}", byte));
+  }
   return absl::OkStatus();
 }
 
-absl::Status JsonTokenizer::ReadMerges(const json::array& merges) {
+absl::Status JsonTokenizer::ReadMerges(const json::array& merges,
+                                       const PieceIds& piece_ids) {
   bool has_pair = false;
   for (int rank = 0; rank < std::ssize(merges); ++rank) {
     const json::value& merge = merges[rank];
-    std::string_view left = GetJsonString(merge, "/0");
-    std::string_view right = GetJsonString(merge, "/1");
+    std::string left(GetJsonString(merge, "/0"));
+    std::string right(GetJsonString(merge, "/1"));
     const std::string_view line = GetJsonString(merge, "");
     if (const size_t space = line.find(' '); space != std::string_view::npos) {
       left = line.substr(0, space);
       right = line.substr(space + 1);
     }
-    if (left.empty() || right.empty())
+    if (left.empty() || right.empty() || FindJson(merge, "/2") != nullptr)
       return MakeUnsupportedError("the merge", merge);
+    for (const std::string& piece : {left, right, left + right}) {
+      const auto entry = piece_ids.find(piece);
+      if (entry == piece_ids.end()) {
+        return absl::InvalidArgumentError(
+            fmt::format("merges[{}] needs the token {}, which is not in vocab",
+                        rank, QuoteToken(piece)));
+      }
+      if (tokens_[entry->second].is_byte_fallback)
+        return MakeUnsupportedError("a merge of a fallback byte", merge);
+    }
     ASSIGN_OR_RETURN(const std::string left_bytes, DecodePiece(left));
     ASSIGN_OR_RETURN(const std::string right_bytes, DecodePiece(right));
+    // The result may be a special token, to which no text encodes.
     if (merge_table_.FindPiece(left_bytes + right_bytes) == nullptr) continue;
     merge_table_.AddPair(left_bytes, right_bytes, static_cast<float>(-rank));
     has_pair = true;
@@ -282,12 +354,28 @@ absl::Status JsonTokenizer::ReadPostProcessor(const json::value& processor) {
     return MakeUnsupportedError("the post_processor", processor);
   for (const json::value& part : std::span(parts.data(), parts.size() - 1)) {
     const std::string_view name = GetJsonString(part, "/SpecialToken/id");
-    const auto token = std::ranges::find(tokens_, name, &Token::text);
-    if (name.empty() || token == tokens_.end())
-      return MakeUnsupportedError("the post_processor", processor);
-    prompt_prefix_.push_back(token - tokens_.begin());
+    const json::value* entries = FindJson(processor, "/special_tokens");
+    const json::value* entry =
+        entries != nullptr && entries->is_object()
+            ? entries->get_object().if_contains(std::string(name))
+            : nullptr;
+    const TokenId id = FindSpecialToken(name);
+    if (id < 0 || entry == nullptr ||
+        GetJsonArray(*entry, "/ids") != json::array(1, id)) {
+      return absl::InvalidArgumentError(fmt::format(
+          "the post_processor's {} must be a special token, and have its id",
+          QuoteToken(name)));
+    }
+    prompt_prefix_.push_back(id);
   }
   return absl::OkStatus();
+}
+
+TokenId JsonTokenizer::FindSpecialToken(std::string_view name) const {
+  const auto token = std::ranges::find_if(tokens_, [&](const Token& token) {
+    return token.is_special && token.is_added && token.text == name;
+  });
+  return token == tokens_.end() ? -1 : token - tokens_.begin();
 }
 
 std::vector<TokenId> JsonTokenizer::Encode(std::string_view text,

@@ -25,20 +25,28 @@ class JsonTokenizer {
     // The bytes or, for a special token, its name. Empty for an unused id.
     std::string text;
     bool is_byte_fallback = false;
+    bool is_added = false;
   };
 
-  // Returns an error that names any setting that is not implemented.
+  // Returns an error that names any setting that is not implemented, or any
+  // inconsistency among the tokens, their ids and the merges.
   static absl::StatusOr<JsonTokenizer> Parse(std::string_view text);
 
   // `text` must be valid UTF-8. It `is_first` unless a token precedes it in the
   // source of the prompt.
   std::vector<TokenId> Encode(std::string_view text, bool is_first) const;
 
+  // Returns -1 if no special token has `name`.
+  TokenId FindSpecialToken(std::string_view name) const;
+
   const std::vector<Token>& tokens() const { return tokens_; }  // By id.
   // The special tokens before a completion's prompt.
   const std::vector<TokenId>& prompt_prefix() const { return prompt_prefix_; }
 
  private:
+  // By the names that the file uses.
+  using PieceIds = absl::flat_hash_map<std::string, TokenId>;
+
   // Ordinary tokens that are matched whole, before BPE.
   struct AddedTokens {
     absl::flat_hash_map<std::string, TokenId> ids;
@@ -52,12 +60,15 @@ class JsonTokenizer {
 
   absl::Status ReadNormalizer(const json::value& normalizer);
   absl::Status ReadPreTokenizer(const json::value& step);
-  absl::Status ReadAddedTokens(const json::array& entries);
-  absl::Status ReadVocabulary(const json::value& model);
-  absl::Status ReadMerges(const json::array& merges);
+  absl::StatusOr<PieceIds> ReadPieceIds(const json::value& model);
+  absl::Status ReadAddedTokens(const json::array& entries,
+                               const PieceIds& piece_ids);
+  // Replaces the names of the ordinary pieces in `tokens_` with their bytes.
+  absl::Status AddPieces(const PieceIds& piece_ids);
+  absl::Status ReadMerges(const json::array& merges, const PieceIds& piece_ids);
   absl::Status ReadPostProcessor(const json::value& processor);
   absl::Status AddSplitter(const std::string& pattern);
-  absl::Status ReserveId(TokenId id);
+  absl::Status AssignId(TokenId id, const std::string& name);
   absl::StatusOr<std::string> DecodePiece(std::string_view piece) const;
 
   std::string Normalize(std::string_view text, bool is_first) const;

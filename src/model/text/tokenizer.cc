@@ -90,7 +90,8 @@ absl::StatusOr<Tokenizer> Tokenizer::ParseImported(
   ASSIGN_OR_RETURN(JsonTokenizer source, JsonTokenizer::Parse(json_text));
   Tokenizer tokenizer;
   SpecialTokenIds special_tokens;
-  for (const auto& [is_special, text, is_byte_fallback] : source.tokens()) {
+  for (const auto& [is_special, text, is_byte_fallback, is_added] :
+       source.tokens()) {
     const TokenId token = tokenizer.vocabulary_size();
     if (is_special) {
       special_tokens[text] = token;
@@ -113,6 +114,15 @@ absl::StatusOr<Tokenizer> Tokenizer::ParseImported(
   tokenizer.eos_tokens_ = manifest.config.other_eos_tokens;
   tokenizer.eos_tokens_.insert(tokenizer.eos_tokens_.begin(),
                                manifest.config.eos_token);
+  for (const TokenId token : tokenizer.eos_tokens_) {
+    // A grammar would allow it as text, and the output would end there.
+    if (token < tokenizer.vocabulary_size() &&
+        tokenizer.GetKind(token) != TokenKind::kSpecial) {
+      return absl::InvalidArgumentError(
+          fmt::format("eos_token_id must be a special token of {}; got {}",
+                      kJsonTokenizerFileName, token));
+    }
+  }
   if (manifest.chat_format.empty()) return tokenizer;
   ASSIGN_OR_RETURN(tokenizer.chat_format_,
                    ParseChatFormat(manifest.chat_format, special_tokens));
