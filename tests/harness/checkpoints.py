@@ -54,6 +54,13 @@ def make_tokenizer(token_count=TOKEN_COUNT):
                       "vocab": {piece: index for index, piece in enumerate(pieces)}}}
 
 
+def spell_tokens(tokens):
+    """Returns the text of `tokens` of make_tokenizer(), with the names of special tokens."""
+    pieces = [bytes([byte]) for byte in range(256)] + [
+        piece.replace("Ġ", " ").encode() for piece in [*map("".join, MERGES), *SPECIAL_TOKENS]]
+    return b"".join(pieces[token] for token in tokens).decode()
+
+
 def list_shapes(config):
     """Returns the shape of each tensor, by its name without `.weight`."""
     model_type, hidden_size = config["model_type"], config["hidden_size"]

@@ -11,7 +11,8 @@ import numpy as np
 import pytest
 
 from harness.checkpoints import (CONFIGS, TOKEN_COUNT, generate_tensors, import_checkpoint,
-                                 list_byte_pieces, make_config, write_checkpoint)
+                                 list_byte_pieces, make_config, spell_tokens, write_checkpoint)
+from harness.constraints import make_object_schema, make_tool
 from harness.program import REPOSITORY_ROOT, run_moeserve, run_reference
 
 REASON = "needs Hugging Face's libraries; run `make test-transformers`"
@@ -141,10 +142,34 @@ def assert_equal_token_ids(client, tokenizer):
 @pytest.mark.parametrize("kind", ["split", "digits", "metaspace", "prepend"])
 def test_token_ids_are_equal(tmp_path, start_cluster, kind):
     tokenizer = train_tokenizer(kind)
-    checkpoint = write_checkpoint(tmp_path / "a", make_config("mixtral", vocab_size=2500))
+    checkpoint = write_checkpoint(tmp_path / "a",
+                                  make_config("mixtral", vocab_size=2500, eos_token_id=1))
     tokenizer.save(str(checkpoint / "tokenizer.json"))
     assert_equal_token_ids(start_cluster(model_dir=import_checkpoint(checkpoint)).make_client(),
                            tokenizer)
+
+
+@pytest.mark.skipif("MOESERVE_QWEN3_TEMPLATE" not in os.environ,
+                    reason="MOESERVE_QWEN3_TEMPLATE must name a file with Qwen3's chat template")
+def test_qwen3_format_equals_its_template(tmp_path, start_cluster):
+    checkpoint = write_checkpoint(tmp_path / "a", make_config("mixtral"))
+    client = start_cluster(
+        model_dir=import_checkpoint(checkpoint, "--chat-format=qwen3")).make_client()
+    template = Path(os.environ["MOESERVE_QWEN3_TEMPLATE"]).read_text()
+    question = {"role": "user", "content": "Add."}
+    calls = [{"id": name, "type": "function", "function": {"name": name, "arguments": '{"a": 1}'}}
+             for name in ("add", "get_time")]
+    results = [{"role": "tool", "tool_call_id": call["id"], "content": "3"} for call in calls]
+    tools = [make_tool({"name": "add", "description": "é", "parameters": {"type": "object"}}),
+             make_tool({"name": "get_time"})]
+    for messages in ([question], [{"role": "system", "content": "Be brief."}, question],
+                     *([question, {"role": "assistant", "content": content, "tool_calls": calls},
+                        *results] for content in ("", "Yes."))):
+        for body in ({"messages": messages}, {"messages": messages, "tools": tools}):
+            [source], _ = transformers.utils.chat_template_utils.render_jinja_template(
+                [messages], body.get("tools"), chat_template=template, add_generation_prompt=True)
+            tokens = client.post_json("/tokenize", body)["tokens"]
+            assert spell_tokens(tokens) == source
 
 
 @pytest.fixture(scope="module")
@@ -187,11 +212,38 @@ def test_trained_model_has_equal_prompts_and_answers(
     date_line = f"Today's Date: {datetime.date.today():%B %d, %Y}.\n"
     question = {"role": "user", "content": "What is the capital of France?"}
     system = {"role": "system", "content": "\nBe brief. "}
+    tools = [make_tool({"name": "get_weather", "description": 'The "weather", in °C: {now}',
+                        "parameters": make_object_schema(city={"type": "string"}) | {"$defs": {}}}),
+             make_tool({"name": "add", "parameters": make_object_schema(a={"minimum": 0.5})})]
+
+    def assert_equal_prompts(messages, tools, template_messages):
+        source = tokenizer.apply_chat_template(template_messages, tools, tokenize=False,
+                                               add_generation_prompt=True)
+        assert (client.post_json("/tokenize", {"messages": messages, "tools": tools})["tokens"]
+                == tokenizer.encode(source.replace(date_line, "")))
+
     for messages in ([question], [system, question, {"role": "assistant", "content": " x\n"},
                                   question]):
-        source = tokenizer.apply_chat_template(messages, tokenize=False, add_generation_prompt=True)
-        assert (client.post_json("/tokenize", {"messages": messages})["tokens"]
-                == tokenizer.encode(source.replace(date_line, "")))
+        assert_equal_prompts(messages, None, messages)
+        assert_equal_prompts(messages, tools, messages)
+
+    messages = [{"role": "user", "content": "What is the weather in Oslo and in Rome?"}]
+    body = {"messages": messages, "tools": tools, "temperature": 0, "max_tokens": 100}
+    [choice] = client.complete(body).parse_json()["choices"]
+    calls = choice["message"]["tool_calls"]
+    assert (choice["finish_reason"], choice["message"]["content"]) == ("tool_calls", None)
+    functions = [{"name": "get_weather", "arguments": {"city": city}} for city in ("Oslo", "Rome")]
+    assert [call["function"] | {"arguments": json.loads(call["function"]["arguments"])}
+            for call in calls] == functions
+    results = [{"role": "tool", "tool_call_id": call["id"], "content": f"{degrees} °C"}
+               for call, degrees in zip(calls, (3, 17))]
+    history = [*messages, choice["message"], *results]
+    # The template ignores `tool_calls`, and expects them as content.
+    assert_equal_prompts(history, tools, [
+        *messages, {"role": "assistant", "content": "<tool_call>" + json.dumps(functions)},
+        *results])
+    [choice] = client.complete(body | {"messages": history}).parse_json()["choices"]
+    assert "17" in choice["message"]["content"]
 
     body = {"messages": [question], "temperature": 0, "max_tokens": 100}
     stream = client.open_stream(body)

@@ -31,7 +31,9 @@ class Grammar {
 
   const wire::Grammar& message() const { return message_; }
   const std::string& bytes() const { return bytes_; }
-  bool has_tool_calls() const { return message_.has_tool_call_marker(); }
+  bool has_tool_calls() const {
+    return message_.has_tool_call_marker() || message_.text_marker_size() > 0;
+  }
   size_t EstimateMemorySize() const;
 
   // Returns the size of the shortest match from `node` to a RETURN, as

@@ -42,6 +42,7 @@ GrammarMatcher::GrammarMatcher(std::shared_ptr<const Grammar> grammar,
                                const TokenIndex& index)
     : grammar_(std::move(grammar)),
       index_(index),
+      marker_finder_(grammar_->message()),
       is_in_free_text_(grammar_->message().has_free_text()) {
   StartStep(current_);
   EnterNode(grammar_->message().root(), -1, 0, current_);
@@ -85,8 +86,13 @@ const wire::CharacterAutomaton* GrammarMatcher::FindAutomaton(
 }
 
 void GrammarMatcher::ConsumeToken(TokenId token) {
-  if (is_in_free_text_ && token != grammar_->message().tool_call_marker())
-    return;
+  std::string_view bytes = index_.GetBytes(token);
+  const wire::Grammar& message = grammar_->message();
+  if (is_in_free_text_ && !(message.has_tool_call_marker() &&
+                            token == message.tool_call_marker())) {
+    if (!marker_finder_.ConsumeBytes(bytes)) return;
+    bytes = marker_finder_.match();
+  }
   is_in_free_text_ = false;
   thread_local BranchSet next;
   const auto consume_symbol = [&](Symbol symbol) {
@@ -94,11 +100,10 @@ void GrammarMatcher::ConsumeToken(TokenId token) {
     current_ = next;
     ++symbol_count_;
   };
-  const std::string_view bytes = index_.GetBytes(token);
   if (bytes.empty()) consume_symbol(ConvertToSymbol(token));
   for (const unsigned char byte : bytes) consume_symbol(byte);
   RemoveUnusedFrames();
-  const int closing_size = grammar_->message().closing_size();
+  const int closing_size = message.closing_size();
   is_closing_ |= (closing_size > 0 && symbol_count_ >= closing_size) ||
                  frames_.size() > kMaxFrameCount;
 }

@@ -10,6 +10,7 @@
 
 #include "model/grammar/grammar.h"
 #include "model/grammar/scalar_states.h"
+#include "model/grammar/text_marker_finder.h"
 #include "model/grammar/token_index.h"
 #include "model/grammar/tool_call_syntax.h"
 
@@ -91,6 +92,7 @@ class GrammarMatcher {
 
   const std::shared_ptr<const Grammar> grammar_;
   const TokenIndex& index_;
+  TextMarkerFinder marker_finder_;
   bool is_in_free_text_;
   bool is_closing_ = false;
   size_t token_count_ = 0;

@@ -38,10 +38,22 @@ absl::StatusOr<int> CompileToolCalls(const OutputSpecification& specification,
   const int end = builder.AddSymbols(syntax.suffix, GrammarBuilder::kReturn);
   const int max_count =
       specification.allows_parallel_calls ? OutputBounds::kUnbounded : 1;
-  builder.message().set_tool_call_marker(syntax.marker);
-  return builder.AddSymbols(
-      ConvertToSymbol(syntax.marker) + syntax.prefix,
-      builder.AddElements(call, later_call, 1, max_count, end));
+  const int list = builder.AddElements(call, later_call, 1, max_count, end);
+  std::vector<int> openings;
+  if (syntax.marker) {
+    builder.message().set_tool_call_marker(*syntax.marker);
+    openings.push_back(builder.AddSymbols(
+        ConvertToSymbol(*syntax.marker) + syntax.prefix, list));
+  }
+  if (!syntax.text_marker.empty()) {
+    const std::string opening =
+        syntax.text_marker +
+        std::string(syntax.prefix.begin(), syntax.prefix.end());
+    builder.message().set_tool_call_opening(opening);
+    builder.message().set_text_marker_size(syntax.text_marker.size());
+    openings.push_back(builder.AddLiterals({opening}, list));
+  }
+  return builder.AddChoice(openings);
 }
 
 }  // namespace

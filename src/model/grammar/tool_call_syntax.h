@@ -1,6 +1,7 @@
 #ifndef MOESERVE_MODEL_GRAMMAR_TOOL_CALL_SYNTAX_H_
 #define MOESERVE_MODEL_GRAMMAR_TOOL_CALL_SYNTAX_H_
 
+#include <optional>
 #include <string>
 
 #include "model/config.h"
@@ -21,11 +22,14 @@ constexpr Symbol ConvertToSymbol(TokenId control_token) {
 //
 //   marker prefix NAME infix ARGUMENTS (separator NAME infix ARGUMENTS)* suffix
 struct ToolCallSyntax {
-  TokenId marker = 0;  // A control token.
+  std::optional<TokenId> marker;  // A control token.
   SymbolString prefix;
   SymbolString infix;  // Starts with a symbol that no name contains.
   SymbolString separator;
   SymbolString suffix;  // Not longer than `separator`.
+  // An alternative to `marker`, unless empty. It and `prefix` are then ASCII.
+  // It starts with '<', which no JSON value does.
+  std::string text_marker;
 };
 
 }  // namespace moeserve

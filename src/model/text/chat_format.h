@@ -1,6 +1,7 @@
 #ifndef MOESERVE_MODEL_TEXT_CHAT_FORMAT_H_
 #define MOESERVE_MODEL_TEXT_CHAT_FORMAT_H_
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -8,6 +9,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/status/statusor.h"
 #include "model/grammar/tool_call_syntax.h"
+#include "model/text/tool_format.h"
 
 namespace moeserve {
 
@@ -26,6 +28,11 @@ struct ChatFormat {
   MessageFrame assistant;  // Its prefix is also the generation prompt.
   // The system message of a conversation that starts with none, unless empty.
   SymbolString default_system;
+  std::optional<ToolFormat> tools;
+  // Only if the tools have their own messages.
+  MessageFrame tool_list;
+  MessageFrame tool_result;
+  SymbolString default_system_with_tools;
 };
 
 using SpecialTokenIds = absl::flat_hash_map<std::string, TokenId>;

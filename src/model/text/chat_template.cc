@@ -25,11 +25,16 @@ class PromptBuilder {
     }
   }
 
-  // Appends `calls` as the model generates them.
-  void AppendToolCalls(std::span<const ToolCall> calls) {
+  // Appends the calls of `message` as the model generates them.
+  void AppendToolCalls(const ChatMessage& message) {
+    const std::vector<ToolCall>& calls = message.tool_calls;
     if (calls.empty()) return;
-    const ToolCallSyntax& syntax = tokenizer_.tool_format()->call_syntax;
-    AppendSymbols(SymbolString{ConvertToSymbol(syntax.marker)});
+    const ToolFormat& format = *tokenizer_.tool_format();
+    const ToolCallSyntax& syntax = format.call_syntax;
+    if (!message.content.empty()) AppendText(format.text_separator);
+    if (syntax.marker && syntax.text_marker.empty())
+      AppendSymbols(SymbolString{ConvertToSymbol(*syntax.marker)});
+    AppendText(syntax.text_marker);
     for (const ToolCall& call : calls) {
       AppendSymbols(&call == calls.data() ? syntax.prefix : syntax.separator);
       AppendText(call.name);
@@ -59,6 +64,9 @@ class PromptBuilder {
 
 const MessageFrame& GetFrame(const ChatFormat& format,
                              const ChatMessage& message) {
+  if (message.is_tool_list) return format.tool_list;
+  if (message.tool_call_id && format.tools && format.tools->has_own_messages)
+    return format.tool_result;
   if (message.role == kSystemToken) return format.system;
   return message.role == kUserToken ? format.user : format.assistant;
 }
@@ -71,16 +79,19 @@ std::vector<TokenId> ApplyChatTemplate(const Tokenizer& tokenizer,
   const ChatFormat& format = *tokenizer.chat_format();
   PromptBuilder prompt(tokenizer);
   prompt.AppendSymbols(format.prefix);
-  if (!messages.empty() && messages[0].role != kSystemToken &&
-      !format.default_system.empty()) {
-    prompt.AppendSymbols(format.system.prefix + format.default_system +
-                         format.system.suffix);
+  if (!messages.empty() && messages[0].role != kSystemToken) {
+    const SymbolString& system = messages[0].is_tool_list
+                                     ? format.default_system_with_tools
+                                     : format.default_system;
+    if (!system.empty())
+      prompt.AppendSymbols(format.system.prefix + system +
+                           format.system.suffix);
   }
   for (const ChatMessage& message : messages) {
     const MessageFrame& frame = GetFrame(format, message);
     prompt.AppendSymbols(frame.prefix);
     prompt.AppendText(message.content);
-    prompt.AppendToolCalls(message.tool_calls);
+    prompt.AppendToolCalls(message);
     prompt.AppendSymbols(frame.suffix);
   }
   if (add_generation_prompt) prompt.AppendSymbols(format.assistant.prefix);

@@ -16,6 +16,7 @@ struct ChatMessage {
   std::vector<ToolCall> tool_calls;  // They follow an assistant's content.
   // Set in a user message that is the result of a call; see RenderToolText().
   std::optional<std::string> tool_call_id;
+  bool is_tool_list = false;  // Only RenderToolText() sets it.
 };
 
 // Returns the prompt of `messages`. `tokenizer` must have a chat format and, if

@@ -17,8 +17,10 @@ OutputDecoder::OutputDecoder(const Tokenizer& tokenizer,
       max_tokens_(request.max_tokens),
       ignore_eos_(request.ignore_eos) {
   if (!request.grammar) return;
-  if (request.grammar->has_tool_calls() && tokenizer.tool_format() != nullptr)
+  if (request.grammar->has_tool_calls() && tokenizer.tool_format() != nullptr) {
     tool_call_marker_ = tokenizer.tool_format()->call_syntax.marker;
+    marker_finder_.emplace(request.grammar->message());
+  }
   if (request.grammar->message().has_free_text()) return;
   stop_strings_.clear();
   stop_tokens_.clear();
@@ -38,7 +40,10 @@ DecodedToken OutputDecoder::DecodeToken(TokenId token) {
   std::string text = std::exchange(withheld_text_, {});
   const std::string_view bytes =
       is_stop_token ? "" : tokenizer_->GetBytes(token);
-  const bool starts_calls = !tool_call_parser_ && token == tool_call_marker_;
+  const bool has_text_marker = !tool_call_parser_ && marker_finder_ &&
+                               marker_finder_->ConsumeBytes(bytes);
+  const bool starts_calls =
+      has_text_marker || (!tool_call_parser_ && token == tool_call_marker_);
   const bool is_last = finish_reason_ != FinishReason::kNone || starts_calls;
   // A last token without bytes starts after an incomplete character.
   if (is_last && bytes.empty()) utf8_decoder_.Flush(text);
@@ -48,19 +53,30 @@ DecodedToken OutputDecoder::DecodeToken(TokenId token) {
   if (tool_call_parser_)
     return {"", finish_reason_, text_offset, ParseToolCalls(token, text)};
 
+  // `text` ends with these bytes, because they were withheld.
+  const size_t match_size = marker_finder_ ? marker_finder_->match().size() : 0;
+  if (has_text_marker) text.resize(text.size() - match_size);
   const bool may_stop = token_count_ > min_token_count_;
   if (may_stop && TruncateAtStopString(text))
     finish_reason_ = FinishReason::kStop;
+  std::vector<ToolCallDelta> deltas;
   if (starts_calls) {
-    tool_call_parser_.emplace(tokenizer_->tool_format()->call_syntax);
+    const ToolCallSyntax& syntax = tokenizer_->tool_format()->call_syntax;
+    tool_call_parser_.emplace(syntax);
     stop_tokens_.clear();
     ignore_eos_ = false;
-  } else if (may_stop && finish_reason_ == FinishReason::kNone) {
-    const size_t released_size = text.size() - GetPartialMatchSize(text);
+    if (has_text_marker) {
+      deltas = ParseToolCalls(
+          token, marker_finder_->match().substr(syntax.text_marker.size()));
+    }
+  } else if (finish_reason_ == FinishReason::kNone) {
+    const size_t released_size =
+        text.size() -
+        std::max(match_size, may_stop ? GetPartialMatchSize(text) : 0);
     withheld_text_.assign(text, released_size);
     text.resize(released_size);
   }
-  return {std::move(text), finish_reason_, text_offset};
+  return {std::move(text), finish_reason_, text_offset, std::move(deltas)};
 }
 
 std::vector<ToolCallDelta> OutputDecoder::ParseToolCalls(

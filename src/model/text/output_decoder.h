@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "model/generation_request.h"
+#include "model/grammar/text_marker_finder.h"
 #include "model/text/tokenizer.h"
 #include "model/text/utf8_decoder.h"
 
@@ -24,10 +25,11 @@ struct DecodedToken {
 // conditions. The result depends only on the tokens so far, so a new decoder
 // that replays them reaches the same state. Not thread-safe.
 //
-// An incomplete character, or text that may begin a stop string, is withheld
-// until a later token decides it. The output ends before the stop string that
-// is completed first; of those that end together, the longest. Stop strings,
-// stop tokens and `ignore_eos` apply only to text that no grammar constrains.
+// An incomplete character, or text that may begin a stop string or a marker of
+// tool calls, is withheld until a later token decides it. The output ends
+// before the stop string that is completed first; of those that end together,
+// the longest. Stop strings, stop tokens and `ignore_eos` apply only to text
+// that no grammar constrains.
 class OutputDecoder {
  public:
   // `tokenizer` must outlive the decoder; `request` need not.
@@ -36,7 +38,8 @@ class OutputDecoder {
   // Requires finish_reason() == FinishReason::kNone.
   DecodedToken DecodeToken(TokenId token);
 
-  // The text that may begin a stop string. It ends a cancelled output.
+  // The text that may begin a stop string or a marker. It ends a cancelled
+  // output.
   const std::string& withheld_text() const { return withheld_text_; }
   // Also counts the bytes of an incomplete character or tool name.
   size_t GetWithheldByteCount() const {
@@ -66,6 +69,7 @@ class OutputDecoder {
   int max_tokens_;
   bool ignore_eos_;
   std::optional<TokenId> tool_call_marker_;
+  std::optional<TextMarkerFinder> marker_finder_;
 
   Utf8Decoder utf8_decoder_;
   std::optional<ToolCallParser> tool_call_parser_;  // From the marker on.

@@ -52,10 +52,11 @@ ChatFormat MakeSeededChatFormat() {
   const auto make_frame = [](TokenId role) {
     return MessageFrame{{ConvertToSymbol(role)}, {ConvertToSymbol(kEosToken)}};
   };
-  return {{ConvertToSymbol(kBosToken)},
-          make_frame(kSystemToken),
-          make_frame(kUserToken),
-          make_frame(kAssistantToken)};
+  return {.prefix = {ConvertToSymbol(kBosToken)},
+          .system = make_frame(kSystemToken),
+          .user = make_frame(kUserToken),
+          .assistant = make_frame(kAssistantToken),
+          .tools = MakeSeededToolFormat()};
 }
 
 bool IsWord(std::string_view text) {
@@ -140,7 +141,6 @@ absl::StatusOr<Tokenizer> Tokenizer::Parse(std::string_view serialized_model) {
   Tokenizer tokenizer;
   tokenizer.output_bounds_ = kSeededOutputBounds;
   tokenizer.chat_format_ = MakeSeededChatFormat();
-  tokenizer.tool_format_ = MakeSeededToolFormat();
   absl::flat_hash_map<std::string, TokenId> byte_pieces;
   for (TokenId token = 0; token < model.pieces_size(); ++token) {
     const ModelPiece& piece = model.pieces(token);

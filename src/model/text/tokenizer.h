@@ -123,7 +123,8 @@ class Tokenizer {
   const OutputBounds& output_bounds() const { return output_bounds_; }
   // Null if the model cannot call tools.
   const ToolFormat* tool_format() const {
-    return tool_format_ ? &*tool_format_ : nullptr;
+    return chat_format_ && chat_format_->tools ? &*chat_format_->tools
+                                               : nullptr;
   }
 
   int vocabulary_size() const { return static_cast<int>(pieces_.size()); }
@@ -154,7 +155,6 @@ class Tokenizer {
   std::vector<TokenId> prompt_prefix_ = {kBosToken};
   std::optional<ChatFormat> chat_format_;
   OutputBounds output_bounds_;
-  std::optional<ToolFormat> tool_format_;
   std::shared_ptr<LazyTokenIndex> token_index_ =
       std::make_shared<LazyTokenIndex>();
 };

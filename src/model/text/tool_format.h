@@ -15,6 +15,14 @@ struct ChatMessage;
 // How a model's prompts and outputs represent tools.
 struct ToolFormat {
   ToolCallSyntax call_syntax;
+  // In a prompt, between an assistant's text and its calls.
+  std::string text_separator;
+  // If set, the tools are an indented JSON array in a message of their own, and
+  // each result is a message too. ChatFormat has their frames, and the fields
+  // below are unused.
+  bool has_own_messages = false;
+  // Precedes the tools in a conversation that starts with no system message.
+  std::string default_system;
   // Around the lines that describe the tools, at the end of the system message.
   std::string list_prefix;
   std::string list_suffix;

@@ -1,0 +1,123 @@
+"""Tools of imported models. test_transformers.py compares the built-in formats with templates."""
+
+import json
+
+import jsonschema
+import pytest
+
+from harness.checkpoints import (MESSAGE_END, import_checkpoint, make_config, spell_tokens,
+                                 write_checkpoint)
+from harness.constraints import join_tool_calls, make_object_schema, make_tool
+from harness.program import run_moeserve
+
+SCHEMA = make_object_schema(a={"enum": ["<c>", 'x"}']})
+TOOLS = [make_tool({"name": "add", "parameters": SCHEMA})]
+QUESTION = {"role": "user", "content": "Add."}
+TOOL_FORMAT = {"layout": "messages", "default_system": "Call.", "markers": ["<|im_start|>", "<c>"],
+               "list": ["L:", "<|im_end|>"], "result": ["R:", "<|im_end|>"],
+               "calls": ["[", "(", "), ", ")]"]}
+
+
+def write_format(directory, **tool_changes):
+    path = directory / "format.json"
+    path.write_text(json.dumps({role: [f"{role}:", "<|im_end|>"] for role in (
+        "system", "user", "assistant")} | {"tools": TOOL_FORMAT | tool_changes}))
+    return f"--chat-format={path}"
+
+
+def start_model(directory, start_cluster, format_flag):
+    checkpoint = write_checkpoint(directory / "a", make_config("mixtral", eos_token_id=MESSAGE_END))
+    return start_cluster(model_dir=import_checkpoint(checkpoint, format_flag))
+
+
+def spell_prompt(client, message):
+    results = [{"role": "tool", "tool_call_id": call["id"], "content": "3"}
+               for call in message["tool_calls"]]
+    body = {"messages": [QUESTION, message, *results], "tools": [make_tool({"name": "add"})]}
+    return spell_tokens(client.post_json("/tokenize", body)["tokens"])
+
+
+def get_streamed_choice(cluster, fields):
+    """Also checks that the stream, the whole response and the reference agree."""
+    client = cluster.make_client()
+    body = {"messages": [QUESTION], "tools": TOOLS, "seed": 1, "max_tokens": 200} | fields
+    [choice] = client.complete(body).parse_json()["choices"]
+    stream = client.open_stream(body)
+    stream.read_to_end()
+    deltas = [event["choices"][0]["delta"] for event in stream.token_events]
+    calls = join_tool_calls(call for delta in deltas for call in delta.get("tool_calls", []))
+    assert [call["function"] for call in calls] == [
+        call["function"] for call in choice["message"].get("tool_calls", [])]
+    text = "".join(delta.get("content", "") for delta in deltas)
+    assert text == (choice["message"]["content"] or "")
+    assert stream.token_ids == cluster.run_reference([body])[0]["token_ids"]
+    for call in calls:
+        jsonschema.validate(json.loads(call["function"]["arguments"]), SCHEMA)
+    return choice
+
+
+def force_text(text):
+    """Returns the fields with which free text starts with `text`, whose bytes are distinct."""
+    return {"temperature": 0, "presence_penalty": 2,
+            "frequency_penalty": 2, "parallel_tool_calls": False,
+            "logit_bias": {byte: 100 - index / 2 for index, byte in enumerate(text.encode())}}
+
+
+def test_text_marker_starts_calls_only_where_the_grammar_allows_them(tmp_path, start_cluster):
+    checkpoint = write_checkpoint(tmp_path / "a", make_config(
+        "granitemoe", eos_token_id=MESSAGE_END, logits_scaling=1000.0))  # The biases decide.
+    cluster = start_cluster(model_dir=import_checkpoint(checkpoint, write_format(tmp_path)))
+
+    choice = get_streamed_choice(cluster, force_text("x<c>"))
+    assert (choice["finish_reason"], choice["message"]["content"]) == ("tool_calls", "x")
+    arguments = choice["message"]["tool_calls"][0]["function"]["arguments"]
+    assert spell_prompt(cluster.make_client(), choice["message"]) == (
+        'system:Call.<|im_end|>L:[\n    {\n        "type": "function",\n        "function": {\n'
+        '            "name": "add"\n        }\n    }\n]<|im_end|>user:Add.<|im_end|>'
+        f"assistant:x<c>[add({arguments})]<|im_end|>R:3<|im_end|>assistant:")
+
+    for text in ("<cx>", "x<c"):
+        choice = get_streamed_choice(cluster, force_text(text) | {"max_tokens": len(text)})
+        assert choice["message"]["content"] == text and "tool_calls" not in choice["message"]
+    choice = get_streamed_choice(cluster, force_text('"') | {"response_format": {
+        "type": "json_schema", "json_schema": {"name": "a", "schema": {"const": "<c>["}}}})
+    assert (choice["finish_reason"], choice["message"]["content"]) == ("stop", '"<c>["')
+    for token in (ord("<"), MESSAGE_END - 1):  # Either marker.
+        choice = get_streamed_choice(cluster, {
+            "tool_choice": "required", "parallel_tool_calls": False, "logit_bias": {token: 100}})
+        assert (choice["finish_reason"], choice["message"]["content"]) == ("tool_calls", None)
+
+
+def test_qwen3_format_makes_parallel_calls_and_renders_them(tmp_path, start_cluster):
+    cluster = start_model(tmp_path, start_cluster, "--chat-format=qwen3")
+
+    choices = [get_streamed_choice(cluster, {"tool_choice": "required", "seed": seed,
+                                             "max_tokens": 900}) for seed in range(4)]
+
+    message = max((choice["message"] for choice in choices),
+                  key=lambda message: len(message["tool_calls"]))
+    calls = [f'<tool_call>\n{{"name": "add", "arguments": {call["function"]["arguments"]}}}\n'
+             "</tool_call>" for call in message["tool_calls"]]
+    assert len(calls) > 1
+    assert spell_prompt(cluster.make_client(), message | {"content": "Yes."}).endswith(
+        "<|im_start|>assistant\n" + "\n".join(["Yes.", *calls]) + "<|im_end|>\n<|im_start|>user"
+        + "\n<tool_response>\n3\n</tool_response>" * len(calls)
+        + "<|im_end|>\n<|im_start|>assistant\n")
+
+
+@pytest.mark.parametrize("changes, message", [
+    ({"layout": "xml"}, "layout must be inline or messages; got xml"),
+    ({"layout": "inline"}, "must have no special token"),
+    ({"markers": []}, "markers must not be empty"),
+    ({"markers": ["[CALL]"]}, "starts with < and is ASCII, as calls[0] must then be; got [CALL]"),
+    ({"calls": ["", "a", ",", ""]}, "calls[1] must start with a character that no tool name has"),
+    ({"calls": ["", "(", ",", "))"]}, "shorter than calls[3]"),
+    ({"calls": ["("]}, "calls must have 4 strings; got 1"),
+])
+def test_bad_tool_format_is_refused(tmp_path, changes, message):
+    checkpoint = write_checkpoint(tmp_path / "a", make_config("mixtral"))
+
+    result = run_moeserve("model", "import", checkpoint, "--model-dir", tmp_path / "b",
+                          write_format(tmp_path, **changes), check=False)
+
+    assert result.returncode != 0 and message in result.stderr, result.stderr
