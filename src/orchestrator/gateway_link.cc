@@ -86,10 +86,15 @@ absl::Status GatewayLink::HandleFrame(const Frame& frame) {
 
 void GatewayLink::QueueReport(const wire::RoutingReport& report) {
   pending_events_.mutable_routing()->MergeFrom(report);
+  queued_report_time_ = Clock::now();
 }
 
-void GatewayLink::SendReport(const wire::RoutingReport& report) {
-  QueueReport(report);
+void GatewayLink::FlushReports(TimePoint required_time) {
+  if (sent_report_time_ > required_time ||
+      pending_events_.routing().page_changes().empty()) {
+    return;
+  }
+  sent_report_time_ = queued_report_time_;
   wire::SessionEvents events;
   events.mutable_routing()->Swap(pending_events_.mutable_routing());
   connection_->Send(MessageType::kSessionEvents, events);
@@ -234,13 +239,14 @@ Session::Receiver GatewayLink::MakeReceiver(uint64_t session_id) {
       .on_failure =
           std::bind_front(&GatewayLink::HandleFailure, this, session_id),
       .on_pending_prefix =
-          [this](bool can_defer) {
-            dependencies_.on_pending_prefix(this, can_defer);
+          [this](TimePoint required_time) {
+            dependencies_.on_pending_prefix(this, required_time);
           }};
 }
 
 void GatewayLink::SendPendingEvents() {
   last_send_time_ = Clock::now();
+  sent_report_time_ = queued_report_time_;
   connection_->Send(MessageType::kSessionEvents, pending_events_);
   pending_events_.Clear();
 }

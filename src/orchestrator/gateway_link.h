@@ -30,7 +30,8 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
     // Receives the router counts of each new request.
     std::function<void(const ExpertSignature&)> on_prefill_complete;
     // As in SequenceRequest. It receives the link that is sending the token.
-    std::function<void(const GatewayLink*, bool can_defer)> on_pending_prefix;
+    std::function<void(const GatewayLink*, TimePoint required_time)>
+        on_pending_prefix;
   };
 
   GatewayLink(const Dependencies& dependencies,
@@ -41,8 +42,9 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
   // Adds `report` to the next message, and makes SendReportIfDue() send one.
   void QueueReport(const wire::RoutingReport& report);
 
-  // Sends `report` and the queued ones now, ahead of the pending tokens.
-  void SendReport(const wire::RoutingReport& report);
+  // Sends the queued reports now, ahead of the pending tokens, unless one that
+  // was queued after `required_time` has been sent.
+  void FlushReports(TimePoint required_time);
 
   // Sends a message unless one was sent recently, or the gateway has neither a
   // session nor a queued report. Call it every 100 ms.
@@ -79,6 +81,9 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
   std::unordered_map<uint64_t, std::unique_ptr<Session>> sessions_;
   wire::SessionEvents pending_events_;
   TimePoint last_send_time_ = TimePoint::min();
+  // When the last report, and the last that was sent, were queued.
+  TimePoint queued_report_time_;
+  TimePoint sent_report_time_;
   bool is_send_scheduled_ = false;
   bool is_draining_ = false;
 };

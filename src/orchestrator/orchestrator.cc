@@ -237,15 +237,16 @@ void Orchestrator::UpdateExpertProfile(const ExpertSignature& counts) {
 
 // The other gateways are told first, since the client may use any of them next.
 void Orchestrator::ReportPageChanges(const GatewayLink* token_link,
-                                     bool can_defer) {
+                                     TimePoint required_time) {
   const wire::RoutingReport report =
       MakeRoutingReport(kv_cache_.prefix_cache().TakePageChanges());
-  if (report.page_changes().empty()) return;
-  const bool is_deferred =
-      can_defer && !report_budget_.TrySpend(links_.size() - 1, Clock::now());
+  const TimePoint now = Clock::now();
+  const bool has_changes = !report.page_changes().empty();
+  if (has_changes && report_budget_.TrySpend(links_.size() - 1, now))
+    required_time = now;
   for (const auto& link : links_) {
-    is_deferred || link.get() == token_link ? link->QueueReport(report)
-                                            : link->SendReport(report);
+    if (has_changes) link->QueueReport(report);
+    if (link.get() != token_link) link->FlushReports(required_time);
   }
 }
 

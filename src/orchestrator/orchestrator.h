@@ -53,7 +53,8 @@ class Orchestrator {
   RelayTargets ListGateways() const;
   wire::OrchestratorLoad GetLoad() const;
   void UpdateExpertProfile(const ExpertSignature& counts);
-  void ReportPageChanges(const GatewayLink* token_link, bool can_defer);
+  void ReportPageChanges(const GatewayLink* token_link,
+                         TimePoint required_time);
   void ReportLoad();
 
   NodeRuntime& runtime_;

@@ -30,9 +30,9 @@ absl::StatusOr<std::unique_ptr<Session>> Session::Start(
   request.on_admission = [self = session.get()](int cached_token_count) {
     self->receiver_.on_admission(cached_token_count);
   };
-  request.on_pending_prefix = [self = session.get()](bool can_defer) {
+  request.on_pending_prefix = [self = session.get()](TimePoint required_time) {
     if (self->receiver_.on_pending_prefix)
-      self->receiver_.on_pending_prefix(can_defer);
+      self->receiver_.on_pending_prefix(required_time);
   };
   request.on_failure = std::bind_front(&Session::HandleFailure, session.get());
   session->sequence_ = scheduler.StartSequence(std::move(request));

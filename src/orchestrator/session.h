@@ -23,7 +23,7 @@ class Session {
         on_token;
     std::function<void(const absl::Status&)> on_failure;
     // As in SequenceRequest.
-    std::function<void(bool can_defer)> on_pending_prefix;
+    std::function<void(TimePoint required_time)> on_pending_prefix;
   };
 
   // Sets the handlers of `request` and queues it. Attach the session before the

@@ -47,9 +47,9 @@ struct SequenceRequest {
   // Receives each new token and returns whether to generate another.
   std::function<bool(int output_position, const SampledToken&)> on_token;
   // Optional. The client may see the first or the last token next, so gateways
-  // need the prefix cache's page changes now. With `can_defer`, they can find
-  // the sequence by other pages, or the client cannot send a next turn yet.
-  std::function<void(bool can_defer)> on_pending_prefix;
+  // should get the prefix cache's page changes now. To find the sequence, they
+  // must have those up to `required_time`.
+  std::function<void(TimePoint required_time)> on_pending_prefix;
   // The sequence has stopped, and its owner must release it. ResourceExhausted
   // means that it was refused or preempted.
   std::function<void(const absl::Status&)> on_failure;

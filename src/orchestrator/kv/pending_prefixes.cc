@@ -55,6 +55,24 @@ void PendingPrefixes::RecordPublication(const Sequence& sequence,
   if (position_count >= entry.position_count) SetPageHashes(entry, {});
 }
 
+void PendingPrefixes::AddMarker(const std::shared_ptr<Sequence>& sequence,
+                                TimePoint now) {
+  const TenantId tenant = sequence->request.tenant;
+  Entry& entry = entries_[{tenant, sequence.get()}];
+  if (entry.marker) return;
+  entry.sequence = sequence;
+  entry.marker = {ComputeAllPageHashes(tenant, sequence->tokens).back(), now};
+  cache_.RetainPageHash(entry.marker->hash);
+}
+
+std::optional<TimePoint> PendingPrefixes::FindMarkerTime(
+    const Sequence& sequence) const {
+  const auto item = entries_.find({sequence.request.tenant, &sequence});
+  if (item == entries_.end()) return std::nullopt;
+  const std::optional<Marker>& marker = item->second.marker;
+  return marker ? std::optional(marker->time) : std::nullopt;
+}
+
 bool PendingPrefixes::ShouldWait(TenantId tenant,
                                  std::span<const TokenId> prompt,
                                  int cached_count, Duration wait_time) const {
@@ -88,7 +106,9 @@ bool PendingPrefixes::ShouldWait(TenantId tenant,
 
 void PendingPrefixes::RemoveDestroyedSequences() {
   for (auto& [key, entry] : entries_) {
-    if (entry.sequence.expired()) SetPageHashes(entry, {});
+    if (!entry.sequence.expired()) continue;
+    SetPageHashes(entry, {});
+    if (entry.marker) cache_.ReleasePageHash(entry.marker->hash);
   }
   std::erase_if(entries_, [](const auto& item) {
     return item.second.sequence.expired();

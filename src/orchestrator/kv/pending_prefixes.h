@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "orchestrator/execution/sequence.h"
@@ -27,6 +28,12 @@ class PendingPrefixes {
   void Add(const std::shared_ptr<Sequence>& sequence, size_t position_count);
   void RecordPublication(const Sequence& sequence, size_t position_count);
 
+  // Reports the hash of all current tokens of `sequence` until it is destroyed.
+  // Only a next turn matches this marker, which leads it to the later pages
+  // before they are reported. Requires at least one page of tokens.
+  void AddMarker(const std::shared_ptr<Sequence>& sequence, TimePoint now);
+  std::optional<TimePoint> FindMarkerTime(const Sequence& sequence) const;
+
   // Returns whether pending positions would raise the `cached_count` of the
   // reusable tokens of a `prompt`, and `wait_time` is below the timeout.
   bool ShouldWait(TenantId tenant, std::span<const TokenId> prompt,
@@ -40,11 +47,17 @@ class PendingPrefixes {
   void RemoveDestroyedSequences();
 
  private:
+  struct Marker {
+    PageHash hash;  // Retained in `cache_`.
+    TimePoint time;
+  };
+
   struct Entry {
     std::weak_ptr<Sequence> sequence;  // Keeps the key from being reused.
     size_t position_count = 0;
     size_t published_count = 0;
     std::vector<PageHash> page_hashes;  // Retained in `cache_`.
+    std::optional<Marker> marker;
   };
 
   void SetPageHashes(Entry& entry, std::vector<PageHash> page_hashes);

@@ -6,8 +6,8 @@
 namespace moeserve {
 namespace {
 
-// Tokens of a stream within which a deferred report reaches every gateway.
-constexpr size_t kMinReportedTokenCount = 16;
+// Enough to distinguish the outputs of one prompt; see AddMarker().
+constexpr size_t kMarkerOutputTokenCount = 8;
 // How often the timeouts of requests that wait for a prefix are checked.
 constexpr Duration kPrefixCheckInterval = std::chrono::milliseconds(50);
 
@@ -71,15 +71,21 @@ void PrefixPublisher::RecordToken(const std::shared_ptr<Sequence>& sequence) {
                                       : wire::PUBLICATION_TIME_EVERY_TOKEN)) {
     return;
   }
-  const size_t output_count =
-      sequence->tokens.size() - request.generation.prompt.size();
+  const size_t prompt_length = request.generation.prompt.size();
+  const size_t output_count = sequence->tokens.size() - prompt_length;
   pending_.Add(sequence, CountCacheablePositions(*sequence, output_count));
-  if (request.on_pending_prefix &&
-      (output_count == 1 || sequence->is_stopped())) {
-    request.on_pending_prefix(
-        /*can_defer=*/request.publication_time ==
-            wire::PUBLICATION_TIME_EVERY_TOKEN &&
-        (!sequence->is_stopped() || output_count >= kMinReportedTokenCount));
+  const TimePoint now = Clock::now();
+  if (!sequence->is_stopped() &&
+      sequence->tokens.size() ==
+          std::max<size_t>(prompt_length + kMarkerOutputTokenCount,
+                           kKvPagePositionCount)) {
+    pending_.AddMarker(sequence, now);
+  }
+  if (!request.on_pending_prefix) return;
+  if (sequence->is_stopped()) {
+    request.on_pending_prefix(pending_.FindMarkerTime(*sequence).value_or(now));
+  } else if (output_count == 1) {
+    request.on_pending_prefix(TimePoint::min());
   }
 }
 
