@@ -138,6 +138,8 @@ absl::Status ValidateScenario(const Scenario& scenario,
                                last_worker_index));
     RETURN_IF_ERROR(
         CheckRange("time_s of a loss", loss.time_s, 0, kMaxSeconds));
+    RETURN_IF_ERROR(
+        CheckRange("duration_s of a pause", loss.duration_s, 0, kMaxSeconds));
   }
   for (const Slowdown& slowdown : scenario.slowdowns)
     RETURN_IF_ERROR(ValidateSlowdown(slowdown, last_worker_index));

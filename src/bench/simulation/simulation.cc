@@ -60,6 +60,9 @@ void ScheduleFaults(const Scenario& scenario, EventQueue& events,
   for (const WorkerLoss& loss : scenario.worker_losses) {
     events.Schedule(start_time + FromSeconds(loss.time_s),
                     [&] { cluster.PauseWorker(loss.worker_index); });
+    if (loss.duration_s == 0) continue;
+    events.Schedule(start_time + FromSeconds(loss.time_s + loss.duration_s),
+                    [&] { cluster.ResumeWorker(loss.worker_index); });
   }
   for (const Slowdown& slowdown : scenario.slowdowns) {
     ScheduleSlowdown(events,

@@ -28,10 +28,11 @@ struct Stall {
   double period_s = 0;
 };
 
-// A worker stops for good, without closing its connections.
+// A worker stops, without closing its connections.
 struct WorkerLoss {
   int worker_index = 0;
   double time_s = 0;
+  double duration_s = 0;  // Zero if it never continues.
 };
 
 // A worker's cores and network are slower for `duration_s`. Slowdowns of one

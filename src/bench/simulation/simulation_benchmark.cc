@@ -166,6 +166,9 @@ void AddFaultFlags(CLI::App& app, Scenario& scenario) {
                                    "Stop a worker's processes periodically");
   AddListFlag<int, double>(app, "--lose", scenario.worker_losses, "WORKER:TIME",
                            "Destroy a worker");
+  AddListFlag<int, double, double>(app, "--pause", scenario.worker_losses,
+                                   "WORKER:TIME:DURATION",
+                                   "Stop a worker's processes once");
   AddListFlag<int, double, double, double, double>(
       app, "--slow", scenario.slowdowns, "WORKER:SPEED:DELAY:TIME:DURATION",
       "Multiply a worker's speed, and add a delay to its round trips");

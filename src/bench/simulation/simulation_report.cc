@@ -69,6 +69,19 @@ std::string FormatCapacity(const SimulationResult& result) {
       last.worker_stops_total());
 }
 
+std::string FormatFailovers(const SimulationResult& result) {
+  bench::Histogram max_gaps;
+  int stream_count = 0;
+  for (const bench::RequestRecord& record : result.records) {
+    if (record.resume_count == 0) continue;
+    ++stream_count;
+    max_gaps.Record(bench::GetMaxGapSeconds(record));
+  }
+  if (stream_count == 0) return "";
+  return fmt::format("moved_streams: count={} max_gap_ms: {}", stream_count,
+                     FormatPercentiles(max_gaps));
+}
+
 std::string FormatErrors(const SimulationResult& result) {
   std::map<std::string, int> error_counts;
   for (const bench::RequestRecord& record : result.records) {
@@ -147,8 +160,8 @@ std::string FormatSummary(const Scenario& scenario,
   text += "first_token_ms: " + FormatPercentiles(workload.first_token);
   text += "gap_ms: " + FormatPercentiles(workload.gap);
   text += "mean_gap_ms: " + FormatPercentiles(workload.mean_gap);
-  return text + FormatCounters(result) + FormatCapacity(result) +
-         FormatErrors(result);
+  return text + FormatFailovers(result) + FormatCounters(result) +
+         FormatCapacity(result) + FormatErrors(result);
 }
 
 std::string FormatTimeline(const SimulationResult& result) {
