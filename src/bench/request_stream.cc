@@ -19,6 +19,8 @@ namespace {
 constexpr size_t kReadSize = 4096;
 // A gateway sends no keep-alive while it replays a stream; see docs/api.md.
 constexpr Duration kMinResumeStatusTimeout = std::chrono::seconds(30);
+// Nor while a POST waits for a failover of the ledger.
+constexpr Duration kMinPostStatusTimeout = std::chrono::seconds(11);
 // The backoff doubles. At a fixed interval, the retries of a ledger outage
 // would delay new requests; see journal/design/cluster-runner.md.
 constexpr double kMinBackoffSeconds = 0.2;
@@ -63,10 +65,7 @@ void RequestStream::Start(int server_index, std::function<void()> on_finish) {
 }
 
 void RequestStream::CheckTimeout(TimePoint now) {
-  const Duration timeout =
-      is_awaiting_resume_status_
-          ? std::max(options_.read_timeout, kMinResumeStatusTimeout)
-          : options_.read_timeout;
+  const Duration timeout = std::max(options_.read_timeout, min_read_timeout_);
   if (now - last_activity_time_ < timeout) return;
   connection_.Close();  // The pending operation fails.
 }
@@ -106,7 +105,7 @@ void RequestStream::Connect() {
   last_activity_time_ = Clock::now();
   http_request_ = BuildRequest();
   has_header_ = false;
-  is_awaiting_resume_status_ = false;
+  min_read_timeout_ = {};
   buffer_.clear();
   http_parser_.emplace();
   http_parser_->eager(true);
@@ -128,7 +127,11 @@ void RequestStream::Connect() {
 void RequestStream::HandleWrite(ErrorCode /*error*/) {
   // A server may answer and close before it has read the body. If the
   // connection is really broken, the read fails too.
-  is_awaiting_resume_status_ = http_request_.method() == http::verb::get;
+  if (options_.is_resume_enabled) {
+    min_read_timeout_ = http_request_.method() == http::verb::get
+                            ? kMinResumeStatusTimeout
+                            : kMinPostStatusTimeout;
+  }
   http_request_ = {};
   Read();
 }
@@ -198,7 +201,7 @@ void RequestStream::HandleRead(ErrorCode read_error) {
 }
 
 void RequestStream::HandleHeader() {
-  is_awaiting_resume_status_ = false;
+  min_read_timeout_ = {};
   const auto& response = http_parser_->get();
   record_.http_status = static_cast<int>(response.result_int());
   if (int seconds = 0; absl::SimpleAtoi(

@@ -81,7 +81,7 @@ class RequestStream : public std::enable_shared_from_this<RequestStream> {
   int failed_attempt_count_ = 0;    // Since the last token.
   int backoff_count_ = 0;           // Of those, the ones that a delay followed.
   bool has_header_ = false;
-  bool is_awaiting_resume_status_ = false;
+  Duration min_read_timeout_{};  // Raised while it waits for a status.
   TimePoint last_activity_time_;
 };
 

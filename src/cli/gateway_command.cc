@@ -118,7 +118,8 @@ CommandAction ConfigureGateway(CLI::App& app) {
                  "Time for which connections are accepted after SIGTERM while "
                  "/health fails, so that load balancers notice");
   AddSecondsFlag(app, "--ledger-timeout", options.ledger.timeout,
-                 "Time that a request waits for PostgreSQL");
+                 "Time that a request waits for PostgreSQL; doubled during a "
+                 "failover");
   AddSecondsFlag(app, "--settlement-timeout", options.ledger.settlement_timeout,
                  "Time that a finished stream waits for its bill to commit");
   AddGatewayRetentionFlags(app, options.ledger);

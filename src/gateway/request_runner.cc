@@ -74,9 +74,9 @@ void RequestRunner::StartNew(RequestContent content,
                              IdempotencyKey idempotency_key,
                              TimePoint arrival_time) {
   arrival_time_ = arrival_time;
-  Dispatch(ownership::PostReceived{std::move(content),
-                                   std::move(idempotency_key), is_array_prompt_,
-                                   std::move(new_request_error_)});
+  Dispatch(ownership::PostReceived{
+      std::move(content), std::move(idempotency_key), is_array_prompt_,
+      std::move(new_request_error_), context_.ledger.IsCommitStalled()});
   source_.ReserveQuota();
 }
 

@@ -11,8 +11,9 @@ namespace {
 // Generation pauses when this many tokens wait for a client that is not
 // reading.
 constexpr size_t kMaxUnsentTokenCount = 128;
-// Keeps a backlog, such as a re-read, from blocking the event loop.
-constexpr int kMaxWritesPerTurn = 16;
+// Keeps a backlog from blocking the event loop. After a failover of the ledger,
+// hundreds of streams have one, and start in the same handler.
+constexpr int kMaxWritesPerTurn = 4;
 // Lets a client detect a lost machine with a short read timeout.
 constexpr Duration kKeepAliveInterval = std::chrono::seconds(2);
 constexpr std::string_view kKeepAliveComment = ": keep-alive\n\n";

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import socket
 import subprocess
@@ -15,7 +16,7 @@ import pytest
 
 from harness.ledger import Ledger, get_ledger
 from harness.ledger_proxy import restart_gateway
-from harness.load import SHORT_BODY, kill_processes
+from harness.load import NO_ADMISSION_LIMITS, SHORT_BODY, kill_processes
 from harness.program import wait_until
 
 POSTGRES_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
@@ -51,21 +52,28 @@ def run_standby(primary):
             run_postgres_program("pg_ctl", "stop", data_flag, "--mode=immediate")
 
 
-# A detached primary still accepts connections and writes, but confirms none.
-@pytest.mark.parametrize("fault", ["killed", "frozen", "detached"])
-def test_no_request_is_refused_during_a_failover(start_cluster, fault):
-    cluster = start_cluster(no_restart=True)
+@contextlib.contextmanager
+def add_standby(cluster):
+    """Yields a client of a gateway that knows both hosts, the standby, and its promotion."""
     primary = get_ledger(cluster)
     address = urllib.parse.urlsplit(primary.url).netloc.rpartition("@")[2]
     gateway = cluster.get_processes("gateway")[0]
-    with run_standby(primary) as (port, promote), contextlib.ExitStack() as stack:
+    with run_standby(primary) as (port, promote):
         standby = Ledger(primary.url.replace(address, f"127.0.0.1:{port}"),
                          cluster.directory / "standby-url")
         both = Ledger(primary.url.replace(address, f"{address},127.0.0.1:{port}"),
                       cluster.directory / "both-url")
         gateway["command"][gateway["command"].index("--ledger-url-file") + 1] = both.url_file
-        client = stack.enter_context(
-            restart_gateway(cluster, gateway, cluster.read_description()["gateways"][0]))
+        with restart_gateway(cluster, gateway, cluster.read_description()["gateways"][0]) as client:
+            yield client, standby, promote
+
+
+# A detached primary still accepts connections and writes, but confirms none.
+@pytest.mark.parametrize("fault", ["killed", "frozen", "detached"])
+def test_no_request_is_refused_during_a_failover(start_cluster, fault):
+    cluster = start_cluster(no_restart=True)
+    primary = get_ledger(cluster)
+    with add_standby(cluster) as (client, standby, promote), contextlib.ExitStack() as stack:
         assert client.complete(SHORT_BODY).status == 200
         executor = stack.enter_context(ThreadPoolExecutor(20))
 
@@ -85,3 +93,33 @@ def test_no_request_is_refused_during_a_failover(start_cluster, fault):
 
         assert [response.result().status for response in responses] == [200] * 20
         wait_until(lambda: standby.count_requests() == 21, "one bill for each request")
+
+
+def test_keyed_requests_generate_and_wait_during_a_failover_longer_than_the_timeout(start_cluster):
+    timeout_seconds = 5
+    cluster = start_cluster(no_restart=True, orchestrator_flag=NO_ADMISSION_LIMITS)
+    [orchestrator] = cluster.get_processes("orchestrator")
+
+    def count_generated_tokens():
+        return float(re.search(r"\nmoeserve_orchestrator_generated_tokens_total (.+)",
+                               cluster.fetch_metrics(orchestrator))[1])
+
+    with add_standby(cluster) as (client, standby, promote), ThreadPoolExecutor(10) as executor:
+        def send_request(index):
+            body = SHORT_BODY | {"max_tokens": 30, "ignore_eos": True, "seed": 1}
+            return client.open_stream(body, {"Idempotency-Key": f"key-{index}"}).read_to_end()
+
+        first = send_request(0)
+        kill_processes(cluster.get_pids("postgres"))
+        promotion_time = time.monotonic() + timeout_seconds + 1.5
+        wait_until(lambda: client.request("GET", "/health").status == 503, "a late renewal")
+        futures = [executor.submit(send_request, index) for index in range(10)]
+
+        wait_until(lambda: count_generated_tokens() == 11 * 30, "the tokens of all requests")
+        time.sleep(max(0, promotion_time - time.monotonic()))
+        promote()
+
+        streams = [future.result() for future in futures]
+        assert [stream.token_ids for stream in streams] == [first.token_ids] * 10
+        assert streams[0].request_id == first.request_id
+        wait_until(lambda: standby.count_requests() == 10, "one bill for each key")

@@ -32,8 +32,13 @@ void OwnershipMachine::Handle(PostReceived event) {
   idempotency_key_ = std::move(event.idempotency_key);
   is_array_prompt_ = event.is_array_prompt;
   new_request_error_ = std::move(event.new_request_error);
+  // The lookups of a failover would return together, and their prompts would
+  // overload the orchestrators. The accept also detects a repeat.
+  has_skipped_lookup_ = is_keyed() && event.is_ledger_stalled &&
+                        !is_array_prompt_ && !new_request_error_;
   // A repeat needs no admission, so that overload cannot refuse it.
-  if (is_keyed()) return actions_.push_back(LookUpRequest{});
+  if (is_keyed() && !has_skipped_lookup_)
+    return actions_.push_back(LookUpRequest{});
   StartNewRequest();
 }
 

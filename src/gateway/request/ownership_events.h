@@ -29,6 +29,7 @@ struct PostReceived {
   bool is_array_prompt = false;
   // If set, the POST can only repeat a known key, and otherwise fails with it.
   std::optional<ApiError> new_request_error;
+  bool is_ledger_stalled = false;
 };
 
 struct ResumeReceived {

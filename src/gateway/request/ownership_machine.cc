@@ -152,7 +152,13 @@ void OwnershipMachine::Handle(OutputChanged event) {
 }
 
 void OwnershipMachine::Handle(const GenerationFailed& event) {
-  Fail(event.error);
+  if (error_ || !IsIn<AwaitingAdmission>() ||
+      !std::exchange(has_skipped_lookup_, false)) {
+    return Fail(event.error);
+  }
+  new_request_error_ = event.error;  // It may be a repeat.
+  state_ = LookingUp{};
+  actions_.emplace_back(LookUpRequest{});
 }
 
 bool OwnershipMachine::CheckInvariant(bool holds, const char* description) {

@@ -153,6 +153,7 @@ class OwnershipMachine {
   IdempotencyKey idempotency_key_;
   std::optional<ApiError> new_request_error_;
   bool is_array_prompt_ = false;
+  bool has_skipped_lookup_ = false;  // Although the POST has a key.
   int start_position_ = 0;
 
   // What the ledger has reported.

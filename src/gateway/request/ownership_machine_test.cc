@@ -184,6 +184,28 @@ TEST_F(OwnershipMachineTest, AcceptThatMeetsItsKeyWaitsToTakeOver) {
   EXPECT_TRUE(FindAction<TakeOverRequest>());
 }
 
+TEST_F(OwnershipMachineTest, KeyedPostGeneratesWhileTheLedgerIsStalled) {
+  Handle(PostReceived{.content = content_,
+                      .idempotency_key = {"key", "hash"},
+                      .is_ledger_stalled = true});
+
+  EXPECT_NE(FindAction<StartGeneration>(), nullptr);
+  EXPECT_EQ(FindAction<LookUpRequest>(), nullptr);
+}
+
+TEST_F(OwnershipMachineTest, RefusedPostWithoutALookupMayStillBeARepeat) {
+  Handle(PostReceived{.content = content_,
+                      .idempotency_key = {"key", "hash"},
+                      .is_ledger_stalled = true});
+
+  Handle(GenerationFailed{{.http_status = 503, .code = "overloaded"}});
+
+  EXPECT_NE(FindAction<LookUpRequest>(), nullptr);
+  EXPECT_EQ(GetErrorCode(), "");
+  Handle(RecordReturned{absl::NotFoundError("")});
+  EXPECT_EQ(GetErrorCode(), "overloaded");
+}
+
 TEST_F(OwnershipMachineTest, ResumeReplaysOnlyAfterItsTakeover) {
   const RequestRecord record = MakeRecord(RequestStatus::kRunning, 2);
   Handle(ResumeReceived{"old", 5});

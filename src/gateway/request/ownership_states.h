@@ -10,7 +10,7 @@
 // The states of OwnershipMachine. ResponseEnded leads from Owning and
 // Superseded to Settling, and from the earlier states to Settled.
 //
-//   LookingUp ---> AwaitingAdmission ---> Prepared <---> Accepting
+//   LookingUp <--> AwaitingAdmission ---> Prepared <---> Accepting
 //       |                                  ^   |             |
 //       +----------------------------------+   v             v
 //                            Rereading <--- TakingOver ---> Owning

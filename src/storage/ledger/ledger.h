@@ -32,7 +32,8 @@ struct LedgerOptions : RetentionPolicy {
   // Limits the ownerships whose settlement is not committed. 256 bytes each.
   size_t spool_slot_count = 131072;
   // Every callback runs within about this time, even if PostgreSQL is frozen.
-  // Calls wait that long for a failover, and fail at once in a longer outage.
+  // Calls wait that long for the server, or twice as long for a failover while
+  // another host answers. They fail at once in a longer outage.
   Duration timeout = std::chrono::seconds(5);
   // The same for Settle(), which retries and so outlasts a failover. Unless its
   // status is kCompleted, it waits for at most 10 s.

@@ -41,6 +41,9 @@ class OwnerChannel {
 
   boost::asio::io_context& event_loop() const { return worker_.event_loop(); }
 
+  // As in postgres::Worker.
+  Duration GetTimeout() const { return worker_.GetTimeout(); }
+
   // Returns the time since the start of the last renewal of the lease on this
   // gateway's own connection, or the maximum if a call has failed on it since.
   Duration GetRenewalAge(TimePoint now) const {

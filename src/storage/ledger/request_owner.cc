@@ -63,7 +63,6 @@ RequestOwner::RequestOwner(OwnerChannel& channel, const LedgerOptions& options,
       lease_id_(lease_id),
       renewal_interval_(
           std::min(kMaxRenewalInterval, options.lease_duration / 4)),
-      timeout_(options.timeout),
       settlement_timeout_(options.settlement_timeout),
       spool_(spool),
       on_notice_(std::move(on_notice)),
@@ -171,7 +170,8 @@ void RequestOwner::Tick(TimePoint now) {
 
 bool RequestOwner::CanAddOwnership(TimePoint now) const {
   return !has_write_failed_ && spool_.GetFreeSlotCount() > open_claim_count_ &&
-         channel_.GetRenewalAge(now) < renewal_interval_ + timeout_;
+         channel_.GetRenewalAge(now) <
+             renewal_interval_ + channel_.GetTimeout();
 }
 
 bool RequestOwner::IsRenewalLate(TimePoint now) const {

@@ -115,7 +115,6 @@ class RequestOwner {
   OwnerChannel& channel_;
   const LeaseId lease_id_;
   const Duration renewal_interval_;
-  const Duration timeout_;
   const Duration settlement_timeout_;
   Spool& spool_;
   const NoticeCallback on_notice_;

@@ -65,6 +65,13 @@ int64_t PrimaryWatcher::GetTimeline() {
   return GetHostTimeline(FindNewestHost());
 }
 
+bool PrimaryWatcher::HasRespondingHost() {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(hosts_, [](const Host& host) {
+    return host.timeline && host.timeline->ok();
+  });
+}
+
 absl::StatusOr<ConnectionSettings> PrimaryWatcher::WaitForPrimary(
     const std::stop_token& stop_token) {
   Activate();

@@ -32,6 +32,10 @@ class PrimaryWatcher {
   // Returns the primary's timeline, or 0 while the watcher knows of none.
   int64_t GetTimeline();
 
+  // Returns true if a host has answered its last poll, as a standby does during
+  // a failover.
+  bool HasRespondingHost();
+
   // Activates the watcher. Returns the settings of the primary, or Unavailable
   // once every host has failed or answered as a standby.
   absl::StatusOr<ConnectionSettings> WaitForPrimary(

@@ -47,8 +47,14 @@ void Worker::Post(std::function<void()> callback) {
   });
 }
 
+Duration Worker::GetTimeout() const {
+  const bool can_fail_over =
+      options_.watcher && options_.watcher->HasRespondingHost();
+  return (can_fail_over ? 2 : 1) * options_.timeout;
+}
+
 void Worker::Enqueue(Job job) {
-  job.deadline = Clock::now() + options_.timeout;
+  job.submission_time = Clock::now();
   const std::lock_guard lock(mutex_);
   if (jobs_.size() >= kMaxQueuedJobs) {
     Post(std::bind_front(std::move(job.on_done),
@@ -91,7 +97,8 @@ absl::Status Worker::RunAttempts(const Job& job,
       absl::UnavailableError("PostgreSQL: no reply before the deadline");
   int rejection_count = 0;
   for (int attempt_count = 1;
-       Clock::now() < job.deadline && !stop_token.stop_requested();
+       Clock::now() < job.submission_time + GetTimeout() &&
+       !stop_token.stop_requested();
        ++attempt_count) {
     const TimePoint start_time = Clock::now();
     status = RunJob(job, stop_token);
@@ -107,7 +114,7 @@ absl::Status Worker::RunAttempts(const Job& job,
     rejection_count += IsStatementError(status) ? 1 : 0;
     if (attempt_count < kMaxAttempts) continue;
     if (!options_.should_wait_for_server || rejection_count >= kMaxAttempts ||
-        last_failure_time_ >= *first_failure_time_ + options_.timeout) {
+        last_failure_time_ >= *first_failure_time_ + GetTimeout()) {
       break;
     }
     std::this_thread::sleep_for(kReconnectDelay);
@@ -117,7 +124,7 @@ absl::Status Worker::RunAttempts(const Job& job,
 
 absl::Status Worker::RunJob(const Job& job, const std::stop_token& stop_token) {
   if (!connection_) RETURN_IF_ERROR(Connect(stop_token));
-  connection_->set_deadline(job.deadline);
+  connection_->set_deadline(job.submission_time + GetTimeout());
   absl::Status status = job.run(*connection_);
   if (absl::IsUnavailable(status)) connection_.reset();
   return status;

@@ -32,7 +32,8 @@ class Worker {
     std::function<absl::Status(Connection&)> prepare_connection;
     // If set, the connection closes after this long without a job.
     std::optional<Duration> idle_timeout;
-    // In the first `timeout` of an outage, jobs wait for the server to return.
+    // In the first GetTimeout() of an outage, jobs wait for the server to
+    // return.
     bool should_wait_for_server = false;
     // If set, replaces a connection whose host is no longer the primary.
     std::shared_ptr<PrimaryWatcher> watcher;
@@ -62,6 +63,10 @@ class Worker {
              .fairness_key = fairness_key});
   }
 
+  // Returns `timeout`, or twice that while the watcher reaches a host: a
+  // failover then probably ends the outage. Thread-safe.
+  Duration GetTimeout() const;
+
   // Runs `callback` on the loop, unless the worker is destroyed first.
   void Post(std::function<void()> callback);
 
@@ -72,7 +77,7 @@ class Worker {
     std::function<absl::Status(Connection&)> run;
     std::function<void(absl::Status)> on_done;
     int64_t fairness_key = 0;
-    TimePoint deadline;
+    TimePoint submission_time;
   };
 
   void Enqueue(Job job);

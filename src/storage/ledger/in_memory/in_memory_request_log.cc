@@ -85,6 +85,12 @@ bool InMemoryRequestLog::IsAvailable() const {
          std::ranges::none_of(open_claims_, &OpenClaim::has_failed);
 }
 
+bool InMemoryRequestLog::IsCommitStalled() const {
+  constexpr Duration kMaxRenewalAge = kRenewalInterval * 3 / 2;
+  return !IsAvailable() || !renewal_time_ ||
+         Clock::now() >= *renewal_time_ + kMaxRenewalAge;
+}
+
 bool InMemoryRequestLog::HasPendingWrites() const {
   return ownerships_.HasPendingWrites() || !open_claims_.empty();
 }

@@ -43,8 +43,8 @@ class InMemoryRequestLog final : public Ledger {
   bool IsHealthy() const override { return IsAvailable(); }
   int64_t GetClockSkewSeconds() const override { return 0; }
   bool HasPendingWrites() const override;
+  bool IsCommitStalled() const override;
   // Its spool has no replica, and its requests never expire.
-  bool IsCommitStalled() const override { return !IsAvailable(); }
   SpoolChangeLog& spool_change_log() override { return spool_change_log_; }
   bool AdoptSpoolRecords(std::string_view /*bytes*/) override { return false; }
   void RestartResumeWindow(const RequestQuery& /*query*/,
