@@ -9,6 +9,7 @@
 #include "base/logging.h"
 #include "cli/command.h"
 #include "model/kernels/instruction_set.h"
+#include "protocol/cluster/release.h"
 
 namespace moeserve {
 namespace {
@@ -63,7 +64,7 @@ int RunCommand(const std::string& name, const Command& command, int argc,
 int RunTopLevel(int argc, char** argv) {
   CLI::App app("Serverless mixture-of-experts inference", "moeserve");
   app.footer("Run `moeserve COMMAND --help` for the flags of a command.");
-  app.set_version_flag("--version", "moeserve " MOESERVE_VERSION);
+  app.set_version_flag("--version", "moeserve " + GetRelease());
   for (const auto& [name, command] : GetCommands()) {
     app.add_subcommand(name, command.summary);
   }

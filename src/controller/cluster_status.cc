@@ -20,6 +20,7 @@ void AddNode(const NodeRecord& node, TimePoint now,
   entry.set_machine(node.member.machine());
   entry.set_thread_count(node.member.thread_count());
   entry.set_state(GetStateName(node.member.state()));
+  entry.set_release(heartbeat.release());
   entry.set_uptime_seconds(heartbeat.uptime_seconds());
   entry.set_heartbeat_age_seconds(ToSeconds(now - node.heartbeat_time));
   entry.set_utilization(node.rates.busy_seconds);
@@ -63,6 +64,40 @@ void AddLostControllers(const Membership& membership,
   }
 }
 
+// Takes each controller from the gateway that has run longest, because that has
+// seen the most restarts. Requires AddLostControllers().
+void AddControllers(const Membership& membership, wire::ClusterStatus& status) {
+  std::vector<const wire::Heartbeat*> heartbeats;
+  for (const auto& [address, node] : membership.nodes()) {
+    if (node.IsConnectedAs(wire::ROLE_GATEWAY)) {
+      heartbeats.push_back(&node.heartbeat);
+    }
+  }
+  std::ranges::sort(heartbeats, {}, &wire::Heartbeat::uptime_seconds);
+  std::map<std::string, const wire::ConnectedController*> controllers;
+  for (const wire::Heartbeat* heartbeat : heartbeats) {
+    for (const auto& controller : heartbeat->connected_controllers()) {
+      controllers[controller.address()] = &controller;
+    }
+  }
+  for (const wire::LostController& controller : status.lost_controllers()) {
+    controllers.erase(controller.address());
+  }
+  for (const auto& [address, controller] : controllers) {
+    wire::NodeStatus& entry = *status.add_controllers();
+    entry.set_address(address);
+    entry.set_role("controller");
+    entry.set_machine(controller->identity().machine());
+    entry.set_release(controller->identity().release());
+    entry.set_state(GetStateName(controller->identity().is_draining()
+                                     ? wire::MEMBER_STATE_DRAINING
+                                     : wire::MEMBER_STATE_ACTIVE));
+    if (controller->has_restart_age_seconds()) {
+      entry.set_restart_age_seconds(controller->restart_age_seconds());
+    }
+  }
+}
+
 void AddTenants(const Membership& membership, wire::ClusterStatus& status) {
   std::map<std::string, wire::TenantReport> tenants;
   for (const auto& [address, node] : membership.nodes()) {
@@ -88,11 +123,14 @@ void AddTenants(const Membership& membership, wire::ClusterStatus& status) {
 
 void AddLayers(const ControlPlane& control_plane, wire::ClusterStatus& status) {
   const int expert_count = control_plane.layout().expert_count;
-  for (const ExpertTracker::Layer& layer : control_plane.tracker().layers()) {
+  const ExpertTracker& tracker = control_plane.tracker();
+  for (const ExpertTracker::Layer& layer : tracker.layers()) {
     wire::LayerStatus& entry = *status.add_layers();
     entry.mutable_expert_call_counts()->Resize(expert_count, 0);
-    entry.mutable_expert_calls_per_second()->Add(
-        layer.call_rates.begin(), layer.call_rates.begin() + expert_count);
+    for (int expert = 0; expert < expert_count; ++expert) {
+      entry.add_expert_calls_per_second(layer.call_rates[expert] /
+                                        tracker.GetCallRateCoverage());
+    }
   }
   for (const auto& [address, node] : control_plane.membership().nodes()) {
     for (const auto& report : node.heartbeat.expert_host().layers()) {
@@ -176,6 +214,7 @@ wire::ClusterStatus MakeClusterStatus(const ControlPlane& control_plane,
     AddNode(node, now, status);
   }
   AddLostControllers(control_plane.membership(), status);
+  AddControllers(control_plane.membership(), status);
   AddTenants(control_plane.membership(), status);
   AddLayers(control_plane, status);
   for (int layer = 0; layer < layout.layer_count; ++layer) {

@@ -29,6 +29,7 @@ void AddNodeSummary(const wire::NodeStatus& node,
   entry.set_role(node.role());
   entry.set_machine(node.machine());
   entry.set_state(node.state());
+  entry.set_release(node.release());
   if (node.has_restart_age_seconds() &&
       node.restart_age_seconds() < kRecentRestartSeconds) {
     entry.set_restart_age_seconds(
@@ -37,7 +38,10 @@ void AddNodeSummary(const wire::NodeStatus& node,
   if (node.state() == "unreachable" ||
       node.heartbeat_age_seconds() >= kStaleHeartbeatSeconds) {
     entry.set_stale_seconds(RoundToHundredths(node.heartbeat_age_seconds()));
-  } else if (node.has_gateway()) {
+    return;
+  }
+  if (node.uptime_seconds() == 0) return;  // Its counters are unknown.
+  if (node.has_gateway()) {
     const wire::GatewayReport& report = node.gateway();
     entry.set_stream_count(report.stream_count());
     entry.set_dependency_error(report.dependency_error());
@@ -119,6 +123,9 @@ wire::ClusterSummary MakeClusterSummary(const wire::ClusterStatus& status,
   *summary.mutable_traffic() = traffic_window.SummarizeTraffic();
   for (const wire::NodeStatus& node : status.nodes()) {
     AddNodeSummary(node, summary);
+  }
+  for (const wire::NodeStatus& controller : status.controllers()) {
+    AddNodeSummary(controller, summary);
   }
   for (const wire::LostController& controller : status.lost_controllers()) {
     wire::NodeSummary& entry = *summary.add_nodes();

@@ -137,6 +137,33 @@ TEST_F(ClusterSummaryTest, ListsAFailedProcessFor30SecondsAfterItsRestart) {
   EXPECT_FALSE(AdvanceSeconds(30).nodes(1).has_restart_age_seconds());
 }
 
+TEST_F(ClusterSummaryTest, CallRatesAreCompleteSoonAfterTheControllersStart) {
+  wire::LayerReport& report = *StartNode(wire::ROLE_EXPERT_HOST, "worker")
+                                   .mutable_expert_host()
+                                   ->add_layers();
+  report.add_expert_call_counts(1000);
+  AdvanceSeconds(1);
+  std::vector<double> rates;
+  for (int second = 0; second < 20; ++second) {
+    report.set_expert_call_counts(0, report.expert_call_counts(0) + 100);
+    rates.push_back(AdvanceSeconds(1).layers(0).expert_calls_per_second(0));
+  }
+
+  EXPECT_GT(rates.back(), 70);
+  EXPECT_NEAR(rates.front(), rates.back(), 1);
+}
+
+TEST_F(ClusterSummaryTest, OmitsTheMemoryOfANodeWithoutAHeartbeat) {
+  wire::ClusterStatus status;
+  wire::NodeStatus& node = *status.add_nodes();
+  node.set_state("active");
+  node.mutable_expert_host();
+  EXPECT_FALSE(MakeClusterSummary(status, window_).nodes(0).has_memory_bytes());
+
+  node.set_uptime_seconds(1);
+  EXPECT_TRUE(MakeClusterSummary(status, window_).nodes(0).has_memory_bytes());
+}
+
 TEST_F(ClusterSummaryTest, StaysSmallWith200MachinesAnd400Tenants) {
   std::vector<wire::ExpertHostReport*> hosts;
   for (int index = 0; index < 200; ++index) {

@@ -4,11 +4,13 @@
 
 #include <utility>
 
+#include "base/crypto.h"
 #include "base/status_macros.h"
 #include "controller/cluster_status.h"
 #include "controller/cluster_summary.h"
 #include "controller/message_json.h"
 #include "protocol/cluster/cluster_agent.h"
+#include "protocol/cluster/release.h"
 
 namespace moeserve {
 namespace {
@@ -59,16 +61,23 @@ ControllerServer::ControllerServer(NodeRuntime& runtime,
       metrics_(runtime.metrics()),
       ledger_watcher_(options.ledger_monitors, runtime.metrics()),
       owner_call_server_(runtime.event_loop(), options.ledger_url),
-      update_timer_(runtime.event_loop()) {}
+      update_timer_(runtime.event_loop()) {
+  identity_.set_process_id(GenerateRandomUint64());
+  identity_.set_machine(runtime.options().machine);
+  identity_.set_release(GetRelease());
+}
 
 void ControllerServer::Resign(std::function<void()> on_done) {
-  has_resigned_ = true;
+  identity_.set_is_draining(true);
   control_plane_.StopLeading();
+  for (const auto& [address, connection] : connections_) {
+    SendIdentity(*connection);
+  }
   lease_->Resign(std::move(on_done));
 }
 
 void ControllerServer::HandleLeadership(const Leadership& leadership) {
-  if (leadership.is_leader && !has_resigned_) {
+  if (leadership.is_leader && !identity_.is_draining()) {
     control_plane_.StartLeading(leadership.epoch, Clock::now());
     spdlog::info("leading epoch={}", control_plane_.leader_epoch());
   } else {
@@ -122,6 +131,7 @@ absl::Status ControllerServer::HandleHeartbeat(
     addresses_[&connection] = address;
     spdlog::info("{} {} connected", GetRoleName(heartbeat.member().role()),
                  address);
+    SendIdentity(connection);
   } else if (known->second != address) {
     return absl::InvalidArgumentError(
         fmt::format("address must remain {}; got {}", known->second, address));
@@ -138,6 +148,13 @@ absl::Status ControllerServer::HandleHeartbeat(
     lease_->RestartCandidacy();
   }
   return absl::OkStatus();
+}
+
+void ControllerServer::SendIdentity(Connection& connection) {
+  wire::ControllerMessage message;
+  message.set_leader_epoch(control_plane_.leader_epoch());
+  *message.mutable_identity() = identity_;
+  connection.Send(MessageType::kControllerMessage, message);
 }
 
 void ControllerServer::SendStatus(Connection& connection,

@@ -55,6 +55,7 @@ class ControllerServer {
   absl::Status HandleFrame(Connection& connection, const Frame& frame);
   absl::Status HandleHeartbeat(Connection& connection,
                                const wire::Heartbeat& heartbeat);
+  void SendIdentity(Connection& connection);
   void SendStatus(Connection& connection, const wire::StatusRequest& request);
   void RemoveConnection(Connection& connection, const absl::Status& reason);
   // Runs Update() after `delay`, unless it is due earlier.
@@ -76,7 +77,7 @@ class ControllerServer {
   TrafficWindow traffic_window_{control_plane_.membership()};
   CachedJson status_json_;
   CachedJson summary_json_;
-  bool has_resigned_ = false;
+  wire::ControllerIdentity identity_;
   std::unique_ptr<LeaderLease> lease_;
   std::unique_ptr<RpcServer> server_;
 };

@@ -4,12 +4,14 @@ import json
 import os
 import re
 import shutil
+import signal
 
 import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
+from harness.deployment import try_get_json
 from harness.load import (LONG_BODY, NO_ADMISSION_LIMITS, SHORT_BODY, freeze_processes,
                           kill_processes, wait_for_status)
 from harness.program import wait_until
@@ -131,9 +133,9 @@ def test_shows_throttled_tenant_failed_node_and_lost_controller(browser, start_c
     host = cluster.get_processes("expert-host")[0]
     kill_processes([host["pid"]])
     wait_for_text(browser, "#nodes tr:has(.unreachable)", host["address"])
-    state, *load = get_texts(browser, "#nodes tbody tr:first-child td")[3:]
+    state, *load = get_texts(browser, "#nodes tbody tr:first-child td")[3:7]
     assert re.fullmatch(r"lost, last seen \d+ s ago", state) and load == 3 * ["–"]
-    wait_for_text(browser, "#banner", "Lost 1 of 4 nodes")
+    wait_for_text(browser, "#banner", "Lost 1 of 5 nodes")
 
     kill_processes(cluster.get_pids("controller"))
     wait_for_text(browser, "#banner", "Cannot read the status")
@@ -159,6 +161,8 @@ def test_verdict_names_a_frozen_ledger_and_frozen_expert_hosts(browser, start_cl
     wait_for_text(browser, "#verdict", "Healthy")
     with freeze_processes(cluster.get_pids("expert-host")):
         wait_for_text(browser, "#banner.critical", "No expert-host is reachable")
+        assert get_texts(browser, "#memory-chart b")[0] == "–"
+        assert "– copies of the experts" in get_texts(browser, "#summary")[0]
 
 
 def test_verdict_shows_stalled_streams(browser, start_cluster):
@@ -257,7 +261,7 @@ def test_shows_a_frozen_standby_controller(browser, start_cluster):
         wait_until(lambda: any(standby["address"] in row
                                for row in get_texts(browser, "#nodes tr:has(.unreachable)")),
                    "the lost controller", timeout=10)
-        wait_for_text(browser, "#banner", "Lost 1 of 5 nodes")
+        wait_for_text(browser, "#banner", "Lost 1 of 6 nodes")
     wait_for_text(browser, "#verdict", "Idle")
 
 
@@ -270,6 +274,28 @@ def test_shows_a_node_that_restarted_before_it_counted_as_lost(browser, start_cl
 
     wait_for_text(browser, "#banner", f"Restarted after a failure: expert-host {host['address']}")
     wait_for_text(browser, "#nodes tbody tr:first-child .warning", "restarted")
+
+
+def test_shows_the_restart_of_a_failed_controller_but_not_of_a_stopped_one(browser, start_cluster):
+    cluster = start_cluster(controllers=2)
+    open_dashboard(browser, cluster)
+    stopped, killed = cluster.get_processes("controller")
+    admin = cluster.make_admin_client()
+
+    def list_controllers():
+        return [controller for controller in (try_get_json(admin, "/admin/status") or {}).get(
+            "controllers", []) if controller["release"] and controller["state"] == "active"]
+    wait_until(lambda: len(list_controllers()) == 2, "both controllers")
+
+    os.kill(stopped["pid"], signal.SIGTERM)
+    wait_until(lambda: stopped["pid"] not in cluster.get_pids("controller"), "its restart")
+    kill_processes([killed["pid"]])
+
+    wait_for_text(browser, "#banner", f"Restarted after a failure: controller {killed['address']}")
+    wait_for_text(browser, "#nodes tbody tr:first-child .warning", "restarted")
+    wait_until(lambda: len(list_controllers()) == 2, "both controllers")
+    assert [controller["address"] for controller in list_controllers()
+            if "restart_age_seconds" in controller] == [killed["address"]]
 
 
 @pytest.mark.parametrize("gap_limit, delay, problem", [

@@ -37,8 +37,11 @@ def test_status_command_prints_table_and_json(cluster, client, temporary_directo
     assert status["model"] == description["model"]
     assert len(status["nodes"]) == 5
     assert "ledger" not in table.lower()  # It is not replicated.
-    for node in status["nodes"]:
-        assert re.search(rf"^{node['role']} +{node['address']} .* active", table, re.MULTILINE)
+    release = run_moeserve("--version").stdout.split()[1]
+    assert status["controller"]["address"] in [node["address"] for node in status["controllers"]]
+    for node in status["nodes"] + status["controllers"]:
+        assert re.search(rf"^{node['role']} +{node['address']} .* active +{release}", table,
+                         re.MULTILINE)
     key_file.write_text("the-key-of-another-cluster")
     result = run_moeserve("status", "--url", description["gateways"][0], "--admin-key-file",
                           key_file, check=False)

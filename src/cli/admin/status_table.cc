@@ -22,6 +22,7 @@ std::string FormatBytes(uint64_t byte_count) {
 }
 
 std::string DescribeLoad(const wire::NodeStatus& node) {
+  if (node.uptime_seconds() == 0) return "unknown";
   if (node.has_gateway()) {
     return fmt::format("{} streams", node.gateway().stream_count());
   }
@@ -33,19 +34,31 @@ std::string DescribeLoad(const wire::NodeStatus& node) {
   return FormatBytes(node.expert_host().resident_bytes()) + " resident";
 }
 
+std::string DescribeRelease(const wire::NodeStatus& node) {
+  return node.release().empty() ? "unknown" : node.release();
+}
+
 std::string FormatNodes(const wire::ClusterStatus& status) {
   std::vector<Row> rows;
+  for (const wire::NodeStatus& node : status.controllers()) {
+    rows.push_back({node.role(), node.address(), node.machine(), node.state(),
+                    DescribeRelease(node), "-", "-", "-"});
+  }
+  for (const wire::LostController& controller : status.lost_controllers()) {
+    rows.push_back({"controller", controller.address(), "-", "unreachable",
+                    "unknown", "-", "-", "-"});
+  }
   for (const wire::NodeStatus& node : status.nodes()) {
     rows.push_back({node.role(), node.address(), node.machine(), node.state(),
-                    std::to_string(node.thread_count()),
+                    DescribeRelease(node), std::to_string(node.thread_count()),
                     node.has_gateway()
                         ? "-"
                         : fmt::format("{:.0f}%", 100 * node.utilization()),
                     DescribeLoad(node)});
   }
   std::ranges::sort(rows);
-  rows.insert(rows.begin(), {"ROLE", "ADDRESS", "MACHINE", "STATE", "THREADS",
-                             "BUSY", "LOAD"});
+  rows.insert(rows.begin(), {"ROLE", "ADDRESS", "MACHINE", "STATE", "RELEASE",
+                             "THREADS", "BUSY", "LOAD"});
   return FormatColumns(rows);
 }
 

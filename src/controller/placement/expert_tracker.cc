@@ -12,6 +12,8 @@ namespace {
 // Time constants of the exponential moving averages.
 constexpr double kCallRateSeconds = 2;
 constexpr double kWorkRateSeconds = 15;
+// The least time that the first difference of two reports covers.
+constexpr double kMinCoveredSeconds = 0.25;
 // Priors, in calls per second, that decide the loads when calls are rare.
 constexpr double kPriorExpertRate = 0.1;
 constexpr double kPriorLayerRate = 500;
@@ -57,6 +59,7 @@ ExpertTracker::ExpertTracker(const BlockLayout& layout)
 void ExpertTracker::RecordReport(const std::string& address,
                                  const wire::ExpertHostReport& report,
                                  TimePoint now, Duration delay) {
+  if (!first_report_time_) first_report_time_ = now;
   Host& host = hosts_[address];
   host.idle_timeout = FromSeconds(report.idle_timeout_seconds());
   host.layers.resize(layout_.layer_count);
@@ -114,6 +117,13 @@ void ExpertTracker::AdvanceTime(TimePoint now) {
       rate = rate > 1e-3 ? rate * factor : 0;
     layer.work_rate *= std::exp(-seconds / kWorkRateSeconds);
   }
+}
+
+double ExpertTracker::GetCallRateCoverage() const {
+  if (!first_report_time_) return 1;
+  const double seconds = std::max(
+      ToSeconds(last_advance_time_ - *first_report_time_), kMinCoveredSeconds);
+  return -std::expm1(-seconds / kCallRateSeconds);
 }
 
 std::vector<ExpertValues> ExpertTracker::EstimateExpertLoads() const {

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -71,6 +72,10 @@ class ExpertTracker {
   // Ages the call rates. Call it a few times per second.
   void AdvanceTime(TimePoint now);
 
+  // Layer::call_rates are moving averages that start at zero. Returns the
+  // fraction of a constant rate that they have reached, in (0, 1].
+  double GetCallRateCoverage() const;
+
   // Returns PlacementProblem::expert_loads. Every token passes through every
   // layer, so all layers get load 1 regardless of noise, except the last, which
   // most prompt tokens skip.
@@ -87,6 +92,7 @@ class ExpertTracker {
   std::map<std::string, Host> hosts_;
   std::vector<Layer> layers_;
   TimePoint last_advance_time_;
+  std::optional<TimePoint> first_report_time_;
 };
 
 }  // namespace moeserve

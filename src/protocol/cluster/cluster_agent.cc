@@ -8,6 +8,7 @@
 #include "base/crypto.h"
 #include "base/status_macros.h"
 #include "protocol/cluster/cluster_table.h"
+#include "protocol/cluster/release.h"
 
 namespace moeserve {
 namespace {
@@ -119,11 +120,21 @@ wire::NodeMessage ClusterAgent::MakeHeartbeat() const {
   heartbeat.set_uptime_seconds(ToSeconds(Clock::now() - start_time_));
   heartbeat.set_highest_epoch(highest_epoch_);
   if (table_) *heartbeat.mutable_table_version() = table_->version();
+  heartbeat.set_release(GetRelease());
   for (const ControllerLink& link : links_) {
-    if (link.client->GetConnection() != nullptr) continue;
-    wire::LostController& controller = *heartbeat.add_lost_controllers();
-    controller.set_address(link.address);
-    controller.set_stale_seconds(ToSeconds(Clock::now() - link.close_time));
+    if (link.client->GetConnection() == nullptr) {
+      wire::LostController& controller = *heartbeat.add_lost_controllers();
+      controller.set_address(link.address);
+      controller.set_stale_seconds(ToSeconds(Clock::now() - link.close_time));
+    } else if (member_.role() == wire::ROLE_GATEWAY) {
+      auto& controller = *heartbeat.add_connected_controllers();
+      controller.set_address(link.address);
+      *controller.mutable_identity() = link.identity;
+      if (link.restart_time) {
+        controller.set_restart_age_seconds(
+            ToSeconds(Clock::now() - *link.restart_time));
+      }
+    }
   }
   return message;
 }
@@ -161,6 +172,12 @@ absl::Status ClusterAgent::HandleMessage(ControllerLink& link,
     handlers_.on_stop_admission(message.stop_admission());
   } else if (message.has_drain_complete() && is_from_leader) {
     CompleteDrain();
+  } else if (message.has_identity()) {
+    if (link.identity.process_id() != 0 && !link.identity.is_draining() &&
+        link.identity.process_id() != message.identity().process_id()) {
+      link.restart_time = Clock::now();
+    }
+    link.identity = message.identity();
   }
   return absl::OkStatus();
 }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -76,7 +77,10 @@ class ClusterAgent {
     std::unique_ptr<RpcClient> client;
     uint64_t leader_epoch = 0;  // Zero unless it is connected and leads.
     std::string address;
-    TimePoint close_time;  // Or the start of the agent.
+    TimePoint close_time;               // Or the start of the agent.
+    wire::ControllerIdentity identity;  // Of the last process that sent one.
+    // When that process replaced one that had not resigned.
+    std::optional<TimePoint> restart_time;
   };
 
   struct PendingStatusRequest {

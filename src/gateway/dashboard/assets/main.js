@@ -3,7 +3,7 @@
 import {InvalidKeyError, fetchJson, validateKey} from "./admin_api.js";
 import {Chart} from "./chart.js";
 import {ExpertMap} from "./expert_map.js";
-import {formatAge, formatBytes, formatCount, formatSeconds} from "./format.js";
+import {formatAge, formatBytes, formatCount, formatIfKnown, formatSeconds} from "./format.js";
 import {HealthMonitor} from "./health.js";
 import {estimateQuantile} from "./latency.js";
 import {updateHotExpertTable, updateNodeTable, updateTenantTable} from "./tables.js";
@@ -35,8 +35,12 @@ function setText(elementId, text) {
   document.getElementById(elementId).textContent = text;
 }
 
+// Sums the nodes that are not lost. Returns null if there is none, or if one has yet to report.
 function sumMemoryBytes(nodes, role) {
-  return nodes.reduce((sum, node) => sum + (node.role === role ? node.memory_bytes ?? 0 : 0), 0);
+  const byteCounts = nodes.filter((node) => node.role === role && !("stale_seconds" in node))
+                          .map((node) => node.memory_bytes);
+  if (byteCounts.length === 0 || byteCounts.includes(undefined)) return null;
+  return byteCounts.reduce((sum, byteCount) => sum + byteCount);
 }
 
 function updateCharts({traffic, nodes}, now) {
@@ -55,9 +59,10 @@ function updateCharts({traffic, nodes}, now) {
 
 function showSummary(summary, now) {
   if (summary.traffic.is_incomplete) throw new Error("The controller has just started.");
-  const copyCount = sumMemoryBytes(summary.nodes, "expert-host") / summary.model_expert_bytes;
+  const copyCount = formatIfKnown(sumMemoryBytes(summary.nodes, "expert-host"),
+                                  (bytes) => (bytes / summary.model_expert_bytes).toFixed(2));
   setText("summary", `${summary.model} · block size ${summary.block_size} · ` +
-                     `${copyCount.toFixed(2)} copies of the experts resident`);
+                     `${copyCount} copies of the experts resident`);
   setText("needed-nodes", `needed: expert hosts ${summary.needed_expert_host_count}, ` +
                           `orchestrators ${summary.needed_orchestrator_count}`);
   showVerdict(healthMonitor.runChecks(summary, now), summary.traffic);

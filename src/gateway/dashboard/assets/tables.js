@@ -86,8 +86,11 @@ function describeState(node) {
 const describeTenant = ({name, settings}) =>
     !settings || settings.state === "active" ? name : `${name} (${settings.state})`;
 
+const describeNode = (node) =>
+    [node.role, node.address, node.machine, describeState(node), node.release].join(" ");
+
 const nodeTable = new SearchableTable(
-    "nodes", (node) => `${node.role} ${node.address} ${node.machine} ${describeState(node)}`, [
+    "nodes", describeNode, [
       {title: "Role", getText: (node) => node.role},
       {title: "Address", getText: (node) => node.address},
       {title: "Machine", getText: (node) => node.machine},
@@ -99,6 +102,7 @@ const nodeTable = new SearchableTable(
       makeNumberColumn("Busy", "utilization", formatPercent),
       makeNumberColumn("Streams", "stream_count"),
       makeNumberColumn("Memory", "memory_bytes", formatBytes),
+      {title: "Release", getText: (node) => node.release || "–"},
     ]);
 
 const tenantTable = new SearchableTable("tenants", describeTenant, [
