@@ -4,6 +4,7 @@ import argparse
 import json
 import os
 import sys
+import urllib.parse
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +13,7 @@ from host_files import HostFiles
 from inventory import Host, Inventory, load_inventory
 from ledger import add_ledger, list_monitor_addresses
 from nodes import add_node, check_ports, list_nodes
+from rollout_plan import build_rollout_plan, record_removed_hosts
 from secret_store import SecretStore
 from toml_table import InventoryError
 
@@ -38,12 +40,19 @@ def list_health_targets(inventory: Inventory) -> list[dict[str, Any]]:
             for host, role, url in entries]
 
 
-def check_ledger_hosts(inventory: Inventory, health_targets_file: Path) -> None:
-    """The election rule is safe only if all members have the same list of members."""
+def read_health_targets(path: Path) -> list[dict[str, Any]]:
     try:
-        previous_targets = json.loads(health_targets_file.read_text())
+        return list(json.loads(path.read_text()))
     except (FileNotFoundError, json.JSONDecodeError):
-        return  # No earlier run has completed that file.
+        return []  # No earlier run has completed that file.
+
+
+def collect_addresses(targets: list[dict[str, Any]]) -> set[str]:
+    return {str(urllib.parse.urlsplit(target["targets"][0]).hostname) for target in targets}
+
+
+def check_ledger_hosts(inventory: Inventory, previous_targets: list[dict[str, Any]]) -> None:
+    """The election rule is safe only if all members have the same list of members."""
     previous, current = ({target["labels"]["machine"]: target["targets"] for target in targets
                           if target["labels"]["role"] == "ledger"} for targets in (
         previous_targets, list_health_targets(inventory)))
@@ -55,7 +64,8 @@ def check_ledger_hosts(inventory: Inventory, health_targets_file: Path) -> None:
 
 
 def write_deployment(inventory: Inventory, output_directory: Path) -> None:
-    check_ledger_hosts(inventory, output_directory / "health-targets.json")
+    previous_targets = read_health_targets(output_directory / "health-targets.json")
+    check_ledger_hosts(inventory, previous_targets)
     secrets = SecretStore(output_directory / "secrets")
     files_by_name = {host.name: build_host_files(host, inventory, secrets)
                      for host in inventory.hosts}
@@ -65,11 +75,13 @@ def write_deployment(inventory: Inventory, output_directory: Path) -> None:
         archive.unlink()
     for name, files in files_by_name.items():
         files.write_archive(archive_directory / f"{name}.tar")
-    worker_names = inventory.autoscaling_flags.get("workers", [])
-    assert isinstance(worker_names, list)
+    removed_directory = output_directory / "removed-hosts"
+    record_removed_hosts(collect_addresses(previous_targets), inventory, removed_directory)
+    (output_directory / "rollout.json").write_text(json.dumps(
+        build_rollout_plan(inventory, files_by_name, secrets, removed_directory), indent=2))
     targets = [{"targets": [node.format_address(inventory, "-metrics")],
                 "labels": {"machine": node.host.name, "__scheme__": "https"}
-                | ({"autoscaled": "true"} if node.host.name in worker_names else {})}
+                | ({"autoscaled": "true"} if inventory.is_autoscaled(node.host) else {})}
                for node in list_nodes(inventory.hosts)]
     (output_directory / "prometheus-targets.json").write_text(json.dumps(targets, indent=2))
     (output_directory / "health-targets.json").write_text(

@@ -67,6 +67,13 @@ class HostFiles:
         self.add_file(f"{UNIT_DIRECTORY}/{unit}", header + "\n".join(settings) + "\n")
         self._units.append(unit)
 
+    def get_contents(self) -> dict[str, str]:
+        """Returns a copy of the added files, by absolute path."""
+        return dict(self._contents)
+
+    def list_units(self) -> list[str]:
+        return list(self._units)
+
     def write_archive(self, path: Path) -> None:
         """Writes a tar archive to extract in /. It has no directory entries, which would change
         the modes of existing directories. Secrets belong to root until systemd-tmpfiles runs."""

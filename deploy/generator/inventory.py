@@ -1,11 +1,13 @@
 """Parses and validates the inventory of hosts."""
 
+import collections
 import dataclasses
 import ipaddress
 import re
 import tomllib
 from pathlib import Path
 
+from addresses import expand_range, resolve_address
 from backup_table import MOUNTED_TYPES, parse_backup_options
 from flag_table import FLAG_TABLE, validate_flag_value, describe_unknown_flag
 from toml_table import InventoryError, Table
@@ -61,6 +63,7 @@ class Inventory:
     autoscaling_flags: Flags  # Of the controllers; empty without autoscaling.
     other_ledger_clients: list[ipaddress.IPv4Address]
     backup_options: dict[str, str]  # Of pgBackRest; empty without backups.
+    install_settings: dict[str, str | int]  # The table `install`, with absolute paths.
 
     def list_backup_unit_settings(self) -> list[str]:
         """Relaxes the sandbox for mounted repositories. ReadWritePaths is resolved when a unit
@@ -76,6 +79,9 @@ class Inventory:
 
     def get_hosts(self, role: str) -> list[Host]:
         return [host for host in self.hosts if role in host.roles]
+
+    def is_autoscaled(self, host: Host) -> bool:
+        return bool(self.autoscaling_flags) and set(host.roles) == WORKER_ROLES
 
 
 def parse_flags(parent: Table) -> dict[str, Flags]:
@@ -94,21 +100,41 @@ def parse_flags(parent: Table) -> dict[str, Flags]:
     return {role: roles.get_table(role).values for role in NODE_ROLES}
 
 
-def parse_host(name: str, table: Table, cluster_flags: dict[str, Flags]) -> Host:
-    if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}", name):
-        raise InventoryError(
-            f"a host name must have 1 to 63 ASCII letters, digits or . _ -; got {name!r}")
+def parse_hosts(name_pattern: str, table: Table, cluster_flags: dict[str, Flags]) -> list[Host]:
+    names = expand_range(name_pattern, "a host name")
+    for name in names:
+        if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}", name):
+            raise InventoryError(
+                f"a host name must have 1 to 63 ASCII letters, digits or . _ -; got {name!r}")
     table.check_keys(("address", "roles", "gateway-count", "flags"))
-    try:
-        address = ipaddress.IPv4Address(table.get_value("address", ""))
-    except ValueError as error:
-        raise InventoryError(f"{table.prefix}address must be an IPv4 address: {error}") from error
+    address_key = f"{table.prefix}address"
+    addresses = expand_range(table.get_value("address", ""), address_key)
+    if len(addresses) != len(names):
+        raise InventoryError(f"{address_key} must have as many addresses as {name_pattern} has "
+                             f"names, {len(names)}; got {len(addresses)}")
     roles: list[str] = table.get_value("roles", [])
     table.check_value(bool(roles) and all(role in ROLES for role in roles), "roles",
                       f"one or more of {', '.join(ROLES)}")
-    flags = parse_flags(table)
-    return Host(name, address, roles, table.get_integer("gateway-count", 1, MAX_GATEWAY_COUNT),
-                {role: cluster_flags[role] | flags[role] for role in NODE_ROLES})
+    gateway_count = table.get_integer("gateway-count", 1, MAX_GATEWAY_COUNT)
+    flags = {role: cluster_flags[role] | values for role, values in parse_flags(table).items()}
+    return [Host(name, resolve_address(address, address_key), roles, gateway_count, flags)
+            for name, address in zip(names, addresses)]
+
+
+def parse_install_settings(table: Table, base_directory: Path) -> dict[str, str | int]:
+    source_keys = ("model-source", "certificate-source", "key-source")
+    table.check_keys(("model-preset", "model-seed", *source_keys))
+    settings: dict[str, str | int] = {
+        key: str((base_directory / Path(table.get_value(key, "")).expanduser()).absolute())
+        for key in source_keys if key in table.values}
+    if table.values.keys() & {"model-preset", "model-seed"}:
+        table.check_value("model-source" not in settings, "model-source",
+                          "absent with model-preset")
+        settings["model-preset"] = table.get_value("model-preset", "")
+        settings["model-seed"] = table.get_value("model-seed", 0)
+        for key in ("model-preset", "model-seed"):
+            table.check_value(key in table.values, key, "set to generate a model")
+    return settings
 
 
 def parse_endpoint(table: Table) -> Endpoint:
@@ -138,7 +164,8 @@ def parse_max_connections(table: Table) -> int:
 def parse_other_clients(table: Table) -> list[ipaddress.IPv4Address]:
     addresses: list[object] = table.get_value("other-clients", [])
     try:
-        return [ipaddress.IPv4Address(str(address)) for address in addresses]
+        return [ipaddress.IPv4Address(address) for pattern in addresses
+                for address in expand_range(str(pattern), "ledger.other-clients")]
     except ValueError as error:
         raise InventoryError(f"ledger.other-clients must be IPv4 addresses: {error}") from error
 
@@ -174,6 +201,9 @@ def check_ledger_connections(inventory: Inventory) -> None:
 
 
 def check_topology(inventory: Inventory) -> None:
+    for name, count in collections.Counter(host.name for host in inventory.hosts).items():
+        if count > 1:
+            raise InventoryError(f"host {name} must be listed once; got {count} times")
     names_by_address: dict[ipaddress.IPv4Address, str] = {}
     for host in inventory.hosts:
         other_name = names_by_address.setdefault(host.address, host.name)
@@ -189,10 +219,11 @@ def check_topology(inventory: Inventory) -> None:
 def load_inventory(path: Path) -> Inventory:
     table = Table(tomllib.loads(path.read_text(encoding="utf-8-sig")))
     table.check_keys(("program", "model-dir", "endpoint", "ports", "ledger", "backup", "flags",
-                      "autoscaling", "hosts"))
+                      "autoscaling", "install", "hosts"))
     hosts = table.get_table("hosts")
     cluster_flags = parse_flags(table)
-    host_list = [parse_host(name, hosts.get_table(name), cluster_flags) for name in hosts.values]
+    host_list = [host for pattern in hosts.values
+                 for host in parse_hosts(pattern, hosts.get_table(pattern), cluster_flags)]
     inventory = Inventory(
         hosts=host_list,
         autoscaling_flags=parse_autoscaling(table.get_table("autoscaling"), host_list),
@@ -202,7 +233,8 @@ def load_inventory(path: Path) -> Inventory:
         ports=parse_ports(table.get_table("ports")),
         max_ledger_connections=parse_max_connections(table.get_table("ledger")),
         other_ledger_clients=parse_other_clients(table.get_table("ledger")),
-        backup_options=parse_backup_options(table.get_table("backup")))
+        backup_options=parse_backup_options(table.get_table("backup")),
+        install_settings=parse_install_settings(table.get_table("install"), path.parent))
     check_topology(inventory)
     check_ledger_connections(inventory)
     return inventory

@@ -70,8 +70,8 @@ class NamespaceHost:
              model_directory], stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         assert self._unshare.stdout.readline() == b"ready\n"
         self._init = psutil.Process(self._unshare.pid).children()[0]
-        self._enter_command = ["nsenter", f"--target={self._init.pid}", "--net", "--mount", "--pid",
-                               "--ipc", "env", "--ignore-environment", "PATH=/usr/sbin:/usr/bin"]
+        self.enter_command = ["nsenter", f"--target={self._init.pid}", "--net", "--mount", "--pid",
+                              "--ipc", "env", "--ignore-environment", "PATH=/usr/sbin:/usr/bin"]
         self._link = f"veth{self._init.pid}"
         run_ip(f"link add {self._link} type veth peer name eth0 netns {self._init.pid}")
         run_ip(f"link set {self._link} master bridge0 up")
@@ -81,14 +81,14 @@ class NamespaceHost:
         self.run("ip", "address", "add", f"{address}/24", "dev", "eth0")
 
     def run(self, *command, check=True):
-        result = subprocess.run([*self._enter_command, *command], capture_output=True, text=True,
+        result = subprocess.run([*self.enter_command, *command], capture_output=True, text=True,
                                 timeout=TIMEOUT_SECONDS)
         assert not check or result.returncode == 0, result.stdout + result.stderr
         return result
 
     def start_process(self, *command):
         """Returns a Popen whose stdout is a text pipe. It ends with the host at the latest."""
-        return subprocess.Popen([*self._enter_command, *command], stdout=subprocess.PIPE, text=True)
+        return subprocess.Popen([*self.enter_command, *command], stdout=subprocess.PIPE, text=True)
 
     def install(self, archive):
         self.run(REPOSITORY_ROOT / "deploy/install_host.sh", archive)
@@ -108,7 +108,7 @@ class NamespaceHost:
         """Does not restart it."""
         with open(self.get_log_file(unit), "a") as log:
             self._services[unit] = subprocess.Popen(
-                [*self._enter_command, "python3", "-IS", UNIT_LAUNCHER, unit], stdout=log,
+                [*self.enter_command, "python3", "-IS", UNIT_LAUNCHER, unit], stdout=log,
                 stderr=log)
 
     def get_unit_process(self, unit):
