@@ -1,10 +1,13 @@
 #include "bench/simulation/traffic.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <utility>
+#include <vector>
 
 #include "bench/simulation/simulated_model.h"
+#include "model/text/tokenizer_generator.h"
 
 namespace moeserve::simulation {
 namespace {
@@ -26,6 +29,16 @@ bench::Trace GenerateFlood(const Flood& flood, int tenant, uint64_t seed) {
     request.arrival_s = request_index / flood.rate;
   }
   return trace;
+}
+
+// A generated model continues in the topic of its context, and the simulated
+// one in that of the last token. So that token gets the most frequent topic.
+void EndPromptOnTopic(std::vector<TokenId>& prompt) {
+  std::array<int, kTopicCount> token_counts{};
+  for (const TokenId token : prompt) ++token_counts[token / kTokensPerTopic];
+  const int topic =
+      std::ranges::max_element(token_counts) - token_counts.begin();
+  prompt.back() = topic * kTokensPerTopic + prompt.back() % kTokensPerTopic;
 }
 
 // The simulated model's output is known in advance, so a turn need not wait.
@@ -74,6 +87,7 @@ bench::Trace GenerateTraffic(const TrafficOptions& options, double end_s,
     bench::MergeTraces(trace, workload.GenerateTrace(rate, duration_s, index),
                        start_s);
   }
+  for (bench::TraceRequest& request : trace) EndPromptOnTopic(request.prompt);
   ExpandConversations(trace);
   // An open-ended request asks for the rest of the context, and its client
   // stops at the expected length, which the server cannot know.

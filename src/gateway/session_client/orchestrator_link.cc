@@ -57,6 +57,8 @@ OrchestratorCandidate OrchestratorLink::MakeCandidate(
   OrchestratorCandidate candidate =
       view_.MakeCandidate(request, sessions_.size());
   candidate.address_hash = address_hash_;
+  candidate.can_send_pages =
+      candidate.cached_token_count > 0 && CanSendPages(Clock::now());
   return candidate;
 }
 

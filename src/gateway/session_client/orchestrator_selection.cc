@@ -21,6 +21,9 @@ constexpr size_t kPrefixKeyTokenCount = 32;
 // speed. A tenant's prefix spreads under load before a conversation moves.
 constexpr double kCacheMissSeconds = 4;
 constexpr double kMaxCacheSpeedup = 5;
+// The same if the prefix can be fetched, which costs the tenant nothing. A
+// prefix then moves to the streams with similar experts.
+constexpr double kPrefixFetchSeconds = 0.5;
 // The cost of holding exactly one's share of the sessions. It grows with the
 // fourth power of the session count, so it bounds every affinity.
 constexpr double kFullShareSeconds = 1;
@@ -151,7 +154,7 @@ double ComputeSharingSeconds(const OrchestratorCandidate& candidate,
 }
 
 // `preferred` has the longest cached prefix. Only load may cause a cache miss,
-// so a candidate with a shorter one gains nothing by sharing.
+// so a candidate that cannot fetch it gains nothing by sharing.
 double ComputeAffinitySeconds(const OrchestratorCandidate& candidate,
                               const OrchestratorCandidate& preferred,
                               const RoutingRequest& request,
@@ -164,6 +167,8 @@ double ComputeAffinitySeconds(const OrchestratorCandidate& candidate,
       std::min(kMaxCacheSpeedup,
                (request.token_count - candidate.cached_token_count) /
                    (request.token_count - preferred.cached_token_count + 1.0));
+  if (preferred.can_send_pages)
+    return sharing_seconds + kPrefixFetchSeconds * cache_speedup;
   return std::max(sharing_seconds, ComputeSharingSeconds(preferred, cluster)) +
          kCacheMissSeconds * cache_speedup;
 }

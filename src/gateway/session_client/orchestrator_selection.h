@@ -40,6 +40,7 @@ struct OrchestratorCandidate {
   double full_fraction = 0;
   bool lacks_memory = false;  // For the request. False if it is not reported.
   int cached_token_count = 0;
+  bool can_send_pages = false;  // Another orchestrator can fetch those tokens.
   // Of the request's experts under the orchestrator's profile, in nats.
   std::optional<double> expert_cross_entropy;
 };

@@ -171,6 +171,16 @@ TEST_F(PrefillDelaySelectionTest, ExpertsAndMachineSpeedCauseNoCacheMiss) {
   }
 }
 
+TEST_F(PrefillDelaySelectionTest, FetchablePrefixMovesToSimilarExperts) {
+  first_.cached_token_count = 1216;
+  first_.can_send_pages = true;
+
+  first_.expert_cross_entropy = 5.05;
+  EXPECT_TRUE(IsFirstSelected());
+  first_.expert_cross_entropy = 6;
+  EXPECT_FALSE(IsFirstSelected());
+}
+
 TEST_F(PrefillDelaySelectionTest, ExpertsDecideAmongEqualCachedPrefixes) {
   first_.cached_token_count = candidates_[1].cached_token_count = 1216;
 
