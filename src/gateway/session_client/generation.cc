@@ -303,6 +303,19 @@ void Generation::HandleLoss() {
   StartSession();
 }
 
+// A paused machine usually continues before a replay would.
+void Generation::HandleStall() {
+  if (is_finished_) return;
+  if (is_admitted_ && !migration_) {
+    migration_.emplace(
+        *link_, session_id_,
+        std::bind_front(&Generation::HandleMigrationToken, this));
+  } else {
+    link_->CloseSession(session_id_);
+  }
+  HandleLoss();
+}
+
 size_t Generation::GetRequestTokenCount() const {
   return task_.group.generated_token_count ? *task_.group.generated_token_count
                                            : task_.known_tokens.size();

@@ -111,6 +111,7 @@ class Generation : private SessionObserver {
   void HandleRefusal(const std::string& reason) override;
   void HandleFailure(const std::string& reason) override;
   void HandleLoss() override;
+  void HandleStall() override;
   int GetReplayTokenCount() const final;
   bool CanMove() const override;
 

@@ -409,6 +409,42 @@ TEST_F(GenerationTest, LeavesSilentOrchestratorBeforeItsConnectionCloses) {
   EXPECT_TRUE(link->is_connected());
 }
 
+// `first_` is silent after four tokens, and `second_` has admitted the replay.
+class StalledSessionTest : public GenerationTest {
+ protected:
+  void SetUp() override {
+    first_->sends_routing_reports = true;
+    OrchestratorLink* link = fleet_.pool().SelectLink({});
+    StartPartialGeneration();
+    second_ = fleet_.AddOrchestrator();
+    second_->SetTokenLimit(0);
+    link->CheckResponsiveness(std::chrono::hours(1));
+    ASSERT_TRUE(
+        RunUntil(event_loop_, [&] { return second_->session_count() == 1; }));
+  }
+
+  std::unique_ptr<FakeOrchestrator> second_;
+};
+
+TEST_F(StalledSessionTest, ContinuesIfItPrecedesItsReplay) {
+  first_->SetTokenLimit(5);
+
+  WaitForTokens(5);
+  EXPECT_TRUE(
+      RunUntil(event_loop_, [&] { return second_->session_count() == 0; }));
+  first_->SetTokenLimit(kMaxTokens);
+  WaitForTokens(kMaxTokens);
+  EXPECT_EQ(first_->starts.size(), 1);
+}
+
+TEST_F(StalledSessionTest, ClosesAtTheFirstTokenOfItsReplay) {
+  second_->SetTokenLimit(5);
+
+  WaitForTokens(5);
+  EXPECT_TRUE(
+      RunUntil(event_loop_, [&] { return first_->session_count() == 0; }));
+}
+
 // `first_` is slow, and `second_` replays its first five tokens.
 class MigrationTest : public GenerationTest {
  protected:

@@ -10,8 +10,9 @@
 namespace moeserve {
 
 // A second session of a stream, which replays it while the first continues, so
-// that the client sees no stall. If it fails, it ends silently. Destroying it
-// closes the session, unless that was released.
+// that the client sees no stall; or a stalled session, which may continue
+// before its replay does. If it fails, it ends silently. Destroying it closes
+// the session, unless that was released.
 class Migration : private SessionObserver {
  public:
   // It may destroy the migration.
@@ -21,7 +22,13 @@ class Migration : private SessionObserver {
             const RoutingRequest& request, TokenHandler on_token)
       : link_(&link),
         session_id_(link.StartSession(std::move(command), request, *this)),
-        on_token_(std::move(on_token)) {}
+        on_token_(std::move(on_token)),
+        deadline_(Clock::now() + kTimeout) {}
+  // Takes over a stalled session. It has failed once its replay has a token.
+  Migration(OrchestratorLink& link, uint64_t session_id, TokenHandler on_token)
+      : link_(&link), session_id_(session_id), on_token_(std::move(on_token)) {
+    link.SetObserver(session_id, *this);
+  }
   Migration(const Migration&) = delete;
   Migration& operator=(const Migration&) = delete;
   ~Migration() override {
@@ -55,7 +62,7 @@ class Migration : private SessionObserver {
   OrchestratorLink* link_;  // Null without a session.
   const uint64_t session_id_;
   const TokenHandler on_token_;
-  const TimePoint deadline_ = Clock::now() + kTimeout;
+  const TimePoint deadline_ = TimePoint::min();
 };
 
 }  // namespace moeserve

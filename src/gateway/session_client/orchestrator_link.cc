@@ -98,16 +98,21 @@ void OrchestratorLink::EvictSessions(size_t count, uint64_t min_session_id) {
     if (session_id >= min_session_id && (!is_moving || observer->CanMove()))
       session_ids.push_back(session_id);
   }
-  // Longest processing time first: the longest replays get the shortest queues.
-  std::ranges::stable_sort(session_ids, std::greater(), [this](uint64_t id) {
-    return FindSession(id)->GetReplayTokenCount();
-  });
+  SortByReplayLength(session_ids);
   for (const uint64_t session_id : session_ids) {
     if (SessionObserver* observer = FindSession(session_id)) {
       CloseSession(session_id, is_moving);
       observer->HandleLoss();
     }
   }
+}
+
+// Longest processing time first: the longest replays get the shortest queues.
+void OrchestratorLink::SortByReplayLength(
+    std::vector<uint64_t>& session_ids) const {
+  std::ranges::stable_sort(session_ids, std::greater(), [this](uint64_t id) {
+    return FindSession(id)->GetReplayTokenCount();
+  });
 }
 
 std::optional<int> OrchestratorLink::FindDetachedSession(
@@ -137,16 +142,25 @@ bool OrchestratorLink::HasRecovered() const {
          connection->last_receive_time() > *failure_time_;
 }
 
-void OrchestratorLink::EvictStalledSessions() {
+void OrchestratorLink::HandleSilence() {
   if (silence_ < stall_timeout_ / 2) return;
-  if (silence_ < stall_timeout_) {
-    EvictSessions(sessions_.size(), answered_session_id_ + 1);
-  } else {
-    spdlog::warn("orchestrator {} with {} sessions was silent for {} ms",
-                 address_, sessions_.size(), ToMilliseconds(silence_));
-    EvictSessions(sessions_.size());
+  const bool is_stalled = silence_ >= stall_timeout_;
+  if (is_stalled) {
+    if (!std::exchange(is_stall_logged_, true)) {
+      spdlog::warn("orchestrator {} with {} sessions was silent for {} ms",
+                   address_, sessions_.size(), ToMilliseconds(silence_));
+    }
+    std::vector<uint64_t> session_ids;
+    for (const auto& [session_id, observer] : sessions_)
+      session_ids.push_back(session_id);
+    SortByReplayLength(session_ids);
+    for (const uint64_t session_id : session_ids) {
+      if (SessionObserver* observer = FindSession(session_id))
+        observer->HandleStall();
+    }
   }
-  if (sessions_.empty()) failure_time_ = Clock::now();
+  EvictSessions(sessions_.size(), answered_session_id_ + 1);
+  if (is_stalled || sessions_.empty()) failure_time_ = Clock::now();
 }
 
 void OrchestratorLink::CheckResponsiveness(Duration interval) {
@@ -204,6 +218,7 @@ absl::Status OrchestratorLink::HandleFrame(Connection& connection,
                            : absl::OkStatus();
   RETURN_IF_ERROR(ParseMessage(frame, events_));
   silence_ = Duration::zero();
+  is_stall_logged_ = false;
   answered_session_id_ =
       std::max(answered_session_id_, events_.received_session_id());
   view_.ApplyEvents(events_, sessions_.size());

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 #include <unordered_map>
+#include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "gateway/session_client/orchestrator_view.h"
@@ -29,6 +30,9 @@ class SessionObserver {
   virtual void HandleRefusal(const std::string& reason) = 0;
   virtual void HandleFailure(const std::string& reason) = 0;
   virtual void HandleLoss() = 0;  // The orchestrator is gone or draining.
+  // The orchestrator is silent, and may be lost or only paused. It repeats
+  // while the session exists.
+  virtual void HandleStall() {}
   // Returns the positions that another orchestrator would prefill after a loss.
   virtual int GetReplayTokenCount() const { return 0; }
   // Returns false if a move now would lose a prefill, or pages that await their
@@ -92,9 +96,10 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   // Returns true if the link has lost its sessions, and responds again.
   bool HasRecovered() const;
 
-  // Evicts the sessions of a silent orchestrator before its connection times
-  // out: first those that it has not acknowledged, since they need no replay.
-  void EvictStalledSessions();
+  // Acts on a silent orchestrator before its connection times out. It evicts
+  // the sessions that it has not acknowledged, since they need no replay, and
+  // later reports the stall to the others.
+  void HandleSilence();
 
   const std::string& address() const { return address_; }
   Connection* GetConnection() const { return client_.GetConnection(); }
@@ -120,6 +125,7 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
 
   absl::Status HandleFrame(Connection& connection, const Frame& frame);
   void HandleClose(const absl::Status& reason);
+  void SortByReplayLength(std::vector<uint64_t>& session_ids) const;
   SessionObserver* FindSession(uint64_t session_id) const;
   SessionObserver* RemoveSession(uint64_t session_id);
   wire::SessionCommand& AddCommand();
@@ -140,6 +146,7 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
   // Summed from intervals, so that a pause of this process does not count.
   Duration answer_delay_{};
   Duration silence_{};  // While there are sessions.
+  bool is_stall_logged_ = false;
   // Unlike an Abseil map, it iterates in the same order in every run.
   std::unordered_map<uint64_t, SessionObserver*> sessions_;
   wire::SessionCommands commands_;

@@ -325,7 +325,7 @@ TimePoint OrchestratorPool::GetMinRecoveryDeadline(Duration timeout) const {
 
 void OrchestratorPool::MoveSessions(Entry& entry, bool has_healthy_link) {
   OrchestratorLink& link = *entry.link;
-  if (has_healthy_link) link.EvictStalledSessions();
+  if (has_healthy_link) link.HandleSilence();
   entry.isolation_time = link.is_isolated() && has_healthy_link
                              ? entry.isolation_time + kMaintenanceInterval
                              : Duration::zero();
