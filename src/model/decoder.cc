@@ -177,8 +177,8 @@ class KernelDecoder final : public Decoder {
                       std::byte* expert_inputs) const override;
   void AddExpertResult(const ExpertInput& input, const ExpertResult& result,
                        float* residual) const override;
-  void ComputeLogits(std::span<const TokenRow> rows,
-                     float* logits) const override;
+  void ComputeLogitSlice(std::span<const TokenRow> rows, int slice_index,
+                         int slice_count, float* logits) const override;
 
  private:
   std::unique_ptr<const DenseWeights> weights_;
@@ -256,31 +256,40 @@ void KernelDecoder::AddExpertResult(const ExpertInput& input,
                      config().arithmetic);
 }
 
-void KernelDecoder::ComputeLogits(std::span<const TokenRow> rows,
-                                  float* logits) const {
+void KernelDecoder::ComputeLogitSlice(std::span<const TokenRow> rows,
+                                      int slice_index, int slice_count,
+                                      float* logits) const {
   const size_t vocabulary_size = config().vocabulary_size;
   const PackedMatrix& head = weights_->output_head;
   // The padding rows of the last panel would overwrite the next row's logits.
   const int whole_count =
       vocabulary_size / kDimensionMultiple * kDimensionMultiple;
-  const PackedMatrix whole_panels = {{whole_count, head.shape.column_count},
-                                     head.bytes};
+  const auto get_slice_start = [&](int index) {
+    return whole_count / kDimensionMultiple * index / slice_count *
+           kDimensionMultiple;
+  };
+  const auto get_panels = [&](int begin, int end) {
+    const int column_count = head.shape.column_count;
+    return PackedMatrix{
+        {end - begin, column_count},
+        head.bytes + MatrixShape{begin, column_count}.GetPackedByteSize()};
+  };
+  const int begin = get_slice_start(slice_index);
+  const int end = get_slice_start(slice_index + 1);
   Scratch& scratch = GetThreadScratch();
   ForEachTile(rows, [&](std::span<const TokenRow> tile, size_t start) {
     TileArray<float*> outputs;
     for (size_t i = 0; i < tile.size(); ++i)
-      outputs[i] = logits + (start + i) * vocabulary_size;
+      outputs[i] = logits + (start + i) * vocabulary_size + begin;
     const auto inputs = scratch.GetVectors(tile.size(), config().hidden_size);
-    NormalizeAndMultiply(config(), weights_->final_norm, whole_panels, tile,
-                         inputs, std::span(outputs).first(tile.size()));
-    if (whole_count == vocabulary_size) return;
+    NormalizeAndMultiply(config(), weights_->final_norm, get_panels(begin, end),
+                         tile, inputs, std::span(outputs).first(tile.size()));
+    if (slice_index + 1 < slice_count || end == vocabulary_size) return;
     const auto tails = scratch.GetFloatRows(tile.size(), kDimensionMultiple);
-    MultiplyMatrix({kDimensionMultiple, head.shape.column_count},
-                   head.bytes + whole_panels.shape.GetPackedByteSize(), inputs,
-                   tails);
+    const PackedMatrix last_panel = get_panels(end, end + kDimensionMultiple);
+    MultiplyMatrix(last_panel.shape, last_panel.bytes, inputs, tails);
     for (size_t i = 0; i < tile.size(); ++i)
-      std::copy_n(tails[i], vocabulary_size - whole_count,
-                  outputs[i] + whole_count);
+      std::copy_n(tails[i], vocabulary_size - end, outputs[i] + end - begin);
   });
 }
 

@@ -67,8 +67,15 @@ class Decoder {
                                float* residual) const = 0;
 
   // Writes [rows.size(), vocabulary_size] logits.
-  virtual void ComputeLogits(std::span<const TokenRow> rows,
-                             float* logits) const = 0;
+  void ComputeLogits(std::span<const TokenRow> rows, float* logits) const {
+    ComputeLogitSlice(rows, 0, 1, logits);
+  }
+
+  // Writes the part of those logits that is slice `slice_index` of the
+  // vocabulary, and reads only that part of the output head.
+  virtual void ComputeLogitSlice(std::span<const TokenRow> rows,
+                                 int slice_index, int slice_count,
+                                 float* logits) const = 0;
 };
 
 }  // namespace moeserve

@@ -70,6 +70,23 @@ TEST(DecoderTest, ResultIsIndependentOfBatchSizeAndStaleMemory) {
   }
 }
 
+TEST(DecoderTest, SlicesOfTheVocabularyGiveTheSameLogits) {
+  ASSERT_OK_AND_ASSIGN(const auto decoder,
+                       Decoder::Load(GetTinyModelDirectory()));
+  Residual residual;
+  decoder->EmbedToken(100, residual.data());
+  const std::vector<TokenRow> rows(2, {.residual = residual.data()});
+  std::vector<float> expected(rows.size() * decoder->config().vocabulary_size);
+  decoder->ComputeLogits(rows, expected.data());
+
+  for (const int slice_count : {3, 200}) {  // Some of 200 are empty.
+    std::vector<float> logits(expected.size());
+    for (int index = 0; index < slice_count; ++index)
+      decoder->ComputeLogitSlice(rows, index, slice_count, logits.data());
+    EXPECT_TRUE(logits == expected) << slice_count;
+  }
+}
+
 TEST(DecoderTest, CombinedAndSeparateExpertResultsAreEquivalent) {
   ASSERT_OK_AND_ASSIGN(const auto decoder,
                        Decoder::Load(GetTinyModelDirectory()));

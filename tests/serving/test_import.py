@@ -188,6 +188,25 @@ def test_model_without_chat_format_serves_only_completions(tmp_path):
 
 
 @pytest.mark.sanitizer
+def test_large_output_head_gives_the_reference_tokens(tmp_path, start_cluster):
+    vocabulary_size = 33003  # 8.4 MB, with a partial panel.
+    checkpoint = write_checkpoint(tmp_path / "a", make_config(
+        "mixtral", hidden_size=256, num_attention_heads=4, vocab_size=vocabulary_size,
+        eos_token_id=vocabulary_size - 1))
+    (checkpoint / "tokenizer.json").write_text(json.dumps(make_tokenizer(vocabulary_size)))
+    cluster = start_cluster(model_dir=import_checkpoint(checkpoint))
+    bodies = [BODY | {"seed": seed, "max_tokens": 12, "logit_bias": {vocabulary_size - 1: 8}}
+              for seed in range(6)]
+
+    streams = [cluster.make_client().open_stream(body) for body in bodies]
+
+    for stream, expected in zip(streams, cluster.run_reference(bodies)):
+        stream.read_to_end()
+        assert stream.token_ids == expected["token_ids"]
+    assert any(vocabulary_size - 1 in stream.token_ids for stream in streams)
+
+
+@pytest.mark.sanitizer
 def test_cluster_serves_128_experts_exactly_through_failures(tmp_path, start_cluster):
     config = make_config("qwen3_moe", vocab_size=320, eos_token_id=[END_OF_TEXT, MESSAGE_END])
     model = import_checkpoint(write_checkpoint(tmp_path / "a", config), "--chat-format=chatml")

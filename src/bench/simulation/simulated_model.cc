@@ -217,8 +217,10 @@ void SimulatedDecoder::AddExpertResult(const ExpertInput& input,
     ++residual[kValidLayerCountElement];
 }
 
-void SimulatedDecoder::ComputeLogits(std::span<const TokenRow> rows,
-                                     float* logits) const {
+void SimulatedDecoder::ComputeLogitSlice(std::span<const TokenRow> rows,
+                                         int slice_index, int /*slice_count*/,
+                                         float* logits) const {
+  if (slice_index > 0) return;  // The first slice is the whole vocabulary.
   const int vocabulary_size = config_.vocabulary_size;
   std::fill_n(logits, rows.size() * vocabulary_size, 0.0F);
   for (size_t index = 0; index < rows.size(); ++index) {

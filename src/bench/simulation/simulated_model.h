@@ -44,8 +44,8 @@ class SimulatedDecoder final : public Decoder {
                       std::byte* expert_inputs) const override;
   void AddExpertResult(const ExpertInput& input, const ExpertResult& result,
                        float* residual) const override;
-  void ComputeLogits(std::span<const TokenRow> rows,
-                     float* logits) const override;
+  void ComputeLogitSlice(std::span<const TokenRow> rows, int slice_index,
+                         int slice_count, float* logits) const override;
 
  private:
   const ModelConfig config_;

@@ -26,6 +26,15 @@ constexpr int kMinSampleRowsPerTask = 4;
 constexpr int kMaxSampleRowsPerTask = 24;
 // The output head and sampling of one row, in the unit of CostModel.
 constexpr double kSampleCost = 15e-6;
+// A larger output head is divided by vocabulary, so that a step reads it once,
+// on all threads. A smaller one stays in the cache, and is divided by rows.
+constexpr int64_t kMaxWholeHeadByteCount = 8 << 20;
+// Each slice normalizes all rows again.
+constexpr int64_t kMaxHeadSliceByteCount = 4 << 20;
+
+int64_t GetHeadByteCount(const ModelConfig& config) {
+  return int64_t{config.vocabulary_size} * config.hidden_size;
+}
 
 // Returns the time to read the projections of a layer from memory.
 double GetWeightReadCost(const ModelConfig& config) {
@@ -137,6 +146,9 @@ void LayerStep::PlanSampleTasks(int thread_count) {
           segments_.begin(), segments_.end(),
           [](const auto& segment) { return segment->samples_token; }) -
       segments_.begin();
+  if (row_count > 0 &&
+      GetHeadByteCount(decoder_.config()) > kMaxWholeHeadByteCount)
+    return PlanSlicedSampleTasks(row_count, thread_count);
   const int tile_size =
       std::clamp<int>(DivideRoundingUp(row_count, thread_count),
                       kMinSampleRowsPerTask, kMaxSampleRowsPerTask);
@@ -145,6 +157,29 @@ void LayerStep::PlanSampleTasks(int thread_count) {
         {TaskKind::kSample, index, std::min(index + tile_size, row_count)});
   }
   local_cost_ = row_count * kSampleCost;
+}
+
+void LayerStep::PlanSlicedSampleTasks(int row_count, int thread_count) {
+  const ModelConfig& config = decoder_.config();
+  const int64_t byte_count = GetHeadByteCount(config);
+  const int slice_count = RoundUp(
+      static_cast<int>(DivideRoundingUp(byte_count, kMaxHeadSliceByteCount)),
+      thread_count);
+  sampled_rows_.resize(row_count);
+  logits_ = std::make_unique_for_overwrite<float[]>(
+      static_cast<size_t>(row_count) * config.vocabulary_size);
+  pending_row_count_ = row_count;
+  pending_slice_count_ = slice_count;
+  for (int index = 0; index < row_count; index += kMaxSampleRowsPerTask) {
+    tasks_.push_back({TaskKind::kCompleteRows, index,
+                      std::min(index + kMaxSampleRowsPerTask, row_count)});
+  }
+  for (int index = 0; index < slice_count; ++index)
+    tasks_.push_back({TaskKind::kHeadSlice, index, slice_count});
+  for (int index = 0; index < row_count; ++index)
+    tasks_.push_back({TaskKind::kSampleSliced, index, index + 1});
+  local_cost_ = byte_count * (1 / kNominalMemoryBytesPerSecond +
+                              row_count / GetNominalMacsPerSecond());
 }
 
 void LayerStep::RunTask(int task_index) {
@@ -158,6 +193,12 @@ void LayerStep::RunTask(int task_index) {
       return RunAttendTask(task);
     case TaskKind::kSample:
       return RunSampleTask(task);
+    case TaskKind::kCompleteRows:
+      return RunCompleteRowsTask(task);
+    case TaskKind::kHeadSlice:
+      return RunHeadSliceTask(task);
+    case TaskKind::kSampleSliced:
+      return RunSampleSlicedTask(task);
   }
 }
 
@@ -275,25 +316,54 @@ void LayerStep::RunAttendTask(const Task& task) const {
 void LayerStep::RunSampleTask(const Task& task) const {
   std::array<TokenRow, kMaxSampleRowsPerTask> row_storage;
   const auto rows = std::span(row_storage).first(task.end - task.begin);
+  CompleteSampledRows(task, rows.data());
+  const size_t vocabulary_size = decoder_.config().vocabulary_size;
+  thread_local std::vector<float> logits;
+  logits.resize(std::max(logits.size(), rows.size() * vocabulary_size));
+  decoder_.ComputeLogits(rows, logits.data());
+  SampleTokens(task, logits.data());
+}
+
+void LayerStep::RunCompleteRowsTask(const Task& task) {
+  CompleteSampledRows(task, &sampled_rows_[task.begin]);
+  pending_row_count_ -= task.end - task.begin;
+}
+
+void LayerStep::RunHeadSliceTask(const Task& task) {
+  TaskPool::WaitUntil([this] { return pending_row_count_ == 0; });
+  decoder_.ComputeLogitSlice(sampled_rows_, task.begin, task.end,
+                             logits_.get());
+  --pending_slice_count_;
+}
+
+void LayerStep::RunSampleSlicedTask(const Task& task) const {
+  TaskPool::WaitUntil([this] { return pending_slice_count_ == 0; });
+  const size_t vocabulary_size = decoder_.config().vocabulary_size;
+  SampleTokens(task, &logits_[task.begin * vocabulary_size]);
+}
+
+// Completes the last layer of each segment's last row, and copies it to `rows`.
+void LayerStep::CompleteSampledRows(const Task& task, TokenRow* rows) const {
   for (int index = task.begin; index < task.end; ++index) {
     const int row_count = segments_[index]->row_count();
     PrepareResiduals(*segments_[index], row_count - 1, row_count);
     rows[index - task.begin] = segments_[index]->rows.back();
   }
+}
+
+// `logits` starts with those of the task's first segment.
+void LayerStep::SampleTokens(const Task& task, float* logits) const {
   const size_t vocabulary_size = decoder_.config().vocabulary_size;
-  thread_local std::vector<float> logits;
-  logits.resize(std::max(logits.size(), rows.size() * vocabulary_size));
-  decoder_.ComputeLogits(rows, logits.data());
   for (int index = task.begin; index < task.end; ++index) {
     Segment& segment = *segments_[index];
     const GenerationRequest& request = segment.sequence->request.generation;
-    segment.sampled_token = SampleToken(
-        std::span(logits).subspan((index - task.begin) * vocabulary_size,
-                                  vocabulary_size),
-        request.sampling,
-        std::span(segment.sequence->tokens)
-            .first(segment.end)
-            .subspan(request.prompt.size()));
+    segment.sampled_token =
+        SampleToken(std::span(logits + (index - task.begin) * vocabulary_size,
+                              vocabulary_size),
+                    request.sampling,
+                    std::span(segment.sequence->tokens)
+                        .first(segment.end)
+                        .subspan(request.prompt.size()));
   }
 }
 

@@ -36,10 +36,20 @@ class LayerStep {
   int GetBatchRowIndex(int index) const { return batch_row_indices_[index]; }
 
  private:
-  enum class TaskKind { kDecode, kProject, kAttend, kSample };
+  enum class TaskKind {
+    kDecode,
+    kProject,
+    kAttend,
+    kSample,
+    kCompleteRows,
+    kHeadSlice,
+    kSampleSliced
+  };
 
-  // kDecode and kSample cover the segments [begin, end). kProject and kAttend
-  // cover the rows [begin, end) of the segment at `segment_index`.
+  // kProject and kAttend cover the rows [begin, end) of the segment at
+  // `segment_index`, kHeadSlice is slice `begin` of `end`, and the others cover
+  // the segments [begin, end). kCompleteRows, kHeadSlice and kSampleSliced are
+  // the stages of kSample for a large output head.
   struct Task {
     TaskKind kind;
     int begin;
@@ -50,6 +60,7 @@ class LayerStep {
   void PlanDecodeTasks(int thread_count);
   void PlanPrefillTasks(double task_cost);
   void PlanSampleTasks(int thread_count);
+  void PlanSlicedSampleTasks(int row_count, int thread_count);
   void PrepareResiduals(const Segment& segment, int begin, int end) const;
   void PrefetchRow(const Segment& segment, int row) const;
   void PrefetchDecodeRows(const Task& task) const;
@@ -59,6 +70,11 @@ class LayerStep {
   void RunProjectTask(const Task& task);
   void RunAttendTask(const Task& task) const;
   void RunSampleTask(const Task& task) const;
+  void RunCompleteRowsTask(const Task& task);
+  void RunHeadSliceTask(const Task& task);
+  void RunSampleSlicedTask(const Task& task) const;
+  void CompleteSampledRows(const Task& task, TokenRow* rows) const;
+  void SampleTokens(const Task& task, float* logits) const;
   std::byte* GetExpertInput(int batch_row_index) const;
 
   const Decoder& decoder_;
@@ -72,6 +88,11 @@ class LayerStep {
   double local_cost_ = 0;
   // By segment, in prefill.
   std::vector<std::atomic<int>> projected_row_counts_;
+  // For a large output head.
+  std::vector<TokenRow> sampled_rows_;
+  std::unique_ptr<float[]> logits_;
+  std::atomic<int> pending_row_count_ = 0;
+  std::atomic<int> pending_slice_count_ = 0;
 };
 
 }  // namespace moeserve

@@ -75,9 +75,9 @@ class StragglingDecoder final : public Decoder {
                        float* residual) const override {
     decoder_.AddExpertResult(input, result, residual);
   }
-  void ComputeLogits(std::span<const TokenRow> rows,
-                     float* logits) const override {
-    decoder_.ComputeLogits(rows, logits);
+  void ComputeLogitSlice(std::span<const TokenRow> rows, int slice_index,
+                         int slice_count, float* logits) const override {
+    decoder_.ComputeLogitSlice(rows, slice_index, slice_count, logits);
   }
 
   int repeat_count() const { return repeat_count_; }
