@@ -46,7 +46,7 @@
     - name: Add the hosts
       ansible.builtin.add_host:
         name: "{{ item.name }}"
-        groups: [moeserve, moeserve_current]
+        groups: "{{ ['moeserve'] + ['moeserve_optional'] * item.is_autoscaled }}"
         ansible_host: "{{ item.address }}"
         host: "{{ item }}"
         plan: "{{ generated_plan.common }}"
@@ -60,7 +60,7 @@
     - name: Add the hosts that have left the inventory
       ansible.builtin.add_host:
         name: "removed-{{ item }}"
-        groups: [moeserve, moeserve_removed]
+        groups: [moeserve, moeserve_optional, moeserve_removed]
         ansible_host: "{{ item }}"
         host: {name: "{{ item }}", address: "{{ item }}", units: [], digest: ""}
         plan: "{{ generated_plan.common }}"
@@ -69,35 +69,38 @@
       loop: "{{ generated_plan.removed_addresses }}"
       changed_when: false
 
+# The next play judges the failures, because any_errors_fatal overrides ignore_unreachable.
 - name: Inspect the hosts
   hosts: moeserve
   gather_facts: false
-  any_errors_fatal: true
   tasks:
     - name: Compare the host with the plan
       moeserve_host: {action: inspect, arguments: "{{ host_arguments }}"}
       register: inspection
+      ignore_errors: true
       ignore_unreachable: true
 
-    # An autoscaled worker may be powered off, and a removed host may be lost.
-    - name: Require the other hosts to be reachable
-      ansible.builtin.fail:
-        msg: "{{ inspection.msg }}"
-      when: inspection is unreachable and host.units and not host.is_autoscaled
-
-    - name: Select the host's steps
-      ansible.builtin.add_host:
-        name: "{{ item }}"
-        groups: "{{ hostvars[item].inspection.steps | default(['skipped'])
-                 | map('regex_replace', '^', 'moeserve_') | list }}"
-      loop: "{{ ansible_play_hosts }}"
-      when: hostvars[item].inspection.steps | default(['skipped']) | length > 0
-      changed_when: false
-
-- name: Check the controllers
+- name: Select the steps
   hosts: localhost
   gather_facts: false
   tasks:
+    # An autoscaled worker may be powered off, and a removed host may be lost.
+    - name: Require the other inspections to succeed
+      ansible.builtin.fail:
+        msg: "Nothing was changed. {{ hostvars[item].inspection.msg }}"
+      loop: "{{ groups.moeserve }}"
+      when:
+        - hostvars[item].inspection.steps is undefined
+        - hostvars[item].inspection is not unreachable or item not in groups.moeserve_optional | default([])
+
+    - name: Add each host to the groups of its steps
+      ansible.builtin.add_host:
+        name: "{{ item }}"
+        groups: "{{ ['moeserve'] + hostvars[item].inspection.steps | default(['skipped'])
+                 | map('regex_replace', '^', 'moeserve_') | list }}"
+      loop: "{{ groups.moeserve }}"
+      changed_when: false
+
     - name: Require a running controller to stay
       ansible.builtin.assert:
         that: groups.moeserve_stop_controller is undefined or groups.moeserve_keep_controller is defined

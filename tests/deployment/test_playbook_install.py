@@ -38,6 +38,8 @@ def test_installs_a_cluster_and_replaces_a_host_without_a_failed_request():
         deployment.run_playbook(package_file)
         deployment.gateway_counts = {"worker-1": 1}
         client = deployment.create_tenant("acme")
+        lost_host_file = deployment.directory / "output/removed-hosts/10.9.0.99"
+        lost_host_file.touch()
 
         with make_verified_load(client, deployment.model_directory) as load:
             deployment.inventory_file.write_text(INVENTORY.replace("NUMBERS", "2").replace(
@@ -57,7 +59,7 @@ def test_installs_a_cluster_and_replaces_a_host_without_a_failed_request():
                                                 "moeserve.target", check=False).returncode == 1
         assert "10.9.0.11" not in deployment.hosts["control-1"].run(
             "cat", "/etc/moeserve/ledger-member.json").stdout
-        assert not any((deployment.directory / "output/removed-hosts").iterdir())
+        assert list(lost_host_file.parent.iterdir()) == [lost_host_file]
 
         assert deployment.run_playbook(package_file, "another cluster-secret",
                                        output_dir="empty") == []
