@@ -77,7 +77,8 @@ package: packages-package build
 
 test: packages-build packages-run packages-test packages-lint packages-sanitizers
 	$(MAKE) $(BUILD_PHASE_FLAGS) lint build-tests build-asan build-tsan \
-	  $(PREVIOUS_BINARY)
+	  $(PREVIOUS_BINARY) $(if $(PYTHON_SDK_TEST),build/python-sdk/installed) \
+	  tests/node/node_modules
 	$(MAKE) test-unit test-cluster $(PYTHON_SDK_TEST) test-sanitizers fuzz
 
 test-unit: packages-run build-tests
@@ -85,10 +86,11 @@ test-unit: packages-run build-tests
 
 test-cluster: packages-run packages-test package tests/node/node_modules \
   $(PREVIOUS_BINARY)
-	$(PYTEST)
+	$(PYTEST) --record-durations=build/durations.json
 
 test-python-sdk: packages-run build build/python-sdk/installed
-	build/python-sdk/bin/python -m pytest $(PYTHON_SDK_FILES)
+	build/python-sdk/bin/python -m pytest --numprocesses $(TEST_JOBS) \
+	  --maxprocesses $(words $(PYTHON_SDK_FILES)) $(PYTHON_SDK_FILES)
 
 # Compares imported models with Hugging Face's libraries, and downloads 2.7 GB.
 test-transformers: packages-run build build/transformers/bin/python

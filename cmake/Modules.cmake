@@ -83,6 +83,8 @@ function(add_module name)
         set_property(TEST ${name}_test_${index} PROPERTY ENVIRONMENT
                      GTEST_TOTAL_SHARDS=${ARG_TEST_SHARDS}
                      GTEST_SHARD_INDEX=${index})
+        # The sharded tests are the longest, so they start first.
+        set_property(TEST ${name}_test_${index} PROPERTY COST ${ARG_TEST_SHARDS})
       endforeach()
     else()
       add_test(NAME ${name}_test COMMAND ${name}_test)

@@ -13,6 +13,8 @@ from harness.files import create_temporary_directory  # noqa: E402
 from harness.ledger import Ledger, get_ledger  # noqa: E402
 from harness.ledger_copies import RESTORE_METHODS, restore_dump  # noqa: E402
 
+pytest_plugins = ["harness.file_order"]
+
 
 @contextlib.contextmanager
 def run_cluster(**options):
