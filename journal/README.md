@@ -99,6 +99,7 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [Tokenizer](design/tokenizer.md)
 - [Serving trained checkpoints](design/trained-models.md)
 - [A prioritized, encrypted transport](design/transport.md)
+- [Wake-ups of halted cores](design/wake-ups.md)
 - [Weight reads on workers](design/weight-reads.md)
 - [Autoscaling workers](design/worker-autoscaling.md)
 - [What limits a worker with both roles](design/worker-network.md)

@@ -1,6 +1,7 @@
 #include "base/core_arbiter.h"
 
 #include <linux/futex.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -8,6 +9,7 @@
 #include <algorithm>
 #include <bit>
 #include <thread>
+#include <utility>
 
 namespace moeserve {
 namespace {
@@ -32,6 +34,8 @@ constexpr double kPollFraction = 0.75;
 constexpr Duration kMaxPollBudget = 5ms;
 // Each wake-up costs the waker up to 10 us, so wake-ups form a tree.
 constexpr int kWakeFanOut = 2;
+// Without polling, each level of that tree waits for halted cores.
+constexpr int kNonPollingWakeFanOut = 8;
 
 // Above the kernel's default of at most 3 ms, so that any other thread, such as
 // an event loop, preempts a worker when it wakes.
@@ -129,7 +133,8 @@ void CoreArbiter::WakeWorkers(int task_count) {
     if (task_count <= 0) return;
     task_count -= worker.core.owner.load().state == CoreState::kPolling;
   }
-  int wake_count = std::min(task_count, kWakeFanOut);
+  int wake_count =
+      std::min(task_count, should_poll_ ? kWakeFanOut : kNonPollingWakeFanOut);
   for (const Worker& worker : workers_) {
     if (wake_count <= 0) return;
     if (worker.core.owner.load() == Owner{})
@@ -222,7 +227,7 @@ std::optional<uint8_t> CoreArbiter::ChooseMember(const Worker& worker,
   const uint8_t own_index = table_->member_index();
   for (const Priority priority : kPriorities) {
     const bool is_ready = ready_times_[priority].load() <= now;
-    if (is_ready && now - worker.acquisition_time < kCoreQuantum)
+    if (is_ready && now - worker.acquisition_time.load() < kCoreQuantum)
       return own_index;
     // Round robin, from the member after this one.
     for (auto members = std::rotr(GetOtherMembers(worker), own_index);
@@ -267,8 +272,8 @@ bool CoreArbiter::SleepOrTakeCore(Worker& worker, uint32_t wake_count,
               FUTEX_WAIT_BITSET, wake_count, has_timeout ? &timeout : nullptr,
               nullptr, GetFutexBit(table_->member_index())) != 0 &&
       errno == ETIMEDOUT;
-  worker.acquisition_time = Clock::now();
-  if (!is_timed_out || !GetReadyPriority(worker.acquisition_time)) return false;
+  const TimePoint wake_time = worker.acquisition_time = Clock::now();
+  if (!is_timed_out || !GetReadyPriority(wake_time)) return false;
   Owner owner = worker.core.owner;
   if (owner == Owner{} || owner.member_index == table_->member_index())
     return false;
@@ -325,6 +330,37 @@ void CoreArbiter::ReleaseEventLoopCore() {
       WakeWorker(worker.core, table_->member_index());
     }
   }
+}
+
+void CoreArbiter::BorrowCurrentCore() {
+  if (!is_pinned_ || should_poll_ || !IsEventLoopThread() || IsOnBorrowedCore())
+    return;
+  ReturnBorrowedCore();
+  const auto worker =
+      std::ranges::find(workers_, sched_getcpu(), &Worker::core_index);
+  if (Owner owner;
+      worker != workers_.end() && worker->core.owner.compare_exchange_strong(
+                                      owner, MakeOwner(CoreState::kBorrowed))) {
+    borrowed_worker_ = &*worker;
+  }
+}
+
+void CoreArbiter::ReturnBorrowedCore() {
+  if (!IsEventLoopThread()) return;
+  const Worker* worker = std::exchange(borrowed_worker_, nullptr);
+  if (Owner owner = MakeOwner(CoreState::kBorrowed);
+      worker == nullptr ||
+      !worker->core.owner.compare_exchange_strong(owner, {})) {
+    return;
+  }
+  if (const auto member_index = ChooseMember(*worker, Clock::now()))
+    TransferCore(worker->core, {}, *member_index);
+}
+
+bool CoreArbiter::IsOnBorrowedCore() const {
+  return IsEventLoopThread() && borrowed_worker_ != nullptr &&
+         borrowed_worker_->core_index == sched_getcpu() &&
+         borrowed_worker_->core.owner.load() == MakeOwner(CoreState::kBorrowed);
 }
 
 }  // namespace moeserve

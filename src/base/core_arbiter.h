@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <thread>
 
 #include "base/contention_monitor.h"
 #include "base/core_table.h"
@@ -53,6 +54,15 @@ class CoreArbiter {
   std::optional<int> ReserveEventLoopCore();
   void ReleaseEventLoopCore();
 
+  // In a pinned pool that does not poll, an event loop that submits an urgent
+  // job on a free core borrows that core, and runs tasks in place of its
+  // worker. The other three methods do nothing except on the thread `id`.
+  void SetEventLoopThread(std::thread::id id) { event_loop_thread_ = id; }
+  void BorrowCurrentCore();
+  void ReturnBorrowedCore();
+  // Also false if the thread has migrated, or another pool has taken the core.
+  bool IsOnBorrowedCore() const;
+
  private:
   using Owner = CoreTable::Owner;
   using CoreState = CoreTable::CoreState;
@@ -63,9 +73,9 @@ class CoreArbiter {
 
     const int core_index;
     CoreTable::Core& core;
+    alignas(64) std::atomic<TimePoint> acquisition_time{};
     // Only the worker's thread uses the remaining fields.
-    alignas(64) std::optional<TimePoint> task_start_time;
-    TimePoint acquisition_time;
+    std::optional<TimePoint> task_start_time;
     TimePoint yield_time;
     Duration contended_time{};
     // A page fault or a gateway takes a time slice too, but only now and then.
@@ -75,6 +85,9 @@ class CoreArbiter {
 
   Owner MakeOwner(CoreState state) const {
     return {state, table_->member_index()};
+  }
+  bool IsEventLoopThread() const {
+    return std::this_thread::get_id() == event_loop_thread_;
   }
   CoreTable::MemberMask GetOtherMembers(const Worker& worker) const;
   void PublishReadyTimes();
@@ -96,6 +109,8 @@ class CoreArbiter {
   // By descending core, because the first cores take most interrupts.
   std::deque<Worker> workers_;
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<std::thread::id> event_loop_thread_;
+  const Worker* borrowed_worker_ = nullptr;  // Only the event loop uses it.
   // Other members can clear the table's copy of these.
   alignas(64) ByPriority<std::atomic<TimePoint>> ready_times_{TimePoint::max(),
                                                               TimePoint::max()};

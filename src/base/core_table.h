@@ -25,7 +25,13 @@ class CoreTable {
   static constexpr int kMembersPerFutex = 32;  // The size of a futex bitset.
   using MemberMask = uint64_t;
 
-  enum class CoreState : uint8_t { kFree, kPolling, kComputing, kEventLoop };
+  enum class CoreState : uint8_t {
+    kFree,
+    kPolling,
+    kComputing,
+    kEventLoop,
+    kBorrowed  // By an event loop, until its urgent jobs have finished.
+  };
 
   struct alignas(2) Owner {
     bool operator==(const Owner&) const = default;

@@ -15,12 +15,22 @@ constexpr Duration kReservationInterval = std::chrono::milliseconds(250);
 // An event loop in a background task delays the next urgent job for all other
 // workers, so the margin that it keeps free grows with their number.
 constexpr Duration kUrgentMarginPerWorker = std::chrono::microseconds(10);
+// Bounds the wait for a job's last tasks. It suffices to repeat an overdue one.
+constexpr Duration kBorrowedCorePollTime = std::chrono::milliseconds(2);
 
 }  // namespace
 
 EventLoopWorker::EventLoopWorker(TaskPool& pool)
     : pool_(pool),
-      predictor_((pool.worker_count() - 1) * kUrgentMarginPerWorker) {}
+      predictor_((pool.worker_count() - 1) * kUrgentMarginPerWorker) {
+  pool_.arbiter().SetEventLoopThread(std::this_thread::get_id());
+}
+
+EventLoopWorker::~EventLoopWorker() {
+  ReleaseCore();
+  pool_.arbiter().ReturnBorrowedCore();
+  pool_.arbiter().SetEventLoopThread({});
+}
 
 bool EventLoopWorker::RunIdleTask() {
   const TimePoint now = Clock::now();
@@ -31,7 +41,7 @@ bool EventLoopWorker::RunIdleTask() {
     next_reservation_time_ = now + kReservationInterval;
     SetCore(pool_.arbiter().ReserveEventLoopCore());
   }
-  if (!core_) return false;
+  if (!core_) return RunTaskOnBorrowedCore(idle_time);
   const bool is_only_worker = pool_.worker_count() == 1;
   const bool is_urgent_only =
       !is_only_worker && predictor_.IsRunningOrDue(pool_.HasUrgentJob(), now);
@@ -42,6 +52,20 @@ bool EventLoopWorker::RunIdleTask() {
   }
   std::this_thread::yield();
   return idle_time < kEventLoopPollTime;
+}
+
+// Saves the wake-ups of the first worker and of this thread. See
+// journal/design/wake-ups.md.
+bool EventLoopWorker::RunTaskOnBorrowedCore(Duration idle_time) {
+  if (pool_.arbiter().IsOnBorrowedCore() && pool_.HasUrgentJob()) {
+    if (pool_.TryRunTask(Priority::kUrgent, /*may_block=*/false)) return true;
+    if (idle_time < kBorrowedCorePollTime) {
+      std::this_thread::yield();
+      return true;
+    }
+  }
+  pool_.arbiter().ReturnBorrowedCore();
+  return false;
 }
 
 void EventLoopWorker::SetCore(std::optional<int> core) {

@@ -11,19 +11,21 @@ namespace moeserve {
 
 // Makes an event loop poll and run tasks on a core of its own, while its pool
 // has jobs, can spare the core, and no other program competes for that core.
+// If the pool does not poll, that lasts only while the loop's urgent jobs run.
 // Use it only on the event loop's thread.
 class EventLoopWorker {
  public:
   explicit EventLoopWorker(TaskPool& pool);
   EventLoopWorker(const EventLoopWorker&) = delete;
   EventLoopWorker& operator=(const EventLoopWorker&) = delete;
-  ~EventLoopWorker() { ReleaseCore(); }
+  ~EventLoopWorker();
 
   // Runs at most one task. Returns false if the event loop should sleep until
   // its next handler.
   bool RunIdleTask();
 
  private:
+  bool RunTaskOnBorrowedCore(Duration idle_time);
   void SetCore(std::optional<int> core);
   void ReleaseCore();
 

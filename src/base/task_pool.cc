@@ -138,6 +138,7 @@ void TaskPool::RunAndWait(int task_count, std::function<void(int)> run_task) {
   const std::future<void> future = completion->get_future();
   Submit({task_count, std::move(run_task),
           [completion](Duration) { completion->set_value(); }});
+  arbiter_->ReturnBorrowedCore();
   future.wait();
 }
 
@@ -151,7 +152,10 @@ void TaskPool::RunInline(Job job) {
 void TaskPool::Enqueue(Job job, bool is_first) {
   const bool has_threads = is_started_ || StartThreads();
   arbiter_->RecordSubmission(last_job_time_ = Clock::now());
-  if (job.priority == Priority::kUrgent) ++unfinished_urgent_job_count_;
+  if (job.priority == Priority::kUrgent) {
+    ++unfinished_urgent_job_count_;
+    arbiter_->BorrowCurrentCore();
+  }
   auto queued_job = std::make_shared<QueuedJob>(std::move(job));
   {
     const auto lock = LockQueue();
