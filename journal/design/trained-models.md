@@ -70,7 +70,21 @@ license and Python's manual, which no experiment had used, they are 4.690 and 4.
 
 A token calls 8 of 32 experts, and nearly every request calls nearly all of them. So one request loads the
 whole 1.2 GB at any block size, and memory falls only when the service is idle. The seeded skew and locality are
-not evidence for this model. Block sizes and affinity routing were not measured on it.
+not evidence for this model.
+
+One request every 10 s for 200 s kept 0.99 copies resident at block sizes 1 and 32, with 773 and 24 loads. An idle
+timeout of 5 s gave 0.64 copies over 100 s, for 6,504 loads, and a median first token of 2.8 s, not 0.46 s. All three ran on
+one or two busy cores.
+
+Affinity routing has no switch, so its gain was bounded from the router's choices in `transformers`, on 1,024 tokens each of
+a license, a manual, C++ and Python. These are the experts per layer that a random cohort calls:
+
+| Rows | 2 | 4 | 8 | 16 | 32 |
+|---|---|---|---|---|---|
+| From one text | 12.8 | 18.2 | 23.1 | 26.5 | 28.8 |
+| From all four | 13.0 | 18.9 | 24.5 | 28.1 | 30.1 |
+
+So a perfect grouping of these texts saves at most 6% of the reads. Other languages were not tried.
 
 ## Speed
 
@@ -88,7 +102,38 @@ This does not establish twice the peer's goodput. Other programs shared the core
 single-thread servers had a throughput of 17 to 22 and a goodput of up to 9; in two further runs one of them
 exited. conda-forge's llama.cpp uses only SSE3, and was not compared.
 
-The output head is still divided by rows, not by vocabulary, and the default limits are those of the presets.
+A second comparison had 8 cores of Zen 5 to itself, but not the memory: a core read about 8 GB/s. docs/model-import.md has
+its table. Goodput was 3.4 to 12 times the better peer's, and throughput 3.1 to 5.2 times. A first pass chose the client
+counts, with one run each:
+
+| Server | Clients | Throughput | Goodput |
+|---|---|---|---|
+| ik_llama.cpp, `-rtr -thp` | 3, 6, 10 | 49, 49, 49 | 15, 4, 0 |
+| Two of them, with 4 threads each | 6 | 33 | 0 |
+| llama.cpp | 3, 6, 10 | 37, 40, 11 | 0, 0, 0 |
+| moeserve | 12, 24 | 87, 192 | 87, 192 |
+
+The peers mostly miss the longest gap and the first token, because a prompt stalls their streams. Smaller batches (`-b`) might
+help them, and were not tried; they would not raise the throughput. A peer's window has only 5 to 10 requests. These runs
+verified no token, and a separate one verified all of its 373. llama.cpp came from the sources in llama-cpp-python 0.3.38, with `ggml` at `-O3` and the rest at `-O1`.
+
+### The output head
+
+One thread read the 50 MB head for a lone stream, on the event loop, because the step's cost was a constant. A head over 8 MiB
+now takes three stages in one job: complete the rows, multiply slices of at most 4 MiB, and sample. A lone stream's median gap
+in alternated runs was 20.6, 27.8 and 29.3 ms, against 28.9, 32.0 and 30.5 ms before. The presets' heads are at most 8 MiB, and keep their tasks.
+
+The largest remaining cost of a lone stream is its attention step: one task reads a layer's 3.1 MB of projections, in 330 µs, which is 8 of
+the 21 ms. In a cohort of 3 rows each row is a task, and reads them again. Dividing the projections by output
+needs three more barriers per layer, and was not built.
+
+### Default limits
+
+At 50 ms, 4 to 24 clients of `peak` were mostly refused, for a goodput of 56 to 188. The limits now grow with the square root of
+the weights per token, which gives Granite 150 ms. The root is a judgement, checked on this one model: a linear factor would
+give it 490 ms. Limits from the measured speed would differ between orchestrators. The cost is that concurrent streams are
+paced to save weight reads: 12 clients got gaps of 137 ms from passes of 52 ms, with 3.6 of 8 cores idle. The limit of 500 ms on one gap, and the allowance
+of 1 ms per prompt token, are still fixed.
 
 ## Text
 
@@ -96,10 +141,32 @@ The output head is still divided by rows, not by vocabulary, and the default lim
 recognized only by the checksum of a source that it was tested against, because a similar one can differ in a
 newline.
 
-Tools were built for Granite, with prompts equal to those of its template, and removed. The template tells
-the model to answer with the special token `<|tool_call|>`. It writes the three ordinary tokens of
-`<tool_call>` instead, and the arguments before the name, so calls came back as content. Serving that needs
-a grammar whose marker is text. The code is in commit 57174cb.
+An inconsistent `tokenizer.json` was accepted. With `"a": 261`, the id of a special token, the byte had no token: prompts lost it,
+and a grammar that needed it had an empty mask, so it ended invalid JSON with `stop`. An ordinary end-of-sequence token can end it too.
+Both are refused now. Requiring all 256 bytes would refuse Granite, which omits 14, including 0xF1.
+
+### Tools
+
+Granite's template tells the model to answer with the special token `<|tool_call|>`. With a probability of 0.9999 it starts the five ordinary tokens of
+`<tool_call>` instead, so a first version, whose marker had to be a control token, returned calls as content.
+
+| Text marker | Problem |
+|---|---|
+| A fixed sequence of tokens | After a space or a word, the same text has other tokens |
+| Bytes, with a mask in free text | Every token of free text would need a mask, because one may end the marker and continue with invalid bytes |
+| **Chosen:** bytes, if the rest of the token is a prefix of the fixed text that follows | Another token leaves the marker as content |
+
+The matcher and the decoder share that rule, in `TextMarkerFinder`. In constrained output the marker counts only at the start, or
+a JSON string that contains it would become a call. The model prefers the arguments before the name. The grammar forces the name
+first, which streaming needs, and the model still made two correct parallel calls and used their results.
+
+The `qwen3` format was compared with the template that llama.cpp ships for Qwen3-0.6B; the test takes that file from
+`MOESERVE_QWEN3_TEMPLATE`. Its handling of `<think>` is not reproduced, so it is not recognized by checksum.
+
+## Faults
+
+`faults.run --imported --extended-api --seed 1 --rate 8 --fault-interval 2`, on 2 cores and without the time rules: 47 faults, 1,048 accepted requests,
+25,745 tokens and no violation. That model has random weights and 128 experts; it has no tools, and a small head.
 
 ## Mistakes
 
