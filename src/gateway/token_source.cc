@@ -100,7 +100,14 @@ void TokenSource::SetGenerating(bool is_generating) {
   context_.metrics.generating_stream_count += is_generating ? 1 : -1;
 }
 
+// A resume would otherwise decode all tokens after the last checkpoint again.
+void TokenSource::KeepUncommittedTokens() {
+  if (generation_ && context_.ledger.IsCommitStalled())
+    generation_->KeepTokens();
+}
+
 void TokenSource::Pause() {
+  KeepUncommittedTokens();
   generation_.reset();
   SetGenerating(false);
 }
@@ -134,6 +141,7 @@ void TokenSource::StartGeneration(bool is_recovery) {
 
 void TokenSource::Release() {
   quota_.reset();
+  KeepUncommittedTokens();
   SetGenerating(false);
   if (is_complete_ || !generation_) return;
   if (const auto time = std::exchange(last_event_time_, std::nullopt)) {

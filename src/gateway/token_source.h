@@ -88,6 +88,7 @@ class TokenSource : private Generation::Observer {
   void SetGenerating(bool is_generating);
   int64_t CountPrefillCalls(int cached_token_count) const;
   int64_t EstimateDecodeCalls() const;
+  void KeepUncommittedTokens();
   void UpdateLatencyLimits();
 
   void HandleAdmission(int cached_token_count) override;

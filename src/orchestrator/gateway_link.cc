@@ -74,14 +74,22 @@ absl::Status GatewayLink::HandleFrame(const Frame& frame) {
       dependencies_.scheduler.PublishPrefix(
           session->second->sequence(), command.publish().output_token_count());
     } else if (command.has_close()) {
-      auto entry = sessions_.extract(command.close().session_id());
-      if (entry && command.close().is_moving()) {
-        dependencies_.detached_sessions.Add(std::move(entry.mapped()),
-                                            Clock::now());
-      }
+      CloseSession(command.close());
     }
   }
   return absl::OkStatus();
+}
+
+void GatewayLink::CloseSession(const wire::CloseSession& close) {
+  auto entry = sessions_.extract(close.session_id());
+  if (!entry || (!close.is_moving() && !close.should_keep_tokens())) return;
+  std::unique_ptr<Session>& session = entry.mapped();
+  const std::string request_id = session->request_id();
+  if (close.should_keep_tokens()) session->ReleaseSequence();
+  if (dependencies_.detached_sessions.Add(std::move(session), Clock::now()) &&
+      close.should_keep_tokens()) {
+    dependencies_.on_detach({request_id});
+  }
 }
 
 void GatewayLink::QueueReport(const wire::RoutingReport& report) {

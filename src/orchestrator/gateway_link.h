@@ -32,6 +32,8 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
     // As in SequenceRequest. It receives the link that is sending the token.
     std::function<void(const GatewayLink*, TimePoint required_time)>
         on_pending_prefix;
+    // Receives the request ids of detached sessions that a resume may need.
+    std::function<void(const std::vector<std::string>&)> on_detach;
   };
 
   GatewayLink(const Dependencies& dependencies,
@@ -64,6 +66,7 @@ class GatewayLink : public std::enable_shared_from_this<GatewayLink> {
   absl::StatusOr<std::unique_ptr<Session>> AcquireSession(
       const wire::StartSession& start);
   void StartSession(const wire::StartSession& start);
+  void CloseSession(const wire::CloseSession& close);
   void SendRefusal(uint64_t session_id, const std::string& request_id,
                    const absl::Status& reason);
   void HandleFailure(uint64_t session_id, const absl::Status& status);

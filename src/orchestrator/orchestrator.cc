@@ -92,7 +92,8 @@ Orchestrator::Orchestrator(NodeRuntime& runtime,
           detached_sessions_,
           [this] { return GetLoad(); },
           std::bind_front(&Orchestrator::UpdateExpertProfile, this),
-          std::bind_front(&Orchestrator::ReportPageChanges, this)},
+          std::bind_front(&Orchestrator::ReportPageChanges, this),
+          std::bind_front(&Orchestrator::ReportDetachedSessions, this)},
       call_forwarder_(
           runtime.event_loop(), [this] { return ListGateways(); },
           [this] { return agent_->ListConnections(); }),
@@ -170,10 +171,12 @@ void Orchestrator::RemoveLink(Connection& connection) {
   if (!entry) return;  // It is another orchestrator's.
   spool_replicas_.RemoveConnection(connection);
   std::erase(links_, entry.mapped());
-  const std::vector<std::string> request_ids = entry.mapped()->DetachSessions();
-  for (const auto& link : links_) {
-    link->SendDetachedRequestIds(request_ids);
-  }
+  ReportDetachedSessions(entry.mapped()->DetachSessions());
+}
+
+void Orchestrator::ReportDetachedSessions(
+    const std::vector<std::string>& request_ids) {
+  for (const auto& link : links_) link->SendDetachedRequestIds(request_ids);
 }
 
 absl::Status Orchestrator::HandleGatewayFrame(Connection& connection,

@@ -55,6 +55,7 @@ class Orchestrator {
   void UpdateExpertProfile(const ExpertSignature& counts);
   void ReportPageChanges(const GatewayLink* token_link,
                          TimePoint required_time);
+  void ReportDetachedSessions(const std::vector<std::string>& request_ids);
   void ReportLoad();
 
   NodeRuntime& runtime_;

@@ -146,8 +146,8 @@ def test_late_resume_gets_a_refund_of_its_cached_prefix(start_cluster):
     stream.close()
 
 
-@mark_known_issue("no process has the tokens after the checkpoint, so they are decoded again")
-@pytest.mark.parametrize("ending", ["crash", "drain", "disconnect"])
+@pytest.mark.parametrize("ending", ["drain", "disconnect", pytest.param(
+    "crash", marks=mark_known_issue("no process has the tokens after the checkpoint"))])
 def test_resume_is_on_time_after_its_gateway_and_session_ended_in_an_outage(start_cluster, ending):
     cluster = start_cluster(gateways=2, orchestrator_flag=NO_ADMISSION_LIMITS,
                             gateway_flag=["--drain-timeout=1"],

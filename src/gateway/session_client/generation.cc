@@ -183,7 +183,7 @@ absl::Status Generation::HandleMigrationToken(
 void Generation::CloseSession() {
   migration_.reset();
   if (link_ != nullptr)
-    std::exchange(link_, nullptr)->CloseSession(session_id_);
+    std::exchange(link_, nullptr)->CloseSession(session_id_, close_mode_);
 }
 
 int Generation::CountBilledPages(int billed_token_count) const {
@@ -209,6 +209,7 @@ void Generation::PublishPrefix(int billed_token_count) {
   published_page_count_ = CountBilledPages(billed_token_count);
   link_->PublishPrefix(session_id_, billed_token_count - 1);
   if (is_finished_ && billed_token_count >= task_.known_tokens.size()) {
+    close_mode_ = OrchestratorLink::CloseMode::kDiscard;
     CloseSession();
   }
 }

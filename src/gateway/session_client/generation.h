@@ -81,6 +81,10 @@ class Generation : private SessionObserver {
   // be billed stays open briefly, for PublishPrefix().
   void Stop();
 
+  // Makes the orchestrator keep the tokens for a resume when the session
+  // closes, unless all are billed by then.
+  void KeepTokens() { close_mode_ = OrchestratorLink::CloseMode::kKeepTokens; }
+
   // Returns the last report of the session's orchestrator, or null without one.
   const wire::OrchestratorLoad* GetOrchestratorLoad() const {
     return link_ != nullptr ? &link_->load() : nullptr;
@@ -131,6 +135,7 @@ class Generation : private SessionObserver {
   std::string moved_session_address_;
   bool is_finished_ = false;  // By the last token, or by Stop().
   bool is_stopped_ = false;
+  OrchestratorLink::CloseMode close_mode_{};
   int published_page_count_ = 0;
 
   StreamPace pace_;

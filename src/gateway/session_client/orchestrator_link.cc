@@ -82,11 +82,12 @@ void OrchestratorLink::PublishPrefix(uint64_t session_id,
   command.set_output_token_count(output_token_count);
 }
 
-void OrchestratorLink::CloseSession(uint64_t session_id, bool is_moving) {
+void OrchestratorLink::CloseSession(uint64_t session_id, CloseMode mode) {
   sessions_.erase(session_id);
   wire::CloseSession& command = *AddCommand().mutable_close();
   command.set_session_id(session_id);
-  command.set_is_moving(is_moving);
+  command.set_is_moving(mode == CloseMode::kKeepPages);
+  command.set_should_keep_tokens(mode == CloseMode::kKeepTokens);
 }
 
 void OrchestratorLink::EvictSessions(size_t count, uint64_t min_session_id) {
@@ -101,7 +102,8 @@ void OrchestratorLink::EvictSessions(size_t count, uint64_t min_session_id) {
   SortByReplayLength(session_ids);
   for (const uint64_t session_id : session_ids) {
     if (SessionObserver* observer = FindSession(session_id)) {
-      CloseSession(session_id, is_moving);
+      CloseSession(session_id,
+                   is_moving ? CloseMode::kKeepPages : CloseMode::kDiscard);
       observer->HandleLoss();
     }
   }

@@ -44,6 +44,9 @@ class SessionObserver {
 // event-loop turn share a frame. Must be owned by a shared_ptr.
 class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
  public:
+  // What the orchestrator does with a closed session; see wire::CloseSession.
+  enum class CloseMode { kDiscard, kKeepTokens, kKeepPages };
+
   using FrameHandler = std::function<absl::Status(Connection&, const Frame&)>;
 
   // `on_other_frame` gets the frames that are no SessionEvents. It may be
@@ -61,7 +64,7 @@ class OrchestratorLink : public std::enable_shared_from_this<OrchestratorLink> {
     sessions_.at(session_id) = &observer;
   }
   // Discards all later events of the session.
-  void CloseSession(uint64_t session_id, bool is_moving = false);
+  void CloseSession(uint64_t session_id, CloseMode mode = CloseMode::kDiscard);
 
   // Closes up to `count` sessions and reports them as lost. If another
   // orchestrator can fetch their KV pages, it takes only those that can move.
