@@ -39,6 +39,19 @@ std::string FormatStandbyNames(const NameSet& names) {
                       absl::StrJoin(names, "\", \""), "\")");
 }
 
+absl::Status CreateSlots(const MemberConfig& config, SqlSession& session) {
+  std::vector<std::string> names;
+  for (const Member& member : config.ListPeers()) {
+    names.push_back(QuoteLiteral(FormatSlotName(member.name)));
+  }
+  return session.Execute(absl::StrCat(
+      "SELECT pg_create_physical_replication_slot(name, true) "
+      "FROM unnest(ARRAY[",
+      absl::StrJoin(names, ", "),
+      "]) AS name "
+      "WHERE name NOT IN (SELECT slot_name FROM pg_replication_slots)"));
+}
+
 absl::Status StartRevokingAdmissions(SqlSession& session) {
   RETURN_IF_ERROR(
       session.Execute("ALTER SYSTEM RESET synchronous_standby_names"));

@@ -19,6 +19,11 @@ namespace moeserve::ledger_member {
 // Returns a value of synchronous_standby_names.
 std::string FormatStandbyNames(const NameSet& names);
 
+// Creates the other members' replication slots on a candidate. Patroni does so
+// only after the promotion, but a member may need WAL from the candidate before
+// it can report a position.
+absl::Status CreateSlots(const MemberConfig& config, SqlSession& session);
+
 // Has the server of `session` count no member from its next reload on.
 absl::Status StartRevokingAdmissions(SqlSession& session);
 

@@ -188,6 +188,10 @@ absl::StatusOr<EtcdProcess> StartEtcd(const MemberConfig& config,
                 {"auto-compaction-retention", "1h"},
                 // A member that was cut off forces no election when it returns.
                 {"pre-vote", "true"},
+                // In ms. A takeover waits for the election, which takes up to
+                // twice the timeout.
+                {"heartbeat-interval", "50"},
+                {"election-timeout", "500"},
                 {"enable-v2", "true"}});
   // Whoever can write to etcd controls PostgreSQL, so peers and clients need a
   // certificate.

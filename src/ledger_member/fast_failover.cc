@@ -28,6 +28,10 @@ constexpr std::chrono::milliseconds kHandshakeTimeout(300);
 constexpr std::chrono::seconds kDepositionLifetime = 3 * kLeaseDuration;
 // Shows that the monitor of a server runs a Fence, which 0.7.0 lacks.
 constexpr const char* kFenceMarker = "moeserve-fence";
+// A standby that has this session gives no evidence to a primary's Fence.
+constexpr const char* kDeposingMarker = "moeserve-deposing";
+// Follows the timeline in a deposition once the primary's Fence has expired.
+constexpr const char* kFencedSuffix = " fenced";
 
 constexpr const char* kOwnTimelineQuery = R"(
 SELECT CASE WHEN NOT pg_is_in_recovery()
@@ -37,6 +41,22 @@ SELECT CASE WHEN NOT pg_is_in_recovery()
 // Its value is the timeline of the deposed primary.
 std::string FormatDepositionKey(const std::string& name) {
   return "deposed-" + name;
+}
+
+std::string FormatMarkerCondition(const std::string& marker) {
+  return "EXISTS (SELECT FROM pg_stat_activity WHERE usename = current_user "
+         "AND application_name = " +
+         QuoteLiteral(marker) + ")";
+}
+
+// Tries once, and fails if a condition among `parameters` is false.
+absl::Status TryWriteKey(const MemberConfig& config, const std::string& key,
+                         const Settings& parameters) {
+  ASSIGN_OR_RETURN(const json::value response,
+                   RequestEtcd(config, config.GetLocalMember(),
+                               {"PUT", FormatKeyPath(key, parameters)}));
+  if (FindJson(response, "/node") != nullptr) return absl::OkStatus();
+  return absl::AbortedError(json::serialize(response));
 }
 
 absl::Status EnforceFence(const MemberConfig& config,
@@ -95,22 +115,27 @@ absl::Status ProbeFollower(const MemberConfig& config,
   const absl::StatusOr<NameSet> names = FetchUpstreamNames(config, session);
   if (!names.ok()) {
     SleepFor(kIdleProbeDelay);
-  } else if (names->contains(config.name)) {
-    machine->fence().HandleFollower(request_time, GetBootTime());
+    return names.status();
   }
-  return names.status();
+  ASSIGN_OR_RETURN(
+      const Row is_deposing,
+      session.FetchRow("SELECT " + FormatMarkerCondition(kDeposingMarker)));
+  if (names->contains(config.name) && is_deposing[0] == "f")
+    machine->fence().HandleFollower(request_time, GetBootTime());
+  return absl::OkStatus();
 }
 
 absl::Status ProbeServer(const Member& peer, SharedStateMachine& machine,
                          SqlSession& session) {
   const absl::StatusOr<Row> row = session.FetchRow(absl::StrCat(
-      "SELECT NOT pg_is_in_recovery() AND EXISTS (SELECT FROM pg_stat_activity "
-      "WHERE usename = current_user AND application_name = '",
-      kFenceMarker, "'), pg_postmaster_start_time()"));
+      "SELECT NOT pg_is_in_recovery() AND ",
+      FormatMarkerCondition(kFenceMarker), ", pg_postmaster_start_time()"));
   const bool has_marker = row.ok() && (*row)[0] == "t";
   if (row.ok()) {
     machine->GetSilenceDetector(peer.name).HandleServerAnswer((*row)[1],
                                                               has_marker);
+  } else if (!absl::IsDeadlineExceeded(row.status())) {
+    machine->GetSilenceDetector(peer.name).HandleServerRefusal();
   }
   if (!has_marker) SleepFor(kIdleProbeDelay);
   return row.status();
@@ -154,6 +179,29 @@ absl::StatusOr<uint64_t> FetchLeaderIndex(const MemberConfig& config,
   return get_key(kLeaderKey).second;
 }
 
+// Withholds the standbys' evidence from a deposed primary for kPromotionDelay,
+// and records that. The delay then overlaps with Patroni's start of the hook.
+absl::Status ExpireFence(const MemberConfig& config,
+                         const std::string& primary_name,
+                         const std::string& timeline) {
+  std::vector<SqlSession> sessions;
+  for (const Member& member : config.members) {
+    if (member.name == primary_name) continue;
+    // The timeout ends the marker if this host is lost.
+    sessions.emplace_back(config, member,
+                          Settings{{"options", "-c idle_session_timeout=5s"}});
+    RETURN_IF_ERROR(sessions.back().SetMarker(kDeposingMarker));
+  }
+  SleepFor(kPromotionDelay);
+  // A session that still answers has shown its marker without interruption.
+  for (SqlSession& session : sessions)
+    RETURN_IF_ERROR(session.Execute("SELECT"));
+  return TryWriteKey(config, FormatDepositionKey(primary_name),
+                     {{"value", timeline + kFencedSuffix},
+                      {"ttl", std::to_string(kDepositionLifetime.count())},
+                      {"prevValue", timeline}});
+}
+
 // Replaces the value of the leader key. After a deletion, the former primary's
 // Patroni would create it again, and the others would wait 2 s for its API.
 absl::Status TakeOver(const MemberConfig& config,
@@ -170,23 +218,19 @@ absl::Status TakeOver(const MemberConfig& config,
   }
   if (!MayTakeOver(config.name, primary_name, observations))
     return absl::OkStatus();
-  const auto write_key = [&](const std::string& key,
-                             const Settings& parameters) -> absl::Status {
-    ASSIGN_OR_RETURN(const json::value response,
-                     RequestEtcd(config, config.GetLocalMember(),
-                                 {"PUT", FormatKeyPath(key, parameters)}));
-    if (FindJson(response, "/node") != nullptr) return absl::OkStatus();
-    return absl::AbortedError(json::serialize(response));
-  };
-  RETURN_IF_ERROR(write_key(
-      FormatDepositionKey(primary_name),
-      {{"value", std::to_string(observations.Get(config.name).timeline)},
-       {"ttl", std::to_string(kDepositionLifetime.count())}}));
-  // The index shows that the primary has not been elected again meanwhile.
+  // The other standbys may follow this one before its hook runs.
+  RETURN_IF_ERROR(CreateSlots(config, sessions.at(config.name)));
+  const std::string timeline =
+      std::to_string(observations.Get(config.name).timeline);
   RETURN_IF_ERROR(
-      write_key(kLeaderKey, {{"value", config.name},
-                             {"ttl", std::to_string(kLeaseDuration.count())},
-                             {"prevIndex", std::to_string(leader_index)}}));
+      TryWriteKey(config, FormatDepositionKey(primary_name),
+                  {{"value", timeline},
+                   {"ttl", std::to_string(kDepositionLifetime.count())}}));
+  // The index shows that the primary has not been elected again meanwhile.
+  RETURN_IF_ERROR(TryWriteKey(config, kLeaderKey,
+                              {{"value", config.name},
+                               {"ttl", std::to_string(kLeaseDuration.count())},
+                               {"prevIndex", std::to_string(leader_index)}}));
   spdlog::warn("took the leader key from {}, which no standby reaches",
                primary_name);
   std::vector<std::future<absl::Status>> results;
@@ -195,7 +239,7 @@ absl::Status TakeOver(const MemberConfig& config,
     results.push_back(
         std::async(std::launch::async, WakePatroni, config, member));
   }
-  return absl::OkStatus();
+  return ExpireFence(config, primary_name, timeline);
 }
 
 struct TakeoverSessions {
@@ -274,9 +318,10 @@ void StartFastFailover(const MemberConfig& config,
   });
 }
 
-bool HasDeposedPeer(const MemberConfig& config) {
+bool HasUnfencedPeer(const MemberConfig& config) {
   return std::ranges::any_of(config.ListPeers(), [&](const Member& peer) {
-    return !ReadKey(config, FormatDepositionKey(peer.name)).empty();
+    const std::string record = ReadKey(config, FormatDepositionKey(peer.name));
+    return !record.empty() && !record.ends_with(kFencedSuffix);
   });
 }
 

@@ -11,9 +11,9 @@ namespace moeserve::ledger_member {
 // be destroyed.
 void StartFastFailover(const MemberConfig& config, SharedStateMachine& machine);
 
-// Returns whether another member was deposed, and may still run as a primary.
-// Waits for a quorum of etcd.
-bool HasDeposedPeer(const MemberConfig& config);
+// Returns whether another member was deposed, and its Fence may not have
+// expired. Waits for a quorum of etcd.
+bool HasUnfencedPeer(const MemberConfig& config);
 
 }  // namespace moeserve::ledger_member
 

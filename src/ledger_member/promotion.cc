@@ -27,21 +27,6 @@ constexpr const char* kConsentKey = "consent";
 // Ends the marker of a command whose host is lost or frozen.
 constexpr const char* kConsentSessionOptions = "-c idle_session_timeout=5s";
 
-// Patroni creates the slots only after the promotion, but a member may need WAL
-// from the candidate before it can report a position.
-std::string FormatCreateSlotsStatement(const MemberConfig& config) {
-  std::vector<std::string> names;
-  for (const Member& member : config.ListPeers()) {
-    names.push_back(QuoteLiteral(FormatSlotName(member.name)));
-  }
-  return absl::StrCat(
-      "SELECT pg_create_physical_replication_slot(name, true) "
-      "FROM unnest(ARRAY[",
-      absl::StrJoin(names, ", "),
-      "]) AS name "
-      "WHERE name NOT IN (SELECT slot_name FROM pg_replication_slots)");
-}
-
 void ResetStandbys(const MemberConfig& config) {
   for (const Member& member : config.members) {
     SqlSession(config, member)
@@ -91,13 +76,11 @@ absl::StatusOr<bool> CheckPromotion(const MemberConfig& config) {
   RETURN_IF_ERROR(RevokeAdmissions(session));
   ASSIGN_OR_RETURN(const auto confirmed_position,
                    FetchConfirmedPosition(config));
-  const Duration delay =
-      HasDeposedPeer(config) ? kPromotionDelay : Duration::zero();
   TimePoint promotion_time = TimePoint::max();
   std::optional<Decision> last_decision;
   while (true) {
     // Fails if this server has stopped.
-    RETURN_IF_ERROR(session.Execute(FormatCreateSlotsStatement(config)));
+    RETURN_IF_ERROR(CreateSlots(config, session));
     SleepFor(kDecisionInterval);
     const Observations observations = observer.GetObservations();
     const Observation& local = observations.Get(config.name);
@@ -107,11 +90,14 @@ absl::StatusOr<bool> CheckPromotion(const MemberConfig& config) {
                                   !ReadKey(config, kConsentKey).empty();
     const Decision decision = DecidePromotion(
         local.report, reports, is_loss_accepted, confirmed_position);
-    promotion_time = decision.action == Action::kPromote
-                         ? std::min(promotion_time, GetBootTime() + delay)
-                         : TimePoint::max();
-    if (decision.action == Action::kPromote && GetBootTime() < promotion_time)
+    promotion_time =
+        decision.action == Action::kPromote
+            ? std::min(promotion_time, GetBootTime() + kPromotionDelay)
+            : TimePoint::max();
+    if (decision.action == Action::kPromote && GetBootTime() < promotion_time &&
+        HasUnfencedPeer(config)) {
       continue;
+    }
     // This may block, so it precedes the log line.
     if (decision.action == Action::kPromote) DeleteKey(config, kConsentKey);
     if (decision != last_decision) {

@@ -90,7 +90,7 @@ def test_an_intact_etcd_rejoins_after_an_old_disk_has_voted_twice(start_cluster,
     with contextlib.ExitStack() as stack:
         connections = [stack.enter_context(connect_to_etcd(leader))
                        for _ in range(uncommitted_count)]
-        with leader.freeze():  # It would step down after 1 s without followers.
+        with leader.freeze():  # It would step down after 0.5 s without followers.
             kill_members(damaged, intact)
             for connection in connections:
                 connection.request("PUT", "/v2/keys/uncommitted?value=1")

@@ -1,7 +1,9 @@
 """Tests the primary's lease: outages of etcd, and a Patroni that freezes."""
 
+import contextlib
 import itertools
 import json
+import subprocess
 import time
 
 import psutil
@@ -60,3 +62,21 @@ def test_a_primary_whose_patroni_freezes_is_stopped_and_replaced(start_cluster):
 
         assert wait_for_replication(cluster)[0].name != primary.name
     load.check_ledger(cluster.make_client())
+
+
+def test_standbys_with_the_marker_of_a_takeover_give_the_primary_no_evidence(start_cluster):
+    cluster = start_cluster(ledger_replicas=3)
+    primary, *standbys = wait_for_replication(cluster)
+    with contextlib.ExitStack() as stack:
+        for standby in standbys:
+            stack.enter_context(subprocess.Popen(
+                ["psql", "-qX", f"{standby.format_url()}?application_name=moeserve-deposing"],
+                stdin=subprocess.PIPE))
+            wait_until(lambda: standby.run_sql(
+                "SELECT count(*) FROM pg_stat_activity "
+                "WHERE application_name = 'moeserve-deposing'") == "1", "the marker")
+        offset = len(primary.read_log())
+
+        with freeze_processes(list_etcd_pids(cluster)):
+            wait_until(lambda: "commits wait until etcd" in primary.read_log()[offset:],
+                       "the fence to expire")

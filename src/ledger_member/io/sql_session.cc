@@ -116,7 +116,7 @@ absl::Status SqlSession::WaitForSocket(int16_t events) {
   if (TEMP_FAILURE_RETRY(poll(&request, 1, timeout_ms)) > 0) {
     return absl::OkStatus();
   }
-  return absl::UnavailableError(absl::StrCat(
+  return absl::DeadlineExceededError(absl::StrCat(
       "PostgreSQL did not answer within ", kRequestTimeout.count(), " s"));
 }
 

@@ -12,16 +12,20 @@ constexpr std::chrono::milliseconds kTick(100);
 constexpr TimePoint kFenceStartTime(std::chrono::seconds(100));
 
 // The steps of a takeover, in order. Each may take any time, except that the
-// promotion follows the support by `promotion_delay` at the earliest.
-enum class Phase : uint8_t { kLeading, kRecorded, kSupported, kPromoted };
+// promotion follows kWithheld by `promotion_delay` at the earliest. In that
+// phase, all standbys have the successor's marker or support it. If a marker or
+// the support ends, the takeover returns to kRecorded.
+enum class Phase : uint8_t { kLeading, kRecorded, kWithheld, kPromoted };
 
 // Explores all orders of a takeover and of the primary's requests, in time
 // steps of kTick. A request is evaluated at any time between its start and its
 // answer, and is never late enough to be dropped.
 class FenceExplorer {
  public:
-  explicit FenceExplorer(Duration promotion_delay)
-      : promotion_delay_(promotion_delay) {}
+  explicit FenceExplorer(Duration promotion_delay,
+                         bool ignores_lost_markers = false)
+      : promotion_delay_(promotion_delay),
+        ignores_lost_markers_(ignores_lost_markers) {}
 
   // Returns whether the primary can count a standby after the promotion.
   bool FindViolation() {
@@ -50,7 +54,7 @@ class FenceExplorer {
     Fence fence;
     TimePoint now = kFenceStartTime;
     Phase phase = Phase::kLeading;
-    TimePoint support_time;
+    TimePoint withholding_time;
     std::array<Request, 2> requests;  // To etcd, and to a standby.
   };
 
@@ -67,7 +71,7 @@ class FenceExplorer {
       ++remaining_tick_count;
     }
     std::vector<int> key = {remaining_tick_count, static_cast<int>(state.phase),
-                            CountTicks(state.now - state.support_time)};
+                            CountTicks(state.now - state.withholding_time)};
     for (const Request& request : state.requests) {
       key.push_back(request.start_time
                         ? CountTicks(state.now - *request.start_time)
@@ -79,22 +83,25 @@ class FenceExplorer {
 
   void AddSuccessors(const State& state) {
     AddState(state, [](State& next) { next.now += kTick; });
-    if (state.phase < Phase::kSupported) {
+    if (state.phase < Phase::kWithheld) {
       AddState(state, [](State& next) {
-        next.phase = next.phase == Phase::kLeading ? Phase::kRecorded
-                                                   : Phase::kSupported;
-        next.support_time = next.now;
+        next.phase =
+            next.phase == Phase::kLeading ? Phase::kRecorded : Phase::kWithheld;
+        next.withholding_time = next.now;
       });
-    } else if (state.now >= state.support_time + promotion_delay_) {
+    } else if (state.now >= state.withholding_time + promotion_delay_) {
       AddState(state, [](State& next) { next.phase = Phase::kPromoted; });
     }
+    if (state.phase == Phase::kWithheld)
+      AddState(state, [](State& next) { next.phase = Phase::kRecorded; });
     for (const int index : {0, 1}) {
       const Request request = state.requests[index];
       AddState(state, [&](State& next) { next.requests[index] = {next.now}; });
       if (!request.start_time) continue;
       // After the promotion, a standby may follow the deposed primary again.
-      if (index == 0 ? state.phase == Phase::kLeading
-                     : state.phase != Phase::kSupported) {
+      if (index == 0
+              ? state.phase == Phase::kLeading
+              : state.phase != Phase::kWithheld || ignores_lost_markers_) {
         AddState(state, [&](State& next) {
           next.requests[index].is_favorable = true;
         });
@@ -109,6 +116,7 @@ class FenceExplorer {
   }
 
   const Duration promotion_delay_;
+  const bool ignores_lost_markers_;
   std::vector<State> pending_;
   std::set<std::vector<int>> keys_;
 };
@@ -119,6 +127,11 @@ TEST(FenceTest, NoOrderLetsDeposedPrimaryCountStandbyAfterPromotion) {
 
 TEST(FenceTest, ExplorationRejectsShorterPromotionDelay) {
   EXPECT_TRUE(FenceExplorer(kFenceTimeout - kTick).FindViolation());
+}
+
+TEST(FenceTest, ExplorationRejectsInterruptedMarker) {
+  EXPECT_TRUE(FenceExplorer(kPromotionDelay, /*ignores_lost_markers=*/true)
+                  .FindViolation());
 }
 
 TEST(FenceTest, FollowerKeepsPrimaryCommittingWithoutEtcd) {
@@ -146,7 +159,8 @@ TEST(FenceTest, RecordStopsOnlyTheDeposedTimeline) {
 }
 
 // Returns how long the server is silent until it counts as lost, or 60 s.
-Duration MeasureDetection(bool has_fence, bool does_host_answer) {
+Duration MeasureDetection(bool has_fence, bool does_host_answer,
+                          bool does_server_refuse = false) {
   SilenceDetector detector;
   detector.HandleServerAnswer("server", has_fence);
   Duration silence{};
@@ -154,13 +168,15 @@ Duration MeasureDetection(bool has_fence, bool does_host_answer) {
          !detector.HandleTimer(kFenceStartTime + silence)) {
     silence += kTick;
     if (does_host_answer) detector.HandleHostAnswer();
+    if (does_server_refuse) detector.HandleServerRefusal();
   }
   return silence;
 }
 
-TEST(SilenceDetectorTest, TimeoutDependsOnWhetherTheHostAnswers) {
+TEST(SilenceDetectorTest, TimeoutDependsOnWhatStillAnswers) {
   EXPECT_EQ(MeasureDetection(true, false), kHostTimeout);
-  EXPECT_EQ(MeasureDetection(true, true), kServerTimeout);
+  EXPECT_EQ(MeasureDetection(true, true), kFrozenServerTimeout);
+  EXPECT_EQ(MeasureDetection(true, true, true), kServerTimeout);
   EXPECT_EQ(MeasureDetection(false, false), std::chrono::seconds(60));
 }
 

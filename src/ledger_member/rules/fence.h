@@ -10,8 +10,8 @@ namespace moeserve::ledger_member {
 
 // How long evidence lets a primary count its standbys.
 inline constexpr std::chrono::milliseconds kFenceTimeout(600);
-// How long the successor of a deposed primary has the support for its promotion
-// before it is promoted. The margin covers the interval of the primary's check.
+// How long the standbys give a deposed primary no evidence before its successor
+// is promoted. The margin covers the interval of the primary's check.
 inline constexpr Duration kPromotionDelay =
     kFenceTimeout + std::chrono::milliseconds(100);
 
@@ -25,10 +25,10 @@ enum class FenceAction : uint8_t {
 // Its Patroni may miss the successor's whole term. It would then take the free
 // leader key without the pre_promote hook, and the standbys would follow it.
 //
-// A successor records the deposition in etcd, gains the support of all
-// standbys, and is promoted kPromotionDelay later. So no successor exists until
-// kFenceTimeout after a time at which etcd had no such record, or at which a
-// standby still followed this primary.
+// A successor records the deposition in etcd. It is promoted only after all
+// standbys have had its marker, or all have supported it, for kPromotionDelay.
+// So no successor exists until kFenceTimeout after a time at which etcd had no
+// such record, or at which an unmarked standby still followed this primary.
 class Fence {
  public:
   // `timeline` is that of the local server, or 0 unless it is a primary.
@@ -39,7 +39,7 @@ class Fence {
   void HandleEtcdRead(uint32_t timeline, uint32_t deposed_timeline,
                       TimePoint request_time);
 
-  // A standby has answered that it follows this member.
+  // A standby has answered that it follows this member, and has no marker.
   void HandleFollower(TimePoint request_time, TimePoint now);
 
   FenceAction Decide(TimePoint now) const;

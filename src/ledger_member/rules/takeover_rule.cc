@@ -14,7 +14,7 @@ void SilenceDetector::HandleServerAnswer(const std::string& server_id,
                                          bool has_marker) {
   has_fence_ = has_marker || (has_fence_ && server_id == server_id_);
   server_id_ = server_id;
-  server_silence_ = host_silence_ = {};
+  server_silence_ = frozen_time_ = host_silence_ = {};
 }
 
 bool SilenceDetector::HandleTimer(TimePoint now) {
@@ -22,9 +22,11 @@ bool SilenceDetector::HandleTimer(TimePoint now) {
       std::min(now - timer_time_.value_or(now), kMaxSilencePerTimer);
   timer_time_ = now;
   server_silence_ += elapsed;
+  frozen_time_ += elapsed;
   host_silence_ += elapsed;
-  return has_fence_ &&
-         (host_silence_ >= kHostTimeout || server_silence_ >= kServerTimeout);
+  return has_fence_ && (host_silence_ >= kHostTimeout ||
+                        frozen_time_ >= kFrozenServerTimeout ||
+                        server_silence_ >= kServerTimeout);
 }
 
 std::string FindConfiguredUpstream(NameSet upstream_names) {

@@ -14,7 +14,9 @@ namespace moeserve::ledger_member {
 // For a host or unit that is down or cut off. Its kernel completes a TCP
 // handshake under any load.
 inline constexpr std::chrono::seconds kHostTimeout(1);
-// For a server that is frozen, overloaded or in crash recovery.
+// For a server that neither answers nor refuses a query: it is frozen.
+inline constexpr std::chrono::seconds kFrozenServerTimeout(2);
+// For a server that refuses connections, as during a restart or crash recovery.
 inline constexpr std::chrono::seconds kServerTimeout(8);
 
 // Tracks whether one other member is a primary that has become silent.
@@ -24,6 +26,7 @@ class SilenceDetector {
   // a primary, and has the session of a Fence. That session may end before the
   // server does, so the marker counts until `server_id` changes.
   void HandleServerAnswer(const std::string& server_id, bool has_marker);
+  void HandleServerRefusal() { frozen_time_ = {}; }
   void HandleHostAnswer() { host_silence_ = {}; }
   // Returns whether it is lost. Must be called several times a second.
   bool HandleTimer(TimePoint now);
@@ -34,6 +37,7 @@ class SilenceDetector {
   std::string server_id_;
   bool has_fence_ = false;
   Duration server_silence_{};
+  Duration frozen_time_{};
   Duration host_silence_{};
   std::optional<TimePoint> timer_time_;
 };
