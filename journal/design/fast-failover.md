@@ -63,3 +63,34 @@ primary's link is cut. Seconds until the first request that began after the cut 
 The takeover comes after about 2 s, most of which etcd needs for its own election. In the second row, commits resumed 0.1 to 0.5 s after
 the admission, because a WAL sender releases them only upon the standby's next message. The monitor now writes a record to prompt
 that, and the hook and the admission poll more often. The load differs between the rows, so the gain of these changes alone is not known.
+
+## Three seconds
+
+On VMs the failover took 5.5 s, so 4 s in namespaces left no margin. The logs of two runs gave this sequence:
+
+| Until | Waiting for | Change |
+|---|---|---|
+| 1.8 s | etcd's election, since the primary's host led it | An election timeout of 0.5 s instead of 1 s |
+| 2.5 to 2.7 s | A write of Patroni that etcd had forwarded to its lost leader, and its timeout of 1.75 s | The same, since such a write can only begin before the election |
+| 3.6 s | The hook's start, the support of the other standby, and then 0.7 s for the fence | The fence expires during the previous row |
+| 4.0 to 4.3 s | The promotion, a switch of the WAL segment and the admission | None |
+
+**The fence.** It needs 0.7 s in which no standby gives the primary evidence. Support for a successor is one way to withhold that, but only Patroni can
+arrange it. So the monitor that took the key also opens a marked session on each standby, which the primary's probe honors. If all sessions still answer 0.7 s later,
+it records that in etcd, and the hook skips its own wait. The model's phase now stands for either way, and may end early. It finds a violation if the loss of a marker is ignored.
+With the shorter wait, a standby's retry for its missing slot (0.5 s) would delay the admission, so the takeover creates the slots.
+
+**A frozen server** shared the timeout of 8 s with one that restarts. But a restarting server refuses connections at once, and a frozen one answers nothing. The latter
+is now lost after 2 s, if it has sent no WAL either. The first casualty was a test that froze the primary to copy its disk, on a busy machine; it now freezes the standbys too.
+
+Seconds until the first request that began after the fault has completed, at 10 requests/s on three busy cores. The old runs preceded the new ones:
+
+| Fault | Before | After |
+|---|---|---|
+| The link is cut | 4.3, 4.0 | 2.9, 3.4, 2.9, 3.0 |
+| PostgreSQL is frozen | 10.7 | 4.3 |
+| All processes are frozen | 9.9 | 3.9 |
+
+Rejected: **taking the key only after the fence has expired**, which needs no second record. Patroni renews the key during a crash recovery, so its index
+would change in the wait, and a condition on the value alone could depose a primary that was elected again. **Seven etcd entries for Patroni** would cut its timeout
+to 1 s, but every write would then fail on a disk that needs longer.

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import re
 import subprocess
 import uuid
@@ -62,8 +63,10 @@ class Cluster:
         assert not report, logs[report.start():][:10000]
 
     def read_logs(self):
-        return "".join(f"== {path}\n{path.read_text(errors='replace')}"
-                       for path in sorted(self.directory.rglob("*.log")))
+        # Unlike rglob(), walk() skips a directory that a clone deletes meanwhile.
+        paths = [Path(directory, name) for directory, _, names in os.walk(self.directory)
+                 for name in names if name.endswith(".log")]
+        return "".join(f"== {path}\n{path.read_text(errors='replace')}" for path in sorted(paths))
 
     def read_description(self):
         """Returns the current cluster.json."""
