@@ -94,6 +94,7 @@ Each entry records a problem, the options that were measured, and the decision. 
 - [Tasks on descheduled cores](design/straggler-tasks.md)
 - [The role chunk and the keep-alive comment](design/stream-framing.md)
 - [Structured output and tool calls](design/structured-output.md)
+- [Several choices, and the logprobs of a prompt](design/choices-and-scoring.md)
 - [Pairing decode tasks with prefill tasks](design/task-pairing.md)
 - [Caps, imports, deletions and two clusters](design/tenant-lifecycle.md)
 - [Tokenizer](design/tokenizer.md)

@@ -122,7 +122,7 @@ CREATE FUNCTION pg_temp.get_bill(prompt_tokens integer, cached_tokens integer,
                                  prompt_calls bigint, calls_per_token integer,
                                  token_count integer)
 RETURNS bigint[] LANGUAGE sql IMMUTABLE RETURN CASE WHEN token_count IS NOT NULL THEN
-  ARRAY[1, prompt_tokens, cached_tokens, token_count,
+  ARRAY[1, prompt_tokens, cached_tokens, token_count * (calls_per_token > 0)::integer,
         CASE WHEN token_count > 0 THEN prompt_calls + token_count * calls_per_token ELSE 0 END]
   END;
 

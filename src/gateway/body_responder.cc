@@ -20,14 +20,14 @@ constexpr int64_t kMaxInlineEntryCount = 4096;
 struct BodyResponder::Output {
   void FormatBody(const Tokenizer& tokenizer) {
     const Duration start_time = GetThreadCpuTime();
-    const auto choice_tokens = std::exchange(tokens, {});  // Freed here.
-    std::vector<CompletedChoice> choices;
-    choices.reserve(requests.size());
+    const auto prompt_tokens = std::exchange(tokens, {});  // Freed here.
+    std::vector<PromptOutput> outputs;
+    outputs.reserve(requests.size());
     for (const GenerationRequest& request : requests) {
-      choices.push_back({&request, choice_tokens[choices.size()]});
-      token_counts.push_back(choices.back().tokens.size());
+      outputs.push_back({&request, prompt_tokens[outputs.size()]});
+      token_counts.push_back(outputs.back().tokens.size());
     }
-    body = FormatResponseBody(tokenizer, options, header, choices, usage);
+    body = FormatResponseBody(tokenizer, options, header, outputs, usage);
     cpu_time = GetThreadCpuTime() - start_time;
   }
 
@@ -36,7 +36,8 @@ struct BodyResponder::Output {
   std::vector<GenerationRequest> requests;
   std::vector<std::vector<SampledToken>> tokens;
   TokenUsage usage;
-  int64_t recorded_token_count = 0;  // No quota has paid for these.
+  int64_t token_count = 0;       // With each copy of a prompt.
+  int64_t free_token_count = 0;  // No quota has paid for these.
   // The results of FormatBody().
   FormattedBody body;
   std::vector<size_t> token_counts;
@@ -119,19 +120,25 @@ void BodyResponder::StartFormatting() {
     }
     const GenerationRequest& request = runner->content().generation;
     output->requests.push_back(request);
-    output->recorded_token_count +=
-        std::min(tokens.size(), source.recorded_token_count());
+    const int64_t copied_count =
+        content.options.echo || content.options.prompt_logprob_count
+            ? request.choice_count * request.prompt.size()
+            : 0;
+    output->token_count += tokens.size() + copied_count;
+    output->free_token_count +=
+        std::min(tokens.size(), source.recorded_token_count()) + copied_count -
+        (request.prompt_logprob_count ? request.prompt.size() : 0);
+    const BillingRates rates = GetBillingRates(context_.config, request);
     usage.prompt_tokens += request.prompt.size();
     usage.cached_tokens += *source.cached_token_count();
-    usage.completion_tokens += tokens.size();
-    usage.expert_calls +=
-        GetBillingRates(context_.config)
-            .CountCalls(request.prompt.size(), *source.cached_token_count(),
-                        tokens.size());
+    usage.completion_tokens += rates.CountCompletionTokens(tokens.size());
+    usage.expert_calls += rates.CountCalls(
+        request.prompt.size(), *source.cached_token_count(), tokens.size());
   }
   const int logprob_count =
-      content.generation.sampling.top_logprob_count.value_or(0);
-  if (usage.completion_tokens * (1 + logprob_count) <= kMaxInlineEntryCount) {
+      content.generation.sampling.top_logprob_count.value_or(0) +
+      content.options.prompt_logprob_count.value_or(0);
+  if (output->token_count * (1 + logprob_count) <= kMaxInlineEntryCount) {
     output->FormatBody(context_.tokenizer);
     return TakeFormattedOutput(output);
   }
@@ -149,9 +156,9 @@ void BodyResponder::StartFormatting() {
 }
 
 void BodyResponder::TakeFormattedOutput(std::shared_ptr<Output> output) {
-  if (output->recorded_token_count > 0) {
-    ChargeCpuTime(output->cpu_time * output->recorded_token_count /
-                  output->usage.completion_tokens);
+  if (output->free_token_count > 0) {
+    ChargeCpuTime(output->cpu_time * output->free_token_count /
+                  output->token_count);
   }
   formatted_output_ = std::move(output);
 }

@@ -201,20 +201,25 @@ bool GenerationEndpoints::HandleParsedRequest(
     Refuse(call, MakeErrorResponse(ToApiError(pending->parsed.status())));
     return false;
   }
-  const int prompt_count = pending->parsed->generations.size();
-  if (call.tenant.max_streams > 0 && prompt_count > call.tenant.max_streams) {
+  const std::vector<GenerationRequest>& generations =
+      pending->parsed->generations;
+  const int choice_count = generations.front().choice_count;
+  const int stream_count = choice_count * generations.size();
+  if (call.tenant.max_streams > 0 && stream_count > call.tenant.max_streams) {
     Refuse(call,
            MakeJsonResponse(MakeParameterError(
-               "prompt", fmt::format("prompt must have at most max_streams = "
-                                     "{} entries; got {}",
-                                     call.tenant.max_streams, prompt_count))));
+               choice_count > 1 ? "n" : "prompt",
+               fmt::format("{} must be at most max_streams = {}; got {}",
+                           choice_count > 1 ? "n times the number of prompts"
+                                            : "the number of prompts",
+                           call.tenant.max_streams, stream_count))));
     return false;
   }
-  const auto admit = [this, pending, prompt_count] {
-    return Admit(pending->call, prompt_count, /*resume_hash=*/std::nullopt,
+  const auto admit = [this, pending, stream_count] {
+    return Admit(pending->call, stream_count, /*resume_hash=*/std::nullopt,
                  [this, pending] { StartGeneration(*pending); });
   };
-  if (!context_.quotas.MayPeersFreeSlots(call.tenant.id, prompt_count,
+  if (!context_.quotas.MayPeersFreeSlots(call.tenant.id, stream_count,
                                          Clock::now())) {
     return admit() && !pending->resolution_error;
   }
@@ -278,7 +283,7 @@ absl::Status GenerationEndpoints::HandleResume(HttpCall& call) {
           event_id.empty() ? "starting_after" : "Last-Event-ID",
           event_id.empty() ? call.target.GetParameter("starting_after")
                            : event_id,
-          -1, context_.config.context_length));
+          -1, int64_t{kMaxChoiceCount} * context_.config.context_length));
   const auto pending = std::make_shared<HttpCall>(std::move(call));
   const auto start_resume = [this, pending, last_position] {
     AddResponder(*pending, 1, /*is_stream=*/true)

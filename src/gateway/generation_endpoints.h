@@ -27,6 +27,8 @@ class GenerationEndpoints {
 
   void AddRoutes(Router& router);
 
+  GrammarCache& grammar_cache() { return grammars_; }
+
  private:
   struct PendingRequest;
 

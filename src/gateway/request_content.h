@@ -29,6 +29,11 @@ bool AreTokensValid(std::span<const TokenId> tokens, const ModelConfig& config);
 absl::StatusOr<RequestContent> RestoreContent(const RequestRecord& record,
                                               const ModelConfig& config);
 
+// Returns how many of `recorded_count` tokens a response from `start_position`
+// need not generate again. Logprobs are not recorded.
+int CountUsableTokens(const GenerationRequest& request, int recorded_count,
+                      int start_position);
+
 TokenUsage ConvertUsage(const Usage& usage);
 
 }  // namespace moeserve

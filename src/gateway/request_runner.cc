@@ -191,6 +191,14 @@ bool RequestRunner::AcquireSupersededSlot() {
   return true;
 }
 
+// A limit that was lowered below `n` must not keep the request from ending.
+int RequestRunner::CountMissingSlots() const {
+  const int choice_count = content().generation.choice_count;
+  return (max_streams_ > 0 ? std::min<int64_t>(choice_count, max_streams_)
+                           : choice_count) -
+         source_.slot_count();
+}
+
 void RequestRunner::StopNotices() {
   if (const auto ownership = std::exchange(notified_ownership_, std::nullopt))
     context_.owners.erase(std::pair(ownership->request_id, ownership->epoch));
@@ -223,6 +231,20 @@ void RequestRunner::Execute(const ownership::LoadTokens& action) {
   source_.LoadRecordedTokens(action.tokens, action.cached_token_count,
                              start_position());
   pending_events_.emplace_back(MakeOutputEvent());
+  // A resume was admitted with one slot, before its choices were known.
+  if (phase() != Phase::kPrepared || source_.is_complete() ||
+      CountMissingSlots() <= 0) {
+    return;
+  }
+  if (context_.quotas
+          .GetState(tenant_id_, CountMissingSlots(), Clock::now(),
+                    HashRequestId(content().header.id))
+          .excess == QuotaState::Excess::kStreams) {
+    pending_events_.emplace_back(
+        ownership::GenerationFailed{MakeReplayQuotaError()});
+  } else {
+    source_.AcquireChoiceSlots();
+  }
 }
 
 void RequestRunner::Execute(ownership::StartReplay action) {
@@ -230,8 +252,8 @@ void RequestRunner::Execute(ownership::StartReplay action) {
   if (action.is_reread && context_.quotas.IsOverStreamLimit(tenant_id_))
     source_.Release();
   if (!source_.has_stream_slot()) {
-    if (context_.quotas.GetState(tenant_id_, 1, Clock::now()).excess !=
-        QuotaState::Excess::kNone) {
+    if (context_.quotas.GetState(tenant_id_, CountMissingSlots(), Clock::now())
+            .excess != QuotaState::Excess::kNone) {
       pending_events_.emplace_back(
           ownership::GenerationFailed{MakeReplayQuotaError()});
       return;
@@ -324,13 +346,13 @@ void RequestRunner::Execute(ownership::AcceptRequest /*action*/) {
        .body_hash = machine_.idempotency_key().body_hash,
        .seed = static_cast<int64_t>(request.generation.sampling.seed),
        .model_fingerprint = context_.config.fingerprint,
-       .rates = GetBillingRates(context_.config),
+       .rates = GetBillingRates(context_.config, request.generation),
        .prompt_token_count = static_cast<int>(request.generation.prompt.size()),
        .cached_token_count = *source_.cached_token_count(),
        .payload = SerializePayload(request),
        .key_id = key_id_,
        .should_retain_output = request.should_retain_output,
-       .max_tokens = request.generation.max_tokens},
+       .max_tokens = request.generation.GetMaxPositionCount()},
       MakeClaimCallback());
 }
 

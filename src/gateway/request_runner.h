@@ -150,6 +150,8 @@ class RequestRunner : public std::enable_shared_from_this<RequestRunner> {
   void HandleSourceChange();
   void StopNotices();
   bool AcquireSupersededSlot();
+  // Returns the stream slots that the request lacks to generate all choices.
+  int CountMissingSlots() const;
   std::optional<RequestVerdict> GetVerdict() const;
 
   RequestContext& context_;

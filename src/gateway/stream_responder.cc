@@ -35,7 +35,7 @@ void StreamResponder::Advance() {
       runner_.RecordWrite(formatter_->token_count());
     }
     if (FindError() || runner_.is_cancel_requested() ||
-        (is_ready && formatter_->finish_reason() != FinishReason::kNone)) {
+        (is_ready && formatter_->is_finished())) {
       state_ = State::kFlushing;
       runner_.source().Release();
     }
@@ -61,7 +61,7 @@ void StreamResponder::StartStream() {
   formatter_.emplace(tokenizer_, content.generation, content.options,
                      content.header);
   for (int position = 0; position < runner_.start_position(); ++position) {
-    formatter_->SkipToken(runner_.source().tokens()[position]);
+    formatter_->SkipToken(runner_.source().GetToken(position));
   }
   HttpResponse head{.content_type = "text/event-stream",
                     .headers = MakeHeaders()};
@@ -93,8 +93,7 @@ void StreamResponder::WriteTokens() {
   TokenSource& source = runner_.source();
   for (int write_count = 0;
        formatter_->token_count() < runner_.deliverable_count() &&
-       formatter_->finish_reason() == FinishReason::kNone &&
-       !exchange().IsWriteBlocked();
+       !formatter_->is_finished() && !exchange().IsWriteBlocked();
        ++write_count) {
     if (write_count == kMaxWritesPerTurn) {
       return ScheduleAdvance(formatter_->token_count() <
@@ -104,7 +103,7 @@ void StreamResponder::WriteTokens() {
     const int position = formatter_->token_count();
     const size_t text_end =
         formatter_->AppendTokenEvent(source.GetToken(position), event);
-    const bool is_last = formatter_->finish_reason() != FinishReason::kNone;
+    const bool is_last = formatter_->is_finished();
     // The first token carries the prompt's cost, so its text alone delivers it.
     delivery_map_.AddToken(exchange().WriteMappedStream(
         event, position == 0 ? text_end : event.size(), is_last));

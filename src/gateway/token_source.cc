@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "model/text/output_decoder.h"
-
 namespace moeserve {
 namespace {
 
@@ -28,23 +26,32 @@ TokenSource::TokenSource(RequestContext& context, const Tenant& tenant,
 
 int64_t TokenSource::CountPrefillCalls(int cached_token_count) const {
   // The last position belongs to the token that it samples.
-  return GetBillingRates(context_.config)
-             .CountCalls(content_.generation.prompt.size() + tokens_.size(),
-                         cached_token_count, 1) -
-         calls_per_token_;
+  const BillingRates rates =
+      GetBillingRates(context_.config, content_.generation);
+  return rates.CountCalls(content_.generation.prompt.size() + tokens_.size(),
+                          cached_token_count, 1) -
+         rates.calls_per_output_token;
 }
 
 int64_t TokenSource::EstimateDecodeCalls() const {
   const GenerationRequest& request = content_.generation;
-  int64_t token_count = request.max_tokens - static_cast<int>(tokens_.size());
+  int64_t token_count =
+      request.GetMaxPositionCount() - static_cast<int>(tokens_.size());
   if (!request.ignore_eos) {
-    token_count = std::min<int64_t>(token_count, kMaxReservedTokenCount);
+    token_count = std::min<int64_t>(
+        token_count, request.choice_count * kMaxReservedTokenCount);
   }
   return token_count * calls_per_token_;
 }
 
 void TokenSource::ReserveQuota() {
   quota_->SetUnusedCalls(CountPrefillCalls(0) + EstimateDecodeCalls());
+  AcquireChoiceSlots();
+}
+
+void TokenSource::AcquireChoiceSlots() {
+  while (slot_count() < content_.generation.choice_count)
+    choice_slots_.emplace_back(context_.quotas, tenant_id_);
 }
 
 void TokenSource::MarkOwned() {
@@ -71,20 +78,19 @@ void TokenSource::LoadRecordedTokens(std::span<const TokenId> recorded_tokens,
   if (quota_) quota_->SetUnusedCalls(0);
   cached_token_count_ = cached_token_count;
   start_position_ = start_position;
-  const bool has_logprobs =
-      content_.generation.sampling.top_logprob_count.has_value();
-  OutputDecoder decoder(context_.tokenizer, content_.generation);
+  const GenerationRequest& request = content_.generation;
+  ChoiceDecoder decoder(context_.tokenizer, request, content_.options);
   tokens_.clear();
-  is_complete_ = false;
-  for (const TokenId token : recorded_tokens) {
-    if (is_complete_ || (has_logprobs && tokens_.size() == start_position))
-      break;
+  sampled_tokens_.clear();
+  for (const TokenId token : recorded_tokens.first(CountUsableTokens(
+           request, recorded_tokens.size(), start_position))) {
+    if (decoder.order().is_finished()) break;
+    decoder.DecodeToken(token);
     tokens_.push_back(token);
-    is_complete_ =
-        decoder.DecodeToken(token).finish_reason != FinishReason::kNone;
+    if (request.has_logprobs()) sampled_tokens_.push_back({.token = token});
   }
+  is_complete_ = decoder.order().is_finished();
   recorded_token_count_ = tokens_.size();
-  sampled_tokens_.assign(has_logprobs ? tokens_.size() : 0, {});
 }
 
 void TokenSource::StartReplay() {
@@ -121,7 +127,7 @@ void TokenSource::Continue() {
 void TokenSource::StartGeneration(bool is_recovery) {
   SetGenerating(true);
   generation_.emplace(
-      context_.orchestrators, context_.generation_options,
+      context_, content_.options,
       Generation::Task{
           .request_id = content_.header.id,
           .tenant_id = tenant_id_,
@@ -136,12 +142,13 @@ void TokenSource::StartGeneration(bool is_recovery) {
           .publication_time = content_.options.stream && !is_recovery
                                   ? wire::PUBLICATION_TIME_EVERY_TOKEN
                                   : wire::PUBLICATION_TIME_LAST_TOKEN},
-      static_cast<Generation::Observer&>(*this));
+      static_cast<ChoiceGenerator::Observer&>(*this));
 }
 
 void TokenSource::Release() {
   quota_.reset();
   KeepUncommittedTokens();
+  choice_slots_.clear();
   SetGenerating(false);
   if (is_complete_ || !generation_) return;
   if (const auto time = std::exchange(last_event_time_, std::nullopt)) {
@@ -186,7 +193,7 @@ void TokenSource::HandleReplayAdmission(int cached_token_count) {
   quota_->SetUnusedCalls(EstimateDecodeCalls());
 }
 
-void TokenSource::HandleToken(SampledToken token, bool is_last) {
+void TokenSource::HandleTokens(std::span<SampledToken> tokens, bool is_last) {
   GatewayMetrics& metrics = context_.metrics;
   const TimePoint now = Clock::now();
   if (const auto previous_time = std::exchange(last_event_time_, now)) {
@@ -201,9 +208,11 @@ void TokenSource::HandleToken(SampledToken token, bool is_last) {
   }
   metrics.completion_tokens.Increment();
   quota_->UseCalls(calls_per_token_);
-  tokens_.push_back(token.token);
-  if (content_.generation.sampling.top_logprob_count) {
-    sampled_tokens_.push_back(std::move(token));
+  if (tokens.empty()) return;
+  for (SampledToken& token : tokens) {
+    tokens_.push_back(token.token);
+    if (content_.generation.has_logprobs())
+      sampled_tokens_.push_back(std::move(token));
   }
   is_complete_ = is_last;
   if (is_last) SetGenerating(false);

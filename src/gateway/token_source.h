@@ -2,10 +2,12 @@
 #define MOESERVE_GATEWAY_TOKEN_SOURCE_H_
 
 #include <functional>
+#include <list>
 #include <optional>
 #include <utility>
 #include <vector>
 
+#include "gateway/choice_generator.h"
 #include "gateway/quota/quota_reservation.h"
 #include "gateway/request_content.h"
 #include "gateway/request_context.h"
@@ -15,7 +17,7 @@ namespace moeserve {
 // The output of one request: the tokens that the ledger had, followed by the
 // ones that it generates. It holds the request's share of the tenant's quota
 // from construction until Release().
-class TokenSource : private Generation::Observer {
+class TokenSource : private ChoiceGenerator::Observer {
  public:
   // `on_change` runs after the admission, a token or a failure, never inside a
   // method. `context` and `content` must outlive the source.
@@ -23,8 +25,11 @@ class TokenSource : private Generation::Observer {
               const RequestContent& content, std::function<void()> on_change);
   ~TokenSource() override { SetGenerating(false); }
 
-  // Charges the quota for the expected work of a new request.
+  // Charges the quota for the expected work of a new request. Calls the next.
   void ReserveQuota();
+
+  // Takes a stream slot for each choice after the first, until Release().
+  void AcquireChoiceSlots();
 
   void set_group(PromptGroup group) { group_ = std::move(group); }
 
@@ -32,8 +37,7 @@ class TokenSource : private Generation::Observer {
   void StartNew(TimePoint arrival_time);
 
   // Ends any generation, and replaces the output with `recorded_tokens`.
-  // Logprobs are not recorded, so a request that has them gets only the tokens
-  // before `start_position`.
+  // It gets only those that CountUsableTokens() allows.
   void LoadRecordedTokens(std::span<const TokenId> recorded_tokens,
                           int cached_token_count, int start_position);
 
@@ -68,7 +72,7 @@ class TokenSource : private Generation::Observer {
 
   void PublishPrefix(int billed_token_count);
 
-  // Requires position < tokens().size(), and not below `start_position`.
+  // Requires position < tokens().size(). Recorded tokens have no logprobs.
   SampledToken GetToken(int position) const;
 
   // As in RequestLatency. Final after Release().
@@ -78,6 +82,7 @@ class TokenSource : private Generation::Observer {
   // How many of tokens() came from the ledger.
   size_t recorded_token_count() const { return recorded_token_count_; }
   bool has_stream_slot() const { return quota_.has_value(); }
+  int slot_count() const { return has_stream_slot() + choice_slots_.size(); }
   bool is_complete() const { return is_complete_; }
   // Has a value after the admission or LoadRecordedTokens().
   std::optional<int> cached_token_count() const { return cached_token_count_; }
@@ -93,7 +98,7 @@ class TokenSource : private Generation::Observer {
 
   void HandleAdmission(int cached_token_count) override;
   void HandleReplayAdmission(int cached_token_count) override;
-  void HandleToken(SampledToken token, bool is_last) override;
+  void HandleTokens(std::span<SampledToken> tokens, bool is_last) override;
   void HandleGenerationFailure(const absl::Status& error) override;
   void HandleFailover() override { context_.metrics.failovers.Increment(); }
 
@@ -104,10 +109,11 @@ class TokenSource : private Generation::Observer {
   const RequestContent& content_;
   const std::function<void()> on_change_;
   std::optional<QuotaReservation> quota_;
+  std::list<QuotaReservation> choice_slots_;
   std::optional<RequestHash> owned_hash_;
   bool is_replay_charged_ = false;  // In full, until its admission.
   PromptGroup group_;
-  std::optional<Generation> generation_;
+  std::optional<ChoiceGenerator> generation_;
   std::vector<TokenId> tokens_;
   size_t recorded_token_count_ = 0;
   // By position. Empty unless the request has logprobs.

@@ -23,6 +23,11 @@ struct BillingRates {
            calls_per_output_token * output_token_count;
   }
 
+  // A position that costs nothing only delivers the prompt, and is no token.
+  constexpr int64_t CountCompletionTokens(int64_t position_count) const {
+    return calls_per_output_token > 0 ? position_count : 0;
+  }
+
   int calls_per_prompt_token = 0;
   int calls_per_output_token = 0;
 };

@@ -155,6 +155,24 @@ std::vector<TokenId> FindTopTokens(std::span<const float> logits, int count,
   return tokens;
 }
 
+void SetLogprobs(std::span<const float> logits, int vocabulary_size,
+                 float max_logit, int top_logprob_count,
+                 std::span<uint32_t> weights, SampledToken& result) {
+  const auto total = static_cast<double>(
+      ComputeSamplingWeights(logits, max_logit, 1, weights));
+  const auto log_sum =
+      static_cast<float>(ComputeLog(total / kMaxSamplingWeight));
+  const auto get_logprob = [&](TokenId token) {
+    return (logits[token] - max_logit) - log_sum;
+  };
+  result.logprob = get_logprob(result.token);
+  for (const TokenId token :
+       FindTopTokens(logits, top_logprob_count, weights)) {
+    if (token < vocabulary_size)
+      result.top_logprobs.push_back({token, get_logprob(token)});
+  }
+}
+
 }  // namespace
 
 SampledToken SampleToken(std::span<const float> logits,
@@ -176,22 +194,25 @@ SampledToken SampleToken(std::span<const float> logits,
   }
   // Logits that are not finite can select a padding token.
   result.token = std::min(result.token, vocabulary_size - 1);
-  if (!options.top_logprob_count) return result;
-
-  const float max_logit = logits[first_token];
-  const auto total = static_cast<double>(
-      ComputeSamplingWeights(logits, max_logit, 1, weights));
-  const auto log_sum =
-      static_cast<float>(ComputeLog(total / kMaxSamplingWeight));
-  const auto get_logprob = [&](TokenId token) {
-    return (logits[token] - max_logit) - log_sum;
-  };
-  result.logprob = get_logprob(result.token);
-  for (const TokenId token :
-       FindTopTokens(logits, *options.top_logprob_count, weights)) {
-    if (token < vocabulary_size)
-      result.top_logprobs.push_back({token, get_logprob(token)});
+  if (options.top_logprob_count) {
+    SetLogprobs(logits, vocabulary_size, logits[first_token],
+                *options.top_logprob_count, weights, result);
   }
+  return result;
+}
+
+SampledToken ScoreToken(std::span<const float> logits, TokenId token,
+                        int top_logprob_count) {
+  const float logit = logits[token];
+  // Equal logits rank by their ids.
+  SampledToken result{.token = token, .rank = 1};
+  for (const float other : logits.first(token)) result.rank += other >= logit;
+  for (const float other : logits.subspan(token)) result.rank += other > logit;
+  const std::span<const float> padded = PadLogits(logits);
+  thread_local ScratchArray<uint32_t> scratch;
+  SetLogprobs(padded, logits.size(), padded[FindMaxLogit(padded)],
+              top_logprob_count,
+              {scratch.Reserve(padded.size()), padded.size()}, result);
   return result;
 }
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <utility>
@@ -74,6 +75,10 @@ struct SampledToken {
   TokenId token = 0;
   float logprob = 0;                       // 0 unless requested.
   std::vector<TokenLogprob> top_logprobs;  // Most likely first.
+  int rank = 0;  // From 1, and only from ScoreToken().
+  // With the first output token, if requested: the prompt after its first
+  // token.
+  std::shared_ptr<const std::vector<SampledToken>> prompt_logprobs;
 };
 
 // Samples the token that follows `previous_tokens`, the output so far. A pure
@@ -81,6 +86,11 @@ struct SampledToken {
 SampledToken SampleToken(std::span<const float> logits,
                          const SamplingOptions& options,
                          std::span<const TokenId> previous_tokens);
+
+// Returns the logprobs that SampleToken() would report with `token`, and its
+// rank. Thread-safe.
+SampledToken ScoreToken(std::span<const float> logits, TokenId token,
+                        int top_logprob_count);
 
 }  // namespace moeserve
 

@@ -32,9 +32,10 @@ absl::Status ValidateRequest(const SequenceRequest& request,
   const auto is_token = [&](TokenId token) {
     return token >= 0 && token < config.vocabulary_size;
   };
-  if (generation.prompt.empty() || generation.max_tokens < 1 ||
+  if (generation.prompt.size() < (generation.prompt_logprob_count ? 2 : 1) ||
+      generation.max_tokens < 1 || !generation.needs_model() ||
       generation.prompt.size() + generation.max_tokens >
-          config.context_length) {
+          config.context_length + generation.is_prompt_only) {
     return absl::InvalidArgumentError(fmt::format(
         "a prompt of {} tokens with max_tokens {} does not fit the context",
         generation.prompt.size(), generation.max_tokens));
@@ -45,7 +46,8 @@ absl::Status ValidateRequest(const SequenceRequest& request,
   }
   if (!std::isfinite(sampling.temperature) || sampling.temperature < 0 ||
       !(sampling.top_p >= 0 && sampling.top_p <= 1) || sampling.top_k < 0 ||
-      !is_token(sampling.top_logprob_count.value_or(0))) {
+      !is_token(sampling.top_logprob_count.value_or(0)) ||
+      !is_token(generation.prompt_logprob_count.value_or(0))) {
     return absl::InvalidArgumentError("a sampling option is out of range");
   }
   if (!(request.tenant_weight > 0)) {
@@ -213,7 +215,8 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
       .group_token_count = start.group_token_count(),
       .tenant_stream_fraction = start.tenant_stream_fraction(),
       .publication_time = start.publication_time(),
-      .prefix_source = start.prefix_source()};
+      .prefix_source = start.prefix_source(),
+      .is_fork = start.is_fork() && start.is_recovery()};
   RETURN_IF_ERROR(ValidateRequest(request, dependencies_.config));
   return Session::Start(dependencies_.scheduler, dependencies_.tokenizer,
                         start.request_id(), std::move(request));
@@ -221,13 +224,18 @@ absl::StatusOr<std::unique_ptr<Session>> GatewayLink::AcquireSession(
 
 void GatewayLink::SendToken(uint64_t session_id, int position,
                             const SampledToken& token, FinishReason reason) {
+  if (token.prompt_logprobs) {
+    int prompt_position = -std::ssize(*token.prompt_logprobs);
+    for (const SampledToken& entry : *token.prompt_logprobs)
+      SendToken(session_id, prompt_position++, entry, FinishReason::kNone);
+  }
   if (pending_events_.tokens_size() == kMaxTokensPerFrame) SendPendingEvents();
   wire::GeneratedToken& message = *GetPendingEvents().add_tokens();
   message.set_session_id(session_id);
   message.set_position(position);
   message.set_finish_reason(ConvertToWire(reason));
   SetSampledToken(token, message);
-  if (position > 0 || !sessions_.at(session_id)->has_sequence()) return;
+  if (position != 0 || !sessions_.at(session_id)->has_sequence()) return;
   const ExpertSignature& counts =
       sessions_.at(session_id)->sequence().expert_counts;
   message.set_expert_signature(EncodeSignature(counts));

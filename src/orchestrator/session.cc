@@ -3,6 +3,19 @@
 #include <utility>
 
 namespace moeserve {
+namespace {
+
+// Only the first token has the logprobs, so a replay past it computes none.
+void PrepareScoring(SequenceRequest& request) {
+  GenerationRequest& generation = request.generation;
+  if (!generation.prompt_logprob_count || !request.known_tokens.empty()) return;
+  request.prompt_logprobs = std::make_shared<std::vector<SampledToken>>();
+  for (const TokenId token : std::span(generation.prompt).subspan(1))
+    request.prompt_logprobs->push_back({.token = token});
+  if (generation.is_prompt_only) generation.prompt.pop_back();
+}
+
+}  // namespace
 
 absl::StatusOr<std::unique_ptr<Session>> Session::Start(
     Scheduler& scheduler, const Tokenizer& tokenizer, std::string request_id,
@@ -16,11 +29,12 @@ absl::StatusOr<std::unique_ptr<Session>> Session::Start(
   std::unique_ptr<Session> session(new Session(
       scheduler, std::move(request_id), request.tenant, std::move(decoder)));
   // A resume may start before them. Their logprobs are unknown.
-  if (!request.generation.sampling.top_logprob_count) {
+  if (!request.generation.has_logprobs()) {
     session->first_position_ = 0;
     for (const TokenId token : request.known_tokens)
       session->tokens_.push_back({.token = token});
   }
+  PrepareScoring(request);
   request.generation.sampling.filter =
       tokenizer.MakeFilter(request.generation.grammar);
   request.on_token = [self = session.get()](int /*position*/,
@@ -92,6 +106,8 @@ void Session::SendTokensAndPreempt(int position) {
 bool Session::HandleToken(const SampledToken& token) {
   decoder_.DecodeToken(token.token);
   tokens_.push_back(token);
+  if (decoder_.token_count() == 1)
+    tokens_.back().prompt_logprobs = sequence_->request.prompt_logprobs;
   has_generated_token_ = true;
   if (decoder_.finish_reason() != FinishReason::kNone)
     sequence_->finish_time = Clock::now();

@@ -37,6 +37,19 @@ def test_sdk_results_match_reference(cluster, client):
         assert choice["finish_reason"] == "length"
 
 
+def test_sdk_reads_several_choices_and_an_echo(cluster, client):
+    chat_body = CHAT_BODY | {"n": 3}
+    echo_body = BODY | {"echo": True, "logprobs": 1, "max_tokens": 0}
+    references, echo_reference = cluster.run_reference([chat_body, echo_body])
+
+    for operation in ["createChatCompletion", "streamChatCompletion"]:
+        choices = call_sdk(client, operation, chat_body)["result"]["choices"]
+        assert [choice["message"]["content"] for choice in choices] == [
+            reference["text"] for reference in references]
+    choice, = call_sdk(client, "createCompletion", echo_body)["result"]["choices"]
+    assert (choice["text"], choice["logprobs"]) == (BODY["prompt"], echo_reference["logprobs"])
+
+
 def test_sdks_read_the_responses_api(cluster, client):
     body = {"model": "moe-tiny", "input": "Hi", "max_output_tokens": 9, "temperature": 0}
     (reference,) = cluster.run_reference([body])
@@ -114,8 +127,8 @@ def test_sdk_read_timeout_detects_a_silent_gateway(start_cluster):
 
 
 def test_sdk_raises_typed_error(client):
-    assert call_sdk(client, "createCompletion", BODY | {"n": 2}) == {
-        "error": "BadRequestError", "param": "n"}
+    assert call_sdk(client, "createCompletion", BODY | {"best_of": 2}) == {
+        "error": "BadRequestError", "param": "best_of"}
 
 
 def test_sdk_retries_after_429(cluster):

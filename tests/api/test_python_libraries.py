@@ -4,14 +4,19 @@ import asyncio
 import datetime
 import json
 import os
+import subprocess
+import sys
 from typing import Literal
 
 import pytest
+
+from harness.program import TIMEOUT_SECONDS
 
 # Otherwise these libraries contact their makers.
 os.environ |= {"LITELLM_LOCAL_MODEL_COST_MAP": "True", "OPENAI_AGENTS_DISABLE_TRACING": "1",
                "LANGSMITH_TRACING": "false"}
 agents = pytest.importorskip("agents")
+langchain_core_messages = pytest.importorskip("langchain_core.messages")
 langchain_core_tools = pytest.importorskip("langchain_core.tools")
 langchain_openai = pytest.importorskip("langchain_openai")
 litellm = pytest.importorskip("litellm")
@@ -158,3 +163,46 @@ def test_agent_runs_a_tool_and_returns_a_typed_output(connection, model_class, s
     assert isinstance(result.final_output, Address)
     assert {item.output for item in result.new_items
             if item.type == "tool_call_output_item"} == {"Ada"}
+
+
+def test_libraries_read_several_choices(cluster, connection):
+    body = {"model": MODEL, "n": 3, "seed": 4, "max_tokens": 7}
+    references, = cluster.run_reference([body | {"messages": [QUESTION]}])
+    expected = [reference["text"] for reference in references]
+
+    with openai.OpenAI(**connection).chat.completions.stream(**body, messages=[QUESTION]) as stream:
+        snapshot = stream.until_done().current_completion_snapshot
+    completion = litellm.completion(**body | connection | {"model": f"openai/{MODEL}"},
+                                    messages=[QUESTION])
+    generations, = langchain_openai.ChatOpenAI(**body, **connection).generate(
+        [[langchain_core_messages.HumanMessage(QUESTION["content"])]]).generations
+
+    for choices in (snapshot.choices, completion.choices, generations):
+        assert [choice.message.content for choice in choices] == expected
+
+
+def test_evaluation_harness_runs_a_log_likelihood_task(cluster, client, connection, tmp_path):
+    question, answers = "The capital of France is", ["Paris", "a river", "not known to me"]
+    (tmp_path / "questions.jsonl").write_text(
+        json.dumps({"question": question, "answers": answers, "label": 0}))
+    (tmp_path / "capitals.yaml").write_text(json.dumps({
+        "task": "capitals", "dataset_path": "json", "test_split": "train",
+        "dataset_kwargs": {"data_files": str(tmp_path / "questions.jsonl")},
+        "output_type": "multiple_choice", "doc_to_text": "question", "doc_to_choice": "answers",
+        "doc_to_target": "label", "metric_list": [{"metric": "acc"}]}))
+
+    subprocess.run(
+        [sys.executable, "-m", "lm_eval", "--model", "local-completions", "--batch_size", "2",
+         "--model_args", f"model={MODEL},base_url={connection['base_url']}/completions,"
+                         f"auth_token={client.api_key},custom_prefix_token_id=1",
+         "--tasks", tmp_path / "capitals.yaml", "--log_samples", "--output_path", tmp_path],
+        env=os.environ | {"OPENAI_API_KEY": client.api_key, "HF_HOME": str(tmp_path),
+                          "HF_HUB_OFFLINE": "1"}, check=True, timeout=TIMEOUT_SECONDS)
+
+    sample = json.loads(next(tmp_path.glob("*/samples_capitals_*.jsonl")).read_text())
+    body = {"add_special_tokens": False, "echo": True, "logprobs": 0, "max_tokens": 0}
+    context, *references = cluster.run_reference([body | {"prompt": question}] + [
+        body | {"prompt": f"{question} {answer}"} for answer in answers])
+    assert [float(logprob) for logprob, _ in sample["filtered_resps"]] == pytest.approx([
+        sum(reference["logprobs"]["token_logprobs"][len(context["logprobs"]["tokens"]):])
+        for reference in references])

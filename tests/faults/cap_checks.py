@@ -30,13 +30,21 @@ def check_request(request, fault_log):
                                stream_checks.check_tokens(request))
 
 
-def check_tenant(tenant, fault_log):
+def list_requests(tenant):
     """Each of the tenant's requests needs its `reference`."""
-    requests = [Request(record, record["reference"],
-                        [row for row in tenant["rows"] if row["seed"] == record["index"]])
-                for record in tenant["requests"]]
+    return [Request(record, record["reference"],
+                    [row for row in tenant["rows"] if row["seed"] == record["index"]])
+            for record in tenant["requests"]]
+
+
+def check_tenant(tenant, fault_log):
+    requests = list_requests(tenant)
     for request in requests:
         yield from check_request(request, fault_log)
+    yield from check_cap(tenant, requests, max(map(count_largest_delivery, requests)), fault_log)
+
+
+def check_cap(tenant, requests, largest_delivery_calls, fault_log):
     cap, call_count = tenant["cap"], tenant["usage"]["expert_calls"]
     if call_count < cap and any(is_cap_error(response.error) for request in requests
                                 for response in request.attempts):
@@ -45,7 +53,7 @@ def check_tenant(tenant, fault_log):
     if any(fault["role"] == "gateway" and fault["end_time"] > tenant["start_time"]
            for fault in fault_log.faults if "upgraded_node" in fault):
         return
-    limit = cap + max(map(count_largest_delivery, requests))
+    limit = cap + largest_delivery_calls
     if call_count > limit:
         yield "cap_exceeded", f"expected at most {limit} calls for the cap {cap}; got {call_count}"
 

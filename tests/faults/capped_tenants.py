@@ -20,28 +20,29 @@ def make_capped_request(run_seed, index):
     return request | {"tenant": 0}
 
 
-async def spend_caps(arguments, gateway_urls, create_tenant, is_finished):
+async def spend_caps(run_seed, tenant_rate, gateway_urls, create_tenant, is_finished,
+                     draw_request=make_capped_request, cap_range=CAP_RANGE):
     """Returns each tenant's `cap`, `api_key`, `start_time` and `requests`.
 
     create_tenant(limits) blocks, and returns the key.
     """
     tenants, load_end_event = [], asyncio.Event()
-    generator = random.Random(f"caps {arguments.seed}")
+    generator = random.Random(f"caps {run_seed}")
     async with asyncio.TaskGroup() as tasks:
         for first_index in itertools.count(step=REQUEST_COUNT):
             if is_finished():
                 break
-            cap = generator.randint(*CAP_RANGE)
+            cap = generator.randint(*cap_range)
             api_key = await asyncio.to_thread(create_tenant,
                                               UNLIMITED | {"monthly_expert_calls": cap})
-            requests = [make_capped_request(arguments.seed, first_index + offset)
+            requests = [draw_request(run_seed, first_index + offset)
                         for offset in range(REQUEST_COUNT)]
             tenants.append({"cap": cap, "api_key": api_key, "start_time": time.time(),
                             "requests": requests})
             for request in requests:
                 tasks.create_task(CappedRequestDriver(
                     request, gateway_urls, [api_key], load_end_event).run())
-            await asyncio.sleep(generator.expovariate(arguments.capped_tenant_rate))
+            await asyncio.sleep(generator.expovariate(tenant_rate))
         load_end_event.set()
     return tenants
 

@@ -15,6 +15,7 @@ from pathlib import Path
 from faults import ledger_checks, node_checks, quota_checks, stream_checks, time_checks
 from faults.array_checks import add_array_references, check_arrays
 from faults.cap_checks import check_capped_tenants
+from faults.choice_checks import add_choice_references, check_choice_tenants
 from faults.constraints import check_tool_calls, flatten_reference
 from faults.delivery_bounds import get_delivery_bounds
 from faults.history import FaultLog, Request, read_requests
@@ -118,13 +119,18 @@ class Checker:
             self._last_response_time = max([self._last_response_time, *(
                 log["end_time"] for request in arrays["requests"] for log in request["exchanges"])])
             self._add_violations(check_arrays(arrays, self._fault_log))
-        if tenants := run.get("capped_tenants"):
-            self.counts["tenants at their cap"] = sum(
+        for name, check_tenants in [("capped_tenants", check_capped_tenants),
+                                    ("choice_tenants", check_choice_tenants)]:
+            if not (tenants := run.get(name)):
+                continue
+            self.counts.update(f"{name} {row['status']}"
+                               for tenant in tenants for row in tenant["rows"])
+            self.counts["tenants at their cap"] += sum(
                 tenant["usage"]["expert_calls"] >= tenant["cap"] for tenant in tenants)
             self._last_response_time = max([self._last_response_time, *(
                 log["end_time"] for tenant in tenants for request in tenant["requests"]
                 for log in request["exchanges"])])
-            self._add_violations(check_capped_tenants(tenants, self._fault_log))
+            self._add_violations(check_tenants(tenants, self._fault_log))
         self._add_violations(("unknown_row", f"no client sent {rows}")
                              for rows in self._rows.values())
         if self.counts["requests"] != run["request_count"] or not self.counts["accepted"]:
@@ -194,6 +200,8 @@ def check_directory(directory, model_directory, has_time_bounds):
         add_array_references(run["arrays"]["requests"], model_directory)
     if "capped_tenants" in run:
         add_capped_references(run["capped_tenants"], model_directory)
+    if "choice_tenants" in run:
+        add_choice_references(run["choice_tenants"], model_directory)
     checker = Checker(run, has_time_bounds)
     for record, reference in add_references(read_requests(directory), model_directory):
         checker.check_request(record, reference)

@@ -44,7 +44,7 @@ class Response:
                        if data != "[DONE]" and (chunk := parse_message(data)) is not None]
         attach_opened_calls(self.chunks)
         self.tokens = [
-            Token(chunk["position"], *choice["token_ids"], get_choice_text(choice),
+            Token(chunk["position"], *(choice["token_ids"] or [None]), get_choice_text(choice),
                   choice["logprobs"], chunk["time"])
             for chunk in self.chunks if "position" in chunk for choice in chunk["choices"]]
         self.is_generation = self.kind in ("post", "resume") and self.status == 200
@@ -58,8 +58,11 @@ class Response:
         self.finish_reason = next(
             (choice["finish_reason"] for entry in objects for choice in entry.get("choices", [])
              if choice["finish_reason"]), None)
-        self.received_count = (len(self.whole_choice["token_ids"]) if self.whole_choice else
-                               max([token.position + 1 for token in self.tokens], default=0))
+        # With `max_tokens: 0`, a choice has one position and no token.
+        self.received_count = (
+            sum(len(choice["token_ids"]) or choice["finish_reason"] == "length"
+                for choice in self.json["choices"]) if self.whole_choice else
+            max([token.position + 1 for token in self.tokens], default=0))
 
     def include_unread_data(self):
         """Returns the response as the client's TCP stack had received it."""

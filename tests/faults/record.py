@@ -24,6 +24,7 @@ from pathlib import Path
 
 from faults.arrays import send_arrays
 from faults.capped_tenants import spend_caps
+from faults.choices import CHOICE_CAP_RANGE, make_choice_request
 from faults.client import RequestDriver
 from faults.connection import BlockingClient
 from faults.constraints import constrain_request
@@ -75,6 +76,9 @@ def add_load_arguments(parser):
                         help="with --array-rate, also send each array's first prompt as a stream")
     parser.add_argument("--capped-tenant-rate", type=float, default=0,
                         help="further tenants per second, whose requests exceed their monthly cap")
+    parser.add_argument("--choice-tenant-rate", type=float, default=0,
+                        help="further tenants per second, with a cap, whose requests have `n`, "
+                             "`echo` and `prompt_logprobs`")
     parser.add_argument("--suspensions", action="store_true",
                         help="suspend one tenant every few seconds")
     parser.add_argument("--rate-period", type=float, default=math.inf, metavar="SECONDS",
@@ -263,7 +267,8 @@ def record_history(arguments, cluster, api_keys, inject_faults=lambda: None):
     run = {"gateway_count": len(list_gateway_processes(cluster)),
            "status_before": get_idle_status(cluster),
            "is_uninterrupted": set(arguments.behaviors) <= UNINTERRUPTED_BEHAVIORS
-           and not (arguments.suspensions or arguments.array_rate or arguments.capped_tenant_rate),
+           and not (arguments.suspensions or arguments.array_rate or arguments.capped_tenant_rate
+                    or arguments.choice_tenant_rate),
            "start_time": time.time() + 1}
     context = multiprocessing.get_context("spawn")
     with context.Manager() as manager, concurrent.futures.ProcessPoolExecutor(
@@ -281,9 +286,14 @@ def record_history(arguments, cluster, api_keys, inject_faults=lambda: None):
         suspensions = threads.submit(suspend_repeatedly, arguments, cluster, is_finished)
         arrays = [threads.submit(asyncio.run, send_arrays(
             arguments, cluster["gateways"], api_key, is_finished)) for api_key in array_keys]
-        capped_tenants = arguments.capped_tenant_rate and threads.submit(asyncio.run, spend_caps(
-            arguments, cluster["gateways"], functools.partial(create_capped_tenant, cluster),
-            is_finished))
+        tenant_groups = {
+            name: threads.submit(asyncio.run, spend_caps(
+                arguments.seed, rate, cluster["gateways"],
+                functools.partial(create_capped_tenant, cluster), is_finished, *workload))
+            for name, rate, *workload in [
+                ("capped_tenants", arguments.capped_tenant_rate),
+                ("choice_tenants", arguments.choice_tenant_rate, make_choice_request,
+                 CHOICE_CAP_RANGE)] if rate}
         try:
             run["faults"] = inject_faults()
         finally:
@@ -298,10 +308,10 @@ def record_history(arguments, cluster, api_keys, inject_faults=lambda: None):
     print("The load has ended; reading the ledger", file=sys.stderr)
     run |= {"tenants": read_settled_ledger(cluster, api_keys),
             "status_after": read_recovered_status(cluster, run["status_before"])}
-    if capped_tenants:
-        tenants = capped_tenants.result()
+    for name, group in tenant_groups.items():
+        tenants = group.result()
         ledgers = read_settled_ledger(cluster, [tenant.pop("api_key") for tenant in tenants])
-        run["capped_tenants"] = [tenant | ledger for tenant, ledger in zip(tenants, ledgers)]
+        run[name] = [tenant | ledger for tenant, ledger in zip(tenants, ledgers)]
     if arrays:
         run["arrays"] = {"requests": arrays[0].result(),
                          "rows": read_settled_ledger(cluster, array_keys)[0]["rows"]}

@@ -66,12 +66,13 @@ def restore_dump(ledger, dump_file, method, create_target, unverified_keys=None)
     return ledger
 
 
-def format_accept(request_id, created_time, tenant="acme", prompt_tokens=2):
+def format_accept(request_id, created_time, tenant="acme", prompt_tokens=2,
+                  calls_per_token=CALLS_PER_TOKEN):
     """Like format_progress(), it runs on the schema of 0.6.0 or later."""
     return f"""
         SELECT accept_requests(1, '{{{request_id}}}', '{{1}}', ARRAY[id], '{{{created_time}}}',
           '{{1}}', '{{1}}', '{{{prompt_tokens}}}', '{{0}}', '{{{PROMPT_CALLS}}}',
-          '{{{CALLS_PER_TOKEN}}}', '{{NULL}}', '{{a}}', '{{prompt}}',
+          '{{{calls_per_token}}}', '{{NULL}}', '{{a}}', '{{prompt}}',
           ARRAY[(SELECT min(get_key_id(hash)) FROM api_keys WHERE tenant_id = id)])
         FROM tenants WHERE name = '{tenant}';"""
 

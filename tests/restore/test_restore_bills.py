@@ -4,9 +4,10 @@ import time
 
 import pytest
 
-from harness.ledger_copies import (EMPTY_LEDGER, bill_request, count_calls, finalize_periods,
-                                   format_accept, format_progress, get_released_dump, load_dump,
-                                   open_cursor, restore_to_target, run_query)
+from harness.ledger_copies import (EMPTY_LEDGER, PROMPT_CALLS, bill_request, count_calls,
+                                   finalize_periods, format_accept, format_progress,
+                                   get_released_dump, load_dump, open_cursor, restore_to_target,
+                                   run_query)
 from ledger_export import export_ledger
 from wal_replay import RestoreError
 
@@ -57,6 +58,18 @@ def test_a_restore_keeps_the_usage_of_open_periods(ledger, restore, dump_file):
 
         check_bills(ledger, {"running": 5, "later": 9})
         assert run_query(ledger, "SELECT roll_up_usage(); TABLE usage_adjustments") == []
+
+
+def test_a_restore_keeps_the_bill_of_a_request_without_output(ledger, restore, dump_file):
+    for name in ("earlier", "later"):
+        run_query(ledger, format_accept(name, CREATED_TIME, calls_per_token=0)
+                  + format_progress(name, 1))
+        if name == "earlier":
+            ledger.run_command("backup", dump_file)
+    expected = [2, 4, 0, 0, 2 * PROMPT_CALLS]
+    assert fetch_usage(ledger) == expected
+
+    assert fetch_usage(restore(ledger, dump_file)) == expected
 
 
 def test_a_request_is_billed_once_for_each_position_after_a_restore(ledger, restore, dump_file):

@@ -204,6 +204,9 @@ def test_large_output_head_gives_the_reference_tokens(tmp_path, start_cluster):
         stream.read_to_end()
         assert stream.token_ids == expected["token_ids"]
     assert any(vocabulary_size - 1 in stream.token_ids for stream in streams)
+    body = {"prompt": list(range(90)), "max_tokens": 0, "prompt_logprobs": 1}
+    choice, = cluster.make_client().complete(body).parse_json()["choices"]
+    assert choice["prompt_logprobs"] == cluster.run_reference([body])[0]["prompt_logprobs"]
 
 
 @pytest.mark.sanitizer

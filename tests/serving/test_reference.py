@@ -58,6 +58,19 @@ def test_tiny_matches_numpy_bit_for_bit(tiny_directory, prompt_length, sampling)
     assert_matches_numpy(tiny_directory, prompt_length, sampling)
 
 
+def test_prompt_logprobs_match_numpy_bit_for_bit(tiny_directory):
+    prompt = np.random.default_rng(1).integers(8192, size=40).tolist()
+    [result] = run_reference(tiny_directory,
+                             [{"prompt": prompt, "max_tokens": 0, "prompt_logprobs": 0}])
+    sequence = numpy_model.Sequence(ModelDirectory(tiny_directory))
+
+    for position, token in enumerate(prompt[1:], 1):
+        logits = sequence.compute_logits(sequence.append_token(prompt[position - 1]))
+        entry = result["prompt_logprobs"][position][str(token)]
+        assert np.float32(entry["logprob"]) == numpy_model.compute_logprobs(logits)[token]
+        assert np.argsort(-logits, kind="stable")[entry["rank"] - 1] == token
+
+
 def test_standard_matches_numpy_bit_for_bit(temporary_directory):
     run_moeserve("model", "generate", "--model-dir", temporary_directory)
     assert_matches_numpy(temporary_directory, 10, {"temperature": 1})

@@ -17,30 +17,31 @@ std::string FormatBody(const RequestHistory& request) {
   const RequestPlan& plan = request.plan;
   std::vector<std::string> prompts;
   for (int index = 0; index < plan.prompt_count; ++index) {
-    const std::vector<int> tokens(plan.first_prompt_token_count + index, 99);
+    const std::vector<int> tokens(plan.first_prompt_token_count + index,
+                                  kPromptToken);
     prompts.push_back(fmt::format("[{}]", fmt::join(tokens, ",")));
   }
   return fmt::format(
-      R"({{"prompt":[{}],"max_tokens":{},"seed":{}{}{}}})",
-      fmt::join(prompts, ","), plan.max_tokens, request.seed,
+      R"({{"prompt":[{}],"max_tokens":{},"seed":{},"n":{},"echo":{}{}{}{}{}}})",
+      fmt::join(prompts, ","), plan.max_tokens, request.seed, plan.choice_count,
+      plan.has_echo,
       plan.is_stream
           ? R"(,"stream":true,"stream_options":{"include_usage":true})"
           : "",
-      plan.has_logprobs ? R"(,"logprobs":0)" : "");
+      plan.has_logprobs ? R"(,"logprobs":0)" : "", plan.has_schema ? "," : "",
+      plan.has_schema ? kSchemaField : "");
 }
 
 }  // namespace
 
 void Clients::ScheduleRequests() {
   for (const RequestPlan& plan : scenario_.requests) {
-    const int seed = history_.requests.size();
+    const int seed = kSeedStep * history_.requests.size();
     RequestHistory& request =
         history_.requests.emplace_back(RequestHistory{plan, seed});
     for (int index = 0; index < plan.prompt_count; ++index) {
-      request.prompts.push_back(
-          {fmt::format("r{}.{}", seed, index),
-           GenerateOutput(seed, plan.first_prompt_token_count + index,
-                          plan.max_tokens)});
+      request.prompts.push_back({fmt::format("r{}.{}", seed, index),
+                                 MakeExpectedOutput(plan, seed, index)});
     }
     ScheduleAction(plan.start_time, [this, &request] { SendPost(request); });
     const auto draw_time = [&] {
@@ -101,9 +102,11 @@ void Clients::SendResume(RequestHistory& request, int prompt_index) {
     position = environment_.DrawInteger(0, position);
   } else if (!is_final_phase_ && environment_.DrawBool(0.1)) {
     environment_.Count("client: resume past the received tokens");
-    position = environment_.DrawInteger(position, request.plan.max_tokens + 1);
+    position = environment_.DrawInteger(
+        position,
+        request.plan.choice_count * std::max(request.plan.max_tokens, 1) + 1);
     prompt.received_token_count =
-        std::min<int>(position, prompt.reference_output.size());
+        std::min<int>(position, prompt.expected.tokens.size());
   }
   environment_.Count("client: resume");
   Send({.kind = Attempt::Kind::kResume,

@@ -60,6 +60,13 @@ struct GatewayNode::Services {
         gossip(*peers, quotas, runtime.options().listen.ToString()) {
     endpoints.AddRoutes(router);
     AddRecordRoutes(router, ledger, worker);
+    // A compilation would run on another thread, outside simulated time.
+    for (TenantId tenant_id = 1; tenant_id <= kMaxTenantCount; ++tenant_id) {
+      GrammarLookup lookup{.tenant_id = tenant_id, .may_compile = true};
+      CompileSchema(std::bind_front(&GrammarCache::GetGrammar,
+                                    &endpoints.grammar_cache(),
+                                    std::ref(lookup)));
+    }
     HandleTenants();
     const std::string address = runtime.options().listen.ToString();
     orchestrators.SetMembers(dependencies.table, address);

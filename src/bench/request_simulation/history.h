@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "bench/request_simulation/gateway_node.h"
+#include "bench/request_simulation/reference_model.h"
 
 // What the clients and the operator have sent and received.
 namespace moeserve::request_simulation {
@@ -47,12 +48,13 @@ struct TenantHistory {
 
 struct PromptHistory {
   std::string name;  // As in the trace.
-  std::vector<TokenId> reference_output;
+  ExpectedOutput expected;
   // The most that any connection has received or resumed past, and was sent.
   int received_token_count = 0;
   int written_token_count = 0;
-  std::string accepted_id;               // From a response with status 200.
-  std::optional<int> final_token_count;  // From a record with usage_is_final.
+  std::string accepted_id;  // From a response with status 200.
+  std::optional<int64_t>
+      final_call_count;  // From a record with usage_is_final.
   bool is_cancel_sent = false;
   TimePoint cancel_confirmation_time = TimePoint::max();
 };
@@ -106,7 +108,7 @@ struct Attempt {
 
 struct History {
   std::deque<TenantHistory> tenants;    // The index is the id less 1.
-  std::deque<RequestHistory> requests;  // The index is the seed.
+  std::deque<RequestHistory> requests;  // As in the scenario.
   std::deque<Attempt> attempts;
   TimePoint first_fault_time = TimePoint::max();
   bool has_session_faults = false;

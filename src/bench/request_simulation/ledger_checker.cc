@@ -87,15 +87,16 @@ void LedgerChecker::CheckChange(const PromptHistory& prompt,
       "{} has {} recorded tokens; its client has received {}", prompt.name,
       state.recorded_token_count, prompt.received_token_count);
   environment_.Require(
-      std::ranges::mismatch(row.tokens, prompt.reference_output).in1 ==
+      std::ranges::mismatch(row.tokens, prompt.expected.tokens).in1 ==
           row.tokens.end(),
       "wrong_token", "{} has a wrong token in the ledger", prompt.name);
+  environment_.Require(row.request.rates == prompt.expected.rates, "wrong_bill",
+                       "{} has wrong rates", prompt.name);
+  const int64_t call_count = row.CountCalls(state.billed_token_count);
   environment_.Require(
-      state.billed_token_count ==
-          prompt.final_token_count.value_or(state.billed_token_count),
-      "final_usage_changed",
-      "{} has {} billed tokens after a final usage of {}", prompt.name,
-      state.billed_token_count, prompt.final_token_count.value_or(0));
+      call_count == prompt.final_call_count.value_or(call_count),
+      "final_usage_changed", "{} has {} billed calls after a final usage of {}",
+      prompt.name, call_count, prompt.final_call_count.value_or(0));
   const bool was_final = previous.status == RequestStatus::kCompleted ||
                          previous.status == RequestStatus::kCancelled;
   environment_.Require(!was_final || state.status == previous.status,
@@ -103,11 +104,11 @@ void LedgerChecker::CheckChange(const PromptHistory& prompt,
                        GetStatusName(previous.status), status);
   environment_.Require(
       state.status == RequestStatus::kCompleted
-          ? state.billed_token_count == std::ssize(prompt.reference_output)
+          ? state.billed_token_count == std::ssize(prompt.expected.tokens)
           : state.status != RequestStatus::kCancelled || prompt.is_cancel_sent,
       "wrong_status", "{} is {} with {} of {} tokens; is_cancel_sent is {}",
       prompt.name, status, state.billed_token_count,
-      prompt.reference_output.size(), prompt.is_cancel_sent);
+      prompt.expected.tokens.size(), prompt.is_cancel_sent);
   if (row.posted_calls.size() > 1)
     environment_.Count("ledger: bill in two months");
   CheckCap(row.request.tenant_id);
@@ -143,7 +144,7 @@ void LedgerChecker::RecordBodyGrant(const RequestHistory& request) {
   for (int index = 0; index < request.plan.prompt_count; ++index) {
     const RequestRow* row = FindRow(store_, request, index);
     if (row == nullptr || !row->grants.contains(row->epoch)) continue;
-    const int token_count = request.prompts[index].reference_output.size();
+    const int token_count = request.prompts[index].expected.tokens.size();
     if (row->grants.at(row->epoch).token_count >= token_count)
       call_count += row->CountCalls(token_count);
   }
@@ -166,10 +167,13 @@ int64_t LedgerChecker::CountLargestDelivery(TenantId tenant_id) const {
 
 void LedgerChecker::CheckPublication(uint64_t seed, int prompt_token_count,
                                      int token_count) {
-  const RequestHistory& request = history_.requests[seed];
+  const RequestHistory& request = history_.requests[seed / kSeedStep];
   const int index = prompt_token_count - request.plan.first_prompt_token_count;
   const RequestRow* row = FindRow(store_, request, index);
-  const int recorded_count = row == nullptr ? 0 : row->CountRecordedTokens();
+  const int recorded_count = std::ranges::count(
+      std::span(request.prompts[index].expected.positions)
+          .first(row == nullptr ? 0 : row->CountRecordedTokens()),
+      seed % kSeedStep, &ExpectedOutput::Position::choice_index);
   environment_.Count("orchestrator: published prefix");
   environment_.Require(token_count <= recorded_count, "unbilled_prefix",
                        "{} tokens of {} are published; {} are recorded",

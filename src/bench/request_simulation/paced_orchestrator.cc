@@ -5,6 +5,7 @@
 
 #include "base/status_macros.h"
 #include "bench/request_simulation/reference_model.h"
+#include "protocol/session/conversion.h"
 
 namespace moeserve::request_simulation {
 namespace {
@@ -78,8 +79,8 @@ absl::Status PacedOrchestrator::HandleFrame(Connection& connection,
     if (command.has_close()) link.sessions.erase(command.close().session_id());
     const auto entry = link.sessions.find(command.publish().session_id());
     if (!command.has_publish() || entry == link.sessions.end()) continue;
-    const wire::GenerationRequest& request = entry->second.start.request();
-    on_publication_(request.seed(), request.prompt_size(),
+    const GenerationRequest& request = entry->second.request;
+    on_publication_(request.sampling.seed, request.prompt.size(),
                     command.publish().output_token_count() + 1);
   }
   if (events.received_session_id() != 0) SendEvents(connection, events);
@@ -95,14 +96,16 @@ void PacedOrchestrator::StartSession(Link& link,
     events.add_refused()->set_session_id(start.session_id());
     return;
   }
-  const wire::GenerationRequest& request = start.request();
+  const GenerationRequest request = ConvertFromWire(start.request()).value();
   const Duration prefill_time =
       environment_.DrawDuration(0s, environment_.DrawBool(0.2) ? 2s : 100ms);
-  Session& session = link.sessions[start.session_id()] = {
-      start,
-      GenerateOutput(request.seed(), request.prompt_size(),
-                     request.max_tokens()),
-      start.known_tokens_size(), Clock::now(), Clock::now() + prefill_time};
+  Session& session =
+      link.sessions[start.session_id()] = {start,
+                                           request,
+                                           GenerateOutput(request),
+                                           start.known_tokens_size(),
+                                           Clock::now(),
+                                           Clock::now() + prefill_time};
   if (environment_.DrawBool(0.6)) AdmitSession(session, events);
   if (timer_) return;
   timer_.emplace(process_.runtime().event_loop(), scenario_.token_interval,
@@ -114,9 +117,9 @@ void PacedOrchestrator::AdmitSession(Session& session,
   if (std::exchange(session.is_admitted, true)) return;
   wire::SessionAdmitted& admitted = *events.add_admitted();
   admitted.set_session_id(session.start.session_id());
-  if (environment_.DrawBool(0.3)) {
+  if (environment_.DrawBool(0.3) && !session.request.prompt_logprob_count) {
     admitted.set_cached_token_count(
-        environment_.DrawInteger(0, session.start.request().prompt_size() - 1));
+        environment_.DrawInteger(0, session.request.prompt.size() - 1));
   }
 }
 
@@ -137,6 +140,15 @@ bool PacedOrchestrator::AdvanceSession(Session& session,
       events.add_failed()->set_session_id(session_id);
     }
     return false;
+  }
+  if (session.position == 0 && session.request.prompt_logprob_count) {
+    for (int position = 1 - std::ssize(session.request.prompt); position < 0;
+         ++position) {
+      wire::GeneratedToken& entry = *events.add_tokens();
+      entry.set_session_id(session_id);
+      entry.set_position(position);
+      entry.set_token(kPromptToken);
+    }
   }
   wire::GeneratedToken& token = *events.add_tokens();
   token.set_session_id(session_id);

@@ -11,6 +11,7 @@
 #include "bench/request_simulation/scenario.h"
 #include "bench/simulation/process.h"
 #include "model/config.h"
+#include "model/generation_request.h"
 #include "net/rpc/rpc_server.h"
 #include "protocol/session/session.pb.h"
 
@@ -38,6 +39,7 @@ class PacedOrchestrator {
  private:
   struct Session {
     wire::StartSession start;
+    GenerationRequest request;
     std::vector<TokenId> output;
     int position = 0;
     TimePoint start_time;

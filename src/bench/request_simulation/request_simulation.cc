@@ -123,7 +123,7 @@ class RequestSimulation {
                            plan.is_stream ? "stream" : "body",
                            plan.has_idempotency_key ? " keyed" : "",
                            plan.has_logprobs ? " logprobs" : "",
-                           plan.max_tokens, prompt.reference_output.size());
+                           plan.max_tokens, prompt.expected.tokens.size());
       }
     }
   }
@@ -189,16 +189,17 @@ class RequestSimulation {
         (scenario_.has_long_prompts ? kMaxPublicationDelay : 0s);
     for (const Tenant& tenant : store_.tenants().directory()->tenants()) {
       if (tenant.max_streams == kUnlimited) continue;
-      int max_prompt_count = 1;
+      int max_stream_count = 1;
       for (const RequestPlan& plan : scenario_.requests) {
         if (plan.tenant_id == tenant.id)
-          max_prompt_count = std::max(max_prompt_count, plan.prompt_count);
+          max_stream_count =
+              std::max(max_stream_count, plan.choice_count * plan.prompt_count);
       }
       const int session_count =
           orchestrator_.CountSessions(tenant.id, Clock::now() - max_overlap);
       environment_.Require(
           session_count <= tenant.max_streams +
-                               (scenario_.gateway_count - 1) * max_prompt_count,
+                               (scenario_.gateway_count - 1) * max_stream_count,
           "max_streams",
           "{} has generated {} streams for {} s; max_streams is {}",
           tenant.name, session_count, ToSeconds(max_overlap),

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
 
 #include "absl/strings/match.h"
 #include "bench/request_simulation/ledger_checker.h"
@@ -18,6 +19,17 @@ constexpr Duration kMaxClaimDelay = 1s;
 std::string GetString(const json::object& object, const char* name) {
   const json::string* text = object.at(name).if_string();
   return text == nullptr ? "" : std::string(*text);
+}
+
+int CountLogprobs(const json::object& choice) {
+  const json::value& logprobs = choice.at("logprobs");
+  return logprobs.is_null() ? 0 : logprobs.at("tokens").as_array().size();
+}
+
+// Returns `text` as it appears inside a JSON string.
+std::string EscapeText(std::string_view text) {
+  const std::string quoted = json::serialize(json::string(text));
+  return quoted.substr(1, quoted.size() - 2);
 }
 
 }  // namespace
@@ -100,19 +112,21 @@ void ResponseChecker::CheckEvent(const json::object& event,
   if (choices.empty()) return;
   const json::object& choice = choices.front().as_object();
   const int position = GetNextPosition();
-  environment_.Require(outcome_.empty(), "token_after_end",
-                       "{} continues after its end", attempt_.name);
   if (!event.contains("position"))
     return CheckFinishReason(choice, attempt_.prompt_index, position);
+  environment_.Require(outcome_.empty(), "token_after_end",
+                       "{} continues after its end", attempt_.name);
   environment_.Require(event.at("position") == position, "wrong_position",
                        "{} is sent position {}; expected {}", attempt_.name,
                        event.at("position").as_int64(), position);
-  const std::vector<TokenId>& output = attempt_.prompt().reference_output;
-  environment_.Require(position < std::ssize(output) &&
-                           GetString(choice, "text") ==
-                               GetTokenizer().GetBytes(output[position]),
-                       "wrong_token", "{} is sent a wrong token at position {}",
-                       attempt_.name, position);
+  const auto& expected = attempt_.prompt().expected.positions;
+  environment_.Require(
+      position < std::ssize(expected) &&
+          choice.at("index") == expected[position].choice_index &&
+          GetString(choice, "text") == expected[position].text &&
+          CountLogprobs(choice) == expected[position].logprob_count,
+      "wrong_token", "{} is sent a wrong token at position {}", attempt_.name,
+      position);
   attempt_.tokens.push_back(
       {attempt_.prompt_index, position, end_offset, end_offset});
 }
@@ -124,13 +138,16 @@ void ResponseChecker::CheckFinishReason(const json::object& choice,
   const bool is_cancelled = reason == "cancelled";
   if (is_cancelled || outcome_.empty())
     outcome_ = is_cancelled ? "cancelled" : "completed";
-  const bool has_stopped = prompt.reference_output.back() == kEosToken;
+  const ExpectedOutput::Choice& expected =
+      prompt.expected
+          .choices[ended_choice_count_ % prompt.expected.choices.size()];
   environment_.Require(
-      is_cancelled ? prompt.is_cancel_sent
-                   : token_count == std::ssize(prompt.reference_output) &&
-                         reason == (has_stopped ? "stop" : "length"),
+      choice.at("index") == ended_choice_count_++ && !attempt_.error &&
+          (is_cancelled ? prompt.is_cancel_sent
+                        : token_count >= expected.end_position &&
+                              reason == expected.finish_reason),
       "wrong_ending", "{} ends {} with {} after {} of {} tokens", attempt_.name,
-      prompt.name, reason, token_count, prompt.reference_output.size());
+      prompt.name, reason, token_count, prompt.expected.tokens.size());
 }
 
 void ResponseChecker::RecordDone() {
@@ -138,20 +155,31 @@ void ResponseChecker::RecordDone() {
                      GetNextPosition() - 1);
   const in_memory::RequestRow* row =
       FindRow(store_, *attempt_.request, attempt_.prompt_index);
+  const RequestPlan& plan = attempt_.request->plan;
+  environment_.Require(ended_choice_count_ == plan.choice_count, "wrong_ending",
+                       "{} ends {} choices", attempt_.name,
+                       ended_choice_count_);
   if (row == nullptr) return;
   billed_count_at_done_ = row->billed_token_count.value_or(0);
+  if (usage_.empty()) return;
+  usage_count_ = usage_.at("completion_tokens").as_int64();
+  if (plan.max_tokens == 0) {  // Its usage has calls, but no tokens.
+    environment_.Require(usage_count_ == 0, "wrong_bill",
+                         "the usage of {} has completion_tokens",
+                         attempt_.name);
+    usage_count_ = usage_.at("expert_calls") == row->CountCalls(1)
+                       ? *billed_count_at_done_
+                       : 0;
+  }
   environment_.Require(
-      usage_.empty() ||
-          usage_.at("expert_calls") ==
-              row->CountCalls(usage_.at("completion_tokens").as_int64()),
-      "wrong_bill", "the usage of {} has wrong expert_calls", attempt_.name);
+      usage_.at("expert_calls") == row->CountCalls(*usage_count_), "wrong_bill",
+      "the usage of {} has wrong expert_calls", attempt_.name);
 }
 
 // Another connection may have delivered more of a cancelled request. The resume
 // of a request without `stream` has no usage.
 void ResponseChecker::CheckBillAtDone(int billed_count) {
-  const int usage_count =
-      usage_.empty() ? billed_count : usage_.at("completion_tokens").as_int64();
+  const int usage_count = usage_count_.value_or(billed_count);
   environment_.Require(
       GetNextPosition() <= usage_count && usage_count <= billed_count,
       "wrong_bill",
@@ -160,55 +188,70 @@ void ResponseChecker::CheckBillAtDone(int billed_count) {
 }
 
 void ResponseChecker::CheckBody(std::string_view body) {
-  constexpr std::string_view kTextPrefix = R"("text":")";
   const json::value value = json::parse(body);
   const json::object& object = value.as_object();
   if (attempt_.http_status != 200)
     return CheckError(object.at("error").as_object());
   if (attempt_.kind == Attempt::Kind::kCancel) return CheckCancelRecord(object);
   const json::array& choices = object.at("choices").as_array();
-  environment_.Require(choices.size() == attempt_.request->prompts.size(),
-                       "wrong_ending", "{} has {} choices", attempt_.name,
-                       choices.size());
+  const RequestPlan& plan = attempt_.request->plan;
+  environment_.Require(
+      std::ssize(choices) == plan.choice_count * plan.prompt_count,
+      "wrong_ending", "{} has {} choices", attempt_.name, choices.size());
   size_t text_offset = 0;
-  for (const json::value& choice : choices) {
-    text_offset = body.find(kTextPrefix, text_offset) + kTextPrefix.size();
-    CheckChoice(choice.as_object(), body, text_offset);
+  for (int index = 0; index < std::ssize(choices) / plan.choice_count;
+       ++index) {
+    int position = 0;
+    for (const json::value& choice : std::span(choices).subspan(
+             index * plan.choice_count, plan.choice_count))
+      CheckChoice(choice.as_object(), body, text_offset, position);
+    const in_memory::RequestRow* row =
+        FindRow(store_, *attempt_.request, index);
+    environment_.Require(row != nullptr, "lost_request",
+                         "{} has prompt {} without its row", attempt_.name,
+                         index);
+    if (row != nullptr) attempt_.body_call_count += row->CountCalls(position);
   }
   environment_.Require(
-      value.at_pointer("/usage/completion_tokens") == attempt_.tokens.size() &&
+      value.at_pointer("/usage/completion_tokens") ==
+              (plan.max_tokens > 0 ? attempt_.tokens.size() : 0) &&
           value.at_pointer("/usage/expert_calls") == attempt_.body_call_count,
       "wrong_bill", "the usage of {} differs from its {} tokens and {} calls",
       attempt_.name, attempt_.tokens.size(), attempt_.body_call_count);
 }
 
 void ResponseChecker::CheckChoice(const json::object& choice,
-                                  std::string_view body, size_t text_offset) {
+                                  std::string_view body, size_t& text_offset,
+                                  int& position) {
   constexpr uint64_t kHeadSize = ClientConnection::kHeadSize;
-  const int index = choice.at("index").as_int64();
+  constexpr std::string_view kTextPrefix = R"("text":")";
+  const RequestPlan& plan = attempt_.request->plan;
+  const int prompt_index = ended_choice_count_ / plan.choice_count;
+  const ExpectedOutput& expected =
+      attempt_.request->prompts[prompt_index].expected;
+  const int end_position =
+      expected.choices[ended_choice_count_ % plan.choice_count].end_position;
   const bool is_cancelled = choice.at("finish_reason") == "cancelled";
-  int position = 0;
-  for (const TokenId token :
-       attempt_.request->prompts[index].reference_output) {
-    const std::string_view text = GetTokenizer().GetBytes(token);
+  text_offset = body.find(kTextPrefix, text_offset) + kTextPrefix.size();
+  int logprob_count = 0;
+  for (; position < end_position; ++position) {
+    const std::string text = EscapeText(expected.positions[position].text);
     if (!body.substr(text_offset).starts_with(text) ||
         (is_cancelled && text.empty())) {
       break;
     }
     text_offset += text.size();
+    logprob_count += expected.positions[position].logprob_count;
+    const bool needs_quote = text.empty() || plan.max_tokens == 0;
     attempt_.tokens.push_back(
-        {index, position++, kHeadSize + text_offset,
-         kHeadSize + (text.empty() ? body.size() : text_offset)});
+        {prompt_index, position, kHeadSize + text_offset,
+         kHeadSize + (needs_quote ? body.size() : text_offset)});
   }
-  environment_.Require(body[text_offset] == '"', "wrong_token",
-                       "{} has a wrong token at position {} of choice {}",
-                       attempt_.name, position, index);
-  CheckFinishReason(choice, index, position);
-  const in_memory::RequestRow* row = FindRow(store_, *attempt_.request, index);
-  environment_.Require(row != nullptr, "lost_request",
-                       "{} has choice {} without its row", attempt_.name,
-                       index);
-  if (row != nullptr) attempt_.body_call_count += row->CountCalls(position);
+  environment_.Require(
+      body[text_offset] == '"' && CountLogprobs(choice) == logprob_count,
+      "wrong_token", "{} has a wrong token at position {} of choice {}",
+      attempt_.name, position, ended_choice_count_);
+  CheckFinishReason(choice, prompt_index, position);
 }
 
 void ResponseChecker::CheckCancelRecord(const json::object& record) {
@@ -217,8 +260,8 @@ void ResponseChecker::CheckCancelRecord(const json::object& record) {
                        "wrong_status", "{} reports the status {}",
                        attempt_.name, outcome_);
   if (record.at("usage_is_final").as_bool()) {
-    attempt_.prompt().final_token_count =
-        record.at("usage").at("completion_tokens").as_int64();
+    attempt_.prompt().final_call_count =
+        record.at("usage").at("expert_calls").as_int64();
   } else {
     environment_.Count("cancel: usage is not final");
   }
@@ -285,7 +328,7 @@ bool ResponseChecker::IsFinalErrorJustified(const std::string& code) const {
   }
   if (code == "invalid_value")
     return attempt_.start_position >
-           std::ssize(attempt_.prompt().reference_output);
+           std::ssize(attempt_.prompt().expected.tokens);
   // A listing can show an accept that is then undone.
   return attempt_.http_status == 404 && request.has_used_listing &&
          attempt_.kind != Attempt::Kind::kPost;
@@ -304,6 +347,15 @@ void ResponseChecker::HandleReceipt(uint64_t offset) {
   }
 }
 
+void ResponseChecker::CountResumedFeatures() {
+  const RequestPlan& plan = attempt_.request->plan;
+  if (plan.has_schema) environment_.Count("resume: schema");
+  if (plan.choice_count > 1) environment_.Count("resume: choices");
+  if (plan.max_tokens == 0) environment_.Count("resume: no output");
+  if (plan.has_echo && plan.has_logprobs)
+    environment_.Count("resume: prompt logprobs");
+}
+
 void ResponseChecker::HandleEnd(const char* cause) {
   attempt_.has_ended = true;
   attempt_.is_fully_read = cause == nullptr;
@@ -315,6 +367,8 @@ void ResponseChecker::HandleEnd(const char* cause) {
     if (attempt_.kind == Attempt::Kind::kCancel) form = "cancel";
     environment_.Count(
         fmt::format("{}: {} {}", form, attempt_.http_status, outcome_));
+    if (outcome_ == "completed" && attempt_.kind == Attempt::Kind::kResume)
+      CountResumedFeatures();
   } else {
     environment_.Count(fmt::format("connection: {}", cause));
     if (!is_stream_ && received_count_ > 0)

@@ -36,8 +36,11 @@ class ResponseChecker final : public ClientConnection::Listener {
   void RecordDone();
   void CheckBillAtDone(int billed_count);
   void CheckBody(std::string_view body);
+  // Advances `text_offset` in `body`, and the `position` of the choice's
+  // prompt.
   void CheckChoice(const boost::json::object& choice, std::string_view body,
-                   size_t text_offset);
+                   size_t& text_offset, int& position);
+  void CountResumedFeatures();
   void CheckFinishReason(const boost::json::object& choice, int prompt_index,
                          int token_count);
   void CheckCancelRecord(const boost::json::object& record);
@@ -62,7 +65,9 @@ class ResponseChecker final : public ClientConnection::Listener {
   bool is_stream_ = false;
   bool has_retry_hint_ = false;
   std::string outcome_;  // Empty until the response has one.
+  int ended_choice_count_ = 0;
   boost::json::object usage_;
+  std::optional<int> usage_count_;  // The positions that `usage_` bills.
   std::optional<int> billed_count_at_done_;  // When [DONE] was written.
   size_t received_count_ = 0;                // Of Attempt::tokens.
 };

@@ -48,12 +48,25 @@ RequestPlan DrawRequest(Environment& environment, const Scenario& scenario,
           environment.DrawInteger(1, environment.DrawBool(0.2) ? 4 : 40)};
   if (!scenario.requests.empty() && environment.DrawBool(0.4))  // A burst.
     plan.start_time = scenario.requests.back().start_time;
+  const int64_t limit =
+      scenario.tenants[plan.tenant_id - 1].max_streams.value_or(kUnlimited);
   if (!plan.is_stream && environment.DrawBool(0.5)) {
-    const int64_t limit =
-        scenario.tenants[plan.tenant_id - 1].max_streams.value_or(kUnlimited);
     plan.prompt_count = environment.DrawInteger(2, 3);
     if (limit != kUnlimited)
       plan.prompt_count = std::min<int>(plan.prompt_count, limit);
+  }
+  plan.has_schema = environment.DrawBool(0.1);
+  if (environment.DrawBool(0.2)) {
+    plan.choice_count = environment.DrawInteger(2, kSeedStep);
+    if (limit != kUnlimited)
+      plan.choice_count =
+          std::min<int>(plan.choice_count, limit / plan.prompt_count);
+    plan.max_tokens = (plan.max_tokens + 1) / 2;
+  }
+  if (environment.DrawBool(0.15)) {
+    plan.has_echo = true;
+    plan.has_logprobs = environment.DrawBool(0.7);
+    if (environment.DrawBool(0.5)) plan.max_tokens = 0;
   }
   return plan;
 }
@@ -123,7 +136,8 @@ Scenario DrawScenario(Environment& environment) {
       kMonthStartTime + (scenario.has_month_end
                              ? -environment.DrawDuration(1s, kActiveDuration)
                              : std::chrono::days(10));
-  for (int count = environment.DrawInteger(1, 2); count > 0; --count) {
+  for (int count = environment.DrawInteger(1, kMaxTenantCount); count > 0;
+       --count) {
     scenario.tenants.push_back(
         DrawTenant(environment, focus, scenario.tenants.size()));
   }

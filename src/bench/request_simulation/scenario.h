@@ -13,8 +13,12 @@ inline constexpr Duration kActiveDuration = 5s;
 inline constexpr TimePoint kMonthStartTime(
     std::chrono::sys_days(std::chrono::year(2027) / 2 / 1).time_since_epoch());
 
-// One request body, which a client may send several times. Its index in the
-// scenario is its seed, and its prompts differ in length, so that each row of
+inline constexpr int kMaxTenantCount = 2;
+// Request i has the seed i * kSeedStep, and its choices have the next ones.
+inline constexpr int kSeedStep = 4;
+
+// One request body, which a client may send several times. Its seed is its own,
+// and its prompts differ in length, so that each row of
 // the ledger has exactly one prompt.
 struct RequestPlan {
   Duration start_time{};
@@ -22,9 +26,12 @@ struct RequestPlan {
   bool is_stream = false;
   bool has_idempotency_key = false;
   bool has_logprobs = false;
+  bool has_echo = false;
+  bool has_schema = false;
+  int choice_count = 1;
   int prompt_count = 1;
   int first_prompt_token_count = 0;  // Each further prompt has one more.
-  int max_tokens = 0;
+  int max_tokens = 0;                // 0 only with `has_echo`.
 };
 
 enum class FaultKind {

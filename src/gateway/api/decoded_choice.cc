@@ -21,15 +21,20 @@ size_t GetEscapedByteSize(std::string_view escaped) {
 
 DecodedChoice DecodeChoice(const Tokenizer& tokenizer,
                            const GenerationRequest& request,
-                           std::span<const SampledToken> tokens) {
+                           std::span<const SampledToken> tokens,
+                           std::string_view echoed_text) {
   DecodedChoice choice;
+  if (!tokens.empty()) choice.text = echoed_text;
   OutputDecoder decoder(tokenizer, request);
-  size_t released_size = 0;
-  size_t previous_size = 0;
+  size_t released_size = choice.text.size();
+  size_t previous_size = released_size;
   for (const SampledToken& token : tokens) {
+    if (decoder.finish_reason() != FinishReason::kNone) break;
     const DecodedToken decoded = decoder.DecodeToken(token.token);
-    choice.token_ids.push_back(token.token);
-    choice.text_offsets.push_back(decoded.text_offset);
+    if (!request.is_prompt_only) {
+      choice.token_ids.push_back(token.token);
+      choice.text_offsets.push_back(decoded.text_offset);
+    }
     choice.text += decoded.text;
     released_size += decoded.text.size();
     for (const ToolCallDelta& delta : decoded.tool_call_deltas) {
@@ -75,11 +80,16 @@ void AppendTokenOffsets(const DecodedChoice& choice, std::string_view body,
                  offset);
 }
 
-std::string MakeToolCallId(std::string_view request_id, int index) {
+std::string MakeToolCallId(std::string_view choice_id, int index) {
   constexpr int kHashByteCount = 12;
   return "call_" + absl::BytesToHexString(
-                       ComputeSha256(fmt::format("{} {}", request_id, index))
+                       ComputeSha256(fmt::format("{} {}", choice_id, index))
                            .substr(0, kHashByteCount));
+}
+
+std::string MakeChoiceId(std::string_view request_id, int choice_index) {
+  if (choice_index == 0) return std::string(request_id);
+  return fmt::format("{}/{}", request_id, choice_index);
 }
 
 }  // namespace moeserve

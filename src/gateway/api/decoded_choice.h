@@ -12,24 +12,27 @@
 
 namespace moeserve {
 
-// The whole output of one prompt.
+// The whole output of one choice.
 struct DecodedChoice {
   // A message that only calls tools has no content.
   bool has_content() const { return !text.empty() || tool_calls.empty(); }
 
-  std::vector<TokenId> token_ids;
-  std::vector<int> text_offsets;  // As in DecodedToken.
+  std::vector<TokenId> token_ids;  // Empty if the request is_prompt_only.
+  std::vector<int> text_offsets;   // As in DecodedToken.
   std::string text;
   std::vector<ToolCall> tool_calls;
-  // For each token, the size of the prefix that it ends in, of `text` followed
-  // by the name and arguments of each call.
+  // For each position, the size of the prefix that it ends in, of `text`
+  // followed by the name and arguments of each call.
   std::vector<size_t> prefix_sizes;
   FinishReason finish_reason = FinishReason::kNone;
 };
 
+// Decodes `tokens` up to the end of a choice. Its text starts with
+// `echoed_text`, unless it has no position.
 DecodedChoice DecodeChoice(const Tokenizer& tokenizer,
                            const GenerationRequest& request,
-                           std::span<const SampledToken> tokens);
+                           std::span<const SampledToken> tokens,
+                           std::string_view echoed_text = {});
 
 // Appends the offsets of FormattedBody. After `start_offset`, `body` must have
 // the content as the first string member `text_key`, and then the members
@@ -39,7 +42,10 @@ void AppendTokenOffsets(const DecodedChoice& choice, std::string_view body,
                         std::vector<uint64_t>& offsets);
 
 // Returns the id of a call, which is the same on every gateway.
-std::string MakeToolCallId(std::string_view request_id, int index);
+std::string MakeToolCallId(std::string_view choice_id, int index);
+
+// Returns a name for a choice, which for the first one is `request_id`.
+std::string MakeChoiceId(std::string_view request_id, int choice_index);
 
 }  // namespace moeserve
 

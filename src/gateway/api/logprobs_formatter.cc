@@ -39,13 +39,15 @@ void AppendChatEntry(const Tokenizer& tokenizer, TokenLogprob entry,
 void AppendCompletionLogprobs(const Tokenizer& tokenizer,
                               std::span<const SampledToken> tokens,
                               std::span<const int> text_offsets,
-                              std::string& output) {
+                              bool starts_prompt, std::string& output) {
+  const SampledToken* unscored_token = starts_prompt ? tokens.data() : nullptr;
   output += R"({"tokens":)";
   AppendJsonList(tokens, output, [&](const SampledToken& token) {
     AppendJsonString(tokenizer.GetLabel(token.token), output);
   });
   output += R"(,"token_logprobs":)";
   AppendJsonList(tokens, output, [&](const SampledToken& token) {
+    if (&token == unscored_token) return void(output += "null");
     AppendLogprob(token.logprob, output);
   });
   output += R"(,"top_logprobs":)";
@@ -55,6 +57,7 @@ void AppendCompletionLogprobs(const Tokenizer& tokenizer,
     AppendLogprob(alternative.logprob, output);
   };
   AppendJsonList(tokens, output, [&](const SampledToken& token) {
+    if (&token == unscored_token) return void(output += "null");
     // Unlike chat, completions list the sampled token whatever its rank.
     std::vector<TokenLogprob> entries = token.top_logprobs;
     if (std::ranges::count(entries, token.token, &TokenLogprob::token) == 0) {
@@ -66,6 +69,36 @@ void AppendCompletionLogprobs(const Tokenizer& tokenizer,
   AppendJsonList(text_offsets, output,
                  [&](int offset) { AppendJsonInteger(offset, output); });
   output += '}';
+}
+
+void AppendPromptLogprobs(const Tokenizer& tokenizer,
+                          std::span<const SampledToken> tokens,
+                          int alternative_count, std::string& output) {
+  const auto append_entry = [&](TokenLogprob entry, int rank) {
+    output += '"';
+    AppendJsonInteger(entry.token, output);
+    output += R"(":{"logprob":)";
+    AppendLogprob(entry.logprob, output);
+    output += R"(,"rank":)";
+    AppendJsonInteger(rank, output);
+    output += R"(,"decoded_token":)";
+    AppendJsonString(tokenizer.GetLabel(entry.token), output);
+    output += '}';
+  };
+  output += "[null";
+  for (const SampledToken& token : tokens) {
+    output += ",{";
+    append_entry({token.token, token.logprob}, token.rank);
+    const int count =
+        std::min<int>(alternative_count, token.top_logprobs.size());
+    for (int index = 0; index < count; ++index) {
+      if (token.top_logprobs[index].token == token.token) continue;
+      output += ',';
+      append_entry(token.top_logprobs[index], index + 1);
+    }
+    output += '}';
+  }
+  output += ']';
 }
 
 void AppendChatLogprobs(const Tokenizer& tokenizer,

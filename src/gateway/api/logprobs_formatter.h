@@ -12,11 +12,18 @@
 
 namespace moeserve {
 
-// `text_offsets[i]` is the DecodedToken::text_offset of `tokens[i]`.
+// `text_offsets[i]` is the DecodedToken::text_offset of `tokens[i]`. With
+// `starts_prompt`, the first token has null logprobs.
 void AppendCompletionLogprobs(const Tokenizer& tokenizer,
                               std::span<const SampledToken> tokens,
                               std::span<const int> text_offsets,
-                              std::string& output);
+                              bool starts_prompt, std::string& output);
+
+// Appends vLLM's `prompt_logprobs`, with `alternative_count` for each of
+// `tokens`, which follow the prompt's first token.
+void AppendPromptLogprobs(const Tokenizer& tokenizer,
+                          std::span<const SampledToken> tokens,
+                          int alternative_count, std::string& output);
 
 void AppendChatLogprobs(const Tokenizer& tokenizer,
                         std::span<const SampledToken> tokens,

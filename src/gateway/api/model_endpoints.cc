@@ -77,6 +77,17 @@ absl::StatusOr<std::string> HandleDetokenize(std::string_view body,
   return json::serialize(json::object{{"prompt", tokenizer.Decode(tokens)}});
 }
 
+// Clients tokenize these texts to find the ids, which would give other tokens.
+std::string FormatTokenizerInfo(const Tokenizer& tokenizer) {
+  const std::vector<TokenId>& prefix = tokenizer.prompt_prefix();
+  return json::serialize(json::object{
+      {"bos_token", nullptr},
+      {"eos_token", nullptr},
+      {"bos_token_id", prefix.empty() ? json::value() : json::value(prefix[0])},
+      {"eos_token_id", tokenizer.eos_token()},
+      {"vocab_size", tokenizer.vocabulary_size()}});
+}
+
 std::string FormatModelList(const ModelConfig& config, int64_t created) {
   json::array models;
   models.push_back(DescribeModel(config, created));

@@ -35,6 +35,9 @@ absl::StatusOr<std::string> HandleGetModel(std::string_view name,
                                            const ModelConfig& config,
                                            int64_t created);
 
+// GET /tokenizer_info.
+std::string FormatTokenizerInfo(const Tokenizer& tokenizer);
+
 }  // namespace moeserve
 
 #endif  // MOESERVE_GATEWAY_API_MODEL_ENDPOINTS_H_

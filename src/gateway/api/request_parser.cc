@@ -8,6 +8,7 @@
 
 #include "base/status_macros.h"
 #include "fmt/format.h"
+#include "gateway/api/choice_decoder.h"
 #include "gateway/api/error.h"
 #include "gateway/api/field_reader.h"
 #include "gateway/api/prompt_fields.h"
@@ -40,6 +41,14 @@ absl::StatusOr<ResponseOptions> ReadResponseOptions(FieldReader& fields,
   ASSIGN_OR_RETURN(options.stream, fields.ReadBool("stream", false));
   ASSIGN_OR_RETURN(options.return_token_ids,
                    fields.ReadBool("return_token_ids", false));
+  if (!options.is_chat) {
+    ASSIGN_OR_RETURN(options.echo, fields.ReadBool("echo", false));
+  }
+  if (!options.is_responses_api) {
+    ASSIGN_OR_RETURN(
+        options.prompt_logprob_count,
+        fields.ReadInteger("prompt_logprobs", 0, kMaxTopLogprobCount));
+  }
   if (const json::value* value = fields.Find("stream_options")) {
     ASSIGN_OR_RETURN(FieldReader stream_options,
                      FieldReader::Open(*value, "stream_options"));
@@ -198,8 +207,11 @@ absl::Status ReadExtendedOptions(FieldReader& fields,
 // Tokenizes prompts and checks that they fit the context.
 class PromptReader {
  public:
-  PromptReader(const ModelConfig& config, const Tokenizer& tokenizer)
-      : context_length_(config.context_length), tokenizer_(tokenizer) {}
+  PromptReader(const ModelConfig& config, const Tokenizer& tokenizer,
+               bool has_output)
+      : context_length_(config.context_length),
+        tokenizer_(tokenizer),
+        has_output_(has_output) {}
 
   absl::StatusOr<std::vector<Prompt>> ReadChatPrompt(
       FieldReader& fields, bool is_responses_api,
@@ -275,14 +287,16 @@ class PromptReader {
   }
 
   absl::Status CheckTokenCount(std::string_view param, size_t count) const {
-    if (count < context_length_) return absl::OkStatus();
+    if (count + has_output_ <= context_length_) return absl::OkStatus();
     return MakeOverflowError(
-        param, fmt::format("{} has {} tokens and the output needs at least 1",
-                           param, count));
+        param,
+        fmt::format("{} has {} tokens{}", param, count,
+                    has_output_ ? " and the output needs at least 1" : ""));
   }
 
   int context_length_;
   const Tokenizer& tokenizer_;
+  bool has_output_;
 };
 
 }  // namespace
@@ -311,17 +325,29 @@ absl::StatusOr<ParsedRequest> ParseGenerationRequest(
 
   const char* limit_name =
       is_responses_api ? "max_output_tokens" : "max_tokens";
-  ASSIGN_OR_RETURN(auto limit, fields.ReadInteger(limit_name, 1, kMaxInt));
+  const int min_limit =
+      parsed.options.echo || parsed.options.prompt_logprob_count ? 0 : 1;
+  ASSIGN_OR_RETURN(auto limit,
+                   fields.ReadInteger(limit_name, min_limit, kMaxInt));
   if (!is_responses_api && fields.Find("max_completion_tokens") != nullptr) {
     limit_name = "max_completion_tokens";
-    ASSIGN_OR_RETURN(limit, fields.ReadInteger(limit_name, 1, kMaxInt));
+    ASSIGN_OR_RETURN(limit, fields.ReadInteger(limit_name, min_limit, kMaxInt));
+  }
+  common.is_prompt_only = limit == 0;
+  common.prompt_logprob_count = std::max(
+      parsed.options.prompt_logprob_count,
+      parsed.options.echo ? common.sampling.top_logprob_count : std::nullopt);
+  if (!is_responses_api) {
+    ASSIGN_OR_RETURN(const auto count,
+                     fields.ReadInteger("n", 1, kMaxChoiceCount));
+    common.choice_count = count.value_or(1);
   }
 
   ASSIGN_OR_RETURN(ConstraintFields constraint,
                    ReadConstraintFields(fields, parsed.options));
   const OutputSpecification& specification = constraint.specification;
   parsed.echoed_fields = std::move(constraint.echoed_fields);
-  const PromptReader reader(config, tokenizer);
+  const PromptReader reader(config, tokenizer, !common.is_prompt_only);
   ASSIGN_OR_RETURN(
       std::vector<Prompt> prompts,
       is_chat ? reader.ReadChatPrompt(fields, is_responses_api,
@@ -340,6 +366,14 @@ absl::StatusOr<ParsedRequest> ParseGenerationRequest(
                     prompts.size()));
   }
 
+  if (common.choice_count * prompts.size() > kMaxChoiceCount) {
+    return MakeValueError(
+        "n",
+        fmt::format("at most {} for {} prompts",
+                    kMaxChoiceCount / prompts.size(), prompts.size()),
+        common.choice_count);
+  }
+
   if (!specification.empty()) {
     ASSIGN_OR_RETURN(common.grammar,
                      get_grammar ? get_grammar(specification)
@@ -351,9 +385,10 @@ absl::StatusOr<ParsedRequest> ParseGenerationRequest(
     if (limit > available_count) {
       return reader.MakeOverflowError(
           limit_name,
-          fmt::format("the prompt has {} tokens, so {} must be in [1, {}]; "
+          fmt::format("the prompt has {} tokens, so {} must be in [{}, {}]; "
                       "got {}",
-                      prompt.size(), limit_name, available_count, *limit));
+                      prompt.size(), limit_name, min_limit, available_count,
+                      *limit));
     }
     GenerationRequest& generation = parsed.generations.emplace_back(common);
     generation.prompt = std::move(prompt);
@@ -368,6 +403,8 @@ absl::StatusOr<ParsedRequest> ParseGenerationRequest(
           fmt::format("at most {} = {}", limit_name, generation.max_tokens),
           extended.min_token_count);
     }
+    if (generation.is_prompt_only) generation.max_tokens = 1;
+    if (generation.prompt.size() == 1) generation.prompt_logprob_count.reset();
   }
   return parsed;
 }

@@ -128,7 +128,7 @@ TEST(RequestParserTest, NamesInvalidParameter) {
       {R"("stream": "true")", "stream"},
       {R"("stream_options": {"include_usage": 1})",
        "stream_options.include_usage"},
-      {R"("n": 2)", "n"},
+      {R"("n": 0)", "n"},
       {R"("max_token": 5)", "max_token"},
       {R"("messages": [])", "messages"},
       {R"("messages": [{"role": "function"}])", "messages[0].role"},

@@ -5,7 +5,6 @@
 #include "fmt/format.h"
 #include "gateway/api/decoded_choice.h"
 #include "gateway/api/json_text.h"
-#include "gateway/api/logprobs_formatter.h"
 #include "model/grammar/grammar.h"
 
 namespace moeserve {
@@ -49,25 +48,15 @@ std::string FormatPromptTokenIdsField(const ResponseOptions& options,
   return field;
 }
 
-void AppendLogprobs(const Tokenizer& tokenizer, bool is_chat,
-                    std::span<const SampledToken> tokens,
-                    std::span<const int> text_offsets, std::string& output) {
-  if (is_chat) {
-    AppendChatLogprobs(tokenizer, tokens, output);
-  } else {
-    AppendCompletionLogprobs(tokenizer, tokens, text_offsets, output);
-  }
-}
-
 // Appends an element of `tool_calls`, without `index` unless `is_delta`.
-void AppendToolCall(std::string_view request_id, const ToolCallDelta& call,
+void AppendToolCall(std::string_view choice_id, const ToolCallDelta& call,
                     bool is_delta, std::string& output) {
   output += is_delta ? fmt::format(R"({{"index":{},)", call.index) : "{";
   if (call.name.empty()) {
     output += R"("function":{)";
   } else {
     output += fmt::format(R"("id":"{}","type":"function","function":{{"name":)",
-                          MakeToolCallId(request_id, call.index));
+                          MakeToolCallId(choice_id, call.index));
     AppendJsonString(call.name, output);
     output += ',';
   }
@@ -77,24 +66,27 @@ void AppendToolCall(std::string_view request_id, const ToolCallDelta& call,
 }
 
 // Returns a field with its leading comma, or nothing without calls.
-std::string FormatToolCallsField(std::string_view request_id,
+std::string FormatToolCallsField(std::string_view choice_id,
                                  std::span<const ToolCall> calls) {
   if (calls.empty()) return "";
   std::string field = R"(,"tool_calls":)";
   int index = 0;
   AppendJsonList(calls, field, [&](const ToolCall& call) {
-    AppendToolCall(request_id, {index++, call.name, call.arguments},
+    AppendToolCall(choice_id, {index++, call.name, call.arguments},
                    /*is_delta=*/false, field);
   });
   return field;
 }
 
-void AppendChoice(const Tokenizer& tokenizer, const ResponseOptions& options,
-                  std::string_view request_id, const CompletedChoice& choice,
-                  int index, FormattedBody& body) {
+// Appends the first choice of `tokens`. Returns its number of positions.
+size_t AppendChoice(const Tokenizer& tokenizer, const ResponseOptions& options,
+                    const GenerationRequest& request,
+                    const PromptFormatter& prompt, std::string_view choice_id,
+                    std::span<const SampledToken> tokens, int index,
+                    FormattedBody& body) {
   std::string& output = body.json;
   const DecodedChoice decoded =
-      DecodeChoice(tokenizer, *choice.request, choice.tokens);
+      DecodeChoice(tokenizer, request, tokens, prompt.echoed_text());
   const size_t start_offset = output.size();
   output += R"({"index":)";
   AppendJsonInteger(index, output);
@@ -105,17 +97,14 @@ void AppendChoice(const Tokenizer& tokenizer, const ResponseOptions& options,
   } else {
     output += "null";
   }
-  output += FormatToolCallsField(request_id, decoded.tool_calls);
+  output += FormatToolCallsField(choice_id, decoded.tool_calls);
   AppendTokenOffsets(decoded, output, start_offset,
                      options.is_chat ? "content" : "text", body.token_offsets);
   if (options.is_chat) output += R"(,"refusal":null})";
   output += R"(,"logprobs":)";
-  if (choice.request->sampling.top_logprob_count) {
-    AppendLogprobs(tokenizer, options.is_chat, choice.tokens,
-                   decoded.text_offsets, output);
-  } else {
-    output += "null";
-  }
+  prompt.AppendLogprobs(tokens.first(decoded.token_ids.size()),
+                        decoded.text_offsets, /*are_first=*/!tokens.empty(),
+                        output);
   output += FormatFinishReasonField(decoded.finish_reason,
                                     !decoded.tool_calls.empty());
   if (options.return_token_ids) {
@@ -123,9 +112,19 @@ void AppendChoice(const Tokenizer& tokenizer, const ResponseOptions& options,
     AppendJsonTokenIds(decoded.token_ids, output);
   }
   if (!options.is_chat) {
-    output += FormatPromptTokenIdsField(options, *choice.request);
+    output += FormatPromptTokenIdsField(options, request);
+    if (!tokens.empty()) prompt.AppendPromptLogprobsField(output);
   }
   output += '}';
+  return decoded.prefix_sizes.size();
+}
+
+PromptFormatter MakePromptFormatter(const Tokenizer& tokenizer,
+                                    const ResponseOptions& options,
+                                    const PromptOutput& output) {
+  PromptFormatter formatter(tokenizer, *output.request, options);
+  if (!output.tokens.empty()) formatter.SetFirstToken(output.tokens.front());
+  return formatter;
 }
 
 }  // namespace
@@ -143,10 +142,10 @@ StreamFormatter::StreamFormatter(const Tokenizer& tokenizer,
                                  const GenerationRequest& request,
                                  const ResponseOptions& options,
                                  const ResponseHeader& header)
-    : tokenizer_(&tokenizer),
-      decoder_(tokenizer, request),
+    : decoder_(tokenizer, request, options),
+      prompt_formatter_(tokenizer, request, options),
       options_(options),
-      has_logprobs_(request.sampling.top_logprob_count.has_value()),
+      is_prompt_only_(request.is_prompt_only),
       may_call_tools_(request.grammar && request.grammar->has_tool_calls()),
       request_id_(header.id),
       model_fingerprint_(header.model_fingerprint),
@@ -164,28 +163,34 @@ StreamFormatter::StreamFormatter(const Tokenizer& tokenizer,
 size_t StreamFormatter::AppendTokenEvent(const SampledToken& token,
                                          std::string& output) {
   const int position = token_count();
-  const DecodedToken decoded = decoder_.DecodeToken(token.token);
+  const int choice_index = decoder_.order().next_choice();
+  const bool starts_choice =
+      decoder_.decoders()[choice_index].token_count() == 0;
+  DecodedToken decoded = decoder_.DecodeToken(token.token);
   if (responses_formatter_) {
     return responses_formatter_->AppendTokenEvent(token.token, decoded, output);
   }
 
-  AppendRoleEventOnce(output);
-  output += event_prefix_;
-  output += R"([{"index":0)" + TakePromptTokenIdsField();
-  const size_t text_end = AppendDelta(decoded, output);
+  if (position == 0) prompt_formatter_.SetFirstToken(token);
+  if (starts_choice) decoded.text.insert(0, prompt_formatter_.echoed_text());
+  const size_t count = is_prompt_only_ ? 0 : 1;
+  AppendRoleEventsOnce(output);
+  OpenChoice(choice_index, output);
+  output += TakePromptTokenIdsField();
+  const size_t text_end = AppendDelta(choice_index, decoded, output);
   output += R"(,"logprobs":)";
-  if (has_logprobs_) {
-    AppendLogprobs(*tokenizer_, options_.is_chat, {&token, 1},
-                   {&decoded.text_offset, 1}, output);
-  } else {
-    output += "null";
-  }
+  prompt_formatter_.AppendLogprobs(
+      {&token, count}, {&decoded.text_offset, count}, starts_choice, output);
   output += R"(,"finish_reason":null)";
   if (options_.return_token_ids) {
     output += R"(,"token_ids":)";
-    AppendJsonTokenIds({&token.token, 1}, output);
+    AppendJsonTokenIds({&token.token, count}, output);
   }
+  if (starts_choice && !options_.is_chat)
+    prompt_formatter_.AppendPromptLogprobsField(output);
   output += "}]";
+  if (position == 0 && options_.is_chat)
+    prompt_formatter_.AppendPromptLogprobsField(output);
   if (options_.include_usage) output += R"(,"usage":null)";
   output += R"(,"position":)";
   AppendJsonInteger(position, output);
@@ -193,14 +198,22 @@ size_t StreamFormatter::AppendTokenEvent(const SampledToken& token,
   return text_end;
 }
 
-size_t StreamFormatter::AppendDelta(const DecodedToken& decoded,
+void StreamFormatter::OpenChoice(int choice_index, std::string& output) const {
+  output += event_prefix_;
+  output += R"([{"index":)";
+  AppendJsonInteger(choice_index, output);
+}
+
+size_t StreamFormatter::AppendDelta(int choice_index,
+                                    const DecodedToken& decoded,
                                     std::string& output) const {
   if (!decoded.tool_call_deltas.empty()) {
     output += R"(,"delta":{"tool_calls":)";
-    AppendJsonList(
-        decoded.tool_call_deltas, output, [&](const ToolCallDelta& delta) {
-          AppendToolCall(request_id_, delta, /*is_delta=*/true, output);
-        });
+    AppendJsonList(decoded.tool_call_deltas, output,
+                   [&](const ToolCallDelta& delta) {
+                     AppendToolCall(MakeChoiceId(request_id_, choice_index),
+                                    delta, /*is_delta=*/true, output);
+                   });
     return output.append("}").size();
   }
   // Clients take even an empty `content` for the start of a message.
@@ -213,10 +226,12 @@ size_t StreamFormatter::AppendDelta(const DecodedToken& decoded,
   return text_end;
 }
 
-void StreamFormatter::SkipToken(TokenId token) {
+void StreamFormatter::SkipToken(const SampledToken& token) {
   TakePromptTokenIdsField();
-  const DecodedToken decoded = decoder_.DecodeToken(token);
-  if (responses_formatter_) responses_formatter_->SkipToken(token, decoded);
+  if (token_count() == 0) prompt_formatter_.SetFirstToken(token);
+  const DecodedToken decoded = decoder_.DecodeToken(token.token);
+  if (responses_formatter_)
+    responses_formatter_->SkipToken(token.token, decoded);
 }
 
 void StreamFormatter::AppendErrorEvent(const ApiError& error,
@@ -230,27 +245,34 @@ void StreamFormatter::AppendErrorEvent(const ApiError& error,
 void StreamFormatter::AppendFinalEvents(const TokenUsage& usage,
                                         std::string& output) {
   if (responses_formatter_) {
-    return responses_formatter_->AppendFinalEvents(decoder_, usage, output);
+    return responses_formatter_->AppendFinalEvents(decoder_.decoders().front(),
+                                                   usage, output);
   }
-  AppendRoleEventOnce(output);
-  output += event_prefix_;
-  const std::string& text = decoder_.withheld_text();
-  output += options_.is_chat ? R"([{"index":0,"delta":{)" : R"([{"index":0,)";
-  if (!options_.is_chat || !text.empty()) {
-    output += options_.is_chat ? R"("content":)" : R"("text":)";
-    AppendJsonString(text, output);
-  }
-  if (options_.is_chat) output += '}';
-  output += R"(,"logprobs":null)";
-  output += FormatFinishReasonField(finish_reason(), decoder_.has_tool_calls());
+  AppendRoleEventsOnce(output);
   // Clients read it from the last chunks, so token events are spared its bytes.
   const std::string fingerprint_field =
       FormatFingerprintField(model_fingerprint_);
-  output += "}]" + fingerprint_field;
-  if (options_.include_usage) {
-    output += ",\"usage\":null}\n\n" + event_prefix_ + "[]" + fingerprint_field;
+  const char* const chunk_end =
+      options_.include_usage ? ",\"usage\":null}\n\n" : "}\n\n";
+  int choice_index = 0;
+  for (const OutputDecoder& decoder : decoder_.decoders()) {
+    if (choice_index > 0) output += chunk_end;
+    OpenChoice(choice_index++, output);
+    const std::string& text = decoder.withheld_text();
+    output += options_.is_chat ? R"(,"delta":{)" : ",";
+    if (!options_.is_chat || !text.empty()) {
+      output += options_.is_chat ? R"("content":)" : R"("text":)";
+      AppendJsonString(text, output);
+    }
+    if (options_.is_chat) output += '}';
+    output += R"(,"logprobs":null)";
+    output += FormatFinishReasonField(decoder.finish_reason(),
+                                      decoder.has_tool_calls());
+    output += "}]" + fingerprint_field;
   }
-  if (options_.include_usage || finish_reason() == FinishReason::kNone) {
+  if (options_.include_usage)
+    output += chunk_end + event_prefix_ + "[]" + fingerprint_field;
+  if (options_.include_usage || !is_finished()) {
     output += R"(,"usage":)" + FormatUsage(usage);
   }
   output += "}\n\ndata: [DONE]\n\n";
@@ -258,16 +280,18 @@ void StreamFormatter::AppendFinalEvents(const TokenUsage& usage,
 
 // The Node SDK requires a role in every chat stream, and duplicates the
 // logprobs of the first chunk.
-void StreamFormatter::AppendRoleEventOnce(std::string& output) {
+void StreamFormatter::AppendRoleEventsOnce(std::string& output) {
   if (!options_.is_chat || std::exchange(has_role_event_, true)) return;
-  output += event_prefix_;
-  output += R"([{"index":0,"delta":{"role":"assistant","content":)";
-  output += may_call_tools_ ? "null" : R"("")";
-  output += R"(},"logprobs":null,"finish_reason":null}])";
-  // As in vLLM: at the top level for chat, in the choice for completions.
-  output += TakePromptTokenIdsField();
-  if (options_.include_usage) output += R"(,"usage":null)";
-  output += "}\n\n";
+  for (int index = 0; index < std::ssize(decoder_.decoders()); ++index) {
+    OpenChoice(index, output);
+    output += R"(,"delta":{"role":"assistant","content":)";
+    output += may_call_tools_ ? "null" : R"("")";
+    output += R"(},"logprobs":null,"finish_reason":null}])";
+    // As in vLLM: at the top level for chat, in the choice for completions.
+    output += TakePromptTokenIdsField();
+    if (options_.include_usage) output += R"(,"usage":null)";
+    output += "}\n\n";
+  }
 }
 
 std::string StreamFormatter::TakePromptTokenIdsField() {
@@ -277,13 +301,13 @@ std::string StreamFormatter::TakePromptTokenIdsField() {
 FormattedBody FormatResponseBody(const Tokenizer& tokenizer,
                                  const ResponseOptions& options,
                                  const ResponseHeader& header,
-                                 std::span<const CompletedChoice> choices,
+                                 std::span<const PromptOutput> outputs,
                                  const TokenUsage& usage) {
   FormattedBody body;
-  const GenerationRequest& request = *choices.front().request;
+  const GenerationRequest& request = *outputs.front().request;
   if (options.is_responses_api) {
     const DecodedChoice decoded =
-        DecodeChoice(tokenizer, request, choices.front().tokens);
+        DecodeChoice(tokenizer, request, outputs.front().tokens);
     body.json = ResponsesApiFormatter(request, options, header)
                     .FormatBody(decoded, usage);
     AppendTokenOffsets(decoded, body.json, 0, "text", body.token_offsets);
@@ -292,10 +316,24 @@ FormattedBody FormatResponseBody(const Tokenizer& tokenizer,
   body.json = FormatResponsePrefix(
       header, options.is_chat ? "chat.completion" : "text_completion");
   int index = 0;
-  AppendJsonList(choices, body.json, [&](const CompletedChoice& choice) {
-    AppendChoice(tokenizer, options, header.id, choice, index++, body);
+  AppendJsonList(outputs, body.json, [&](const PromptOutput& output) {
+    const PromptFormatter prompt =
+        MakePromptFormatter(tokenizer, options, output);
+    std::span<const SampledToken> tokens = output.tokens;
+    for (int count = 0; count < request.choice_count; ++count, ++index) {
+      if (count > 0) body.json += ',';
+      tokens = tokens.subspan(
+          AppendChoice(tokenizer, options, *output.request, prompt,
+                       MakeChoiceId(header.id, count), tokens, index, body));
+    }
   });
-  if (options.is_chat) body.json += FormatPromptTokenIdsField(options, request);
+  if (options.is_chat) {
+    body.json += FormatPromptTokenIdsField(options, request);
+    if (!outputs.front().tokens.empty()) {
+      MakePromptFormatter(tokenizer, options, outputs.front())
+          .AppendPromptLogprobsField(body.json);
+    }
+  }
   body.json += FormatFingerprintField(header.model_fingerprint);
   body.json += R"(,"usage":)" + FormatUsage(usage) + "}";
   return body;
@@ -303,10 +341,12 @@ FormattedBody FormatResponseBody(const Tokenizer& tokenizer,
 
 std::string FormatReferenceResult(const Tokenizer& tokenizer,
                                   const ResponseOptions& options,
-                                  const CompletedChoice& choice,
+                                  const PromptOutput& choice,
                                   int64_t expert_calls) {
-  const DecodedChoice decoded =
-      DecodeChoice(tokenizer, *choice.request, choice.tokens);
+  const PromptFormatter prompt =
+      MakePromptFormatter(tokenizer, options, choice);
+  const DecodedChoice decoded = DecodeChoice(
+      tokenizer, *choice.request, choice.tokens, prompt.echoed_text());
   std::string line = R"({"token_ids":)";
   AppendJsonTokenIds(decoded.token_ids, line);
   line += R"(,"text":)";
@@ -318,9 +358,10 @@ std::string FormatReferenceResult(const Tokenizer& tokenizer,
   AppendJsonInteger(expert_calls, line);
   if (choice.request->sampling.top_logprob_count) {
     line += R"(,"logprobs":)";
-    AppendLogprobs(tokenizer, options.is_chat, choice.tokens,
-                   decoded.text_offsets, line);
+    prompt.AppendLogprobs(choice.tokens.first(decoded.token_ids.size()),
+                          decoded.text_offsets, /*are_first=*/true, line);
   }
+  prompt.AppendPromptLogprobsField(line);
   return line + "}";
 }
 

@@ -8,7 +8,9 @@
 #include <string_view>
 #include <vector>
 
+#include "gateway/api/choice_decoder.h"
 #include "gateway/api/error.h"
+#include "gateway/api/prompt_formatter.h"
 #include "gateway/api/response_fields.h"
 #include "gateway/api/response_options.h"
 #include "gateway/api/responses_api_formatter.h"
@@ -24,7 +26,8 @@ std::string FormatUsage(const TokenUsage& usage);
 // Formats the server-sent events of one request. Give it every output token in
 // order, from position 0. An event depends only on the tokens up to its own, so
 // a resumed stream has the same token events as the original. For chat, the
-// first Append call also prepends a chunk with the role. Not thread-safe.
+// first Append call also prepends a chunk with the role of each choice. Not
+// thread-safe.
 class StreamFormatter {
  public:
   // `tokenizer` must outlive the formatter; the other arguments need not.
@@ -32,36 +35,40 @@ class StreamFormatter {
                   const ResponseOptions& options, const ResponseHeader& header);
 
   // Appends the event of the next position. Its finish_reason is always null.
-  // Requires finish_reason() == FinishReason::kNone. Returns the size of the
+  // Requires !is_finished(). Returns the size of the
   // prefix of `output` that has the token's text, as in FormattedBody.
   size_t AppendTokenEvent(const SampledToken& token, std::string& output);
 
   // Advances past a token that the client already has. Same requirement.
-  void SkipToken(TokenId token);
+  void SkipToken(const SampledToken& token);
 
-  // Appends the chunk with the finish_reason, the usage chunk if requested, and
-  // [DONE]. Before the last token, the reason is "cancelled", the chunk has any
-  // withheld text, and the usage is sent even if it was not requested.
+  // Appends a chunk with the finish_reason of each choice, the usage chunk if
+  // requested, and [DONE]. Before a choice's last token, the reason is
+  // "cancelled", the chunk has any withheld text, and the usage is sent even if
+  // it was not requested.
   void AppendFinalEvents(const TokenUsage& usage, std::string& output);
 
   // Appends the event that ends the stream with `error`.
   void AppendErrorEvent(const ApiError& error, std::string& output);
 
   // The number of tokens so far, which is also the next position.
-  int token_count() const { return decoder_.token_count(); }
-  FinishReason finish_reason() const { return decoder_.finish_reason(); }
+  int token_count() const { return decoder_.position_count(); }
+  bool is_finished() const { return decoder_.order().is_finished(); }
 
  private:
   // Returns the result of AppendTokenEvent().
-  size_t AppendDelta(const DecodedToken& decoded, std::string& output) const;
-  void AppendRoleEventOnce(std::string& output);
+  size_t AppendDelta(int choice_index, const DecodedToken& decoded,
+                     std::string& output) const;
+  // Appends an event up to the end of the field `index`.
+  void OpenChoice(int choice_index, std::string& output) const;
+  void AppendRoleEventsOnce(std::string& output);
   // Returns an empty string after the first call.
   std::string TakePromptTokenIdsField();
 
-  const Tokenizer* tokenizer_;
-  OutputDecoder decoder_;
+  ChoiceDecoder decoder_;
+  PromptFormatter prompt_formatter_;
   ResponseOptions options_;
-  bool has_logprobs_;
+  bool is_prompt_only_;
   bool may_call_tools_;
   std::string request_id_;
   uint64_t model_fingerprint_;
@@ -72,9 +79,9 @@ class StreamFormatter {
   std::unique_ptr<ResponsesApiFormatter> responses_formatter_;
 };
 
-// The output of one prompt. If `tokens` ends before a stop condition, the
-// finish_reason is "cancelled".
-struct CompletedChoice {
+// The choices of one prompt, one after another. If `tokens` ends before the
+// stop condition of one, its finish_reason is "cancelled".
+struct PromptOutput {
   const GenerationRequest* request = nullptr;
   std::span<const SampledToken> tokens;
 };
@@ -90,19 +97,20 @@ struct FormattedBody {
 };
 
 // Returns the body of a non-streaming response. `usage` is the sum over
-// `choices`.
+// `outputs`.
 FormattedBody FormatResponseBody(const Tokenizer& tokenizer,
                                  const ResponseOptions& options,
                                  const ResponseHeader& header,
-                                 std::span<const CompletedChoice> choices,
+                                 std::span<const PromptOutput> outputs,
                                  const TokenUsage& usage);
 
 // Returns one line of `moeserve reference`, without the newline: `token_ids`,
 // `text`, any `tool_calls`, `finish_reason`, `expert_calls` and, if requested,
-// `logprobs` exactly as in a non-streaming response.
+// `logprobs` and `prompt_logprobs` exactly as in a non-streaming response.
+// `choice` has one choice.
 std::string FormatReferenceResult(const Tokenizer& tokenizer,
                                   const ResponseOptions& options,
-                                  const CompletedChoice& choice,
+                                  const PromptOutput& choice,
                                   int64_t expert_calls);
 
 }  // namespace moeserve

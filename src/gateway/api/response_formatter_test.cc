@@ -35,7 +35,7 @@ class ResponseFormatterTest : public ::testing::Test {
     std::string output = "\n\n";
     for (int position = 0; position < end; ++position) {
       if (position < start) {
-        formatter.SkipToken(tokens_[position].token);
+        formatter.SkipToken(tokens_[position]);
       } else {
         formatter.AppendTokenEvent(tokens_[position], output);
       }
@@ -45,7 +45,7 @@ class ResponseFormatterTest : public ::testing::Test {
   }
 
   std::string FormatBody() {
-    const CompletedChoice choice = {&request_, tokens_};
+    const PromptOutput choice = {&request_, tokens_};
     FormattedBody body =
         FormatResponseBody(tokenizer_, options_, header_, {&choice, 1}, kUsage);
     token_offsets_ = std::move(body.token_offsets);

@@ -2,6 +2,7 @@
 #define MOESERVE_GATEWAY_API_RESPONSE_OPTIONS_H_
 
 #include <cstdint>
+#include <optional>
 
 namespace moeserve {
 
@@ -13,11 +14,18 @@ struct ResponseOptions {
   // The bit assignment is stored in the ledger and must not change.
   int32_t ToBits() const {
     return is_chat | stream << 1 | include_usage << 2 | return_token_ids << 3 |
-           is_responses_api << 4;
+           is_responses_api << 4 | echo << 5 |
+           (prompt_logprob_count.value_or(-1) + 1) << 6;
   }
   static ResponseOptions FromBits(int32_t bits) {
-    return {(bits & 1) != 0, (bits & 2) != 0, (bits & 4) != 0, (bits & 8) != 0,
-            (bits & 16) != 0};
+    const int count = (bits >> 6 & 31) - 1;
+    return {(bits & 1) != 0,
+            (bits & 2) != 0,
+            (bits & 4) != 0,
+            (bits & 8) != 0,
+            (bits & 16) != 0,
+            (bits & 32) != 0,
+            count < 0 ? std::nullopt : std::optional(count)};
   }
 
   bool is_chat = false;
@@ -25,6 +33,9 @@ struct ResponseOptions {
   bool include_usage = false;
   bool return_token_ids = false;
   bool is_responses_api = false;  // Implies `is_chat`.
+  bool echo = false;              // Excludes `is_chat`.
+  // The alternatives in `prompt_logprobs`, if that field is requested.
+  std::optional<int> prompt_logprob_count;
 };
 
 }  // namespace moeserve

@@ -75,9 +75,10 @@ void OwnershipMachine::PrepareTakeover(const RequestRecord& record) {
       is_expired_ ? RestoreContentFromRepeat(record, content_)
                   : RestoreContent(record, config_);
   if (!content.ok()) return Fail(ToApiError(content.status()));
-  const int max_token_count = record.status == RequestStatus::kCompleted
+  const int max_token_count = record.status == RequestStatus::kCompleted &&
+                                      !content->generation.is_prompt_only
                                   ? record.usage.completion_tokens
-                                  : content->generation.max_tokens;
+                                  : content->generation.GetMaxPositionCount();
   if (start_position_ > max_token_count)
     return Fail(MakePastEndError(start_position_, max_token_count));
   content_ = *std::move(content);
@@ -154,8 +155,10 @@ void OwnershipMachine::HandleTakeover(const Claim& claim) {
 void OwnershipMachine::SkipRecordedTokens(
     const absl::StatusOr<RequestRecord>& record) {
   if (!is_before_start() || has_output_ended_) return;
-  if (record.ok() && std::min<int>(record->tokens.size(), start_position_) >=
-                         token_count_ + kMinSkippedTokenCount) {
+  if (record.ok() &&
+      std::min(CountUsableTokens(content_.generation, record->tokens.size(),
+                                 start_position_),
+               start_position_) >= token_count_ + kMinSkippedTokenCount) {
     LoadNewTokens(*record);
     actions_.emplace_back(StartReplay{});
   }

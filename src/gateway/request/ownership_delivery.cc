@@ -83,6 +83,12 @@ void OwnershipMachine::RecordDelivery(int token_count) {
           count_pages(token_count) > count_pages(previous_count)});
 }
 
+// Without output, the first position has the whole bill.
+int OwnershipMachine::CountBilledPositions() const {
+  return content_.generation.is_prompt_only ? usage_.expert_calls > 0
+                                            : usage_.completion_tokens;
+}
+
 void OwnershipMachine::Handle(PositionCommitted event) {
   actions_.emplace_back(PublishPrefix{event.token_count});
 }
@@ -106,8 +112,8 @@ void OwnershipMachine::Handle(const ResponseEnded& event) {
   if (IsIn<Accepting>() && error_ && error_->code != MakeDisconnectError().code)
     actions_.emplace_back(WithdrawAccept{});
   if (IsIn<Rereading>()) {
-    Handle(PositionCommitted{
-        std::min<int>(delivered_count, usage_.completion_tokens)});
+    Handle(
+        PositionCommitted{std::min(delivered_count, CountBilledPositions())});
   }
   state_ = Settled{};
 }
@@ -162,7 +168,7 @@ void OwnershipMachine::Handle(const SettlementReturned& event) {
     error_.reset();
   const TokenUsage previous =
       std::exchange(usage_, ConvertUsage(outcome->usage));
-  Handle(PositionCommitted{static_cast<int>(usage_.completion_tokens)});
+  Handle(PositionCommitted{CountBilledPositions()});
   actions_.emplace_back(CountSettlement{
       outcome->status, usage_.completion_tokens - previous.completion_tokens,
       usage_.expert_calls - previous.expert_calls});

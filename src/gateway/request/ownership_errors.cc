@@ -21,8 +21,8 @@ ApiError MakeUnfollowableError() {
 ApiError MakeReplayQuotaError() {
   return {.http_status = 429,
           .message =
-              "another connection has completed the request, and generating "
-              "it again would exceed max_streams or expert_calls_per_second",
+              "generating the request's logprobs or choices again would exceed "
+              "max_streams or expert_calls_per_second",
           .code = "rate_limit_exceeded",
           .retryable = true};
 }

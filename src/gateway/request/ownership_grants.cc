@@ -54,8 +54,8 @@ void OwnershipMachine::RenewGrantIfDue(Owning& owner) {
   if (!is_used_up && !is_grant_stale_) return;
   if (!is_body() && !owner.grant_wait_start_time)
     owner.grant_wait_start_time = now_;
-  StartRenewal(owner,
-               {sent_count, sent_count + 1, content_.generation.max_tokens});
+  StartRenewal(owner, {sent_count, sent_count + 1,
+                       content_.generation.GetMaxPositionCount()});
 }
 
 // A follower waits for the new owner, which may be waiting for these calls.

@@ -132,12 +132,11 @@ bool OwnershipMachine::CheckRecord(const RequestRecord& record) {
   return !error_;
 }
 
-// Logprobs are not recorded, so their positions are always generated.
 void OwnershipMachine::LoadNewTokens(const RequestRecord& record) {
-  int usable_count = record.tokens.size();
-  if (content_.generation.sampling.top_logprob_count)
-    usable_count = std::min(usable_count, start_position_);
-  if (usable_count <= token_count_) return;
+  if (CountUsableTokens(content_.generation, record.tokens.size(),
+                        start_position_) <= token_count_) {
+    return;
+  }
   actions_.emplace_back(LoadTokens{record.tokens, record.cached_token_count});
 }
 

@@ -120,6 +120,7 @@ class OwnershipMachine {
   void Handle(const SettlementReturned& event);
   void FollowRecord(Superseded& follower, const RequestRecord& record);
   void RecordDelivery(int token_count);
+  int CountBilledPositions() const;
   void SettleOwnership(const OpenOwnership& open, int delivered_count);
   void ConfirmCompletion(const RequestRecord& record);
 

@@ -43,6 +43,7 @@ Generation::Generation(OrchestratorPool& pool, const GenerationOptions& options,
     pool_.RecordOfferedPrompt(task_.request->prompt.size());
   }
   StartSession();
+  task_.fork_source = nullptr;
 }
 
 int Generation::GetReplayTokenCount() const {
@@ -59,7 +60,9 @@ RoutingRequest Generation::MakeRoutingRequest() const {
   return {.prefix_key = prefix_key_,
           .token_count = GetReplayTokenCount(),
           .prompt = prompt,
-          .page_hashes = ComputePageHashes(task_.tenant_id, prompt),
+          .page_hashes = !IsScoringPrompt()
+                             ? ComputePageHashes(task_.tenant_id, prompt)
+                             : std::vector<PageHash>(),
           .signature =
               pool_.signatures().PredictSignature(task_.tenant_id, prefix_key_),
           .is_recovery = task_.is_recovery,
@@ -76,6 +79,7 @@ OrchestratorLink* Generation::SelectLink(const RoutingRequest& request) {
       return link;
     }
   }
+  if (task_.fork_source != nullptr) return task_.fork_source->link_;
   return pool_.SelectLink(request, tried_addresses_);
 }
 
@@ -89,6 +93,7 @@ wire::StartSession Generation::MakeStartCommand() const {
   command.mutable_known_tokens()->Add(task_.known_tokens.begin(),
                                       task_.known_tokens.end());
   command.set_is_recovery(task_.is_recovery);
+  command.set_is_fork(task_.fork_source != nullptr);
   command.set_wait_seconds(ToSeconds(Clock::now() - last_token_time_));
   command.set_group_id(task_.group.id);
   command.set_group_token_count(task_.group.token_count);
@@ -219,6 +224,7 @@ void Generation::HandleAdmission(int cached_token_count) {
   admission_position_ = task_.known_tokens.size();
   moved_session_address_.clear();
   published_page_count_ = 0;
+  prompt_logprobs_.clear();
   tried_addresses_ = {};
   refusal_reason_.clear();
   const size_t token_count = GetRequestTokenCount();
@@ -239,14 +245,26 @@ absl::Status Generation::HandleToken(const wire::GeneratedToken& token) {
     return id >= 0 && id < options_.vocabulary_size;
   };
   if (is_stopped_) return absl::OkStatus();
-  if (!is_admitted_ || is_finished_ ||
-      token.position() != task_.known_tokens.size() ||
+  const int64_t expected_position =
+      IsScoringPrompt()
+          ? std::ssize(prompt_logprobs_) + 1 - std::ssize(task_.request->prompt)
+          : std::ssize(task_.known_tokens);
+  if (!is_admitted_ || is_finished_ || token.position() != expected_position ||
       !is_in_vocabulary(token.token()) ||
       !std::ranges::all_of(token.top_tokens(), is_in_vocabulary)) {
     return absl::DataLossError(fmt::format(
         "unexpected token {} at position {} after {} tokens; request_id={}",
         token.token(), token.position(), task_.known_tokens.size(),
         task_.request_id));
+  }
+  SampledToken sampled_token = GetSampledToken(token);
+  if (token.position() < 0) {
+    prompt_logprobs_.push_back(std::move(sampled_token));
+    return absl::OkStatus();
+  }
+  if (!prompt_logprobs_.empty()) {
+    sampled_token.prompt_logprobs = std::make_shared<std::vector<SampledToken>>(
+        std::exchange(prompt_logprobs_, {}));
   }
   if (!token.expert_signature().empty()) {
     pool_.signatures().RecordSignature(
@@ -258,7 +276,7 @@ absl::Status Generation::HandleToken(const wire::GeneratedToken& token) {
   is_finished_ = token.finish_reason() != wire::FINISH_REASON_NONE;
   if (is_finished_) timer_.reset();
   RecordTokenTime();
-  observer_.HandleToken(GetSampledToken(token), is_finished_);
+  observer_.HandleToken(std::move(sampled_token), is_finished_);
   return absl::OkStatus();
 }
 
@@ -307,7 +325,8 @@ void Generation::HandleLoss() {
 // A paused machine usually continues before a replay would.
 void Generation::HandleStall() {
   if (is_finished_) return;
-  if (is_admitted_ && !migration_) {
+  // The logprobs of a prompt come from one session.
+  if (is_admitted_ && !migration_ && !IsScoringPrompt()) {
     migration_.emplace(
         *link_, session_id_,
         std::bind_front(&Generation::HandleMigrationToken, this));

@@ -64,6 +64,9 @@ class Generation : private SessionObserver {
     bool is_tenant_flooding = false;  // As in wire::StartSession.
     PromptGroup group;
     wire::PublicationTime publication_time{};
+    // Optional, for a recovery. Another choice that has computed the prompt. It
+    // need not outlive the constructor.
+    const Generation* fork_source = nullptr;
   };
 
   // `pool`, `options` and `observer` must outlive the generation.
@@ -91,6 +94,9 @@ class Generation : private SessionObserver {
   }
 
  private:
+  bool IsScoringPrompt() const {
+    return task_.request->prompt_logprob_count && task_.known_tokens.empty();
+  }
   RoutingRequest MakeRoutingRequest() const;
   OrchestratorLink* SelectLink(const RoutingRequest& request);
   wire::StartSession MakeStartCommand() const;
@@ -140,6 +146,7 @@ class Generation : private SessionObserver {
 
   StreamPace pace_;
   bool has_received_token_ = false;
+  std::vector<SampledToken> prompt_logprobs_;  // Until the first token.
   std::optional<Migration> migration_;
 
   std::vector<std::string> tried_addresses_;

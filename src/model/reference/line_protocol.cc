@@ -27,11 +27,14 @@ absl::StatusOr<LineResult> GenerateLine(const ReferenceModel& model,
                                           model.config(), tokenizer));
   std::vector<std::string> results;
   for (const GenerationRequest& request : parsed.generations) {
-    ASSIGN_OR_RETURN(const ReferenceOutput output,
-                     RunReference(model, request, &tokenizer));
-    results.push_back(FormatReferenceResult(tokenizer, parsed.options,
-                                            {&request, output.tokens},
-                                            output.expert_call_count));
+    ASSIGN_OR_RETURN(std::vector<ReferenceOutput> outputs,
+                     RunReferenceChoices(model, request, &tokenizer));
+    for (ReferenceOutput& output : outputs) {
+      output.tokens[0].prompt_logprobs = outputs[0].tokens[0].prompt_logprobs;
+      results.push_back(FormatReferenceResult(tokenizer, parsed.options,
+                                              {&request, output.tokens},
+                                              output.expert_call_count));
+    }
   }
   return LineResult{results.size() == 1
                         ? results[0]
@@ -50,6 +53,12 @@ absl::StatusOr<GenerationRequest> ParseVerifiedRequest(
         "prompt", fmt::format("prompt must be a single prompt; got {}",
                               parsed.generations.size()));
   }
+  if (parsed.generations[0].choice_count > 1) {
+    return MakeParameterError(
+        "n", "n must be 1; verify choice i with the seed plus i");
+  }
+  if (parsed.generations[0].is_prompt_only)
+    return MakeValueError("max_tokens", "at least 1", 0);
   if (!parsed.has_seed && parsed.generations[0].sampling.temperature != 0) {
     return MakeParameterError("seed",
                               "seed is required unless temperature is 0; the "

@@ -27,6 +27,9 @@ class ReferenceSequence {
   // its output `first_output`. They are valid until the next call.
   std::span<const float> ComputeLogits(size_t first_output, size_t count);
 
+  // Forgets the tokens after the first `length`.
+  void Truncate(size_t length) { length_ = length; }
+
   int64_t expert_call_count() const { return expert_call_count_; }
 
  private:

@@ -27,6 +27,12 @@ absl::StatusOr<ReferenceOutput> RunReference(
     const ReferenceModel& model, const GenerationRequest& request,
     const Tokenizer* tokenizer = nullptr);
 
+// The same for each of `request.choice_count` choices. They share one pass over
+// the prompt before its last token, whose calls the first one counts.
+absl::StatusOr<std::vector<ReferenceOutput>> RunReferenceChoices(
+    const ReferenceModel& model, const GenerationRequest& request,
+    const Tokenizer* tokenizer);
+
 }  // namespace moeserve
 
 #endif  // MOESERVE_MODEL_REFERENCE_TOKEN_LOOP_H_

@@ -15,7 +15,8 @@ OutputDecoder::OutputDecoder(const Tokenizer& tokenizer,
       stop_tokens_(request.stop_tokens),
       min_token_count_(request.sampling.extended.min_token_count),
       max_tokens_(request.max_tokens),
-      ignore_eos_(request.ignore_eos) {
+      ignore_eos_(request.ignore_eos),
+      is_prompt_only_(request.is_prompt_only) {
   if (!request.grammar) return;
   if (request.grammar->has_tool_calls() && tokenizer.tool_format() != nullptr) {
     tool_call_marker_ = tokenizer.tool_format()->call_syntax.marker;
@@ -30,6 +31,10 @@ OutputDecoder::OutputDecoder(const Tokenizer& tokenizer,
 DecodedToken OutputDecoder::DecodeToken(TokenId token) {
   assert(finish_reason_ == FinishReason::kNone);
   ++token_count_;
+  if (is_prompt_only_) {
+    finish_reason_ = FinishReason::kLength;
+    return {.finish_reason = finish_reason_};
+  }
   const bool is_stop_token = std::ranges::count(stop_tokens_, token) > 0;
   if (is_stop_token || (tokenizer_->IsEndOfSequence(token) && !ignore_eos_)) {
     finish_reason_ = FinishReason::kStop;

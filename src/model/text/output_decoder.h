@@ -68,6 +68,7 @@ class OutputDecoder {
   int min_token_count_;
   int max_tokens_;
   bool ignore_eos_;
+  bool is_prompt_only_;
   std::optional<TokenId> tool_call_marker_;
   std::optional<TextMarkerFinder> marker_finder_;
 

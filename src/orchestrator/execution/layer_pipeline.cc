@@ -153,7 +153,8 @@ SegmentList LayerPipeline::TakeRunnableSegments(int layer) {
     for (auto& segment : ready) {
       DropIfStopped(segment);
       if (!segment) continue;
-      if (!is_head) {
+      // The first token must follow all logprobs of its prompt.
+      if (!is_head || segment->scores_prompt) {
         const bool is_merge =
             !runnable.empty() &&
             segment->launch_index != runnable.back()->launch_index;

@@ -60,6 +60,15 @@ int GetTileSize(double row_cost, double task_cost) {
   return tile_size;
 }
 
+// Fills the element of SequenceRequest::prompt_logprobs for `position`.
+const SampledToken& ScorePosition(const SequenceRequest& request, int position,
+                                  std::span<const float> logits) {
+  SampledToken& entry = (*request.prompt_logprobs)[position];
+  entry = ScoreToken(logits, entry.token,
+                     request.generation.prompt_logprob_count.value_or(0));
+  return entry;
+}
+
 }  // namespace
 
 LayerStep::LayerStep(const Decoder& decoder, int layer, SegmentList segments,
@@ -72,6 +81,7 @@ LayerStep::LayerStep(const Decoder& decoder, int layer, SegmentList segments,
       batch_(std::make_shared<ExpertBatch>()) {
   if (layer == decoder.config().layer_count) {
     PlanSampleTasks(thread_count);
+    if (priority == Priority::kBackground) PlanScoreTasks();
     return;
   }
   batch_row_indices_.reserve(segments_.size() + 1);
@@ -159,6 +169,19 @@ void LayerStep::PlanSampleTasks(int thread_count) {
   local_cost_ = row_count * kSampleCost;
 }
 
+void LayerStep::PlanScoreTasks() {
+  for (int index = 0; index < std::ssize(segments_); ++index) {
+    const Segment& segment = *segments_[index];
+    if (!segment.scores_prompt) continue;
+    const int end = segment.row_count() - segment.samples_token;
+    for (int row = 0; row < end; row += kMinPrefillRowsPerTask) {
+      tasks_.push_back({TaskKind::kScore, row,
+                        std::min(row + kMinPrefillRowsPerTask, end), index});
+    }
+    local_cost_ += end * kSampleCost;
+  }
+}
+
 void LayerStep::PlanSlicedSampleTasks(int row_count, int thread_count) {
   const ModelConfig& config = decoder_.config();
   const int64_t byte_count = GetHeadByteCount(config);
@@ -199,6 +222,8 @@ void LayerStep::RunTask(int task_index) {
       return RunHeadSliceTask(task);
     case TaskKind::kSampleSliced:
       return RunSampleSlicedTask(task);
+    case TaskKind::kScore:
+      return RunScoreTask(task);
   }
 }
 
@@ -317,11 +342,7 @@ void LayerStep::RunSampleTask(const Task& task) const {
   std::array<TokenRow, kMaxSampleRowsPerTask> row_storage;
   const auto rows = std::span(row_storage).first(task.end - task.begin);
   CompleteSampledRows(task, rows.data());
-  const size_t vocabulary_size = decoder_.config().vocabulary_size;
-  thread_local std::vector<float> logits;
-  logits.resize(std::max(logits.size(), rows.size() * vocabulary_size));
-  decoder_.ComputeLogits(rows, logits.data());
-  SampleTokens(task, logits.data());
+  SampleTokens(task, ComputeLogits(rows).data());
 }
 
 void LayerStep::RunCompleteRowsTask(const Task& task) {
@@ -356,15 +377,39 @@ void LayerStep::SampleTokens(const Task& task, float* logits) const {
   const size_t vocabulary_size = decoder_.config().vocabulary_size;
   for (int index = task.begin; index < task.end; ++index) {
     Segment& segment = *segments_[index];
-    const GenerationRequest& request = segment.sequence->request.generation;
+    const SequenceRequest& request = segment.sequence->request;
+    const std::span<const float> row_logits(
+        logits + (index - task.begin) * vocabulary_size, vocabulary_size);
     segment.sampled_token =
-        SampleToken(std::span(logits + (index - task.begin) * vocabulary_size,
-                              vocabulary_size),
-                    request.sampling,
-                    std::span(segment.sequence->tokens)
-                        .first(segment.end)
-                        .subspan(request.prompt.size()));
+        segment.scores_prompt && segment.end == request.prompt_logprobs->size()
+            ? ScorePosition(request, segment.end - 1, row_logits)
+            : SampleToken(row_logits, request.generation.sampling,
+                          std::span(segment.sequence->tokens)
+                              .first(segment.end)
+                              .subspan(request.generation.prompt.size()));
   }
+}
+
+void LayerStep::RunScoreTask(const Task& task) const {
+  const Segment& segment = *segments_[task.segment_index];
+  PrepareResiduals(segment, task.begin, task.end);
+  const size_t vocabulary_size = decoder_.config().vocabulary_size;
+  const std::span<const float> logits = ComputeLogits(
+      std::span(segment.rows).subspan(task.begin, task.end - task.begin));
+  for (int row = task.begin; row < task.end; ++row) {
+    ScorePosition(
+        segment.sequence->request, segment.begin + row,
+        logits.subspan((row - task.begin) * vocabulary_size, vocabulary_size));
+  }
+}
+
+std::span<float> LayerStep::ComputeLogits(
+    std::span<const TokenRow> rows) const {
+  thread_local std::vector<float> logits;
+  logits.resize(
+      std::max(logits.size(), rows.size() * decoder_.config().vocabulary_size));
+  decoder_.ComputeLogits(rows, logits.data());
+  return logits;
 }
 
 std::byte* LayerStep::GetExpertInput(int batch_row_index) const {

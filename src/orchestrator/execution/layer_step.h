@@ -43,10 +43,11 @@ class LayerStep {
     kSample,
     kCompleteRows,
     kHeadSlice,
-    kSampleSliced
+    kSampleSliced,
+    kScore
   };
 
-  // kProject and kAttend cover the rows [begin, end) of the segment at
+  // kProject, kAttend and kScore cover the rows [begin, end) of the segment at
   // `segment_index`, kHeadSlice is slice `begin` of `end`, and the others cover
   // the segments [begin, end). kCompleteRows, kHeadSlice and kSampleSliced are
   // the stages of kSample for a large output head.
@@ -60,6 +61,7 @@ class LayerStep {
   void PlanDecodeTasks(int thread_count);
   void PlanPrefillTasks(double task_cost);
   void PlanSampleTasks(int thread_count);
+  void PlanScoreTasks();
   void PlanSlicedSampleTasks(int row_count, int thread_count);
   void PrepareResiduals(const Segment& segment, int begin, int end) const;
   void PrefetchRow(const Segment& segment, int row) const;
@@ -75,6 +77,9 @@ class LayerStep {
   void RunSampleSlicedTask(const Task& task) const;
   void CompleteSampledRows(const Task& task, TokenRow* rows) const;
   void SampleTokens(const Task& task, float* logits) const;
+  void RunScoreTask(const Task& task) const;
+  // The result is valid until the thread's next call.
+  std::span<float> ComputeLogits(std::span<const TokenRow> rows) const;
   std::byte* GetExpertInput(int batch_row_index) const;
 
   const Decoder& decoder_;

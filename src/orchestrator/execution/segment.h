@@ -27,9 +27,10 @@ struct Segment {
   RowLoad GetLoad() const { return RowLoad::FromRange(begin, end); }
 
   // Returns how many rows, counted from the last, need attention and experts.
-  // Those of the last layer matter only where a token is sampled.
+  // Those of the last layer matter only for logits.
   int GetRoutedRowCount(bool is_last_layer) const {
-    return is_last_layer ? static_cast<int>(samples_token) : row_count();
+    return is_last_layer && !scores_prompt ? static_cast<int>(samples_token)
+                                           : row_count();
   }
 
   const std::shared_ptr<Sequence> sequence;
@@ -37,7 +38,8 @@ struct Segment {
   const int begin;
   const int end;
   const bool samples_token;  // Its last position is the sequence's last.
-  const double local_cost;   // Predicted seconds of tasks per layer.
+  const bool scores_prompt = sequence->IsScoringPrompt();
+  const double local_cost;  // Predicted seconds of tasks per layer.
 
   int64_t launch_index = 0;  // Equal for segments that were launched together.
   // In prefill, by a clock that stops while calls wait for block loads.

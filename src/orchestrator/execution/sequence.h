@@ -42,6 +42,10 @@ struct SequenceRequest {
   double tenant_stream_fraction = 0;
   wire::PublicationTime publication_time{};
   std::string prefix_source;
+  bool is_fork = false;
+  // Optional. Element i has the token that follows position i, and the prefill
+  // adds its logprobs. One after the last position replaces the sampled token.
+  std::shared_ptr<std::vector<SampledToken>> prompt_logprobs;
 
   std::function<void(int cached_token_count)> on_admission;
   // Receives each new token and returns whether to generate another.
@@ -83,8 +87,10 @@ struct Sequence {
   // `next_state` cannot follow `state`.
   void TransitionTo(State next_state);
 
-  // The last token is always computed, to get its logits.
+  // The last token is always computed, to get its logits, and so are all of a
+  // prompt that is scored.
   std::span<const TokenId> GetReusableTokens() const {
+    if (IsScoringPrompt()) return {};
     return std::span(tokens).first(tokens.size() - 1);
   }
 
@@ -99,6 +105,10 @@ struct Sequence {
     return std::max(cached_token_count, credited_token_count);
   }
 
+  bool IsScoringPrompt() const {
+    return request.prompt_logprobs && state <= State::kPrefilling;
+  }
+
   bool has_memory() const { return page_table.has_reservation(); }
   bool is_waiting() const { return state < State::kPrefilling; }
   bool is_stopped() const { return state > State::kDecoding; }
@@ -108,8 +118,8 @@ struct Sequence {
   }
 
   State state = State::kAwaitingPrefix;
-  // For each layer, the positions that are cached or whose prefill has started
-  // that layer.
+  // For each layer and for the output head, the positions that are cached or
+  // whose prefill has started there.
   std::vector<int> projected_counts;
 
   const SequenceRequest request;

@@ -39,6 +39,7 @@ class PendingPrefixes {
   bool ShouldWait(TenantId tenant, std::span<const TokenId> prompt,
                   int cached_count, Duration wait_time) const;
   bool ShouldWait(const Sequence& waiting, TimePoint now) const {
+    if (waiting.IsScoringPrompt()) return false;
     const std::span<const TokenId> prompt = waiting.request.generation.prompt;
     return ShouldWait(waiting.request.tenant, prompt.first(prompt.size() - 1),
                       waiting.cached_token_count, now - waiting.arrival_time);

@@ -84,7 +84,10 @@ Verdict PrefillScheduler::CheckSequence(const AdmissionPolicy& policy,
                                         const Sequence& sequence) const {
   if (sequence.state == Sequence::State::kAwaitingMemory)
     return Verdict::kKvMemoryFull;
-  if (sequence.request.is_recovery) return Verdict::kFeasible;
+  // A new choice is a further stream, so it waits for capacity.
+  const SequenceRequest& request = sequence.request;
+  if (request.is_recovery && !(request.is_fork && request.known_tokens.empty()))
+    return Verdict::kFeasible;
   const Verdict verdict = policy.CheckTenant(*sequence.account);
   return verdict == Verdict::kKvMemoryFull && sequence.has_memory()
              ? Verdict::kFeasible
@@ -105,7 +108,7 @@ bool PrefillScheduler::TryAdmitSequence(
   if (!memory_.TryAdmit(sequence, now)) return false;
   const SequenceRequest& request = sequence->request;
   sequence->AdoptPrefix(memory_.kv_cache().prefix_cache(), now);
-  sequence->projected_counts.assign(context_.decoder.config().layer_count,
+  sequence->projected_counts.assign(context_.decoder.config().layer_count + 1,
                                     sequence->cached_token_count);
   sequence->TransitionTo(Sequence::State::kPrefilling);
   context_.fair_queue.RecordAdmission(

@@ -56,6 +56,12 @@ std::shared_ptr<Sequence> Scheduler::StartSequence(SequenceRequest request) {
 
 void Scheduler::FetchPrefix(const std::shared_ptr<Sequence>& sequence) {
   const TimePoint now = Clock::now();
+  if (sequence->request.is_fork &&
+      memory_.TryReserveForTransfer(sequence, now)) {
+    ShareComputedPrefix(*sequence);
+    sequence->FindPrefix(memory_.kv_cache().prefix_cache(), now);
+    return QueueSequence(sequence);
+  }
   if (!exchange_ || sequence->request.prefix_source.empty())
     return QueueSequence(sequence);
   if (prefill_.TryRefuseBeforeFetch(sequence, now)) return ScheduleLaunch(now);
@@ -63,6 +69,22 @@ void Scheduler::FetchPrefix(const std::shared_ptr<Sequence>& sequence) {
     return QueueSequence(sequence);
   sequence->TransitionTo(State::kReceivingKv);
   exchange_->fetcher().StartFetch(sequence);
+}
+
+// The source may be writing the later positions of a partial page.
+void Scheduler::ShareComputedPrefix(Sequence& sequence) {
+  auto [position_count, pages] = memory_.FindComputedPrefix(
+      sequence.request.tenant, sequence.GetReusableTokens());
+  const int partial_count = position_count % kKvPagePositionCount;
+  const auto full_pages =
+      std::span(pages).first(position_count / kKvPagePositionCount);
+  KvCache::PageTable& table = sequence.page_table;
+  table.AdoptPrefix(
+      {position_count - partial_count, {full_pages.begin(), full_pages.end()}});
+  if (partial_count == 0) return;
+  table.ExtendPrefix(position_count);
+  context_.decoder.CopyKvPositions(partial_count, pages.back().get(),
+                                   table.pages().back().get());
 }
 
 // A next turn's longer wait for its prefix does not count toward the deadline,

@@ -57,6 +57,7 @@ class Scheduler {
 
  private:
   void FetchPrefix(const std::shared_ptr<Sequence>& sequence);
+  void ShareComputedPrefix(Sequence& sequence);
   void QueueSequence(const std::shared_ptr<Sequence>& sequence);
   // `state` is kPaused or a later one.
   void StopSequence(Sequence& sequence, Sequence::State state);

@@ -29,6 +29,7 @@ wire::GenerationRequest ConvertToWire(const GenerationRequest& request) {
   message.set_ignore_eos(request.ignore_eos);
   const ExtendedSamplingOptions& extended = request.sampling.extended;
   if (request.grammar || !request.stop_tokens.empty() ||
+      request.prompt_logprob_count || request.is_prompt_only ||
       extended != ExtendedSamplingOptions()) {
     wire::OutputConstraint& constraint = *message.mutable_constraint();
     constraint.mutable_prompt()->Swap(message.mutable_prompt());
@@ -41,6 +42,9 @@ wire::GenerationRequest ConvertToWire(const GenerationRequest& request) {
     constraint.set_min_token_count(extended.min_token_count);
     constraint.mutable_end_tokens()->Add(extended.end_tokens.begin(),
                                          extended.end_tokens.end());
+    if (request.prompt_logprob_count)
+      constraint.set_prompt_logprob_count(*request.prompt_logprob_count);
+    constraint.set_is_prompt_only(request.is_prompt_only);
   }
   const LogitAdjustments& adjustments = request.sampling.adjustments;
   if (adjustments.empty()) return message;
@@ -80,6 +84,9 @@ absl::StatusOr<GenerationRequest> ConvertFromWire(
   }
   request.stop_tokens.assign(constraint.stop_tokens().begin(),
                              constraint.stop_tokens().end());
+  if (constraint.has_prompt_logprob_count())
+    request.prompt_logprob_count = constraint.prompt_logprob_count();
+  request.is_prompt_only = constraint.is_prompt_only();
   ExtendedSamplingOptions& extended = request.sampling.extended;
   extended.min_p = constraint.min_p();
   if (constraint.has_repetition_penalty()) {
@@ -103,6 +110,7 @@ absl::StatusOr<GenerationRequest> ConvertFromWire(
 void SetSampledToken(const SampledToken& token, wire::GeneratedToken& message) {
   message.set_token(token.token);
   message.set_logprob(token.logprob);
+  message.set_rank(token.rank);
   for (const TokenLogprob& alternative : token.top_logprobs) {
     message.add_top_tokens(alternative.token);
     message.add_top_logprobs(alternative.logprob);
@@ -110,7 +118,9 @@ void SetSampledToken(const SampledToken& token, wire::GeneratedToken& message) {
 }
 
 SampledToken GetSampledToken(const wire::GeneratedToken& message) {
-  SampledToken token{.token = message.token(), .logprob = message.logprob()};
+  SampledToken token{.token = message.token(),
+                     .logprob = message.logprob(),
+                     .rank = message.rank()};
   const int alternative_count =
       std::min(message.top_tokens_size(), message.top_logprobs_size());
   for (int index = 0; index < alternative_count; ++index) {

@@ -131,14 +131,16 @@ absl::Status ReadUsageFinality(Connection& connection,
   }
   if (records.empty()) return absl::OkStatus();
   constexpr const char* kStatement = R"(
-    SELECT billed_tokens = token_count AND is_usage_final(request.id, status)
-    FROM unnest($1, $2) WITH ORDINALITY AS items (id, token_count, number),
+    SELECT billed_tokens IS NOT NULL
+       AND count_expert_calls(request, billed_tokens) = call_count
+       AND is_usage_final(request.id, status)
+    FROM unnest($1, $2) WITH ORDINALITY AS items (id, call_count, number),
          read_request(items.id) AS request
     ORDER BY number)";
   Parameters parameters;
   parameters.AddArray(records, &RequestRecord::id)
       .AddArray(records, [](const RequestRecord* record) {
-        return record->usage.completion_tokens;
+        return record->usage.expert_calls;
       });
   ASSIGN_OR_RETURN(const Result result,
                    connection.Execute(kStatement, parameters));

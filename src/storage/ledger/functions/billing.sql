@@ -4,6 +4,11 @@ RETURNS bigint LANGUAGE sql IMMUTABLE RETURN
        THEN request.prompt_calls + token_count * request.calls_per_token
        ELSE 0 END;
 
+-- A position that costs nothing only delivers the prompt, and is no token.
+CREATE OR REPLACE FUNCTION count_completion_tokens(request requests, token_count integer)
+RETURNS integer LANGUAGE sql IMMUTABLE RETURN
+  token_count * (request.calls_per_token > 0)::integer;
+
 -- Sets the outcome of a request whose stream the caller has locked, and bills
 -- the delivered tokens that are not billed yet. A completed request stays so.
 CREATE OR REPLACE FUNCTION bill_request(
@@ -31,7 +36,7 @@ BEGIN
   INSERT INTO usage_deltas VALUES (
     request.tenant_id, request.created_time, new_count,
     new_count * request.prompt_tokens, new_count * request.cached_tokens,
-    token_count - coalesce(request.billed_tokens, 0),
+    count_completion_tokens(request, token_count - coalesce(request.billed_tokens, 0)),
     count_expert_calls(request, token_count)
       - count_expert_calls(request, request.billed_tokens));
 END $$;

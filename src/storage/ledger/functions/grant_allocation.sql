@@ -73,7 +73,7 @@ BEGIN
       item.max_tokens,
       (count_expert_calls(request, old_count) - request.prompt_calls
          + greatest(free_calls, 0) / (8 + least(spending.reservation_count, 64)))
-        / request.calls_per_token));
+        / greatest(request.calls_per_token, 1)));
     PERFORM raise_grant(item, new_count, settings.cap);
     free_calls := free_calls - count_expert_calls(request, new_count)
                              + count_expert_calls(request, old_count);

@@ -48,7 +48,8 @@ RETURNS request_result LANGUAGE sql IMMUTABLE AS $$
              request.created_time, request.body_hash, request.seed,
              request.model_fingerprint, request.prompt_tokens,
              request.cached_tokens, request.status, request.error_code,
-             request.error_message, request.billed_tokens,
+             request.error_message,
+             count_completion_tokens(request, request.billed_tokens),
              count_expert_calls(request, request.billed_tokens), has_content,
              is_cancel_requested AND request.status = 'running', tokens,
              payload)::request_result

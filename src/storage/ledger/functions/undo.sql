@@ -37,10 +37,11 @@ BEGIN
     -- The request is already counted if its lease has expired.
     WITH deleted AS (
       DELETE FROM requests WHERE id = item.id
-        RETURNING *, count_expert_calls(requests, billed_tokens) AS call_count)
+        RETURNING *, count_expert_calls(requests, billed_tokens) AS call_count,
+                  count_completion_tokens(requests, billed_tokens) AS completion_count)
     INSERT INTO usage_deltas
       SELECT tenant_id, created_time, -1, -prompt_tokens, -cached_tokens,
-             -billed_tokens, -call_count
+             -completion_count, -call_count
       FROM deleted WHERE billed_tokens IS NOT NULL;
   END LOOP;
   -- An undone claim has delivered nothing.

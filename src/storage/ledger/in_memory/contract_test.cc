@@ -39,6 +39,26 @@ class RequestLogContractTest : public ContractFixture,
   }
 };
 
+TEST_P(RequestLogContractTest, BillsNoTokenForARequestWithoutOutput) {
+  Gateway& gateway = AddGateway();
+  // Too small for an allowance, so the budget is divided by the request's rate.
+  UpdateTenant(gateway, {.monthly_expert_calls = 1000});
+  NewRequest request = MakeKeyedRequest();
+  request.rates = {.calls_per_prompt_token = 96};
+  request.cached_token_count = 0;
+  request.max_tokens = 1;
+  ASSERT_OK_AND_ASSIGN(const Claim claim, TryAccept(gateway, request));
+  EXPECT_EQ(claim.grant.token_count, 1);
+
+  ASSERT_OK_AND_ASSIGN(
+      const Outcome outcome,
+      Settle(gateway, claim.ownership.value_or(Ownership()), 1));
+
+  const Usage expected{.requests = 1, .prompt_tokens = 10, .expert_calls = 864};
+  EXPECT_EQ(outcome.usage, expected);
+  EXPECT_EQ(Usage(GetUsage(gateway)), expected);
+}
+
 TEST_P(RequestLogContractTest, BillsARequestWhenItSettles) {
   Gateway& gateway = AddGateway();
   const NewRequest request = MakeKeyedRequest();

@@ -19,7 +19,8 @@ Usage GetBilledUsage(const RequestRow& row) {
   return {.requests = 1,
           .prompt_tokens = row.request.prompt_token_count,
           .cached_tokens = row.request.cached_token_count,
-          .completion_tokens = *row.billed_token_count,
+          .completion_tokens =
+              row.request.rates.CountCompletionTokens(*row.billed_token_count),
           .expert_calls = row.CountCalls(*row.billed_token_count)};
 }
 

@@ -1,0 +1,2 @@
+-- A row of `requests` with calls_per_token = 0 has `max_tokens: 0`. Its positions
+-- deliver the prompt's logprobs, and are no completion tokens. Only functions change.
