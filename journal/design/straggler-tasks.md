@@ -42,6 +42,23 @@ write the KV cache.
 
 Without steal time a host repeats 1 to 6 tasks per second, and with it about 42.
 
+## A standby for the event loops
+
+On one machine, each of the two event loops stalls every stream for as long as its core is descheduled. But a loop's thread spends most of its time
+in tasks and yields. During those it now leaves the loop to the workers, and publishes a deadline as the ready time of an urgent task. That deadline
+gets a worker a core even while the other process has them all.
+
+Variants alternated every 500 ms in one closed-loop run on 8 cores of Zen 5, with 5% of steal time in bursts of 10 ms in half of the intervals.
+Time of a decode layer outside its computation, in µs, from about 3,500 layers each:
+
+| | No steal time | 5% | Difference |
+|---|---|---|---|
+| No standby | 831 | 1,074 | 243 |
+| **A standby after 0.3 to 0.6 ms (kept)** | 776 | 882 | 106 |
+| And any awake worker polls after 30 µs, to hide the loop's own tasks | 786 | 974 | 188 |
+
+The first column's differences are noise. A sleeping loop has no standby: Asio runs a handler directly after `epoll_wait()`, so no lock can go between them.
+
 ## What failed
 
 - **One deadline per job**, 2.5 mean task times after its last task started. On `large` it repeated up to 5,300

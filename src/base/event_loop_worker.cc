@@ -20,8 +20,9 @@ constexpr Duration kBorrowedCorePollTime = std::chrono::milliseconds(2);
 
 }  // namespace
 
-EventLoopWorker::EventLoopWorker(TaskPool& pool)
+EventLoopWorker::EventLoopWorker(TaskPool& pool, std::function<void()> poll)
     : pool_(pool),
+      poll_(std::move(poll)),
       predictor_((pool.worker_count() - 1) * kUrgentMarginPerWorker) {
   pool_.arbiter().SetEventLoopThread(std::this_thread::get_id());
 }
@@ -45,13 +46,15 @@ bool EventLoopWorker::RunIdleTask() {
   const bool is_only_worker = pool_.worker_count() == 1;
   const bool is_urgent_only =
       !is_only_worker && predictor_.IsRunningOrDue(pool_.HasUrgentJob(), now);
-  if (pool_.TryRunTask(
-          is_urgent_only ? Priority::kUrgent : Priority::kBackground,
-          /*may_block=*/is_only_worker)) {
-    return true;
-  }
-  std::this_thread::yield();
-  return idle_time < kEventLoopPollTime;
+  bool has_run_task = false;
+  const auto run_task = [&] {
+    has_run_task = pool_.TryRunTask(
+        is_urgent_only ? Priority::kUrgent : Priority::kBackground,
+        /*may_block=*/is_only_worker);
+    if (!has_run_task) std::this_thread::yield();
+  };
+  pool_.RunWithStandby(run_task, poll_);
+  return has_run_task || idle_time < kEventLoopPollTime;
 }
 
 // Saves the wake-ups of the first worker and of this thread. See

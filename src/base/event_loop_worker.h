@@ -1,6 +1,7 @@
 #ifndef MOESERVE_BASE_EVENT_LOOP_WORKER_H_
 #define MOESERVE_BASE_EVENT_LOOP_WORKER_H_
 
+#include <functional>
 #include <optional>
 
 #include "base/contention_monitor.h"
@@ -15,7 +16,8 @@ namespace moeserve {
 // Use it only on the event loop's thread.
 class EventLoopWorker {
  public:
-  explicit EventLoopWorker(TaskPool& pool);
+  // `poll` runs the loop's ready handlers; see TaskPool::RunWithStandby().
+  EventLoopWorker(TaskPool& pool, std::function<void()> poll);
   EventLoopWorker(const EventLoopWorker&) = delete;
   EventLoopWorker& operator=(const EventLoopWorker&) = delete;
   ~EventLoopWorker();
@@ -30,6 +32,7 @@ class EventLoopWorker {
   void ReleaseCore();
 
   TaskPool& pool_;
+  const std::function<void()> poll_;
   const CoreSet initial_cores_ = GetAffinity(0);
   std::optional<int> core_;
   TimePoint next_reservation_time_;

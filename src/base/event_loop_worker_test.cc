@@ -21,7 +21,7 @@ TEST(EventLoopWorkerTest, PinsAndPollsOnlyOncePoolHasJob) {
                  .core_table_path = directory.path() / "cores"},
                 "test");
   {
-    EventLoopWorker worker(pool);
+    EventLoopWorker worker(pool, [] {});
     EXPECT_FALSE(worker.RunIdleTask());
     EXPECT_EQ(GetAffinity(0), cores);
 
@@ -43,7 +43,7 @@ TEST(EventLoopWorkerTest, ReservesNoCoreWithoutPolling) {
                  .core_table_path = directory.path() / "cores"},
                 "test");
   pool.RunAndWait(1, [](int) {});
-  EventLoopWorker worker(pool);
+  EventLoopWorker worker(pool, [] {});
 
   EXPECT_FALSE(worker.RunIdleTask());
   EXPECT_EQ(GetAffinity(0), cores);
@@ -53,7 +53,7 @@ TEST(EventLoopWorkerTest, NeverPollsForUnpinnedPool) {
   TaskPool pool(1, "test");
   pool.RunInline({1, [](int) {}});
 
-  EXPECT_FALSE(EventLoopWorker(pool).RunIdleTask());
+  EXPECT_FALSE(EventLoopWorker(pool, [] {}).RunIdleTask());
 }
 
 // The test's thread is the event loop of a pool with one core, and runs on it.
@@ -69,7 +69,7 @@ class BorrowedCoreTest : public ::testing::Test {
                                .core_table_path = directory_.path() / "cores"};
   std::promise<void> finished_;
   TaskPool pool_{options_, "test"};
-  EventLoopWorker worker_{pool_};
+  EventLoopWorker worker_{pool_, [] {}};
 };
 
 TEST_F(BorrowedCoreTest, EventLoopRunsUrgentJobAndThenReturnsCore) {

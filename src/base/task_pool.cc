@@ -36,6 +36,11 @@ constexpr int kOverdueTaskTimeFactor = 2;
 // Added for interrupts and cache misses, which dominate short tasks.
 constexpr Duration kMinOverdueTime = std::chrono::microseconds(100);
 
+// Workers poll an event loop whose thread has been away for between this time
+// and twice this time, and then at the interval.
+constexpr Duration kStandbyDelay = std::chrono::microseconds(300);
+constexpr Duration kStandbyInterval = std::chrono::microseconds(100);
+
 bool ChangeState(std::atomic<TaskState>& state, TaskState from, TaskState to) {
   return state.load() == from && state.compare_exchange_strong(from, to);
 }
@@ -50,6 +55,8 @@ struct RunningTask {
   Duration wait_time{};
 };
 thread_local RunningTask* running_task = nullptr;
+// The pool whose event loop this worker is polling.
+thread_local const TaskPool* standby_pool = nullptr;
 
 }  // namespace
 
@@ -118,10 +125,15 @@ bool TaskPool::StartThreads() {
 }
 
 void TaskPool::Drain() {
+  if (standby_pool == this) {  // A worker cannot join itself.
+    is_drain_deferred_ = true;
+    return;
+  }
   if (!is_started_) return;
   arbiter_->BeginStop();
   for (std::thread& thread : threads_) thread.join();
   threads_.clear();
+  SetStandbyTime(TimePoint::max());
   while (TryRunTask(Priority::kBackground, /*may_block=*/true)) {
   }  // Those of a pool without threads.
   arbiter_->EndStop();
@@ -177,6 +189,36 @@ bool TaskPool::TryRunTask(Priority lowest_priority, bool may_block) {
          RunNextTask(*job);
 }
 
+void TaskPool::RunWithStandby(absl::FunctionRef<void()> action,
+                              absl::FunctionRef<void()> poll) {
+  // A worker that finds the loop in use clears the time, so it is set later.
+  const auto set_time_and_run = [&] {
+    const TimePoint min_time = Clock::now() + kStandbyDelay;
+    // Each change costs every worker a cache miss.
+    if (const TimePoint time = standby_time_;
+        is_started_ && (time < min_time || time == TimePoint::max())) {
+      SetStandbyTime(min_time + kStandbyDelay);
+    }
+    action();
+  };
+  standby_.RunWithStandby(set_time_and_run, poll);
+  if (std::exchange(is_drain_deferred_, false)) Drain();
+}
+
+void TaskPool::PollOverdueEventLoop() {
+  if (Clock::now() < standby_time_.load()) return;
+  SetStandbyTime(TimePoint::max());
+  standby_pool = this;
+  if (standby_.TryPoll()) SetStandbyTime(Clock::now() + kStandbyInterval);
+  standby_pool = nullptr;
+}
+
+void TaskPool::SetStandbyTime(TimePoint time) {
+  const auto lock = LockQueue();
+  standby_time_ = time;
+  UpdateQueues();
+}
+
 void TaskPool::WaitUntil(absl::FunctionRef<bool()> is_finished) {
   RunningTask* task = running_task;
   while (!is_finished()) {
@@ -217,6 +259,7 @@ void TaskPool::RunWorker(int worker_index) {
   while (true) {
     const bool has_waited = arbiter_->WaitForCore(worker_index);
     const bool is_stopping = arbiter_->is_stopping();
+    PollOverdueEventLoop();
     if (job && !has_waited &&
         job->job.priority == arbiter_->GetReadyPriority(Clock::now()) &&
         RunNextTask(*job)) {
@@ -268,6 +311,8 @@ void TaskPool::UpdateQueues() {
     TimePoint ready_time = jobs.empty() ? TimePoint::max() : TimePoint::min();
     for (const auto& job : running_jobs)
       ready_time = std::min(ready_time, job->overdue_time.load());
+    if (priority == Priority::kUrgent)
+      ready_time = std::min(ready_time, standby_time_.load());
     arbiter_->SetReadyTime(priority, ready_time);
   }
 }

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "absl/functional/function_ref.h"
+#include "base/event_loop_standby.h"
 #include "base/executor.h"
 #include "base/thread_options.h"
 
@@ -66,6 +67,13 @@ class TaskPool final : public Executor {
   // RunRepeatable(), in which case this run must call it too.
   static bool IsRepeatedRun();
 
+  // Calls `action` on an event loop's thread, outside its handlers. If that
+  // takes longer than a task should, workers call `poll` between their tasks,
+  // which must run the ready handlers. A Drain() in those takes effect when
+  // `action` ends. See journal/design/straggler-tasks.md.
+  void RunWithStandby(absl::FunctionRef<void()> action,
+                      absl::FunctionRef<void()> poll);
+
   bool HasUrgentJob() const { return unfinished_urgent_job_count_ > 0; }
   // When a job was last submitted or finished.
   TimePoint last_job_time() const { return last_job_time_; }
@@ -78,6 +86,8 @@ class TaskPool final : public Executor {
   // Returns false if a thread cannot be created. Call Drain() then.
   bool StartThreads();
   void RunWorker(int worker_index);
+  void PollOverdueEventLoop();
+  void SetStandbyTime(TimePoint time);
   // Returns the first job of at least `lowest_priority` with a task to start.
   std::shared_ptr<QueuedJob> FindJob(Priority lowest_priority);
   // Removes exhausted jobs and tells the arbiter. Requires the lock.
@@ -104,6 +114,10 @@ class TaskPool final : public Executor {
   alignas(64) std::atomic<TimePoint> last_job_time_{};
   std::atomic<Duration::rep> busy_ticks_ = 0;
   std::atomic<int> unfinished_urgent_job_count_ = 0;
+  // When a worker should next poll the event loop.
+  alignas(64) std::atomic<TimePoint> standby_time_ = TimePoint::max();
+  bool is_drain_deferred_ = false;  // Only the event loop uses it.
+  EventLoopStandby standby_;
 };
 
 }  // namespace moeserve

@@ -189,5 +189,58 @@ TEST(TaskPoolTest, RunsJobsInlineWhileThreadsCannotBeCreated) {
   EXPECT_NE(get_task_thread_id(), std::this_thread::get_id());
 }
 
+// Submits background jobs, and so keeps a worker awake, until `should_stop`.
+void SubmitUntil(TaskPool& pool, const std::atomic<bool>& should_stop) {
+  if (should_stop) return;
+  pool.Submit({1, [](int) { std::this_thread::yield(); },
+               [&](Duration) { SubmitUntil(pool, should_stop); },
+               Priority::kBackground});
+}
+
+TEST(TaskPoolTest, WorkersPollEventLoopOnlyWhileItsThreadIsAway) {
+  std::atomic<bool> should_stop = false;
+  std::atomic<int> poll_count = 0;
+  std::atomic<bool> is_loop_in_use = true;
+  TaskPool pool(3, "test");
+  for (int index = 0; index < 3; ++index) SubmitUntil(pool, should_stop);
+
+  for (int round = 0; round < 20; ++round) {
+    const int end_count = poll_count + 3;
+    is_loop_in_use = false;
+    pool.RunWithStandby(
+        [&] {
+          while (poll_count < end_count) std::this_thread::yield();
+        },
+        [&] {
+          EXPECT_FALSE(is_loop_in_use.exchange(true));
+          ++poll_count;
+          std::this_thread::yield();
+          is_loop_in_use = false;
+        });
+    EXPECT_FALSE(is_loop_in_use.exchange(true));
+  }
+  should_stop = true;
+}
+
+TEST(TaskPoolTest, DefersDrainFromStandbyToEventLoopThread) {
+  std::atomic<bool> is_drain_requested = false;
+  std::weak_ptr<int> thread_token;
+  TaskPool pool(1, "test");
+  SubmitUntil(pool, is_drain_requested);
+
+  pool.RunWithStandby(
+      [&] {
+        while (!is_drain_requested) std::this_thread::yield();
+      },
+      [&] {
+        thread_local const auto token = std::make_shared<int>();
+        thread_token = token;
+        pool.Drain();
+        is_drain_requested = true;
+      });
+
+  EXPECT_TRUE(thread_token.expired());
+}
+
 }  // namespace
 }  // namespace moeserve

@@ -80,7 +80,7 @@ void NodeRuntime::Run(const std::function<void()>& start_drain,
         [this](auto /*error*/, int /*signal*/) { on_second_signal_(); });
     start_drain();
   });
-  EventLoopWorker worker(pool);
+  EventLoopWorker worker(pool, [this] { event_loop_.poll(); });
   while (!event_loop_.stopped()) {
     if (worker.RunIdleTask()) {
       event_loop_.poll();
